@@ -1,0 +1,89 @@
+// Package errs sorts errors by what the caller should do about them.
+//
+// The kind of an error crosses the network with it. An error that has no kind
+// is Unknown, the only safe reading of a failure that nobody has classified.
+package errs
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Kind says what became of a request. The numbers are part of the protocol.
+type Kind uint8
+
+const (
+	// Unknown means that the request was applied once or not at all.
+	Unknown Kind = iota
+	// Corrupt means that bytes failed a check. Another copy may be sound.
+	Corrupt
+	// Fenced means that the caller's incarnation has been declared dead. It says
+	// nothing of what the other copies did with the same request.
+	Fenced
+
+	// The request was refused and never applied, but may succeed later.
+
+	Unreachable // It was never sent.
+	NotServing  // It went to the wrong node: look the right one up again.
+	Busy        // The node is pushing back: see RetryAfter.
+
+	// The request was refused and never applied, and trying again will not help.
+
+	Invalid
+	NotFound
+	Exists
+	Precondition
+	Unimplemented
+)
+
+// Retryable reports whether the same request can be sent again without any
+// risk of being applied twice, and with some hope.
+func (k Kind) Retryable() bool { return k >= Unreachable && k <= Busy }
+
+// Final reports whether the request was refused for good.
+func (k Kind) Final() bool { return k >= Invalid && k <= Unimplemented }
+
+// Refused reports whether the request is known to have had no effect.
+func (k Kind) Refused() bool { return k.Retryable() || k.Final() }
+
+// Error is an error with a kind.
+type Error struct {
+	Kind       Kind          `cbor:"1,keyasint"`
+	Message    string        `cbor:"2,keyasint"`
+	RetryAfter time.Duration `cbor:"3,keyasint,omitempty"` // Advice that goes with Busy.
+
+	cause error // Stays on the node where the error arose.
+}
+
+func (e *Error) Error() string { return e.Message }
+func (e *Error) Unwrap() error { return e.cause }
+
+// New formats like fmt.Errorf. The kind given overrides that of a wrapped error.
+func New(kind Kind, format string, args ...any) *Error {
+	err := fmt.Errorf(format, args...)
+	return &Error{Kind: kind, Message: err.Error(), cause: errors.Unwrap(err)}
+}
+
+// From returns err in the form that can be sent, or nil if err is nil.
+func From(err error) *Error {
+	if err == nil {
+		return nil
+	}
+	out := &Error{Message: err.Error(), cause: err}
+	if e, ok := errors.AsType[*Error](err); ok {
+		out.Kind, out.RetryAfter = e.Kind, e.RetryAfter
+	}
+	return out
+}
+
+// KindOf returns the outermost kind in the chain of err.
+func KindOf(err error) Kind {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Kind
+	}
+	return Unknown
+}
+
+// Is reports whether err is an error of the given kind.
+func Is(err error, kind Kind) bool { return err != nil && KindOf(err) == kind }

@@ -1,0 +1,59 @@
+// Package ids names the things that nodes talk about, so that one kind of
+// number cannot be passed for another.
+package ids
+
+import "fmt"
+
+// Table identifies a table. A name can be used again; an ID never is.
+type Table uint64
+
+// Catalog is the table that lists the tablets of all the others.
+const Catalog Table = 1
+
+// Incarnation is one life of a table server, from registering until being
+// fenced. Later incarnations have higher numbers, and zero means nobody.
+type Incarnation uint64
+
+// Volume is a set of storage nodes that hold copies of the same files.
+type Volume uint32
+
+// File names an immutable file or a log segment. The name says where the file
+// is and whose fence covers it, so no central record of it is needed.
+type File struct {
+	_      struct{} `cbor:",toarray"`
+	Volume Volume
+	Writer Incarnation
+	Seq    uint64 // Unique among all that Writer creates, on any volume.
+}
+
+func (f File) String() string { return fmt.Sprintf("%d/%d-%d", f.Volume, f.Writer, f.Seq) }
+
+// Lane tells an incarnation's logs apart. The catalog has a lane of its own, so
+// that it never queues behind, or is recovered after, the tables that need it.
+type Lane uint8
+
+// The lanes of every table server.
+const (
+	DataLane Lane = iota
+	CatalogLane
+	Lanes = 2
+)
+
+// Lane returns the lane that carries the table's writes.
+func (t Table) Lane() Lane {
+	if t == Catalog {
+		return CatalogLane
+	}
+	return DataLane
+}
+
+// Log names one log.
+type Log struct {
+	Writer Incarnation
+	Lane   Lane
+}
+
+func (l Log) String() string { return fmt.Sprintf("%d.%d", l.Writer, l.Lane) }
+
+// Position counts the records of one log, from 1. Zero comes before them all.
+type Position uint64

@@ -1,0 +1,129 @@
+// Package schema describes tables: their families, when their cells expire, and
+// which writes they accept.
+package schema
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+)
+
+// MaxFamilies is Bigtable's limit for one table.
+const MaxFamilies = 100
+
+// Table is a table's definition.
+type Table struct {
+	ID        ids.Table
+	Name      string
+	Version   uint64 // Raised by every change.
+	Families  Families
+	Protected bool `json:",omitempty"` // Neither the table nor a family may be dropped.
+}
+
+// Family is a group of columns that expire by one rule.
+type Family struct {
+	Name string `cbor:"1,keyasint"`
+	// Born is the table's Version when the family was made. It tells a family
+	// from an earlier one of the same name, whose cells must not come back.
+	Born uint64 `cbor:"2,keyasint"`
+	Rule Rule   `cbor:"3,keyasint,omitzero" json:",omitzero"`
+}
+
+// Families is sorted by name, and never modified in place.
+type Families []Family
+
+// Find returns the family of that name, or nil.
+func (fs Families) Find(name []byte) *Family {
+	for i := range fs {
+		if fs[i].Name == string(name) {
+			return &fs[i]
+		}
+	}
+	return nil
+}
+
+// Equal reports whether the two lists define the same families.
+func (fs Families) Equal(other Families) bool {
+	return slices.EqualFunc(fs, other, func(a, b Family) bool {
+		return a.Name == b.Name && a.Born == b.Born && a.Rule.Equal(b.Rule)
+	})
+}
+
+var (
+	tableName  = regexp.MustCompile(`^[_a-zA-Z0-9][-_.a-zA-Z0-9]{0,127}$`)
+	familyName = regexp.MustCompile(`^[-_.a-zA-Z0-9]{1,64}$`)
+)
+
+// CheckTableName says what is wrong with name, if anything.
+func CheckTableName(name string) error {
+	if !tableName.MatchString(name) {
+		return errs.New(errs.Invalid,
+			"bad table name %q: use 1 to 128 letters, digits, '_', '-' or '.', and begin with neither of the last two", name)
+	}
+	return nil
+}
+
+// Op is what a Change does to a family.
+type Op uint8
+
+// The ways to change a family.
+const (
+	Create Op = iota + 1
+	Update
+	Drop
+)
+
+// Change is one step in altering a table.
+type Change struct {
+	Op     Op
+	Family string
+	Rule   Rule // For Create and Update.
+}
+
+// Alter returns the next version of t, with all the changes made in order.
+func (t Table) Alter(changes []Change) (Table, error) {
+	t.Version++
+	t.Families = slices.Clone(t.Families)
+	for _, c := range changes {
+		if err := t.apply(c); err != nil {
+			return Table{}, err
+		}
+	}
+	if len(t.Families) > MaxFamilies {
+		return Table{}, errs.New(errs.Invalid, "table %q would have %d families; the limit is %d",
+			t.Name, len(t.Families), MaxFamilies)
+	}
+	return t, nil
+}
+
+func (t *Table) apply(c Change) error {
+	if !familyName.MatchString(c.Family) {
+		return errs.New(errs.Invalid, "bad family name %q: use 1 to 64 letters, digits, '_', '-' or '.'", c.Family)
+	}
+	if err := c.Rule.check(0); err != nil {
+		return errs.New(errs.Invalid, "bad expiry rule for family %q: %w", c.Family, err)
+	}
+	i, found := slices.BinarySearchFunc(t.Families, c.Family, func(f Family, name string) int {
+		return strings.Compare(f.Name, name)
+	})
+	switch {
+	case c.Op == Create && found:
+		return errs.New(errs.Exists, "table %q already has a family %q", t.Name, c.Family)
+	case c.Op == Create:
+		t.Families = slices.Insert(t.Families, i, Family{Name: c.Family, Born: t.Version, Rule: c.Rule})
+	case c.Op != Update && c.Op != Drop:
+		return errs.New(errs.Invalid, "the change to family %q is none of create, update and drop", c.Family)
+	case !found:
+		return errs.New(errs.NotFound, "table %q has no family %q", t.Name, c.Family)
+	case c.Op == Update:
+		t.Families[i].Rule = c.Rule
+	case t.Protected:
+		return errs.New(errs.Precondition, "table %q is protected: lift its deletion protection to drop a family", t.Name)
+	default:
+		t.Families = slices.Delete(t.Families, i, i+1)
+	}
+	return nil
+}
