@@ -1,0 +1,203 @@
+// Package block stores a run of cells by column. The one format serves as a
+// client's write batch, a log record, a block of a sorted file and an answer.
+//
+// Each column of each block picks its own encoding from what it holds, knowing
+// nothing of what the bytes mean. docs/formats/block.md describes the result.
+package block
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"github.com/terntables/tern/internal/cell"
+)
+
+// A block over either limit can be built and encoded, but Open refuses it.
+const (
+	// MaxBytes bounds Size. It leaves room for the largest write to one row.
+	MaxBytes = 300 << 20
+	// MaxCells bounds Len, and with it the memory that Size does not count.
+	MaxCells = 1 << 22
+)
+
+const timestampBytes = 8
+
+// Block is a list of cells in any order. The zero value is an empty block.
+// A Block keeps its memory when reused, and is not safe for concurrent use,
+// except that any number of goroutines may call Row and Cell on a loaded one.
+type Block struct {
+	count int
+	size  int
+
+	rows, families, qualifiers, values column
+	timestamps                         column // Little-endian.
+	kinds                              column
+
+	missing missing // Which of the columns above are still to be decoded.
+
+	// Set by Open, and dropped by any change to the cells.
+	encoded []byte
+	rest    []byte  // The part of encoded that holds the missing columns.
+	summary Summary // As the header declares it; Load checks it.
+}
+
+type missing uint8
+
+const (
+	missingNothing missing = iota
+	missingAllButRows
+	missingAll
+)
+
+// Summary is what can be known of a block without decoding it.
+type Summary struct {
+	// The timestamps of the puts. If there are none, MinTimestamp is
+	// math.MaxInt64 and MaxTimestamp is math.MinInt64.
+	MinTimestamp, MaxTimestamp int64
+
+	Deletes  bool // Some cell is not a Put.
+	Versions bool // Two adjacent cells share row, family and qualifier.
+}
+
+// Span is the cells From <= i < To of a block. It is never empty, and the block
+// has at least its rows loaded.
+type Span struct {
+	Block    *Block
+	From, To int
+}
+
+// Cursor yields cells in scan order: rows ascending, or descending if reversed,
+// and within a row always in the order of cell.CompareInRow. A row may continue
+// over any number of spans.
+type Cursor interface {
+	// Next returns io.EOF at the end. The span is valid until the next call.
+	Next() (Span, error)
+	Close()
+}
+
+func (b *Block) columns() [6]*column {
+	return [...]*column{&b.rows, &b.families, &b.qualifiers, &b.values, &b.timestamps, &b.kinds}
+}
+
+// Reset empties the block.
+func (b *Block) Reset() {
+	for _, c := range b.columns() {
+		c.reset()
+	}
+	b.count, b.size, b.missing = 0, 0, missingNothing
+	b.encoded, b.rest = nil, nil
+}
+
+// Len returns the number of cells.
+func (b *Block) Len() int { return b.count }
+
+// Size returns the sum of the cells' sizes. After Open it is what the header
+// declares, and loading fails rather than decode more.
+func (b *Block) Size() int { return b.size }
+
+// Encoded returns what Open was given, or nil if the block was built or has
+// been changed in memory.
+func (b *Block) Encoded() []byte { return b.encoded }
+
+// Row returns the key of cell i. It needs LoadRows. Like the slices of a cell,
+// the key is read-only, and valid until Reset or Open.
+func (b *Block) Row(i int) []byte { return b.rows.at(i) }
+
+// Cell sets c to cell i. It needs Load.
+func (b *Block) Cell(i int, c *cell.Cell) {
+	c.Row = b.rows.at(i)
+	c.Family = b.families.at(i)
+	c.Qualifier = b.qualifiers.at(i)
+	c.Value = b.values.at(i)
+	c.Timestamp = b.timestamp(i)
+	c.Kind = b.kind(i)
+}
+
+func (b *Block) timestamp(i int) int64 {
+	return int64(binary.LittleEndian.Uint64(b.timestamps.data[i*b.timestamps.stride:]))
+}
+
+func (b *Block) kind(i int) cell.Kind { return cell.Kind(b.kinds.data[i*b.kinds.stride]) }
+
+// Add appends a copy of c. An opened block needs Load first.
+func (b *Block) Add(c *cell.Cell) {
+	b.change()
+	var timestamp [timestampBytes]byte
+	binary.LittleEndian.PutUint64(timestamp[:], uint64(c.Timestamp))
+	b.rows.add(c.Row)
+	b.families.add(c.Family)
+	b.qualifiers.add(c.Qualifier)
+	b.values.add(c.Value)
+	b.timestamps.add(timestamp[:])
+	b.kinds.add([]byte{byte(c.Kind)})
+	b.count++
+	b.size += c.Size()
+}
+
+// AddSpan appends a copy of the cells of another block, which needs Load.
+func (b *Block) AddSpan(s Span) {
+	b.change()
+	s.Block.mustBeLoaded()
+	from := s.Block.columns()
+	for i, c := range b.columns() {
+		c.addRange(from[i], s.From, s.To)
+	}
+	b.count += s.To - s.From
+	b.size = b.measure()
+}
+
+// SetTimestamp changes the timestamp of cell i. It needs Load.
+func (b *Block) SetTimestamp(i int, ts int64) {
+	b.change()
+	b.timestamps.spread()
+	binary.LittleEndian.PutUint64(b.timestamps.at(i), uint64(ts))
+}
+
+func (b *Block) change() {
+	b.mustBeLoaded()
+	if b.encoded != nil {
+		b.encoded, b.rest = nil, nil
+	}
+}
+
+func (b *Block) mustBeLoaded() {
+	if b.missing != missingNothing {
+		panic("block: used before Load")
+	}
+}
+
+func (b *Block) measure() int {
+	return b.rows.size() + b.families.size() + b.qualifiers.size() + b.values.size() + b.timestamps.size()
+}
+
+// Summary needs no Load. What it says of a block from an untrusted sender is
+// only a claim until Load has succeeded.
+func (b *Block) Summary() Summary {
+	if b.encoded != nil {
+		return b.summary
+	}
+	return b.summarize()
+}
+
+func (b *Block) summarize() Summary {
+	least, most, deletes := int64(math.MaxInt64), int64(math.MinInt64), false
+	for i := range b.count {
+		if b.kind(i) != cell.Put {
+			deletes = true
+			continue
+		}
+		ts := b.timestamp(i)
+		least, most = min(least, ts), max(most, ts)
+	}
+	return Summary{MinTimestamp: least, MaxTimestamp: most, Deletes: deletes, Versions: b.hasVersions()}
+}
+
+func (b *Block) hasVersions() bool {
+	for i := b.rows.nextRepeat(1); i < b.count; i = b.rows.nextRepeat(i + 1) {
+		if bytes.Equal(b.qualifiers.at(i), b.qualifiers.at(i-1)) && bytes.Equal(b.families.at(i), b.families.at(i-1)) {
+			return true
+		}
+	}
+	return false
+}

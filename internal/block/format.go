@@ -1,0 +1,195 @@
+package block
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/errs"
+)
+
+// Effort says how hard Encode tries. Decoding does not need to be told.
+type Effort uint8
+
+const (
+	// Raw does not compress.
+	Raw Effort = iota
+	// Fast is for bytes that are soon gone: batches and answers.
+	Fast
+	// Small is for files.
+	Small
+)
+
+const (
+	version       = 1
+	checksumBytes = 4
+)
+
+// The flags of the header.
+const (
+	flagDeletes = 1 << iota
+	flagVersions
+	flagPuts
+	knownFlags = 1<<iota - 1
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func (s Summary) hasPuts() bool { return s.MinTimestamp <= s.MaxTimestamp }
+
+// impliesTimestamps reports whether the column can be left out.
+func (s Summary) impliesTimestamps() bool { return !s.Deletes && s.MinTimestamp == s.MaxTimestamp }
+
+// Encode appends the block to dst. An opened block that is not fully loaded is
+// appended as it came.
+func (b *Block) Encode(dst []byte, e Effort) []byte {
+	if b.missing != missingNothing {
+		return append(dst, b.encoded...)
+	}
+	start := len(dst)
+	summary := b.Summary()
+	dst = b.appendHeader(dst, summary)
+	if b.count > 0 {
+		dst = b.appendColumns(dst, summary, e)
+	}
+	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
+}
+
+func (b *Block) appendHeader(dst []byte, s Summary) []byte {
+	var flags byte
+	if s.Deletes {
+		flags |= flagDeletes
+	}
+	if s.Versions {
+		flags |= flagVersions
+	}
+	if s.hasPuts() {
+		flags |= flagPuts
+	}
+	dst = append(dst, version, flags)
+	dst = appendInt(appendInt(dst, b.count), b.size)
+	if s.hasPuts() {
+		dst = binary.AppendVarint(dst, s.MinTimestamp)
+		dst = binary.AppendUvarint(dst, uint64(s.MaxTimestamp-s.MinTimestamp))
+	}
+	return dst
+}
+
+func (b *Block) appendColumns(dst []byte, s Summary, effort Effort) []byte {
+	e := newEncoder(effort)
+	defer e.release()
+	dst = e.keys(dst, &b.rows)
+	dst = e.cells(dst, &b.families, &b.qualifiers, &b.values)
+	if !s.impliesTimestamps() {
+		dst = e.repeating(dst, &b.timestamps)
+	}
+	if s.Deletes {
+		dst = e.column(dst, &b.kinds)
+	}
+	return dst
+}
+
+// Verify checks the checksum of an encoded block, and nothing else.
+func Verify(encoded []byte) error {
+	end := len(encoded) - checksumBytes
+	if end < 0 || crc32.Checksum(encoded[:end], castagnoli) != binary.LittleEndian.Uint32(encoded[end:]) {
+		return errs.New(errs.Corrupt, "block of %d bytes fails its checksum", len(encoded))
+	}
+	return nil
+}
+
+// Open checks the checksum of an encoded block and reads its header. It keeps
+// encoded, and never writes to it. On an error the block is left empty.
+func (b *Block) Open(encoded []byte) error {
+	b.Reset()
+	if err := Verify(encoded); err != nil {
+		return err
+	}
+	r := reader{rest: encoded[:len(encoded)-checksumBytes]}
+	if v := r.byte(); v != version {
+		return errs.New(errs.Corrupt, "block has format version %d, and this program knows only %d", v, version)
+	}
+	flags := r.byte()
+	count, size := r.int(MaxCells), r.int(MaxBytes)
+	s := Summary{math.MaxInt64, math.MinInt64, flags&flagDeletes != 0, flags&flagVersions != 0}
+	if flags&flagPuts != 0 {
+		s.MinTimestamp = r.varint()
+		s.MaxTimestamp = s.MinTimestamp + int64(r.uvarint())
+	}
+	if r.failed || flags&^knownFlags != 0 || size < count*timestampBytes {
+		return errs.New(errs.Corrupt, "block header is malformed, or declares over %d cells or %d bytes", MaxCells, MaxBytes)
+	}
+	b.count, b.size, b.summary = count, size, s
+	b.encoded, b.rest, b.missing = encoded, r.rest, missingAll
+	return nil
+}
+
+// LoadRows decodes the row keys, unless that has been done.
+func (b *Block) LoadRows() error {
+	if b.missing != missingAll {
+		return nil
+	}
+	d := newDecoder(b.rest)
+	defer d.release()
+	if b.count > 0 {
+		d.column(&b.rows, b.count, b.size-b.count*timestampBytes)
+	}
+	if d.failed {
+		return errs.New(errs.Corrupt, "block has malformed row keys")
+	}
+	b.rest, b.missing = d.rest, missingAllButRows
+	return nil
+}
+
+// Load decodes whatever has not been decoded, and checks it against the header.
+// The cells' kinds are then known to be valid; the rest is as the sender chose.
+func (b *Block) Load() error {
+	if err := b.LoadRows(); err != nil || b.missing == missingNothing {
+		return err
+	}
+	d := newDecoder(b.rest)
+	defer d.release()
+	if b.count > 0 {
+		b.loadColumns(d)
+	}
+	if d.failed || len(d.rest) > 0 {
+		return errs.New(errs.Corrupt, "block has malformed cells")
+	}
+	if b.measure() != b.size || b.summarize() != b.summary {
+		return errs.New(errs.Corrupt, "block does not hold what its header declares")
+	}
+	b.missing = missingNothing
+	return nil
+}
+
+func (b *Block) loadColumns(d *decoder) {
+	room := b.size - b.count*timestampBytes - b.rows.size()
+	for _, c := range [...]*column{&b.families, &b.qualifiers, &b.values} {
+		room -= d.column(c, b.count, room)
+	}
+	if b.summary.impliesTimestamps() {
+		var timestamp [timestampBytes]byte
+		binary.LittleEndian.PutUint64(timestamp[:], uint64(b.summary.MinTimestamp))
+		b.timestamps.setConstant(timestamp[:], b.count)
+	} else {
+		d.column(&b.timestamps, b.count, b.count*timestampBytes)
+	}
+	if b.summary.Deletes {
+		d.column(&b.kinds, b.count, b.count)
+	} else {
+		b.kinds.setConstant([]byte{byte(cell.Put)}, b.count)
+	}
+	d.require(b.timestamps.width == timestampBytes && b.kinds.width == 1)
+	for _, kind := range b.kinds.data {
+		d.require(cell.Kind(kind) <= cell.Labelled)
+	}
+}
+
+// Decode is Open and then Load.
+func (b *Block) Decode(encoded []byte) error {
+	if err := b.Open(encoded); err != nil {
+		return err
+	}
+	return b.Load()
+}
