@@ -1,0 +1,34 @@
+// Package codec turns messages and catalog rows into bytes and back, as CBOR.
+package codec
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+const (
+	maxNesting  = 64      // A row filter may be 20 deep, at up to three levels each.
+	maxElements = 1 << 20 // Of one array or map.
+)
+
+var decoding = must(cbor.DecOptions{
+	MaxNestedLevels:  maxNesting,
+	MaxArrayElements: maxElements,
+	MaxMapPairs:      maxElements,
+	UTF8:             cbor.UTF8DecodeInvalid, // Error messages quote what clients sent.
+}.DecMode())
+
+// Marshal encodes v. Equal values without maps in them give equal bytes. It
+// panics if v's type cannot be encoded, which no input can cause.
+func Marshal(v any) []byte { return must(cbor.Marshal(v)) }
+
+// Unmarshal decodes data into v, which then shares no memory with data.
+func Unmarshal(data []byte, v any) error { return decoding.Unmarshal(data, v) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("codec: %v", err))
+	}
+	return v
+}

@@ -1,0 +1,169 @@
+// Package etcd implements kv.Store over an etcd cluster, and runs a member of
+// one inside this process. No other package imports etcd.
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	grpcbackoff "google.golang.org/grpc/backoff"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/kv"
+)
+
+// callTimeout outlasts an election, and ends a call to a member that is frozen.
+const callTimeout = 3 * time.Second
+
+// Client is a kv.Store.
+type Client struct{ etcd *clientv3.Client }
+
+// Dial returns a client of the members at the given host:port addresses. It
+// does not wait for them.
+func Dial(endpoints []string) (*Client, error) {
+	// gRPC's own delays, from a second up to two minutes, would hold up a node
+	// that starts a moment before the masters, or outlives them.
+	reconnect := grpc.WithConnectParams(grpc.ConnectParams{
+		Backoff:           grpcbackoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.2, Jitter: 0.2, MaxDelay: time.Second},
+		MinConnectTimeout: callTimeout,
+	})
+	c, err := clientv3.New(clientv3.Config{
+		Endpoints:            endpoints,
+		DialKeepAliveTime:    10 * time.Second, // The least that gRPC allows.
+		DialKeepAliveTimeout: callTimeout,
+		DialOptions:          []grpc.DialOption{reconnect},
+		Logger:               zap.NewNop(),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("etcd at %v: %w", endpoints, err)
+	}
+	return &Client{c}, nil
+}
+
+// Close ends all calls and watches.
+func (c *Client) Close() { _ = c.etcd.Close() }
+
+// Get implements kv.Store.
+func (c *Client) Get(ctx context.Context, key string) (kv.Entry, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reply, err := c.etcd.Get(ctx, key)
+	if err != nil || len(reply.Kvs) == 0 {
+		return kv.Entry{Key: key}, failed(err)
+	}
+	return entry(reply.Kvs[0]), nil
+}
+
+// List implements kv.Store.
+func (c *Client) List(ctx context.Context, prefix string) ([]kv.Entry, kv.Revision, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reply, err := c.etcd.Get(ctx, prefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, 0, failed(err)
+	}
+	entries := make([]kv.Entry, len(reply.Kvs))
+	for i, pair := range reply.Kvs {
+		entries[i] = entry(pair)
+	}
+	return entries, kv.Revision(reply.Header.Revision), nil
+}
+
+// Txn implements kv.Store.
+func (c *Client) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.Op) (kv.Revision, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var ifs []clientv3.Cmp
+	for _, cond := range conditions {
+		ifs = append(ifs, clientv3.Compare(clientv3.ModRevision(cond.Key), "=", int64(cond.Revision)))
+	}
+	var thens []clientv3.Op
+	for _, op := range ops {
+		switch {
+		case op.Value != nil:
+			thens = append(thens, clientv3.OpPut(op.Key, string(op.Value), clientv3.WithLease(clientv3.LeaseID(op.Lease))))
+		case op.Prefix:
+			thens = append(thens, clientv3.OpDelete(op.Key, clientv3.WithPrefix()))
+		default:
+			thens = append(thens, clientv3.OpDelete(op.Key))
+		}
+	}
+	reply, err := c.etcd.Txn(ctx).If(ifs...).Then(thens...).Commit()
+	if err != nil || !reply.Succeeded {
+		return 0, failed(err)
+	}
+	return kv.Revision(reply.Header.Revision), nil
+}
+
+// Watch implements kv.Store.
+func (c *Client) Watch(ctx context.Context, prefix string, after kv.Revision) iter.Seq[[]kv.Entry] {
+	return func(yield func([]kv.Entry) bool) {
+		// A member that is cut off from its leader would leave the watch silent.
+		ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+		defer cancel()
+		for reply := range c.etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(int64(after)+1)) {
+			changes := make([]kv.Entry, len(reply.Events))
+			for i, event := range reply.Events {
+				if changes[i] = entry(event.Kv); event.Type == clientv3.EventTypeDelete {
+					changes[i].Revision = 0
+				}
+			}
+			if reply.Err() != nil || !yield(changes) {
+				return
+			}
+		}
+	}
+}
+
+// Grant implements kv.Store.
+func (c *Client) Grant(ctx context.Context, ttl time.Duration) (kv.Lease, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reply, err := c.etcd.Grant(ctx, int64(math.Ceil(ttl.Seconds())))
+	if err != nil {
+		return 0, failed(err)
+	}
+	return kv.Lease(reply.ID), nil
+}
+
+// Renew implements kv.Store.
+func (c *Client) Renew(ctx context.Context, lease kv.Lease) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := c.etcd.KeepAliveOnce(ctx, clientv3.LeaseID(lease))
+	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		return errs.New(errs.NotFound, "the lease has expired or was revoked")
+	}
+	return failed(err)
+}
+
+// Revoke implements kv.Store.
+func (c *Client) Revoke(ctx context.Context, lease kv.Lease) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := c.etcd.Revoke(ctx, clientv3.LeaseID(lease))
+	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		return nil
+	}
+	return failed(err)
+}
+
+func entry(pair *mvccpb.KeyValue) kv.Entry {
+	return kv.Entry{Key: string(pair.Key), Value: pair.Value, Revision: kv.Revision(pair.ModRevision)}
+}
+
+func failed(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("etcd: %w", err)
+}

@@ -1,0 +1,59 @@
+// Package kv is the seam to the cluster's only consensus: a small, linearizable
+// store with transactions, leases and watches. Package etcd is the real one.
+package kv
+
+import (
+	"context"
+	"iter"
+	"time"
+)
+
+// Revision counts the store's changes.
+type Revision int64
+
+// Lease keeps keys alive for as long as it is renewed.
+type Lease int64
+
+// Entry is a key with its value.
+type Entry struct {
+	Key      string
+	Value    []byte
+	Revision Revision // Of the last change to the key; zero if it is absent.
+}
+
+// Unchanged is a condition: the key's Entry has this Revision.
+type Unchanged struct {
+	Key      string
+	Revision Revision
+}
+
+// Op is one change in a transaction. A nil Value deletes.
+type Op struct {
+	Key    string
+	Value  []byte
+	Lease  Lease // For a put: the key goes when this does.
+	Prefix bool  // For a delete: also every key that begins with Key.
+}
+
+// MaxOps is the most conditions, and the most ops, in one transaction.
+const MaxOps = 128
+
+// Store is safe for concurrent use. Every call gives up after a few seconds,
+// and an error from Txn leaves its outcome unknown.
+type Store interface {
+	Get(ctx context.Context, key string) (Entry, error)
+	// List returns the entries under a prefix, in key order, as of a revision.
+	List(ctx context.Context, prefix string) ([]Entry, Revision, error)
+	// Txn applies the ops if all conditions hold, and returns the revision that
+	// it made. If they do not hold, it returns zero.
+	Txn(ctx context.Context, conditions []Unchanged, ops ...Op) (Revision, error)
+	// Watch yields the changes under a prefix after a revision, whole
+	// transactions at a time. It ends when ctx does or when it loses its place.
+	Watch(ctx context.Context, prefix string, after Revision) iter.Seq[[]Entry]
+
+	Grant(ctx context.Context, ttl time.Duration) (Lease, error)
+	// Renew fails with errs.NotFound if the lease is gone.
+	Renew(ctx context.Context, lease Lease) error
+	// Revoke succeeds if the lease is already gone.
+	Revoke(ctx context.Context, lease Lease) error
+}

@@ -1,0 +1,94 @@
+package registry
+
+import (
+	"context"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/kv"
+)
+
+const (
+	leaderKey  = root + "leader"
+	horizonKey = root + "horizon"
+)
+
+// Leader is the master in charge.
+type Leader struct {
+	Name  string
+	Addr  string
+	Lease kv.Lease
+}
+
+// Term is one master's time in charge. Its writes succeed only while it lasts.
+type Term struct {
+	*Registry
+	lasts kv.Unchanged
+}
+
+// Campaign waits until no other master leads, and begins a term that lasts as
+// long as the lease. After an error, release the lease: it may hold the post.
+func (r *Registry) Campaign(ctx context.Context, lease *Lease, name, addr string) (*Term, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	leaders, err := r.MirrorLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	claim := lease.put(leaderKey, Leader{Name: name, Addr: addr, Lease: lease.id})
+	for {
+		current, changed := leaders.Get()
+		if len(current) == 0 {
+			revision, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: leaderKey}}, claim)
+			if err != nil {
+				return nil, err
+			}
+			if revision != 0 {
+				return &Term{r, kv.Unchanged{Key: leaderKey, Revision: revision}}, nil
+			}
+		} else if current[0].Addr == addr {
+			// That was this master before it restarted.
+			if err := r.kv.Revoke(ctx, current[0].Lease); err != nil {
+				return nil, err
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// MirrorLeader follows the leader: there is one or none.
+func (r *Registry) MirrorLeader(ctx context.Context) (*Mirror[Leader], error) {
+	return mirror[Leader](ctx, r, leaderKey)
+}
+
+// commit fails with errs.Precondition if the term or a condition no longer holds.
+func (t *Term) commit(ctx context.Context, conditions []kv.Unchanged, ops ...kv.Op) error {
+	revision, err := t.kv.Txn(ctx, append([]kv.Unchanged{t.lasts}, conditions...), ops...)
+	if err == nil && revision == 0 {
+		err = errs.New(errs.Precondition, "this master no longer leads, or the record was changed meanwhile")
+	}
+	return err
+}
+
+// Horizon returns the time, in microseconds, against which ages are judged.
+func (r *Registry) Horizon(ctx context.Context) (int64, error) {
+	horizon, _, err := get[int64](ctx, r, horizonKey)
+	return horizon, err
+}
+
+// MirrorHorizon follows Horizon: there is one or none.
+func (r *Registry) MirrorHorizon(ctx context.Context) (*Mirror[int64], error) {
+	return mirror[int64](ctx, r, horizonKey)
+}
+
+// AdvanceHorizon publishes a horizon, unless a later one has been.
+func (t *Term) AdvanceHorizon(ctx context.Context, horizon int64) error {
+	old, revision, err := get[int64](ctx, t.Registry, horizonKey)
+	if err != nil || old >= horizon {
+		return err
+	}
+	return t.commit(ctx, []kv.Unchanged{{Key: horizonKey, Revision: revision}}, put(horizonKey, horizon))
+}

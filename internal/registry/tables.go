@@ -1,0 +1,70 @@
+package registry
+
+import (
+	"context"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/schema"
+)
+
+const tablesPrefix = root + "tables/"
+
+// Stage says how far a table's catalog rows can be trusted.
+type Stage string
+
+const (
+	// Creating has only some of its rows. If its creator dies, it is dropped.
+	Creating Stage = "creating"
+	// Ready has rows that cover every key. Clients see no other stage.
+	Ready Stage = "ready"
+	// Dropping is losing its rows.
+	Dropping Stage = "dropping"
+)
+
+// Table is the record of a table.
+type Table struct {
+	schema.Table
+	Stage Stage
+
+	revision kv.Revision // At which it was read; zero for a new table.
+}
+
+// Table returns the table of that name, in any stage, or else errs.NotFound.
+func (r *Registry) Table(ctx context.Context, name string) (Table, error) {
+	t, revision, err := get[Table](ctx, r, tablesPrefix+name)
+	if err == nil && revision == 0 {
+		err = NoTable(name)
+	}
+	t.revision = revision
+	return t, err
+}
+
+// NoTable is the error for a table that does not exist.
+func NoTable(name string) error {
+	return errs.New(errs.NotFound, "there is no table %.128q: create it, or list the tables to check the name", name)
+}
+
+// Tables returns the tables in every stage, in order of name.
+func (r *Registry) Tables(ctx context.Context) ([]Table, error) {
+	return list[Table](ctx, r, tablesPrefix)
+}
+
+// NewTableID returns an ID that no table has had.
+func (t *Term) NewTableID(ctx context.Context) (ids.Table, error) {
+	id, err := t.nextID(ctx)
+	return ids.Table(id), err
+}
+
+// PutTable records a new table, or one that is unchanged since Table returned it.
+func (t *Term) PutTable(ctx context.Context, table Table) error {
+	key := tablesPrefix + table.Name
+	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: table.revision}}, put(key, table))
+}
+
+// DeleteTable removes a record that is unchanged since Table returned it.
+func (t *Term) DeleteTable(ctx context.Context, table Table) error {
+	key := tablesPrefix + table.Name
+	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: table.revision}}, kv.Op{Key: key})
+}

@@ -1,0 +1,75 @@
+package rpc
+
+import (
+	"context"
+	"io"
+
+	"github.com/terntables/tern/internal/codec"
+	"github.com/terntables/tern/internal/errs"
+)
+
+// None is the request or the reply of a method that needs none.
+type None struct{}
+
+// Method names a call with one request and one reply.
+type Method[Request, Reply any] string
+
+// Call makes the call. The error is the handler's, with its kind; or Unreachable
+// if the request was not sent; or Unknown if no answer came.
+func (m Method[Request, Reply]) Call(ctx context.Context, pool *Pool, addr string, request *Request) (*Reply, error) {
+	call, err := pool.open(ctx, addr, string(m), request)
+	if err != nil {
+		return nil, err
+	}
+	defer call.Close()
+	reply := new(Reply)
+	if err := call.RecvValue(reply); err == io.EOF {
+		return nil, errs.New(errs.Unknown, "%s ended %s without a reply", addr, string(m))
+	} else if err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+// Handle has s answer the method with f. A nil reply stands for an empty one.
+func (m Method[Request, Reply]) Handle(s *Server, f func(context.Context, *Request) (*Reply, error)) {
+	s.register(string(m), func(ctx context.Context, payload []byte, _ *Peer) ([]byte, error) {
+		request, err := parse[Request](string(m), payload)
+		if err != nil {
+			return nil, err
+		}
+		reply, err := f(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return codec.Marshal(reply), nil
+	})
+}
+
+// Stream names a call with one request, followed by any number of messages in
+// either direction.
+type Stream[Request any] string
+
+// Open begins the call. If it fails, the request was not sent.
+func (m Stream[Request]) Open(ctx context.Context, pool *Pool, addr string, request *Request) (*Call, error) {
+	return pool.open(ctx, addr, string(m), request)
+}
+
+// Handle has s answer the stream with f.
+func (m Stream[Request]) Handle(s *Server, f func(context.Context, *Request, *Peer) error) {
+	s.register(string(m), func(ctx context.Context, payload []byte, peer *Peer) ([]byte, error) {
+		request, err := parse[Request](string(m), payload)
+		if err == nil {
+			err = f(ctx, request, peer)
+		}
+		return peer.last, err
+	})
+}
+
+func parse[Request any](method string, payload []byte) (*Request, error) {
+	request := new(Request)
+	if err := codec.Unmarshal(payload, request); err != nil {
+		return nil, errs.New(errs.Invalid, "malformed %s request: %w; check that both ends run the same version", method, err)
+	}
+	return request, nil
+}
