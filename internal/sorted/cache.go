@@ -1,0 +1,67 @@
+package sorted
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/ids"
+)
+
+// Source is where sorted files are kept.
+type Source interface {
+	// ReadAt fills p from one copy of a file. If verify fails it tries another.
+	ReadAt(ctx context.Context, f ids.File, off int64, p []byte, verify func([]byte) error) error
+}
+
+// Cache reads sections, and keeps the pieces that are most in demand. Blocks are
+// kept encoded. It is safe for concurrent use, and needs no closing.
+//
+// Files never change and their names are never reused, so nothing is ever
+// invalidated: the pieces of a deleted file are pushed out like any others.
+type Cache struct {
+	src     Source
+	pieces  *otter.Cache[pieceKey, piece]
+	decoded sync.Pool // Of *block.Block, lent to cursors.
+}
+
+// pieceKey names a piece by where it ends in its file. It has no padding, which
+// lets it be hashed as plain memory.
+type pieceKey struct {
+	volume, writer, seq uint64
+	end                 int64
+}
+
+// piece has one field set. What it refers to is never written again.
+type piece struct {
+	bytes  []byte // A block or a filter, with its checksum.
+	index  index
+	footer *footer
+}
+
+// pieceOverheadBytes is about what the cache spends on keeping track of a piece.
+const pieceOverheadBytes = 192
+
+func weigh(_ pieceKey, p piece) uint32 {
+	n := pieceOverheadBytes + cap(p.bytes) + p.index.memoryBytes()
+	if p.footer != nil {
+		n += p.footer.memoryBytes()
+	}
+	return uint32(min(n, math.MaxUint32))
+}
+
+// NewCache returns a Cache that holds about the given number of bytes at most.
+func NewCache(src Source, bytes int64) *Cache {
+	return &Cache{
+		src: src,
+		pieces: otter.Must(&otter.Options[pieceKey, piece]{
+			MaximumWeight: uint64(max(bytes, 1)),
+			Weigher:       weigh,
+			Executor:      func(evict func()) { evict() }, // No goroutines.
+		}),
+		decoded: sync.Pool{New: func() any { return new(block.Block) }},
+	}
+}

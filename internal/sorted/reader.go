@@ -1,0 +1,185 @@
+package sorted
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/errs"
+)
+
+// reader fetches the pieces of one section for one caller.
+//
+// It often reads more than the piece it needs, and keeps the latest read as its
+// window. Only the piece needed is verified at the time. The others are verified
+// when their turn comes, and one that fails is read again, this time from a copy
+// that passes. So damage to one piece never stands in the way of another.
+type reader struct {
+	ctx     context.Context
+	cache   *Cache
+	section Section
+	bulk    bool // Leave the cache alone.
+
+	window   []byte
+	windowAt extent
+}
+
+func (r *reader) key(at extent) pieceKey {
+	f := r.section.File
+	return pieceKey{uint64(f.Volume), uint64(f.Writer), f.Seq, r.section.Offset + at.to}
+}
+
+func (r *reader) cached(at extent) piece {
+	if r.bulk {
+		return piece{}
+	}
+	p, _ := r.cache.pieces.GetIfPresent(r.key(at))
+	return p
+}
+
+// isCached does not count as a use of the piece.
+func (r *reader) isCached(at extent) bool {
+	if r.bulk {
+		return false
+	}
+	_, ok := r.cache.pieces.GetEntryQuietly(r.key(at))
+	return ok
+}
+
+func (r *reader) keep(at extent, p piece) {
+	if !r.bulk {
+		r.cache.pieces.Set(r.key(at), p)
+	}
+}
+
+// keepBytes returns the bytes of a piece, apart from the rest of the window.
+func (r *reader) keepBytes(at extent, b []byte) []byte {
+	if !r.bulk && len(b) < len(r.window) {
+		b = bytes.Clone(b)
+	}
+	r.keep(at, piece{bytes: b})
+	return b
+}
+
+// read returns the verified bytes at want. If it has to go to the source, it
+// asks for all of around, which covers want.
+func (r *reader) read(want, around extent, verify func([]byte) error) ([]byte, error) {
+	cut := func(p []byte, at extent) []byte { return p[want.from-at.from : want.to-at.from : want.to-at.from] }
+	if r.windowAt.covers(want) {
+		if b := cut(r.window, r.windowAt); verify(b) == nil {
+			return b, nil
+		}
+	}
+	window := make([]byte, around.length())
+	err := r.cache.src.ReadAt(r.ctx, r.section.File, r.section.Offset+around.from, window, func(p []byte) error {
+		return verify(cut(p, around))
+	})
+	if err != nil {
+		return nil, r.explain(want, err)
+	}
+	r.window, r.windowAt = window, around
+	return cut(window, around), nil
+}
+
+func (r *reader) explain(at extent, err error) error {
+	start := r.section.Offset
+	return fmt.Errorf("sorted file %v, bytes %d to %d: %w", r.section.File, start+at.from, start+at.to, err)
+}
+
+func (r *reader) footer() (*footer, error) {
+	length := r.section.Length
+	tail := extent{max(0, length-tailBytes), length}
+	if f := r.cached(tail).footer; f != nil {
+		return f, nil
+	}
+	if length < trailerBytes {
+		return nil, r.explain(tail, errs.New(errs.Corrupt, "too short for a section"))
+	}
+	around := tail
+	if r.bulk && length <= bulkReadBytes {
+		around.from = 0
+	}
+	b, err := r.read(tail, around, verifyFooter)
+	if err != nil {
+		return nil, err
+	}
+	f, err := parseFooter(b, length)
+	if err != nil {
+		return nil, r.explain(tail, err)
+	}
+	r.keep(tail, piece{footer: f})
+	return f, nil
+}
+
+func (r *reader) partitions(f *footer) (index, error) {
+	return r.index(f.top, f.top, extent{0, f.top.from})
+}
+
+func (r *reader) blocks(partition *entry) (index, error) {
+	around := partition.index()
+	if r.bulk && partition.length() <= bulkReadBytes {
+		around = partition.extent
+	}
+	return r.index(partition.index(), around, partition.blocks())
+}
+
+func (r *reader) index(at, around, described extent) (index, error) {
+	if x := r.cached(at).index; x != nil {
+		return x, nil
+	}
+	b, err := r.read(at, around, verifySeal)
+	if err != nil {
+		return nil, err
+	}
+	x, err := parseIndex(b, described)
+	if err != nil {
+		return nil, r.explain(at, err)
+	}
+	r.keep(at, piece{index: x})
+	return x, nil
+}
+
+func (r *reader) filter(partition *entry) (filter, error) {
+	at := partition.filter()
+	if at.length() <= checksumBytes {
+		return nil, r.explain(at, errs.New(errs.Corrupt, "too short for a filter"))
+	}
+	b := r.cached(at).bytes
+	if b == nil {
+		var err error
+		// The index comes next, both in the file and if the filter says yes.
+		if b, err = r.read(at, extent{at.from, partition.to}, verifySeal); err != nil {
+			return nil, err
+		}
+		b = r.keepBytes(at, b)
+	}
+	return unseal(b), nil
+}
+
+// open opens the block of e in b, and loads its rows. It calls ahead to learn
+// what to ask for if it has to go to the source.
+func (r *reader) open(b *block.Block, e *entry, ahead func() extent) error {
+	encoded := r.cached(e.extent).bytes
+	var err error
+	if encoded == nil {
+		around := e.extent
+		if !r.windowAt.covers(around) {
+			around = ahead()
+		}
+		if encoded, err = r.read(e.extent, around, block.Verify); err != nil {
+			return err
+		}
+		encoded = r.keepBytes(e.extent, encoded)
+	}
+	if err = b.Open(encoded); err == nil {
+		err = b.LoadRows()
+	}
+	if err == nil && (b.Len() == 0 || !bytes.Equal(b.Row(0), e.first) || !bytes.Equal(b.Row(b.Len()-1), e.last)) {
+		err = errs.New(errs.Corrupt, "block does not hold the rows that the index says")
+	}
+	if err != nil {
+		return r.explain(e.extent, err)
+	}
+	return nil
+}

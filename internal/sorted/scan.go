@@ -1,0 +1,240 @@
+package sorted
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"sort"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/keys"
+)
+
+// How much a scan asks of the source at once, unless one block is bigger.
+const (
+	// A scan may be dropped after one row, so it starts small and grows.
+	firstReadBytes = 16 << 10
+	readGrowth     = 4
+	maxReadBytes   = 1 << 20
+
+	// A range this short is fetched whole: a second round trip would cost more.
+	shortRangeBytes = 128 << 10
+
+	// bulkReadBytes holds any partition that has no outsize cells.
+	bulkReadBytes = 4 << 20
+)
+
+// ScanOptions says how to scan.
+type ScanOptions struct {
+	Reverse bool
+	Bulk    bool       // For compaction: read far ahead, and leave the cache alone.
+	Stats   *ReadStats // If not nil, added to by Next, without a lock.
+}
+
+// ReadStats counts what scans have needed, from the cache or from the source.
+type ReadStats struct {
+	Sections int // Those from which any block was needed.
+	Blocks   int
+}
+
+// Scan returns a cursor over the cells of s whose rows are in r. Nothing is read
+// before its first Next. The blocks of its spans have only their rows loaded, and
+// what their Encoded returns stays valid for ever.
+func (c *Cache) Scan(ctx context.Context, s Section, r keys.Range, o ScanOptions) block.Cursor {
+	cur := &cursor{
+		reader:    reader{ctx: ctx, cache: c, section: s, bulk: o.Bulk},
+		rows:      r,
+		reverse:   o.Reverse && !r.IsSingle(),
+		stats:     o.Stats,
+		readBytes: firstReadBytes,
+	}
+	if o.Bulk {
+		cur.readBytes = bulkReadBytes
+	}
+	return cur
+}
+
+// cursor scans one section.
+//
+// Going forward it walks the blocks that overlap its range. In reverse it walks
+// them backwards, yielding a row at a time. A row that began in an earlier block
+// must still come out from its first cell, so the cursor walks forward over that
+// one row, and then starts a new backward walk from below it.
+type cursor struct {
+	reader
+	rows    keys.Range
+	reverse bool
+	stats   *ReadStats
+
+	err       error // What Next returns from now on.
+	top       index // Nil before the first Next.
+	walk      walk
+	readBytes int64 // The limit of the next read.
+
+	block    *block.Block // Nil until one is needed.
+	from, to int          // Its cells that are still to be yielded.
+}
+
+// walk is a pass in one direction over the blocks that overlap a range.
+type walk struct {
+	rows       keys.Range
+	backward   bool
+	partitions index // Those not yet entered.
+	blocks     index // Those of the present partition not yet opened.
+}
+
+// peek returns the entry of x that comes after i others on the way.
+func (w *walk) peek(x index, i int) *entry {
+	if w.backward {
+		return &x[len(x)-1-i]
+	}
+	return &x[i]
+}
+
+// take removes and returns the entry of x that comes next.
+func (w *walk) take(x *index) *entry {
+	e := w.peek(*x, 0)
+	if w.backward {
+		*x = (*x)[:len(*x)-1]
+	} else {
+		*x = (*x)[1:]
+	}
+	return e
+}
+
+// continuesInto reports whether a backward walk has more of row ahead of it.
+func (w *walk) continuesInto(row []byte) bool {
+	before := w.blocks
+	if len(before) == 0 {
+		before = w.partitions
+	}
+	return len(before) > 0 && bytes.Equal(w.peek(before, 0).last, row)
+}
+
+func (c *cursor) Next() (block.Span, error) {
+	for c.err == nil {
+		if c.from == c.to {
+			c.err = c.advance()
+			continue
+		}
+		s := block.Span{Block: c.block, From: c.from, To: c.to}
+		if c.walk.backward {
+			row := c.block.Row(s.To - 1)
+			for s.From = s.To - 1; s.From > c.from && bytes.Equal(c.block.Row(s.From-1), row); {
+				s.From--
+			}
+			if s.From == 0 && c.walk.continuesInto(row) {
+				c.startWalk(keys.Single(bytes.Clone(row)), false)
+				continue
+			}
+		}
+		c.to = s.From
+		return s, nil
+	}
+	return block.Span{}, c.err
+}
+
+func (c *cursor) Close() {
+	if c.block != nil {
+		c.block.Reset()
+		c.cache.decoded.Put(c.block)
+	}
+	c.block, c.window, c.err = nil, nil, io.ErrClosedPipe
+}
+
+func (c *cursor) startWalk(rows keys.Range, backward bool) {
+	c.walk = walk{rows: rows, backward: backward, partitions: c.top.overlapping(rows)}
+	c.from, c.to = 0, 0
+}
+
+// advance takes one step towards the next cells.
+func (c *cursor) advance() error {
+	w := &c.walk
+	switch {
+	case c.top == nil:
+		return c.start()
+	case len(w.blocks) > 0:
+		return c.openBlock()
+	case len(w.partitions) > 0:
+		return c.enterPartition()
+	case c.reverse && !w.backward:
+		below := keys.Range{Start: c.rows.Start, End: w.rows.Start}
+		if !below.Empty() {
+			c.startWalk(below, true)
+			return nil
+		}
+	}
+	return io.EOF
+}
+
+func (c *cursor) start() error {
+	if c.rows.Empty() {
+		return io.EOF
+	}
+	f, err := c.footer()
+	if err != nil {
+		return err
+	}
+	if f.tails.exclude(c.rows) {
+		return io.EOF
+	}
+	if c.top, err = c.partitions(f); err != nil {
+		return err
+	}
+	c.startWalk(c.rows, c.reverse)
+	return nil
+}
+
+func (c *cursor) enterPartition() error {
+	partition := c.walk.take(&c.walk.partitions)
+	if c.rows.IsSingle() {
+		f, err := c.filter(partition)
+		if err != nil || !f.mayContain(hashRow(c.rows.Start)) {
+			return err
+		}
+	}
+	blocks, err := c.blocks(partition)
+	c.walk.blocks = blocks.overlapping(c.walk.rows)
+	return err
+}
+
+func (c *cursor) openBlock() error {
+	if c.stats != nil {
+		c.stats.Blocks++
+		if c.block == nil {
+			c.stats.Sections++
+		}
+	}
+	if c.block == nil {
+		c.block = c.cache.decoded.Get().(*block.Block)
+	}
+	b, rows := c.block, c.walk.rows
+	e := c.walk.take(&c.walk.blocks)
+	if err := c.open(b, e, func() extent { return c.readAhead(e.extent) }); err != nil {
+		return err
+	}
+	c.from, c.to = 0, b.Len()
+	if !e.within(rows) {
+		c.from = sort.Search(c.to, func(i int) bool { return bytes.Compare(b.Row(i), rows.Start) >= 0 })
+		c.to = c.from + sort.Search(c.to-c.from, func(i int) bool { return !keys.Below(b.Row(c.from+i), rows.End) })
+	}
+	return nil
+}
+
+// readAhead extends at over the blocks that the walk needs next and lacks.
+func (c *cursor) readAhead(at extent) extent {
+	w := &c.walk
+	limit := c.readBytes
+	if n := len(w.blocks); n > 0 && len(w.rows.End) > 0 && at.join(w.peek(w.blocks, n-1).extent).length() <= shortRangeBytes {
+		limit = shortRangeBytes
+	}
+	c.readBytes = max(c.readBytes, min(c.readBytes*readGrowth, maxReadBytes))
+	for i := range w.blocks {
+		next := w.peek(w.blocks, i).extent
+		if at.join(next).length() > limit || c.isCached(next) {
+			break
+		}
+		at = at.join(next)
+	}
+	return at
+}

@@ -1,0 +1,202 @@
+package sorted
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/keys"
+)
+
+// The sizes of a block before compression: see shouldCut. A bigger block is
+// smaller for each row, but a point read has to decode all of it.
+const (
+	minBlockBytes    = 12 << 10
+	targetBlockBytes = 32 << 10
+	maxBlockBytes    = 48 << 10 // Exceeded only by a block of one cell.
+)
+
+// partitionBlocks keeps a partition's filter to some tens of kilobytes, which a
+// point read may have to fetch, and the top index to a 64th of all the entries.
+const partitionBlocks = 64
+
+// sameRow stands for the prefix that two cells of one row share.
+const sameRow = math.MaxInt
+
+// Writer writes one section. After an error, every call returns that error.
+type Writer struct {
+	w       io.Writer
+	err     error
+	written int64
+	stats   Stats
+	last    cell.Cell // The latest cell added, without its value.
+	tails   tailsBuilder
+	top     indexBuilder
+	buf     []byte
+
+	// The partition being written.
+	partitionStart int64
+	index          indexBuilder
+	hashes         []uint64
+
+	// The block being filled.
+	pending      block.Block
+	pendingBytes int
+	leastShared  int // The shortest prefix shared by two neighbours in it.
+}
+
+// NewWriter returns a Writer of a section that starts at w's present position.
+// It writes in pieces of a few kilobytes.
+func NewWriter(w io.Writer) *Writer {
+	return &Writer{w: w, stats: Stats{MinTimestamp: math.MaxInt64, MaxTimestamp: math.MinInt64}}
+}
+
+// Add appends cells, loading their block if need be. They must follow the ones
+// before in the order of cell.Compare, and no put may be repeated.
+func (w *Writer) Add(s block.Span) error {
+	if w.err == nil {
+		w.err = s.Block.Load()
+	}
+	if w.err != nil {
+		return w.err
+	}
+	var cells [2]cell.Cell
+	previous, uncopied := &w.last, s.From
+	for i := s.From; i < s.To; i++ {
+		c := &cells[i&1]
+		s.Block.Cell(i, c)
+		shared, ok := follows(c, previous)
+		if !ok {
+			w.err = errs.New(errs.Invalid, "cell of row %q is repeated or out of order after row %q", c.Row, previous.Row)
+			return w.err
+		}
+		if w.shouldCut(shared, c.Size()) {
+			w.pending.AddSpan(block.Span{Block: s.Block, From: uncopied, To: i})
+			uncopied = i
+			w.finishBlock()
+		}
+		w.note(c, previous, shared)
+		previous = c
+	}
+	w.pending.AddSpan(block.Span{Block: s.Block, From: uncopied, To: s.To})
+	w.remember(previous)
+	return w.err
+}
+
+// follows reports whether c may come after previous, and the length of the
+// prefix that their rows share.
+func follows(c, previous *cell.Cell) (shared int, ok bool) {
+	shared = keys.Shared(c.Row, previous.Row)
+	switch {
+	case shared < len(c.Row):
+		return shared, shared == len(previous.Row) || c.Row[shared] > previous.Row[shared]
+	case shared < len(previous.Row) || shared == 0:
+		return shared, false
+	}
+	order := cell.CompareInRow(previous, c)
+	return sameRow, order < 0 || order == 0 && c.Kind != cell.Put
+}
+
+// shouldCut reports whether the block should end before a cell. It looks for a
+// place where the keys change more than anywhere else in the block, such as from
+// one device to the next, and grows less choosy as the block fills. Blocks that
+// end there compress better, and leave gaps in the index for scans to fall into.
+func (w *Writer) shouldCut(shared, cellBytes int) bool {
+	switch {
+	case w.pendingBytes+cellBytes > maxBlockBytes:
+		return w.pendingBytes > 0
+	case w.pendingBytes >= targetBlockBytes:
+		return shared <= w.leastShared
+	default:
+		return w.pendingBytes >= minBlockBytes && shared < w.leastShared
+	}
+}
+
+// note records all that must be known of a cell apart from its bytes.
+func (w *Writer) note(c, previous *cell.Cell, shared int) {
+	if shared != sameRow {
+		w.tails.add(c.Row, previous.Row, shared)
+	}
+	if shared != sameRow || len(w.hashes) == 0 {
+		w.hashes = append(w.hashes, hashRow(c.Row))
+	}
+	w.leastShared = min(w.leastShared, shared)
+	if w.pendingBytes == 0 {
+		w.leastShared = sameRow
+	}
+	w.pendingBytes += c.Size()
+
+	s := &w.stats
+	s.Cells++
+	if c.Kind == cell.Put {
+		s.MinTimestamp, s.MaxTimestamp = min(s.MinTimestamp, c.Timestamp), max(s.MaxTimestamp, c.Timestamp)
+	} else {
+		s.Deletes++
+	}
+	if len(c.Family) > 0 && !bytes.Equal(c.Family, previous.Family) {
+		if i, found := slices.BinarySearch(s.Families, string(c.Family)); !found {
+			s.Families = slices.Insert(s.Families, i, string(c.Family))
+		}
+	}
+}
+
+func (w *Writer) remember(c *cell.Cell) {
+	w.last.Row = append(w.last.Row[:0], c.Row...)
+	w.last.Family = append(w.last.Family[:0], c.Family...)
+	w.last.Qualifier = append(w.last.Qualifier[:0], c.Qualifier...)
+	w.last.Timestamp, w.last.Kind = c.Timestamp, c.Kind
+}
+
+func (w *Writer) finishBlock() {
+	w.buf = w.pending.Encode(w.buf[:0], block.Small)
+	w.index.add(w.pending.Row(0), w.pending.Row(w.pending.Len()-1), w.write(w.buf), 0, 0)
+	w.pending.Reset()
+	w.pendingBytes = 0
+	if w.index.count == partitionBlocks {
+		w.finishPartition()
+	}
+}
+
+func (w *Writer) finishPartition() {
+	w.buf = seal(buildFilter(w.buf, w.hashes))
+	filterLength := w.write(w.buf)
+	indexLength := w.write(seal(w.index.encoded))
+	w.top.add(w.index.first, w.index.last, w.written-w.partitionStart, filterLength, indexLength)
+	w.index.reset()
+	w.partitionStart, w.hashes = w.written, w.hashes[:0]
+}
+
+// write returns the length of piece, and leaves any error in w.err.
+func (w *Writer) write(piece []byte) int64 {
+	if w.err == nil {
+		if _, err := w.w.Write(piece); err != nil {
+			w.err = fmt.Errorf("writing a sorted file: %w", err)
+		}
+	}
+	w.written += int64(len(piece))
+	return int64(len(piece))
+}
+
+// Finish completes the section, after which the Writer is of no further use.
+// If nothing was added, it writes nothing and returns a length of 0.
+func (w *Writer) Finish() (length int64, stats Stats, err error) {
+	if w.err != nil || w.stats.Cells == 0 {
+		return 0, Stats{}, w.err
+	}
+	w.finishBlock()
+	if w.index.count > 0 {
+		w.finishPartition()
+	}
+	topLength := w.write(seal(w.top.encoded))
+	w.write(appendFooter(w.buf[:0], topLength, w.tails.finish(w.last.Row)))
+	if w.err != nil {
+		return 0, Stats{}, w.err
+	}
+	w.stats.Range = keys.Range{Start: w.top.first, End: keys.After(w.top.last)}
+	return w.written, w.stats, nil
+}
