@@ -1,0 +1,105 @@
+package wire
+
+import (
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/schema"
+)
+
+// Calls to the leading master; the others say errs.NotServing. Each returns
+// when its work is done and every later read or write will see it.
+const (
+	CreateTable = rpc.Method[CreateTableRequest, schema.Table]("create-table")
+	AlterTable  = rpc.Method[AlterTableRequest, schema.Table]("alter-table")
+	DropTable   = rpc.Method[TableName, rpc.None]("drop-table")
+	ListTables  = rpc.Method[rpc.None, []schema.Table]("list-tables")
+	DropRows    = rpc.Method[DropRowsRequest, rpc.None]("drop-rows")
+	Flush       = rpc.Method[TableName, rpc.None]("flush")
+	Compact     = rpc.Method[TableName, rpc.None]("compact")
+	Split       = rpc.Method[TabletRequest, rpc.None]("split")
+	Move        = rpc.Method[TabletRequest, rpc.None]("move")
+	Merge       = rpc.Method[TabletRequest, rpc.None]("merge")
+	Check       = rpc.Method[rpc.None, CheckReply]("check")
+	GetStatus   = rpc.Method[rpc.None, Status]("status")
+)
+
+// CreateTableRequest makes a table with one more tablet than it has cuts.
+type CreateTableRequest struct {
+	Name      string
+	Families  []schema.Change
+	Cuts      [][]byte // In any order.
+	Protected bool
+}
+
+// AlterTableRequest makes all its changes or none.
+type AlterTableRequest struct {
+	Name      string
+	Changes   []schema.Change
+	Protected *bool // Nil leaves it as it is.
+}
+
+// DropRowsRequest deletes every row in a range, atomically within each tablet.
+type DropRowsRequest struct {
+	Name  string
+	Range keys.Range
+}
+
+// TabletRequest names the tablet that holds Key. Split cuts it at Key, Move
+// gives it to Server, and Merge joins it with its right neighbour.
+type TabletRequest struct {
+	Name   string
+	Key    []byte
+	Server string
+}
+
+// CheckReply says what is wrong with the cluster. Whatever can be repaired has
+// been queued for repair.
+type CheckReply struct {
+	Tables   int      `json:"tables"`
+	Tablets  int      `json:"tablets"`
+	Files    int      `json:"files"`
+	Problems []string `json:"problems"`
+}
+
+// Status is the leading master's view of the cluster.
+type Status struct {
+	Leader   string         `json:"leader"`
+	Tables   int            `json:"tables"`
+	Tablets  int            `json:"tablets"`
+	Unserved int            `json:"unserved_tablets"`
+	Servers  []ServerStatus `json:"servers"`
+	Stores   []StoreStatus  `json:"stores"`
+	Notes    []string       `json:"notes"` // What a person should know, if anything.
+}
+
+// ServerStatus is what a table server last reported.
+type ServerStatus struct {
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+	Load
+}
+
+// Load sums up the tablets of one server.
+type Load struct {
+	Tablets     int     `json:"tablets"`
+	WritesPerS  float64 `json:"writes_per_s"` // In rows.
+	ReadsPerS   float64 `json:"reads_per_s"`  // In calls.
+	StoredBytes int64   `json:"stored_bytes"` // In sorted files, of one copy.
+	BufferBytes int64   `json:"buffer_bytes"`
+	LogBytes    int64   `json:"log_bytes"`  // That a recovery would have to replay.
+	MostFiles   int     `json:"most_files"` // That one read could touch.
+	// DebtBytes is the input of the compactions that are running or due. It is
+	// zero when background merging is idle.
+	DebtBytes int64 `json:"debt_bytes"`
+	Flushing  bool  `json:"flushing"`
+}
+
+// StoreStatus is what a storage node last reported.
+type StoreStatus struct {
+	Name      string `json:"name"`
+	Domain    string `json:"domain"`
+	Addr      string `json:"addr"`
+	Up        bool   `json:"up"`
+	UsedBytes int64  `json:"used_bytes"`
+	FreeBytes int64  `json:"free_bytes"`
+}

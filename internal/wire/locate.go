@@ -1,0 +1,83 @@
+// Package wire is the native protocol between clients and the cluster: each
+// call with its messages and its meaning. Calls between nodes are elsewhere.
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/schema"
+)
+
+// Calls that tell a client where to go.
+const (
+	// GetDirectory is answered by every master and server.
+	GetDirectory = rpc.Method[rpc.None, Directory]("directory")
+	// Describe is answered by every master and server, and is never stale.
+	Describe = rpc.Method[TableName, schema.Table]("describe")
+	// Locate is answered by the owner of the catalog tablet that holds the
+	// request's CatalogKey (or, with Before, the keys just below it). It fails
+	// with errs.NotFound if the table has been dropped.
+	Locate = rpc.Method[LocateRequest, LocateReply]("locate")
+)
+
+// TableName is a request about a whole table.
+type TableName struct{ Name string }
+
+// Owner is the server that a tablet was last given to. It may have died since.
+// The zero Owner is nobody.
+type Owner struct {
+	_           struct{} `cbor:",toarray"`
+	Incarnation ids.Incarnation
+	Name        string
+	Addr        string
+}
+
+// Location says where a tablet is.
+type Location struct {
+	Table ids.Table  `cbor:"1,keyasint"`
+	Range keys.Range `cbor:"2,keyasint"`
+	// Epoch rises with every open, split and merge: of two locations that
+	// overlap, the one with the higher epoch is the newer.
+	Epoch uint64 `cbor:"3,keyasint"`
+	Owner Owner  `cbor:"4,keyasint"`
+	Bytes int64  `cbor:"5,keyasint,omitempty"` // In sorted files, of one copy.
+}
+
+// Directory is where every look-up starts. It may be a little stale.
+type Directory struct {
+	Catalog []Location // The catalog's own tablets, in key order; none at first.
+	Leader  string     // The leading master's address, if there is one.
+}
+
+// MaxLocations is the most that one LocateReply holds.
+const MaxLocations = 1024
+
+// LocateRequest asks for the tablet that holds Key.
+type LocateRequest struct {
+	Table ids.Table
+	Key   []byte
+	// Before asks instead for the tablet that holds the keys just below Key,
+	// which is then the end of a range: if empty, the end of the table.
+	Before bool
+	// Ahead asks for up to this many of the tablets that follow, too.
+	Ahead int
+}
+
+// CatalogKey returns the place in the catalog at which the look-up starts.
+func (r *LocateRequest) CatalogKey() []byte {
+	if r.Before && len(r.Key) == 0 {
+		return CatalogKey(r.Table+1, nil)
+	}
+	return CatalogKey(r.Table, r.Key)
+}
+
+// CatalogKey returns the key of the catalog row of a tablet that starts at start.
+func CatalogKey(table ids.Table, start []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(start)), uint64(table)), start...)
+}
+
+// LocateReply has the tablet asked for and then others, adjacent and ascending.
+type LocateReply struct{ Tablets []Location }
