@@ -1,0 +1,178 @@
+package filter
+
+import (
+	"bytes"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/errs"
+)
+
+// Program is a compiled Tree with the state of one scan. The nil Program lets
+// every cell through. After an error a Program is of no further use.
+//
+// Filters never touch the cells. They pass along a list of picks, each naming a
+// cell of the input, and only what is left at the end is copied. No filter can
+// change where a cell sorts, so merging two outputs is sorting picks by index.
+// Rows and columns are numbered as they arrive, which lets the filters that
+// count carry on from one span to the next without keeping any key.
+//
+// A Condition alone must see the end of a row before it can judge the start. A
+// program that has one holds the last row of each span until that row is over.
+type Program struct {
+	root   step
+	labels []string
+
+	wholeRows bool
+	held      block.Block // Part of one row, if wholeRows.
+
+	last  position
+	picks []pick
+	batch batch
+}
+
+// position is the last cell that was numbered.
+type position struct {
+	row, column            uint32 // Zero is before the first.
+	key, family, qualifier []byte // key is empty between rows.
+}
+
+// Compile checks t and returns a fresh program, or nil if t is nil. Its errors
+// are errs.Invalid.
+func Compile(t *Tree) (*Program, error) {
+	if t == nil {
+		return nil, nil
+	}
+	var c compiler
+	var root step
+	err := t.checkLimits()
+	if err == nil {
+		root, err = c.compile(t)
+	}
+	if err != nil {
+		return nil, errs.New(errs.Invalid, "bad filter: %w", err)
+	}
+	return &Program{root: root, labels: c.labels, wholeRows: t.contains(Condition)}, nil
+}
+
+// Feed adds to out what passes of s, which is loaded, is in scan order, and may
+// hold many rows or part of one. What passes of its last row may come only with
+// the next row, or with End.
+func (p *Program) Feed(s block.Span, out *block.Block) error {
+	if p == nil {
+		out.AddSpan(s)
+		return nil
+	}
+	if !p.wholeRows {
+		return p.run(s, out)
+	}
+	if p.held.Len() > 0 {
+		end := s.From
+		for end < s.To && bytes.Equal(s.Block.Row(end), p.held.Row(0)) {
+			end++
+		}
+		if err := p.hold(s.Block, s.From, end); err != nil || end == s.To {
+			return err
+		}
+		if err := p.End(out); err != nil {
+			return err
+		}
+		s.From = end
+	}
+	tail := s.To - 1
+	for tail > s.From && bytes.Equal(s.Block.Row(tail-1), s.Block.Row(tail)) {
+		tail--
+	}
+	if err := p.run(block.Span{Block: s.Block, From: s.From, To: tail}, out); err != nil {
+		return err
+	}
+	return p.hold(s.Block, tail, s.To)
+}
+
+// End says that the last row fed is over. More rows may be fed after it.
+func (p *Program) End(out *block.Block) error {
+	if p == nil {
+		return nil
+	}
+	err := p.run(block.Span{Block: &p.held, To: p.held.Len()}, out)
+	p.held.Reset()
+	p.last.key = p.last.key[:0]
+	return err
+}
+
+func (p *Program) hold(b *block.Block, from, to int) error {
+	if from < to {
+		p.held.AddSpan(block.Span{Block: b, From: from, To: to})
+	}
+	if p.held.Size() > cell.MaxRowBytes || p.held.Len() > maxPicks {
+		return errs.New(errs.Precondition,
+			"row %.64q has over %d bytes or %d cells, too many for a filter with a condition: read it without one",
+			p.held.Row(0), cell.MaxRowBytes, maxPicks)
+	}
+	return nil
+}
+
+// run filters a span, which may be empty.
+func (p *Program) run(s block.Span, out *block.Block) error {
+	if s.From == s.To {
+		return nil
+	}
+	b := &p.batch
+	b.cells, b.sunk = s.Block, b.sunk[:0]
+	p.picks = p.root(b, p.number(s))
+	if len(b.sunk) > 0 {
+		p.picks = b.join(p.picks, b.sunk)
+		sortPicks(p.picks)
+	}
+	if b.overflowed || !p.emit(out) {
+		return errs.New(errs.Precondition, "the filter makes too many copies of the cells near row %.64q: interleave less",
+			s.Block.Row(s.From))
+	}
+	return nil
+}
+
+// number returns a pick for each cell of s.
+func (p *Program) number(s block.Span) []pick {
+	picks, last := p.picks[:0], &p.last
+	key, family, qualifier := last.key, last.family, last.qualifier
+	var c cell.Cell
+	for i := s.From; i < s.To; i++ {
+		s.Block.Cell(i, &c)
+		if !bytes.Equal(c.Row, key) {
+			last.row++
+			last.column++
+		} else if !bytes.Equal(c.Qualifier, qualifier) || !bytes.Equal(c.Family, family) {
+			last.column++
+		}
+		key, family, qualifier = c.Row, c.Family, c.Qualifier
+		picks = append(picks, pick{index: int32(i), row: last.row, column: last.column})
+	}
+	last.key = append(last.key[:0], key...)
+	last.family = append(last.family[:0], family...)
+	last.qualifier = append(last.qualifier[:0], qualifier...)
+	return picks
+}
+
+// emit copies the picked cells to out, and reports whether they fitted.
+func (p *Program) emit(out *block.Block) bool {
+	for picks := p.picks; len(picks) > 0; {
+		n, first := 1, picks[0]
+		if first.changed() {
+			c := *p.batch.cell(first)
+			if first.label != 0 {
+				c = c.WithLabel(p.labels[first.label-1])
+			}
+			out.Add(&c)
+		} else {
+			for n < len(picks) && picks[n].index == first.index+int32(n) && !picks[n].changed() {
+				n++
+			}
+			out.AddSpan(block.Span{Block: p.batch.cells, From: int(first.index), To: int(first.index) + n})
+		}
+		if out.Size() > block.MaxBytes {
+			return false
+		}
+		picks = picks[n:]
+	}
+	return true
+}

@@ -1,0 +1,201 @@
+package filter
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
+)
+
+// maxPicks bounds the output of a step. Each interleave in a chain can double
+// it, so a small tree could otherwise ask for any amount of memory.
+const maxPicks = block.MaxCells / 2
+
+// pick names a cell of the input, and says what has been done to it.
+type pick struct {
+	index       int32
+	row, column uint32 // Equal for two picks that share a row, or a column of one.
+	label       uint16 // Counted from one in Program.labels.
+	stripped    bool
+}
+
+func (k pick) changed() bool { return k.stripped || k.label != 0 }
+
+func sortPicks(picks []pick) {
+	slices.SortStableFunc(picks, func(a, b pick) int { return cmp.Compare(a.index, b.index) })
+}
+
+// batch is what the steps share while they filter one span.
+type batch struct {
+	cells      *block.Block
+	sunk       []pick
+	overflowed bool // Picks were dropped to stay within maxPicks.
+	scratch    cell.Cell
+}
+
+// cell returns what k stands for, its label aside, valid until the next call.
+func (b *batch) cell(k pick) *cell.Cell {
+	b.cells.Cell(int(k.index), &b.scratch)
+	if k.stripped {
+		b.scratch.Value = nil
+	}
+	return &b.scratch
+}
+
+// join is append, within maxPicks.
+func (b *batch) join(picks, more []pick) []pick {
+	if b.overflowed = b.overflowed || len(picks)+len(more) > maxPicks; b.overflowed {
+		return picks[:0]
+	}
+	return append(picks, more...)
+}
+
+// step is one filter. Its input and its output are in order of index. It takes
+// over the input's memory, and its caller the output's.
+type step func(b *batch, in []pick) []pick
+
+func passAll(_ *batch, in []pick) []pick  { return in }
+func blockAll(_ *batch, in []pick) []pick { return in[:0] }
+
+func sink(b *batch, in []pick) []pick {
+	b.sunk = b.join(b.sunk, in)
+	return in[:0]
+}
+
+func chain(parts []step) step {
+	return func(b *batch, in []pick) []pick {
+		for _, part := range parts {
+			in = part(b, in)
+		}
+		return in
+	}
+}
+
+func interleave(parts []step) step {
+	var input, branch []pick
+	return func(b *batch, in []pick) []pick {
+		input = append(input[:0], in...)
+		out := in[:0]
+		for _, part := range parts {
+			branch = part(b, append(branch[:0], input...))
+			out = b.join(out, branch)
+		}
+		sortPicks(out)
+		input, branch = reusable(input), reusable(branch)
+		return out
+	}
+}
+
+// condition needs whole rows.
+func condition(predicate, then, otherwise step) step {
+	var input, branch []pick
+	return func(b *batch, in []pick) []pick {
+		input = append(input[:0], in...)
+		out := in[:0]
+		for rest := input; len(rest) > 0; {
+			n := 1
+			for n < len(rest) && rest[n].row == rest[0].row {
+				n++
+			}
+			chosen := otherwise
+			if branch = predicate(b, append(branch[:0], rest[:n]...)); len(branch) > 0 {
+				chosen = then
+			}
+			branch = chosen(b, append(branch[:0], rest[:n]...))
+			out, rest = b.join(out, branch), rest[n:]
+		}
+		input, branch = reusable(input), reusable(branch)
+		return out
+	}
+}
+
+// reusable lets go of a large buffer, since a tree may have thousands of them.
+func reusable(picks []pick) []pick {
+	const worthKeeping = 4 << 10
+	if cap(picks) > worthKeeping {
+		return nil
+	}
+	return picks
+}
+
+// keep returns the step that keeps the picks for which test holds. It asks about
+// each pick once, in order.
+func keep(test func(*batch, pick) bool) step {
+	return func(b *batch, in []pick) []pick {
+		out := in[:0]
+		for _, k := range in {
+			if test(b, k) {
+				out = append(out, k)
+			}
+		}
+		return out
+	}
+}
+
+func keepCells(test func(*cell.Cell) bool) step {
+	return keep(func(b *batch, k pick) bool { return test(b.cell(k)) })
+}
+
+// keepRows asks about each row once.
+func keepRows(test func(key []byte) bool) step {
+	var row uint32
+	var kept bool
+	return keep(func(b *batch, k pick) bool {
+		if k.row != row {
+			row, kept = k.row, test(b.cells.Row(int(k.index)))
+		}
+		return kept
+	})
+}
+
+func sampleRows(probability float64) step {
+	return keepRows(func([]byte) bool { return rand.Float64() < probability })
+}
+
+// rank counts the members of consecutive groups.
+type rank struct {
+	group uint32
+	seen  int
+}
+
+// next returns the place, from one, of another member of group.
+func (r *rank) next(group uint32) int {
+	if group != r.group {
+		*r = rank{group: group}
+	}
+	r.seen++
+	return r.seen
+}
+
+func rowOffset(n int) step {
+	var r rank
+	return keep(func(_ *batch, k pick) bool { return r.next(k.row) > n })
+}
+
+func rowLimit(n int) step {
+	var r rank
+	return keep(func(_ *batch, k pick) bool { return r.next(k.row) <= n })
+}
+
+func columnLimit(n int) step {
+	var r rank
+	return keep(func(_ *batch, k pick) bool { return r.next(k.column) <= n })
+}
+
+func stripValue(_ *batch, in []pick) []pick {
+	for i := range in {
+		in[i].stripped = true
+	}
+	return in
+}
+
+func applyLabel(label uint16) step {
+	return func(_ *batch, in []pick) []pick {
+		for i := range in {
+			in[i].label = label
+		}
+		return in
+	}
+}
