@@ -1,0 +1,102 @@
+package buffer
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/terntables/tern/internal/cell"
+)
+
+// Chunks grow with the arena, so that a slow tablet wastes little and a busy one
+// allocates seldom.
+const (
+	minChunkBytes = 256
+	maxChunkBytes = 256 << 10
+)
+
+// A stored cell is a header, then row, family, qualifier and value. The header is
+// kind+1, the four lengths in 1 (family), 2 (row), 2 (qualifier) and 4 (value)
+// bytes, and the timestamp. A zero in place of the kind ends the chunk.
+const headerBytes = 18
+
+// address is a chunk's number and an offset in it, and so grows in write order.
+// The top byte is always zero.
+type address uint64
+
+const offsetBits = 32
+
+func (a address) split() (chunk, offset int) { return int(a >> offsetBits), int(uint32(a)) }
+
+// arena holds cells in write order, with no pointers for the garbage collector to
+// follow. Nothing in it ever moves or changes, so a copy of the struct is a
+// snapshot that can be read while the original is added to.
+type arena struct {
+	chunks [][]byte
+	end    address // Where the last cell ends.
+	bytes  int64   // The sum of the chunks' sizes.
+}
+
+func (a *arena) add(c *cell.Cell) {
+	size := headerBytes + len(c.Row) + len(c.Family) + len(c.Qualifier) + len(c.Value)
+	chunk, offset := a.end.split()
+	if len(a.chunks) == 0 || offset+size > len(a.chunks[chunk]) {
+		chunk, offset = len(a.chunks), 0
+		a.chunks = append(a.chunks, make([]byte, max(size, min(max(int(a.bytes/2), minChunkBytes), maxChunkBytes))))
+		a.bytes += int64(len(a.chunks[chunk]))
+	}
+	p := a.chunks[chunk][offset : offset+size]
+	p[0], p[1] = byte(c.Kind)+1, byte(len(c.Family))
+	binary.LittleEndian.PutUint16(p[2:], uint16(len(c.Row)))
+	binary.LittleEndian.PutUint16(p[4:], uint16(len(c.Qualifier)))
+	binary.LittleEndian.PutUint32(p[6:], uint32(len(c.Value)))
+	binary.LittleEndian.PutUint64(p[10:], uint64(c.Timestamp))
+	p = p[headerBytes:]
+	p = p[copy(p, c.Row):]
+	p = p[copy(p, c.Family):]
+	p = p[copy(p, c.Qualifier):]
+	copy(p, c.Value)
+	a.end = address(chunk)<<offsetBits | address(offset+size)
+}
+
+func (a *arena) from(at address) []byte {
+	chunk, offset := at.split()
+	return a.chunks[chunk][offset:]
+}
+
+func (a *arena) row(at address) []byte { return rowOf(a.from(at)) }
+
+func rowOf(p []byte) []byte {
+	return p[headerBytes : headerBytes+int(binary.LittleEndian.Uint16(p[2:]))]
+}
+
+func sizeOf(p []byte) int {
+	return headerBytes + int(p[1]) + int(binary.LittleEndian.Uint16(p[2:])) +
+		int(binary.LittleEndian.Uint16(p[4:])) + int(binary.LittleEndian.Uint32(p[6:]))
+}
+
+func (a *arena) cell(at address, c *cell.Cell) {
+	p := a.from(at)
+	c.Kind, c.Timestamp = cell.Kind(p[0]-1), int64(binary.LittleEndian.Uint64(p[10:]))
+	family := headerBytes + int(binary.LittleEndian.Uint16(p[2:]))
+	qualifier := family + int(p[1])
+	value := qualifier + int(binary.LittleEndian.Uint16(p[4:]))
+	end := value + int(binary.LittleEndian.Uint32(p[6:]))
+	c.Row, c.Family, c.Qualifier, c.Value = p[headerBytes:family], p[family:qualifier], p[qualifier:value], p[value:end]
+}
+
+// rows yields the cells between two addresses, each an end that the arena had.
+func (a *arena) rows(from, to address) iter.Seq2[address, []byte] {
+	return func(yield func(address, []byte) bool) {
+		for at := from; at < to; {
+			p := a.from(at)
+			if len(p) == 0 || p[0] == 0 {
+				at = (at>>offsetBits + 1) << offsetBits
+				continue
+			}
+			if !yield(at, rowOf(p)) {
+				return
+			}
+			at += address(sizeOf(p))
+		}
+	}
+}

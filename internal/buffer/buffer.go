@@ -1,0 +1,276 @@
+// Package buffer holds a tablet's recent writes in memory, and reads them back
+// in order.
+//
+// A write only appends to an arena. Sorting is done later and in bulk: the
+// arena's unsorted tail becomes a run of small index entries, and runs of like
+// size are merged so that there are never many. A run is never changed, so a
+// reader needs a lock only to take its Snapshot. It finds its range in each run
+// by binary search, and in the tail by looking at every row.
+package buffer
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/merge"
+	"github.com/terntables/tern/internal/schema"
+)
+
+const (
+	// maxTailCells is the length at which the tail is due to be sorted. Every
+	// read looks through the tail; a short one makes for more merging.
+	maxTailCells = 2048
+	// Readers sort a shorter tail themselves, if it has minTailCells and they
+	// have looked through it maxTailReads times, which costs about as much.
+	minTailCells = 32
+	maxTailReads = 8
+
+	// Runs of one tier are within a factor of fanIn in size, and are merged when
+	// there are fanIn of them.
+	tierBits = 3
+	fanIn    = 1 << tierBits
+	// A run that has maxMergedCells is left alone, which bounds the time that one
+	// Tidy takes. A reader merges no run that has maxTailCells.
+	maxMergedCells = 1 << 17
+
+	// hotRowCells is how many cells a row needs in one run for the dead ones to
+	// be looked for and taken out.
+	hotRowCells = 16
+
+	markBytes = 16
+)
+
+// Buffer is safe for concurrent use.
+type Buffer struct {
+	families schema.Families
+
+	mu sync.Mutex // Guards the fields below. Not held while sorting.
+	index
+	cells       int
+	deletes     bool
+	first, last ids.Position
+	marks       []mark // Where each record starts that is not known to be durable.
+	bytes       int64
+
+	tailReads int  // Snapshots since the tail was last sorted.
+	untidy    bool // A reader has left work for Tidy.
+	tidying   bool
+}
+
+// index is a value: a copy stays valid whatever becomes of the buffer.
+type index struct {
+	order
+	runs      [][]entry // Oldest first. Each covers one stretch of the arena.
+	tail      address   // Where the runs end.
+	tailCells int
+}
+
+type mark struct {
+	pos   ids.Position
+	start address
+}
+
+// New returns an empty buffer. It uses the families' version limits to forget
+// cells early, so no rule may change while it is in use.
+func New(families schema.Families) *Buffer { return &Buffer{families: families} }
+
+// Append copies cells of a loaded block, which must be within the limits of
+// package cell. Positions never decrease. It returns by how much Bytes grew, and
+// whether Tidy is due.
+func (b *Buffer) Append(pos ids.Position, from *block.Block, cells []int32) (grown int64, tidy bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.cells == 0 {
+		b.first = pos
+	}
+	b.last = pos
+	b.marks = append(b.marks, mark{pos, b.end})
+	before := b.arena.bytes
+	var c cell.Cell
+	for _, i := range cells {
+		from.Cell(int(i), &c)
+		b.deletes = b.deletes || c.Kind != cell.Put
+		b.add(&c)
+	}
+	b.cells += len(cells)
+	b.tailCells += len(cells)
+	grown = b.arena.bytes - before + int64(len(cells))*entryBytes + markBytes
+	b.bytes += grown
+	return grown, !b.tidying && (b.untidy || b.tailCells >= maxTailCells)
+}
+
+// Bytes returns about how much memory the buffer takes. Only Append changes it.
+func (b *Buffer) Bytes() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.bytes
+}
+
+// Positions returns those of the first and the last Append.
+func (b *Buffer) Positions() (first, last ids.Position) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.first, b.last
+}
+
+// Snapshot returns the records up to upTo, or up to the furthest position that
+// Tidy was given if that is further.
+func (b *Buffer) Snapshot(upTo ids.Position) Snapshot {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.tailReads++
+	return Snapshot{index: b.index, limit: b.startOf(b.marksUpTo(upTo)), deletes: b.deletes}
+}
+
+func (b *Buffer) marksUpTo(pos ids.Position) int {
+	n := len(b.marks)
+	for n > 0 && b.marks[n-1].pos > pos {
+		n--
+	}
+	return n
+}
+
+func (b *Buffer) startOf(mark int) address {
+	if mark == len(b.marks) {
+		return b.end
+	}
+	return b.marks[mark].start
+}
+
+// Tidy sorts and merges if that is due, and nobody else is doing it. Cells that
+// records up to durable have made dead may be forgotten.
+func (b *Buffer) Tidy(durable ids.Position) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.marks = slices.Delete(b.marks, 0, b.marksUpTo(durable))
+	if !b.tidying && (b.untidy || b.tailCells >= maxTailCells) {
+		b.untidy = false
+		b.reindex(maxMergedCells)
+	}
+}
+
+// BeforeRead sorts the tail if it is being read often. It takes microseconds.
+func (b *Buffer) BeforeRead() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.tidying && b.tailReads >= maxTailReads && b.tailCells >= minTailCells {
+		b.untidy = true
+		b.reindex(maxTailCells)
+	}
+}
+
+// reindex is called with the lock held, and lets go of it while it works.
+func (b *Buffer) reindex(mergeBelow int) {
+	x, settled := b.index, b.startOf(0)
+	taken := x.tailCells
+	b.tidying = true
+	b.mu.Unlock()
+
+	x.runs = slices.Clone(x.runs)
+	if taken >= minTailCells {
+		x.sortTail()
+		x.prune(b.families, settled)
+	}
+	for x.mergeTier(mergeBelow) {
+		x.prune(b.families, settled)
+	}
+
+	b.mu.Lock()
+	b.prefix, b.runs, b.tail = x.prefix, x.runs, x.tail
+	b.tailCells -= taken - x.tailCells
+	b.tidying, b.tailReads = false, 0
+}
+
+var scratches = sync.Pool{New: func() any { return new([]entry) }}
+
+// sorted sorts a list of entries in place and returns it.
+func (o *order) sorted(list []entry) []entry {
+	scratch := scratches.Get().(*[]entry)
+	*scratch = slices.Grow((*scratch)[:0], len(list))
+	o.sort(list, (*scratch)[:len(list)])
+	scratches.Put(scratch)
+	return list
+}
+
+// sortTail turns the tail into a run. If its rows shorten the shared prefix, all
+// the older runs are remade; that can happen only a few times.
+func (x *index) sortTail() {
+	old := len(x.prefix)
+	run := make([]entry, 0, x.tailCells)
+	for at, row := range x.rows(x.tail, x.end) {
+		if at == 0 {
+			x.prefix = row
+		}
+		x.prefix = sharedPrefix(x.prefix, row)
+		run = append(run, x.entry(row, at))
+	}
+	if len(x.prefix) != old || len(x.runs) == 0 {
+		x.rekey(run)
+		for i := range x.runs {
+			x.runs[i] = slices.Clone(x.runs[i])
+			x.rekey(x.runs[i])
+		}
+	}
+	x.runs, x.tail, x.tailCells = append(x.runs, x.sorted(run)), x.end, 0
+}
+
+func tier(cells int) int { return bits.Len(uint(cells)) / tierBits }
+
+// mergeTier merges the newest runs if fanIn of them are of one tier, with any
+// smaller ones among them, and reports whether it did.
+func (x *index) mergeTier(mergeBelow int) bool {
+	top, peers, cells := 0, 0, 0
+	for from, run := range slices.Backward(x.runs) {
+		if len(run) >= mergeBelow {
+			break
+		}
+		if t := tier(len(run)); t > top {
+			top, peers = t, 1
+		} else if t == top {
+			peers++
+		}
+		if cells += len(run); peers == fanIn {
+			h := heads{order: &x.order}
+			for _, run := range x.runs[from:] {
+				h.add(run)
+			}
+			x.runs = slices.Replace(x.runs, from, len(x.runs), h.read(make([]entry, cells)))
+			return true
+		}
+	}
+	return false
+}
+
+// prune takes the dead cells of hot rows out of the newest run, which nobody has
+// seen yet. Without it, every read of a counter would pass all its old values.
+// Cells from settled on are left out of account, as some reader may not see them.
+func (x *index) prune(families schema.Families, settled address) {
+	run := x.runs[len(x.runs)-1]
+	var sieve merge.Sieve
+	// At the dawn of time nothing is too old, and only version limits apply.
+	const dawn = math.MinInt64 / 2
+	sieve.Reset(merge.Rules{Families: families, Horizon: dawn, RankedHorizon: dawn})
+	var c cell.Cell
+	kept := 0
+	for i := 0; i < len(run); {
+		first := run[i]
+		if i+hotRowCells > len(run) || !x.sameRow(&first, &run[i+hotRowCells-1]) {
+			run[kept] = first
+			kept, i = kept+1, i+1
+			continue
+		}
+		for ; i < len(run) && x.sameRow(&first, &run[i]); i++ {
+			e := run[i]
+			if x.cell(e.address(), &c); e.address() >= settled || sieve.Keep(&c, e.age()) {
+				run[kept] = e
+				kept++
+			}
+		}
+	}
+	x.runs[len(x.runs)-1] = run[:kept]
+}

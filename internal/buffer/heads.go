@@ -1,0 +1,93 @@
+package buffer
+
+import "sort"
+
+// heads merges sorted runs.
+type heads struct {
+	*order
+	reverse bool
+	heap    []head // The head whose next entry comes first is at the top.
+}
+
+// head is what is left of one run. A reverse merge takes whole rows off the end
+// of rest, and goes forwards through each.
+type head struct {
+	next []entry // Never empty.
+	rest []entry
+}
+
+func (h *heads) reset(o *order, reverse bool) {
+	clear(h.heap[:cap(h.heap)])
+	h.order, h.reverse, h.heap = o, reverse, h.heap[:0]
+}
+
+func (h *heads) add(run []entry) {
+	if len(run) == 0 {
+		return
+	}
+	added := head{next: run}
+	if h.reverse {
+		added = h.lastRow(run)
+	}
+	h.heap = append(h.heap, added)
+	for i := len(h.heap) - 1; i > 0 && h.first(i, (i-1)/2); i = (i - 1) / 2 {
+		h.heap[i], h.heap[(i-1)/2] = h.heap[(i-1)/2], h.heap[i]
+	}
+}
+
+func (h *heads) lastRow(run []entry) head {
+	start := len(run) - 1
+	if last := &run[start]; start > 0 && h.sameRow(&run[start-1], last) {
+		start = sort.Search(start, func(i int) bool { return h.sameRow(&run[i], last) })
+	}
+	return head{next: run[start:], rest: run[:start]}
+}
+
+func (h *heads) first(i, j int) bool {
+	return h.less(&h.heap[i].next[0], &h.heap[j].next[0], h.reverse)
+}
+
+// read fills dst, unless the runs end first, and returns the part filled.
+func (h *heads) read(dst []entry) []entry {
+	n := 0
+	for n < len(dst) && len(h.heap) > 0 {
+		top := &h.heap[0]
+		taken := min(len(top.next), len(dst)-n)
+		rival := h.firstChild(0)
+		if rival > 0 {
+			limit, most := &h.heap[rival].next[0], taken
+			for taken = 1; taken < most && h.less(&top.next[taken], limit, h.reverse); {
+				taken++
+			}
+		}
+		for _, e := range top.next[:taken] {
+			dst[n] = e
+			n++
+		}
+		if top.next = top.next[taken:]; len(top.next) == 0 {
+			if len(top.rest) > 0 {
+				*top = h.lastRow(top.rest)
+			} else {
+				last := len(h.heap) - 1
+				*top, h.heap = h.heap[last], h.heap[:last]
+				rival = h.firstChild(0)
+			}
+		}
+		for i := 0; rival > 0 && h.first(rival, i); i, rival = rival, h.firstChild(rival) {
+			h.heap[i], h.heap[rival] = h.heap[rival], h.heap[i]
+		}
+	}
+	return dst[:n]
+}
+
+// firstChild returns 0 if the node has no children.
+func (h *heads) firstChild(i int) int {
+	switch left := 2*i + 1; {
+	case left >= len(h.heap):
+		return 0
+	case left+1 < len(h.heap) && h.first(left+1, left):
+		return left + 1
+	default:
+		return left
+	}
+}

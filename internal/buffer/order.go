@@ -1,0 +1,203 @@
+package buffer
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/merge"
+)
+
+const (
+	inlineBytes = 16
+	entryBytes  = 24
+	// clipped, as an entry's length, says that the entry does not hold all its row.
+	clipped = 0xff
+	// minRadixEntries is the fewest that are worth a pass over 256 buckets.
+	minRadixEntries = 32
+)
+
+// entry stands for a cell in a sorted run. It holds enough of the row for most
+// comparisons to be made without a visit to the arena, which is a cache miss.
+type entry struct {
+	hi, lo uint64 // The bytes after the shared prefix, big-endian, padded with zeros.
+	ref    uint64 // The cell's address, and in the low byte the number of those bytes.
+}
+
+func (e *entry) address() address { return address(e.ref >> 8) }
+func (e *entry) length() uint8    { return uint8(e.ref) }
+func (e *entry) age() merge.Age   { return merge.Age(e.address()) + 1 }
+
+// order makes and compares the entries of one arena.
+type order struct {
+	arena
+	prefix []byte // Left out of entries. Every row that has been sorted has it.
+}
+
+// entry keeps the order of rows that lack the prefix too, as the bounds of a scan
+// may: they get the lowest or the highest key.
+func (o *order) entry(row []byte, at address) entry {
+	ref := uint64(at) << 8
+	rest, ok := bytes.CutPrefix(row, o.prefix)
+	if !ok && bytes.Compare(row, o.prefix) < 0 {
+		return entry{ref: ref | clipped}
+	} else if !ok {
+		return entry{math.MaxUint64, math.MaxUint64, ref | clipped}
+	}
+	var key [inlineBytes]byte
+	if n := copy(key[:], rest); n == len(rest) {
+		ref |= uint64(n)
+	} else {
+		ref |= clipped
+	}
+	return entry{binary.BigEndian.Uint64(key[:]), binary.BigEndian.Uint64(key[8:]), ref}
+}
+
+// tied reports whether the inline keys leave the order of a and b open.
+func tied(a, b *entry) bool { return a.hi == b.hi && a.lo == b.lo }
+
+// below compares inline keys without a branch.
+func below(a, b *entry) bool {
+	_, borrow := bits.Sub64(a.lo, b.lo, 0)
+	_, borrow = bits.Sub64(a.hi, b.hi, borrow)
+	return borrow != 0
+}
+
+func (o *order) sameRow(a, b *entry) bool { return tied(a, b) && o.compareTiedRows(a, b) == 0 }
+
+func (o *order) compareTiedRows(a, b *entry) int {
+	if a.length() != clipped && b.length() != clipped {
+		return cmp.Compare(a.length(), b.length())
+	}
+	return bytes.Compare(o.row(a.address()), o.row(b.address()))
+}
+
+// less orders entries by row, and within a row as a merge.Sieve wants them.
+func (o *order) less(a, b *entry, reverse bool) bool {
+	if tied(a, b) {
+		return o.compareTied(a, b, reverse) < 0
+	}
+	return below(a, b) != reverse
+}
+
+func (o *order) compareTied(a, b *entry, reverse bool) int {
+	if c := o.compareTiedRows(a, b); c != 0 && reverse {
+		return -c
+	} else if c != 0 {
+		return c
+	}
+	var x, y cell.Cell
+	o.cell(a.address(), &x)
+	o.cell(b.address(), &y)
+	return merge.Order(&x, &y, a.age(), b.age())
+}
+
+// search returns how many entries of a run have rows before key.
+func (o *order) search(run []entry, key []byte) int {
+	probe := o.entry(key, 0)
+	lo, hi := 0, len(run)
+	for lo < hi {
+		mid := int(uint(lo+hi) / 2)
+		if e := &run[mid]; below(e, &probe) || tied(e, &probe) && bytes.Compare(o.row(e.address()), key) < 0 {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	return lo
+}
+
+// sort is a radix sort from the most significant end. Each pass goes straight to
+// the first eight bits in which its entries differ. Scratch is as long as list.
+func (o *order) sort(list, scratch []entry) {
+	if len(list) < minRadixEntries {
+		o.insertionSort(list)
+		return
+	}
+	var differ entry
+	for i := range list {
+		differ.hi |= list[i].hi ^ list[0].hi
+		differ.lo |= list[i].lo ^ list[0].lo
+	}
+	if differ.hi|differ.lo == 0 {
+		o.sortTied(list, scratch)
+		return
+	}
+	shift := max(0, bits.Len64(cmp.Or(differ.hi, differ.lo))-8)
+	digit := func(e *entry) uint8 {
+		if differ.hi != 0 {
+			return uint8(e.hi >> shift)
+		}
+		return uint8(e.lo >> shift)
+	}
+	var next [256]int32
+	for i := range list {
+		next[digit(&list[i])]++
+	}
+	var start int32
+	for d, count := range next {
+		next[d], start = start, start+count
+	}
+	for i := range list {
+		d := digit(&list[i])
+		scratch[next[d]] = list[i]
+		next[d]++
+	}
+	copy(list, scratch)
+	start = 0
+	for _, end := range next {
+		if end-start > 1 {
+			o.sort(list[start:end], scratch[start:end])
+		}
+		start = end
+	}
+}
+
+// sortTied sorts entries whose inline keys are all the same. If their rows differ
+// further on, it sorts by those bytes instead, and then puts the keys back.
+func (o *order) sortTied(list, scratch []entry) {
+	deeper := order{arena: o.arena, prefix: o.row(list[0].address())}
+	for i := range list {
+		deeper.prefix = sharedPrefix(deeper.prefix, o.row(list[i].address()))
+	}
+	if len(deeper.prefix) < len(o.prefix)+inlineBytes {
+		slices.SortFunc(list, func(a, b entry) int { return o.compareTied(&a, &b, false) })
+		return
+	}
+	deeper.rekey(list)
+	deeper.sort(list, scratch)
+	o.rekey(list)
+}
+
+func (o *order) insertionSort(list []entry) {
+	for i := 1; i < len(list); i++ {
+		e, j := list[i], i
+		for ; j > 0 && o.less(&e, &list[j-1], false); j-- {
+			list[j] = list[j-1]
+		}
+		list[j] = e
+	}
+}
+
+// rekey remakes entries that were made for another prefix.
+func (o *order) rekey(list []entry) {
+	for i := range list {
+		at := list[i].address()
+		list[i] = o.entry(o.row(at), at)
+	}
+}
+
+func sharedPrefix(a, b []byte) []byte {
+	if bytes.HasPrefix(b, a) {
+		return a
+	}
+	n := 0
+	for n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return a[:n]
+}

@@ -1,0 +1,186 @@
+package buffer
+
+import (
+	"io"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/merge"
+)
+
+const (
+	// A cursor's batches start small, since many readers want only a row's first
+	// cell, and grow until they are large enough to overlap their cache misses.
+	minBatchCells = 16
+	maxBatchCells = 1024
+	// spanBytes is the size at which a span is handed out.
+	spanBytes = 128 << 10
+	// maxPooledBytes keeps a block that once held a huge value out of the pool.
+	maxPooledBytes = 1 << 20
+	cacheLineBytes = 64
+)
+
+// Snapshot is a buffer at one moment. It needs no closing.
+type Snapshot struct {
+	index
+	limit   address // Cells from here on are not seen.
+	deletes bool
+}
+
+// HasDeletes reports whether the buffer held a delete, even one that the
+// snapshot does not see.
+func (s Snapshot) HasDeletes() bool { return s.deletes }
+
+// ExpectScans lets the snapshot make ready for n scans.
+func (s *Snapshot) ExpectScans(n int) {
+	if n >= maxTailReads && s.tail < s.limit {
+		s.runs, s.tail = append(slices.Clip(s.runs), s.sortedTail(nil, keys.Range{})), s.limit
+	}
+}
+
+// sortedTail returns the tail's entries in r, reusing the memory of list.
+func (s *Snapshot) sortedTail(list []entry, r keys.Range) []entry {
+	list = list[:0]
+	for at, row := range s.rows(s.tail, s.limit) {
+		if r.Contains(row) {
+			list = append(list, s.entry(row, at))
+		}
+	}
+	return s.sorted(list)
+}
+
+// clip returns the part of a run that lies in r.
+func (s *Snapshot) clip(run []entry, r keys.Range) []entry {
+	run = run[s.search(run, r.Start):]
+	if len(r.End) == 0 {
+		return run
+	}
+	near := 1 // The end is seldom far from the start, and those entries are in the cache.
+	for end := s.entry(r.End, 0); near < len(run) && !below(&end, &run[near]); {
+		near *= 4
+	}
+	return run[:s.search(run[:min(near, len(run))], r.End)]
+}
+
+// Samples yields about n evenly spaced rows of r from each run, in no order, each
+// with the bytes of the cells that it stands for. The rows are read-only.
+func (s *Snapshot) Samples(r keys.Range, n int) iter.Seq2[[]byte, int64] {
+	return func(yield func([]byte, int64) bool) {
+		for _, run := range append(slices.Clip(s.runs), s.sortedTail(nil, r)) {
+			run = s.clip(run, r)
+			for part := range slices.Chunk(run, len(run)/n+1) {
+				p := s.from(part[0].address())
+				if !yield(rowOf(p), int64(len(part))*int64(sizeOf(p))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Scan yields the cells of r as one layer: the deletes are there for older layers
+// to feel, and the puts that they or later puts hide are not.
+func (s *Snapshot) Scan(r keys.Range, reverse bool) block.Cursor {
+	sc := scanners.Get().(*scanner)
+	sc.reset(&s.order, reverse)
+	sc.limit, sc.batch, sc.batchCells = s.limit, nil, maxBatchCells
+	if r.IsSingle() || reverse {
+		sc.batchCells = minBatchCells
+	}
+	sc.sieve.Reset(merge.Rules{})
+	for _, run := range s.runs {
+		sc.add(s.clip(run, r))
+	}
+	sc.tail = s.sortedTail(sc.tail, r)
+	sc.add(sc.tail)
+	return &cursor{sc}
+}
+
+// cursor is what callers hold, so that a stray second Close cannot reach a
+// scanner that has gone back to the pool.
+type cursor struct{ sc *scanner }
+
+func (c *cursor) Next() (block.Span, error) {
+	if c.sc == nil || !c.sc.fill() {
+		return block.Span{}, io.EOF
+	}
+	return block.Span{Block: &c.sc.out, To: c.sc.out.Len()}, nil
+}
+
+func (c *cursor) Close() {
+	if c.sc != nil && !c.sc.large {
+		c.sc.reset(nil, false)
+		c.sc.batch = nil
+		scanners.Put(c.sc)
+	}
+	c.sc = nil
+}
+
+var scanners = sync.Pool{New: func() any { return new(scanner) }}
+
+type scanner struct {
+	heads
+	limit address
+	tail  []entry
+
+	batch      []entry // Merged, and not yet in out.
+	batchCells int     // The size of the next batch.
+	room       [maxBatchCells]entry
+	touched    byte // See touch.
+
+	sieve merge.Sieve
+	out   block.Block
+	large bool // out has grown past maxPooledBytes.
+}
+
+// fill puts the next cells in out, and reports whether there were any.
+func (sc *scanner) fill() bool {
+	sc.out.Reset()
+	for sc.out.Len() == 0 {
+		if len(sc.batch) == 0 {
+			if sc.batch = sc.read(sc.room[:sc.batchCells]); len(sc.batch) == 0 {
+				return false
+			}
+			sc.batchCells = min(4*sc.batchCells, maxBatchCells)
+			sc.touch()
+		}
+		sc.copyBatch()
+	}
+	sc.large = sc.large || sc.out.Size() > maxPooledBytes
+	return true
+}
+
+// touch reads a little of each cell of the batch. In key order the cells lie all
+// over the arena; this loop's cache misses overlap, and those of copying would not.
+func (sc *scanner) touch() {
+	var sum byte
+	for i := range sc.batch {
+		if at := sc.batch[i].address(); at < sc.limit {
+			p := sc.from(at)
+			last := sizeOf(p) - 1
+			sum += p[min(cacheLineBytes, last)] + p[min(2*cacheLineBytes, last)]
+		}
+	}
+	sc.touched = sum
+}
+
+func (sc *scanner) copyBatch() {
+	var c cell.Cell
+	i := 0
+	for ; i < len(sc.batch) && sc.out.Size() < spanBytes; i++ {
+		e := &sc.batch[i]
+		if e.address() >= sc.limit {
+			continue
+		}
+		sc.cell(e.address(), &c)
+		alone := i > 0 && i+1 < len(sc.batch) && !tied(e, &sc.batch[i-1]) && !tied(e, &sc.batch[i+1])
+		if alone || sc.sieve.Keep(&c, e.age()) {
+			sc.out.Add(&c)
+		}
+	}
+	sc.batch = sc.batch[i:]
+}

@@ -1,0 +1,310 @@
+// Package merge makes one stream of cells out of a stack of layers, leaving out
+// what has been deleted, overwritten or has expired.
+//
+// It works by spans, not cells. While one layer's rows come before those of all
+// the others, nothing can be hiding them, and if their block's summary also shows
+// that none has expired they are passed on as they came, with only their row
+// keys decoded. Only rows that are in doubt are looked at cell by cell.
+package merge
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
+)
+
+const (
+	// minPassCells is the shortest span that is passed on by itself. Shorter
+	// ones cost less to gather into a block than to handle one by one.
+	minPassCells = 16
+	// gatherBytes is the size at which a gathered block is handed out.
+	gatherBytes = 64 << 10
+	// maxPooledBytes keeps a block that once held a huge value out of the pool.
+	maxPooledBytes = 1 << 20
+)
+
+// Layer is one input. It has no two puts with the same column and timestamp, and
+// its deletes apply only to older layers.
+type Layer struct {
+	Cursor block.Cursor
+	// Versions may be false if no column is known to have more than one cell. It
+	// spares decoding a block to learn whether a column goes on in the next.
+	Versions bool
+}
+
+// Options adjusts a merge.
+type Options struct {
+	Rules
+	Reverse bool // The layers yield their rows in descending order.
+	// KeepDeletes makes the result a layer that can stand above older ones.
+	KeepDeletes bool
+}
+
+// New merges layers, given oldest first. Closing the result closes them.
+func New(ctx context.Context, layers []Layer, o Options) block.Cursor {
+	m := mergers.Get().(*merger)
+	m.ctx, m.reverse, m.keepDeletes = ctx, o.Reverse, o.KeepDeletes
+	m.sieve.Reset(o.Rules)
+	m.safeFrom, m.ranked = o.safeFrom()
+	m.sources = slices.Grow(m.sources, len(layers))[:len(layers)]
+	for i, l := range layers {
+		m.sources[i] = source{Layer: l, age: Age(i + 1)}
+		m.dry = append(m.dry, &m.sources[i])
+	}
+	return &cursor{m: m}
+}
+
+// cursor is what callers hold, so that a stray second Close cannot reach a
+// merger that has gone back to the pool.
+type cursor struct {
+	m   *merger
+	err error
+}
+
+func (c *cursor) Next() (span block.Span, err error) {
+	if c.err == nil {
+		span, c.err = c.m.next()
+	}
+	return span, c.err
+}
+
+func (c *cursor) Close() {
+	if c.m != nil {
+		c.m.close()
+		c.m, c.err = nil, io.EOF
+	}
+}
+
+var mergers = sync.Pool{New: func() any { return new(merger) }}
+
+type merger struct {
+	ctx                  context.Context
+	reverse, keepDeletes bool
+	safeFrom             int64 // See Rules.safeFrom.
+	ranked               bool
+
+	// A source that has not ended is in ready or in dry.
+	sources []source
+	ready   []*source // Has cells left in its span. The one with the next row is last.
+	dry     []*source // Needs another span.
+	rivals  []*source // Scratch for mergeRow.
+
+	sieve Sieve
+	out   block.Block // Gathers the cells that are not passed on.
+	large bool        // out has grown past maxPooledBytes.
+}
+
+type source struct {
+	Layer
+	age     Age
+	span    block.Span // From advances as cells are taken.
+	summary block.Summary
+	row     []byte    // Of the span's first cell.
+	cell    cell.Cell // That cell, during mergeRow.
+}
+
+func (m *merger) close() {
+	for i := range m.sources {
+		m.sources[i].Cursor.Close()
+	}
+	clear(m.sources)
+	m.ctx, m.sources, m.ready, m.dry = nil, m.sources[:0], m.ready[:0], m.dry[:0]
+	if !m.large && m.out.Size() <= maxPooledBytes {
+		mergers.Put(m)
+	}
+}
+
+// next hands out what it has gathered before it asks any layer for more, so a
+// reader that stops early causes no reads that it did not need.
+func (m *merger) next() (block.Span, error) {
+	m.large = m.large || m.out.Size() > maxPooledBytes
+	m.out.Reset()
+	for m.out.Len() == 0 || len(m.dry) == 0 && m.out.Size() < gatherBytes {
+		if err := m.refill(); err != nil {
+			return block.Span{}, err
+		}
+		s := m.ready[len(m.ready)-1]
+		end := m.soleEnd(s)
+		var err error
+		switch clean := m.cleanEnd(s, end); {
+		case end == s.span.From:
+			err = m.mergeRow()
+		case clean == s.span.From:
+			err = m.sift(s, end)
+		case clean-s.span.From < minPassCells && len(m.ready) > 1:
+			err = m.gather(s, clean)
+		case m.out.Len() == 0:
+			return m.take(s, clean), nil
+		default:
+			return block.Span{Block: &m.out, To: m.out.Len()}, nil
+		}
+		if err != nil {
+			return block.Span{}, err
+		}
+	}
+	return block.Span{Block: &m.out, To: m.out.Len()}, nil
+}
+
+// refill returns io.EOF when all the layers have ended.
+func (m *merger) refill() error {
+	for _, s := range m.dry {
+		if err := m.ctx.Err(); err != nil {
+			return err
+		}
+		span, err := s.Cursor.Next()
+		if err == io.EOF {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		s.span, s.summary = span, span.Block.Summary()
+		m.place(s)
+	}
+	if m.dry = m.dry[:0]; len(m.ready) == 0 {
+		return io.EOF
+	}
+	return nil
+}
+
+// place puts a source that is in neither list where it belongs.
+func (m *merger) place(s *source) {
+	if s.span.From == s.span.To {
+		m.dry = append(m.dry, s)
+		return
+	}
+	s.row = s.span.Block.Row(s.span.From)
+	lo, hi := 0, len(m.ready)
+	for lo < hi {
+		if mid := (lo + hi) / 2; m.before(s.row, m.ready[mid].row) {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	m.ready = append(m.ready, nil)
+	copy(m.ready[lo+1:], m.ready[lo:])
+	m.ready[lo] = s
+}
+
+func (m *merger) before(a, b []byte) bool {
+	if m.reverse {
+		a, b = b, a
+	}
+	return bytes.Compare(a, b) < 0
+}
+
+// take removes the cells before end from the next source.
+func (m *merger) take(s *source, end int) block.Span {
+	span := block.Span{Block: s.span.Block, From: s.span.From, To: end}
+	s.span.From, m.ready = end, m.ready[:len(m.ready)-1]
+	m.place(s)
+	return span
+}
+
+// soleEnd returns the end of those cells of the next source whose rows no other
+// source has any more of. It gallops, so that short stretches are cheap too.
+func (m *merger) soleEnd(s *source) int {
+	if len(m.ready) == 1 {
+		return s.span.To
+	}
+	b, limit := s.span.Block, m.ready[len(m.ready)-2].row
+	lo, hi := s.span.From, s.span.From
+	for step := 1; hi < s.span.To && m.before(b.Row(hi), limit); step *= 2 {
+		lo, hi = hi+1, min(s.span.From+step, s.span.To)
+	}
+	for lo < hi {
+		if mid := (lo + hi) / 2; m.before(b.Row(mid), limit) {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	return lo
+}
+
+// cleanEnd returns how far, up to end, a source's cells are known to be live
+// puts without looking at them. A row that the sieve has begun is never clean.
+func (m *merger) cleanEnd(s *source, end int) int {
+	from, b := s.span.From, s.span.Block
+	ranked := m.ranked && s.Versions
+	if s.summary.Deletes || s.summary.MinTimestamp < m.safeFrom || ranked && s.summary.Versions || m.sieve.InRow(s.row) {
+		return from
+	}
+	if ranked && end == s.span.To {
+		// The last row may go on in the next span, so the sieve must count it.
+		for last := b.Row(end - 1); end > from && bytes.Equal(b.Row(end-1), last); {
+			end--
+		}
+	}
+	return end
+}
+
+func (m *merger) gather(s *source, end int) error {
+	if err := s.span.Block.Load(); err != nil {
+		return err
+	}
+	span := m.take(s, end)
+	for i := span.From; i < span.To; i++ {
+		span.Block.Cell(i, &s.cell)
+		m.out.Add(&s.cell)
+	}
+	return nil
+}
+
+// sift puts a source's cells before end through the sieve. If it is only
+// finishing a row, it stops there: the rest may be clean.
+func (m *merger) sift(s *source, end int) error {
+	b := s.span.Block
+	if err := b.Load(); err != nil {
+		return err
+	}
+	finishing := m.sieve.InRow(s.row)
+	i := s.span.From
+	for ; i < end && m.out.Size() < gatherBytes && (!finishing || m.sieve.InRow(b.Row(i))); i++ {
+		b.Cell(i, &s.cell)
+		m.offer(s)
+	}
+	m.take(s, i)
+	return nil
+}
+
+// mergeRow merges a row that several sources have, until one of them has no more
+// of it in its span.
+func (m *merger) mergeRow() error {
+	row := m.ready[len(m.ready)-1].row
+	first := len(m.ready) - 1
+	for first > 0 && bytes.Equal(m.ready[first-1].row, row) {
+		first--
+	}
+	m.rivals, m.ready = append(m.rivals[:0], m.ready[first:]...), m.ready[:first]
+	for _, s := range m.rivals {
+		if err := s.span.Block.Load(); err != nil {
+			return err
+		}
+		s.span.Block.Cell(s.span.From, &s.cell)
+	}
+	for m.out.Size() < gatherBytes {
+		s := slices.MinFunc(m.rivals, func(a, b *source) int { return Order(&a.cell, &b.cell, a.age, b.age) })
+		m.offer(s)
+		if s.span.From++; s.span.From == s.span.To || !bytes.Equal(s.span.Block.Row(s.span.From), row) {
+			break
+		}
+		s.span.Block.Cell(s.span.From, &s.cell)
+	}
+	for _, s := range m.rivals {
+		m.place(s)
+	}
+	return nil
+}
+
+func (m *merger) offer(s *source) {
+	if m.sieve.Keep(&s.cell, s.age) && (m.keepDeletes || s.cell.Kind == cell.Put) {
+		m.out.Add(&s.cell)
+	}
+}

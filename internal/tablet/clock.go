@@ -1,0 +1,60 @@
+package tablet
+
+import (
+	"slices"
+	"sync"
+)
+
+// clock is a tablet's horizon. It follows the cluster's, but waits for prepared
+// writes: such a write deletes what had expired at one horizon and then lowers
+// the ranks of the rest, so a reader who went further ahead in the meantime
+// could see a cell expire and come back.
+//
+// Each write pins the cluster's horizon and not the tablet's, so that a stream
+// of overlapping writes cannot hold the clock still.
+type clock struct {
+	cluster func() int64
+
+	mu   sync.Mutex
+	last int64   // The furthest that anyone has been told. It never goes back.
+	pins []int64 // Ascending. Invariant: none is below last.
+}
+
+// advance returns the horizon.
+func (c *clock) advance() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.last = c.limit()
+	return c.last
+}
+
+// peek returns the last result of advance, and what the next would be.
+func (c *clock) peek() (last, next int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.last, c.limit()
+}
+
+func (c *clock) limit() int64 {
+	if len(c.pins) > 0 {
+		return c.pins[0]
+	}
+	return max(c.last, c.cluster())
+}
+
+// pin returns a horizon that the clock will not pass until it is unpinned.
+func (c *clock) pin() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h := max(c.last, c.cluster())
+	i, _ := slices.BinarySearch(c.pins, h)
+	c.pins = slices.Insert(c.pins, i, h)
+	return h
+}
+
+func (c *clock) unpin(h int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i, _ := slices.BinarySearch(c.pins, h)
+	c.pins = slices.Delete(c.pins, i, i+1)
+}

@@ -1,0 +1,275 @@
+package tablet
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/merge"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/sorted"
+)
+
+// Slice is one stored layer: the part of a section that lies in a key range.
+type Slice struct {
+	Section sorted.Section `cbor:"1,keyasint"`
+	Range   keys.Range     `cbor:"2,keyasint"`           // Never empty.
+	Bytes   int64          `cbor:"3,keyasint,omitempty"` // An estimate of what Range holds.
+
+	// These describe the whole section, and so are only bounds for a part of it.
+	Cells        int64    `cbor:"4,keyasint,omitempty"` // Deletes included.
+	Deletes      int64    `cbor:"5,keyasint,omitempty"`
+	MinTimestamp int64    `cbor:"6,keyasint,omitempty"` // Of the puts.
+	MaxTimestamp int64    `cbor:"7,keyasint,omitempty"`
+	Families     []string `cbor:"8,keyasint,omitempty"`
+	Versions     bool     `cbor:"9,keyasint,omitempty"` // Some column has more than one cell.
+
+	// Written is the horizon at which the section was written.
+	Written int64 `cbor:"10,keyasint,omitempty"`
+	// Judged is a horizon that no delete in a newer layer was prepared before.
+	// What had expired by then is dead, whatever those layers hold.
+	Judged int64 `cbor:"11,keyasint,omitempty"`
+	// Era numbers the rules under which the slice's cells were last judged.
+	Era int `cbor:"12,keyasint,omitempty"`
+}
+
+// Contents is what a tablet has stored, and how to read it. It is kept in the
+// tablet's catalog row. A Contents is never modified: methods return a new one.
+type Contents struct {
+	Families schema.Families `cbor:"1,keyasint,omitempty"`
+	// Slices is oldest first. Invariant: Slice.Era never decreases along it,
+	// and lies between Era-len(Retired) and Era.
+	Slices []Slice `cbor:"2,keyasint,omitempty"`
+	// Era is the number of the present era, the one that Families governs.
+	Era int `cbor:"3,keyasint,omitempty"`
+	// Retired lists the eras before it, from that of the oldest slice on.
+	Retired []Era `cbor:"4,keyasint,omitempty"`
+}
+
+// Era is a time during which no family was dropped and no rule was changed.
+// Whatever had expired when it ended stays dead under all later rules.
+type Era struct {
+	Families schema.Families `cbor:"1,keyasint,omitempty"`
+	Dropped  []string        `cbor:"2,keyasint,omitempty"` // The families that ended with it.
+	Horizon  int64           `cbor:"3,keyasint,omitempty"` // When it ended.
+}
+
+// Bytes estimates the stored size.
+func (c Contents) Bytes() (total int64) {
+	for i := range c.Slices {
+		total += c.Slices[i].Bytes
+	}
+	return total
+}
+
+// Files yields the file of every slice. It may yield a file more than once.
+func (c Contents) Files() iter.Seq[ids.File] {
+	return func(yield func(ids.File) bool) {
+		for i := range c.Slices {
+			if !yield(c.Slices[i].Section.File) {
+				return
+			}
+		}
+	}
+}
+
+// Restrict returns the part of c that lies in r. It guesses the new sizes from
+// the keys alone; Env.Measure does better.
+func (c Contents) Restrict(r keys.Range) Contents {
+	return c.withSlices(cut(c.Slices, r))
+}
+
+// Without returns the part of c that lies outside r. The tablet must be stopped
+// and flushed.
+func (c Contents) Without(r keys.Range) Contents {
+	if r.Empty() {
+		return c
+	}
+	var outside []keys.Range
+	if len(r.Start) > 0 {
+		outside = append(outside, keys.Range{End: r.Start})
+	}
+	if len(r.End) > 0 {
+		outside = append(outside, keys.Range{Start: r.End})
+	}
+	return c.withSlices(cut(c.Slices, outside...))
+}
+
+// Join returns the contents of two stopped, flushed neighbours as one. It
+// refuses if their families differ, or until compaction has retired their eras.
+func Join(left, right Contents) (Contents, bool) {
+	if !left.Families.Equal(right.Families) || len(left.Retired)+len(right.Retired) > 0 {
+		return Contents{}, false
+	}
+	joined := Contents{Families: left.Families, Era: max(left.Era, right.Era)}
+	// The two sides share no key, so any interleaving reads the same. Going by
+	// age keeps slices of like size together, for compaction to find.
+	for l, r := left.Slices, right.Slices; len(l)+len(r) > 0; {
+		var s Slice
+		if len(r) == 0 || len(l) > 0 && l[0].Written <= r[0].Written {
+			s, l = l[0], l[1:]
+		} else {
+			s, r = r[0], r[1:]
+		}
+		s.Era = joined.Era
+		s.Judged = 0 // It said nothing of the other side's deletes.
+		joined.Slices = append(joined.Slices, s)
+	}
+	return joined, true
+}
+
+// NeedsEra reports whether going over to fs drops a family or changes a rule.
+// If so, the tablet must be stopped and flushed before WithFamilies.
+func (c Contents) NeedsEra(fs schema.Families) bool {
+	return slices.ContainsFunc(c.Families, func(old schema.Family) bool {
+		f := fs.Find([]byte(old.Name))
+		return f == nil || f.Born != old.Born || !f.Rule.Equal(old.Rule)
+	})
+}
+
+// WithFamilies returns c under new families. The horizon is the tablet's own,
+// taken after it stopped.
+func (c Contents) WithFamilies(fs schema.Families, horizon int64) Contents {
+	if c.NeedsEra(fs) {
+		era := Era{Families: c.Families, Horizon: horizon}
+		for _, old := range c.Families {
+			if f := fs.Find([]byte(old.Name)); f == nil || f.Born != old.Born {
+				era.Dropped = append(era.Dropped, old.Name)
+			}
+		}
+		c.Retired = append(slices.Clip(c.Retired), era)
+		c.Era++
+	}
+	c.Families = fs
+	return c.withSlices(c.Slices)
+}
+
+// WithFlushed returns c with the result of Frozen.Write as its newest slice.
+func (c Contents) WithFlushed(s Slice) Contents {
+	s.Era = c.Era
+	return c.withSlices(append(slices.Clip(c.Slices), s))
+}
+
+// WithCompacted replaces the inputs of a compaction by its output, both cut to
+// r, the range of the tablet that now has contents c. It reports false if the
+// inputs are no longer there just as the compaction saw them.
+func (c Contents) WithCompacted(r keys.Range, done Compacted) (Contents, bool) {
+	inputs := cut(done.Inputs, r)
+	if len(inputs) == 0 {
+		return c, true
+	}
+	from := slices.IndexFunc(c.Slices, func(s Slice) bool { return sameSlice(s, inputs[0]) })
+	to := from + len(inputs)
+	if from < 0 || to > len(c.Slices) || !slices.EqualFunc(c.Slices[from:to], inputs, sameSlice) {
+		return c, false
+	}
+	if done.era > c.Era || done.horizon > c.rules(done.era, done.horizon).Horizon {
+		return c, false // It applied the rules of an era after that era's end.
+	}
+	return c.withSlices(slices.Concat(c.Slices[:from], cut(done.Outputs, r), c.Slices[to:])), true
+}
+
+// WithoutExpired drops, unread, the slices that can no longer affect an answer,
+// and reports whether there were any. The horizon is the tablet's own.
+func (c Contents) WithoutExpired(horizon int64) (Contents, bool) {
+	var kept []Slice
+	for _, s := range c.Slices {
+		hides := s.Deletes > 0 && overlaps(kept, s.Range)
+		if hides || !c.expired(s, horizon) {
+			kept = append(kept, s)
+		}
+	}
+	return c.withSlices(kept), len(kept) < len(c.Slices)
+}
+
+// expired reports whether every put in s is dead whatever its rank. Any older
+// put that one of them overwrote has its timestamp, and is dead too.
+func (c Contents) expired(s Slice, horizon int64) bool {
+	alive := func(family string) bool {
+		for era := s.Era; era <= c.Era; era++ {
+			if rules := c.rules(era, horizon); rules.Expired([]byte(family), 0, s.MaxTimestamp) {
+				return false
+			}
+		}
+		return true
+	}
+	return s.Cells == s.Deletes || !slices.ContainsFunc(s.Families, alive)
+}
+
+// rules returns the rules of an era as they stood when it ended, or for the
+// present era as they stand at the horizon.
+func (c Contents) rules(era int, horizon int64) merge.Rules {
+	rules := merge.Rules{Families: c.Families, Horizon: horizon}
+	if era < c.Era {
+		e := c.Retired[len(c.Retired)-(c.Era-era)]
+		rules = merge.Rules{Families: e.Families, Dropped: e.Dropped, Horizon: e.Horizon}
+	}
+	rules.RankedHorizon = rules.Horizon
+	return rules
+}
+
+// horizon returns a horizon that the tablet is known to have reached.
+func (c Contents) horizon() (h int64) {
+	for i := range c.Slices {
+		h = max(h, c.Slices[i].Judged)
+	}
+	for i := range c.Retired {
+		h = max(h, c.Retired[i].Horizon)
+	}
+	return h
+}
+
+// withSlices also forgets the eras that no slice has to be read through.
+func (c Contents) withSlices(list []Slice) Contents {
+	c.Slices = list
+	if len(list) == 0 || list[0].Era == c.Era {
+		c.Retired = nil
+	} else {
+		c.Retired = c.Retired[len(c.Retired)-(c.Era-list[0].Era):]
+	}
+	return c
+}
+
+func sameSlice(a, b Slice) bool {
+	return a.Section.File == b.Section.File && a.Section.Offset == b.Section.Offset &&
+		a.Range.Equal(b.Range) && a.Era == b.Era
+}
+
+func overlaps(list []Slice, r keys.Range) bool {
+	return slices.ContainsFunc(list, func(s Slice) bool { return s.Range.Overlaps(r) })
+}
+
+// cut returns the parts of the slices that lie in the ranges.
+func cut(list []Slice, ranges ...keys.Range) (parts []Slice) {
+	for _, s := range list {
+		for _, r := range ranges {
+			part := s
+			if part.Range = s.Range.Intersect(r); !part.Range.Empty() {
+				part.Bytes = int64(math.Ceil(float64(s.Bytes) * share(part.Range, s.Range)))
+				parts = append(parts, part)
+			}
+		}
+	}
+	return parts
+}
+
+// share guesses how much of a slice's range a part of it holds, as if the keys
+// were evenly spread. They seldom are, so it never guesses next to nothing.
+func share(part, whole keys.Range) float64 {
+	const least = 1.0 / 16
+	skip := 0
+	for skip < len(whole.End) && bytes.HasPrefix(whole.Start, whole.End[:skip+1]) {
+		skip++
+	}
+	point := func(key []byte) uint64 {
+		var word [8]byte
+		copy(word[:], key[min(skip, len(key)):])
+		return binary.BigEndian.Uint64(word[:])
+	}
+	width := func(r keys.Range) float64 { return float64(point(r.End)-point(r.Start)) + 1 }
+	return min(1, max(least, width(part)/width(whole)))
+}

@@ -1,0 +1,84 @@
+package tablet
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/sorted"
+)
+
+// Env is what the tablets of one server's lane share.
+type Env struct {
+	cache       *sorted.Cache
+	horizon     func() int64
+	bufferBytes atomic.Int64
+
+	mu    sync.Mutex
+	files map[ids.File]int // How many slices of live editions are in each file.
+}
+
+// NewEnv returns an Env whose tablets read through the cache. The function
+// gives the cluster's horizon in microseconds. It must be cheap, and must never
+// go back.
+func NewEnv(cache *sorted.Cache, horizon func() int64) *Env {
+	return &Env{cache: cache, horizon: horizon, files: map[ids.File]int{}}
+}
+
+// BufferBytes returns the memory in the buffers of all open tablets, frozen or
+// not. A buffer that the children of a split share is counted once.
+func (e *Env) BufferBytes() int64 { return e.bufferBytes.Load() }
+
+// InUse reports whether an open tablet or an open View may read the file.
+func (e *Env) InUse(f ids.File) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.files[f] > 0
+}
+
+// Measure returns c with the sizes of its slices taken from their indexes, in
+// place of the guesses that Restrict and Without make. Its files must be in use.
+func (e *Env) Measure(ctx context.Context, c Contents) (Contents, error) {
+	c.Slices = slices.Clone(c.Slices)
+	for i := range c.Slices {
+		s := &c.Slices[i]
+		n, err := e.cache.BytesIn(ctx, s.Section, s.Range)
+		if err != nil {
+			return Contents{}, err
+		}
+		s.Bytes = n
+	}
+	return c, nil
+}
+
+// edition is a Contents whose files are in use. Views count their references
+// here, so that a read need not lock the Env.
+type edition struct {
+	Contents
+	refs atomic.Int64
+}
+
+func (e *Env) publish(c Contents) *edition {
+	ed := &edition{Contents: c}
+	ed.refs.Store(1)
+	e.countFiles(c, +1)
+	return ed
+}
+
+func (e *Env) release(ed *edition) {
+	if ed.refs.Add(-1) == 0 {
+		e.countFiles(ed.Contents, -1)
+	}
+}
+
+func (e *Env) countFiles(c Contents, delta int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for f := range c.Files() {
+		if e.files[f] += delta; e.files[f] == 0 {
+			delete(e.files, f)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package tablet
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/buffer"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/merge"
+	"github.com/terntables/tern/internal/sorted"
+)
+
+// Output is a file being written. Many tablets may write to one, in turn.
+type Output interface {
+	io.Writer
+	Name() ids.File
+	Size() int64 // The bytes written so far.
+}
+
+// Frozen is the buffered part of a tablet, on its way to a file.
+type Frozen struct {
+	r       keys.Range
+	buffers []buffer.Snapshot // Oldest first.
+	newest  *buffer.Buffer
+	rules   merge.Rules
+}
+
+// Freeze starts a flush: later writes go to a new buffer. The result includes
+// what earlier flushes failed to install, and is nil if nothing is buffered. A
+// tablet has one flush at a time.
+func (t *Tablet) Freeze() *Frozen {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.buffers) == 0 {
+		return nil
+	}
+	t.active = false
+	f := &Frozen{r: t.r, newest: t.buffers[len(t.buffers)-1].Buffer, rules: merge.Rules{Families: t.edition.Families}}
+	// The clock is left where it is, since the log may still be being replayed,
+	// with deletes to come that were prepared long ago.
+	f.rules.RankedHorizon, f.rules.Horizon = t.clock.peek()
+	for _, b := range t.buffers {
+		f.buffers = append(f.buffers, b.Snapshot(Latest))
+	}
+	return f
+}
+
+// Last returns the newest record in f. That record must be durable before f's
+// slice is committed.
+func (f *Frozen) Last() ids.Position {
+	_, last := f.newest.Positions()
+	return last
+}
+
+// Write appends f to out as one section. It reports false if nothing was left to
+// write, and f is then installed without a new slice.
+func (f *Frozen) Write(ctx context.Context, out Output) (Slice, bool, error) {
+	return write(ctx, appendBuffers(nil, f.buffers, f.r, false), merge.Options{Rules: f.rules, KeepDeletes: true}, out)
+}
+
+// Compacted is a finished compaction, for Contents.WithCompacted.
+type Compacted struct {
+	Inputs  []Slice
+	Outputs []Slice // One, or none if nothing survived.
+
+	era     int   // Whose rules were applied last,
+	horizon int64 // and as of when.
+}
+
+// Compact merges the view's Slices[from:to] into one section of out. They must
+// be of one era, unless from is 0: then the eras that they complete are retired.
+func (v *View) Compact(ctx context.Context, from, to int, out Output) (Compacted, error) {
+	c := v.edition.Contents
+	if from < 0 || to <= from || to > len(c.Slices) || from > 0 && c.Slices[from].Era != c.Slices[to-1].Era {
+		return Compacted{}, errs.New(errs.Invalid,
+			"cannot compact slices %d to %d of %d: choose some of one era, or start at the oldest", from, to, len(c.Slices))
+	}
+	older, inputs, newer := c.Slices[:from], c.Slices[from:to], c.Slices[to:]
+	last := inputs[len(inputs)-1]
+	era := last.Era
+	if from == 0 && len(newer) == 0 {
+		era = c.Era
+	} else if from == 0 {
+		era = newer[0].Era
+	}
+
+	o := merge.Options{Rules: c.rules(era, v.horizon)}
+	o.KeepDeletes = slices.ContainsFunc(inputs, func(s Slice) bool { return overlaps(older, s.Range) })
+	if v.hasDeletes(newer) {
+		// One of them may have lowered a rank before the cell grew old.
+		o.RankedHorizon = last.Judged
+	}
+	s, ok, err := write(ctx, v.layers(ctx, inputs, era, v.t.r, sorted.ScanOptions{Bulk: true}), o, out)
+	if err != nil {
+		return Compacted{}, err
+	}
+	done := Compacted{Inputs: inputs, era: era, horizon: o.Horizon}
+	if s.Era = era; ok {
+		done.Outputs = []Slice{s}
+	}
+	return done, nil
+}
+
+// hasDeletes reports whether the slices or the buffers hold a delete, even one
+// that is not yet durable.
+func (v *View) hasDeletes(list []Slice) bool {
+	return slices.ContainsFunc(list, func(s Slice) bool { return s.Deletes > 0 }) ||
+		slices.ContainsFunc(v.buffers, buffer.Snapshot.HasDeletes)
+}
+
+func write(ctx context.Context, layers []merge.Layer, o merge.Options, out Output) (Slice, bool, error) {
+	offset := out.Size()
+	w := sorted.NewWriter(out)
+	var versions versionFinder
+	err := eachSpan(merge.New(ctx, layers, o), func(span block.Span) error {
+		versions.add(span)
+		return w.Add(span)
+	})
+	if err != nil {
+		return Slice{}, false, err
+	}
+	length, stats, err := w.Finish()
+	if err != nil || length == 0 {
+		return Slice{}, false, err
+	}
+	return Slice{
+		Section: sorted.Section{File: out.Name(), Offset: offset, Length: length},
+		Range:   stats.Range, Bytes: length,
+		Cells: stats.Cells, Deletes: stats.Deletes, Families: stats.Families, Versions: versions.found,
+		MinTimestamp: stats.MinTimestamp, MaxTimestamp: stats.MaxTimestamp,
+		Written: o.Horizon, Judged: o.RankedHorizon,
+	}, true, nil
+}
+
+// versionFinder looks for two adjacent cells of one column.
+type versionFinder struct {
+	found bool
+	last  cell.Cell // The column of the last cell added.
+}
+
+func (f *versionFinder) add(span block.Span) {
+	if f.found {
+		return
+	}
+	b, row := span.Block, f.last.Row
+	previous := f.last
+	var c cell.Cell
+	for i := span.From; i < span.To && !f.found; i++ {
+		if bytes.Equal(row, b.Row(i)) {
+			if i > span.From {
+				b.Cell(i-1, &previous)
+			}
+			b.Cell(i, &c)
+			f.found = bytes.Equal(c.Qualifier, previous.Qualifier) && bytes.Equal(c.Family, previous.Family)
+		}
+		row = b.Row(i)
+	}
+	b.Cell(span.To-1, &c)
+	f.last.Row = append(f.last.Row[:0], c.Row...)
+	f.last.Family = append(f.last.Family[:0], c.Family...)
+	f.last.Qualifier = append(f.last.Qualifier[:0], c.Qualifier...)
+}

@@ -1,0 +1,185 @@
+// Package tablet holds one key range of a table. It knows nothing of logs, the
+// catalog or the network: the server tells it what was written and committed.
+//
+// A tablet is a stack of layers: slices of files, oldest first, then frozen
+// buffers, then the active buffer. A layer's deletes apply to older layers only,
+// so no cell needs a sequence number.
+//
+// # Why answers do not depend on compaction
+//
+// The model is a map that applies every expiry rule at once after every change.
+// A tablet instead keeps expired cells around, and a read ranks the undeleted
+// versions of a column and hides those that the rule calls expired. The two
+// agree as long as nothing makes an expired cell look alive again. Only three
+// things could:
+//
+//   - A delete of newer versions, which lowers its rank. View.Prepare puts an
+//     explicit delete of the expired versions in front of such a delete.
+//   - A horizon that goes back. A tablet's does not: see clock.
+//   - A change of rule or family. That ends an Era, and the slices of an old era
+//     are read through its rules, as they last stood, before the present ones.
+//
+// Compaction is then free to drop any cell that was ever hidden, or to keep it.
+package tablet
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/buffer"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+)
+
+// Tablet is safe for concurrent use. After Close or Split it still answers
+// Range, Contents, Horizon, Buffered and Tidy, but View returns nil.
+type Tablet struct {
+	env   *Env
+	r     keys.Range
+	clock *clock // Shared with the other children of a split, for its pins.
+
+	mu      sync.Mutex // Guards the fields below. Never held for long.
+	edition *edition
+	buffers []held       // Oldest first. Replaced, never changed in place.
+	active  bool         // The last of buffers is not frozen.
+	durable ids.Position // The furthest that Tidy was told.
+	closed  bool
+}
+
+// held is a tablet's claim on a buffer.
+type held struct {
+	*buffer.Buffer
+	holders *atomic.Int64 // The open tablets that have yet to flush it.
+	parts   int64         // Into how many tablets splits have divided it.
+}
+
+// Open returns a tablet with empty buffers. Whatever the log holds for it must
+// be applied before anything but Tidy and flushing is asked of it.
+func Open(env *Env, r keys.Range, c Contents) *Tablet {
+	return &Tablet{env: env, r: r, edition: env.publish(c), clock: &clock{cluster: env.horizon, last: c.horizon()}}
+}
+
+// Close lets go of the tablet's files and buffers. Open views stay valid.
+func (t *Tablet) Close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.close()
+}
+
+func (t *Tablet) close() {
+	if !t.closed {
+		t.closed = true
+		t.releaseBuffers(len(t.buffers))
+		t.env.release(t.edition)
+	}
+}
+
+func (t *Tablet) releaseBuffers(n int) {
+	for _, b := range t.buffers[:n] {
+		if b.holders.Add(-1) == 0 {
+			t.env.bufferBytes.Add(-b.Bytes())
+		}
+	}
+	t.buffers = append([]held(nil), t.buffers[n:]...)
+	t.active = t.active && len(t.buffers) > 0
+}
+
+// Range returns the keys that the tablet holds.
+func (t *Tablet) Range() keys.Range { return t.r }
+
+// Contents returns what was last installed.
+func (t *Tablet) Contents() Contents {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.edition.Contents
+}
+
+// Horizon returns the time against which the tablet judges age.
+func (t *Tablet) Horizon() int64 { return t.clock.advance() }
+
+// Apply copies the given cells of a loaded block, which have passed the schema's
+// checks, into the buffer. It is called once for each log record that touches
+// the tablet, in log order, and may be called before the record is durable.
+//
+// It does no sorting, and reports whether Tidy is due.
+func (t *Tablet) Apply(pos ids.Position, b *block.Block, cells []int32) (tidy bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.closed || len(cells) == 0 {
+		return false
+	}
+	if !t.active {
+		fresh := held{Buffer: buffer.New(t.edition.Families), holders: new(atomic.Int64), parts: 1}
+		fresh.holders.Store(1)
+		t.buffers, t.active = append(slices.Clip(t.buffers), fresh), true
+	}
+	grown, tidy := t.buffers[len(t.buffers)-1].Append(pos, b, cells)
+	t.env.bufferBytes.Add(grown)
+	return tidy
+}
+
+// Tidy sorts recent writes, so that reads need not. It can take milliseconds,
+// and holds up no one else. Being told what is durable lets it forget what has
+// been overwritten: from now on every view sees at least that much.
+func (t *Tablet) Tidy(durable ids.Position) {
+	t.mu.Lock()
+	t.durable = max(t.durable, durable)
+	buffers := t.buffers
+	t.mu.Unlock()
+	for _, b := range buffers {
+		b.Tidy(durable)
+	}
+}
+
+// Buffered returns the tablet's share of the memory in its buffers, and the
+// oldest record in them, which is zero if there is none.
+func (t *Tablet) Buffered() (bytes int64, oldest ids.Position) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, b := range t.buffers {
+		bytes += max(1, b.Bytes()/b.parts)
+	}
+	if len(t.buffers) > 0 {
+		oldest, _ = t.buffers[0].Positions()
+	}
+	return bytes, oldest
+}
+
+// Install replaces the contents with those just committed to the catalog. If
+// they include a flush, its buffers are released in the same step.
+func (t *Tablet) Install(c Contents, flushed *Frozen) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.closed {
+		return
+	}
+	old := t.edition
+	t.edition = t.env.publish(c)
+	t.env.release(old)
+	if flushed != nil {
+		t.releaseBuffers(1 + slices.IndexFunc(t.buffers, func(b held) bool { return b.Buffer == flushed.newest }))
+	}
+}
+
+// Split closes t, and returns a child for each range. Nothing is copied: the
+// children share t's buffers, frozen, until each has flushed its own part.
+func (t *Tablet) Split(ranges []keys.Range, contents []Contents) []*Tablet {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	shared := slices.Clone(t.buffers)
+	for i := range shared {
+		shared[i].holders.Add(int64(len(ranges)))
+		shared[i].parts *= int64(len(ranges))
+	}
+	children := make([]*Tablet, len(ranges))
+	for i, r := range ranges {
+		children[i] = &Tablet{
+			env: t.env, r: r, clock: t.clock,
+			edition: t.env.publish(contents[i]), buffers: shared, durable: t.durable,
+		}
+	}
+	t.close()
+	return children
+}

@@ -1,0 +1,180 @@
+package tablet
+
+import (
+	"context"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/buffer"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/merge"
+	"github.com/terntables/tern/internal/sorted"
+)
+
+// Latest makes a view see every record applied, durable or not.
+const Latest ids.Position = math.MaxUint64
+
+// View is a tablet at one moment. It keeps its files in use until it is closed,
+// which must be after its cursors are. One goroutine may use it at a time.
+type View struct {
+	t       *Tablet
+	edition *edition
+	buffers []buffer.Snapshot // Oldest first.
+	horizon int64
+	pins    []int64 // On the tablet's clock, by Prepare.
+}
+
+// View returns a snapshot that holds the records up to upTo, each of them whole,
+// and any later ones that are known to be durable. It returns nil if the tablet
+// has been closed or split.
+func (t *Tablet) View(upTo ids.Position) *View {
+	t.mu.Lock()
+	buffers := t.buffers
+	t.mu.Unlock()
+	for _, b := range buffers {
+		b.BeforeRead()
+	}
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.closed {
+		return nil
+	}
+	t.edition.refs.Add(1)
+	v := &View{t: t, edition: t.edition, horizon: t.clock.advance(), buffers: make([]buffer.Snapshot, len(t.buffers))}
+	// Tidy widens what buffers show from the oldest on, and a sibling's may be
+	// running. Going the other way, we cannot see a record without its forerunners.
+	for i, b := range slices.Backward(t.buffers) {
+		v.buffers[i] = b.Snapshot(max(upTo, t.durable))
+	}
+	return v
+}
+
+// Close may be called more than once.
+func (v *View) Close() {
+	if v.edition == nil {
+		return
+	}
+	for _, h := range v.pins {
+		v.t.clock.unpin(h)
+	}
+	v.t.env.release(v.edition)
+	v.edition, v.buffers = nil, nil
+}
+
+// Contents returns the stored part of what the view sees.
+func (v *View) Contents() Contents { return v.edition.Contents }
+
+// ScanOptions adjusts a Scan.
+type ScanOptions struct {
+	Reverse bool
+	Stats   *sorted.ReadStats // If not nil, the scan's reads are added to it.
+}
+
+// Scan yields the live puts of the tablet's rows in the set. A span may be part
+// of a stored block of which only the rows have been loaded.
+func (v *View) Scan(ctx context.Context, set keys.Set, o ScanOptions) block.Cursor {
+	set = set.Intersect(v.t.r)
+	if len(set) == 1 {
+		return v.scan(ctx, set[0], o, v.horizon)
+	}
+	for i := range v.buffers {
+		v.buffers[i].ExpectScans(len(set))
+	}
+	return &setCursor{left: set, reverse: o.Reverse, open: func(r keys.Range) block.Cursor {
+		return v.scan(ctx, r, o, v.horizon)
+	}}
+}
+
+func (v *View) scan(ctx context.Context, r keys.Range, o ScanOptions, horizon int64) block.Cursor {
+	c := v.edition.Contents
+	layers := v.layers(ctx, c.Slices, c.Era, r, sorted.ScanOptions{Reverse: o.Reverse, Stats: o.Stats})
+	layers = appendBuffers(layers, v.buffers, r, o.Reverse)
+	return merge.New(ctx, layers, merge.Options{Rules: c.rules(c.Era, horizon), Reverse: o.Reverse})
+}
+
+// layers opens the parts of the slices that lie in r, to be merged under the
+// rules of an era. Slices of earlier eras become one layer, already judged.
+func (v *View) layers(ctx context.Context, list []Slice, era int, r keys.Range, o sorted.ScanOptions) []merge.Layer {
+	earlier := 0
+	for earlier < len(list) && list[earlier].Era < era {
+		earlier++
+	}
+	layers := make([]merge.Layer, 0, len(list)+len(v.buffers))
+	if earlier > 0 {
+		inner := v.layers(ctx, list[:earlier], era-1, r, o)
+		judged := merge.New(ctx, inner, merge.Options{Rules: v.edition.rules(era-1, v.horizon), Reverse: o.Reverse})
+		layers = append(layers, merge.Layer{Cursor: judged, Versions: true})
+	}
+	for i := earlier; i < len(list); i++ {
+		s := &list[i]
+		if part := r.Intersect(s.Range); !part.Empty() {
+			layers = append(layers, merge.Layer{Cursor: v.t.env.cache.Scan(ctx, s.Section, part, o), Versions: s.Versions})
+		}
+	}
+	return layers
+}
+
+func appendBuffers(layers []merge.Layer, buffers []buffer.Snapshot, r keys.Range, reverse bool) []merge.Layer {
+	for i := range buffers {
+		layers = append(layers, merge.Layer{Cursor: buffers[i].Scan(r, reverse), Versions: true})
+	}
+	return layers
+}
+
+// setCursor scans the ranges of a set one after another.
+type setCursor struct {
+	left    keys.Set
+	reverse bool
+	open    func(keys.Range) block.Cursor
+	current block.Cursor
+}
+
+func (s *setCursor) Next() (block.Span, error) {
+	for {
+		if s.current != nil {
+			if span, err := s.current.Next(); err != io.EOF {
+				return span, err
+			}
+			s.Close()
+		}
+		switch last := len(s.left) - 1; {
+		case last < 0:
+			return block.Span{}, io.EOF
+		case s.reverse:
+			s.current, s.left = s.open(s.left[last]), s.left[:last]
+		default:
+			s.current, s.left = s.open(s.left[0]), s.left[1:]
+		}
+	}
+}
+
+func (s *setCursor) Close() {
+	if s.current != nil {
+		s.current.Close()
+		s.current = nil
+	}
+}
+
+// eachSpan loads the spans of a cursor, hands them to visit, and closes it.
+func eachSpan(cursor block.Cursor, visit func(block.Span) error) error {
+	defer cursor.Close()
+	for {
+		span, err := cursor.Next()
+		if err == io.EOF {
+			return nil
+		}
+		if err == nil {
+			err = span.Block.Load()
+		}
+		if err == nil {
+			err = visit(span)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
