@@ -123,13 +123,11 @@ func (b *Block) kind(i int) cell.Kind { return cell.Kind(b.kinds.data[i*b.kinds.
 // Add appends a copy of c. An opened block needs Load first.
 func (b *Block) Add(c *cell.Cell) {
 	b.change()
-	var timestamp [timestampBytes]byte
-	binary.LittleEndian.PutUint64(timestamp[:], uint64(c.Timestamp))
 	b.rows.add(c.Row)
 	b.families.add(c.Family)
 	b.qualifiers.add(c.Qualifier)
 	b.values.add(c.Value)
-	b.timestamps.add(timestamp[:])
+	b.timestamps.addWord(uint64(c.Timestamp))
 	b.kinds.add([]byte{byte(c.Kind)})
 	b.count++
 	b.size += c.Size()

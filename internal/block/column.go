@@ -49,19 +49,32 @@ func (c *column) at(i int) []byte {
 
 func (c *column) add(item []byte) {
 	switch {
-	case c.count == 0:
-		c.setConstant(item, 0)
-	case c.uneven() || len(item) != c.width:
-		c.index()
+	case c.stride != 0 && len(item) == c.stride:
+		c.data = append(c.data, item...)
+	case c.uneven():
 		c.data = append(c.data, item...)
 		c.offsets = append(c.offsets, uint32(len(c.data)))
-	case c.stride != 0:
-		c.data = append(c.data, item...)
+	case c.count == 0:
+		c.setConstant(item, 0)
+	case len(item) != c.width:
+		c.index()
+		c.add(item)
+		return
 	case len(item) == 1 && item[0] == c.data[0], bytes.Equal(item, c.data):
 	default:
 		c.spread()
 		c.data = append(c.data, item...)
 	}
+	c.count++
+}
+
+// addWord appends x, little-endian, to a column of such words.
+func (c *column) addWord(x uint64) {
+	if c.stride == 0 {
+		c.add(binary.LittleEndian.AppendUint64(make([]byte, 0, wordBytes), x))
+		return
+	}
+	c.data = binary.LittleEndian.AppendUint64(c.data, x)
 	c.count++
 }
 
@@ -101,16 +114,24 @@ func (c *column) spread() {
 	c.stride = c.width
 }
 
-// index turns a column into an uneven one.
+// index turns a constant or fixed column into an uneven one.
 func (c *column) index() {
-	if c.uneven() {
-		return
-	}
 	c.spread()
 	for i := range c.count + 1 {
 		c.offsets = append(c.offsets, uint32(i*c.width))
 	}
 	c.width, c.stride = 0, 0
+}
+
+// narrow turns an uneven column into a fixed one, if its items allow.
+func (c *column) narrow() {
+	width := len(c.data) / c.count
+	for i, offset := range c.offsets {
+		if int(offset) != i*width {
+			return
+		}
+	}
+	c.width, c.stride, c.offsets = width, width, c.offsets[:0]
 }
 
 func (c *column) setConstant(item []byte, count int) {

@@ -77,15 +77,18 @@ func (b *Block) appendHeader(dst []byte, s Summary) []byte {
 }
 
 func (b *Block) appendColumns(dst []byte, s Summary, effort Effort) []byte {
-	e := newEncoder(effort)
-	defer e.release()
+	e := encoders.Get().(*encoder)
+	e.effort = effort
 	dst = e.keys(dst, &b.rows)
 	dst = e.cells(dst, &b.families, &b.qualifiers, &b.values)
 	if !s.impliesTimestamps() {
-		dst = e.repeating(dst, &b.timestamps)
+		dst = e.times(dst, &b.timestamps)
 	}
 	if s.Deletes {
-		dst = e.column(dst, &b.kinds)
+		dst = e.column(dst, &b.kinds, false)
+	}
+	if b.size <= maxPooledBytes {
+		encoders.Put(e)
 	}
 	return dst
 }
@@ -130,8 +133,8 @@ func (b *Block) LoadRows() error {
 	if b.missing != missingAll {
 		return nil
 	}
-	d := newDecoder(b.rest)
-	defer d.release()
+	d := b.decoder()
+	defer b.release(d)
 	if b.count > 0 {
 		d.column(&b.rows, b.count, b.size-b.count*timestampBytes)
 	}
@@ -148,8 +151,8 @@ func (b *Block) Load() error {
 	if err := b.LoadRows(); err != nil || b.missing == missingNothing {
 		return err
 	}
-	d := newDecoder(b.rest)
-	defer d.release()
+	d := b.decoder()
+	defer b.release(d)
 	if b.count > 0 {
 		b.loadColumns(d)
 	}
@@ -161,6 +164,19 @@ func (b *Block) Load() error {
 	}
 	b.missing = missingNothing
 	return nil
+}
+
+func (b *Block) decoder() *decoder {
+	d := decoders.Get().(*decoder)
+	d.reader = reader{rest: b.rest}
+	return d
+}
+
+func (b *Block) release(d *decoder) {
+	if b.size <= maxPooledBytes {
+		d.rest = nil
+		decoders.Put(d)
+	}
 }
 
 func (b *Block) loadColumns(d *decoder) {

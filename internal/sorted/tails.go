@@ -80,18 +80,35 @@ func tailOf(key []byte, at int) []byte { return key[at:min(len(key), at+maxTailB
 
 // exclude reports whether the section is certain to have no row in r.
 func (t tails) exclude(r keys.Range) bool {
+	shared := keys.Shared(r.Start, r.End)
 	// Stopping short of the end of Start leaves every key in r a tail.
-	agreed := min(keys.Shared(r.Start, r.End), len(r.Start)-1, maxAnchorOffset)
+	agreed := min(commonPrefix(r, shared), len(r.Start)-1, maxAnchorOffset)
 	if agreed <= 0 {
 		return false
 	}
 	for _, b := range t {
 		at := b.anchor.locate(r.Start[:agreed])
-		if at >= 0 && (bytes.Compare(b.most, tailOf(r.Start, at)) < 0 || bytes.Compare(b.least, r.End[at:]) >= 0) {
+		if at < 0 {
+			continue
+		}
+		if bytes.Compare(b.most, tailOf(r.Start, at)) < 0 || at <= shared && bytes.Compare(b.least, r.End[at:]) >= 0 {
 			return true
 		}
 	}
 	return false
+}
+
+// commonPrefix returns how many bytes of Start begin every key in r. That is more
+// than it shares with End if r runs to the end of a prefix: see keys.Prefix.
+func commonPrefix(r keys.Range, shared int) int {
+	if len(r.End) != shared+1 || len(r.Start) == shared || r.End[shared] != r.Start[shared]+1 {
+		return shared
+	}
+	n := shared + 1
+	for n < len(r.Start) && r.Start[n] == 0xff {
+		n++
+	}
+	return n
 }
 
 // tailsBuilder finds the tails of distinct rows that arrive in order.

@@ -1,0 +1,130 @@
+package block
+
+import (
+	"bytes"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
+)
+
+// A blob is bytes whose length the reader knows. It starts with one of these.
+const (
+	blobStored = iota
+	blobS2
+	blobZstd
+)
+
+const (
+	// Under these lengths a compressor seldom repays the cost of starting it.
+	minS2Bytes   = 192
+	minZstdBytes = 64
+
+	// zstdWindowBytes is more than most blocks, and bounds each encoder's memory.
+	zstdWindowBytes = 256 << 10
+)
+
+// zstdDecoder is safe for concurrent use, and writes no more than it is given
+// room for. Its options are constant, so making it cannot fail.
+var zstdDecoder, _ = zstd.NewReader(nil,
+	zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(MaxBytes))
+
+func (e *encoder) blob(dst, data []byte) []byte {
+	method, packed := byte(blobStored), data
+	switch {
+	case e.effort == Small && len(data) >= minZstdBytes && sniff(data) != noise:
+		method, packed = blobZstd, e.zstd(data)
+	case e.effort != Raw && len(data) >= minS2Bytes && len(data) <= MaxBytes:
+		// Even noise may be repeated, and s2 finds that out at the speed of a copy.
+		e.compressed = s2.Encode(e.compressed[:cap(e.compressed)], data)
+		method, packed = blobS2, e.compressed
+	}
+	if len(packed) >= len(data)-len(data)/32 {
+		return append(append(dst, blobStored), data...)
+	}
+	return append(appendInt(append(dst, method), len(packed)), packed...)
+}
+
+// zstd returns data compressed, or failing that as it is.
+//
+// It uses the stream interface, because EncodeAll passes its state through a
+// channel, and a pooled channel may not leave the synctest bubble that made it.
+func (e *encoder) zstd(data []byte) []byte {
+	if e.zstdWriter == nil {
+		w, err := zstd.NewWriter(nil,
+			zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(zstdWindowBytes))
+		if err != nil {
+			return data
+		}
+		e.zstdWriter, e.zstdOutput = w, new(bytes.Buffer)
+	}
+	e.zstdOutput.Reset()
+	e.zstdWriter.ResetContentSize(e.zstdOutput, int64(len(data)))
+	if _, err := e.zstdWriter.Write(data); err != nil || e.zstdWriter.Close() != nil {
+		return data
+	}
+	return e.zstdOutput.Bytes()
+}
+
+// blob fills out exactly.
+func (d *decoder) blob(out []byte) {
+	method := d.byte()
+	if method == blobStored {
+		copy(out, d.bytes(len(out)))
+		return
+	}
+	packed := d.bytes(d.int(len(d.rest)))
+	switch method {
+	case blobS2:
+		if n, err := s2.DecodedLen(packed); d.require(err == nil && n == len(out)) {
+			_, err = s2.Decode(out, packed)
+			d.require(err == nil)
+		}
+	case blobZstd:
+		got, err := zstdDecoder.DecodeAll(packed, out[:0:len(out)])
+		if d.require(err == nil && len(got) == len(out)) {
+			copy(out, got) // Nothing to do, unless the decoder moved it.
+		}
+	default:
+		d.require(false)
+	}
+}
+
+// texture is what a sample says about some bytes.
+type texture uint8
+
+const (
+	mixed texture = iota
+	text          // Printable ASCII.
+	noise         // Every byte is about as likely as any other.
+)
+
+func sniff(data []byte) texture {
+	const (
+		pieces, pieceBytes = 8, 64
+		sampleBytes        = pieces * pieceBytes
+		noisePairs         = sampleBytes * sampleBytes / 2 / 256 // Equal by chance.
+	)
+	if len(data) < sampleBytes {
+		return mixed
+	}
+	var seen [256]uint16
+	pairs := 0
+	for i := range pieces {
+		for _, b := range data[i*(len(data)/pieces):][:pieceBytes] {
+			pairs += int(seen[b])
+			seen[b]++
+		}
+	}
+	if pairs < noisePairs*5/4 {
+		return noise
+	}
+	printable := 0
+	for _, n := range seen[' ':0x7f] {
+		printable += int(n)
+	}
+	if printable == sampleBytes {
+		return text
+	}
+	return mixed
+}

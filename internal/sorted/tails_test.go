@@ -1,0 +1,112 @@
+package sorted
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/block/blocktest"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/keys"
+)
+
+// layout makes keys of a device and a time.
+type layout struct {
+	device func(d uint64) []byte
+	time   func(millis uint64) []byte
+}
+
+func layouts() map[string]layout {
+	word := func(x uint64) []byte { return binary.BigEndian.AppendUint64(nil, x) }
+	decimal := func(millis uint64) []byte { return fmt.Append(nil, millis) }
+	written := func(millis uint64) []byte { return time.UnixMilli(int64(millis)).UTC().AppendFormat(nil, time.RFC3339) }
+	hashed := func(d uint64) uint64 { return hashRow(word(d)) }
+	named := func(format string) func(uint64) []byte {
+		return func(d uint64) []byte { return fmt.Appendf(nil, format, []string{"van", "long-haul"}[d%2], d*d) }
+	}
+	return map[string]layout{
+		"binary":         {word, word},
+		"newest first":   {word, func(millis uint64) []byte { return word(^millis) }},
+		"hashed":         {func(d uint64) []byte { return append(word(hashed(d)), word(hashed(^d))...) }, word},
+		"hex":            {func(d uint64) []byte { return fmt.Appendf(nil, "%016x", hashed(d)) }, decimal},
+		"uneven":         {named("%s-%d#"), decimal},
+		"uneven, binary": {named("%s-%d\x00"), word},
+		"path":           {named("acme/%s/%d/readings/"), written},
+	}
+}
+
+func TestScansPassOverOtherTimes(t *testing.T) {
+	const start, period, hour, devices = 1_800_000_000_000, 20_000, 3_600_000, 260
+	for name, l := range layouts() {
+		for _, rowsEach := range []uint64{1, 30} {
+			key := func(d, millis uint64) []byte { return append(l.device(d), l.time(millis)...) }
+			var cells []cell.Cell
+			for d := range uint64(devices) {
+				for n := range rowsEach {
+					cells = append(cells, cell.Cell{Row: key(d, start+n*period+d*61), Kind: cell.Put})
+				}
+			}
+			cells = blocktest.Sort(cells)
+			var f file
+			s, _ := f.add(t, cells)
+			c := NewCache(&f, ampleBytes)
+			var stats ReadStats
+			for d := range uint64(devices) {
+				between := func(from, to uint64) keys.Range {
+					ends := [][]byte{key(d, from), key(d, to)}
+					slices.SortFunc(ends, bytes.Compare)
+					return keys.Range{Start: ends[0], End: ends[1]}
+				}
+				older, newer := between(start-25*hour, start-hour), between(start+hour, start+25*hour)
+				onwards := keys.Range{Start: slices.MaxFunc([][]byte{older.Start, newer.Start}, bytes.Compare), End: keys.Prefix(l.device(d)).End}
+				for _, r := range []keys.Range{older, newer, onwards} {
+					checkScan(t, c, s, nil, r, ScanOptions{Stats: &stats})
+				}
+				if d%20 == 0 {
+					checkScan(t, c, s, cells, between(start-hour, start+2*period), ScanOptions{})
+				}
+			}
+			if stats != (ReadStats{}) {
+				t.Errorf("%s keys, %d rows a device: scans of other times needed %+v", name, rowsEach, stats)
+			}
+		}
+	}
+}
+
+func TestTailsNeverExcludeARow(t *testing.T) {
+	r := blocktest.Rand(t)
+	excluded := 0
+	for range 3000 {
+		// Long stretches in common reach the limits on offsets and on tails.
+		stretch := func(n int) []byte { return bytes.Repeat(randomKey(r, 1), r.IntN(4)/3*(n-r.IntN(6))) }
+		head, middle := stretch(maxAnchorOffset), stretch(maxTailBytes)
+		cells := make([]cell.Cell, 1+r.IntN(12))
+		for i := range cells {
+			cells[i].Row = slices.Concat(head, randomKey(r, 3), middle, randomKey(r, 3)[1:])
+		}
+		cells = blocktest.Sort(cells)
+		var b tailsBuilder
+		var previous []byte
+		for _, c := range cells {
+			b.add(c.Row, previous, keys.Shared(c.Row, previous))
+			previous = c.Row
+		}
+		all := b.finish(previous)
+		for _, c := range b.candidates {
+			all = append(all, c.tailBounds)
+		}
+		for range 50 {
+			if rows := randomRange(r, cells); !rows.Empty() && all.exclude(rows) {
+				if excluded++; len(answer(cells, rows, false)) > 0 {
+					t.Fatalf("%v was excluded, but holds %q", rows, answer(cells, rows, false)[0].Row)
+				}
+			}
+		}
+	}
+	if excluded < 1000 {
+		t.Errorf("only %d ranges were excluded, so the test proves little", excluded)
+	}
+}
