@@ -1,0 +1,127 @@
+// Package folder keeps a folder to one process at a time and to one owner for
+// good, by a lock and by a label: see docs/formats/label.md.
+package folder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/errs"
+)
+
+// ReleaseWait is how long a process that was just killed may take to let go of
+// its folder and its ports. A restart waits that long before it gives up.
+const ReleaseWait = 2 * time.Second
+
+// Folder is a folder that this process holds. It is not safe for concurrent use.
+type Folder struct {
+	Path string
+
+	lock  *os.File
+	label Label // As on the disk.
+}
+
+// Claim makes the folder if need be, locks it, and labels it as the owner's. It
+// fails if the folder is in use or has another owner.
+func Claim(ctx context.Context, path, owner string) (*Folder, error) {
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return nil, fmt.Errorf("cannot make the folder (%w): choose another --dir", err)
+	}
+	lock, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{Path: path, lock: lock}
+	if err := f.claim(ctx, owner); err != nil {
+		f.Release()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *Folder) claim(ctx context.Context, owner string) error {
+	ctx, cancel := context.WithTimeout(ctx, ReleaseWait)
+	defer cancel()
+	err := backoff.Until(ctx, func() error { return syscall.Flock(int(f.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) })
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return fmt.Errorf("the folder %s is in use by another tern process: stop that one, or choose another --dir", f.Path)
+	} else if err != nil {
+		return fmt.Errorf("locking %s: %w", f.Path, err)
+	}
+
+	data, err := os.ReadFile(f.LabelPath())
+	if err == nil {
+		f.label, err = decodeLabel(data)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errs.Is(err, errs.Corrupt):
+		// A node must be able to come back with a damaged disk. The label only
+		// guards against mistakes: the data beside it has checks of its own.
+		return f.relabel(Label{Owner: owner})
+	case err != nil:
+		return fmt.Errorf("%s: %w", f.LabelPath(), err)
+	case f.label.Owner != owner:
+		return fmt.Errorf("the folder %s belongs to %s, not to %s: choose another --dir", f.Path, f.label.Owner, owner)
+	}
+	return nil
+}
+
+// Label returns what the folder says of itself.
+func (f *Folder) Label() Label { return f.label }
+
+// LabelPath returns the file that holds the label.
+func (f *Folder) LabelPath() string { return filepath.Join(f.Path, labelName) }
+
+// Join labels the folder as part of a cluster. It fails if it is part of another.
+func (f *Folder) Join(cluster string) error {
+	if f.label.Cluster != "" && f.label.Cluster != cluster {
+		return fmt.Errorf("the folder %s belongs to another cluster (%s, and this is %s): "+
+			"check the addresses of the masters, or start with an empty folder", f.Path, f.label.Cluster, cluster)
+	}
+	label := f.label
+	label.Cluster = cluster
+	return f.relabel(label)
+}
+
+// Saw records that the cluster's etcd has reached a revision.
+func (f *Folder) Saw(revision int64) error {
+	label := f.label
+	label.Revision = max(label.Revision, revision)
+	return f.relabel(label)
+}
+
+func (f *Folder) relabel(label Label) error {
+	if label == f.label {
+		return nil
+	}
+	if err := Replace(f.LabelPath(), label.encode()); err != nil {
+		return err
+	}
+	f.label = label
+	return nil
+}
+
+// Release lets other processes claim the folder.
+func (f *Folder) Release() { _ = f.lock.Close() }
+
+// Replace writes a file so that a reader, even after a crash, finds either all
+// the old content or all the new.
+func Replace(path string, data []byte) error {
+	draft := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".draft")
+	f, err := os.Create(draft)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(draft, path)
+}
