@@ -2,14 +2,22 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/url"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/terntables/tern/internal/kv"
 )
 
 // MemberConfig describes one member of an embedded etcd cluster. All addresses
@@ -22,32 +30,70 @@ type MemberConfig struct {
 	AdvertiseClient          string
 	// Peers has every member's peer address by name, this one's included.
 	Peers map[string]string
+
+	// Rejoining, which only a member with peers needs, is called before it gives
+	// up its data for theirs. An error ends the start and leaves the data alone.
+	Rejoining func(ctx context.Context, others kv.Store) error
+	// Admit, if set, is told how far the data goes before any client is
+	// answered. An error ends the start.
+	Admit func(context.Context, kv.Revision) error
 }
 
 // Member is a running member.
-type Member struct{ etcd *embed.Etcd }
+type Member struct {
+	etcd     *embed.Etcd
+	admitted atomic.Bool
+}
 
 // StartMember starts a member and waits until it has joined a quorum.
 func StartMember(ctx context.Context, c MemberConfig) (*Member, error) {
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	e, err := embed.StartEtcd(c.embedded())
+	added, err := c.prepare(ctx)
 	if err != nil {
+		return nil, err
+	}
+	m, cfg := new(Member), c.embedded()
+	cfg.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.InTapHandle(m.gate)}
+	if added {
+		cfg.ClusterState = embed.ClusterStateFlagExisting
+	}
+	if m.etcd, err = embed.StartEtcd(cfg); err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
+	if err = m.awaitReady(ctx); err == nil && c.Admit != nil {
+		err = c.Admit(ctx, kv.Revision(m.etcd.Server.KV().Rev()))
+	}
+	if err != nil {
+		m.Close()
+		return nil, err
+	}
+	m.admitted.Store(true)
+	return m, os.RemoveAll(c.asideDir())
+}
+
+func (m *Member) awaitReady(ctx context.Context) (err error) {
 	select {
-	case <-e.Server.ReadyNotify():
-		return &Member{e}, nil
-	case err = <-e.Err():
-	case <-e.Server.StopNotify():
-		err = fmt.Errorf("it stopped before it was ready")
+	case <-m.etcd.Server.ReadyNotify():
+		err = m.promote(ctx)
+	case err = <-m.etcd.Err():
+	case <-m.Stopped():
+		err = errors.New("it stopped before it was ready")
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
-	e.Server.HardStop()
-	e.Close()
-	return nil, fmt.Errorf("starting etcd: %w", err)
+	if err != nil {
+		return fmt.Errorf("starting etcd: %w", err)
+	}
+	return nil
+}
+
+func (m *Member) gate(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	if !m.admitted.Load() {
+		return nil, status.Error(codes.Unavailable, "this member is starting")
+	}
+	return ctx, nil
 }
 
 func (c MemberConfig) embedded() *embed.Config {
@@ -65,6 +111,8 @@ func (c MemberConfig) embedded() *embed.Config {
 	cfg.TickMs, cfg.ElectionMs = 50, 500
 	// By default etcd keeps all history, until its quota is full.
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, "5m"
+	// The check would refuse a member that rejoins within 5 s of another's start.
+	cfg.StrictReconfigCheck = false
 	cfg.EnableGRPCGateway = false
 	cfg.LogLevel = "error"
 	return cfg
@@ -74,4 +122,11 @@ func (c MemberConfig) embedded() *embed.Config {
 func (m *Member) Stopped() <-chan struct{} { return m.etcd.Server.StopNotify() }
 
 // Close stops the member.
-func (m *Member) Close() { m.etcd.Close() }
+func (m *Member) Close() {
+	// Left to itself, etcd would first wait for its clients to end their watches.
+	if m.admitted.Load() {
+		m.etcd.Server.Stop() // This hands over the leadership.
+	}
+	m.etcd.Server.HardStop()
+	m.etcd.Close()
+}
