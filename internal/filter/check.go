@@ -57,10 +57,6 @@ func (t *Tree) checkArguments() error {
 		if bytes.ContainsRune(t.Text, ':') {
 			return errors.New("a pattern for families cannot contain ':'")
 		}
-	case TimeRange:
-		if t.From < 0 || t.Until != 0 && t.Until < t.From {
-			return fmt.Errorf("the time range [%d, %d) must start at 0 or later, and not end before it starts", t.From, t.Until)
-		}
 	case ValueBitmask:
 		if len(t.Text) == 0 {
 			return errors.New("a bitmask needs at least one byte")

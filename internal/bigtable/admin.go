@@ -1,0 +1,172 @@
+package bigtable
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	"cloud.google.com/go/longrunning/autogen/longrunningpb"
+	"google.golang.org/protobuf/types/known/anypb"
+	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wire"
+)
+
+var adminCalls = []string{
+	"CreateTable", "GetTable", "ListTables", "UpdateTable", "DeleteTable", "ModifyColumnFamilies", "DropRowRange",
+	"GenerateConsistencyToken", "CheckConsistency",
+}
+
+// adminServer serves adminCalls.
+type adminServer struct {
+	adminpb.UnimplementedBigtableTableAdminServer
+	client *client.Client
+}
+
+func (s *adminServer) CreateTable(ctx context.Context, req *adminpb.CreateTableRequest) (*adminpb.Table, error) {
+	create, err := toCreateTable(req)
+	if err != nil {
+		return nil, err
+	}
+	t, err := s.client.CreateTable(ctx, create)
+	if err != nil {
+		return nil, err
+	}
+	return fromTable(req.Parent, t, adminpb.Table_SCHEMA_VIEW), nil
+}
+
+func (s *adminServer) describe(ctx context.Context, name string) (tablePath, *schema.Table, error) {
+	path, err := parseTablePath(name)
+	if err != nil {
+		return path, nil, err
+	}
+	t, err := s.client.Describe(ctx, path.id)
+	return path, t, err
+}
+
+func (s *adminServer) GetTable(ctx context.Context, req *adminpb.GetTableRequest) (*adminpb.Table, error) {
+	if err := checkView(req.View); err != nil {
+		return nil, err
+	}
+	path, t, err := s.describe(ctx, req.Name)
+	if err != nil {
+		return nil, err
+	}
+	return fromTable(path.instance, t, cmp.Or(req.View, adminpb.Table_SCHEMA_VIEW)), nil
+}
+
+func (s *adminServer) ListTables(ctx context.Context, req *adminpb.ListTablesRequest) (*adminpb.ListTablesResponse, error) {
+	if err := cmp.Or(checkInstance(req.Parent), checkView(req.View), checkPage(req)); err != nil {
+		return nil, err
+	}
+	tables, err := s.client.ListTables(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reply := new(adminpb.ListTablesResponse)
+	tables, reply.NextPageToken = page(tables, req.PageToken, int(req.PageSize))
+	for i := range tables {
+		reply.Tables = append(reply.Tables, fromTable(req.Parent, &tables[i], req.View))
+	}
+	return reply, nil
+}
+
+// alter makes a change to the table with the given full name.
+func (s *adminServer) alter(ctx context.Context, name string, change wire.AlterTableRequest) (*adminpb.Table, error) {
+	path, err := parseTablePath(name)
+	if err != nil {
+		return nil, err
+	}
+	change.Name = path.id
+	t, err := s.client.AlterTable(ctx, &change)
+	if err != nil {
+		return nil, err
+	}
+	return fromTable(path.instance, t, adminpb.Table_SCHEMA_VIEW), nil
+}
+
+func (s *adminServer) ModifyColumnFamilies(ctx context.Context, req *adminpb.ModifyColumnFamiliesRequest) (*adminpb.Table, error) {
+	changes, err := toChanges(req.Modifications)
+	if err != nil {
+		return nil, err
+	}
+	return s.alter(ctx, req.Name, wire.AlterTableRequest{Changes: changes})
+}
+
+// UpdateTable returns an operation that is already done, so nobody has to poll.
+func (s *adminServer) UpdateTable(ctx context.Context, req *adminpb.UpdateTableRequest) (*longrunningpb.Operation, error) {
+	start := timestamppb.Now()
+	protected, err := toProtection(req)
+	if err != nil {
+		return nil, err
+	}
+	t, err := s.alter(ctx, req.Table.GetName(), wire.AlterTableRequest{Protected: &protected})
+	if err != nil {
+		return nil, err
+	}
+	result, err := anypb.New(t)
+	if err != nil {
+		return nil, err
+	}
+	metadata, err := anypb.New(&adminpb.UpdateTableMetadata{Name: t.Name, StartTime: start, EndTime: timestamppb.Now()})
+	return &longrunningpb.Operation{
+		Name:     fmt.Sprintf("operations/%s/updates/%d", t.Name, start.AsTime().UnixMicro()),
+		Metadata: metadata,
+		Done:     true,
+		Result:   &longrunningpb.Operation_Response{Response: result},
+	}, err
+}
+
+func (s *adminServer) DeleteTable(ctx context.Context, req *adminpb.DeleteTableRequest) (*emptypb.Empty, error) {
+	path, err := parseTablePath(req.Name)
+	if err != nil {
+		return nil, err
+	}
+	return &emptypb.Empty{}, s.client.DropTable(ctx, path.id)
+}
+
+func (s *adminServer) DropRowRange(ctx context.Context, req *adminpb.DropRowRangeRequest) (*emptypb.Empty, error) {
+	rows, err := toDropped(req)
+	if err != nil {
+		return nil, err
+	}
+	path, _, err := s.describe(ctx, req.Name)
+	if err != nil || rows == nil {
+		return &emptypb.Empty{}, err
+	}
+	return &emptypb.Empty{}, s.client.DropRows(ctx, path.id, *rows)
+}
+
+// tokenOf only has to tell tables apart. Every read sees every write that was
+// acknowledged before it, so a table is always consistent.
+func tokenOf(t *schema.Table) string { return fmt.Sprintf("table-%d", uint64(t.ID)) }
+
+func (s *adminServer) GenerateConsistencyToken(
+	ctx context.Context, req *adminpb.GenerateConsistencyTokenRequest,
+) (*adminpb.GenerateConsistencyTokenResponse, error) {
+	_, t, err := s.describe(ctx, req.Name)
+	if err != nil {
+		return nil, err
+	}
+	return &adminpb.GenerateConsistencyTokenResponse{ConsistencyToken: tokenOf(t)}, nil
+}
+
+func (s *adminServer) CheckConsistency(
+	ctx context.Context, req *adminpb.CheckConsistencyRequest,
+) (*adminpb.CheckConsistencyResponse, error) {
+	if req.GetDataBoostReadLocalWrites() != nil {
+		return nil, unsupported("Data Boost")
+	}
+	_, t, err := s.describe(ctx, req.Name)
+	if err != nil {
+		return nil, err
+	}
+	if req.ConsistencyToken != tokenOf(t) {
+		return nil, invalid("the token %.64q was not generated for table %q", req.ConsistencyToken, t.Name)
+	}
+	return &adminpb.CheckConsistencyResponse{Consistent: true}, nil
+}

@@ -1,0 +1,240 @@
+package bigtable
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/errs"
+)
+
+// maxPooledBytes keeps the memory of a rare large write out of the pool.
+const maxPooledBytes = 4 << 20
+
+var dataCalls = []string{
+	"ReadRows", "SampleRowKeys", "MutateRow", "MutateRows", "CheckAndMutateRow", "ReadModifyWriteRow", "PingAndWarm",
+}
+
+// dataServer serves dataCalls.
+type dataServer struct {
+	bigtablepb.UnimplementedBigtableServer
+	client *client.Client
+
+	batches   sync.Pool // Of empty *batch.
+	responses sync.Pool // Of empty *response.
+}
+
+func newDataServer(c *client.Client) *dataServer {
+	return &dataServer{
+		client:    c,
+		batches:   sync.Pool{New: func() any { return new(batch) }},
+		responses: sync.Pool{New: func() any { return new(response) }},
+	}
+}
+
+func (s *dataServer) release(b *batch) {
+	if b.cells.Size() <= maxPooledBytes {
+		b.reset()
+		s.batches.Put(b)
+	}
+}
+
+func (s *dataServer) PingAndWarm(_ context.Context, req *bigtablepb.PingAndWarmRequest) (*bigtablepb.PingAndWarmResponse, error) {
+	return &bigtablepb.PingAndWarmResponse{}, checkInstance(req.Name)
+}
+
+func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb.Bigtable_ReadRowsServer) error {
+	ctx, start := stream.Context(), time.Now()
+	table, err := tableOf(req)
+	if err = cmp.Or(checkKnownDeeply(req.ProtoReflect()), err); err != nil {
+		return err
+	}
+	q, err := toQuery(req)
+	if err != nil {
+		return err
+	}
+	w := &rowWriter{send: stream.Send, response: s.responses.Get().(*response)}
+	defer func() {
+		w.reset()
+		s.responses.Put(w.response)
+	}()
+	if q.Filter != nil && featuresOf(ctx).LastScannedRowResponses {
+		w.reportProgress(q.Ranges, q.Reverse)
+	}
+	seen, err := s.client.Table(table).Read(ctx, q, w)
+	if err != nil || req.RequestStatsView != bigtablepb.ReadRowsRequest_REQUEST_STATS_FULL {
+		return err
+	}
+	return stream.Send(&bigtablepb.ReadRowsResponse{RequestStats: fromStats(seen, w.returned, time.Since(start))})
+}
+
+// featuresOf returns what the caller says it can understand. A header that we
+// cannot read promises nothing.
+func featuresOf(ctx context.Context) *bigtablepb.FeatureFlags {
+	for _, header := range metadata.ValueFromIncomingContext(ctx, "bigtable-features") {
+		flags := new(bigtablepb.FeatureFlags)
+		encoded, err := base64.RawURLEncoding.DecodeString(strings.TrimRight(header, "="))
+		if err == nil && proto.Unmarshal(encoded, flags) == nil {
+			return flags
+		}
+	}
+	return &bigtablepb.FeatureFlags{}
+}
+
+func (s *dataServer) SampleRowKeys(req *bigtablepb.SampleRowKeysRequest, stream bigtablepb.Bigtable_SampleRowKeysServer) error {
+	table, err := tableOf(req)
+	if err = cmp.Or(checkKnownDeeply(req.ProtoReflect()), err); err != nil {
+		return err
+	}
+	tablets, err := s.client.Table(table).Tablets(stream.Context())
+	if err != nil {
+		return err
+	}
+	samples, err := fromTablets(tablets, req.RowRange)
+	if err != nil {
+		return err
+	}
+	for _, sample := range samples {
+		if err := stream.Send(sample); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *dataServer) MutateRow(ctx context.Context, req *bigtablepb.MutateRowRequest) (*bigtablepb.MutateRowResponse, error) {
+	table, err := tableOf(req)
+	if err != nil {
+		return nil, err
+	}
+	b := s.batches.Get().(*batch)
+	defer s.release(b)
+	if err := b.add(req.RowKey, req.Mutations); err != nil {
+		return nil, err
+	}
+	return &bigtablepb.MutateRowResponse{}, cmp.Or(s.write(ctx, table, b)...)
+}
+
+// MutateRows fails as a whole only when no entry can have been applied.
+func (s *dataServer) MutateRows(req *bigtablepb.MutateRowsRequest, stream bigtablepb.Bigtable_MutateRowsServer) error {
+	table, err := tableOf(req)
+	if err = cmp.Or(checkKnown(req.ProtoReflect()), err, checkEntries(req.Entries)); err != nil {
+		return err
+	}
+	b := s.batches.Get().(*batch)
+	defer s.release(b)
+	results := make([]error, len(req.Entries))
+	for i, entry := range req.Entries {
+		results[i] = b.addEntry(entry)
+	}
+	written := s.write(stream.Context(), table, b)
+	if err := s.checkTableExists(stream.Context(), table, written); err != nil {
+		return err
+	}
+	for i := 0; len(written) > 0; i++ {
+		if results[i] == nil {
+			results[i], written = written[0], written[1:]
+		}
+	}
+	return sendResults(results, stream.Send)
+}
+
+// write returns nil, or one slot for each entry of b.
+func (s *dataServer) write(ctx context.Context, table string, b *batch) []error {
+	if len(b.entries) == 0 {
+		return nil
+	}
+	entries := b.entries
+	if len(entries) == b.cells.Len() {
+		entries = nil
+	}
+	ctx, cancel := writeContext(ctx)
+	defer cancel()
+	return s.client.Table(table).Write(ctx, &b.cells, entries)
+}
+
+// checkTableExists tells a missing table, which fails a call, from a missing
+// family, which fails an entry.
+func (s *dataServer) checkTableExists(ctx context.Context, table string, written []error) error {
+	if len(written) == 0 || slices.ContainsFunc(written, func(err error) bool { return !errs.Is(err, errs.NotFound) }) {
+		return nil
+	}
+	ctx, cancel := writeContext(ctx)
+	defer cancel()
+	if _, err := s.client.Describe(ctx, table); errs.Is(err, errs.NotFound) {
+		return err
+	}
+	return nil
+}
+
+// sendResults keeps each response small. A client that found one too large would
+// fail the call with RESOURCE_EXHAUSTED, which means that nothing was applied.
+func sendResults(results []error, send func(*bigtablepb.MutateRowsResponse) error) error {
+	entries := make([]bigtablepb.MutateRowsResponse_Entry, len(results))
+	unsent, size := make([]*bigtablepb.MutateRowsResponse_Entry, 0, len(results)), 0
+	ok := new(statuspb.Status)
+	for i, err := range results {
+		e := &entries[i]
+		e.Index, e.Status = int64(i), ok
+		if err != nil {
+			e.Status = statusOf(err).Proto()
+			size += proto.Size(e.Status)
+		}
+		unsent, size = append(unsent, e), size+itemOverhead
+		if size >= responseBytes || i == len(results)-1 {
+			if err := send(&bigtablepb.MutateRowsResponse{Entries: unsent}); err != nil {
+				return err
+			}
+			unsent, size = unsent[len(unsent):], 0
+		}
+	}
+	return nil
+}
+
+func (s *dataServer) CheckAndMutateRow(
+	ctx context.Context, req *bigtablepb.CheckAndMutateRowRequest,
+) (*bigtablepb.CheckAndMutateRowResponse, error) {
+	table, err := tableOf(req)
+	if err != nil {
+		return nil, err
+	}
+	predicate, err := toFilter(req.PredicateFilter)
+	if err != nil {
+		return nil, err
+	}
+	then, otherwise, err := toBranches(req)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := writeContext(ctx)
+	defer cancel()
+	matched, err := s.client.Table(table).CheckAndMutate(ctx, req.RowKey, predicate, then, otherwise)
+	return &bigtablepb.CheckAndMutateRowResponse{PredicateMatched: matched}, err
+}
+
+func (s *dataServer) ReadModifyWriteRow(
+	ctx context.Context, req *bigtablepb.ReadModifyWriteRowRequest,
+) (*bigtablepb.ReadModifyWriteRowResponse, error) {
+	table, err := tableOf(req)
+	if err != nil {
+		return nil, err
+	}
+	steps, err := toSteps(req)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := writeContext(ctx)
+	defer cancel()
+	cells, err := s.client.Table(table).Modify(ctx, req.RowKey, steps)
+	return &bigtablepb.ReadModifyWriteRowResponse{Row: fromCells(req.RowKey, cells)}, err
+}

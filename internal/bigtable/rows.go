@@ -1,0 +1,227 @@
+package bigtable
+
+import (
+	"bytes"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/keys"
+)
+
+const (
+	// responseBytes is when a response is sent, and the most of a value that one
+	// chunk holds. So no response is much over twice this, far below the 4 MiB
+	// that stock clients take, and the client parses one while we fill the next.
+	responseBytes = 256 << 10
+	// itemOverhead is about what the numbers and framing of a chunk or a result take.
+	itemOverhead = 32
+)
+
+// tally counts what a read has returned.
+type tally struct{ rows, cells int64 }
+
+// rowWriter is the client.Sink that turns a scan into ReadRows responses.
+//
+// A row's commit mark goes on its last chunk, and only the next row or Whole
+// shows that a chunk was the last. So a full response is sent just before another
+// chunk is added, never just after, and an open row's last chunk is always unsent.
+type rowWriter struct {
+	send              func(*bigtablepb.ReadRowsResponse) error // Done with its argument when it returns.
+	progress, reverse bool                                     // See reportProgress.
+
+	returned tally  // In committed rows.
+	reached  []byte // The client knows that the scan has passed this key.
+
+	// The open row, if cells > 0, and the column of its last cell.
+	cells          int64
+	row, qualifier []byte
+	family         *wrapperspb.StringValue
+
+	families  map[string]*wrapperspb.StringValue
+	*response // Empty at the start.
+}
+
+// response is an unsent response, with memory that serves again for the next.
+type response struct {
+	message bigtablepb.ReadRowsResponse
+	slots   []*slot // The first len(message.Chunks) are in use.
+	bytes   []byte  // What the chunks point to.
+	commit  bigtablepb.ReadRowsResponse_CellChunk_CommitRow
+}
+
+type slot struct {
+	chunk     bigtablepb.ReadRowsResponse_CellChunk
+	qualifier wrapperspb.BytesValue
+}
+
+func (r *response) reset() {
+	r.message = bigtablepb.ReadRowsResponse{Chunks: r.message.Chunks[:0]}
+	r.bytes = r.bytes[:0]
+}
+
+func (r *response) full() bool {
+	return len(r.bytes)+len(r.message.Chunks)*itemOverhead >= responseBytes
+}
+
+func (r *response) keep(b []byte) []byte {
+	r.bytes = append(r.bytes, b...)
+	return r.bytes[len(r.bytes)-len(b):]
+}
+
+// addChunk appends an empty chunk.
+func (r *response) addChunk() *slot {
+	n := len(r.message.Chunks)
+	if n == len(r.slots) {
+		r.slots = append(r.slots, new(slot))
+	}
+	s := r.slots[n]
+	s.chunk = bigtablepb.ReadRowsResponse_CellChunk{}
+	r.message.Chunks = append(r.message.Chunks, &s.chunk)
+	return s
+}
+
+// reportProgress makes w tell of keys that were scanned and not returned. It says
+// nothing of keys before the scan's ranges, which a resuming client has passed.
+func (w *rowWriter) reportProgress(ranges keys.Set, reverse bool) {
+	if len(ranges) == 0 {
+		return
+	}
+	start := ranges[0].Start
+	if reverse {
+		start = ranges[len(ranges)-1].End
+	}
+	w.progress, w.reverse, w.reached = true, reverse, bytes.Clone(start)
+}
+
+// Cells implements client.Sink.
+func (w *rowWriter) Cells(s block.Span) error {
+	var c cell.Cell
+	for i := s.From; i < s.To; i++ {
+		s.Block.Cell(i, &c)
+		if !bytes.Equal(c.Row, w.row) {
+			w.commitRow()
+		}
+		if err := w.addCell(&c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Whole implements client.Sink.
+func (w *rowWriter) Whole(rest *keys.Range) error {
+	w.commitRow()
+	if err := w.flush(); err != nil || rest == nil || !w.progress {
+		return err
+	}
+	key := lastScanned(*rest, w.reverse)
+	if !w.advances(key) {
+		return nil
+	}
+	// On its own: clients differ on whether it is read before or after the chunks.
+	w.reached = append(w.reached[:0], key...)
+	return w.send(&bigtablepb.ReadRowsResponse{LastScannedRowKey: key})
+}
+
+// Restart implements client.Sink.
+func (w *rowWriter) Restart() error {
+	if w.cells == 0 {
+		return nil
+	}
+	w.cells = 0
+	w.addChunk().chunk.RowStatus = &bigtablepb.ReadRowsResponse_CellChunk_ResetRow{ResetRow: true}
+	return w.flush()
+}
+
+// advances reports whether key is news. Clients fail a scan that stands still.
+func (w *rowWriter) advances(key []byte) bool {
+	if len(key) == 0 || len(w.reached) == 0 {
+		return len(key) > 0
+	}
+	if w.reverse {
+		return bytes.Compare(key, w.reached) < 0
+	}
+	return bytes.Compare(key, w.reached) > 0
+}
+
+func (w *rowWriter) commitRow() {
+	if w.cells == 0 {
+		return
+	}
+	w.commit.CommitRow = true
+	w.message.Chunks[len(w.message.Chunks)-1].RowStatus = &w.commit
+	w.returned.rows++
+	w.returned.cells += w.cells
+	w.cells = 0
+	w.reached, w.row = w.row, w.reached[:0]
+}
+
+func (w *rowWriter) addCell(c *cell.Cell) error {
+	label, value := c.Label()
+	for from := 0; from == 0 || from < len(value); from += responseBytes {
+		if w.full() {
+			if err := w.flush(); err != nil {
+				return err
+			}
+		}
+		s := w.addChunk()
+		if from == 0 {
+			w.describe(s, c, label)
+		}
+		to := min(from+responseBytes, len(value))
+		s.chunk.Value = w.keep(value[from:to])
+		if to < len(value) {
+			s.chunk.ValueSize = int32(len(value))
+		}
+	}
+	w.cells++
+	return nil
+}
+
+// describe fills in a cell's first chunk, leaving out what the cell before had too.
+func (w *rowWriter) describe(s *slot, c *cell.Cell, label []byte) {
+	if w.cells == 0 {
+		w.row = append(w.row[:0], c.Row...)
+		s.chunk.RowKey = w.keep(c.Row)
+	}
+	newFamily := w.family == nil || w.family.Value != string(c.Family)
+	if newFamily {
+		w.family = w.familyName(c.Family)
+	}
+	if w.cells == 0 || newFamily {
+		s.chunk.FamilyName = w.family
+	}
+	if s.chunk.FamilyName != nil || !bytes.Equal(c.Qualifier, w.qualifier) {
+		w.qualifier = append(w.qualifier[:0], c.Qualifier...)
+		s.qualifier.Value = w.keep(c.Qualifier)
+		s.chunk.Qualifier = &s.qualifier
+	}
+	s.chunk.TimestampMicros = c.Timestamp
+	if len(label) > 0 {
+		s.chunk.Labels = []string{string(label)}
+	}
+}
+
+func (w *rowWriter) familyName(family []byte) *wrapperspb.StringValue {
+	name := w.families[string(family)]
+	if name == nil {
+		if w.families == nil {
+			w.families = make(map[string]*wrapperspb.StringValue)
+		}
+		name = wrapperspb.String(string(family))
+		w.families[name.Value] = name
+	}
+	return name
+}
+
+// flush sends what there is to send. An open row must get another chunk after it.
+func (w *rowWriter) flush() error {
+	if len(w.message.Chunks) == 0 {
+		return nil
+	}
+	defer w.reset()
+	return w.send(&w.message)
+}

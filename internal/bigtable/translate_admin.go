@@ -1,0 +1,259 @@
+package bigtable
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wire"
+)
+
+const (
+	// maxRuleBytes is Bigtable's limit on an encoded expiry rule.
+	maxRuleBytes = 500
+	// maxPage is the most tables in one answer to ListTables.
+	maxPage = 1000
+	// clusterID is what the one cluster is called where the API needs a name.
+	clusterID = "tern"
+)
+
+func toCreateTable(req *adminpb.CreateTableRequest) (*wire.CreateTableRequest, error) {
+	if err := checkInstance(req.Parent); err != nil {
+		return nil, err
+	}
+	if err := checkTableFeatures(req.Table); err != nil {
+		return nil, err
+	}
+	out := &wire.CreateTableRequest{Name: req.TableId, Protected: req.Table.GetDeletionProtection()}
+	families := req.Table.GetColumnFamilies()
+	for _, name := range slices.Sorted(maps.Keys(families)) {
+		change, err := toChange(schema.Create, name, families[name])
+		if err != nil {
+			return nil, err
+		}
+		out.Families = append(out.Families, change)
+	}
+	for _, split := range req.InitialSplits {
+		if err := schema.CheckRowKey(split.Key); err != nil {
+			return nil, invalid("bad initial split: %w", err)
+		}
+		out.Cuts = append(out.Cuts, split.Key)
+	}
+	return out, schema.CheckTableName(req.TableId)
+}
+
+// checkTableFeatures passes over the fields that are documented as output only.
+func checkTableFeatures(t *adminpb.Table) error {
+	switch {
+	case t.GetGranularity() == adminpb.Table_MICROS:
+		return unsupported("tables of microsecond granularity in this API")
+	case t.GetChangeStreamConfig() != nil:
+		return unsupported("change streams")
+	case t.GetAutomatedBackupConfig() != nil:
+		return unsupported("automated backups")
+	case t.GetTieredStorageConfig() != nil:
+		return unsupported("tiered storage")
+	case t.GetRowKeySchema() != nil:
+		return unsupported("row key schemas")
+	}
+	return nil
+}
+
+// toProtection returns the one thing that UpdateTable can change.
+func toProtection(req *adminpb.UpdateTableRequest) (bool, error) {
+	if len(req.UpdateMask.GetPaths()) == 0 {
+		return false, invalid("the update mask is empty: name the fields to update")
+	}
+	for _, path := range req.UpdateMask.Paths {
+		if path != "deletion_protection" {
+			return false, checkPath(req.Table, path)
+		}
+	}
+	return req.Table.GetDeletionProtection(), nil
+}
+
+// checkPath says why a field of m cannot be updated.
+func checkPath(m proto.Message, path string) error {
+	name, _, _ := strings.Cut(path, ".")
+	fields := m.ProtoReflect().Descriptor().Fields()
+	if field := fields.ByTextName(name); field != nil {
+		return unsupported("updates of " + field.TextName())
+	}
+	return invalid("the update mask names %.64q, and there is no such field", path)
+}
+
+func toChanges(mods []*adminpb.ModifyColumnFamiliesRequest_Modification) (changes []schema.Change, err error) {
+	if len(mods) == 0 {
+		return nil, invalid("no modifications provided: give at least one")
+	}
+	changes = make([]schema.Change, len(mods))
+	for i, m := range mods {
+		if changes[i], err = toModification(m); err != nil {
+			return nil, err
+		}
+	}
+	return changes, nil
+}
+
+func toModification(m *adminpb.ModifyColumnFamiliesRequest_Modification) (schema.Change, error) {
+	switch {
+	case m.GetCreate() != nil:
+		return toChange(schema.Create, m.Id, m.GetCreate())
+	case m.GetUpdate() != nil:
+		for _, path := range m.UpdateMask.GetPaths() {
+			if path != "gc_rule" {
+				return schema.Change{}, checkPath(m.GetUpdate(), path)
+			}
+		}
+		return toChange(schema.Update, m.Id, m.GetUpdate())
+	case m.GetDrop():
+		return schema.Change{Op: schema.Drop, Family: m.Id}, nil
+	}
+	return schema.Change{}, invalid("the change to family %.64q is none of create, update and drop", m.Id)
+}
+
+func toChange(op schema.Op, name string, f *adminpb.ColumnFamily) (schema.Change, error) {
+	if f.GetValueType() != nil {
+		return schema.Change{}, unsupported("aggregate families, or any other with a value type")
+	}
+	if size := proto.Size(f.GetGcRule()); size > maxRuleBytes {
+		return schema.Change{}, invalid("the expiry rule of family %.64q has %d bytes, and the limit is %d", name, size, maxRuleBytes)
+	}
+	rule, err := toRule(f.GetGcRule())
+	if err != nil {
+		return schema.Change{}, err
+	}
+	// Here too, since a rule that is too deep could not even be sent to the master.
+	_, err = schema.Table{}.Alter([]schema.Change{{Op: schema.Create, Family: name, Rule: rule}})
+	return schema.Change{Op: op, Family: name, Rule: rule}, err
+}
+
+// toRule refuses a limit of zero, which to a schema.Rule would mean no limit.
+func toRule(r *adminpb.GcRule) (out schema.Rule, err error) {
+	switch r := r.GetRule().(type) {
+	case *adminpb.GcRule_MaxNumVersions:
+		if out.MaxVersions = int(r.MaxNumVersions); out.MaxVersions < 1 {
+			err = invalid("bad expiry rule: the number of versions must be positive")
+		}
+	case *adminpb.GcRule_MaxAge:
+		if out.MaxAge = r.MaxAge.AsDuration().Truncate(time.Microsecond); out.MaxAge < time.Millisecond {
+			err = invalid("bad expiry rule: the age must be at least a millisecond")
+		}
+	case *adminpb.GcRule_Union_:
+		out.Union, err = toRules(r.Union.Rules)
+	case *adminpb.GcRule_Intersection_:
+		out.Intersection, err = toRules(r.Intersection.Rules)
+	}
+	return out, err
+}
+
+func toRules(rules []*adminpb.GcRule) (out []schema.Rule, err error) {
+	out = make([]schema.Rule, len(rules))
+	for i, r := range rules {
+		if out[i], err = toRule(r); err != nil {
+			return nil, err
+		}
+	}
+	return out, nil
+}
+
+func fromRule(r schema.Rule) *adminpb.GcRule {
+	out := &adminpb.GcRule{}
+	switch {
+	case r.MaxVersions > 0:
+		out.Rule = &adminpb.GcRule_MaxNumVersions{MaxNumVersions: int32(min(r.MaxVersions, math.MaxInt32))}
+	case r.MaxAge > 0:
+		out.Rule = &adminpb.GcRule_MaxAge{MaxAge: durationpb.New(r.MaxAge)}
+	case len(r.Union) > 0:
+		out.Rule = &adminpb.GcRule_Union_{Union: &adminpb.GcRule_Union{Rules: fromRules(r.Union)}}
+	case len(r.Intersection) > 0:
+		out.Rule = &adminpb.GcRule_Intersection_{Intersection: &adminpb.GcRule_Intersection{Rules: fromRules(r.Intersection)}}
+	}
+	return out
+}
+
+func fromRules(rules []schema.Rule) []*adminpb.GcRule {
+	out := make([]*adminpb.GcRule, len(rules))
+	for i, r := range rules {
+		out[i] = fromRule(r)
+	}
+	return out
+}
+
+// fromTable shows t as a table of the given instance.
+func fromTable(instance string, t *schema.Table, view adminpb.Table_View) *adminpb.Table {
+	out := &adminpb.Table{Name: tablePath{instance, t.Name}.String()}
+	if view == adminpb.Table_SCHEMA_VIEW || view == adminpb.Table_FULL {
+		out.Granularity, out.DeletionProtection = adminpb.Table_MILLIS, t.Protected
+		out.ColumnFamilies = make(map[string]*adminpb.ColumnFamily, len(t.Families))
+		for _, f := range t.Families {
+			family := &adminpb.ColumnFamily{}
+			if !f.Rule.IsZero() {
+				family.GcRule = fromRule(f.Rule)
+			}
+			out.ColumnFamilies[f.Name] = family
+		}
+	}
+	if view == adminpb.Table_REPLICATION_VIEW || view == adminpb.Table_FULL {
+		out.ClusterStates = map[string]*adminpb.Table_ClusterState{
+			clusterID: {ReplicationState: adminpb.Table_ClusterState_READY},
+		}
+	}
+	return out
+}
+
+func checkView(view adminpb.Table_View) error {
+	if view == adminpb.Table_ENCRYPTION_VIEW {
+		return unsupported("encryption, so there is no view of it")
+	}
+	return nil
+}
+
+func checkPage(req *adminpb.ListTablesRequest) error {
+	if req.PageSize < 0 {
+		return invalid("the page size is %d: it cannot be negative", req.PageSize)
+	}
+	if req.PageToken != "" && schema.CheckTableName(req.PageToken) != nil {
+		return invalid("bad page token %.64q: pass the one that came with the last page", req.PageToken)
+	}
+	return nil
+}
+
+// page sorts tables, and returns up to size of those that follow the token. A
+// token is the last name given, so tables that come and go shift no others.
+func page(tables []schema.Table, token string, size int) (_ []schema.Table, next string) {
+	tables = slices.DeleteFunc(tables, func(t schema.Table) bool { return t.Name <= token })
+	slices.SortFunc(tables, func(a, b schema.Table) int { return strings.Compare(a.Name, b.Name) })
+	if size == 0 || size > maxPage {
+		size = maxPage
+	}
+	if len(tables) <= size {
+		return tables, ""
+	}
+	return tables[:size], tables[size-1].Name
+}
+
+// toDropped returns the rows to drop, or nil if the request asks for nothing.
+func toDropped(req *adminpb.DropRowRangeRequest) (*keys.Range, error) {
+	switch target := req.Target.(type) {
+	case *adminpb.DropRowRangeRequest_RowKeyPrefix:
+		if err := schema.CheckRowKey(target.RowKeyPrefix); err != nil {
+			return nil, invalid("bad prefix: %w", err)
+		}
+		return new(keys.Prefix(target.RowKeyPrefix)), nil
+	case *adminpb.DropRowRangeRequest_DeleteAllDataFromTable:
+		if !target.DeleteAllDataFromTable {
+			return nil, nil
+		}
+		return &keys.Range{}, nil
+	}
+	return nil, invalid("no rows to drop were named: give a prefix, or ask for all of them")
+}

@@ -1,0 +1,222 @@
+package bigtable
+
+import (
+	"bytes"
+	"cmp"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// granularity is that of every table, in microseconds, as this API shows it.
+// The native API can write any timestamp.
+const granularity = 1000
+
+// noMutations begins with Bigtable's words, which programs look for.
+const noMutations = "No mutations provided: a write needs at least one"
+
+// batch gathers the entries of one write.
+type batch struct {
+	cells   block.Block
+	entries []int // The number of cells in each.
+
+	scratch []cell.Cell
+	names   familyNames
+}
+
+func (b *batch) reset() {
+	b.cells.Reset()
+	b.entries = b.entries[:0]
+}
+
+// add appends an entry, or changes nothing and says what is wrong with it.
+func (b *batch) add(row []byte, mutations []*bigtablepb.Mutation) error {
+	if len(mutations) == 0 {
+		return invalid(noMutations)
+	}
+	cells, err := toCells(b.scratch[:0], &b.names, row, mutations)
+	if err != nil {
+		return err
+	}
+	for i := range cells {
+		b.cells.Add(&cells[i])
+	}
+	clear(cells) // They point into the request, which the batch outlives.
+	b.scratch, b.entries = cells, append(b.entries, len(cells))
+	return nil
+}
+
+// addEntry is add for a request that has not been through checkKnownDeeply.
+func (b *batch) addEntry(e *bigtablepb.MutateRowsRequest_Entry) error {
+	err := checkKnown(e.ProtoReflect())
+	if err == nil && e.Idempotency != nil {
+		err = checkKnownDeeply(e.Idempotency.ProtoReflect())
+	}
+	if err != nil {
+		return err
+	}
+	return b.add(e.RowKey, e.Mutations)
+}
+
+// familyNames turns names into bytes, without allocating while they repeat.
+type familyNames struct{ last []byte }
+
+func (n *familyNames) bytes(name string) []byte {
+	if string(n.last) != name {
+		n.last = []byte(name)
+	}
+	return n.last
+}
+
+// checkEntries says what is wrong with a batch as a whole.
+func checkEntries(entries []*bigtablepb.MutateRowsRequest_Entry) error {
+	n := 0
+	for _, e := range entries {
+		n += len(e.Mutations)
+	}
+	if n == 0 {
+		return invalid(noMutations)
+	}
+	return checkMutationCount(max(n, len(entries)))
+}
+
+func checkMutationCount(n int) error {
+	if n > cell.MaxMutations {
+		return invalid("the request has %d mutations: split it into requests of %d or fewer", n, cell.MaxMutations)
+	}
+	return nil
+}
+
+// toCells appends to dst one cell for each mutation of a row. What depends on
+// the table's families is for the server to check.
+func toCells(dst []cell.Cell, names *familyNames, row []byte, mutations []*bigtablepb.Mutation) ([]cell.Cell, error) {
+	if err := cmp.Or(schema.CheckRowKey(row), checkMutationCount(len(mutations))); err != nil {
+		return nil, err
+	}
+	size := 0
+	for _, m := range mutations {
+		c, err := toCell(names, m)
+		if err != nil {
+			return nil, err
+		}
+		c.Row = row
+		dst, size = append(dst, c), size+c.Size()
+	}
+	if size > cell.MaxRowBytes {
+		return nil, invalid("the write to row %.64q has %d bytes: split it into writes of %d or fewer", row, size, cell.MaxRowBytes)
+	}
+	return dst, nil
+}
+
+// toCell looks for unknown fields itself: on this path reflection costs too much.
+func toCell(names *familyNames, m *bigtablepb.Mutation) (cell.Cell, error) {
+	if err := checkKnown(m.ProtoReflect()); err != nil {
+		return cell.Cell{}, err
+	}
+	if m.TimestampOrigin < 0 || m.TimestampOrigin > bigtablepb.Mutation_CLIENT_AUTO_GENERATED {
+		return cell.Cell{}, unsupported("the timestamp origin " + m.TimestampOrigin.String())
+	}
+	switch kind := m.Mutation.(type) {
+	case *bigtablepb.Mutation_SetCell_:
+		set := kind.SetCell
+		c := cell.Cell{Kind: cell.Put, Family: names.bytes(set.FamilyName), Qualifier: set.ColumnQualifier, Value: set.Value}
+		var err error
+		c.Timestamp, err = toTimestamp(set.TimestampMicros, m.TimestampOrigin)
+		return c, cmp.Or(checkKnown(set.ProtoReflect()), err)
+	case *bigtablepb.Mutation_DeleteFromColumn_:
+		del := kind.DeleteFromColumn
+		from, until, err := toDeletedTimes(del.TimeRange)
+		c := cell.Deletion(nil, names.bytes(del.FamilyName), del.ColumnQualifier, from, until)
+		return c, cmp.Or(checkKnownDeeply(del.ProtoReflect()), err)
+	case *bigtablepb.Mutation_DeleteFromFamily_:
+		del := kind.DeleteFromFamily
+		return cell.Cell{Kind: cell.DeleteFamily, Family: names.bytes(del.FamilyName)}, checkKnown(del.ProtoReflect())
+	case *bigtablepb.Mutation_DeleteFromRow_:
+		return cell.Cell{Kind: cell.DeleteRow}, checkKnown(kind.DeleteFromRow.ProtoReflect())
+	case *bigtablepb.Mutation_AddToCell_, *bigtablepb.Mutation_MergeToCell_:
+		return cell.Cell{}, unsupported("aggregate families, and so neither AddToCell nor MergeToCell")
+	}
+	return cell.Cell{}, invalid("a mutation is empty: make it set a cell or delete something")
+}
+
+func toTimestamp(micros int64, origin bigtablepb.Mutation_TimestampOrigin) (int64, error) {
+	if micros == cell.ServerTime {
+		return micros, nil
+	}
+	if micros > 0 && origin == bigtablepb.Mutation_CLIENT_AUTO_GENERATED {
+		micros -= micros % granularity
+	}
+	return micros, checkTimestamp(micros)
+}
+
+func checkTimestamp(micros int64) error {
+	if micros < 0 || micros%granularity != 0 {
+		return invalid("bad timestamp %d: the table's granularity is milliseconds, so give a multiple of %d from 0 on",
+			micros, granularity)
+	}
+	return nil
+}
+
+func toDeletedTimes(r *bigtablepb.TimestampRange) (from, until int64, err error) {
+	from, until = r.GetStartTimestampMicros(), r.GetEndTimestampMicros()
+	err = cmp.Or(checkTimestamp(from), checkTimestamp(until))
+	if until = cmp.Or(until, cell.Forever); err == nil && until <= from {
+		err = invalid("bad time range [%d, %d): it must end after it starts", from, until)
+	}
+	return from, until, err
+}
+
+// toBranches returns the two lists of mutations of a conditional write.
+func toBranches(req *bigtablepb.CheckAndMutateRowRequest) (then, otherwise []cell.Cell, err error) {
+	if len(req.TrueMutations)+len(req.FalseMutations) == 0 {
+		return nil, nil, invalid(noMutations)
+	}
+	var names familyNames
+	if then, err = toCells(nil, &names, req.RowKey, req.TrueMutations); err != nil {
+		return nil, nil, err
+	}
+	otherwise, err = toCells(nil, &names, req.RowKey, req.FalseMutations)
+	return then, otherwise, err
+}
+
+func toSteps(req *bigtablepb.ReadModifyWriteRowRequest) ([]wire.Step, error) {
+	if len(req.Rules) == 0 {
+		return nil, invalid("no rules provided: a read-modify-write needs at least one")
+	}
+	if err := cmp.Or(schema.CheckRowKey(req.RowKey), checkMutationCount(len(req.Rules))); err != nil {
+		return nil, err
+	}
+	steps := make([]wire.Step, len(req.Rules))
+	for i, r := range req.Rules {
+		steps[i] = wire.Step{Family: []byte(r.FamilyName), Qualifier: r.ColumnQualifier}
+		switch rule := r.Rule.(type) {
+		case *bigtablepb.ReadModifyWriteRule_AppendValue:
+			steps[i].Append = rule.AppendValue
+		case *bigtablepb.ReadModifyWriteRule_IncrementAmount:
+			steps[i].Increment = &rule.IncrementAmount
+		default:
+			return nil, invalid("rule %d is empty: make it append or increment", i)
+		}
+	}
+	return steps, nil
+}
+
+// fromCells returns a row that has one cell in each column. They are in order.
+func fromCells(key []byte, cells []cell.Cell) *bigtablepb.Row {
+	row := &bigtablepb.Row{Key: key}
+	for i, c := range cells {
+		if i == 0 || !bytes.Equal(c.Family, cells[i-1].Family) {
+			row.Families = append(row.Families, &bigtablepb.Family{Name: string(c.Family)})
+		}
+		family := row.Families[len(row.Families)-1]
+		family.Columns = append(family.Columns, &bigtablepb.Column{
+			Qualifier: c.Qualifier,
+			Cells:     []*bigtablepb.Cell{{TimestampMicros: c.Timestamp, Value: c.Value}},
+		})
+	}
+	return row
+}
