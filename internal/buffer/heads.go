@@ -55,10 +55,7 @@ func (h *heads) read(dst []entry) []entry {
 		taken := min(len(top.next), len(dst)-n)
 		rival := h.firstChild(0)
 		if rival > 0 {
-			limit, most := &h.heap[rival].next[0], taken
-			for taken = 1; taken < most && h.less(&top.next[taken], limit, h.reverse); {
-				taken++
-			}
+			taken = h.lead(top.next[:taken], &h.heap[rival].next[0])
 		}
 		for _, e := range top.next[:taken] {
 			dst[n] = e
@@ -78,6 +75,21 @@ func (h *heads) read(dst []entry) []entry {
 		}
 	}
 	return dst[:n]
+}
+
+// lead returns how many entries of list come before limit, as the first does.
+// It gallops, since comparing long keys takes a visit to the arena.
+func (h *heads) lead(list []entry, limit *entry) int {
+	n, step := 1, 1
+	for ; n+step <= len(list) && h.less(&list[n+step-1], limit, h.reverse); step *= 2 {
+		n += step
+	}
+	for step /= 2; step > 0; step /= 2 {
+		if n+step <= len(list) && h.less(&list[n+step-1], limit, h.reverse) {
+			n += step
+		}
+	}
+	return n
 }
 
 // firstChild returns 0 if the node has no children.

@@ -161,8 +161,8 @@ func (sc *scanner) touch() {
 	for i := range sc.batch {
 		if at := sc.batch[i].address(); at < sc.limit {
 			p := sc.from(at)
-			last := sizeOf(p) - 1
-			sum += p[min(cacheLineBytes, last)] + p[min(2*cacheLineBytes, last)]
+			last := len(p) - 1 // Not the cell's own size: that would have to be waited for.
+			sum += p[0] + p[min(cacheLineBytes, last)] + p[min(2*cacheLineBytes-1, last)]
 		}
 	}
 	sc.touched = sum

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// MaxDepth is the Depth that a tablet is left with. It is enough for about
+	// MaxDepth is the Depth that a tablet is left with. It is enough for over
 	// sixty equal flushes to be held with each byte rewritten once.
 	MaxDepth = 11
 	// maxSlices bounds the size of a catalog row when slices hardly overlap, as
@@ -23,6 +23,9 @@ const (
 	maxSlices = 32
 	// sliceOverheadBytes stands for what a slice costs however little it holds.
 	sliceOverheadBytes = 4 << 10
+	// thrift leans towards small merges, without which big ones come too early.
+	// In simulation, 0.1 to 0.15 rewrote least: see journal/018.
+	thrift = 0.1
 )
 
 // Plan is a proposal to merge Slices[From:To].
@@ -39,31 +42,33 @@ type Plan struct {
 // Contents that do not change can still come to need a merge as time passes.
 func Pick(c tablet.Contents, horizon int64) (Plan, bool) {
 	depth := Depth(c)
-	if depth > MaxDepth {
-		plan := bestMerge(c.Slices, func(from, to int) bool { return depthAfter(c.Slices, from, to) < depth })
-		plan.Score = float64(depth) / MaxDepth
-		return plan, true
+	score := max(float64(depth)/MaxDepth, float64(len(c.Slices))/maxSlices)
+	if score <= 1 {
+		return reclaim(c, horizon)
 	}
-	if len(c.Slices) > maxSlices {
-		plan := bestMerge(c.Slices, func(from, to int) bool { return depthAfter(c.Slices, from, to) <= MaxDepth })
-		plan.Score = float64(len(c.Slices)) / maxSlices
-		return plan, true
+	useful := func(from, to int) bool { return depthAfter(c.Slices, from, to) <= max(depth-1, MaxDepth) }
+	plan, ok := bestMerge(c.Slices, func(from, to int) bool {
+		return !endsWithin(c, c.Slices[from], horizon, minLifeToMerge) && useful(from, to)
+	})
+	if !ok {
+		plan, ok = bestMerge(c.Slices, useful) // Merging everything is always useful.
 	}
-	return reclaim(c, horizon)
+	plan.Score = score
+	return plan, ok
 }
 
 // Depth returns the most slices that a read of one row may have to touch.
 func Depth(c tablet.Contents) int { return depth(rangesOf(c.Slices)) }
 
 // bestMerge returns the legal, useful merge that does the most good for each
-// byte that it rewrites. Merging everything must be useful.
+// byte that it rewrites.
 //
 // A byte that starts in a flush of size f and ends in a slice of size F has to
 // grow by log(F/f) in all, so the fewest rewrites come from the merges in which
 // the average byte grows most. That favours many slices of like size, and leaves
 // a big old slice alone until it has peers, with no levels or sizes to tune.
-func bestMerge(list []tablet.Slice, useful func(from, to int) bool) Plan {
-	best, bestGrowth := Plan{To: len(list)}, 0.0
+func bestMerge(list []tablet.Slice, useful func(from, to int) bool) (best Plan, ok bool) {
+	bestMerit := math.Inf(-1)
 	for from := range list {
 		var total, weightedLogs float64
 		for to := from + 1; to <= len(list); to++ {
@@ -73,12 +78,13 @@ func bestMerge(list []tablet.Slice, useful func(from, to int) bool) Plan {
 			size := float64(list[to-1].Bytes + sliceOverheadBytes)
 			total += size
 			weightedLogs += size * math.Log(size)
-			if growth := math.Log(total) - weightedLogs/total; to-from > 1 && growth > bestGrowth && useful(from, to) {
-				best, bestGrowth = Plan{From: from, To: to}, growth
+			growth := math.Log(total) - weightedLogs/total
+			if merit := growth / math.Pow(total, thrift); to-from > 1 && merit > bestMerit && useful(from, to) {
+				best, bestMerit, ok = Plan{From: from, To: to}, merit, true
 			}
 		}
 	}
-	return best
+	return best, ok
 }
 
 func depthAfter(list []tablet.Slice, from, to int) int {

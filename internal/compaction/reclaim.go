@@ -18,6 +18,10 @@ const (
 	// minExpiredShare is how much of a slice must have aged out before it is
 	// rewritten for that alone. At a half, all such rewrites add up to one.
 	minExpiredShare = 0.5
+	// A slice that will soon expire whole is better left to do so. It needs this
+	// share of its lifetime left to be merged with others, or trimmed by itself.
+	minLifeToMerge = 0.75
+	minLifeToTrim  = 0.25
 	// eraShare is the guess for a change of rule or a dropped family.
 	eraShare = 0.5
 )
@@ -48,11 +52,24 @@ func reclaim(c tablet.Contents, horizon int64) (best Plan, ok bool) {
 	consider(deleted(c.Slices))
 	consider(superseded(c))
 	for i, s := range c.Slices {
-		if share := agedShare(c, s, horizon); s.Era == c.Era && share >= minExpiredShare {
+		if share := agedShare(c, s, horizon); s.Era == c.Era && share >= minExpiredShare && !endsWithin(c, s, horizon, minLifeToTrim) {
 			consider(garbage{from: i, to: i + 1, share: share, since: s.Written})
 		}
 	}
 	return best, ok
+}
+
+// endsWithin reports whether all of s will have expired, and can be dropped
+// unread, within the given share of its families' lifetimes.
+func endsWithin(c tablet.Contents, s tablet.Slice, horizon int64, life float64) bool {
+	return s.Deletes == 0 && !slices.ContainsFunc(s.Families, func(name string) bool {
+		f := c.Families.Find([]byte(name))
+		if f == nil {
+			return false
+		}
+		cutoff := merge.Cutoff(&f.Rule, 0, horizon)
+		return cutoff == math.MinInt64 || s.MaxTimestamp >= cutoff+int64(life*float64(horizon-cutoff))
+	})
 }
 
 // retired is the slices of earlier eras.

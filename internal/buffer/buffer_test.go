@@ -1,0 +1,205 @@
+package buffer
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/schema"
+)
+
+const devices = 800
+
+func mix(i int) uint64 { return rand.NewPCG(uint64(i), 0).Uint64() }
+
+func words(a, b uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a), b)
+}
+
+// shapes makes the i'th row key of different kinds of table.
+var shapes = map[string]func(i int) []byte{
+	"readings": func(i int) []byte { return words(uint64(i*331%devices), uint64(1_800_000_000_000+i/devices*20_000)) },
+	"random":   func(i int) []byte { return words(mix(i), mix(-i)) },
+	"rising":   func(i int) []byte { return fmt.Appendf(nil, "event/%012d", i) },
+	"text": func(i int) []byte {
+		return fmt.Appendf(nil, "fleet/europe/vehicle-%d/reading/%d", i*331%devices, 1_800_000_000_000+i/devices*20_000)
+	},
+	"nested": func(i int) []byte { // Prefixes of each other, and of the padding.
+		n := mix(i)
+		return fmt.Appendf(nil, "k%s%s", strings.Repeat("\x00\xff"[n&1:][:1], int(n>>8%40)), strings.Repeat("\x00", int(n>>32%3)))
+	},
+}
+
+type writer struct {
+	*Buffer
+	pos ids.Position
+}
+
+func (w *writer) write(cells ...cell.Cell) {
+	var b block.Block
+	all := make([]int32, len(cells))
+	for i := range cells {
+		b.Add(&cells[i])
+		all[i] = int32(i)
+	}
+	w.append(&b, all)
+}
+
+func (w *writer) append(b *block.Block, cells []int32) {
+	w.pos++
+	if _, tidy := w.Append(w.pos, b, cells); tidy {
+		w.Tidy(w.pos - 1)
+	}
+}
+
+func put(row []byte, ts int64, value []byte) cell.Cell {
+	return cell.Cell{Row: row, Family: []byte("f"), Qualifier: []byte("q"), Timestamp: ts, Value: value, Kind: cell.Put}
+}
+
+func each(s Snapshot, r keys.Range, reverse bool, visit func(block.Span)) {
+	cursor := s.Scan(r, reverse)
+	defer cursor.Close()
+	for span, err := cursor.Next(); err == nil; span, err = cursor.Next() {
+		visit(span)
+	}
+}
+
+func read(s Snapshot, r keys.Range, reverse bool) (cells []cell.Cell) {
+	each(s, r, reverse, func(span block.Span) {
+		for i := span.From; i < span.To; i++ {
+			var c cell.Cell
+			span.Block.Cell(i, &c)
+			cells = append(cells, c.Clone())
+		}
+	})
+	return cells
+}
+
+func TestScansAreSortedForAnyKeys(t *testing.T) {
+	for name, key := range shapes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(1, 2))
+			w, model := writer{Buffer: New(nil)}, map[string]string{}
+			for i := range 40_000 {
+				w.write(put(key(i), 1, fmt.Append(nil, i)))
+				if i < 5000 && rng.IntN(10) == 0 {
+					w.Snapshot(w.pos)
+					w.BeforeRead()
+				}
+				if rng.IntN(20+i/3) == 0 || i == 39_999 {
+					s := w.Snapshot(w.pos - 1)
+					for _, r := range []keys.Range{{}, {Start: key(rng.IntN(i + 1)), End: key(rng.IntN(i + 1))}, keys.Single(key(i / 2)), {Start: []byte("f"), End: []byte("l")}} {
+						s.ExpectScans(rng.IntN(10))
+						expect(t, s, model, r, rng.IntN(2) == 0)
+					}
+				}
+				model[string(key(i))] = fmt.Sprint(i)
+			}
+		})
+	}
+}
+
+func expect(t *testing.T, s Snapshot, model map[string]string, r keys.Range, reverse bool) {
+	t.Helper()
+	want := slices.DeleteFunc(slices.Collect(maps.Keys(model)), func(row string) bool { return !r.Contains([]byte(row)) })
+	if slices.Sort(want); reverse {
+		slices.Reverse(want)
+	}
+	got := read(s, r, reverse)
+	if !slices.EqualFunc(got, want, func(c cell.Cell, row string) bool { return string(c.Row) == row && string(c.Value) == model[row] }) {
+		t.Fatalf("scanning %v (reverse %v) of %d rows: got %d, want %d, or they differ", r, reverse, len(model), len(got), len(want))
+	}
+}
+
+func TestHotRowKeepsFewEntries(t *testing.T) {
+	row := []byte("counter")
+	for name, c := range map[string]struct {
+		rule  schema.Rule
+		write func(i int64) []cell.Cell
+	}{
+		"one version": {schema.Rule{MaxVersions: 1}, func(i int64) []cell.Cell { return []cell.Cell{put(row, i, fmt.Append(nil, i))} }},
+		"overwritten": {schema.Rule{}, func(i int64) []cell.Cell { return []cell.Cell{put(row, 0, fmt.Append(nil, i))} }},
+		"replaced": {schema.Rule{}, func(i int64) []cell.Cell {
+			return []cell.Cell{{Row: row, Kind: cell.DeleteRow}, put(row, i, fmt.Append(nil, i))}
+		}},
+	} {
+		w := writer{Buffer: New(schema.Families{{Name: "f", Rule: c.rule}})}
+		for i := range int64(5000) {
+			w.write(c.write(i + 1)...)
+			w.BeforeRead()
+			got := read(w.Snapshot(w.pos-1), keys.Single(row), false) // The last write is not durable.
+			got = slices.DeleteFunc(got, func(c cell.Cell) bool { return c.Kind != cell.Put })
+			if i > 0 && !bytes.Equal(got[0].Value, fmt.Append(nil, i)) {
+				t.Fatalf("%s: read %s, want %d", name, got[0].Value, i)
+			}
+			if n := len(slices.Concat(w.runs...)) + w.tailCells; n > 400 {
+				t.Fatalf("%s: after %d writes a read passes %d entries", name, i, n)
+			}
+		}
+	}
+}
+
+func TestSmallBufferIsSmall(t *testing.T) {
+	w := writer{Buffer: New(nil)}
+	if w.write(put([]byte("row"), 1, make([]byte, 80))); w.Bytes() > 512 {
+		t.Fatalf("one cell takes %d bytes", w.Bytes())
+	}
+}
+
+const benchCells = 500_000
+
+func records(key func(int) []byte) (blocks []block.Block, all []int32) {
+	const perRecord = 20
+	blocks = make([]block.Block, benchCells/perRecord)
+	for i := range benchCells {
+		c := put(key(i), int64(i), make([]byte, 80))
+		blocks[i/perRecord].Add(&c)
+	}
+	for i := range int32(perRecord) {
+		all = append(all, i)
+	}
+	return blocks, all
+}
+
+func BenchmarkFillAndDrain(b *testing.B) {
+	for _, name := range []string{"readings", "random", "rising", "text"} {
+		b.Run(name, func(b *testing.B) {
+			blocks, all := records(shapes[name])
+			var draining time.Duration
+			for b.Loop() {
+				w := writer{Buffer: New(nil)}
+				for i := range blocks {
+					w.append(&blocks[i], all)
+				}
+				start := time.Now()
+				each(w.Snapshot(w.pos), keys.Range{}, false, func(block.Span) {})
+				draining += time.Since(start)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*benchCells), "ns/cell")
+			b.ReportMetric(float64(draining)/float64(b.N*benchCells), "drain-ns/cell")
+		})
+	}
+}
+
+func BenchmarkScanOneDevice(b *testing.B) {
+	blocks, all := records(shapes["readings"])
+	w := writer{Buffer: New(nil)}
+	for i := range blocks {
+		w.append(&blocks[i], all)
+	}
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		each(w.Snapshot(w.pos), keys.Prefix(words(mix(i)%devices, 0)[:8]), false, func(block.Span) {})
+	}
+}

@@ -1,0 +1,154 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/schema"
+)
+
+// stored yields blocks as a file does: with only their rows loaded, and all in
+// one Block, so that a span kept for too long goes bad.
+type stored struct {
+	blocks [][]byte
+	end    error
+	b      block.Block
+	closed int
+}
+
+func store(cells []cell.Cell, perBlock int) *stored {
+	s := &stored{end: io.EOF}
+	for part := range slices.Chunk(cells, perBlock) {
+		var b block.Block
+		for i := range part {
+			b.Add(&part[i])
+		}
+		s.blocks = append(s.blocks, b.Encode(nil, block.Fast))
+	}
+	return s
+}
+
+func (s *stored) Close() { s.closed++ }
+func (s *stored) Next() (block.Span, error) {
+	if len(s.blocks) == 0 {
+		return block.Span{}, s.end
+	}
+	err := errors.Join(s.b.Open(s.blocks[0]), s.b.LoadRows())
+	s.blocks = s.blocks[1:]
+	return block.Span{Block: &s.b, To: s.b.Len()}, err
+}
+
+func put(row, column int, ts int64) cell.Cell {
+	return cell.Cell{Row: fmt.Appendf(nil, "%04d", row), Family: []byte("f"), Qualifier: []byte{byte(column)}, Timestamp: ts, Kind: cell.Put}
+}
+
+func drain(c block.Cursor) (cells []cell.Cell, passed int, err error) {
+	defer c.Close()
+	for {
+		s, err := c.Next()
+		if err == nil {
+			err = s.Block.Load()
+		}
+		if err != nil {
+			return cells, passed, err
+		}
+		if s.Block.Encoded() != nil {
+			passed += s.To - s.From
+		}
+		for i := s.From; i < s.To; i++ {
+			var c cell.Cell
+			s.Block.Cell(i, &c)
+			cells = append(cells, c.Clone())
+		}
+	}
+}
+
+// Most blocks here look clean, and a few rows have versions that straddle blocks
+// or layers: the cases in which passing a span through would be wrong.
+func TestPassingThroughChangesNoAnswer(t *testing.T) {
+	rules := Rules{Families: schema.Families{{Name: "f", Rule: schema.Rule{MaxVersions: 1}}}}
+	passed := 0
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		lists, reverse := make([][]cell.Cell, 3), seed%2 == 0
+		var want []cell.Cell
+		home := 0
+		for i := range 200 {
+			row := i
+			if reverse {
+				row = 200 - i
+			}
+			if rng.IntN(30) == 0 {
+				home = rng.IntN(len(lists))
+			}
+			for column := range 1 + rng.IntN(2) {
+				want = append(want, put(row, column, 2))
+				lists[home] = append(lists[home], put(row, column, 2))
+				if other := rng.IntN(60); other < len(lists) {
+					lists[other] = append(lists[other], put(row, column, 1))
+				}
+			}
+		}
+		var layers []Layer
+		for _, list := range lists {
+			layers = append(layers, Layer{Cursor: store(list, 1+rng.IntN(40)), Versions: true})
+		}
+		got, n, err := drain(New(t.Context(), layers, Options{Rules: rules, Reverse: reverse}))
+		if err != io.EOF || !slices.EqualFunc(got, want, func(a, b cell.Cell) bool { return cell.Compare(&a, &b) == 0 }) {
+			t.Fatalf("seed %d: got %d cells and %v, want %d", seed, len(got), err, len(want))
+		}
+		passed += n
+	}
+	if passed == 0 {
+		t.Fatal("nothing was passed through")
+	}
+}
+
+func TestFailedLayerIsNotTakenForAnEndedOne(t *testing.T) {
+	broken, sound := store([]cell.Cell{put(1, 0, 1)}, 1), store([]cell.Cell{put(2, 0, 1)}, 1)
+	broken.end = errors.New("broken")
+	c := New(t.Context(), []Layer{{Cursor: sound}, {Cursor: broken}}, Options{})
+	if got, _, err := drain(c); len(got) != 1 || err != broken.end {
+		t.Fatalf("got %d cells and %v", len(got), err)
+	}
+	if c.Close(); broken.closed != 1 || sound.closed != 1 {
+		t.Fatalf("the layers were closed %d and %d times", broken.closed, sound.closed)
+	}
+}
+
+func TestCancelledMergeStops(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, _, err := drain(New(ctx, []Layer{{Cursor: store([]cell.Cell{put(1, 0, 1)}, 1)}}, Options{})); err != context.Canceled {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestCutoffAgreesWithExpired(t *testing.T) {
+	parts := []schema.Rule{{}, {MaxVersions: 2}, {MaxAge: 3 * time.Microsecond}, {MaxAge: 6 * time.Microsecond}}
+	for range 2 {
+		simple := parts
+		for _, a := range simple {
+			for _, b := range simple {
+				parts = append(parts, schema.Rule{Union: []schema.Rule{a, b}}, schema.Rule{Intersection: []schema.Rule{a, b}})
+			}
+		}
+	}
+	for _, rule := range parts {
+		for rank := range 4 {
+			for ts := range int64(10) {
+				if cutoff := Cutoff(&rule, rank, 9); ts < cutoff != rule.Expired(rank, ts, 9) {
+					t.Fatalf("%+v, rank %d: the cutoff %d is wrong about %d", rule, rank, cutoff, ts)
+				}
+			}
+		}
+	}
+}
