@@ -1,0 +1,200 @@
+package tern
+
+import (
+	"context"
+
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// Rule says which versions of a column expire. The zero Rule keeps them all.
+// Set at most one field:
+//
+//	MaxVersions  int            // All but this many of the newest expire.
+//	MaxAge       time.Duration  // Those with an older timestamp expire.
+//	Union        []Rule         // Those expire that expire by any of these.
+//	Intersection []Rule         // Those expire that expire by all of these.
+type Rule = schema.Rule
+
+// Family is a group of columns that expire by one rule.
+type Family struct {
+	Name string `json:"name"`
+	Rule Rule   `json:"rule,omitzero"`
+}
+
+// Schema defines a table.
+type Schema struct {
+	Name      string   `json:"name"`
+	Families  []Family `json:"families"`
+	Protected bool     `json:"protected"` // Neither the table nor a family can be dropped.
+}
+
+func schemaOf(t *schema.Table) Schema {
+	s := Schema{Name: t.Name, Families: make([]Family, len(t.Families)), Protected: t.Protected}
+	for i, f := range t.Families {
+		s.Families[i] = Family{Name: f.Name, Rule: f.Rule}
+	}
+	return s
+}
+
+// CreateTable makes a table, cut into tablets at the given keys.
+func (c *Client) CreateTable(ctx context.Context, s Schema, cuts ...[]byte) error {
+	request := &wire.CreateTableRequest{Name: s.Name, Cuts: cuts, Protected: s.Protected}
+	for _, f := range s.Families {
+		request.Families = append(request.Families, schema.Change{Op: schema.Create, Family: f.Name, Rule: f.Rule})
+	}
+	_, err := c.inner.CreateTable(ctx, request)
+	return classifiedWrite(err)
+}
+
+// ListTables returns the schema of every table.
+func (c *Client) ListTables(ctx context.Context) ([]Schema, error) {
+	tables, err := c.inner.ListTables(ctx)
+	if err != nil {
+		return nil, classified(err)
+	}
+	schemas := make([]Schema, len(tables))
+	for i := range tables {
+		schemas[i] = schemaOf(&tables[i])
+	}
+	return schemas, nil
+}
+
+// DescribeTable returns the schema of a table.
+func (c *Client) DescribeTable(ctx context.Context, table string) (Schema, error) {
+	t, err := c.inner.Describe(ctx, table)
+	if err != nil {
+		return Schema{}, classified(err)
+	}
+	return schemaOf(t), nil
+}
+
+// Change is a step of [Client.AlterTable].
+type Change func(*alteration)
+
+type alteration struct{ request wire.AlterTableRequest }
+
+func familyChange(op schema.Op, family string, rule Rule) Change {
+	return func(a *alteration) {
+		a.request.Changes = append(a.request.Changes, schema.Change{Op: op, Family: family, Rule: rule})
+	}
+}
+
+// AddFamily makes a family. It is empty, even if an earlier one had its name.
+func AddFamily(family string, rule Rule) Change { return familyChange(schema.Create, family, rule) }
+
+// SetRule changes the rule of a family.
+func SetRule(family string, rule Rule) Change { return familyChange(schema.Update, family, rule) }
+
+// DropFamily deletes a family and its cells.
+func DropFamily(family string) Change { return familyChange(schema.Drop, family, Rule{}) }
+
+// SetProtected turns [Schema.Protected] on or off.
+func SetProtected(on bool) Change { return func(a *alteration) { a.request.Protected = &on } }
+
+// AlterTable makes all the changes, in order, or none.
+func (c *Client) AlterTable(ctx context.Context, table string, changes ...Change) error {
+	a := alteration{wire.AlterTableRequest{Name: table}}
+	for _, change := range changes {
+		change(&a)
+	}
+	_, err := c.inner.AlterTable(ctx, &a.request)
+	return classifiedWrite(err)
+}
+
+// DropTable deletes a table and all that it holds.
+func (c *Client) DropTable(ctx context.Context, table string) error {
+	return classifiedWrite(c.inner.DropTable(ctx, table))
+}
+
+// DropRows deletes all the rows of a set, a range and a tablet at a time: after
+// an error, some may be gone. It suits a few large ranges; for single rows, use
+// [DeleteRow].
+func (c *Client) DropRows(ctx context.Context, table string, rows RowSet) error {
+	ranges, err := rows.set()
+	if err != nil {
+		return err
+	}
+	for i, r := range ranges {
+		if err := c.inner.DropRows(ctx, table, r); err != nil && i > 0 {
+			return classified(partly(err))
+		} else if err != nil {
+			return classifiedWrite(err)
+		}
+	}
+	return nil
+}
+
+// Flush writes what the servers hold of a table in memory to sorted files.
+func (c *Client) Flush(ctx context.Context, table string) error {
+	return classified(c.inner.Flush(ctx, table))
+}
+
+// Compact merges the files of each of a table's tablets, and returns when done.
+func (c *Client) Compact(ctx context.Context, table string) error {
+	return classified(c.inner.Compact(ctx, table))
+}
+
+// Split cuts the tablet that holds key in two, at that key.
+func (c *Client) Split(ctx context.Context, table string, key []byte) error {
+	return classifiedWrite(c.inner.Split(ctx, table, key))
+}
+
+// Move gives the tablet that holds key to the server of that name.
+func (c *Client) Move(ctx context.Context, table string, key []byte, server string) error {
+	return classifiedWrite(c.inner.Move(ctx, table, key, server))
+}
+
+// Merge joins the tablet that holds key with the one that follows it.
+func (c *Client) Merge(ctx context.Context, table string, key []byte) error {
+	return classifiedWrite(c.inner.Merge(ctx, table, key))
+}
+
+// Tablet is the part of a table from Start up to End. An empty key is an open end.
+type Tablet struct {
+	Start, End []byte
+	Server     string // The name of its server, or empty if it has none just now.
+	Addr       string
+	Bytes      int64 // In sorted files, of one copy.
+}
+
+// Tablets lists the tablets of a table in key order.
+func (c *Client) Tablets(ctx context.Context, table string) ([]Tablet, error) {
+	locations, err := c.inner.Table(table).Tablets(ctx)
+	if err != nil {
+		return nil, classified(err)
+	}
+	tablets := make([]Tablet, len(locations))
+	for i, l := range locations {
+		tablets[i] = Tablet{Start: l.Range.Start, End: l.Range.End, Server: l.Owner.Name, Addr: l.Owner.Addr, Bytes: l.Bytes}
+	}
+	return tablets, nil
+}
+
+// Reports on the cluster. They encode as the JSON that the command line prints.
+type (
+	// CheckReport counts the Tables, Tablets and Files checked, and lists Problems.
+	CheckReport = wire.CheckReply
+	// Status names the Leader, counts Tables, Tablets and those Unserved, and
+	// lists Servers, Stores and any Notes for a person.
+	Status = wire.Status
+	// ServerStatus is the Name, Addr and Load of a table server.
+	ServerStatus = wire.ServerStatus
+	// Load is a server's tablets, rates, bytes and merging debt.
+	Load = wire.Load
+	// StoreStatus is the Name, Domain, Addr, health and space of a storage node.
+	StoreStatus = wire.StoreStatus
+)
+
+// Check verifies that every table is covered and served, and that every file has
+// sound copies. What it finds wrong is queued for repair.
+func (c *Client) Check(ctx context.Context) (*CheckReport, error) {
+	report, err := c.inner.Check(ctx)
+	return report, classified(err)
+}
+
+// Status returns the leading master's view of the cluster.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	status, err := c.inner.Status(ctx)
+	return status, classified(err)
+}

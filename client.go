@@ -1,0 +1,41 @@
+package tern
+
+import (
+	"context"
+
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/rpc"
+)
+
+// Client is a connection to a cluster. It is safe for concurrent use, and a
+// program needs only one.
+type Client struct {
+	pool  *rpc.Pool
+	inner *client.Client
+}
+
+// Connect returns a client once some node of the cluster has answered. Each
+// address is the host:port of a master or a table server; one that is up is
+// enough. If ctx has no deadline, Connect tries for three seconds.
+func Connect(ctx context.Context, addrs ...string) (*Client, error) {
+	if len(addrs) == 0 {
+		return nil, invalid("no address to connect to: give the host:port of a master or a table server")
+	}
+	pool := rpc.NewPool(rpc.TCP{})
+	c := &Client{pool: pool, inner: client.New(pool, addrs)}
+	if err := c.inner.Reach(ctx); err != nil {
+		c.Close()
+		return nil, classified(err)
+	}
+	return c, nil
+}
+
+// Close lets go of the client's connections. It does not interrupt calls.
+func (c *Client) Close() { c.pool.Close() }
+
+// Table reads and writes one table. It is safe for concurrent use.
+type Table struct{ inner *client.Table }
+
+// Table makes no call: if there is no such table, using the result fails with
+// [ErrNotFound].
+func (c *Client) Table(name string) *Table { return &Table{c.inner.Table(name)} }

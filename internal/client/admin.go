@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/locate"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// Describe returns a table's present definition. It needs no master.
+func (c *Client) Describe(ctx context.Context, name string) (table *schema.Table, err error) {
+	err = c.retrying(ctx, func() error {
+		table, err = locate.Ask(ctx, c.directory, wire.Describe, &wire.TableName{Name: name})
+		return err
+	})
+	return table, err
+}
+
+// CreateTable makes a table.
+func (c *Client) CreateTable(ctx context.Context, r *wire.CreateTableRequest) (*schema.Table, error) {
+	return toLeader(ctx, c, wire.CreateTable, r, once)
+}
+
+// AlterTable makes all the changes or none.
+func (c *Client) AlterTable(ctx context.Context, r *wire.AlterTableRequest) (*schema.Table, error) {
+	return toLeader(ctx, c, wire.AlterTable, r, once)
+}
+
+// DropTable deletes a table and all that it holds.
+func (c *Client) DropTable(ctx context.Context, name string) error {
+	defer c.maps.Delete(name)
+	return onlyError(toLeader(ctx, c, wire.DropTable, &wire.TableName{Name: name}, once))
+}
+
+// ListTables returns the definition of every table.
+func (c *Client) ListTables(ctx context.Context) ([]schema.Table, error) {
+	tables, err := toLeader(ctx, c, wire.ListTables, &rpc.None{}, repeatable)
+	if err != nil {
+		return nil, err
+	}
+	return *tables, nil
+}
+
+// DropRows deletes every row in a range.
+func (c *Client) DropRows(ctx context.Context, name string, r keys.Range) error {
+	return onlyError(toLeader(ctx, c, wire.DropRows, &wire.DropRowsRequest{Name: name, Range: r}, once))
+}
+
+// Flush writes a table's buffers to files.
+func (c *Client) Flush(ctx context.Context, name string) error {
+	return onlyError(toLeader(ctx, c, wire.Flush, &wire.TableName{Name: name}, repeatable))
+}
+
+// Compact merges the files of each of a table's tablets.
+func (c *Client) Compact(ctx context.Context, name string) error {
+	return onlyError(toLeader(ctx, c, wire.Compact, &wire.TableName{Name: name}, repeatable))
+}
+
+// Split cuts the tablet that holds key at that key.
+func (c *Client) Split(ctx context.Context, name string, key []byte) error {
+	return onlyError(toLeader(ctx, c, wire.Split, &wire.TabletRequest{Name: name, Key: key}, once))
+}
+
+// Move gives the tablet that holds key to the server of that name.
+func (c *Client) Move(ctx context.Context, name string, key []byte, server string) error {
+	return onlyError(toLeader(ctx, c, wire.Move, &wire.TabletRequest{Name: name, Key: key, Server: server}, once))
+}
+
+// Merge joins the tablet that holds key with its right neighbour.
+func (c *Client) Merge(ctx context.Context, name string, key []byte) error {
+	return onlyError(toLeader(ctx, c, wire.Merge, &wire.TabletRequest{Name: name, Key: key}, once))
+}
+
+// Check looks for what is wrong with the cluster.
+func (c *Client) Check(ctx context.Context) (*wire.CheckReply, error) {
+	return toLeader(ctx, c, wire.Check, &rpc.None{}, repeatable)
+}
+
+// Status returns the leading master's view of the cluster.
+func (c *Client) Status(ctx context.Context) (*wire.Status, error) {
+	return toLeader(ctx, c, wire.GetStatus, &rpc.None{}, repeatable)
+}
+
+func onlyError(_ *rpc.None, err error) error { return err }
+
+// resending says whether a call whose outcome is unknown may be made again.
+type resending bool
+
+const (
+	once       resending = false
+	repeatable resending = true
+)
+
+func toLeader[Request, Reply any](
+	ctx context.Context, c *Client, method rpc.Method[Request, Reply], request *Request, again resending,
+) (reply *Reply, err error) {
+	directory := c.directory.Get
+	err = c.retrying(ctx, func() error {
+		d, err := directory(ctx)
+		directory = c.directory.Refresh
+		if err != nil {
+			return err
+		}
+		if d.Leader == "" {
+			return errs.New(errs.Unreachable, "no master leads the cluster: check that most of its masters are running")
+		}
+		reply, err = watched(ctx, c, d.Leader, method, request, c.judgeLeader(d.Leader))
+		if again == repeatable {
+			return harmless(err)
+		}
+		return err
+	})
+	return reply, err
+}
+
+// judgeLeader lets a live master take as long as it needs, as to compact a table.
+func (c *Client) judgeLeader(addr string) judge {
+	var deafSince time.Duration
+	return func(ctx context.Context, silent time.Duration) error {
+		if c.answers(addr) {
+			deafSince = silent
+			return nil
+		}
+		d, err := c.directory.Refresh(ctx)
+		if replaced := err == nil && d.Leader != "" && d.Leader != addr; replaced || silent-deafSince >= patience {
+			return errs.New(errs.Unknown, "the master at %s has stopped answering", addr)
+		}
+		return nil
+	}
+}

@@ -1,0 +1,121 @@
+// Package client takes reads and writes to the servers that own their rows, and
+// administration to the leading master. The public package and the Bigtable
+// gateway are both thin layers over it.
+//
+// It sends again whatever was refused for the moment, and whatever only reads.
+// It never resends a change whose outcome is unknown, and never reports such a
+// change as refused.
+package client
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/locate"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// Client is safe for concurrent use. It has nothing to close but its pool.
+type Client struct {
+	pool      *rpc.Pool
+	directory *locate.Directory
+	maps      sync.Map           // From name to *locate.Map, of tables found to exist.
+	naming    singleflight.Group // By table name.
+	probing   singleflight.Group // By address.
+}
+
+// New returns a client of the cluster that has a master or a server at one of
+// the seeds. It makes no call until it is used.
+func New(pool *rpc.Pool, seeds []string) *Client {
+	return &Client{pool: pool, directory: locate.NewDirectory(pool, seeds)}
+}
+
+// Reach returns once some node of the cluster has answered.
+func (c *Client) Reach(ctx context.Context) error {
+	return c.retrying(ctx, func() error {
+		_, err := c.directory.Get(ctx)
+		return err
+	})
+}
+
+// Table stands for whichever table has a name at the time of each call.
+type Table struct {
+	client *Client
+	name   string
+}
+
+// Table makes no call, so the table need not exist yet.
+func (c *Client) Table(name string) *Table { return &Table{client: c, name: name} }
+
+// Tablets lists the table's tablets in key order, as the catalog has them now.
+func (t *Table) Tablets(ctx context.Context) (tablets []wire.Location, err error) {
+	err = t.client.retrying(ctx, func() error {
+		m, err := t.open(ctx)
+		if err != nil {
+			return err
+		}
+		tablets, err = m.List(ctx)
+		return t.unlessDropped(m, err)
+	})
+	return tablets, err
+}
+
+// open returns the map of the table. Its errors are refusals.
+func (t *Table) open(ctx context.Context) (*locate.Map, error) {
+	c := t.client
+	if m, ok := c.maps.Load(t.name); ok {
+		return m.(*locate.Map), nil
+	}
+	if err := schema.CheckTableName(t.name); err != nil {
+		return nil, err
+	}
+	for first := true; ; first = false {
+		var mine bool
+		result := c.naming.DoChan(t.name, func() (any, error) {
+			mine = true
+			table, err := locate.Ask(context.Background(), c.directory, wire.Describe, &wire.TableName{Name: t.name})
+			if err != nil {
+				return nil, err
+			}
+			m, _ := c.maps.LoadOrStore(t.name, locate.NewMap(c.directory, table.ID))
+			return m, nil
+		})
+		select {
+		case r := <-result:
+			if r.Err == nil {
+				return r.Val.(*locate.Map), nil
+			}
+			// A question that was already on its way may be older than the table.
+			if mine || !first || !errs.Is(r.Err, errs.NotFound) {
+				return nil, r.Err
+			}
+		case <-ctx.Done():
+			return nil, errs.New(errs.Unreachable, "no node has said what table %q is: %w", t.name, ctx.Err())
+		}
+	}
+}
+
+// unlessDropped passes on the error of a look-up. But if the table is gone,
+// another may have its name by now, which the next attempt will find out.
+func (t *Table) unlessDropped(m *locate.Map, err error) error {
+	if !errs.Is(err, errs.NotFound) {
+		return err
+	}
+	t.client.maps.CompareAndDelete(t.name, m)
+	return errs.New(errs.NotServing, "table %q has been dropped", t.name)
+}
+
+// find returns the tablet at a place in the table. Its errors are refusals.
+func (t *Table) find(ctx context.Context, at locate.Place) (*locate.Map, locate.Tablet, error) {
+	m, err := t.open(ctx)
+	if err != nil {
+		return nil, locate.Tablet{}, err
+	}
+	tablet, err := m.Find(ctx, at)
+	return m, tablet, t.unlessDropped(m, err)
+}

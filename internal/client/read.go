@@ -1,0 +1,382 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/filter"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/locate"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/wire"
+)
+
+const (
+	// firstSilence is how long a server that is otherwise alive may keep a scan
+	// waiting. It doubles each time it runs out, so a slow answer comes in the end.
+	firstSilence = 5 * time.Second
+	// maxAhead is how many further tablets a multi-get asks before it needs them.
+	maxAhead = 15
+	// maxLegRanges keeps a request to a few MiB, even with the longest keys.
+	maxLegRanges = 1024
+	// keptBlockBytes is the size over which a block's memory is not worth pooling.
+	keptBlockBytes = 4 << 20
+)
+
+// Query says what to read.
+type Query struct {
+	Ranges  keys.Set // If empty, nothing is read.
+	Reverse bool
+	Limit   int64 // In rows; zero means none.
+	Filter  *filter.Tree
+}
+
+// Sink receives a scan. An error from any method ends the scan, and is returned
+// by Read as it is.
+type Sink interface {
+	// Cells gives the next cells, loaded, and valid during the call. The last row
+	// may go on in the next call.
+	Cells(s block.Span) error
+	// Whole says that every row given so far is whole. rest holds the keys that the
+	// scan has yet to reach, and is nil in the last call of a scan that succeeds.
+	Whole(rest *keys.Range) error
+	// Restart takes back the last row given, which is not known to be whole. It
+	// will come again from its first cell, if it is still there.
+	Restart() error
+}
+
+// Read gives the sink every row that the query asks for, once and in order.
+func (t *Table) Read(ctx context.Context, q Query, sink Sink) (wire.ReadStats, error) {
+	if q.Limit < 0 {
+		return wire.ReadStats{}, errs.New(errs.Invalid, "the limit is %d rows: give a positive number, or 0 for none", q.Limit)
+	}
+	s := scans.Get().(*scan)
+	defer s.release()
+	s.scanState = scanState{table: t, query: q, sink: sink, rest: &keys.Range{}, silence: firstSilence}
+	s.multiGet = q.Limit == 0 && len(q.Ranges) > 1 && !slices.ContainsFunc(q.Ranges, func(r keys.Range) bool { return !r.IsSingle() })
+	err := s.run(ctx)
+	return s.stats, err
+}
+
+// scan is one call of Read. Servers keep nothing between calls, so all that it
+// takes to resume is here: which keys are left, and how many rows have been given.
+type scan struct {
+	scanState
+
+	// Memory that is reused from scan to scan.
+	lastRow []byte // Of the last cell given.
+	chunk   chunk
+	block   block.Block
+}
+
+type scanState struct {
+	table    *Table
+	query    Query
+	sink     Sink
+	multiGet bool
+
+	tablets *locate.Map // Fixed once an answer has come: a scan is of one table.
+	rest    *keys.Range // Every key before it has been dealt with. Nil if none is left.
+	rows    int64       // Given, counting one that is open. Kept only if there is a limit.
+	open    bool        // lastRow has been given, and is not known to be whole.
+	moved   bool        // rest has shrunk since the last failure.
+	ahead   []*leg      // Sent but not yet read, in order.
+	silence time.Duration
+	stats   wire.ReadStats
+	fatal   error // Ends the scan whatever its kind.
+	large   bool
+}
+
+var scans = sync.Pool{New: func() any { return new(scan) }}
+
+func (s *scan) dropAhead() {
+	for _, l := range s.ahead {
+		l.close()
+	}
+	s.ahead = nil
+}
+
+func (s *scan) release() {
+	s.dropAhead()
+	if !s.large {
+		s.scanState = scanState{}
+		clear(s.chunk.Parts[:cap(s.chunk.Parts)])
+		s.block.Reset()
+		scans.Put(s)
+	}
+}
+
+func (s *scan) run(ctx context.Context) error {
+	if len(s.query.Ranges) == 0 {
+		return s.sink.Whole(nil)
+	}
+	var r retry
+	for s.rest != nil {
+		err := s.step(ctx)
+		if err == nil {
+			continue
+		}
+		if s.fatal != nil {
+			return s.fatal
+		}
+		if errs.KindOf(err).Final() {
+			return err
+		}
+		if err := s.rewind(); err != nil {
+			return err
+		}
+		if s.moved {
+			r, s.moved = retry{}, false
+		}
+		if err := s.table.client.wait(ctx, &r, harmless(err)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rewind goes back to the start of the row that was being given.
+func (s *scan) rewind() error {
+	if !s.open {
+		return nil
+	}
+	row := bytes.Clone(s.lastRow)
+	rest := keys.Range{Start: row}
+	if s.query.Reverse {
+		rest = keys.Range{End: keys.After(row)}
+	}
+	s.moved = s.moved || !rest.Equal(*s.rest)
+	s.rest, s.open, s.rows = &rest, false, s.rows-1
+	return s.sink.Restart()
+}
+
+// leg is one call: for the keys of the query that lie in a window.
+type leg struct {
+	tablets *locate.Map
+	window  keys.Range
+	start   locate.Place
+	server  *locate.Server
+	watch   *watch
+	call    *rpc.Call
+	err     error // Of opening the call.
+}
+
+func (l *leg) close() {
+	if l.call != nil {
+		l.call.Close()
+	}
+	l.watch.close()
+}
+
+// step makes one call and reads its answer.
+func (s *scan) step(ctx context.Context) error {
+	l, err := s.nextLeg(ctx)
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	if s.multiGet {
+		s.sendAhead(ctx, l)
+	}
+	if err = l.err; err == nil {
+		err = s.receive(l)
+	}
+	if err != nil && s.fatal == nil && ctx.Err() == nil {
+		s.dropAhead() // Some will have gone the same way.
+		blame(l.tablets, l.server, l.start, err)
+	}
+	return err
+}
+
+func (s *scan) nextLeg(ctx context.Context) (*leg, error) {
+	start, _ := s.first(s.rest)
+	if len(s.ahead) > 0 && start.In(s.ahead[0].window) {
+		l := s.ahead[0]
+		s.ahead = s.ahead[1:]
+		return l, nil
+	}
+	m, tablet, err := s.table.find(ctx, start)
+	if m != nil && s.tablets != nil && m.Table() != s.tablets.Table() {
+		err = errs.New(errs.NotFound, "table %q was dropped during the scan", s.table.name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	window := tablet.Range.Intersect(*s.rest)
+	if len(s.ahead) > 0 {
+		// The tablet may have grown into keys that have been asked for already.
+		window = window.Intersect(*s.ahead[0].window.Beyond(!s.query.Reverse))
+	}
+	return s.send(ctx, m, tablet.Server, start, window), nil
+}
+
+// sendAhead sends the calls that will follow l, as far as their servers are known.
+// Their answers wait in the sockets, so they cost no memory here.
+func (s *scan) sendAhead(ctx context.Context, l *leg) {
+	for len(s.ahead) < maxAhead {
+		if len(s.ahead) > 0 {
+			l = s.ahead[len(s.ahead)-1]
+		}
+		rest := l.window.Beyond(s.query.Reverse)
+		start, ok := s.first(rest)
+		if !ok || l.err != nil {
+			return
+		}
+		tablet, sure := l.tablets.Cached(start)
+		if !sure {
+			return
+		}
+		s.ahead = append(s.ahead, s.send(ctx, l.tablets, tablet.Server, start, tablet.Range.Intersect(*rest)))
+	}
+}
+
+// first returns the first place that the query wants in rest, if there is one.
+func (s *scan) first(rest *keys.Range) (locate.Place, bool) {
+	if rest == nil {
+		return locate.Place{}, false
+	}
+	ranges := s.query.Ranges
+	i := sort.Search(len(ranges), func(i int) bool { return keys.Below(rest.Start, ranges[i].End) })
+	if s.query.Reverse {
+		i = sort.Search(len(ranges), func(i int) bool { return !keys.Below(ranges[i].Start, rest.End) }) - 1
+	}
+	if i < 0 || i == len(ranges) {
+		return locate.Place{}, false
+	}
+	r := ranges[i].Intersect(*rest)
+	if s.query.Reverse {
+		return locate.Place{Key: r.End, Before: true}, !r.Empty()
+	}
+	return locate.Place{Key: r.Start}, !r.Empty()
+}
+
+func (s *scan) send(ctx context.Context, m *locate.Map, server *locate.Server, start locate.Place, window keys.Range) *leg {
+	q := &s.query
+	request := &wire.ReadRequest{Table: m.Table(), Ranges: q.Ranges.Intersect(window), Reverse: q.Reverse, Filter: q.Filter}
+	if over := len(request.Ranges) - maxLegRanges; over > 0 && q.Reverse {
+		request.Ranges = request.Ranges[over:]
+		window.Start = request.Ranges[0].Start
+	} else if over > 0 {
+		request.Ranges = request.Ranges[:maxLegRanges]
+		window.End = request.Ranges[maxLegRanges-1].End
+	}
+	if q.Limit > 0 {
+		request.Limit = q.Limit - s.rows
+	}
+	l := &leg{tablets: m, window: window, start: start, server: server, watch: newWatch(ctx)}
+	l.watch.start(s.judge(server))
+	l.call, l.err = wire.Read.Open(l.watch.ctx, s.table.client.pool, server.Addr, request)
+	l.err = l.watch.stop(l.err)
+	return l
+}
+
+// judge is quick to give up, since a read can be made again.
+func (s *scan) judge(server *locate.Server) judge {
+	c, limit := s.table.client, s.silence
+	return func(_ context.Context, silent time.Duration) error {
+		if silent < limit && c.answers(server.Addr) {
+			return nil
+		}
+		return errs.New(errs.Unknown, "no answer from %s in %v", server.Addr, silent.Round(time.Second))
+	}
+}
+
+// chunk is a wire.Chunk whose blocks stay in the connection's buffer.
+type chunk struct {
+	wire.Chunk
+	Parts []struct {
+		_        struct{} `cbor:",toarray"`
+		Block    borrowed
+		From, To int
+	} `cbor:"1,keyasint"`
+}
+
+type borrowed struct{ bytes []byte }
+
+// UnmarshalBinary keeps data instead of copying it.
+func (b *borrowed) UnmarshalBinary(data []byte) error {
+	b.bytes = data
+	return nil
+}
+
+func (s *scan) receive(l *leg) error {
+	for hopeless := s.judge(l.server); ; {
+		s.chunk = chunk{Parts: s.chunk.Parts[:0]}
+		began := time.Now()
+		l.watch.start(hopeless)
+		err := l.watch.stop(l.call.RecvValue(&s.chunk))
+		if err == io.EOF {
+			err = errs.New(errs.Unknown, "%s ended its answer early", l.server.Addr)
+		}
+		if err != nil {
+			if time.Since(began) >= s.silence {
+				s.silence *= 2
+			}
+			return err
+		}
+		s.tablets = l.tablets
+		for _, part := range s.chunk.Parts {
+			if err := s.give(part.Block.bytes, part.From, part.To); err != nil {
+				return err
+			}
+		}
+		if s.chunk.Last {
+			return s.finish(l, hopeless)
+		}
+	}
+}
+
+func (s *scan) give(encoded []byte, from, to int) error {
+	b := &s.block
+	if err := b.Decode(encoded); err != nil {
+		return err
+	}
+	if s.large = s.large || b.Size() > keptBlockBytes; from < 0 || from >= to || to > b.Len() {
+		return errs.New(errs.Corrupt, "an answer names cells %d to %d of a block of %d", from, to, b.Len())
+	}
+	if s.query.Limit > 0 {
+		last, open := s.lastRow, s.open
+		for i := from; i < to; i++ {
+			row := b.Row(i)
+			if !open || !bytes.Equal(row, last) {
+				s.rows++
+			}
+			last, open = row, true
+		}
+	}
+	s.lastRow, s.open = append(s.lastRow[:0], b.Row(to-1)...), true
+	s.fatal = s.sink.Cells(block.Span{Block: b, From: from, To: to})
+	return s.fatal
+}
+
+// finish acts on the last chunk of an answer.
+func (s *scan) finish(l *leg, hopeless judge) error {
+	s.stats.Files += s.chunk.Stats.Files
+	s.stats.RowsSeen += s.chunk.Stats.RowsSeen
+	s.stats.CellsSeen += s.chunk.Stats.CellsSeen
+
+	// The server speaks of its tablet, which may reach beyond what it was asked for.
+	rest := s.chunk.Rest
+	if rest == nil || !rest.Overlaps(l.window) {
+		rest = l.window.Beyond(s.query.Reverse)
+	}
+	if _, more := s.first(rest); !more || s.query.Limit > 0 && s.rows >= s.query.Limit {
+		rest = nil
+	}
+	s.rest, s.open, s.moved = rest, false, true
+
+	// Reading on to the end of the call lets its connection be used again.
+	l.watch.start(hopeless)
+	_, err := l.call.Recv()
+	_ = l.watch.stop(err)
+
+	s.fatal = s.sink.Whole(rest)
+	return s.fatal
+}

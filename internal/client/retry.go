@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/errs"
+)
+
+// How long a call whose context has no deadline goes on without progress.
+const (
+	// patience outlasts the recovery of a server, or a restart of the cluster.
+	patience = time.Minute
+	// firstPatience applies until some node has answered: the likeliest causes
+	// are a wrong address and a cluster that nobody has started.
+	firstPatience = 3 * time.Second
+)
+
+// retry paces one series of attempts. The zero value is ready, and assigning it
+// records progress.
+type retry struct {
+	backoff backoff.Backoff
+	since   time.Time // Of the first failure.
+}
+
+// wait returns nil when it is time to try again after err. Otherwise it returns
+// the error to give up with, which is of the same kind.
+func (c *Client) wait(ctx context.Context, r *retry, err error) error {
+	if r.since.IsZero() {
+		r.since = time.Now()
+	}
+	limit, failure := patience, errs.From(err)
+	if !c.directory.Reached() {
+		limit = firstPatience
+	}
+	if _, bounded := ctx.Deadline(); !bounded && time.Since(r.since) >= limit {
+		return errs.New(failure.Kind, "%w (gave up after %v)", err, limit)
+	}
+	if failure.RetryAfter > 0 {
+		_ = backoff.Sleep(ctx, min(failure.RetryAfter, limit)) // The next wait sees if ctx has ended.
+	}
+	ended := r.backoff.Wait(ctx)
+	if ended == nil {
+		return nil
+	}
+	if errors.Is(err, ended) {
+		return err
+	}
+	last := errs.New(failure.Kind, "%v (gave up: %w)", err, ended)
+	last.RetryAfter = failure.RetryAfter
+	return last
+}
+
+// retrying calls try until it succeeds or fails in a way that is not Retryable.
+func (c *Client) retrying(ctx context.Context, try func() error) error {
+	var r retry
+	for {
+		err := try()
+		if err == nil || !errs.KindOf(err).Retryable() {
+			return err
+		}
+		if err := c.wait(ctx, &r, err); err != nil {
+			return err
+		}
+	}
+}
+
+// harmless makes Retryable a lost answer to a call that changes nothing.
+func harmless(err error) error {
+	if !errs.Is(err, errs.Unknown) && !errs.Is(err, errs.Fenced) {
+		return err
+	}
+	return errs.New(errs.Unreachable, "%w", err)
+}

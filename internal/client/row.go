@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/filter"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/locate"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// CheckAndMutate applies then if the predicate lets any cell of the row through,
+// and otherwise the other list, atomically. It reports which.
+func (t *Table) CheckAndMutate(
+	ctx context.Context, row []byte, predicate *filter.Tree, then, otherwise []cell.Cell,
+) (bool, error) {
+	reply, err := toOwner(ctx, t, row, wire.CheckAndMutate, func(id ids.Table) *wire.CheckAndMutateRequest {
+		return &wire.CheckAndMutateRequest{Table: id, Row: row, Predicate: predicate, Then: then, Else: otherwise}
+	})
+	return err == nil && reply.Matched, err
+}
+
+// Modify appends to or increments columns of a row, and returns their new cells.
+func (t *Table) Modify(ctx context.Context, row []byte, steps []wire.Step) ([]cell.Cell, error) {
+	reply, err := toOwner(ctx, t, row, wire.Modify, func(id ids.Table) *wire.ModifyRequest {
+		return &wire.ModifyRequest{Table: id, Row: row, Steps: steps}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Cells, nil
+}
+
+// toOwner sends a change to the owner of a row, at most once with effect.
+func toOwner[Request, Reply any](
+	ctx context.Context, t *Table, row []byte, method rpc.Method[Request, Reply], request func(ids.Table) *Request,
+) (reply *Reply, err error) {
+	if err := schema.CheckRowKey(row); err != nil {
+		return nil, err
+	}
+	c, at := t.client, locate.Place{Key: row}
+	row = append([]byte(nil), row...) // The watch may outlast the call.
+	err = c.retrying(ctx, func() error {
+		m, tablet, err := t.find(ctx, at)
+		if err != nil {
+			return err
+		}
+		server := tablet.Server
+		reply, err = watched(ctx, c, server.Addr, method, request(m.Table()), c.judgeWrite(m, server, row))
+		if err != nil && ctx.Err() == nil {
+			blame(m, server, at, err)
+		}
+		return err
+	})
+	return reply, err
+}

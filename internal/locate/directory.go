@@ -1,0 +1,179 @@
+// Package locate finds out which server has a row, and remembers it.
+//
+// A look-up has two steps. Any node gives the Directory, which says where the
+// catalog's tablets are; the owner of one of those says where a table's tablets
+// are, and a Map keeps the answer. All that is kept is a hint: a server refuses
+// what it does not own, and the caller then casts doubt on the hint.
+//
+// Nothing here waits for a cluster to mend. Every error is either Retryable,
+// and for the caller to pace, or Final.
+package locate
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/wire"
+)
+
+const (
+	// callTimeout bounds each question to one node.
+	callTimeout = 2 * time.Second
+	// hedgeAfter is how long a silent node keeps the next from being asked too.
+	hedgeAfter = 100 * time.Millisecond
+	// serversAsked is how many servers get a question before the seeds do.
+	serversAsked = 4
+)
+
+// Directory knows some nodes of a cluster, and what one of them last said.
+type Directory struct {
+	pool       *rpc.Pool
+	seeds      []string
+	clock      clock
+	refreshing singleflight.Group
+
+	mu      sync.Mutex      // Guards the fields below.
+	latest  *wire.Directory // Never modified.
+	reached bool
+	servers map[string]*Server // By address: all that any answer has named.
+}
+
+// NewDirectory starts from the addresses of some masters or servers.
+func NewDirectory(pool *rpc.Pool, seeds []string) *Directory {
+	return &Directory{pool: pool, seeds: slices.Clone(seeds), clock: newClock(), servers: map[string]*Server{}}
+}
+
+// Reached reports whether any node has ever answered.
+func (d *Directory) Reached() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.reached
+}
+
+// Get returns the directory last heard, asking for one only if there is none.
+// The caller must not modify it.
+func (d *Directory) Get(ctx context.Context) (*wire.Directory, error) {
+	d.mu.Lock()
+	latest := d.latest
+	d.mu.Unlock()
+	if latest != nil {
+		return latest, nil
+	}
+	return d.Refresh(ctx)
+}
+
+// Refresh asks for the directory again. Concurrent callers share one question.
+func (d *Directory) Refresh(ctx context.Context) (*wire.Directory, error) {
+	result := d.refreshing.DoChan("", func() (any, error) {
+		latest, err := Ask(context.Background(), d, wire.GetDirectory, &rpc.None{})
+		if err != nil {
+			return nil, err
+		}
+		d.learn(latest.Catalog)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.latest = latest
+		return latest, nil
+	})
+	select {
+	case r := <-result:
+		latest, _ := r.Val.(*wire.Directory)
+		return latest, r.Err
+	case <-ctx.Done():
+		return nil, errs.New(errs.Unreachable, "no answer yet from the cluster at %s: %w", strings.Join(d.seeds, ", "), ctx.Err())
+	}
+}
+
+// learn returns the server of each location, or nil where there is none.
+func (d *Directory) learn(locations []wire.Location) []*Server {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	servers := make([]*Server, len(locations))
+	for i := range locations {
+		addr := locations[i].Owner.Addr
+		if addr != "" && d.servers[addr] == nil {
+			d.servers[addr] = &Server{Addr: addr, clock: d.clock}
+		}
+		servers[i] = d.servers[addr]
+	}
+	return servers
+}
+
+// candidates returns the nodes to ask: a few servers, so as to spare the
+// masters, and then the seeds. The order is random, so that a node which has
+// been cut off cannot give the same stale answer for ever.
+func (d *Directory) candidates() []string {
+	d.mu.Lock()
+	addrs := make([]string, 0, len(d.servers))
+	for addr := range d.servers {
+		addrs = append(addrs, addr)
+	}
+	d.mu.Unlock()
+	addrs = shuffled(addrs)[:min(len(addrs), serversAsked)]
+	for _, seed := range shuffled(slices.Clone(d.seeds)) {
+		if !slices.Contains(addrs, seed) {
+			addrs = append(addrs, seed)
+		}
+	}
+	return addrs
+}
+
+func shuffled(s []string) []string {
+	rand.Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] })
+	return s
+}
+
+// Ask puts a question that changes nothing, and that every master and server
+// can answer, to one node after another until one does.
+func Ask[Request, Reply any](
+	ctx context.Context, d *Directory, method rpc.Method[Request, Reply], request *Request,
+) (*Reply, error) {
+	type result struct {
+		reply *Reply
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	addrs := d.candidates()
+	results := make(chan result, len(addrs))
+	var failures []string
+	for asked := 0; len(failures) < len(addrs); {
+		var hedge <-chan time.Time
+		if asked < len(addrs) {
+			go func(addr string) {
+				reply, err := call(ctx, d.pool, addr, method, request)
+				results <- result{reply, err}
+			}(addrs[asked])
+			asked, hedge = asked+1, time.After(hedgeAfter)
+		}
+		select {
+		case <-hedge:
+		case r := <-results:
+			if kind := errs.KindOf(r.err); r.err == nil || kind.Final() && kind != errs.Unimplemented {
+				d.mu.Lock()
+				d.reached = true
+				d.mu.Unlock()
+				return r.reply, r.err
+			}
+			failures = append(failures, r.err.Error())
+		}
+	}
+	return nil, errs.New(errs.Unreachable,
+		"no node of the cluster answers (%s): check the addresses, or start a cluster with `tern up`", strings.Join(failures, "; "))
+}
+
+func call[Request, Reply any](
+	ctx context.Context, pool *rpc.Pool, addr string, method rpc.Method[Request, Reply], request *Request,
+) (*Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return method.Call(ctx, pool, addr, request)
+}

@@ -1,0 +1,177 @@
+package locate
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/terntables/tern/internal/keys"
+)
+
+// maxPageEntries bounds what a change copies, and what one look-up refreshes.
+const maxPageEntries = 512
+
+// entry is a tablet, or a hole where the tablets are not known. It ends where
+// the next entry starts.
+type entry struct {
+	server  *Server // Nil in a hole, and in a tablet that has no owner.
+	checked moment  // When the look-up that gave it began; zero if it is in doubt.
+	epoch   uint64
+	known   bool // Not a hole.
+	start   []byte
+}
+
+// tree is a B-tree of two levels whose entries cover all keys exactly, so that
+// finding a key never has to look at an end.
+type tree struct {
+	pages []page
+	index index // Of the pages' first keys.
+}
+
+type page struct {
+	entries []entry // Never empty.
+	index   index
+}
+
+// spot is the position of an entry.
+type spot struct{ page, entry int }
+
+func newTree() tree { return tree{pages: []page{{entries: []entry{{}}}}} }
+
+func (t *tree) at(s spot) *entry { return &t.pages[s.page].entries[s.entry] }
+
+func (t *tree) find(key []byte) spot {
+	p := t.index.find(key)
+	return spot{p, t.pages[p].index.find(key)}
+}
+
+func (t *tree) findPlace(at Place) spot {
+	if at.Before && len(at.Key) == 0 {
+		return t.lastOf(len(t.pages) - 1)
+	}
+	s := t.find(at.Key)
+	switch {
+	case !at.Before || !bytes.Equal(t.at(s).start, at.Key):
+		return s
+	case s.entry == 0:
+		return t.lastOf(s.page - 1)
+	}
+	return spot{s.page, s.entry - 1}
+}
+
+func (t *tree) lastOf(page int) spot { return spot{page, len(t.pages[page].entries) - 1} }
+
+func (t *tree) rangeOf(s spot) keys.Range {
+	r := keys.Range{Start: t.at(s).start}
+	if s != t.lastOf(s.page) {
+		r.End = t.at(spot{s.page, s.entry + 1}).start
+	} else if s.page+1 < len(t.pages) {
+		r.End = t.at(spot{s.page + 1, 0}).start
+	}
+	return r
+}
+
+// newest returns the highest epoch of the entries that overlap r.
+func (t *tree) newest(r keys.Range) uint64 {
+	var epoch uint64
+	for s := t.find(r.Start); s.page < len(t.pages) && keys.Below(t.at(s).start, r.End); s.entry++ {
+		epoch = max(epoch, t.at(s).epoch)
+		if s == t.lastOf(s.page) {
+			s = spot{s.page + 1, -1}
+		}
+	}
+	return epoch
+}
+
+// replace puts in entries that cover r. What is left of an entry that r cuts
+// becomes a hole, which keeps the epoch so that nothing older can fill it.
+func (t *tree) replace(r keys.Range, entries []entry) {
+	first, last := t.find(r.Start), t.findPlace(Place{Key: r.End, Before: true})
+	var left, right []entry
+	if e := t.at(first); !bytes.Equal(e.start, r.Start) {
+		left = []entry{{start: e.start, epoch: e.epoch}}
+	}
+	if !bytes.Equal(t.rangeOf(last).End, r.End) {
+		right = []entry{{start: r.End, epoch: t.at(last).epoch}}
+	}
+	all := slices.Concat(t.pages[first.page].entries[:first.entry], left, entries, right, t.pages[last.page].entries[last.entry+1:])
+
+	pages := make([]page, (len(all)+maxPageEntries-1)/maxPageEntries)
+	for i := range pages {
+		own := slices.Clone(all[i*len(all)/len(pages) : (i+1)*len(all)/len(pages)])
+		pages[i] = page{own, newIndex(len(own), func(i int) []byte { return own[i].start })}
+	}
+	t.pages = slices.Replace(t.pages, first.page, last.page+1, pages...)
+	if first.page != last.page || len(pages) > 1 {
+		t.index = newIndex(len(t.pages), func(i int) []byte { return t.pages[i].entries[0].start })
+	}
+}
+
+// index finds which of some adjacent ranges holds a key, mostly by comparing
+// integers: the eight bytes that follow what all the cuts have in common.
+type index struct {
+	prefix []byte
+	heads  []uint64           // Of the cuts: the starts of all ranges but the first.
+	start  func(i int) []byte // Of range i.
+}
+
+func newIndex(ranges int, start func(i int) []byte) index {
+	x := index{heads: make([]uint64, ranges-1), start: start}
+	if ranges > 1 {
+		x.prefix = start(1)[:keys.Shared(start(1), start(ranges-1))]
+	}
+	for i := range x.heads {
+		x.heads[i] = head(start(i + 1)[len(x.prefix):])
+	}
+	return x
+}
+
+func head(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	var padded [8]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
+}
+
+// find returns the number of cuts that are at or below key.
+func (x *index) find(key []byte) int {
+	if len(x.heads) == 0 {
+		return 0
+	}
+	if !bytes.HasPrefix(key, x.prefix) {
+		return max(0, bytes.Compare(key, x.prefix)) * len(x.heads)
+	}
+	h := head(key[len(x.prefix):])
+	high := atOrBelow(x.heads, h)
+	if high == 0 || x.heads[high-1] != h {
+		return high
+	}
+	// Cuts that have the key's head are told apart by their whole keys.
+	low := high - 1
+	if low > 0 && x.heads[low-1] == h {
+		low, _ = slices.BinarySearch(x.heads, h)
+	}
+	for low < high {
+		if middle := (low + high) / 2; bytes.Compare(x.start(middle+1), key) <= 0 {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// atOrBelow counts the heads that are at most h. It does not branch on them,
+// since rows come in no order that a processor could predict.
+func atOrBelow(heads []uint64, h uint64) int {
+	base := 0
+	for n := len(heads); n > 1; n -= n / 2 {
+		_, above := bits.Sub64(h, heads[base+n/2], 0)
+		base += n / 2 & int(above-1)
+	}
+	_, above := bits.Sub64(h, heads[base], 0)
+	return base + 1 - int(above)
+}
