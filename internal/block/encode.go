@@ -177,7 +177,7 @@ func (e *encoder) goodEnough(encoded, size int) bool {
 	if e.effort == Fast {
 		return encoded <= size/2
 	}
-	return encoded <= size/3
+	return encoded <= size*2/5
 }
 
 // keepShorter keeps dst[start:middle] or, if that is empty or longer, what

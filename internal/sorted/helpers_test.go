@@ -116,7 +116,7 @@ func checkScan(t *testing.T, c *Cache, s Section, cells []cell.Cell, r keys.Rang
 func randomKey(r *rand.Rand, maxBytes int) []byte {
 	key := make([]byte, 1+r.IntN(maxBytes))
 	for i := range key {
-		key[i] = "\x00\x01#$ab\xff"[r.IntN(7)]
+		key[i] = "\x00\x01\x02#$%\xfe\xff"[r.IntN(8)]
 	}
 	return key
 }

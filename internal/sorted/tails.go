@@ -119,16 +119,28 @@ func commonPrefix(r keys.Range, shared int) int {
 type tailsBuilder struct {
 	rows        int64
 	candidates  []candidate
-	open        []run // The runs that the latest row is in, by position.
-	occurrences [256]uint8
+	open        []run      // The runs that the latest row is in, by position.
+	occurrences [256]uint8 // Of each delimiter in the latest row, as far as it is anchored.
 
-	// One more than the index in candidates, or 0 for an anchor not yet seen.
-	atOffset       [maxAnchorOffset + 1]uint16
-	afterDelimiter [len(delimiters) + 1][maxOccurrence + 1]uint16
+	atOffset       [maxAnchorOffset + 1]slot
+	afterDelimiter [len(delimiters) + 1][maxOccurrence + 1]slot
 }
+
+// slot is one more than an anchor's index in candidates, or one of these.
+type slot int16
+
+const (
+	unseen    slot = 0
+	abandoned slot = -1
+)
+
+// maxSpread is how far apart the first bytes of its tails can be before an anchor
+// is abandoned. Random bytes and digits soon are, and then cost almost nothing.
+const maxSpread = 7
 
 type candidate struct {
 	tailBounds
+	slot       *slot
 	runs, rows int64
 }
 
@@ -138,49 +150,59 @@ type run struct {
 	firstRow  int64
 }
 
+// anchored returns the bytes of row that have an anchor after them.
+func anchored(row []byte) []byte { return row[:max(0, min(len(row)-1, maxAnchorOffset))] }
+
 // add takes the next row, the one before it, and how many bytes they share.
 func (b *tailsBuilder) add(row, previous []byte, shared int) {
-	// A row that ends at an anchor is not in its run, which the next row starts.
-	kept := max(0, min(shared, len(previous)-1))
+	kept := min(shared, len(anchored(previous)))
 	b.closeRuns(previous, kept)
-	for at := kept + 1; at < len(row) && at <= maxAnchorOffset; at++ {
-		b.openRun(&b.atOffset[at], anchor(at), row, at)
-		if d := row[at-1]; delimiterNumbers[d] != 0 {
+	for i, d := range anchored(row)[kept:] {
+		at := kept + i + 1
+		if s := &b.atOffset[at]; *s != abandoned {
+			b.openRun(s, anchor(at), row, at)
+		}
+		if number := delimiterNumbers[d]; number != 0 {
 			b.occurrences[d]++
-			if n := b.occurrences[d]; n <= maxOccurrence {
-				b.openRun(&b.afterDelimiter[delimiterNumbers[d]][n], anchor(n)<<8|anchor(d), row, at)
+			if n := b.occurrences[d]; n <= maxOccurrence && b.afterDelimiter[number][n] != abandoned {
+				b.openRun(&b.afterDelimiter[number][n], anchor(n)<<8|anchor(d), row, at)
 			}
 		}
 	}
 	b.rows++
 }
 
-func (b *tailsBuilder) openRun(slot *uint16, a anchor, row []byte, at int) {
+func (b *tailsBuilder) openRun(s *slot, a anchor, row []byte, at int) {
 	tail := tailOf(row, at)
-	if *slot == 0 {
-		b.candidates = append(b.candidates, candidate{tailBounds: tailBounds{a, bytes.Clone(tail), bytes.Clone(tail)}})
-		*slot = uint16(len(b.candidates))
+	if *s == unseen {
+		b.candidates = append(b.candidates, candidate{tailBounds: tailBounds{a, bytes.Clone(tail), bytes.Clone(tail)}, slot: s})
+		*s = slot(len(b.candidates))
 	}
-	c := &b.candidates[*slot-1]
-	if tail[0] <= c.least[0] && bytes.Compare(tail, c.least) < 0 {
+	c := &b.candidates[*s-1]
+	if bytes.Compare(tail, c.least) < 0 {
 		c.least = append(c.least[:0], tail...)
 	}
 	c.runs++
-	b.open = append(b.open, run{int(*slot - 1), at, b.rows})
+	b.open = append(b.open, run{int(*s - 1), at, b.rows})
 }
 
 // closeRuns ends, with row, the runs whose anchors lie beyond kept bytes.
 func (b *tailsBuilder) closeRuns(row []byte, kept int) {
+	for _, d := range anchored(row)[kept:] {
+		if delimiterNumbers[d] != 0 {
+			b.occurrences[d]--
+		}
+	}
 	n := len(b.open)
 	for ; n > 0 && b.open[n-1].at > kept; n-- {
 		r := &b.open[n-1]
 		c := &b.candidates[r.candidate]
-		if tail := tailOf(row, r.at); tail[0] >= c.most[0] && bytes.Compare(tail, c.most) > 0 {
+		if tail := tailOf(row, r.at); bytes.Compare(tail, c.most) > 0 {
 			c.most = append(c.most[:0], tail...)
 		}
 		c.rows += b.rows - r.firstRow
-		if d := row[r.at-1]; c.anchor <= maxAnchorOffset && delimiterNumbers[d] != 0 {
-			b.occurrences[d]--
+		if c.most[0]-c.least[0] > maxSpread {
+			*c.slot = abandoned
 		}
 	}
 	b.open = b.open[:n]
@@ -192,7 +214,7 @@ func (b *tailsBuilder) finish(lastRow []byte) tails {
 	var t tails
 	for _, c := range b.candidates {
 		// Of one run the index knows as much, and a rare anchor is narrow by chance.
-		if c.runs > 1 && c.rows*2 >= b.rows && !b.followsConstant(c.anchor) {
+		if *c.slot != abandoned && c.runs > 1 && c.rows*2 >= b.rows && !b.followsConstant(c.anchor) {
 			t = append(t, c.tailBounds)
 		}
 	}
@@ -203,7 +225,7 @@ func (b *tailsBuilder) finish(lastRow []byte) tails {
 // followsConstant reports whether a is an offset just after a byte that is the
 // same in every row. The offset before it then says all that a does.
 func (b *tailsBuilder) followsConstant(a anchor) bool {
-	if a < 2 || a > maxAnchorOffset {
+	if a < 2 || a > maxAnchorOffset || b.atOffset[a-1] == abandoned {
 		return false
 	}
 	before := &b.candidates[b.atOffset[a-1]-1]

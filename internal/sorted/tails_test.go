@@ -96,7 +96,9 @@ func TestTailsNeverExcludeARow(t *testing.T) {
 		}
 		all := b.finish(previous)
 		for _, c := range b.candidates {
-			all = append(all, c.tailBounds)
+			if *c.slot != abandoned {
+				all = append(all, c.tailBounds)
+			}
 		}
 		for range 50 {
 			if rows := randomRange(r, cells); !rows.Empty() && all.exclude(rows) {
