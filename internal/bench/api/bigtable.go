@@ -1,0 +1,116 @@
+// Package api holds the two ways in which the benchmarks reach a table: the
+// native client, and Google's Bigtable protocol.
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
+)
+
+const (
+	mutateRowsMethod = "/google.bigtable.v2.Bigtable/MutateRows"
+	readRowsMethod   = "/google.bigtable.v2.Bigtable/ReadRows"
+
+	// connsPerServer spreads the bytes, gigabytes a second of them, over several
+	// of gRPC's reading and writing goroutines. It has one pair to a connection.
+	connsPerServer = 8
+	// windowBytes lets a whole day arrive without a pause for flow control.
+	windowBytes = 16 << 20
+	socketBytes = 256 << 10
+	// maxMessageBytes is what Google's clients accept.
+	maxMessageBytes = 256 << 20
+)
+
+// Bigtable is a load.Store that sends each call to the next server in turn,
+// whichever owns the rows. It builds and walks the protobuf wire format itself,
+// since generated code needs longer to parse a day than a server to answer.
+type Bigtable struct {
+	table   string // Its full resource name.
+	columns []string
+	conns   []*grpc.ClientConn
+	next    atomic.Uint64
+	buffers sync.Pool // Of *message, for answers.
+}
+
+// DialBigtable returns a store for a table whose rows have the given columns.
+func DialBigtable(addrs []string, table string, columns []string) (*Bigtable, error) {
+	b := &Bigtable{table: "projects/bench/instances/bench/tables/" + table, columns: columns}
+	b.buffers.New = func() any { return new(message) }
+	for range connsPerServer {
+		for _, addr := range addrs {
+			conn, err := grpc.NewClient("passthrough:///"+addr,
+				grpc.WithTransportCredentials(insecure.NewCredentials()),
+				grpc.WithNoProxy(),
+				grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
+				grpc.WithReadBufferSize(socketBytes), grpc.WithWriteBufferSize(socketBytes),
+				grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rawCodec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)))
+			if err != nil {
+				b.Close()
+				return nil, fmt.Errorf("dialling the Bigtable API at %s: %w", addr, err)
+			}
+			conn.Connect()
+			b.conns = append(b.conns, conn)
+		}
+	}
+	return b, nil
+}
+
+// Close drops the connections.
+func (b *Bigtable) Close() {
+	for _, conn := range b.conns {
+		_ = conn.Close() // It fails only if it is closed already.
+	}
+}
+
+// call sends one request and shows each message of the answer to take, which may
+// keep the bytes if it sets the message to nil.
+func (b *Bigtable) call(ctx context.Context, method string, request message, take func(*message) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conn := b.conns[b.next.Add(1)%uint64(len(b.conns))]
+	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, method)
+	if err != nil {
+		return err
+	}
+	if err := stream.SendMsg(request); err != nil && !errors.Is(err, io.EOF) { // RecvMsg explains an EOF.
+		return err
+	}
+	answer := b.buffers.Get().(*message)
+	defer b.buffers.Put(answer)
+	for {
+		if err := stream.RecvMsg(answer); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := take(answer); err != nil {
+			return err
+		}
+	}
+}
+
+// rawCodec passes messages through gRPC as they are.
+type rawCodec struct{}
+
+func (rawCodec) Name() string { return "proto" }
+
+func (rawCodec) Marshal(v any) (mem.BufferSlice, error) {
+	return mem.BufferSlice{mem.SliceBuffer(v.(message))}, nil
+}
+
+func (rawCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	m := v.(*message)
+	*m = (*m)[:0]
+	for _, part := range data {
+		*m = append(*m, part.ReadOnlyData()...)
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package api
+
+import (
+	"context"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/bench/fleet"
+	"github.com/terntables/tern/internal/bench/load"
+)
+
+// Native is a load.Store that uses the public client, as any program would.
+type Native struct {
+	table   *tern.Table
+	columns [][]byte
+}
+
+// NewNative returns a store for a table whose rows have the given columns.
+func NewNative(table *tern.Table, columns []string) *Native {
+	n := &Native{table: table}
+	for _, column := range columns {
+		n.columns = append(n.columns, []byte(column))
+	}
+	return n
+}
+
+// Scan implements load.Store.
+func (n *Native) Scan(ctx context.Context, start, end []byte, check *fleet.Check) (files int, err error) {
+	var stats tern.ReadStats
+	for row, err := range n.table.Scan(ctx, tern.Range(start, end), tern.WithStats(&stats)) {
+		if err != nil {
+			return 0, err
+		}
+		for i := range row.Cells {
+			c := &row.Cells[i]
+			if err := check.Cell(row.Key, c.Family, c.Qualifier, int64(c.Timestamp), c.Value); err != nil {
+				return 0, err
+			}
+		}
+		if err := check.EndRow(); err != nil {
+			return 0, err
+		}
+	}
+	return stats.Files, nil
+}
+
+// NewBatch implements load.Store.
+func (n *Native) NewBatch() load.Batch {
+	return &nativeBatch{store: n, puts: make([]tern.Mutation, len(n.columns))}
+}
+
+type nativeBatch struct {
+	store *Native
+	batch tern.Batch
+	puts  []tern.Mutation // Scratch.
+}
+
+func (b *nativeBatch) Add(row *fleet.Row) {
+	for i, value := range row.Values {
+		b.puts[i] = tern.Put(fleet.Family, b.store.columns[i], tern.Timestamp(row.Micros), value)
+	}
+	b.batch.Add(row.Key, b.puts...)
+}
+
+func (b *nativeBatch) Send(ctx context.Context) error {
+	defer b.batch.Reset()
+	return b.store.table.Write(ctx, &b.batch)
+}

@@ -1,0 +1,111 @@
+// Package bench holds the commands that put a cluster under load: the scenarios
+// of `tern bench`, and `tern demo`.
+//
+// A scenario is put together from parts that know nothing of it. Package fleet
+// says what is sent and what must come back, load sends it on schedule, api
+// carries it, and meter says what it cost.
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/spf13/cobra"
+
+	"github.com/terntables/tern"
+)
+
+// Given is a cluster that the user named.
+type Given struct {
+	Client *tern.Client // The command closes it.
+	File   string       // Its cluster.json, or "" if only its masters are known.
+}
+
+// Connect yields the cluster that the user named, or nil if they named none.
+type Connect func(ctx context.Context) (*Given, error)
+
+// Command returns `tern bench`.
+func Command(connect Connect) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure a cluster under load, checking every answer",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(fleetCommand(connect))
+	return cmd
+}
+
+func fleetCommand(connect Connect) *cobra.Command {
+	var o fleetOptions
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "fleet",
+		Short: "Write a fleet's readings while dashboards scan devices' last days",
+		Long: `Write a day of a fleet's readings flat out, go on at a fixed rate while dashboards
+scan devices' last days, and wait for merging to end. Every cell of every scan is
+checked. docs/workload.md defines the traffic and each figure.
+
+It starts a cluster of its own, and removes it afterwards, unless one is named by
+--cluster, --masters or TERN_CLUSTER. At full size it needs 28 cores and 30 GB of disk.`,
+		Example: `  tern bench fleet --devices 1000 --rate 100000 --seconds 10 --idle 2
+  tern bench fleet --rate 0 --messy --api bigtable --json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !cmd.Flags().Changed("seed") {
+				o.seed = uint64(rand.Uint32()) // Small enough for any reader of JSON.
+			}
+			report, err := runFleet(cmd.Context(), connect, o, cmd.ErrOrStderr())
+			if err != nil && cmd.Context().Err() != nil {
+				err = errors.New("interrupted")
+			}
+			if err != nil {
+				if asJSON {
+					_ = json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{"ok": false, "seed": o.seed, "error": err.Error()})
+				}
+				return fmt.Errorf("bench fleet, seed %d: %w", o.seed, err)
+			}
+			if _, err := fmt.Fprint(cmd.OutOrStdout(), report); err != nil || !asJSON {
+				return err
+			}
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+		},
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&asJSON, "json", false, "end with the result as one line of JSON")
+	flags.Uint64Var(&o.seed, "seed", 0, "decides every row and scan (default: a new one)")
+	flags.IntVar(&o.devices, "devices", 20_000, "devices in the fleet")
+	flags.Int64Var(&o.rate, "rate", 2_000_000, "readings a second in the steady phase; 0 is flat out")
+	flags.Float64Var(&o.seconds, "seconds", 120, "length of the steady phase; 0 skips it")
+	flags.Float64Var(&o.scans, "scans", 0, fmt.Sprintf("scans a second (default: one per %d readings, or %d with no fixed rate)", writesPerScan, defaultScans))
+	flags.Float64Var(&o.idle, "idle", 10, "seconds of scans alone, after merging has ended")
+	flags.IntVar(&o.tablets, "tablets", 48, "equal ranges that the table is cut into beforehand")
+	flags.StringVar(&o.api, "api", nativeAPI, "native or bigtable")
+	flags.BoolVar(&o.messy, "messy", false, "text keys, five columns, and readings that come late or twice")
+	flags.BoolVar(&o.writesOnly, "writes-only", false, "no fill and no scans, for a fleet whose day would not fit on the disk")
+	o.rig.addFlags(flags)
+	return cmd
+}
+
+// DemoCommand returns `tern demo`.
+func DemoCommand(connect Connect) *cobra.Command {
+	return &cobra.Command{
+		Use:   "demo",
+		Short: "Stream a small fleet into the cluster, and show one device's last day",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			given, err := connect(cmd.Context())
+			if err != nil {
+				return err
+			}
+			if given == nil {
+				return errors.New("the demo needs a running cluster: start one with `tern up`")
+			}
+			defer given.Client.Close()
+			return Demo(cmd.Context(), given.Client, cmd.OutOrStdout())
+		},
+	}
+}

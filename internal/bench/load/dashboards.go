@@ -1,0 +1,106 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/terntables/tern/internal/bench/fleet"
+)
+
+// scanners bounds the scans in flight. At 5,000 a second, they are all busy only
+// when scans take longer than the 10 ms allowed.
+const scanners = 64
+
+// Dashboards scan the last day of devices, and check every answer.
+type Dashboards struct {
+	Store   Store
+	Writers *Writers            // They must have written a day.
+	Pick    func() fleet.Device // Chooses among the ordinary devices.
+}
+
+// Scans is what a run of Dashboards did.
+type Scans struct {
+	Elapsed   time.Duration // Until the last answer, and at least as long as was asked.
+	Waits     Waits
+	Lateness  Waits // How far the generator itself overslept.
+	MostFiles int   // That one scan touched.
+	Behind    bool  // Whether scans that were due had to be given up.
+}
+
+type scanOrder struct {
+	device fleet.Device
+	due    time.Time
+}
+
+// Run starts perSecond evenly spaced scans a second, for the given time.
+func (d Dashboards) Run(ctx context.Context, perSecond float64, length time.Duration) (*Scans, error) {
+	var (
+		result = new(Scans)
+		mu     sync.Mutex // Guards result.MostFiles.
+		orders = make(chan scanOrder)
+	)
+	group, ctx := errgroup.WithContext(ctx)
+	for range scanners {
+		group.Go(func() error {
+			check := fleet.NewCheck(d.Writers.shape)
+			for order := range orders {
+				files, err := d.scan(ctx, order.device, check)
+				if err != nil {
+					return fmt.Errorf("scanning the last day of device %d: %w", order.device.ID, err)
+				}
+				result.Waits.Add(time.Since(order.due))
+				mu.Lock()
+				result.MostFiles = max(result.MostFiles, files)
+				mu.Unlock()
+			}
+			return nil
+		})
+	}
+	start := time.Now()
+	group.Go(func() error {
+		defer close(orders)
+		return d.dispatch(ctx, orders, start, perSecond, length, result)
+	})
+	err := group.Wait()
+	result.Elapsed = max(time.Since(start), length)
+	return result, err
+}
+
+func (d Dashboards) dispatch(ctx context.Context, orders chan<- scanOrder, start time.Time, perSecond float64, length time.Duration, result *Scans) error {
+	alarm, err := newAlarm(ctx)
+	if err != nil {
+		return err
+	}
+	defer alarm.close()
+	for i := 0.0; i < perSecond*length.Seconds(); i++ {
+		if time.Since(start) > length+grace {
+			result.Behind = true
+			break
+		}
+		order := scanOrder{d.Pick(), start.Add(time.Duration(i / perSecond * float64(time.Second)))}
+		if err := alarm.await(order.due, &result.Lateness); err != nil {
+			return err
+		}
+		select {
+		case orders <- order:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (d Dashboards) scan(ctx context.Context, device fleet.Device, check *fleet.Check) (files int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	w := &d.Writers.each[device.Writer()]
+	start, end := check.Begin(device, w.acknowledged(device))
+	if files, err = d.Store.Scan(ctx, start, end, check); err != nil {
+		return 0, err
+	}
+	return files, check.End(w.begun(device))
+}

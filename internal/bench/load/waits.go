@@ -1,0 +1,49 @@
+package load
+
+import (
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Waits is a histogram of how long requests took, right to three digits. The
+// zero value is empty, and it is safe for concurrent use.
+type Waits struct {
+	mu     sync.Mutex
+	micros *hdrhistogram.Histogram
+	worst  time.Duration
+}
+
+// longestWait is where the histogram ends. Only the worst wait can go beyond it.
+const longestWait = 24 * time.Hour
+
+// Add records one wait.
+func (w *Waits) Add(wait time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.micros == nil {
+		w.micros = hdrhistogram.New(1, longestWait.Microseconds(), 3)
+	}
+	w.worst = max(w.worst, wait)
+	_ = w.micros.RecordValue(min(max(wait, 0), longestWait).Microseconds()) // It is in range.
+}
+
+// Summary is the outline of some Waits.
+type Summary struct {
+	Count                 int64
+	P50, P99, P999, Worst time.Duration
+}
+
+// Summary returns the outline of the waits so far.
+func (w *Waits) Summary() Summary {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.micros == nil {
+		return Summary{}
+	}
+	at := func(percent float64) time.Duration {
+		return min(time.Duration(w.micros.ValueAtPercentile(percent))*time.Microsecond, w.worst)
+	}
+	return Summary{w.micros.TotalCount(), at(50), at(99), at(99.9), w.worst}
+}
