@@ -31,6 +31,9 @@ the attempts that cannot work.
 A few large steps are listed apart from the rest. That is why a block of ten devices costs little more than a block of
 one.
 
+The compressor is zstd for files and S2 for batches. S2's author has moved on to a successor, so we tried LZ4 in its
+place: a batch of the text rows took 950 to 1,040 ns a row to encode, against 590 to 660, and was no smaller. S2 stays.
+
 ## Wrong guesses
 "Good enough" began as a third of the raw size. Sections with one row for each device just missed it, tried
 everything else and gained nothing: 506 ns a row to write. At two fifths they take 272 ns, for the same 27.3 bytes.
