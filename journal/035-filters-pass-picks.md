@@ -30,5 +30,5 @@ asks for 2^64 copies, so a list of picks stops at two million. `a{1000}` is seve
 patterns share a budget.
 
 ## Wrong guesses
-We took `rsc.io/binaryregexp` to be RE2's byte mode. It reads its pattern as UTF-8 and refuses `\C`, the very escape that
-Bigtable tells people to use. Patterns are respelled first.
+We assumed that `rsc.io/binaryregexp`, like Go's own package, lacks `\C`, and wrote a tokenizer to replace it. It has `\C`, and
+the tokenizer went. What it does need is each byte of the pattern spelt as a code point.

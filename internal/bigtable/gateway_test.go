@@ -1,3 +1,4 @@
+//nolint:staticcheck // AdminClient is deprecated, and is what most programs use.
 package bigtable
 
 import (

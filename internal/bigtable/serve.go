@@ -9,6 +9,7 @@ package bigtable
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"path"
@@ -76,7 +77,9 @@ func Serve(ctx context.Context, l net.Listener, c *client.Client, log *slog.Logg
 	impatient := time.AfterFunc(drainTime, s.Stop)
 	defer impatient.Stop()
 	s.GracefulStop()
-	<-ended
+	if err := <-ended; !errors.Is(err, grpc.ErrServerStopped) {
+		return err
+	}
 	return nil
 }
 

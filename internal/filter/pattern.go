@@ -3,8 +3,6 @@ package filter
 import (
 	"bytes"
 	"errors"
-	"regexp"
-	"strings"
 
 	"rsc.io/binaryregexp"
 	"rsc.io/binaryregexp/syntax"
@@ -19,7 +17,7 @@ type matcher func(subject []byte) bool
 
 // compilePattern also returns the pattern's size, which may not exceed budget.
 func compilePattern(pattern []byte, budget int) (matcher, int, error) {
-	expr := respell(pattern)
+	expr := asLatin1(pattern)
 	// Parsed on its own first, since `a)(b` would be sound between brackets.
 	parsed, err := syntax.Parse(expr, syntax.Perl)
 	if err != nil {
@@ -33,32 +31,23 @@ func compilePattern(pattern []byte, budget int) (matcher, int, error) {
 		return func(subject []byte) bool { return bytes.Equal(subject, literal) }, size, nil
 	}
 	re, err := binaryregexp.Compile(`\A(?:` + expr + `)\z`)
+	if err != nil { // The pattern ends within \Q, which took our bracket for text.
+		re, err = binaryregexp.Compile(`\A(?:` + expr + `\E)\z`)
+	}
 	if err != nil {
 		return nil, 0, err
 	}
 	return re.Match, size, nil
 }
 
-// token finds the pieces of a pattern within which `\C` is not a wildcard, and
-// `\C` itself: quoted text, a character class, or any other escape.
-var token = regexp.MustCompile(`(?s)\\Q.*?(?:\\E|\z)|\[\^?\]?(?:\[:\^?[a-z]+:\]|\\.|[^\]])*\]|\\.`)
-
-// respell turns RE2 in its Latin-1 mode into what binaryregexp reads. That takes
-// the code point U+00NN for the byte NN, and lacks `\C`.
-func respell(pattern []byte) string {
+// asLatin1 spells each byte NN as the code point U+00NN, which is how
+// binaryregexp wants it. Bigtable's clients send the bytes themselves.
+func asLatin1(pattern []byte) string {
 	runes := make([]rune, len(pattern))
 	for i, b := range pattern {
 		runes[i] = rune(b)
 	}
-	return token.ReplaceAllStringFunc(string(runes), func(piece string) string {
-		switch {
-		case piece == `\C`:
-			return `(?s:.)`
-		case strings.HasPrefix(piece, `\Q`) && !strings.HasSuffix(piece, `\E`):
-			return piece + `\E`
-		}
-		return piece
-	})
+	return string(runes)
 }
 
 // instructions estimates the size of re once compiled. The parser has already
