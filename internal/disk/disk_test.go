@@ -1,0 +1,66 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func check(t *testing.T, failures ...error) {
+	t.Helper()
+	if err := errors.Join(failures...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRealAndMemoryAgree(t *testing.T) {
+	for name, folder := range map[string]FS{"real": must(Open(filepath.Join(t.TempDir(), "a", "b"))), "memory": NewMemory().Mount()} {
+		f := must(folder.Edit("old"))
+		must(f.WriteAt([]byte("hello"), 2))
+		check(t, f.WriteBack(2, 7), f.Sync(), f.Close(), folder.Rename("old", "new"), folder.SyncNames())
+		if _, err := folder.Open("old"); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("%s: opening a missing file: %v", name, err)
+		}
+		if entries := must(folder.List()); !slices.Equal(entries, []Entry{{"new", 7}}) {
+			t.Errorf("%s: listed %v", name, entries)
+		}
+		f, p := must(folder.Edit("new")), make([]byte, 10)
+		if n, err := f.ReadAt(p, 1); string(p[:n]) != "\x00hello" || err != io.EOF {
+			t.Errorf("%s: read %q, %v", name, p[:n], err)
+		}
+		check(t, f.Close(), folder.Remove("new"), folder.Close())
+	}
+}
+
+func TestFolderIsLocked(t *testing.T) {
+	path := t.TempDir()
+	first := must(Open(path))
+	if _, err := Open(path); err == nil {
+		t.Fatal("opened twice")
+	}
+	check(t, first.Close())
+	check(t, must(Open(path)).Close())
+}
+
+func TestCrashLosesWhatWasNotSynced(t *testing.T) {
+	memory := NewMemory()
+	folder := memory.Mount()
+	f := must(folder.Edit("kept"))
+	must(f.WriteAt([]byte("abc"), 0))
+	check(t, f.Sync(), folder.SyncNames(), must(folder.Edit("unnamed")).Sync())
+	must(f.WriteAt([]byte("def"), 3))
+	memory.Crash(nil)
+	if entries := must(memory.Mount().List()); !slices.Equal(entries, []Entry{{"kept", 3}}) || f.Sync() == nil {
+		t.Fatalf("after a crash: %v", entries)
+	}
+}

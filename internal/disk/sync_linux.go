@@ -1,0 +1,20 @@
+package disk
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func (f file) Sync() error { return os.NewSyscallError("fdatasync", unix.Fdatasync(int(f.Fd()))) }
+
+func (f file) WriteBack(from, to int64) error {
+	err := unix.SyncFileRange(int(f.Fd()), from, to-from, unix.SYNC_FILE_RANGE_WRITE)
+	if err == nil && from > 0 {
+		err = unix.SyncFileRange(int(f.Fd()), 0, from, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
+	}
+	if err == unix.ENOSYS { // As in some sandboxes.
+		return nil
+	}
+	return os.NewSyscallError("sync_file_range", err)
+}

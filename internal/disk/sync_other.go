@@ -1,0 +1,5 @@
+//go:build !linux
+
+package disk
+
+func (f file) WriteBack(_, _ int64) error { return nil }

@@ -1,0 +1,244 @@
+package files_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/disk"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keeper"
+	"github.com/terntables/tern/internal/kv/memkv"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/store/storetest"
+)
+
+type fixture struct {
+	*testing.T
+	*storetest.Cluster
+	ctx     context.Context
+	keeper  *keeper.Keeper
+	client  *files.Client
+	writer  ids.Incarnation
+	creator *files.Creator
+}
+
+func start(t *testing.T, stores int) *fixture {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	c := storetest.Start(t, registry.New(memkv.New()), rpc.TCP{}, stores)
+	f := &fixture{T: t, Cluster: c, ctx: ctx, keeper: c.Keep(), client: c.Client(), writer: c.Join()}
+	f.creator = f.client.NewCreator(f.writer)
+	return f
+}
+
+func (f *fixture) must(err error) {
+	if err != nil {
+		f.Helper()
+		f.Fatal(err)
+	}
+}
+
+func contents(size int) []byte {
+	b := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
+	return b
+}
+
+func (f *fixture) tryPut(data []byte) (ids.File, error) {
+	w, err := f.creator.Create(f.ctx)
+	f.must(err)
+	defer w.Release()
+	for piece := range slices.Chunk(data, 100_000) {
+		if _, err := w.Write(piece); err != nil {
+			return w.Name(), err
+		}
+	}
+	return w.Name(), w.Finish()
+}
+
+func (f *fixture) put(data []byte) ids.File {
+	f.Helper()
+	name, err := f.tryPut(data)
+	f.must(err)
+	return name
+}
+
+func (f *fixture) read(name ids.File, want []byte) error {
+	return f.Client().ReadAt(f.ctx, name, 0, make([]byte, len(want)), func(got []byte) error {
+		if !bytes.Equal(got, want) {
+			return errors.New("wrong bytes")
+		}
+		return nil
+	})
+}
+
+// awaitHealed returns once every node has a whole copy.
+func (f *fixture) awaitHealed(name ids.File) {
+	f.Helper()
+	f.must(backoff.Until(f.ctx, func() error {
+		problems, err := f.keeper.Audit(f.ctx, []ids.File{name}, true)
+		if len(problems) > 0 {
+			return errors.New(problems[0].String())
+		}
+		for _, n := range f.Nodes {
+			entries, _ := n.Disk.Clone().Mount().List()
+			if !slices.ContainsFunc(entries, func(e disk.Entry) bool { return strings.HasSuffix(e.Name, ".sorted") }) {
+				return errors.New("a copy is on its way")
+			}
+		}
+		return err
+	}))
+}
+
+func damage(n *storetest.Node, change func([]byte) []byte) {
+	n.Disk.Damage(func(name string, data []byte) []byte {
+		if strings.HasSuffix(name, ".sorted") {
+			return change(data)
+		}
+		return data
+	})
+}
+
+func flip(data []byte) []byte {
+	data[len(data)/2] ^= 1
+	return data
+}
+
+func TestFinishedFilesAreOnTwoDisks(t *testing.T) {
+	for i, size := range []int{0, 1, 256 << 10, 1 << 20, 5<<20 + 7} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			f, data := start(t, 3), contents(size)
+			name := f.put(data)
+			for _, n := range f.Nodes {
+				n.Disk.Crash(nil)
+			}
+			for _, n := range f.Nodes {
+				n.Kill()
+				n.Start()
+			}
+			f.Nodes[i%3].Kill()
+			f.must(f.read(name, data))
+		})
+	}
+}
+
+func TestFrozenNodeStallsNothing(t *testing.T) {
+	for i := range 3 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			f, data := start(t, 3), contents(12<<20) // More than a window and the sockets hold.
+			f.Nodes[i].Freeze()
+			name := f.put(data)
+			f.must(f.read(name, data[:1000]))
+			f.Nodes[i].Thaw()
+			f.awaitHealed(name)
+		})
+	}
+}
+
+func TestOneCopyIsNotEnough(t *testing.T) {
+	f := start(t, 3)
+	f.put(nil)
+	f.Nodes[0].Kill()
+	f.Nodes[1].Disk.Fail(errors.New("bad sector"))
+	if _, err := f.tryPut(contents(1000)); err == nil {
+		t.Fatal("finished with one copy")
+	}
+}
+
+func TestDamagedCopiesAreSkippedAndRepaired(t *testing.T) {
+	for good := range 3 {
+		t.Run(fmt.Sprint(good), func(t *testing.T) {
+			f, data := start(t, 3), contents(2<<20)
+			name := f.put(data)
+			f.awaitHealed(name)
+			rotten, other := f.Nodes[(good+1)%3], f.Nodes[(good+2)%3]
+			damage(rotten, flip)
+			if good == 0 {
+				damage(other, func(data []byte) []byte { return data[:100] })
+			} else {
+				other.Kill()
+				other.Disk = disk.NewMemory()
+				other.Start()
+			}
+			f.must(f.read(name, data))
+			f.awaitHealed(name)
+			f.Nodes[good].Kill()
+			rotten.Kill()
+			f.must(f.read(name, data))
+		})
+	}
+}
+
+func TestRotDoesNotSpread(t *testing.T) {
+	f, data := start(t, 3), contents(1000)
+	name := f.put(data)
+	f.awaitHealed(name)
+	for _, n := range f.Nodes {
+		damage(n, flip)
+	}
+	if err := f.read(name, data); !errs.Is(err, errs.Corrupt) {
+		t.Fatalf("got %v, want corruption", err)
+	}
+	if problems, err := f.keeper.Audit(f.ctx, []ids.File{name}, true); len(problems) != 3 || problems[0].Sound != 0 {
+		t.Fatalf("got %v, %v", problems, err)
+	}
+	damage(f.Nodes[2], flip)
+	f.awaitHealed(name)
+	f.Nodes[2].Kill()
+	f.must(f.read(name, data))
+}
+
+func TestDeadWriterCreatesNothing(t *testing.T) {
+	f := start(t, 3)
+	f.put(nil)
+	f.must(f.Registry.Advance(f.ctx, f.writer, registry.Alive, registry.Dead))
+	for _, n := range f.Nodes {
+		n.Kill()
+		n.Start()
+	}
+	f.creator = f.Client().NewCreator(f.writer)
+	if _, err := f.tryPut(nil); !errs.Is(err, errs.Fenced) {
+		t.Fatalf("got %v, want a fence", err)
+	}
+}
+
+func TestCollection(t *testing.T) {
+	f := start(t, 5)
+	kept, doomed := f.put(contents(10)), f.put(contents(10))
+	abandoned, err := f.creator.Create(f.ctx)
+	f.must(err)
+	_, err = abandoned.Write(contents(1 << 20))
+	f.must(err)
+	seq := abandoned.Name().Seq
+	if next, open := f.creator.Writing(); next <= seq || !slices.Equal(open, []uint64{seq}) {
+		t.Fatalf("writing %d and %v, want only %d open", next, open, seq)
+	}
+	abandoned.Release()
+	if _, open := f.creator.Writing(); len(open) > 0 {
+		t.Fatalf("%v are still open", open)
+	}
+	f.must(backoff.Until(f.ctx, func() error {
+		f.must(f.keeper.Delete(f.ctx, []ids.File{doomed}))
+		listed, err := f.keeper.List(f.ctx)
+		copies := 0
+		for _, s := range f.keeper.Stores() {
+			copies += s.Files
+		}
+		if !slices.Equal(listed, []ids.File{kept}) || copies != 3 {
+			return fmt.Errorf("listed %v, in %d copies", listed, copies)
+		}
+		return err
+	}))
+}

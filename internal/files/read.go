@@ -1,0 +1,207 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/stored"
+	"github.com/terntables/tern/internal/storerpc"
+)
+
+const (
+	// A read goes to another copy as well if it takes this long: more than a seek
+	// or a busy scheduler costs, so that hedging adds little load.
+	hedgeAfter  = 15 * time.Millisecond
+	hedgePerMiB = 30 * time.Millisecond
+
+	mendTimeout = 10 * time.Minute
+)
+
+// ReadAt fills p from a sorted file, with bytes that verify accepts. It calls
+// verify, in the caller's goroutine, on p once for each copy that it tries. The
+// error is errs.Corrupt if every copy is damaged or missing, and otherwise
+// errs.Unreachable.
+func (c *Client) ReadAt(ctx context.Context, f ids.File, off int64, p []byte, verify func([]byte) error) error {
+	volume, err := c.Volume(ctx, f.Volume)
+	if err != nil {
+		return err
+	}
+	return c.read(ctx, volume.Nodes, stored.Sorted(f), off, p, verify)
+}
+
+// Holders returns the nodes of a segment, as they are now.
+func (c *Client) Holders(ctx context.Context, seg registry.Segment) (nodes [registry.Copies]*Node, err error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	_, err = c.await(ctx, func(v *View) bool {
+		for i, h := range seg.Holders {
+			if nodes[i] = v.Node(h.Name); nodes[i] == nil || nodes[i].Run < h.Run {
+				return false
+			}
+		}
+		return true
+	})
+	if err != nil {
+		err = errs.New(errs.Unreachable, "the masters have not told of the nodes of segment %v: %w", seg.File, err)
+	}
+	return nodes, err
+}
+
+// SegmentReaders returns the ways to read a closed segment, in the order to try
+// them: from whichever copy answers first, and then from each copy in turn.
+func (c *Client) SegmentReaders(ctx context.Context, seg registry.Segment) ([]io.ReaderAt, error) {
+	nodes, err := c.Holders(ctx, seg)
+	if err != nil {
+		return nil, err
+	}
+	name := stored.Segment(seg.File, seg.Lane)
+	readers := []io.ReaderAt{storerpc.ReaderFunc(func(p []byte, off int64) (int, error) {
+		if c.read(ctx, nodes, name, off, p, func([]byte) error { return nil }) != nil {
+			return 0, io.EOF // The other readers will find what there is, or say why not.
+		}
+		return len(p), nil
+	})}
+	for _, n := range readOrder(nodes, seg.File) {
+		readers = append(readers, storerpc.Reader(ctx, c.pool, n.Node, name))
+	}
+	return readers, nil
+}
+
+// readOrder sends all reads of a file to the same copy while that is well, so
+// that the file is in only one node's cache.
+func readOrder(nodes [registry.Copies]*Node, f ids.File) (order [registry.Copies]*Node) {
+	const scatter = 0x9e3779b97f4a7c15 // Seqs often come in strides.
+	first := int((f.Seq + uint64(f.Writer)) * scatter >> 48)
+	for i := range order {
+		order[i] = nodes[(first+i)%len(nodes)]
+	}
+	slices.SortStableFunc(order[:], func(a, b *Node) int { return a.reluctance() - b.reluctance() })
+	return order
+}
+
+// answer is one copy's. Its data is valid until used is closed.
+type answer struct {
+	node *Node
+	data []byte
+	used chan struct{}
+	err  error
+}
+
+func (c *Client) read(
+	ctx context.Context, nodes [registry.Copies]*Node, name stored.Name, off int64, p []byte, verify func([]byte) error,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	order, answers := readOrder(nodes, name.File), make(chan answer)
+	patience := hedgeAfter + hedgePerMiB*time.Duration(len(p))>>20
+	hedge := time.NewTimer(patience)
+	defer hedge.Stop()
+	asked := 0
+	askNext := func() {
+		if asked < len(order) {
+			go c.ask(ctx, order[asked], name, off, len(p), answers)
+			asked++
+			hedge.Reset(patience)
+		}
+	}
+
+	var failures error
+	kind := errs.Corrupt
+	askNext()
+	for failed := 0; failed < len(order); {
+		select {
+		case <-ctx.Done():
+			return errs.New(errs.Unreachable, "reading %v: %w", name, ctx.Err())
+		case <-hedge.C:
+			order[asked-1].overtaken.Store(new(time.Now()))
+			askNext()
+		case a := <-answers:
+			err := c.take(a, nodes, name, p, verify)
+			if err == nil {
+				return nil
+			}
+			if a.err != nil && !errs.Is(a.err, errs.NotFound) {
+				kind = errs.Unreachable
+			}
+			failures = errors.Join(failures, fmt.Errorf("on %q: %w", a.node.Name, err))
+			failed++
+			askNext()
+		}
+	}
+	return errs.New(kind, "no copy of %v yields %d bytes at offset %d: %w", name, len(p), off, failures)
+}
+
+func (c *Client) ask(ctx context.Context, node *Node, name stored.Name, off int64, n int, answers chan<- answer) {
+	// The call must not be cancelled between the last use of its bytes and its
+	// end, or its connection would be lost to the pool.
+	callCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	detach := context.AfterFunc(ctx, cancel)
+	defer detach()
+	deliver := func(a answer) {
+		select {
+		case answers <- a:
+			<-a.used
+		case <-ctx.Done():
+		}
+	}
+	err := storerpc.Fetch(callCtx, c.pool, node.Node, name, off, n, func(data []byte) {
+		detach()
+		deliver(answer{node: node, data: data, used: make(chan struct{})})
+	})
+	if err != nil {
+		deliver(answer{node: node, err: err, used: make(chan struct{})})
+	}
+}
+
+func (c *Client) take(a answer, nodes [registry.Copies]*Node, name stored.Name, p []byte, verify func([]byte) error) error {
+	n := copy(p, a.data)
+	close(a.used)
+	if a.err != nil {
+		if !errs.Is(a.err, errs.NotFound) { // That copy may just be on its way.
+			a.node.overtaken.Store(new(time.Now()))
+		}
+		return a.err
+	}
+	err := io.ErrUnexpectedEOF
+	if n == len(p) {
+		err = verify(p)
+	}
+	if err != nil && !name.Segment {
+		c.mend(a.node, nodes, name, err)
+	}
+	return err
+}
+
+// mend has a node replace its copy of a sorted file if that is indeed damaged.
+// One repair runs at a time: damage that matters will be read again.
+func (c *Client) mend(damaged *Node, nodes [registry.Copies]*Node, name stored.Name, why error) {
+	if !c.mending.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer c.mending.Store(false)
+		ctx, cancel := context.WithTimeout(c.ctx, mendTimeout)
+		defer cancel()
+		request := &storerpc.CopyRequest{To: damaged.To, Name: name, Sources: Sources(nodes, damaged)}
+		_, err := storerpc.Mend.Call(ctx, c.pool, damaged.Addr, request)
+		c.log.Warn("a copy failed a check", "store", damaged.Name, "file", name, "check", why, "repaired", err == nil)
+	}()
+}
+
+// Sources returns the nodes from which one of them can be mended, best first.
+func Sources(nodes [registry.Copies]*Node, except *Node) (sources []storerpc.Node) {
+	for _, n := range readOrder(nodes, ids.File{}) {
+		if n != except && n.Running() {
+			sources = append(sources, n.Node)
+		}
+	}
+	return sources
+}

@@ -1,0 +1,238 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/stored"
+	"github.com/terntables/tern/internal/storerpc"
+)
+
+const (
+	chunkBytes = 256 << 10
+	// A Writer runs this many chunks ahead of its second fastest copy.
+	windowChunks = 16
+	// The slowest copy of a file is given up when this many chunks wait for it, or
+	// this many bytes of all files wait for its node. A repair makes it later.
+	maxQueuedChunks = 512
+	maxBacklogBytes = 256 << 20
+	// stallTimeout is how long a node may take over one chunk, or the last sync.
+	stallTimeout = 15 * time.Second
+)
+
+var (
+	errStalled = errors.New("it has stopped taking bytes")
+	errBehind  = errors.New("it is too far behind the others")
+)
+
+// Writer writes one sorted file, from one goroutine. After an error it is of no
+// more use: release it and create another.
+type Writer struct {
+	ctx      context.Context
+	creator  *Creator
+	name     ids.File
+	digest   stored.Digest
+	chunk    []byte // Written but not yet queued.
+	uploads  []*upload
+	progress chan struct{} // Says that an upload has sent a chunk or has ended.
+	finished bool
+}
+
+// upload carries a file to one node.
+type upload struct {
+	node   *Node
+	queue  chan []byte // Closed after the last chunk, or once the upload is given up.
+	closed bool
+	// ctx ends when the upload does. Its cause is io.EOF if the copy is durable.
+	ctx context.Context
+	end context.CancelCauseFunc
+}
+
+func newWriter(ctx context.Context, creator *Creator, volume Volume, name ids.File) *Writer {
+	w := &Writer{ctx: ctx, creator: creator, name: name, progress: make(chan struct{}, 1)}
+	for _, node := range volume.Nodes {
+		u := &upload{node: node, queue: make(chan []byte, maxQueuedChunks)}
+		u.ctx, u.end = context.WithCancelCause(creator.client.ctx)
+		w.uploads = append(w.uploads, u)
+		go w.run(u)
+	}
+	return w
+}
+
+// Name returns the file's name.
+func (w *Writer) Name() ids.File { return w.name }
+
+// Size returns how many bytes have been written.
+func (w *Writer) Size() int64 { return w.digest.Bytes }
+
+// Write implements io.Writer. It waits only for the two fastest copies.
+func (w *Writer) Write(p []byte) (int, error) {
+	w.digest.Add(p)
+	for rest := p; len(rest) > 0; {
+		if w.chunk == nil {
+			w.chunk = make([]byte, 0, chunkBytes)
+		}
+		n := min(len(rest), chunkBytes-len(w.chunk))
+		w.chunk, rest = append(w.chunk, rest[:n]...), rest[n:]
+		if len(w.chunk) == chunkBytes {
+			if err := w.enqueue(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(p), nil
+}
+
+// Finish returns once the file is durable on two nodes. The third carries on.
+func (w *Writer) Finish() error {
+	w.chunk = append(w.chunk, w.digest.Trailer(w.name)...)
+	if err := w.enqueue(); err != nil {
+		return err
+	}
+	for _, u := range w.uploads {
+		u.close()
+	}
+	if err := w.awaitQuorum((*upload).durable); err != nil {
+		return err
+	}
+	w.finished = true
+	for _, u := range w.uploads {
+		if u.node.backlog.Load() > maxBacklogBytes && len(u.queue) > 0 {
+			u.fail(errBehind)
+		}
+	}
+	return nil
+}
+
+// Release must always be called: once the catalog names the file, or is certain
+// never to. Until then the collector leaves it alone.
+func (w *Writer) Release() {
+	if !w.finished {
+		for _, u := range w.uploads {
+			u.end(context.Canceled)
+			u.close()
+		}
+	}
+	w.creator.release(w.name.Seq)
+}
+
+func (w *Writer) enqueue() error {
+	keepsUp := func(u *upload) bool { return u.ctx.Err() == nil && len(u.queue) < windowChunks }
+	if err := w.awaitQuorum(keepsUp); err != nil {
+		return err
+	}
+	for _, u := range w.uploads {
+		if len(u.queue) == maxQueuedChunks || !keepsUp(u) && u.node.backlog.Load() > maxBacklogBytes {
+			u.fail(errBehind)
+		}
+		if u.ctx.Err() != nil {
+			u.close()
+		}
+		if !u.closed {
+			u.node.backlog.Add(int64(len(w.chunk)))
+			u.queue <- w.chunk
+		}
+	}
+	w.chunk = nil
+	return nil
+}
+
+// awaitQuorum waits until two uploads are ready, or two have failed.
+func (w *Writer) awaitQuorum(ready func(*upload) bool) error {
+	for w.ctx.Err() == nil {
+		var failures []error
+		count := 0
+		for _, u := range w.uploads {
+			if cause := context.Cause(u.ctx); errs.Is(cause, errs.Fenced) {
+				return cause
+			} else if cause != nil && cause != io.EOF {
+				failures = append(failures, fmt.Errorf("on %q: %w", u.node.Name, cause))
+			} else if ready(u) {
+				count++
+			}
+		}
+		if count >= registry.Quorum {
+			return nil
+		}
+		if len(w.uploads)-len(failures) < registry.Quorum {
+			return errs.New(errs.Unreachable, "too few storage nodes took file %v: %w", w.name, errors.Join(failures...))
+		}
+		select {
+		case <-w.progress:
+		case <-w.ctx.Done():
+		}
+	}
+	return w.ctx.Err()
+}
+
+func (w *Writer) signal() {
+	select {
+	case w.progress <- struct{}{}:
+	default:
+	}
+}
+
+func (w *Writer) run(u *upload) {
+	if err := w.send(u); err == io.EOF || errs.Is(err, errs.Fenced) {
+		u.end(err)
+	} else {
+		u.fail(err)
+	}
+	w.signal()
+	for chunk := range u.queue {
+		u.node.backlog.Add(-int64(len(chunk)))
+	}
+}
+
+// send returns io.EOF once the copy is durable.
+func (w *Writer) send(u *upload) error {
+	stalled := time.AfterFunc(stallTimeout, func() { u.fail(errStalled) })
+	defer stalled.Stop()
+	request := &storerpc.WriteRequest{To: u.node.To, Name: stored.Sorted(w.name)}
+	call, err := storerpc.Put.Open(u.ctx, w.creator.client.pool, u.node.Addr, request)
+	if err != nil {
+		return err
+	}
+	defer call.Close()
+	for more := true; more && err == nil; {
+		stalled.Stop() // Waiting for the caller is not the node's fault.
+		var chunk []byte
+		chunk, more = <-u.queue
+		if !more && u.ctx.Err() != nil {
+			return u.ctx.Err() // Given up: the node must not take this for the end.
+		}
+		stalled.Reset(stallTimeout)
+		err = call.Send(chunk)
+		u.node.backlog.Add(-int64(len(chunk)))
+		w.signal()
+	}
+	// If sending failed, the node may have said why before it hung up.
+	_, verdict := call.Recv()
+	if verdict == nil || verdict == io.EOF && err != nil {
+		return errs.New(errs.Unknown, "storage node %q answered out of turn", u.node.Name)
+	}
+	return verdict
+}
+
+func (u *upload) durable() bool { return context.Cause(u.ctx) == io.EOF }
+
+// fail blames the node, unless the upload has ended already.
+func (u *upload) fail(reason error) {
+	if u.ctx.Err() == nil {
+		u.node.Suspect(reason)
+		u.end(reason)
+	}
+}
+
+func (u *upload) close() {
+	if !u.closed {
+		u.closed = true
+		close(u.queue)
+	}
+}

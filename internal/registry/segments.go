@@ -1,0 +1,139 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/kv"
+)
+
+const (
+	// Followed by writer, lane and Seq, so that a log lists in order.
+	segmentsPrefix = root + "segments/"
+	// A key here holds the Seq of a log's latest segment.
+	headsPrefix = root + "heads/"
+)
+
+// Holder is a storage node that was chosen for a segment.
+type Holder struct {
+	Name string
+	Disk string
+	// Run is the only run of the node that accepts the segment's appends. Zero
+	// says that the writer goes on without this node, and will ask it nothing.
+	Run Run
+}
+
+// Segment is the record of one stretch of a log.
+type Segment struct {
+	File    ids.File
+	Lane    ids.Lane
+	Holders [Copies]Holder // Never changes.
+	First   ids.Position
+
+	// Closed says that the fields below are set, and will never change.
+	Closed bool
+	Last   ids.Position // First-1 if the segment is empty.
+	Bytes  int64        // Whatever a copy holds beyond this is not part of the log.
+}
+
+func writerPrefix(id ids.Incarnation) string { return numbered(segmentsPrefix, id) + "/" }
+
+func logPrefix(log ids.Log) string { return fmt.Sprintf("%s%d/", writerPrefix(log.Writer), log.Lane) }
+
+func (s Segment) key() string {
+	return numbered(logPrefix(ids.Log{Writer: s.File.Writer, Lane: s.Lane}), s.File.Seq)
+}
+
+// Segments returns the segments of a log in order. Only the last can be open.
+func (r *Registry) Segments(ctx context.Context, log ids.Log) ([]Segment, error) {
+	return list[Segment](ctx, r, logPrefix(log))
+}
+
+// AllSegments returns the segments of all logs.
+func (r *Registry) AllSegments(ctx context.Context) ([]Segment, error) {
+	return list[Segment](ctx, r, segmentsPrefix)
+}
+
+// Roll is a change of segment that has been prepared but not yet sent.
+type Roll struct {
+	registry *Registry
+	alive    kv.Unchanged
+	// The head outlives the segments, so that a late attempt cannot revive one.
+	head kv.Unchanged
+}
+
+// PrepareRoll does the reading that a roll needs, and changes nothing. It fails
+// with errs.Fenced unless the log's writer is Alive.
+func (r *Registry) PrepareRoll(ctx context.Context, log ids.Log) (*Roll, error) {
+	alive, err := r.whileAlive(ctx, log.Writer)
+	if err != nil {
+		return nil, err
+	}
+	key := fmt.Sprintf("%s/%d", numbered(headsPrefix, log.Writer), log.Lane)
+	_, revision, err := get[uint64](ctx, r, key)
+	return &Roll{registry: r, alive: alive, head: kv.Unchanged{Key: key, Revision: revision}}, err
+}
+
+// Commit records the end of one segment, unless closed is nil, and the beginning
+// of the next, in one step. After errs.Fenced or errs.Exists the log cannot go
+// on. After any other error, call it again with the same arguments: of all such
+// calls only one has an effect, however late the others land.
+func (roll *Roll) Commit(ctx context.Context, closed *Segment, next Segment) error {
+	r := roll.registry
+	ops := []kv.Op{put(roll.head.Key, next.File.Seq), put(next.key(), next)}
+	if closed != nil {
+		ops = append(ops, put(closed.key(), closed))
+	} else if roll.head.Revision != 0 {
+		return errs.New(errs.Exists, "lane %d of incarnation %d has a log already", next.Lane, next.File.Writer)
+	}
+	done, err := r.kv.Txn(ctx, []kv.Unchanged{roll.alive, roll.head}, ops...)
+	if err != nil || done != 0 {
+		return err
+	}
+	if _, err := r.whileAlive(ctx, next.File.Writer); err != nil {
+		return err
+	}
+	head, _, err := get[uint64](ctx, r, roll.head.Key)
+	if err == nil && head != next.File.Seq {
+		err = errs.New(errs.Exists, "lane %d of incarnation %d has another writer", next.Lane, next.File.Writer)
+	}
+	return err
+}
+
+// CloseSegment records the end of a dead writer's segment, unless one has been.
+func (r *Registry) CloseSegment(ctx context.Context, closed Segment) error {
+	old, revision, err := get[Segment](ctx, r, closed.key())
+	if err != nil || revision == 0 || old.Closed {
+		return err
+	}
+	_, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: closed.key(), Revision: revision}}, put(closed.key(), closed))
+	return err
+}
+
+// ForgetSegments removes the records of up to kv.MaxOps closed segments of an
+// Alive writer. What recovery finds of a dead one's log therefore stays put.
+func (r *Registry) ForgetSegments(ctx context.Context, writer ids.Incarnation, segments []Segment) error {
+	alive, err := r.whileAlive(ctx, writer)
+	if err != nil {
+		return err
+	}
+	ops := make([]kv.Op, len(segments))
+	for i, s := range segments {
+		ops[i] = kv.Op{Key: s.key()}
+	}
+	done, err := r.kv.Txn(ctx, []kv.Unchanged{alive}, ops...)
+	if err == nil && done == 0 {
+		err = errs.New(errs.Fenced, "incarnation %d has been declared dead", writer)
+	}
+	return err
+}
+
+// ForgetLogs removes all records of the logs of an incarnation that is not Alive.
+func (r *Registry) ForgetLogs(ctx context.Context, id ids.Incarnation) error {
+	_, err := r.kv.Txn(ctx, nil,
+		kv.Op{Key: writerPrefix(id), Prefix: true},
+		kv.Op{Key: numbered(headsPrefix, id) + "/", Prefix: true})
+	return err
+}

@@ -1,0 +1,258 @@
+package store
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+
+	"github.com/terntables/tern/internal/disk"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/stored"
+	"github.com/terntables/tern/internal/storerpc"
+)
+
+// segment is what this run knows of its copy of a log segment. It is this, and
+// not what the disk holds, that makes the node a witness.
+type segment struct {
+	appending    bool
+	acknowledged int64 // The most that the writer has been told is durable.
+	synced       int64 // Bytes beyond this prove nothing, even if they can be read.
+}
+
+// append serves the only stream that a segment ever has. If that breaks, or a
+// sync fails, the copy gets no more from its writer.
+func (s *store) append(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.Peer) error {
+	if err := s.admitToSegment(ctx, r); err != nil {
+		return err
+	}
+	seg := &segment{appending: true}
+	s.mu.Lock()
+	_, exists := s.segments[r.Name]
+	if !exists {
+		s.segments[r.Name] = seg
+	}
+	s.mu.Unlock()
+	if exists {
+		return errs.New(errs.Exists, "segment %v has been written before", r.Name)
+	}
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		seg.appending = false
+	}()
+
+	f, err := s.FS.Edit(r.Name.String())
+	if err != nil {
+		return s.diskFailed(r.Name, err)
+	}
+	defer func() { _ = f.Close() }()
+	if err := s.diskFailed(r.Name, s.FS.SyncNames()); err != nil {
+		return err
+	}
+	a := &appender{store: s, name: r.Name, segment: seg, file: f, peer: peer, more: make(chan struct{}, 1)}
+	if err := a.acknowledge(0); err != nil {
+		return err
+	}
+	return a.run()
+}
+
+func (s *store) admitToSegment(ctx context.Context, r *storerpc.WriteRequest) error {
+	if err := s.fences.admit(ctx, r.Name.File.Writer); err != nil {
+		return err
+	}
+	if !r.Name.Segment || r.Run != s.self.Run {
+		return errs.New(errs.NotServing, "storage node %q has restarted since it was chosen for %v", s.Name, r.Name)
+	}
+	return nil
+}
+
+// appender writes in one goroutine and syncs in another, so that each sync covers
+// whatever came during the one before, and nothing waits for company.
+type appender struct {
+	*store
+	name    stored.Name
+	segment *segment
+	file    disk.File
+	peer    *rpc.Peer
+	written atomic.Int64
+	more    chan struct{} // Says that written has grown.
+}
+
+func (a *appender) run() error {
+	stopped := make(chan error, 1)
+	go func() {
+		err := a.syncAll()
+		if err != nil {
+			// The handler is waiting for the writer, which must not wait for it in
+			// turn. An empty message tells it to hang up.
+			_ = a.peer.Send()
+		}
+		stopped <- err
+	}()
+	err := a.writeAll()
+	close(a.more)
+	if syncErr := <-stopped; syncErr != nil {
+		return syncErr
+	}
+	return err
+}
+
+func (a *appender) writeAll() error {
+	for {
+		data, err := a.peer.Recv()
+		if err != nil {
+			return err
+		}
+		if err := a.fences.check(a.name.File.Writer); err != nil {
+			return err
+		}
+		if _, err := a.file.WriteAt(data, a.written.Load()); err != nil {
+			return a.diskFailed(a.name, err)
+		}
+		a.written.Add(int64(len(data)))
+		select {
+		case a.more <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (a *appender) syncAll() error {
+	var synced int64
+	for range a.more {
+		written := a.written.Load()
+		if written == synced {
+			continue
+		}
+		if err := a.diskFailed(a.name, a.file.Sync()); err != nil {
+			return err
+		}
+		if err := a.acknowledge(written); err != nil {
+			return err
+		}
+		synced = written
+	}
+	return nil
+}
+
+// acknowledge checks the fence under the lock that store.fence takes after
+// raising it, so either the fence's reply counts these bytes or they are refused.
+func (a *appender) acknowledge(bytes int64) error {
+	a.mu.Lock()
+	a.segment.synced = max(a.segment.synced, bytes)
+	err := a.fences.check(a.name.File.Writer)
+	if err == nil {
+		a.segment.acknowledged = bytes
+	}
+	a.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return a.peer.Send(storerpc.Number(bytes))
+}
+
+func (s *store) ping(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.Peer) error {
+	if err := s.admitToSegment(ctx, r); err != nil {
+		return err
+	}
+	for {
+		message, err := peer.Recv()
+		if err != nil {
+			return err
+		}
+		if err := s.fences.check(r.Name.File.Writer); err != nil {
+			return err
+		}
+		if err := peer.Send(message); err != nil {
+			return err
+		}
+	}
+}
+
+// fence waits for no I/O, so it works on a node whose disk hangs.
+func (s *store) fence(_ context.Context, r *storerpc.FenceRequest) (*storerpc.FenceReply, error) {
+	s.fences.raise(r.Name.File.Writer)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reply := &storerpc.FenceReply{Run: s.self.Run}
+	if seg := s.segments[r.Name]; seg != nil {
+		reply.Acknowledged = seg.acknowledged
+	}
+	return reply, nil
+}
+
+func verifySegment(r *storerpc.CopyRequest, f disk.File) error {
+	end, err := stored.NewMerge(r.Name.Log(), r.First, r.Limit, f).Run(func(stored.Record, stored.End, int) error { return nil })
+	if err != nil || end.Bytes == r.Limit {
+		return err
+	}
+	return errs.New(errs.Corrupt, "%v is damaged or cut short at offset %d of %d", r.Name, end.Bytes, r.Limit)
+}
+
+// mendSegment works in place. It only ever writes the bytes that belong at an
+// offset, so neither a crash nor another mend, nor a late append, can do harm.
+func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest) (*stored.End, error) {
+	s.mu.Lock()
+	seg := s.segments[r.Name]
+	if seg == nil {
+		seg = new(segment)
+		s.segments[r.Name] = seg
+	}
+	synced := seg.synced
+	s.mu.Unlock()
+
+	f, err := s.FS.Edit(r.Name.String())
+	if err != nil {
+		return nil, s.diskFailed(r.Name, err)
+	}
+	defer func() { _ = f.Close() }()
+	copies := []io.ReaderAt{f}
+	for _, node := range r.Sources {
+		copies = append(copies, storerpc.Reader(ctx, s.Pool, node, r.Name))
+	}
+	merge, out := stored.NewMerge(r.Name.Log(), r.First, r.Limit, copies...), patcher{file: f}
+	end, err := merge.Run(func(record stored.Record, end stored.End, from int) error {
+		if from == 0 && end.Bytes <= synced {
+			return nil
+		}
+		// Even bytes that read well are written again unless this run synced them:
+		// a failed sync leaves pages in memory that no later sync would save.
+		return s.diskFailed(r.Name, out.patch(record, end.Bytes-int64(len(record))))
+	})
+	if err == nil && end.Next <= r.Limit {
+		err = merge.CheckTail()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := s.diskFailed(r.Name, out.flush(), f.Sync(), s.FS.SyncNames()); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seg.synced = max(seg.synced, end.Bytes)
+	return &end, nil
+}
+
+// patcher joins writes that follow one another.
+type patcher struct {
+	file disk.File
+	at   int64
+	data []byte
+}
+
+func (p *patcher) patch(data []byte, at int64) (err error) {
+	if at != p.at+int64(len(p.data)) || len(p.data) >= writeBackBytes {
+		err = p.flush()
+		p.at = at
+	}
+	p.data = append(p.data, data...)
+	return err
+}
+
+func (p *patcher) flush() error {
+	_, err := p.file.WriteAt(p.data, p.at)
+	p.data = p.data[:0]
+	return err
+}

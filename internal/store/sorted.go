@@ -1,0 +1,107 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/terntables/tern/internal/disk"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/stored"
+	"github.com/terntables/tern/internal/storerpc"
+)
+
+// writeBackBytes is how much of a sorted file goes to the device at a time. A
+// log's sync queues behind at most two such pieces of each file being written.
+const writeBackBytes = 1 << 20
+
+func (s *store) put(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.Peer) error {
+	if r.Name.Segment {
+		return errs.New(errs.Invalid, "%v is not a sorted file", r.Name)
+	}
+	if err := s.fences.admit(ctx, r.Name.File.Writer); err != nil {
+		return err
+	}
+	return s.install(r.Name, func(w io.Writer) error {
+		for {
+			data, err := peer.Recv()
+			if err != nil {
+				return err
+			}
+			if err := s.fences.check(r.Name.File.Writer); err != nil || len(data) == 0 {
+				return err
+			}
+			if _, err := w.Write(data); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// install gives a sorted file its name only once it is whole and durable.
+func (s *store) install(name stored.Name, fill func(io.Writer) error) error {
+	s.mu.Lock()
+	taken := s.arriving[name]
+	s.arriving[name] = true
+	s.mu.Unlock()
+	if taken {
+		return errs.New(errs.Busy, "storage node %q is already receiving %v", s.Name, name)
+	}
+	partial := name.String() + partialSuffix
+	defer func() {
+		_ = s.FS.Remove(partial) // It is gone if all went well, and otherwise at the next start.
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.arriving, name)
+	}()
+
+	f, err := s.FS.Edit(partial)
+	if err != nil {
+		return s.diskFailed(name, err)
+	}
+	defer func() { _ = f.Close() }()
+	if err := fill(&pacedWriter{store: s, name: name, file: f}); err != nil {
+		return err
+	}
+	if err := s.diskFailed(name, f.Sync()); err != nil {
+		return err
+	}
+	return s.diskFailed(name, s.FS.Rename(partial, name.String()), s.FS.SyncNames())
+}
+
+type pacedWriter struct {
+	store   *store
+	name    stored.Name
+	file    disk.File
+	size    int64
+	started int64 // The bytes before this are on their way to the device.
+}
+
+func (w *pacedWriter) Write(p []byte) (int, error) {
+	n, err := w.file.WriteAt(p, w.size)
+	w.size += int64(n)
+	// Whole pieces only, or the page at the cut would be written twice.
+	if whole := w.size - w.size%writeBackBytes; err == nil && whole > w.started {
+		err = w.file.WriteBack(w.started, whole)
+		w.started = whole
+	}
+	return n, w.store.diskFailed(w.name, err)
+}
+
+func (s *store) mendSorted(ctx context.Context, r *storerpc.CopyRequest) error {
+	failures := s.verifyCopy(r)
+	if failures == nil {
+		return nil
+	}
+	for _, node := range r.Sources {
+		err := s.install(r.Name, func(w io.Writer) error {
+			return stored.CopySorted(w, storerpc.Reader(ctx, s.Pool, node, r.Name), r.Name.File)
+		})
+		if err == nil || errs.Is(err, errs.Busy) {
+			return err
+		}
+		failures = errors.Join(failures, errs.New(errs.KindOf(err), "from %q: %w", node.Name, err))
+	}
+	return errs.New(errs.Unreachable, "no sound copy of %v is within reach: %w", r.Name, failures)
+}

@@ -1,0 +1,157 @@
+package stored
+
+import (
+	"errors"
+	"hash/crc32"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+)
+
+const (
+	// NoLimit makes a Merge go as far as there are records.
+	NoLimit = math.MaxInt64 / 2
+
+	// windowBytes is how much a Merge reads from a copy at a time.
+	windowBytes = 2 << 20
+)
+
+// End is where a run of whole, sound records stops.
+type End struct {
+	Bytes int64
+	Last  ids.Position
+	// Next is the least offset at which one more record could end. A copy that
+	// was only ever given fewer bytes than this never held one more.
+	Next int64
+}
+
+// Merge reads a segment record by record, taking each from the first copy in
+// which it is sound. Every copy is a prefix of the same bytes, but for damage.
+type Merge struct {
+	log    ids.Log
+	limit  int64
+	copies []window
+	end    End
+}
+
+// NewMerge returns a merge of the records that end within limit bytes. A copy
+// that is short or missing should say io.EOF; any other error means doubt.
+func NewMerge(log ids.Log, first ids.Position, limit int64, copies ...io.ReaderAt) *Merge {
+	m := &Merge{log: log, limit: limit, end: End{Last: first - 1}}
+	for _, c := range copies {
+		m.copies = append(m.copies, window{source: c, size: limit})
+	}
+	return m
+}
+
+// Run calls each with every record, which is valid only during the call, with the
+// End that it makes, and with the index of the copy that it came from. Run stops
+// at the limit, or where no copy has a record. It fails if a copy that might
+// have one could not be read.
+func (m *Merge) Run(each func(r Record, end End, from int) error) (End, error) {
+	for {
+		r, from := m.next()
+		if r == nil {
+			break
+		}
+		m.end.Bytes += int64(len(r))
+		m.end.Last++
+		if err := each(r, m.end, from); err != nil {
+			return m.end, err
+		}
+	}
+	if m.end.Next > m.limit {
+		return m.end, nil
+	}
+	return m.end, m.doubt()
+}
+
+func (m *Merge) next() (Record, int) {
+	at := m.end.Bytes
+	m.end.Next = at + HeaderBytes
+	for i := 0; i < len(m.copies) && m.end.Next <= m.limit; i++ {
+		h, ok := parseHeader(m.copies[i].get(at, HeaderBytes), m.log)
+		if !ok || h.position != m.end.Last+1 {
+			continue
+		}
+		size := HeaderBytes + h.payloadBytes
+		m.end.Next = at + int64(size)
+		r := Record(m.copies[i].get(at, size))
+		if len(r) == size && crc32.Checksum(r.Payload(), castagnoli) == h.payloadSum {
+			return r, i
+		}
+	}
+	return nil, 0
+}
+
+func (m *Merge) doubt() error {
+	var all error
+	for _, c := range m.copies {
+		all = errors.Join(all, c.err)
+	}
+	if all != nil {
+		return errs.New(errs.Unreachable, "cannot tell whether log %v goes on after record %d: %w", m.log, m.end.Last, all)
+	}
+	return nil
+}
+
+// CheckTail, called after Run, fails with errs.Corrupt if the merge stopped at
+// damage to the middle of the log, and not at a tail that a crash has torn.
+//
+// Sound records after a hole prove nothing, since a disk saves unsynced pages in
+// any order. One that was appended when the hole was already durable does.
+func (m *Merge) CheckTail() error {
+	for i := range m.copies {
+		for at := m.end.Bytes; ; {
+			b := m.copies[i].get(at, HeaderBytes)
+			if len(b) < HeaderBytes {
+				break
+			}
+			h, ok := parseHeader(b, m.log)
+			if !ok {
+				at++
+				continue
+			}
+			if h.durable > m.end.Last {
+				return errs.New(errs.Corrupt, "record %d of log %v was acknowledged, but no copy has it intact at offset %d",
+					m.end.Last+1, m.log, m.end.Bytes)
+			}
+			at += int64(HeaderBytes + h.payloadBytes)
+		}
+	}
+	return m.doubt()
+}
+
+// window buffers one copy.
+type window struct {
+	source io.ReaderAt
+	size   int64 // The copy has nothing of interest from here on.
+	at     int64 // The offset of data.
+	data   []byte
+	err    error // Once set, the copy is left alone.
+}
+
+// get returns n bytes, or nil if the copy does not yield them.
+func (w *window) get(at int64, n int) []byte {
+	to := at + int64(n)
+	if w.err != nil || to > w.size {
+		return nil
+	}
+	if at < w.at || to > w.at+int64(len(w.data)) {
+		want := int(min(int64(max(n, windowBytes)), w.size-at))
+		w.data = slices.Grow(w.data[:0], want)[:want]
+		got, err := w.source.ReadAt(w.data, at)
+		if w.at, w.data = at, w.data[:got]; err == io.EOF {
+			w.size = at + int64(got)
+		} else {
+			w.err = err
+		}
+		if got < n {
+			return nil
+		}
+	}
+	return w.data[at-w.at : to-w.at]
+}

@@ -1,0 +1,133 @@
+package stored
+
+import (
+	"bytes"
+	"flag"
+	"io"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/terntables/tern/internal/ids"
+)
+
+var (
+	rewrite = flag.Bool("rewrite", false, "rewrite the golden files")
+
+	testLog  = ids.Log{Writer: 7, Lane: ids.CatalogLane}
+	testFile = ids.File{Volume: 3, Writer: 7, Seq: 12}
+	payloads = []string{"tern", "", "a longer record"}
+)
+
+const first = 41
+
+// segment returns records that were each appended once the one before was durable,
+// or else all at once.
+func segment(oneByOne bool) (b []byte) {
+	for i, p := range payloads {
+		r, position, durable := NewRecord([]byte(p)), first+ids.Position(i), ids.Position(first-1)
+		if oneByOne {
+			durable = position - 1
+		}
+		r.Stamp(testLog, position, durable)
+		b = append(b, r...)
+	}
+	return b
+}
+
+func sortedFile(contents []byte) []byte {
+	var d Digest
+	d.Add(contents)
+	return slices.Concat(contents, d.Trailer(testFile))
+}
+
+func merge(copies ...[]byte) (got []string, err error) {
+	var readers []io.ReaderAt
+	for _, c := range copies {
+		readers = append(readers, bytes.NewReader(c))
+	}
+	m := NewMerge(testLog, first, NoLimit, readers...)
+	if _, err = m.Run(func(r Record, _ End, _ int) error {
+		got = append(got, string(r.Payload()))
+		return nil
+	}); err != nil {
+		return got, err
+	}
+	return got, m.CheckTail()
+}
+
+func flipped(b []byte, at int) []byte {
+	b = slices.Clone(b)
+	b[at] ^= 4
+	return b
+}
+
+func TestGolden(t *testing.T) {
+	for name, want := range map[Name][]byte{Segment(testFile, testLog.Lane): segment(true), Sorted(testFile): sortedFile([]byte("tern"))} {
+		if parsed, ok := ParseName(name.String()); !ok || parsed != name {
+			t.Errorf("%v parses as %v", name, parsed)
+		}
+		path := "testdata/" + name.String()
+		if *rewrite {
+			_ = os.WriteFile(path, want, 0o600) // Read back below.
+		}
+		if got, err := os.ReadFile(path); !bytes.Equal(got, want) {
+			t.Errorf("the format of %s has changed: %v", path, err)
+		}
+	}
+}
+
+func TestAnyFlipIsMadeUpForByAnotherCopy(t *testing.T) {
+	whole := segment(true)
+	for at := range whole {
+		if got, err := merge(flipped(whole, at), nil, whole); err != nil || !slices.Equal(got, payloads) {
+			t.Fatalf("flip at %d: %q, %v", at, got, err)
+		}
+		if got, _ := merge(flipped(whole, at)); len(got) == len(payloads) {
+			t.Fatalf("flip at %d went unnoticed", at)
+		}
+	}
+}
+
+func TestDamageIsToldFromATornTail(t *testing.T) {
+	for at := range HeaderBytes + len(payloads[0]) {
+		if _, err := merge(flipped(segment(true), at)); err == nil {
+			t.Fatalf("a hole at %d in what was durable passed for the end", at)
+		}
+		if _, err := merge(flipped(segment(false), at)); err != nil {
+			t.Fatalf("a hole at %d among unsynced records: %v", at, err)
+		}
+	}
+}
+
+func TestCopySorted(t *testing.T) {
+	for _, size := range []int{0, 50, pieceBytes - 1, pieceBytes, pieceBytes + 1, 2*pieceBytes - TrailerBytes} {
+		file := sortedFile(bytes.Repeat([]byte{1}, size))
+		var copied bytes.Buffer
+		if err := CopySorted(&copied, bytes.NewReader(file), testFile); err != nil || !bytes.Equal(copied.Bytes(), file) {
+			t.Fatalf("%d bytes: %v", size, err)
+		}
+		for i, bad := range [][]byte{nil, file[:len(file)-1], flipped(file, 0), flipped(file, len(file)-1)} {
+			if CopySorted(io.Discard, bytes.NewReader(bad), testFile) == nil {
+				t.Fatalf("%d bytes: damage %d went unnoticed", size, i)
+			}
+		}
+		if CopySorted(io.Discard, bytes.NewReader(file), ids.File{}) == nil {
+			t.Fatal("one file passed for another")
+		}
+	}
+}
+
+func FuzzDamagedCopy(f *testing.F) {
+	f.Add(segment(true))
+	f.Add(sortedFile([]byte("tern")))
+	f.Fuzz(func(t *testing.T, damaged []byte) {
+		if got, _ := merge(damaged, segment(true)); len(got) < len(payloads) || !slices.Equal(got[:len(payloads)], payloads) {
+			t.Fatalf("got %q", got)
+		}
+		var copied bytes.Buffer
+		if CopySorted(&copied, bytes.NewReader(damaged), testFile) == nil && !bytes.Equal(copied.Bytes(), damaged) {
+			t.Fatal("the copy differs")
+		}
+	})
+}

@@ -1,0 +1,179 @@
+// Package storerpc is the protocol that storage nodes answer.
+package storerpc
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"time"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/stored"
+)
+
+const (
+	// Append writes a new segment. The caller sends its bytes, cut anywhere. The
+	// node sends a Number, first zero, whenever more of them are durable, or an
+	// empty message if no more will be.
+	Append = rpc.Stream[WriteRequest]("store.append")
+	// Ping echoes each message for as long as the file's writer is not fenced.
+	// It never waits for the disk.
+	Ping = rpc.Stream[WriteRequest]("store.ping")
+	// Put writes a sorted file. The caller sends its bytes, trailer included, and
+	// then an empty message. The call ends once the file is durable.
+	Put = rpc.Stream[WriteRequest]("store.put")
+	// Read answers with one message, which is short if the copy is, or with
+	// errs.NotFound.
+	Read = rpc.Stream[ReadRequest]("store.read")
+
+	// Fence makes the node refuse the segment's writer from now on, whichever file
+	// it names. That writer must have been declared dead in the registry.
+	Fence = rpc.Method[FenceRequest, FenceReply]("store.fence")
+	// Verify fails with errs.Corrupt or errs.NotFound unless the copy is sound.
+	Verify = rpc.Method[CopyRequest, rpc.None]("store.verify")
+	// Mend makes the node's copy as complete as the sources allow, and durable.
+	// For a segment, it tells how far that is.
+	Mend = rpc.Method[CopyRequest, stored.End]("store.mend")
+	// List tells what files the node has.
+	List = rpc.Method[To, ListReply]("store.list")
+	// Usage tells how full the node is.
+	Usage = rpc.Method[To, UsageReply]("store.usage")
+	// Delete removes files, which need not exist.
+	Delete = rpc.Method[DeleteRequest, rpc.None]("store.delete")
+	// Probe succeeds if the node's disk takes writes.
+	Probe = rpc.Method[To, rpc.None]("store.probe")
+)
+
+// To begins every request. Addresses are reused, even between clusters, so a node
+// refuses what was meant for a disk other than its own.
+type To struct{ Disk string }
+
+// Addressee returns the disk that the request is meant for.
+func (t To) Addressee() string { return t.Disk }
+
+// Node is where to find a storage node.
+type Node struct {
+	To
+	Name string
+	Addr string
+}
+
+// NodeOf returns where to find s.
+func NodeOf(s registry.Store) Node { return Node{To{s.Disk}, s.Name, s.Addr} }
+
+// WriteRequest opens a stream from the writer of a file.
+type WriteRequest struct {
+	To
+	Name stored.Name
+	Run  registry.Run // For a segment: any other run of the node refuses.
+}
+
+// ReadRequest asks for a range of a file.
+type ReadRequest struct {
+	_ struct{} `cbor:",toarray"`
+	To
+	Name   stored.Name
+	Offset int64
+	Bytes  int
+}
+
+// FenceRequest names the segment that the caller wants to close.
+type FenceRequest struct {
+	To
+	Name stored.Name
+}
+
+// FenceReply is a promise: this run of the node has not acknowledged more than
+// so many bytes of the segment, and never will. It says nothing of other runs.
+type FenceReply struct {
+	Run          registry.Run
+	Acknowledged int64
+}
+
+// CopyRequest names the node's copy of a file.
+type CopyRequest struct {
+	To
+	Name    stored.Name
+	First   ids.Position // Of a segment.
+	Limit   int64        // A segment's length, or a bound on it, or stored.NoLimit.
+	Sources []Node       // For Mend: the other copies.
+}
+
+// Entry describes a node's copy of a file.
+type Entry struct {
+	_       struct{} `cbor:",toarray"`
+	Name    stored.Name
+	Bytes   int64
+	Writing bool // It is still arriving, from its writer or from a repair.
+}
+
+// ListReply is in no order.
+type ListReply struct{ Entries []Entry }
+
+// UsageReply tells how full a node is.
+type UsageReply struct {
+	UsedBytes int64
+	FreeBytes int64
+	Files     int
+}
+
+// DeleteRequest names the files to remove.
+type DeleteRequest struct {
+	To
+	Names []stored.Name
+}
+
+// Number encodes a message of Append or Ping.
+func Number(n int64) []byte { return binary.LittleEndian.AppendUint64(nil, uint64(n)) }
+
+// RecvNumber receives what Number made.
+func RecvNumber(call *rpc.Call) (int64, error) {
+	message, err := call.Recv()
+	if err != nil {
+		return 0, err
+	}
+	if len(message) != 8 {
+		return 0, errs.New(errs.Unknown, "the storage node takes no more: its disk has failed, or the writer is fenced")
+	}
+	return int64(binary.LittleEndian.Uint64(message)), nil
+}
+
+// Fetch reads a range of one copy, and passes use what there is of it. The bytes
+// are valid only until use returns.
+func Fetch(ctx context.Context, pool *rpc.Pool, node Node, name stored.Name, off int64, n int, use func([]byte)) error {
+	// A node that manages less than this is as good as gone.
+	const patience, perMiB = 5 * time.Second, 200 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, patience+perMiB*time.Duration(n>>20))
+	defer cancel()
+	call, err := Read.Open(ctx, pool, node.Addr, &ReadRequest{To: node.To, Name: name, Offset: off, Bytes: n})
+	if err != nil {
+		return err
+	}
+	defer call.Close()
+	data, err := call.Recv()
+	if err != nil && err != io.EOF {
+		return err
+	}
+	use(data)
+	return nil
+}
+
+// ReaderFunc makes a function an io.ReaderAt.
+type ReaderFunc func(p []byte, off int64) (int, error)
+
+// ReadAt calls f.
+func (f ReaderFunc) ReadAt(p []byte, off int64) (int, error) { return f(p, off) }
+
+// Reader reads one copy of a file. A missing copy reads as an empty one.
+func Reader(ctx context.Context, pool *rpc.Pool, node Node, name stored.Name) io.ReaderAt {
+	return ReaderFunc(func(p []byte, off int64) (n int, err error) {
+		err = Fetch(ctx, pool, node, name, off, len(p), func(data []byte) { n = copy(p, data) })
+		if errs.Is(err, errs.NotFound) || err == nil && n < len(p) {
+			err = io.EOF
+		}
+		return n, err
+	})
+}

@@ -1,0 +1,219 @@
+package wal_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keeper"
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/kv/memkv"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/store/storetest"
+	"github.com/terntables/tern/internal/wal"
+)
+
+var seedFlag = flag.Uint64("seed", 0, "repeat the faults of an earlier run")
+
+// fixture is one log on its own cluster.
+type fixture struct {
+	*testing.T
+	*storetest.Cluster
+	ctx    context.Context
+	keeper *keeper.Keeper
+	etcd   *flakyKV // The writer's way to the registry.
+	log    ids.Log
+	writer *wal.Writer
+}
+
+func start(t *testing.T, stores int, segmentBytes int64) *fixture {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	etcd := memkv.New()
+	c := storetest.Start(t, registry.New(etcd), rpc.TCP{}, stores)
+	f := &fixture{T: t, Cluster: c, ctx: ctx, keeper: c.Keep(), etcd: &flakyKV{Store: etcd}}
+	f.log = ids.Log{Writer: c.Join()}
+	client := c.Client()
+	var err error
+	f.writer, err = wal.Open(ctx, wal.Config{
+		Log: f.log, Files: client, Creator: client.NewCreator(f.log.Writer), Registry: registry.New(f.etcd),
+		Pool: c.Pool, SegmentBytes: segmentBytes, Logger: slog.New(slog.DiscardHandler),
+	})
+	f.must(err)
+	t.Cleanup(f.writer.Close)
+	return f
+}
+
+func (f *fixture) must(err error) {
+	if err != nil {
+		f.Helper()
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) random() *rand.Rand {
+	seed := *seedFlag
+	if seed == 0 {
+		seed = rand.Uint64()
+	}
+	f.Logf("repeat with -seed %d", seed)
+	return rand.New(rand.NewPCG(seed, 0))
+}
+
+// payload is what every test appends at a position.
+func payload(position ids.Position) []byte {
+	b := make([]byte, position*position%700)
+	_, _ = rand.NewChaCha8([32]byte{byte(position), byte(position >> 8), byte(position >> 16)}).Read(b)
+	return b
+}
+
+func (f *fixture) appendNext() ids.Position { return f.writer.Append(payload(f.writer.Last() + 1)) }
+
+func (f *fixture) write(count int) {
+	f.Helper()
+	for range count {
+		f.must(f.writer.Wait(f.ctx, f.appendNext()))
+	}
+}
+
+// load appends, with several records in flight, until stop is called.
+func (f *fixture) load() (stop func()) {
+	ctx, cancel := context.WithCancel(f.ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for ctx.Err() == nil && f.writer.Wait(ctx, max(f.appendNext(), 8)-8) == nil {
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (f *fixture) eventually(try func() error) {
+	f.Helper()
+	f.must(backoff.Until(f.ctx, try))
+}
+
+// settle waits until every node has synced all of the only segment.
+func (f *fixture) settle() {
+	f.Helper()
+	f.eventually(func() error {
+		for _, n := range f.Nodes {
+			var size int64
+			n.Disk.Clone().Damage(func(name string, data []byte) []byte {
+				if strings.Contains(name, ".log") {
+					size += int64(len(data))
+				}
+				return data
+			})
+			if size != f.writer.BytesAfter(0) {
+				return errors.New("a copy lags")
+			}
+		}
+		return nil
+	})
+}
+
+func (f *fixture) declareDead() {
+	f.must(f.Registry.Advance(f.ctx, f.log.Writer, registry.Alive, registry.Dead))
+}
+
+func (f *fixture) trySeal() error { return wal.Seal(f.ctx, f.Registry, f.Client(), f.log.Writer) }
+
+func (f *fixture) seal() {
+	f.Helper()
+	f.declareDead()
+	f.eventually(f.trySeal)
+}
+
+func (f *fixture) segments() []wal.Segment {
+	segments, err := wal.Segments(f.ctx, f.Registry, f.log)
+	f.must(err)
+	return segments
+}
+
+// checkLog reads the sealed log, which must have all that was ever acknowledged.
+func (f *fixture) checkLog() {
+	f.Helper()
+	segments, client := f.segments(), f.Client()
+	last := segments[0].First - 1
+	for _, seg := range segments {
+		f.must(wal.Read(f.ctx, client, seg, func(position ids.Position, record []byte) error {
+			if last++; position != last || !bytes.Equal(record, payload(last)) {
+				f.Fatalf("record %d came back wrong, as record %d", last, position)
+			}
+			return nil
+		}))
+	}
+	if last < f.writer.Durable() || last > f.writer.Last() {
+		f.Fatalf("the log ends at %d, but %d were acknowledged and %d appended", last, f.writer.Durable(), f.writer.Last())
+	}
+}
+
+func (f *fixture) awaitHealed() {
+	f.Helper()
+	f.eventually(func() error {
+		problems, err := f.keeper.Audit(f.ctx, nil, true)
+		if len(problems) > 0 {
+			return errors.New(problems[0].String())
+		}
+		return err
+	})
+}
+
+func (f *fixture) wantKind(err error, kind errs.Kind) {
+	f.Helper()
+	if !errs.Is(err, kind) {
+		f.Fatalf("got %v, want an error of kind %d", err, kind)
+	}
+}
+
+// flip changes one byte, at a fraction of its length, in each of a node's segments.
+func flip(n *storetest.Node, fraction float64) {
+	n.Disk.Damage(func(name string, data []byte) []byte {
+		if strings.Contains(name, ".log") && len(data) > 0 {
+			data[int(fraction*float64(len(data)-1))] ^= 0x10
+		}
+		return data
+	})
+}
+
+// flakyKV can be out of reach, or lose the answers to transactions.
+type flakyKV struct {
+	kv.Store
+	down, mute atomic.Bool
+}
+
+var errFlaky = errors.New("etcd does not answer")
+
+func (s *flakyKV) Get(ctx context.Context, key string) (kv.Entry, error) {
+	if s.down.Load() {
+		return kv.Entry{}, errFlaky
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func (s *flakyKV) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.Op) (kv.Revision, error) {
+	if s.down.Load() {
+		return 0, errFlaky
+	}
+	revision, err := s.Store.Txn(ctx, conditions, ops...)
+	if s.mute.Load() {
+		return 0, errFlaky
+	}
+	return revision, err
+}

@@ -1,0 +1,244 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/stored"
+	"github.com/terntables/tern/internal/storerpc"
+)
+
+const (
+	// messageBytes is the most that is sent at once. A longer record is cut, so
+	// that a node needs little memory for it and shows progress along the way.
+	messageBytes = 1 << 20
+	// maxLagBytes is how far a copy may fall behind the other two, holding on to
+	// records that are already durable, before it is given up.
+	maxLagBytes = 128 << 20
+)
+
+var errBehind = errors.New("it is too far behind the other copies of the log")
+
+// link is a segment of the chain while it is being written.
+type link struct {
+	ctx      context.Context
+	cancel   context.CancelFunc // Hangs up on all replicas.
+	replicas []*replica         // Fixed. There are two or three.
+
+	// Guarded by Writer.mu.
+	record       Segment
+	queuedBytes  int64 // Given to the replicas.
+	durableBytes int64 // Of whole records that have been acknowledged.
+}
+
+// replica is one node's copy of a link. It has two streams to the node, so that a
+// ping never waits behind records. When either breaks, the replica is lost for good.
+type replica struct {
+	writer   *Writer
+	link     *link
+	node     *files.Node
+	ctx      context.Context // Ends when the replica is lost.
+	cancel   context.CancelFunc
+	sendMore signal
+	pingMore signal
+
+	// Guarded by Writer.mu.
+	created bool     // The node has the file.
+	queue   [][]byte // Not yet sent.
+	synced  int64    // Bytes that the node has acknowledged.
+	echoed  int64    // The latest confirmation that the node has answered.
+	// Since when the node has owed an answer on each stream; zero if it owes none.
+	appendOwed, pingOwed time.Time
+}
+
+func (l *link) enqueue(record stored.Record) {
+	for _, r := range l.replicas {
+		if r.ctx.Err() != nil {
+			continue
+		}
+		if l.durableBytes-r.synced > maxLagBytes {
+			r.lose(errBehind)
+			continue
+		}
+		if r.appendOwed.IsZero() {
+			r.appendOwed = time.Now()
+		}
+		r.queue = append(r.queue, record)
+		r.sendMore.raise()
+	}
+	l.queuedBytes += int64(len(record))
+}
+
+func (l *link) ping() {
+	for _, r := range l.replicas {
+		r.pingMore.raise()
+	}
+}
+
+// quorum returns the highest value that two replicas have reached. What a lost one
+// said before it was lost still counts.
+func (l *link) quorum(value func(*replica) int64) int64 {
+	var values [registry.Copies]int64
+	for i, r := range l.replicas {
+		values[i] = value(r)
+	}
+	slices.Sort(values[:])
+	return values[len(values)-registry.Quorum]
+}
+
+func (l *link) count(matches func(*replica) bool) (n int) {
+	for _, r := range l.replicas {
+		if matches(r) {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *replica) live() bool { return r.ctx.Err() == nil }
+
+// lose gives the replica up, or the whole log if the reason is a fence.
+func (r *replica) lose(reason error) {
+	if errs.Is(reason, errs.Fenced) {
+		r.writer.giveUp(reason)
+	} else if r.live() {
+		r.node.Suspect(reason)
+	}
+	r.cancel()
+	r.writer.review.raise()
+}
+
+func (r *replica) start() {
+	w := r.writer
+	request := &storerpc.WriteRequest{To: r.node.To, Name: stored.Segment(r.link.record.File, w.config.Log.Lane), Run: r.node.Run}
+	serve := func(stream rpc.Stream[storerpc.WriteRequest], loop func(*rpc.Call) error) {
+		call, err := stream.Open(r.ctx, w.config.Pool, r.node.Addr, request)
+		if err == nil {
+			defer call.Close()
+			err = loop(call)
+		}
+		r.lose(err)
+	}
+	w.running.Go(func() { serve(storerpc.Append, r.append) })
+	w.running.Go(func() { serve(storerpc.Ping, r.ping) })
+}
+
+func (r *replica) append(call *rpc.Call) error {
+	sent := make(chan struct{})
+	go func() {
+		defer close(sent)
+		r.send(call)
+	}()
+	err := r.receive(call)
+	r.lose(err)
+	<-sent
+	r.writer.mu.Lock()
+	defer r.writer.mu.Unlock()
+	r.queue = nil
+	return err
+}
+
+// send leaves it to receive to find out why a stream broke.
+func (r *replica) send(call *rpc.Call) {
+	var message [][]byte
+	for {
+		select {
+		case <-r.sendMore:
+		case <-r.ctx.Done():
+			return
+		}
+		for message = r.dequeue(message[:0]); len(message) > 0; message = r.dequeue(message[:0]) {
+			if call.Send(message...) != nil {
+				return
+			}
+			clear(message)
+		}
+	}
+}
+
+func (r *replica) dequeue(message [][]byte) [][]byte {
+	r.writer.mu.Lock()
+	defer r.writer.mu.Unlock()
+	for room := messageBytes; room > 0 && len(r.queue) > 0; {
+		part := r.queue[0]
+		if len(part) > room {
+			part, r.queue[0] = part[:room], part[room:]
+		} else {
+			r.queue[0], r.queue = nil, r.queue[1:]
+		}
+		message, room = append(message, part), room-len(part)
+	}
+	return message
+}
+
+func (r *replica) receive(call *rpc.Call) error {
+	for {
+		synced, err := storerpc.RecvNumber(call)
+		if err != nil {
+			return err
+		}
+		r.onSynced(synced)
+	}
+}
+
+func (r *replica) onSynced(synced int64) {
+	w, l := r.writer, r.link
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !r.created {
+		r.created = true
+		w.review.raise()
+	}
+	if r.synced, r.appendOwed = synced, (time.Time{}); synced < l.queuedBytes {
+		r.appendOwed = time.Now()
+	}
+	if l == w.open {
+		w.acknowledge()
+	} else {
+		r.retire()
+	}
+}
+
+// retire hangs up if the segment is closed and this copy has all of it.
+func (r *replica) retire() {
+	if seg := r.link.record; seg.Closed && r.created && r.synced >= seg.Bytes {
+		r.cancel()
+	}
+}
+
+// ping keeps one message in flight, which serves all who asked before it was sent.
+func (r *replica) ping(call *rpc.Call) error {
+	w := r.writer
+	for {
+		select {
+		case <-r.pingMore:
+		case <-r.ctx.Done():
+			return r.ctx.Err()
+		}
+		w.mu.Lock()
+		asked := int64(w.asked)
+		needed := r.link == w.open && w.asked > w.confirmed.Load()
+		if needed {
+			r.pingOwed = time.Now()
+		}
+		w.mu.Unlock()
+		if !needed {
+			continue
+		}
+		_ = call.Send(storerpc.Number(asked)) // If that fails, so does the next line, and says why.
+		if _, err := storerpc.RecvNumber(call); err != nil {
+			return err
+		}
+		w.mu.Lock()
+		if r.echoed, r.pingOwed = asked, (time.Time{}); r.link == w.open {
+			w.settle()
+		}
+		w.mu.Unlock()
+	}
+}

@@ -1,0 +1,201 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/registry"
+)
+
+const (
+	// reviewEvery is how soon the writer notices a stall, or a node that is back.
+	reviewEvery = 100 * time.Millisecond
+	// stallAfter is how long a node may owe an answer before the writer looks for
+	// another. While the other two answer, no write is waiting on this.
+	stallAfter = 2 * time.Second
+	// createTimeout is how long two nodes may take to create a segment.
+	createTimeout = 10 * time.Second
+)
+
+var errStalled = errors.New("it has stopped answering the log")
+
+// keepRolling replaces the open segment whenever that is due.
+func (w *Writer) keepRolling(open *link) {
+	ticker := time.NewTicker(reviewEvery)
+	defer ticker.Stop()
+	var previous *link // Its third copy may still be catching up.
+	var closedAt time.Time
+	for open != nil {
+		select {
+		case <-w.review:
+		case <-ticker.C:
+		case <-w.ctx.Done():
+			return
+		}
+		due := w.due(open)
+		if previous != nil && (due || time.Since(closedAt) > stallAfter) {
+			previous.cancel() // Anything missing is left to a repair.
+			previous = nil
+		}
+		if due {
+			if next := w.roll(open); next != open {
+				previous, open, closedAt = open, next, time.Now()
+			}
+		}
+	}
+}
+
+// due reports whether the segment is full, has no quorum, or has fewer good copies
+// than another could.
+func (w *Writer) due(open *link) bool {
+	w.mu.Lock()
+	full := open.durableBytes >= w.config.SegmentBytes
+	good := open.count(func(r *replica) bool { return r.live() && !r.suspectIfStalled() })
+	w.mu.Unlock()
+	return full || open.count((*replica).live) < registry.Quorum ||
+		good < registry.Copies && w.config.Files.View().MostHealthy() > max(good, registry.Quorum-1)
+}
+
+func (r *replica) suspectIfStalled() bool {
+	overdue := func(owed time.Time) bool { return !owed.IsZero() && time.Since(owed) > stallAfter }
+	stalled := overdue(r.appendOwed) || overdue(r.pingOwed)
+	if stalled {
+		r.node.Suspect(errStalled)
+	}
+	return stalled
+}
+
+// roll replaces a segment, or makes the first. It returns the one that is then
+// open: the old one if the need has passed, and nil if the writer has given up.
+//
+// All that can fail without harm comes first, while the old segment goes on taking
+// records: finding that etcd answers, and having two nodes create the file.
+func (w *Writer) roll(old *link) *link {
+	var retry backoff.Backoff
+	for attempt := 0; w.ctx.Err() == nil; attempt++ {
+		var next *link
+		roll, err := w.config.Registry.PrepareRoll(w.ctx, w.config.Log)
+		if err == nil {
+			next, err = w.createSegment()
+		}
+		if err == nil {
+			err = w.switchTo(roll, old, next)
+		}
+		switch {
+		case err == nil:
+			return next
+		case errs.Is(err, errs.Fenced):
+			w.giveUp(err)
+		case attempt == 0 && w.ctx.Err() == nil:
+			w.config.Logger.Warn("cannot begin a log segment yet", "log", w.config.Log, "error", err)
+		}
+		if retry.Wait(w.ctx) == nil && old != nil && !w.due(old) {
+			return old
+		}
+	}
+	return nil
+}
+
+// createSegment returns a link whose file two nodes have created. It is not yet
+// registered, so if we die now the file is mere garbage.
+func (w *Writer) createSegment() (*link, error) {
+	volume, err := w.config.Files.Pick(w.ctx)
+	if err != nil {
+		return nil, err
+	}
+	l := w.newLink(volume)
+	deadline := time.Now().Add(createTimeout)
+	ticker := time.NewTicker(reviewEvery)
+	defer ticker.Stop()
+	for {
+		w.mu.Lock()
+		created := l.count(func(r *replica) bool { return r.live() && r.created })
+		hopeful := l.count(func(r *replica) bool { return r.live() && !r.suspectIfStalled() })
+		w.mu.Unlock()
+		if created >= registry.Quorum {
+			return l, nil
+		}
+		betterElsewhere := hopeful < registry.Quorum && w.config.Files.View().MostHealthy() >= registry.Quorum
+		if betterElsewhere || l.count((*replica).live) < registry.Quorum || time.Now().After(deadline) {
+			l.cancel()
+			return nil, errs.New(errs.Unreachable, "fewer than %d storage nodes of volume %d answer", registry.Quorum, volume.ID)
+		}
+		select {
+		case <-w.review:
+		case <-ticker.C:
+		case <-w.ctx.Done():
+		}
+	}
+}
+
+func (w *Writer) newLink(volume files.Volume) *link {
+	l := &link{record: Segment{File: w.config.Creator.NameSegment(volume.ID), Lane: w.config.Log.Lane}}
+	l.ctx, l.cancel = context.WithCancel(w.ctx)
+	// Leaving out a node that is down, and saying so, spares a recovery from ever
+	// having to wait for it.
+	leaveOut := -1
+	if volume.Healthy() == registry.Quorum {
+		leaveOut = slices.IndexFunc(volume.Nodes[:], func(n *files.Node) bool { return !n.Healthy() })
+	}
+	for i, node := range volume.Nodes {
+		l.record.Holders[i] = registry.Holder{Name: node.Name, Disk: node.Disk}
+		if i != leaveOut {
+			l.record.Holders[i].Run = node.Run
+			r := &replica{writer: w, link: l, node: node, sendMore: newSignal(), pingMore: newSignal(), appendOwed: time.Now()}
+			r.ctx, r.cancel = context.WithCancel(l.ctx)
+			l.replicas = append(l.replicas, r)
+		}
+	}
+	for _, r := range l.replicas {
+		r.start()
+	}
+	return l
+}
+
+// switchTo closes old at its acknowledged length and opens next. There is no way
+// back once the transaction is sent, since it may land at any later time, and a
+// recovery would then neither fence the old segment nor read past its recorded end.
+// So switchTo fails only if the writer has given up.
+func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
+	var closed *Segment
+	w.mu.Lock()
+	w.open, next.record.First = nil, w.Durable()+1
+	if old != nil {
+		closed = &old.record
+		closed.Closed, closed.Last, closed.Bytes = true, w.Durable(), old.durableBytes
+		for _, r := range old.replicas {
+			r.retire()
+		}
+	}
+	w.mu.Unlock()
+
+	for retry := new(backoff.Backoff); ; {
+		err := roll.Commit(w.ctx, closed, next.record)
+		if err == nil {
+			break
+		}
+		if errs.Is(err, errs.Fenced) || errs.Is(err, errs.Exists) {
+			w.giveUp(errs.New(errs.Fenced, "%w", err))
+		}
+		if retry.Wait(w.ctx) != nil {
+			return w.Err()
+		}
+	}
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.open, w.latest = next, next; closed != nil {
+		w.closed = append(w.closed, *closed)
+	}
+	for _, record := range w.pending {
+		next.enqueue(record)
+	}
+	next.ping()
+	w.review.raise() // A replica may have been lost meanwhile.
+	return nil
+}

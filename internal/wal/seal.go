@@ -1,0 +1,251 @@
+package wal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/stored"
+	"github.com/terntables/tern/internal/storerpc"
+)
+
+const (
+	// fenceTimeout is waited out only when the two that answer are not enough.
+	fenceTimeout = 3 * time.Second
+	// mendTimeout lets a node fetch and sync a whole segment.
+	mendTimeout = time.Minute
+	// hastyTimeout ends an attempt that was made without the third node's answer,
+	// since one of the first two may have a disk that hangs.
+	hastyTimeout = time.Second
+	// A second node is asked to find the end if the first takes this long.
+	mendHedge = 500 * time.Millisecond
+)
+
+// Seal fences a dead incarnation and records where each of its logs ends. Every
+// record that was or ever will be acknowledged is then within those ends, on two
+// nodes. Any number of callers may seal at once. After an error, try again.
+//
+// A record is acknowledged by two of a segment's three nodes, so any two nodes
+// include one that had it. But only a node that has run without a break since the
+// segment began is a witness: it remembers how much it acknowledged, whatever has
+// become of its disk. Two fenced witnesses stop the writer, and the larger of their
+// numbers bounds all that was acknowledged. If every record within that bound can be
+// read, that is the end.
+//
+// Otherwise all three nodes are fenced, and the end is where none of their disks
+// has the next record. That is right as long as at most one of them has lost data.
+// Where there are signs that two have, Seal refuses to guess.
+func Seal(ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation) error {
+	// From here on no roll can land, and no node that starts will admit the writer.
+	if err := requireDead(ctx, reg, incarnation); err != nil {
+		return err
+	}
+	var lanes errgroup.Group
+	for lane := range ids.Lane(ids.Lanes) {
+		lanes.Go(func() error { return sealLog(ctx, reg, fc, ids.Log{Writer: incarnation, Lane: lane}) })
+	}
+	return lanes.Wait()
+}
+
+func requireDead(ctx context.Context, reg *registry.Registry, incarnation ids.Incarnation) error {
+	fate, err := reg.Fate(ctx, incarnation)
+	if err == nil && fate == registry.Alive {
+		err = errs.New(errs.Precondition, "incarnation %d has not been declared dead", incarnation)
+	}
+	return err
+}
+
+func sealLog(ctx context.Context, reg *registry.Registry, fc *files.Client, log ids.Log) error {
+	segments, err := Segments(ctx, reg, log)
+	if err != nil || len(segments) == 0 || segments[len(segments)-1].Closed {
+		return err
+	}
+	seg := segments[len(segments)-1]
+	s := &sealer{files: fc, segment: seg, name: stored.Segment(seg.File, seg.Lane)}
+	end, err := s.seal(ctx)
+	if err != nil {
+		return fmt.Errorf("sealing segment %v: %w", s.name, err)
+	}
+	seg.Closed, seg.Last, seg.Bytes = true, end.Last, end.Bytes
+	return reg.CloseSegment(ctx, seg)
+}
+
+// sealer finds the end of one open segment.
+type sealer struct {
+	files   *files.Client
+	segment Segment
+	name    stored.Name
+}
+
+// testimony is what a holder of the segment said when it was fenced.
+type testimony struct {
+	node         *files.Node
+	err          error // Unless nil, the node may not be fenced.
+	unused       bool  // The writer went on without it, which the registry bears witness to.
+	witness      bool
+	acknowledged int64 // Zero unless it is a witness.
+	wiped        bool
+}
+
+func (s *sealer) seal(ctx context.Context) (stored.End, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	nodes, err := s.files.Holders(ctx, s.segment)
+	if err != nil {
+		return stored.End{}, err
+	}
+	answers := make(chan testimony, len(nodes))
+	// A node that was left out is a witness even if it stays silent.
+	heard := make([]testimony, len(nodes))
+	for i, holder := range s.segment.Holders {
+		heard[i] = testimony{node: nodes[i], err: errors.New("no answer yet"), unused: holder.Run == 0, witness: holder.Run == 0}
+		go func(t testimony) { answers <- s.fence(ctx, holder, t) }(heard[i])
+	}
+	var end stored.End
+	for silent := len(nodes) - 1; silent >= 0; silent-- {
+		t := <-answers
+		heard[slices.Index(nodes[:], t.node)] = t
+		if len(answers) > 0 {
+			continue
+		}
+		timeout := mendTimeout
+		if silent > 0 {
+			timeout = hastyTimeout
+		}
+		attempt, cancel := context.WithTimeout(ctx, timeout)
+		end, err = s.conclude(attempt, heard)
+		cancel()
+		if err == nil {
+			return end, nil
+		}
+	}
+	for _, t := range heard {
+		if t.err != nil {
+			err = fmt.Errorf("%w; bring back storage node %q (%v)", err, t.node.Name, t.err)
+		}
+	}
+	return end, err
+}
+
+func (s *sealer) fence(ctx context.Context, holder registry.Holder, t testimony) testimony {
+	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
+	defer cancel()
+	reply, err := storerpc.Fence.Call(ctx, s.files.Pool(), t.node.Addr, &storerpc.FenceRequest{To: t.node.To, Name: s.name})
+	if t.err = err; err == nil && !t.unused {
+		t.wiped = t.node.Disk != holder.Disk
+		if t.witness = reply.Run == holder.Run; t.witness {
+			t.acknowledged = reply.Acknowledged
+		}
+	}
+	return t
+}
+
+// conclude finds the end and brings it to two copies, if what has been heard is enough.
+func (s *sealer) conclude(ctx context.Context, heard []testimony) (stored.End, error) {
+	limit, allHeard := weigh(heard)
+	fenced := slices.DeleteFunc(slices.Clone(heard), func(t testimony) bool { return t.err != nil })
+	slices.SortStableFunc(fenced, func(a, b testimony) int { return cmp.Compare(b.acknowledged, a.acknowledged) })
+	if len(fenced) < registry.Quorum || limit == stored.NoLimit && !allHeard {
+		return stored.End{}, errs.New(errs.Unreachable, "too few of its nodes answer, or those that do have restarted")
+	}
+	end, first, err := s.mendAny(ctx, fenced, fenced, limit, func(end stored.End) error {
+		if end.Next > limit || allHeard && mayHaveLost(heard, end) < registry.Quorum {
+			return nil
+		}
+		return errs.New(errs.Corrupt, "record %d may have been acknowledged, but no copy within reach has it intact", end.Last+1)
+	})
+	if err != nil {
+		return end, err
+	}
+	sources := append([]testimony{fenced[first]}, slices.Concat(fenced[:first], fenced[first+1:])...)
+	_, _, err = s.mendAny(ctx, sources[1:], sources, end.Bytes, func(second stored.End) error {
+		if second.Bytes == end.Bytes {
+			return nil
+		}
+		return errs.New(errs.Corrupt, "a second copy has only %d of %d bytes", second.Bytes, end.Bytes)
+	})
+	return end, err
+}
+
+// weigh returns a bound on the bytes that two nodes have acknowledged, if there is
+// one, and whether every node that may have any of them has been fenced.
+func weigh(heard []testimony) (limit int64, allHeard bool) {
+	allHeard = true
+	var most []int64
+	for _, t := range heard {
+		allHeard = allHeard && (t.err == nil || t.unused)
+		if t.witness {
+			most = append(most, t.acknowledged)
+		} else {
+			most = append(most, stored.NoLimit)
+		}
+	}
+	slices.Sort(most)
+	return most[len(most)-registry.Quorum], allHeard
+}
+
+// mayHaveLost counts the nodes that show signs of having had a record after end.
+func mayHaveLost(heard []testimony, end stored.End) (count int) {
+	for _, t := range heard {
+		if t.wiped || t.acknowledged >= end.Next {
+			count++
+		}
+	}
+	return count
+}
+
+// mendAny has one of the targets merge its copy with the sources, and tells which.
+// It turns to the next if one fails, is slow, or finds an end that accept rejects.
+func (s *sealer) mendAny(
+	ctx context.Context, targets, sources []testimony, limit int64, accept func(stored.End) error,
+) (stored.End, int, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		end    *stored.End
+		target int
+		err    error
+	}
+	outcomes, asked := make(chan outcome, len(targets)), 0
+	var failures []error
+	for len(failures) < len(targets) {
+		if target := asked; target < len(targets) {
+			asked++
+			go func() {
+				end, err := s.mend(ctx, targets[target].node, sources, limit)
+				outcomes <- outcome{end, target, err}
+			}()
+		}
+		select {
+		case <-time.After(mendHedge):
+		case o := <-outcomes:
+			if o.err == nil {
+				o.err = accept(*o.end)
+			}
+			if o.err == nil {
+				return *o.end, o.target, nil
+			}
+			failures = append(failures, fmt.Errorf("on %q: %w", targets[o.target].node.Name, o.err))
+		}
+	}
+	return stored.End{}, 0, errors.Join(failures...)
+}
+
+func (s *sealer) mend(ctx context.Context, target *files.Node, sources []testimony, limit int64) (*stored.End, error) {
+	request := &storerpc.CopyRequest{To: target.To, Name: s.name, First: s.segment.First, Limit: limit}
+	for _, t := range sources {
+		if t.node != target {
+			request.Sources = append(request.Sources, t.node.Node)
+		}
+	}
+	return storerpc.Mend.Call(ctx, s.files.Pool(), target.Addr, request)
+}

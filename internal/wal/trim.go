@@ -1,0 +1,71 @@
+package wal
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/stored"
+	"github.com/terntables/tern/internal/storerpc"
+)
+
+// deleteTimeout is how long a node that seems healthy may hold up Trim.
+const deleteTimeout = time.Second
+
+// Trim drops the closed segments that hold no record after through.
+func (w *Writer) Trim(ctx context.Context, through ids.Position) error {
+	for {
+		w.mu.Lock()
+		count := 0
+		for count < min(len(w.closed), kv.MaxOps) && w.closed[count].Last <= through {
+			count++
+		}
+		spent := slices.Clone(w.closed[:count])
+		w.mu.Unlock()
+		if count == 0 {
+			return nil
+		}
+		if err := w.config.Registry.ForgetSegments(ctx, w.config.Log.Writer, spent); err != nil {
+			return err
+		}
+		w.mu.Lock()
+		w.closed = slices.DeleteFunc(w.closed, func(s Segment) bool { return s.File.Seq <= spent[count-1].File.Seq })
+		w.mu.Unlock()
+		w.deleteFiles(ctx, spent)
+	}
+}
+
+// deleteFiles does what it can. The master sweeps up the rest.
+func (w *Writer) deleteFiles(ctx context.Context, spent []Segment) {
+	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
+	defer cancel()
+	view, names := w.config.Files.View(), map[*files.Node][]stored.Name{}
+	for _, seg := range spent {
+		for _, holder := range seg.Holders {
+			if node := view.Node(holder.Name); node != nil && node.Healthy() {
+				names[node] = append(names[node], stored.Segment(seg.File, seg.Lane))
+			}
+		}
+	}
+	var calls sync.WaitGroup
+	for node, names := range names {
+		calls.Go(func() {
+			_, _ = storerpc.Delete.Call(ctx, w.config.Pool, node.Addr, &storerpc.DeleteRequest{To: node.To, Names: names})
+		})
+	}
+	calls.Wait()
+}
+
+// Forget drops the logs of a sealed incarnation that no tablet needs any more. The
+// master's sweep then deletes their files.
+func Forget(ctx context.Context, reg *registry.Registry, incarnation ids.Incarnation) error {
+	if err := requireDead(ctx, reg, incarnation); err != nil {
+		return err
+	}
+	return reg.ForgetLogs(ctx, incarnation)
+}

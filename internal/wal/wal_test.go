@@ -1,0 +1,412 @@
+package wal_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/disk"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/wal"
+)
+
+const (
+	small = 8 << 10 // Rolls every few dozen records.
+	large = 1 << 30 // Never rolls for its size.
+	brief = 100 * time.Millisecond
+)
+
+func TestAcknowledgedRecordsSurviveCrashes(t *testing.T) {
+	for round := range 24 {
+		t.Run(fmt.Sprint(round), func(t *testing.T) {
+			f := start(t, 3+round%3, []int64{small, large}[round%2])
+			random := f.random()
+			pause := func() { time.Sleep(time.Duration(random.IntN(10_000)) * time.Microsecond) }
+			crashSome := func() {
+				pause()
+				order := random.Perm(len(f.Nodes))[:random.IntN(len(f.Nodes)+1)]
+				for _, i := range order {
+					f.Nodes[i].Crash(random)
+				}
+				for _, i := range order {
+					pause()
+					f.Nodes[i].Start()
+				}
+			}
+			stop := f.load()
+			for range 3 {
+				crashSome()
+				f.must(f.writer.Wait(f.ctx, f.writer.Last()))
+			}
+			if random.IntN(2) == 0 { // Otherwise the writer lives on through its recovery.
+				stop()
+				f.writer.Close()
+			}
+			f.declareDead()
+			var rival sync.WaitGroup
+			rival.Go(func() { _ = f.trySeal() })
+			crashSome()
+			f.seal()
+			rival.Wait()
+			stop()
+			for _, n := range f.Nodes {
+				n.Crash(nil)
+				n.Start()
+			}
+			f.Nodes[random.IntN(len(f.Nodes))].Kill() // The end must be on two.
+			f.checkLog()
+		})
+	}
+}
+
+func TestPowerCutWithOneDiskLostToo(t *testing.T) {
+	for round := range 18 {
+		t.Run(fmt.Sprint(round), func(t *testing.T) {
+			f := start(t, 3, large)
+			random := f.random()
+			victim := f.Nodes[random.IntN(3)]
+			f.write(20)
+			old, stop := victim.Disk.Clone(), f.load()
+			time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond)
+			for _, n := range f.Nodes {
+				n.Freeze()
+			}
+			for _, n := range f.Nodes {
+				n.Disk.Crash(random)
+			}
+			f.writer.Close()
+			stop()
+			for _, n := range f.Nodes {
+				n.Kill()
+			}
+			switch round % 3 {
+			case 0:
+				victim.Disk = disk.NewMemory()
+			case 1:
+				victim.Disk = old
+			case 2:
+				flip(victim, random.Float64())
+			}
+			for _, n := range f.Nodes {
+				n.Start()
+			}
+			f.seal()
+			f.checkLog()
+			f.awaitHealed()
+		})
+	}
+}
+
+func TestNothingIsAcknowledgedByOneNode(t *testing.T) {
+	f := start(t, 3, large)
+	f.write(3)
+	resume := f.Nodes[0].Disk.Stall()
+	defer resume()
+	f.Nodes[1].Disk.Fail(errors.New("bad sector"))
+	position := f.appendNext()
+	ctx, cancel := context.WithTimeout(f.ctx, brief)
+	defer cancel()
+	if f.writer.Wait(ctx, position) == nil || f.writer.Durable() == position {
+		t.Fatal("acknowledged after one sync")
+	}
+	f.must(f.writer.Confirm().Wait(f.ctx)) // Which needs no disk.
+	resume()
+	f.must(f.writer.Wait(f.ctx, position))
+}
+
+func TestNothingIsConfirmedByOneNode(t *testing.T) {
+	f := start(t, 3, large)
+	f.must(f.writer.Confirm().Wait(f.ctx))
+	f.Nodes[0].Freeze()
+	f.Nodes[1].Freeze()
+	confirmation := f.writer.Confirm()
+	ctx, cancel := context.WithTimeout(f.ctx, brief)
+	defer cancel()
+	if confirmation.Wait(ctx) == nil {
+		t.Fatal("confirmed by one node")
+	}
+	f.Nodes[1].Thaw()
+	f.must(confirmation.Wait(f.ctx))
+}
+
+func TestFencedWriterGetsNothing(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		for name, try := range map[string]func(*fixture) error{
+			"append":  func(f *fixture) error { return f.writer.Wait(f.ctx, f.appendNext()) },
+			"confirm": func(f *fixture) error { return f.writer.Confirm().Wait(f.ctx) },
+		} {
+			t.Run(fmt.Sprintf("%s,restart=%v", name, restart), func(t *testing.T) {
+				f := start(t, 3, small)
+				f.write(100)
+				f.wantKind(f.trySeal(), errs.Precondition)
+				f.etcd.down.Store(true) // The writer can learn only from the nodes.
+				f.Nodes[2].Freeze()     // And one of them may not hear of the fence.
+				f.seal()
+				f.Nodes[2].Thaw()
+				if restart {
+					for _, n := range f.Nodes {
+						n.Crash(nil)
+						n.Start()
+					}
+					time.AfterFunc(brief, func() { f.etcd.down.Store(false) })
+				}
+				f.wantKind(try(f), errs.Fenced)
+				<-f.writer.Done()
+				if f.writer.Durable() != 100 {
+					t.Fatal("a record became durable after the seal")
+				}
+				f.checkLog()
+			})
+		}
+	}
+}
+
+func TestRecoverersAgree(t *testing.T) {
+	f := start(t, 3, large)
+	defer f.load()()
+	f.must(f.writer.Wait(f.ctx, 50))
+	f.declareDead()
+	var recoverers sync.WaitGroup
+	seen := make([][]wal.Segment, 4)
+	for i := range seen {
+		recoverers.Go(func() {
+			f.eventually(f.trySeal)
+			seen[i] = f.segments()
+		})
+	}
+	recoverers.Wait()
+	for _, segments := range seen {
+		if !slices.Equal(segments, f.segments()) {
+			t.Fatalf("one saw %v, and later there is %v", segments, f.segments())
+		}
+	}
+	<-f.writer.Done()
+	f.checkLog()
+}
+
+func TestOneBadNodeBlocksNothing(t *testing.T) {
+	for i := range 3 {
+		for name, fault := range map[string]func(*fixture){
+			"frozen":  func(f *fixture) { f.Nodes[i].Freeze() },
+			"dead":    func(f *fixture) { f.Nodes[i].Kill() },
+			"hanging": func(f *fixture) { f.Cleanup(f.Nodes[i].Disk.Stall()) },
+			"failing": func(f *fixture) { f.Nodes[i].Disk.Fail(errors.New("bad sector")) },
+		} {
+			t.Run(fmt.Sprint(name, i), func(t *testing.T) {
+				f := start(t, 3, small)
+				f.write(50)
+				fault(f)
+				f.write(100)
+				f.must(f.writer.Confirm().Wait(f.ctx))
+				f.seal()
+				f.checkLog()
+			})
+		}
+	}
+}
+
+func TestWriterReturnsToThreeCopies(t *testing.T) {
+	f := start(t, 3, large)
+	f.write(10)
+	f.Nodes[0].Disk.Fail(errors.New("bad sector"))
+	f.write(10)
+	f.Nodes[0].Disk.Fail(nil)
+	f.eventually(func() error {
+		f.write(1)
+		if segments := f.segments(); len(segments) == 1 {
+			return errors.New("no roll yet")
+		}
+		return nil
+	})
+	f.write(10)
+	f.awaitHealed()
+	f.seal()
+	f.awaitHealed()
+	f.Nodes[0].Crash(nil) // What the failed sync left in memory must not have counted.
+	f.Nodes[0].Start()
+	f.Nodes[1].Kill()
+	f.Nodes[2].Kill()
+	f.checkLog()
+}
+
+func TestRestartedNodeIsNoWitness(t *testing.T) {
+	f := start(t, 3, large)
+	f.write(10)
+	f.settle()
+	old := f.Nodes[0].Disk.Clone()
+	f.Nodes[1].Freeze()
+	f.write(10) // On nodes 0 and 2 only.
+	f.writer.Close()
+	f.Nodes[1].Crash(nil)
+	f.Nodes[0].Kill()
+	f.Nodes[2].Kill()
+	f.Nodes[0].Disk = old
+	f.Nodes[0].Start()
+	f.Nodes[1].Start()
+	f.declareDead()
+	f.wantKind(f.trySeal(), errs.Unreachable)
+	f.Nodes[2].Start()
+	f.seal()
+	f.checkLog()
+}
+
+func TestNodeThatWasLeftOutIsNotWaitedFor(t *testing.T) {
+	f := start(t, 3, small)
+	f.Nodes[0].Kill()
+	f.write(200)
+	f.writer.Close()
+	for _, n := range f.Nodes[1:] {
+		n.Crash(nil)
+		n.Start()
+	}
+	f.seal()
+	f.checkLog()
+}
+
+func TestDamageInDifferentPlacesIsMerged(t *testing.T) {
+	f := start(t, 3, large)
+	f.write(100)
+	f.settle()
+	for i, n := range f.Nodes {
+		flip(n, float64(i)/2)
+	}
+	f.seal()
+	flip(f.Nodes[0], 0.3)
+	f.checkLog()
+	f.awaitHealed()
+}
+
+func TestDamageToEveryCopyIsNotAnEnd(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart=", restart), func(t *testing.T) {
+			f := start(t, 3, large)
+			f.write(100)
+			f.settle()
+			f.writer.Close()
+			for _, n := range f.Nodes {
+				if flip(n, 0.5); restart {
+					n.Kill()
+					n.Start()
+				}
+			}
+			f.declareDead()
+			f.wantKind(f.trySeal(), errs.Corrupt)
+			flip(f.Nodes[1], 0.5)
+			f.seal()
+			f.checkLog()
+		})
+	}
+}
+
+func TestTwoWipedDisksAreNotAnEmptyLog(t *testing.T) {
+	f := start(t, 3, large)
+	f.Nodes[2].Freeze()
+	f.write(10)
+	f.writer.Close()
+	for i, n := range f.Nodes {
+		if n.Crash(nil); i < 2 {
+			n.Disk = disk.NewMemory()
+		}
+		n.Start()
+	}
+	f.declareDead()
+	f.wantKind(f.trySeal(), errs.Corrupt)
+}
+
+func TestReadErrorIsNotAnEnd(t *testing.T) {
+	f := start(t, 3, large)
+	f.write(100)
+	f.seal()
+	read := func() error {
+		return wal.Read(f.ctx, f.Client(), f.segments()[0], func(ids.Position, []byte) error { return nil })
+	}
+	for _, n := range f.Nodes {
+		n.Disk.Damage(func(_ string, data []byte) []byte { return data[:min(len(data), 1000)] })
+	}
+	f.wantKind(read(), errs.Corrupt)
+	f.Nodes[0].Kill()
+	f.wantKind(read(), errs.Unreachable)
+}
+
+func TestEtcdOutage(t *testing.T) {
+	f := start(t, 3, small)
+	f.etcd.down.Store(true)
+	f.write(100) // The full segment goes on.
+
+	f.etcd.mute.Store(true)
+	f.etcd.down.Store(false)
+	f.eventually(func() error {
+		if len(f.segments()) == 1 {
+			return errors.New("no roll yet")
+		}
+		return nil
+	})
+	// The roll has landed, but the writer cannot know.
+	position, confirmation := f.appendNext(), f.writer.Confirm()
+	ctx, cancel := context.WithTimeout(f.ctx, brief)
+	defer cancel()
+	if f.writer.Wait(ctx, position) == nil || confirmation.Wait(ctx) == nil {
+		t.Fatal("the old segment was used after the roll was sent")
+	}
+	f.etcd.mute.Store(false)
+	f.must(confirmation.Wait(f.ctx))
+	f.write(100)
+	f.seal()
+	f.checkLog()
+}
+
+func TestLargeRecord(t *testing.T) {
+	f := start(t, 3, small)
+	big := bytes.Repeat(payload(20), 20_000)
+	f.must(f.writer.Wait(f.ctx, f.writer.Append(big[:5], nil, big[5:])))
+	f.seal()
+	f.must(wal.Read(f.ctx, f.Client(), f.segments()[0], func(_ ids.Position, record []byte) error {
+		if big = bytes.TrimPrefix(big, record); len(big) > 0 {
+			return errors.New("it came back changed")
+		}
+		return nil
+	}))
+	if len(big) > 0 {
+		t.Fatal("it did not come back")
+	}
+}
+
+func TestTrimSweepAndForget(t *testing.T) {
+	f := start(t, 4, small)
+	stop := f.load()
+	for f.writer.Durable() < 1000 { // Sweeps race with rolls.
+		f.must(f.keeper.SweepSegments(f.ctx))
+	}
+	stop()
+	before := f.writer.BytesAfter(0)
+	f.must(f.writer.Trim(f.ctx, 500))
+	if first := f.segments()[0]; first.First == 1 || first.First > 501 || f.writer.BytesAfter(500) >= before {
+		t.Fatalf("after trimming through 500, the log begins at %d", first.First)
+	}
+	f.seal()
+	f.wantKind(f.writer.Trim(f.ctx, 1000), errs.Fenced)
+	f.must(f.keeper.SweepSegments(f.ctx))
+	f.checkLog()
+
+	f.writer.Close()
+	f.must(wal.Forget(f.ctx, f.Registry, f.log.Writer))
+	f.must(f.Registry.Advance(f.ctx, f.log.Writer, registry.Dead, registry.Forgotten))
+	f.eventually(func() (err error) {
+		f.must(f.keeper.SweepSegments(f.ctx))
+		for _, n := range f.Nodes {
+			entries, _ := n.Disk.Mount().List()
+			if slices.ContainsFunc(entries, func(e disk.Entry) bool { return strings.Contains(e.Name, ".log") }) {
+				err = fmt.Errorf("%s still has %v", n.Name, entries)
+			}
+		}
+		return err
+	})
+}

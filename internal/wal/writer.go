@@ -1,0 +1,228 @@
+// Package wal is a table server's log: a chain of segments, each on three storage
+// nodes. It writes the log, seals it once its writer is dead, and reads it back.
+// The format is in docs/formats/log.md.
+package wal
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/stored"
+)
+
+// defaultSegmentBytes keeps rolls, which hold up writes for one etcd transaction,
+// rare, and segments small enough to be the units of a recovery.
+const defaultSegmentBytes = 64 << 20
+
+// Segment is the record of one stretch of a log.
+type Segment = registry.Segment
+
+// Config is what a Writer needs.
+type Config struct {
+	Log          ids.Log
+	Files        *files.Client
+	Creator      *files.Creator // That of Log.Writer.
+	Registry     *registry.Registry
+	Pool         *rpc.Pool
+	SegmentBytes int64 // A segment is closed once it is this long. Zero is the default.
+	Logger       *slog.Logger
+}
+
+// Writer appends to a log. It is safe for concurrent use.
+//
+// It never gives up on a record unless it gives up altogether, so positions have
+// no gaps: while too few storage nodes answer, callers simply wait.
+type Writer struct {
+	config  Config
+	ctx     context.Context // Ends, with a cause, when the writer gives up.
+	giveUp  context.CancelCauseFunc
+	running sync.WaitGroup
+	review  signal // Asks the roller to look at the open segment.
+
+	// These change only under mu. Invariant: durable <= last.
+	durable   atomic.Uint64
+	last      atomic.Uint64
+	confirmed atomic.Uint64 // Confirmations up to this one are settled.
+
+	mu      sync.Mutex      // Guards the fields below, and those of chain links. Never held across I/O.
+	pending []stored.Record // Those after durable, in order.
+	// open takes appends. It is nil from before a roll is sent until the roll is
+	// known to have landed: nothing is acknowledged or confirmed meanwhile.
+	open        *link
+	latest      *link         // The same, but the old segment while open is nil.
+	closed      []Segment     // Those not yet trimmed, in order.
+	asked       uint64        // Counts the calls of Confirm.
+	moreDurable chan struct{} // Closed and replaced when durable rises.
+	moreSettled chan struct{} // Closed and replaced when confirmed rises.
+}
+
+// Open begins a log that has never been written. It waits, for as long as ctx lasts,
+// until the first segment is registered. The writer then lives until Close.
+func Open(ctx context.Context, config Config) (*Writer, error) {
+	if config.SegmentBytes <= 0 {
+		config.SegmentBytes = defaultSegmentBytes
+	}
+	w := &Writer{config: config, review: newSignal(), moreDurable: make(chan struct{}), moreSettled: make(chan struct{})}
+	w.ctx, w.giveUp = context.WithCancelCause(context.WithoutCancel(ctx))
+	detach := context.AfterFunc(ctx, func() { w.giveUp(ctx.Err()) })
+	first := w.roll(nil)
+	if !detach() || first == nil {
+		w.Close()
+		return nil, errs.New(errs.KindOf(w.Err()), "opening log %v, which needs the masters and two storage nodes: %w", config.Log, w.Err())
+	}
+	w.running.Go(func() { w.keepRolling(first) })
+	return w, nil
+}
+
+// Append copies the parts into the log as one record, and never blocks. The caller
+// must bound the bytes that are not yet durable.
+func (w *Writer) Append(parts ...[]byte) ids.Position {
+	record := stored.NewRecord(parts...)
+	if size := len(record.Payload()); size > stored.MaxPayloadBytes {
+		w.giveUp(errs.New(errs.Unknown, "a record of %d bytes is too large for log %v", size, w.config.Log))
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	position := ids.Position(w.last.Add(1))
+	if w.ctx.Err() == nil {
+		record.Stamp(w.config.Log, position, w.Durable())
+		w.pending = append(w.pending, record)
+		if w.open != nil {
+			w.open.enqueue(record)
+		}
+	}
+	return position
+}
+
+// Durable returns the position up to which records are synced on two nodes.
+func (w *Writer) Durable() ids.Position { return ids.Position(w.durable.Load()) }
+
+// Last returns the position of the latest Append.
+func (w *Writer) Last() ids.Position { return ids.Position(w.last.Load()) }
+
+// Wait returns once Durable has reached position. After an error the record may or
+// may not be in the log.
+func (w *Writer) Wait(ctx context.Context, position ids.Position) error {
+	return w.await(ctx, &w.durable, uint64(position), &w.moreDurable)
+}
+
+// Confirmation is the question whether the writer has been fenced.
+type Confirmation struct {
+	writer *Writer
+	number uint64
+}
+
+// Confirm asks the question, and does not wait for the answer.
+func (w *Writer) Confirm() Confirmation {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.asked++
+	if w.open != nil {
+		w.open.ping()
+	}
+	return Confirmation{w, w.asked}
+}
+
+// Wait returns nil once two nodes of the open segment have said "not fenced" to a
+// message that was sent after Confirm was called. The log had then not been sealed
+// at the time of that call, so its tablets had no other owner.
+func (c Confirmation) Wait(ctx context.Context) error {
+	return c.writer.await(ctx, &c.writer.confirmed, c.number, &c.writer.moreSettled)
+}
+
+// await waits for a counter, whose rise closes the channel that is then in risen.
+func (w *Writer) await(ctx context.Context, counter *atomic.Uint64, goal uint64, risen *chan struct{}) error {
+	for counter.Load() < goal && w.ctx.Err() == nil {
+		w.mu.Lock()
+		next := *risen
+		w.mu.Unlock()
+		if counter.Load() >= goal {
+			break
+		}
+		select {
+		case <-next:
+		case <-w.ctx.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return w.Err()
+}
+
+// acknowledge makes durable the pending records that two copies have synced.
+func (w *Writer) acknowledge() {
+	open := w.open
+	synced, count := open.quorum(func(r *replica) int64 { return r.synced }), 0
+	for count < len(w.pending) && open.durableBytes+int64(len(w.pending[count])) <= synced {
+		open.durableBytes += int64(len(w.pending[count]))
+		count++
+	}
+	if count == 0 {
+		return
+	}
+	w.pending = slices.Delete(w.pending, 0, count)
+	w.durable.Add(uint64(count))
+	close(w.moreDurable)
+	w.moreDurable = make(chan struct{})
+	if open.durableBytes >= w.config.SegmentBytes {
+		w.review.raise()
+	}
+}
+
+// settle answers the confirmations that two copies have echoed.
+func (w *Writer) settle() {
+	if echoed := uint64(w.open.quorum(func(r *replica) int64 { return r.echoed })); echoed > w.confirmed.Load() {
+		w.confirmed.Store(echoed)
+		close(w.moreSettled)
+		w.moreSettled = make(chan struct{})
+	}
+}
+
+// BytesAfter returns the size of the segments that hold records after position.
+func (w *Writer) BytesAfter(position ids.Position) (bytes int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, seg := range slices.Backward(w.closed) {
+		if seg.Last <= position {
+			break
+		}
+		bytes += seg.Bytes
+	}
+	if w.Last() > position {
+		bytes += w.latest.queuedBytes
+	}
+	return bytes
+}
+
+// Done is closed once the writer has given up for good: it was fenced or closed.
+func (w *Writer) Done() <-chan struct{} { return w.ctx.Done() }
+
+// Err says why Done is closed, or is nil. Its kind is never a refusal.
+func (w *Writer) Err() error { return context.Cause(w.ctx) }
+
+// Close stops the writer without waiting for pending records. The log stays open
+// until it is sealed.
+func (w *Writer) Close() {
+	w.giveUp(errs.New(errs.Unknown, "log %v has been closed", w.config.Log))
+	w.running.Wait()
+}
+
+// signal wakes one goroutine. Raising it again before that has no further effect.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
