@@ -47,3 +47,13 @@ func Until(ctx context.Context, try func() error) error {
 		}
 	}
 }
+
+// Steps takes the steps in turn, each Until it succeeds.
+func Steps(ctx context.Context, steps ...func() error) error {
+	for _, step := range steps {
+		if err := Until(ctx, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -8,7 +8,9 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/kv"
 )
@@ -46,6 +48,17 @@ func (r *Registry) ClusterID(ctx context.Context) (string, error) {
 			"the cluster's records have format %d and this program knows only %d: run the version that made them", c.Format, format)
 	}
 	return c.ID, err
+}
+
+// Await returns once the registry answers, or is found to be of another format.
+func (r *Registry) Await(ctx context.Context, log *slog.Logger) error {
+	for retry := new(backoff.Backoff); ; {
+		_, err := r.ClusterID(ctx)
+		if err == nil || errs.KindOf(err).Final() || retry.Wait(ctx) != nil {
+			return err
+		}
+		log.Warn("waiting for the masters", "error", err)
+	}
 }
 
 // nextID returns a number above all that it has returned before, and above 1.

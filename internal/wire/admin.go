@@ -82,7 +82,7 @@ type ServerStatus struct {
 // Load sums up the tablets of one server.
 type Load struct {
 	Tablets     int     `json:"tablets"`
-	WritesPerS  float64 `json:"writes_per_s"` // In rows.
+	WritesPerS  float64 `json:"writes_per_s"` // In cells.
 	ReadsPerS   float64 `json:"reads_per_s"`  // In calls.
 	StoredBytes int64   `json:"stored_bytes"` // In sorted files, of one copy.
 	BufferBytes int64   `json:"buffer_bytes"`

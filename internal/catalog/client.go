@@ -1,0 +1,284 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// Calls from nodes to the owner of a catalog tablet.
+const (
+	// Swap returns an Outcome for each Change.
+	Swap = rpc.Method[[]Change, []Outcome]("catalog.swap")
+	// List reads the row of the tablet that holds a key, and those after it.
+	List = rpc.Method[ListRequest, ListReply]("catalog.list")
+)
+
+const (
+	// callTimeout is how long to wait for an owner that may be frozen.
+	callTimeout = 5 * time.Second
+	// maxSwap bounds the changes in one call.
+	maxSwap = 512
+)
+
+// ListRequest asks for the first rows of the tablets that overlap Range.
+type ListRequest struct {
+	Table ids.Table
+	Range keys.Range
+	Skip  Skip
+}
+
+// Skip describes rows that the caller has no use for: those that have one of
+// these owners and at least this schema version. The zero Skip describes none.
+type Skip struct {
+	Owners []ids.Incarnation // Sorted.
+	Schema uint64
+}
+
+// Has reports whether a row is to be skipped.
+func (s *Skip) Has(h *Head) bool {
+	_, found := slices.BinarySearch(s.Owners, h.Owner.Incarnation)
+	return found && h.Schema >= s.Schema
+}
+
+// ListReply comes from one snapshot, in which the tablets that were looked at,
+// skipped or not, were seen to leave no gap.
+type ListReply struct {
+	Stored [][]byte
+	End    []byte // Of the last tablet looked at.
+}
+
+// Client is a node's way to the catalog.
+type Client struct {
+	registry *registry.Registry
+	roots    *registry.Mirror[registry.Root]
+	pool     *rpc.Pool
+}
+
+// NewClient returns a client that lasts as long as ctx.
+func NewClient(ctx context.Context, reg *registry.Registry, pool *rpc.Pool) (*Client, error) {
+	roots, err := reg.MirrorRoots(ctx)
+	return &Client{reg, roots, pool}, err
+}
+
+// Roots returns where the catalog's own tablets were last heard to be.
+func (c *Client) Roots() []wire.Location {
+	var locations []wire.Location
+	for _, root := range c.roots.All() {
+		locations = append(locations, root.Location)
+	}
+	return locations
+}
+
+// withOwner calls the owner of the catalog tablet that holds key. It does not
+// go on waiting for one that has been replaced.
+func (c *Client) withOwner(ctx context.Context, key []byte, call func(ctx context.Context, addr string) error) error {
+	owner, changed := c.owner(key)
+	if owner.Addr == "" {
+		return errs.New(errs.NotServing, "the catalog has no server yet")
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for now := owner; now == owner; now, changed = c.owner(key) {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return call(ctx, owner.Addr)
+}
+
+func (c *Client) owner(key []byte) (wire.Owner, <-chan struct{}) {
+	roots, changed := c.roots.Get()
+	i, found := slices.BinarySearchFunc(roots, key, func(r registry.Root, key []byte) int {
+		return bytes.Compare(r.Location.Range.Start, key)
+	})
+	if !found {
+		i--
+	}
+	if i < 0 {
+		return wire.Owner{}, changed
+	}
+	return roots[i].Location.Owner, changed
+}
+
+// Commit makes changes, each on its own, and returns their outcomes.
+//
+// A change that gets no answer is sent again until it does. Nothing else can
+// settle it: after a mere read, the first attempt could still land. So Commit
+// fails only if ctx ends, and the caller must then not touch those tablets again.
+func (c *Client) Commit(ctx context.Context, changes []Change) ([]Outcome, error) {
+	outcomes := make([]Outcome, len(changes))
+	var retry backoff.Backoff
+	for {
+		var failure error
+		for _, batch := range c.undecided(changes, outcomes) {
+			if err := c.send(ctx, changes, batch, outcomes); err != nil {
+				failure = err
+			}
+		}
+		if !slices.Contains(outcomes, Undecided) {
+			return outcomes, nil
+		}
+		if err := retry.Wait(ctx); err != nil {
+			return nil, errs.New(errs.Unknown, "a catalog write was left unsettled: %w (last failure: %v)", err, failure)
+		}
+	}
+}
+
+// undecided returns the indexes of the changes to send, in one batch for each call.
+func (c *Client) undecided(changes []Change, outcomes []Outcome) (batches [][]int) {
+	byOwner := map[wire.Owner][]int{}
+	for i, change := range changes {
+		switch {
+		case outcomes[i] != Undecided:
+		case change.Table == ids.Catalog:
+			batches = append(batches, []int{i})
+		default:
+			owner, _ := c.owner(change.Edits[0].Key)
+			byOwner[owner] = append(byOwner[owner], i)
+		}
+	}
+	for _, indexes := range byOwner {
+		batches = slices.AppendSeq(batches, slices.Chunk(indexes, maxSwap))
+	}
+	return batches
+}
+
+func (c *Client) send(ctx context.Context, changes []Change, batch []int, outcomes []Outcome) (err error) {
+	first := &changes[batch[0]]
+	if first.Table == ids.Catalog {
+		outcomes[batch[0]], err = c.swapRoots(ctx, first)
+		return err
+	}
+	request := make([]Change, len(batch))
+	for i, index := range batch {
+		request[i] = changes[index]
+	}
+	return c.withOwner(ctx, first.Edits[0].Key, func(ctx context.Context, addr string) error {
+		reply, err := Swap.Call(ctx, c.pool, addr, &request)
+		if err == nil && len(*reply) == len(batch) {
+			for i, index := range batch {
+				outcomes[index] = (*reply)[i]
+			}
+		}
+		return err
+	})
+}
+
+// swapRoots makes a change to the catalog's own tablets.
+func (c *Client) swapRoots(ctx context.Context, change *Change) (Outcome, error) {
+	roots := make([]registry.Root, len(change.Edits))
+	stored := make([][]byte, len(roots))
+	all, err := c.registry.Roots(ctx)
+	if err != nil {
+		return Undecided, err
+	}
+	for i, edit := range change.Edits {
+		if at := slices.IndexFunc(all, func(r registry.Root) bool { return bytes.Equal(r.Key(), edit.Key) }); at >= 0 {
+			roots[i], stored[i] = all[at], all[at].Stored
+		}
+		head, err := Decode[Head](edit.Stored) // Roots are never merged, so never deleted.
+		if err != nil {
+			return Undecided, err
+		}
+		roots[i].Location, roots[i].Stored = head.Location, edit.Stored
+	}
+	outcome, write, err := change.Judge(stored)
+	if write {
+		if written, err := c.registry.PutRoots(ctx, roots); !written {
+			return Undecided, err
+		}
+	}
+	return outcome, err
+}
+
+// Scan yields, in key order, the rows of the tablets that overlap r.
+//
+// It is no snapshot, and rows can overlap if tablets merge meanwhile. But it
+// leaves no gap: for every key of r, a row that held the key at some moment
+// during the scan is yielded or skipped, or else the scan ends with an error.
+// That error is errs.NotFound if the table has no rows.
+func (c *Client) Scan(ctx context.Context, table ids.Table, r keys.Range, skip Skip) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		for rest := r; ; {
+			page, err := c.list(ctx, &ListRequest{Table: table, Range: rest, Skip: skip})
+			if err != nil {
+				yield(Row{}, fmt.Errorf("reading the catalog: %w", err))
+				return
+			}
+			for _, stored := range page.Stored {
+				if row, err := Decode[Row](stored); !yield(row, err) || err != nil {
+					return
+				}
+			}
+			if keys.CompareEnds(page.End, r.End) >= 0 {
+				return
+			}
+			rest.Start = page.End
+		}
+	}
+}
+
+// Rows is Scan into a slice.
+func (c *Client) Rows(ctx context.Context, table ids.Table, r keys.Range, skip Skip) (rows []Row, _ error) {
+	for row, err := range c.Scan(ctx, table, r, skip) {
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, row)
+	}
+	return rows, nil
+}
+
+// list tries until the catalog's owner has answered or ctx ends.
+func (c *Client) list(ctx context.Context, request *ListRequest) (page *ListReply, err error) {
+	if request.Table == ids.Catalog {
+		return c.listRoots(ctx, request)
+	}
+	for retry := new(backoff.Backoff); ; {
+		err = c.withOwner(ctx, wire.CatalogKey(request.Table, request.Range.Start), func(ctx context.Context, addr string) (err error) {
+			page, err = List.Call(ctx, c.pool, addr, request)
+			return err
+		})
+		if err == nil || errs.KindOf(err).Final() || retry.Wait(ctx) != nil {
+			return page, err
+		}
+	}
+}
+
+func (c *Client) listRoots(ctx context.Context, request *ListRequest) (*ListReply, error) {
+	roots, err := c.registry.Roots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(roots) == 0 {
+		return nil, errs.New(errs.NotFound, "the catalog has not been made yet")
+	}
+	page := new(ListReply)
+	for _, root := range roots {
+		head, err := Decode[Head](root.Stored)
+		if err != nil {
+			return nil, err
+		}
+		if head.Range.Overlaps(request.Range) && !request.Skip.Has(&head) {
+			page.Stored = append(page.Stored, root.Stored)
+		}
+	}
+	return page, nil
+}

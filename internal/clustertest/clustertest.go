@@ -1,0 +1,174 @@
+// Package clustertest runs a whole cluster inside a test: the real masters,
+// servers and storage nodes, on loopback, with etcd and the disks in memory.
+package clustertest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/kv/memkv"
+	"github.com/terntables/tern/internal/master"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/server"
+	"github.com/terntables/tern/internal/store/storetest"
+)
+
+// Options describes a cluster. Zero values mean one master, three servers and
+// three storage nodes, with the usual settings.
+type Options struct {
+	Masters, Servers, Stores int
+
+	BufferBytes, LogBytes int64
+	CollectEvery          time.Duration
+}
+
+// Cluster is stopped when its test ends. Its methods are for one goroutine at a time.
+type Cluster struct {
+	Registry *registry.Registry
+	Stores   *storetest.Cluster
+	Masters  []*Node
+	Servers  []*Node
+
+	t       testing.TB
+	options Options
+}
+
+// Node is a master or a server.
+type Node struct {
+	Name, Addr string
+
+	stop, abort func()
+	ended       chan struct{}
+}
+
+// Start returns once every node is running.
+func Start(t testing.TB, o Options) *Cluster {
+	c := &Cluster{Registry: registry.New(memkv.New()), t: t, options: o}
+	c.Stores = storetest.Start(t, c.Registry, rpc.TCP{}, cmp.Or(o.Stores, 3))
+	t.Cleanup(func() {
+		for _, n := range slices.Concat(c.Masters, c.Servers) {
+			n.Kill()
+		}
+	})
+	for range cmp.Or(o.Masters, 1) {
+		c.StartMaster()
+	}
+	for range cmp.Or(o.Servers, 3) {
+		c.StartServer()
+	}
+	return c
+}
+
+// Seeds returns the addresses of the masters.
+func (c *Cluster) Seeds() (addrs []string) {
+	for _, n := range c.Masters {
+		addrs = append(addrs, n.Addr)
+	}
+	return addrs
+}
+
+// StartMaster adds a master.
+func (c *Cluster) StartMaster() *Node {
+	n := c.start(fmt.Sprintf("master-%d", len(c.Masters)+1), func(ctx context.Context, p parts) error {
+		return master.Run(ctx, master.Config{
+			Name: p.name, Addr: p.listener.Addr().String(), Listener: p.listener, Registry: c.Registry, Pool: p.pool,
+			CollectEvery: c.options.CollectEvery, Log: p.log, Ready: p.ready,
+		})
+	})
+	n.abort = n.stop // A master has nothing to hand over.
+	c.Masters = append(c.Masters, n)
+	return n
+}
+
+// StartServer adds a server.
+func (c *Cluster) StartServer() *Node {
+	n := c.start(fmt.Sprintf("server-%d", len(c.Servers)+1), func(ctx context.Context, p parts) error {
+		return server.Run(ctx, server.Config{
+			Name: p.name, Addr: p.listener.Addr().String(), Listener: p.listener, Registry: c.Registry, Pool: p.pool,
+			BufferBytes: c.options.BufferBytes, LogBytes: c.options.LogBytes, CacheBytes: 64 << 20,
+			Abort: p.abort, Log: p.log, Ready: p.ready,
+		})
+	})
+	c.Servers = append(c.Servers, n)
+	return n
+}
+
+// KillServer crashes a server.
+func (c *Cluster) KillServer(i int) { c.Servers[i].Kill() }
+
+// Kill ends the node as a crash would. It does nothing to one that has ended.
+func (n *Node) Kill() { n.abort(); <-n.ended }
+
+// Stop ends the node as SIGTERM would.
+func (n *Node) Stop() { n.stop(); <-n.ended }
+
+// parts is what every node is given.
+type parts struct {
+	name     string
+	listener net.Listener
+	pool     *rpc.Pool
+	log      *slog.Logger
+	abort    <-chan struct{}
+	ready    func()
+}
+
+func (c *Cluster) start(name string, run func(context.Context, parts) error) *Node {
+	listener, err := rpc.TCP{}.Listen("127.0.0.1:0")
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	abort, ready := make(chan struct{}), make(chan struct{})
+	n := &Node{
+		Name: name, Addr: listener.Addr().String(),
+		stop: stop, abort: sync.OnceFunc(func() { close(abort) }), ended: make(chan struct{}),
+	}
+	out := &output{t: c.t}
+	p := parts{
+		name: name, listener: listener, pool: rpc.NewPool(rpc.TCP{}), abort: abort, ready: func() { close(ready) },
+		log: slog.New(slog.NewTextHandler(out, nil)).With("node", name),
+	}
+	go func() {
+		defer close(n.ended)
+		defer out.close()
+		defer p.pool.Close()
+		if err := run(ctx, p); err != nil {
+			c.t.Errorf("%s: %v", name, err)
+		}
+	}()
+	select {
+	case <-ready:
+	case <-n.ended:
+		c.t.FailNow()
+	}
+	return n
+}
+
+// output is a node's log. A test may not be written to once it has ended.
+type output struct {
+	mu sync.Mutex
+	t  testing.TB
+}
+
+func (o *output) Write(line []byte) (int, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.t == nil {
+		return len(line), nil
+	}
+	return o.t.Output().Write(line)
+}
+
+func (o *output) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.t = nil
+}

@@ -1,0 +1,96 @@
+// Package control is the protocol by which the leading master directs table
+// servers. Every call is safe to repeat, to delay, and to get from a master that
+// no longer leads, because it names the very state that it is meant for.
+package control
+
+import (
+	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/replay"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// The calls. A server that is not the incarnation named says errs.NotServing.
+const (
+	// Poll asks how a server is doing.
+	Poll = rpc.Method[For[PollRequest], Report]("control.poll")
+	// Open gives tablets to a server, and returns once it serves them. It passes
+	// over those whose rows have changed.
+	Open = rpc.Method[For[OpenRequest], rpc.None]("control.open")
+	// Do has a server act on some of its tablets.
+	Do = rpc.Method[For[Order], OrderReply]("control.do")
+	// Discard makes a server forget a table whose catalog rows are gone.
+	Discard = rpc.Method[For[ids.Table], rpc.None]("control.discard")
+	// Writing asks which of a server's files may be on their way into the catalog.
+	Writing = rpc.Method[For[rpc.None], WritingReply]("control.writing")
+	// InUse asks which of some files a server may still read.
+	InUse = rpc.Method[For[[]ids.File], []ids.File]("control.in-use")
+)
+
+// For addresses a request to one incarnation.
+type For[Request any] struct {
+	Incarnation ids.Incarnation
+	Request     Request
+}
+
+// PollRequest is what the master tells every server.
+type PollRequest struct{}
+
+// Report has a size that does not depend on the number of tablets.
+type Report struct {
+	Load    wire.Load
+	Clock   int64    // The server's wall clock, in microseconds.
+	Leaving bool     // It wants to be relieved of its tablets, and takes no more.
+	Notes   []string // What a person should know.
+}
+
+// OpenRequest holds rows that the master saw to have no owner, or a sealed one.
+type OpenRequest struct {
+	Tables []schema.Table // The definitions for Rows.
+	Rows   []catalog.Row
+	// Plan is nil if there is nothing to replay. Otherwise all of Rows point to
+	// the plan's log, and are its bequests to Heir.
+	Plan *replay.Plan
+	Heir int
+}
+
+// Verb is what an Order asks for.
+type Verb uint8
+
+// The verbs.
+const (
+	Probe    Verb = iota // Nothing: the reply says which tablets are served.
+	Flush                // Write the buffers to files.
+	Compact              // Flush, and merge all files into one.
+	Alter                // Go over to the families of Order.Table.
+	DropRows             // Delete Order.Range.
+	Release              // Flush, stop serving, and leave the row with no owner.
+	Split                // Cut one tablet at Order.Keys.
+	Merge                // Join two adjacent tablets.
+)
+
+// Order applies to a tablet only if the server has it with just that range and
+// epoch. DropRows raises the epoch, so that a late copy of it deletes nothing.
+type Order struct {
+	Verb    Verb
+	Tablets []wire.Location // Of one table, in key order.
+	Table   schema.Table    `cbor:",omitzero"`
+	Range   keys.Range
+	Keys    [][]byte
+}
+
+// OrderReply lists the tablets for which the order was carried out, by index.
+type OrderReply struct {
+	Done  []int
+	Error *errs.Error // Why some were not, if it is known.
+}
+
+// WritingReply covers the files numbered Open, and all from Next on.
+type WritingReply struct {
+	Next uint64
+	Open []uint64
+}

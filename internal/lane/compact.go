@@ -1,0 +1,230 @@
+package lane
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/compaction"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/wire"
+)
+
+const (
+	// Small merges are done together, into one file, up to this much input.
+	mergeBytes   = 16 << 20
+	mergeTablets = 256
+	// replanEvery is how often tablets that have not changed are looked at, since
+	// cells expire all the same.
+	replanEvery = 10 * time.Second
+)
+
+// merging is what the lane knows of a tablet's need for compaction.
+type merging struct {
+	running atomic.Bool // Whoever sets it may compact the tablet.
+	stale   atomic.Bool // The contents have changed since need was found.
+	need    atomic.Pointer[need]
+}
+
+type need struct {
+	depth int
+	score float64 // Zero if there is nothing to do.
+	bytes int64   // To be read.
+}
+
+// currentNeed plans afresh if the contents have changed.
+func (h *held) currentNeed() *need {
+	n := h.merging.need.Load()
+	if h.merging.stale.Swap(false) || n == nil {
+		contents := h.data.Contents()
+		n = &need{depth: compaction.Depth(contents)}
+		if !h.replaying {
+			horizon := h.data.Horizon()
+			if _, expired := contents.WithoutExpired(horizon); expired {
+				n.score, n.bytes = 1, 1
+			} else if plan, ok := compaction.Pick(contents, horizon); ok {
+				n.score, n.bytes = plan.Score, max(1, tablet.Contents{Slices: contents.Slices[plan.From:plan.To]}.Bytes())
+			}
+		}
+		h.merging.need.Store(n)
+	}
+	return n
+}
+
+func (l *Lane) compactInBackground() {
+	var running sync.WaitGroup
+	defer running.Wait()
+	slots := make(chan struct{}, l.Workers)
+	replan := time.NewTicker(replanEvery)
+	defer replan.Stop()
+	for {
+		select {
+		case <-l.compactDue:
+		case <-replan.C:
+			for h := range l.all() {
+				h.merging.stale.Store(true)
+			}
+		case <-l.ctx.Done():
+			return
+		}
+		for len(slots) < cap(slots) {
+			batch := l.reserveNeediest()
+			if len(batch) == 0 {
+				break
+			}
+			slots <- struct{}{}
+			running.Go(func() {
+				err := l.compact(batch, false)
+				if l.note("compacting", err); err != nil {
+					_ = backoff.Sleep(l.ctx, failurePause)
+				}
+				<-slots
+				l.compactDue.Raise()
+			})
+		}
+	}
+}
+
+// reserveNeediest picks the tablets for one round of compaction.
+func (l *Lane) reserveNeediest() (batch []*held) {
+	type candidate struct {
+		*held
+		*need
+	}
+	var candidates []candidate
+	for h := range l.all() {
+		if n := h.currentNeed(); n.bytes > 0 && !h.merging.running.Load() {
+			candidates = append(candidates, candidate{h, n})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
+	var bytes int64
+	for _, c := range candidates {
+		fits := len(batch) == 0 || bytes+c.bytes <= mergeBytes && len(batch) < mergeTablets
+		if fits && c.merging.running.CompareAndSwap(false, true) {
+			batch, bytes = append(batch, c.held), bytes+c.bytes
+		}
+	}
+	return batch
+}
+
+// Compact flushes the tablets and merges each one's slices into one.
+func (l *Lane) Compact(ctx context.Context, tablets []wire.Location) (done []int, _ error) {
+	flushed, err := l.Flush(ctx, tablets)
+	if err != nil {
+		return nil, err
+	}
+	var found []*held
+	for _, i := range flushed {
+		if h := l.find(&tablets[i]); h != nil {
+			found = append(found, h)
+		}
+	}
+	for len(found) > 0 {
+		var batch []*held
+		for bytes := int64(0); len(found) > 0 && bytes < mergeBytes && len(batch) < mergeTablets; found = found[1:] {
+			for retry := new(backoff.Backoff); !found[0].merging.running.CompareAndSwap(false, true); {
+				if err := retry.Wait(ctx); err != nil {
+					unreserve(batch)
+					return nil, err
+				}
+			}
+			batch, bytes = append(batch, found[0]), bytes+found[0].row.Load().Bytes
+		}
+		if err := l.compact(batch, true); err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(flushed, func(i int) bool { return l.find(&tablets[i]) == nil }), nil
+}
+
+func unreserve(batch []*held) {
+	for _, h := range batch {
+		h.merging.stale.Store(true)
+		h.merging.running.Store(false)
+	}
+}
+
+// merged is a compaction that has yet to be committed.
+type merged struct {
+	table ids.Table
+	keys  keys.Range
+	tablet.Compacted
+}
+
+// compact merges what the reserved tablets need merged, or else all that they
+// have. It holds no change lock while it works, so they may flush, split or leave.
+func (l *Lane) compact(batch []*held, everything bool) error {
+	defer unreserve(batch)
+	var out output
+	defer out.release()
+	results := make([]merged, len(batch))
+	for i, h := range batch {
+		done, err := l.merge(h, everything, &out)
+		if err != nil {
+			return err
+		}
+		results[i] = merged{h.table, h.keys, done}
+	}
+	if err := out.finish(); err != nil {
+		return err
+	}
+
+	heirs := lockCurrent(func() (found []*held) {
+		for _, m := range results {
+			found = append(found, l.tablets(m.table).overlapping(m.keys)...)
+		}
+		return slices.DeleteFunc(found, func(h *held) bool { return h.replaying })
+	})
+	defer unlock(heirs)
+	var revisions []revision
+	for _, h := range heirs {
+		if r := h.revise(); r.takeMerged(results) {
+			revisions = append(revisions, r)
+		}
+	}
+	return l.publish(revisions)
+}
+
+func (l *Lane) merge(h *held, everything bool, out *output) (tablet.Compacted, error) {
+	view := h.data.View(l.Log.Durable())
+	if view == nil {
+		return tablet.Compacted{}, nil
+	}
+	defer view.Close()
+	contents, horizon := view.Contents(), h.data.Horizon()
+	plan, ok := compaction.Plan{To: len(contents.Slices)}, len(contents.Slices) > 0
+	if !everything {
+		_, expired := contents.WithoutExpired(horizon)
+		plan, ok = compaction.Pick(contents, horizon)
+		ok = ok && !expired // What can be dropped unread goes first.
+	}
+	if !ok {
+		return tablet.Compacted{}, nil
+	}
+	if err := out.create(l); err != nil {
+		return tablet.Compacted{}, err
+	}
+	return view.Compact(l.ctx, plan.From, plan.To, out.file)
+}
+
+// takeMerged reports whether it has changed anything.
+func (r *revision) takeMerged(results []merged) (changed bool) {
+	for _, m := range results {
+		if len(m.Inputs) > 0 && m.table == r.table && m.keys.Overlaps(r.keys) {
+			if contents, ok := r.next.Contents.WithCompacted(r.keys, m.Compacted); ok {
+				r.next.Contents, changed = contents, true
+			}
+		}
+	}
+	if contents, ok := r.next.Contents.WithoutExpired(r.data.Horizon()); ok {
+		r.next.Contents, changed = contents, true
+	}
+	return changed
+}

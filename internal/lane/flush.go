@@ -1,0 +1,277 @@
+package lane
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/ids"
+)
+
+const (
+	// One flush takes tablets until it has this much, or this many. They share a
+	// file and a catalog write, which is what makes small tablets affordable.
+	flushBytes   = 32 << 20
+	flushTablets = 512
+	// idleFlush is how long a tablet goes unwritten before it is flushed, so that
+	// compaction learns of its deletes.
+	idleFlush = time.Minute
+	// flushCheck is how often the reasons to flush other than memory are looked at.
+	flushCheck = 200 * time.Millisecond
+	// failurePause keeps background work that fails from spinning.
+	failurePause = 250 * time.Millisecond
+)
+
+// flushAbove leaves writers room for the time that a flush takes.
+func (l *Lane) flushAbove() int64 { return l.BufferBytes * 3 / 4 }
+
+func (l *Lane) hasRoom() bool { return l.Env.BufferBytes() <= l.BufferBytes }
+
+func (l *Lane) awaitRoom(ctx context.Context) error {
+	for !l.hasRoom() {
+		made := l.roomMade.Next()
+		if l.hasRoom() {
+			break
+		}
+		l.flushDue.Raise()
+		select {
+		case <-made:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func buffered(batch []*held) (total int64) {
+	for _, h := range batch {
+		bytes, _ := h.data.Buffered()
+		total += bytes
+	}
+	return total
+}
+
+// flushSize measures a batch of tablets against what one flush should take.
+type flushSize struct {
+	bytes   int64
+	tablets int
+}
+
+func (s *flushSize) add(h *held) { s.bytes, s.tablets = s.bytes+buffered([]*held{h}), s.tablets+1 }
+func (s *flushSize) full() bool  { return s.bytes >= flushBytes || s.tablets >= flushTablets }
+
+// inBatches calls f with a flush's worth of the tablets at a time, several at once.
+func (l *Lane) inBatches(all []*held, f func([]*held) error) error {
+	var group errgroup.Group
+	group.SetLimit(2 * l.Workers)
+	for len(all) > 0 {
+		var size flushSize
+		for size.tablets < len(all) && !size.full() {
+			size.add(all[size.tablets])
+		}
+		batch := all[:size.tablets]
+		all = all[size.tablets:]
+		group.Go(func() error { return f(batch) })
+	}
+	return group.Wait()
+}
+
+// flush writes the buffers of locked tablets to one file, and commits that to
+// their rows together with an edit, if there is one. If it fails, the buffers
+// stay for the next flush.
+func (l *Lane) flush(batch []*held, edit func(*revision)) error {
+	l.flushes.Add(1)
+	defer l.flushes.Add(-1)
+	var out output
+	defer out.release()
+	var revisions []revision
+	var newest ids.Position
+	for _, h := range batch {
+		if h.gone {
+			continue
+		}
+		frozen := h.data.Freeze()
+		r := h.revise() // After freezing, so that its clock covers what is frozen.
+		if r.flushed = frozen; frozen != nil {
+			if err := l.writeFrozen(&r, &out); err != nil {
+				return err
+			}
+			if !h.replaying {
+				newest = max(newest, frozen.Last())
+			}
+		}
+		if frozen != nil || edit != nil {
+			revisions = append(revisions, r)
+		}
+	}
+	if err := out.finish(); err != nil {
+		return err
+	}
+	// A file may hold only what the log does, or readers would see it too soon.
+	if err := l.Log.Wait(l.ctx, newest); err != nil {
+		return err
+	}
+	for i := 0; edit != nil && i < len(revisions); i++ {
+		edit(&revisions[i])
+	}
+	return l.publish(revisions)
+}
+
+func (l *Lane) writeFrozen(r *revision, out *output) error {
+	if err := out.create(l); err != nil {
+		return err
+	}
+	slice, wrote, err := r.flushed.Write(l.ctx, out.file)
+	if wrote {
+		r.next.Contents = r.next.Contents.WithFlushed(slice)
+	}
+	r.next.Replay.After = max(r.next.Replay.After, r.flushed.Last())
+	return err
+}
+
+// flushUntilDone fails only when the lane ends.
+func (l *Lane) flushUntilDone(batch []*held, edit func(*revision)) error {
+	return backoff.Until(l.ctx, func() error {
+		err := l.flush(batch, edit)
+		l.note("flushing", err)
+		return err
+	})
+}
+
+// output is a file that is made when it is first needed.
+type output struct{ file *files.Writer }
+
+func (o *output) create(l *Lane) (err error) {
+	if o.file == nil {
+		o.file, err = l.Creator.Create(l.ctx)
+	}
+	return err
+}
+
+func (o *output) finish() error {
+	if o.file == nil || o.file.Size() == 0 {
+		return nil
+	}
+	return o.file.Finish()
+}
+
+// release tells the collector that the file is in the catalog, or never will be.
+func (o *output) release() {
+	if o.file != nil {
+		o.file.Release()
+	}
+}
+
+func (l *Lane) flushInBackground() {
+	var running sync.WaitGroup
+	defer running.Wait()
+	type result struct{ bytes int64 }
+	finished := make(chan result, l.Workers)
+	var workers int
+	var leaving int64 // The bytes that the running flushes will free.
+	check := time.NewTicker(flushCheck)
+	defer check.Stop()
+	for {
+		select {
+		case <-l.flushDue:
+			if l.Env.BufferBytes()-leaving <= l.flushAbove() {
+				continue
+			}
+		case <-check.C:
+		case r := <-finished:
+			workers, leaving = workers-1, leaving-r.bytes
+		case <-l.ctx.Done():
+			return
+		}
+		for workers < l.Workers {
+			batch := l.lockDueForFlush(l.Env.BufferBytes()-leaving > l.flushAbove())
+			if len(batch) == 0 {
+				break
+			}
+			bytes := buffered(batch)
+			workers, leaving = workers+1, leaving+bytes
+			running.Go(func() {
+				err := l.flush(batch, nil)
+				unlock(batch)
+				if l.note("flushing", err); err != nil {
+					_ = backoff.Sleep(l.ctx, failurePause)
+				}
+				finished <- result{bytes}
+			})
+		}
+	}
+}
+
+// lockDueForFlush picks the tablets for one flush: those that hold back the
+// oldest part of a log that is too long, or that have gone idle; and if memory
+// is short the fullest, whose files will be the largest.
+func (l *Lane) lockDueForFlush(shortOfMemory bool) (batch []*held) {
+	type candidate struct {
+		*held
+		bytes  int64
+		oldest ids.Position
+	}
+	var candidates []candidate
+	for h := range l.all() {
+		if bytes, oldest := h.data.Buffered(); oldest != 0 {
+			candidates = append(candidates, candidate{h, bytes, oldest})
+		}
+	}
+	var size flushSize
+	take := func(due func(candidate) bool) {
+		for _, c := range candidates {
+			if !size.full() && due(c) && c.tryLock() {
+				size.add(c.held)
+				batch = append(batch, c.held)
+			}
+		}
+	}
+	if l.Log.BytesAfter(l.flushedThrough()) > l.LogBytes {
+		slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.oldest, b.oldest) })
+		take(func(c candidate) bool { return !c.replaying && l.Log.BytesAfter(c.oldest-1) > l.LogBytes*3/4 })
+	}
+	if shortOfMemory {
+		slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.bytes, a.bytes) })
+		take(func(c candidate) bool {
+			// Flushing a nearly empty buffer frees nothing, and costs its tablet a slice.
+			return size.bytes < l.BufferBytes/8 && (len(batch) == 0 || c.bytes >= candidates[0].bytes/4)
+		})
+	}
+	take(func(c candidate) bool { return !c.replaying && c.meter.idleFor() >= idleFlush })
+	slices.SortFunc(batch, compareHeld)
+	return batch
+}
+
+// flushedThrough returns the last position of the log that no tablet needs.
+func (l *Lane) flushedThrough() ids.Position {
+	// Every record up to here has been applied, to a tablet of this layout.
+	l.mu.Lock()
+	through, current := l.Log.Last(), l.layout.Load()
+	l.mu.Unlock()
+	for _, ts := range *current {
+		for _, h := range ts {
+			if _, oldest := h.data.Buffered(); oldest != 0 && !h.replaying {
+				through = min(through, oldest-1)
+			}
+		}
+	}
+	// A tablet that has split since has passed its buffers on.
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.layout.Load() == current {
+		l.flushed = max(l.flushed, through)
+	}
+	return l.flushed
+}
+
+func (l *Lane) trimInBackground() {
+	for backoff.Sleep(l.ctx, time.Second) == nil {
+		l.note("trimming the log", l.Log.Trim(l.ctx, l.flushedThrough()))
+	}
+}

@@ -1,0 +1,132 @@
+// Package lane serves a set of tablets that share one log and one memory
+// budget. A table server has two lanes: one for the catalog and one for the rest.
+//
+// # Writing
+//
+// A write is appended to the log and applied to its tablets' buffers in one step,
+// under Lane.mu, so buffers are in log order. It then waits for the log with no
+// lock held. Readers see only as far as the log is durable. If the log fails, the
+// whole lane is abandoned, so nothing is ever undone.
+//
+// # Reading
+//
+// A server cannot know by itself that it has not been replaced: its clock may
+// have stood still. So no answer leaves before the log has been confirmed, that
+// is, before two storage nodes have said after the request came that this
+// incarnation is not fenced. A tablet gets a new owner only when its old one is
+// fenced, or has shut its gate and handed it back.
+//
+// # Changing
+//
+// Whatever else happens to a tablet takes its change lock, commits one
+// conditional write to the catalog, and only then shows in memory. That write is
+// always seen through to its outcome, whether or not anyone still waits for it.
+package lane
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/replay"
+	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/trouble"
+	"github.com/terntables/tern/internal/wake"
+	"github.com/terntables/tern/internal/wal"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// Config is what a lane is made of.
+type Config struct {
+	Owner   wire.Owner
+	Leased  func() bool // Whether the owner's lease holds.
+	Log     *wal.Writer
+	Creator *files.Creator
+	Catalog *catalog.Client
+	Env     *tablet.Env
+	Replay  *replay.Worker
+	Logger  *slog.Logger
+
+	BufferBytes int64 // Writes wait while the buffers hold more.
+	LogBytes    int64 // Tablets are flushed so that recovery need replay no more.
+	Workers     int   // How many flushes, and how many compactions, run at once.
+}
+
+// Lane is safe for concurrent use.
+type Lane struct {
+	Config
+	ctx context.Context // Ends with the owner's incarnation.
+
+	// mu is the commit lock. It orders writes, and is held to change the layout
+	// or a gate. It is never held across I/O.
+	mu      sync.Mutex
+	layout  atomic.Pointer[layout]
+	locked  map[rowID]*rowLock // The rows that transactions hold or wait for.
+	claims  map[rowID]bool     // The tablets, by start key, on their way into the layout.
+	flushed ids.Position       // No tablet needs the log up to here.
+
+	inFlight   *semaphore.Weighted // Bytes of writes between decoding and answering.
+	flushDue   wake.Signal
+	compactDue wake.Signal
+	roomMade   wake.Broadcast // After every flush.
+
+	flushes atomic.Int32 // How many are running.
+	totals  atomic.Pointer[wire.Load]
+	trouble trouble.Board
+}
+
+// New returns a lane with no tablets, which lasts as long as ctx.
+func New(ctx context.Context, c Config) *Lane {
+	l := &Lane{
+		Config:     c,
+		ctx:        ctx,
+		locked:     map[rowID]*rowLock{},
+		claims:     map[rowID]bool{},
+		inFlight:   semaphore.NewWeighted(maxInFlightBytes),
+		flushDue:   wake.NewSignal(),
+		compactDue: wake.NewSignal(),
+	}
+	l.layout.Store(&layout{})
+	l.totals.Store(&wire.Load{})
+	return l
+}
+
+// Run does the lane's background work until the lane ends.
+func (l *Lane) Run() {
+	var running sync.WaitGroup
+	running.Go(l.flushInBackground)
+	running.Go(l.compactInBackground)
+	running.Go(l.trimInBackground)
+	running.Go(l.measureInBackground)
+	running.Wait()
+}
+
+// InUse reports whether the lane may yet read a file.
+func (l *Lane) InUse(f ids.File) bool { return l.Env.InUse(f) }
+
+// available refuses requests while there is reason to think that they are in vain.
+func (l *Lane) available() error {
+	if l.ctx.Err() != nil || l.Log.Err() != nil || !l.Leased() {
+		return errs.New(errs.NotServing, "%s has lost its lease, or cannot renew it", l.Owner.Name)
+	}
+	return nil
+}
+
+// confirmed waits for proof that the lane was not fenced when c was asked for.
+func (l *Lane) confirmed(ctx context.Context, c wal.Confirmation) error {
+	if err := c.Wait(ctx); err != nil {
+		return errs.New(errs.NotServing, "%s cannot confirm that it still has its tablets: %w", l.Owner.Name, err)
+	}
+	return nil
+}
+
+func (l *Lane) notServing() error {
+	return errs.New(errs.NotServing, "%s does not serve that row just now", l.Owner.Name)
+}

@@ -1,0 +1,208 @@
+package lane
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/tablet"
+)
+
+// held is a tablet whose catalog row names this lane's owner.
+type held struct {
+	table ids.Table
+	keys  keys.Range
+	data  *tablet.Tablet
+	// replaying says that the buffers hold a dead server's records, under the
+	// positions of its log. Such a tablet is replaced before it serves.
+	replaying bool
+
+	// gate is nil while the tablet takes neither writes nor reads. It is set
+	// under Lane.mu, to a new pointer each time, so a request that finds the same
+	// gate twice knows that nothing has happened to the tablet in between.
+	gate atomic.Pointer[gate]
+	// clock is the last timestamp chosen for a cell. It is raised under Lane.mu.
+	clock atomic.Int64
+
+	changing chan struct{}               // The change lock: held by sending.
+	row      atomic.Pointer[catalog.Row] // As last committed. Set under the change lock.
+	gone     bool                        // Out of the layout. Guarded by the change lock.
+
+	merging merging
+	meter   meter
+}
+
+// gate lets requests through to a tablet.
+type gate struct{ families schema.Families }
+
+func newHeld(row *catalog.Row, data *tablet.Tablet) *held {
+	h := &held{table: row.Table, keys: row.Range, data: data, changing: make(chan struct{}, 1)}
+	h.row.Store(row)
+	h.clock.Store(row.Clock)
+	return h
+}
+
+// openGate needs Lane.mu, unless h is not in the layout yet.
+func (h *held) openGate() { h.gate.Store(&gate{h.row.Load().Contents.Families}) }
+
+func compareHeld(a, b *held) int {
+	return cmp.Or(cmp.Compare(a.table, b.table), bytes.Compare(a.keys.Start, b.keys.Start))
+}
+
+// layout is the lane's tablets by table. It is replaced, never modified.
+type layout map[ids.Table]tablets
+
+// tablets are of one table, disjoint and in key order.
+type tablets []*held
+
+func (l *Lane) tablets(table ids.Table) tablets { return (*l.layout.Load())[table] }
+
+func (l *Lane) all() iter.Seq[*held] {
+	return func(yield func(*held) bool) {
+		for _, ts := range *l.layout.Load() {
+			for _, h := range ts {
+				if !yield(h) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// startingAfter returns the index of the first tablet that starts after row.
+func (ts tablets) startingAfter(row []byte) int {
+	lo, hi := 0, len(ts)
+	for lo < hi {
+		if mid := (lo + hi) / 2; bytes.Compare(ts[mid].keys.Start, row) <= 0 {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	return lo
+}
+
+// index returns where the tablet that holds row is, or -1.
+func (ts tablets) index(row []byte) int {
+	if i := ts.startingAfter(row) - 1; i >= 0 && keys.Below(row, ts[i].keys.End) {
+		return i
+	}
+	return -1
+}
+
+// holding returns the tablet that holds row, or nil.
+func (ts tablets) holding(row []byte) *held {
+	if i := ts.index(row); i >= 0 {
+		return ts[i]
+	}
+	return nil
+}
+
+// holdingJustBelow returns the tablet that holds the last keys before a range's end, or nil.
+func (ts tablets) holdingJustBelow(end []byte) *held {
+	i, _ := slices.BinarySearchFunc(ts, end, func(h *held, end []byte) int { return keys.CompareEnds(h.keys.End, end) })
+	if i < len(ts) && keys.Below(ts[i].keys.Start, end) {
+		return ts[i]
+	}
+	return nil
+}
+
+func (ts tablets) overlapping(r keys.Range) tablets {
+	from := ts.startingAfter(r.Start)
+	if from > 0 && ts[from-1].keys.Overlaps(r) {
+		from--
+	}
+	to := from
+	for to < len(ts) && ts[to].keys.Overlaps(r) {
+		to++
+	}
+	return ts[from:to]
+}
+
+// rearrange takes some tablets out of the layout and puts others in. The caller
+// holds l.mu, and the change locks of those that go.
+func (l *Lane) rearrange(out, in []*held) {
+	next := maps.Clone(*l.layout.Load())
+	changed := map[ids.Table]tablets{}
+	leaving := map[*held]bool{}
+	for _, h := range out {
+		h.gate.Store(nil)
+		h.gone, leaving[h] = true, true
+		h.data.Close()
+		changed[h.table] = nil
+	}
+	for _, h := range in {
+		changed[h.table] = append(changed[h.table], h)
+	}
+	for table, ts := range changed {
+		ts = slices.DeleteFunc(append(ts, next[table]...), func(h *held) bool { return leaving[h] })
+		slices.SortFunc(ts, compareHeld)
+		if next[table] = ts; len(ts) == 0 {
+			delete(next, table)
+		}
+	}
+	l.layout.Store(&next)
+	l.roomMade.Raise()
+	l.compactDue.Raise()
+}
+
+// replace is rearrange for a caller that does not hold l.mu.
+func (l *Lane) replace(out, in []*held) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.rearrange(out, in)
+}
+
+// lock takes the change locks of tablets that are in the order of compareHeld,
+// and returns those that have not gone.
+func lock(batch []*held) (locked []*held) {
+	for _, h := range batch {
+		if h.changing <- struct{}{}; h.gone {
+			<-h.changing
+		} else {
+			locked = append(locked, h)
+		}
+	}
+	return locked
+}
+
+// tryLock takes the change lock if it is free and the tablet has not gone.
+func (h *held) tryLock() bool {
+	select {
+	case h.changing <- struct{}{}:
+		if !h.gone {
+			return true
+		}
+		<-h.changing
+	default:
+	}
+	return false
+}
+
+func unlock(batch []*held) {
+	for _, h := range batch {
+		<-h.changing
+	}
+}
+
+// lockCurrent locks the tablets that find returns, looking again if some are
+// replaced meanwhile.
+func lockCurrent(find func() []*held) []*held {
+	for {
+		found := find()
+		slices.SortFunc(found, compareHeld)
+		found = slices.Compact(found)
+		locked := lock(found)
+		if len(locked) == len(found) {
+			return locked
+		}
+		unlock(locked)
+	}
+}

@@ -1,0 +1,162 @@
+package lane
+
+import (
+	"slices"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/replay"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/tablet"
+)
+
+// Open takes over tablets that had no owner, or a sealed one, when their rows
+// were read. It passes over those whose rows have changed since. If the rows
+// have a log to replay, plan says how.
+//
+// Once it has claimed a row it sees the job through, unless the lane ends, for
+// nobody else may take that tablet now. Until the replay has been flushed the
+// row goes on pointing to the dead server's log, and so a new owner that dies
+// halfway leaves the next one the same job, less what it flushed.
+func (l *Lane) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, horizon int64, plan *replay.Plan, heir int) error {
+	if plan != nil {
+		defer l.Replay.Join(plan)()
+	}
+	claimed, err := l.claim(rows, func(row *catalog.Row) *held {
+		if plan != nil {
+			h := newHeld(row, tablet.Open(l.Env, row.Range, row.Contents))
+			h.replaying = true
+			return h
+		}
+		return l.serve(row)
+	}, func(row *catalog.Row) {
+		if plan == nil {
+			l.takeOver(row, tables[row.Table], horizon)
+		}
+	})
+	if err != nil || plan == nil || len(claimed) == 0 {
+		return err
+	}
+	if err := l.replay(claimed, plan, heir); err != nil {
+		return err
+	}
+	return l.inBatches(claimed, func(batch []*held) error {
+		batch = lock(batch)
+		defer unlock(batch)
+		err := l.flushUntilDone(batch, func(r *revision) { l.takeOver(&r.next, tables[r.table], horizon) })
+		if err != nil {
+			return err
+		}
+		var replayed, serving []*held
+		for _, h := range batch {
+			if !h.gone {
+				replayed, serving = append(replayed, h), append(serving, l.serve(h.row.Load()))
+			}
+		}
+		l.replace(replayed, serving)
+		return nil
+	})
+}
+
+// takeOver points a row that has nothing to replay to this lane's log.
+func (l *Lane) takeOver(row *catalog.Row, table schema.Table, horizon int64) {
+	row.Replay = catalog.Replay{Writer: l.Owner.Incarnation, After: l.Log.Last()}
+	adopt(row, table, horizon)
+}
+
+// serve returns a tablet with an open gate, to be put into the layout.
+func (l *Lane) serve(row *catalog.Row) *held {
+	h := newHeld(row, tablet.Open(l.Env, row.Range, row.Contents))
+	h.openGate()
+	return h
+}
+
+// claim edits rows to name this lane's owner, and puts what open makes of them
+// into the layout.
+func (l *Lane) claim(rows []catalog.Row, open func(*catalog.Row) *held, edit func(*catalog.Row)) (claimed []*held, _ error) {
+	// Two claims of one row would be the same change, and both would succeed.
+	l.mu.Lock()
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row catalog.Row) bool {
+		id := rowID{row.Table, string(row.Range.Start)}
+		if l.claims[id] || len(l.tablets(row.Table).overlapping(row.Range)) > 0 {
+			return true
+		}
+		l.claims[id] = true
+		return false
+	})
+	l.mu.Unlock()
+	defer func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, row := range rows {
+			delete(l.claims, rowID{row.Table, string(row.Range.Start)})
+		}
+		l.rearrange(nil, claimed)
+	}()
+
+	// So every claim that can ever land is for a row as it was before the fence.
+	// The master counts on that when it decides that a log is no longer needed.
+	if err := l.confirmed(l.ctx, l.Log.Confirm()); err != nil {
+		return nil, err
+	}
+	next := make([]catalog.Row, len(rows))
+	changes := make([]catalog.Change, len(rows))
+	for i, row := range rows {
+		row.Owner, row.Epoch = l.Owner, row.Epoch+1
+		edit(&row)
+		next[i] = row
+		changes[i] = catalog.Replace(rows[i:i+1], []*catalog.Row{&next[i]})
+	}
+	outcomes, err := l.Catalog.Commit(l.ctx, changes)
+	for i, outcome := range outcomes {
+		if row := next[i]; outcome == catalog.Applied {
+			claimed = append(claimed, open(&row))
+		}
+	}
+	slices.SortFunc(claimed, compareHeld)
+	return claimed, err
+}
+
+// replay applies a dead server's records to the tablets. The background flushes
+// treat these like any others, which keeps a long replay within the budget.
+func (l *Lane) replay(claimed []*held, plan *replay.Plan, heir int) error {
+	byTable := layout{}
+	for _, h := range claimed {
+		byTable[h.table] = append(byTable[h.table], h)
+	}
+	stuck := func(err error) { l.note("recovering tablets", err) }
+	var cells block.Block
+	var b batch
+	var applied ids.Position
+	apply := func(pos ids.Position, record replay.Record) error {
+		if pos <= applied {
+			return nil
+		}
+		if err := l.awaitRoom(l.ctx); err != nil {
+			return err
+		}
+		if err := cells.Decode(record.Cells); err != nil {
+			return err
+		}
+		b.reset(record.Table, byTable[record.Table])
+		for i := range cells.Len() {
+			if at := b.tablets.index(cells.Row(i)); at >= 0 {
+				b.partAt(at).add(i, i+1)
+			}
+		}
+		b.seal(&cells, nil)
+		b.apply(pos, record.Now)
+		l.afterCommit(&b, pos)
+		applied = pos
+		return nil
+	}
+	return backoff.Until(l.ctx, func() error {
+		err := l.Replay.Replay(plan, heir, stuck, apply)
+		if err != nil {
+			stuck(err)
+		}
+		return err
+	})
+}

@@ -1,0 +1,65 @@
+package lane
+
+import (
+	"context"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/sorted"
+	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/wal"
+)
+
+// Snapshot is one tablet, with every write to it that had been acknowledged when
+// the snapshot was taken, provided that Confirm succeeds.
+type Snapshot struct {
+	Tablet keys.Range
+	Stats  sorted.ReadStats // Of its scans.
+
+	lane         *Lane
+	view         *tablet.View
+	confirmation wal.Confirmation
+}
+
+// Snapshot returns the tablet that holds key or, if before is set, the keys just
+// below it; key is then the end of a range. The snapshot must be closed.
+func (l *Lane) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, error) {
+	if err := l.available(); err != nil {
+		return nil, err
+	}
+	find := tablets.holding
+	if before {
+		find = tablets.holdingJustBelow
+	}
+	h := find(l.tablets(table), key)
+	if h == nil {
+		return nil, l.notServing()
+	}
+	gate := h.gate.Load()
+	if gate == nil {
+		return nil, l.notServing()
+	}
+	view := h.data.View(l.Log.Durable())
+	if view == nil {
+		return nil, l.notServing()
+	}
+	if h.gate.Load() != gate {
+		view.Close()
+		return nil, l.notServing()
+	}
+	h.meter.reads.Add(1)
+	return &Snapshot{Tablet: h.keys, lane: l, view: view, confirmation: l.Log.Confirm()}, nil
+}
+
+// Scan returns a cursor, to be closed before the snapshot is.
+func (s *Snapshot) Scan(ctx context.Context, set keys.Set, reverse bool) block.Cursor {
+	return s.view.Scan(ctx, set, tablet.ScanOptions{Reverse: reverse, Stats: &s.Stats})
+}
+
+// Confirm must succeed before anything that was read is told to anyone. The
+// storage nodes were asked when the snapshot was taken, so it seldom waits.
+func (s *Snapshot) Confirm(ctx context.Context) error { return s.lane.confirmed(ctx, s.confirmation) }
+
+// Close lets go of the tablet's files and buffers.
+func (s *Snapshot) Close() { s.view.Close() }

@@ -1,0 +1,264 @@
+package lane
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/tablet"
+)
+
+type rowID struct {
+	table ids.Table
+	row   string
+}
+
+// rowLock is granted in order of arrival.
+type rowLock struct {
+	held  chan struct{} // Held by sending.
+	users int           // Those who hold it or wait. Guarded by Lane.mu.
+}
+
+// Txn reads some rows and then writes them, with no other write to them between.
+//
+// It reads writes that are not durable yet, and gives up its locks as soon as
+// its own record is queued. So updates of one hot row share an fsync. The price
+// is that nothing it has read may be told to anyone before Commit succeeds.
+type Txn struct {
+	lane   *Lane
+	table  ids.Table
+	locks  []rowID
+	opened map[*held]opened
+	seen   ids.Position // The views hold nothing later.
+}
+
+type opened struct {
+	gate *gate
+	view *tablet.View
+}
+
+// NewTxn returns a transaction that must be closed.
+func (l *Lane) NewTxn(table ids.Table) *Txn {
+	return &Txn{lane: l, table: table, opened: map[*held]opened{}}
+}
+
+// Lock takes the rows that the transaction may read and write, and a snapshot
+// of those that are served here. It is called once.
+func (tx *Txn) Lock(ctx context.Context, rows ...[]byte) error {
+	l := tx.lane
+	if err := l.available(); err != nil {
+		return err
+	}
+	rows = slices.CompactFunc(slices.SortedFunc(slices.Values(rows), bytes.Compare), bytes.Equal)
+	for _, row := range rows {
+		if err := tx.lockRow(ctx, rowID{tx.table, string(row)}); err != nil {
+			return err
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, row := range rows {
+		if h := l.tablets(tx.table).holding(row); h != nil && h.gate.Load() != nil && tx.opened[h].view == nil {
+			tx.opened[h] = opened{h.gate.Load(), h.data.View(tablet.Latest)}
+		}
+	}
+	tx.seen = l.Log.Last()
+	return nil
+}
+
+func (tx *Txn) lockRow(ctx context.Context, id rowID) error {
+	l := tx.lane
+	l.mu.Lock()
+	lock := l.locked[id]
+	if lock == nil {
+		lock = &rowLock{held: make(chan struct{}, 1)}
+		l.locked[id] = lock
+	}
+	lock.users++
+	l.mu.Unlock()
+	select {
+	case lock.held <- struct{}{}:
+		tx.locks = append(tx.locks, id)
+		return nil
+	case <-ctx.Done():
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.leave(id)
+		return errs.New(errs.Busy, "the row is busy with other writes: %w", ctx.Err())
+	}
+}
+
+// leave needs l.mu.
+func (l *Lane) leave(id rowID) {
+	if l.locked[id].users--; l.locked[id].users == 0 {
+		delete(l.locked, id)
+	}
+}
+
+// unlock needs Lane.mu.
+func (tx *Txn) unlock() {
+	for _, id := range tx.locks {
+		<-tx.lane.locked[id].held
+		tx.lane.leave(id)
+	}
+	tx.locks = nil
+}
+
+// Close ends the transaction.
+func (tx *Txn) Close() {
+	if len(tx.locks) > 0 {
+		tx.lane.mu.Lock()
+		tx.unlock()
+		tx.lane.mu.Unlock()
+	}
+	for _, o := range tx.opened {
+		o.view.Close()
+	}
+}
+
+// Row is a locked row.
+type Row struct {
+	key []byte
+	tx  *Txn
+	h   *held
+	opened
+}
+
+// Row returns one of the locked rows, or errs.NotServing.
+func (tx *Txn) Row(key []byte) (Row, error) {
+	for h, o := range tx.opened {
+		if h.keys.Contains(key) {
+			return Row{key, tx, h, o}, nil
+		}
+	}
+	return Row{}, tx.lane.notServing()
+}
+
+// Tablet returns the range of the tablet that holds the row.
+func (r Row) Tablet() keys.Range { return r.h.keys }
+
+// Families returns the table's families.
+func (r Row) Families() schema.Families { return r.gate.families }
+
+// Cells returns a cursor, to be closed before the transaction is.
+func (r Row) Cells(ctx context.Context) block.Cursor {
+	r.h.meter.reads.Add(1)
+	return r.view.Scan(ctx, keys.Set{keys.Single(r.key)}, tablet.ScanOptions{})
+}
+
+// Now returns the server's time for the row.
+func (r Row) Now() int64 {
+	r.tx.lane.mu.Lock()
+	defer r.tx.lane.mu.Unlock()
+	return r.h.tick()
+}
+
+// Confirm waits until what was read can be trusted, and keeps the locks.
+func (tx *Txn) Confirm(ctx context.Context) error { return tx.lane.settle(ctx, tx.seen, false) }
+
+// Commit writes cells to the locked rows, all or none, and waits until they are
+// durable. With no cells it waits until what was read can be trusted.
+func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
+	l := tx.lane
+	if len(cells) > 0 {
+		size := 0
+		for i := range cells {
+			size += cells[i].Size()
+		}
+		release, err := l.admit(ctx, size)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	pos, err := tx.append(ctx, cells)
+	if err != nil && !errs.KindOf(err).Final() {
+		return err
+	}
+	if unsure := l.settle(ctx, max(pos, tx.seen), pos != 0); unsure != nil {
+		return unsure
+	}
+	return err
+}
+
+// append queues the cells, if any, and gives up the locks. Its errors are refusals.
+func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (pos ids.Position, err error) {
+	l := tx.lane
+	var b batch
+	if len(cells) > 0 {
+		if b, err = tx.gather(ctx, cells); err == nil {
+			err = l.available()
+		}
+	}
+	l.mu.Lock()
+	if err == nil && !b.gatesStand() {
+		err = l.notServing()
+	}
+	if err == nil && len(cells) > 0 {
+		pos = l.commit(&b)
+	}
+	tx.unlock()
+	l.mu.Unlock()
+	l.afterCommit(&b, l.Log.Durable())
+	return pos, err
+}
+
+func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) (batch, error) {
+	b := batch{table: tx.table, cells: new(block.Block)}
+	for len(cells) > 0 {
+		n := 1
+		for n < len(cells) && bytes.Equal(cells[n].Row, cells[0].Row) {
+			n++
+		}
+		row, err := tx.Row(cells[0].Row)
+		if err != nil {
+			return b, err
+		}
+		prepared, err := row.prepare(ctx, cells[:n])
+		if err != nil {
+			return b, err
+		}
+		at := slices.IndexFunc(b.parts, func(p part) bool { return p.held == row.h })
+		if at < 0 {
+			// The record's time tells a new owner how far Row.Now had come.
+			at, b.parts = len(b.parts), append(b.parts, part{held: row.h, gate: row.gate, stamped: true})
+		}
+		b.parts[at].add(b.cells.Len(), b.cells.Len()+len(prepared))
+		for i := range prepared {
+			b.cells.Add(&prepared[i])
+		}
+		cells = cells[n:]
+	}
+	b.encoded = b.cells.Encode(nil, block.Fast)
+	return b, nil
+}
+
+// prepare checks and completes the mutations of one row.
+func (r Row) prepare(ctx context.Context, cells []cell.Cell) ([]cell.Cell, error) {
+	size, reads, now := 0, false, r.Now()
+	for i := range cells {
+		c := &cells[i]
+		if err := r.Families().Check(c); err != nil {
+			return nil, err
+		}
+		if c.Kind == cell.Put && c.Timestamp == cell.ServerTime {
+			c.Timestamp = now
+		}
+		size += c.Size()
+		reads = reads || tablet.NeedsPrepare(r.Families(), c)
+	}
+	if err := checkRowSize(size); err != nil || !reads {
+		return cells, err
+	}
+	cells, err := r.view.Prepare(ctx, cells)
+	if err != nil {
+		return nil, errs.New(errs.Busy, "the row cannot be read just now: %w", err)
+	}
+	return cells, nil
+}

@@ -1,0 +1,330 @@
+package master
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/balance"
+	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/replay"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wal"
+	"github.com/terntables/tern/internal/wire"
+)
+
+const (
+	// The catalog is searched for orphans whenever there may be some. This is for
+	// what nothing announces: a dead server's claim that lands late, say.
+	assignEvery = 10 * time.Second
+	// gathering is how long after one server has come that others are waited for,
+	// so that the first to start is not given every tablet.
+	gathering = 150 * time.Millisecond
+	// maxOpen bounds the rows in one call to a server.
+	maxOpen = 4096
+)
+
+// census sorts the incarnations of one moment. One that joined later is in neither list.
+type census struct {
+	unsealed []ids.Incarnation // Sorted.
+	sealed   map[ids.Incarnation]bool
+}
+
+func (l *leader) takeCensus(ctx context.Context) (census, error) {
+	incarnations, err := l.Registry.Incarnations(ctx)
+	c := census{sealed: map[ids.Incarnation]bool{}}
+	for _, in := range incarnations {
+		if in.Fate == registry.Sealed {
+			c.sealed[in.ID] = true
+		} else {
+			c.unsealed = append(c.unsealed, in.ID)
+		}
+	}
+	return c, err
+}
+
+// orphan reports whether a tablet may be given to a server: rule 3 of docs/architecture.md.
+func (c census) orphan(row *catalog.Row) bool {
+	owner, writer := row.Owner.Incarnation, row.Replay.Writer
+	return (owner == 0 || c.sealed[owner]) && (writer == 0 || c.sealed[writer])
+}
+
+// tablesOf returns the tables that are served through a lane.
+func (l *leader) tablesOf(ctx context.Context, lane ids.Lane) (tables []schema.Table, _ error) {
+	if lane == ids.CatalogLane {
+		return []schema.Table{catalog.Table()}, nil
+	}
+	records, err := l.Registry.Tables(ctx)
+	for _, record := range records {
+		if record.Stage == registry.Ready {
+			tables = append(tables, record.Table)
+		}
+	}
+	return tables, err
+}
+
+// reassign says that there may be orphans, or a new server for them.
+func (l *leader) reassign() {
+	for _, due := range l.assignDue {
+		due.Raise()
+	}
+}
+
+// keepAssigned finds owners for the tablets of one lane. Each lane has its own
+// loop, because that of the data waits for the catalog to be served.
+func (l *leader) keepAssigned(lane ids.Lane) {
+	if lane == ids.CatalogLane {
+		_ = backoff.Until(l.ctx, func() error { return l.createRows(l.ctx, catalog.Table(), nil) })
+	}
+	for l.ctx.Err() == nil {
+		_ = backoff.Until(l.ctx, func() error {
+			err := l.assign(lane)
+			l.note("assigning tablets", err)
+			return err
+		})
+		select {
+		case <-l.assignDue[lane]:
+		case <-time.After(assignEvery):
+		case <-l.ctx.Done():
+		}
+	}
+}
+
+func (l *leader) assign(lane ids.Lane) error {
+	tables, err := l.tablesOf(l.ctx, lane)
+	if err != nil {
+		return err
+	}
+	census, err := l.takeCensus(l.ctx)
+	if err != nil {
+		return err
+	}
+	byLog := map[ids.Incarnation][]catalog.Row{}
+	unserved := 0
+	for _, table := range tables {
+		rows, err := l.catalog.Rows(l.ctx, table.ID, keys.Range{}, catalog.Skip{Owners: census.unsealed, Schema: table.Version})
+		if err != nil {
+			return err
+		}
+		var behind []catalog.Row
+		for _, row := range rows {
+			if census.orphan(&row) {
+				byLog[row.Replay.Writer] = append(byLog[row.Replay.Writer], row)
+				unserved++
+			} else if row.Schema < table.Version {
+				behind = append(behind, row)
+			}
+		}
+		if len(behind) > 0 { // Whoever altered the table did not see it through.
+			l.running.Go(func() { _, _ = l.order(l.ctx, behind, control.Order{Verb: control.Alter, Table: table}) })
+		}
+	}
+	if lane == ids.DataLane {
+		l.orphans.Store(int64(unserved))
+	}
+
+	if grown := l.roster.grown.Load(); grown != nil && unserved > 1 {
+		_ = backoff.Sleep(l.ctx, gathering-time.Since(*grown))
+	}
+	var failure error
+	for writer, rows := range byLog {
+		failure = errors.Join(failure, l.bequeath(ids.Log{Writer: writer, Lane: lane}, rows, tables))
+	}
+	return failure
+}
+
+// bequeath deals out orphans that all need the same log, or none, and sets their
+// heirs to work. It does not wait for them.
+func (l *leader) bequeath(log ids.Log, rows []catalog.Row, tables []schema.Table) error {
+	servers := l.roster.willing()
+	if len(servers) == 0 {
+		return nil
+	}
+	var segments []wal.Segment
+	if log.Writer != 0 {
+		var err error
+		if segments, err = wal.Segments(l.ctx, l.Registry, log); err != nil {
+			return err
+		}
+	}
+	rows = slices.DeleteFunc(rows, func(row catalog.Row) bool { return !l.inTransit.try(string(row.Key())) })
+	if len(rows) == 0 {
+		return nil
+	}
+	heirs, shares := deal(servers, rows)
+	var plan *replay.Plan
+	if log.Writer != 0 {
+		plan = newPlan(segments, heirs, shares)
+		l.Log.Info("recovering tablets", "log", log, "tablets", len(rows), "segments", len(plan.Segments), "heirs", len(heirs))
+	}
+	for i, heir := range heirs {
+		heir.incoming.Add(int64(len(shares[i])))
+		l.running.Go(func() {
+			err := l.open(l.ctx, heir, control.OpenRequest{Tables: tables, Rows: shares[i], Plan: plan, Heir: i})
+			heir.incoming.Add(-int64(len(shares[i])))
+			if err != nil {
+				l.Log.Warn("a server did not take tablets", "server", heir.Name, "error", err)
+				_ = backoff.Sleep(l.ctx, pollEvery) // By then a poll will have told why.
+			}
+			for _, row := range shares[i] {
+				l.inTransit.release(string(row.Key()))
+			}
+			l.assignDue[log.Lane].Raise()
+		})
+	}
+	return nil
+}
+
+// deal returns the servers that get some of the rows, and which.
+func deal(servers []*member, rows []catalog.Row) (heirs []*member, shares [][]catalog.Row) {
+	have := make([]int, len(servers))
+	for i, m := range servers {
+		have[i] = m.report.Load().Load.Tablets + int(m.incoming.Load())
+	}
+	shareOf := map[int]int{}
+	for i, server := range balance.Place(have, len(rows)) {
+		if _, seen := shareOf[server]; !seen {
+			shareOf[server] = len(heirs)
+			heirs, shares = append(heirs, servers[server]), append(shares, nil)
+		}
+		shares[shareOf[server]] = append(shares[shareOf[server]], rows[i])
+	}
+	return heirs, shares
+}
+
+func newPlan(segments []wal.Segment, heirs []*member, shares [][]catalog.Row) *replay.Plan {
+	plan := &replay.Plan{ID: rand.Text()}
+	flushed := shares[0][0].Replay.After
+	for i, heir := range heirs {
+		plan.Heirs = append(plan.Heirs, heir.Addr)
+		for _, row := range shares[i] {
+			plan.Bequests = append(plan.Bequests, replay.Bequest{Table: row.Table, Range: row.Range, After: row.Replay.After, Heir: i})
+			flushed = min(flushed, row.Replay.After)
+		}
+	}
+	plan.Segments = slices.DeleteFunc(segments, func(s wal.Segment) bool { return s.Last <= flushed })
+	return plan
+}
+
+// open gives tablets to a server, and waits until it serves them.
+func (l *leader) open(ctx context.Context, to *member, request control.OpenRequest) error {
+	size := maxOpen
+	if request.Plan != nil {
+		size = len(request.Rows) // An heir goes through the log only once.
+	}
+	for rows := range slices.Chunk(request.Rows, size) {
+		request.Rows = rows
+		if _, err := ask(ctx, l, to.Incarnation, control.Open, request); err != nil {
+			return err
+		}
+	}
+	_ = l.poll(to) // The next placement should count these.
+	return nil
+}
+
+// transfer takes a tablet from its owner and gives it to another server. If it
+// fails halfway, the tablet is an orphan like any other.
+func (l *leader) transfer(ctx context.Context, table schema.Table, row catalog.Row, to *member) (err error) {
+	if !l.inTransit.try(string(row.Key())) {
+		return errs.New(errs.Busy, "the tablet is already on the move")
+	}
+	to.incoming.Add(1)
+	defer func() {
+		to.incoming.Add(-1)
+		if l.inTransit.release(string(row.Key())); err != nil {
+			l.reassign()
+		}
+	}()
+	if left, err := l.order(ctx, []catalog.Row{row}, control.Order{Verb: control.Release}); len(left) > 0 {
+		return errors.Join(errs.New(errs.Busy, "%s did not give the tablet up", row.Owner.Name), err)
+	}
+	released, err := l.rowAt(ctx, table.ID, row.Range.Start)
+	if err != nil || released.Owner != (wire.Owner{}) {
+		return err
+	}
+	return l.open(ctx, to, control.OpenRequest{Tables: []schema.Table{table}, Rows: []catalog.Row{released}})
+}
+
+// movesAtOnce bounds the tablets on their way from a server that is stopping.
+const movesAtOnce = 16
+
+// relieve takes tablets off the servers that are stopping. Those of the catalog
+// go last, since the others cannot leave without them.
+func (l *leader) relieve(ctx context.Context) error {
+	var staying []ids.Incarnation
+	burdened := false
+	for _, m := range l.roster.all() {
+		if report := m.report.Load(); report == nil || !report.Leaving {
+			staying = append(staying, m.Incarnation)
+		} else if report.Load.Tablets > 0 && m.answering.Load() {
+			burdened = true
+		}
+	}
+	if !burdened {
+		return nil
+	}
+	for _, lane := range []ids.Lane{ids.DataLane, ids.CatalogLane} {
+		tables, err := l.tablesOf(ctx, lane)
+		if err != nil {
+			return err
+		}
+		found := false
+		for _, table := range tables {
+			rows, err := l.leaversRows(ctx, table.ID, staying)
+			if err != nil {
+				return err
+			}
+			found = found || len(rows) > 0
+			l.takeAway(ctx, table, rows)
+		}
+		if found {
+			break
+		}
+	}
+	return nil
+}
+
+func (l *leader) leaversRows(ctx context.Context, table ids.Table, staying []ids.Incarnation) ([]catalog.Row, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second) // The catalog may have been let go.
+	defer cancel()
+	rows, err := l.catalog.Rows(ctx, table, keys.Range{}, catalog.Skip{Owners: staying})
+	return slices.DeleteFunc(rows, func(row catalog.Row) bool {
+		m := l.roster.find(row.Owner.Incarnation)
+		return m == nil || !m.answering.Load() || !m.report.Load().Leaving
+	}), err
+}
+
+// takeAway moves tablets, or just has them released if there is nowhere to go.
+// Those that stay where they are will be found again.
+func (l *leader) takeAway(ctx context.Context, table schema.Table, rows []catalog.Row) {
+	servers := l.roster.willing()
+	if len(servers) == 0 {
+		_, _ = l.order(ctx, rows, control.Order{Verb: control.Release})
+		l.reassign()
+		return
+	}
+	var moving sync.WaitGroup
+	defer moving.Wait()
+	slots := make(chan struct{}, movesAtOnce)
+	heirs, shares := deal(servers, rows)
+	for i, heir := range heirs {
+		for _, row := range shares[i] {
+			slots <- struct{}{}
+			moving.Go(func() {
+				if heir.answering.Load() && !heir.report.Load().Leaving {
+					_ = l.transfer(ctx, table, row, heir)
+				}
+				<-slots
+			})
+		}
+	}
+}

@@ -1,0 +1,200 @@
+package master
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wal"
+)
+
+const (
+	// callsAtOnce bounds the calls that go to all servers.
+	callsAtOnce = 32
+	// restPerWork keeps the collector from taking more than a tenth of the time.
+	restPerWork = 9
+	// longestRest is for a round that was slow because it waited, not worked.
+	longestRest = 5 * time.Minute
+)
+
+func forEach[T any](ctx context.Context, items []T, f func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(callsAtOnce)
+	for _, item := range items {
+		group.Go(func() error { return f(ctx, item) })
+	}
+	return group.Wait()
+}
+
+// survey is what a scan of the whole catalog found to be needed.
+type survey struct {
+	files   map[ids.File]bool
+	named   map[ids.Incarnation]bool // As an owner, or as the writer of a log to replay.
+	orphans bool
+	tablets int
+}
+
+// allTables returns the catalog and then the others.
+func (l *leader) allTables(ctx context.Context) ([]schema.Table, error) {
+	tables, err := l.tablesOf(ctx, ids.DataLane)
+	return append([]schema.Table{catalog.Table()}, tables...), err
+}
+
+// survey covers every key of the tables, or fails.
+func (l *leader) survey(ctx context.Context, tables []schema.Table, c census) (survey, error) {
+	s := survey{files: map[ids.File]bool{}, named: map[ids.Incarnation]bool{}}
+	for _, table := range tables {
+		for row, err := range l.catalog.Scan(ctx, table.ID, keys.Range{}, catalog.Skip{}) {
+			if err != nil {
+				if l.dropped(ctx, table, err) {
+					break
+				}
+				return s, err
+			}
+			for file := range row.Contents.Files() {
+				s.files[file] = true
+			}
+			s.named[row.Owner.Incarnation], s.named[row.Replay.Writer] = true, true
+			if _, owned := slices.BinarySearch(c.unsealed, row.Owner.Incarnation); !owned {
+				s.orphans = true
+			}
+			s.tablets++
+		}
+	}
+	return s, nil
+}
+
+// dropped reports whether a table's rows are missing because it has been dropped.
+func (l *leader) dropped(ctx context.Context, table schema.Table, missing error) bool {
+	if table.ID == ids.Catalog || !errs.Is(missing, errs.NotFound) {
+		return false
+	}
+	record, err := l.Registry.Table(ctx, table.Name)
+	return errs.Is(err, errs.NotFound) || err == nil && (record.ID != table.ID || record.Stage == registry.Dropping)
+}
+
+// collect deletes the sorted files and the logs that nothing needs. Nothing else
+// deletes a sorted file.
+//
+// A file enters the catalog once, by its writer's commit, and after that only
+// passes from row to row. So the order of the steps is the whole proof:
+//
+//  1. List the files, and set aside those that their writers may yet commit.
+//  2. Scan the catalog, leaving no gap. A remaining file that was not seen has
+//     left the catalog for good, or never will enter it. But the last commit of a
+//     sealed writer can still land while some row names it as owner.
+//  3. Ask the servers which of those an unfinished read still uses.
+//
+// Any failure ends the round: doubt is never absence.
+func (l *leader) collect(ctx context.Context) error {
+	listed, err := l.keeper.List(ctx)
+	if err != nil {
+		return err
+	}
+	census, err := l.takeCensus(ctx)
+	if err != nil {
+		return err
+	}
+	running := slices.DeleteFunc(slices.Clone(census.unsealed), func(id ids.Incarnation) bool { return l.roster.find(id) == nil })
+	candidates := l.settledFiles(ctx, listed, census, running)
+
+	tables, err := l.allTables(ctx)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	needed, err := l.survey(ctx, tables, census)
+	if err != nil {
+		return err
+	}
+	took := time.Since(began)
+	candidates = slices.DeleteFunc(candidates, func(f ids.File) bool {
+		return needed.files[f] || census.sealed[f.Writer] && needed.named[f.Writer]
+	})
+
+	if err := l.deleteUnused(ctx, candidates); err != nil {
+		return err
+	}
+	if err := l.forgetLogs(ctx, census, needed); err != nil {
+		return err
+	}
+	if _, err := l.keeper.Audit(ctx, slices.Collect(maps.Keys(needed.files)), false); err != nil {
+		return err
+	}
+	if needed.orphans { // The time went on waiting for a recovery.
+		return nil
+	}
+	return backoff.Sleep(ctx, min(restPerWork*took, longestRest))
+}
+
+// settledFiles returns the files that no running writer will commit from now on.
+func (l *leader) settledFiles(ctx context.Context, listed []ids.File, c census, running []ids.Incarnation) []ids.File {
+	var mu sync.Mutex
+	writing := map[ids.Incarnation]*control.WritingReply{}
+	_ = forEach(ctx, running, func(ctx context.Context, id ids.Incarnation) error {
+		reply, _ := ask(ctx, l, id, control.Writing, rpc.None{}) // Its files stay if it does not say.
+		mu.Lock()
+		defer mu.Unlock()
+		writing[id] = reply
+		return nil
+	})
+	return slices.DeleteFunc(listed, func(f ids.File) bool {
+		if _, unsealed := slices.BinarySearch(c.unsealed, f.Writer); !unsealed {
+			return false // The census is later than the list, so it has missed no writer.
+		}
+		w := writing[f.Writer]
+		return w == nil || f.Seq >= w.Next || slices.Contains(w.Open, f.Seq)
+	})
+}
+
+func (l *leader) deleteUnused(ctx context.Context, candidates []ids.File) error {
+	if len(candidates) == 0 {
+		return nil
+	}
+	servers, err := l.Registry.Servers(ctx)
+	if err != nil {
+		return err
+	}
+	var used sync.Map
+	err = forEach(ctx, servers, func(ctx context.Context, s registry.Server) error {
+		reply, err := ask(ctx, l, s.Incarnation, control.InUse, candidates)
+		for i := 0; err == nil && i < len(*reply); i++ {
+			used.Store((*reply)[i], nil)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return l.keeper.Delete(ctx, slices.DeleteFunc(candidates, func(f ids.File) bool { _, ok := used.Load(f); return ok }))
+}
+
+// forgetLogs drops the logs of the sealed incarnations that no row names. While
+// there are orphans it waits: a claim that such a one sent could land on them.
+func (l *leader) forgetLogs(ctx context.Context, c census, needed survey) error {
+	for id := range c.sealed {
+		if needed.orphans || needed.named[id] {
+			continue
+		}
+		if err := wal.Forget(ctx, l.Registry, id); err != nil {
+			return err
+		}
+		if err := l.advance(id, registry.Sealed, registry.Forgotten); err != nil {
+			return err
+		}
+	}
+	return l.keeper.SweepSegments(ctx)
+}

@@ -1,0 +1,235 @@
+package master
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/wal"
+)
+
+const (
+	// pollEvery bounds how long a server's crash goes unnoticed.
+	pollEvery   = 250 * time.Millisecond
+	pollTimeout = time.Second
+	// horizonEvery is how late a cell may expire.
+	horizonEvery = 500 * time.Millisecond
+)
+
+// member is a table server whose lease holds, as far as the leader has heard.
+type member struct {
+	registry.Server
+	ctx   context.Context // Ends when the lease does.
+	leave context.CancelFunc
+
+	report    atomic.Pointer[control.Report] // The latest; nil before the first.
+	answering atomic.Bool                    // The last poll got through.
+	incoming  atomic.Int64                   // Tablets that are being given to it.
+}
+
+// roster lists the members in order of incarnation.
+type roster struct {
+	members atomic.Pointer[[]*member]
+	grown   atomic.Pointer[time.Time] // When a member last began to answer.
+}
+
+func (r *roster) all() []*member {
+	if members := r.members.Load(); members != nil {
+		return *members
+	}
+	return nil
+}
+
+func (r *roster) find(id ids.Incarnation) *member {
+	members := r.all()
+	if i, found := slices.BinarySearchFunc(members, id, func(m *member, id ids.Incarnation) int {
+		return int(m.Incarnation) - int(id)
+	}); found {
+		return members[i]
+	}
+	return nil
+}
+
+// willing returns the members that can be given tablets.
+func (r *roster) willing() []*member {
+	return slices.DeleteFunc(slices.Clone(r.all()), func(m *member) bool {
+		return !m.answering.Load() || m.report.Load().Leaving
+	})
+}
+
+// ask calls a server, and stops waiting for it if it loses its lease.
+func ask[Request, Reply any](ctx context.Context, l *leader, id ids.Incarnation,
+	method rpc.Method[control.For[Request], Reply], request Request,
+) (*Reply, error) {
+	m := l.roster.find(id)
+	if m == nil {
+		return nil, errs.New(errs.NotServing, "incarnation %d is not running", id)
+	}
+	ctx, cancel := within(ctx, m.ctx)
+	defer cancel()
+	return method.Call(ctx, l.Pool, m.Addr, &control.For[Request]{Incarnation: id, Request: request})
+}
+
+func (l *leader) followServers(servers *registry.Mirror[registry.Server]) {
+	for {
+		current, changed := servers.Get()
+		var members, fresh []*member
+		for _, s := range current {
+			m := l.roster.find(s.Incarnation)
+			if m == nil {
+				m = &member{Server: s}
+				m.ctx, m.leave = context.WithCancel(l.ctx)
+				fresh = append(fresh, m)
+			}
+			members = append(members, m)
+		}
+		previous := l.roster.all()
+		l.roster.members.Store(&members)
+		for _, m := range previous {
+			if l.roster.find(m.Incarnation) == nil {
+				m.leave()
+			}
+		}
+		for _, m := range fresh {
+			l.running.Go(func() { l.watch(m) })
+		}
+		select {
+		case <-changed:
+		case <-l.ctx.Done():
+			return
+		}
+	}
+}
+
+// watch polls a server. The fence is what makes recovery safe, not the lease, so
+// there is no need to wait out the lease of a process that is plainly gone.
+func (l *leader) watch(m *member) {
+	for starting := new(backoff.Backoff); m.ctx.Err() == nil; {
+		err := l.poll(m)
+		if errors.Is(err, syscall.ECONNREFUSED) || err != nil && l.superseded(m) {
+			l.Log.Info("a server's process is gone", "server", m.Name, "incarnation", m.Incarnation)
+			l.note("ending a lease", l.Registry.Evict(m.ctx, m.Server))
+		}
+		if m.report.Load() == nil {
+			_ = starting.Wait(m.ctx)
+		} else {
+			_ = backoff.Sleep(m.ctx, pollEvery)
+		}
+	}
+}
+
+func (l *leader) poll(m *member) error {
+	ctx, cancel := context.WithTimeout(m.ctx, pollTimeout)
+	defer cancel()
+	report, err := ask(ctx, l, m.Incarnation, control.Poll, control.PollRequest{})
+	if err != nil {
+		m.answering.Store(false)
+		return err
+	}
+	m.report.Store(report)
+	if !m.answering.Swap(true) {
+		l.roster.grown.Store(new(time.Now()))
+		l.reassign()
+	}
+	return nil
+}
+
+// superseded reports whether a later incarnation has taken a member's address.
+func (l *leader) superseded(m *member) bool {
+	return slices.ContainsFunc(l.roster.all(), func(other *member) bool {
+		return other.Addr == m.Addr && other.Incarnation > m.Incarnation
+	})
+}
+
+// buryTheDead seals every incarnation that has lost its lease.
+func (l *leader) buryTheDead(servers *registry.Mirror[registry.Server]) {
+	var begun sync.Map
+	for {
+		_, changed := servers.Get()
+		_ = backoff.Until(l.ctx, func() error {
+			dead, err := l.unburied()
+			for _, in := range dead {
+				if _, already := begun.LoadOrStore(in.ID, nil); !already {
+					l.running.Go(func() { l.bury(in); begun.Delete(in.ID) })
+				}
+			}
+			return err
+		})
+		select {
+		case <-changed:
+		case <-l.ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *leader) unburied() ([]registry.Incarnation, error) {
+	// In this order, since one that joins between the two reads is not dead.
+	incarnations, err := l.Registry.Incarnations(l.ctx)
+	if err != nil {
+		return nil, err
+	}
+	servers, err := l.Registry.Servers(l.ctx)
+	if err != nil {
+		return nil, err
+	}
+	leased := map[ids.Incarnation]bool{}
+	for _, s := range servers {
+		leased[s.Incarnation] = true
+	}
+	return slices.DeleteFunc(incarnations, func(in registry.Incarnation) bool {
+		return in.Fate == registry.Sealed || leased[in.ID]
+	}), nil
+}
+
+// bury marks an incarnation dead, so that it can start no new segment; fences
+// its open ones and records where they end; and only then frees its tablets.
+func (l *leader) bury(in registry.Incarnation) {
+	began := time.Now()
+	noted := func(step func() error) func() error {
+		return func() error {
+			err := step()
+			l.note("fencing a server that has lost its lease", err)
+			return err
+		}
+	}
+	err := backoff.Steps(l.ctx,
+		noted(func() error { return l.advance(in.ID, registry.Alive, registry.Dead) }),
+		noted(func() error { return wal.Seal(l.ctx, l.Registry, l.files, in.ID) }),
+		noted(func() error { return l.advance(in.ID, registry.Dead, registry.Sealed) }),
+	)
+	if err == nil {
+		l.Log.Info("fenced a server that has lost its lease", "server", in.Name, "incarnation", in.ID, "took", time.Since(began))
+		l.reassign()
+	}
+}
+
+func (l *leader) advance(id ids.Incarnation, from, to registry.Fate) error {
+	return l.Registry.Advance(l.ctx, id, from, to)
+}
+
+// publishHorizon tells the servers the time by which cells expire. It is the
+// lower median of all clocks, so that one which leaps ahead destroys nothing.
+func (l *leader) publishHorizon(ctx context.Context) error {
+	clocks := []int64{time.Now().UnixMicro()}
+	for _, m := range l.roster.all() {
+		if m.answering.Load() {
+			clocks = append(clocks, m.report.Load().Clock)
+		}
+	}
+	if len(clocks) == 1 {
+		return nil
+	}
+	slices.Sort(clocks)
+	return l.term.AdvanceHorizon(ctx, clocks[(len(clocks)-1)/2])
+}

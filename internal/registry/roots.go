@@ -1,0 +1,57 @@
+package registry
+
+import (
+	"context"
+	"encoding/hex"
+
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/wire"
+)
+
+const rootsPrefix = root + "catalog/"
+
+// Root is the row of one of the catalog's own tablets.
+type Root struct {
+	Location wire.Location // A copy of what Stored says.
+	Stored   []byte
+
+	revision kv.Revision // At which Roots read it; zero for a new one.
+}
+
+// Key returns the key that the row would have, were it in the catalog.
+func (r *Root) Key() []byte { return wire.CatalogKey(ids.Catalog, r.Location.Range.Start) }
+
+// Roots returns the rows in key order, as of one moment.
+func (r *Registry) Roots(ctx context.Context) ([]Root, error) {
+	entries, _, err := r.kv.List(ctx, rootsPrefix)
+	if err != nil {
+		return nil, err
+	}
+	roots := make([]Root, len(entries))
+	for i, e := range entries {
+		if roots[i], err = decode[Root](e); err != nil {
+			return nil, err
+		}
+		roots[i].revision = e.Revision
+	}
+	return roots, nil
+}
+
+// MirrorRoots follows Roots.
+func (r *Registry) MirrorRoots(ctx context.Context) (*Mirror[Root], error) {
+	return mirror[Root](ctx, r, rootsPrefix)
+}
+
+// PutRoots writes all the rows, if each is new or unchanged since Roots returned it.
+func (r *Registry) PutRoots(ctx context.Context, roots []Root) (written bool, _ error) {
+	var conditions []kv.Unchanged
+	var ops []kv.Op
+	for _, row := range roots {
+		key := rootsPrefix + hex.EncodeToString(row.Location.Range.Start)
+		conditions = append(conditions, kv.Unchanged{Key: key, Revision: row.revision})
+		ops = append(ops, put(key, row))
+	}
+	revision, err := r.kv.Txn(ctx, conditions, ops...)
+	return revision != 0, err
+}

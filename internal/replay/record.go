@@ -1,0 +1,50 @@
+// Package replay says what a table server's log records hold, and shares out the
+// work of reading a dead server's log among the heirs of its tablets.
+//
+// The segments are the units of work. Each is read once, by one heir, who cuts
+// it into a piece for every heir and keeps the pieces in memory until they are
+// fetched. Every heir fetches its pieces in log order, several segments ahead.
+//
+// Nothing here is state that matters. If the heir who should cut a segment is
+// dead, slow or has forgotten, whoever needs the piece reads the segment itself.
+package replay
+
+import (
+	"encoding/binary"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+)
+
+const (
+	// format is the first byte of a record: see docs/formats/record.md.
+	format = 1
+	// HeaderBytes is the most that comes before a record's cells.
+	HeaderBytes = 1 + 2*binary.MaxVarintLen64
+)
+
+// Record is one atomic write. It names a table and no tablet, because tablets
+// can split between the write and its replay.
+type Record struct {
+	Table ids.Table
+	Now   int64  // The timestamp of puts that ask for cell.ServerTime, or zero.
+	Cells []byte // An encoded block, in the order of application.
+}
+
+// AppendHeader appends what comes before Cells in the log.
+func (r *Record) AppendHeader(dst []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(dst, format), uint64(r.Table)), uint64(r.Now))
+}
+
+// Parse returns a record that shares memory with stored.
+func Parse(stored []byte) (Record, error) {
+	if len(stored) == 0 || stored[0] != format {
+		return Record{}, errs.New(errs.Corrupt, "a log record is not of format %d, the only one that this program knows", format)
+	}
+	table, n := binary.Uvarint(stored[1:])
+	now, m := binary.Uvarint(stored[1+max(n, 0):])
+	if n <= 0 || m <= 0 {
+		return Record{}, errs.New(errs.Corrupt, "a log record's header is cut short")
+	}
+	return Record{Table: ids.Table(table), Now: int64(now), Cells: stored[1+n+m:]}, nil
+}

@@ -1,0 +1,230 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"iter"
+	"slices"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/lane"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// One catalog.List returns about this much, having looked at no more than so many rows.
+const (
+	listBytes = 2 << 20
+	listRows  = 50_000
+)
+
+func (s *server) handleCatalog(calls *rpc.Server) {
+	wire.Locate.Handle(calls, s.locate)
+	catalog.List.Handle(calls, s.list)
+	catalog.Swap.Handle(calls, s.swap)
+}
+
+func (s *server) locate(ctx context.Context, request *wire.LocateRequest) (*wire.LocateReply, error) {
+	reply := new(wire.LocateReply)
+	return reply, s.walk(ctx, request, func(head *catalog.Head, _ []byte) bool {
+		reply.Tablets = append(reply.Tablets, head.Location)
+		return len(reply.Tablets) <= request.Ahead && len(reply.Tablets) < wire.MaxLocations
+	})
+}
+
+func (s *server) list(ctx context.Context, request *catalog.ListRequest) (*catalog.ListReply, error) {
+	reply := new(catalog.ListReply)
+	size, rows := 0, 0
+	return reply, s.walk(ctx, &wire.LocateRequest{Table: request.Table, Key: request.Range.Start},
+		func(head *catalog.Head, stored []byte) bool {
+			if !request.Skip.Has(head) {
+				reply.Stored, size = append(reply.Stored, slices.Clone(stored)), size+len(stored)
+			}
+			reply.End, rows = head.Range.End, rows+1
+			return keys.CompareEnds(reply.End, request.Range.End) < 0 && size < listBytes && rows < listRows
+		})
+}
+
+// walk visits the row of the tablet that a request asks for, and then those that
+// follow in the same catalog tablet, while visit wants more.
+func (s *server) walk(ctx context.Context, from *wire.LocateRequest, visit func(*catalog.Head, []byte) bool) error {
+	in, err := s.incarnation()
+	if err != nil {
+		return err
+	}
+	key := from.CatalogKey()
+	snapshot, err := in.lanes[ids.CatalogLane].Snapshot(ids.Catalog, key, from.Before)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	if !from.Before {
+		key = keys.After(key)
+	}
+
+	// The catalog is cut only at its rows, so the one that is wanted is in here.
+	below := keys.Range{Start: wire.CatalogKey(from.Table, nil), End: key}
+	above := keys.Range{Start: key, End: wire.CatalogKey(from.Table+1, nil)}
+	var last *catalog.Head
+	step := func(stored []byte) (more bool, _ error) {
+		head, err := catalog.Decode[catalog.Head](stored)
+		if err != nil {
+			return false, err
+		}
+		if last != nil && !bytes.Equal(head.Range.Start, last.Range.End) ||
+			last == nil && !from.Before && !head.Range.Contains(from.Key) {
+			return false, errs.New(errs.Corrupt, "the catalog has a gap or an overlap near %v of table %d", head.Range, from.Table)
+		}
+		last = &head
+		return visit(&head, stored), nil
+	}
+	more := false
+	for stored, readErr := range values(snapshot.Scan(ctx, keys.NewSet(below), true)) {
+		if err = readErr; err == nil {
+			more, err = step(stored)
+		}
+		break
+	}
+	if more {
+		for stored, readErr := range values(snapshot.Scan(ctx, keys.NewSet(above), false)) {
+			if err = readErr; err == nil {
+				more, err = step(stored)
+			}
+			if err != nil || !more {
+				break
+			}
+		}
+	}
+	if err == nil {
+		err = snapshot.Confirm(ctx)
+	}
+	if err == nil && last == nil {
+		err = errs.New(errs.NotFound, "the table has been dropped")
+	}
+	return err
+}
+
+// values yields the value of every cell, valid until the next, and closes the cursor.
+func values(cells block.Cursor) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		defer cells.Close()
+		var c cell.Cell
+		for {
+			span, err := cells.Next()
+			if err == nil {
+				err = span.Block.Load()
+			}
+			if err != nil {
+				if err != io.EOF {
+					yield(nil, err)
+				}
+				return
+			}
+			for i := span.From; i < span.To; i++ {
+				if span.Block.Cell(i, &c); !yield(c.Value, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// storedRow returns what the catalog has under a locked key, or nil.
+func storedRow(ctx context.Context, tx *lane.Txn, key []byte) ([]byte, error) {
+	row, err := tx.Row(key)
+	if err != nil {
+		return nil, err
+	}
+	for stored, err := range values(row.Cells(ctx)) {
+		return slices.Clone(stored), err
+	}
+	return nil, nil
+}
+
+// swap makes all the changes that can be made in one log record.
+func (s *server) swap(ctx context.Context, changes *[]catalog.Change) (*[]catalog.Outcome, error) {
+	in, err := s.incarnation()
+	if err != nil {
+		return nil, err
+	}
+	var rows [][]byte
+	seen := map[string]bool{}
+	for _, change := range *changes {
+		if len(change.Edits) == 0 || change.Edits[0].Stored == nil {
+			return nil, errs.New(errs.Invalid, "malformed catalog change: it keeps no row")
+		}
+		for _, edit := range change.Edits {
+			if len(edit.Key) == 0 || seen[string(edit.Key)] {
+				return nil, errs.New(errs.Invalid, "malformed catalog change: a key is empty, or edited twice")
+			}
+			rows, seen[string(edit.Key)] = append(rows, edit.Key), true
+		}
+	}
+	tx := in.lanes[ids.CatalogLane].NewTxn(ids.Catalog)
+	defer tx.Close()
+	if err := tx.Lock(ctx, rows...); err != nil {
+		return nil, err
+	}
+	outcomes := make([]catalog.Outcome, len(*changes))
+	var cells []cell.Cell
+	for i, change := range *changes {
+		var write bool
+		if outcomes[i], write, err = judge(ctx, tx, &change); err != nil && !errs.Is(err, errs.NotServing) {
+			return nil, err
+		}
+		for j := 0; write && j < len(change.Edits); j++ {
+			c := cell.Cell{Row: change.Edits[j].Key, Kind: cell.DeleteRow}
+			if stored := change.Edits[j].Stored; stored != nil {
+				c.Family, c.Value, c.Kind = []byte(catalog.Family), stored, cell.Put
+			}
+			cells = append(cells, c)
+		}
+	}
+	return &outcomes, tx.Commit(ctx, cells)
+}
+
+func judge(ctx context.Context, tx *lane.Txn, change *catalog.Change) (_ catalog.Outcome, write bool, _ error) {
+	first, err := tx.Row(change.Edits[0].Key)
+	if err != nil {
+		return catalog.Undecided, false, err
+	}
+	var stored [][]byte
+	for _, edit := range change.Edits {
+		if !first.Tablet().Contains(edit.Key) {
+			break
+		}
+		row, err := storedRow(ctx, tx, edit.Key)
+		if err != nil {
+			return catalog.Undecided, false, err
+		}
+		stored = append(stored, row)
+	}
+	return change.Judge(stored)
+}
+
+// splitCatalog cuts a catalog tablet, but only at rows that exist. It holds them
+// so that no merge can delete one before the cut is there to forbid it.
+func splitCatalog(ctx context.Context, l *lane.Lane, at wire.Location, cuts [][]byte) (bool, error) {
+	tx := l.NewTxn(ids.Catalog)
+	defer tx.Close()
+	if err := tx.Lock(ctx, cuts...); err != nil {
+		return false, err
+	}
+	for _, cut := range cuts {
+		if stored, err := storedRow(ctx, tx, cut); err != nil {
+			return false, err
+		} else if stored == nil {
+			return false, errs.New(errs.Precondition, "the catalog has no row %q to be cut at", cut)
+		}
+	}
+	if err := tx.Confirm(ctx); err != nil {
+		return false, err
+	}
+	return l.Split(at, cuts)
+}

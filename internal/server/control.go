@@ -1,0 +1,141 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/lane"
+	"github.com/terntables/tern/internal/replay"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/schema"
+)
+
+func (s *server) handleControl(calls *rpc.Server) {
+	handle(s, calls, control.Poll, s.report)
+	handle(s, calls, control.Open, s.open)
+	handle(s, calls, control.Do, obey)
+	handle(s, calls, control.Discard, func(_ context.Context, in *incarnation, table *ids.Table) (*rpc.None, error) {
+		return nil, in.lanes[ids.DataLane].Discard(*table)
+	})
+	handle(s, calls, control.Writing, func(_ context.Context, in *incarnation, _ *rpc.None) (*control.WritingReply, error) {
+		next, open := in.creator.Writing()
+		return &control.WritingReply{Next: next, Open: open}, nil
+	})
+	handle(s, calls, control.InUse, func(_ context.Context, in *incarnation, asked *[]ids.File) (*[]ids.File, error) {
+		used := slices.DeleteFunc(*asked, func(f ids.File) bool {
+			return !in.lanes[ids.DataLane].InUse(f) && !in.lanes[ids.CatalogLane].InUse(f)
+		})
+		return &used, nil
+	})
+	replay.Fetch.Handle(calls, func(ctx context.Context, request *replay.FetchRequest, peer *rpc.Peer) error {
+		in, err := s.incarnation()
+		if err != nil {
+			return err
+		}
+		return in.replay.Serve(ctx, request, peer)
+	})
+}
+
+// handle answers a method on behalf of the incarnation that it is addressed to.
+func handle[Request, Reply any](s *server, calls *rpc.Server, method rpc.Method[control.For[Request], Reply],
+	f func(context.Context, *incarnation, *Request) (*Reply, error),
+) {
+	method.Handle(calls, func(ctx context.Context, call *control.For[Request]) (*Reply, error) {
+		in, err := s.incarnation()
+		if err != nil {
+			return nil, err
+		}
+		if in.owner.Incarnation != call.Incarnation {
+			return nil, errs.New(errs.NotServing, "%s is incarnation %d, not %d", s.Name, in.owner.Incarnation, call.Incarnation)
+		}
+		return f(ctx, in, &call.Request)
+	})
+}
+
+func (s *server) report(_ context.Context, in *incarnation, _ *control.PollRequest) (*control.Report, error) {
+	return &control.Report{
+		Load:    in.load(),
+		Clock:   time.Now().UnixMicro(),
+		Leaving: s.leaving.Load(),
+		Notes:   slices.Concat(in.lanes[ids.DataLane].Notes(), in.lanes[ids.CatalogLane].Notes()),
+	}, nil
+}
+
+func (s *server) open(ctx context.Context, in *incarnation, request *control.OpenRequest) (*rpc.None, error) {
+	in.opening.Add(1)
+	defer in.opening.Add(-1)
+	if s.leaving.Load() {
+		return nil, errs.New(errs.NotServing, "%s is stopping", s.Name)
+	}
+	tables := map[ids.Table]schema.Table{}
+	for _, table := range request.Tables {
+		tables[table.ID] = table
+	}
+	if err := checkOpen(request, tables); err != nil {
+		return nil, err
+	}
+	// The last owner may have heard of a later horizon than this server has.
+	horizon, err := s.Registry.Horizon(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.horizon.raise(horizon)
+	return nil, in.lanes[request.Rows[0].Table.Lane()].Open(request.Rows, tables, horizon, request.Plan, request.Heir)
+}
+
+func checkOpen(request *control.OpenRequest, tables map[ids.Table]schema.Table) error {
+	plan := request.Plan
+	unfit := func(row catalog.Row) bool {
+		return tables[row.Table].Version == 0 || row.Range.Empty() ||
+			row.Table.Lane() != request.Rows[0].Table.Lane() || (row.Replay.Writer != 0) != (plan != nil)
+	}
+	if len(request.Rows) == 0 || slices.ContainsFunc(request.Rows, unfit) || plan != nil && !plan.Valid(request.Heir) {
+		return errs.New(errs.Invalid, "malformed request to open tablets")
+	}
+	return nil
+}
+
+func obey(ctx context.Context, in *incarnation, order *control.Order) (*control.OrderReply, error) {
+	if len(order.Tablets) == 0 {
+		return nil, errs.New(errs.Invalid, "malformed order: it names no tablet")
+	}
+	done, err := carryOut(ctx, in.lanes[order.Tablets[0].Table.Lane()], order)
+	return &control.OrderReply{Done: done, Error: errs.From(err)}, nil
+}
+
+func carryOut(ctx context.Context, l *lane.Lane, order *control.Order) ([]int, error) {
+	tablets := order.Tablets
+	all := func(done bool, err error) ([]int, error) {
+		if !done {
+			return nil, err
+		}
+		return []int{0, 1}[:len(tablets)], nil
+	}
+	inCatalog := tablets[0].Table == ids.Catalog
+	switch {
+	case order.Verb == control.Probe:
+		return l.Probe(tablets)
+	case order.Verb == control.Flush:
+		return l.Flush(ctx, tablets)
+	case order.Verb == control.Compact:
+		return l.Compact(ctx, tablets)
+	case order.Verb == control.Alter:
+		return l.Alter(ctx, tablets, order.Table)
+	case order.Verb == control.DropRows:
+		return l.DropRows(ctx, tablets, order.Range)
+	case order.Verb == control.Release:
+		return l.Release(ctx, tablets)
+	case order.Verb == control.Split && len(tablets) == 1 && inCatalog:
+		return all(splitCatalog(ctx, l, tablets[0], order.Keys))
+	case order.Verb == control.Split && len(tablets) == 1:
+		return all(l.Split(tablets[0], order.Keys))
+	case order.Verb == control.Merge && len(tablets) == 2 && !inCatalog:
+		return all(l.Merge(tablets[0], tablets[1]))
+	}
+	return nil, errs.New(errs.Invalid, "malformed order: verb %d for %d tablets", order.Verb, len(tablets))
+}

@@ -1,0 +1,168 @@
+package server
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/terntables/tern/internal/answer"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/codec"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/filter"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/lane"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/update"
+	"github.com/terntables/tern/internal/wire"
+)
+
+func (s *server) handleData(calls *rpc.Server) {
+	wire.Write.Handle(calls, s.write)
+	wire.CheckAndMutate.Handle(calls, s.checkAndMutate)
+	wire.Modify.Handle(calls, s.modify)
+	wire.Read.Handle(calls, s.read)
+}
+
+// dataLane keeps clients out of the catalog.
+func (s *server) dataLane(table ids.Table) (*lane.Lane, error) {
+	if table == ids.Catalog {
+		return nil, errs.New(errs.Invalid, "the catalog is not for clients to read or write")
+	}
+	in, err := s.incarnation()
+	if err != nil {
+		return nil, err
+	}
+	return in.lanes[ids.DataLane], nil
+}
+
+func (s *server) write(ctx context.Context, request *wire.WriteRequest) (*wire.WriteReply, error) {
+	l, err := s.dataLane(request.Table)
+	if err != nil {
+		return nil, err
+	}
+	return l.Write(ctx, request)
+}
+
+func (s *server) checkAndMutate(ctx context.Context, request *wire.CheckAndMutateRequest) (*wire.CheckAndMutateReply, error) {
+	predicate, err := filter.Compile(request.Predicate)
+	if err != nil {
+		return nil, err
+	}
+	if n := max(len(request.Then), len(request.Else)); n == 0 || n > cell.MaxMutations {
+		return nil, errs.New(errs.Invalid, "a conditional write needs 1 to %d mutations, and has %d", cell.MaxMutations, n)
+	}
+	reply := new(wire.CheckAndMutateReply)
+	return reply, s.updateRow(ctx, request.Table, request.Row, func(row lane.Row) (_ []cell.Cell, err error) {
+		for _, branch := range [][]cell.Cell{request.Then, request.Else} {
+			for i := range branch {
+				branch[i].Row = request.Row
+				if err := row.Families().Check(&branch[i]); err != nil {
+					return nil, err
+				}
+			}
+		}
+		cells := row.Cells(ctx)
+		defer cells.Close()
+		if reply.Matched, err = update.Matches(cells, predicate); reply.Matched {
+			return request.Then, err
+		}
+		return request.Else, err
+	})
+}
+
+func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire.ModifyReply, error) {
+	if n := len(request.Steps); n == 0 || n > cell.MaxMutations {
+		return nil, errs.New(errs.Invalid, "give 1 to %d increments or appends, not %d", cell.MaxMutations, n)
+	}
+	reply := new(wire.ModifyReply)
+	return reply, s.updateRow(ctx, request.Table, request.Row, func(row lane.Row) (_ []cell.Cell, err error) {
+		cells := row.Cells(ctx)
+		defer cells.Close()
+		reply.Cells, err = update.Modify(cells, request.Row, request.Steps, row.Now())
+		return reply.Cells, err
+	})
+}
+
+// updateRow writes what decide makes of a row, with no other write in between.
+func (s *server) updateRow(ctx context.Context, table ids.Table, key []byte, decide func(lane.Row) ([]cell.Cell, error)) error {
+	if err := schema.CheckRowKey(key); err != nil {
+		return err
+	}
+	l, err := s.dataLane(table)
+	if err != nil {
+		return err
+	}
+	tx := l.NewTxn(table)
+	defer tx.Close()
+	if err := tx.Lock(ctx, key); err != nil {
+		return err
+	}
+	row, err := tx.Row(key)
+	if err != nil {
+		return err
+	}
+	cells, refusal := decide(row)
+	if refusal == nil {
+		return tx.Commit(ctx, cells)
+	}
+	if !errs.KindOf(refusal).Final() {
+		return errs.New(errs.Busy, "the row cannot be read just now: %w", refusal)
+	}
+	// A refusal tells something about the row, and so must be as sure as a read.
+	if err := tx.Commit(ctx, nil); err != nil {
+		return err
+	}
+	return refusal
+}
+
+func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.Peer) error {
+	l, err := s.dataLane(request.Table)
+	if err != nil {
+		return err
+	}
+	if err := checkRead(request); err != nil {
+		return err
+	}
+	program, err := filter.Compile(request.Filter)
+	if err != nil {
+		return err
+	}
+	first := request.Ranges[0].Start
+	if request.Reverse {
+		first = request.Ranges[len(request.Ranges)-1].End
+	}
+	snapshot, err := l.Snapshot(request.Table, first, request.Reverse)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	cells := snapshot.Scan(ctx, request.Ranges, request.Reverse)
+	defer cells.Close()
+	return answer.Stream(cells, request, program, snapshot.Tablet, func(chunk *wire.Chunk) error {
+		if err := snapshot.Confirm(ctx); err != nil {
+			return err
+		}
+		if !chunk.Last {
+			return peer.Send(codec.Marshal(chunk))
+		}
+		chunk.Stats.Files = snapshot.Stats.Sections
+		peer.SendLast(codec.Marshal(chunk))
+		return nil
+	})
+}
+
+func checkRead(request *wire.ReadRequest) error {
+	if len(request.Ranges) == 0 || request.Limit < 0 {
+		return errs.New(errs.Invalid, "malformed read: it has no ranges, or a negative limit")
+	}
+	var previous keys.Range
+	for i, r := range request.Ranges {
+		if r.Empty() || i > 0 && (len(previous.End) == 0 || bytes.Compare(r.Start, previous.End) < 0) {
+			return errs.New(errs.Invalid, "malformed read: range %v is empty, inverted or out of order", r)
+		}
+		previous = r
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/lane"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/replay"
+	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/wal"
+	"github.com/terntables/tern/internal/wire"
+)
+
+const (
+	// The catalog's lane has budgets of its own. They are small because it is
+	// recovered before anything else can be.
+	catalogBufferBytes = 64 << 20
+	catalogLogBytes    = 32 << 20
+	// segmentsInLog makes a segment small beside the log's limit, since only
+	// whole ones are trimmed, and gives a recovery enough of them to share out.
+	segmentsInLog   = 16
+	maxSegmentBytes = 32 << 20
+)
+
+// incarnation is one life of the server. Nothing but the cache passes from one
+// to the next.
+type incarnation struct {
+	owner   wire.Owner
+	creator *files.Creator
+	replay  *replay.Worker
+	lanes   [ids.Lanes]*lane.Lane
+	opening atomic.Int32 // Calls to open tablets that are running.
+}
+
+// live joins the cluster and serves. It returns why that has ended.
+func (s *server) live(ctx context.Context, ready func()) error {
+	lease, err := s.Registry.NewLease(ctx, s.LeaseTTL)
+	if err != nil {
+		return fmt.Errorf("taking a lease: %w", err)
+	}
+	defer func() {
+		select {
+		case <-s.Abort:
+		default:
+			lease.Release()
+		}
+	}()
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, end := context.WithCancelCause(lease.Context())
+	defer end(nil)
+
+	joined, err := s.Registry.Join(ctx, lease, s.Name, s.Addr)
+	if err != nil {
+		return fmt.Errorf("registering: %w", err)
+	}
+	in := &incarnation{
+		owner:   wire.Owner{Incarnation: joined.Incarnation, Name: s.Name, Addr: s.Addr},
+		creator: s.files.NewCreator(joined.Incarnation),
+		replay:  replay.NewWorker(ctx, s.files, s.Pool, s.Log),
+	}
+	for id := range ids.Lane(ids.Lanes) {
+		l, err := s.newLane(ctx, in, id, lease)
+		if err != nil {
+			return fmt.Errorf("opening a log: %w", err)
+		}
+		in.lanes[id] = l
+		running.Go(l.Run)
+		running.Go(func() {
+			defer l.Log.Close()
+			select {
+			case <-l.Log.Done():
+				end(l.Log.Err())
+			case <-ctx.Done():
+			}
+		})
+	}
+
+	s.current.Store(in)
+	defer s.current.Store(nil)
+	s.Log.Info("serving", "incarnation", joined.Incarnation)
+	ready()
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, lease *registry.Lease) (*lane.Lane, error) {
+	c := lane.Config{
+		Owner:       in.owner,
+		Leased:      lease.Held,
+		Creator:     in.creator,
+		Catalog:     s.catalog,
+		Env:         tablet.NewEnv(s.cache, s.horizon.now),
+		Replay:      in.replay,
+		Logger:      s.Log,
+		BufferBytes: s.BufferBytes,
+		LogBytes:    s.LogBytes,
+		Workers:     min(max(runtime.GOMAXPROCS(0)/4, 2), 8),
+	}
+	if id == ids.CatalogLane {
+		c.BufferBytes, c.LogBytes, c.Workers = catalogBufferBytes, catalogLogBytes, 2
+	}
+	var err error
+	c.Log, err = wal.Open(ctx, wal.Config{
+		Log:          ids.Log{Writer: in.owner.Incarnation, Lane: id},
+		Files:        s.files,
+		Creator:      in.creator,
+		Registry:     s.Registry,
+		Pool:         s.Pool,
+		SegmentBytes: min(c.LogBytes/segmentsInLog, maxSegmentBytes),
+		Logger:       s.Log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return lane.New(ctx, c), nil
+}
+
+// incarnation returns the present one, or errs.NotServing.
+func (s *server) incarnation() (*incarnation, error) {
+	in := s.current.Load()
+	if in == nil {
+		return nil, errs.New(errs.NotServing, "%s has not joined the cluster yet, or is waiting for three storage nodes", s.Name)
+	}
+	return in, nil
+}
+
+func (in *incarnation) load() wire.Load {
+	a, b := in.lanes[ids.DataLane].Load(), in.lanes[ids.CatalogLane].Load()
+	return wire.Load{
+		Tablets:     a.Tablets + b.Tablets,
+		WritesPerS:  a.WritesPerS + b.WritesPerS,
+		ReadsPerS:   a.ReadsPerS + b.ReadsPerS,
+		StoredBytes: a.StoredBytes + b.StoredBytes,
+		BufferBytes: a.BufferBytes + b.BufferBytes,
+		LogBytes:    a.LogBytes + b.LogBytes,
+		MostFiles:   max(a.MostFiles, b.MostFiles),
+		DebtBytes:   a.DebtBytes + b.DebtBytes,
+		Flushing:    a.Flushing || b.Flushing,
+	}
+}

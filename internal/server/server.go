@@ -1,0 +1,173 @@
+// Package server is the table server: it joins the cluster, answers calls with
+// its two lanes, and joins again as a new incarnation if it is ever fenced. It
+// keeps nothing on its own disk.
+package server
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/guide"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/sorted"
+)
+
+// What the zero values in a Config stand for.
+const (
+	DefaultLeaseTTL    = 5 * time.Second
+	DefaultBufferBytes = 1 << 30
+	DefaultCacheBytes  = 2 << 30
+	DefaultLogBytes    = 1 << 30
+)
+
+// handoverPatience is how long a server that was told to stop waits for the
+// master to take another tablet off it. Those left are recovered from its log.
+const handoverPatience = 4 * time.Second
+
+// Config describes a table server.
+type Config struct {
+	Name     string
+	Addr     string // At which others reach Listener.
+	Listener net.Listener
+	Registry *registry.Registry
+	Pool     *rpc.Pool
+
+	LeaseTTL    time.Duration
+	BufferBytes int64 // For writes that are in no file yet.
+	CacheBytes  int64 // For blocks, indexes and filters.
+	LogBytes    int64 // The most log that a recovery should have to replay.
+
+	// Abort, if it is closed, makes the server stop as in a crash.
+	Abort   <-chan struct{}
+	Metrics prometheus.Registerer // May be nil.
+	Log     *slog.Logger
+	Ready   func() // If not nil, called once the server can be given tablets.
+}
+
+// server is what outlives an incarnation.
+type server struct {
+	Config
+	files   *files.Client
+	cache   *sorted.Cache
+	catalog *catalog.Client
+	horizon horizon
+
+	current atomic.Pointer[incarnation] // Nil between two.
+	leaving atomic.Bool
+}
+
+// Run serves until ctx ends, then hands its tablets over and returns.
+func Run(ctx context.Context, c Config) error {
+	c.LeaseTTL = cmp.Or(c.LeaseTTL, DefaultLeaseTTL)
+	c.BufferBytes = cmp.Or(c.BufferBytes, DefaultBufferBytes)
+	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
+	c.LogBytes = cmp.Or(c.LogBytes, DefaultLogBytes)
+	s := &server{Config: c}
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	running.Go(func() {
+		defer end()
+		select {
+		case <-ctx.Done():
+			s.handOver(life)
+		case <-c.Abort:
+		case <-life.Done():
+		}
+	})
+
+	var calls rpc.Server
+	if err := s.connect(life, &calls); err != nil {
+		_ = c.Listener.Close()
+		if life.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	s.handleData(&calls)
+	s.handleCatalog(&calls)
+	s.handleControl(&calls)
+	s.export(c.Metrics)
+	running.Go(func() { calls.Serve(life, c.Listener) })
+
+	ready := sync.OnceFunc(func() {
+		if c.Ready != nil {
+			c.Ready()
+		}
+	})
+	for retry := new(backoff.Backoff); ; {
+		err := s.live(life, ready)
+		if s.leaving.Load() || retry.Wait(life) != nil {
+			return nil
+		}
+		c.Log.Warn("joining the cluster again", "because", err)
+	}
+}
+
+// connect waits for the masters.
+func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
+	if err := s.Registry.Await(ctx, s.Log); err != nil {
+		return err
+	}
+	err := backoff.Steps(ctx,
+		func() (err error) { s.files, err = files.NewClient(ctx, s.Registry, s.Pool, s.Log); return err },
+		func() (err error) { s.catalog, err = catalog.NewClient(ctx, s.Registry, s.Pool); return err },
+		func() (err error) { s.horizon.published, err = s.Registry.MirrorHorizon(ctx); return err },
+		func() error { return guide.Register(ctx, calls, s.Registry, s.catalog) },
+	)
+	s.cache = sorted.NewCache(s.files, s.CacheBytes)
+	return err
+}
+
+// handOver asks the master for relief, and waits as long as it is coming.
+func (s *server) handOver(ctx context.Context) {
+	s.leaving.Store(true)
+	last, since := -1, time.Now()
+	for time.Since(since) < handoverPatience {
+		in := s.current.Load()
+		if in == nil {
+			return
+		}
+		// Opens first: one that ends between the two looks has added its tablets.
+		left := int(in.opening.Load()) + in.load().Tablets
+		if left == 0 || backoff.Sleep(ctx, 10*time.Millisecond) != nil {
+			return
+		}
+		if left != last {
+			last, since = left, time.Now()
+		}
+	}
+	s.Log.Warn("stopping with tablets that nobody took over; they will be recovered from the log", "tablets", last)
+}
+
+// horizon is the time against which the server judges age. It never goes back.
+type horizon struct {
+	published *registry.Mirror[int64]
+	highest   atomic.Int64
+}
+
+func (h *horizon) now() int64 {
+	for _, published := range h.published.All() {
+		h.raise(published)
+	}
+	return h.highest.Load()
+}
+
+func (h *horizon) raise(to int64) {
+	for old := h.highest.Load(); old < to && !h.highest.CompareAndSwap(old, to); {
+		old = h.highest.Load()
+	}
+}

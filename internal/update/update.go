@@ -1,0 +1,107 @@
+// Package update works out what a conditional write, an increment or an append
+// should write, given the row as it is.
+package update
+
+import (
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/filter"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// Matches reports whether the predicate lets any cell of a row through.
+func Matches(row block.Cursor, predicate *filter.Program) (bool, error) {
+	var passed block.Block
+	for passed.Len() == 0 {
+		span, err := next(row)
+		if err == io.EOF {
+			err = predicate.End(&passed)
+			return passed.Len() > 0, err
+		}
+		if err == nil {
+			err = predicate.Feed(span, &passed)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func next(row block.Cursor) (block.Span, error) {
+	span, err := row.Next()
+	if err == nil {
+		err = span.Block.Load()
+	}
+	return span, err
+}
+
+// Modify returns the puts that carry out the steps, one for each column, in
+// order. Each bears the time now, or that of the version it replaces if later.
+func Modify(row block.Cursor, key []byte, steps []wire.Step, now int64) ([]cell.Cell, error) {
+	columns := make([]cell.Cell, len(steps))
+	for i, step := range steps {
+		columns[i] = cell.Cell{Row: key, Family: step.Family, Qualifier: step.Qualifier, Timestamp: now, Kind: cell.Put}
+	}
+	slices.SortFunc(columns, compareColumns)
+	columns = slices.CompactFunc(columns, func(a, b cell.Cell) bool { return compareColumns(a, b) == 0 })
+	if err := readNewest(row, columns); err != nil {
+		return nil, err
+	}
+	for _, step := range steps {
+		i, _ := slices.BinarySearchFunc(columns, cell.Cell{Family: step.Family, Qualifier: step.Qualifier}, compareColumns)
+		if err := apply(step, &columns[i]); err != nil {
+			return nil, err
+		}
+	}
+	return columns, nil
+}
+
+func compareColumns(a, b cell.Cell) int {
+	a.Kind, a.Timestamp = b.Kind, b.Timestamp
+	return cell.CompareInRow(&a, &b)
+}
+
+// readNewest gives those of the columns that exist their values, never nil.
+func readNewest(row block.Cursor, columns []cell.Cell) error {
+	var c cell.Cell
+	for len(columns) > 0 {
+		span, err := next(row)
+		if err == io.EOF {
+			break
+		} else if err != nil {
+			return err
+		}
+		for i := span.From; i < span.To; i++ {
+			span.Block.Cell(i, &c)
+			for len(columns) > 0 && compareColumns(columns[0], c) <= 0 {
+				if column := &columns[0]; compareColumns(*column, c) == 0 {
+					column.Value, column.Timestamp = append([]byte{}, c.Value...), max(column.Timestamp, c.Timestamp)
+				}
+				columns = columns[1:]
+			}
+		}
+	}
+	return nil
+}
+
+func apply(step wire.Step, column *cell.Cell) error {
+	if step.Increment == nil {
+		column.Value = append(column.Value, step.Append...)
+		return nil
+	}
+	if column.Value == nil {
+		column.Value = make([]byte, 8)
+	}
+	if len(column.Value) != 8 {
+		return errs.New(errs.Invalid, "cannot increment %s:%q: it holds %d bytes, and a counter is a big-endian integer of 8",
+			step.Family, step.Qualifier, len(column.Value))
+	}
+	binary.BigEndian.PutUint64(column.Value, binary.BigEndian.Uint64(column.Value)+uint64(*step.Increment))
+	return nil
+}
