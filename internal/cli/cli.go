@@ -1,0 +1,153 @@
+// Package cli is the command line of tern. Its client commands are written
+// against the public package alone, as any other program would be.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/bench"
+)
+
+// Main runs the command line and returns the exit code.
+func Main(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	root := newRoot()
+	root.SetArgs(args)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "tern:", err) // Package local looks for this prefix.
+		return 1
+	}
+	return 0
+}
+
+// app holds the flags that may come before the subcommand.
+type app struct {
+	cluster string
+	masters []string
+	json    bool
+}
+
+func newRoot() *cobra.Command {
+	a := new(app)
+	root := &cobra.Command{
+		Use:   "tern",
+		Short: "Tern Tables: a Bigtable that anyone can run",
+		Long: `Tern Tables: a Bigtable that anyone can run.
+
+Keys, qualifiers and values are plain text, with \xNN for any other byte, both
+in arguments and in what is printed.`,
+		Example: `  tern up                                 # in a terminal of its own
+  tern table create readings r:age=30d
+  tern put readings truck-7#0900 r:speed=61
+  tern scan readings --prefix truck-7#`,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.cluster, "cluster", "", "find the cluster by this cluster.json `FILE` (default $"+clusterVariable+")")
+	flags.StringSliceVar(&a.masters, "masters", nil, "find the cluster by its masters, at `host:port,...`")
+	flags.BoolVar(&a.json, "json", false, "print JSON, for scripts")
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w: see '%s --help'", err, cmd.CommandPath())
+	})
+	addGroup(root, "Run a cluster:", upCommand(), masterCommand(), serverCommand(), storeCommand())
+	addGroup(root, "Work with data:", a.tableCommand(), a.putCommand(), a.getCommand(), a.scanCommand(), a.deleteCommand())
+	addGroup(root, "Look after it:", a.statusCommand(), a.checkCommand(), a.tabletsCommand(),
+		a.splitCommand(), a.moveCommand(), a.mergeCommand(), a.flushCommand(), a.compactCommand())
+	addGroup(root, "Try it:", bench.DemoCommand(a.connect), bench.Command(a.connectIfNamed))
+	root.AddCommand(a.versionCommand())
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
+}
+
+// asInUse checks the number of arguments against the command's Use line, in which
+// an optional one is in brackets and a repeated one ends in dots.
+func asInUse(cmd *cobra.Command, args []string) error {
+	words := strings.Fields(cmd.Use)[1:]
+	required := 0
+	for _, word := range words {
+		if !strings.HasPrefix(word, "[") {
+			required++
+		}
+	}
+	if len(args) < required || len(args) > len(words) && !strings.Contains(cmd.Use, "...") {
+		return fmt.Errorf("wrong number of arguments: write '%s'", cmd.UseLine())
+	}
+	return nil
+}
+
+// action is a client command's work. What can be found wrong with the arguments
+// has been by the time that it runs.
+type action func(ctx context.Context, c *tern.Client, out *output) error
+
+// clientCommand completes cmd. Parse turns its arguments into an action, which is
+// then run against the cluster.
+func (a *app) clientCommand(cmd *cobra.Command, parse func(args []string) (action, error)) *cobra.Command {
+	timeout := cmd.Flags().Duration("timeout", 0, "give up after this long (default: after a minute without progress)")
+	cmd.Args = asInUse
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		act, err := parse(args)
+		if err != nil {
+			return err
+		}
+		return a.perform(cmd, *timeout, act)
+	}
+	return cmd
+}
+
+func (a *app) perform(cmd *cobra.Command, timeout time.Duration, act action) error {
+	ctx := cmd.Context()
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	given, err := a.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer given.Client.Close()
+	out := a.newOutput(cmd)
+	return errors.Join(act(ctx, given.Client, out), out.flush())
+}
+
+func (a *app) versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "version",
+		Short:   "Print the version of this program",
+		Example: "  tern version --json",
+		Args:    asInUse,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			version := "(unknown)"
+			if info, ok := debug.ReadBuildInfo(); ok {
+				version = info.Main.Version
+			}
+			out := a.newOutput(cmd)
+			out.either(map[string]string{"version": version, "go": runtime.Version()}, func() {
+				out.printf("tern %s, built with %s for %s/%s\n", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			})
+			return out.flush()
+		},
+	}
+}

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/bench"
+	"github.com/terntables/tern/internal/local"
+)
+
+const (
+	clusterVariable = "TERN_CLUSTER"
+	defaultDir      = "tern-data"
+)
+
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+// target is where to look for a cluster: in a file, or else at some addresses.
+type target struct {
+	file  string
+	addrs []string
+}
+
+// named returns the cluster that the user named, if any. A flag comes before the
+// environment, which is more easily forgotten.
+func (a *app) named() (target, bool) {
+	if a.cluster == "" && len(a.masters) > 0 {
+		return target{addrs: a.masters}, true
+	}
+	file := cmp.Or(a.cluster, os.Getenv(clusterVariable))
+	if info, err := os.Stat(file); err == nil && info.IsDir() {
+		file = filepath.Join(file, local.ManifestName)
+	}
+	return target{file: file}, file != ""
+}
+
+// usual returns the cluster of a `tern up` in its default folder, or else of one
+// on its default ports.
+func usual() target {
+	file := filepath.Join(defaultDir, local.ManifestName)
+	if _, err := os.Stat(file); err == nil {
+		return target{file: file}
+	}
+	return target{addrs: []string{loopback(local.MasterPort), loopback(local.ServerPort)}}
+}
+
+func (a *app) connect(ctx context.Context) (*bench.Given, error) {
+	if t, ok := a.named(); ok {
+		return t.connect(ctx)
+	}
+	return usual().connect(ctx)
+}
+
+func (a *app) connectIfNamed(ctx context.Context) (*bench.Given, error) {
+	if t, ok := a.named(); ok {
+		return t.connect(ctx)
+	}
+	return nil, nil
+}
+
+func (t target) connect(ctx context.Context) (*bench.Given, error) {
+	where := "at " + strings.Join(t.addrs, ", ")
+	if t.file != "" {
+		manifest, err := local.Load(t.file)
+		if err != nil {
+			return nil, fmt.Errorf("%w: name the %s that 'tern up' keeps in its folder while it serves", err, local.ManifestName)
+		}
+		t.addrs, where = manifest.Seeds(), "of "+t.file
+	}
+	for _, addr := range t.addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return nil, fmt.Errorf("bad address %q: write it as host:port", addr)
+		}
+	}
+	client, err := tern.Connect(ctx, t.addrs...)
+	if err != nil {
+		return nil, fmt.Errorf("cannot reach the cluster %s: start it with 'tern up', or name another with --cluster or --masters\n%w", where, err)
+	}
+	return &bench.Given{Client: client, File: t.file}, nil
+}

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/backoff"
+)
+
+const (
+	recheckEvery = 500 * time.Millisecond
+	// lastCheckGrace lets a check that began within --wait come to its verdict.
+	lastCheckGrace = 10 * time.Second
+)
+
+func (a *app) statusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status", Short: "Show the cluster's nodes and their load", Example: "  tern status\n  tern status --masters 10.0.0.1:7001 --json"}
+	return a.clientCommand(cmd, func([]string) (action, error) {
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			status, err := c.Status(ctx)
+			if err != nil {
+				return err
+			}
+			status.Servers, status.Stores, status.Notes = orEmpty(status.Servers), orEmpty(status.Stores), orEmpty(status.Notes)
+			out.either(status, func() { out.status(status) })
+			return nil
+		}, nil
+	})
+}
+
+// orEmpty makes a nil slice [] in JSON, and not null.
+func orEmpty[T any](s []T) []T { return append([]T{}, s...) }
+
+func (o *output) status(s *tern.Status) {
+	served := "all served"
+	if s.Unserved > 0 {
+		served = fmt.Sprintf("%d NOT SERVED", s.Unserved)
+	}
+	o.printf("%s leads. %s, %s, %s.\n\n", s.Leader, count(s.Tables, "table"), count(s.Tablets, "tablet"), served)
+	o.table("SERVER\tADDRESS\tTABLETS\tWRITES/S\tREADS/S\tSTORED\tBUFFERED\tLOG\tTO MERGE", len(s.Servers), func(i int) string {
+		v := s.Servers[i]
+		return fmt.Sprintf("%s\t%s\t%d\t%.0f\t%.0f\t%s\t%s\t%s\t%s", v.Name, v.Addr, v.Tablets, v.WritesPerS, v.ReadsPerS,
+			size(v.StoredBytes), size(v.BufferBytes), size(v.LogBytes), size(v.DebtBytes))
+	})
+	o.printf("\n")
+	o.table("STORE\tADDRESS\tDOMAIN\tSTATE\tUSED\tFREE", len(s.Stores), func(i int) string {
+		v := s.Stores[i]
+		if !v.Up {
+			return fmt.Sprintf("%s\t%s\t%s\tDOWN\t-\t-", v.Name, v.Addr, v.Domain)
+		}
+		return fmt.Sprintf("%s\t%s\t%s\tup\t%s\t%s", v.Name, v.Addr, v.Domain, size(v.UsedBytes), size(v.FreeBytes))
+	})
+	for _, note := range s.Notes {
+		o.printf("\nNote: %s\n", note)
+	}
+}
+
+func (a *app) checkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "check",
+		Short: "Verify that all data is served and has all its copies",
+		Long: `Verify that tablets cover every table exactly, that all are served, and that every
+file and log segment that they need has all its copies, with right checksums.
+The exit code is 0 only then. What is found wrong is queued for repair.`,
+		Example: "  tern check\n  tern check --wait 120s",
+		Args:    asInUse,
+	}
+	wait := cmd.Flags().Duration("wait", 0, "check again until all is well, for up to this long")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		report, err := a.checkUntil(cmd.Context(), *wait)
+		if err != nil {
+			return err
+		}
+		out := a.newOutput(cmd)
+		report.Problems = orEmpty(report.Problems)
+		out.either(report, func() { out.report(report) })
+		if n := len(report.Problems); n > 0 {
+			err = fmt.Errorf("found %s; those that can be repaired will be, and --wait waits for that", count(n, "problem"))
+		}
+		return errors.Join(err, out.flush())
+	}
+	return cmd
+}
+
+// checkUntil waits out a cluster that cannot be reached, too: it may be restarting.
+func (a *app) checkUntil(ctx context.Context, wait time.Duration) (*tern.CheckReport, error) {
+	deadline := time.Now().Add(wait)
+	if wait > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, wait+lastCheckGrace)
+		defer cancel()
+	}
+	for {
+		report, err := a.check(ctx)
+		sound := err == nil && len(report.Problems) == 0
+		hopeless := err != nil && !errors.Is(err, tern.ErrUnavailable) && !errors.Is(err, tern.ErrUnknown)
+		if sound || hopeless || time.Now().After(deadline) || backoff.Sleep(ctx, recheckEvery) != nil {
+			return report, err
+		}
+	}
+}
+
+func (a *app) check(ctx context.Context) (*tern.CheckReport, error) {
+	given, err := a.connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer given.Client.Close()
+	return given.Client.Check(ctx)
+}
+
+func (o *output) report(r *tern.CheckReport) {
+	for _, problem := range r.Problems {
+		o.printf("%s\n", problem)
+	}
+	o.printf("Checked %s, %s and %s.", count(r.Tables, "table"), count(r.Tablets, "tablet"), count(r.Files, "file"))
+	if len(r.Problems) == 0 {
+		o.printf(" All is well.")
+	}
+	o.printf("\n")
+}

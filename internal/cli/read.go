@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/terntables/tern"
+)
+
+// selection is the flags that choose among a row's cells.
+type selection struct {
+	columns  []string
+	versions uint16
+}
+
+func addSelection(cmd *cobra.Command) *selection {
+	s := new(selection)
+	cmd.Flags().StringArrayVar(&s.columns, "column", nil, "show only this `FAMILY[:QUALIFIER]`; may be repeated")
+	cmd.Flags().Uint16Var(&s.versions, "versions", 0, "show only the newest `N` versions of each column")
+	return s
+}
+
+func (s *selection) options() ([]tern.ReadOption, error) {
+	columns, err := parseEach(slices.Compact(slices.Sorted(slices.Values(s.columns))), parseColumn)
+	var filters []tern.Filter
+	for _, c := range columns {
+		if c.whole {
+			filters = append(filters, tern.InFamily(c.family))
+		} else if !slices.Contains(s.columns, c.family) { // Or else it would come twice.
+			filters = append(filters, tern.Column(c.family, c.qualifier))
+		}
+	}
+	var options []tern.ReadOption
+	if len(filters) == 1 {
+		options = append(options, tern.Where(filters[0]))
+	} else if len(filters) > 1 {
+		options = append(options, tern.Where(tern.Interleave(filters...)))
+	}
+	if s.versions > 0 {
+		options = append(options, tern.Where(tern.Newest(int(s.versions))))
+	}
+	return options, err
+}
+
+func (a *app) getCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "get TABLE KEY",
+		Short: "Read one row",
+		Long:  "Read one row. The exit code is 1 if there is nothing to show.",
+		Example: `  tern get readings truck-7#0900
+  tern get readings truck-7#0900 --column r:speed --versions 1 --json`,
+	}
+	cells := addSelection(cmd)
+	return a.clientCommand(cmd, func(args []string) (action, error) {
+		key, keyErr := unescape(args[1])
+		options, err := cells.options()
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			row, err := c.Table(args[0]).Get(ctx, key, options...)
+			if err != nil {
+				return err
+			}
+			if len(row.Cells) == 0 {
+				return fmt.Errorf("found no cells in row %s of table %s", escape(key), args[0])
+			}
+			out.row(row)
+			return nil
+		}, errors.Join(keyErr, err)
+	})
+}
+
+func (a *app) scanCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "scan TABLE",
+		Short: "Read rows in key order",
+		Long:  "Read rows in key order. With --json, each row is a line of its own.",
+		Example: `  tern scan readings --prefix truck-7# --reverse --limit 10
+  tern scan readings --start truck-7#0900 --end truck-7#1000 --json`,
+	}
+	flags := cmd.Flags()
+	start := flags.String("start", "", "begin at this `KEY`")
+	end := flags.String("end", "", "stop before this `KEY`")
+	prefix := flags.String("prefix", "", "read the rows whose keys begin with this `KEY`")
+	reverse := flags.Bool("reverse", false, "read the same rows from last to first")
+	limit := flags.Uint32("limit", 0, "stop after `N` rows")
+	cells := addSelection(cmd)
+	return a.clientCommand(cmd, func(args []string) (action, error) {
+		rows, rowsErr := parseRows(*start, *end, *prefix)
+		options, err := cells.options()
+		if options = append(options, tern.Limit(int(*limit))); *reverse {
+			options = append(options, tern.Reverse())
+		}
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			for row, err := range c.Table(args[0]).Scan(ctx, rows, options...) {
+				if err != nil {
+					return err
+				}
+				out.row(row)
+			}
+			return nil
+		}, errors.Join(rowsErr, err)
+	})
+}
+
+func parseRows(start, end, prefix string) (tern.RowSet, error) {
+	if prefix != "" && start+end != "" {
+		return tern.RowSet{}, errors.New("give either --prefix, or --start and --end")
+	}
+	keys, err := parseEach([]string{start, end, prefix}, unescape)
+	if prefix != "" {
+		return tern.Prefix(keys[2]), err
+	}
+	return tern.Range(keys[0], keys[1]), err
+}
+
+type shownRow struct {
+	Key   string      `json:"key"`
+	Cells []shownCell `json:"cells"`
+}
+
+type shownCell struct {
+	Family    string         `json:"family"`
+	Qualifier string         `json:"qualifier"`
+	Timestamp tern.Timestamp `json:"timestamp"`
+	Value     string         `json:"value"`
+}
+
+func (o *output) row(row tern.Row) {
+	shown := shownRow{Key: escape(row.Key)}
+	width := 0
+	for _, c := range row.Cells {
+		cell := shownCell{c.Family, escape(c.Qualifier), c.Timestamp, escape(c.Value)}
+		shown.Cells, width = append(shown.Cells, cell), max(width, len(cell.Family)+len(":")+len(cell.Qualifier))
+	}
+	o.either(shown, func() {
+		o.printf("%s\n", shown.Key)
+		for _, c := range shown.Cells {
+			o.printf("  %-*s  %s  %s\n", width, c.Family+":"+c.Qualifier, formatTimestamp(c.Timestamp), c.Value)
+		}
+	})
+}

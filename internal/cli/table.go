@@ -1,0 +1,179 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/terntables/tern"
+)
+
+func (a *app) tableCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "table",
+		Short:   "Create, list, describe, alter and drop tables",
+		Example: "  tern table create readings r:age=30d\n  tern table describe readings",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(a.createCommand(), a.listCommand(), a.describeCommand(), a.alterCommand(), a.dropCommand())
+	return cmd
+}
+
+// parseEach parses every text, and stops at the first that is wrong.
+func parseEach[T any](texts []string, parse func(string) (T, error)) (values []T, err error) {
+	values = make([]T, len(texts))
+	for i := 0; i < len(texts) && err == nil; i++ {
+		values[i], err = parse(texts[i])
+	}
+	return values, err
+}
+
+func (a *app) createCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create TABLE [FAMILY[:RULE]...]",
+		Short: "Create a table",
+		Long:  "Create a table with some column families.\n\n" + ruleHelp,
+		Example: `  tern table create readings r:age=30d
+  tern table create users profile:versions=1 'log:versions=100 or age=7d' --cut g --cut p`,
+	}
+	cutTexts := cmd.Flags().StringArray("cut", nil, "start a tablet at this `KEY`; may be repeated")
+	protected := cmd.Flags().Bool("protected", false, "refuse to drop the table or a family")
+	return a.clientCommand(cmd, func(args []string) (action, error) {
+		families, err1 := parseEach(args[1:], parseFamily)
+		cuts, err2 := parseEach(*cutTexts, unescape)
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			schema := tern.Schema{Name: args[0], Families: families, Protected: *protected}
+			return out.done(c.CreateTable(ctx, schema, cuts...), "Created table %s.", args[0])
+		}, errors.Join(err1, err2)
+	})
+}
+
+// description is the JSON form of a table. Its rules are written as they are read.
+type description struct {
+	Name      string              `json:"name"`
+	Families  []familyDescription `json:"families"`
+	Protected bool                `json:"protected"`
+}
+
+type familyDescription struct {
+	Name string `json:"name"`
+	Rule string `json:"rule"`
+}
+
+func describe(s tern.Schema) description {
+	d := description{Name: s.Name, Families: make([]familyDescription, len(s.Families)), Protected: s.Protected}
+	for i, f := range s.Families {
+		d.Families[i] = familyDescription{f.Name, formatRule(f.Rule)}
+	}
+	return d
+}
+
+func (a *app) listCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the tables", Example: "  tern table list --json"}
+	return a.clientCommand(cmd, func([]string) (action, error) { return listTables, nil })
+}
+
+func listTables(ctx context.Context, c *tern.Client, out *output) error {
+	schemas, err := c.ListTables(ctx)
+	if err != nil {
+		return err
+	}
+	tables := make([]description, len(schemas))
+	for i, s := range schemas {
+		tables[i] = describe(s)
+	}
+	out.either(tables, func() {
+		if len(tables) == 0 {
+			out.printf("There are no tables: make one with 'tern table create'.\n")
+			return
+		}
+		out.table("TABLE\tFAMILIES", len(tables), func(i int) string {
+			var names []string
+			for _, f := range tables[i].Families {
+				names = append(names, f.Name)
+			}
+			return tables[i].Name + "\t" + strings.Join(names, " ")
+		})
+	})
+	return nil
+}
+
+func (a *app) describeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "describe TABLE", Short: "Show a table's families and their rules", Example: "  tern table describe readings"}
+	return a.clientCommand(cmd, func(args []string) (action, error) {
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			schema, err := c.DescribeTable(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			d := describe(schema)
+			out.either(d, func() {
+				out.table("FAMILY\tEXPIRES", len(d.Families), func(i int) string { return d.Families[i].Name + "\t" + d.Families[i].Rule })
+				if d.Protected {
+					out.printf("\nThe table is protected from being dropped.\n")
+				}
+			})
+			return nil
+		}, nil
+	})
+}
+
+func (a *app) alterCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "alter TABLE",
+		Short: "Add, change or drop a table's families",
+		Long:  "Change a table: all that is asked, or nothing. Drops come first, then additions, then new rules.\n\n" + ruleHelp,
+		Example: `  tern table alter readings --add alerts:versions=10 --set r:age=90d
+  tern table alter readings --protected=false --drop alerts`,
+	}
+	flags := cmd.Flags()
+	add := flags.StringArray("add", nil, "add a `FAMILY[:RULE]`")
+	set := flags.StringArray("set", nil, "give a family a new rule, as `FAMILY:RULE`")
+	drop := flags.StringArray("drop", nil, "drop a `FAMILY` and all its cells")
+	protected := flags.Bool("protected", false, "refuse to drop the table or a family")
+	return a.clientCommand(cmd, func(args []string) (action, error) {
+		changes, err := familyChanges(*drop, *add, *set)
+		if flags.Changed("protected") {
+			changes = append(changes, tern.SetProtected(*protected))
+		}
+		if err == nil && len(changes) == 0 {
+			err = errors.New("nothing to change: give --add, --set, --drop or --protected")
+		}
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			return out.done(c.AlterTable(ctx, args[0], changes...), "Altered table %s.", args[0])
+		}, err
+	})
+}
+
+func familyChanges(drop, add, set []string) (changes []tern.Change, _ error) {
+	for _, name := range drop {
+		changes = append(changes, tern.DropFamily(name))
+	}
+	added, err1 := parseEach(add, parseFamily)
+	for _, f := range added {
+		changes = append(changes, tern.AddFamily(f.Name, f.Rule))
+	}
+	changed, err2 := parseEach(set, func(text string) (tern.Family, error) {
+		if !strings.Contains(text, ":") {
+			return tern.Family{}, fmt.Errorf("--set %s gives no rule: write %[1]s:never to keep every version", text)
+		}
+		return parseFamily(text)
+	})
+	for _, f := range changed {
+		changes = append(changes, tern.SetRule(f.Name, f.Rule))
+	}
+	return changes, errors.Join(err1, err2)
+}
+
+func (a *app) dropCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "drop TABLE", Short: "Delete a table and all that it holds", Example: "  tern table drop readings"}
+	return a.clientCommand(cmd, func(args []string) (action, error) {
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			return out.done(c.DropTable(ctx, args[0]), "Dropped table %s.", args[0])
+		}, nil
+	})
+}

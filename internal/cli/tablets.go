@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/terntables/tern"
+)
+
+// shownTablet is a JSON form that outside scripts rely on.
+type shownTablet struct {
+	Start  string `json:"start"`
+	End    string `json:"end"`
+	Server string `json:"server"`
+}
+
+func (a *app) tabletsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "tablets TABLE",
+		Short:   "List a table's tablets and their servers",
+		Long:    `List a table's tablets in key order. With --json, keys are in hex, and an open end is "".`,
+		Example: "  tern tablets readings --json",
+	}
+	return a.clientCommand(cmd, func(args []string) (action, error) {
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			tablets, err := c.Tablets(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			shown := make([]shownTablet, len(tablets))
+			for i, t := range tablets {
+				shown[i] = shownTablet{hex.EncodeToString(t.Start), hex.EncodeToString(t.End), t.Server}
+			}
+			out.either(shown, func() {
+				out.table("START\tEND\tSERVER\tSTORED", len(tablets), func(i int) string {
+					t := tablets[i]
+					return fmt.Sprintf("%s\t%s\t%s\t%s",
+						cmp.Or(escape(t.Start), "(first)"), cmp.Or(escape(t.End), "(last)"), cmp.Or(t.Server, "(none)"), size(t.Bytes))
+				})
+			})
+			return nil
+		}, nil
+	})
+}
+
+func (a *app) splitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "split TABLE KEY",
+		Short:   "Cut the tablet that holds KEY in two, at KEY",
+		Example: "  tern split readings truck-5\n  tern split readings '\\x00\\x80'",
+	}
+	return a.clientCommand(cmd, func(args []string) (action, error) {
+		key, err := unescape(args[1])
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			return out.done(c.Split(ctx, args[0], key), "Split %s at %s.", args[0], escape(key))
+		}, err
+	})
+}
+
+func (a *app) moveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "move TABLE KEY SERVER",
+		Short:   "Give the tablet that holds KEY to another server",
+		Example: "  tern move readings truck-5 server-2",
+	}
+	return a.clientCommand(cmd, func(args []string) (action, error) {
+		key, err := unescape(args[1])
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			return out.done(c.Move(ctx, args[0], key, args[2]), "Moved the tablet to %s.", args[2])
+		}, err
+	})
+}
+
+func (a *app) mergeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "merge TABLE KEY",
+		Short:   "Join the tablet that holds KEY with its right neighbour",
+		Example: "  tern merge readings truck-4",
+	}
+	return a.clientCommand(cmd, func(args []string) (action, error) {
+		key, err := unescape(args[1])
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			return out.done(c.Merge(ctx, args[0], key), "Merged the tablet with the next.")
+		}, err
+	})
+}
+
+func (a *app) flushCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "flush TABLE", Short: "Write a table's buffers to sorted files", Example: "  tern flush readings"}
+	return a.clientCommand(cmd, func(args []string) (action, error) {
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			return out.done(c.Flush(ctx, args[0]), "Flushed %s.", args[0])
+		}, nil
+	})
+}
+
+func (a *app) compactCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "compact TABLE", Short: "Merge the files of each of a table's tablets", Example: "  tern compact readings"}
+	return a.clientCommand(cmd, func(args []string) (action, error) {
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			return out.done(c.Compact(ctx, args[0]), "Compacted %s.", args[0])
+		}, nil
+	})
+}

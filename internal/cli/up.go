@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/bench"
+	"github.com/terntables/tern/internal/local"
+)
+
+func upCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a whole cluster on this machine",
+		Long: `Run a whole cluster on loopback, each node its own process, until Ctrl-C.
+It restarts no node. Run again on the same folder, it comes back with its data,
+and by default with as many nodes as before.`,
+		Example: `  tern up
+  tern up --demo
+  tern up --dir /tmp/trial --masters 3 --servers 6 --port 0`,
+		Args: asInUse,
+	}
+	var o local.Options
+	flags := cmd.Flags()
+	flags.StringVar(&o.Dir, "dir", defaultDir, "the `FOLDER` for data, logs and "+local.ManifestName)
+	flags.IntVar(&o.Port, "port", local.BigtablePort, "the first server's Bigtable port; 0 picks free ports for all")
+	counts := map[string]*int{"masters": &o.Masters, "servers": &o.Servers, "stores": &o.Stores}
+	flags.IntVar(&o.Masters, "masters", local.DefaultMasters, "how many masters: an odd number")
+	flags.IntVar(&o.Servers, "servers", local.DefaultServers, "how many table servers")
+	flags.IntVar(&o.Stores, "stores", local.DefaultStores, "how many storage nodes: three or more")
+	demo := flags.Bool("demo", false, "stream a demo fleet into the cluster, and show a device's last day")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		for name, n := range counts {
+			if !flags.Changed(name) {
+				*n = 0 // The folder may remember another number than the default.
+			} else if *n == 0 {
+				return fmt.Errorf("a cluster cannot do without %s: ask for more than 0, or leave --%[1]s out", name)
+			}
+		}
+		o.Log = newLogger(cmd)
+		return up(cmd.Context(), cmd.OutOrStdout(), o, *demo)
+	}
+	return cmd
+}
+
+func newLogger(cmd *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+}
+
+func up(ctx context.Context, w io.Writer, o local.Options, demo bool) error {
+	signal.Ignore(syscall.SIGPIPE) // The cluster outlives whoever was reading this.
+	began := time.Now()
+	cluster, err := local.Start(ctx, o)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	_, _ = fmt.Fprintf(w, `Tern is serving, after %.1f s: %s, %s, %s.
+
+  Command line      export %s=%s
+  Bigtable clients  export BIGTABLE_EMULATOR_HOST=%s
+  Go client         tern.Connect(ctx, %q)
+  Console           http://%s/
+
+`, time.Since(began).Seconds(), count(len(cluster.WithRole(local.Master)), "master"),
+		count(len(cluster.WithRole(local.Server)), "table server"), count(len(cluster.WithRole(local.Store)), "storage node"),
+		clusterVariable, cluster.ManifestPath(), cluster.WithRole(local.Server)[0].Bigtable,
+		cluster.Seeds()[0], cluster.WithRole(local.Master)[0].HTTP)
+	if demo {
+		if err := runDemo(ctx, w, cluster); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("the demo failed: %w", err)
+		}
+	}
+	_, _ = fmt.Fprintf(w, "Data and logs are in %s. Ctrl-C stops the cluster.\n", cluster.Dir)
+	<-ctx.Done()
+	_, _ = fmt.Fprintln(w, "Stopping.")
+	return nil
+}
+
+func runDemo(ctx context.Context, w io.Writer, cluster *local.Cluster) error {
+	client, err := tern.Connect(ctx, cluster.Seeds()...)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if err := bench.Demo(ctx, client, w); err != nil {
+		return err
+	}
+	_, _ = fmt.Fprintln(w)
+	return nil
+}

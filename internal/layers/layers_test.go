@@ -1,0 +1,124 @@
+// Package layers has no code, only the test of which package may import which.
+package layers
+
+import (
+	"go/build"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/terntables/tern"
+
+// Packages are named by their folder under internal, and "tern" is the public one.
+var (
+	engine      = strings.Fields("block buffer compaction merge sorted tablet")
+	fileService = strings.Fields("disk files keeper store stored storerpc wal")
+	clientSide  = strings.Fields("tern client locate bigtable")
+	roles       = strings.Fields("master server store")
+	program     = strings.Fields("bench cli folder local node")
+)
+
+// rules hold for imports through other packages too.
+var rules = []struct {
+	why          string
+	these, never []string
+}{
+	{"the engine knows nothing of the cluster", engine, slices.Concat(fileService, []string{"rpc", "wire", "kv", "registry", "catalog"})},
+	{"the file service knows nothing of tablets", fileService, strings.Fields("buffer merge sorted tablet catalog client server master")},
+	{"a client needs only the protocol", clientSide, slices.Concat(fileService, strings.Fields("buffer sorted tablet catalog kv registry"))},
+	{"nodes meet only over the network", roles, roles},
+	{"only the program assembles processes", slices.Concat(engine, fileService, clientSide, roles), append(program, "kv/etcd")},
+}
+
+// confined lists the only packages that may import certain others directly.
+var confined = map[string][]string{
+	"go.etcd.io/":            {"kv/etcd"},
+	"google.golang.org/grpc": {"kv/etcd", "bigtable", "bench"},
+	"github.com/spf13/cobra": {"cli", "bench"},
+	"os":                     append(strings.Fields("cmd/tern disk kv/etcd"), program...),
+	"net/http":               append(strings.Fields("kv/etcd"), program...),
+}
+
+func short(path string) string {
+	if path == module {
+		return "tern"
+	}
+	return strings.TrimPrefix(strings.TrimPrefix(path, module+"/"), "internal/")
+}
+
+// imports returns what each package that is built into the program imports.
+func imports(t *testing.T) map[string][]string {
+	all := map[string][]string{}
+	err := filepath.WalkDir("../..", func(dir string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		if entry.Name() == ".git" || entry.Name() == "testdata" {
+			return fs.SkipDir
+		}
+		if p, err := build.ImportDir(dir, 0); err == nil {
+			name := short(module + strings.TrimPrefix(filepath.ToSlash(dir), "../.."))
+			all[name] = []string{}
+			for _, path := range p.Imports {
+				all[name] = append(all[name], short(path))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	maps.DeleteFunc(all, func(name string, _ []string) bool { return route(all, "cmd/tern", name) == nil })
+	return all
+}
+
+// route returns a chain of imports from one package to another, or nil.
+func route(all map[string][]string, from, to string) []string {
+	seen := map[string]bool{}
+	for queue := [][]string{{from}}; len(queue) > 0; queue = queue[1:] {
+		chain := queue[0]
+		if chain[len(chain)-1] == to {
+			return chain
+		}
+		for _, next := range all[chain[len(chain)-1]] {
+			if !seen[next] {
+				seen[next], queue = true, append(queue, append(slices.Clone(chain), next))
+			}
+		}
+	}
+	return nil
+}
+
+func TestImportsPointOneWay(t *testing.T) {
+	all := imports(t)
+	for _, rule := range rules {
+		for _, name := range slices.Concat(rule.these, rule.never) {
+			if all[name] == nil {
+				t.Errorf("the rule that %s names %s, which is not in the program", rule.why, name)
+			}
+		}
+		for _, from := range rule.these {
+			for _, to := range rule.never {
+				if chain := route(all, from, to); len(chain) > 1 {
+					t.Errorf("%s, but %s", rule.why, strings.Join(chain, " imports "))
+				}
+			}
+		}
+	}
+}
+
+func TestTheWorldIsReachedThroughSeams(t *testing.T) {
+	under := func(path, root string) bool { return strings.HasPrefix(path+"/", strings.TrimSuffix(root, "/")+"/") }
+	for name, paths := range imports(t) {
+		for root, allowed := range confined {
+			if slices.ContainsFunc(paths, func(path string) bool { return under(path, root) }) &&
+				!slices.ContainsFunc(allowed, func(a string) bool { return under(name, a) }) {
+				t.Errorf("%s imports %s, which only %v may", name, root, allowed)
+			}
+		}
+	}
+}

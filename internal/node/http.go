@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// httpTimeout is how long a silent HTTP client may keep its connection.
+const httpTimeout = 30 * time.Second
+
+// serveHTTP starts at once, so that a node that is stuck can be looked at. Each
+// role adds its own pages to the mux later.
+func (n *node) serveHTTP(ctx context.Context) error {
+	listener, err := n.listen(ctx, "http", n.HTTP)
+	if err != nil {
+		return err
+	}
+	n.HTTP = listener.Addr().String()
+	n.metrics.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tern_healthy", Help: "1 if /healthz says ok, or else 0."}, func() float64 {
+			if n.healthy.Load() {
+				return 1
+			}
+			return 0
+		}),
+	)
+	n.mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
+	n.mux.HandleFunc("GET /healthz", n.healthz)
+	if n.Pprof {
+		n.mux.HandleFunc("/debug/pprof/", pprof.Index)
+		n.mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		n.mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+		n.mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	server := &http.Server{Handler: n.mux, ReadHeaderTimeout: httpTimeout, IdleTimeout: httpTimeout}
+	go func() { _ = server.Serve(listener) }() // It ends only when it is closed.
+	n.atClose(func() { _ = server.Close() })
+	return nil
+}
+
+func (n *node) healthz(w http.ResponseWriter, _ *http.Request) {
+	if !n.healthy.Load() {
+		http.Error(w, "starting or stopping", http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = io.WriteString(w, "ok\n")
+}

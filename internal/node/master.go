@@ -1,0 +1,127 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/folder"
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/kv/etcd"
+	"github.com/terntables/tern/internal/master"
+)
+
+// MasterConfig describes a master.
+type MasterConfig struct {
+	Config
+	LeaseTTL, CollectEvery time.Duration
+
+	// The rest is for the etcd member that a master embeds if Etcd is empty.
+
+	Dir                    string
+	EtcdListen, PeerListen string
+	// Peers has every master's peer address by name. A lone master needs none.
+	Peers map[string]string
+	// Witnesses are the HTTP addresses of storage nodes: see consult.
+	Witnesses []string
+}
+
+var errEtcdStopped = errors.New("the embedded etcd member has stopped: see above for why, and start this master again")
+
+// RunMaster runs a master until ctx ends.
+func RunMaster(ctx context.Context, c MasterConfig) error {
+	return run(ctx, c.Config, func(n *node) error {
+		n.mux.Handle("GET /{$}", console{n.Name, client.New(n.pool, []string{n.addr})})
+		if len(n.Etcd) > 0 {
+			return n.runMaster(ctx, c, func(string) error { return nil })
+		}
+		f, err := n.claim(ctx, c.Dir, "master")
+		if err != nil {
+			return err
+		}
+		member, err := n.startMember(ctx, c, f)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		go func() {
+			<-member.Stopped()
+			cancel(errEtcdStopped)
+		}()
+		if err = n.runMaster(ctx, c, f.Join); errors.Is(context.Cause(ctx), errEtcdStopped) {
+			return errEtcdStopped
+		}
+		return err
+	})
+}
+
+func (n *node) runMaster(ctx context.Context, c MasterConfig, join func(cluster string) error) error {
+	reg, cluster, err := n.connect(ctx)
+	if err != nil {
+		return err
+	}
+	if err := join(cluster); err != nil {
+		return err
+	}
+	return master.Run(ctx, master.Config{
+		Name: n.Name, Addr: n.addr, Listener: n.listener, Registry: reg, Pool: n.pool,
+		LeaseTTL: c.LeaseTTL, CollectEvery: c.CollectEvery, Log: n.Log, Ready: n.ready,
+	})
+}
+
+// startMember runs an etcd member until the node closes, and points the node at it.
+func (n *node) startMember(ctx context.Context, c MasterConfig, f *folder.Folder) (_ *etcd.Member, err error) {
+	if err := errors.Join(checkPeers(n.Name, c.Peers), checkAddrs("witnesses", c.Witnesses...)); err != nil {
+		return nil, err
+	}
+	m := etcd.MemberConfig{Name: n.Name, Dir: filepath.Join(f.Path, "etcd"), Peers: c.Peers}
+	if m.ListenClient, err = n.probe(ctx, "etcd-listen", c.EtcdListen); err != nil {
+		return nil, err
+	}
+	if m.ListenPeer, err = n.probe(ctx, "peer-listen", c.PeerListen); err != nil {
+		return nil, err
+	}
+	if m.AdvertiseClient, err = advertised(m.ListenClient, ""); err != nil {
+		if m.AdvertiseClient, err = advertised(m.ListenClient, hostOf(n.addr)); err != nil {
+			return nil, err
+		}
+	}
+	if len(m.Peers) == 0 {
+		m.Peers = map[string]string{n.Name: m.ListenPeer}
+	}
+	m.Admit = func(ctx context.Context, have kv.Revision) error { return n.consult(ctx, c.Witnesses, f, have) }
+	m.Rejoining = func(ctx context.Context, others kv.Store) error {
+		n.Log.Info("the other masters have a quorum: catching up from them")
+		cluster, err := n.clusterID(ctx, others)
+		if err != nil {
+			return err
+		}
+		return f.Join(cluster)
+	}
+	n.Log.Info("starting etcd", "clients", m.AdvertiseClient, "peers", m.Peers)
+	member, err := etcd.StartMember(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	n.atClose(member.Close)
+	n.Etcd = []string{m.AdvertiseClient}
+	return member, nil
+}
+
+func checkPeers(self string, peers map[string]string) error {
+	switch {
+	case len(peers) == 0:
+		return nil
+	case len(peers)%2 == 0:
+		return fmt.Errorf("--peers lists %d masters: they decide by majority, so run an odd number, such as 1 or 3", len(peers))
+	case peers[self] == "":
+		return fmt.Errorf("--peers does not list %s: list every master, this one too, by its --name", self)
+	}
+	return checkAddrs("peers", slices.Collect(maps.Values(peers))...)
+}

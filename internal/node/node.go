@@ -1,0 +1,151 @@
+// Package node assembles one process of a cluster. It opens the sockets, the
+// folder and etcd, serves HTTP, and hands over to package master, server or
+// store, none of which touches the machine directly.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"regexp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/kv/etcd"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/rpc"
+)
+
+// complainEvery spaces out the messages of a node that is waiting for etcd.
+const complainEvery = 5 * time.Second
+
+// Config is what every role needs. Addresses are host:port.
+type Config struct {
+	Name string
+
+	Listen string // For the native protocol.
+	// Advertise is where others reach Listen: a host, or a host and a port. It
+	// may be empty if Listen names a host.
+	Advertise string
+	HTTP      string
+	Pprof     bool // Serve profiles under /debug/pprof.
+
+	Etcd []string // The members' client addresses.
+
+	Log *slog.Logger
+}
+
+// node is the part of a process that is the same in every role.
+type node struct {
+	Config
+	addr     string // Advertised.
+	listener net.Listener
+	pool     *rpc.Pool
+	metrics  *prometheus.Registry
+	mux      *http.ServeMux
+	healthy  atomic.Bool
+
+	cleanups []func()
+}
+
+var validName = regexp.MustCompile(`^[a-zA-Z0-9][-_.a-zA-Z0-9]{0,63}$`)
+
+// run opens what all roles share, calls role, and closes everything.
+func run(ctx context.Context, c Config, role func(*node) error) error {
+	if !validName.MatchString(c.Name) {
+		return fmt.Errorf("bad --name %q: use 1 to 64 letters, digits, '_', '-' or '.'", c.Name)
+	}
+	c.Log = c.Log.With("node", c.Name)
+	n := &node{Config: c, pool: rpc.NewPool(rpc.TCP{}), metrics: prometheus.NewRegistry(), mux: http.NewServeMux()}
+	defer n.close()
+	defer context.AfterFunc(ctx, func() { n.healthy.Store(false) })()
+	n.atClose(n.pool.Close)
+
+	err := n.open(ctx)
+	if err == nil {
+		err = role(n)
+	}
+	if ctx.Err() != nil && (err == nil || errors.Is(err, ctx.Err())) {
+		n.Log.Info("stopped")
+		return nil
+	}
+	return err
+}
+
+func (n *node) open(ctx context.Context) (err error) {
+	if err := checkAddrs("etcd", n.Etcd...); err != nil {
+		return err
+	}
+	if n.listener, err = n.listen(ctx, "listen", n.Listen); err != nil {
+		return err
+	}
+	if n.addr, err = advertised(n.listener.Addr().String(), n.Advertise); err != nil {
+		return err
+	}
+	return n.serveHTTP(ctx)
+}
+
+// atClose arranges for f to be called before those given earlier.
+func (n *node) atClose(f func()) { n.cleanups = append(n.cleanups, f) }
+
+func (n *node) close() {
+	for _, f := range slices.Backward(n.cleanups) {
+		f()
+	}
+}
+
+// background runs f until the node closes, and then waits for it.
+func (n *node) background(f func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		f(ctx)
+	}()
+	n.atClose(func() {
+		cancel()
+		<-done
+	})
+}
+
+func (n *node) ready() {
+	n.healthy.Store(true)
+	n.Log.Info("ready", "addr", n.addr, "http", n.HTTP)
+}
+
+// connect waits for etcd, and returns the registry and the cluster's identity.
+func (n *node) connect(ctx context.Context) (*registry.Registry, string, error) {
+	client, err := etcd.Dial(n.Etcd)
+	if err != nil {
+		return nil, "", err
+	}
+	n.atClose(client.Close)
+	cluster, err := n.clusterID(ctx, client)
+	return registry.New(client), cluster, err
+}
+
+func (n *node) clusterID(ctx context.Context, store kv.Store) (string, error) {
+	var retry backoff.Backoff
+	for complained := time.Now(); ; {
+		id, err := registry.New(store).ClusterID(ctx)
+		if err == nil || errs.KindOf(err).Final() {
+			return id, err
+		}
+		if time.Since(complained) > complainEvery {
+			complained = time.Now()
+			n.Log.Warn("waiting for etcd: check that the masters are running, and --etcd", "etcd", n.Etcd, "error", err)
+		}
+		if err := retry.Wait(ctx); err != nil {
+			return "", err
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/terntables/tern/internal/bigtable"
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/server"
+)
+
+// ServerConfig describes a table server. Package server explains the sizes.
+type ServerConfig struct {
+	Config
+	Bigtable string // The address of the gateway.
+
+	LeaseTTL                          time.Duration
+	BufferBytes, CacheBytes, LogBytes int64
+}
+
+// RunServer runs a table server and its Bigtable gateway until ctx ends.
+func RunServer(ctx context.Context, c ServerConfig) error {
+	setGCPercent(serverGCPercent)
+	setMemoryLimit(serverMemoryLimit(c.BufferBytes, c.CacheBytes))
+	return run(ctx, c.Config, func(n *node) error {
+		gateway, err := n.listen(ctx, "bigtable", c.Bigtable)
+		if err != nil {
+			return err
+		}
+		reg, _, err := n.connect(ctx)
+		if err != nil {
+			return err
+		}
+		// The gateway outlives ctx, and so serves while tablets are handed over.
+		n.background(func(ctx context.Context) {
+			if err := bigtable.Serve(ctx, gateway, client.New(n.pool, []string{n.addr}), n.Log); err != nil {
+				n.healthy.Store(false)
+				n.Log.Error("the Bigtable gateway has stopped", "error", err)
+			}
+		})
+		return server.Run(ctx, server.Config{
+			Name: n.Name, Addr: n.addr, Listener: n.listener, Registry: reg, Pool: n.pool,
+			LeaseTTL: c.LeaseTTL, BufferBytes: c.BufferBytes, CacheBytes: c.CacheBytes, LogBytes: c.LogBytes,
+			Metrics: n.metrics, Log: n.Log, Ready: n.ready,
+		})
+	})
+}

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+
+	"github.com/terntables/tern/internal/disk"
+	"github.com/terntables/tern/internal/folder"
+	"github.com/terntables/tern/internal/store"
+)
+
+// StoreConfig describes a storage node.
+type StoreConfig struct {
+	Config
+	Dir    string
+	Domain string // By default, the advertised host.
+}
+
+// RunStore runs a storage node until ctx ends.
+func RunStore(ctx context.Context, c StoreConfig) error {
+	setGCPercent(storeGCPercent)
+	return run(ctx, c.Config, func(n *node) error {
+		f, err := n.claim(ctx, c.Dir, "store")
+		if err != nil {
+			return err
+		}
+		w := n.newWitness(f)
+		reg, cluster, err := n.connect(ctx)
+		if err != nil {
+			return err
+		}
+		if err := w.join(ctx, reg, cluster); err != nil {
+			return err
+		}
+		if lone := len(n.Etcd) == 1; lone {
+			n.background(func(ctx context.Context) { w.follow(ctx, reg) })
+		}
+		fs, err := disk.Open(filepath.Join(f.Path, "data"))
+		if err != nil {
+			return err
+		}
+		n.atClose(func() { _ = fs.Close() })
+		return store.Run(ctx, store.Config{
+			Name: n.Name, Domain: cmp.Or(c.Domain, hostOf(n.addr)), Addr: n.addr,
+			Listener: n.listener, FS: fs, Registry: reg, Pool: n.pool, Log: n.Log, Ready: n.ready,
+		})
+	})
+}
+
+// claim holds the node's folder until the node closes.
+func (n *node) claim(ctx context.Context, dir, role string) (*folder.Folder, error) {
+	f, err := folder.Claim(ctx, dir, role+" "+n.Name)
+	if err == nil {
+		n.atClose(f.Release)
+	}
+	return f, err
+}
