@@ -54,7 +54,7 @@ type BulkWriter struct {
 	running sync.WaitGroup
 
 	reporting chan struct{} // A lock that may be held while OnFailure blocks.
-	failed    int           // Since the last Flush. Guarded by reporting.
+	failed    int           // Guarded by reporting.
 	example   error         // One of those: of unknown outcome, if any is.
 }
 
@@ -123,8 +123,8 @@ func (l *lane) alert() {
 }
 
 // Flush waits until every write added before it has been acknowledged or has
-// failed. It returns an error if any has failed since the last Flush: one that
-// is [ErrUnknown] if the outcome of any is unknown.
+// failed. It returns an error if any write has ever failed, so that no failure is
+// lost to a concurrent Flush. That error is [ErrUnknown] if any outcome was.
 func (w *BulkWriter) Flush() error {
 	var targets [bulkLanes]int64
 	for i := range w.lanes {
@@ -144,7 +144,6 @@ func (w *BulkWriter) Flush() error {
 	}
 	w.reporting <- struct{}{}
 	failed, example := w.failed, w.example
-	w.failed, w.example = 0, nil
 	<-w.reporting
 	if failed == 0 {
 		return nil

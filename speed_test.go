@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/codec"
 	"github.com/terntables/tern/internal/keys"
@@ -136,6 +137,28 @@ func BenchmarkClient(b *testing.B) {
 				b.Fatal(err)
 			}
 		})
+	})
+	b.Run("write-one", func(b *testing.B) {
+		key, value := make([]byte, 16), make([]byte, 80)
+		perRow(b, 1, func() {
+			if err := table.Put(b.Context(), key, "r", nil, value); err != nil {
+				b.Fatal(err)
+			}
+		})
+	})
+	b.Run("bulk", func(b *testing.B) {
+		readings(&batch, batchRows, 19_200)
+		w := table.NewBulkWriter(b.Context(), BulkOptions{})
+		perRow(b, batchRows, func() {
+			var c cell.Cell
+			for i := range batchRows {
+				batch.cells.Cell(i, &c)
+				_ = w.Add(c.Row, Put("r", c.Qualifier, Timestamp(c.Timestamp), c.Value)) // Close tells of failures.
+			}
+		})
+		if err := w.Close(); err != nil {
+			b.Fatal(err)
+		}
 	})
 	b.Run("scan", func(b *testing.B) { perRow(b, blockRows*scanBlocks, func() { scanDay(b, table) }) })
 	b.Run("decode-alone", func(b *testing.B) {

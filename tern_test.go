@@ -92,7 +92,10 @@ func TestRowSets(t *testing.T) {
 		if !errors.Is(err, ErrInvalid) {
 			t.Errorf("an inverted range gave %v", err)
 		}
-		for range table.Scan(t.Context(), All()) {
+		for row, err := range table.Scan(t.Context(), All()) {
+			if err != nil || text(row) != "a:1" {
+				t.Errorf("the first row is %v, %v", row, err)
+			}
 			break // The runtime panics if the scan goes on.
 		}
 		var stats ReadStats

@@ -6,6 +6,7 @@ package answer
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math"
 	"time"
@@ -35,7 +36,7 @@ func Stream(
 	a := answer{request: req, program: prog, began: time.Now(), out: packer{buffers: buffers, send: send}}
 	for {
 		span, err := cur.Next()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return a.finish(tablet.Beyond(req.Reverse))
 		}
 		if err != nil {

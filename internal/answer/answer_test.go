@@ -167,7 +167,7 @@ func TestAWideRowIsSentWholeInSmallChunksAndEndsTheAnswer(t *testing.T) {
 		n, sizes = sizes[0], append(sizes[1:], 1)
 		return n
 	}
-	got := stream(t, &cursor{cells: append(cells, cell.Cell{Row: []byte("c"), Kind: cell.Put}), size: next}, new(wire.ReadRequest))
+	got := stream(t, &cursor{cells: slices.Concat(cells, []cell.Cell{{Row: []byte("c"), Kind: cell.Put}}), size: next}, new(wire.ReadRequest))
 	if !same(got.cells, cells) || got.maxBytes > 1<<20 || !got.last.Rest.Equal(keys.Range{Start: []byte("c")}) {
 		t.Errorf("got %d cells in chunks of up to %d bytes, and Rest %v", len(got.cells), got.maxBytes, got.last.Rest)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sort"
@@ -312,7 +313,7 @@ func (s *scan) receive(l *leg) error {
 		began := time.Now()
 		l.watch.start(hopeless)
 		err := l.watch.stop(l.call.RecvValue(&s.chunk))
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			err = errs.New(errs.Unknown, "%s ended its answer early", l.server.Addr)
 		}
 		if err != nil {

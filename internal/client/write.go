@@ -158,7 +158,7 @@ func (w *write) round(ctx context.Context) (refusal error) {
 }
 
 func longer(a, b error) error {
-	if a == nil || b != nil && a != b && errs.From(b).RetryAfter > errs.From(a).RetryAfter {
+	if a == nil || b != nil && errs.From(b).RetryAfter > errs.From(a).RetryAfter {
 		return b
 	}
 	return a

@@ -24,6 +24,8 @@ const (
 	slackAhead = 8
 	// maxFlights bounds the look-ups in progress for one table.
 	maxFlights = 8
+	// routedTogether is more reads from memory than a core can have under way.
+	routedTogether = 32
 	// minShare is the fewest rows of a batch that are worth a goroutine to find.
 	minShare = 64
 
@@ -104,10 +106,18 @@ func (m *Map) Table() ids.Table { return m.table }
 func (m *Map) Route(servers []*Server, row func(i int) []byte) (unsure []int) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for i := range servers {
-		e := m.tree.at(m.tree.find(row(i)))
-		if servers[i] = e.server; !e.trusted() {
-			unsure = append(unsure, i)
+	var group [routedTogether]search
+	for from := 0; from < len(servers); from += len(group) {
+		searches := group[:min(len(group), len(servers)-from)]
+		for i := range searches {
+			searches[i].key = row(from + i)
+		}
+		m.tree.findEach(searches)
+		for i := range searches {
+			e := m.tree.at(searches[i].spot)
+			if servers[from+i] = e.server; !e.trusted() {
+				unsure = append(unsure, from+i)
+			}
 		}
 	}
 	return unsure

@@ -2,8 +2,6 @@ package locate
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"github.com/terntables/tern/internal/keys"
@@ -42,8 +40,25 @@ func newTree() tree { return tree{pages: []page{{entries: []entry{{}}}}} }
 func (t *tree) at(s spot) *entry { return &t.pages[s.page].entries[s.entry] }
 
 func (t *tree) find(key []byte) spot {
-	p := t.index.find(key)
-	return spot{p, t.pages[p].index.find(key)}
+	one := [1]search{{key: key}}
+	t.findEach(one[:])
+	return one[0].spot
+}
+
+// findEach sets the spot of each search from its key.
+func (t *tree) findEach(searches []search) {
+	for i := range searches {
+		searches[i].in = &t.index
+	}
+	runTogether(searches)
+	for i := range searches {
+		s := &searches[i]
+		s.spot.page, s.in = s.found, &t.pages[s.found].index
+	}
+	runTogether(searches)
+	for i := range searches {
+		searches[i].spot.entry = searches[i].found
+	}
 }
 
 func (t *tree) findPlace(at Place) spot {
@@ -106,72 +121,4 @@ func (t *tree) replace(r keys.Range, entries []entry) {
 	if first.page != last.page || len(pages) > 1 {
 		t.index = newIndex(len(t.pages), func(i int) []byte { return t.pages[i].entries[0].start })
 	}
-}
-
-// index finds which of some adjacent ranges holds a key, mostly by comparing
-// integers: the eight bytes that follow what all the cuts have in common.
-type index struct {
-	prefix []byte
-	heads  []uint64           // Of the cuts: the starts of all ranges but the first.
-	start  func(i int) []byte // Of range i.
-}
-
-func newIndex(ranges int, start func(i int) []byte) index {
-	x := index{heads: make([]uint64, ranges-1), start: start}
-	if ranges > 1 {
-		x.prefix = start(1)[:keys.Shared(start(1), start(ranges-1))]
-	}
-	for i := range x.heads {
-		x.heads[i] = head(start(i + 1)[len(x.prefix):])
-	}
-	return x
-}
-
-func head(key []byte) uint64 {
-	if len(key) >= 8 {
-		return binary.BigEndian.Uint64(key)
-	}
-	var padded [8]byte
-	copy(padded[:], key)
-	return binary.BigEndian.Uint64(padded[:])
-}
-
-// find returns the number of cuts that are at or below key.
-func (x *index) find(key []byte) int {
-	if len(x.heads) == 0 {
-		return 0
-	}
-	if !bytes.HasPrefix(key, x.prefix) {
-		return max(0, bytes.Compare(key, x.prefix)) * len(x.heads)
-	}
-	h := head(key[len(x.prefix):])
-	high := atOrBelow(x.heads, h)
-	if high == 0 || x.heads[high-1] != h {
-		return high
-	}
-	// Cuts that have the key's head are told apart by their whole keys.
-	low := high - 1
-	if low > 0 && x.heads[low-1] == h {
-		low, _ = slices.BinarySearch(x.heads, h)
-	}
-	for low < high {
-		if middle := (low + high) / 2; bytes.Compare(x.start(middle+1), key) <= 0 {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low
-}
-
-// atOrBelow counts the heads that are at most h. It does not branch on them,
-// since rows come in no order that a processor could predict.
-func atOrBelow(heads []uint64, h uint64) int {
-	base := 0
-	for n := len(heads); n > 1; n -= n / 2 {
-		_, above := bits.Sub64(h, heads[base+n/2], 0)
-		base += n / 2 & int(above-1)
-	}
-	_, above := bits.Sub64(h, heads[base], 0)
-	return base + 1 - int(above)
 }

@@ -37,7 +37,7 @@ func TestMapAgreesWithTheLastAnswerAboutEachKey(t *testing.T) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	m := NewMap(NewDirectory(nil, nil), 2)
 	var answers [][]wire.Location
-	for epoch := range uint64(60) {
+	for epoch := range uint64(30) {
 		bounds := make([][]byte, 3000)
 		for i := range bounds {
 			bounds[i] = awkwardKey(r)
@@ -50,6 +50,16 @@ func TestMapAgreesWithTheLastAnswerAboutEachKey(t *testing.T) {
 		m.install(answer, 1)
 		answers = append(answers, answer)
 
+		rows, servers := make([][]byte, 100), make([]*Server, 100)
+		for i := range rows {
+			rows[i] = awkwardKey(r)
+		}
+		unsure := m.Route(servers, func(i int) []byte { return rows[i] })
+		for i, row := range rows {
+			if want, ok := lastIntact(answers, Place{Key: row}); ok == slices.Contains(unsure, i) || ok && servers[i].Addr != want.Owner.Addr {
+				t.Fatalf("row %q was routed to %v, want %v", row, servers[i], want)
+			}
+		}
 		for range 300 {
 			at := Place{Key: awkwardKey(r), Before: r.IntN(2) == 0}
 			if r.IntN(2) == 0 {

@@ -34,7 +34,7 @@ const (
 // Servers are the addresses of the servers that have the table's tablets.
 var Servers = [...]string{"s0", "s1", "s2"}
 
-// ErrSever, from a hook, breaks the node's connections instead of being sent.
+// ErrSever is for a hook to return. It breaks the node's connections.
 var ErrSever = errors.New("the connection is to be broken")
 
 // Cluster is the nodes, the table and the script. Set the hooks while no call is
