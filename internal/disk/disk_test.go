@@ -35,7 +35,7 @@ func TestRealAndMemoryAgree(t *testing.T) {
 			t.Errorf("%s: listed %v", name, entries)
 		}
 		f, p := must(folder.Edit("new")), make([]byte, 10)
-		if n, err := f.ReadAt(p, 1); string(p[:n]) != "\x00hello" || err != io.EOF {
+		if n, err := f.ReadAt(p, 1); string(p[:n]) != "\x00hello" || !errors.Is(err, io.EOF) {
 			t.Errorf("%s: read %q, %v", name, p[:n], err)
 		}
 		check(t, f.Close(), folder.Remove("new"), folder.Close())

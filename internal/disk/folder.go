@@ -94,7 +94,7 @@ func (f *folder) List() ([]Entry, error) {
 func (f *folder) FreeBytes() (int64, error) {
 	var stat unix.Statfs_t
 	err := unix.Statfs(f.path, &stat)
-	return int64(stat.Bavail) * int64(stat.Bsize), err
+	return int64(stat.Bavail) * int64(stat.Bsize), err //nolint:unconvert // The type differs between systems.
 }
 
 type file struct{ *os.File }

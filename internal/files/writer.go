@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ const (
 )
 
 var (
+	errDurable = errors.New("the copy is durable") // How an upload ends well.
 	errStalled = errors.New("it has stopped taking bytes")
 	errBehind  = errors.New("it is too far behind the others")
 )
@@ -49,7 +51,7 @@ type upload struct {
 	node   *Node
 	queue  chan []byte // Closed after the last chunk, or once the upload is given up.
 	closed bool
-	// ctx ends when the upload does. Its cause is io.EOF if the copy is durable.
+	// ctx ends when the upload does. Its cause says how.
 	ctx context.Context
 	end context.CancelCauseFunc
 }
@@ -151,7 +153,7 @@ func (w *Writer) awaitQuorum(ready func(*upload) bool) error {
 		for _, u := range w.uploads {
 			if cause := context.Cause(u.ctx); errs.Is(cause, errs.Fenced) {
 				return cause
-			} else if cause != nil && cause != io.EOF {
+			} else if cause != nil && !errors.Is(cause, errDurable) {
 				failures = append(failures, fmt.Errorf("on %q: %w", u.node.Name, cause))
 			} else if ready(u) {
 				count++
@@ -179,7 +181,7 @@ func (w *Writer) signal() {
 }
 
 func (w *Writer) run(u *upload) {
-	if err := w.send(u); err == io.EOF || errs.Is(err, errs.Fenced) {
+	if err := w.send(u); errors.Is(err, errDurable) || errs.Is(err, errs.Fenced) {
 		u.end(err)
 	} else {
 		u.fail(err)
@@ -190,7 +192,7 @@ func (w *Writer) run(u *upload) {
 	}
 }
 
-// send returns io.EOF once the copy is durable.
+// send returns errDurable if all goes well.
 func (w *Writer) send(u *upload) error {
 	stalled := time.AfterFunc(stallTimeout, func() { u.fail(errStalled) })
 	defer stalled.Stop()
@@ -214,13 +216,13 @@ func (w *Writer) send(u *upload) error {
 	}
 	// If sending failed, the node may have said why before it hung up.
 	_, verdict := call.Recv()
-	if verdict == nil || verdict == io.EOF && err != nil {
-		return errs.New(errs.Unknown, "storage node %q answered out of turn", u.node.Name)
+	if verdict == io.EOF && err == nil { //nolint:errorlint // Only the bare io.EOF is a call's good end.
+		return errDurable
 	}
-	return verdict
+	return cmp.Or(verdict, errors.New("it answered out of turn"))
 }
 
-func (u *upload) durable() bool { return context.Cause(u.ctx) == io.EOF }
+func (u *upload) durable() bool { return errors.Is(context.Cause(u.ctx), errDurable) }
 
 // fail blames the node, unless the upload has ended already.
 func (u *upload) fail(reason error) {

@@ -123,7 +123,7 @@ func (s *store) read(_ context.Context, r *storerpc.ReadRequest, peer *rpc.Peer)
 	}
 	data := make([]byte, max(0, min(int64(r.Bytes), size-r.Offset)))
 	n, err := f.ReadAt(data, r.Offset)
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	peer.SendLast(data[:n])
@@ -153,15 +153,17 @@ func (s *store) list(context.Context, *storerpc.To) (*storerpc.ListReply, error)
 	return reply, nil
 }
 
+// inProgress leaves out fenced writers, which may be frozen and never hang up.
 func (s *store) inProgress() (writing map[stored.Name]bool, synced map[stored.Name]int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	writing, synced = map[stored.Name]bool{}, map[stored.Name]int64{}
-	for name := range s.arriving {
-		writing[name] = true
+	for name, from := range s.arriving {
+		if from == fromWriter && s.fences.check(name.File.Writer) == nil {
+			writing[name] = true
+		}
 	}
 	for name, seg := range s.segments {
-		// A fenced writer may be frozen, and never hang up.
 		if synced[name] = seg.synced; seg.appending && s.fences.check(name.File.Writer) == nil {
 			writing[name] = true
 		}

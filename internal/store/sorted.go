@@ -16,6 +16,14 @@ import (
 // log's sync queues behind at most two such pieces of each file being written.
 const writeBackBytes = 1 << 20
 
+// origin is where a sorted file is coming from.
+type origin int
+
+const (
+	fromWriter origin = iota
+	fromPeer          // A repair may fail, so until it ends the copy is as bad as it was.
+)
+
 func (s *store) put(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.Peer) error {
 	if r.Name.Segment {
 		return errs.New(errs.Invalid, "%v is not a sorted file", r.Name)
@@ -23,7 +31,7 @@ func (s *store) put(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.Pee
 	if err := s.fences.admit(ctx, r.Name.File.Writer); err != nil {
 		return err
 	}
-	return s.install(r.Name, func(w io.Writer) error {
+	return s.install(r.Name, fromWriter, func(w io.Writer) error {
 		for {
 			data, err := peer.Recv()
 			if err != nil {
@@ -40,10 +48,12 @@ func (s *store) put(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.Pee
 }
 
 // install gives a sorted file its name only once it is whole and durable.
-func (s *store) install(name stored.Name, fill func(io.Writer) error) error {
+func (s *store) install(name stored.Name, from origin, fill func(io.Writer) error) error {
 	s.mu.Lock()
-	taken := s.arriving[name]
-	s.arriving[name] = true
+	_, taken := s.arriving[name]
+	if !taken {
+		s.arriving[name] = from
+	}
 	s.mu.Unlock()
 	if taken {
 		return errs.New(errs.Busy, "storage node %q is already receiving %v", s.Name, name)
@@ -95,7 +105,7 @@ func (s *store) mendSorted(ctx context.Context, r *storerpc.CopyRequest) error {
 		return nil
 	}
 	for _, node := range r.Sources {
-		err := s.install(r.Name, func(w io.Writer) error {
+		err := s.install(r.Name, fromPeer, func(w io.Writer) error {
 			return stored.CopySorted(w, storerpc.Reader(ctx, s.Pool, node, r.Name), r.Name.File)
 		})
 		if err == nil || errs.Is(err, errs.Busy) {

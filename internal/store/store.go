@@ -50,7 +50,7 @@ type store struct {
 
 	mu       sync.Mutex               // Guards the fields below, and the segments. Never held across I/O.
 	segments map[stored.Name]*segment // Those written in this run, until they are deleted.
-	arriving map[stored.Name]bool     // Sorted files that are being written.
+	arriving map[stored.Name]origin   // Sorted files that are being written.
 }
 
 // Run serves until ctx ends, and then returns nil. It waits for the registry if
@@ -66,7 +66,7 @@ func Run(ctx context.Context, c Config) error {
 		Config:   c,
 		scans:    make(chan struct{}, maxScans),
 		segments: map[stored.Name]*segment{},
-		arriving: map[stored.Name]bool{},
+		arriving: map[stored.Name]origin{},
 	}
 	err := s.start(ctx)
 	if err == nil {

@@ -98,7 +98,7 @@ func (m *Merge) doubt() error {
 	return nil
 }
 
-// CheckTail, called after Run, fails with errs.Corrupt if the merge stopped at
+// CheckTail is for after Run. It fails with errs.Corrupt if the merge stopped at
 // damage to the middle of the log, and not at a tail that a crash has torn.
 //
 // Sound records after a hole prove nothing, since a disk saves unsynced pages in

@@ -46,7 +46,7 @@ func merge(copies ...[]byte) (got []string, err error) {
 	for _, c := range copies {
 		readers = append(readers, bytes.NewReader(c))
 	}
-	m := NewMerge(testLog, first, NoLimit, readers...)
+	m := NewMerge(testLog, first, 1<<12, readers...)
 	if _, err = m.Run(func(r Record, _ End, _ int) error {
 		got = append(got, string(r.Payload()))
 		return nil

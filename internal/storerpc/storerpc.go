@@ -107,7 +107,7 @@ type Entry struct {
 	_       struct{} `cbor:",toarray"`
 	Name    stored.Name
 	Bytes   int64
-	Writing bool // It is still arriving, from its writer or from a repair.
+	Writing bool // It is still arriving from its writer.
 }
 
 // ListReply is in no order.
@@ -154,7 +154,7 @@ func Fetch(ctx context.Context, pool *rpc.Pool, node Node, name stored.Name, off
 	}
 	defer call.Close()
 	data, err := call.Recv()
-	if err != nil && err != io.EOF {
+	if err != nil && err != io.EOF { //nolint:errorlint // Only the bare io.EOF is a call's good end.
 		return err
 	}
 	use(data)

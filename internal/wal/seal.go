@@ -130,7 +130,7 @@ func (s *sealer) seal(ctx context.Context) (stored.End, error) {
 	}
 	for _, t := range heard {
 		if t.err != nil {
-			err = fmt.Errorf("%w; bring back storage node %q (%v)", err, t.node.Name, t.err)
+			err = fmt.Errorf("%w; bring back storage node %q (%w)", err, t.node.Name, t.err)
 		}
 	}
 	return end, err

@@ -258,6 +258,28 @@ func TestRestartedNodeIsNoWitness(t *testing.T) {
 	f.checkLog()
 }
 
+func TestSealBringsTheEndToTwoCopies(t *testing.T) {
+	f := start(t, 3, large)
+	f.write(10)
+	f.settle()
+	old := []*disk.Memory{f.Nodes[0].Disk.Clone(), f.Nodes[1].Disk.Clone()}
+	f.write(10)
+	f.settle()
+	f.writer.Close()
+	for i, n := range f.Nodes[:2] { // As if only the third had been sent the rest.
+		n.Kill()
+		n.Disk = old[i]
+		n.Start()
+	}
+	f.seal()
+	for _, n := range f.Nodes {
+		n.Crash(nil)
+	}
+	f.Nodes[0].Start()
+	f.Nodes[1].Start()
+	f.checkLog()
+}
+
 func TestNodeThatWasLeftOutIsNotWaitedFor(t *testing.T) {
 	f := start(t, 3, small)
 	f.Nodes[0].Kill()

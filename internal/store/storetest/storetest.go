@@ -117,7 +117,9 @@ func (n *Node) Start() {
 		n.stop = func() {
 			cancel()
 			n.Thaw()
-			<-stopped
+			if err := <-stopped; err != nil {
+				c.t.Error(err)
+			}
 		}
 	case err := <-stopped:
 		cancel()
