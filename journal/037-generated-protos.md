@@ -26,4 +26,7 @@ What is left is nearly all generated code: nine tenths of a write, and over four
 is the next step, and would replace only `batch.addEntry` and `response`.
 
 ## Wrong guesses
-None so far.
+We first cut responses wherever 256 KiB fell, as the protocol allows. Every test of small rows passed, the random ones too. The
+test of a 100 MiB cell failed, and not for its size: Google's Go client checks after each response that no row is open. Any long
+scan of rows with several cells would have failed. Responses now end with a row, unless the row is too large for a 4 MiB
+client, and that one client, known by its headers, gets even those whole.

@@ -14,11 +14,12 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/errs"
 )
 
-// maxPooledBytes keeps the memory of a rare large write out of the pool.
+// maxPooledBytes keeps the memory of a rare large call out of the pools.
 const maxPooledBytes = 4 << 20
 
 var dataCalls = []string{
@@ -42,10 +43,17 @@ func newDataServer(c *client.Client) *dataServer {
 	}
 }
 
-func (s *dataServer) release(b *batch) {
+func (s *dataServer) releaseBatch(b *batch) {
 	if b.cells.Size() <= maxPooledBytes {
 		b.reset()
 		s.batches.Put(b)
+	}
+}
+
+func (s *dataServer) releaseResponse(r *response) {
+	if r.memory() <= maxPooledBytes {
+		r.reset()
+		s.responses.Put(r)
 	}
 }
 
@@ -63,11 +71,8 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 	if err != nil {
 		return err
 	}
-	w := &rowWriter{send: stream.Send, response: s.responses.Get().(*response)}
-	defer func() {
-		w.reset()
-		s.responses.Put(w.response)
-	}()
+	w := &rowWriter{send: stream.Send, maxRowBytes: maxRowBytesFor(ctx), response: s.responses.Get().(*response)}
+	defer s.releaseResponse(w.response)
 	if q.Filter != nil && featuresOf(ctx).LastScannedRowResponses {
 		w.reportProgress(q.Ranges, q.Reverse)
 	}
@@ -76,6 +81,18 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 		return err
 	}
 	return stream.Send(&bigtablepb.ReadRowsResponse{RequestStats: fromStats(seen, w.returned, time.Since(start))})
+}
+
+// maxRowBytesFor returns the size over which a row is cut for this caller. Google's
+// Go client cannot read a row that is cut, whatever size of response it takes, so
+// it gets rows whole up to Bigtable's limit. It is the one Go caller that names a
+// resource prefix.
+func maxRowBytesFor(ctx context.Context) int {
+	agent := strings.Join(metadata.ValueFromIncomingContext(ctx, "user-agent"), " ")
+	if strings.Contains(agent, "grpc-go/") && len(metadata.ValueFromIncomingContext(ctx, "google-cloud-resource-prefix")) > 0 {
+		return cell.MaxRowBytes
+	}
+	return splitRowBytes
 }
 
 // featuresOf returns what the caller says it can understand. A header that we
@@ -118,7 +135,7 @@ func (s *dataServer) MutateRow(ctx context.Context, req *bigtablepb.MutateRowReq
 		return nil, err
 	}
 	b := s.batches.Get().(*batch)
-	defer s.release(b)
+	defer s.releaseBatch(b)
 	if err := b.add(req.RowKey, req.Mutations); err != nil {
 		return nil, err
 	}
@@ -132,7 +149,7 @@ func (s *dataServer) MutateRows(req *bigtablepb.MutateRowsRequest, stream bigtab
 		return err
 	}
 	b := s.batches.Get().(*batch)
-	defer s.release(b)
+	defer s.releaseBatch(b)
 	results := make([]error, len(req.Entries))
 	for i, entry := range req.Entries {
 		results[i] = b.addEntry(entry)

@@ -29,7 +29,7 @@ const instance = "projects/p/instances/i"
 func fullName(table string) string { return instance + "/tables/" + table }
 
 // user has Google's clients, and bare stubs for what they cannot say or hear.
-// Like them, it takes no response of over 4 MiB.
+// Unless it is dialled otherwise, it takes no response of over 4 MiB.
 type user struct {
 	conn     *grpc.ClientConn
 	data     *google.Client
@@ -70,8 +70,8 @@ func wantEqual[T comparable](t *testing.T, what string, got, want T) {
 	}
 }
 
-func dial(t testing.TB, addr string) *user {
-	conn := must(grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
+func dial(t testing.TB, addr string, options ...grpc.DialOption) *user {
+	conn := must(grpc.NewClient(addr, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...))(t)
 	config := google.ClientConfig{MetricsProvider: google.NoopMetricsProvider{}}
 	u := &user{
 		conn:     conn,

@@ -2,6 +2,7 @@ package bigtable
 
 import (
 	"bytes"
+	"unsafe"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -12,12 +13,16 @@ import (
 )
 
 const (
-	// responseBytes is when a response is sent, and the most of a value that one
-	// chunk holds. So no response is much over twice this, far below the 4 MiB
-	// that stock clients take, and the client parses one while we fill the next.
+	// responseBytes is when a response is sent, at the next end of a row: the
+	// client parses one while we fill the next. It is also the most of a value
+	// that one chunk holds.
 	responseBytes = 256 << 10
-	// itemOverhead is about what the numbers and framing of a chunk or a result take.
-	itemOverhead = 32
+	// splitRowBytes is when a row is cut over several responses. With one more
+	// chunk, a response stays under the 4 MiB that stock clients take.
+	splitRowBytes = 4<<20 - 2*responseBytes
+	// itemOverhead is the most that the numbers, label and framing of a chunk, or
+	// of an entry's result, can take.
+	itemOverhead = 64
 )
 
 // tally counts what a read has returned.
@@ -28,9 +33,14 @@ type tally struct{ rows, cells int64 }
 // A row's commit mark goes on its last chunk, and only the next row or Whole
 // shows that a chunk was the last. So a full response is sent just before another
 // chunk is added, never just after, and an open row's last chunk is always unsent.
+//
+// The protocol lets a response end anywhere, but Google's Go client fails unless
+// it ends with a row. So a row is cut only when it is over maxRowBytes by itself.
 type rowWriter struct {
-	send              func(*bigtablepb.ReadRowsResponse) error // Done with its argument when it returns.
-	progress, reverse bool                                     // See reportProgress.
+	send        func(*bigtablepb.ReadRowsResponse) error // Done with its argument when it returns.
+	maxRowBytes int
+
+	progress, reverse bool // See reportProgress.
 
 	returned tally  // In committed rows.
 	reached  []byte // The client knows that the scan has passed this key.
@@ -44,11 +54,17 @@ type rowWriter struct {
 	*response // Empty at the start.
 }
 
-// response is an unsent response, with memory that serves again for the next.
+// response is unsent chunks, in memory that serves again for the next ones.
 type response struct {
-	message bigtablepb.ReadRowsResponse
-	slots   []*slot // The first len(message.Chunks) are in use.
+	chunks []*bigtablepb.ReadRowsResponse_CellChunk
+	// Invariant: sent <= whole <= len(chunks). The chunks before whole end with a
+	// row, and those before sent have gone ahead of a large one.
+	sent, whole         int
+	wholeSize, openSize int // No less than the encoded chunks[sent:whole] and chunks[whole:].
+
+	slots   []*slot // The first len(chunks) are in use.
 	bytes   []byte  // What the chunks point to.
+	message bigtablepb.ReadRowsResponse
 	commit  bigtablepb.ReadRowsResponse_CellChunk_CommitRow
 }
 
@@ -58,28 +74,28 @@ type slot struct {
 }
 
 func (r *response) reset() {
-	r.message = bigtablepb.ReadRowsResponse{Chunks: r.message.Chunks[:0]}
-	r.bytes = r.bytes[:0]
+	r.chunks, r.bytes = r.chunks[:0], r.bytes[:0]
+	r.sent, r.whole, r.wholeSize, r.openSize = 0, 0, 0, 0
 }
 
-func (r *response) full() bool {
-	return len(r.bytes)+len(r.message.Chunks)*itemOverhead >= responseBytes
-}
+// memory is about how much r holds on to.
+func (r *response) memory() int { return cap(r.bytes) + len(r.slots)*int(unsafe.Sizeof(slot{})) }
 
 func (r *response) keep(b []byte) []byte {
 	r.bytes = append(r.bytes, b...)
+	r.openSize += len(b)
 	return r.bytes[len(r.bytes)-len(b):]
 }
 
 // addChunk appends an empty chunk.
 func (r *response) addChunk() *slot {
-	n := len(r.message.Chunks)
-	if n == len(r.slots) {
+	if len(r.chunks) == len(r.slots) {
 		r.slots = append(r.slots, new(slot))
 	}
-	s := r.slots[n]
+	s := r.slots[len(r.chunks)]
 	s.chunk = bigtablepb.ReadRowsResponse_CellChunk{}
-	r.message.Chunks = append(r.message.Chunks, &s.chunk)
+	r.chunks = append(r.chunks, &s.chunk)
+	r.openSize += itemOverhead
 	return s
 }
 
@@ -152,7 +168,8 @@ func (w *rowWriter) commitRow() {
 		return
 	}
 	w.commit.CommitRow = true
-	w.message.Chunks[len(w.message.Chunks)-1].RowStatus = &w.commit
+	w.chunks[len(w.chunks)-1].RowStatus = &w.commit
+	w.whole, w.wholeSize, w.openSize = len(w.chunks), w.wholeSize+w.openSize, 0
 	w.returned.rows++
 	w.returned.cells += w.cells
 	w.cells = 0
@@ -162,10 +179,8 @@ func (w *rowWriter) commitRow() {
 func (w *rowWriter) addCell(c *cell.Cell) error {
 	label, value := c.Label()
 	for from := 0; from == 0 || from < len(value); from += responseBytes {
-		if w.full() {
-			if err := w.flush(); err != nil {
-				return err
-			}
+		if err := w.makeRoom(); err != nil {
+			return err
 		}
 		s := w.addChunk()
 		if from == 0 {
@@ -193,6 +208,7 @@ func (w *rowWriter) describe(s *slot, c *cell.Cell, label []byte) {
 	}
 	if w.cells == 0 || newFamily {
 		s.chunk.FamilyName = w.family
+		w.openSize += len(c.Family)
 	}
 	if s.chunk.FamilyName != nil || !bytes.Equal(c.Qualifier, w.qualifier) {
 		w.qualifier = append(w.qualifier[:0], c.Qualifier...)
@@ -217,11 +233,30 @@ func (w *rowWriter) familyName(family []byte) *wrapperspb.StringValue {
 	return name
 }
 
+// makeRoom sends what should go before another chunk is added.
+func (w *rowWriter) makeRoom() error {
+	switch {
+	case w.openSize == 0 && w.wholeSize >= responseBytes:
+		return w.flush()
+	case w.openSize >= responseBytes && w.sent < w.whole:
+		return w.sendUpTo(w.whole) // A large row gets a response to itself.
+	case w.openSize >= w.maxRowBytes:
+		return w.flush()
+	}
+	return nil
+}
+
 // flush sends what there is to send. An open row must get another chunk after it.
 func (w *rowWriter) flush() error {
-	if len(w.message.Chunks) == 0 {
+	defer w.reset()
+	return w.sendUpTo(len(w.chunks))
+}
+
+func (w *rowWriter) sendUpTo(end int) error {
+	if w.sent == end {
 		return nil
 	}
-	defer w.reset()
+	w.message = bigtablepb.ReadRowsResponse{Chunks: w.chunks[w.sent:end]}
+	w.sent, w.wholeSize = end, 0
 	return w.send(&w.message)
 }

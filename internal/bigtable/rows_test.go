@@ -16,7 +16,7 @@ import (
 // transcript returns a writer, and a word for each chunk or report that it sends.
 func transcript() (*rowWriter, *[]string) {
 	words := new([]string)
-	return &rowWriter{response: new(response), send: func(r *pb.ReadRowsResponse) error {
+	return &rowWriter{maxRowBytes: splitRowBytes, response: new(response), send: func(r *pb.ReadRowsResponse) error {
 		for _, c := range r.Chunks {
 			word := fmt.Sprintf("%s/%s:%s", c.RowKey, c.FamilyName.GetValue(), c.Qualifier.GetValue())
 			switch {
@@ -59,6 +59,25 @@ func TestRestartResetsOnlyTheOpenRow(t *testing.T) {
 	wantEqual(t, "returned", w.returned, tally{rows: 2, cells: 5})
 }
 
+func TestResponsesEndWithRowsThatFitAndStayUnder4MiB(t *testing.T) {
+	const fits, tooLarge = 3 << 20, 9 << 20
+	var ends []string
+	w := &rowWriter{maxRowBytes: splitRowBytes, response: new(response), send: func(r *pb.ReadRowsResponse) error {
+		if size := proto.Size(r); size > 4<<20 {
+			t.Errorf("a response has %d bytes", size)
+		}
+		ends = append(ends, fmt.Sprintf("%s:%v", r.Chunks[0].RowKey, r.Chunks[len(r.Chunks)-1].GetCommitRow()))
+		return nil
+	}}
+	check(t, w.Cells(span(100<<10, "afx", "bfx", "bfy", "cfx", "cfy")))
+	check(t, w.Cells(span(fits, "dfx", "efx")))
+	check(t, w.Cells(span(1, "ffx")))
+	check(t, w.Cells(span(tooLarge, "gfx")))
+	check(t, w.Whole(nil))
+	wantEqual(t, "first rows, and whether the last was whole", strings.Join(ends, " "),
+		"a:true c:true d:true e:true f:true g:false :false :true")
+}
+
 func TestProgressOnlyAdvances(t *testing.T) {
 	w, words := transcript()
 	w.reportProgress(keys.Set{{Start: []byte("b1")}}, false)
@@ -92,7 +111,7 @@ func BenchmarkRows(b *testing.B) {
 	for _, encode := range []bool{false, true} {
 		b.Run(fmt.Sprint("encode=", encode), func(b *testing.B) {
 			var encoded []byte
-			w := &rowWriter{response: new(response), send: func(r *pb.ReadRowsResponse) (err error) {
+			w := &rowWriter{maxRowBytes: splitRowBytes, response: new(response), send: func(r *pb.ReadRowsResponse) (err error) {
 				if encode {
 					encoded, err = proto.MarshalOptions{}.MarshalAppend(encoded[:0], r)
 				}
