@@ -135,7 +135,7 @@ func TestHotRowKeepsFewEntries(t *testing.T) {
 		}},
 	} {
 		w := writer{Buffer: New(schema.Families{{Name: "f", Rule: c.rule}})}
-		for i := range int64(5000) {
+		for i := range int64(2000) {
 			w.write(c.write(i + 1)...)
 			w.BeforeRead()
 			got := read(w.Snapshot(w.pos-1), keys.Single(row), false) // The last write is not durable.

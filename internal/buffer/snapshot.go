@@ -159,7 +159,7 @@ func (sc *scanner) fill() bool {
 func (sc *scanner) touch() {
 	var sum byte
 	for i := range sc.batch {
-		if at := sc.batch[i].address(); at < sc.limit {
+		if at := sc.batch[i].address(); at+2*cacheLineBytes <= sc.limit { // A writer may be busy beyond.
 			p := sc.from(at)
 			last := len(p) - 1 // Not the cell's own size: that would have to be waited for.
 			sum += p[0] + p[min(cacheLineBytes, last)] + p[min(2*cacheLineBytes-1, last)]

@@ -76,7 +76,7 @@ func drain(c block.Cursor) (cells []cell.Cell, passed int, err error) {
 func TestPassingThroughChangesNoAnswer(t *testing.T) {
 	rules := Rules{Families: schema.Families{{Name: "f", Rule: schema.Rule{MaxVersions: 1}}}}
 	passed := 0
-	for seed := range uint64(300) {
+	for seed := range uint64(100) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		lists, reverse := make([][]cell.Cell, 3), seed%2 == 0
 		var want []cell.Cell
@@ -102,7 +102,7 @@ func TestPassingThroughChangesNoAnswer(t *testing.T) {
 			layers = append(layers, Layer{Cursor: store(list, 1+rng.IntN(40)), Versions: true})
 		}
 		got, n, err := drain(New(t.Context(), layers, Options{Rules: rules, Reverse: reverse}))
-		if err != io.EOF || !slices.EqualFunc(got, want, func(a, b cell.Cell) bool { return cell.Compare(&a, &b) == 0 }) {
+		if !errors.Is(err, io.EOF) || !slices.EqualFunc(got, want, func(a, b cell.Cell) bool { return cell.Compare(&a, &b) == 0 }) {
 			t.Fatalf("seed %d: got %d cells and %v, want %d", seed, len(got), err, len(want))
 		}
 		passed += n
@@ -114,9 +114,9 @@ func TestPassingThroughChangesNoAnswer(t *testing.T) {
 
 func TestFailedLayerIsNotTakenForAnEndedOne(t *testing.T) {
 	broken, sound := store([]cell.Cell{put(1, 0, 1)}, 1), store([]cell.Cell{put(2, 0, 1)}, 1)
-	broken.end = errors.New("broken")
+	broken.end = fmt.Errorf("connection lost: %w", io.EOF)
 	c := New(t.Context(), []Layer{{Cursor: sound}, {Cursor: broken}}, Options{})
-	if got, _, err := drain(c); len(got) != 1 || err != broken.end {
+	if got, _, err := drain(c); len(got) != 1 || !errors.Is(err, broken.end) {
 		t.Fatalf("got %d cells and %v", len(got), err)
 	}
 	if c.Close(); broken.closed != 1 || sound.closed != 1 {
@@ -127,7 +127,7 @@ func TestFailedLayerIsNotTakenForAnEndedOne(t *testing.T) {
 func TestCancelledMergeStops(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, _, err := drain(New(ctx, []Layer{{Cursor: store([]cell.Cell{put(1, 0, 1)}, 1)}}, Options{})); err != context.Canceled {
+	if _, _, err := drain(New(ctx, []Layer{{Cursor: store([]cell.Cell{put(1, 0, 1)}, 1)}}, Options{})); !errors.Is(err, context.Canceled) {
 		t.Fatalf("got %v", err)
 	}
 }

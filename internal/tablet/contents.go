@@ -170,7 +170,11 @@ func (c Contents) WithCompacted(r keys.Range, done Compacted) (Contents, bool) {
 	if done.era > c.Era || done.horizon > c.rules(done.era, done.horizon).Horizon {
 		return c, false // It applied the rules of an era after that era's end.
 	}
-	return c.withSlices(slices.Concat(c.Slices[:from], cut(done.Outputs, r), c.Slices[to:])), true
+	outputs := cut(done.Outputs, r)
+	if len(outputs) > 0 && !done.r.Covers(r) {
+		outputs[0].Judged = 0 // The tablet has been through Join.
+	}
+	return c.withSlices(slices.Concat(c.Slices[:from], outputs, c.Slices[to:])), true
 }
 
 // WithoutExpired drops, unread, the slices that can no longer affect an answer,

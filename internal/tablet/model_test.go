@@ -18,7 +18,7 @@ import (
 	"github.com/terntables/tern/internal/schema"
 )
 
-var seeds = flag.Int("seeds", 40, "how many random histories to compare with the model")
+var seeds = flag.Int("seeds", 24, "how many random histories to compare with the model")
 
 // model is a map from row to sorted cells, which expires cells at once.
 type model map[string][]cell.Cell

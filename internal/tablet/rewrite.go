@@ -69,8 +69,9 @@ type Compacted struct {
 	Inputs  []Slice
 	Outputs []Slice // One, or none if nothing survived.
 
-	era     int   // Whose rules were applied last,
-	horizon int64 // and as of when.
+	r       keys.Range // Of the tablet that was compacted.
+	era     int        // Whose rules were applied last,
+	horizon int64      // and as of when.
 }
 
 // Compact merges the view's Slices[from:to] into one section of out. They must
@@ -100,7 +101,7 @@ func (v *View) Compact(ctx context.Context, from, to int, out Output) (Compacted
 	if err != nil {
 		return Compacted{}, err
 	}
-	done := Compacted{Inputs: inputs, era: era, horizon: o.Horizon}
+	done := Compacted{Inputs: inputs, r: v.t.r, era: era, horizon: o.Horizon}
 	if s.Era = era; ok {
 		done.Outputs = []Slice{s}
 	}

@@ -34,7 +34,8 @@ import (
 )
 
 // Tablet is safe for concurrent use. After Close or Split it still answers
-// Range, Contents, Horizon, Buffered and Tidy, but View returns nil.
+// Range, Contents, Horizon, Buffered and Tidy, but View returns nil, and
+// Apply and Install do nothing.
 type Tablet struct {
 	env   *Env
 	r     keys.Range

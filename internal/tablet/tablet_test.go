@@ -75,6 +75,36 @@ func TestCompactionSparesWhatANewerDeletePromoted(t *testing.T) {
 	r.expectTimestamps(tab, Latest, 1)
 }
 
+func TestJoinDoesNotLendOneSideTheOthersHorizon(t *testing.T) {
+	for _, compacting := range []bool{false, true} {
+		r := newRig(t, 1<<20)
+		empty := Contents{Families: schema.Families{{Name: "f", Rule: newestOrRecent}}}
+		left, right := Open(r.env, keys.Range{End: []byte("m")}, empty), Open(r.env, keys.Range{Start: []byte("m")}, empty)
+		r.apply(right, put("r", "f", "", 1, ""), put("r", "f", "", 2, ""))
+		r.flush(right)
+		r.deleteFrom(right, 2).Close()
+		r.horizon.Store(5000)
+		r.apply(left, put("a", "f", "", 7, ""))
+		left.Horizon()
+		r.flush(left)
+		r.flush(right)
+		v := left.View(Latest)
+		done, err := v.Compact(t.Context(), 0, 1, r.create())
+		r.check(err)
+		v.Close()
+		c, ok := Join(left.Contents(), right.Contents())
+		if compacting {
+			c, ok = c.WithCompacted(keys.Range{}, done)
+		}
+		if !ok {
+			t.Fatal("refused")
+		}
+		joined := Open(r.env, keys.Range{}, c)
+		r.compact(joined, 0, 2) // All but the delete.
+		r.expectTimestamps(joined, Latest, 7, 1)
+	}
+}
+
 func TestHorizonWaitsForAPreparedWrite(t *testing.T) {
 	r := newRig(t, 1<<20)
 	tab := r.open(newestOrRecent)
@@ -201,6 +231,7 @@ func TestMillionCellRowIsStreamed(t *testing.T) {
 
 // Each record sets all the columns of a row to its position.
 func TestReadersSeeWholeRecordsWhileAllElseGoesOn(t *testing.T) {
+	t.Parallel()
 	const rows, records = 5, 6000
 	r := newRig(t, 1<<20)
 	tab := r.open(schema.Rule{MaxVersions: 1})
