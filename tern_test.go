@@ -218,3 +218,16 @@ func TestBulkWriterResendsOnlyWhenAsked(t *testing.T) {
 		})
 	}
 }
+
+func TestAResentWriteDoesNotOvertakeALaterOne(t *testing.T) {
+	inFake(t, func(t *testing.T, c *wiretest.Cluster, table *Table) {
+		var lost atomic.Bool
+		c.Applied = func(string) error { return map[bool]error{false: wiretest.ErrSever}[lost.Swap(true)] }
+		w := table.NewBulkWriter(t.Context(), BulkOptions{MaxBytes: 1 << 30, AtLeastOnce: true})
+		fillsARequest := put(strings.Repeat("1", 5<<20))
+		err := errors.Join(w.Add([]byte("a"), fillsARequest), w.Add([]byte("a"), put("2")), w.Close())
+		if got := c.Values("a"); err != nil || len(got) != 4 || got[3] != "2" {
+			t.Errorf("the row has %.1q, and the error is %v", got, err)
+		}
+	})
+}
