@@ -50,6 +50,9 @@ linters:
         - name: var-naming
   exclusions:
     rules:
+      # Only a bare io.EOF ends a cursor or a call. A wrapped one is a failure.
+      - source: '[!=]= io\.EOF'
+        linters: [errorlint]
       # A table of cases is long, and none the worse for it.
       - path: _test\.go
         linters: [funlen, gocognit, lll]

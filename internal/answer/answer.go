@@ -35,7 +35,7 @@ func Stream(
 	a := answer{request: req, program: prog, began: time.Now(), out: packer{buffers: buffers, send: send}}
 	for {
 		span, err := cur.Next()
-		if err == io.EOF { //nolint:errorlint // A wrapped EOF is a failure, not the end.
+		if err == io.EOF { // A wrapped EOF is a failure, not the end.
 			return a.finish(tablet.Beyond(req.Reverse))
 		}
 		if err != nil {

@@ -18,7 +18,7 @@ const (
 	MaxMutations      = 100_000   // In one request.
 )
 
-// ServerTime, as the timestamp of a Put, asks the server to choose one.
+// ServerTime as the timestamp of a Put asks the server to choose one.
 const ServerTime int64 = -1
 
 // Kind says what a cell does. The numbers are stored. Within a column, kinds

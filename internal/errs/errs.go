@@ -13,6 +13,7 @@ import (
 // Kind says what became of a request. The numbers are part of the protocol.
 type Kind uint8
 
+// The kinds, in three groups.
 const (
 	// Unknown means that the request was applied once or not at all.
 	Unknown Kind = iota

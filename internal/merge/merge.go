@@ -157,7 +157,7 @@ func (m *merger) refill() error {
 			return err
 		}
 		span, err := s.Cursor.Next()
-		if err == io.EOF { //nolint:errorlint // A wrapped EOF is a failure, not the end.
+		if err == io.EOF { // A wrapped EOF is a failure, not the end.
 			continue
 		}
 		if err != nil {

@@ -154,7 +154,7 @@ func Fetch(ctx context.Context, pool *rpc.Pool, node Node, name stored.Name, off
 	}
 	defer call.Close()
 	data, err := call.Recv()
-	if err != nil && err != io.EOF { //nolint:errorlint // Only the bare io.EOF is a call's good end.
+	if err != nil && err != io.EOF { // Only the bare io.EOF is a call's good end.
 		return err
 	}
 	use(data)

@@ -136,7 +136,7 @@ type setCursor struct {
 func (s *setCursor) Next() (block.Span, error) {
 	for {
 		if s.current != nil {
-			if span, err := s.current.Next(); err != io.EOF { //nolint:errorlint // A wrapped EOF is a failure, not the end.
+			if span, err := s.current.Next(); err != io.EOF { // A wrapped EOF is a failure, not the end.
 				return span, err
 			}
 			s.Close()
@@ -164,7 +164,7 @@ func eachSpan(cursor block.Cursor, visit func(block.Span) error) error {
 	defer cursor.Close()
 	for {
 		span, err := cursor.Next()
-		if err == io.EOF { //nolint:errorlint // A wrapped EOF is a failure, not the end.
+		if err == io.EOF { // A wrapped EOF is a failure, not the end.
 			return nil
 		}
 		if err == nil {
