@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/bench/chaos"
 )
 
 // Given is a cluster that the user named.
@@ -27,6 +28,16 @@ type Given struct {
 // Connect yields the cluster that the user named, or nil if they named none.
 type Connect func(ctx context.Context) (*Given, error)
 
+// manifest yields the cluster.json of the cluster that the user named, or "".
+func (connect Connect) manifest(ctx context.Context) (string, error) {
+	given, err := connect(ctx)
+	if err != nil || given == nil {
+		return "", err
+	}
+	given.Client.Close()
+	return given.File, nil
+}
+
 // Command returns `tern bench`.
 func Command(connect Connect) *cobra.Command {
 	cmd := &cobra.Command{
@@ -35,7 +46,7 @@ func Command(connect Connect) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(fleetCommand(connect))
+	cmd.AddCommand(chaos.Command(connect.manifest), fleetCommand(connect))
 	return cmd
 }
 
@@ -93,9 +104,10 @@ It starts a cluster of its own, and removes it afterwards, unless one is named b
 // DemoCommand returns `tern demo`.
 func DemoCommand(connect Connect) *cobra.Command {
 	return &cobra.Command{
-		Use:   "demo",
-		Short: "Stream a small fleet into the cluster, and show one device's last day",
-		Args:  cobra.NoArgs,
+		Use:     "demo",
+		Short:   "Stream a small fleet into the cluster, and show one device's last day",
+		Example: "  tern demo\n  tern demo --cluster /tmp/trial/cluster.json",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			given, err := connect(cmd.Context())
 			if err != nil {
