@@ -64,7 +64,7 @@ func TestRulesAreWrittenAsTheyAreRead(t *testing.T) {
 func TestEveryCommandHasAnExample(t *testing.T) {
 	var visit func(*cobra.Command)
 	visit = func(cmd *cobra.Command) {
-		if cmd.Runnable() && (cmd.Short == "" || !strings.Contains(cmd.Example, cmd.CommandPath())) {
+		if !cmd.HasSubCommands() && (cmd.Short == "" || !strings.Contains(cmd.Example, cmd.CommandPath())) {
 			t.Errorf("'%s --help' lacks a summary or an example", cmd.CommandPath())
 		}
 		for _, sub := range cmd.Commands() {

@@ -4,6 +4,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,20 +14,15 @@ import (
 	"regexp"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/kv/etcd"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 )
-
-// complainEvery spaces out the messages of a node that is waiting for etcd.
-const complainEvery = 5 * time.Second
 
 // Config is what every role needs. Addresses are host:port.
 type Config struct {
@@ -133,19 +129,11 @@ func (n *node) connect(ctx context.Context) (*registry.Registry, string, error) 
 	return registry.New(client), cluster, err
 }
 
-func (n *node) clusterID(ctx context.Context, store kv.Store) (string, error) {
-	var retry backoff.Backoff
-	for complained := time.Now(); ; {
-		id, err := registry.New(store).ClusterID(ctx)
-		if err == nil || errs.KindOf(err).Final() {
-			return id, err
-		}
-		if time.Since(complained) > complainEvery {
-			complained = time.Now()
-			n.Log.Warn("waiting for etcd: check that the masters are running, and --etcd", "etcd", n.Etcd, "error", err)
-		}
-		if err := retry.Wait(ctx); err != nil {
-			return "", err
-		}
+func (n *node) clusterID(ctx context.Context, store kv.Store) (id string, err error) {
+	reg := registry.New(store)
+	if err := reg.Await(ctx, n.Log.With("etcd", n.Etcd)); err != nil {
+		return "", cmp.Or(ctx.Err(), err)
 	}
+	err = backoff.Until(ctx, func() error { id, err = reg.ClusterID(ctx); return err })
+	return id, err
 }

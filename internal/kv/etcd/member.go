@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -43,6 +45,7 @@ type MemberConfig struct {
 type Member struct {
 	etcd     *embed.Etcd
 	admitted atomic.Bool
+	logLevel zap.AtomicLevel
 }
 
 // StartMember starts a member and waits until it has joined a quorum.
@@ -54,12 +57,19 @@ func StartMember(ctx context.Context, c MemberConfig) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m, cfg := new(Member), c.embedded()
+	m, cfg := &Member{logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}, c.embedded()
+	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewCore(encoder, os.Stderr, m.logLevel)).Named("etcd"))
 	cfg.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.InTapHandle(m.gate)}
 	if added {
 		cfg.ClusterState = embed.ClusterStateFlagExisting
 	}
-	if m.etcd, err = embed.StartEtcd(cfg); err != nil {
+	m.etcd, err = embed.StartEtcd(cfg)
+	if err == nil && added && m.stalled(ctx) {
+		m.Close()
+		m.etcd, err = embed.StartEtcd(cfg)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
 	if err = m.awaitReady(ctx); err == nil && c.Admit != nil {
@@ -114,7 +124,6 @@ func (c MemberConfig) embedded() *embed.Config {
 	// The check would refuse a member that rejoins within 5 s of another's start.
 	cfg.StrictReconfigCheck = false
 	cfg.EnableGRPCGateway = false
-	cfg.LogLevel = "error"
 	return cfg
 }
 
@@ -123,6 +132,8 @@ func (m *Member) Stopped() <-chan struct{} { return m.etcd.Server.StopNotify() }
 
 // Close stops the member.
 func (m *Member) Close() {
+	m.logLevel.SetLevel(zap.PanicLevel) // It reports each socket that it closes as an error.
+	defer m.logLevel.SetLevel(zap.ErrorLevel)
 	// Left to itself, etcd would first wait for its clients to end their watches.
 	if m.admitted.Load() {
 		m.etcd.Server.Stop() // This hands over the leadership.

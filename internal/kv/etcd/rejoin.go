@@ -3,7 +3,6 @@ package etcd
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -30,6 +29,8 @@ const (
 	// electionWait is how long the others have to choose a leader. This member
 	// may have been the last one.
 	electionWait = 3 * time.Second
+	// announceWait is many times what one round of Raft takes.
+	announceWait = 200 * time.Millisecond
 	// maxMembersBytes is far more than any list of members.
 	maxMembersBytes = 1 << 20
 )
@@ -160,6 +161,27 @@ func (c MemberConfig) rejoin(ctx context.Context, others *Client) error {
 	})
 }
 
+// stalled reports whether a new member has been sent the data and is still not
+// ready. If its announcement of itself crosses the leader's snapshot, it never
+// hears the answer, and etcd tries again only after 6 s. A restart is quicker.
+func (m *Member) stalled(ctx context.Context) bool {
+	const empty = 1 // The revision of a store with no history.
+	for caughtUp := false; ; caughtUp = m.etcd.Server.KV().Rev() > empty {
+		select {
+		case <-m.etcd.Server.ReadyNotify():
+			return false
+		case <-m.Stopped():
+			return false
+		case <-ctx.Done():
+			return false
+		case <-time.After(announceWait):
+			if caughtUp {
+				return true
+			}
+		}
+	}
+}
+
 // promote makes the member a voter, if it is not one, once it has caught up.
 func (m *Member) promote(ctx context.Context) error {
 	server := m.etcd.Server
@@ -168,6 +190,6 @@ func (m *Member) promote(ctx context.Context) error {
 			return nil
 		}
 		_, err := server.PromoteMember(ctx, uint64(server.MemberID()))
-		return fmt.Errorf("still a learner: %w", err)
+		return err
 	})
 }
