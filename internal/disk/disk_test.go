@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -63,4 +64,17 @@ func TestCrashLosesWhatWasNotSynced(t *testing.T) {
 	if entries := must(memory.Mount().List()); !slices.Equal(entries, []Entry{{"kept", 3}}) || f.Sync() == nil {
 		t.Fatalf("after a crash: %v", entries)
 	}
+}
+
+func TestRemoveSparesAnotherLink(t *testing.T) {
+	const size = 3 * freeStepBytes
+	path := t.TempDir()
+	folder := must(Open(path))
+	f := must(folder.Edit("one"))
+	must(f.WriteAt([]byte{1}, size-1))
+	check(t, f.Close(), os.Link(filepath.Join(path, "one"), filepath.Join(path, "two")), folder.Remove("one"))
+	if entries := must(folder.List()); !slices.Equal(entries, []Entry{{"two", size}}) {
+		t.Fatalf("left %v", entries)
+	}
+	check(t, folder.Remove("two"), folder.Close())
 }

@@ -6,9 +6,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// freeStepBytes is how much of a removed file is freed at a time.
+const freeStepBytes = 4 << 20
 
 // folder is the real FS.
 type folder struct {
@@ -69,9 +73,33 @@ func (f *folder) open(name string, flags int) (File, error) {
 
 func (f *folder) join(name string) string      { return filepath.Join(f.path, name) }
 func (f *folder) Rename(from, to string) error { return os.Rename(f.join(from), f.join(to)) }
-func (f *folder) Remove(name string) error     { return os.Remove(f.join(name)) }
 func (f *folder) SyncNames() error             { return f.dir.Sync() }
 func (f *folder) Close() error                 { return f.dir.Close() }
+
+// Remove gives a large file's space back a piece at a time, and rests as long as
+// each piece took. Where the file system discards blocks as it frees them, freeing
+// them all at once holds up every sync on the device.
+func (f *folder) Remove(name string) error {
+	doomed, err := os.OpenFile(f.join(name), os.O_WRONLY, 0)
+	if err != nil {
+		return os.Remove(f.join(name))
+	}
+	defer func() { _ = doomed.Close() }() // Frees whatever is left.
+	if err := os.Remove(f.join(name)); err != nil {
+		return err
+	}
+	var stat unix.Stat_t
+	if unix.Fstat(int(doomed.Fd()), &stat) == nil && stat.Nlink == 0 { // Or else it has another name.
+		for size := stat.Size - freeStepBytes; size > 0; size -= freeStepBytes {
+			began := time.Now()
+			if doomed.Truncate(size) != nil {
+				break
+			}
+			time.Sleep(time.Since(began))
+		}
+	}
+	return nil
+}
 
 func (f *folder) List() ([]Entry, error) {
 	found, err := os.ReadDir(f.path)

@@ -19,7 +19,7 @@ import (
 const (
 	// callTimeout lets a node list its files, or delete deleteBatch of them.
 	callTimeout = 10 * time.Second
-	deleteBatch = 64
+	deleteBatch = 16
 )
 
 // listing is what one node holds, unless err is set.

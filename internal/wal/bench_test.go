@@ -29,12 +29,13 @@ func BenchmarkLog(b *testing.B) {
 		name           string
 		callers, bytes int // No bytes means Confirm.
 		sortedMBs      int
+		every          time.Duration // Calls begin on schedule, so that a stall counts against all it delays.
 	}{
-		{"append", 1, 1 << 10, 0},
-		{"append-crowd", 64, 32 << 10, 0},
-		{"append-beside-files", 4, 16 << 10, 100},
-		{"confirm", 1, 0, 0},
-		{"confirm-crowd", 64, 0, 0},
+		{"append", 1, 1 << 10, 0, 0},
+		{"append-crowd", 64, 32 << 10, 0, 0},
+		{"append-beside-files", 256, 32 << 10, 100, time.Millisecond},
+		{"confirm", 1, 0, 0, 0},
+		{"confirm-crowd", 64, 0, 0, 0},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			w, creator, k := onRealDisks(b)
@@ -46,9 +47,11 @@ func BenchmarkLog(b *testing.B) {
 			var callers sync.WaitGroup
 			b.SetBytes(int64(c.bytes))
 			b.ResetTimer()
+			start := time.Now()
 			for range c.callers {
 				callers.Go(func() {
 					for i := next.Add(1) - 1; i < int64(b.N); i = next.Add(1) - 1 {
+						time.Sleep(time.Until(start.Add(time.Duration(i) * c.every)))
 						began := time.Now()
 						if c.bytes == 0 {
 							check(b, w.Confirm().Wait(b.Context()))
