@@ -121,6 +121,7 @@ func (t *trial) storm(ctx context.Context) (err error) {
 		t.report.LongestOutage = t.clients.LongestOutage().Seconds()
 	}()
 
+	t.tell("the faults begin")
 	striking, stopStriking := context.WithTimeout(ctx, time.Duration(t.seconds*float64(time.Second)))
 	defer stopStriking()
 	schedule := faults.Schedule{Seed: t.seed, Kinds: t.kinds, Nodes: t.nodes, Admin: t.clients.Admin(), Place: t.clients.SomePlace, Tell: t.tell}

@@ -55,8 +55,9 @@ func (t *Traffic) serves(ctx context.Context, since time.Duration) error {
 }
 
 // LongestOutage is the longest that any slot went without an acknowledged write,
-// up to now. Ask when Run has just returned.
-func (t *Traffic) LongestOutage() (longest time.Duration) {
+// or that a read of one ledger row waited. Ask when Run has just returned.
+func (t *Traffic) LongestOutage() time.Duration {
+	longest := t.longestProbe
 	for i := range t.slots {
 		s := &t.slots[i]
 		s.mu.Lock()

@@ -18,6 +18,8 @@ const (
 	maxScanRows  = 100_000
 	restPerRow   = 15 * time.Microsecond
 	slowScanNaps = 4 // About how often a slow scan stops reading, for up to a second.
+
+	probeEvery = 5 * time.Millisecond
 )
 
 // writeBatch writes new ledger rows, all over the table.
@@ -71,9 +73,20 @@ func (t *Traffic) scanSome(ctx context.Context, r *rand.Rand, via api, slow bool
 	return meanRest + time.Duration(len(s.Keys))*restPerRow
 }
 
+// probe reads one ledger row by its key, and waits for as long as its tablet is away.
+func (t *Traffic) probe(ctx context.Context, r *rand.Rand) (rest time.Duration) {
+	key := history.KeyOf(uint32(r.Uint64() % (uint64(t.serial.Load()) + 1)))
+	s := t.scan(ctx, t.pick(r, false), time.Hour, history.Scan{From: key, Until: key + 1}, func(int) {})
+	t.longestProbe = max(t.longestProbe, s.End-s.Start)
+	return probeEvery
+}
+
 // scan makes and records a scan. It calls progress after each row.
 func (t *Traffic) scan(ctx context.Context, via api, wait time.Duration, s history.Scan, progress func(rows int)) history.Scan {
 	q := query{from: s.From.String(), until: s.Until.String(), reverse: s.Reverse, limit: s.Limit}
+	if s.Until == s.From+1 {
+		q.keys = []string{q.from}
+	}
 	var garbled string
 	var err error
 	call := t.timed(ctx, via, wait, func(ctx context.Context) {

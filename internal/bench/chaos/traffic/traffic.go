@@ -42,6 +42,8 @@ type Traffic struct {
 	slots  [slotCount]slot
 	tokens atomic.Uint64 // The last one given out.
 	serial atomic.Uint32 // Of the last ledger row given out.
+
+	longestProbe time.Duration // Only the one prober writes it.
 }
 
 // Open connects, and creates the tables.
@@ -130,6 +132,7 @@ func (t *Traffic) Run(ctx context.Context) {
 	for i := range scanners {
 		repeat(func(r *rand.Rand) time.Duration { return t.scanSome(ctx, r, t.pick(r, i%2 == 0), i < slowScanners) })
 	}
+	repeat(func(r *rand.Rand) time.Duration { return t.probe(ctx, r) })
 	// These reads wait for nobody, so a paused server finds some on waking that were
 	// sent after its successor took writes. Only such a read can prove itself stale.
 	for _, g := range t.gateways {
