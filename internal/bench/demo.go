@@ -25,7 +25,6 @@ const (
 	demoTable   = "demo"
 	demoDevices = 200 // A million readings: a few seconds on a laptop.
 	demoTablets = 6
-	demoDevice  = 42
 	demoRows    = 3 // Shown from each end of the day.
 	sparkWidth  = 48
 )
@@ -33,13 +32,17 @@ const (
 // Demo streams a small fleet's day into a table named demo, and shows one device's
 // part of it. The rows are always the same, so a second run only overwrites them.
 func Demo(ctx context.Context, c *tern.Client, out io.Writer) error {
-	f := fleet.Fleet{Seed: 1, Devices: demoDevices}
+	return demo(ctx, c, out, demoDevices)
+}
+
+func demo(ctx context.Context, c *tern.Client, out io.Writer, devices int) error {
+	f := fleet.Fleet{Seed: 1, Devices: devices}
 	shape := fleet.Messy{Fleet: f} // Unlike the tidy rows, people can read these.
 	schema := tern.Schema{Name: demoTable, Families: []tern.Family{{Name: fleet.Family}}}
 	if err := c.CreateTable(ctx, schema, shape.Cuts(demoTablets)...); err != nil && !errors.Is(err, tern.ErrExists) {
 		return fmt.Errorf("creating table %s: %w", demoTable, err)
 	}
-	if _, err := fmt.Fprintf(out, "Streaming a day of readings from %d vehicles into table %q.\n", demoDevices, demoTable); err != nil {
+	if _, err := fmt.Fprintf(out, "Streaming a day of readings from %d vehicles into table %q.\n", devices, demoTable); err != nil {
 		return err
 	}
 	table := c.Table(demoTable)
@@ -52,7 +55,7 @@ func Demo(ctx context.Context, c *tern.Client, out io.Writer) error {
 		return err
 	}
 
-	prefix, start := shape.AppendPrefix(nil, f.Device(demoDevice)), time.Now()
+	prefix, start := shape.AppendPrefix(nil, f.Device(devices/5)), time.Now()
 	var day []tern.Row
 	for row, err := range table.Scan(ctx, tern.Prefix(prefix)) {
 		if err != nil {

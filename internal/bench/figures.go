@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/terntables/tern/internal/bench/fleet"
 	"github.com/terntables/tern/internal/bench/load"
 	"github.com/terntables/tern/internal/bench/meter"
 )
@@ -31,10 +32,11 @@ func (r *fleetRun) report() *fleetReport {
 		rec          = &r.record
 		fill, steady = cmp.Or(rec.fill, new(load.Writes)), cmp.Or(rec.steady, new(load.Writes))
 		scans, idle  = cmp.Or(rec.scans, new(load.Scans)), cmp.Or(rec.idle, new(load.Scans))
-		all          = r.writers.Acknowledged()
+		all          = fleet.Tally{Readings: fill.Readings + steady.Readings, Bytes: fill.Bytes + steady.Bytes}
 		cpu          = func(from, to mark) figure { return figure(to.nodes.CPUSeconds - from.nodes.CPUSeconds) }
 		clientCPU    = figure(rec.stopped.client.CPUSeconds - rec.filled.client.CPUSeconds)
 		seconds      = func(d time.Duration) figure { return figure(d.Seconds()) }
+		steadyWall   = seconds(max(steady.Elapsed, scans.Elapsed))
 	)
 	out := &fleetReport{
 		OK: true, Scenario: "fleet", Seed: r.seed, Devices: r.devices, Tablets: r.tablets, API: r.api, Messy: r.messy,
@@ -52,9 +54,9 @@ func (r *fleetRun) report() *fleetReport {
 		SteadyCPUSPerMillion: cpu(rec.filled, rec.stopped) * million / figure(steady.Readings),
 		CPUSPerMillion:       cpu(rec.filled, rec.settled) * million / figure(steady.Readings),
 		TotalCPUSPerMillion:  cpu(rec.began, rec.settled) * million / figure(all.Readings),
-		ServerCores:          cpu(rec.filled, rec.stopped) / seconds(steady.Elapsed),
+		ServerCores:          cpu(rec.filled, rec.stopped) / steadyWall,
 		ClientCPUSPerMillion: clientCPU * million / figure(steady.Readings),
-		ClientCores:          clientCPU / seconds(steady.Elapsed),
+		ClientCores:          clientCPU / steadyWall,
 
 		DiskBytesPerByte:      positive(rec.settled.nodes.DiskBytes-rec.began.nodes.DiskBytes) / figure(all.Bytes),
 		StoredBytesPerReading: positive(float64(rec.storedBytes)) / figure(all.Readings),

@@ -39,8 +39,9 @@ type rig struct {
 
 	serverCPUs, clientCPUs string // Empty if not pinned by us.
 
-	own *local.Cluster // Nil if the cluster was given,
-	dir string         // and then this is empty.
+	own   *local.Cluster // Nil if the cluster was given,
+	dir   string         // and then this is empty.
+	level slog.LevelVar  // Of the log that tells when a node has ended.
 }
 
 // openRig takes the cluster that the user named, or starts one. It also moves this
@@ -109,7 +110,7 @@ func (r *rig) start(ctx context.Context, o rigOptions, log io.Writer) (err error
 		Dir:        r.dir,
 		CPUs:       r.serverCPUs,
 		ServerArgs: strings.Fields(strings.Join(o.serverFlags, " ")),
-		Log:        slog.New(slog.NewTextHandler(log, nil)),
+		Log:        slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: &r.level})),
 	})
 	if err != nil {
 		return fmt.Errorf("starting a cluster: %w", err)
@@ -148,6 +149,7 @@ func (r *rig) close() error {
 		r.client.Close()
 	}
 	if r.own != nil {
+		r.level.Set(slog.LevelError)
 		for _, node := range r.own.Nodes {
 			_ = r.own.Kill(node.Name) // A gentle stop would save data that is about to be deleted.
 		}

@@ -4,14 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"strings"
 )
 
 // ErrWrong is wrapped by every error that says that an answer was wrong.
 var ErrWrong = errors.New("wrong answer")
 
-// Check compares the answer to a day scan, cell by cell, with what it must be.
-// It can be used for one scan after another.
+// Check compares the answer to a day scan with what it must be. It only copies
+// cells as they come, and leaves the real work to End, so that a scan can be timed
+// without it. It can be used for one scan after another.
 //
 // The only latitude is for a Late reading that was on its way during the scan.
 // One acknowledged before the scan began must be there, and one not yet sent when
@@ -19,13 +19,18 @@ var ErrWrong = errors.New("wrong answer")
 type Check struct {
 	shape   Shape
 	columns []string
+	want    *Row
 
 	device Device
 	acked  int64 // The day is the readings [acked-DayRows, acked).
-	next   int64 // The reading that the next cell should be of,
-	column int   // and its column.
-	want   *Row  // Reading next, once column > 0.
-	latest int64 // The last turn that carried any row of the answer so far.
+
+	// The answer so far. Data has, for each row, its key and then its values;
+	// sizes has the length of each of those, and micros one timestamp a row.
+	data   []byte
+	sizes  []int32
+	micros []int64
+	key    []byte // Of the last row; part of data.
+	column int    // That the next cell must be in.
 }
 
 // NewCheck returns a Check for rows of one shape.
@@ -36,88 +41,94 @@ func NewCheck(shape Shape) *Check {
 // Begin starts on the last day of a device whose first acked turns, at least
 // DayRows, are acknowledged. It returns the keys [start, end) to scan.
 func (c *Check) Begin(d Device, acked int64) (start, end []byte) {
-	c.device, c.acked, c.next, c.column, c.latest = d, acked, acked-DayRows, 0, -1
-	c.shape.Fill(c.want, d, c.next)
+	c.device, c.acked = d, acked
+	c.data, c.sizes, c.micros, c.key, c.column = c.data[:0], c.sizes[:0], c.micros[:0], nil, 0
+	c.shape.Fill(c.want, d, acked-DayRows)
 	start = bytes.Clone(c.want.Key)
 	c.shape.Fill(c.want, d, acked-1)
 	return start, append(bytes.Clone(c.want.Key), 0)
 }
 
-// Cell takes the next cell of the answer.
+// Cell takes the next cell of the answer, and keeps none of its slices.
 func (c *Check) Cell(key []byte, family string, qualifier []byte, micros int64, value []byte) error {
-	if c.column == 0 {
-		if err := c.beginRow(key); err != nil {
-			return err
-		}
-	} else if !bytes.Equal(key, c.want.Key) {
-		return c.EndRow()
-	}
 	switch {
-	case family != Family:
-		return c.wrong("the family is %q, not %q", strings.Clone(family), Family)
-	case string(qualifier) != c.columns[c.column]:
-		return c.wrong("column %q is where %q should be", string(qualifier), c.columns[c.column])
-	case micros != c.want.Micros:
-		return c.wrong("the timestamp is %d, not %d", micros, c.want.Micros)
-	case !bytes.Equal(value, c.want.Values[c.column]):
-		return c.wrong("the value is %q, not %q", string(value), c.want.Values[c.column])
+	case c.column == 0 && len(c.micros) == DayRows:
+		return c.wrong("row %q is one more than a day has", string(key))
+	case c.column == 0:
+		c.keep(key)
+		c.key, c.micros = c.data[len(c.data)-len(key):], append(c.micros, micros)
+	case !bytes.Equal(key, c.key):
+		return c.EndRow()
+	case micros != c.micros[len(c.micros)-1]:
+		return c.wrong("the cells of row %q differ in their timestamps", c.key)
 	}
+	if family != Family || string(qualifier) != c.columns[c.column] {
+		return c.wrong("row %q has %q where %s:%s should be", c.key, family+":"+string(qualifier), Family, c.columns[c.column])
+	}
+	c.keep(value)
 	if c.column++; c.column == len(c.columns) {
-		c.next, c.column = c.next+1, 0
+		c.column = 0
 	}
 	return nil
 }
 
-// beginRow moves on to the reading with the given key, past any that may be absent.
-func (c *Check) beginRow(key []byte) error {
-	for ; c.next < c.acked; c.next++ {
-		c.shape.Fill(c.want, c.device, c.next)
-		turn := c.carrier()
-		if bytes.Equal(key, c.want.Key) {
-			c.latest = max(c.latest, turn)
-			return nil
-		}
-		if turn < c.acked {
-			return c.wrong("row %q is where %q should be", string(key), c.want.Key)
-		}
-	}
-	return c.wrong("row %q comes after the last", string(key))
+func (c *Check) keep(b []byte) {
+	c.data = append(c.data, b...)
+	c.sizes = append(c.sizes, int32(len(b)))
 }
 
-// carrier returns the turn in which reading next is first sent.
-func (c *Check) carrier() int64 {
-	if c.shape.Fate(c.device, c.next) == Late {
-		return c.next + c.device.lateness()
-	}
-	return c.next
-}
-
-// EndRow takes word that the last row is complete, from an API that gives it.
+// EndRow takes word, from an API that gives it, that the last row is complete.
 func (c *Check) EndRow() error {
 	if c.column > 0 {
-		return c.wrong("row %q ends after %d cells", c.want.Key, c.column)
+		return c.wrong("row %q ends after %d cells", c.key, c.column)
 	}
 	return nil
 }
 
-// End takes the end of the answer, by which time begun of the device's turns had
-// been sent, in whole or in part.
+// End judges the whole answer. When that was complete, begun of the device's turns
+// had been sent, in whole or in part.
 func (c *Check) End(begun int64) error {
 	if err := c.EndRow(); err != nil {
 		return err
 	}
-	for ; c.next < c.acked; c.next++ {
-		if c.carrier() < c.acked {
-			return c.wrong("the answer ends before it")
+	data, sizes, micros := c.data, c.sizes, c.micros
+	for n := c.acked - DayRows; n < c.acked; n++ {
+		c.shape.Fill(c.want, c.device, n)
+		present := len(micros) > 0 && bytes.Equal(data[:sizes[0]], c.want.Key)
+		switch turn := c.carrier(n); {
+		case !present && turn >= c.acked:
+			continue
+		case !present && len(micros) == 0:
+			return c.wrong("the answer ends before reading %d, row %q", n, c.want.Key)
+		case !present:
+			return c.wrong("row %q is where reading %d, row %q, should be", data[:sizes[0]], n, c.want.Key)
+		case turn >= begun:
+			return c.wrong("reading %d is in the answer, but has not been sent", n)
+		case micros[0] != c.want.Micros:
+			return c.wrong("reading %d has timestamp %d, not %d", n, micros[0], c.want.Micros)
+		}
+		data, sizes, micros = data[sizes[0]:], sizes[1:], micros[1:]
+		for i, want := range c.want.Values {
+			if got := data[:sizes[0]]; !bytes.Equal(got, want) {
+				return c.wrong("reading %d has %q in column %s, not %q", n, got, c.columns[i], want)
+			}
+			data, sizes = data[sizes[0]:], sizes[1:]
 		}
 	}
-	if c.latest >= begun {
-		c.next = c.latest - c.device.lateness()
-		return c.wrong("it is in the answer, but has not been sent")
+	if len(micros) > 0 {
+		return c.wrong("row %q should not be there", data[:sizes[0]])
 	}
 	return nil
 }
 
+// carrier returns the turn in which reading n is first sent.
+func (c *Check) carrier(n int64) int64 {
+	if c.shape.Fate(c.device, n) == Late {
+		return n + c.device.lateness()
+	}
+	return n
+}
+
 func (c *Check) wrong(format string, args ...any) error {
-	return fmt.Errorf("%w at reading %d: %s", ErrWrong, c.next, fmt.Sprintf(format, args...))
+	return fmt.Errorf("%w: %s", ErrWrong, fmt.Sprintf(format, args...))
 }

@@ -37,6 +37,13 @@ func lastDay(shape Shape, d Device, applied int64) (a answer) {
 }
 
 func (a answer) check(c *Check, d Device, begun int64) error {
+	if err := a.feed(c, d); err != nil {
+		return err
+	}
+	return c.End(begun)
+}
+
+func (a answer) feed(c *Check, d Device) error {
 	c.Begin(d, testAcked)
 	for _, row := range a {
 		for _, cell := range row {
@@ -45,7 +52,7 @@ func (a answer) check(c *Check, d Device, begun int64) error {
 			}
 		}
 	}
-	return c.End(begun)
+	return nil
 }
 
 func TestCheckRejectsEveryKindOfWrongAnswer(t *testing.T) {
@@ -117,7 +124,12 @@ func BenchmarkCheckDay(b *testing.B) {
 	for name, shape := range shapes(f) {
 		d, c := f.Device(3), NewCheck(shape)
 		a := lastDay(shape, d, testAcked)
-		b.Run(name, func(b *testing.B) {
+		b.Run(name+"/timed", func(b *testing.B) {
+			for b.Loop() {
+				_ = a.feed(c, d)
+			}
+		})
+		b.Run(name+"/whole", func(b *testing.B) {
 			for b.Loop() {
 				_ = a.check(c, d, testAcked)
 			}
