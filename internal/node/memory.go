@@ -9,17 +9,14 @@ const (
 	// A storage node's heap is small, so collecting it seldom costs little memory.
 	storeGCPercent = 400
 
-	// A server's heap is mostly its buffer and its cache. They hold few pointers,
-	// so a collection is cheap however full they are, and there is no reason to
-	// let the heap double first. The percentage rules while they are nearly empty,
-	// and the limit once they fill.
-	serverGCPercent = 200
 	// serverSlackBytes is for what no budget counts: requests in flight,
 	// compactions, stacks, and garbage.
 	serverSlackBytes = 1 << 30
 )
 
-// serverMemoryLimit leaves half as much again as the budgets, plus the slack.
+// serverMemoryLimit leaves half as much again as the budgets, plus the slack. A
+// server's heap is mostly its buffer and its cache. They hold few pointers, so a
+// collection is cheap however full they are, and the heap need not double first.
 func serverMemoryLimit(bufferBytes, cacheBytes int64) int64 {
 	return (bufferBytes+cacheBytes)/2*3 + serverSlackBytes
 }
