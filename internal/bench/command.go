@@ -103,12 +103,16 @@ It starts a cluster of its own, and removes it afterwards, unless one is named b
 
 // DemoCommand returns `tern demo`.
 func DemoCommand(connect Connect) *cobra.Command {
-	return &cobra.Command{
+	var devices uint16
+	cmd := &cobra.Command{
 		Use:     "demo",
 		Short:   "Stream a small fleet into the cluster, and show one device's last day",
 		Example: "  tern demo\n  tern demo --cluster /tmp/trial/cluster.json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if devices == 0 {
+				return errors.New("--devices must be at least 1")
+			}
 			given, err := connect(cmd.Context())
 			if err != nil {
 				return err
@@ -117,7 +121,9 @@ func DemoCommand(connect Connect) *cobra.Command {
 				return errors.New("the demo needs a running cluster: start one with `tern up`")
 			}
 			defer given.Client.Close()
-			return Demo(cmd.Context(), given.Client, cmd.OutOrStdout())
+			return demo(cmd.Context(), given.Client, cmd.OutOrStdout(), int(devices))
 		},
 	}
+	cmd.Flags().Uint16Var(&devices, "devices", demoDevices, "vehicles in the fleet")
+	return cmd
 }

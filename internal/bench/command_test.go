@@ -64,7 +64,7 @@ func wantEmpty(t *testing.T, dir string) {
 	}
 }
 
-const tinyFleet = "bench fleet --json --seed 5 --devices 12 --tablets 4 --rate 8000 --seconds 1 --idle 0.2"
+const tinyFleet = "bench fleet --json --seed 5 --devices 6 --tablets 3 --rate 4000 --seconds 1 --idle 0.05"
 
 func TestFleetOnItsOwnCluster(t *testing.T) {
 	for _, variant := range []string{"--api native", "--api bigtable", "--messy --api native", "--messy --api bigtable"} {
@@ -146,8 +146,8 @@ func TestBadFlagsFailWithJSON(t *testing.T) {
 func TestDemoRunsTwiceAndItsSuggestionsWork(t *testing.T) {
 	t.Parallel()
 	file := startCluster(t).ManifestPath()
-	output(t, tern(t, "demo --cluster", file))
-	shown, next, _ := strings.Cut(output(t, tern(t, "demo --cluster", file)), "Try next:\n")
+	output(t, tern(t, "demo --devices 5 --cluster", file))
+	shown, next, _ := strings.Cut(output(t, tern(t, "demo --devices 5 --cluster", file)), "Try next:\n")
 	if !strings.Contains(shown, "█") || next == "" {
 		t.Errorf("got\n%s", shown)
 	}
