@@ -10,6 +10,7 @@ package catalog
 import (
 	"bytes"
 
+	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/codec"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
@@ -61,6 +62,11 @@ type Replay struct {
 
 // Key returns the row's key in the catalog.
 func (h *Head) Key() []byte { return wire.CatalogKey(h.Table, h.Range.Start) }
+
+// Valid reports whether h could be the head of a stored row.
+func (h *Head) Valid() bool {
+	return h.Version > 0 && !h.Range.Empty() && max(len(h.Range.Start), len(h.Range.End)) <= cell.MaxRowKeyBytes
+}
 
 // Encode returns the stored form of r.
 func (r *Row) Encode() []byte { return append([]byte{format}, codec.Marshal(r)...) }
@@ -116,6 +122,22 @@ func Replace(old []Row, next []*Row) Change {
 		}
 	}
 	return change
+}
+
+// Check says what is wrong with a change that came over the network, if anything.
+func (c *Change) Check() error {
+	if len(c.Edits) == 0 || c.Edits[0].Stored == nil {
+		return errs.New(errs.Invalid, "malformed catalog change: it keeps no row")
+	}
+	for _, edit := range c.Edits {
+		if edit.Stored == nil && edit.Expect != 0 {
+			continue
+		}
+		if head, err := Decode[Head](edit.Stored); err != nil || !head.Valid() || !bytes.Equal(head.Key(), edit.Key) {
+			return errs.New(errs.Invalid, "malformed catalog change: what it has for the key %.64q is no row of that key", edit.Key)
+		}
+	}
+	return nil
 }
 
 // Outcome is what became of a Change.

@@ -297,7 +297,7 @@ func (l *Lane) Split(at wire.Location, cuts [][]byte) (bool, error) {
 func cutRange(r keys.Range, cuts [][]byte) (pieces []keys.Range, _ error) {
 	for _, cut := range cuts {
 		piece := keys.Range{Start: r.Start, End: cut}
-		if len(cut) == 0 || piece.Empty() || !r.Contains(cut) {
+		if schema.CheckRowKey(cut) != nil || piece.Empty() || !r.Contains(cut) {
 			return nil, errs.New(errs.Invalid, "cannot cut %v at %q: the key must lie strictly inside", r, cut)
 		}
 		pieces, r.Start = append(pieces, piece), cut

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"context"
 	"slices"
 
 	"github.com/terntables/tern/internal/backoff"
@@ -126,7 +127,15 @@ func (l *Lane) replay(claimed []*held, plan *replay.Plan, heir int) error {
 	for _, h := range claimed {
 		byTable[h.table] = append(byTable[h.table], h)
 	}
-	stuck := func(err error) { l.note("recovering tablets", err) }
+	ctx, giveUp := context.WithCancel(l.ctx)
+	defer giveUp()
+	stuck := func(err error) {
+		l.note("recovering tablets", err)
+		// Once their tables are dropped, the log may be deleted.
+		if !slices.ContainsFunc(claimed, func(h *held) bool { return l.tablets(h.table).holding(h.keys.Start) == h }) {
+			giveUp()
+		}
+	}
 	var cells block.Block
 	var b batch
 	var applied ids.Position
@@ -152,11 +161,12 @@ func (l *Lane) replay(claimed []*held, plan *replay.Plan, heir int) error {
 		applied = pos
 		return nil
 	}
-	return backoff.Until(l.ctx, func() error {
-		err := l.Replay.Replay(plan, heir, stuck, apply)
+	_ = backoff.Until(ctx, func() error {
+		err := l.Replay.Replay(ctx, plan, heir, stuck, apply)
 		if err != nil {
 			stuck(err)
 		}
 		return err
 	})
+	return l.ctx.Err()
 }

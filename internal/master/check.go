@@ -95,11 +95,11 @@ func (l *leader) served() (tablets int) {
 func (l *leader) troubles() []string {
 	notes := l.trouble.Notes()
 	for _, m := range l.roster.all() {
-		report := m.report.Load()
 		if !m.answering.Load() {
 			notes = append(notes, fmt.Sprintf("%s does not answer the master", m.Name))
 			continue
 		}
+		report := m.report.Load() // Only now is there sure to be one.
 		if report.Leaving {
 			notes = append(notes, fmt.Sprintf("%s is stopping, and handing over its tablets", m.Name))
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/guide"
@@ -127,6 +128,10 @@ func (l *leader) compact(ctx context.Context, request *wire.TableName) (*rpc.Non
 func (l *leader) dropRows(ctx context.Context, request *wire.DropRowsRequest) (*rpc.None, error) {
 	if request.Range.Empty() {
 		return nil, errs.New(errs.Invalid, "the range %v is empty or inverted: its start must come before its end", request.Range)
+	}
+	// The bounds stay in the catalog, as those of slices. One may be just after the longest key.
+	if n := max(len(request.Range.Start), len(request.Range.End)); n > cell.MaxRowKeyBytes+1 {
+		return nil, errs.New(errs.Invalid, "a bound of the range has %d bytes: shorten it to %d or fewer", n, cell.MaxRowKeyBytes)
 	}
 	return l.orderTable(ctx, request.Name, request.Range, control.DropRows)
 }

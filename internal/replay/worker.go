@@ -83,8 +83,8 @@ func (w *Worker) Join(plan *Plan) (leave func()) {
 
 // Replay calls apply with the records for one heir's tablets, in log order.
 // While a segment cannot be read it waits, and tells stuck why: it never skips one.
-func (w *Worker) Replay(plan *Plan, heir int, stuck func(error), apply func(ids.Position, Record) error) error {
-	ctx, cancel := context.WithCancel(w.ctx)
+func (w *Worker) Replay(ctx context.Context, plan *Plan, heir int, stuck func(error), apply func(ids.Position, Record) error) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var absent sync.Map // The heirs that have let this one down.
 	ahead := make(chan chan piece, segmentsEach*len(plan.Heirs)-1)

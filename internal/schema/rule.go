@@ -2,11 +2,16 @@ package schema
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 )
 
-const maxRuleDepth = 8
+// Every tablet's catalog row holds the rules, and every read applies them.
+const (
+	maxRuleDepth = 8
+	maxRuleParts = 64
+)
 
 // Rule says which versions of a column have expired. At most one field is set,
 // and the zero Rule keeps everything.
@@ -59,6 +64,14 @@ func (r Rule) Equal(o Rule) bool {
 		slices.EqualFunc(r.Intersection, o.Intersection, Rule.Equal)
 }
 
+func (r Rule) parts() int {
+	n := 1
+	for _, part := range slices.Concat(r.Union, r.Intersection) {
+		n += part.parts()
+	}
+	return n
+}
+
 func (r Rule) check(depth int) error {
 	set := 0
 	for _, is := range []bool{r.MaxVersions != 0, r.MaxAge != 0, len(r.Union) > 0, len(r.Intersection) > 0} {
@@ -75,6 +88,8 @@ func (r Rule) check(depth int) error {
 		return errors.New("the age must be at least a millisecond")
 	case depth > maxRuleDepth:
 		return errors.New("it is nested too deeply")
+	case r.parts() > maxRuleParts:
+		return fmt.Errorf("it has more than %d parts", maxRuleParts)
 	}
 	for _, part := range slices.Concat(r.Union, r.Intersection) {
 		if err := part.check(depth + 1); err != nil {

@@ -156,8 +156,8 @@ func (s *server) swap(ctx context.Context, changes *[]catalog.Change) (*[]catalo
 	var rows [][]byte
 	seen := map[string]bool{}
 	for _, change := range *changes {
-		if len(change.Edits) == 0 || change.Edits[0].Stored == nil {
-			return nil, errs.New(errs.Invalid, "malformed catalog change: it keeps no row")
+		if err := change.Check(); err != nil {
+			return nil, err
 		}
 		for _, edit := range change.Edits {
 			if len(edit.Key) == 0 || seen[string(edit.Key)] {

@@ -22,10 +22,7 @@ func (s *server) handleControl(calls *rpc.Server) {
 	handle(s, calls, control.Discard, func(_ context.Context, in *incarnation, table *ids.Table) (*rpc.None, error) {
 		return nil, in.lanes[ids.DataLane].Discard(*table)
 	})
-	handle(s, calls, control.Writing, func(_ context.Context, in *incarnation, _ *rpc.None) (*control.WritingReply, error) {
-		next, open := in.creator.Writing()
-		return &control.WritingReply{Next: next, Open: open}, nil
-	})
+	handle(s, calls, control.Writing, writing)
 	handle(s, calls, control.InUse, func(_ context.Context, in *incarnation, asked *[]ids.File) (*[]ids.File, error) {
 		used := slices.DeleteFunc(*asked, func(f ids.File) bool {
 			return !in.lanes[ids.DataLane].InUse(f) && !in.lanes[ids.CatalogLane].InUse(f)
@@ -66,6 +63,15 @@ func (s *server) report(_ context.Context, in *incarnation, _ *control.PollReque
 	}, nil
 }
 
+func writing(_ context.Context, in *incarnation, _ *rpc.None) (*control.WritingReply, error) {
+	next, open := in.creator.Writing()
+	// An incarnation that ends lets go of files whose commits could still land.
+	if in.ctx.Err() != nil {
+		return nil, errs.New(errs.NotServing, "incarnation %d has ended", in.owner.Incarnation)
+	}
+	return &control.WritingReply{Next: next, Open: open}, nil
+}
+
 func (s *server) open(ctx context.Context, in *incarnation, request *control.OpenRequest) (*rpc.None, error) {
 	in.opening.Add(1)
 	defer in.opening.Add(-1)
@@ -91,7 +97,7 @@ func (s *server) open(ctx context.Context, in *incarnation, request *control.Ope
 func checkOpen(request *control.OpenRequest, tables map[ids.Table]schema.Table) error {
 	plan := request.Plan
 	unfit := func(row catalog.Row) bool {
-		return tables[row.Table].Version == 0 || row.Range.Empty() ||
+		return tables[row.Table].Version == 0 || !row.Valid() || !row.Contents.Valid() ||
 			row.Table.Lane() != request.Rows[0].Table.Lane() || (row.Replay.Writer != 0) != (plan != nil)
 	}
 	if len(request.Rows) == 0 || slices.ContainsFunc(request.Rows, unfit) || plan != nil && !plan.Valid(request.Heir) {

@@ -32,6 +32,7 @@ const (
 // incarnation is one life of the server. Nothing but the cache passes from one
 // to the next.
 type incarnation struct {
+	ctx     context.Context // Ends when it does.
 	owner   wire.Owner
 	creator *files.Creator
 	replay  *replay.Worker
@@ -62,6 +63,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 		return fmt.Errorf("registering: %w", err)
 	}
 	in := &incarnation{
+		ctx:     ctx,
 		owner:   wire.Owner{Incarnation: joined.Incarnation, Name: s.Name, Addr: s.Addr},
 		creator: s.files.NewCreator(joined.Incarnation),
 		replay:  replay.NewWorker(ctx, s.files, s.Pool, s.Log),
