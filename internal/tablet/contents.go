@@ -58,6 +58,18 @@ type Era struct {
 	Horizon  int64           `cbor:"3,keyasint,omitempty"` // When it ended.
 }
 
+// Valid reports whether the slices' eras keep their invariant.
+func (c Contents) Valid() bool {
+	era := c.Era - len(c.Retired)
+	for i := range c.Slices {
+		if c.Slices[i].Era < era {
+			return false
+		}
+		era = c.Slices[i].Era
+	}
+	return 0 <= era && era <= c.Era
+}
+
 // Bytes estimates the stored size.
 func (c Contents) Bytes() (total int64) {
 	for i := range c.Slices {

@@ -23,6 +23,7 @@
 package tablet
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -172,7 +173,7 @@ func (t *Tablet) Split(ranges []keys.Range, contents []Contents) []*Tablet {
 	shared := slices.Clone(t.buffers)
 	for i := range shared {
 		shared[i].holders.Add(int64(len(ranges)))
-		shared[i].parts *= int64(len(ranges))
+		shared[i].parts = min(shared[i].parts*int64(len(ranges)), math.MaxInt32) // Splits can go on for ever.
 	}
 	children := make([]*Tablet, len(ranges))
 	for i, r := range ranges {
