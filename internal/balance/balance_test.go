@@ -1,0 +1,112 @@
+package balance
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestPlaceDealsNeighboursApartAndFillsTheEmptiest(t *testing.T) {
+	if got, want := Place([]int{3, 0, 1}, 8), []int{1, 1, 2, 1, 2, 0, 1, 2}; !slices.Equal(got, want) {
+		t.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+// cluster is the tablets of each server.
+type cluster [][]Weight
+
+func tablets(n int, load float64, bytes int64) []Weight {
+	return slices.Repeat([]Weight{{Load: load, Bytes: bytes, Tablets: 1}}, n)
+}
+
+func (c cluster) total(server int) (w Weight) {
+	for _, tablet := range c[server] {
+		w.add(tablet, 1)
+	}
+	return w
+}
+
+// round measures each load with an error of up to noise, and makes the moves.
+func (c cluster) round(rng *rand.Rand, noise float64) int {
+	servers := make([]Server, len(c))
+	for i := range c {
+		for _, tablet := range c[i] {
+			tablet.Load *= 1 + noise*(2*rng.Float64()-1)
+			servers[i].add(tablet, 1)
+			servers[i].Movable = append(servers[i].Movable, tablet)
+		}
+	}
+	moves := Moves(servers, 32)
+	for _, m := range moves {
+		c[m.To] = append(c[m.To], c[m.From][m.Tablet])
+		c[m.From][m.Tablet] = Weight{}
+	}
+	for i := range c {
+		c[i] = slices.DeleteFunc(c[i], func(w Weight) bool { return w.Tablets == 0 })
+	}
+	return len(moves)
+}
+
+func (c cluster) settle(t *testing.T) (moved int) {
+	t.Helper()
+	for range 100 {
+		n := c.round(rand.New(rand.NewPCG(0, 0)), 0)
+		if moved += n; n == 0 {
+			return moved
+		}
+	}
+	t.Fatal("the moves do not end")
+	return 0
+}
+
+func TestANewServerGetsItsShareAndNoMoreMoves(t *testing.T) {
+	for _, load := range []float64{0, 10_000} {
+		c := cluster{tablets(40, load, 1<<30), tablets(40, load, 1<<30), tablets(40, load, 1<<30), nil}
+		if moved := c.settle(t); moved != len(c[3]) || moved < 24 || moved > 30 {
+			t.Errorf("load %v: %d moves gave it %d tablets of 120", load, moved, len(c[3]))
+		}
+	}
+}
+
+func TestTheNeighboursOfAnUnsplittableTabletLeave(t *testing.T) {
+	c := cluster{append(tablets(1, 300_000, 0), tablets(10, 5000, 0)...), tablets(10, 5000, 0), tablets(10, 5000, 0)}
+	if c.settle(t); len(c[0]) != 1 || c[0][0].Load != 300_000 {
+		t.Fatalf("the hot tablet's server has %v", c[0])
+	}
+}
+
+func TestAHotRangeIsSpread(t *testing.T) {
+	c := make(cluster, 6)
+	for i := range c {
+		c[i] = tablets(8, 4000, 100<<20)
+	}
+	c[0] = append(c[0], tablets(15, 20_000, 1<<20)...)
+	c.settle(t)
+	for i := range c {
+		if load := c.total(i).Load; load > 1.2*82_000 {
+			t.Errorf("server %d has a load of %v, and the mean is 82000", i, load)
+		}
+	}
+}
+
+func TestNoOscillation(t *testing.T) {
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		c := make(cluster, 2+rng.IntN(8))
+		for range 1 + rng.IntN(200) {
+			at := rng.IntN(1 + rng.IntN(len(c)))
+			c[at] = append(c[at], tablets(1, 50_000*rng.Float64()*rng.Float64()*float64(rng.IntN(2)), rng.Int64N(1<<30))...)
+		}
+		c.settle(t)
+		for range 50 {
+			c.round(rng, 0.05)
+		}
+		late := 0
+		for range 200 {
+			late += c.round(rng, 0.05)
+		}
+		if late > 4 {
+			t.Errorf("seed %d: noise alone made %d moves in 200 rounds", seed, late)
+		}
+	}
+}

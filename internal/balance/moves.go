@@ -1,0 +1,126 @@
+package balance
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// A server is out of line once it is this far from the mean, and moves bring
+	// it to within half of that. The gap between the two keeps noise from moving anything.
+	tolerance = 0.2
+	// Differences in load below this are not worth a move, whatever the mean.
+	negligibleLoad = 5000
+	// tabletBytes is added to each tablet's size, so that empty ones are spread too.
+	tabletBytes = 64 << 20
+	// A move must shrink the gap between its two servers by a good part.
+	usefulShare = 0.75
+)
+
+// Weight is what a tablet asks of a server, or the sum of that for a server.
+type Weight struct {
+	Load    float64 // In writes a second, or what costs as much.
+	Bytes   int64
+	Tablets int
+}
+
+func (w Weight) load() float64 { return w.Load }
+func (w Weight) size() float64 { return float64(w.Bytes) + tabletBytes*float64(w.Tablets) }
+
+func (w *Weight) add(o Weight, sign int) {
+	w.Load, w.Bytes, w.Tablets = w.Load+float64(sign)*o.Load, w.Bytes+int64(sign)*o.Bytes, w.Tablets+sign*o.Tablets
+}
+
+// Server has a weight, some of which it offers to give up.
+type Server struct {
+	Weight
+	Movable []Weight
+}
+
+// Move gives servers[From].Movable[Tablet] to servers[To].
+type Move struct {
+	From, Tablet, To int
+	ForLoad          bool // Or else for size.
+}
+
+// Moves returns at most limit moves that even out load and then size, or none if
+// they are even enough.
+//
+// Every move narrows the gap between its two servers, and none for size may put
+// the load out of line. So under steady traffic the moves come to an end. A
+// tablet that outweighs the gap is never moved: its neighbours are.
+func Moves(servers []Server, limit int) []Move {
+	if len(servers) < 2 {
+		return nil
+	}
+	p := &planner{servers: slices.Clone(servers), taken: map[[2]int]bool{}, limit: limit}
+	var total Weight
+	for _, s := range servers {
+		total.add(s.Weight, 1)
+	}
+	meanLoad, meanSize := total.load()/float64(len(servers)), total.size()/float64(len(servers))
+	loadSlack := max(tolerance*meanLoad, negligibleLoad)
+
+	p.even(Weight.load, meanLoad, loadSlack, func(Weight, Weight, Weight) bool { return true })
+	for i := range p.moves {
+		p.moves[i].ForLoad = true
+	}
+	p.even(Weight.size, meanSize, tolerance*meanSize, func(from, tablet, to Weight) bool {
+		return to.Load+tablet.Load <= meanLoad+loadSlack/2 && from.Load-tablet.Load >= min(to.Load, meanLoad-loadSlack/2)
+	})
+	return p.moves
+}
+
+type planner struct {
+	servers []Server // With the moves so far.
+	taken   map[[2]int]bool
+	moves   []Move
+	limit   int
+}
+
+// even levels one measure, if some server is further than slack from its mean.
+func (p *planner) even(measure func(Weight) float64, mean, slack float64, allowed func(from, tablet, to Weight) bool) {
+	off := func(server int) float64 { return measure(p.servers[server].Weight) - mean }
+	order := make([]int, len(p.servers))
+	for i := range order {
+		order[i] = i
+	}
+	for within := slack; len(p.moves) < p.limit; within = slack / 2 {
+		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(off(b), off(a)) })
+		move, found := Move{}, false
+		for i := 0; i < len(order) && !found; i++ {
+			for j := len(order) - 1; j > i && !found; j-- {
+				from, to := order[i], order[j]
+				if gap := off(from) - off(to); (off(from) > within || off(to) < -within) && gap > within {
+					move, found = p.best(from, to, gap, measure, allowed)
+				}
+			}
+		}
+		if !found {
+			return
+		}
+		tablet := p.servers[move.From].Movable[move.Tablet]
+		p.servers[move.From].add(tablet, -1)
+		p.servers[move.To].add(tablet, 1)
+		p.taken[[2]int{move.From, move.Tablet}] = true
+		p.moves = append(p.moves, move)
+	}
+}
+
+// best picks the tablet that comes nearest to closing the gap between two servers.
+func (p *planner) best(from, to int, gap float64, measure func(Weight) float64,
+	allowed func(from, tablet, to Weight) bool,
+) (move Move, found bool) {
+	least := math.Inf(1)
+	for i, tablet := range p.servers[from].Movable {
+		w := measure(tablet)
+		// One that carries next to nothing is not worth its move either.
+		useful := w <= usefulShare*gap && w*float64(20*max(p.servers[from].Tablets, 10)) >= gap
+		if left := math.Abs(gap - 2*w); useful && left < least && !p.taken[[2]int{from, i}] &&
+			allowed(p.servers[from].Weight, tablet, p.servers[to].Weight) {
+			move, found, least = Move{From: from, Tablet: i, To: to}, true, left
+		}
+	}
+	return move, found
+}

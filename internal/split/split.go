@@ -1,0 +1,72 @@
+// Package split decides where to cut a busy tablet, from a sample of its
+// requests. It does no I/O.
+package split
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/terntables/tern/internal/keys"
+)
+
+const (
+	// MaxPieces bounds one split. The pieces can split again at once.
+	MaxPieces = 16
+	// MinSamples is the least that each of the two samples must hold.
+	MinSamples = 64
+)
+
+// Obstacle is why no cut would divide a tablet's load.
+type Obstacle uint8
+
+const (
+	// None means that there are cuts, or too little is known.
+	None Obstacle = iota
+	// HotRow means that most requests are for one row.
+	HotRow
+	// MovingEdge means that the keys move on, as when they begin with a time. The
+	// load would leave every piece but one.
+	MovingEdge
+)
+
+// ByLoad returns cuts that divide a tablet's load into about so many pieces, or
+// else the obstacle and a key near it. It is given the keys of some requests from
+// an earlier and from a later period, and sorts them.
+//
+// The earlier sample proposes cuts and the later one judges them. So a cut is
+// made only if it would have been of use, had it been made a moment ago.
+func ByLoad(earlier, later [][]byte, pieces int) (cuts [][]byte, _ Obstacle, near []byte) {
+	if len(earlier) < MinSamples || len(later) < MinSamples {
+		return nil, None, nil
+	}
+	slices.SortFunc(earlier, bytes.Compare)
+	slices.SortFunc(later, bytes.Compare)
+	pieces = min(max(pieces, 2), MaxPieces)
+	share := len(later) / pieces
+	passed := 0 // The later requests that lie before the last cut.
+	for i := 1; i < len(earlier); i++ {
+		if bytes.Equal(earlier[i-1], earlier[i]) {
+			continue
+		}
+		// The shortest key between the two keeps rows with a common prefix together.
+		cut := earlier[i][:keys.Shared(earlier[i-1], earlier[i])+1]
+		before, _ := slices.BinarySearchFunc(later, cut, bytes.Compare)
+		next := len(later)
+		if j, _ := slices.BinarySearchFunc(earlier, keys.After(earlier[i]), bytes.Compare); j < len(earlier) {
+			next, _ = slices.BinarySearchFunc(later, earlier[j], bytes.Compare)
+		}
+		// A small piece is worth having if the next key would make it too large.
+		full := before-passed >= share || before-passed >= share/2 && next-passed > 2*share
+		if full && len(later)-before >= share/2 && len(cuts) < pieces-1 {
+			cuts, passed = append(cuts, cut), before
+		}
+	}
+	if len(cuts) > 0 {
+		return cuts, None, nil
+	}
+	median := later[len(later)/2]
+	if _, old := slices.BinarySearchFunc(earlier, median, bytes.Compare); old {
+		return nil, HotRow, median
+	}
+	return nil, MovingEdge, median
+}
