@@ -178,6 +178,8 @@ type (
 	// Status names the Leader, counts Tables, Tablets and those Unserved, and
 	// lists Servers, Stores and any Notes for a person.
 	Status = wire.Status
+	// Settings govern splitting, balancing, merging and pushback: see docs/tablets.md.
+	Settings = wire.Settings
 	// ServerStatus is the Name, Addr and Load of a table server.
 	ServerStatus = wire.ServerStatus
 	// Load is a server's tablets, rates, bytes and merging debt.
@@ -197,4 +199,15 @@ func (c *Client) Check(ctx context.Context) (*CheckReport, error) {
 func (c *Client) Status(ctx context.Context) (*Status, error) {
 	status, err := c.inner.Status(ctx)
 	return status, classified(err)
+}
+
+// Settings returns the cluster's settings.
+func (c *Client) Settings(ctx context.Context) (*Settings, error) {
+	settings, err := c.inner.Settings(ctx)
+	return settings, classified(err)
+}
+
+// SetSettings replaces the cluster's settings. Servers follow within a second.
+func (c *Client) SetSettings(ctx context.Context, settings *Settings) error {
+	return classifiedWrite(c.inner.SetSettings(ctx, settings))
 }

@@ -206,7 +206,7 @@ func (w *BulkWriter) take(l *lane, empty *Batch) *Batch {
 }
 
 func (w *BulkWriter) send(b *Batch) {
-	failures := w.table.inner.Write(w.ctx, &b.cells, b.entries)
+	failures := w.table.inner.WritePatiently(w.ctx, &b.cells, b.entries)
 	if failures == nil {
 		return
 	}
@@ -261,7 +261,7 @@ func (w *BulkWriter) resend(writes []block.Span, failures []error) {
 		if len(indexes) == 0 || pause.Wait(w.ctx) != nil {
 			return
 		}
-		results, hopeless := w.table.inner.Write(w.ctx, &again.cells, again.entries), false
+		results, hopeless := w.table.inner.WritePatiently(w.ctx, &again.cells, again.entries), false
 		for j, i := range indexes {
 			if failures[i] = nil; results != nil && results[j] != nil {
 				failures[i] = errs.New(errs.Unknown, "sent again, and failed: %w", results[j])

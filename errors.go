@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/terntables/tern/internal/errs"
 )
@@ -31,6 +32,20 @@ var (
 	// ErrPrecondition means that the table or the row is in no state for the call.
 	ErrPrecondition = errors.New("tern: failed precondition")
 )
+
+// RetryAfter returns how long to wait before sending a write again that a server
+// has refused because it is overloaded. For any other error it returns zero.
+// A [BulkWriter] waits by itself.
+func RetryAfter(err error) (wait time.Duration) {
+	if batch, ok := errors.AsType[*BatchError](err); ok {
+		for _, err := range batch.Errors {
+			wait = max(wait, RetryAfter(err))
+		}
+	} else if e, ok := errors.AsType[*errs.Error](err); ok {
+		wait = e.RetryAfter
+	}
+	return wait
+}
 
 // ErrRowRestarted is how [Table.ScanCells] takes back part of a row.
 var ErrRowRestarted = errors.New("tern: the scan broke off within a row, and resumes at the start of that row")

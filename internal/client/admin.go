@@ -86,6 +86,16 @@ func (c *Client) Status(ctx context.Context) (*wire.Status, error) {
 	return toLeader(ctx, c, wire.GetStatus, &rpc.None{}, repeatable)
 }
 
+// Settings returns the cluster's settings.
+func (c *Client) Settings(ctx context.Context) (*wire.Settings, error) {
+	return toLeader(ctx, c, wire.GetSettings, &rpc.None{}, repeatable)
+}
+
+// SetSettings replaces them.
+func (c *Client) SetSettings(ctx context.Context, settings *wire.Settings) error {
+	return onlyError(toLeader(ctx, c, wire.SetSettings, settings, repeatable))
+}
+
 func onlyError(_ *rpc.None, err error) error { return err }
 
 // resending says whether a call whose outcome is unknown may be made again.

@@ -53,12 +53,17 @@ func (c *Client) wait(ctx context.Context, r *retry, err error) error {
 	return last
 }
 
-// retrying calls try until it succeeds or fails in a way that is not Retryable.
+// pushedBack reports whether a server has kept a write waiting, and then refused
+// it. The caller is told, since only it can send less.
+func pushedBack(err error) bool { return errs.From(err).RetryAfter > 0 }
+
+// retrying calls try until it succeeds, is pushed back, or fails in a way that is
+// not Retryable.
 func (c *Client) retrying(ctx context.Context, try func() error) error {
 	var r retry
 	for {
 		err := try()
-		if err == nil || !errs.KindOf(err).Retryable() {
+		if err == nil || !errs.KindOf(err).Retryable() || pushedBack(err) {
 			return err
 		}
 		if err := c.wait(ctx, &r, err); err != nil {

@@ -25,7 +25,17 @@ const maxRequestBytes = 4 << 20
 // loaded, and is only read.
 //
 // The result is nil if all were acknowledged, and otherwise has a slot for each.
+// If a server pushes back, what has not been written yet is refused.
 func (t *Table) Write(ctx context.Context, cells *block.Block, entries []int) []error {
+	return t.write(ctx, cells, entries, false)
+}
+
+// WritePatiently is Write for a caller that would rather wait out pushback.
+func (t *Table) WritePatiently(ctx context.Context, cells *block.Block, entries []int) []error {
+	return t.write(ctx, cells, entries, true)
+}
+
+func (t *Table) write(ctx context.Context, cells *block.Block, entries []int, patient bool) []error {
 	w := writes.Get().(*write)
 	defer w.release()
 	w.table, w.cells = t, cells
@@ -40,7 +50,9 @@ func (t *Table) Write(ctx context.Context, cells *block.Block, entries []int) []
 		if refusal == nil {
 			continue
 		}
-		if err := t.client.wait(ctx, &r, refusal); err != nil {
+		if pushedBack(refusal) && !patient {
+			w.failPending(refusal)
+		} else if err := t.client.wait(ctx, &r, refusal); err != nil {
 			w.failPending(err)
 		}
 	}

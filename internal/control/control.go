@@ -4,6 +4,7 @@
 package control
 
 import (
+	"github.com/terntables/tern/internal/balance"
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
@@ -38,7 +39,10 @@ type For[Request any] struct {
 }
 
 // PollRequest is what the master tells every server.
-type PollRequest struct{}
+type PollRequest struct {
+	Settings wire.Settings
+	MeanLoad float64 // Of all servers, as in balance.Weight.
+}
 
 // Report has a size that does not depend on the number of tablets.
 type Report struct {
@@ -46,6 +50,16 @@ type Report struct {
 	Clock   int64    // The server's wall clock, in microseconds.
 	Leaving bool     // It wants to be relieved of its tablets, and takes no more.
 	Notes   []string // What a person should know.
+
+	Weight  balance.Weight
+	Movable []Offer         // The busiest tablets, and a few others.
+	Cold    []wire.Location // A few that could be merged with a neighbour like them.
+}
+
+// Offer is a tablet that could be moved.
+type Offer struct {
+	At     wire.Location
+	Weight balance.Weight
 }
 
 // OpenRequest holds rows that the master saw to have no owner, or a sealed one.
@@ -64,6 +78,7 @@ type Verb uint8
 // The verbs.
 const (
 	Probe    Verb = iota // Nothing: the reply says which tablets are served.
+	Cold                 // Nothing: the reply says which are as in Report.Cold.
 	Flush                // Write the buffers to files.
 	Compact              // Flush, and merge all files into one.
 	Alter                // Go over to the families of Order.Table.

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ type part struct {
 	*held
 	gate    *gate // Under which the cells were checked.
 	cells   []int32
+	bytes   int  // About what they will take in the buffer.
 	stamped bool // Some put may ask for the server's time.
 	untidy  bool
 }
@@ -95,7 +97,9 @@ func (b *batch) apply(pos ids.Position, now int64) {
 		p := &b.parts[i]
 		p.clock.Store(max(p.clock.Load(), now))
 		p.untidy = p.data.Apply(pos, b.cells, p.cells)
-		p.meter.writes.Add(int64(len(p.cells)))
+		if !p.replaying {
+			p.meter.wrote(len(p.cells), p.bytes, func() []byte { return b.cells.Row(int(p.cells[rand.IntN(len(p.cells))])) })
+		}
 	}
 }
 

@@ -191,7 +191,12 @@ func (l *Lane) Probe(tablets []wire.Location) (served []int, _ error) {
 
 // Flush writes the tablets' buffers to files.
 func (l *Lane) Flush(ctx context.Context, tablets []wire.Location) ([]int, error) {
-	return l.each(ctx, tablets, func(batch []*held) error { return l.flush(batch, nil) })
+	return l.each(ctx, tablets, func(batch []*held) error {
+		if slices.ContainsFunc(batch, l.tooDeepToFlush) {
+			return errs.New(errs.Busy, "a tablet has too many files, and must wait for merging")
+		}
+		return l.flush(batch, nil)
+	})
 }
 
 // Alter makes the tablets follow a table's definition, unless they have a later one.
@@ -289,6 +294,7 @@ func (l *Lane) Split(at wire.Location, cuts [][]byte) (bool, error) {
 		children[i] = newHeld(rows[i], data)
 		children[i].clock.Store(parent.clock.Load())
 		children[i].openGate()
+		children[i].meter.inherit(&parent.meter, len(rows), i == 0 || i == len(rows)-1)
 	}
 	l.rearrange(batch, children)
 	return true, nil

@@ -38,6 +38,9 @@ type need struct {
 	bytes int64   // To be read.
 }
 
+// overdue reports whether reads are being slowed.
+func (n *need) overdue() bool { return n.depth > compaction.MaxDepth }
+
 // currentNeed plans afresh if the contents have changed.
 func (h *held) currentNeed() *need {
 	n := h.merging.need.Load()
@@ -164,9 +167,11 @@ func (l *Lane) compact(batch []*held, everything bool) error {
 	defer unreserve(batch)
 	var out output
 	defer out.release()
+	paced := &pacedOutput{ctx: l.ctx, meter: &l.mergeMeter, out: &out}
+	defer paced.close()
 	results := make([]merged, len(batch))
 	for i, h := range batch {
-		done, err := l.merge(h, everything, &out)
+		done, err := l.merge(h, everything, paced)
 		if err != nil {
 			return err
 		}
@@ -192,7 +197,7 @@ func (l *Lane) compact(batch []*held, everything bool) error {
 	return l.publish(revisions)
 }
 
-func (l *Lane) merge(h *held, everything bool, out *output) (tablet.Compacted, error) {
+func (l *Lane) merge(h *held, everything bool, paced *pacedOutput) (tablet.Compacted, error) {
 	view := h.data.View(l.Log.Durable())
 	if view == nil {
 		return tablet.Compacted{}, nil
@@ -208,10 +213,10 @@ func (l *Lane) merge(h *held, everything bool, out *output) (tablet.Compacted, e
 	if !ok {
 		return tablet.Compacted{}, nil
 	}
-	if err := out.create(l); err != nil {
+	if err := paced.out.create(l); err != nil {
 		return tablet.Compacted{}, err
 	}
-	return view.Compact(l.ctx, plan.From, plan.To, out.file)
+	return view.Compact(l.ctx, plan.From, plan.To, paced)
 }
 
 // takeMerged reports whether it has changed anything.

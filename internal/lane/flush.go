@@ -102,6 +102,7 @@ func (l *Lane) flush(batch []*held, edit func(*revision)) error {
 			if err := l.writeFrozen(&r, &out); err != nil {
 				return err
 			}
+			h.meter.flushBytes.Store(buffered([]*held{h}))
 			if !h.replaying {
 				newest = max(newest, frozen.Last())
 			}
@@ -219,7 +220,7 @@ func (l *Lane) lockDueForFlush(shortOfMemory bool) (batch []*held) {
 	}
 	var candidates []candidate
 	for h := range l.all() {
-		if bytes, oldest := h.data.Buffered(); oldest != 0 {
+		if bytes, oldest := h.data.Buffered(); oldest != 0 && !l.tooDeepToFlush(h) {
 			candidates = append(candidates, candidate{h, bytes, oldest})
 		}
 	}
@@ -243,7 +244,7 @@ func (l *Lane) lockDueForFlush(shortOfMemory bool) (batch []*held) {
 			return size.bytes < l.BufferBytes/8 && (len(batch) == 0 || c.bytes >= candidates[0].bytes/4)
 		})
 	}
-	take(func(c candidate) bool { return !c.replaying && c.meter.idleFor() >= idleFlush })
+	take(func(c candidate) bool { return !c.replaying && c.meter.unwrittenFor() >= idleFlush })
 	slices.SortFunc(batch, compareHeld)
 	return batch
 }

@@ -30,6 +30,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/errs"
@@ -77,9 +78,12 @@ type Lane struct {
 	compactDue wake.Signal
 	roomMade   wake.Broadcast // After every flush.
 
-	flushes atomic.Int32 // How many are running.
-	totals  atomic.Pointer[wire.Load]
-	trouble trouble.Board
+	flushes    atomic.Int32 // How many are running.
+	advice     atomic.Pointer[Advice]
+	mergeMeter mergeMeter
+	delayed    atomic.Int64 // Bytes of the writes that throttles are holding.
+	totals     atomic.Pointer[totals]
+	trouble    trouble.Board
 }
 
 // New returns a lane with no tablets, which lasts as long as ctx.
@@ -94,7 +98,9 @@ func New(ctx context.Context, c Config) *Lane {
 		compactDue: wake.NewSignal(),
 	}
 	l.layout.Store(&layout{})
-	l.totals.Store(&wire.Load{})
+	l.totals.Store(&totals{})
+	l.mergeMeter.limiter = rate.NewLimiter(rate.Inf, mergeBurstBytes)
+	l.Advise(Advice{Settings: wire.DefaultSettings()})
 	return l
 }
 
@@ -106,6 +112,22 @@ func (l *Lane) Run() {
 	running.Go(l.trimInBackground)
 	running.Go(l.measureInBackground)
 	running.Wait()
+}
+
+// Advice is what the master tells a lane.
+type Advice struct {
+	wire.Settings
+	MeanLoad float64 // Of all servers.
+}
+
+// Advise replaces the lane's advice.
+func (l *Lane) Advise(a Advice) {
+	l.advice.Store(&a)
+	limit := rate.Inf
+	if a.CompactionBytesPerS > 0 {
+		limit = rate.Limit(a.CompactionBytesPerS)
+	}
+	l.mergeMeter.limiter.SetLimit(limit)
 }
 
 // InUse reports whether the lane may yet read a file.

@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/pushback"
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/tablet"
 )
@@ -35,8 +36,9 @@ type held struct {
 	row      atomic.Pointer[catalog.Row] // As last committed. Set under the change lock.
 	gone     bool                        // Out of the layout. Guarded by the change lock.
 
-	merging merging
-	meter   meter
+	merging  merging
+	meter    meter
+	throttle atomic.Pointer[pushback.Throttle] // Nil unless merging is behind.
 }
 
 // gate lets requests through to a tablet.

@@ -48,7 +48,7 @@ func (l *Lane) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, er
 		view.Close()
 		return nil, l.notServing()
 	}
-	h.meter.reads.Add(1)
+	h.meter.read(key)
 	return &Snapshot{Tablet: h.keys, lane: l, view: view, confirmation: l.Log.Confirm()}, nil
 }
 

@@ -148,7 +148,7 @@ func (r Row) Families() schema.Families { return r.gate.families }
 
 // Cells returns a cursor, to be closed before the transaction is.
 func (r Row) Cells(ctx context.Context) block.Cursor {
-	r.h.meter.reads.Add(1)
+	r.h.meter.read(r.key)
 	return r.view.Scan(ctx, keys.Set{keys.Single(r.key)}, tablet.ScanOptions{})
 }
 
@@ -193,6 +193,9 @@ func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (pos ids.Position,
 	var b batch
 	if len(cells) > 0 {
 		if b, err = tx.gather(ctx, cells); err == nil {
+			err = l.paceAll(ctx, &b)
+		}
+		if err == nil {
 			err = l.available()
 		}
 	}
@@ -232,6 +235,7 @@ func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) (batch, error) {
 		b.parts[at].add(b.cells.Len(), b.cells.Len()+len(prepared))
 		for i := range prepared {
 			b.cells.Add(&prepared[i])
+			b.parts[at].bytes += prepared[i].Size() + cellOverheadBytes
 		}
 		cells = cells[n:]
 	}

@@ -44,7 +44,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 		return nil, err
 	}
 
-	last, err := l.writePlain(w)
+	last, err := l.writePlain(ctx, w)
 	if err != nil {
 		return nil, err
 	}
@@ -85,11 +85,16 @@ func (l *Lane) admit(ctx context.Context, size int) (release func(), _ error) {
 }
 
 // writePlain logs, as one record, all the entries that need no row lock.
-func (l *Lane) writePlain(w *write) (ids.Position, error) {
-	for {
+func (l *Lane) writePlain(ctx context.Context, w *write) (ids.Position, error) {
+	for paced := false; ; {
 		w.classify(l.tablets(w.table), l.notServing)
 		if len(w.batch.parts) == 0 {
 			return 0, nil
+		}
+		if !paced {
+			if paced, w.pushedBack = true, l.pace(ctx, &w.batch); w.pushedBack != nil {
+				continue
+			}
 		}
 		if err := l.available(); err != nil {
 			return 0, err
@@ -146,6 +151,8 @@ type write struct {
 	// careful has the rows whose entries need a row lock: because a transaction
 	// has the row, or because one of them must read before it writes.
 	careful map[string]bool
+	// pushedBack has the tablets that take no more just now.
+	pushedBack map[*held]error
 
 	batch batch       // The other entries that are accepted.
 	some  block.Block // Their cells, unless those are all.
@@ -162,7 +169,7 @@ var writes = sync.Pool{New: func() any { return &write{careful: map[string]bool{
 func (w *write) recycle() {
 	if w.cells.Size() <= pooledBytes {
 		w.cells.Reset()
-		w.encoded = nil
+		w.encoded, w.pushedBack = nil, nil
 		w.batch.reset(0, nil)
 		clear(w.careful)
 		writes.Put(w)
@@ -234,6 +241,9 @@ func (w *write) classify(ts tablets, notServing func() error) {
 }
 
 func (w *write) check(e *entry, p *part) error {
+	if err := w.pushedBack[p.held]; err != nil {
+		return err
+	}
 	row := w.cells.Row(e.from)
 	var c cell.Cell
 	size := 0
@@ -252,6 +262,7 @@ func (w *write) check(e *entry, p *part) error {
 			w.careful[string(row)] = true
 		}
 	}
+	p.bytes += size + (e.to-e.from)*cellOverheadBytes
 	return checkRowSize(size)
 }
 

@@ -72,6 +72,8 @@ type leader struct {
 	orphans   atomic.Int64 // Tablets, the catalog's aside, last seen with no owner.
 	inTransit claims       // Tablets, by catalog key, that are being given to a server.
 	changing  claims       // Tables, by name, that are being created, altered or dropped.
+	settings  atomic.Pointer[wire.Settings]
+	resting   restList
 	trouble   trouble.Board
 }
 
@@ -131,12 +133,17 @@ func (m *master) stand(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	settings, err := m.Registry.Settings(ctx)
+	if err != nil {
+		return err
+	}
 	m.Log.Info("leading")
 
 	l := &leader{master: m, ctx: ctx, term: term, keeper: keeper.New(term, m.files, m.Pool, m.Log)}
 	for lane := range l.assignDue {
 		l.assignDue[lane] = wake.NewSignal()
 	}
+	l.settings.Store(&settings)
 	defer l.running.Wait()
 	l.running.Go(func() { l.keeper.Run(ctx) })
 	l.running.Go(func() { l.followServers(servers) })
@@ -144,6 +151,8 @@ func (m *master) stand(ctx context.Context) error {
 	l.running.Go(func() { l.keepAssigned(ids.CatalogLane) })
 	l.running.Go(func() { l.keepAssigned(ids.DataLane) })
 	l.repeat("relieving a server that is stopping", pollEvery/5, l.relieve)
+	l.repeat("balancing", pollEvery, l.balance)
+	l.repeat("merging cold tablets", mergeEvery, l.mergeCold)
 	l.repeat("publishing the time", horizonEvery, l.publishHorizon)
 	l.repeat("finishing with a table", tidyEvery, l.tidyTables)
 	l.repeat("collecting garbage", m.CollectEvery, l.collect)
@@ -182,6 +191,8 @@ func (m *master) handleAdmin(calls *rpc.Server) {
 	handle(m, calls, wire.Move, (*leader).move)
 	handle(m, calls, wire.Merge, (*leader).merge)
 	handle(m, calls, wire.Check, (*leader).check)
+	handle(m, calls, wire.GetSettings, (*leader).getSettings)
+	handle(m, calls, wire.SetSettings, (*leader).setSettings)
 	handle(m, calls, wire.GetStatus, (*leader).status)
 }
 

@@ -202,6 +202,7 @@ func (l *leader) move(ctx context.Context, request *wire.TabletRequest) (*rpc.No
 			left, err := l.order(ctx, []catalog.Row{row}, control.Order{Verb: control.Probe})
 			return len(left) == 0, err
 		}
+		l.resting.add(row.Location, restAfterOrder)
 		return false, l.transfer(ctx, table, row, servers[i])
 	})
 }

@@ -39,8 +39,9 @@ type member struct {
 
 // roster lists the members in order of incarnation.
 type roster struct {
-	members atomic.Pointer[[]*member]
-	grown   atomic.Pointer[time.Time] // When a member last began to answer.
+	members  atomic.Pointer[[]*member]
+	meanLoad atomic.Int64
+	grown    atomic.Pointer[time.Time] // When a member last began to answer.
 }
 
 func (r *roster) all() []*member {
@@ -131,7 +132,7 @@ func (l *leader) watch(m *member) {
 func (l *leader) poll(m *member) error {
 	ctx, cancel := context.WithTimeout(m.ctx, pollTimeout)
 	defer cancel()
-	report, err := ask(ctx, l, m.Incarnation, control.Poll, control.PollRequest{})
+	report, err := ask(ctx, l, m.Incarnation, control.Poll, control.PollRequest{Settings: *l.settings.Load(), MeanLoad: float64(l.roster.meanLoad.Load())})
 	if err != nil {
 		m.answering.Store(false)
 		return err

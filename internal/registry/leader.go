@@ -5,11 +5,13 @@ import (
 
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/wire"
 )
 
 const (
-	leaderKey  = root + "leader"
-	horizonKey = root + "horizon"
+	leaderKey   = root + "leader"
+	horizonKey  = root + "horizon"
+	settingsKey = root + "settings"
 )
 
 // Leader is the master in charge.
@@ -91,4 +93,18 @@ func (t *Term) AdvanceHorizon(ctx context.Context, horizon int64) error {
 		return err
 	}
 	return t.commit(ctx, []kv.Unchanged{{Key: horizonKey, Revision: revision}}, put(horizonKey, horizon))
+}
+
+// Settings returns the cluster's settings.
+func (r *Registry) Settings(ctx context.Context) (wire.Settings, error) {
+	settings, revision, err := get[wire.Settings](ctx, r, settingsKey)
+	if revision == 0 {
+		settings = wire.DefaultSettings()
+	}
+	return settings, err
+}
+
+// PutSettings replaces them.
+func (t *Term) PutSettings(ctx context.Context, settings wire.Settings) error {
+	return t.commit(ctx, nil, put(settingsKey, settings))
 }

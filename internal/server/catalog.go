@@ -207,24 +207,3 @@ func judge(ctx context.Context, tx *lane.Txn, change *catalog.Change) (_ catalog
 	}
 	return change.Judge(stored)
 }
-
-// splitCatalog cuts a catalog tablet, but only at rows that exist. It holds them
-// so that no merge can delete one before the cut is there to forbid it.
-func splitCatalog(ctx context.Context, l *lane.Lane, at wire.Location, cuts [][]byte) (bool, error) {
-	tx := l.NewTxn(ids.Catalog)
-	defer tx.Close()
-	if err := tx.Lock(ctx, cuts...); err != nil {
-		return false, err
-	}
-	for _, cut := range cuts {
-		if stored, err := storedRow(ctx, tx, cut); err != nil {
-			return false, err
-		} else if stored == nil {
-			return false, errs.New(errs.Precondition, "the catalog has no row %q to be cut at", cut)
-		}
-	}
-	if err := tx.Confirm(ctx); err != nil {
-		return false, err
-	}
-	return l.Split(at, cuts)
-}

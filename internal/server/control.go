@@ -54,13 +54,29 @@ func handle[Request, Reply any](s *server, calls *rpc.Server, method rpc.Method[
 	})
 }
 
-func (s *server) report(_ context.Context, in *incarnation, _ *control.PollRequest) (*control.Report, error) {
-	return &control.Report{
+func (s *server) report(_ context.Context, in *incarnation, request *control.PollRequest) (*control.Report, error) {
+	advice := lane.Advice{Settings: request.Settings, MeanLoad: request.MeanLoad}
+	in.lanes[ids.DataLane].Advise(advice)
+	// Everything else waits for the catalog, so nothing may hold it back.
+	advice.Pushback, advice.CompactionBytesPerS = false, 0
+	advice.TabletBytes /= catalogTabletsPerTablet
+	in.lanes[ids.CatalogLane].Advise(advice)
+
+	report := &control.Report{
 		Load:    in.load(),
 		Clock:   time.Now().UnixMicro(),
 		Leaving: s.leaving.Load(),
 		Notes:   slices.Concat(in.lanes[ids.DataLane].Notes(), in.lanes[ids.CatalogLane].Notes()),
-	}, nil
+		Cold:    in.lanes[ids.DataLane].SomeCold(),
+	}
+	for _, l := range in.lanes {
+		for at, weight := range l.Offers() {
+			report.Movable = append(report.Movable, control.Offer{At: at, Weight: weight})
+		}
+		report.Weight.Load += l.Busyness()
+	}
+	report.Weight.Bytes, report.Weight.Tablets = report.Load.StoredBytes, report.Load.Tablets
+	return report, nil
 }
 
 func writing(_ context.Context, in *incarnation, _ *rpc.None) (*control.WritingReply, error) {
@@ -126,6 +142,8 @@ func carryOut(ctx context.Context, l *lane.Lane, order *control.Order) ([]int, e
 	switch {
 	case order.Verb == control.Probe:
 		return l.Probe(tablets)
+	case order.Verb == control.Cold:
+		return l.Cold(tablets), nil
 	case order.Verb == control.Flush:
 		return l.Flush(ctx, tablets)
 	case order.Verb == control.Compact:

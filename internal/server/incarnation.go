@@ -23,6 +23,9 @@ const (
 	// recovered before anything else can be.
 	catalogBufferBytes = 64 << 20
 	catalogLogBytes    = 32 << 20
+	// The catalog's tablets are this many times smaller than others, so that it is
+	// spread over many servers and quickly searched.
+	catalogTabletsPerTablet = 32
 	// segmentsInLog makes a segment small beside the log's limit, since only
 	// whole ones are trimmed, and gives a recovery enough of them to share out.
 	segmentsInLog   = 16
@@ -75,6 +78,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 		}
 		in.lanes[id] = l
 		running.Go(l.Run)
+		running.Go(func() { s.splitInBackground(ctx, l) })
 		running.Go(func() {
 			defer l.Log.Close()
 			select {
@@ -145,6 +149,8 @@ func (in *incarnation) load() wire.Load {
 		LogBytes:    a.LogBytes + b.LogBytes,
 		MostFiles:   max(a.MostFiles, b.MostFiles),
 		DebtBytes:   a.DebtBytes + b.DebtBytes,
+		MergedBytes: a.MergedBytes + b.MergedBytes,
+		Throttled:   a.Throttled + b.Throttled,
 		Flushing:    a.Flushing || b.Flushing,
 	}
 }

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
@@ -20,6 +22,8 @@ const (
 	Move        = rpc.Method[TabletRequest, rpc.None]("move")
 	Merge       = rpc.Method[TabletRequest, rpc.None]("merge")
 	Check       = rpc.Method[rpc.None, CheckReply]("check")
+	GetSettings = rpc.Method[rpc.None, Settings]("get-settings")
+	SetSettings = rpc.Method[Settings, rpc.None]("set-settings") // Servers follow within a second.
 	GetStatus   = rpc.Method[rpc.None, Status]("status")
 )
 
@@ -50,6 +54,26 @@ type TabletRequest struct {
 	Name   string
 	Key    []byte
 	Server string
+}
+
+// Settings are what can be changed in a running cluster.
+type Settings struct {
+	// Automatic lets tablets split, move and merge by themselves.
+	Automatic bool `json:"automatic"`
+	// TabletBytes is the size at which a tablet splits. Neighbours that are under
+	// an eighth of it together merge, once neither has been used for MergeAfter.
+	TabletBytes int64         `json:"tablet_bytes"`
+	MergeAfter  time.Duration `json:"merge_after_ns"`
+	// CompactionBytesPerS limits what each server's merging writes, unless it is zero.
+	CompactionBytesPerS int64 `json:"compaction_bytes_per_s"`
+	// Pushback slows the writers to tablets whose merging is behind. Without it,
+	// reads are slowed instead.
+	Pushback bool `json:"pushback"`
+}
+
+// DefaultSettings are those of a new cluster.
+func DefaultSettings() Settings {
+	return Settings{Automatic: true, TabletBytes: 1 << 30, MergeAfter: 5 * time.Minute, Pushback: true}
 }
 
 // CheckReply says what is wrong with the cluster. Whatever can be repaired has
@@ -91,7 +115,10 @@ type Load struct {
 	// DebtBytes is the input of the compactions that are running or due. It is
 	// zero when background merging is idle.
 	DebtBytes int64 `json:"debt_bytes"`
-	Flushing  bool  `json:"flushing"`
+	// MergedBytes counts what merging has written since the server joined.
+	MergedBytes int64 `json:"merged_bytes"`
+	Throttled   int   `json:"throttled_tablets"` // Whose writers are being slowed.
+	Flushing    bool  `json:"flushing"`
 }
 
 // StoreStatus is what a storage node last reported.

@@ -1,0 +1,180 @@
+package master
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/balance"
+	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wire"
+)
+
+const (
+	// movesPerServer bounds one round of balancing.
+	movesPerServer = 8
+	// measuring is how long after a round it takes for the reports to show its effect.
+	measuring = 900 * time.Millisecond
+	// moveTimeout keeps a server that is stuck from holding up all balancing.
+	moveTimeout = 30 * time.Second
+	// A tablet that has moved is left where it is for a while, and longer if a
+	// person put it there.
+	restAfterMove  = 10 * time.Second
+	restAfterOrder = 2 * time.Minute
+	// mergeEvery is how often cold tablets are looked at, and mergesPerRound how many.
+	mergeEvery     = time.Second
+	mergesPerRound = 32
+	// minTabletBytes keeps a slip of the finger from shredding every table.
+	minTabletBytes = 64 << 10
+)
+
+func (l *leader) getSettings(context.Context, *rpc.None) (*wire.Settings, error) {
+	return l.settings.Load(), nil
+}
+
+func (l *leader) setSettings(ctx context.Context, s *wire.Settings) (*rpc.None, error) {
+	if s.TabletBytes < minTabletBytes || s.MergeAfter < time.Second || s.CompactionBytesPerS < 0 {
+		return nil, errs.New(errs.Invalid,
+			"bad settings: tablets need at least %d bytes, merges a wait of a second or more, and the compaction rate may not be negative", minTabletBytes)
+	}
+	if err := l.term.PutSettings(ctx, *s); err != nil {
+		return nil, halfway(err)
+	}
+	l.settings.Store(s)
+	l.Log.Info("changed the settings", "to", *s)
+	return nil, nil
+}
+
+// restList has the tablets that balancing leaves alone for now.
+type restList struct {
+	mu    sync.Mutex
+	until map[string]time.Time // By catalog key.
+}
+
+func (r *restList) add(at wire.Location, rest time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.until == nil {
+		r.until = map[string]time.Time{}
+	}
+	maps.DeleteFunc(r.until, func(_ string, until time.Time) bool { return time.Now().After(until) })
+	r.until[string(wire.CatalogKey(at.Table, at.Range.Start))] = time.Now().Add(rest)
+}
+
+func (r *restList) has(at wire.Location) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Now().Before(r.until[string(wire.CatalogKey(at.Table, at.Range.Start))])
+}
+
+// balance makes one round of moves, if the servers' reports call for any.
+func (l *leader) balance(ctx context.Context) error {
+	members := l.roster.willing()
+	servers := make([]balance.Server, len(members))
+	offers := make([][]control.Offer, len(members))
+	var total float64
+	steady := len(members) == len(l.roster.all()) && l.orphans.Load() == 0
+	for i, m := range members {
+		report := m.report.Load()
+		total += report.Weight.Load
+		steady = steady && m.incoming.Load() == 0
+		servers[i].Weight = report.Weight
+		for _, offer := range report.Movable {
+			if !l.resting.has(offer.At) {
+				servers[i].Movable, offers[i] = append(servers[i].Movable, offer.Weight), append(offers[i], offer)
+			}
+		}
+	}
+	l.roster.meanLoad.Store(int64(total) / int64(max(len(members), 1)))
+	if !steady {
+		return backoff.Sleep(ctx, measuring) // The reports are about to change.
+	}
+	if !l.settings.Load().Automatic {
+		return nil
+	}
+	moves := balance.Moves(servers, movesPerServer*len(servers))
+	if len(moves) == 0 {
+		return nil
+	}
+	tables, err := l.tablesByID(ctx)
+	if err != nil {
+		return err
+	}
+	_ = forEach(ctx, moves, func(ctx context.Context, move balance.Move) error {
+		at, why := offers[move.From][move.Tablet].At, "to even out size"
+		if move.ForLoad {
+			why = "to even out load"
+		}
+		ctx, cancel := context.WithTimeout(ctx, moveTimeout)
+		defer cancel()
+		// One that fails has usually split meanwhile. The next round sees what is so.
+		if table, ok := tables[at.Table]; ok && l.transfer(ctx, table, bare(at), members[move.To]) == nil {
+			l.resting.add(at, restAfterMove)
+			l.Log.Info("moved a tablet", "table", table.Name, "keys", at.Range, "from", at.Owner.Name, "to", members[move.To].Name, "why", why)
+		}
+		return nil
+	})
+	return backoff.Sleep(ctx, measuring)
+}
+
+// bare returns as much of a row as an order needs.
+func bare(at wire.Location) catalog.Row { return catalog.Row{Head: catalog.Head{Location: at}} }
+
+func (l *leader) tablesByID(ctx context.Context) (map[ids.Table]schema.Table, error) {
+	tables, err := l.allTables(ctx)
+	byID := map[ids.Table]schema.Table{}
+	for _, table := range tables {
+		byID[table.ID] = table
+	}
+	return byID, err
+}
+
+// mergeCold joins some of the small, unused tablets with neighbours like them.
+func (l *leader) mergeCold(ctx context.Context) error {
+	var cold []wire.Location
+	for _, m := range l.roster.willing() {
+		cold = append(cold, m.report.Load().Cold...)
+	}
+	if len(cold) == 0 || !l.settings.Load().Automatic {
+		return nil
+	}
+	rand.Shuffle(len(cold), func(i, j int) { cold[i], cold[j] = cold[j], cold[i] })
+	tables, err := l.tablesByID(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
+	defer cancel()
+	for _, at := range cold[:min(len(cold), mergesPerRound)] {
+		if table, ok := tables[at.Table]; ok && l.mayJoin(ctx, at) {
+			if done, _ := l.join(ctx, table, bare(at)); done {
+				l.Log.Info("merged a tablet with the next", "table", table.Name, "keys", at.Range, "why", "both were small and unused")
+			}
+		}
+	}
+	return nil
+}
+
+// mayJoin reports whether a tablet and its right neighbour are both cold just now.
+func (l *leader) mayJoin(ctx context.Context, left wire.Location) bool {
+	seam := wire.CatalogKey(left.Table, left.Range.End)
+	if slices.ContainsFunc(l.catalog.Roots(), func(root wire.Location) bool { return bytes.Equal(root.Range.Start, seam) }) {
+		return false
+	}
+	right, err := l.rowAt(ctx, left.Table, left.Range.End)
+	if err != nil {
+		return false
+	}
+	warm, _ := l.order(ctx, []catalog.Row{bare(left), right}, control.Order{Verb: control.Cold})
+	return len(warm) == 0
+}
