@@ -1,0 +1,131 @@
+package catalog
+
+import (
+	"bytes"
+	"flag"
+	"os"
+	"reflect"
+	"testing"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/sorted"
+	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// The Client is tested in package clustertest.
+
+var rewrite = flag.Bool("rewrite", false, "write the golden file anew")
+
+func span(start, end string) keys.Range { return keys.Range{Start: []byte(start), End: []byte(end)} }
+
+var goldenRow = Row{
+	Head: Head{
+		Location: wire.Location{
+			Table: 300, Range: span("a", "m"), Epoch: 4, Bytes: 2000,
+			Owner: wire.Owner{Incarnation: 17, Name: "server-1", Addr: "10.0.0.1:7000"},
+		},
+		Version: 9, Schema: 2,
+	},
+	Replay: Replay{Writer: 12, After: 1000},
+	Clock:  1_800_000_000_000_000,
+	Contents: tablet.Contents{
+		Families: schema.Families{{Name: "f", Born: 1, Rule: schema.Rule{MaxVersions: 1}}},
+		Slices: []tablet.Slice{{
+			Section: sorted.Section{File: ids.File{Volume: 3, Writer: 12, Seq: 5}, Offset: 100, Length: 4000}, Range: span("a", "k"), Bytes: 2000,
+		}},
+	},
+}
+
+func TestGoldenRow(t *testing.T) {
+	const golden = "testdata/row"
+	if *rewrite {
+		if err := os.WriteFile(golden, goldenRow.Encode(), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	stored, err := os.ReadFile(golden)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if row, err := Decode[Row](stored); err != nil || !reflect.DeepEqual(row, goldenRow) || !bytes.Equal(row.Encode(), stored) {
+		t.Errorf("read %+v, %v", row, err)
+	}
+	if head, err := Decode[Head](stored); err != nil || !reflect.DeepEqual(head, goldenRow.Head) || string(head.Key()) != "\x00\x00\x00\x00\x00\x00\x01\x2ca" {
+		t.Errorf("read the head %+v, %v", head, err)
+	}
+	for _, bad := range [][]byte{nil, stored[:len(stored)-1], append([]byte{format + 1}, stored[1:]...)} {
+		if _, err := Decode[Head](bad); !errs.Is(err, errs.Corrupt) {
+			t.Errorf("%x gave %v", bad, err)
+		}
+	}
+}
+
+func FuzzRow(f *testing.F) {
+	f.Add(goldenRow.Encode())
+	f.Fuzz(func(t *testing.T, stored []byte) {
+		row, err := Decode[Row](stored)
+		if err != nil {
+			return
+		}
+		if again, err := Decode[Row](row.Encode()); err != nil || !bytes.Equal(again.Key(), row.Key()) || again.Version != row.Version {
+			t.Fatalf("%+v became %+v, %v", row, again, err)
+		}
+		if row.Contents.Valid() {
+			row.Contents.WithFamilies(nil, 0).Without(span("b", "c")).WithoutExpired(1)
+		}
+	})
+}
+
+// rows is a catalog tablet.
+type rows map[string][]byte
+
+func (r rows) commit(t *testing.T, c Change, want Outcome) {
+	t.Helper()
+	var stored [][]byte
+	for _, edit := range c.Edits {
+		stored = append(stored, r[string(edit.Key)])
+	}
+	got, write, err := c.Judge(stored)
+	if err != nil || got != want || c.Check() != nil {
+		t.Fatalf("the outcome is %d, %v, %v; want %d", got, err, c.Check(), want)
+	}
+	for i := 0; write && i < len(c.Edits); i++ {
+		r[string(c.Edits[i].Key)] = c.Edits[i].Stored
+	}
+}
+
+func TestAChangeTakesEffectOnceHoweverOftenAndLateItComes(t *testing.T) {
+	row := func(start, end string) *Row {
+		return &Row{Head: Head{Location: wire.Location{Table: 5, Range: span(start, end)}}}
+	}
+	whole, left, right, merged := row("", ""), row("", "m"), row("m", ""), row("", "")
+	create := Replace(nil, []*Row{whole})
+	split := Replace([]Row{*whole}, []*Row{left, right})
+	rival := Replace([]Row{*whole}, []*Row{row("", "k"), row("k", "")})
+	flushRight := Replace([]Row{*right}, []*Row{row("m", "")})
+	merge := Replace([]Row{*left, *right}, []*Row{merged})
+	splitAgain := Replace([]Row{*merged}, []*Row{row("", "m"), row("m", "")})
+
+	r := rows{}
+	var past []Change
+	for _, c := range []Change{create, split, merge, splitAgain} {
+		r.commit(t, c, Applied)
+		r.commit(t, c, Applied)
+		for _, late := range past {
+			r.commit(t, late, Conflict)
+		}
+		past = append(past, c)
+	}
+	r.commit(t, rival, Conflict)
+	r.commit(t, flushRight, Conflict)
+	if outcome, write, err := merge.Judge([][]byte{left.Encode()}); outcome != Straddles || write || err != nil {
+		t.Errorf("a merge across a cut of the catalog gave %d, %t, %v", outcome, write, err)
+	}
+	if outcome, _, err := create.Judge([][]byte{{0xff}}); outcome != Undecided || err == nil {
+		t.Errorf("a damaged row was taken for an absent one: %d, %v", outcome, err)
+	}
+}

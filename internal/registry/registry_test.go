@@ -1,0 +1,196 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/kv/memkv"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wire"
+)
+
+var rewrite = flag.Bool("rewrite", false, "write the golden file anew")
+
+const (
+	golden = "testdata/keys.txt"
+	ttl    = 5 * time.Second
+)
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func lead(ctx context.Context, r *Registry, name string) (*Lease, *Term) {
+	lease := must(r.NewLease(ctx, ttl))
+	return lease, must(r.Campaign(ctx, lease, name, name+":1"))
+}
+
+func TestGoldenKeys(t *testing.T) {
+	ctx, store := t.Context(), memkv.New()
+	r := New(store)
+	must(r.ClusterID(ctx))
+	lease, term := lead(ctx, r, "master-1")
+	server := must(r.Join(ctx, lease, "server-1", "server-1:1"))
+	check(term.AdvanceHorizon(ctx, 1_800_000_000_000_000))
+	check(r.PutStore(ctx, lease, Store{Name: "a", Domain: "rack-1", Addr: "a:1", Disk: "D", Run: 3}))
+	check(term.AddVolumes(ctx, []Volume{{ID: 1, Stores: [Copies]string{"a", "b", "c"}}}))
+	rule := schema.Rule{Union: []schema.Rule{{MaxVersions: 2}, {MaxAge: time.Hour}}}
+	check(term.PutTable(ctx, Table{Stage: Ready, Table: schema.Table{ID: 9, Name: "t", Version: 1, Families: schema.Families{{Name: "f", Born: 1, Rule: rule}}}}))
+	owner := wire.Owner{Incarnation: server.Incarnation, Name: server.Name, Addr: server.Addr}
+	must(r.PutRoots(ctx, []Root{{Location: wire.Location{Table: ids.Catalog, Range: keys.Range{Start: []byte("k")}, Epoch: 2, Owner: owner}, Stored: []byte{1}}}))
+	segment := Segment{File: ids.File{Volume: 1, Writer: server.Incarnation, Seq: 7}, Holders: [Copies]Holder{{"a", "D", 3}}, First: 1}
+	check(must(r.PrepareRoll(ctx, ids.Log{Writer: server.Incarnation})).Commit(ctx, nil, segment))
+
+	entries, _, err := store.List(ctx, "")
+	check(err)
+	got := ""
+	for _, e := range entries {
+		got += fmt.Sprintf("%s %s\n", e.Key, e.Value)
+	}
+	got = regexp.MustCompile(`"ID":"\w+"`).ReplaceAllString(got, `"ID":"RANDOM"`)
+	if *rewrite {
+		check(os.WriteFile(golden, []byte(got), 0o644))
+	}
+	if want := string(must(os.ReadFile(golden))); got != want {
+		t.Errorf("the registry holds\n%s\nand not\n%s", got, want)
+	}
+}
+
+func FuzzValues(f *testing.F) {
+	for line := range strings.Lines(string(must(os.ReadFile(golden)))) {
+		key, value, _ := strings.Cut(line, " ")
+		f.Add(key, []byte(value))
+	}
+	f.Fuzz(func(t *testing.T, key string, value []byte) {
+		ctx, store := t.Context(), memkv.New()
+		must(store.Txn(ctx, nil, kv.Op{Key: key, Value: value}))
+		r := New(store)
+		second := func(_ any, err error) error { return err }
+		for _, err := range []error{
+			second(r.ClusterID(ctx)), second(r.Horizon(ctx)), second(r.Roots(ctx)), second(r.Tables(ctx)), second(r.Servers(ctx)),
+			second(r.Incarnations(ctx)), second(r.AllSegments(ctx)), second(r.MirrorLeader(ctx)), second(r.MirrorStores(ctx)),
+			second(r.MirrorRunningStores(ctx)), second(r.MirrorVolumes(ctx)),
+		} {
+			if err != nil && !errs.Is(err, errs.Corrupt) && !errs.Is(err, errs.Precondition) {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+func TestAnotherFormatIsRefused(t *testing.T) {
+	store := memkv.New()
+	must(store.Txn(t.Context(), nil, put(clusterKey, cluster{ID: "x", Format: format + 1})))
+	if _, err := New(store).ClusterID(t.Context()); !errs.Is(err, errs.Precondition) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOneMasterLeadsAndADeposedOneChangesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, r := t.Context(), New(memkv.New())
+		lease, old := lead(ctx, r, "a")
+		next := make(chan *Term, 1)
+		go func() { _, term := lead(ctx, r, "b"); next <- term }()
+		if time.Sleep(10 * ttl); len(next) > 0 {
+			t.Fatal("two masters lead")
+		}
+		check(old.AdvanceHorizon(ctx, 10))
+		lease.Release()
+		term := <-next
+		for _, err := range []error{old.AdvanceHorizon(ctx, 20), old.PutTable(ctx, Table{}), old.AddVolumes(ctx, []Volume{{ID: 1}})} {
+			if !errs.Is(err, errs.Precondition) {
+				t.Errorf("the deposed master got %v", err)
+			}
+		}
+		if check(term.AdvanceHorizon(ctx, 5)); must(r.Horizon(ctx)) != 10 {
+			t.Error("the horizon moved")
+		}
+		began := time.Now()
+		if lead(ctx, r, "b"); time.Since(began) >= ttl {
+			t.Error("a master that restarted waited for its own old lease")
+		}
+	})
+}
+
+// slowRenewals answers a renewal late, or not at all.
+type slowRenewals struct {
+	kv.Store
+	until time.Time
+}
+
+func (s slowRenewals) Renew(ctx context.Context, lease kv.Lease) error {
+	if time.Now().After(s.until) {
+		return errors.New("no answer")
+	}
+	defer time.Sleep(ttl / 10)
+	return s.Store.Renew(ctx, lease)
+}
+
+func TestAHolderStopsNoLaterThanItsLeaseEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, until := t.Context(), time.Now().Add(3*ttl)
+		r := New(slowRenewals{memkv.New(), until})
+		lease := must(r.NewLease(ctx, ttl))
+		must(r.Join(ctx, lease, "s", "s:1"))
+		for servers := must(r.MirrorServers(ctx)); len(servers.All()) > 0; synctest.Wait() {
+			if !lease.Held() && time.Now().Before(until) {
+				t.Fatal("a lease that is being renewed is not held")
+			}
+			time.Sleep(7 * time.Millisecond)
+		}
+		if lease.Held() {
+			t.Error("the lease is gone, and its holder thinks that it holds")
+		}
+	})
+}
+
+func TestAFateOnlyAdvances(t *testing.T) {
+	ctx, r := t.Context(), New(memkv.New())
+	id := must(r.Join(ctx, must(r.NewLease(ctx, ttl)), "s", "s:1")).Incarnation
+	fates := []Fate{Alive, Dead, Sealed, Forgotten}
+	for i := 1; i < len(fates); i++ {
+		for late := i; late > 0; late-- {
+			check(r.Advance(ctx, id, fates[late-1], fates[late]))
+		}
+		_, err := r.PrepareRoll(ctx, ids.Log{Writer: id})
+		if fate := must(r.Fate(ctx, id)); fate != fates[i] || !errs.Is(err, errs.Fenced) {
+			t.Errorf("the fate is %q and a roll gave %v; want %q", fate, err, fates[i])
+		}
+	}
+}
+
+func TestStaleRecordsAreNotWrittenBack(t *testing.T) {
+	ctx, r := t.Context(), New(memkv.New())
+	_, term := lead(ctx, r, "a")
+	check(term.PutTable(ctx, Table{Table: schema.Table{Name: "t"}}))
+	table := must(r.Table(ctx, "t"))
+	check(term.PutTable(ctx, table))
+	if term.PutTable(ctx, table) == nil || term.DeleteTable(ctx, table) == nil {
+		t.Error("a stale table was written")
+	}
+	must(r.PutRoots(ctx, []Root{{}}))
+	roots := must(r.Roots(ctx))
+	if must(r.PutRoots(ctx, []Root{{}})) || !must(r.PutRoots(ctx, roots)) || must(r.PutRoots(ctx, roots)) {
+		t.Error("a root was not written just once")
+	}
+}

@@ -1,0 +1,122 @@
+package replay
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"reflect"
+	"testing"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/block/blocktest"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+)
+
+// Whole replays, with heirs that die, are tested in package clustertest.
+
+var rewrite = flag.Bool("rewrite", false, "write the golden file anew")
+
+const now = 1_800_000_000_000_000
+
+// record puts a cell into each row. A row's key is one letter.
+func record(table ids.Table, rows string) []byte {
+	var cells []cell.Cell
+	for _, row := range []byte(rows) {
+		cells = append(cells, cell.Cell{Row: []byte{row}, Family: []byte("f"), Timestamp: cell.ServerTime, Kind: cell.Put})
+	}
+	r := Record{Table: table, Now: now}
+	return blocktest.Block(cells).Encode(r.AppendHeader(nil), block.Raw)
+}
+
+func rowsOf(t *testing.T, r Record) (rows string) {
+	var b block.Block
+	if err := b.Decode(r.Cells); err != nil || r.Now != now {
+		t.Fatalf("a record of the time %d: %v", r.Now, err)
+	}
+	for i := range b.Len() {
+		rows += string(b.Row(i))
+	}
+	return rows
+}
+
+func TestGoldenRecord(t *testing.T) {
+	const golden = "testdata/record"
+	if *rewrite {
+		if err := os.WriteFile(golden, record(300, "bab"), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	stored, err := os.ReadFile(golden)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := Parse(stored)
+	if err != nil || r.Table != 300 || rowsOf(t, r) != "bab" || !bytes.Equal(append(r.AppendHeader(nil), r.Cells...), stored) {
+		t.Fatalf("read %+v, %v", r, err)
+	}
+	for n := range len(stored) - len(r.Cells) {
+		if _, err := Parse(stored[:n]); !errs.Is(err, errs.Corrupt) {
+			t.Errorf("its first %d bytes gave %v", n, err)
+		}
+	}
+	if _, err := Parse(append([]byte{format + 1}, stored[1:]...)); !errs.Is(err, errs.Corrupt) {
+		t.Errorf("a later format gave %v", err)
+	}
+}
+
+func span(start, end string) keys.Range { return keys.Range{Start: []byte(start), End: []byte(end)} }
+
+var plan = &Plan{Heirs: make([]string, 2), Bequests: []Bequest{
+	{Table: 5, Range: span("m", ""), After: 2, Heir: 0},
+	{Table: 5, Range: span("d", "g"), Heir: 1},
+	{Table: 5, Range: span("b", "d"), Heir: 0},
+}}
+
+func TestEachHeirGetsJustTheCellsThatAreInNoFile(t *testing.T) {
+	log := [][]byte{record(5, "zdcab"), record(5, "mg"), record(6, "bdm"), record(5, "mfzhb")}
+	want := []string{"1:cb 4:mzb ", "1:d 4:f "}
+	for _, asked := range []int{everyHeir, 0, 1} {
+		k := newKnife(plan, asked)
+		for i, stored := range log {
+			if err := k.cut(ids.Position(i+1), stored); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for heir, p := range k.pieces {
+			got := ""
+			err := p.each(func(pos ids.Position, r Record) error { got += fmt.Sprintf("%d:%s ", pos, rowsOf(t, r)); return nil })
+			if wanted := asked == everyHeir || asked == heir; err != nil || wanted && got != want[heir] || !wanted && got != "" {
+				t.Errorf("cutting for %d gave heir %d %q, %v", asked, heir, got, err)
+			}
+		}
+	}
+}
+
+func TestADamagedRecordIsNeverPassedOver(t *testing.T) {
+	stored := record(5, "b")
+	for n := range stored {
+		if newKnife(plan, everyHeir).cut(1, stored[:n]) == nil {
+			t.Errorf("its first %d bytes were accepted", n)
+		}
+	}
+}
+
+func FuzzRecord(f *testing.F) {
+	f.Add(record(5, "bdm"))
+	var p piece
+	p.add(1, &Record{Table: 5, Cells: []byte("cells")})
+	f.Add(p[0])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_ = newKnife(plan, everyHeir).cut(9, data)
+		_ = piece{data}.each(func(ids.Position, Record) error { return nil })
+		if r, err := Parse(data); err == nil {
+			if again, err := Parse(append(r.AppendHeader(nil), r.Cells...)); err != nil || !reflect.DeepEqual(again, r) {
+				t.Fatalf("%+v became %+v, %v", r, again, err)
+			}
+		}
+	})
+}

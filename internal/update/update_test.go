@@ -1,0 +1,77 @@
+package update
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/block/blocktest"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// cursor yields one cell at a time, and then its end.
+type cursor struct {
+	cells []cell.Cell
+	end   error
+}
+
+func (c *cursor) Close() {}
+
+func (c *cursor) Next() (block.Span, error) {
+	if len(c.cells) == 0 {
+		return block.Span{}, c.end
+	}
+	b := blocktest.Block(c.cells[:1])
+	c.cells = c.cells[1:]
+	return block.Span{Block: b, To: 1}, nil
+}
+
+var key, family = []byte("r"), []byte("f")
+
+func put(qualifier string, ts int64, value string) cell.Cell {
+	return cell.Cell{Row: key, Family: family, Qualifier: []byte(qualifier), Timestamp: ts, Value: []byte(value), Kind: cell.Put}
+}
+
+func add(qualifier string, n int64) wire.Step {
+	return wire.Step{Family: family, Qualifier: []byte(qualifier), Increment: &n}
+}
+
+func extend(qualifier, suffix string) wire.Step {
+	return wire.Step{Family: family, Qualifier: []byte(qualifier), Append: []byte(suffix)}
+}
+
+func TestStepsBuildOnTheNewestVersionsAndOnEachOther(t *testing.T) {
+	row := &cursor{[]cell.Cell{put("a", 1, "other"), put("c", 900, "new"), put("c", 1, "old"), put("d", 1, "\x00\x00\x00\x00\x00\x00\x00\x05")}, io.EOF}
+	got, err := Modify(row, key, []wire.Step{add("d", -7), extend("c", "1"), add("b", 1), extend("c", "2"), add("d", 3)}, 100)
+	const one = "\x00\x00\x00\x00\x00\x00\x00\x01"
+	if want := []cell.Cell{put("b", 100, one), put("c", 900, "new12"), put("d", 100, one)}; err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("got %v, %v; want %v", got, err, want)
+	}
+}
+
+func TestOnlyACounterCanBeIncremented(t *testing.T) {
+	for _, value := range []string{"", "seven"} {
+		if _, err := Modify(&cursor{[]cell.Cell{put("a", 1, value)}, io.EOF}, key, []wire.Step{add("a", 1)}, 0); !errs.Is(err, errs.Invalid) {
+			t.Errorf("%q: got %v", value, err)
+		}
+	}
+}
+
+func TestAFailedReadIsNotAnEmptyRow(t *testing.T) {
+	broken := fmt.Errorf("the connection: %w", io.EOF)
+	if _, err := Modify(&cursor{end: broken}, key, []wire.Step{add("a", 1)}, 0); !errors.Is(err, broken) {
+		t.Errorf("Modify gave %v", err)
+	}
+	if _, err := Matches(&cursor{end: broken}, nil); !errors.Is(err, broken) {
+		t.Errorf("Matches gave %v", err)
+	}
+	for n := range 2 {
+		if got, err := Matches(&cursor{[]cell.Cell{put("a", 1, "")}[:n], io.EOF}, nil); err != nil || got != (n > 0) {
+			t.Errorf("a row of %d cells gave %t, %v", n, got, err)
+		}
+	}
+}
