@@ -17,7 +17,7 @@ write with server timestamps, so refusing at once would turn every tablet move i
 ## Choice
 A write waits until a fifth of its time is left, or half a second if that is less, and for 30 seconds at most. The price is
 that a write still in flight at that moment is called unknown, though it might have finished in time. `RetryInfo` goes only
-with `ABORTED`. Results are sent in responses of about 256 KiB. `MutateRows` fails as a whole only before anything is sent, or when
+with `ABORTED`. Results are sent in responses of about 64 KiB. `MutateRows` fails as a whole only before anything is sent, or when
 every entry was refused and the table does not exist.
 
 ## Wrong guesses

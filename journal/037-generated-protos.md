@@ -12,8 +12,8 @@ Rows of one 64-byte cell, on a busy machine, three runs each:
 | generated code decodes `MutateRows` | 1,080-1,380 | 8 |
 | looking for unknown fields by reflection | 1,050-1,390 | 10 |
 | translating into a block, asking each message for its unknown fields on the way | 113-119 | 0 |
-| building `ReadRows` chunks in reused memory | 45-48 | 0 |
-| the same, and generated code encodes them | 330-380 | 0 |
+| building `ReadRows` chunks in reused memory | 49-67 | 0 |
+| the same, and generated code encodes them | 350-480 | 0 |
 
 ## Choice
 Reflection checks every request but `MutateRows`, where it would double the cost; there the translation checks each message
@@ -30,3 +30,6 @@ We first cut responses wherever 256 KiB fell, as the protocol allows. Every test
 test of a 100 MiB cell failed, and not for its size: Google's Go client checks after each response that no row is open. Any long
 scan of rows with several cells would have failed. Responses now end with a row, unless the row is too large for a 4 MiB
 client, and that one client, known by its headers, gets even those whole.
+
+The size itself was arbitrary. Three of Google's Python system tests break a scan of 550 KB after its fifth response, and failed
+because we sent fewer. Responses now have about 64 KiB.

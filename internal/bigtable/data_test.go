@@ -25,6 +25,7 @@ func serveCluster(t *testing.T) *user {
 }
 
 func TestData(t *testing.T) {
+	t.Parallel()
 	u := serveCluster(t)
 	for name, test := range map[string]func(*testing.T, *user, *google.Table){
 		"row-sets": testRowSets, "timestamps": testTimestamps, "entries": testEntries, "many-failures": testManyFailures,
@@ -246,6 +247,7 @@ func testSamples(t *testing.T, u *user, table *google.Table) {
 }
 
 func TestLargestCell(t *testing.T) {
+	t.Parallel()
 	u := serveCluster(t)
 	table := u.create(t, "t")
 	value := make([]byte, cell.MaxValueBytes+1)
@@ -279,7 +281,8 @@ func TestLargestCell(t *testing.T) {
 
 // The server is killed while the gateway is held up by a reader in mid-row.
 func TestWideRowIsStreamedAndStartedAgainAfterAFailure(t *testing.T) {
-	const writes, each = 10, 100_000
+	t.Parallel()
+	const writes, each = 10, 100_000 / shrink
 	cluster := clustertest.Start(t, clustertest.Options{})
 	u := serve(t, cluster.Seeds())
 	table := u.create(t, "t")
@@ -287,7 +290,7 @@ func TestWideRowIsStreamedAndStartedAgainAfterAFailure(t *testing.T) {
 	for w := range writes {
 		m := google.NewMutation()
 		for i := range each {
-			value := make([]byte, 32)
+			value := make([]byte, 32*shrink)
 			must(noise.Read(value))(t)
 			m.Set("f", fmt.Sprintf("%07d", w*each+i), 0, value)
 		}

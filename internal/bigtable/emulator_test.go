@@ -173,7 +173,8 @@ func sortCopies(cells []string) []string {
 }
 
 func TestSameAnswersAsGooglesEmulator(t *testing.T) {
-	const steps = 1500
+	t.Parallel()
+	const steps = 2000 / shrink
 	seed := *seedFlag
 	if seed == 0 {
 		seed = rand.Uint64()
@@ -189,7 +190,7 @@ func TestSameAnswersAsGooglesEmulator(t *testing.T) {
 			switch {
 			case i == steps/2:
 				check(t, tern.native.Split(t.Context(), name, []byte("c\x00")))
-			case i%200 == 199:
+			case i%(steps/8) == 1:
 				check(t, tern.native.Flush(t.Context(), name))
 			}
 			what, do := d.step(t)

@@ -16,7 +16,7 @@ const (
 	// responseBytes is when a response is sent, at the next end of a row: the
 	// client parses one while we fill the next. It is also the most of a value
 	// that one chunk holds.
-	responseBytes = 256 << 10
+	responseBytes = 64 << 10
 	// splitRowBytes is when a row is cut over several responses. With one more
 	// chunk, a response stays under the 4 MiB that stock clients take.
 	splitRowBytes = 4<<20 - 2*responseBytes

@@ -69,7 +69,7 @@ func TestResponsesEndWithRowsThatFitAndStayUnder4MiB(t *testing.T) {
 		ends = append(ends, fmt.Sprintf("%s:%v", r.Chunks[0].RowKey, r.Chunks[len(r.Chunks)-1].GetCommitRow()))
 		return nil
 	}}
-	check(t, w.Cells(span(100<<10, "afx", "bfx", "bfy", "cfx", "cfy")))
+	check(t, w.Cells(span(responseBytes*2/5, "afx", "bfx", "bfy", "cfx", "cfy")))
 	check(t, w.Cells(span(fits, "dfx", "efx")))
 	check(t, w.Cells(span(1, "ffx")))
 	check(t, w.Cells(span(tooLarge, "gfx")))

@@ -1,0 +1,5 @@
+//go:build !race
+
+package bigtable
+
+const shrink = 1
