@@ -94,11 +94,55 @@ func step(s history.State, o *history.Op) (bool, history.State) {
 	return fits || o.Outcome == history.Unknown, s
 }
 
+// rowModel is step for porcupine, with one more rule: reads that saw the same go in
+// the order in which they started. Without it, the dozens of reads that wait out a
+// recovery together would be tried in every combination.
+//
+// The rule only takes orders away, so it lets no bad record pass. Nor does it fail a
+// good one: if a read comes after one that started later and saw the same, it can as
+// well go just before that one.
+func rowModel(ops []history.Op) porcupine.Model {
+	// placed is a list of the reads in the order so far. It follows from which calls
+	// are in the order, and porcupine compares that itself.
+	type placed struct {
+		read   *history.Op
+		before *placed
+	}
+	type state struct {
+		row   history.State
+		reads *placed
+	}
+	follows := map[*history.Op]*history.Op{}
+	latest := map[history.State]*history.Op{}
+	for i := range ops {
+		if o := &ops[i]; o.Verb == history.Read && o.Outcome == history.OK {
+			follows[o], latest[o.Saw] = latest[o.Saw], o
+		}
+	}
+	return porcupine.Model{
+		Init:  func() any { return state{} },
+		Equal: func(a, b any) bool { return a.(state).row == b.(state).row },
+		Step: func(from, input, _ any) (bool, any) {
+			s, o := from.(state), input.(*history.Op)
+			fits, row := step(s.row, o)
+			if !fits || o.Verb != history.Read {
+				return fits, state{row, s.reads}
+			}
+			p := s.reads
+			for follows[o] != nil && p != nil && p.read != follows[o] {
+				p = p.before
+			}
+			return follows[o] == nil || p != nil, state{row, &placed{o, s.reads}}
+		},
+	}
+}
+
 // checkOrder looks for one order of a row's calls that respects real time and
 // explains every answer. A refused write is left out, so no answer may depend on
 // it. An unknown one never returns: it may go anywhere after its start, and going
 // last is the same as never happening.
 func checkOrder(ops []history.Op) []Violation {
+	slices.SortFunc(ops, func(a, b history.Op) int { return cmp.Compare(a.Start, b.Start) }) // For rowModel.
 	var calls []porcupine.Operation
 	for i := range ops {
 		switch o := &ops[i]; o.Outcome {
@@ -108,10 +152,7 @@ func checkOrder(ops []history.Op) []Violation {
 			calls = append(calls, porcupine.Operation{Input: o, Call: int64(o.Start), Return: math.MaxInt64})
 		}
 	}
-	model := porcupine.Model{
-		Init: func() any { return history.State{} },
-		Step: func(s, o, _ any) (bool, any) { return step(s.(history.State), o.(*history.Op)) },
-	}
+	model := rowModel(ops)
 	switch porcupine.CheckOperationsTimeout(model, calls, searchLimit) {
 	case porcupine.Ok:
 		return nil

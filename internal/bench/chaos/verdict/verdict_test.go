@@ -1,9 +1,12 @@
 package verdict
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/anishathalye/porcupine"
 
 	. "github.com/terntables/tern/internal/bench/chaos/history"
 )
@@ -78,6 +81,47 @@ func TestRows(t *testing.T) {
 		{"garbled answer", Garbled, []Op{read(Call{Outcome: OK, Garbled: "two versions"}, State{})}},
 	} {
 		t.Run(c.name, func(t *testing.T) { finds(t, &History{Ops: c.ops}, c.want) })
+	}
+}
+
+func TestManyReadsThatWaitTogetherAreDecided(t *testing.T) {
+	// The search tries a. first, and learns only from the last read that b. was.
+	ops := []Op{put(call(0, 500, OK), "a."), put(call(1, 500, OK), "b.")}
+	for i := range time.Duration(60) {
+		ops = append(ops, read(call(2+i, 400+i, OK), marked([]string{"a.", "b."}[i%2])))
+	}
+	ops = append(ops, read(ok(600), marked("a.")))
+	finds(t, &History{Ops: ops}, "")
+	finds(t, &History{Ops: append(ops, read(ok(700), marked("b.")))}, NotLinearizable)
+}
+
+// The rule that orders reads must change no verdict, so it is compared with the bare model.
+func TestOrderingReadsChangesNoVerdict(t *testing.T) {
+	bare := porcupine.Model{
+		Init: func() any { return State{} },
+		Step: func(s, o, _ any) (bool, any) { return step(s.(State), o.(*Op)) },
+	}
+	verdicts := map[bool]int{}
+	for seed := range uint64(3000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		ops := make([]Op, 8)
+		var calls []porcupine.Operation
+		for i := range ops {
+			start, token := time.Duration(r.IntN(20)), []string{"a.", "b."}[r.IntN(2)]
+			c := call(start, start+time.Duration(r.IntN(15)), OK)
+			if ops[i] = read(c, marked(token)); i < 3 {
+				ops[i] = put(c, token)
+			}
+			calls = append(calls, porcupine.Operation{Input: &ops[i], Call: int64(c.Start), Return: int64(c.End)})
+		}
+		want := porcupine.CheckOperations(bare, calls)
+		verdicts[want]++
+		if got := checkOrder(ops); (got == nil) != want {
+			t.Fatalf("seed %d: found %v, but the bare model says linearizable=%t", seed, got, want)
+		}
+	}
+	if verdicts[true] < 100 || verdicts[false] < 100 {
+		t.Errorf("the cases are too one-sided to show anything: %v", verdicts)
 	}
 }
 
