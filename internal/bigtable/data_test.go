@@ -252,10 +252,12 @@ func TestLargestCell(t *testing.T) {
 	table := u.create(t, "t")
 	value := make([]byte, cell.MaxValueBytes+1)
 	must(rand.NewChaCha8([32]byte{}).Read(value[:8<<20]))(t)
-	m := google.NewMutation()
-	m.Set("f", "q", 0, value)
-	wantCode(t, "one byte too many", table.Apply(t.Context(), "a", m), codes.InvalidArgument)
-	m = set("g", "q", 0, "after")
+	if shrink == 1 {
+		wantCode(t, "one byte too many", table.Apply(t.Context(), "a", set("f", "q", 0, string(value))), codes.InvalidArgument)
+	}
+	const size = cell.MaxValueBytes / shrink
+	value = value[:size+1]
+	m := set("g", "q", 0, "after")
 	m.Set("f", "q", 0, value[1:])
 	check(t, table.Apply(t.Context(), "a", m))
 
@@ -263,7 +265,7 @@ func TestLargestCell(t *testing.T) {
 	for _, response := range must(drain(u.rawData.ReadRows(t.Context(), &pb.ReadRowsRequest{TableName: fullName("t")})))(t) {
 		for _, c := range response.Chunks {
 			pieces = append(pieces, c.Value...)
-			if more := len(pieces) < cell.MaxValueBytes; more != (c.ValueSize == cell.MaxValueBytes) {
+			if more := len(pieces) < size; more != (c.ValueSize == size) {
 				t.Fatalf("value_size is %d after %d bytes", c.ValueSize, len(pieces))
 			}
 		}
@@ -297,7 +299,8 @@ func TestWideRowIsStreamedAndStartedAgainAfterAFailure(t *testing.T) {
 		check(t, table.Apply(t.Context(), "wide", m))
 	}
 	owner := must(u.native.Table("t").Tablets(t.Context()))(t)[0].Owner.Name
-	stream := must(u.rawData.ReadRows(t.Context(), &pb.ReadRowsRequest{TableName: fullName("t")}))(t)
+	slow := dial(t, u.conn.Target(), grpc.WithStaticStreamWindowSize(64<<10))
+	stream := must(slow.rawData.ReadRows(t.Context(), &pb.ReadRowsRequest{TableName: fullName("t")}))(t)
 	cells, resets := 0, 0
 	for committed := false; !committed; {
 		for _, c := range must(stream.Recv())(t).Chunks {
