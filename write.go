@@ -109,6 +109,25 @@ func (b *Batch) Reset() {
 	b.entries = b.entries[:0]
 }
 
+// Retain removes all writes but those for whose index keep is true. It is for
+// sending again the part of a batch that a [BatchError] says was refused.
+func (b *Batch) Retain(keep func(i int) bool) {
+	var kept Batch
+	var c cell.Cell
+	from := 0
+	for i, n := range b.entries {
+		if keep(i) {
+			for j := range n {
+				b.cells.Cell(from+j, &c)
+				kept.cells.Add(&c)
+			}
+			kept.entries = append(kept.entries, n)
+		}
+		from += n
+	}
+	*b = kept
+}
+
 // Write sends a batch to all its servers at once. Each write succeeds or fails
 // by itself, and those to one row are applied in order. Any error is a
 // [*BatchError]. The batch is left as it was.

@@ -8,10 +8,9 @@ package bench
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -46,13 +45,12 @@ func Command(connect Connect) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(chaos.Command(connect.manifest), fleetCommand(connect))
+	cmd.AddCommand(chaos.Command(connect.manifest), fleetCommand(connect), hotRangeCommand(connect), overloadCommand(connect))
 	return cmd
 }
 
 func fleetCommand(connect Connect) *cobra.Command {
 	var o fleetOptions
-	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "fleet",
 		Short: "Write a fleet's readings while dashboards scan devices' last days",
@@ -64,30 +62,8 @@ It starts a cluster of its own, and removes it afterwards, unless one is named b
 --cluster, --masters or TERN_CLUSTER. At full size it needs 28 cores and 30 GB of disk.`,
 		Example: `  tern bench fleet --devices 1000 --rate 100000 --seconds 10 --idle 2
   tern bench fleet --rate 0 --messy --api bigtable --json`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if !cmd.Flags().Changed("seed") {
-				o.seed = uint64(rand.Uint32()) // Small enough for any reader of JSON.
-			}
-			report, err := runFleet(cmd.Context(), connect, o, cmd.ErrOrStderr())
-			if err != nil && cmd.Context().Err() != nil {
-				err = errors.New("interrupted")
-			}
-			if err != nil {
-				if asJSON {
-					_ = json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{"ok": false, "seed": o.seed, "error": err.Error()})
-				}
-				return fmt.Errorf("bench fleet, seed %d: %w", o.seed, err)
-			}
-			if _, err := fmt.Fprint(cmd.OutOrStdout(), report); err != nil || !asJSON {
-				return err
-			}
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
-		},
 	}
 	flags := cmd.Flags()
-	flags.BoolVar(&asJSON, "json", false, "end with the result as one line of JSON")
-	flags.Uint64Var(&o.seed, "seed", 0, "decides every row and scan (default: a new one)")
 	flags.IntVar(&o.devices, "devices", 20_000, "devices in the fleet")
 	flags.Int64Var(&o.rate, "rate", 2_000_000, "readings a second in the steady phase; 0 is flat out")
 	flags.Float64Var(&o.seconds, "seconds", 120, "length of the steady phase; 0 skips it")
@@ -98,7 +74,9 @@ It starts a cluster of its own, and removes it afterwards, unless one is named b
 	flags.BoolVar(&o.messy, "messy", false, "text keys, five columns, and readings that come late or twice")
 	flags.BoolVar(&o.writesOnly, "writes-only", false, "no fill and no scans, for a fleet whose day would not fit on the disk")
 	o.rig.addFlags(flags)
-	return cmd
+	return scenarioCommand(cmd, &o.seed, func(ctx context.Context, progress io.Writer) (fmt.Stringer, error) {
+		return runFleet(ctx, connect, o, progress)
+	})
 }
 
 // DemoCommand returns `tern demo`.

@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/bench/api"
 	"github.com/terntables/tern/internal/bench/fleet"
 	"github.com/terntables/tern/internal/bench/load"
@@ -30,10 +28,6 @@ const (
 	// probeScans is the rate of native scans beside Bigtable ones, which cannot
 	// tell how many files they touch.
 	probeScans = 10
-	// ballastBytes of untouched memory make the generator's collector run once in
-	// that much garbage. With its tiny heap it would run hundreds of times a second.
-	ballastBytes = 512 << 20
-	dropTimeout  = 30 * time.Second
 
 	// These keep simulated time within 64 bits.
 	maxSeconds = 24 * 3600
@@ -85,24 +79,20 @@ type fleetRun struct {
 	record fleetRecord
 }
 
-func runFleet(ctx context.Context, connect Connect, o fleetOptions, progress io.Writer) (_ *fleetReport, err error) {
+func runFleet(ctx context.Context, connect Connect, o fleetOptions, progress io.Writer) (*fleetReport, error) {
 	if err := o.check(); err != nil {
 		return nil, err
 	}
-	ballast := make([]byte, ballastBytes)
-	defer runtime.KeepAlive(ballast)
-	rig, err := openRig(ctx, connect, o.rig, progress)
-	if err != nil {
+	r := &fleetRun{fleetOptions: o, progress: progress}
+	if err := onRig(ctx, connect, o.rig, progress, func(rig *rig) error { return r.run(ctx, rig) }); err != nil {
 		return nil, err
 	}
-	defer func() {
-		if err != nil && ctx.Err() == nil {
-			rig.showLogs(progress)
-		}
-		err = errors.Join(err, rig.close())
-	}()
+	return r.report(), nil
+}
 
-	r := &fleetRun{fleetOptions: o, rig: rig, progress: progress}
+func (r *fleetRun) run(ctx context.Context, rig *rig) error {
+	o := r.fleetOptions
+	r.rig = rig
 	r.fleet, r.table = fleet.Fleet{Seed: o.seed, Devices: o.devices}, fmt.Sprintf("bench-fleet-%d", o.seed)
 	var shape fleet.Shape = fleet.Tidy{Fleet: r.fleet}
 	if o.messy {
@@ -112,11 +102,11 @@ func runFleet(ctx context.Context, connect Connect, o fleetOptions, progress io.
 	store := r.native
 	if o.api == bigtableAPI {
 		if len(rig.gateways) == 0 {
-			return nil, errors.New("--api bigtable needs the servers' Bigtable addresses: name the cluster by its cluster.json")
+			return errors.New("--api bigtable needs the servers' Bigtable addresses: name the cluster by its cluster.json")
 		}
 		bigtable, err := api.DialBigtable(rig.gateways, r.table, shape.Columns())
 		if err != nil {
-			return nil, err
+			return err
 		}
 		defer bigtable.Close()
 		store = bigtable
@@ -126,28 +116,7 @@ func runFleet(ctx context.Context, connect Connect, o fleetOptions, progress io.
 
 	cuts := shape.Cuts(o.tablets)
 	r.tablets = len(cuts) + 1
-	schema := tern.Schema{Name: r.table, Families: []tern.Family{{Name: fleet.Family}}}
-	if err := rig.client.CreateTable(ctx, schema, cuts...); err != nil {
-		return nil, fmt.Errorf("creating table %s: %w", r.table, err)
-	}
-	if rig.own == nil {
-		defer func() { err = errors.Join(err, r.dropTable(ctx)) }()
-	}
-	for _, phase := range []func(context.Context) error{r.fill, r.steady, r.settle, r.scanIdle, r.weigh} {
-		if err := phase(ctx); err != nil {
-			return nil, err
-		}
-	}
-	return r.report(), nil
-}
-
-func (r *fleetRun) dropTable(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), dropTimeout)
-	defer cancel()
-	if err := r.rig.client.DropTable(ctx, r.table); err != nil {
-		return fmt.Errorf("dropping table %s: %w", r.table, err)
-	}
-	return nil
+	return rig.withTable(ctx, r.table, cuts, r.fill, r.steady, r.settle, r.scanIdle, r.weigh)
 }
 
 func (r *fleetRun) mark() mark { return mark{time.Now(), r.rig.nodes.Usage(), meter.Self().Usage()} }

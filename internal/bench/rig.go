@@ -22,6 +22,10 @@ type rigOptions struct {
 	dir                    string
 	serverCPUs, clientCPUs string
 	serverFlags            []string
+
+	// What the scenario wants of a cluster that is started for it.
+	servers    int
+	serverArgs []string
 }
 
 func (o *rigOptions) addFlags(flags *pflag.FlagSet) {
@@ -109,7 +113,8 @@ func (r *rig) start(ctx context.Context, o rigOptions, log io.Writer) (err error
 	r.own, err = local.Start(ctx, local.Options{
 		Dir:        r.dir,
 		CPUs:       r.serverCPUs,
-		ServerArgs: strings.Fields(strings.Join(o.serverFlags, " ")),
+		Servers:    o.servers,
+		ServerArgs: slices.Concat(o.serverArgs, strings.Fields(strings.Join(o.serverFlags, " "))),
 		Log:        slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: &r.level})),
 	})
 	if err != nil {

@@ -23,9 +23,11 @@ const (
 
 // backlog is the background work of a whole cluster.
 type backlog struct {
-	debtBytes int64
-	mostFiles int // In one tablet.
-	busy      bool
+	servers     int
+	mergedBytes int64 // Since they joined.
+	debtBytes   int64
+	mostFiles   int // In one tablet.
+	busy        bool
 }
 
 func readBacklog(ctx context.Context, client *tern.Client) (backlog, error) {
@@ -35,9 +37,10 @@ func readBacklog(ctx context.Context, client *tern.Client) (backlog, error) {
 	if err != nil {
 		return backlog{}, fmt.Errorf("asking for the cluster's status: %w", err)
 	}
-	b := backlog{busy: status.Unserved > 0}
+	b := backlog{servers: len(status.Servers), busy: status.Unserved > 0}
 	for _, server := range status.Servers {
 		b.debtBytes += server.DebtBytes
+		b.mergedBytes += server.MergedBytes
 		b.mostFiles = max(b.mostFiles, server.MostFiles)
 		b.busy = b.busy || server.Flushing || server.DebtBytes > 0
 	}

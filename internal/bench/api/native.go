@@ -2,14 +2,21 @@ package api
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/bench/fleet"
 	"github.com/terntables/tern/internal/bench/load"
 )
 
 // Native is a load.Store that uses the public client, as any program would.
 type Native struct {
+	// OnAnswer, if not nil, hears how each attempt at a batch went, in rows.
+	OnAnswer func(acknowledged, refused int, took time.Duration)
+
 	table   *tern.Table
 	columns [][]byte
 }
@@ -61,7 +68,30 @@ func (b *nativeBatch) Add(row *fleet.Row) {
 	b.batch.Add(row.Key, b.puts...)
 }
 
+// Send waits as long as it is told to after pushback, and sends the refused rows again.
 func (b *nativeBatch) Send(ctx context.Context) error {
 	defer b.batch.Reset()
-	return b.store.table.Write(ctx, &b.batch)
+	for {
+		rows, sent := b.batch.Len(), time.Now()
+		err := b.store.table.Write(ctx, &b.batch)
+		if err == nil {
+			b.store.answered(rows, 0, sent)
+			return nil
+		}
+		failed, ok := errors.AsType[*tern.BatchError](err)
+		if !ok || slices.ContainsFunc(failed.Errors, func(err error) bool { return err != nil && tern.RetryAfter(err) == 0 }) {
+			return err
+		}
+		b.batch.Retain(func(i int) bool { return failed.Errors[i] != nil })
+		b.store.answered(rows-b.batch.Len(), b.batch.Len(), sent)
+		if backoff.Sleep(ctx, tern.RetryAfter(err)) != nil {
+			return err
+		}
+	}
+}
+
+func (n *Native) answered(acknowledged, refused int, sent time.Time) {
+	if n.OnAnswer != nil {
+		n.OnAnswer(acknowledged, refused, time.Since(sent))
+	}
 }

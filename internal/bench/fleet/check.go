@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 )
 
 // ErrWrong is wrapped by every error that says that an answer was wrong.
@@ -21,8 +23,11 @@ type Check struct {
 	columns []string
 	want    *Row
 
-	device Device
-	acked  int64 // The day is the readings [acked-DayRows, acked).
+	device  Device
+	acked   int64
+	from    int64 // The readings asked for are [from, to), or else
+	to      int64
+	stretch *stretch // those in this part of a Scattered device's keys.
 
 	// The answer so far. Data has, for each row, its key and then its values;
 	// sizes has the length of each of those, and micros one timestamp a row.
@@ -39,14 +44,37 @@ func NewCheck(shape Shape) *Check {
 }
 
 // Begin starts on the last day of a device whose first acked turns, at least
-// DayRows, are acknowledged. It returns the keys [start, end) to scan.
+// DayRows, are acknowledged. It returns the keys [start, end) to scan. Scattered
+// rows have no last day, so there it starts on a stretch of keys.
 func (c *Check) Begin(d Device, acked int64) (start, end []byte) {
-	c.device, c.acked = d, acked
+	start, end = c.BeginReadings(d, acked, acked-DayRows, acked)
+	if _, scattered := c.shape.(Scattered); scattered {
+		c.stretch = newStretch(d, acked)
+		return c.stretch.keys()
+	}
+	return start, end
+}
+
+// BeginReadings is Begin for the readings [from, to). Their keys must be adjacent.
+func (c *Check) BeginReadings(d Device, acked, from, to int64) (start, end []byte) {
+	c.device, c.acked, c.from, c.to, c.stretch = d, acked, from, to, nil
 	c.data, c.sizes, c.micros, c.key, c.column = c.data[:0], c.sizes[:0], c.micros[:0], nil, 0
-	c.shape.Fill(c.want, d, acked-DayRows)
+	c.shape.Fill(c.want, d, from)
 	start = bytes.Clone(c.want.Key)
-	c.shape.Fill(c.want, d, acked-1)
+	c.shape.Fill(c.want, d, to-1)
 	return start, append(bytes.Clone(c.want.Key), 0)
+}
+
+// asked yields, in key order, the readings that may be in the answer.
+func (c *Check) asked(begun int64) iter.Seq[int64] {
+	if c.stretch != nil {
+		return slices.Values(c.stretch.readings(begun))
+	}
+	return func(yield func(int64) bool) {
+		for n := c.from; n < c.to && yield(n); {
+			n++
+		}
+	}
 }
 
 // Cell takes the next cell of the answer, and keeps none of its slices.
@@ -92,7 +120,7 @@ func (c *Check) End(begun int64) error {
 		return err
 	}
 	data, sizes, micros := c.data, c.sizes, c.micros
-	for n := c.acked - DayRows; n < c.acked; n++ {
+	for n := range c.asked(begun) {
 		c.shape.Fill(c.want, c.device, n)
 		present := len(micros) > 0 && bytes.Equal(data[:sizes[0]], c.want.Key)
 		switch turn := c.carrier(n); {

@@ -24,8 +24,8 @@ func (r *Row) Bytes() int {
 // NewRow returns a Row that the shape can fill.
 func NewRow(s Shape) *Row { return &Row{Values: make([][]byte, len(s.Columns()))} }
 
-// Shape says how readings become rows, and how orderly their arrival is. The keys
-// of one device are adjacent, and sort by time.
+// Shape says how readings become rows, and how orderly their arrival is. For
+// dashboards, the keys of one device must be adjacent and, unless Scattered, sort by time.
 type Shape interface {
 	// Columns returns the qualifiers of every row, in order.
 	Columns() []string

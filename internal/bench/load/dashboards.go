@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ type Dashboards struct {
 	Store   Store
 	Writers *Writers            // They must have written a day.
 	Pick    func() fleet.Device // Chooses among the ordinary devices.
+	// Points makes each scan a read of one row, any that has been acknowledged.
+	Points bool
 }
 
 // Scans is what a run of Dashboards did.
@@ -28,6 +31,7 @@ type Scans struct {
 	Waits     Waits
 	Lateness  Waits // How far the generator itself overslept.
 	MostFiles int   // That one scan touched.
+	Files     int64 // That all touched, summed.
 	Behind    bool  // Whether scans that were due had to be given up.
 }
 
@@ -40,7 +44,7 @@ type scanOrder struct {
 func (d Dashboards) Run(ctx context.Context, perSecond float64, length time.Duration) (*Scans, error) {
 	var (
 		result = new(Scans)
-		mu     sync.Mutex // Guards result.MostFiles.
+		mu     sync.Mutex // Guards the counts of files.
 		orders = make(chan scanOrder)
 		// A Check holds a day. A pool tends to give one that is still in the core's cache.
 		checks = sync.Pool{New: func() any { return fleet.NewCheck(d.Writers.shape) }}
@@ -52,11 +56,11 @@ func (d Dashboards) Run(ctx context.Context, perSecond float64, length time.Dura
 				check := checks.Get().(*fleet.Check)
 				files, err := d.scan(ctx, order, check, &result.Waits)
 				if err != nil {
-					return fmt.Errorf("scanning the last day of device %d: %w", order.device.ID, err)
+					return fmt.Errorf("reading the rows of device %d: %w", order.device.ID, err)
 				}
 				checks.Put(check)
 				mu.Lock()
-				result.MostFiles = max(result.MostFiles, files)
+				result.MostFiles, result.Files = max(result.MostFiles, files), result.Files+int64(files)
 				mu.Unlock()
 			}
 			return nil
@@ -101,7 +105,12 @@ func (d Dashboards) scan(ctx context.Context, order scanOrder, check *fleet.Chec
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	w := &d.Writers.each[order.device.Writer()]
-	start, end := check.Begin(order.device, w.acknowledged(order.device))
+	acked := w.acknowledged(order.device)
+	start, end := check.Begin(order.device, acked)
+	if d.Points {
+		n := rand.Int64N(acked)
+		start, end = check.BeginReadings(order.device, acked, n, n+1)
+	}
 	if files, err = d.Store.Scan(ctx, start, end, check); err != nil {
 		return 0, err
 	}

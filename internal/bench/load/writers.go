@@ -65,6 +65,15 @@ func (ws *Writers) Acknowledged() fleet.Tally {
 	return fleet.Tally{Readings: ws.readings.Load(), Bytes: ws.bytes.Load()}
 }
 
+// Sent calls add with every row of all runs so far. None may be under way.
+func (ws *Writers) Sent(add func(*fleet.Row)) {
+	for i := range ws.each {
+		if w := &ws.each[i]; !w.stream.Empty() {
+			w.stream.Take(0, w.sent, math.MaxInt, fleet.NewRow(ws.shape), add)
+		}
+	}
+}
+
 // Writes is what a run of Writers did.
 type Writes struct {
 	fleet.Tally
