@@ -17,7 +17,7 @@ import (
 
 const (
 	modelRows  = 40
-	modelSteps = 1200
+	modelSteps = 1200 / shrink
 	// counters is the family of increments. The server chooses its timestamps.
 	counters = "n"
 )

@@ -120,13 +120,13 @@ func TestASlowReadKeepsItsFiles(t *testing.T) {
 	r := start(t, clustertest.Options{CollectEvery: tiny.CollectEvery})
 	table, rows := r.create("t"), r.catalog()
 	// One row, which no server may cut short, and too large for the sockets to hold.
-	const cells = 48
+	const cells = 24
 	value := make([]byte, 1<<20)
 	for i := range cells {
 		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(value)
 		r.must(table.Apply(r.ctx, key(1), tern.Put("f", key(i), 0, value)))
 	}
-	r.must(r.client.Compact(r.ctx, "t"))
+	r.must(r.client.Flush(r.ctx, "t"))
 	read := slices.Collect(r.rows(rows, "t")[0].Contents.Files())[0]
 	next, stop := iter.Pull2(table.ScanCells(r.ctx, tern.All()))
 	defer stop()

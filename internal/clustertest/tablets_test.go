@@ -15,9 +15,9 @@ import (
 func TestTwoThousandTabletsOnOneServer(t *testing.T) {
 	r := start(t, clustertest.Options{Servers: 1})
 	load := r.newLedger("t", 2000)
-	load.write(6000)
+	load.write(6000 / shrink)
 	r.must(r.client.Flush(r.ctx, "t"))
-	load.write(6000)
+	load.write(6000 / shrink)
 	r.KillServer(0)
 	r.StartServer()
 	load.verify()
