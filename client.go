@@ -21,7 +21,7 @@ func Connect(ctx context.Context, addrs ...string) (*Client, error) {
 	if len(addrs) == 0 {
 		return nil, invalid("no address to connect to: give the host:port of a master or a table server")
 	}
-	pool := rpc.NewPool(rpc.TCP{})
+	pool := rpc.NewPool(rpc.NetworkOf(ctx))
 	c := &Client{pool: pool, inner: client.New(pool, addrs)}
 	if err := c.inner.Reach(ctx); err != nil {
 		c.Close()

@@ -1,5 +1,6 @@
 // Package clustertest runs a whole cluster inside a test: the real masters,
 // servers and storage nodes, on loopback, with etcd and the disks in memory.
+// Package sim runs the same nodes on simulated machines, for tests of faults.
 package clustertest
 
 import (
@@ -26,8 +27,8 @@ import (
 type Options struct {
 	Masters, Servers, Stores int
 
-	BufferBytes, LogBytes int64
-	CollectEvery          time.Duration
+	BufferBytes, LogBytes, CacheBytes int64
+	CollectEvery                      time.Duration
 }
 
 // Cluster is stopped when its test ends. Its methods are for one goroutine at a time.
@@ -77,12 +78,7 @@ func (c *Cluster) Seeds() (addrs []string) {
 
 // StartMaster adds a master.
 func (c *Cluster) StartMaster() *Node {
-	n := c.start(fmt.Sprintf("master-%d", len(c.Masters)+1), func(ctx context.Context, p parts) error {
-		return master.Run(ctx, master.Config{
-			Name: p.name, Addr: p.listener.Addr().String(), Listener: p.listener, Registry: c.Registry, Pool: p.pool,
-			CollectEvery: c.options.CollectEvery, Log: p.log, Ready: p.ready,
-		})
-	})
+	n := c.start(fmt.Sprintf("master-%d", len(c.Masters)+1), c.options.RunMaster)
 	n.abort = n.stop // A master has nothing to hand over.
 	c.Masters = append(c.Masters, n)
 	return n
@@ -90,13 +86,7 @@ func (c *Cluster) StartMaster() *Node {
 
 // StartServer adds a server.
 func (c *Cluster) StartServer() *Node {
-	n := c.start(fmt.Sprintf("server-%d", len(c.Servers)+1), func(ctx context.Context, p parts) error {
-		return server.Run(ctx, server.Config{
-			Name: p.name, Addr: p.listener.Addr().String(), Listener: p.listener, Registry: c.Registry, Pool: p.pool,
-			BufferBytes: c.options.BufferBytes, LogBytes: c.options.LogBytes, CacheBytes: 64 << 20,
-			Abort: p.abort, Log: p.log, Ready: p.ready,
-		})
-	})
+	n := c.start(fmt.Sprintf("server-%d", len(c.Servers)+1), c.options.RunServer)
 	c.Servers = append(c.Servers, n)
 	return n
 }
@@ -110,17 +100,35 @@ func (n *Node) Kill() { n.abort(); <-n.ended }
 // Stop ends the node as SIGTERM would.
 func (n *Node) Stop() { n.stop(); <-n.ended }
 
-// parts is what every node is given.
-type parts struct {
-	name     string
-	listener net.Listener
-	pool     *rpc.Pool
-	log      *slog.Logger
-	abort    <-chan struct{}
-	ready    func()
+// Parts is what a node is given: its name, and its ways to the world.
+type Parts struct {
+	Name     string
+	Listener net.Listener
+	Pool     *rpc.Pool
+	Registry *registry.Registry
+	Log      *slog.Logger
+	Abort    <-chan struct{}
+	Ready    func()
 }
 
-func (c *Cluster) start(name string, run func(context.Context, parts) error) *Node {
+// RunMaster runs a master until ctx ends.
+func (o Options) RunMaster(ctx context.Context, p Parts) error {
+	return master.Run(ctx, master.Config{
+		Name: p.Name, Addr: p.Listener.Addr().String(), Listener: p.Listener, Registry: p.Registry, Pool: p.Pool,
+		CollectEvery: o.CollectEvery, Log: p.Log, Ready: p.Ready,
+	})
+}
+
+// RunServer runs a table server until ctx ends.
+func (o Options) RunServer(ctx context.Context, p Parts) error {
+	return server.Run(ctx, server.Config{
+		Name: p.Name, Addr: p.Listener.Addr().String(), Listener: p.Listener, Registry: p.Registry, Pool: p.Pool,
+		BufferBytes: o.BufferBytes, LogBytes: o.LogBytes, CacheBytes: cmp.Or(o.CacheBytes, 64<<20),
+		Abort: p.Abort, Log: p.Log, Ready: p.Ready,
+	})
+}
+
+func (c *Cluster) start(name string, run func(context.Context, Parts) error) *Node {
 	listener, err := rpc.TCP{}.Listen("127.0.0.1:0")
 	if err != nil {
 		c.t.Fatal(err)
@@ -132,14 +140,14 @@ func (c *Cluster) start(name string, run func(context.Context, parts) error) *No
 		stop: stop, abort: sync.OnceFunc(func() { close(abort) }), ended: make(chan struct{}),
 	}
 	out := &output{t: c.t}
-	p := parts{
-		name: name, listener: listener, pool: rpc.NewPool(rpc.TCP{}), abort: abort, ready: func() { close(ready) },
-		log: slog.New(slog.NewTextHandler(out, nil)).With("node", name),
+	p := Parts{
+		Name: name, Listener: listener, Pool: rpc.NewPool(rpc.TCP{}), Registry: c.Registry, Abort: abort, Ready: func() { close(ready) },
+		Log: slog.New(slog.NewTextHandler(out, nil)).With("node", name),
 	}
 	go func() {
 		defer close(n.ended)
 		defer out.close()
-		defer p.pool.Close()
+		defer p.Pool.Close()
 		if err := run(ctx, p); err != nil {
 			c.t.Errorf("%s: %v", name, err)
 		}

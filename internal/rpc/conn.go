@@ -24,6 +24,22 @@ type Network interface {
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 }
 
+type networkKey struct{}
+
+// WithNetwork returns a context under which the public client, whose API has no
+// place for one, connects through n.
+func WithNetwork(ctx context.Context, n Network) context.Context {
+	return context.WithValue(ctx, networkKey{}, n)
+}
+
+// NetworkOf returns what WithNetwork was given, or else TCP.
+func NetworkOf(ctx context.Context) Network {
+	if n, ok := ctx.Value(networkKey{}).(Network); ok {
+		return n
+	}
+	return TCP{}
+}
+
 // TCP is the real Network.
 type TCP struct{}
 

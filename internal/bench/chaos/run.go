@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/bench/chaos/faults"
 	"github.com/terntables/tern/internal/bench/chaos/history"
 	"github.com/terntables/tern/internal/bench/chaos/traffic"
@@ -90,7 +91,9 @@ func (t *trial) tell(what string) {
 
 // exercise does all that needs the cluster.
 func (t *trial) exercise(ctx context.Context) (err error) {
-	t.clients, err = traffic.Open(ctx, traffic.Options{Seeds: t.seeds, Bigtable: t.bigtable, Seed: t.seed, Rate: t.rate}, t.record)
+	connect := func(ctx context.Context) (*tern.Client, error) { return tern.Connect(ctx, t.seeds...) }
+	o := traffic.Options{Crowd: traffic.FullCrowd, Connect: connect, Bigtable: t.bigtable, Seed: t.seed, Rate: t.rate}
+	t.clients, err = traffic.Open(ctx, o, t.record)
 	if err != nil {
 		return err
 	}

@@ -12,9 +12,7 @@ import (
 )
 
 const (
-	slotCount      = 32
 	clientsPerSlot = 3
-	meanRest       = 25 * time.Millisecond // Of a client, between calls.
 
 	// A slot goes on to a fresh row after this many writes, or this many of unknown
 	// outcome. Each of those can double the checker's search.
@@ -84,14 +82,14 @@ func (s *slot) note(o history.Op) {
 // contend makes one call on a slot's row.
 func (t *Traffic) contend(ctx context.Context, r *rand.Rand, via api, s *slot) (rest time.Duration) {
 	op := history.Op{Row: s.row(), Token: fmt.Sprintf("t%d.", t.tokens.Add(1))}
-	wait, rest := someWait(r), time.Duration(r.Int64N(int64(2*meanRest)))
+	wait, rest := someWait(r), time.Duration(r.Int64N(int64(2*t.options.Rest)))
 	switch dice := r.IntN(100); {
 	case dice < 30:
 		t.readRows(ctx, via, wait, query{keys: []string{op.Row}})
 		return rest
 	case dice < 35:
-		others := t.slots[r.IntN(slotCount)].rows()
-		keys := []string{op.Row, t.slots[r.IntN(slotCount)].row(), others[int(r.Uint32())%len(others)]}
+		others := t.slots[r.IntN(len(t.slots))].rows()
+		keys := []string{op.Row, t.slots[r.IntN(len(t.slots))].row(), others[int(r.Uint32())%len(others)]}
 		slices.Sort(keys)
 		t.readRows(ctx, via, wait, query{keys: slices.Compact(keys), reverse: r.IntN(2) == 0})
 		return rest

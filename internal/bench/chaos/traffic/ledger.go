@@ -9,22 +9,17 @@ import (
 )
 
 const (
-	writers      = 6
-	maxBatchRows = 1000
-
-	scanners     = 6
-	slowScanners = 2
 	// Every row scanned is kept in the record, so these bound its growth.
 	maxScanRows  = 100_000
 	restPerRow   = 15 * time.Microsecond
 	slowScanNaps = 4 // About how often a slow scan stops reading, for up to a second.
 
-	probeEvery = 5 * time.Millisecond
+	probesPerRest = 5 // The prober is this much busier than the others.
 )
 
 // writeBatch writes new ledger rows, all over the table.
 func (t *Traffic) writeBatch(ctx context.Context, r *rand.Rand, via api) (rest time.Duration) {
-	n := 1 + r.IntN(maxBatchRows)
+	n := 1 + r.IntN(t.options.BatchRows)
 	if client, ok := via.(native); r.IntN(3) == 0 && ok {
 		via = bulk{client}
 	}
@@ -44,7 +39,7 @@ func (t *Traffic) writeBatch(ctx context.Context, r *rand.Rand, via api) (rest t
 	for c, keys := range alike {
 		t.record.AddBatch(history.Batch{Call: c, Keys: keys})
 	}
-	return time.Duration(n*writers)*time.Second/time.Duration(t.options.Rate) - (call.End - call.Start)
+	return time.Duration(n*t.options.Writers)*time.Second/time.Duration(t.options.Rate) - (call.End - call.Start)
 }
 
 // scanSome scans a range whose ends are often the keys of rows. A slow scan is
@@ -70,7 +65,7 @@ func (t *Traffic) scanSome(ctx context.Context, r *rand.Rand, via api, slow bool
 			sleep(ctx, time.Duration(naps.Int64N(int64(time.Second))))
 		}
 	})
-	return meanRest + time.Duration(len(s.Keys))*restPerRow
+	return t.options.Rest + time.Duration(len(s.Keys))*restPerRow
 }
 
 // probe reads one ledger row by its key, and waits for as long as its tablet is away.
@@ -78,7 +73,7 @@ func (t *Traffic) probe(ctx context.Context, r *rand.Rand) (rest time.Duration) 
 	key := history.KeyOf(uint32(r.Uint64() % (uint64(t.serial.Load()) + 1)))
 	s := t.scan(ctx, t.pick(r, false), time.Hour, history.Scan{From: key, Until: key + 1}, func(int) {})
 	t.longestProbe = max(t.longestProbe, s.End-s.Start)
-	return probeEvery
+	return t.options.Rest / probesPerRest
 }
 
 // scan makes and records a scan. It calls progress after each row.

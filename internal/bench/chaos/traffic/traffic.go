@@ -16,15 +16,26 @@ import (
 	"github.com/terntables/tern/internal/bench/chaos/history"
 )
 
-const (
-	nativeClients = 3 // Each has its own idea of where tablets are.
-	firstTablets  = 8 // Of each table.
-)
+// nativeClients each have their own idea of where tablets are.
+const nativeClients = 3
+
+// Crowd says how many clients there are, and how busy.
+type Crowd struct {
+	Slots             int           // Rows that are fought over at one time.
+	Writers, Scanners int           // Of the ledger. A third of the scanners are slow.
+	BatchRows         int           // The most in one write to the ledger.
+	Rest              time.Duration // Of a client between calls, on average.
+	Tablets           int           // Of each table, at first. No more than Slots.
+}
+
+// FullCrowd keeps a cluster of real processes busy.
+var FullCrowd = Crowd{Slots: 32, Writers: 6, Scanners: 6, BatchRows: 1000, Rest: 25 * time.Millisecond, Tablets: 8}
 
 // Options say where the traffic goes, and how much.
 type Options struct {
-	Seeds    []string // For tern.Connect.
-	Bigtable []string // The servers' Bigtable addresses.
+	Crowd
+	Connect  func(context.Context) (*tern.Client, error)
+	Bigtable []string // The servers' Bigtable addresses, if any.
 	Seed     uint64
 	Rate     int // Ledger rows a second, at most.
 }
@@ -39,7 +50,7 @@ type Traffic struct {
 	natives  []native
 	gateways []gateway
 
-	slots  [slotCount]slot
+	slots  []slot
 	tokens atomic.Uint64 // The last one given out.
 	serial atomic.Uint32 // Of the last ledger row given out.
 
@@ -49,7 +60,7 @@ type Traffic struct {
 // Open connects, and creates the tables.
 func Open(ctx context.Context, o Options, record *history.History) (*Traffic, error) {
 	name := fmt.Sprintf("chaos-%08x", rand.Uint32())
-	t := &Traffic{Contested: name + "-contested", Ledger: name + "-ledger", options: o, record: record}
+	t := &Traffic{Contested: name + "-contested", Ledger: name + "-ledger", options: o, record: record, slots: make([]slot, o.Slots)}
 	for i := range t.slots {
 		t.slots[i].number = i
 	}
@@ -62,7 +73,7 @@ func Open(ctx context.Context, o Options, record *history.History) (*Traffic, er
 
 func (t *Traffic) open(ctx context.Context) error {
 	for range nativeClients {
-		client, err := tern.Connect(ctx, t.options.Seeds...)
+		client, err := t.options.Connect(ctx)
 		if err != nil {
 			return err
 		}
@@ -76,9 +87,9 @@ func (t *Traffic) open(ctx context.Context) error {
 		t.gateways = append(t.gateways, g)
 	}
 	var slotCuts, ledgerCuts [][]byte
-	for i := 1; i < firstTablets; i++ {
-		slotCuts = append(slotCuts, []byte(slotRow(i*slotCount/firstTablets, 0)))
-		ledgerCuts = append(ledgerCuts, []byte((history.Key(i) * history.KeysEnd / firstTablets).String()))
+	for i := 1; i < t.options.Tablets; i++ {
+		slotCuts = append(slotCuts, []byte(slotRow(i*len(t.slots)/t.options.Tablets, 0)))
+		ledgerCuts = append(ledgerCuts, []byte((history.Key(i) * history.KeysEnd / history.Key(t.options.Tablets)).String()))
 	}
 	one := tern.Rule{MaxVersions: 1}
 	families := []tern.Family{{Name: history.Fixed.Family, Rule: one}, {Name: history.FixedOther.Family, Rule: one}}
@@ -103,7 +114,7 @@ func (t *Traffic) Close() {
 // SomePlace picks a table and a key in it, which is often that of a row.
 func (t *Traffic) SomePlace(r *rand.Rand) (table string, key []byte) {
 	if r.IntN(2) == 0 {
-		return t.Contested, []byte(slotRow(r.IntN(slotCount), r.IntN(2)))
+		return t.Contested, []byte(slotRow(r.IntN(len(t.slots)), r.IntN(2)))
 	}
 	return t.Ledger, []byte(history.KeyOf(uint32(r.IntN(10 * t.options.Rate))).String())
 }
@@ -126,18 +137,20 @@ func (t *Traffic) Run(ctx context.Context) {
 			repeat(func(r *rand.Rand) time.Duration { return t.contend(ctx, r, t.pick(r, c == 0), &t.slots[i]) })
 		}
 	}
-	for i := range writers {
+	for i := range t.options.Writers {
 		repeat(func(r *rand.Rand) time.Duration { return t.writeBatch(ctx, r, t.pick(r, i%2 == 0)) })
 	}
-	for i := range scanners {
-		repeat(func(r *rand.Rand) time.Duration { return t.scanSome(ctx, r, t.pick(r, i%2 == 0), i < slowScanners) })
+	for i := range t.options.Scanners {
+		repeat(func(r *rand.Rand) time.Duration {
+			return t.scanSome(ctx, r, t.pick(r, i%2 == 0), i < t.options.Scanners/3)
+		})
 	}
 	repeat(func(r *rand.Rand) time.Duration { return t.probe(ctx, r) })
 	// These reads wait for nobody, so a paused server finds some on waking that were
 	// sent after its successor took writes. Only such a read can prove itself stale.
 	for _, g := range t.gateways {
 		repeat(func(r *rand.Rand) time.Duration {
-			if row := t.slots[r.IntN(slotCount)].row(); g.connected() {
+			if row := t.slots[r.IntN(len(t.slots))].row(); g.connected() {
 				clients.Go(func() { t.readRows(ctx, g, longWait, query{keys: []string{row}}) })
 			}
 			return 25 * time.Millisecond
@@ -149,7 +162,7 @@ func (t *Traffic) Run(ctx context.Context) {
 // pick returns a native client, or if asked a gateway, so long as one is connected.
 // A write to a closed port would count as unknown, and prove nothing.
 func (t *Traffic) pick(r *rand.Rand, bigtable bool) api {
-	n, first := t.natives[r.IntN(len(t.natives))], r.IntN(len(t.gateways))
+	n, first := t.natives[r.IntN(len(t.natives))], r.IntN(max(len(t.gateways), 1))
 	for i := range t.gateways {
 		if g := t.gateways[(first+i)%len(t.gateways)]; bigtable && g.connected() {
 			return g
