@@ -26,6 +26,7 @@ type rigOptions struct {
 	// What the scenario wants of a cluster that is started for it.
 	servers    int
 	serverArgs []string
+	perNode    map[string]local.NodeOptions
 }
 
 func (o *rigOptions) addFlags(flags *pflag.FlagSet) {
@@ -114,6 +115,7 @@ func (r *rig) start(ctx context.Context, o rigOptions, log io.Writer) (err error
 		Dir:        r.dir,
 		CPUs:       r.serverCPUs,
 		Servers:    o.servers,
+		PerNode:    o.perNode,
 		ServerArgs: slices.Concat(o.serverArgs, strings.Fields(strings.Join(o.serverFlags, " "))),
 		Log:        slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: &r.level})),
 	})

@@ -40,8 +40,16 @@ type Options struct {
 	CPUs string
 
 	MasterArgs, ServerArgs, StoreArgs []string // More flags for each node.
+	// PerNode sets some nodes apart, by name.
+	PerNode map[string]NodeOptions
 
 	Log *slog.Logger // Hears of nodes that end after the start. It may be nil.
+}
+
+// NodeOptions are what one node has that the others of its role have not.
+type NodeOptions struct {
+	Args, Env []string
+	CPUs      string // In place of the cluster's.
 }
 
 func (o *Options) complete() (err error) {
@@ -81,6 +89,7 @@ type Cluster struct {
 
 	log       *slog.Logger
 	cpus      []int
+	perNode   map[string]NodeOptions
 	folder    *folder.Folder
 	ports     ports
 	processes map[string]*process // By the node's name.
@@ -103,7 +112,10 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Dir: o.Dir, log: o.Log, cpus: cpus, folder: lock, processes: map[string]*process{}, stopping: make(chan struct{})}
+	c := &Cluster{
+		Dir: o.Dir, log: o.Log, cpus: cpus, perNode: o.PerNode, folder: lock,
+		processes: map[string]*process{}, stopping: make(chan struct{}),
+	}
 	if err := c.start(ctx, o); err != nil {
 		for _, p := range c.processes {
 			p.kill()
@@ -135,7 +147,8 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 		return err
 	}
 	for _, n := range l.nodes(o) {
-		p, err := spawn(n, c.cpus)
+		n.Argv = append(n.Argv, o.PerNode[n.Name].Args...)
+		p, err := c.spawn(n)
 		if err != nil {
 			return err
 		}
@@ -145,6 +158,18 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 		return err
 	}
 	return c.Save(c.ManifestPath())
+}
+
+func (c *Cluster) spawn(n Node) (*process, error) {
+	own := c.perNode[n.Name]
+	cpus, err := ParseCPUs(own.CPUs)
+	if err != nil {
+		return nil, err
+	}
+	if own.CPUs == "" {
+		cpus = c.cpus
+	}
+	return spawn(n, cpus, own.Env)
 }
 
 func (c *Cluster) reportEnd(p *process) {
@@ -190,7 +215,7 @@ func (c *Cluster) Restart(ctx context.Context, name string) error {
 	if err := c.Kill(name); err != nil {
 		return err
 	}
-	p, err := spawn(c.processes[name].node, c.cpus)
+	p, err := c.spawn(c.processes[name].node)
 	if err != nil {
 		return err
 	}

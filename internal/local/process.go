@@ -23,7 +23,7 @@ type process struct {
 }
 
 // spawn starts a node on the given CPUs, or on any if there are none.
-func spawn(n Node, cpus []int) (*process, error) {
+func spawn(n Node, cpus []int, env []string) (*process, error) {
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -31,6 +31,7 @@ func spawn(n Node, cpus []int) (*process, error) {
 	defer func() { _ = log.Close() }()
 	p := &process{node: n, cmd: exec.Command(n.Argv[0], n.Argv[1:]...), done: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = log, log, childAttributes()
+	p.cmd.Env = append(os.Environ(), env...)
 	started := make(chan error)
 	go func() {
 		// A child inherits its CPUs from the thread that starts it, and is killed

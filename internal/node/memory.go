@@ -14,10 +14,10 @@ const (
 	serverSlackBytes = 1 << 30
 )
 
-// serverMemoryLimit leaves half as much again as the budgets, plus the slack. A
+// ServerMemoryLimit leaves half as much again as the budgets, plus the slack. A
 // server's heap is mostly its buffer and its cache. They hold few pointers, so a
 // collection is cheap however full they are, and the heap need not double first.
-func serverMemoryLimit(bufferBytes, cacheBytes int64) int64 {
+func ServerMemoryLimit(bufferBytes, cacheBytes int64) int64 {
 	return (bufferBytes+cacheBytes)/2*3 + serverSlackBytes
 }
 

@@ -23,10 +23,26 @@ func (w *Waits) Add(wait time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.micros == nil {
-		w.micros = hdrhistogram.New(1, longestWait.Microseconds(), 3)
+		w.micros = newHistogram()
 	}
 	w.worst = max(w.worst, wait)
 	_ = w.micros.RecordValue(min(max(wait, 0), longestWait).Microseconds()) // It is in range.
+}
+
+// Merge adds the waits of other. Neither may be in use meanwhile.
+func (w *Waits) Merge(other *Waits) {
+	if other.micros == nil {
+		return
+	}
+	if w.micros == nil {
+		w.micros = newHistogram()
+	}
+	w.micros.Merge(other.micros)
+	w.worst = max(w.worst, other.worst)
+}
+
+func newHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(1, longestWait.Microseconds(), 3)
 }
 
 // Summary is the outline of some Waits.

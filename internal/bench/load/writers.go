@@ -97,7 +97,12 @@ type run struct {
 
 // Fill writes the first day, flat out.
 func (ws *Writers) Fill(ctx context.Context) (*Writes, error) {
-	return ws.execute(ctx, &run{start: time.Now(), until: fleet.Epoch + fleet.Day})
+	return ws.FillUntil(ctx, fleet.Epoch+fleet.Day)
+}
+
+// FillUntil writes, flat out, the readings taken before a simulated time.
+func (ws *Writers) FillUntil(ctx context.Context, until int64) (*Writes, error) {
+	return ws.execute(ctx, &run{start: time.Now(), until: until})
 }
 
 // Run writes perSecond readings a second for the given time; 0 is flat out.
