@@ -21,6 +21,7 @@ import (
 const (
 	serviceLimit = 60 * time.Second  // From the end of the faults until all serves: the hard limit on recovery.
 	repairLimit  = 120 * time.Second // For `tern check` to pass after that.
+	collectLimit = 30 * time.Second  // For damaged files that nothing needs to go: thirty rounds of collection.
 	recordName   = "history.jsonl"
 )
 
@@ -105,7 +106,13 @@ func (t *trial) exercise(ctx context.Context) (err error) {
 	t.tell("waiting for tern check to pass")
 	repair, cancel := context.WithTimeout(ctx, repairLimit)
 	defer cancel()
-	t.require(ctx, verdict.CheckFailed, faults.AwaitRepair(repair, t.clients.Admin()))
+	complaint := faults.AwaitRepair(repair, t.clients.Admin())
+	t.require(ctx, verdict.CheckFailed, complaint)
+	if complaint == nil && t.nodes != nil {
+		collection, cancel := context.WithTimeout(ctx, collectLimit)
+		defer cancel()
+		t.require(ctx, verdict.CopiesDiffer, t.nodes.AwaitSameCopies(collection))
+	}
 	t.require(ctx, verdict.Unreadable, t.clients.ReadBack(ctx, true, serviceLimit)) // Repair must not have changed an answer.
 	return ctx.Err()
 }

@@ -29,10 +29,11 @@ const (
 
 // The kinds that are found by watching the cluster.
 const (
-	NotBack     Kind = "not-back-in-time"
-	Unreadable  Kind = "unreadable"
-	CheckFailed Kind = "check-failed"
-	NodeFailed  Kind = "node-failed"
+	NotBack      Kind = "not-back-in-time"
+	Unreadable   Kind = "unreadable"
+	CheckFailed  Kind = "check-failed"
+	CopiesDiffer Kind = "copies-differ"
+	NodeFailed   Kind = "node-failed"
 )
 
 // Violation is one broken promise, with the calls that show it.
