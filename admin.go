@@ -195,6 +195,12 @@ func (c *Client) Check(ctx context.Context) (*CheckReport, error) {
 	return report, classified(err)
 }
 
+// ForgetStore declares a storage node that is down to be lost, so that its copies are
+// rebuilt on others without the usual delay. If the node returns, it is used again.
+func (c *Client) ForgetStore(ctx context.Context, name string) error {
+	return classifiedWrite(c.inner.ForgetStore(ctx, name))
+}
+
 // Status returns the leading master's view of the cluster.
 func (c *Client) Status(ctx context.Context) (*Status, error) {
 	status, err := c.inner.Status(ctx)

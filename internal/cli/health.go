@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,14 +51,31 @@ func (o *output) status(s *tern.Status) {
 	o.printf("\n")
 	o.table("STORE\tADDRESS\tDOMAIN\tSTATE\tUSED\tFREE", len(s.Stores), func(i int) string {
 		v := s.Stores[i]
-		if !v.Up {
-			return fmt.Sprintf("%s\t%s\t%s\tDOWN\t-\t-", v.Name, v.Addr, v.Domain)
+		state := v.State
+		if state != "up" {
+			state = strings.ToUpper(state)
 		}
-		return fmt.Sprintf("%s\t%s\t%s\tup\t%s\t%s", v.Name, v.Addr, v.Domain, size(v.UsedBytes), size(v.FreeBytes))
+		if !v.Up {
+			return fmt.Sprintf("%s\t%s\t%s\t%s\t-\t-", v.Name, v.Addr, v.Domain, state)
+		}
+		return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s", v.Name, v.Addr, v.Domain, state, size(v.UsedBytes), size(v.FreeBytes))
 	})
 	for _, note := range s.Notes {
 		o.printf("\nNote: %s\n", note)
 	}
+}
+
+func (a *app) forgetStoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "forget-store NAME",
+		Short: "Give up on a storage node that is down",
+		Long: `Declare a storage node that is down to be lost, without waiting for the masters' --lost-after.
+Its copies are then rebuilt on other nodes. If it does come back, it is used again.`,
+		Example: "  tern forget-store store-4",
+	}
+	return a.clientCommand(cmd, func(args []string) (action, error) {
+		return func(ctx context.Context, c *tern.Client, _ *output) error { return c.ForgetStore(ctx, args[0]) }, nil
+	})
 }
 
 func (a *app) checkCommand() *cobra.Command {

@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/master"
 	"github.com/terntables/tern/internal/node"
 	"github.com/terntables/tern/internal/server"
+	"github.com/terntables/tern/internal/store"
 )
 
 // minLease is the shortest that etcd grants.
@@ -82,12 +83,13 @@ Run one, or three. Each embeds a member of etcd, unless --etcd names an outside 
 		"some stores' --http, as `host:port,...`, from which a lone master learns if its folder is empty or old")
 	flags.DurationVar(&c.LeaseTTL, "lease", master.DefaultLeaseTTL, "how long a silent leader keeps its post")
 	flags.DurationVar(&c.CollectEvery, "collect-every", master.DefaultCollectEvery, "how often to delete the files that nothing needs")
+	flags.DurationVar(&c.LostAfter, "lost-after", master.DefaultLostAfter, "how long a storage node may be away before its copies are rebuilt on others")
 	for _, embedding := range []string{"dir", "etcd-listen", "peers", "peer-listen", "witnesses"} {
 		cmd.MarkFlagsMutuallyExclusive("etcd", embedding)
 	}
 	return roleCommand(cmd, &c.Config, local.MasterPort, local.MasterHTTPPort, func(ctx context.Context) error {
-		if c.CollectEvery <= 0 {
-			return errors.New("--collect-every must be positive")
+		if c.CollectEvery <= 0 || c.LostAfter <= 0 {
+			return errors.New("--collect-every and --lost-after must be positive")
 		}
 		c.Dir, c.PeerListen = dir(), cmp.Or(c.PeerListen, c.Peers[c.Name], loopback(local.EtcdPeerPort))
 		return node.RunMaster(ctx, c)
@@ -125,10 +127,12 @@ A cluster needs storage nodes in at least three failure domains.`,
 		Example: `  tern store --dir /var/lib/tern/store --listen 10.0.0.7:7301 --domain rack-2 \
     --etcd 10.0.0.1:7021,10.0.0.2:7021,10.0.0.3:7021`,
 	}
-	var c node.StoreConfig
+	c := node.StoreConfig{RepairRate: store.DefaultRepairRate}
 	dir := addDirFlag(cmd, &c.Config)
 	addEtcdFlag(cmd, &c.Config)
 	cmd.Flags().StringVar(&c.Domain, "domain", "", "a `NAME` shared by the nodes that may fail together (default: the advertised host)")
+	cmd.Flags().Var(sizeFlag{&c.Capacity}, "capacity", "the most to store (default: as much as the disk has room for)")
+	cmd.Flags().Var(sizeFlag{&c.RepairRate}, "repair-rate", "the most that repairs copy to this node each second")
 	return roleCommand(cmd, &c.Config, local.StorePort, local.StoreHTTPPort, func(ctx context.Context) error {
 		c.Dir = dir()
 		return node.RunStore(ctx, c)

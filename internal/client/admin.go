@@ -81,6 +81,11 @@ func (c *Client) Check(ctx context.Context) (*wire.CheckReply, error) {
 	return toLeader(ctx, c, wire.Check, &rpc.None{}, repeatable)
 }
 
+// ForgetStore declares a storage node lost.
+func (c *Client) ForgetStore(ctx context.Context, name string) error {
+	return onlyError(toLeader(ctx, c, wire.ForgetStore, &wire.StoreName{Name: name}, repeatable))
+}
+
 // Status returns the leading master's view of the cluster.
 func (c *Client) Status(ctx context.Context) (*wire.Status, error) {
 	return toLeader(ctx, c, wire.GetStatus, &rpc.None{}, repeatable)

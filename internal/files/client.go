@@ -17,17 +17,24 @@ import (
 	"github.com/terntables/tern/internal/rpc"
 )
 
-// lookupTimeout is how long a mirror may take to show a volume that is in use.
-const lookupTimeout = 3 * time.Second
+const (
+	// lookupTimeout is how long a mirror may take to show a volume that is in use.
+	lookupTimeout = 3 * time.Second
+	// pickTime is how far one Pick moves the clock by which nodes rest.
+	pickTime = 100
+	// minMeanFill, in percent, keeps small differences between nearly empty disks small.
+	minMeanFill = 10
+)
 
 // Client is safe for concurrent use.
 type Client struct {
-	ctx     context.Context // Of the work that outlasts a call.
-	pool    *rpc.Pool
-	log     *slog.Logger
-	view    atomic.Pointer[View]
-	picks   atomic.Int64 // Counts the calls of Pick.
-	mending atomic.Bool  // A repair that a read asked for is under way.
+	ctx      context.Context // Of the work that outlasts a call.
+	registry *registry.Registry
+	pool     *rpc.Pool
+	log      *slog.Logger
+	view     atomic.Pointer[View]
+	picks    atomic.Int64 // The clock that Pick moves.
+	mending  atomic.Bool  // A repair that a read asked for is under way.
 }
 
 // View is the storage nodes and volumes as a Client last heard of them. It may lag
@@ -36,12 +43,38 @@ type View struct {
 	Nodes   []*Node       // In order of name.
 	Volumes []Volume      // In order of ID.
 	Stale   chan struct{} // Closed once there is a newer view.
+	// Full says that for want of room no volume has two nodes to write to. Clients'
+	// writes are then to be refused, and all else goes into the nodes' reserves.
+	Full bool
+
+	meanFill int
 }
 
 // Volume is the nodes that hold copies of the same files.
 type Volume struct {
-	ID    ids.Volume
-	Nodes [registry.Copies]*Node
+	ID     ids.Volume
+	Nodes  [registry.Copies]*Node
+	Former *Node // Unless nil, it may have files that the others still lack.
+}
+
+// Record returns the volume as the registry has it.
+func (v Volume) Record() registry.Volume {
+	record := registry.Volume{ID: v.ID}
+	for i, n := range v.Nodes {
+		record.Stores[i] = n.Name
+	}
+	if v.Former != nil {
+		record.Former = v.Former.Name
+	}
+	return record
+}
+
+// Keepers returns the nodes, and then the former one if there is any.
+func (v Volume) Keepers() []*Node {
+	if v.Former == nil {
+		return v.Nodes[:]
+	}
+	return append(v.Nodes[:], v.Former)
 }
 
 // Node returns the node of that name, or nil.
@@ -71,9 +104,11 @@ func (v *View) MostHealthy() (most int) {
 }
 
 // Healthy counts the healthy nodes.
-func (v Volume) Healthy() (count int) {
+func (v Volume) Healthy() int { return v.count((*Node).Healthy) }
+
+func (v Volume) count(matches func(*Node) bool) (count int) {
 	for _, n := range v.Nodes {
-		if n.Healthy() {
+		if matches(n) {
 			count++
 		}
 	}
@@ -94,7 +129,7 @@ func NewClient(ctx context.Context, reg *registry.Registry, pool *rpc.Pool, log 
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{ctx: ctx, pool: pool, log: log}
+	c := &Client{ctx: ctx, registry: reg, pool: pool, log: log}
 	c.view.Store(&View{Stale: make(chan struct{})})
 	c.publish(stores.All(), running.All(), volumes.All())
 	go func() {
@@ -116,20 +151,23 @@ func NewClient(ctx context.Context, reg *registry.Registry, pool *rpc.Pool, log 
 
 func (c *Client) publish(stores, running []registry.Store, volumes []registry.Volume) {
 	old, next := c.View(), &View{Stale: make(chan struct{})}
-	runs := map[registry.Run]bool{}
+	runs := map[registry.Run]*registry.Condition{}
 	for _, s := range running {
-		runs[s.Run] = true
+		runs[s.Run] = &s.Condition
 	}
 	for _, s := range stores {
 		n := old.Node(s.Name)
+		if n != nil && n.Run != s.Run {
+			n.update(nil, false)
+		}
 		if n == nil || n.Run != s.Run {
 			n = newNode(c, s)
 		}
-		n.running.Store(runs[s.Run])
+		n.update(runs[s.Run], s.Lost)
 		next.Nodes = append(next.Nodes, n)
 	}
 	for _, record := range volumes {
-		v := Volume{ID: record.ID}
+		v := Volume{ID: record.ID, Former: next.Node(record.Former)}
 		for i, name := range record.Stores {
 			v.Nodes[i] = next.Node(name)
 		}
@@ -137,8 +175,30 @@ func (c *Client) publish(stores, running []registry.Store, volumes []registry.Vo
 			next.Volumes = append(next.Volumes, v)
 		}
 	}
+	next.weighRoom()
 	c.view.Store(next)
 	close(old.Stale)
+}
+
+func (v *View) weighRoom() {
+	fill, running := 0, 0
+	for _, n := range v.Nodes {
+		if n.Running() {
+			fill, running, v.Full = fill+n.Condition().Fill, running+1, v.Full || n.Condition().Full
+		}
+	}
+	v.meanFill = fill / max(running, 1)
+	roomy := func(n *Node) bool { return n.Away() == 0 && !n.Condition().Full }
+	v.Full = v.Full && !slices.ContainsFunc(v.Volumes, func(v Volume) bool { return v.count(roomy) >= registry.Quorum })
+}
+
+// headStart is how much of its rest a node is spared, or given on top, for being
+// emptier or fuller than most. It is at most half of the usual rest, so a new node
+// takes up to twice its share of new files, and is not swamped.
+func (v *View) headStart(n *Node) int64 {
+	usualRest := int64(len(v.Nodes)) * pickTime / registry.Copies
+	emptier := min(max(v.meanFill-n.Condition().Fill, -v.meanFill), v.meanFill)
+	return usualRest / 2 * int64(emptier) / int64(max(v.meanFill, minMeanFill))
 }
 
 // View returns the latest view.
@@ -178,7 +238,8 @@ func (c *Client) Volume(ctx context.Context, id ids.Volume) (Volume, error) {
 
 // Pick chooses a volume for a new file, and waits if there are none. Among those
 // with the most healthy nodes, it takes the one whose nodes have rested longest:
-// load is then even over the nodes, however many volumes each of them is in.
+// load is then even over the nodes, however many volumes each of them is in, but
+// that emptier nodes need less rest.
 func (c *Client) Pick(ctx context.Context) (Volume, error) {
 	view, err := c.await(ctx, func(v *View) bool { return len(v.Volumes) > 0 })
 	if err != nil {
@@ -197,9 +258,9 @@ func (c *Client) Pick(ctx context.Context) (Volume, error) {
 			best, bestHealthy, bestPicked = v, healthy, picked
 		}
 	}
-	now := c.picks.Add(1)
+	now := c.picks.Add(pickTime)
 	for _, n := range best.Nodes {
-		n.picked.Store(now)
+		n.picked.Store(now - view.headStart(n))
 	}
 	return best, nil
 }

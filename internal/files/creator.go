@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/storerpc"
 )
 
 // Creator names the files of one incarnation, which must have no other. It is
@@ -39,7 +40,7 @@ func (c *Creator) name(volume ids.Volume) ids.File {
 
 // Create begins a sorted file, and waits for a volume if there is none. The end of
 // ctx fails the Writer, unless Finish has returned.
-func (c *Creator) Create(ctx context.Context) (*Writer, error) {
+func (c *Creator) Create(ctx context.Context, priority storerpc.Priority) (*Writer, error) {
 	volume, err := c.client.Pick(ctx)
 	if err != nil {
 		return nil, err
@@ -48,7 +49,7 @@ func (c *Creator) Create(ctx context.Context) (*Writer, error) {
 	name := c.name(volume.ID)
 	c.open[name.Seq] = struct{}{}
 	c.mu.Unlock()
-	return newWriter(ctx, c, volume, name), nil
+	return newWriter(ctx, c, volume, name, priority), nil
 }
 
 func (c *Creator) release(seq uint64) {

@@ -21,6 +21,7 @@ import (
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/store/storetest"
+	"github.com/terntables/tern/internal/storerpc"
 )
 
 type fixture struct {
@@ -57,7 +58,7 @@ func contents(size int) []byte {
 }
 
 func (f *fixture) tryPut(data []byte) (ids.File, error) {
-	w, err := f.creator.Create(f.ctx)
+	w, err := f.creator.Create(f.ctx, storerpc.Routine)
 	f.must(err)
 	defer w.Release()
 	for piece := range slices.Chunk(data, 100_000) {
@@ -88,7 +89,7 @@ func (f *fixture) read(name ids.File, want []byte) error {
 func (f *fixture) awaitHealed(name ids.File) {
 	f.Helper()
 	f.must(backoff.Until(f.ctx, func() error {
-		problems, err := f.keeper.Audit(f.ctx, []ids.File{name}, true)
+		problems, err := f.keeper.Audit(f.ctx, keeper.Everything(), []ids.File{name})
 		if len(problems) > 0 {
 			return errors.New(problems[0].String())
 		}
@@ -191,7 +192,7 @@ func TestRotDoesNotSpread(t *testing.T) {
 	if err := f.read(name, data); !errs.Is(err, errs.Corrupt) {
 		t.Fatalf("got %v, want corruption", err)
 	}
-	if problems, err := f.keeper.Audit(f.ctx, []ids.File{name}, true); len(problems) != 3 || problems[0].Sound != 0 {
+	if problems, err := f.keeper.Audit(f.ctx, keeper.Everything(), []ids.File{name}); len(problems) != 3 || problems[0].Sound != 0 {
 		t.Fatalf("got %v, %v", problems, err)
 	}
 	damage(f.Nodes[2], flip)
@@ -217,7 +218,7 @@ func TestDeadWriterCreatesNothing(t *testing.T) {
 func TestCollection(t *testing.T) {
 	f := start(t, 5)
 	kept, doomed := f.put(contents(10)), f.put(contents(10))
-	abandoned, err := f.creator.Create(f.ctx)
+	abandoned, err := f.creator.Create(f.ctx, storerpc.Routine)
 	f.must(err)
 	_, err = abandoned.Write(contents(1 << 20))
 	f.must(err)
@@ -231,9 +232,10 @@ func TestCollection(t *testing.T) {
 	}
 	f.must(backoff.Until(f.ctx, func() error {
 		f.must(f.keeper.Delete(f.ctx, []ids.File{doomed}))
-		listed, err := f.keeper.List(f.ctx)
+		listed, err := f.keeper.List(f.ctx, keeper.Everything())
 		copies := 0
-		for _, s := range f.keeper.Stores() {
+		stores, _ := f.keeper.Status(f.ctx)
+		for _, s := range stores {
 			copies += s.Files
 		}
 		if !slices.Equal(listed, []ids.File{kept}) || copies != 3 {

@@ -26,11 +26,32 @@ type Node struct {
 	Run    registry.Run
 
 	client    *Client
-	running   atomic.Bool
+	standing  atomic.Pointer[standing]
 	suspect   atomic.Bool // While it is set, a goroutine is probing the node.
 	overtaken atomic.Pointer[time.Time]
 	picked    atomic.Int64 // Client.picks when it was last picked.
 	backlog   atomic.Int64 // Bytes of sorted files that wait to be sent to it.
+}
+
+// standing is what the registry says of a node.
+type standing struct {
+	condition     registry.Condition
+	running, lost bool
+	awaySince     time.Time // Zero while the node runs with a disk that works.
+}
+
+// update takes a nil condition for a node that is not running.
+func (n *Node) update(condition *registry.Condition, lost bool) {
+	next := &standing{running: condition != nil, lost: lost && condition == nil}
+	if next.running {
+		next.condition = *condition
+	}
+	if !next.running || condition.Failure != "" {
+		if next.awaySince = time.Now(); n.standing.Load() != nil && n.Away() > 0 {
+			next.awaySince = n.standing.Load().awaySince
+		}
+	}
+	n.standing.Store(next)
 }
 
 func newNode(c *Client, s registry.Store) *Node {
@@ -38,10 +59,32 @@ func newNode(c *Client, s registry.Store) *Node {
 }
 
 // Running reports whether the node's lease holds.
-func (n *Node) Running() bool { return n.running.Load() }
+func (n *Node) Running() bool { return n.standing.Load().running }
 
-// Healthy reports whether the node is running and not suspect.
-func (n *Node) Healthy() bool { return n.Running() && !n.suspect.Load() }
+// Lost reports whether the node has been declared lost, and has not returned.
+func (n *Node) Lost() bool { return n.standing.Load().lost }
+
+// Condition returns what the node says of its disk. It is zero unless the node runs.
+func (n *Node) Condition() registry.Condition { return n.standing.Load().condition }
+
+// Away returns for how long the client has known the node to be down or its disk to
+// be failing. It is zero only if neither is so.
+func (n *Node) Away() time.Duration {
+	if since := n.standing.Load().awaySince; !since.IsZero() {
+		return max(time.Since(since), 1)
+	}
+	return 0
+}
+
+// Excused reports whether the node is to be left out of new writes, if two others
+// will take them: it is away, or it is full while others are not.
+func (n *Node) Excused() bool { return n.Away() > 0 || n.Condition().Full && !n.client.View().Full }
+
+// Answering reports whether the node is running and not suspect.
+func (n *Node) Answering() bool { return n.Running() && !n.suspect.Load() }
+
+// Healthy reports whether the node is a good place for new writes.
+func (n *Node) Healthy() bool { return n.Answering() && !n.Excused() }
 
 // Suspect notes that the node has failed or stalled. It is not healthy again until
 // it has passed a probe of its disk, or has restarted.
@@ -53,6 +96,9 @@ func (n *Node) Suspect(reason error) {
 	go func() {
 		c.log.Warn("avoiding a storage node", "store", n.Name, "reason", reason)
 		for backoff.Sleep(c.ctx, probeEvery) == nil && c.View().Node(n.Name) == n {
+			if !n.Running() {
+				continue
+			}
 			ctx, cancel := context.WithTimeout(c.ctx, probeEvery)
 			_, err := storerpc.Probe.Call(ctx, c.pool, n.Addr, &n.To)
 			cancel()
@@ -67,7 +113,7 @@ func (n *Node) Suspect(reason error) {
 
 // reluctance orders the nodes for reading, least first.
 func (n *Node) reluctance() int {
-	if !n.Healthy() {
+	if !n.Answering() {
 		return 2
 	}
 	if at := n.overtaken.Load(); at != nil && time.Since(*at) < shunFor {

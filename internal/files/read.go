@@ -33,7 +33,7 @@ func (c *Client) ReadAt(ctx context.Context, f ids.File, off int64, p []byte, ve
 	if err != nil {
 		return err
 	}
-	return c.read(ctx, volume.Nodes, stored.Sorted(f), off, p, verify)
+	return c.read(ctx, volume.Keepers(), stored.Sorted(f), off, p, verify)
 }
 
 // Holders returns the nodes of a segment, as they are now.
@@ -54,10 +54,30 @@ func (c *Client) Holders(ctx context.Context, seg registry.Segment) (nodes [regi
 	return nodes, err
 }
 
+// Keepers returns the nodes that may have a copy of a closed segment: those that it
+// was written to, and then those that have joined its volume since.
+func (c *Client) Keepers(ctx context.Context, seg registry.Segment) ([]*Node, error) {
+	holders, err := c.Holders(ctx, seg)
+	if err != nil {
+		return nil, err
+	}
+	volume, err := c.Volume(ctx, seg.File.Volume)
+	if err != nil {
+		return nil, err
+	}
+	nodes := holders[:]
+	for _, n := range volume.Keepers() {
+		if !slices.ContainsFunc(holders[:], func(h *Node) bool { return h.Name == n.Name }) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes, nil
+}
+
 // SegmentReaders returns the ways to read a closed segment, in the order to try
 // them: from whichever copy answers first, and then from each copy in turn.
 func (c *Client) SegmentReaders(ctx context.Context, seg registry.Segment) ([]io.ReaderAt, error) {
-	nodes, err := c.Holders(ctx, seg)
+	nodes, err := c.Keepers(ctx, seg)
 	if err != nil {
 		return nil, err
 	}
@@ -75,14 +95,15 @@ func (c *Client) SegmentReaders(ctx context.Context, seg registry.Segment) ([]io
 }
 
 // readOrder sends all reads of a file to the same copy while that is well, so
-// that the file is in only one node's cache.
-func readOrder(nodes [registry.Copies]*Node, f ids.File) (order [registry.Copies]*Node) {
+// that the file is in only one node's cache. Nodes after the first three come last.
+func readOrder(nodes []*Node, f ids.File) []*Node {
 	const scatter = 0x9e3779b97f4a7c15 // Seqs often come in strides.
 	first := int((f.Seq + uint64(f.Writer)) * scatter >> 48)
-	for i := range order {
-		order[i] = nodes[(first+i)%len(nodes)]
+	order, usual := slices.Clone(nodes), min(len(nodes), registry.Copies)
+	for i := range usual {
+		order[i] = nodes[(first+i)%usual]
 	}
-	slices.SortStableFunc(order[:], func(a, b *Node) int { return a.reluctance() - b.reluctance() })
+	slices.SortStableFunc(order, func(a, b *Node) int { return a.reluctance() - b.reluctance() })
 	return order
 }
 
@@ -95,7 +116,7 @@ type answer struct {
 }
 
 func (c *Client) read(
-	ctx context.Context, nodes [registry.Copies]*Node, name stored.Name, off int64, p []byte, verify func([]byte) error,
+	ctx context.Context, nodes []*Node, name stored.Name, off int64, p []byte, verify func([]byte) error,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -161,7 +182,7 @@ func (c *Client) ask(ctx context.Context, node *Node, name stored.Name, off int6
 	}
 }
 
-func (c *Client) take(a answer, nodes [registry.Copies]*Node, name stored.Name, p []byte, verify func([]byte) error) error {
+func (c *Client) take(a answer, nodes []*Node, name stored.Name, p []byte, verify func([]byte) error) error {
 	n := copy(p, a.data)
 	close(a.used)
 	if a.err != nil {
@@ -182,7 +203,7 @@ func (c *Client) take(a answer, nodes [registry.Copies]*Node, name stored.Name, 
 
 // mend has a node replace its copy of a sorted file if that is indeed damaged.
 // One repair runs at a time: damage that matters will be read again.
-func (c *Client) mend(damaged *Node, nodes [registry.Copies]*Node, name stored.Name, why error) {
+func (c *Client) mend(damaged *Node, nodes []*Node, name stored.Name, why error) {
 	if !c.mending.CompareAndSwap(false, true) {
 		return
 	}
@@ -190,15 +211,16 @@ func (c *Client) mend(damaged *Node, nodes [registry.Copies]*Node, name stored.N
 		defer c.mending.Store(false)
 		ctx, cancel := context.WithTimeout(c.ctx, mendTimeout)
 		defer cancel()
-		request := &storerpc.CopyRequest{To: damaged.To, Name: name, Sources: Sources(nodes, damaged)}
+		request := &storerpc.CopyRequest{To: damaged.To, Name: name, Sources: Sources(nodes, name.File, damaged)}
 		_, err := storerpc.Mend.Call(ctx, c.pool, damaged.Addr, request)
 		c.log.Warn("a copy failed a check", "store", damaged.Name, "file", name, "check", why, "repaired", err == nil)
 	}()
 }
 
-// Sources returns the nodes from which one of them can be mended, best first.
-func Sources(nodes [registry.Copies]*Node, except *Node) (sources []storerpc.Node) {
-	for _, n := range readOrder(nodes, ids.File{}) {
+// Sources returns the nodes from which one of them can have a file mended, best
+// first. That differs from file to file, so that repairs draw on all of them.
+func Sources(nodes []*Node, f ids.File, except *Node) (sources []storerpc.Node) {
+	for _, n := range readOrder(nodes, f) {
 		if n != except && n.Running() {
 			sources = append(sources, n.Node)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/errs"
@@ -39,6 +40,7 @@ type Writer struct {
 	ctx      context.Context
 	creator  *Creator
 	name     ids.File
+	priority storerpc.Priority
 	digest   stored.Digest
 	chunk    []byte // Written but not yet queued.
 	uploads  []*upload
@@ -56,9 +58,14 @@ type upload struct {
 	end context.CancelCauseFunc
 }
 
-func newWriter(ctx context.Context, creator *Creator, volume Volume, name ids.File) *Writer {
-	w := &Writer{ctx: ctx, creator: creator, name: name, progress: make(chan struct{}, 1)}
+func newWriter(ctx context.Context, creator *Creator, volume Volume, name ids.File, priority storerpc.Priority) *Writer {
+	w := &Writer{ctx: ctx, creator: creator, name: name, priority: priority, progress: make(chan struct{}, 1)}
+	spare := volume.Healthy() >= registry.Quorum
 	for _, node := range volume.Nodes {
+		if spare && node.Excused() {
+			spare = false
+			continue
+		}
 		u := &upload{node: node, queue: make(chan []byte, maxQueuedChunks)}
 		u.ctx, u.end = context.WithCancelCause(creator.client.ctx)
 		w.uploads = append(w.uploads, u)
@@ -100,7 +107,7 @@ func (w *Writer) Finish() error {
 	for _, u := range w.uploads {
 		u.close()
 	}
-	if err := w.awaitQuorum((*upload).durable); err != nil {
+	if err := w.awaitDurable(); err != nil {
 		return err
 	}
 	w.finished = true
@@ -110,6 +117,27 @@ func (w *Writer) Finish() error {
 		}
 	}
 	return nil
+}
+
+// awaitDurable waits until the file is on two nodes that are still in its volume.
+// The view that chose them may be old. But if etcd counts them in now, whoever
+// replaces one will list the volume afterwards, and so find the file and copy it.
+func (w *Writer) awaitDurable() error {
+	for {
+		if err := w.awaitQuorum((*upload).durable); err != nil {
+			return err
+		}
+		durable := slices.DeleteFunc(slices.Clone(w.uploads), func(u *upload) bool { return !u.durable() })
+		volume, err := w.creator.client.registry.Volume(w.ctx, w.name.Volume)
+		if err != nil {
+			return errs.New(errs.Unreachable, "cannot tell whether volume %d has moved: %w", w.name.Volume, err)
+		}
+		replaced := func(u *upload) bool { return !slices.Contains(volume.Stores[:], u.node.Name) }
+		if len(slices.DeleteFunc(durable, replaced)) >= registry.Quorum {
+			return nil
+		}
+		w.uploads = slices.DeleteFunc(w.uploads, replaced)
+	}
 }
 
 // Release must always be called: once the catalog names the file, or is certain
@@ -181,8 +209,8 @@ func (w *Writer) signal() {
 }
 
 func (w *Writer) run(u *upload) {
-	if err := w.send(u); errors.Is(err, errDurable) || errs.Is(err, errs.Fenced) {
-		u.end(err)
+	if err := w.send(u); errors.Is(err, errDurable) || errs.Is(err, errs.Fenced) || errs.Is(err, errs.Busy) {
+		u.end(err) // None of these is the node's fault.
 	} else {
 		u.fail(err)
 	}
@@ -196,7 +224,7 @@ func (w *Writer) run(u *upload) {
 func (w *Writer) send(u *upload) error {
 	stalled := time.AfterFunc(stallTimeout, func() { u.fail(errStalled) })
 	defer stalled.Stop()
-	request := &storerpc.WriteRequest{To: u.node.To, Name: stored.Sorted(w.name)}
+	request := &storerpc.WriteRequest{To: u.node.To, Name: stored.Sorted(w.name), Priority: w.priority}
 	call, err := storerpc.Put.Open(u.ctx, w.creator.client.pool, u.node.Addr, request)
 	if err != nil {
 		return err

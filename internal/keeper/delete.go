@@ -6,9 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
-	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/registry"
@@ -16,82 +14,45 @@ import (
 	"github.com/terntables/tern/internal/storerpc"
 )
 
-const (
-	// callTimeout lets a node list its files, or delete deleteBatch of them.
-	callTimeout = 10 * time.Second
-	deleteBatch = 16
-)
+const deleteBatch = 16
 
-// listing is what one node holds, unless err is set.
-type listing struct {
-	entries map[stored.Name]storerpc.Entry
-	err     error
+// List returns, in order, the sorted files in a span of which a node within reach
+// has a copy.
+func (k *Keeper) List(ctx context.Context, span Span) ([]ids.File, error) {
+	s := k.takeStock(ctx)
+	volumes := span.of(s.view)
+	found := make([][]ids.File, len(volumes))
+	inParallel(volumes, func(i int, v files.Volume) {
+		found[i] = k.compile(ctx, s, v).sorted()
+		slices.SortFunc(found[i], func(a, b ids.File) int { return cmp.Or(cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.Seq, b.Seq)) })
+	})
+	return slices.Concat(found...), ctx.Err()
 }
 
-func (k *Keeper) listAll(ctx context.Context, nodes []*files.Node) map[*files.Node]listing {
-	listings := make([]listing, len(nodes))
-	inParallel(nodes, func(i int, n *files.Node) { listings[i].entries, listings[i].err = k.listOne(ctx, n) })
-	byNode := map[*files.Node]listing{}
-	for i, n := range nodes {
-		byNode[n] = listings[i]
-	}
-	return byNode
-}
-
-func (k *Keeper) listOne(ctx context.Context, n *files.Node) (map[stored.Name]storerpc.Entry, error) {
-	if !n.Running() {
-		return nil, errs.New(errs.Unreachable, "it is not running")
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	reply, err := storerpc.List.Call(ctx, k.pool, n.Addr, &n.To)
-	if err != nil {
-		return nil, err
-	}
-	entries := make(map[stored.Name]storerpc.Entry, len(reply.Entries))
-	for _, e := range reply.Entries {
-		entries[e.Name] = e
-	}
-	return entries, nil
-}
-
-// List returns, in order, the sorted files of which a node within reach has a copy.
-func (k *Keeper) List(ctx context.Context) ([]ids.File, error) {
-	found := map[ids.File]bool{}
-	for _, l := range k.listAll(ctx, k.files.View().Nodes) {
-		for name, e := range l.entries {
-			if !name.Segment && !e.Writing {
-				found[name.File] = true
-			}
-		}
-	}
-	return slices.SortedFunc(maps.Keys(found), func(a, b ids.File) int {
-		return cmp.Or(cmp.Compare(a.Volume, b.Volume), cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.Seq, b.Seq))
-	}), ctx.Err()
-}
-
-// Delete removes sorted files from the nodes that are running. A copy that it misses
-// turns up in a later List.
+// Delete removes sorted files from the nodes that answer. A copy that it misses turns
+// up in a later List.
 func (k *Keeper) Delete(ctx context.Context, doomed []ids.File) error {
-	k.noteDeleted(doomed)
-	view, names := k.files.View(), map[*files.Node][]stored.Name{}
+	s, view := k.latest.Load(), k.files.View()
+	set, names := map[ids.File]bool{}, map[*files.Node][]stored.Name{}
 	for _, f := range doomed {
+		set[f] = true
 		if volume, ok := view.Volume(f.Volume); ok {
-			for _, n := range volume.Nodes {
+			for _, n := range s.nodesOf(volume) {
 				names[n] = append(names[n], stored.Sorted(f))
 			}
 		}
 	}
+	k.doomed.Store(&set)
 	return k.deleteFrom(ctx, names)
 }
 
 func (k *Keeper) deleteFrom(ctx context.Context, names map[*files.Node][]stored.Name) error {
-	failures := make([]error, len(names))
+	s, failures := k.latest.Load(), make([]error, len(names))
 	inParallel(slices.Collect(maps.Keys(names)), func(i int, n *files.Node) {
 		for batch := range slices.Chunk(names[n], deleteBatch) {
-			if n.Running() && failures[i] == nil {
-				ctx, cancel := context.WithTimeout(ctx, callTimeout)
-				_, failures[i] = storerpc.Delete.Call(ctx, k.pool, n.Addr, &storerpc.DeleteRequest{To: n.To, Names: batch})
+			if n.Running() && s.usage[n.Name] != nil && failures[i] == nil {
+				ctx, cancel := k.whileRunning(ctx, n, callTimeout)
+				_, failures[i] = storerpc.Delete.Call(ctx, k.files.Pool(), n.Addr, &storerpc.DeleteRequest{To: n.To, Names: batch})
 				cancel()
 			}
 		}
@@ -107,7 +68,13 @@ func (k *Keeper) deleteFrom(ctx context.Context, names map[*files.Node][]stored.
 func (k *Keeper) SweepSegments(ctx context.Context) error {
 	// The order matters. A writer joined before its files were listed, and it
 	// registered its last segment before it was seen to be dead.
-	listings := k.listAll(ctx, k.files.View().Nodes)
+	s := k.takeStock(ctx)
+	listings := make([]listing, len(s.view.Nodes))
+	inParallel(s.view.Nodes, func(i int, n *files.Node) {
+		if s.usage[n.Name] != nil {
+			listings[i] = k.list(ctx, n, 0)
+		}
+	})
 	incarnations, err := k.term.Incarnations(ctx)
 	if err != nil {
 		return err
@@ -125,8 +92,8 @@ func (k *Keeper) SweepSegments(ctx context.Context) error {
 		listed[name], latest[name.Log()] = true, max(latest[name.Log()], seg.File.Seq)
 	}
 	garbage := map[*files.Node][]stored.Name{}
-	for n, l := range listings {
-		for name := range l.entries {
+	for i, n := range s.view.Nodes {
+		for name := range listings[i].entries {
 			if name.Segment && !listed[name] && (!alive[name.File.Writer] || name.File.Seq < latest[name.Log()]) {
 				garbage[n] = append(garbage[n], name)
 			}

@@ -1,5 +1,10 @@
-// Package keeper is what the leading master does for the file service: it makes
-// volumes, checks that files have all their copies, has them repaired, and deletes.
+// Package keeper is what the leading master does for the file service: it makes and
+// moves volumes, gives up on storage nodes, has copies rebuilt, audits and deletes.
+//
+// It remembers nothing that matters. A volume's record says where its files should
+// be, the storage nodes say where they are and which are damaged, and each round acts
+// on the difference. So a new leader finishes a repair without knowing that one was
+// under way. All of it goes volume by volume, so that no list of all files is made.
 package keeper
 
 import (
@@ -7,56 +12,61 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/registry"
-	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/storerpc"
+	"github.com/terntables/tern/internal/wake"
 )
 
 const (
-	// maxCalls limits the nodes that one operation talks to at once.
-	maxCalls = 64
-	// usageTimeout is how long a frozen node may hold up a status report.
-	usageTimeout = time.Second
+	// DefaultLostAfter outlasts a reboot, which is not worth copying a disk for.
+	DefaultLostAfter = 5 * time.Minute
+
+	// maxCalls limits the nodes, or the volumes, that one operation works on at once.
+	maxCalls = 32
 	// mirrorPatience is how long to wait for new volumes to show before planning anew.
 	mirrorPatience = 500 * time.Millisecond
+	// forgetPatience outlasts the lease of a node that has only just been stopped.
+	forgetPatience = 8 * time.Second
 )
 
 // Keeper is safe for concurrent use.
 type Keeper struct {
-	term    *registry.Term
-	files   *files.Client
-	pool    *rpc.Pool
-	log     *slog.Logger
-	repairs chan repair
+	term      *registry.Term
+	files     *files.Client
+	lostAfter time.Duration
+	log       *slog.Logger
 
-	mu     sync.Mutex          // Guards the fields below.
-	queued map[copyID]bool     // In repairs, or being worked on.
-	audits map[*audit]struct{} // In progress.
+	roundDue wake.Signal
+	latest   atomic.Pointer[stock]
+	doomed   atomic.Pointer[map[ids.File]bool] // By the latest Delete, and so not worth repairing.
+
+	mu   sync.Mutex         // Guards the field below.
+	owed map[ids.Volume]int // Repairs still to do, for each volume that is being worked on.
 }
 
-// New returns the keeper for a master's term.
-func New(term *registry.Term, fc *files.Client, pool *rpc.Pool, log *slog.Logger) *Keeper {
-	return &Keeper{
-		term: term, files: fc, pool: pool, log: log,
-		repairs: make(chan repair, maxQueuedRepairs),
-		queued:  map[copyID]bool{},
-		audits:  map[*audit]struct{}{},
-	}
+// New returns the keeper for a master's term. A storage node that is down, or whose
+// disk is failing, is replaced after lostAfter.
+func New(term *registry.Term, fc *files.Client, lostAfter time.Duration, log *slog.Logger) *Keeper {
+	k := &Keeper{term: term, files: fc, lostAfter: lostAfter, log: log, roundDue: wake.NewSignal(), owed: map[ids.Volume]int{}}
+	k.latest.Store(new(stock))
+	k.doomed.Store(new(map[ids.File]bool))
+	return k
 }
 
-// Run makes volumes and works off repairs until ctx ends.
+// Run looks after volumes and copies until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	for range repairWorkers {
-		workers.Go(func() { k.keepRepairing(ctx) })
-	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { k.keepHealing(ctx) })
 	for ctx.Err() == nil {
 		view := k.files.View()
 		var again <-chan time.Time
@@ -76,16 +86,13 @@ func (k *Keeper) Run(ctx context.Context) {
 func (k *Keeper) addVolumes(ctx context.Context, view *files.View) bool {
 	var members []member
 	for _, n := range view.Nodes {
-		if n.Running() {
+		if n.Away() == 0 && !n.Condition().Full {
 			members = append(members, member{n.Name, n.Domain})
 		}
 	}
 	existing := make([]registry.Volume, len(view.Volumes))
 	for i, v := range view.Volumes {
-		existing[i].ID = v.ID
-		for j, n := range v.Nodes {
-			existing[i].Stores[j] = n.Name
-		}
+		existing[i] = v.Record()
 	}
 	planned := planVolumes(members, existing)
 	for batch := range slices.Chunk(planned, kv.MaxOps-1) {
@@ -98,35 +105,50 @@ func (k *Keeper) addVolumes(ctx context.Context, view *files.View) bool {
 	return len(planned) > 0
 }
 
-// StoreStatus describes a storage node. Its figures are zero unless it is up.
-type StoreStatus struct {
-	Name      string
-	Domain    string
-	Addr      string
-	Up        bool
-	UsedBytes int64
-	FreeBytes int64
-	Files     int
+// Forget declares a storage node lost without waiting for the usual delay.
+func (k *Keeper) Forget(ctx context.Context, name string) error {
+	defer k.roundDue.Raise()
+	began := time.Now()
+	for retry := new(backoff.Backoff); ; {
+		err := k.term.DeclareLost(ctx, name)
+		n := k.files.View().Node(name)
+		if !errs.Is(err, errs.Precondition) || n == nil {
+			return err
+		}
+		if _, silent := k.usage(ctx, n); silent == nil || time.Since(began) > forgetPatience {
+			return errs.New(errs.Precondition, "storage node %q is running: stop it first", name)
+		}
+		if err := retry.Wait(ctx); err != nil {
+			return err
+		}
+	}
 }
 
-// Stores asks every storage node how it is, which takes up to a second if one is
-// frozen. The result is in order of name.
-func (k *Keeper) Stores() []StoreStatus {
-	nodes := k.files.View().Nodes
-	statuses := make([]StoreStatus, len(nodes))
-	inParallel(nodes, func(i int, n *files.Node) {
-		s := &statuses[i]
-		*s = StoreStatus{Name: n.Name, Domain: n.Domain, Addr: n.Addr}
-		if !n.Running() {
+// rearrange declares nodes lost, and changes the members of volumes.
+func (k *Keeper) rearrange(ctx context.Context, s *stock) {
+	var places []place
+	for _, n := range s.view.Nodes {
+		p := place{member: member{n.Name, n.Domain}, gone: n.Lost() || n.Away() > k.lostAfter, running: n.Running()}
+		if p.gone && !n.Lost() && !n.Running() && k.term.DeclareLost(ctx, n.Name) == nil {
+			k.log.Warn("a storage node has stayed away, and is declared lost", "store", n.Name, "away", n.Away().Round(time.Second))
+		}
+		if u := s.usage[n.Name]; u != nil {
+			p.size, p.open = u.UsedBytes+u.FreeBytes, n.Away() == 0 && !n.Condition().Full
+		}
+		places = append(places, p)
+	}
+	volumes := make([]load, len(s.view.Volumes))
+	for i, v := range s.view.Volumes {
+		volumes[i] = load{v.Record(), s.volumes[v.ID].bytes}
+	}
+	for _, m := range planMoves(places, volumes) {
+		if err := k.term.ChangeVolume(ctx, m.from, m.to); err != nil {
+			k.log.Debug("could not move a volume; will plan again", "error", err)
 			return
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), usageTimeout)
-		defer cancel()
-		if usage, err := storerpc.Usage.Call(ctx, k.pool, n.Addr, &n.To); err == nil {
-			s.Up, s.UsedBytes, s.FreeBytes, s.Files = true, usage.UsedBytes, usage.FreeBytes, usage.Files
-		}
-	})
-	return statuses
+		k.log.Info("moving a volume", "volume", m.to.ID, "from", m.from.Stores, "to", m.to.Stores)
+		k.roundDue.Raise()
+	}
 }
 
 func inParallel[T any](items []T, f func(int, T)) {
@@ -139,4 +161,20 @@ func inParallel[T any](items []T, f func(int, T)) {
 		})
 	}
 	_ = calls.Wait() // None of them fails.
+}
+
+// whileRunning returns a context for a call to a node. It ends early if the node's
+// lease does, so that a frozen node holds up nothing for long.
+func (k *Keeper) whileRunning(ctx context.Context, n *files.Node, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	go func() {
+		defer cancel()
+		for view := k.files.View(); ctx.Err() == nil && n.Running(); view = k.files.View() {
+			select {
+			case <-view.Stale:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return ctx, cancel
 }

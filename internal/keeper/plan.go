@@ -16,8 +16,8 @@ const volumesPerStore = 8
 type member struct{ name, domain string }
 
 // planVolumes returns the volumes to add so that every member is in volumesPerStore
-// of them, or in all that it can be in. A volume's nodes are in different domains,
-// and no two volumes have the same nodes.
+// of them. A volume's nodes are in different domains. Two volumes have the same nodes
+// only if there are too few: that still leaves parts to move to nodes that join later.
 func planVolumes(members []member, existing []registry.Volume) (added []registry.Volume) {
 	domains := map[string]bool{}
 	for _, m := range members {
@@ -38,11 +38,10 @@ func planVolumes(members []member, existing []registry.Volume) (added []registry
 			if p.load[m.name] >= round {
 				continue
 			}
-			if stores, ok := p.partnersFor(m); ok {
-				p.note(stores)
-				lastID++
-				added = append(added, registry.Volume{ID: lastID, Stores: stores})
-			}
+			stores := p.partnersFor(m)
+			p.note(stores)
+			lastID++
+			added = append(added, registry.Volume{ID: lastID, Stores: stores})
 		}
 	}
 	return added
@@ -68,7 +67,7 @@ func (p *planner) note(stores [registry.Copies]string) {
 
 // partnersFor prefers the nodes that share the fewest volumes with m, and among
 // those the ones that are in the fewest.
-func (p *planner) partnersFor(m member) (stores [registry.Copies]string, ok bool) {
+func (p *planner) partnersFor(m member) (best [registry.Copies]string) {
 	others := slices.DeleteFunc(slices.Clone(p.members), func(o member) bool { return o.domain == m.domain })
 	slices.SortStableFunc(others, func(a, b member) int {
 		return cmp.Or(p.shared[[2]string{m.name, a.name}]-p.shared[[2]string{m.name, b.name}], p.load[a.name]-p.load[b.name])
@@ -78,11 +77,12 @@ func (p *planner) partnersFor(m member) (stores [registry.Copies]string, ok bool
 			if second.domain == third.domain {
 				continue
 			}
-			stores = [...]string{m.name, second.name, third.name}
+			stores := [...]string{m.name, second.name, third.name}
 			if slices.Sort(stores[:]); !p.taken[stores] {
-				return stores, true
+				return stores
 			}
+			best = cmp.Or(best, stores)
 		}
 	}
-	return stores, false
+	return best
 }

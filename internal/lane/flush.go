@@ -12,6 +12,8 @@ import (
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/storerpc"
+	"github.com/terntables/tern/internal/wal"
 )
 
 const (
@@ -88,7 +90,7 @@ func (l *Lane) inBatches(all []*held, f func([]*held) error) error {
 func (l *Lane) flush(batch []*held, edit func(*revision)) error {
 	l.flushes.Add(1)
 	defer l.flushes.Add(-1)
-	var out output
+	out := output{priority: storerpc.Urgent}
 	defer out.release()
 	var revisions []revision
 	var newest ids.Position
@@ -146,11 +148,17 @@ func (l *Lane) flushUntilDone(batch []*held, edit func(*revision)) error {
 }
 
 // output is a file that is made when it is first needed.
-type output struct{ file *files.Writer }
+type output struct {
+	file     *files.Writer
+	priority storerpc.Priority
+}
 
 func (o *output) create(l *Lane) (err error) {
+	if l.Vital {
+		o.priority = storerpc.Vital
+	}
 	if o.file == nil {
-		o.file, err = l.Creator.Create(l.ctx)
+		o.file, err = l.Creator.Create(l.ctx, o.priority)
 	}
 	return err
 }
@@ -233,9 +241,9 @@ func (l *Lane) lockDueForFlush(shortOfMemory bool) (batch []*held) {
 			}
 		}
 	}
-	if l.Log.BytesAfter(l.flushedThrough()) > l.LogBytes {
+	if limit := l.logLimit(); l.Log.BytesAfter(l.flushedThrough()) > limit {
 		slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.oldest, b.oldest) })
-		take(func(c candidate) bool { return !c.replaying && l.Log.BytesAfter(c.oldest-1) > l.LogBytes*3/4 })
+		take(func(c candidate) bool { return !c.replaying && l.Log.BytesAfter(c.oldest-1) > limit*3/4 })
 	}
 	if shortOfMemory {
 		slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.bytes, a.bytes) })
@@ -247,6 +255,14 @@ func (l *Lane) lockDueForFlush(shortOfMemory bool) (batch []*held) {
 	take(func(c candidate) bool { return !c.replaying && c.meter.unwrittenFor() >= idleFlush })
 	slices.SortFunc(batch, compareHeld)
 	return batch
+}
+
+// logLimit is short on full storage nodes: flushing the log frees room.
+func (l *Lane) logLimit() int64 {
+	if l.Log.OutOfRoom() {
+		return min(l.LogBytes, wal.ShortBytes)
+	}
+	return l.LogBytes
 }
 
 // flushedThrough returns the last position of the log that no tablet needs.

@@ -58,6 +58,7 @@ type Config struct {
 	BufferBytes int64 // Writes wait while the buffers hold more.
 	LogBytes    int64 // Tablets are flushed so that recovery need replay no more.
 	Workers     int   // How many flushes, and how many compactions, run at once.
+	Vital       bool  // It is the catalog's, and may use the last room on the storage nodes.
 }
 
 // Lane is safe for concurrent use.

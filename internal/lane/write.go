@@ -64,10 +64,15 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	return w.reply(), nil
 }
 
-// admit waits until there is memory for a write.
+// admit waits until there is memory for a write, and refuses it if there is no disk.
 func (l *Lane) admit(ctx context.Context, size int) (release func(), _ error) {
 	if err := l.available(); err != nil {
 		return nil, err
+	}
+	if !l.Vital && l.Log.OutOfRoom() {
+		full := errs.New(errs.Busy, "the cluster's storage nodes are full: drop tables or rows, or add storage nodes")
+		full.RetryAfter = time.Second
+		return nil, full
 	}
 	weight := min(int64(size), maxInFlightBytes)
 	release = func() { l.inFlight.Release(weight) }

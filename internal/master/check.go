@@ -8,11 +8,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keeper"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/stored"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -29,56 +33,169 @@ func (l *leader) check(ctx context.Context, _ *rpc.None) (*wire.CheckReply, erro
 	if err != nil {
 		return nil, err
 	}
-	reply := &wire.CheckReply{Tables: len(tables) - 1, Problems: []string{}}
-	patience := checkPatience * time.Duration(1+5*(l.served()/100_000))
-	needed := map[ids.File]bool{}
-	for _, table := range tables {
-		problems, found := l.checkTable(ctx, table, patience)
-		maps.Copy(needed, found.files)
-		reply.Problems = append(reply.Problems, problems...)
-		if table.ID != ids.Catalog {
-			reply.Tablets += found.tablets
-		} else if len(problems) > 0 {
-			break // Nothing can be known of the others.
+	c := &checker{leader: l, patience: checkPatience * time.Duration(1+5*(l.served()/100_000))}
+	c.Tables, c.Problems = len(tables)-1, []string{}
+	c.checkTablets(ctx, tables)
+	if len(c.Problems) > 0 {
+		l.reassign()
+		c.Problems = append(c.Problems, l.troubles()...)
+	}
+	for _, span := range l.keeper.Spans() {
+		if err := c.checkFiles(ctx, span); err != nil {
+			return nil, err
 		}
 	}
-	if len(reply.Problems) > 0 {
-		l.reassign()
-		reply.Problems = append(reply.Problems, l.troubles()...)
+	if n := len(c.Problems); n > maxProblems {
+		c.Problems = append(c.Problems[:maxProblems], fmt.Sprintf("and %d more", n-maxProblems))
 	}
-
-	reply.Files = len(needed)
-	faults, err := l.keeper.Audit(ctx, slices.Collect(maps.Keys(needed)), true)
-	if err != nil {
-		return nil, err
-	}
-	for _, fault := range faults {
-		reply.Problems = append(reply.Problems, fault.String())
-	}
-	if n := len(reply.Problems); n > maxProblems {
-		reply.Problems = append(reply.Problems[:maxProblems], fmt.Sprintf("and %d more", n-maxProblems))
-	}
-	return reply, nil
+	return &c.CheckReply, nil
 }
 
-// checkTable sees that the table's tablets cover it exactly, and are served.
-func (l *leader) checkTable(ctx context.Context, table schema.Table, patience time.Duration) (problems []string, _ survey) {
-	scanning, cancel := context.WithTimeout(ctx, patience)
+// checker is one check.
+type checker struct {
+	*leader
+	wire.CheckReply
+	patience time.Duration
+	readable []schema.Table // Those whose rows in the catalog could be read.
+}
+
+func (c *checker) problem(format string, args ...any) {
+	c.Problems = append(c.Problems, fmt.Sprintf(format, args...))
+}
+
+// eachRow visits a table's tablets, which must cover it exactly unless it was dropped.
+func (c *checker) eachRow(ctx context.Context, table schema.Table, visit func(*catalog.Row)) error {
+	scanning, cancel := context.WithTimeout(ctx, c.patience)
 	defer cancel()
-	found, err := l.survey(scanning, []schema.Table{table}, census{})
-	if err != nil {
-		return []string{fmt.Sprintf("table %s: %v", table.Name, err)}, found
+	for row, err := range c.catalog.Scan(scanning, table.ID, keys.Range{}, catalog.Skip{}) {
+		if c.dropped(ctx, table, err) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("table %s: %w", table.Name, err)
+		}
+		visit(&row)
 	}
-	probing, cancel := context.WithTimeout(ctx, patience)
+	return nil
+}
+
+// checkTablets sees that the tablets cover the tables, and are served.
+func (c *checker) checkTablets(ctx context.Context, tables []schema.Table) {
+	for _, table := range tables {
+		err := c.eachRow(ctx, table, func(*catalog.Row) {
+			if table.ID != ids.Catalog {
+				c.Tablets++
+			}
+		})
+		if err == nil {
+			c.readable = append(c.readable, table)
+			err = c.checkServed(ctx, table)
+		}
+		if err != nil {
+			c.problem("%v", err)
+		}
+		if table.ID == ids.Catalog && len(c.Problems) > 0 {
+			c.problem("so nothing can be known of the other tables")
+			return
+		}
+	}
+}
+
+func (c *checker) checkServed(ctx context.Context, table schema.Table) error {
+	probing, cancel := context.WithTimeout(ctx, c.patience)
 	defer cancel()
-	unserved, err := l.orderAll(probing, table.ID, keys.Range{}, control.Order{Verb: control.Probe})
-	if l.dropped(ctx, table, err) {
-		return nil, found
+	unserved, err := c.orderAll(probing, table.ID, keys.Range{}, control.Order{Verb: control.Probe})
+	if len(unserved) == 0 || c.dropped(ctx, table, err) {
+		return nil
 	}
-	for _, r := range unserved {
-		problems = append(problems, fmt.Sprintf("table %s: the keys %v are not being served", table.Name, r))
+	return c.eachRow(ctx, table, func(row *catalog.Row) {
+		if slices.ContainsFunc(unserved, row.Range.Overlaps) {
+			c.problem("table %s: the keys %v are not being served: %s", table.Name, row.Range, c.whyUnserved(row))
+		}
+	})
+}
+
+func (l *leader) whyUnserved(row *catalog.Row) string {
+	owner := row.Owner
+	if err, _ := l.unsealed.Load(owner.Incarnation); err != nil {
+		return fmt.Sprintf("%s died, and where its log ends is in doubt: %v", owner.Name, err)
 	}
-	return problems, found
+	switch m := l.roster.find(owner.Incarnation); {
+	case m == nil:
+		return "they are waiting for a server"
+	case !m.answering.Load():
+		return owner.Name + " does not answer"
+	case row.Replay.Writer != owner.Incarnation:
+		return fmt.Sprintf("%s has yet to replay the log of incarnation %d", owner.Name, row.Replay.Writer)
+	}
+	return owner.Name + " has them, but is not ready"
+}
+
+// checkFiles has the files in a span of volumes read through.
+func (c *checker) checkFiles(ctx context.Context, span keeper.Span) error {
+	needed := map[ids.File]bool{}
+	c.eachFile(ctx, func(_ schema.Table, _ *catalog.Row, f ids.File) {
+		if span.Contains(f) {
+			needed[f] = true
+		}
+	})
+	c.Files += len(needed)
+	faults, err := c.keeper.Audit(ctx, span, slices.Collect(maps.Keys(needed)))
+	if err != nil || len(faults) == 0 {
+		return err
+	}
+
+	// A file that is still needed now cannot have been collected during the audit.
+	clear(needed)
+	sound := map[ids.File]int{}
+	for _, fault := range faults {
+		sound[fault.File.File] = fault.Sound
+	}
+	c.eachFile(ctx, func(table schema.Table, row *catalog.Row, f ids.File) {
+		copies, faulty := sound[f]
+		if faulty {
+			needed[f] = true
+		}
+		if faulty && copies == 0 {
+			c.problem("table %s: reads of the keys %v may fail: no sound copy of file %v is within reach", table.Name, row.Range, stored.Sorted(f))
+		}
+	})
+	if len(faults) == keeper.MaxProblems {
+		c.problem("at least %d copies are not as they should be", len(faults))
+	}
+	c.report(slices.DeleteFunc(faults, func(p keeper.Problem) bool { return !p.File.Segment && !needed[p.File.File] }))
+	return nil
+}
+
+func (c *checker) eachFile(ctx context.Context, visit func(schema.Table, *catalog.Row, ids.File)) {
+	for _, table := range c.readable {
+		err := c.eachRow(ctx, table, func(row *catalog.Row) {
+			for f := range row.Contents.Files() {
+				visit(table, row, f)
+			}
+		})
+		if err != nil {
+			c.problem("%v", err)
+		}
+	}
+}
+
+// report has one line for all the files that lack only a node that is out of reach.
+func (c *checker) report(faults []keeper.Problem) {
+	away := map[string]int{}
+	for _, p := range faults {
+		if p.Fault == keeper.OutOfReach && p.Sound >= registry.Quorum {
+			away[p.Store]++
+		} else {
+			c.problem("%v", p)
+		}
+	}
+	for _, store := range slices.Sorted(maps.Keys(away)) {
+		c.problem("storage node %q is out of reach, so %d files have only two copies: start it again, or have another take its place", store, away[store])
+	}
+}
+
+func (l *leader) forgetStore(ctx context.Context, request *wire.StoreName) (*rpc.None, error) {
+	return nil, l.keeper.Forget(ctx, request.Name)
 }
 
 // served counts the tablets that servers have, the catalog's included.
@@ -137,14 +254,14 @@ func (l *leader) status(ctx context.Context, _ *rpc.None) (*wire.Status, error) 
 	slices.SortFunc(s.Servers, func(a, b wire.ServerStatus) int { return strings.Compare(a.Name, b.Name) })
 
 	domains := map[string]bool{}
-	for _, store := range l.keeper.Stores() {
+	stores, notes := l.keeper.Status(ctx)
+	s.Notes = append(s.Notes, notes...)
+	for _, store := range stores {
+		domains[store.Domain] = true
 		s.Stores = append(s.Stores, wire.StoreStatus{
-			Name: store.Name, Domain: store.Domain, Addr: store.Addr,
-			Up: store.Up, UsedBytes: store.UsedBytes, FreeBytes: store.FreeBytes,
+			Name: store.Name, Domain: store.Domain, Addr: store.Addr, State: string(store.State),
+			Up: store.State != keeper.Down && store.State != keeper.Lost, UsedBytes: store.UsedBytes, FreeBytes: store.FreeBytes,
 		})
-		if domains[store.Domain] = true; !store.Up {
-			s.Notes = append(s.Notes, fmt.Sprintf("%s is down: start it again", store.Name))
-		}
 	}
 	if len(domains) < 3 {
 		s.Notes = append(s.Notes, fmt.Sprintf(

@@ -2,7 +2,6 @@ package master
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keeper"
 	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
@@ -41,7 +41,7 @@ func forEach[T any](ctx context.Context, items []T, f func(context.Context, T) e
 
 // survey is what a scan of the whole catalog found to be needed.
 type survey struct {
-	files   map[ids.File]bool
+	files   map[ids.File]bool        // Of one span of volumes.
 	named   map[ids.Incarnation]bool // As an owner, or as the writer of a log to replay.
 	orphans bool
 	tablets int
@@ -54,7 +54,7 @@ func (l *leader) allTables(ctx context.Context) ([]schema.Table, error) {
 }
 
 // survey covers every key of the tables, or fails.
-func (l *leader) survey(ctx context.Context, tables []schema.Table, c census) (survey, error) {
+func (l *leader) survey(ctx context.Context, tables []schema.Table, c census, span keeper.Span) (survey, error) {
 	s := survey{files: map[ids.File]bool{}, named: map[ids.Incarnation]bool{}}
 	for _, table := range tables {
 		for row, err := range l.catalog.Scan(ctx, table.ID, keys.Range{}, catalog.Skip{}) {
@@ -65,7 +65,9 @@ func (l *leader) survey(ctx context.Context, tables []schema.Table, c census) (s
 				return s, err
 			}
 			for file := range row.Contents.Files() {
-				s.files[file] = true
+				if span.Contains(file) {
+					s.files[file] = true
+				}
 			}
 			s.named[row.Owner.Incarnation], s.named[row.Replay.Writer] = true, true
 			if _, owned := slices.BinarySearch(c.unsealed, row.Owner.Incarnation); !owned {
@@ -100,7 +102,16 @@ func (l *leader) dropped(ctx context.Context, table schema.Table, missing error)
 //
 // Any failure ends the round: doubt is never absence.
 func (l *leader) collect(ctx context.Context) error {
-	listed, err := l.keeper.List(ctx)
+	for _, span := range l.keeper.Spans() {
+		if err := l.collectSpan(ctx, span); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *leader) collectSpan(ctx context.Context, span keeper.Span) error {
+	listed, err := l.keeper.List(ctx, span)
 	if err != nil {
 		return err
 	}
@@ -116,7 +127,7 @@ func (l *leader) collect(ctx context.Context) error {
 		return err
 	}
 	began := time.Now()
-	needed, err := l.survey(ctx, tables, census)
+	needed, err := l.survey(ctx, tables, census, span)
 	if err != nil {
 		return err
 	}
@@ -129,9 +140,6 @@ func (l *leader) collect(ctx context.Context) error {
 		return err
 	}
 	if err := l.forgetLogs(ctx, census, needed); err != nil {
-		return err
-	}
-	if _, err := l.keeper.Audit(ctx, slices.Collect(maps.Keys(needed.files)), false); err != nil {
 		return err
 	}
 	if needed.orphans { // The time went on waiting for a recovery.

@@ -34,6 +34,7 @@ import (
 const (
 	DefaultLeaseTTL     = 5 * time.Second
 	DefaultCollectEvery = 10 * time.Second
+	DefaultLostAfter    = keeper.DefaultLostAfter
 )
 
 // Config describes a master.
@@ -46,6 +47,7 @@ type Config struct {
 
 	LeaseTTL     time.Duration
 	CollectEvery time.Duration // The least time between two rounds of collection.
+	LostAfter    time.Duration // How long a storage node may be away before others take its place.
 
 	Log   *slog.Logger
 	Ready func() // If not nil, called once the master answers calls, leading or not.
@@ -74,6 +76,7 @@ type leader struct {
 	changing  claims       // Tables, by name, that are being created, altered or dropped.
 	settings  atomic.Pointer[wire.Settings]
 	resting   restList
+	unsealed  sync.Map // By incarnation, the error that keeps a dead one from being sealed.
 	trouble   trouble.Board
 }
 
@@ -81,6 +84,7 @@ type leader struct {
 func Run(ctx context.Context, c Config) error {
 	c.LeaseTTL = cmp.Or(c.LeaseTTL, DefaultLeaseTTL)
 	c.CollectEvery = cmp.Or(c.CollectEvery, DefaultCollectEvery)
+	c.LostAfter = cmp.Or(c.LostAfter, DefaultLostAfter)
 	m := &master{Config: c}
 	var calls rpc.Server
 	if err := m.connect(ctx, &calls); err != nil {
@@ -139,7 +143,7 @@ func (m *master) stand(ctx context.Context) error {
 	}
 	m.Log.Info("leading")
 
-	l := &leader{master: m, ctx: ctx, term: term, keeper: keeper.New(term, m.files, m.Pool, m.Log)}
+	l := &leader{master: m, ctx: ctx, term: term, keeper: keeper.New(term, m.files, m.LostAfter, m.Log)}
 	for lane := range l.assignDue {
 		l.assignDue[lane] = wake.NewSignal()
 	}
@@ -193,6 +197,7 @@ func (m *master) handleAdmin(calls *rpc.Server) {
 	handle(m, calls, wire.Check, (*leader).check)
 	handle(m, calls, wire.GetSettings, (*leader).getSettings)
 	handle(m, calls, wire.SetSettings, (*leader).setSettings)
+	handle(m, calls, wire.ForgetStore, (*leader).forgetStore)
 	handle(m, calls, wire.GetStatus, (*leader).status)
 }
 

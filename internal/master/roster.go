@@ -196,11 +196,13 @@ func (l *leader) unburied() ([]registry.Incarnation, error) {
 // bury marks an incarnation dead, so that it can start no new segment; fences
 // its open ones and records where they end; and only then frees its tablets.
 func (l *leader) bury(in registry.Incarnation) {
+	defer l.unsealed.Delete(in.ID)
 	began := time.Now()
 	noted := func(step func() error) func() error {
 		return func() error {
 			err := step()
 			l.note("fencing a server that has lost its lease", err)
+			l.unsealed.Store(in.ID, err)
 			return err
 		}
 	}

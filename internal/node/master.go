@@ -19,7 +19,7 @@ import (
 // MasterConfig describes a master.
 type MasterConfig struct {
 	Config
-	LeaseTTL, CollectEvery time.Duration
+	LeaseTTL, CollectEvery, LostAfter time.Duration
 
 	// The rest is for the etcd member that a master embeds if Etcd is empty.
 
@@ -71,7 +71,7 @@ func (n *node) runMaster(ctx context.Context, c MasterConfig, join func(cluster 
 	}
 	return master.Run(ctx, master.Config{
 		Name: n.Name, Addr: n.addr, Listener: n.listener, Registry: reg, Pool: n.pool,
-		LeaseTTL: c.LeaseTTL, CollectEvery: c.CollectEvery, Log: n.Log, Ready: n.ready,
+		LeaseTTL: c.LeaseTTL, CollectEvery: c.CollectEvery, LostAfter: c.LostAfter, Log: n.Log, Ready: n.ready,
 	})
 }
 

@@ -15,6 +15,8 @@ type StoreConfig struct {
 	Config
 	Dir    string
 	Domain string // By default, the advertised host.
+
+	Capacity, RepairRate int64 // As in store.Config.
 }
 
 // RunStore runs a storage node until ctx ends.
@@ -44,6 +46,7 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 		return store.Run(ctx, store.Config{
 			Name: n.Name, Domain: cmp.Or(c.Domain, hostOf(n.addr)), Addr: n.addr,
 			Listener: n.listener, FS: fs, Registry: reg, Pool: n.pool, Log: n.Log, Ready: n.ready,
+			Capacity: c.Capacity, RepairRate: c.RepairRate,
 		})
 	})
 }

@@ -68,10 +68,13 @@ func (w *witness) join(ctx context.Context, reg *registry.Registry, cluster stri
 			"bring back the newest ones, or delete %s to accept the loss", seen, revision, w.folder.LabelPath())
 	}
 	w.latest.Store(&testimony{cluster, revision})
-	return w.record()
+	w.record()
+	return nil
 }
 
-func (w *witness) record() error { return w.folder.Saw(int64(w.latest.Load().Revision)) }
+// record may fail, on a disk that is full or failing. An older revision is still
+// true, and the node must run all the same, to serve its files and to say what is wrong.
+func (w *witness) record() { _ = w.folder.Saw(int64(w.latest.Load().Revision)) }
 
 // follow keeps the testimony up to date until ctx ends.
 func (w *witness) follow(ctx context.Context, reg *registry.Registry) {
@@ -86,7 +89,7 @@ func (w *witness) follow(ctx context.Context, reg *registry.Registry) {
 	})
 	for ended := false; !ended; {
 		ended = backoff.Sleep(ctx, recordEvery) != nil
-		_ = w.record() // An older revision is still true, and the store reports a failing disk.
+		w.record()
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	// A key here, held by a storage node's lease, says that it is running.
 	runningPrefix = root + "running/"
 	volumesPrefix = root + "volumes/"
+	// A key here holds a number that a storage node's disk has reached.
+	countsPrefix = root + "counts/"
 )
 
 // Copies is how many storage nodes hold each file, and Quorum how many of them
@@ -33,12 +35,28 @@ type Store struct {
 	Addr   string
 	Disk   string // The identity of its folder, which a wipe changes.
 	Run    Run
+	// IntactSince is the latest run that found the disk empty or an old copy. There
+	// is no sign that it has lost anything written in that run or a later one.
+	IntactSince Run `json:",omitzero"`
+	// Lost says that others are to take the node's place. If it returns, that is undone.
+	Lost      bool      `json:",omitzero"`
+	Condition Condition `json:",omitzero"`
+}
+
+// Condition is what a storage node says of its disk. It only steers new files.
+type Condition struct {
+	Fill    int    // In percent.
+	Full    bool   // What room is left is for getting out of being full.
+	Failure string // Unless empty, why a write or a sync has lately failed.
 }
 
 // Volume is the record of a volume.
 type Volume struct {
 	ID     ids.Volume
 	Stores [Copies]string // Names, of nodes in different domains.
+	// Former is a node that one of those has replaced. It is named until the others
+	// have all its files, so that readers can turn to it.
+	Former string `json:",omitzero"`
 }
 
 // NewRun returns a Run above all earlier ones.
@@ -72,6 +90,33 @@ func (r *Registry) PutStore(ctx context.Context, lease *Lease, s Store) error {
 	return err
 }
 
+// DeclareLost marks a storage node as lost. It fails with errs.Precondition if the
+// node's lease holds, and with errs.NotFound if there never was such a node.
+func (t *Term) DeclareLost(ctx context.Context, name string) error {
+	key := storesPrefix + name
+	s, revision, err := get[Store](ctx, t.Registry, key)
+	if err != nil || s.Lost {
+		return err
+	}
+	if revision == 0 {
+		return errs.New(errs.NotFound, "there is no storage node %.128q: tern status lists them", name)
+	}
+	s.Lost = true
+	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: revision}, {Key: runningPrefix + name}}, put(key, s))
+}
+
+// Count returns what PutCount last recorded for a storage node, or zero.
+func (r *Registry) Count(ctx context.Context, name string) (uint64, error) {
+	count, _, err := get[uint64](ctx, r, countsPrefix+name)
+	return count, err
+}
+
+// PutCount records a number that is durable on a storage node's disk.
+func (r *Registry) PutCount(ctx context.Context, name string, count uint64) error {
+	_, err := r.kv.Txn(ctx, nil, put(countsPrefix+name, count))
+	return err
+}
+
 // MirrorStores follows the records of all storage nodes, in order of name.
 func (r *Registry) MirrorStores(ctx context.Context) (*Mirror[Store], error) {
 	return mirror[Store](ctx, r, storesPrefix)
@@ -101,4 +146,23 @@ func (t *Term) AddVolumes(ctx context.Context, volumes []Volume) error {
 		unused, ops = append(unused, kv.Unchanged{Key: key}), append(ops, put(key, v))
 	}
 	return t.commit(ctx, unused, ops...)
+}
+
+// Volume returns a volume as it is now, or a zero one if there is none.
+func (r *Registry) Volume(ctx context.Context, id ids.Volume) (Volume, error) {
+	v, _, err := get[Volume](ctx, r, numbered(volumesPrefix, id))
+	return v, err
+}
+
+// ChangeVolume fails with errs.Precondition unless the record is as expected.
+func (t *Term) ChangeVolume(ctx context.Context, expected, next Volume) error {
+	key := numbered(volumesPrefix, expected.ID)
+	found, revision, err := get[Volume](ctx, t.Registry, key)
+	if err != nil {
+		return err
+	}
+	if found != expected {
+		return errs.New(errs.Precondition, "volume %d has changed meanwhile", expected.ID)
+	}
+	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, put(key, next))
 }

@@ -112,6 +112,7 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 	}
 	if id == ids.CatalogLane {
 		c.BufferBytes, c.LogBytes, c.Workers = catalogBufferBytes, catalogLogBytes, 2
+		c.Vital = true
 	}
 	var err error
 	c.Log, err = wal.Open(ctx, wal.Config{

@@ -24,8 +24,6 @@ const (
 
 	partialSuffix = ".partial"
 	probeName     = "probe"
-	// With less room than this, a node does not ask for more writes.
-	minFreeBytes = 256 << 20
 )
 
 // claimFolder checks that the folder is this node's, or makes an empty one so. It
@@ -93,13 +91,6 @@ func touch(folder disk.FS, name string, contents []byte) error {
 	return errors.Join(err, f.Sync(), f.Close())
 }
 
-func (s *store) probe(context.Context, *storerpc.To) (*rpc.None, error) {
-	if free, err := s.FS.FreeBytes(); err == nil && free < minFreeBytes {
-		return nil, errs.New(errs.Busy, "storage node %q has only %d bytes free", s.Name, free)
-	}
-	return nil, touch(s.FS, probeName, []byte{0})
-}
-
 func (s *store) open(name stored.Name) (disk.File, error) {
 	f, err := s.FS.Open(name.String())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -130,40 +121,39 @@ func (s *store) read(_ context.Context, r *storerpc.ReadRequest, peer *rpc.Peer)
 	return nil
 }
 
-func (s *store) list(context.Context, *storerpc.To) (*storerpc.ListReply, error) {
+func (s *store) list(_ context.Context, r *storerpc.ListRequest) (*storerpc.ListReply, error) {
 	// What is being written is noted first, so that a file that is finished
 	// meanwhile shows up one way or the other.
-	writing, synced := s.inProgress()
-	entries, err := s.FS.List()
-	if err != nil {
-		return nil, err
-	}
+	writing, synced := s.inProgress(r)
 	reply := new(storerpc.ListReply)
 	for name := range writing {
 		reply.Entries = append(reply.Entries, storerpc.Entry{Name: name, Bytes: synced[name], Writing: true})
 	}
-	for _, e := range entries {
-		if name, ok := stored.ParseName(e.Name); ok && !writing[name] {
-			if bytes, known := synced[name]; known {
-				e.Bytes = min(e.Bytes, bytes)
-			}
-			reply.Entries = append(reply.Entries, storerpc.Entry{Name: name, Bytes: e.Bytes})
+	for _, e := range s.inventory.list(r) {
+		if bytes, known := synced[e.Name]; known {
+			e.Bytes = min(e.Bytes, bytes)
+		}
+		if !writing[e.Name] {
+			reply.Entries = append(reply.Entries, e)
 		}
 	}
 	return reply, nil
 }
 
 // inProgress leaves out fenced writers, which may be frozen and never hang up.
-func (s *store) inProgress() (writing map[stored.Name]bool, synced map[stored.Name]int64) {
+func (s *store) inProgress(r *storerpc.ListRequest) (writing map[stored.Name]bool, synced map[stored.Name]int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	writing, synced = map[stored.Name]bool{}, map[stored.Name]int64{}
 	for name, from := range s.arriving {
-		if from == fromWriter && s.fences.check(name.File.Writer) == nil {
+		if r.Covers(name) && from == fromWriter && s.fences.check(name.File.Writer) == nil {
 			writing[name] = true
 		}
 	}
 	for name, seg := range s.segments {
+		if !r.Covers(name) {
+			continue
+		}
 		if synced[name] = seg.synced; seg.appending && s.fences.check(name.File.Writer) == nil {
 			writing[name] = true
 		}
@@ -172,26 +162,17 @@ func (s *store) inProgress() (writing map[stored.Name]bool, synced map[stored.Na
 }
 
 func (s *store) usage(context.Context, *storerpc.To) (*storerpc.UsageReply, error) {
-	entries, err := s.FS.List()
-	if err != nil {
-		return nil, err
-	}
-	reply := new(storerpc.UsageReply)
-	for _, e := range entries {
-		reply.UsedBytes += e.Bytes
-		if _, ok := stored.ParseName(e.Name); ok {
-			reply.Files++
-		}
-	}
-	reply.FreeBytes, err = s.FS.FreeBytes()
-	return reply, err
+	now := s.space()
+	return &storerpc.UsageReply{UsedBytes: now.used, FreeBytes: now.free(), Holdings: s.inventory.holdings()}, nil
 }
 
 // delete does not sync: a file that a crash brings back is deleted again.
 func (s *store) delete(_ context.Context, r *storerpc.DeleteRequest) (*rpc.None, error) {
+	defer s.changed.Raise()
 	for _, name := range r.Names {
+		s.inventory.remove(name) // First, or a check in progress would take this for damage.
 		if err := s.FS.Remove(name.String()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+			return nil, s.diskFailed(name, err)
 		}
 		s.mu.Lock()
 		delete(s.segments, name)

@@ -3,56 +3,115 @@ package store
 import (
 	"context"
 	"io"
+	"math/rand/v2"
+	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/stored"
 	"github.com/terntables/tern/internal/storerpc"
 )
 
+const (
+	// DefaultRepairRate, in bytes a second, leaves most of a disk and of a network
+	// link to the traffic. A lost node is rebuilt by many others, each at this rate.
+	DefaultRepairRate = 64 << 20
+	// maxScans limits the whole files being verified at once, and those being
+	// repaired. A recovery's mending is exempt.
+	maxScans = 4
+	// The scrub reads every sorted file once in scrubPeriod, or sooner at
+	// minScrubRate bytes a second, and rests between two passes.
+	scrubPeriod  = 7 * 24 * time.Hour
+	minScrubRate = 2 << 20
+	scrubRest    = 10 * time.Second
+	paceBytes    = 1 << 20
+)
+
 func (s *store) verify(ctx context.Context, r *storerpc.CopyRequest) (*rpc.None, error) {
-	if err := s.beginScan(ctx); err != nil {
+	if err := s.verifying.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.endScan()
-	return nil, s.verifyCopy(r)
+	defer s.verifying.Release(1)
+	return nil, s.verifyCopy(ctx, r, nil)
 }
 
-func (s *store) verifyCopy(r *storerpc.CopyRequest) error {
+// verifyCopy leaves its verdict in the inventory, where the keeper will find it.
+func (s *store) verifyCopy(ctx context.Context, r *storerpc.CopyRequest, pace *rate.Limiter) (err error) {
+	news := s.inventory.judge(r.Name, func() (damaged, sure bool) {
+		err = s.readThrough(ctx, r, pace)
+		return err != nil, err == nil || errs.Is(err, errs.Corrupt) || errs.Is(err, errs.NotFound)
+	})
+	if news {
+		s.Log.Warn("a copy is damaged, and will be replaced from another node", "file", r.Name, "error", err)
+	}
+	return err
+}
+
+func (s *store) readThrough(ctx context.Context, r *storerpc.CopyRequest, pace *rate.Limiter) error {
 	f, err := s.open(r.Name)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = f.Close() }()
 	if r.Name.Segment {
-		err = verifySegment(r, f)
+		err = verifySegment(r, paced(ctx, f, pace))
 	} else {
-		err = stored.CopySorted(io.Discard, f, r.Name.File)
+		err = stored.CopySorted(io.Discard, paced(ctx, f, pace), r.Name.File)
 	}
-	if err != nil { // A sector that cannot be read is damage too.
+	if err != nil && ctx.Err() == nil { // A sector that cannot be read is damage too.
 		return errs.New(errs.Corrupt, "%w", err)
 	}
-	return nil
+	return ctx.Err()
 }
 
 func (s *store) mend(ctx context.Context, r *storerpc.CopyRequest) (*stored.End, error) {
-	if r.Name.Segment {
-		return s.mendSegment(ctx, r)
+	if r.Name.Segment && r.Priority == storerpc.Vital {
+		return s.mendSegment(ctx, r, nil)
 	}
-	if err := s.beginScan(ctx); err != nil {
+	if err := s.repairing.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.endScan()
+	defer s.repairing.Release(1)
+	if r.Name.Segment {
+		return s.mendSegment(ctx, r, s.repairPace)
+	}
 	return nil, s.mendSorted(ctx, r)
 }
 
-func (s *store) beginScan(ctx context.Context) error {
-	select {
-	case s.scans <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+// scrub finds the rot in files that nobody reads. Log segments need none: they are
+// flushed and deleted within minutes. Each pass takes the volumes in a new order, so
+// that a node which keeps restarting still gets to them all.
+func (s *store) scrub(ctx context.Context) {
+	for ok := true; ok; ok = backoff.Sleep(ctx, scrubRest) == nil {
+		pace := newPace(max(s.space().used/int64(scrubPeriod/time.Second), minScrubRate))
+		holdings := s.inventory.holdings()
+		for _, i := range rand.Perm(len(holdings)) {
+			for _, e := range s.inventory.list(&storerpc.ListRequest{Volume: holdings[i].Volume}) {
+				if !e.Name.Segment && ctx.Err() == nil {
+					_ = s.verifyCopy(ctx, &storerpc.CopyRequest{Name: e.Name}, pace)
+				}
+			}
+		}
 	}
 }
 
-func (s *store) endScan() { <-s.scans }
+func newPace(bytesPerSecond int64) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), paceBytes)
+}
+
+// paced slows reading down to a pace, unless that is nil, and ends it with ctx.
+func paced(ctx context.Context, r io.ReaderAt, pace *rate.Limiter) io.ReaderAt {
+	return storerpc.ReaderFunc(func(p []byte, off int64) (int, error) {
+		n, err := r.ReadAt(p, off)
+		for owed := n; pace != nil && owed > 0; owed -= paceBytes {
+			_ = backoff.Sleep(ctx, pace.ReserveN(time.Now(), min(owed, paceBytes)).Delay())
+		}
+		if ctx.Err() != nil {
+			return 0, ctx.Err()
+		}
+		return n, err
+	})
+}

@@ -5,6 +5,8 @@ import (
 	"io"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/rpc"
@@ -47,6 +49,7 @@ func (s *store) append(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.
 		return s.diskFailed(r.Name, err)
 	}
 	defer func() { _ = f.Close() }()
+	s.inventory.extend(r.Name, 0)
 	if err := s.diskFailed(r.Name, s.FS.SyncNames()); err != nil {
 		return err
 	}
@@ -107,10 +110,13 @@ func (a *appender) writeAll() error {
 		if err := a.fences.check(a.name.File.Writer); err != nil {
 			return err
 		}
+		if err := a.claimRoom(storerpc.Vital, len(data)); err != nil {
+			return err
+		}
 		if _, err := a.file.WriteAt(data, a.written.Load()); err != nil {
 			return a.diskFailed(a.name, err)
 		}
-		a.written.Add(int64(len(data)))
+		a.inventory.extend(a.name, a.written.Add(int64(len(data))))
 		select {
 		case a.more <- struct{}{}:
 		default:
@@ -149,6 +155,7 @@ func (a *appender) acknowledge(bytes int64) error {
 	if err != nil {
 		return err
 	}
+	a.appended.Store(true)
 	return a.peer.Send(storerpc.Number(bytes))
 }
 
@@ -175,14 +182,14 @@ func (s *store) fence(_ context.Context, r *storerpc.FenceRequest) (*storerpc.Fe
 	s.fences.raise(r.Name.File.Writer)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	reply := &storerpc.FenceReply{Run: s.self.Run}
+	reply := &storerpc.FenceReply{Run: s.self.Run, IntactSince: s.self.IntactSince}
 	if seg := s.segments[r.Name]; seg != nil {
 		reply.Acknowledged = seg.acknowledged
 	}
 	return reply, nil
 }
 
-func verifySegment(r *storerpc.CopyRequest, f disk.File) error {
+func verifySegment(r *storerpc.CopyRequest, f io.ReaderAt) error {
 	end, err := stored.NewMerge(r.Name.Log(), r.First, r.Limit, f).Run(func(stored.Record, stored.End, int) error { return nil })
 	if err != nil || end.Bytes == r.Limit {
 		return err
@@ -192,7 +199,10 @@ func verifySegment(r *storerpc.CopyRequest, f disk.File) error {
 
 // mendSegment works in place. It only ever writes the bytes that belong at an
 // offset, so neither a crash nor another mend, nor a late append, can do harm.
-func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest) (*stored.End, error) {
+func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest, pace *rate.Limiter) (*stored.End, error) {
+	if err := s.claimRoom(r.Priority, 0); err != nil {
+		return nil, err
+	}
 	s.mu.Lock()
 	seg := s.segments[r.Name]
 	if seg == nil {
@@ -207,9 +217,11 @@ func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest) (*stor
 		return nil, s.diskFailed(r.Name, err)
 	}
 	defer func() { _ = f.Close() }()
+	whole := false
+	defer func() { s.restock(r.Name, f, whole) }()
 	copies := []io.ReaderAt{f}
 	for _, node := range r.Sources {
-		copies = append(copies, storerpc.Reader(ctx, s.Pool, node, r.Name))
+		copies = append(copies, paced(ctx, storerpc.Reader(ctx, s.Pool, node, r.Name), pace))
 	}
 	merge, out := stored.NewMerge(r.Name.Log(), r.First, r.Limit, copies...), patcher{file: f}
 	end, err := merge.Run(func(record stored.Record, end stored.End, from int) error {
@@ -231,8 +243,17 @@ func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest) (*stor
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	seg.synced = max(seg.synced, end.Bytes)
+	seg.synced, whole = max(seg.synced, end.Bytes), end.Bytes == r.Limit
 	return &end, nil
+}
+
+// restock brings the inventory up to date with a segment that a mend has worked on.
+func (s *store) restock(name stored.Name, f disk.File, whole bool) {
+	if size, err := f.Size(); err == nil && whole {
+		s.inventory.put(name, size)
+	} else if err == nil {
+		s.inventory.extend(name, size)
+	}
 }
 
 // patcher joins writes that follow one another.

@@ -31,7 +31,7 @@ func (s *store) put(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.Pee
 	if err := s.fences.admit(ctx, r.Name.File.Writer); err != nil {
 		return err
 	}
-	return s.install(r.Name, fromWriter, func(w io.Writer) error {
+	return s.install(r.Name, fromWriter, r.Priority, func(w io.Writer) error {
 		for {
 			data, err := peer.Recv()
 			if err != nil {
@@ -48,7 +48,10 @@ func (s *store) put(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.Pee
 }
 
 // install gives a sorted file its name only once it is whole and durable.
-func (s *store) install(name stored.Name, from origin, fill func(io.Writer) error) error {
+func (s *store) install(name stored.Name, from origin, priority storerpc.Priority, fill func(io.Writer) error) error {
+	if err := s.claimRoom(priority, 0); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	_, taken := s.arriving[name]
 	if !taken {
@@ -59,8 +62,10 @@ func (s *store) install(name stored.Name, from origin, fill func(io.Writer) erro
 		return errs.New(errs.Busy, "storage node %q is already receiving %v", s.Name, name)
 	}
 	partial := name.String() + partialSuffix
+	w := &pacedWriter{store: s, name: name, priority: priority}
 	defer func() {
 		_ = s.FS.Remove(partial) // It is gone if all went well, and otherwise at the next start.
+		s.inventory.borrow(-w.size)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.arriving, name)
@@ -71,25 +76,37 @@ func (s *store) install(name stored.Name, from origin, fill func(io.Writer) erro
 		return s.diskFailed(name, err)
 	}
 	defer func() { _ = f.Close() }()
-	if err := fill(&pacedWriter{store: s, name: name, file: f}); err != nil {
+	w.file = f
+	if err := fill(w); err != nil {
 		return err
 	}
 	if err := s.diskFailed(name, f.Sync()); err != nil {
 		return err
 	}
-	return s.diskFailed(name, s.FS.Rename(partial, name.String()), s.FS.SyncNames())
+	if err := s.diskFailed(name, s.FS.Rename(partial, name.String())); err != nil {
+		return err
+	}
+	s.inventory.put(name, w.size)
+	s.inventory.borrow(-w.size)
+	w.size = 0
+	return s.diskFailed(name, s.FS.SyncNames())
 }
 
 type pacedWriter struct {
-	store   *store
-	name    stored.Name
-	file    disk.File
-	size    int64
-	started int64 // The bytes before this are on their way to the device.
+	store    *store
+	name     stored.Name
+	priority storerpc.Priority
+	file     disk.File
+	size     int64
+	started  int64 // The bytes before this are on their way to the device.
 }
 
 func (w *pacedWriter) Write(p []byte) (int, error) {
+	if err := w.store.claimRoom(w.priority, len(p)); err != nil {
+		return 0, err
+	}
 	n, err := w.file.WriteAt(p, w.size)
+	w.store.inventory.borrow(int64(n))
 	w.size += int64(n)
 	// Whole pieces only, or the page at the cut would be written twice.
 	if whole := w.size - w.size%writeBackBytes; err == nil && whole > w.started {
@@ -100,13 +117,13 @@ func (w *pacedWriter) Write(p []byte) (int, error) {
 }
 
 func (s *store) mendSorted(ctx context.Context, r *storerpc.CopyRequest) error {
-	failures := s.verifyCopy(r)
+	failures := s.verifyCopy(ctx, r, nil)
 	if failures == nil {
 		return nil
 	}
 	for _, node := range r.Sources {
-		err := s.install(r.Name, fromPeer, func(w io.Writer) error {
-			return stored.CopySorted(w, storerpc.Reader(ctx, s.Pool, node, r.Name), r.Name.File)
+		err := s.install(r.Name, fromPeer, r.Priority, func(w io.Writer) error {
+			return stored.CopySorted(w, paced(ctx, storerpc.Reader(ctx, s.Pool, node, r.Name), s.repairPace), r.Name.File)
 		})
 		if err == nil || errs.Is(err, errs.Busy) {
 			return err

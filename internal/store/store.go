@@ -4,12 +4,16 @@
 package store
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/disk"
@@ -18,18 +22,14 @@ import (
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/stored"
 	"github.com/terntables/tern/internal/storerpc"
+	"github.com/terntables/tern/internal/wake"
 )
 
-const (
-	// leaseTTL is how long a silent node still counts as running. That only
-	// steers new files elsewhere.
-	leaseTTL = 5 * time.Second
-	// maxScans limits the whole files being verified or mended at once. Mending a
-	// segment is exempt, since a recovery may be waiting for it.
-	maxScans = 4
-)
+// leaseTTL is how long a silent node still counts as running. That only steers new
+// files elsewhere.
+const leaseTTL = 5 * time.Second
 
-// Config is what a storage node needs. Only Ready may be left out.
+// Config is what a storage node needs. The last three may be left out.
 type Config struct {
 	Name     string
 	Domain   string // Nodes that may fail together share one.
@@ -39,14 +39,29 @@ type Config struct {
 	Registry *registry.Registry
 	Pool     *rpc.Pool
 	Log      *slog.Logger
-	Ready    func() // Called once the node is serving and registered.
+
+	Ready      func() // Called once the node is serving and registered.
+	Capacity   int64  // The most bytes to hold. Zero is as many as the disk has room for.
+	RepairRate int64  // Bytes a second that repairs may copy to this node. Zero is the default.
 }
 
 type store struct {
 	Config
-	self   registry.Store
-	fences *fences
-	scans  chan struct{} // Holds a token for each scan in progress.
+	self      registry.Store
+	fences    *fences
+	inventory *inventory
+
+	verifying, repairing *semaphore.Weighted
+	repairPace           *rate.Limiter
+
+	size    atomic.Int64 // The bytes that the node holds, and has room for.
+	full    atomic.Bool  // As the others have been told.
+	hung    atomic.Bool
+	failure atomic.Pointer[failure]
+	changed wake.Signal // The node's condition may have.
+
+	count    count       // On the disk. Only watchDisk uses it, once the node has started.
+	appended atomic.Bool // Since the count last rose.
 
 	mu       sync.Mutex               // Guards the fields below, and the segments. Never held across I/O.
 	segments map[stored.Name]*segment // Those written in this run, until they are deleted.
@@ -63,15 +78,27 @@ func Run(ctx context.Context, c Config) error {
 	defer cancel()
 
 	s := &store{
-		Config:   c,
-		scans:    make(chan struct{}, maxScans),
-		segments: map[stored.Name]*segment{},
-		arriving: map[stored.Name]origin{},
+		Config:     c,
+		verifying:  semaphore.NewWeighted(maxScans),
+		repairing:  semaphore.NewWeighted(maxScans),
+		repairPace: newPace(cmp.Or(c.RepairRate, DefaultRepairRate)),
+		changed:    wake.NewSignal(),
+		segments:   map[stored.Name]*segment{},
+		arriving:   map[stored.Name]origin{},
 	}
-	err := s.start(ctx)
+	counted, err := s.start(ctx)
 	if err == nil {
 		serving.Go(func() { s.server().Serve(ctx, c.Listener) })
-		err = s.stayRegistered(ctx)
+		serving.Go(func() { s.scrub(ctx) })
+		err = s.stayRegistered(ctx, func() {
+			// Only now that the registry knows whether the disk has gone back may the
+			// evidence be overwritten.
+			_ = s.diskFailed("its count", s.count.set(s.FS, max(s.count, counted)+1))
+			serving.Go(func() { s.watchDisk(ctx) })
+			if c.Ready != nil {
+				c.Ready()
+			}
+		})
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -79,7 +106,9 @@ func Run(ctx context.Context, c Config) error {
 	return err
 }
 
-func (s *store) start(ctx context.Context) error {
+// start returns the count that the registry has for the disk.
+func (s *store) start(ctx context.Context) (count, error) {
+	var counted uint64
 	var cluster string
 	var before registry.Store
 	s.self = registry.Store{Name: s.Name, Domain: s.Domain, Addr: s.Addr}
@@ -90,6 +119,9 @@ func (s *store) start(ctx context.Context) error {
 		if before, err = s.Registry.Store(ctx, s.Name); err != nil {
 			return err
 		}
+		if counted, err = s.Registry.Count(ctx, s.Name); err != nil {
+			return err
+		}
 		if s.self.Run, err = s.Registry.NewRun(ctx); err != nil {
 			return err
 		}
@@ -97,20 +129,31 @@ func (s *store) start(ctx context.Context) error {
 		return err
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if before.Run != 0 && before.Domain != s.Domain {
-		return errs.New(errs.Precondition,
+		return 0, errs.New(errs.Precondition,
 			"storage node %q belongs to failure domain %q, not %q: start it in that domain, or under a new name with an empty folder",
 			s.Name, before.Domain, s.Domain)
 	}
 	if s.self.Disk, err = claimFolder(s.FS, cluster, s.Name); err != nil {
-		return err
+		return 0, err
 	}
-	if before.Run != 0 && before.Disk != s.self.Disk {
+	entries, err := s.FS.List()
+	if err != nil {
+		return 0, err
+	}
+	s.inventory, s.count, s.self.IntactSince = takeInventory(entries), readCount(entries), s.self.Run
+	switch {
+	case before.Run == 0:
+	case before.Disk != s.self.Disk:
 		s.Log.Warn("this storage node has lost its folder; its files will be copied back from the others")
+	case s.count < count(counted):
+		s.Log.Warn("this storage node's folder is an old copy; what it lacks will be copied from the others", "count", s.count, "expected", counted)
+	default:
+		s.self.IntactSince = before.IntactSince
 	}
-	return nil
+	return count(counted), s.measure()
 }
 
 // insist retries a call to the registry until it succeeds or is refused for good.
@@ -127,27 +170,37 @@ func (s *store) insist(ctx context.Context, try func() error) error {
 	}
 }
 
-// stayRegistered takes a new lease whenever the last one is lost.
-func (s *store) stayRegistered(ctx context.Context) error {
-	for ready := s.Ready; ctx.Err() == nil; ready = nil {
+// stayRegistered keeps the node's record up to date, and takes a new lease whenever
+// the last one is lost. It calls registered the first time.
+func (s *store) stayRegistered(ctx context.Context, registered func()) error {
+	record, once := s.self, sync.OnceFunc(registered)
+	for retry := new(backoff.Backoff); ; {
 		var lease *registry.Lease
-		err := s.insist(ctx, func() (err error) {
-			if lease, err = s.Registry.NewLease(ctx, leaseTTL); err != nil {
-				return err
-			}
-			if err = s.Registry.PutStore(ctx, lease, s.self); err != nil {
-				lease.Release()
-			}
-			return err
-		})
+		err := s.insist(ctx, func() (err error) { lease, err = s.Registry.NewLease(ctx, leaseTTL); return err })
 		if err != nil {
 			return err
 		}
-		if ready != nil {
-			ready()
+		err = s.keepRecord(lease, &record, once)
+		if lease.Release(); errs.KindOf(err).Final() || retry.Wait(ctx) != nil {
+			return err
 		}
-		<-lease.Context().Done()
-		lease.Release()
+	}
+}
+
+// keepRecord returns when the lease ends, or the record is refused for good.
+func (s *store) keepRecord(lease *registry.Lease, record *registry.Store, recorded func()) error {
+	ctx := lease.Context()
+	for first := true; ctx.Err() == nil; first = false {
+		if s.reassess(record) || first {
+			if err := s.insist(ctx, func() error { return s.Registry.PutStore(ctx, lease, *record) }); err != nil {
+				return err
+			}
+			recorded()
+		}
+		select {
+		case <-s.changed:
+		case <-ctx.Done():
+		}
 	}
 	return nil
 }
@@ -197,14 +250,4 @@ func (s *store) checkAddressee(request addressed) error {
 		return errs.New(errs.NotServing, "%s is storage node %q, with another disk than the one asked for", s.Addr, s.Name)
 	}
 	return nil
-}
-
-// diskFailed reports an error from writing to the disk, if there is one.
-func (s *store) diskFailed(name stored.Name, failures ...error) error {
-	err := errors.Join(failures...)
-	if err == nil {
-		return nil
-	}
-	s.Log.Error("cannot write to the disk: check its health and its free space", "file", name, "error", err)
-	return errs.New(errs.Unknown, "storage node %q cannot write %v: %w", s.Name, name, err)
 }

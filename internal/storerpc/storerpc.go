@@ -33,12 +33,13 @@ const (
 	// it names. That writer must have been declared dead in the registry.
 	Fence = rpc.Method[FenceRequest, FenceReply]("store.fence")
 	// Verify fails with errs.Corrupt or errs.NotFound unless the copy is sound.
+	// List shows the verdict from then on.
 	Verify = rpc.Method[CopyRequest, rpc.None]("store.verify")
 	// Mend makes the node's copy as complete as the sources allow, and durable.
 	// For a segment, it tells how far that is.
 	Mend = rpc.Method[CopyRequest, stored.End]("store.mend")
-	// List tells what files the node has.
-	List = rpc.Method[To, ListReply]("store.list")
+	// List tells which of a volume's files the node has.
+	List = rpc.Method[ListRequest, ListReply]("store.list")
 	// Usage tells how full the node is.
 	Usage = rpc.Method[To, UsageReply]("store.usage")
 	// Delete removes files, which need not exist.
@@ -64,11 +65,23 @@ type Node struct {
 // NodeOf returns where to find s.
 func NodeOf(s registry.Store) Node { return Node{To{s.Disk}, s.Name, s.Addr} }
 
+// Priority says how far into a full node's reserve a write may reach. One that
+// may not is refused with errs.Busy.
+type Priority uint8
+
+// The priorities, lowest first.
+const (
+	Routine Priority = iota // Compactions and repairs.
+	Urgent                  // Flushes, without which no log is freed and no tablet recovered.
+	Vital                   // Logs, and the catalog's files.
+)
+
 // WriteRequest opens a stream from the writer of a file.
 type WriteRequest struct {
 	To
-	Name stored.Name
-	Run  registry.Run // For a segment: any other run of the node refuses.
+	Name     stored.Name
+	Run      registry.Run // For a segment: any other run of the node refuses.
+	Priority Priority     // For a sorted file.
 }
 
 // ReadRequest asks for a range of a file.
@@ -91,15 +104,28 @@ type FenceRequest struct {
 type FenceReply struct {
 	Run          registry.Run
 	Acknowledged int64
+	IntactSince  registry.Run // As in registry.Store.
 }
 
 // CopyRequest names the node's copy of a file.
 type CopyRequest struct {
 	To
-	Name    stored.Name
-	First   ids.Position // Of a segment.
-	Limit   int64        // A segment's length, or a bound on it, or stored.NoLimit.
-	Sources []Node       // For Mend: the other copies.
+	Name     stored.Name
+	First    ids.Position // Of a segment.
+	Limit    int64        // A segment's length, or a bound on it, or stored.NoLimit.
+	Sources  []Node       // For Mend: the other copies.
+	Priority Priority     // For Mend. Unless it is Vital, the node paces the work.
+}
+
+// ListRequest names a volume. Volume zero stands for the segments of them all.
+type ListRequest struct {
+	To
+	Volume ids.Volume
+}
+
+// Covers reports whether the request asks about a file.
+func (r *ListRequest) Covers(name stored.Name) bool {
+	return name.File.Volume == r.Volume || r.Volume == 0 && name.Segment
 }
 
 // Entry describes a node's copy of a file.
@@ -108,6 +134,7 @@ type Entry struct {
 	Name    stored.Name
 	Bytes   int64
 	Writing bool // It is still arriving from its writer.
+	Damaged bool // It failed its latest check.
 }
 
 // ListReply is in no order.
@@ -117,7 +144,15 @@ type ListReply struct{ Entries []Entry }
 type UsageReply struct {
 	UsedBytes int64
 	FreeBytes int64
-	Files     int
+	Holdings  []Holding
+}
+
+// Holding says that a node has files of a volume, and sums up the sorted ones.
+type Holding struct {
+	_      struct{} `cbor:",toarray"`
+	Volume ids.Volume
+	Files  int
+	Bytes  int64
 }
 
 // DeleteRequest names the files to remove.

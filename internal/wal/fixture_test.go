@@ -167,7 +167,7 @@ func (f *fixture) checkLog() {
 func (f *fixture) awaitHealed() {
 	f.Helper()
 	f.eventually(func() error {
-		problems, err := f.keeper.Audit(f.ctx, nil, true)
+		problems, err := f.keeper.Audit(f.ctx, keeper.Everything(), nil)
 		if len(problems) > 0 {
 			return errors.New(problems[0].String())
 		}

@@ -50,15 +50,21 @@ func (w *Writer) keepRolling(open *link) {
 	}
 }
 
-// due reports whether the segment is full, has no quorum, or has fewer good copies
-// than another could.
+// due reports whether the segment is full, has no quorum, has fewer good copies than
+// another could, or counts on a node that is out of new writes.
 func (w *Writer) due(open *link) bool {
+	view, limit := w.config.Files.View(), w.config.SegmentBytes
+	if view.Full {
+		limit = min(limit, ShortBytes/2)
+	}
 	w.mu.Lock()
-	full := open.durableBytes >= w.config.SegmentBytes
+	full := open.durableBytes >= limit
 	good := open.count(func(r *replica) bool { return r.live() && !r.suspectIfStalled() })
 	w.mu.Unlock()
+	excused := open.count(func(r *replica) bool { return r.node.Excused() })
 	return full || open.count((*replica).live) < registry.Quorum ||
-		good < registry.Copies && w.config.Files.View().MostHealthy() > max(good, registry.Quorum-1)
+		good < registry.Copies && view.MostHealthy() > max(good, registry.Quorum-1) ||
+		excused > 0 && view.MostHealthy() >= registry.Quorum
 }
 
 func (r *replica) suspectIfStalled() bool {

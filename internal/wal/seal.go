@@ -28,6 +28,9 @@ const (
 	hastyTimeout = time.Second
 	// A second node is asked to find the end if the first takes this long.
 	mendHedge = 500 * time.Millisecond
+	// absentAfter is how long a node must have been down for a seal to go on without
+	// its disk. With a lease before it and a replay after, that is within a minute.
+	absentAfter = 20 * time.Second
 )
 
 // Seal fences a dead incarnation and records where each of its logs ends. Every
@@ -44,6 +47,10 @@ const (
 // Otherwise all three nodes are fenced, and the end is where none of their disks
 // has the next record. That is right as long as at most one of them has lost data.
 // Where there are signs that two have, Seal refuses to guess.
+//
+// A node that stays away counts as the one that has lost its data. The other two are
+// then believed only if neither disk shows any sign of having gone back. Should the
+// third return, it can add nothing that was acknowledged: that is on a second disk.
 func Seal(ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation) error {
 	// From here on no roll can land, and no node that starts will admit the writer.
 	if err := requireDead(ctx, reg, incarnation); err != nil {
@@ -93,27 +100,37 @@ type testimony struct {
 	unused       bool  // The writer went on without it, which the registry bears witness to.
 	witness      bool
 	acknowledged int64 // Zero unless it is a witness.
-	wiped        bool
+	wentBack     bool  // Its disk has been found empty or old since the segment began.
 }
+
+// absent reports whether the node is no longer to be waited for.
+func (t testimony) absent() bool {
+	return t.err != nil && !t.unused && !errors.Is(t.err, errSilent) && (t.node.Lost() || t.node.Away() >= absentAfter)
+}
+
+var errSilent = errors.New("no answer yet")
 
 func (s *sealer) seal(ctx context.Context) (stored.End, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	nodes, err := s.files.Holders(ctx, s.segment)
+	nodes, err := s.files.Keepers(ctx, s.segment)
 	if err != nil {
 		return stored.End{}, err
 	}
 	answers := make(chan testimony, len(nodes))
-	// A node that was left out is a witness even if it stays silent.
+	// A node that was left out is a witness even if it stays silent. So is one that
+	// has joined the volume since, which may serve for the second copy.
 	heard := make([]testimony, len(nodes))
-	for i, holder := range s.segment.Holders {
-		heard[i] = testimony{node: nodes[i], err: errors.New("no answer yet"), unused: holder.Run == 0, witness: holder.Run == 0}
+	holders := make([]registry.Holder, len(nodes))
+	copy(holders, s.segment.Holders[:])
+	for i, holder := range holders {
+		heard[i] = testimony{node: nodes[i], err: errSilent, unused: holder.Run == 0, witness: holder.Run == 0}
 		go func(t testimony) { answers <- s.fence(ctx, holder, t) }(heard[i])
 	}
 	var end stored.End
 	for silent := len(nodes) - 1; silent >= 0; silent-- {
 		t := <-answers
-		heard[slices.Index(nodes[:], t.node)] = t
+		heard[slices.Index(nodes, t.node)] = t
 		if len(answers) > 0 {
 			continue
 		}
@@ -129,7 +146,7 @@ func (s *sealer) seal(ctx context.Context) (stored.End, error) {
 		}
 	}
 	for _, t := range heard {
-		if t.err != nil {
+		if t.err != nil && !t.unused {
 			err = fmt.Errorf("%w; bring back storage node %q (%w)", err, t.node.Name, t.err)
 		}
 	}
@@ -141,7 +158,7 @@ func (s *sealer) fence(ctx context.Context, holder registry.Holder, t testimony)
 	defer cancel()
 	reply, err := storerpc.Fence.Call(ctx, s.files.Pool(), t.node.Addr, &storerpc.FenceRequest{To: t.node.To, Name: s.name})
 	if t.err = err; err == nil && !t.unused {
-		t.wiped = t.node.Disk != holder.Disk
+		t.wentBack = t.node.Disk != holder.Disk || reply.IntactSince > holder.Run
 		if t.witness = reply.Run == holder.Run; t.witness {
 			t.acknowledged = reply.Acknowledged
 		}
@@ -151,17 +168,20 @@ func (s *sealer) fence(ctx context.Context, holder registry.Holder, t testimony)
 
 // conclude finds the end and brings it to two copies, if what has been heard is enough.
 func (s *sealer) conclude(ctx context.Context, heard []testimony) (stored.End, error) {
-	limit, allHeard := weigh(heard)
+	holders := heard[:registry.Copies]
+	limit, allHeard := weigh(holders)
 	fenced := slices.DeleteFunc(slices.Clone(heard), func(t testimony) bool { return t.err != nil })
 	slices.SortStableFunc(fenced, func(a, b testimony) int { return cmp.Compare(b.acknowledged, a.acknowledged) })
-	if len(fenced) < registry.Quorum || limit == stored.NoLimit && !allHeard {
+	mayWrite := count(holders, func(t testimony) bool { return t.err != nil && !t.unused })
+	if len(fenced) < registry.Quorum || mayWrite >= registry.Quorum || limit == stored.NoLimit && !allHeard {
 		return stored.End{}, errs.New(errs.Unreachable, "too few of its nodes answer, or those that do have restarted")
 	}
 	end, first, err := s.mendAny(ctx, fenced, fenced, limit, func(end stored.End) error {
-		if end.Next > limit || allHeard && mayHaveLost(heard, end) < registry.Quorum {
+		mayHaveLost := func(t testimony) bool { return t.wentBack || t.absent() || t.acknowledged >= end.Next }
+		if end.Next > limit || allHeard && count(holders, mayHaveLost) < registry.Quorum {
 			return nil
 		}
-		return errs.New(errs.Corrupt, "record %d may have been acknowledged, but no copy within reach has it intact", end.Last+1)
+		return errs.New(errs.Corrupt, "record %d may have been acknowledged, but no copy within reach has it intact%s", end.Last+1, doubts(holders))
 	})
 	if err != nil {
 		return end, err
@@ -177,12 +197,12 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (stored.End, e
 }
 
 // weigh returns a bound on the bytes that two nodes have acknowledged, if there is
-// one, and whether every node that may have any of them has been fenced.
+// one, and whether every node that may have any of them has been fenced or is absent.
 func weigh(heard []testimony) (limit int64, allHeard bool) {
 	allHeard = true
 	var most []int64
 	for _, t := range heard {
-		allHeard = allHeard && (t.err == nil || t.unused)
+		allHeard = allHeard && (t.err == nil || t.unused || t.absent())
 		if t.witness {
 			most = append(most, t.acknowledged)
 		} else {
@@ -193,14 +213,22 @@ func weigh(heard []testimony) (limit int64, allHeard bool) {
 	return most[len(most)-registry.Quorum], allHeard
 }
 
-// mayHaveLost counts the nodes that show signs of having had a record after end.
-func mayHaveLost(heard []testimony, end stored.End) (count int) {
+func count(heard []testimony, matches func(testimony) bool) (n int) {
 	for _, t := range heard {
-		if t.wiped || t.acknowledged >= end.Next {
-			count++
+		if matches(t) {
+			n++
 		}
 	}
-	return count
+	return n
+}
+
+func doubts(heard []testimony) (text string) {
+	for _, t := range heard {
+		if t.wentBack {
+			text += fmt.Sprintf(", and the disk of %q came back empty or old", t.node.Name)
+		}
+	}
+	return text
 }
 
 // mendAny has one of the targets merge its copy with the sources, and tells which.
@@ -241,7 +269,7 @@ func (s *sealer) mendAny(
 }
 
 func (s *sealer) mend(ctx context.Context, target *files.Node, sources []testimony, limit int64) (*stored.End, error) {
-	request := &storerpc.CopyRequest{To: target.To, Name: s.name, First: s.segment.First, Limit: limit}
+	request := &storerpc.CopyRequest{To: target.To, Name: s.name, First: s.segment.First, Limit: limit, Priority: storerpc.Vital}
 	for _, t := range sources {
 		if t.node != target {
 			request.Sources = append(request.Sources, t.node.Node)

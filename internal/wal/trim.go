@@ -47,7 +47,7 @@ func (w *Writer) deleteFiles(ctx context.Context, spent []Segment) {
 	view, names := w.config.Files.View(), map[*files.Node][]stored.Name{}
 	for _, seg := range spent {
 		for _, holder := range seg.Holders {
-			if node := view.Node(holder.Name); node != nil && node.Healthy() {
+			if node := view.Node(holder.Name); node != nil && node.Answering() {
 				names[node] = append(names[node], stored.Segment(seg.File, seg.Lane))
 			}
 		}

@@ -268,7 +268,15 @@ func TestSealBringsTheEndToTwoCopies(t *testing.T) {
 	f.writer.Close()
 	for i, n := range f.Nodes[:2] { // As if only the third had been sent the rest.
 		n.Kill()
-		n.Disk = old[i]
+		old[i].Damage(func(name string, short []byte) []byte {
+			n.Disk.Damage(func(same string, long []byte) []byte {
+				if same == name {
+					return short
+				}
+				return long
+			})
+			return short
+		})
 		n.Start()
 	}
 	f.seal()

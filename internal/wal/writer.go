@@ -22,6 +22,10 @@ import (
 // rare, and segments small enough to be the units of a recovery.
 const defaultSegmentBytes = 64 << 20
 
+// ShortBytes is the length to keep a log to while the storage nodes are full. Its
+// segments are then small enough for that.
+const ShortBytes = 1 << 20
+
 // Segment is the record of one stretch of a log.
 type Segment = registry.Segment
 
@@ -201,6 +205,10 @@ func (w *Writer) BytesAfter(position ids.Position) (bytes int64) {
 	}
 	return bytes
 }
+
+// OutOfRoom reports whether the storage nodes are full. The log goes on, in their
+// reserves, but should be given only what helps to make room.
+func (w *Writer) OutOfRoom() bool { return w.config.Files.View().Full }
 
 // Done is closed once the writer has given up for good: it was fenced or closed.
 func (w *Writer) Done() <-chan struct{} { return w.ctx.Done() }

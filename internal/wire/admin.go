@@ -24,6 +24,7 @@ const (
 	Check       = rpc.Method[rpc.None, CheckReply]("check")
 	GetSettings = rpc.Method[rpc.None, Settings]("get-settings")
 	SetSettings = rpc.Method[Settings, rpc.None]("set-settings") // Servers follow within a second.
+	ForgetStore = rpc.Method[StoreName, rpc.None]("forget-store")
 	GetStatus   = rpc.Method[rpc.None, Status]("status")
 )
 
@@ -76,6 +77,9 @@ func DefaultSettings() Settings {
 	return Settings{Automatic: true, TabletBytes: 1 << 30, MergeAfter: 5 * time.Minute, Pushback: true}
 }
 
+// StoreName names a storage node.
+type StoreName struct{ Name string }
+
 // CheckReply says what is wrong with the cluster. Whatever can be repaired has
 // been queued for repair.
 type CheckReply struct {
@@ -127,6 +131,7 @@ type StoreStatus struct {
 	Domain    string `json:"domain"`
 	Addr      string `json:"addr"`
 	Up        bool   `json:"up"`
+	State     string `json:"state"` // One of up, full, failing, down and lost.
 	UsedBytes int64  `json:"used_bytes"`
 	FreeBytes int64  `json:"free_bytes"`
 }

@@ -37,8 +37,9 @@ type Cluster struct {
 
 // Node is one storage node. Its methods are for one goroutine at a time.
 type Node struct {
-	Name string
-	Disk *disk.Memory // It may be replaced while the node is down.
+	Name     string
+	Disk     *disk.Memory // It may be replaced while the node is down.
+	Capacity int64        // For the node's next start.
 
 	cluster *Cluster
 	stop    func() // Nil while the node is down.
@@ -49,13 +50,18 @@ type Node struct {
 func Start(t testing.TB, reg *registry.Registry, network rpc.Network, count int) *Cluster {
 	c := &Cluster{Registry: reg, Pool: rpc.NewPool(network), t: t, network: network}
 	t.Cleanup(c.Pool.Close)
-	for i := range count {
-		n := &Node{Name: fmt.Sprintf("store%d", i), Disk: disk.NewMemory(), cluster: c}
-		c.Nodes = append(c.Nodes, n)
-		t.Cleanup(n.Kill)
-		n.Start()
+	for range count {
+		c.Add().Start()
 	}
 	return c
+}
+
+// Add returns one more node, which has yet to be started.
+func (c *Cluster) Add() *Node {
+	n := &Node{Name: fmt.Sprintf("store%d", len(c.Nodes)), Disk: disk.NewMemory(), cluster: c}
+	c.Nodes = append(c.Nodes, n)
+	c.t.Cleanup(n.Kill)
+	return n
 }
 
 // Client returns a new client of the nodes.
@@ -69,7 +75,7 @@ func (c *Cluster) Client() *files.Client {
 func (c *Cluster) Keep() *keeper.Keeper {
 	term, err := c.Registry.Campaign(c.t.Context(), c.lease(), "keeper", "nowhere")
 	c.must(err)
-	k := keeper.New(term, c.Client(), c.Pool, quiet)
+	k := keeper.New(term, c.Client(), keeper.DefaultLostAfter, quiet)
 	var running sync.WaitGroup
 	running.Go(func() { k.Run(c.t.Context()) })
 	c.t.Cleanup(running.Wait)
@@ -109,7 +115,7 @@ func (n *Node) Start() {
 	ready, stopped := make(chan struct{}), make(chan error, 1)
 	config := store.Config{
 		Name: n.Name, Domain: n.Name, Addr: listener.Addr().String(), Listener: gatedListener{listener, &n.gate},
-		FS: n.Disk.Mount(), Registry: c.Registry, Pool: c.Pool, Log: quiet, Ready: func() { close(ready) },
+		FS: n.Disk.Mount(), Registry: c.Registry, Pool: c.Pool, Log: quiet, Capacity: n.Capacity, Ready: func() { close(ready) },
 	}
 	go func() { stopped <- store.Run(ctx, config) }()
 	select {

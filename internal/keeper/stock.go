@@ -1,0 +1,182 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/storerpc"
+)
+
+const (
+	// usageTimeout is how long a frozen node may hold up a round, or a status report.
+	usageTimeout = time.Second
+	// spanFiles is about the most sorted files that a collection or a check has in
+	// memory at once. A cluster with more takes several passes over its catalog.
+	spanFiles = 2_000_000
+)
+
+var errDown = errors.New("it is not running")
+
+// stock is what the storage nodes said of themselves at one time, in sum.
+type stock struct {
+	view    *files.View
+	usage   map[string]*storerpc.UsageReply // By the name of each node that answered.
+	volumes map[ids.Volume]spread
+}
+
+// spread is where a volume's files are, and the most that any one node has of them.
+type spread struct {
+	nodes []*files.Node
+	files int
+	bytes int64
+}
+
+func (k *Keeper) usage(ctx context.Context, n *files.Node) (*storerpc.UsageReply, error) {
+	if !n.Running() {
+		return nil, errDown
+	}
+	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
+	defer cancel()
+	return storerpc.Usage.Call(ctx, k.files.Pool(), n.Addr, &n.To)
+}
+
+func (k *Keeper) takeStock(ctx context.Context) *stock {
+	s := &stock{view: k.files.View(), usage: map[string]*storerpc.UsageReply{}, volumes: map[ids.Volume]spread{}}
+	replies := make([]*storerpc.UsageReply, len(s.view.Nodes))
+	inParallel(s.view.Nodes, func(i int, n *files.Node) {
+		if reply, err := k.usage(ctx, n); err == nil {
+			replies[i] = reply
+		}
+	})
+	for i, n := range s.view.Nodes {
+		if replies[i] == nil {
+			continue
+		}
+		s.usage[n.Name] = replies[i]
+		for _, h := range replies[i].Holdings {
+			v := s.volumes[h.Volume]
+			s.volumes[h.Volume] = spread{append(v.nodes, n), max(v.files, h.Files), max(v.bytes, h.Bytes)}
+		}
+	}
+	if ctx.Err() == nil {
+		k.latest.Store(s)
+	}
+	return s
+}
+
+// nodesOf returns a volume's members, and then all others that may have its files.
+func (s *stock) nodesOf(v files.Volume) []*files.Node {
+	nodes := slices.Clone(v.Keepers())
+	for _, n := range s.volumes[v.ID].nodes {
+		if !slices.ContainsFunc(nodes, func(known *files.Node) bool { return known.Name == n.Name }) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// Span is the volumes with IDs from First to Last.
+type Span struct{ First, Last ids.Volume }
+
+// Everything returns the span of all volumes.
+func Everything() Span { return Span{0, math.MaxUint32} }
+
+// Contains reports whether a file is in one of the volumes.
+func (s Span) Contains(f ids.File) bool { return f.Volume >= s.First && f.Volume <= s.Last }
+
+func (s Span) of(view *files.View) []files.Volume {
+	return slices.DeleteFunc(slices.Clone(view.Volumes), func(v files.Volume) bool { return !s.Contains(ids.File{Volume: v.ID}) })
+}
+
+// Spans cuts Everything into parts whose files can be listed in memory.
+func (k *Keeper) Spans() []Span {
+	s, spans, count := k.latest.Load(), []Span{Everything()}, 0
+	for _, v := range k.files.View().Volumes {
+		if count >= spanFiles {
+			last := &spans[len(spans)-1]
+			next := Span{v.ID, last.Last}
+			last.Last = v.ID - 1
+			spans, count = append(spans, next), 0
+		}
+		count += s.volumes[v.ID].files
+	}
+	return spans
+}
+
+// State is how a storage node is, in a word.
+type State string
+
+// The states. A node is Up unless it is any of the others.
+const (
+	Up      State = "up"
+	Full    State = "full"
+	Failing State = "failing"
+	Down    State = "down"
+	Lost    State = "lost"
+)
+
+// StoreStatus describes a storage node. Its figures are zero unless it answers.
+type StoreStatus struct {
+	Name, Domain, Addr   string
+	State                State
+	UsedBytes, FreeBytes int64
+	Files                int // Sorted ones.
+}
+
+// Status asks every storage node how it is, which takes up to a second if one is
+// frozen. It lists them in order of name, less the lost ones that no volume names any
+// more, and notes what a person should know.
+func (k *Keeper) Status(ctx context.Context) (stores []StoreStatus, notes []string) {
+	s, named := k.takeStock(ctx), map[*files.Node]bool{}
+	for _, v := range s.view.Volumes {
+		for _, n := range v.Keepers() {
+			named[n] = true
+		}
+	}
+	for _, n := range s.view.Nodes {
+		if n.Lost() && !named[n] {
+			continue
+		}
+		status, usage := StoreStatus{Name: n.Name, Domain: n.Domain, Addr: n.Addr}, s.usage[n.Name]
+		var note string
+		if status.State, note = k.describe(n, usage != nil); note != "" {
+			notes = append(notes, n.Name+" "+note)
+		}
+		if usage != nil {
+			status.UsedBytes, status.FreeBytes = usage.UsedBytes, usage.FreeBytes
+			for _, h := range usage.Holdings {
+				status.Files += h.Files
+			}
+		}
+		stores = append(stores, status)
+	}
+	if s.view.Full {
+		notes = append(notes, "the cluster is full, and refuses writes: drop tables or rows, or add storage nodes")
+	}
+	if owed := k.repairsOwed(); owed > 0 {
+		notes = append(notes, fmt.Sprintf("copies are being rebuilt or moved: %d to go", owed))
+	}
+	return stores, notes
+}
+
+// describe returns a node's state, and the rest of a sentence about it.
+func (k *Keeper) describe(n *files.Node, answers bool) (State, string) {
+	switch c := n.Condition(); {
+	case n.Lost():
+		return Lost, "is lost, and others take its place as far as they can: if this stays, add a storage node in a domain like its own"
+	case !answers:
+		return Down, fmt.Sprintf("is down: start it again, or it is declared lost in %v (at once by tern forget-store %s)",
+			max(k.lostAfter-n.Away(), 0).Round(time.Second), n.Name)
+	case c.Failure != "":
+		return Failing, fmt.Sprintf("has a failing disk, and is out of new writes (%s): check the disk, or replace it", c.Failure)
+	case c.Full:
+		return Full, "is full, and out of new writes: drop some data, or add storage nodes"
+	}
+	return Up, ""
+}

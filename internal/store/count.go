@@ -1,0 +1,58 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/terntables/tern/internal/disk"
+)
+
+const (
+	countPrefix = "count."
+	// countPerServer slows counting down in a large cluster, where it would be most
+	// of what etcd writes: 400 nodes beside 600 servers count 70 times a second.
+	countPerServer = 10 * time.Millisecond
+)
+
+// count shows when a disk has been replaced by an old copy of itself. While logs are
+// being appended to, it rises about once a second: first on the disk, then in the
+// registry. So a disk that is behind the registry has gone back. One that is not may
+// still have lost the last second.
+//
+// Like the identity, it is the name of an empty file.
+type count uint64
+
+func (c count) name() string { return countPrefix + strconv.FormatUint(uint64(c), 10) }
+
+// readCount returns zero if the folder has none.
+func readCount(entries []disk.Entry) (c count) {
+	for _, e := range entries {
+		if digits, ok := strings.CutPrefix(e.Name, countPrefix); ok {
+			n, _ := strconv.ParseUint(digits, 10, 63)
+			c = max(c, count(n))
+		}
+	}
+	return c
+}
+
+func (c *count) raise(folder disk.FS) error { return c.set(folder, *c+1) }
+
+func (c *count) set(folder disk.FS, to count) error {
+	err := folder.Rename(c.name(), to.name())
+	if errors.Is(err, fs.ErrNotExist) {
+		err = touch(folder, to.name(), nil)
+	}
+	if err != nil {
+		return err
+	}
+	*c = to
+	return folder.SyncNames()
+}
+
+// countEvery is the least time between two counts, beyond lookEvery.
+func (s *store) countEvery() time.Duration {
+	return countPerServer * time.Duration(len(s.fences.fates.All()))
+}
