@@ -38,7 +38,8 @@ func (s Snapshot) HasDeletes() bool { return s.deletes }
 // ExpectScans lets the snapshot make ready for n scans.
 func (s *Snapshot) ExpectScans(n int) {
 	if n >= maxTailReads && s.tail < s.limit {
-		s.runs, s.tail = append(slices.Clip(s.runs), s.sortedTail(nil, keys.Range{})), s.limit
+		run := s.sortedTail(make([]entry, 0, s.tailCells), keys.Range{})
+		s.runs, s.tail = append(slices.Clip(s.runs), run), s.limit
 	}
 }
 

@@ -185,7 +185,8 @@ func TestNoMangledRequestHarmsANode(t *testing.T) {
 		string(control.Discard):     to(at, ids.Table(1<<40)),
 		string(control.Do):          to(at, control.Order{Verb: control.Split, Tablets: []wire.Location{at}, Keys: cuts(3, 1)}),
 		string(control.Open):        to(at, control.OpenRequest{Tables: []schema.Table{definition}, Rows: []catalog.Row{row}, Plan: plan}),
-		string(replay.Fetch):        replay.FetchRequest{Plan: "p", Segment: 1},
+		string(replay.Fetch):        replay.Request{Plan: "p", Segment: 1},
+		string(replay.Attend):       replay.Request{Plan: "p"},
 	}
 	var running sync.WaitGroup
 	for _, method := range slices.Sorted(maps.Keys(requests)) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/replay"
 )
@@ -83,23 +82,14 @@ func (l *Lane) commit(b *batch) ids.Position {
 	return pos
 }
 
-// apply puts a batch into its tablets' buffers, for the first time or in a replay.
+// apply puts a batch into its tablets' buffers.
 func (b *batch) apply(pos ids.Position, now int64) {
-	if now != 0 {
-		var c cell.Cell
-		for i := range b.cells.Len() {
-			if b.cells.Cell(i, &c); c.Kind == cell.Put && c.Timestamp == cell.ServerTime {
-				b.cells.SetTimestamp(i, now)
-			}
-		}
-	}
+	replay.Stamp(b.cells, now)
 	for i := range b.parts {
 		p := &b.parts[i]
 		p.clock.Store(max(p.clock.Load(), now))
 		p.untidy = p.data.Apply(pos, b.cells, p.cells)
-		if !p.replaying {
-			p.meter.wrote(len(p.cells), p.bytes, func() []byte { return b.cells.Row(int(p.cells[rand.IntN(len(p.cells))])) })
-		}
+		p.meter.wrote(len(p.cells), p.bytes, func() []byte { return b.cells.Row(int(p.cells[rand.IntN(len(p.cells))])) })
 	}
 }
 

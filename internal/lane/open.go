@@ -1,11 +1,8 @@
 package lane
 
 import (
-	"context"
 	"slices"
 
-	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/replay"
@@ -18,13 +15,16 @@ import (
 // have a log to replay, plan says how.
 //
 // Once it has claimed a row it sees the job through, unless the lane ends, for
-// nobody else may take that tablet now. Until the replay has been flushed the
+// nobody else may take that tablet now. Until the replay is all in files the
 // row goes on pointing to the dead server's log, and so a new owner that dies
-// halfway leaves the next one the same job, less what it flushed.
+// halfway leaves the next one the same job, less what it saved.
 func (l *Lane) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, horizon int64, plan *replay.Plan, heir int) error {
+	var duty *replay.Duty
 	if plan != nil {
-		defer l.Replay.Join(plan)()
+		duty = l.Replay.Join(plan, heir)
+		defer duty.Leave()
 	}
+	takeOver := func(row *catalog.Row) { l.takeOver(row, tables[row.Table], horizon) }
 	claimed, err := l.claim(rows, func(row *catalog.Row) *held {
 		if plan != nil {
 			h := newHeld(row, tablet.Open(l.Env, row.Range, row.Contents))
@@ -34,31 +34,13 @@ func (l *Lane) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, horiz
 		return l.serve(row)
 	}, func(row *catalog.Row) {
 		if plan == nil {
-			l.takeOver(row, tables[row.Table], horizon)
+			takeOver(row)
 		}
 	})
 	if err != nil || plan == nil || len(claimed) == 0 {
 		return err
 	}
-	if err := l.replay(claimed, plan, heir); err != nil {
-		return err
-	}
-	return l.inBatches(claimed, func(batch []*held) error {
-		batch = lock(batch)
-		defer unlock(batch)
-		err := l.flushUntilDone(batch, func(r *revision) { l.takeOver(&r.next, tables[r.table], horizon) })
-		if err != nil {
-			return err
-		}
-		var replayed, serving []*held
-		for _, h := range batch {
-			if !h.gone {
-				replayed, serving = append(replayed, h), append(serving, l.serve(h.row.Load()))
-			}
-		}
-		l.replace(replayed, serving)
-		return nil
-	})
+	return l.replayFor(claimed, plan, duty, takeOver)
 }
 
 // takeOver points a row that has nothing to replay to this lane's log.
@@ -118,55 +100,4 @@ func (l *Lane) claim(rows []catalog.Row, open func(*catalog.Row) *held, edit fun
 	}
 	slices.SortFunc(claimed, compareHeld)
 	return claimed, err
-}
-
-// replay applies a dead server's records to the tablets. The background flushes
-// treat these like any others, which keeps a long replay within the budget.
-func (l *Lane) replay(claimed []*held, plan *replay.Plan, heir int) error {
-	byTable := layout{}
-	for _, h := range claimed {
-		byTable[h.table] = append(byTable[h.table], h)
-	}
-	ctx, giveUp := context.WithCancel(l.ctx)
-	defer giveUp()
-	stuck := func(err error) {
-		l.note("recovering tablets", err)
-		// Once their tables are dropped, the log may be deleted.
-		if !slices.ContainsFunc(claimed, func(h *held) bool { return l.tablets(h.table).holding(h.keys.Start) == h }) {
-			giveUp()
-		}
-	}
-	var cells block.Block
-	var b batch
-	var applied ids.Position
-	apply := func(pos ids.Position, record replay.Record) error {
-		if pos <= applied {
-			return nil
-		}
-		if err := l.awaitRoom(l.ctx); err != nil {
-			return err
-		}
-		if err := cells.Decode(record.Cells); err != nil {
-			return err
-		}
-		b.reset(record.Table, byTable[record.Table])
-		for i := range cells.Len() {
-			if at := b.tablets.index(cells.Row(i)); at >= 0 {
-				b.partAt(at).add(i, i+1)
-			}
-		}
-		b.seal(&cells, nil)
-		b.apply(pos, record.Now)
-		l.afterCommit(&b, pos)
-		applied = pos
-		return nil
-	}
-	_ = backoff.Until(ctx, func() error {
-		err := l.Replay.Replay(ctx, plan, heir, stuck, apply)
-		if err != nil {
-			stuck(err)
-		}
-		return err
-	})
-	return l.ctx.Err()
 }

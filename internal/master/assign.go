@@ -160,7 +160,13 @@ func (l *leader) bequeath(log ids.Log, rows []catalog.Row, tables []schema.Table
 	if len(rows) == 0 {
 		return nil
 	}
-	heirs, shares := deal(servers, rows)
+	lead := len(rows)
+	if log.Writer != 0 {
+		// A replay takes as long as its largest share, so an empty server must not be
+		// given it all. Balancing can do that later, with no one waiting.
+		lead = 1 + len(rows)/len(servers)/8
+	}
+	heirs, shares := deal(servers, rows, lead)
 	var plan *replay.Plan
 	if log.Writer != 0 {
 		plan = newPlan(segments, heirs, shares)
@@ -184,11 +190,16 @@ func (l *leader) bequeath(log ids.Log, rows []catalog.Row, tables []schema.Table
 	return nil
 }
 
-// deal returns the servers that get some of the rows, and which.
-func deal(servers []*member, rows []catalog.Row) (heirs []*member, shares [][]catalog.Row) {
+// deal returns the servers that get some of the rows, and which. Those that have
+// fewer tablets get more, but no more than lead more.
+func deal(servers []*member, rows []catalog.Row, lead int) (heirs []*member, shares [][]catalog.Row) {
 	have := make([]int, len(servers))
 	for i, m := range servers {
 		have[i] = m.report.Load().Load.Tablets + int(m.incoming.Load())
+	}
+	most := slices.Min(have) + lead
+	for i := range have {
+		have[i] = min(have[i], most)
 	}
 	shareOf := map[int]int{}
 	for i, server := range balance.Place(have, len(rows)) {
@@ -315,7 +326,7 @@ func (l *leader) takeAway(ctx context.Context, table schema.Table, rows []catalo
 	var moving sync.WaitGroup
 	defer moving.Wait()
 	slots := make(chan struct{}, movesAtOnce)
-	heirs, shares := deal(servers, rows)
+	heirs, shares := deal(servers, rows, len(rows))
 	for i, heir := range heirs {
 		for _, row := range shares[i] {
 			slots <- struct{}{}

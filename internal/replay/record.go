@@ -1,17 +1,22 @@
 // Package replay says what a table server's log records hold, and shares out the
 // work of reading a dead server's log among the heirs of its tablets.
 //
-// The segments are the units of work. Each is read once, by one heir, who cuts
-// it into a piece for every heir and keeps the pieces in memory until they are
-// fetched. Every heir fetches its pieces in log order, several segments ahead.
+// It is a merge sort across machines. The segments are the units of work. Each is
+// read once, by one heir, who sorts it into compressed runs, a few for each
+// tablet, and keeps them until their heirs have fetched them. Every heir fetches
+// in log order and piles up the runs as they came. When the log ends, or memory
+// is short, a pile is merged into one slice. No cell passes through the buffers
+// of the heir's own writers.
 //
 // Nothing here is state that matters. If the heir who should cut a segment is
-// dead, slow or has forgotten, whoever needs the piece reads the segment itself.
+// dead, silent or has forgotten, whoever needs the piece reads the segment itself.
 package replay
 
 import (
 	"encoding/binary"
 
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 )
@@ -47,4 +52,17 @@ func Parse(stored []byte) (Record, error) {
 		return Record{}, errs.New(errs.Corrupt, "a log record's header is cut short")
 	}
 	return Record{Table: ids.Table(table), Now: int64(now), Cells: stored[1+n+m:]}, nil
+}
+
+// Stamp gives a record's Now to those of its puts that ask for the server's time.
+func Stamp(cells *block.Block, now int64) {
+	if now == 0 {
+		return
+	}
+	var c cell.Cell
+	for i := range cells.Len() {
+		if cells.Cell(i, &c); c.Kind == cell.Put && c.Timestamp == cell.ServerTime {
+			cells.SetTimestamp(i, now)
+		}
+	}
 }

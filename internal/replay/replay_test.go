@@ -16,8 +16,6 @@ import (
 	"github.com/terntables/tern/internal/keys"
 )
 
-// Whole replays, with heirs that die, are tested in package clustertest.
-
 var rewrite = flag.Bool("rewrite", false, "write the golden file anew")
 
 const now = 1_800_000_000_000_000
@@ -77,20 +75,23 @@ var plan = &Plan{Heirs: make([]string, 2), Bequests: []Bequest{
 }}
 
 func TestEachHeirGetsJustTheCellsThatAreInNoFile(t *testing.T) {
-	log := [][]byte{record(5, "zdcab"), record(5, "mg"), record(6, "bdm"), record(5, "mfzhb")}
-	want := []string{"1:cb 4:mzb ", "1:d 4:f "}
+	log := [][]byte{record(5, "zdcab"), record(5, "ng"), record(6, "bdm"), record(5, "ymfh")}
+	want := []string{"2:bc 0:my ", "1:df "}
 	for _, asked := range []int{everyHeir, 0, 1} {
 		k := newKnife(plan, asked)
 		for i, stored := range log {
-			if err := k.cut(ids.Position(i+1), stored); err != nil {
+			if err := k.add(ids.Position(i+1), stored); err != nil {
 				t.Fatal(err)
 			}
 		}
+		k.sort()
 		for heir, p := range k.pieces {
 			got := ""
-			err := p.each(func(pos ids.Position, r Record) error { got += fmt.Sprintf("%d:%s ", pos, rowsOf(t, r)); return nil })
-			if wanted := asked == everyHeir || asked == heir; err != nil || wanted && got != want[heir] || !wanted && got != "" {
-				t.Errorf("cutting for %d gave heir %d %q, %v", asked, heir, got, err)
+			for _, r := range p {
+				got += fmt.Sprintf("%d:%s ", r.Bequest, rowsOf(t, Record{Now: r.Clock, Cells: r.Blocks[0]}))
+			}
+			if wanted := asked == everyHeir || asked == heir; wanted && got != want[heir] || !wanted && got != "" {
+				t.Errorf("cutting for %d gave heir %d %q", asked, heir, got)
 			}
 		}
 	}
@@ -99,7 +100,7 @@ func TestEachHeirGetsJustTheCellsThatAreInNoFile(t *testing.T) {
 func TestADamagedRecordIsNeverPassedOver(t *testing.T) {
 	stored := record(5, "b")
 	for n := range stored {
-		if newKnife(plan, everyHeir).cut(1, stored[:n]) == nil {
+		if newKnife(plan, everyHeir).add(1, stored[:n]) == nil {
 			t.Errorf("its first %d bytes were accepted", n)
 		}
 	}
@@ -107,12 +108,10 @@ func TestADamagedRecordIsNeverPassedOver(t *testing.T) {
 
 func FuzzRecord(f *testing.F) {
 	f.Add(record(5, "bdm"))
-	var p piece
-	p.add(1, &Record{Table: 5, Cells: []byte("cells")})
-	f.Add(p[0])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = newKnife(plan, everyHeir).cut(9, data)
-		_ = piece{data}.each(func(ids.Position, Record) error { return nil })
+		if k := newKnife(plan, everyHeir); k.add(9, data) == nil {
+			k.sort()
+		}
 		if r, err := Parse(data); err == nil {
 			if again, err := Parse(append(r.AppendHeader(nil), r.Cells...)); err != nil || !reflect.DeepEqual(again, r) {
 				t.Fatalf("%+v became %+v, %v", r, again, err)

@@ -3,233 +3,156 @@ package replay
 import (
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/codec"
 	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/wal"
 )
 
-// Fetch answers with the batches of one piece.
-const Fetch = rpc.Stream[FetchRequest]("replay.fetch")
+// The calls between heirs.
+const (
+	// Fetch answers with the runs of one piece, several to a message.
+	Fetch = rpc.Stream[Request]("replay.fetch")
+	// Attend succeeds if the server still has its part in the plan.
+	Attend = rpc.Method[Request, rpc.None]("replay.attend")
+)
 
-// FetchRequest names a piece.
-type FetchRequest struct {
+// Request names a plan, and for Fetch one of its pieces.
+type Request struct {
+	Lane          ids.Lane
 	Plan          string
 	Segment, Heir int
 }
 
 const (
-	// segmentsEach is how many segments every heir cuts at once.
-	segmentsEach = 3
-	// patience is how long an heir waits for another before doing its work.
-	patience = 5 * time.Second
 	// planDelay is how long after its peers an heir may get a plan.
-	planDelay = time.Second
-	// cutsKept bounds the segments whose pieces wait for a slow heir.
-	cutsKept = 3 * segmentsEach
+	planDelay = 2 * time.Second
+	// messageBytes is the size at which a message of runs is full.
+	messageBytes = 512 << 10
 )
 
-// Worker is one server's part in all the replays that it is an heir in.
+// Config is what a Worker is made of.
+type Config struct {
+	Lane ids.Lane
+	// Read is wal.Read.
+	Read func(context.Context, wal.Segment, func(ids.Position, []byte) error) error
+	Pool *rpc.Pool
+	Log  *slog.Logger
+
+	// PileBytes bounds the piles of all replays together.
+	PileBytes int64
+	// Cores is how many segments are cut at once, and how many files written. For
+	// each there are also sortBytes, and the pieces of up to cutsPerCore segments.
+	Cores int
+}
+
+// Worker is one lane's part in all the replays that it is an heir in. Lanes share
+// none, because the replay of data waits for that of the catalog.
 type Worker struct {
-	ctx   context.Context
-	files *files.Client
-	pool  *rpc.Pool
-	log   *slog.Logger
+	Config
+	ctx             context.Context
+	cutting, saving *semaphore.Weighted
 
-	mu    sync.Mutex // Guards plans, and all that it leads to.
-	plans map[string]*duty
-}
-
-// duty is the cutting done for one plan.
-type duty struct {
-	plan *Plan
-	cuts map[int]*cut // By segment.
-	kept []*cut       // Oldest first.
-}
-
-type cut struct {
-	done   chan struct{}
-	pieces map[int]piece // By heir, until fetched or pushed out.
-	err    error
+	mu     sync.Mutex // Guards duties.
+	duties map[string]*Duty
 }
 
 // NewWorker returns a worker that lasts as long as ctx.
-func NewWorker(ctx context.Context, fc *files.Client, pool *rpc.Pool, log *slog.Logger) *Worker {
-	return &Worker{ctx: ctx, files: fc, pool: pool, log: log, plans: map[string]*duty{}}
+func NewWorker(ctx context.Context, c Config) *Worker {
+	cores := int64(c.Cores)
+	return &Worker{Config: c, ctx: ctx, cutting: semaphore.NewWeighted(cores), saving: semaphore.NewWeighted(cores), duties: map[string]*Duty{}}
 }
 
-// Join makes the worker cut segments for a plan's other heirs, until shortly
-// after leave is called.
-func (w *Worker) Join(plan *Plan) (leave func()) {
+// share returns one replay's part of an amount.
+func (w *Worker) share(total int64) int64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.plans[plan.ID] = &duty{plan: plan, cuts: map[int]*cut{}}
-	return func() {
-		time.AfterFunc(patience, func() {
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			delete(w.plans, plan.ID)
-		})
-	}
-}
-
-// Replay calls apply with the records for one heir's tablets, in log order.
-// While a segment cannot be read it waits, and tells stuck why: it never skips one.
-func (w *Worker) Replay(ctx context.Context, plan *Plan, heir int, stuck func(error), apply func(ids.Position, Record) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var absent sync.Map // The heirs that have let this one down.
-	ahead := make(chan chan piece, segmentsEach*len(plan.Heirs)-1)
-	go func() {
-		defer close(ahead)
-		for segment := range plan.Segments {
-			result := make(chan piece, 1)
-			select {
-			case ahead <- result:
-			case <-ctx.Done():
-				return
-			}
-			go func() {
-				defer close(result)
-				if p, err := w.obtain(ctx, plan, &FetchRequest{plan.ID, segment, heir}, &absent, stuck); err == nil {
-					result <- p
-				}
-			}()
-		}
-	}()
-	for result := range ahead {
-		p, ok := <-result
-		if !ok {
-			break
-		}
-		if err := p.each(apply); err != nil {
-			return err
+	var busy int64
+	for _, d := range w.duties {
+		if d.left.Err() == nil {
+			busy++
 		}
 	}
-	return ctx.Err()
+	return max(total/max(busy, 1), 1)
 }
 
-// obtain fails only if ctx ends.
-func (w *Worker) obtain(ctx context.Context, plan *Plan, want *FetchRequest, absent *sync.Map, stuck func(error)) (p piece, err error) {
-	cutter := want.Segment % len(plan.Heirs)
-	if cutter == want.Heir {
-		if p, err = w.take(ctx, want); err == nil {
-			return p, nil
-		}
-	} else if _, gone := absent.Load(cutter); !gone {
-		if p, err = w.fetch(ctx, plan.Heirs[cutter], want); err == nil {
-			return p, nil
-		}
-		if !errs.Is(err, errs.NotFound) {
-			absent.Store(cutter, true)
-		}
-		w.log.Warn("reading a log segment that another server was to cut", "server", plan.Heirs[cutter], "error", err)
+// cut reads a segment, and returns a piece for each heir.
+func (w *Worker) cut(ctx context.Context, plan *Plan, segment, heir int) ([]piece, error) {
+	if err := w.cutting.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
-	err = backoff.Until(ctx, func() error {
-		pieces, err := w.read(ctx, plan, want.Segment, want.Heir)
-		if err != nil {
-			stuck(err)
-			return err
-		}
-		p = pieces[want.Heir]
-		return nil
-	})
-	return p, err
-}
-
-func (w *Worker) read(ctx context.Context, plan *Plan, segment, heir int) ([]piece, error) {
+	defer w.cutting.Release(1)
 	k := newKnife(plan, heir)
-	if err := wal.Read(ctx, w.files, plan.Segments[segment], k.cut); err != nil {
+	if err := w.Read(ctx, plan.Segments[segment], k.add); err != nil {
 		return nil, fmt.Errorf("replaying a dead server's log: %w", err)
 	}
+	k.sort()
 	return k.pieces, nil
 }
 
-func (w *Worker) fetch(ctx context.Context, addr string, want *FetchRequest) (p piece, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// find waits a little for a plan that has not come yet.
+func (w *Worker) find(ctx context.Context, plan string) (d *Duty, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, planDelay)
 	defer cancel()
-	call, err := Fetch.Open(ctx, w.pool, addr, want)
-	if err != nil {
-		return nil, err
-	}
-	defer call.Close()
-	for {
-		batch, err := call.Recv()
-		if err == io.EOF {
-			return p, nil
-		} else if err != nil {
-			return nil, err
+	err := backoff.Until(ctx, func() error {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if d = w.duties[plan]; d == nil {
+			return errs.New(errs.NotServing, "this server has no part in that replay")
 		}
-		p = append(p, slices.Clone(batch))
-	}
+		return nil
+	})
+	return d, err
 }
 
-// Serve answers Fetch.
-func (w *Worker) Serve(ctx context.Context, want *FetchRequest, peer *rpc.Peer) error {
-	p, err := w.take(ctx, want)
-	for i := 0; err == nil && i < len(p); i++ {
-		err = peer.Send(p[i])
-	}
+// Attend answers the call of that name.
+func (w *Worker) Attend(ctx context.Context, request *Request) error {
+	_, err := w.find(ctx, request.Plan)
 	return err
 }
 
-// take hands out a piece, once.
-func (w *Worker) take(ctx context.Context, want *FetchRequest) (piece, error) {
-	var c *cut
-	waiting, cancel := context.WithTimeout(ctx, planDelay)
-	defer cancel()
-	if err := backoff.Until(waiting, func() (err error) { c, err = w.begin(want); return err }); err != nil {
-		return nil, err
+// Serve answers Fetch.
+func (w *Worker) Serve(ctx context.Context, want *Request, peer *rpc.Peer) error {
+	d, err := w.find(ctx, want.Plan)
+	if err != nil {
+		return err
 	}
-	select {
-	case <-c.done:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	p, ok := c.pieces[want.Heir]
-	if !ok && c.err == nil {
-		return nil, errs.New(errs.NotFound, "the piece was not fetched in time")
-	}
-	delete(c.pieces, want.Heir)
-	return p, c.err
+	return d.handOut(ctx, want.Segment, want.Heir, func(p piece) error {
+		for len(p) > 0 {
+			n := 1
+			for size := p[0].bytes(); n < len(p) && size+p[n].bytes() <= messageBytes; n++ {
+				size += p[n].bytes()
+			}
+			if err := peer.Send(codec.Marshal(p[:n])); err != nil {
+				return err
+			}
+			p = p[n:]
+		}
+		return nil
+	})
 }
 
-// begin starts to cut a segment, unless another heir's request has.
-func (w *Worker) begin(want *FetchRequest) (*cut, error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	d := w.plans[want.Plan]
-	if d == nil || want.Segment < 0 || want.Segment >= len(d.plan.Segments) {
-		return nil, errs.New(errs.NotServing, "this server has no part in that replay")
-	}
-	if c := d.cuts[want.Segment]; c != nil {
-		return c, nil
-	}
-	c := &cut{done: make(chan struct{})}
-	d.cuts[want.Segment] = c
-	go func() {
-		defer close(c.done)
-		pieces, err := w.read(w.ctx, d.plan, want.Segment, everyHeir)
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		c.pieces, c.err = map[int]piece{}, err
-		for heir, p := range pieces {
-			c.pieces[heir] = p
+// check says what is wrong with a piece that came over the network, if anything.
+func (p piece) check(plan *Plan, heir int) error {
+	var b block.Block
+	for _, r := range p {
+		if r.Bequest < 0 || r.Bequest >= len(plan.Bequests) || plan.Bequests[r.Bequest].Heir != heir {
+			return errs.New(errs.Corrupt, "a piece of a log has cells for another server")
 		}
-		if d.kept = append(d.kept, c); len(d.kept) > cutsKept {
-			clear(d.kept[0].pieces)
-			d.kept = d.kept[1:]
+		for _, encoded := range r.Blocks {
+			if err := b.Open(encoded); err != nil || b.Len() == 0 {
+				return errs.New(errs.Corrupt, "a piece of a log has a damaged block")
+			}
 		}
-	}()
-	return c, nil
+	}
+	return nil
 }

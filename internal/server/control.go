@@ -29,13 +29,31 @@ func (s *server) handleControl(calls *rpc.Server) {
 		})
 		return &used, nil
 	})
-	replay.Fetch.Handle(calls, func(ctx context.Context, request *replay.FetchRequest, peer *rpc.Peer) error {
-		in, err := s.incarnation()
+	replay.Fetch.Handle(calls, func(ctx context.Context, request *replay.Request, peer *rpc.Peer) error {
+		worker, err := s.replayWorker(request.Lane)
 		if err != nil {
 			return err
 		}
-		return in.replay.Serve(ctx, request, peer)
+		return worker.Serve(ctx, request, peer)
 	})
+	replay.Attend.Handle(calls, func(ctx context.Context, request *replay.Request) (*rpc.None, error) {
+		worker, err := s.replayWorker(request.Lane)
+		if err != nil {
+			return nil, err
+		}
+		return nil, worker.Attend(ctx, request)
+	})
+}
+
+func (s *server) replayWorker(lane ids.Lane) (*replay.Worker, error) {
+	in, err := s.incarnation()
+	if err != nil {
+		return nil, err
+	}
+	if int(lane) >= len(in.lanes) {
+		return nil, errs.New(errs.Invalid, "malformed request: there is no lane %d", lane)
+	}
+	return in.lanes[lane].Replay, nil
 }
 
 // handle answers a method on behalf of the incarnation that it is addressed to.

@@ -30,6 +30,8 @@ const (
 	// whole ones are trimmed, and gives a recovery enough of them to share out.
 	segmentsInLog   = 16
 	maxSegmentBytes = 32 << 20
+	// maxReplayCores bounds the memory of a replay, which is up to 150 MiB a core.
+	maxReplayCores = 8
 )
 
 // incarnation is one life of the server. Nothing but the cache passes from one
@@ -38,7 +40,6 @@ type incarnation struct {
 	ctx     context.Context // Ends when it does.
 	owner   wire.Owner
 	creator *files.Creator
-	replay  *replay.Worker
 	lanes   [ids.Lanes]*lane.Lane
 	opening atomic.Int32 // Calls to open tablets that are running.
 }
@@ -69,7 +70,6 @@ func (s *server) live(ctx context.Context, ready func()) error {
 		ctx:     ctx,
 		owner:   wire.Owner{Incarnation: joined.Incarnation, Name: s.Name, Addr: s.Addr},
 		creator: s.files.NewCreator(joined.Incarnation),
-		replay:  replay.NewWorker(ctx, s.files, s.Pool, s.Log),
 	}
 	for id := range ids.Lane(ids.Lanes) {
 		l, err := s.newLane(ctx, in, id, lease)
@@ -104,7 +104,6 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 		Creator:     in.creator,
 		Catalog:     s.catalog,
 		Env:         tablet.NewEnv(s.cache, s.horizon.now),
-		Replay:      in.replay,
 		Logger:      s.Log,
 		BufferBytes: s.BufferBytes,
 		LogBytes:    s.LogBytes,
@@ -114,6 +113,14 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 		c.BufferBytes, c.LogBytes, c.Workers = catalogBufferBytes, catalogLogBytes, 2
 		c.Vital = true
 	}
+	c.Replay = replay.NewWorker(ctx, replay.Config{
+		Lane: id, Pool: s.Pool, Log: s.Log,
+		Read: func(ctx context.Context, segment wal.Segment, each func(ids.Position, []byte) error) error {
+			return wal.Read(ctx, s.files, segment, each)
+		},
+		PileBytes: c.BufferBytes / 2,
+		Cores:     min(max(runtime.GOMAXPROCS(0), 2), maxReplayCores),
+	})
 	var err error
 	c.Log, err = wal.Open(ctx, wal.Config{
 		Log:          ids.Log{Writer: in.owner.Incarnation, Lane: id},

@@ -41,14 +41,29 @@ func (t *Tablet) Freeze() *Frozen {
 		return nil
 	}
 	t.active = false
-	f := &Frozen{r: t.r, newest: t.buffers[len(t.buffers)-1].Buffer, rules: merge.Rules{Families: t.edition.Families}}
-	// The clock is left where it is, since the log may still be being replayed,
-	// with deletes to come that were prepared long ago.
-	f.rules.RankedHorizon, f.rules.Horizon = t.clock.peek()
+	f := &Frozen{r: t.r, newest: t.buffers[len(t.buffers)-1].Buffer, rules: t.flushRules(t.edition.Contents)}
 	for _, b := range t.buffers {
 		f.buffers = append(f.buffers, b.Snapshot(Latest))
 	}
 	return f
+}
+
+// flushRules leaves the clock where it is, since the log may still be being
+// replayed, with deletes to come that were prepared long ago.
+func (t *Tablet) flushRules(c Contents) merge.Rules {
+	rules := merge.Rules{Families: c.Families}
+	rules.RankedHorizon, rules.Horizon = t.clock.peek()
+	return rules
+}
+
+// WriteReplayed is a flush of layers that were made from a log, oldest first,
+// for a tablet with empty buffers. It closes them.
+func (t *Tablet) WriteReplayed(ctx context.Context, replayed []block.Cursor, out Output) (Slice, bool, error) {
+	layers := make([]merge.Layer, len(replayed))
+	for i, cursor := range replayed {
+		layers[i] = merge.Layer{Cursor: cursor, Versions: true}
+	}
+	return write(ctx, layers, merge.Options{Rules: t.flushRules(t.Contents()), KeepDeletes: true}, out)
 }
 
 // Last returns the newest record in f. That record must be durable before f's

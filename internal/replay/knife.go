@@ -1,0 +1,211 @@
+package replay
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/buffer"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/ids"
+)
+
+const (
+	// sortBytes bounds the cells that a knife holds decoded. Less makes for more
+	// and shorter runs, which compress worse and take longer to merge.
+	sortBytes = 64 << 20
+	// blockBytes is small because a merge holds a decoded block of every run.
+	blockBytes = 32 << 10
+	// overheadBytes is about what it takes to keep track of a run, or a block.
+	overheadBytes = 48
+)
+
+// run is what a stretch of the log holds for one tablet, sorted. It is a layer:
+// its deletes apply only to what came before that stretch.
+type run struct {
+	_       struct{} `cbor:",toarray"`
+	Bequest int
+	Clock   int64 // No timestamp that the dead server chose for a cell is later.
+	Blocks  [][]byte
+}
+
+func (r *run) bytes() int64 {
+	size := overheadBytes
+	for _, b := range r.Blocks {
+		size += overheadBytes + len(b)
+	}
+	return int64(size)
+}
+
+// piece is the part of a segment that one heir needs. Each tablet's runs are oldest first.
+type piece []run
+
+// knife cuts a segment into pieces.
+//
+// It does not look for each cell's tablet. It sorts all the cells of a table
+// together, which has to be done anyway, and that leaves each tablet's in a row.
+type knife struct {
+	plan   *Plan
+	heir   int // The only one whose piece is wanted, or everyHeir.
+	tables map[ids.Table]*table
+	held   int64   // The bytes of the tables' buffers.
+	pieces []piece // By heir.
+
+	in, out block.Block
+	needed  []int32
+	encoded []byte
+}
+
+// table is what a knife has for one table.
+type table struct {
+	bequests []int        // In key order.
+	flushed  ids.Position // No bequest has a later record in its files.
+	cells    *buffer.Buffer
+	clock    int64
+}
+
+const everyHeir = -1
+
+func newKnife(plan *Plan, heir int) *knife {
+	k := &knife{plan: plan, heir: heir, tables: map[ids.Table]*table{}, pieces: make([]piece, len(plan.Heirs))}
+	for i, b := range plan.Bequests {
+		if heir != everyHeir && heir != b.Heir {
+			continue
+		}
+		t := k.tables[b.Table]
+		if t == nil {
+			t = new(table)
+			k.tables[b.Table] = t
+		}
+		t.bequests, t.flushed = append(t.bequests, i), max(t.flushed, b.After)
+	}
+	for _, t := range k.tables {
+		slices.SortFunc(t.bequests, func(a, b int) int { return bytes.Compare(plan.Bequests[a].Range.Start, plan.Bequests[b].Range.Start) })
+	}
+	return k
+}
+
+// add takes the next record.
+func (k *knife) add(pos ids.Position, stored []byte) error {
+	record, err := Parse(stored)
+	t := k.tables[record.Table]
+	if err != nil || t == nil {
+		return err
+	}
+	if err := k.in.Decode(record.Cells); err != nil {
+		return err
+	}
+	k.needed = k.needed[:0]
+	for i := range k.in.Len() {
+		if pos > t.flushed && k.heir == everyHeir || k.needs(t, k.in.Row(i), pos) {
+			k.needed = append(k.needed, int32(i))
+		}
+	}
+	if len(k.needed) == 0 {
+		return nil
+	}
+	if k.held+int64(k.in.Size()) > sortBytes {
+		k.sort()
+	}
+	if t.cells == nil {
+		t.cells = buffer.New(nil)
+	}
+	Stamp(&k.in, record.Now)
+	grown, _ := t.cells.Append(pos, &k.in, k.needed)
+	k.held, t.clock = k.held+grown, max(t.clock, record.Now)
+	return nil
+}
+
+// needs reports whether a row is a bequest's, and its files lack the record.
+func (k *knife) needs(t *table, row []byte, pos ids.Position) bool {
+	all := k.plan.Bequests
+	at := sort.Search(len(t.bequests), func(i int) bool { return bytes.Compare(all[t.bequests[i]].Range.Start, row) > 0 }) - 1
+	return at >= 0 && pos > all[t.bequests[at]].After && all[t.bequests[at]].Range.Contains(row)
+}
+
+// sort turns what has been added into runs. That leaves out the rows of tablets
+// that the dead server had given up.
+func (k *knife) sort() {
+	for _, id := range slices.Sorted(maps.Keys(k.tables)) {
+		t := k.tables[id]
+		if t.cells == nil {
+			continue
+		}
+		_, last := t.cells.Positions()
+		sorted := t.cells.Snapshot(last)
+		sorted.ExpectScans(len(t.bequests))
+		for _, i := range t.bequests {
+			b := &k.plan.Bequests[i]
+			if blocks := k.encode(sorted.Scan(b.Range, false)); len(blocks) > 0 {
+				k.pieces[b.Heir] = append(k.pieces[b.Heir], run{Bequest: i, Clock: t.clock, Blocks: blocks})
+			}
+		}
+		t.cells = nil
+	}
+	k.held = 0
+}
+
+// encode reads a buffer's cursor, whose only error is its end.
+func (k *knife) encode(cells block.Cursor) (blocks [][]byte) {
+	defer cells.Close()
+	for span, err := cells.Next(); err == nil; span, err = cells.Next() {
+		for span.From < span.To {
+			part := k.firstBlock(span)
+			whole := part.Block
+			if part.To-part.From < whole.Len() {
+				whole = &k.out
+				whole.Reset()
+				whole.AddSpan(part)
+			}
+			k.encoded = whole.Encode(k.encoded[:0], block.Fast)
+			blocks, span.From = append(blocks, bytes.Clone(k.encoded)), part.To
+		}
+	}
+	return blocks
+}
+
+// firstBlock returns the start of a span, up to the cell that makes it blockBytes.
+func (k *knife) firstBlock(span block.Span) block.Span {
+	if span.Block.Size() <= blockBytes {
+		return span
+	}
+	var c cell.Cell
+	end := span.From
+	for size := 0; end < span.To && size < blockBytes; end++ {
+		span.Block.Cell(end, &c)
+		size += c.Size()
+	}
+	return block.Span{Block: span.Block, From: span.From, To: end}
+}
+
+var decoded = sync.Pool{New: func() any { return new(block.Block) }}
+
+// runCursor reads a run.
+type runCursor struct {
+	left    [][]byte
+	current *block.Block
+}
+
+func (c *runCursor) Next() (block.Span, error) {
+	if len(c.left) == 0 {
+		return block.Span{}, io.EOF
+	}
+	if c.current == nil {
+		c.current = decoded.Get().(*block.Block)
+	}
+	err := c.current.Decode(c.left[0])
+	c.left = c.left[1:]
+	return block.Span{Block: c.current, To: c.current.Len()}, err
+}
+
+func (c *runCursor) Close() {
+	if c.current != nil && c.current.Size() <= 2*blockBytes {
+		c.current.Reset()
+		decoded.Put(c.current)
+	}
+	*c = runCursor{}
+}
