@@ -124,6 +124,9 @@ func Replace(old []Row, next []*Row) Change {
 	return change
 }
 
+// Creates reports whether the change replaces no row. It is for a new table.
+func (c *Change) Creates() bool { return c.Edits[0].Expect == 0 }
+
 // Check says what is wrong with a change that came over the network, if anything.
 func (c *Change) Check() error {
 	if len(c.Edits) == 0 || c.Edits[0].Stored == nil {

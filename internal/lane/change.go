@@ -226,10 +226,16 @@ func adopt(row *catalog.Row, table schema.Table, horizon int64) {
 // DropRows deletes a range from the tablets by cutting it out of their slices.
 func (l *Lane) DropRows(ctx context.Context, tablets []wire.Location, rows keys.Range) ([]int, error) {
 	return l.each(ctx, tablets, func(batch []*held) error {
-		return l.whileStopped(batch, func(r *revision) {
+		err := l.whileStopped(batch, func(r *revision) {
 			r.next.Epoch++
 			r.next.Contents = r.next.Contents.Without(rows)
 		})
+		// The commit may have landed before the row was taken, and its answer been lost.
+		// No other order does harm if the master then gives it to the new owner.
+		if err == nil && slices.ContainsFunc(batch, func(h *held) bool { return h.gone }) {
+			err = errs.New(errs.Unknown, "%s lost a tablet while it was dropping rows", l.Owner.Name)
+		}
+		return err
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/lane"
+	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/wire"
 )
@@ -171,12 +172,19 @@ func (s *server) swap(ctx context.Context, changes *[]catalog.Change) (*[]catalo
 	if err := tx.Lock(ctx, rows...); err != nil {
 		return nil, err
 	}
+	creatable, err := s.creatable(ctx, *changes)
+	if err != nil {
+		return nil, err
+	}
 	outcomes := make([]catalog.Outcome, len(*changes))
 	var cells []cell.Cell
 	for i, change := range *changes {
 		var write bool
 		if outcomes[i], write, err = judge(ctx, tx, &change); err != nil && !errs.Is(err, errs.NotServing) {
 			return nil, err
+		}
+		if write && change.Creates() && !creatable[change.Table] {
+			outcomes[i], write = catalog.Conflict, false
 		}
 		for j := 0; write && j < len(change.Edits); j++ {
 			c := cell.Cell{Row: change.Edits[j].Key, Kind: cell.DeleteRow}
@@ -187,6 +195,23 @@ func (s *server) swap(ctx context.Context, changes *[]catalog.Change) (*[]catalo
 		}
 	}
 	return &outcomes, tx.Commit(ctx, cells)
+}
+
+// creatable returns the tables that are being created, if any change makes a first row.
+//
+// Such a change expects no row, and that is true again after a merge or a drop. So
+// a copy that comes late is told apart only by its table's stage. The caller holds
+// the rows, which keeps either from coming between this look and the write.
+func (s *server) creatable(ctx context.Context, changes []catalog.Change) (map[ids.Table]bool, error) {
+	if !slices.ContainsFunc(changes, func(c catalog.Change) bool { return c.Creates() }) {
+		return nil, nil
+	}
+	records, err := s.Registry.Tables(ctx)
+	creating := map[ids.Table]bool{}
+	for _, record := range records {
+		creating[record.ID] = record.Stage == registry.Creating
+	}
+	return creating, err
 }
 
 func judge(ctx context.Context, tx *lane.Txn, change *catalog.Change) (_ catalog.Outcome, write bool, _ error) {

@@ -131,7 +131,7 @@ func (tr *trial) keepScratching(ctx context.Context, r *rand.Rand, done *tally) 
 			continue
 		}
 		for i := r.IntN(12); i > 0 && backoff.Sleep(ctx, between(r, 0, 200*time.Millisecond)) == nil; i-- {
-			pick(r, []func(context.Context){s.write, s.write, s.dropRows, s.read})(ctx)
+			pick(r, []func(context.Context){s.write, s.write, s.dropRows, s.merge})(ctx)
 			s.read(ctx)
 		}
 		s.drop(ctx)
@@ -175,6 +175,10 @@ func (s *scratch) dropRows(ctx context.Context) {
 			}
 		}
 	}
+}
+
+func (s *scratch) merge(ctx context.Context) {
+	_ = s.call(ctx, "merge", func(ctx context.Context) error { return s.admin.Merge(ctx, s.name, []byte("b")) })
 }
 
 func (s *scratch) read(ctx context.Context) {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/bench/chaos/history"
 	"github.com/terntables/tern/internal/bench/chaos/traffic"
 	"github.com/terntables/tern/internal/clustertest"
@@ -46,6 +47,9 @@ func runSchedule(t *testing.T, seed uint64, happened *tally) {
 		},
 		seed: seed, latency: between(r, 200*time.Microsecond, 4*time.Millisecond), rate: 150,
 		crowd: traffic.Crowd{Slots: 3, Writers: 2, Scanners: 3, BatchRows: 40, Rest: 200 * time.Millisecond, Tablets: 3},
+	}
+	s.tablets = tern.Settings{
+		Automatic: r.IntN(4) > 0, TabletBytes: pick(r, sizes), MergeAfter: between(r, time.Second, 10*time.Second), Pushback: true,
 	}
 	simulate(t, s, func(tr *trial) {
 		tr.diary.add("%+v", s)

@@ -25,10 +25,11 @@ import (
 	"github.com/terntables/tern/internal/bench/chaos/verdict"
 	"github.com/terntables/tern/internal/clustertest"
 	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/wire"
 )
 
 var (
-	runs  = flag.Int("runs", 0, "how many schedules, and at most how many crash points, to try; by default it depends on the cores")
+	runs  = flag.Int("runs", 0, "how many schedules to run, and how many blows to deal; by default it depends on the cores")
 	trace = flag.Bool("trace", false, "put every message, etcd call and disk call into the diary, and print it even if all is well")
 )
 
@@ -58,12 +59,15 @@ func budget() int {
 	if *runs > 0 {
 		return *runs
 	}
-	n := runsPerCore * runtime.GOMAXPROCS(0)
-	info, _ := debug.ReadBuildInfo()
-	if testing.Short() || slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		n /= slowdown
+	if hurried() {
+		return runsPerCore * runtime.GOMAXPROCS(0) / slowdown
 	}
-	return n
+	return runsPerCore * runtime.GOMAXPROCS(0)
+}
+
+func hurried() bool {
+	info, _ := debug.ReadBuildInfo()
+	return testing.Short() || slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 // someSeed returns TERN_SEED if that is set.
@@ -81,16 +85,19 @@ type setting struct {
 	latency time.Duration
 	crowd   traffic.Crowd
 	rate    int // Of ledger rows.
+	tablets tern.Settings
 }
 
 // calm is a cluster that does nothing to its tablets unless it is told to.
 func calm() setting {
 	seed, _ := someSeed()
-	return setting{
+	s := setting{
 		Options: clustertest.Options{CacheBytes: 1 << 20, CollectEvery: time.Second},
-		seed:    seed, latency: 2 * time.Millisecond, rate: 100,
-		crowd: traffic.Crowd{Slots: 2, Writers: 1, Scanners: 1, BatchRows: 8, Rest: 100 * time.Millisecond, Tablets: 2},
+		tablets: wire.DefaultSettings(), seed: seed, latency: 2 * time.Millisecond, rate: 100,
+		crowd: traffic.Crowd{Slots: 4, Writers: 1, Scanners: 1, BatchRows: 8, Rest: 200 * time.Millisecond, Tablets: 2},
 	}
+	s.tablets.Automatic = false
+	return s
 }
 
 // trial is a cluster, clients of it, and the record of what they were told.
@@ -134,6 +141,7 @@ func (tr *trial) open() {
 	var err error
 	tr.admin, err = tr.connect(ctx)
 	tr.must(err)
+	tr.must(tr.admin.SetSettings(ctx, &tr.tablets))
 	tr.awaitServers()
 	tr.traffic, err = traffic.Open(ctx, traffic.Options{Crowd: tr.crowd, Connect: tr.connect, Seed: tr.seed, Rate: tr.rate}, tr.record)
 	tr.must(err)
@@ -149,9 +157,8 @@ func (tr *trial) must(err error) {
 
 // within returns a context that ends after so long.
 func (tr *trial) within(limit time.Duration) context.Context {
-	ctx, cancel := context.WithCancel(tr.ctx)
-	ctx, expire := context.WithTimeout(ctx, limit)
-	time.AfterFunc(limit+time.Second, all(expire, cancel))
+	ctx, cancel := context.WithTimeout(tr.ctx, limit)
+	tr.t.Cleanup(cancel)
 	return ctx
 }
 

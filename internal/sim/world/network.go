@@ -146,18 +146,15 @@ func (c *conn) Write(data []byte) (int, error) {
 	if method, ok := methodOf(data); ok && c.dialled {
 		c.method, c.peer.method = method, method
 	}
-	step, err := Step{Host: c.process.host, To: c.peer.process.host, What: c.method}, c.unwritable()
+	step := Step{Host: c.process.host, To: c.peer.process.host, What: c.method}
 	w.mu.Unlock()
-	if err != nil || len(data) == 0 {
-		return 0, err
-	}
 	fate := c.process.step(step)
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch {
-	case c.closed:
-		return 0, net.ErrClosed
+	switch err := c.unwritable(); {
+	case err != nil || len(data) == 0:
+		return 0, err
 	case fate == Lose:
 		c.reset()
 	default:

@@ -1,0 +1,293 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/disk"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/sim/world"
+)
+
+// These are scenarios from docs/failures.md, and the bugs of journal/060.
+
+// cramped is a calm cluster whose servers have little memory and a short log.
+func cramped() setting {
+	s := calm()
+	s.BufferBytes, s.LogBytes = 1<<20, 64<<10
+	return s
+}
+
+// noise returns a value that takes up as much room in a log as anywhere.
+func noise(bytes int) string {
+	value := make([]byte, bytes)
+	for i := range value {
+		value[i] = byte(rand.Uint32())
+	}
+	return string(value)
+}
+
+// logBytes returns the size of the closed segments of the log that the first notes go to.
+func (st *stage) logBytes() (total int64) {
+	segments, err := st.registry.Segments(st.ctx, ids.Log{Writer: st.rows(notes)[0].Owner.Incarnation, Lane: ids.DataLane})
+	st.must(err)
+	for _, s := range segments {
+		total += s.Bytes
+	}
+	return total
+}
+
+// churn writes ten times the cap on the log to the second tablet, and lets the log be trimmed.
+func (st *stage) churn() {
+	for i := range 10 * st.LogBytes / 4096 {
+		st.put(fmt.Sprint("z", i%4), noise(4096))
+	}
+	time.Sleep(3 * time.Second)
+}
+
+func TestTheAnswerToAWriteComesAfterTwoSyncs(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		// The first node to sync will be wiped, so it alone must not be enough.
+		first := st.stores[st.seed%3]
+		hasten := st.always(world.Late, func(s world.Step) bool { return s.What == "sync" && s.Host != first.Host })
+		st.put("a", "acknowledged")
+		restore := st.blackout(nil)
+		hasten()
+		first.SwapDisk(disk.NewMemory())
+		restore()
+		st.expect("a", "acknowledged")
+	})
+}
+
+func TestAReadThatFailsDoesNotEndAReplay(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "1")
+		st.put("z", "2")
+		failing := st.before(step(nil, "control.open", nil), func() func() { return st.always(world.Lose, step(nil, "pread", nil)) })
+		st.owner.kill()
+		st.await(failing)
+		if got, err := get(st.within(longAbsence), st.admin, "a"); err == nil {
+			st.t.Errorf("the log cannot be read, and yet the row is %q", got)
+		}
+		failing.end()
+		st.expect("a", "1")
+		st.expect("z", "2")
+	})
+}
+
+func TestAFailedFlushKeepsItsBuffer(t *testing.T) {
+	onStage(t, cramped(), func(st *stage) {
+		st.put("a", "first")
+		mend := st.always(world.Lose, step(nil, "rename", nil))
+		if st.admin.Flush(st.within(3*time.Second), notes) == nil || st.admin.Move(st.within(3*time.Second), notes, []byte("a"), st.receiver.Name) == nil {
+			st.t.Error("no file can be finished, and yet a flush or a move succeeded")
+		}
+		st.put("b", "second")
+		st.expect("a", "first")
+		mend()
+		// A move leaves the log behind, so what is not in a file then is gone.
+		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("a"), st.receiver.Name))
+		st.expect("a", "first")
+		st.expect("b", "second")
+	})
+}
+
+func TestTheLastWriteWinsThroughRecoveriesSplitsMovesAndMerges(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		ctx, row := st.within(10*serviceLimit), []byte("d")
+		crash := func() error { st.named(st.rows(notes)[0].Owner.Name).kill()(); return nil }
+		for i, change := range []func() error{
+			crash,
+			func() error { return st.admin.Split(ctx, notes, []byte("c")) },
+			crash,
+			func() error { return st.admin.Move(ctx, notes, row, st.receiver.Name) },
+			func() error { return st.admin.Merge(ctx, notes, []byte("a")) },
+			crash,
+			func() error { return st.admin.Compact(ctx, notes) },
+		} {
+			st.put(string(row), "stale")
+			st.put(string(row), fmt.Sprint(i))
+			st.must(change())
+			st.expect(string(row), fmt.Sprint(i))
+			st.awaitRepair()
+		}
+	})
+}
+
+// The put is in a segment that another tablet keeps, and the delete has been compacted away.
+func TestReplayRevivesNothingThatWasDeleted(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		ctx := st.within(serviceLimit)
+		st.must(st.admin.Table(st.traffic.Contested).Delete(ctx, inside))
+		st.put("a", "doomed")
+		st.put("b", "doomed")
+		st.must(st.admin.Table(notes).Delete(ctx, []byte("a")))
+		st.must(st.admin.DropRows(ctx, notes, tern.Prefix([]byte("b")))) // This leaves no trace in the log.
+		st.must(st.admin.Compact(ctx, notes))
+		st.put("c", "kept")
+		st.owner.kill()
+		st.expect("c", "kept")
+		st.expect("a", "")
+		st.expect("b", "")
+	})
+}
+
+func TestASlowTabletDoesNotPinTheLog(t *testing.T) {
+	onStage(t, cramped(), func(st *stage) {
+		st.put("a", "alone")
+		st.churn()
+		if bytes := st.logBytes(); bytes > 2*st.LogBytes {
+			st.t.Errorf("the log has %d bytes, and its cap is %d", bytes, st.LogBytes)
+		}
+		st.owner.kill()
+		st.expect("a", "alone")
+	})
+}
+
+// deletions counts the sorted files that storage nodes delete from now on.
+func (st *stage) deletions() *atomic.Int64 {
+	count := new(atomic.Int64)
+	st.Intercept(func(s world.Step) world.Fate {
+		if s.What == "remove" && strings.HasSuffix(s.On, ".sorted") {
+			count.Add(1)
+		}
+		return world.Proceed
+	})
+	return count
+}
+
+func TestNothingIsCollectedWhileAnythingIsInDoubt(t *testing.T) {
+	for _, question := range []string{"catalog.list", "control.writing", "control.in-use"} {
+		t.Run(question, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				for _, row := range []string{"a", "b"} {
+					st.put(row, "kept")
+					flushOnce(st, notes)
+				}
+				tablet, deleted := st.rows(notes)[0].Location, st.deletions()
+				answer := st.always(world.Lose, step(nil, question, st.master.Host))
+				st.must(st.order(st.ctx, control.Order{Verb: control.Compact}, tablet))
+				if time.Sleep(longAbsence); deleted.Load() > 0 {
+					st.t.Errorf("%d copies were deleted", deleted.Load())
+				}
+				answer()
+				if time.Sleep(longAbsence); deleted.Load() == 0 {
+					st.t.Error("there was no garbage, so the test proves nothing")
+				}
+				st.awaitRepair()
+			})
+		})
+	}
+}
+
+func TestAServerThatOnlySeemsDeadKeepsItsLogAndFiles(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "in a file")
+		tablet := st.rows(notes)[0].Location
+		// Its commit is held up, so for now nothing in the catalog names its file.
+		heal := st.sever(hostsOf(st.owner), append(hostsOf(st.masters...), st.cataloger.Host))
+		st.inBackground(func(ctx context.Context) { _ = st.order(ctx, control.Order{Verb: control.Compact}, tablet) })
+		time.Sleep(time.Second)
+		st.put("z", "in the log")
+		time.Sleep(2 * longAbsence)
+		heal()
+		time.Sleep(longAbsence)
+		st.owner.kill()
+		st.expect("a", "in a file")
+		st.expect("z", "in the log")
+	})
+}
+
+func TestAnIncrementWhoseAnswerIsLostCountsOnceThoughItsTabletMoves(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		ctx, row := st.within(serviceLimit), []byte("a")
+		st.once(world.Lose, step(st.owner.Host, "modify", nil))
+		if _, err := st.admin.Table(notes).Increment(ctx, row, "f", nil, 1); !errors.Is(err, tern.ErrUnknown) {
+			st.t.Errorf("the outcome is %v, and should be unknown", err)
+		}
+		st.must(st.admin.Move(ctx, notes, row, st.receiver.Name))
+		if n, err := st.admin.Table(notes).Increment(ctx, row, "f", nil, 1); err != nil || n != 2 {
+			st.t.Errorf("two increments made %d: %v", n, err)
+		}
+	})
+}
+
+// The one server that is left must recover the catalog, and take its own flushes'
+// commits, while its buffers are full and it has more to replay than fits in them.
+func TestTheCatalogIsRecoveredByAServerWhoseBuffersAreFull(t *testing.T) {
+	s := calm()
+	s.BufferBytes = 64 << 10
+	onStage(t, s, func(st *stage) {
+		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("z"), st.receiver.Name))
+		st.expect("a", "")
+		st.expect("z", "")
+		// No flush can commit now, and no recovery can begin.
+		resume := all(st.masters[0].Pause(), st.masters[1].Pause())
+		st.cataloger.kill()
+		written := map[string]string{}
+		for _, prefix := range []string{"a", "z"} {
+			for i := 0; ; i++ {
+				row, value := fmt.Sprint(prefix, i), noise(8<<10)
+				if put(st.within(time.Second), st.admin, row, value) != nil {
+					break
+				}
+				if written[row] = value; i > 100 {
+					st.t.Fatal("the buffers take far more than their budget")
+				}
+			}
+		}
+		st.owner.kill()
+		resume()
+		for row, value := range written {
+			st.expect(row, value)
+		}
+		if len(written) < 4 {
+			st.t.Errorf("only %d rows were written, so the test proves nothing", len(written))
+		}
+	})
+}
+
+// createLate makes a table that is cut at "m". The master's first write of its rows is
+// still on the way when this returns: it has given up on that, and sent another.
+func (st *stage) createLate(ctx context.Context, name string) {
+	late := st.once(world.Late, step(st.master.Host, "catalog.swap", nil))
+	st.must(st.admin.CreateTable(ctx, tern.Schema{Name: name, Families: []tern.Family{{Name: "f"}}}, []byte("m")))
+	st.await(late)
+}
+
+func TestALateCreationRevivesNoMergedTablet(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		ctx := st.within(2 * serviceLimit)
+		st.createLate(ctx, "t")
+		st.must(st.admin.Table("t").Put(ctx, []byte("z"), "f", nil, []byte("kept")))
+		st.must(st.admin.Merge(ctx, "t", []byte("a")))
+		time.Sleep(longAbsence)
+		newcomer, err := st.connect(ctx)
+		st.must(err)
+		if row, err := newcomer.Table("t").Get(ctx, []byte("z")); err != nil || len(row.Cells) != 1 {
+			st.t.Errorf("the row is %v: %v", row, err)
+		}
+		st.requireCover("t")
+	})
+}
+
+func TestALateCreationRevivesNoDroppedTable(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		ctx, bystander := st.within(2*serviceLimit), st.traffic.Admin().Table("t")
+		st.createLate(ctx, "t")
+		st.must(bystander.Put(ctx, []byte("z"), "f", nil, nil))
+		st.must(st.admin.DropTable(ctx, "t"))
+		time.Sleep(longAbsence)
+		if _, err := bystander.Get(ctx, []byte("z")); !errors.Is(err, tern.ErrNotFound) {
+			st.t.Errorf("a client that knew the table is told: %v", err)
+		}
+	})
+}
