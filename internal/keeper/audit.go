@@ -33,12 +33,16 @@ func (p Problem) String() string {
 	return s + fmt.Sprintf("; %d of %d copies look sound", p.Sound, registry.Copies)
 }
 
-// Audit has every copy of the needed sorted files and of the closed segments in a
+// Audit has every copy of the needed sorted files and of the log segments in a
 // span read through. It returns the problems, fewest sound copies first, and hastens
 // their repair. A copy that is still being written is no problem. A sorted file that
 // is collected meanwhile will seem to be one.
 func (k *Keeper) Audit(ctx context.Context, span Span, needed []ids.File) (problems []Problem, _ error) {
 	defer k.roundDue.Raise()
+	open, err := k.openSegments(ctx, span) // First, so that one which closes now is not missed.
+	if err != nil {
+		return nil, err
+	}
 	segments, err := k.closedSegments(ctx)
 	if err != nil {
 		return nil, err
@@ -52,25 +56,29 @@ func (k *Keeper) Audit(ctx context.Context, span Span, needed []ids.File) (probl
 	}
 	s := k.takeStock(ctx)
 	var mu sync.Mutex
+	note := func(found []Problem) {
+		mu.Lock()
+		defer mu.Unlock()
+		problems = worst(append(problems, found...))
+	}
+	inParallel(open, func(_ int, seg registry.Segment) { note(k.checkOpen(ctx, s, seg)) })
 	inParallel(span.of(s.view), func(_ int, v files.Volume) {
 		var found []Problem
 		for _, subject := range k.compile(ctx, s, v).subjects(sorted[v.ID], segments[v.ID]) {
 			k.verify(ctx, subject)
 			found = append(found, subject.problems()...)
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		problems = worst(append(problems, found...))
+		note(found)
 	})
 	if len(problems) == 0 || len(problems) == MaxProblems {
 		return problems, ctx.Err()
 	}
-	if segments, err = k.closedSegments(ctx); err != nil {
-		return nil, err
+	all, err := k.term.AllSegments(ctx)
+	wanted := map[ids.File]bool{}
+	for _, seg := range all {
+		wanted[seg.File] = !seg.Closed || seg.Bytes > 0
 	}
-	return slices.DeleteFunc(problems, func(p Problem) bool { // Those that have been trimmed meanwhile.
-		return p.File.Segment && !slices.ContainsFunc(segments[p.File.File.Volume], func(s registry.Segment) bool { return s.File == p.File.File })
-	}), ctx.Err()
+	return slices.DeleteFunc(problems, func(p Problem) bool { return p.File.Segment && !wanted[p.File.File] }), err // Less the trimmed.
 }
 
 func (s *subject) problems() (problems []Problem) {

@@ -162,9 +162,11 @@ func (k *Keeper) repair(ctx context.Context, s *subject) (count int, failure err
 		if !s.wants(target) {
 			continue
 		}
-		switch err := k.mend(ctx, s, target, holders); {
-		case err == nil:
+		switch end, err := k.mend(ctx, s, target, holders); {
+		case err == nil && end.Bytes == s.bytes:
 			count++
+		case err == nil:
+			failure = fmt.Errorf("no copy of %v within reach is intact at offset %d", s.name, end.Bytes)
 		case !errs.Is(err, errs.Busy): // Or else it is full, or has a copy coming.
 			failure = fmt.Errorf("%v on %q: %w", s.name, target.Name, err)
 		}
@@ -175,16 +177,12 @@ func (k *Keeper) repair(ctx context.Context, s *subject) (count int, failure err
 	return count, failure
 }
 
-func (k *Keeper) mend(ctx context.Context, s *subject, target *files.Node, holders []*files.Node) error {
+func (k *Keeper) mend(ctx context.Context, s *subject, target *files.Node, holders []*files.Node) (*stored.End, error) {
 	ctx, cancel := k.whileRunning(ctx, target, copyTimeout)
 	defer cancel()
 	request := s.request(target)
 	request.Sources = files.Sources(holders, s.name.File, target)
-	end, err := storerpc.Mend.Call(ctx, k.files.Pool(), target.Addr, request)
-	if err == nil && end.Bytes != s.bytes {
-		err = fmt.Errorf("no copy within reach is intact at offset %d", end.Bytes)
-	}
-	return err
+	return storerpc.Mend.Call(ctx, k.files.Pool(), target.Addr, request)
 }
 
 // begin reports whether the volume was free to be worked on.

@@ -67,6 +67,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { k.keepHealing(ctx) })
+	running.Go(func() { k.scrubOpen(ctx) })
 	for ctx.Err() == nil {
 		view := k.files.View()
 		var again <-chan time.Time

@@ -96,6 +96,9 @@ func (n *node) startMember(ctx context.Context, c MasterConfig, f *folder.Folder
 		m.Peers = map[string]string{n.Name: m.ListenPeer}
 	}
 	m.Admit = func(ctx context.Context, have kv.Revision) error { return n.consult(ctx, c.Witnesses, f, have) }
+	m.Damaged = func(err error) {
+		n.Log.Error("etcd's data is damaged: waiting to catch up from the other masters, which must have a quorum", "damage", err)
+	}
 	m.Rejoining = func(ctx context.Context, others kv.Store) error {
 		n.Log.Info("the other masters have a quorum: catching up from them")
 		cluster, err := n.clusterID(ctx, others)

@@ -51,13 +51,16 @@ func (s *store) verifyCopy(ctx context.Context, r *storerpc.CopyRequest, pace *r
 }
 
 func (s *store) readThrough(ctx context.Context, r *storerpc.CopyRequest, pace *rate.Limiter) error {
+	if r.Limit == storerpc.AsSynced && !s.hasWritten(r.Name) {
+		return errs.New(errs.NotFound, "this run of storage node %q has not written %v", s.Name, r.Name)
+	}
 	f, err := s.open(r.Name)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = f.Close() }()
 	if r.Name.Segment {
-		err = verifySegment(r, paced(ctx, f, pace))
+		err = s.verifySegment(r, paced(ctx, f, pace))
 	} else {
 		err = stored.CopySorted(io.Discard, paced(ctx, f, pace), r.Name.File)
 	}
@@ -81,8 +84,8 @@ func (s *store) mend(ctx context.Context, r *storerpc.CopyRequest) (*stored.End,
 	return nil, s.mendSorted(ctx, r)
 }
 
-// scrub finds the rot in files that nobody reads. Log segments need none: they are
-// flushed and deleted within minutes. Each pass takes the volumes in a new order, so
+// scrub finds the rot in files that nobody reads. Closed segments are flushed and
+// deleted within minutes, and the keeper sees to open ones. Each pass takes the volumes in a new order, so
 // that a node which keeps restarting still gets to them all.
 func (s *store) scrub(ctx context.Context) {
 	for ok := true; ok; ok = backoff.Sleep(ctx, scrubRest) == nil {

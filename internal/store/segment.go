@@ -189,12 +189,30 @@ func (s *store) fence(_ context.Context, r *storerpc.FenceRequest) (*storerpc.Fe
 	return reply, nil
 }
 
-func verifySegment(r *storerpc.CopyRequest, f io.ReaderAt) error {
-	end, err := stored.NewMerge(r.Name.Log(), r.First, r.Limit, f).Run(func(stored.Record, stored.End, int) error { return nil })
-	if err != nil || end.Bytes == r.Limit {
+func (s *store) hasWritten(name stored.Name) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.segments[name] != nil
+}
+
+// limit returns how far into a segment a request goes. For an open one, that may be
+// in the middle of a record.
+func (s *store) limit(r *storerpc.CopyRequest) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seg := s.segments[r.Name]; seg != nil && r.Limit == storerpc.AsSynced {
+		return seg.synced
+	}
+	return max(r.Limit, 0)
+}
+
+func (s *store) verifySegment(r *storerpc.CopyRequest, f io.ReaderAt) error {
+	limit := s.limit(r)
+	end, err := stored.NewMerge(r.Name.Log(), r.First, limit, f).Run(func(stored.Record, stored.End, int) error { return nil })
+	if err != nil || end.Bytes == limit || r.Limit == storerpc.AsSynced && end.Next > limit {
 		return err
 	}
-	return errs.New(errs.Corrupt, "%v is damaged or cut short at offset %d of %d", r.Name, end.Bytes, r.Limit)
+	return errs.New(errs.Corrupt, "%v is damaged or cut short at offset %d of %d", r.Name, end.Bytes, limit)
 }
 
 // mendSegment works in place. It only ever writes the bytes that belong at an
@@ -223,7 +241,8 @@ func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest, pace *
 	for _, node := range r.Sources {
 		copies = append(copies, paced(ctx, storerpc.Reader(ctx, s.Pool, node, r.Name), pace))
 	}
-	merge, out := stored.NewMerge(r.Name.Log(), r.First, r.Limit, copies...), patcher{file: f}
+	limit := s.limit(r)
+	merge, out := stored.NewMerge(r.Name.Log(), r.First, limit, copies...), patcher{file: f}
 	end, err := merge.Run(func(record stored.Record, end stored.End, from int) error {
 		if from == 0 && end.Bytes <= synced {
 			return nil
@@ -232,7 +251,7 @@ func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest, pace *
 		// a failed sync leaves pages in memory that no later sync would save.
 		return s.diskFailed(r.Name, out.patch(record, end.Bytes-int64(len(record))))
 	})
-	if err == nil && end.Next <= r.Limit {
+	if err == nil && end.Next <= limit {
 		err = merge.CheckTail()
 	}
 	if err != nil {

@@ -107,12 +107,15 @@ type FenceReply struct {
 	IntactSince  registry.Run // As in registry.Store.
 }
 
+// AsSynced is a Limit for an open segment: as much as this run of the node has synced.
+const AsSynced = -1
+
 // CopyRequest names the node's copy of a file.
 type CopyRequest struct {
 	To
 	Name     stored.Name
 	First    ids.Position // Of a segment.
-	Limit    int64        // A segment's length, or a bound on it, or stored.NoLimit.
+	Limit    int64        // A segment's length, or a bound on it, or stored.NoLimit, or AsSynced.
 	Sources  []Node       // For Mend: the other copies.
 	Priority Priority     // For Mend. Unless it is Vital, the node paces the work.
 }

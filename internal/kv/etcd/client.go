@@ -60,7 +60,7 @@ func (c *Client) Get(ctx context.Context, key string) (kv.Entry, error) {
 	if err != nil || len(reply.Kvs) == 0 {
 		return kv.Entry{Key: key}, failed(err)
 	}
-	return entry(reply.Kvs[0]), nil
+	return entry(reply.Kvs[0])
 }
 
 // List implements kv.Store.
@@ -73,7 +73,9 @@ func (c *Client) List(ctx context.Context, prefix string) ([]kv.Entry, kv.Revisi
 	}
 	entries := make([]kv.Entry, len(reply.Kvs))
 	for i, pair := range reply.Kvs {
-		entries[i] = entry(pair)
+		if entries[i], err = entry(pair); err != nil {
+			return nil, 0, err
+		}
 	}
 	return entries, kv.Revision(reply.Header.Revision), nil
 }
@@ -90,7 +92,7 @@ func (c *Client) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.O
 	for _, op := range ops {
 		switch {
 		case op.Value != nil:
-			thens = append(thens, clientv3.OpPut(op.Key, string(op.Value), clientv3.WithLease(clientv3.LeaseID(op.Lease))))
+			thens = append(thens, clientv3.OpPut(op.Key, withSum(op.Key, op.Value), clientv3.WithLease(clientv3.LeaseID(op.Lease))))
 		case op.Prefix:
 			thens = append(thens, clientv3.OpDelete(op.Key, clientv3.WithPrefix()))
 		default:
@@ -113,8 +115,11 @@ func (c *Client) Watch(ctx context.Context, prefix string, after kv.Revision) it
 		for reply := range c.etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(int64(after)+1)) {
 			changes := make([]kv.Entry, len(reply.Events))
 			for i, event := range reply.Events {
-				if changes[i] = entry(event.Kv); event.Type == clientv3.EventTypeDelete {
-					changes[i].Revision = 0
+				var err error
+				if event.Type == clientv3.EventTypeDelete {
+					changes[i].Key = string(event.Kv.Key)
+				} else if changes[i], err = entry(event.Kv); err != nil {
+					return
 				}
 			}
 			if reply.Err() != nil || !yield(changes) {
@@ -157,8 +162,9 @@ func (c *Client) Revoke(ctx context.Context, lease kv.Lease) error {
 	return failed(err)
 }
 
-func entry(pair *mvccpb.KeyValue) kv.Entry {
-	return kv.Entry{Key: string(pair.Key), Value: pair.Value, Revision: kv.Revision(pair.ModRevision)}
+func entry(pair *mvccpb.KeyValue) (kv.Entry, error) {
+	value, err := withoutSum(string(pair.Key), pair.Value)
+	return kv.Entry{Key: string(pair.Key), Value: value, Revision: kv.Revision(pair.ModRevision)}, err
 }
 
 func failed(err error) error {

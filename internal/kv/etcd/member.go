@@ -36,6 +36,9 @@ type MemberConfig struct {
 	// Rejoining, which only a member with peers needs, is called before it gives
 	// up its data for theirs. An error ends the start and leaves the data alone.
 	Rejoining func(ctx context.Context, others kv.Store) error
+	// Damaged, if set, is told why a member with peers cannot start from its own
+	// data, and waits for them to have a quorum without it.
+	Damaged func(error)
 	// Admit, if set, is told how far the data goes before any client is
 	// answered. An error ends the start.
 	Admit func(context.Context, kv.Revision) error

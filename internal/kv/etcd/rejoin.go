@@ -3,11 +3,13 @@ package etcd
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,7 +23,7 @@ import (
 // that returns while the others have a quorum does not use its disk at all. It
 // puts its data aside, has itself removed, comes back as a learner under a new
 // identity, and votes again once it has caught up. Only when the others need it
-// for a quorum does it start from what it has.
+// for a quorum does it start from what it has, and then only if that shows no damage.
 
 const (
 	// peerTimeout is how long a peer has to say that it is running.
@@ -48,23 +50,40 @@ func (c MemberConfig) hasData() bool    { return wal.Exist(filepath.Join(c.Dir, 
 
 // prepare reports whether the member has been added to its cluster anew.
 func (c MemberConfig) prepare(ctx context.Context) (added bool, _ error) {
+	damage := sync.OnceValue(c.damage)
 	for retry := new(backoff.Backoff); ; {
 		voters, isNew, answered := c.survey(ctx)
-		if isNew {
-			return false, nil
+		if isNew || len(c.Peers) == 1 {
+			return false, damage()
 		}
 		if others := reachQuorum(ctx, voters); others != nil {
 			defer others.Close()
 			return true, c.rejoin(ctx, others)
 		}
 		// With no data, it must not found a cluster that has been founded already.
-		if _, err := os.Stat(c.asideDir()); c.hasData() || !answered && err != nil {
+		if _, err := os.Stat(c.asideDir()); damage() == nil && (c.hasData() || !answered && err != nil) {
 			return false, nil
 		}
 		if err := retry.Wait(ctx); err != nil {
 			return false, err
 		}
 	}
+}
+
+// damage says what is wrong with the member's data, if it has any.
+func (c MemberConfig) damage() error {
+	if !c.hasData() {
+		return nil
+	}
+	err := inspect(c.Dir)
+	if err == nil {
+		return nil
+	}
+	if len(c.Peers) > 1 && c.Damaged != nil {
+		c.Damaged(err)
+	}
+	return fmt.Errorf("etcd's data in %s is damaged (%w); a lone master has nobody to catch up from, so it refuses to serve: "+
+		"bring back a sound copy of its newest folder", c.Dir, err)
 }
 
 // survey asks the other members about the cluster. It returns the client

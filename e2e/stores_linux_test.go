@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/terntables/tern/internal/local"
+)
+
+func TestFailingDiskIsLeftOut(t *testing.T) {
+	r := newRig(t, local.Options{})
+	r.store(1)
+	limitFiles := func(bytes uint64) { // Writes beyond that fail. The node's log stays shorter.
+		r.must(unix.Prlimit(r.node("store-1").PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil))
+	}
+	limitFiles(64 << 10)
+	r.must(r.tryWrite(r.ctx, 500))
+	r.awaitNote("store-1 has a failing disk", "file too large")
+	contains(t, "its log", r.logOf("store-1"), "the disk is failing")
+	r.store(1)
+	limitFiles(unix.RLIM_INFINITY)
+	r.awaitSound()
+	r.kill("store-2", "server-1", "server-2")
+	r.verify()
+}
+
+// inject has strace tamper with a node's syncs.
+func (r *rig) inject(name, tampering string) {
+	const calls = "fdatasync,fsync,sync_file_range"
+	strace := exec.Command("strace", "-fqq", "-o/dev/null", "-etrace="+calls, "-einject="+calls+":"+tampering, fmt.Sprint("-p", r.node(name).PID))
+	if err := strace.Start(); err != nil {
+		r.Skip(err)
+	}
+	r.Cleanup(func() { _ = errors.Join(strace.Process.Kill(), strace.Wait()) })
+}
+
+// BenchmarkStall times writes that are sent on a schedule, 20 MB a second, for some
+// seconds before and after one storage node goes bad. Run it with -benchtime 1x.
+func BenchmarkStall(b *testing.B) {
+	faults := []struct {
+		name   string
+		strike func(*rig)
+	}{
+		{"none", func(*rig) {}},
+		{"dead", func(r *rig) { r.signal(syscall.SIGKILL, "store-2") }},
+		{"frozen", func(r *rig) { r.signal(syscall.SIGSTOP, "store-2") }},
+		{"slow", func(r *rig) { r.inject("store-2", "delay_enter=500ms") }},
+		{"failing", func(r *rig) { r.inject("store-2", "error=EIO") }},
+	}
+	for _, stores := range []int{3, 5} {
+		for _, fault := range faults {
+			b.Run(fmt.Sprint(fault.name, "-of-", stores), func(b *testing.B) {
+				r := newRig(b, local.Options{Stores: stores, ServerArgs: []string{"--buffer-bytes=32MiB", "--log-bytes=128MiB"}})
+				before := r.timeWrites(2 * time.Second)
+				fault.strike(r)
+				after := r.timeWrites(10 * time.Second)
+				b.ReportMetric(before[len(before)-1], "before-max-ms")
+				b.ReportMetric(after[len(after)*99/100], "p99-ms")
+				b.ReportMetric(after[len(after)-1], "max-ms")
+				b.ReportMetric(float64(r.sortedBytes("store-1"))/1e6, "MB-flushed")
+				b.Log(r.status().Notes)
+				r.verify()
+			})
+		}
+	}
+}
+
+// timeWrites returns, in order, the milliseconds from when each write was due to its answer.
+func (r *rig) timeWrites(span time.Duration) []float64 {
+	const every, rows = time.Millisecond, 20
+	took, began := make([]float64, span/every), time.Now()
+	var writes sync.WaitGroup
+	for i := range took {
+		due, from := began.Add(time.Duration(i)*every), r.rows
+		time.Sleep(time.Until(due))
+		r.rows += rows
+		writes.Go(func() {
+			if err := r.writeRows(r.ctx, from, rows); err != nil {
+				r.Error(err)
+			}
+			took[i] = time.Since(due).Seconds() * 1000
+		})
+	}
+	writes.Wait()
+	slices.Sort(took)
+	return took
+}

@@ -1,0 +1,156 @@
+package etcd
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"runtime/debug"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/terntables/tern/internal/errs"
+)
+
+// etcd checksums its log, but not its database, from which it would serve a flipped
+// bit as the truth. And it takes a log that has been cut short for one that a crash
+// has torn. So each value carries a checksum of itself and its key, and a member
+// reads all its data through before it starts from it.
+
+// sumBytes follow a value: a space and eight hex digits, so that it stays readable.
+const sumBytes = 9
+
+func sum(key string, value []byte) []byte {
+	return fmt.Appendf(nil, " %08x", crc32.Update(crc32.ChecksumIEEE([]byte(key)), crc32.IEEETable, value))
+}
+
+func withSum(key string, value []byte) string { return string(value) + string(sum(key, value)) }
+
+func withoutSum(key string, stored []byte) ([]byte, error) {
+	value := stored[:max(0, len(stored)-sumBytes)]
+	if !bytes.Equal(stored[len(value):], sum(key, value)) {
+		return nil, errs.New(errs.Corrupt, "etcd key %q fails its checksum", key)
+	}
+	return value, nil
+}
+
+// inspect fails if it finds the data in a member's folder damaged. It changes nothing.
+func inspect(dir string) (err error) {
+	// The libraries meet damage with panics, and with reads beyond their mappings.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("%v", r)
+		}
+	}()
+	first, last, err := logSpan(datadir.ToWALDir(dir))
+	if err != nil {
+		return fmt.Errorf("its log: %w", err)
+	}
+	applied, err := inspectDatabase(datadir.ToBackendFileName(dir))
+	switch {
+	case err != nil:
+		return fmt.Errorf("its database: %w", err)
+	case applied > last:
+		return fmt.Errorf("its log ends at entry %d, but its database has %d", last, applied)
+	case applied < first && !hasSnapshotFile(dir, first):
+		return fmt.Errorf("its database ends at entry %d, but its log begins after %d", applied, first)
+	}
+	return nil
+}
+
+// hasSnapshotFile reports whether a leader's snapshot is there, waiting to be put in place.
+func hasSnapshotFile(dir string, index uint64) bool {
+	_, err := os.Stat(fmt.Sprintf("%s/%016x.snap.db", datadir.ToSnapDir(dir), index))
+	return err == nil
+}
+
+// logSpan returns the index of the log's latest snapshot, and of its last entry.
+func logSpan(dir string) (first, last uint64, _ error) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
+	if err != nil {
+		return 0, 0, err
+	}
+	if len(snapshots) == 0 {
+		return 0, 0, errors.New("it has no beginning")
+	}
+	snapshot := snapshots[len(snapshots)-1]
+	log, err := wal.OpenForRead(zap.NewNop(), dir, snapshot)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer func() { _ = log.Close() }()
+	_, _, entries, err := log.ReadAll()
+	return snapshot.GetIndex(), snapshot.GetIndex() + uint64(len(entries)), err
+}
+
+// inspectDatabase returns the index of the last entry of the log that it has applied.
+func inspectDatabase(path string) (applied uint64, _ error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: callTimeout})
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = db.Close() }()
+	err = db.View(func(tx *bbolt.Tx) error {
+		if info.Size() < tx.Size() {
+			return fmt.Errorf("it has %d of %d bytes", info.Size(), tx.Size())
+		}
+		meta, keys := tx.Bucket(schema.Meta.Name()), tx.Bucket(schema.Key.Name())
+		if meta == nil || keys == nil { // It has committed nothing yet, and the log has it all.
+			return nil
+		}
+		if index := meta.Get(schema.MetaConsistentIndexKeyName); index != nil {
+			applied = binary.BigEndian.Uint64(index)
+		}
+		h := history{live: map[string]bool{}, compacted: 1}
+		if at := meta.Get(schema.ScheduledCompactKeyName); at != nil {
+			h.compacted = mvcc.BytesToRev(at).Main
+		}
+		return keys.ForEach(h.add)
+	})
+	return applied, err
+}
+
+// history checks the changes in a database, in order. After the revision up to which
+// it is compacted, none may be missing.
+type history struct {
+	compacted, latest int64
+	live              map[string]bool
+}
+
+func (h *history) add(at, stored []byte) error {
+	var pair mvccpb.KeyValue
+	if err := proto.Unmarshal(stored, &pair); err != nil {
+		return err
+	}
+	revision, key := mvcc.BytesToRev(at).Main, string(pair.Key)
+	if revision < h.latest || revision > max(h.latest, h.compacted)+1 {
+		return fmt.Errorf("revision %d follows %d", revision, h.latest)
+	}
+	h.latest = revision
+	if mvcc.IsTombstone(at) {
+		if !h.live[key] && revision > h.compacted {
+			return fmt.Errorf("revision %d deletes %q, which was not there", revision, key)
+		}
+		delete(h.live, key)
+		return nil
+	}
+	if h.live[key] = true; pair.ModRevision != revision {
+		return fmt.Errorf("revision %d calls itself %d", revision, pair.ModRevision)
+	}
+	_, err := withoutSum(key, pair.Value)
+	return err
+}

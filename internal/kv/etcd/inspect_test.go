@@ -1,0 +1,82 @@
+package etcd
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/terntables/tern/internal/kv"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func freeAddr(t *testing.T) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer func() { _ = l.Close() }()
+	return l.Addr().String()
+}
+
+// usedFolder returns the folder of a member that has put, deleted and compacted.
+func usedFolder(t *testing.T) string {
+	client, peer, dir := freeAddr(t), freeAddr(t), t.TempDir()
+	member, err := StartMember(t.Context(), MemberConfig{
+		Name: "m", Dir: dir, ListenClient: client, AdvertiseClient: client, ListenPeer: peer, Peers: map[string]string{"m": peer},
+	})
+	must(t, err)
+	defer member.Close()
+	store, err := Dial([]string{client})
+	must(t, err)
+	defer store.Close()
+	for i := range 60 {
+		revision, err := store.Txn(t.Context(), nil,
+			kv.Op{Key: fmt.Sprint("/key", i), Value: fmt.Append(nil, "value", i)}, kv.Op{Key: fmt.Sprint("/key", i-7)})
+		must(t, err)
+		if i == 20 {
+			_, err := store.etcd.Compact(t.Context(), int64(revision))
+			must(t, err)
+		}
+	}
+	return dir
+}
+
+func TestDamageIsFoundBeforeAMemberStarts(t *testing.T) {
+	dir := usedFolder(t)
+	must(t, inspect(dir))
+	logs, _ := filepath.Glob(filepath.Join(dir, "member", "wal", "*.wal"))
+	log, db := logs[0], filepath.Join(dir, "member", "snap", "db")
+	replace := func(old, new string) func([]byte) []byte {
+		return func(b []byte) []byte { return bytes.ReplaceAll(b, []byte(old), []byte(new)) }
+	}
+	for _, c := range []struct {
+		name, path string
+		harm       func([]byte) []byte
+	}{
+		{"a value", db, replace("value59", "value58")},
+		{"a key", db, replace("/key59", "/kez59")},
+		{"the database cut short", db, func(b []byte) []byte { return b[:3*os.Getpagesize()] }},
+		{"the database emptied", db, func([]byte) []byte { return nil }},
+		{"an entry of the log", log, replace("value30", "value31")},
+		{"the log cut short", log, func(b []byte) []byte { return b[:bytes.Index(b, []byte("value50"))] }},
+		{"the log emptied", log, func([]byte) []byte { return nil }},
+	} {
+		sound, err := os.ReadFile(c.path)
+		must(t, err)
+		must(t, os.WriteFile(c.path, c.harm(sound), 0o600))
+		if err := inspect(dir); err == nil {
+			t.Errorf("%s: not found", c.name)
+		} else {
+			t.Logf("%s: %v", c.name, err)
+		}
+		must(t, os.WriteFile(c.path, sound, 0o600))
+	}
+	must(t, inspect(dir))
+}
