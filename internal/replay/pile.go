@@ -33,6 +33,7 @@ type Pile struct {
 
 	runs  []run
 	bytes int64
+	since ids.Position // Where the log was when the first run came.
 }
 
 // Layers returns new cursors on the pile's cells, oldest first.
@@ -88,24 +89,32 @@ type stock struct {
 func (s *stock) add(p piece, through ids.Position) {
 	for _, r := range p {
 		pile, size := s.piles[r.Bequest], r.bytes()
+		if len(pile.runs) == 0 {
+			pile.since = through
+		}
 		pile.runs, pile.Clock = append(pile.runs, r), max(pile.Clock, r.Clock)
 		pile.bytes, s.bytes = pile.bytes+size, s.bytes+size
 	}
 	s.through = through
 }
 
-func (s *stock) tallestFirst() []*Pile {
+func (s *stock) ranked(score func(*Pile) float64) []*Pile {
 	return slices.SortedFunc(maps.Values(s.piles), func(a, b *Pile) int {
-		return cmp.Or(cmp.Compare(b.bytes, a.bytes), cmp.Compare(a.Bequest, b.Bequest))
+		return cmp.Or(cmp.Compare(score(b), score(a)), cmp.Compare(a.Bequest, b.Bequest))
 	})
 }
 
-// makeRoom saves only the tallest piles, and as late as it can. So when tablets
-// fill alike, each slice has twice the memory's even share.
+// rent is the memory that a pile takes, times how long it has been growing. Going
+// by size alone, a tablet twenty times as busy as the rest would end with twenty
+// times their slices. By rent it has the square root of that.
+func (s *stock) rent(p *Pile) float64 { return float64(p.bytes) * float64(s.through-p.since+1) }
+
+// makeRoom saves few piles, and as late as it can. So when tablets fill alike,
+// each slice has twice the memory's even share.
 func (s *stock) makeRoom() error {
 	limit := s.worker.share(s.worker.PileBytes)
 	if saveAbove := limit * 3 / 4; s.bytes > saveAbove {
-		for piles := s.tallestFirst(); s.bytes > saveAbove; {
+		for piles := s.ranked(s.rent); s.bytes > saveAbove; {
 			piles = s.saveSome(piles, min(saveBytes, limit/8), false)
 		}
 	}
@@ -119,10 +128,11 @@ func (s *stock) makeRoom() error {
 	return nil
 }
 
-// saveAll makes a few batches for each core, so that all end at about one time.
+// saveAll makes a few batches for each core, the largest piles first, so that all
+// end at about one time.
 func (s *stock) saveAll() {
 	size := min(max(s.bytes/int64(4*s.worker.Cores), leastSaveBytes), saveBytes)
-	for piles := s.tallestFirst(); len(piles) > 0; {
+	for piles := s.ranked(func(p *Pile) float64 { return float64(p.bytes) }); len(piles) > 0; {
 		piles = s.saveSome(piles, size, true)
 	}
 }
