@@ -20,10 +20,7 @@ import (
 // halfway leaves the next one the same job, less what it saved.
 func (l *Lane) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, horizon int64, plan *replay.Plan, heir int) error {
 	var duty *replay.Duty
-	var stretch *replay.Stretch
-	if plan != nil && plan.ToFiles {
-		stretch = l.Replay.Begin(plan, heir, l.flushFor(plan))
-	} else if plan != nil {
+	if plan != nil {
 		duty = l.Replay.Join(plan, heir)
 		defer duty.Leave()
 	}
@@ -42,9 +39,6 @@ func (l *Lane) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, horiz
 	})
 	if err != nil || plan == nil || len(claimed) == 0 {
 		return err
-	}
-	if plan.ToFiles {
-		return l.adoptFor(claimed, plan, heir, stretch, takeOver)
 	}
 	return l.replayFor(claimed, plan, duty, takeOver)
 }

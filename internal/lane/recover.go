@@ -72,11 +72,6 @@ func (in *inheritance) save(piles []replay.Pile, last bool) error {
 	if err != nil || !last {
 		return err
 	}
-	return in.serveAll(batch)
-}
-
-// serveAll opens locked tablets that have all their slices.
-func (in *inheritance) serveAll(batch []*held) error {
 	for deep := tooDeepToServe(batch); len(deep) > 0; deep = tooDeepToServe(deep) {
 		if err := in.rewrite(deep, in.mergeSlices); err != nil {
 			return err

@@ -212,12 +212,8 @@ func deal(servers []*member, rows []catalog.Row, lead int) (heirs []*member, sha
 	return heirs, shares
 }
 
-// recoverToFiles chooses a trial design, in a program linked with
-// -X github.com/terntables/tern/internal/master.recoverToFiles=yes.
-var recoverToFiles string
-
 func newPlan(segments []wal.Segment, heirs []*member, shares [][]catalog.Row) *replay.Plan {
-	plan := &replay.Plan{ID: rand.Text(), ToFiles: recoverToFiles != ""}
+	plan := &replay.Plan{ID: rand.Text()}
 	flushed := shares[0][0].Replay.After
 	for i, heir := range heirs {
 		plan.Heirs = append(plan.Heirs, heir.Addr)

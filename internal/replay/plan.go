@@ -16,7 +16,6 @@ type Plan struct {
 	Segments []wal.Segment
 	Heirs    []string // Their addresses.
 	Bequests []Bequest
-	ToFiles  bool // Chooses the trial in files.go.
 }
 
 // Bequest is one tablet of a Plan.

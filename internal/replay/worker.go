@@ -62,8 +62,6 @@ type Worker struct {
 	ctx             context.Context
 	cutting, saving *semaphore.Weighted
 
-	stretches sync.Map // By plan.
-
 	mu     sync.Mutex // Guards duties.
 	duties map[string]*Duty
 }

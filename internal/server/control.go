@@ -36,13 +36,6 @@ func (s *server) handleControl(calls *rpc.Server) {
 		}
 		return worker.Serve(ctx, request, peer)
 	})
-	replay.Slices.Handle(calls, func(ctx context.Context, request *replay.Request, peer *rpc.Peer) error {
-		worker, err := s.replayWorker(request.Lane)
-		if err != nil {
-			return err
-		}
-		return worker.ServeSlices(ctx, request, peer)
-	})
 	replay.Attend.Handle(calls, func(ctx context.Context, request *replay.Request) (*rpc.None, error) {
 		worker, err := s.replayWorker(request.Lane)
 		if err != nil {
