@@ -3,8 +3,9 @@
 //
 // The handlers are in data.go and admin.go, and do little but call the client.
 // What a request means is decided by the pure functions in the translate files,
-// and what an error means in status.go. Whatever Tern cannot do is refused,
-// never ignored: docs/bigtable.md has the list.
+// what an error means in status.go, and how much callers can make us hold in
+// limits.go. Whatever Tern cannot do is refused, never ignored: docs/bigtable.md
+// has the list.
 package bigtable
 
 import (
@@ -14,28 +15,24 @@ import (
 	"net"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/errs"
 )
 
 const (
-	// maxRequestBytes admits the largest write to one row, with its framing.
-	maxRequestBytes = cell.MaxRowBytes + 4<<20
-	// maxCalls is how many calls one connection may have under way. More wait
-	// in the client.
-	maxCalls = 1024
 	// minPingGap is the shortest keep-alive interval that gRPC's clients allow.
 	// The server's default of five minutes would hang up on Bigtable's.
 	minPingGap = 10 * time.Second
@@ -46,12 +43,8 @@ const (
 // Serve answers on l, under any project and instance name, until ctx ends. It
 // then gives the calls under way a moment to finish, closes l and returns nil.
 func Serve(ctx context.Context, l net.Listener, c *client.Client, log *slog.Logger) error {
-	s := grpc.NewServer(
-		grpc.MaxRecvMsgSize(maxRequestBytes),
-		grpc.MaxConcurrentStreams(maxCalls),
+	s := newLimitedServer(
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingGap / 2, PermitWithoutStream: true}),
-		grpc.UnaryInterceptor(interceptCall),
-		grpc.StreamInterceptor(interceptStream),
 		grpc.UnknownServiceHandler(unimplemented),
 		grpc.WaitForHandlers(true),
 	)
@@ -66,7 +59,7 @@ func Serve(ctx context.Context, l net.Listener, c *client.Client, log *slog.Logg
 
 	log.Info("serving the Bigtable API", "addr", l.Addr().String())
 	ended := make(chan error, 1)
-	go func() { ended <- s.Serve(l) }()
+	go func() { ended <- s.Serve(s.admitting(ctx, l)) }()
 	select {
 	case err := <-ended:
 		s.Stop()
@@ -97,23 +90,16 @@ func only(service grpc.ServiceDesc, calls []string) *grpc.ServiceDesc {
 
 func unimplemented(_ any, stream grpc.ServerStream) error {
 	method, _ := grpc.MethodFromServerStream(stream)
-	return errs.New(errs.Unimplemented,
+	return status.Errorf(codes.Unimplemented,
 		"Tern does not implement %.100s: it has no SQL, views, change streams, backups, snapshots, IAM or instances",
-		path.Base(method))
+		strings.ToValidUTF8(path.Base(method), "?"))
 }
 
-// interceptCall refuses a request that is not wholly understood, and gives an
-// error its code.
+// interceptCall refuses a request that is not wholly understood. The handlers of
+// streams check their own.
 func interceptCall(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	if err := checkKnownDeeply(req.(proto.Message).ProtoReflect()); err != nil {
-		return nil, statusOf(err).Err()
+		return nil, err
 	}
-	reply, err := handle(ctx, req)
-	return reply, statusOf(err).Err()
-}
-
-// interceptStream gives an error its code. It cannot see the request, so the
-// handler has to check that.
-func interceptStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	return statusOf(handle(service, stream)).Err()
+	return handle(ctx, req)
 }

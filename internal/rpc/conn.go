@@ -12,8 +12,10 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
+	"math/bits"
 	"net"
 	"slices"
+	"sync"
 
 	"github.com/terntables/tern/internal/errs"
 )
@@ -59,94 +61,157 @@ const (
 	headerBytes = 10
 	// Frames up to this size are copied together and cost one read.
 	smallBytes = 16 << 10
-	// A connection keeps a receive buffer of up to this size between calls, and
-	// believes a frame's length only this far ahead of the bytes that came.
-	keptBytes = 1 << 20
+	// Buffers of up to this size are used again, and a frame's length is believed
+	// only this far ahead of the bytes that came.
+	keptBytes = 1 << keptBits
+	keptBits  = 20
+	// firstBufferBytes is the size of the smallest buffer.
+	firstBufferBytes = 1 << 10
 )
 
 type frameType uint8
 
 const (
-	frameCall  frameType = iota + 1 // Begins a call.
-	frameData                       // One message of a stream, either way.
-	frameReply                      // Ends a call that succeeded.
-	frameError                      // Ends a call that failed.
+	frameCall    frameType = iota + 1 // Begins a call.
+	frameData                         // One message of a stream, either way.
+	frameReply                        // Ends a call that succeeded.
+	frameError                        // Ends a call that failed.
+	frameGoodbye                      // Refuses the call that is on its way, if any, and ends the connection.
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// buffers[i] has spare buffers of 1<<i bytes. A connection keeps none between
+// calls, so that thousands of idle ones cost little.
+var buffers [keptBits + 1]sync.Pool
+
+// borrow returns an empty buffer with room for size <= keptBytes.
+func borrow(size int) *[]byte {
+	class := bits.Len(uint(max(size, firstBufferBytes) - 1))
+	if b, ok := buffers[class].Get().(*[]byte); ok {
+		return b
+	}
+	return new(make([]byte, 0, 1<<class))
+}
+
+func giveBack(b *[]byte) { buffers[bits.Len(uint(cap(*b)-1))].Put(b) }
 
 // conn reads and writes frames. One goroutine may do each at the same time.
 type conn struct {
 	net.Conn
 	reader *bufio.Reader
-	in     []byte
-	out    []byte
+	in     *[]byte // Borrowed for the last payload, or nil.
+	large  []byte  // For the payloads of one call that are over keptBytes.
 }
 
 func newConn(c net.Conn) *conn { return &conn{Conn: c, reader: bufio.NewReaderSize(c, smallBytes)} }
 
-func (c *conn) writeFrame(t frameType, parts ...[]byte) error {
-	size := 0
+func sizeOf(parts [][]byte) (size int) {
 	for _, p := range parts {
 		size += len(p)
 	}
+	return size
+}
+
+func (c *conn) writeFrame(t frameType, parts ...[]byte) error {
+	size := sizeOf(parts)
 	if size > MaxFrameBytes {
 		return errs.New(errs.Invalid, "a message of %d bytes is over the limit of %d: send less at once", size, MaxFrameBytes)
 	}
-	c.out = binary.LittleEndian.AppendUint32(append(c.out[:0], version, byte(t)), uint32(size))
-	sum := crc32.Checksum(c.out, castagnoli)
+	copied := size
+	if size > smallBytes {
+		copied = 0
+	}
+	buffer := borrow(headerBytes + copied)
+	defer giveBack(buffer)
+	out := binary.LittleEndian.AppendUint32(append(*buffer, version, byte(t)), uint32(size))
+	sum := crc32.Checksum(out, castagnoli)
 	for _, p := range parts {
 		sum = crc32.Update(sum, castagnoli, p)
 	}
-	c.out = binary.LittleEndian.AppendUint32(c.out, sum)
+	out = binary.LittleEndian.AppendUint32(out, sum)
 	if size > smallBytes {
-		buffers := append(net.Buffers{c.out}, parts...)
-		_, err := buffers.WriteTo(c.Conn)
+		all := append(net.Buffers{out}, parts...)
+		_, err := all.WriteTo(c.Conn)
 		return err
 	}
 	for _, p := range parts {
-		c.out = append(c.out, p...)
+		out = append(out, p...)
 	}
-	_, err := c.Write(c.out)
+	_, err := c.Write(out)
 	return err
 }
 
-// readFrame returns a payload that is valid until the next call. The end of the
-// connection is never io.EOF, which callers would take for the end of a stream.
-func (c *conn) readFrame() (frameType, []byte, error) {
-	header, err := c.reader.Peek(headerBytes)
-	if err != nil {
-		return 0, nil, unexpected(err)
-	}
-	if header[0] != version {
-		return 0, nil, errs.New(errs.Corrupt,
-			"the peer does not speak version %d of Tern's protocol: check the address, and both ends' versions", version)
-	}
-	t, size := frameType(header[1]), int(binary.LittleEndian.Uint32(header[2:]))
-	sum, want := crc32.Checksum(header[:6], castagnoli), binary.LittleEndian.Uint32(header[6:])
-	if size > MaxFrameBytes {
-		return 0, nil, errs.New(errs.Corrupt, "a frame of %d bytes is over the limit of %d", size, MaxFrameBytes)
-	}
-	_, _ = c.reader.Discard(headerBytes) // They were just peeked at.
-	for c.in = c.in[:0]; len(c.in) < size; {
-		have := len(c.in)
-		more := min(size-have, max(have, keptBytes))
-		c.in = slices.Grow(c.in, more)[:have+more]
-		if _, err := io.ReadFull(c.reader, c.in[have:]); err != nil {
-			return 0, nil, unexpected(err)
-		}
-	}
-	if crc32.Update(sum, castagnoli, c.in) != want {
-		return 0, nil, errs.New(errs.Corrupt, "a frame was damaged on the way")
-	}
-	return t, c.in, nil
+// header is the start of a frame.
+type header struct {
+	kind      frameType
+	size      int
+	sum, want uint32 // The checksum so far, and what it must come to.
 }
 
-// shed lets go of a large receive buffer between calls.
-func (c *conn) shed() {
-	if cap(c.in) > keptBytes {
-		c.in = nil
+// readFrame returns a payload that is valid until the next call, or shed. The end
+// of the connection is never io.EOF, which callers would take for the end of a stream.
+func (c *conn) readFrame() (frameType, []byte, error) {
+	h, err := c.readHeader()
+	if err != nil {
+		return 0, nil, err
 	}
+	payload, err := c.readPayload(h, func(int) {})
+	return h.kind, payload, err
+}
+
+func (c *conn) readHeader() (header, error) {
+	b, err := c.reader.Peek(headerBytes)
+	if err != nil {
+		return header{}, unexpected(err)
+	}
+	if b[0] != version {
+		return header{}, errs.New(errs.Corrupt,
+			"the peer does not speak version %d of Tern's protocol: check the address, and both ends' versions", version)
+	}
+	h := header{frameType(b[1]), int(binary.LittleEndian.Uint32(b[2:])), crc32.Checksum(b[:6], castagnoli), binary.LittleEndian.Uint32(b[6:])}
+	if h.size > MaxFrameBytes {
+		return header{}, errs.New(errs.Corrupt, "a frame of %d bytes is over the limit of %d", h.size, MaxFrameBytes)
+	}
+	_, _ = c.reader.Discard(headerBytes) // They were just peeked at.
+	return h, nil
+}
+
+// readPayload tells await of each piece before it waits for it.
+func (c *conn) readPayload(h header, await func(bytes int)) ([]byte, error) {
+	in := c.large[:0]
+	if h.size <= keptBytes {
+		if c.in == nil || cap(*c.in) < h.size {
+			c.shed()
+			c.in = borrow(h.size)
+		}
+		in = *c.in
+	}
+	for len(in) < h.size {
+		have := len(in)
+		more := min(h.size-have, keptBytes)
+		if have+more > cap(in) {
+			in = slices.Grow(in, min(h.size-have, max(have, keptBytes)))
+			c.large = in
+		}
+		in = in[:have+more]
+		await(more)
+		if _, err := io.ReadFull(c.reader, in[have:]); err != nil {
+			return nil, unexpected(err)
+		}
+	}
+	if crc32.Update(h.sum, castagnoli, in) != h.want {
+		return nil, errs.New(errs.Corrupt, "a frame was damaged on the way")
+	}
+	return in, nil
+}
+
+// shed lets go of the last payload.
+func (c *conn) shed() {
+	if c.in != nil {
+		giveBack(c.in)
+	}
+	c.in, c.large = nil, nil
 }
 
 func unexpected(err error) error {

@@ -33,7 +33,23 @@ func (m Method[Request, Reply]) Call(ctx context.Context, pool *Pool, addr strin
 
 // Handle has s answer the method with f. A nil reply stands for an empty one.
 func (m Method[Request, Reply]) Handle(s *Server, f func(context.Context, *Request) (*Reply, error)) {
-	s.register(string(m), func(ctx context.Context, payload []byte, _ *Peer) ([]byte, error) {
+	s.register(string(m), m.handler(f))
+}
+
+// HandleLong is Handle for calls that may go on for long: their context also ends
+// if the caller hangs up. It costs a goroutine for each call.
+func (m Method[Request, Reply]) HandleLong(s *Server, f func(context.Context, *Request) (*Reply, error)) {
+	h := m.handler(f)
+	s.register(string(m), func(ctx context.Context, payload []byte, peer *Peer) ([]byte, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		peer.session.onHangUp(cancel)
+		return h(ctx, payload, peer)
+	})
+}
+
+func (m Method[Request, Reply]) handler(f func(context.Context, *Request) (*Reply, error)) handler {
+	return func(ctx context.Context, payload []byte, _ *Peer) ([]byte, error) {
 		request, err := parse[Request](string(m), payload)
 		if err != nil {
 			return nil, err
@@ -43,7 +59,7 @@ func (m Method[Request, Reply]) Handle(s *Server, f func(context.Context, *Reque
 			return nil, err
 		}
 		return codec.Marshal(reply), nil
-	})
+	}
 }
 
 // Stream names a call with one request, followed by any number of messages in

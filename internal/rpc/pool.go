@@ -118,6 +118,7 @@ type Call struct {
 	stop  func() bool // Stops watching ctx.
 	ended bool        // The handler has returned.
 	sent  bool        // Data frames went out, which the handler may not have read.
+	spent bool        // The node is closing the connection.
 }
 
 // open sends a request. Its errors are refusals: a frame that was not written
@@ -176,8 +177,8 @@ func (c *Call) Recv() ([]byte, error) {
 			return nil, io.EOF
 		}
 		return payload, nil
-	case frameError:
-		c.ended = true
+	case frameError, frameGoodbye:
+		c.ended, c.spent = true, t == frameGoodbye
 		remote := new(errs.Error)
 		if err := codec.Unmarshal(payload, remote); err != nil {
 			return nil, c.broken(err)
@@ -202,7 +203,7 @@ func (c *Call) RecvValue(v any) error {
 // Close ends the call. It must be called once, when no Send or Recv is running.
 // The connection is used again only if the call was read to its end.
 func (c *Call) Close() {
-	if c.stop() && c.ended && !c.sent {
+	if c.stop() && c.ended && !c.sent && !c.spent {
 		c.pool.put(c.addr, c.conn)
 	} else {
 		_ = c.conn.Close()

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/budget"
 	"github.com/terntables/tern/internal/errs"
 )
 
@@ -20,12 +21,18 @@ const (
 	refuse = Method[None, None]("refuse")
 	hang   = Method[None, None]("hang")
 	mirror = Stream[int]("mirror")
+	flood  = Stream[None]("flood")
+
+	nodeEcho = Method[[]byte, []byte]("node.echo")
+
+	fewConnections = 8
 )
 
 // node is a server, and a pool that counts its connections.
 type node struct {
 	TCP
 	addr    string
+	port    *port
 	pool    *Pool
 	dials   atomic.Int32
 	stop    func()
@@ -41,10 +48,18 @@ func start(t *testing.T) *node {
 	n := &node{hanging: make(chan context.Context, 1)}
 	var s Server
 	echo.Handle(&s, func(_ context.Context, b *[]byte) (*[]byte, error) { return b, nil })
+	nodeEcho.Handle(&s, func(_ context.Context, b *[]byte) (*[]byte, error) { return b, nil })
+	flood.Handle(&s, func(_ context.Context, _ *None, peer *Peer) (err error) {
+		for n.hanging <- nil; err == nil; {
+			err = peer.Send(make([]byte, smallBytes))
+		}
+		return err
+	})
+	s.Limit(1, "floods", string(flood))
 	refuse.Handle(&s, func(context.Context, *None) (*None, error) {
 		return nil, &errs.Error{Kind: errs.Busy, Message: "later", RetryAfter: time.Second}
 	})
-	hang.Handle(&s, func(ctx context.Context, _ *None) (*None, error) {
+	hang.HandleLong(&s, func(ctx context.Context, _ *None) (*None, error) {
 		n.hanging <- ctx
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -68,7 +83,9 @@ func start(t *testing.T) *node {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { s.Serve(ctx, listener) })
+	n.port = newPort(&s)
+	n.port.connections = budget.New("connections", fewConnections)
+	running.Go(func() { n.port.serve(ctx, listener) })
 	n.addr, n.pool, n.stop = listener.Addr().String(), NewPool(n), func() { cancel(); running.Wait() }
 	t.Cleanup(n.stop)
 	t.Cleanup(n.pool.Close)
@@ -176,7 +193,7 @@ func TestAStrangerIsToldSo(t *testing.T) {
 	if _, err := io.WriteString(raw, "GET / HTTP/1.1\r\n\r\n"); err != nil {
 		t.Fatal(err)
 	}
-	if kind, payload, err := newConn(raw).readFrame(); err != nil || kind != frameError || !bytes.Contains(payload, []byte("check the address")) {
+	if kind, payload, err := newConn(raw).readFrame(); err != nil || kind != frameGoodbye || !bytes.Contains(payload, []byte("check the address")) {
 		t.Errorf("got %d, %q, %v", kind, payload, err)
 	}
 	n.echo(t, 1)
@@ -219,8 +236,8 @@ func TestALyingLengthCostsLittleMemory(t *testing.T) {
 		lie := frame(frameCall, []byte("short"))
 		binary.LittleEndian.PutUint32(lie[2:], size)
 		c := playing(lie)
-		if _, _, err := c.readFrame(); err == nil || cap(c.in) > 2*keptBytes {
-			t.Errorf("a length of %d gave %v, and took %d bytes", size, err, cap(c.in))
+		if _, _, err := c.readFrame(); err == nil || cap(c.large) > 2*keptBytes {
+			t.Errorf("a length of %d gave %v, and took %d bytes", size, err, cap(c.large))
 		}
 	}
 }
@@ -238,7 +255,7 @@ func FuzzFrames(f *testing.F) {
 		}
 		// A fuzzer cannot guess a checksum, so its bytes are also sent in a sound frame.
 		c := playing(frame(frameCall, data))
-		s.serveConn(t.Context(), c)
+		newSession(newPort(&s), c.Conn).run(t.Context())
 		if kind, _, err := playing(c.Conn.(*tape).out.Bytes()).readFrame(); err != nil || kind != frameReply && kind != frameError {
 			t.Fatalf("the answer is of type %d: %v", kind, err)
 		}

@@ -2,112 +2,114 @@ package rpc
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"net"
+	"strings"
 	"sync"
-	"time"
 
 	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/codec"
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/budget"
 )
 
-// sendTimeout is how long a caller that does not read may hold up a handler.
-const sendTimeout = time.Minute
+// What callers can make a node hold. Frames of up to smallBytes are not counted:
+// there is at most one for each connection.
+const (
+	// maxConnections is far above what keeps a node busy. One more makes the node
+	// close some that lie idle.
+	maxConnections = 8192
+	// maxRequestBytes bounds clients' requests, from before they are read until
+	// they are answered. Nodes have as much again, so clients cannot hold them up.
+	maxRequestBytes = 64 << 20
+	// maxAnswerBytes is how much may wait for clients to read it before those that
+	// have stalled are cut off.
+	maxAnswerBytes = 64 << 20
+)
 
 // Server answers calls. The zero value is ready; register every method before Serve.
+//
+// A method with a dot in its name is one that nodes call. The others are clients'.
 type Server struct {
-	handlers map[string]handler
+	methods map[string]*method
 }
 
-// handler returns the encoded reply, if the method has one.
+type method struct {
+	handle handler
+	ofNode bool
+	calls  *budget.Budget // Nil if any number may run.
+}
+
+// handler returns the encoded reply, if the method has one. The request is valid
+// until it returns or receives.
 type handler func(ctx context.Context, request []byte, peer *Peer) ([]byte, error)
 
-func (s *Server) register(method string, h handler) {
-	if s.handlers == nil {
-		s.handlers = map[string]handler{}
+func (s *Server) register(name string, h handler) {
+	if s.methods == nil {
+		s.methods = map[string]*method{}
 	}
-	s.handlers[method] = h
+	s.methods[name] = &method{handle: h, ofNode: strings.Contains(name, ".")}
+}
+
+// Limit lets n calls of some registered methods run at once. More wait a moment,
+// while callers that do not read their answers are cut off, and are then refused.
+func (s *Server) Limit(n int64, what string, methods ...string) {
+	calls := budget.New(what, n)
+	for _, name := range methods {
+		s.methods[name].calls = calls
+	}
+}
+
+// port is what the connections of one listener share.
+type port struct {
+	*Server
+	connections, clientRequests, nodeRequests, answers *budget.Budget
+}
+
+func newPort(s *Server) *port {
+	return &port{
+		Server:         s,
+		connections:    budget.New("connections", maxConnections),
+		clientRequests: budget.New("large requests", maxRequestBytes),
+		nodeRequests:   budget.New("large requests", maxRequestBytes),
+		answers:        budget.New("unread answers", maxAnswerBytes),
+	}
 }
 
 // Serve answers calls until ctx ends. It then closes the listener and all
 // connections, and returns once the handlers have.
-func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+func (s *Server) Serve(ctx context.Context, listener net.Listener) { newPort(s).serve(ctx, listener) }
+
+func (p *port) serve(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var running sync.WaitGroup
 	defer running.Wait()
 	var retry backoff.Backoff
 	for {
 		c, err := listener.Accept()
-		if err == nil {
-			running.Go(func() { s.serveConn(ctx, newConn(c)) })
-		} else if errors.Is(err, net.ErrClosed) || retry.Wait(ctx) != nil {
-			_ = listener.Close()
-			return
-		}
-	}
-}
-
-func (s *Server) serveConn(ctx context.Context, c *conn) {
-	defer func() { _ = c.Close() }()
-	defer context.AfterFunc(ctx, func() { _ = c.Close() })()
-	for {
-		t, payload, err := c.readFrame()
-		if errs.Is(err, errs.Corrupt) {
-			_ = c.answer(frameError, codec.Marshal(errs.From(err)))
-		}
-		if err != nil || t != frameCall {
-			return
-		}
-		reply, err := s.dispatch(ctx, payload, &Peer{conn: c})
 		if err != nil {
-			err = c.answer(frameError, codec.Marshal(errs.From(err)))
-		} else {
-			err = c.answer(frameReply, reply)
+			if errors.Is(err, net.ErrClosed) || retry.Wait(ctx) != nil {
+				_ = listener.Close()
+				return
+			}
+			continue
 		}
-		if err != nil {
-			return
+		session := newSession(p, c)
+		if p.connections.Admit(ctx, &session.caller) != nil {
+			_ = c.Close()
+			continue
 		}
-		c.shed()
+		running.Go(func() { session.run(ctx) })
 	}
-}
-
-func (s *Server) dispatch(ctx context.Context, call []byte, peer *Peer) ([]byte, error) {
-	const nameAt = 9 // After the timeout and the name's length.
-	if len(call) < nameAt || len(call) < nameAt+int(call[nameAt-1]) {
-		return nil, errs.New(errs.Invalid, "malformed call: it ends before the method's name")
-	}
-	requestAt := nameAt + int(call[nameAt-1])
-	h := s.handlers[string(call[nameAt:requestAt])]
-	if h == nil {
-		return nil, errs.New(errs.Unimplemented,
-			"this node has no method %q: check that the address is of the right kind of node", call[nameAt:requestAt])
-	}
-	if timeout := time.Duration(binary.LittleEndian.Uint64(call)); timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-		defer cancel()
-	}
-	return h(ctx, call[requestAt:], peer)
-}
-
-func (c *conn) answer(t frameType, parts ...[]byte) error {
-	if err := c.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
-		return err
-	}
-	return c.writeFrame(t, parts...)
 }
 
 // Peer is the handler's end of a stream. One goroutine may Send while another
 // receives, and neither may outlast the handler.
 type Peer struct {
-	conn *conn
-	last []byte
+	session *session
+	last    []byte
 }
 
 // Send sends the parts as one message.
-func (p *Peer) Send(parts ...[]byte) error { return p.conn.answer(frameData, parts...) }
+func (p *Peer) Send(parts ...[]byte) error { return p.session.send(frameData, parts...) }
 
 // SendLast holds message back until the handler has returned nil, and sends it
 // in the frame that ends the call. A short answer then costs a single write.
@@ -115,10 +117,4 @@ func (p *Peer) SendLast(message []byte) { p.last = message }
 
 // Recv returns the caller's next message, which is valid until the next Recv.
 // It fails once the caller has hung up.
-func (p *Peer) Recv() ([]byte, error) {
-	t, payload, err := p.conn.readFrame()
-	if err == nil && t != frameData {
-		err = errs.New(errs.Unknown, "a frame of type %d came in the middle of a stream", t)
-	}
-	return payload, err
-}
+func (p *Peer) Recv() ([]byte, error) { return p.session.receive() }

@@ -18,11 +18,17 @@ import (
 	"github.com/terntables/tern/internal/wire"
 )
 
+// maxReads bounds the reads under way, each of which holds a snapshot and a MiB or
+// two. Updates of single rows have as many again, since they queue for row locks.
+const maxReads = 256
+
 func (s *server) handleData(calls *rpc.Server) {
 	wire.Write.Handle(calls, s.write)
 	wire.CheckAndMutate.Handle(calls, s.checkAndMutate)
 	wire.Modify.Handle(calls, s.modify)
 	wire.Read.Handle(calls, s.read)
+	calls.Limit(maxReads, "reads", string(wire.Read))
+	calls.Limit(maxReads, "updates", string(wire.CheckAndMutate), string(wire.Modify))
 }
 
 // dataLane keeps clients out of the catalog.

@@ -1,0 +1,179 @@
+package bigtable
+
+import (
+	"context"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"github.com/terntables/tern/internal/budget"
+	"github.com/terntables/tern/internal/cell"
+)
+
+// What callers can make a gateway hold. Package budget says who has to make way.
+// gRPC lets go of what it has queued for a caller only with the connection, so to
+// evict a call is to close its connection.
+const (
+	// maxConnections and maxCalls are far above what keeps a gateway busy.
+	maxConnections = 4096
+	maxCalls       = 2048
+	// maxReads is lower, since a read holds a MiB or so of what it has yet to send.
+	maxReads = 256
+	// maxRequestBytes bounds the requests over smallBytes, from before they are read
+	// until they are answered. Decoded, they take several times as much.
+	maxRequestBytes = 32 << 20
+	smallBytes      = 16 << 10
+	// maxAnswerBytes is how much may wait to be read before those that have stalled
+	// are cut off.
+	maxAnswerBytes = 64 << 20
+
+	// maxMessageBytes admits the largest write to one row, with its framing.
+	maxMessageBytes = cell.MaxRowBytes + 4<<20
+	// maxCallsEach is how many calls one connection may have under way. More wait
+	// in the client.
+	maxCallsEach = 1024
+	// windowBytes is how much a call may send before it has been let in. Left to
+	// itself, gRPC would let that grow to 16 MiB.
+	windowBytes = 64 << 10
+	// connectionWindowBytes limits nothing that we hold. It must only not be in the way.
+	connectionWindowBytes = 16 << 20
+	maxHeaderBytes        = 32 << 10
+)
+
+// limitedServer is a gRPC server whose calls all go through its budgets.
+type limitedServer struct {
+	*grpc.Server
+	connections, calls, reads, requests, answers *budget.Budget
+}
+
+func newLimitedServer(options ...grpc.ServerOption) *limitedServer {
+	s := &limitedServer{
+		connections: budget.New("connections", maxConnections),
+		calls:       budget.New("calls", maxCalls),
+		reads:       budget.New("reads", maxReads),
+		requests:    budget.New("large requests", maxRequestBytes),
+		answers:     budget.New("unread answers", maxAnswerBytes),
+	}
+	s.Server = grpc.NewServer(append(options,
+		grpc.MaxConcurrentStreams(maxCallsEach),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.ForceServerCodecV2(encodedCodec{}),
+	)...)
+	return s
+}
+
+// RegisterService registers the service's plain calls as streams, which are the
+// same on the wire. gRPC would read their requests before we could have a say.
+func (s *limitedServer) RegisterService(service *grpc.ServiceDesc, handlers any) {
+	streams := *service
+	streams.Methods, streams.Streams = nil, slices.Clone(service.Streams)
+	for _, m := range service.Methods {
+		streams.Streams = append(streams.Streams, grpc.StreamDesc{
+			StreamName: m.MethodName,
+			Handler: func(handlers any, stream grpc.ServerStream) error {
+				reply, err := m.Handler(handlers, stream.Context(), stream.RecvMsg, interceptCall)
+				if err != nil {
+					return err
+				}
+				return stream.SendMsg(reply)
+			},
+		})
+	}
+	for i, d := range streams.Streams {
+		streams.Streams[i].Handler = s.limited(d.Handler)
+	}
+	s.Server.RegisterService(&streams, handlers)
+}
+
+// limited admits each call to a handler, and gives its error a code.
+func (s *limitedServer) limited(handle grpc.StreamHandler) grpc.StreamHandler {
+	return func(handlers any, stream grpc.ServerStream) error {
+		c := newCall(s, stream)
+		err := s.calls.Take(stream.Context(), &c.caller, 1)
+		if err == nil {
+			err = handle(handlers, c)
+		}
+		c.end(err)
+		return statusOf(err).Err()
+	}
+}
+
+// admitting returns a listener that makes room for each connection, until ctx ends.
+func (s *limitedServer) admitting(ctx context.Context, l net.Listener) net.Listener {
+	return &listener{l, ctx, s.connections}
+}
+
+type listener struct {
+	net.Listener
+	ctx         context.Context
+	connections *budget.Budget
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	for {
+		accepted, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		c := &connection{Conn: accepted, budget: l.connections, calls: map[*call]struct{}{}}
+		c.caller.Evict = func() { _ = c.Close() }
+		if l.connections.Admit(l.ctx, &c.caller) == nil {
+			c.caller.Await(0)
+			return c, nil
+		}
+		_ = accepted.Close()
+	}
+}
+
+// connection is awaited, and so can be evicted, while it has no calls.
+type connection struct {
+	net.Conn
+	budget *budget.Budget
+	caller budget.Caller
+	closed atomic.Bool
+
+	mu    sync.Mutex
+	calls map[*call]struct{} // Those that hold anything. Guarded by mu.
+}
+
+// remote is how a call finds its connection: gRPC hands on nothing but the address.
+type remote struct {
+	net.Addr
+	connection *connection
+}
+
+func (c *connection) RemoteAddr() net.Addr { return remote{c.Conn.RemoteAddr(), c} }
+
+func (c *connection) add(call *call) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.calls[call] = struct{}{}
+	c.caller.Arrived()
+}
+
+func (c *connection) remove(call *call) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if delete(c.calls, call); len(c.calls) == 0 {
+		c.caller.Await(0)
+	}
+}
+
+// Close also settles for the answers that gRPC drops without telling.
+func (c *connection) Close() error {
+	c.closed.Store(true)
+	c.budget.Release(&c.caller)
+	c.mu.Lock()
+	calls := slices.Collect(maps.Keys(c.calls))
+	c.mu.Unlock()
+	for _, call := range calls {
+		call.settle(0)
+	}
+	return c.Conn.Close()
+}

@@ -1,0 +1,117 @@
+package budget
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/terntables/tern/internal/errs"
+)
+
+// holder takes a share, and gives it up if it is evicted.
+func holder(t *testing.T, b *Budget, amount int64) (c *Caller, evicted *atomic.Bool) {
+	c, evicted = new(Caller), new(atomic.Bool)
+	c.Evict = func() { evicted.Store(true); b.Release(c) }
+	if err := b.Take(t.Context(), c, amount); err != nil {
+		t.Fatal(err)
+	}
+	return c, evicted
+}
+
+func TestOnlyTheStalledAreEvictedAndOnlyInNeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New("things", 3)
+		_, working := holder(t, b, 1)
+		known, knownEvicted := holder(t, b, 1)
+		stranger, strangerEvicted := holder(t, b, 1)
+		known.Known.Store(true)
+		known.Await(0)
+		time.Sleep(time.Second)
+		stranger.Await(0)
+		if time.Sleep(time.Hour); knownEvicted.Load() || strangerEvicted.Load() {
+			t.Fatal("evicted for nobody")
+		}
+		if holder(t, b, 1); knownEvicted.Load() || !strangerEvicted.Load() {
+			t.Fatal("the stranger did not go first, or not alone")
+		}
+		holder(t, b, 1)
+		began := time.Now()
+		if err := b.Take(t.Context(), new(Caller), 1); !errs.Is(err, errs.Busy) || time.Since(began) >= time.Second || working.Load() {
+			t.Fatalf("got %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+func TestAnOverdraftEvictsThoughNobodyWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New("bytes", 100)
+		c, evicted := holder(t, b, 1)
+		c.Await(slowestBytesPerS)
+		b.Owe(c, 100)
+		if time.Sleep(time.Second); evicted.Load() {
+			t.Fatal("it was given no time for its bytes")
+		}
+		if time.Sleep(time.Second); !evicted.Load() {
+			t.Fatal("it was not evicted")
+		}
+	})
+}
+
+func TestStrangersAndKnownCallersTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New("things", 1)
+		first, _ := holder(t, b, 1)
+		var order []bool
+		for i := range 6 {
+			c := new(Caller)
+			c.Known.Store(i >= 4)
+			go func() {
+				if b.Take(t.Context(), c, 1) == nil {
+					order = append(order, c.Known.Load())
+					b.Release(c)
+				}
+			}()
+			synctest.Wait()
+		}
+		b.Release(first)
+		if synctest.Wait(); !slices.Equal(order, []bool{false, true, false, true, false, false}) {
+			t.Errorf("the order was %v", order)
+		}
+		time.Sleep(sweepEvery)
+	})
+}
+
+func TestNoMoreIsHeldThanTheLimitAndOneOutsizeShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 1000
+		b := New("bytes", limit)
+		var ordinary, outsize, served atomic.Int64
+		var running sync.WaitGroup
+		for i := range uint64(3 * maxQueue) {
+			running.Go(func() {
+				c, amount := new(Caller), 1+rand.New(rand.NewPCG(i, 0)).Int64N(limit)
+				if b.Take(t.Context(), c, amount) != nil {
+					return
+				}
+				held, most := &ordinary, int64(limit)
+				if amount > limit/2 {
+					held, most, amount = &outsize, 1, 1
+				}
+				if served.Add(1); held.Add(amount) > most {
+					t.Error("too much is held")
+				}
+				time.Sleep(time.Millisecond)
+				held.Add(-amount)
+				b.Release(c)
+			})
+		}
+		running.Wait()
+		if time.Sleep(sweepEvery); served.Load() < maxQueue || b.used+b.wanted+b.outsize.used != 0 {
+			t.Errorf("%d were served, and %d is still held", served.Load(), b.used)
+		}
+	})
+}

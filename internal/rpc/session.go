@@ -1,0 +1,218 @@
+package rpc
+
+import (
+	"context"
+	"encoding/binary"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/terntables/tern/internal/budget"
+	"github.com/terntables/tern/internal/codec"
+	"github.com/terntables/tern/internal/errs"
+)
+
+const (
+	// sendTimeout is how long a caller that does not read may hold up a handler,
+	// even if nobody needs what it holds.
+	sendTimeout = time.Minute
+	// goodbyeTimeout is ample for a few bytes, unless the socket is full.
+	goodbyeTimeout = 10 * time.Millisecond
+
+	// nameAt is where a call frame has the method's name: after the timeout and
+	// the name's length.
+	nameAt = 9
+)
+
+// session is a node's end of one connection.
+//
+// Whenever it waits for the caller, it can be evicted, which makes the wait fail.
+// A handler that is running is never broken off, and its caller may still get the
+// answer. A call that had not been read whole is told that it was refused.
+type session struct {
+	*conn
+	port    *port
+	caller  budget.Caller
+	evicted atomic.Bool
+
+	method   *method        // Of the call under way. Nil if there is none, or it is unknown.
+	charged  *budget.Budget // Has the bytes of that call's request, unless they are few.
+	watching chan struct{}  // Closed when onHangUp has done with the reader. Usually nil.
+}
+
+func newSession(p *port, c net.Conn) *session {
+	s := &session{conn: newConn(c), port: p}
+	s.caller.Evict = func() {
+		s.evicted.Store(true)
+		_ = c.SetDeadline(time.Now())
+	}
+	return s
+}
+
+func (s *session) run(ctx context.Context) {
+	defer s.port.connections.Release(&s.caller)
+	defer func() { _ = s.Close() }()
+	defer context.AfterFunc(ctx, func() { _ = s.Close() })()
+	for s.serveCall(ctx) == nil {
+	}
+}
+
+// serveCall returns an error if the connection is fit for no more.
+func (s *session) serveCall(ctx context.Context) error {
+	defer s.release()
+	call, refusal, err := s.readCall(ctx)
+	if err != nil {
+		s.sayGoodbye(err)
+		return err
+	}
+	var reply []byte
+	if err = refusal; err == nil {
+		reply, err = s.dispatch(ctx, call)
+	}
+	// One that calls again before it has the answer is not seen to take answers.
+	patient := refusal == nil && (s.watching != nil || s.reader.Buffered() == 0)
+	kind := frameReply
+	if err != nil {
+		kind, reply = frameError, codec.Marshal(errs.From(err))
+	}
+	if len(reply) <= smallBytes {
+		s.release() // Nobody should need to evict the bearer of an acknowledgement.
+	}
+	if err := s.send(kind, reply); err != nil {
+		return err
+	}
+	if patient {
+		s.caller.Known.Store(true)
+	}
+	return nil
+}
+
+// readCall returns the payload of the next call; or skips it, and says why.
+func (s *session) readCall(ctx context.Context) (call []byte, refusal, _ error) {
+	s.method = nil
+	s.caller.Await(0)
+	defer s.caller.Arrived()
+	if s.watching != nil {
+		<-s.watching
+		s.watching = nil
+	}
+	h, err := s.readHeader()
+	if err != nil {
+		return nil, nil, err
+	}
+	if h.kind != frameCall {
+		return nil, nil, errs.New(errs.Unknown, "a frame of type %d came between two calls", h.kind)
+	}
+	s.caller.Await(0)
+	head, err := s.reader.Peek(min(h.size, nameAt+255))
+	if err != nil {
+		return nil, nil, err
+	}
+	if s.method, refusal = s.port.find(head); h.size > smallBytes {
+		if refusal == nil {
+			s.caller.Arrived()
+			s.charged = s.port.requestsOf(s.method)
+			refusal = s.charged.Take(ctx, &s.caller, int64(h.size))
+		}
+		if refusal != nil {
+			s.caller.Await(0)
+			_, err := s.reader.Discard(h.size)
+			return nil, refusal, err
+		}
+	}
+	call, err = s.readPayload(h, s.caller.Await)
+	return call, refusal, err
+}
+
+// find returns the method that a call frame begins by naming.
+func (s *Server) find(head []byte) (*method, error) {
+	if len(head) < nameAt || len(head) < nameAt+int(head[nameAt-1]) {
+		return nil, errs.New(errs.Invalid, "malformed call: it ends before the method's name")
+	}
+	name := head[nameAt : nameAt+int(head[nameAt-1])]
+	if m := s.methods[string(name)]; m != nil {
+		return m, nil
+	}
+	return nil, errs.New(errs.Unimplemented, "this node has no method %q: check that the address is of the right kind of node", name)
+}
+
+func (p *port) requestsOf(m *method) *budget.Budget {
+	if m.ofNode {
+		return p.nodeRequests
+	}
+	return p.clientRequests
+}
+
+func (s *session) dispatch(ctx context.Context, call []byte) ([]byte, error) {
+	if timeout := time.Duration(binary.LittleEndian.Uint64(call)); timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	if calls := s.method.calls; calls != nil {
+		if err := calls.Take(ctx, &s.caller, 1); err != nil {
+			return nil, err
+		}
+		defer calls.Release(&s.caller)
+	}
+	return s.method.handle(ctx, call[nameAt+int(call[nameAt-1]):], &Peer{session: s})
+}
+
+// release lets go of the request.
+func (s *session) release() {
+	if s.charged != nil {
+		s.charged.Release(&s.caller)
+		s.charged = nil
+	}
+	s.shed()
+}
+
+func (s *session) send(t frameType, parts ...[]byte) error {
+	if err := s.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
+		return err
+	}
+	if t == frameData && s.method.ofNode {
+		return s.writeFrame(t, parts...)
+	}
+	size := sizeOf(parts)
+	s.caller.Await(size)
+	defer s.caller.Arrived()
+	if size > smallBytes && (s.method == nil || !s.method.ofNode) {
+		s.port.answers.Owe(&s.caller, int64(size))
+		defer s.port.answers.Release(&s.caller)
+	}
+	return s.writeFrame(t, parts...)
+}
+
+func (s *session) receive() ([]byte, error) {
+	t, payload, err := s.readFrame()
+	if err == nil && t != frameData {
+		err = errs.New(errs.Unknown, "a frame of type %d came in the middle of a stream", t)
+	}
+	return payload, err
+}
+
+// sayGoodbye tells the caller why its call could not be read, if that is of use.
+func (s *session) sayGoodbye(why error) {
+	if s.evicted.Load() {
+		why = errs.New(errs.Busy, "the node is short of room, and has closed a connection that kept it waiting: try again")
+	} else if !errs.Is(why, errs.Corrupt) {
+		return
+	}
+	s.release()
+	_ = s.SetWriteDeadline(time.Now().Add(goodbyeTimeout))
+	_ = s.writeFrame(frameGoodbye, codec.Marshal(errs.From(why)))
+}
+
+// onHangUp calls f if the connection ends before the next call begins. The handler
+// must not receive.
+func (s *session) onHangUp(f func()) {
+	done := make(chan struct{})
+	s.watching = done
+	go func() {
+		defer close(done)
+		if _, err := s.reader.Peek(1); err != nil {
+			f()
+		}
+	}()
+}
