@@ -36,6 +36,7 @@ func (w *Weight) add(o Weight, sign int) {
 type Server struct {
 	Weight
 	Movable []Weight
+	Full    bool // It is slowing its writers, so its load understates what it is asked for.
 }
 
 // Move gives servers[From].Movable[Tablet] to servers[To].
@@ -44,8 +45,8 @@ type Move struct {
 	ForLoad          bool // Or else for size.
 }
 
-// Moves returns at most limit moves that even out load and then size, or none if
-// they are even enough.
+// Moves returns at most limit moves that even out load or, if that needs none,
+// size. It returns none if both are even enough.
 //
 // Every move narrows the gap between its two servers, and none for size may put
 // the load out of line. So under steady traffic the moves come to an end. A
@@ -65,6 +66,9 @@ func Moves(servers []Server, limit int) []Move {
 	p.even(Weight.load, meanLoad, loadSlack, func(Weight, Weight, Weight) bool { return true })
 	for i := range p.moves {
 		p.moves[i].ForLoad = true
+	}
+	if len(p.moves) > 0 {
+		return p.moves
 	}
 	p.even(Weight.size, meanSize, tolerance*meanSize, func(from, tablet, to Weight) bool {
 		return to.Load+tablet.Load <= meanLoad+loadSlack/2 && from.Load-tablet.Load >= min(to.Load, meanLoad-loadSlack/2)
@@ -92,7 +96,7 @@ func (p *planner) even(measure func(Weight) float64, mean, slack float64, allowe
 		for i := 0; i < len(order) && !found; i++ {
 			for j := len(order) - 1; j > i && !found; j-- {
 				from, to := order[i], order[j]
-				if gap := off(from) - off(to); (off(from) > within || off(to) < -within) && gap > within {
+				if gap := off(from) - off(to); (off(from) > within || off(to) < -within) && gap > within && !p.servers[to].Full {
 					move, found = p.best(from, to, gap, measure, allowed)
 				}
 			}

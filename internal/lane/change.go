@@ -55,7 +55,7 @@ func (l *Lane) publish(revisions []revision) error {
 		}
 		r.row.Store(&r.next)
 		r.data.Install(r.next.Contents, r.flushed)
-		r.merging.stale.Store(true)
+		r.merging.changed(r.next.Contents)
 	}
 	l.abandon(lost)
 	l.roomMade.Raise()
@@ -300,7 +300,7 @@ func (l *Lane) Split(at wire.Location, cuts [][]byte) (bool, error) {
 		children[i] = newHeld(rows[i], data)
 		children[i].clock.Store(parent.clock.Load())
 		children[i].openGate()
-		children[i].meter.inherit(&parent.meter, len(rows), i == 0 || i == len(rows)-1)
+		children[i].inherit(parent.held, i, len(rows))
 	}
 	l.rearrange(batch, children)
 	return true, nil

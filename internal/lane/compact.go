@@ -3,6 +3,7 @@ package lane
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,8 @@ import (
 )
 
 const (
-	// Small merges are done together, into one file, up to this much input.
+	// Small merges are done together, into one file, up to this much input, if that
+	// is quick: none of them counts until all are done.
 	mergeBytes   = 16 << 20
 	mergeTablets = 256
 	// replanEvery is how often tablets that have not changed are looked at, since
@@ -30,6 +32,19 @@ type merging struct {
 	running atomic.Bool // Whoever sets it may compact the tablet.
 	stale   atomic.Bool // The contents have changed since need was found.
 	need    atomic.Pointer[need]
+	depth   atomic.Int64 // Of the contents, always up to date.
+	budget  atomic.Int64 // The size of a merge that would not take long; zero if unknown.
+	input   atomic.Int64 // The size of the merge that is running.
+}
+
+// changed follows every change to the contents.
+func (m *merging) changed(c tablet.Contents) {
+	m.depth.Store(int64(compaction.Depth(c)))
+	m.stale.Store(true)
+}
+
+func (m *merging) pick(c tablet.Contents, horizon int64) (compaction.Plan, bool) {
+	return compaction.PickWithin(c, horizon, cmp.Or(m.budget.Load(), math.MaxInt64))
 }
 
 type need struct {
@@ -51,7 +66,7 @@ func (h *held) currentNeed() *need {
 			horizon := h.data.Horizon()
 			if _, expired := contents.WithoutExpired(horizon); expired {
 				n.score, n.bytes = 1, 1
-			} else if plan, ok := compaction.Pick(contents, horizon); ok {
+			} else if plan, ok := h.merging.pick(contents, horizon); ok {
 				n.score, n.bytes = plan.Score, max(1, tablet.Contents{Slices: contents.Slices[plan.From:plan.To]}.Bytes())
 			}
 		}
@@ -109,8 +124,9 @@ func (l *Lane) reserveNeediest() (batch []*held) {
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
 	var bytes int64
 	for _, c := range candidates {
-		fits := len(batch) == 0 || bytes+c.bytes <= mergeBytes && len(batch) < mergeTablets
+		fits := len(batch) == 0 || bytes+c.bytes <= min(mergeBytes, c.merging.budget.Load()/4) && len(batch) < mergeTablets
 		if fits && c.merging.running.CompareAndSwap(false, true) {
+			c.merging.input.Store(c.bytes)
 			batch, bytes = append(batch, c.held), bytes+c.bytes
 		}
 	}
@@ -138,6 +154,7 @@ func (l *Lane) Compact(ctx context.Context, tablets []wire.Location) (done []int
 					return nil, err
 				}
 			}
+			found[0].merging.input.Store(found[0].row.Load().Bytes)
 			batch, bytes = append(batch, found[0]), bytes+found[0].row.Load().Bytes
 		}
 		if err := l.compact(batch, true); err != nil {
@@ -167,7 +184,7 @@ func (l *Lane) compact(batch []*held, everything bool) error {
 	defer unreserve(batch)
 	var out output
 	defer out.release()
-	paced := &pacedOutput{ctx: l.ctx, meter: &l.mergeMeter, out: &out}
+	paced := l.mergeMeter.pace(l.ctx, &out)
 	defer paced.close()
 	results := make([]merged, len(batch))
 	for i, h := range batch {
@@ -207,7 +224,7 @@ func (l *Lane) merge(h *held, everything bool, paced *pacedOutput) (tablet.Compa
 	plan, ok := compaction.Plan{To: len(contents.Slices)}, len(contents.Slices) > 0
 	if !everything {
 		_, expired := contents.WithoutExpired(horizon)
-		plan, ok = compaction.Pick(contents, horizon)
+		plan, ok = h.merging.pick(contents, horizon)
 		ok = ok && !expired // What can be dropped unread goes first.
 	}
 	if !ok {

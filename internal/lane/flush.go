@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
@@ -68,22 +66,6 @@ type flushSize struct {
 func (s *flushSize) add(h *held) { s.bytes, s.tablets = s.bytes+buffered([]*held{h}), s.tablets+1 }
 func (s *flushSize) full() bool  { return s.bytes >= flushBytes || s.tablets >= flushTablets }
 
-// inBatches calls f with a flush's worth of the tablets at a time, several at once.
-func (l *Lane) inBatches(all []*held, f func([]*held) error) error {
-	var group errgroup.Group
-	group.SetLimit(2 * l.Workers)
-	for len(all) > 0 {
-		var size flushSize
-		for size.tablets < len(all) && !size.full() {
-			size.add(all[size.tablets])
-		}
-		batch := all[:size.tablets]
-		all = all[size.tablets:]
-		group.Go(func() error { return f(batch) })
-	}
-	return group.Wait()
-}
-
 // flush writes the buffers of locked tablets to one file, and commits that to
 // their rows together with an edit, if there is one. If it fails, the buffers
 // stay for the next flush.
@@ -105,9 +87,8 @@ func (l *Lane) flush(batch []*held, edit func(*revision)) error {
 				return err
 			}
 			h.meter.flushBytes.Store(buffered([]*held{h}))
-			if !h.replaying {
-				newest = max(newest, frozen.Last())
-			}
+			h.meter.flushedBytes.Store(r.next.Contents.Bytes() - h.row.Load().Contents.Bytes())
+			newest = max(newest, frozen.Last())
 		}
 		if frozen != nil || edit != nil {
 			revisions = append(revisions, r)
@@ -136,15 +117,6 @@ func (l *Lane) writeFrozen(r *revision, out *output) error {
 	}
 	r.next.Replay.After = max(r.next.Replay.After, r.flushed.Last())
 	return err
-}
-
-// flushUntilDone fails only when the lane ends.
-func (l *Lane) flushUntilDone(batch []*held, edit func(*revision)) error {
-	return backoff.Until(l.ctx, func() error {
-		err := l.flush(batch, edit)
-		l.note("flushing", err)
-		return err
-	})
 }
 
 // output is a file that is made when it is first needed.
@@ -243,7 +215,7 @@ func (l *Lane) lockDueForFlush(shortOfMemory bool) (batch []*held) {
 	}
 	if limit := l.logLimit(); l.Log.BytesAfter(l.flushedThrough()) > limit {
 		slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.oldest, b.oldest) })
-		take(func(c candidate) bool { return !c.replaying && l.Log.BytesAfter(c.oldest-1) > limit*3/4 })
+		take(func(c candidate) bool { return l.Log.BytesAfter(c.oldest-1) > limit*3/4 })
 	}
 	if shortOfMemory {
 		slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.bytes, a.bytes) })
@@ -252,7 +224,7 @@ func (l *Lane) lockDueForFlush(shortOfMemory bool) (batch []*held) {
 			return size.bytes < l.BufferBytes/8 && (len(batch) == 0 || c.bytes >= candidates[0].bytes/4)
 		})
 	}
-	take(func(c candidate) bool { return !c.replaying && c.meter.unwrittenFor() >= idleFlush })
+	take(func(c candidate) bool { return c.meter.unwrittenFor() >= idleFlush })
 	slices.SortFunc(batch, compareHeld)
 	return batch
 }
@@ -273,7 +245,7 @@ func (l *Lane) flushedThrough() ids.Position {
 	l.mu.Unlock()
 	for _, ts := range *current {
 		for _, h := range ts {
-			if _, oldest := h.data.Buffered(); oldest != 0 && !h.replaying {
+			if _, oldest := h.data.Buffered(); oldest != 0 {
 				through = min(through, oldest-1)
 			}
 		}

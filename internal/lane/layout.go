@@ -21,8 +21,8 @@ type held struct {
 	table ids.Table
 	keys  keys.Range
 	data  *tablet.Tablet
-	// replaying says that the buffers hold a dead server's records, under the
-	// positions of its log. Such a tablet is replaced before it serves.
+	// replaying says that a dead server's log is still being turned into slices.
+	// Such a tablet has nothing in its buffers, and is replaced before it serves.
 	replaying bool
 
 	// gate is nil while the tablet takes neither writes nor reads. It is set
@@ -48,6 +48,7 @@ func newHeld(row *catalog.Row, data *tablet.Tablet) *held {
 	h := &held{table: row.Table, keys: row.Range, data: data, changing: make(chan struct{}, 1)}
 	h.row.Store(row)
 	h.clock.Store(row.Clock)
+	h.merging.changed(row.Contents)
 	return h
 }
 

@@ -26,8 +26,10 @@ type meter struct {
 	sampler              atomic.Pointer[split.Sampler] // Only while the tablet is busy.
 
 	load              atomic.Int64 // Lately, in cells written a second or what costs as much.
+	growth            atomic.Int64 // What load is expected to rise by.
 	unwritten, unused atomic.Int64 // For how many nanoseconds.
-	flushBytes        atomic.Int64 // What was buffered at the last flush.
+	flushBytes        atomic.Int64 // What was buffered at the last flush,
+	flushedBytes      atomic.Int64 // and what that became.
 
 	// Only the goroutine that measures uses these, once the tablet is in the layout.
 	periods                          int
@@ -49,6 +51,17 @@ func (m *meter) read(key []byte) {
 	if s := m.sampler.Load(); s != nil {
 		s.Observe(readLoad, func() []byte { return key })
 	}
+}
+
+// weight is the load to plan for.
+func (m *meter) weight() int64 { return m.load.Load() + m.growth.Load() }
+
+// shrinkage is about how much file a byte of buffer makes.
+func (m *meter) shrinkage() float64 {
+	if flushed := m.flushedBytes.Load(); flushed > 0 {
+		return float64(flushed) / float64(max(m.flushBytes.Load(), flushed))
+	}
+	return 1.0 / bufferShrinks
 }
 
 func (m *meter) unwrittenFor() time.Duration { return time.Duration(m.unwritten.Load()) }
@@ -80,6 +93,7 @@ func (m *meter) endPeriod(elapsed time.Duration) int64 {
 type totals struct {
 	writesPerS, readsPerS float64
 	throttled             int
+	judging               bool // A tablet has become too busy, and its keys are being sampled.
 	notes                 []string
 }
 
@@ -102,17 +116,15 @@ func (l *Lane) measure(elapsed time.Duration) {
 		load := h.meter.endPeriod(elapsed)
 		t.writesPerS += h.meter.writesPerS
 		t.readsPerS += h.meter.readsPerS
-		if obstacle := h.watchLoad(load, elapsed, advice); obstacle != "" && len(t.notes) < maxObstacles {
-			t.notes = append(t.notes, obstacle)
-		}
+		h.watchLoad(load, elapsed, advice, &t)
 		if l.adjustThrottle(h, backlog, tablets, elapsed) {
 			t.throttled++
 		}
 	}
 	if t.throttled > 0 {
 		t.notes = append(t.notes, fmt.Sprintf(
-			"compaction is %v behind, so writes to %d tablets are being slowed: add servers, or check the disks and --compaction-rate",
-			backlog.Round(time.Second), t.throttled))
+			"compaction is %v behind, so writes to %d tablets are being slowed: add servers, or check the disks and `tern settings`",
+			backlog.Lately.Round(time.Second), t.throttled))
 	}
 	l.totals.Store(&t)
 }

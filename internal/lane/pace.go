@@ -2,6 +2,7 @@ package lane
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,10 +21,6 @@ const (
 	maxDelayedBytes = maxInFlightBytes / 2
 	// mergeBurstBytes is how far merging may get ahead of its limit.
 	mergeBurstBytes = 64 << 10
-	// speedSmoothing is the weight of the latest period in the speed of merging.
-	speedSmoothing = 0.1
-	// maxBacklog stands for the backlog of merging that makes no progress.
-	maxBacklog = 24 * time.Hour
 )
 
 // mergeMeter limits and measures what the lane's compactions write.
@@ -32,9 +29,39 @@ type mergeMeter struct {
 	total   atomic.Int64
 	running atomic.Int64 // Of total, by those that have not ended.
 
+	watch stopwatch
+
 	// Only the goroutine that measures uses these.
-	lastTotal int64
-	bytesPerS float64 // While there was work to do. Zero until there has been.
+	lastTotal, lastLimit int64
+	gauge                pushback.Gauge
+}
+
+// stopwatch counts the time in which any of some jobs is running.
+type stopwatch struct {
+	mu    sync.Mutex
+	jobs  int
+	since time.Time
+	busy  time.Duration
+}
+
+// add changes the number of jobs.
+func (w *stopwatch) add(jobs int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Now()
+	if w.jobs > 0 {
+		w.busy += now.Sub(w.since)
+	}
+	w.jobs, w.since = w.jobs+jobs, now
+}
+
+// lap returns the time counted since the last lap.
+func (w *stopwatch) lap() (busy time.Duration) {
+	w.add(0)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	busy, w.busy = w.busy, 0
+	return busy
 }
 
 // pacedOutput is the file of one round of compaction.
@@ -43,6 +70,11 @@ type pacedOutput struct {
 	meter   *mergeMeter
 	out     *output
 	written int64
+}
+
+func (m *mergeMeter) pace(ctx context.Context, out *output) *pacedOutput {
+	m.watch.add(1)
+	return &pacedOutput{ctx: ctx, meter: m, out: out}
 }
 
 func (p *pacedOutput) Name() ids.File { return p.out.file.Name() }
@@ -61,36 +93,42 @@ func (p *pacedOutput) Write(data []byte) (int, error) {
 	return p.out.file.Write(data)
 }
 
-func (p *pacedOutput) close() { p.meter.running.Add(-p.written) }
-
-// backlog returns how long the merges will take that are needed to keep reads
-// short, and counts the tablets.
-func (l *Lane) backlog(elapsed time.Duration) (_ time.Duration, tablets int) {
-	var due int64
-	for h := range l.all() {
-		if n := h.currentNeed(); n.overdue() || h.merging.running.Load() {
-			due += n.bytes
-		}
-		tablets++
-	}
-	m := &l.mergeMeter
-	total := m.total.Load()
-	speed := float64(total-m.lastTotal) / elapsed.Seconds()
-	if m.lastTotal = total; due == 0 {
-		return 0, tablets
-	}
-	if m.bytesPerS == 0 {
-		m.bytesPerS = speed
-	}
-	if m.bytesPerS += speedSmoothing * (speed - m.bytesPerS); m.bytesPerS == 0 {
-		return 0, tablets // Too early to tell.
-	}
-	seconds := float64(max(due-m.running.Load(), 1)) / min(m.bytesPerS, float64(m.limiter.Limit()))
-	return time.Duration(min(seconds, maxBacklog.Seconds()) * float64(time.Second)), tablets
+func (p *pacedOutput) close() {
+	p.meter.running.Add(-p.written)
+	p.meter.watch.add(-1)
 }
 
-// adjustThrottle reports whether the tablet then has one.
-func (l *Lane) adjustThrottle(h *held, backlog time.Duration, tablets int, elapsed time.Duration) bool {
+// backlog judges how far merging is behind, tells the tablets how large a merge
+// they can afford, and counts them.
+func (l *Lane) backlog(elapsed time.Duration) (_ pushback.Backlog, tablets int) {
+	m := &l.mergeMeter
+	total, busy := m.total.Load(), m.watch.lap()
+	if limit := l.advice.Load().CompactionBytesPerS; limit != m.lastLimit {
+		m.gauge.Expect(limit)
+		m.lastLimit, m.lastTotal, busy = limit, total, 0
+	}
+	var due int64
+	var incoming float64
+	budget := m.gauge.Budget()
+	for h := range l.all() {
+		if h.merging.budget.Swap(budget) != budget && h.currentNeed().overdue() {
+			h.merging.stale.Store(true)
+		}
+		if h.merging.running.Load() {
+			due += h.merging.input.Load()
+		} else if n := h.currentNeed(); n.overdue() {
+			due += n.bytes
+		}
+		incoming += h.meter.bytesPerS * h.meter.shrinkage()
+		tablets++
+	}
+	written := total - m.lastTotal
+	m.lastTotal = total
+	return m.gauge.Observe(elapsed, busy, written, max(due-m.running.Load(), 0), incoming), tablets
+}
+
+// adjustThrottle reports whether the tablet's writers are then being held back.
+func (l *Lane) adjustThrottle(h *held, backlog pushback.Backlog, tablets int, elapsed time.Duration) bool {
 	var next *pushback.Throttle
 	if old, n := h.throttle.Load(), h.currentNeed(); l.advice.Load().Pushback && (old != nil || n.overdue()) {
 		next = pushback.Adjust(old, pushback.Debt{
@@ -103,12 +141,18 @@ func (l *Lane) adjustThrottle(h *held, backlog time.Duration, tablets int, elaps
 		}, elapsed)
 	}
 	h.throttle.Store(next)
-	return next != nil
+	return next != nil || l.atWall(h)
 }
 
-// tooDeepToFlush is the wall behind the throttle: it bounds the files of a read.
+// atWall reports whether a tablet is too deep to take any write.
+func (l *Lane) atWall(h *held) bool {
+	return h.merging.depth.Load() >= pushback.MaxDepth && l.advice.Load().Pushback
+}
+
+// tooDeepToFlush bounds the files of a read. It allows one flush at the wall, so
+// that a tablet there keeps no memory from the others, and no log from being trimmed.
 func (l *Lane) tooDeepToFlush(h *held) bool {
-	return l.advice.Load().Pushback && !h.replaying && h.currentNeed().depth >= pushback.MaxDepth
+	return l.atWall(h) && h.merging.depth.Load() > pushback.MaxDepth
 }
 
 // pace keeps a batch waiting as long as its tablets' throttles ask. It returns
@@ -116,15 +160,12 @@ func (l *Lane) tooDeepToFlush(h *held) bool {
 func (l *Lane) pace(ctx context.Context, b *batch) (refusals map[*held]error) {
 	var longest time.Duration
 	for _, p := range b.parts {
-		throttle := p.throttle.Load()
-		if throttle == nil {
+		wait, admitted := maxDelay, !l.atWall(p.held)
+		if throttle := p.throttle.Load(); admitted && throttle == nil {
 			continue
+		} else if admitted {
+			wait, admitted = throttle.Admit(time.Now(), p.bytes, l.patience())
 		}
-		patience := maxDelay
-		if l.delayed.Load() > maxDelayedBytes {
-			patience = 0
-		}
-		wait, admitted := throttle.Admit(time.Now(), p.bytes, patience)
 		if admitted {
 			longest = max(longest, wait)
 			continue
@@ -142,6 +183,14 @@ func (l *Lane) pace(ctx context.Context, b *batch) (refusals map[*held]error) {
 		l.delayed.Add(-size)
 	}
 	return refusals
+}
+
+// patience is how long a throttle may keep a write waiting.
+func (l *Lane) patience() time.Duration {
+	if l.delayed.Load() > maxDelayedBytes {
+		return 0
+	}
+	return maxDelay
 }
 
 // paceAll is pace for a batch that cannot be divided.

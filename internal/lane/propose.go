@@ -12,6 +12,7 @@ import (
 
 	"github.com/terntables/tern/internal/balance"
 	"github.com/terntables/tern/internal/compaction"
+	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/split"
 	"github.com/terntables/tern/internal/wire"
 )
@@ -21,10 +22,13 @@ const (
 	// The pieces are a quarter of a server's fair share, and no smaller than this.
 	piecesPerServer = 4
 	minPieceLoad    = 10_000
-	// A piece at the edge that has this share of its parent's load shows that the
-	// split was in vain. After each such split the wait is four times as long.
-	vainShare   = 0.8
+	// After a split whose load has moved on, the next must wait: four times as long each time.
 	maxVainWait = 15 * time.Minute
+	// Where load is spreading to new keys, the piece at that edge is weighed for what
+	// it will carry when it can next be split and moved: this many samples later.
+	// The guess fades by growthFade in each period, as the load itself shows up.
+	lookAhead  = 4
+	growthFade = 0.85
 	// sizeRetry is the wait after a tablet that is too big could not be split.
 	sizeRetry = 10 * time.Second
 	// bufferShrinks is about how much smaller cells are in a file.
@@ -38,50 +42,77 @@ const (
 // splitting is the state of a tablet's next split.
 type splitting struct {
 	proposed atomic.Bool              // A Proposal is out.
-	byLoad   atomic.Pointer[[][]byte] // Cuts that have yet to be proposed.
+	byLoad   atomic.Pointer[loadCuts] // That have yet to be proposed.
 	notUntil atomic.Int64             // For size, in Unix nanoseconds.
-	vain     atomic.Int32             // Splits in a row that led here, and did not help.
+	last     atomic.Pointer[loadCuts] // That were proposed.
 
-	// These are set before the tablet is in the layout.
-	edgeOf     int64 // The parent's load, if this is its first or last piece.
-	parentVain int32
+	origin *loadCuts // That made this tablet, if it is their first or last piece. Set before it is in the layout.
 }
 
-// inherit starts a child's meter from its parent's.
-func (m *meter) inherit(parent *meter, pieces int, edge bool) {
-	m.load.Store(parent.load.Load() / int64(pieces))
-	m.flushBytes.Store(parent.flushBytes.Load() / int64(pieces))
-	if edge {
-		m.splitting.edgeOf, m.splitting.parentVain = parent.load.Load(), parent.splitting.vain.Load()
+// loadCuts is a decision to split a tablet for its load.
+type loadCuts struct {
+	at     [][]byte
+	busy   keys.Range // Where the load was.
+	growth [2]int64   // Expected of the first and the last piece.
+	vain   int        // Splits in a row that led here, and whose load moved on.
+}
+
+// inherit starts one of the n children of a split from what is known of its parent.
+func (h *held) inherit(parent *held, i, n int) {
+	h.meter.load.Store(parent.meter.load.Load() / int64(n))
+	h.meter.flushBytes.Store(parent.meter.flushBytes.Load() / int64(n))
+	h.merging.budget.Store(parent.merging.budget.Load())
+	if cuts := parent.meter.splitting.last.Load(); cuts != nil && (i == 0 || i == n-1) {
+		h.meter.splitting.origin = cuts
+		h.meter.growth.Store(cuts.growth[min(i, 1)])
+	}
+	if throttle := parent.throttle.Load(); throttle != nil {
+		h.throttle.Store(throttle.Share(n))
 	}
 }
 
-// watchLoad samples a tablet's keys while it is too busy, and finds cuts. If there
-// are none, it returns a note that says why.
-func (h *held) watchLoad(periodLoad int64, elapsed time.Duration, advice *Advice) (note string) {
+// watchLoad samples a tablet's keys while it is busy, and finds cuts once it is too
+// busy. If there are none, it adds a note to t that says why.
+func (h *held) watchLoad(periodLoad int64, elapsed time.Duration, advice *Advice, t *totals) {
 	m, piece := &h.meter, max(advice.MeanLoad/piecesPerServer, minPieceLoad)
-	load := float64(m.load.Load())
-	if max(load, float64(periodLoad)/elapsed.Seconds()) <= 2*piece || !advice.Automatic {
+	load, latest := float64(m.load.Load()), float64(periodLoad)/elapsed.Seconds()
+	m.growth.Store(int64(growthFade * float64(m.growth.Load())))
+	var earlier, later [][]byte
+	switch sampler := m.sampler.Load(); {
+	case max(load, latest) <= piece || !advice.Automatic:
 		m.sampler.Store(nil)
-		return ""
-	}
-	sampler := m.sampler.Load()
-	if sampler == nil {
+		return
+	case sampler == nil:
 		m.sampler.Store(split.NewSampler(periodLoad))
-		return ""
+	default:
+		earlier, later = sampler.EndPeriod(periodLoad)
 	}
-	earlier, later := sampler.EndPeriod(periodLoad)
-	if load <= 2*piece {
-		return ""
+	switch {
+	case load <= 2*piece:
+	case later == nil:
+		t.judging = t.judging || m.splitting.origin == nil
+	default:
+		if note := h.findCuts(earlier, later, load, piece); note != "" && len(t.notes) < maxObstacles {
+			t.notes = append(t.notes, note)
+		}
 	}
+}
+
+// findCuts prepares a split for load, or returns the obstacle.
+func (h *held) findCuts(earlier, later [][]byte, load, piece float64) (note string) {
+	m := &h.meter
 	cuts, obstacle, near := split.ByLoad(earlier, later, int(load/piece+1))
 	// A reverse scan is sampled at its end, which may be the tablet's.
 	cuts = slices.DeleteFunc(cuts, func(cut []byte) bool { return !h.keys.Contains(cut) || slices.Equal(cut, h.keys.Start) })
-	if len(cuts) > 0 && h.splitWouldBeInVain(load) {
-		cuts, obstacle, near = nil, split.MovingEdge, cuts[len(cuts)/2]
-	}
 	if len(cuts) > 0 {
-		m.splitting.byLoad.Store(&cuts)
+		next := &loadCuts{at: cuts, busy: keys.Range{Start: later[0], End: keys.After(later[len(later)-1])}, vain: h.vainSplits(later)}
+		below, above := split.Outgrowth(earlier, later)
+		next.growth = [2]int64{int64(lookAhead * below * load), int64(lookAhead * above * load)}
+		if next.vain == 0 || time.Duration(m.periods)*measureEvery >= min(time.Second<<(2*next.vain), maxVainWait) {
+			m.splitting.byLoad.Store(next)
+		} else {
+			obstacle, near = split.MovingEdge, cuts[len(cuts)/2]
+		}
 	}
 	switch obstacle {
 	case split.HotRow:
@@ -94,15 +125,15 @@ func (h *held) watchLoad(periodLoad int64, elapsed time.Duration, advice *Advice
 	return ""
 }
 
-// splitWouldBeInVain catches keys that move on too slowly for two samples to show it.
-func (h *held) splitWouldBeInVain(load float64) bool {
-	s := &h.meter.splitting
-	if s.edgeOf == 0 || load < vainShare*float64(s.edgeOf) {
-		s.vain.Store(0)
-		return false
+// vainSplits catches keys that move on too slowly for two samples to show it: the
+// load has by now left all the keys that the last split divided.
+func (h *held) vainSplits(sample [][]byte) int {
+	const most = 8 // More would make no wait longer.
+	origin := h.meter.splitting.origin
+	if origin == nil || slices.ContainsFunc(sample, origin.busy.Contains) {
+		return 0
 	}
-	s.vain.Store(min(s.parentVain+1, 8))
-	return time.Duration(h.meter.periods)*measureEvery < min(time.Second<<(2*s.vain.Load()), maxVainWait)
+	return min(origin.vain+1, most)
 }
 
 // Proposal is a split that is worth making. Call Done after trying it.
@@ -123,7 +154,8 @@ func (l *Lane) ProposeSplits(ctx context.Context) (proposals []Proposal) {
 		}
 		p := Proposal{At: h.row.Load().Location, Done: func() { s.proposed.Store(false) }}
 		if cuts := s.byLoad.Swap(nil); cuts != nil {
-			p.Cuts, p.Why = *cuts, fmt.Sprintf("its load was %d a second", h.meter.load.Load())
+			s.last.Store(cuts)
+			p.Cuts, p.Why = cuts.at, fmt.Sprintf("its load was %d a second", h.meter.load.Load())
 		} else if size := h.size(); size > advice.TabletBytes && time.Now().UnixNano() > s.notUntil.Load() {
 			s.notUntil.Store(time.Now().Add(sizeRetry).UnixNano())
 			p.Cuts, p.Why = l.cutsBySize(ctx, h, int(size/advice.TabletBytes)), fmt.Sprintf("it held %d bytes", size)
@@ -159,23 +191,26 @@ func (l *Lane) cutsBySize(ctx context.Context, h *held, n int) (cuts [][]byte) {
 // Busyness returns the sum of the tablets' loads.
 func (l *Lane) Busyness() (load float64) {
 	for h := range l.all() {
-		load += float64(h.meter.load.Load())
+		load += float64(h.meter.weight())
 	}
 	return load
 }
 
 // Offers yields the busiest tablets and a random few of the others. It leaves out
-// those about to split, and those that cannot afford the flushes of a move.
+// those about to split, and those that cannot afford the flushes of a move. It
+// yields none for the second that it takes to tell if a newly hot tablet can split:
+// its neighbours need to leave only if it cannot.
 func (l *Lane) Offers() iter.Seq2[wire.Location, balance.Weight] {
 	type offer struct {
 		*held
 		load int64
 	}
 	var all []offer
+	judging := l.totals.Load().judging
 	for h := range l.all() {
 		s := &h.meter.splitting
-		if h.gate.Load() != nil && !s.proposed.Load() && h.currentNeed().depth <= compaction.MaxDepth+2 {
-			all = append(all, offer{h, h.meter.load.Load()})
+		if !judging && h.gate.Load() != nil && !s.proposed.Load() && h.currentNeed().depth <= compaction.MaxDepth+2 {
+			all = append(all, offer{h, h.meter.weight()})
 		}
 	}
 	if len(all) > 2*offers {

@@ -31,6 +31,9 @@ const (
 	// person put it there.
 	restAfterMove  = 10 * time.Second
 	restAfterOrder = 2 * time.Minute
+	// Size can wait until load has stood still for this long. Moves for the one
+	// would otherwise be undone by moves for the other.
+	calmBeforeSize = 20 * time.Second
 	// mergeEvery is how often cold tablets are looked at, and mergesPerRound how many.
 	mergeEvery     = time.Second
 	mergesPerRound = 32
@@ -88,7 +91,7 @@ func (l *leader) balance(ctx context.Context) error {
 		report := m.report.Load()
 		total += report.Weight.Load
 		steady = steady && m.incoming.Load() == 0
-		servers[i].Weight = report.Weight
+		servers[i].Weight, servers[i].Full = report.Weight, report.Load.Throttled > 0
 		for _, offer := range report.Movable {
 			if !l.resting.has(offer.At) {
 				servers[i].Movable, offers[i] = append(servers[i].Movable, offer.Weight), append(offers[i], offer)
@@ -103,7 +106,11 @@ func (l *leader) balance(ctx context.Context) error {
 		return nil
 	}
 	moves := balance.Moves(servers, movesPerServer*len(servers))
-	if len(moves) == 0 {
+	forLoad := len(moves) > 0 && moves[0].ForLoad
+	if forLoad || slices.ContainsFunc(servers, func(s balance.Server) bool { return s.Full }) {
+		l.loadShifted = time.Now()
+	}
+	if len(moves) == 0 || !forLoad && time.Since(l.loadShifted) < calmBeforeSize {
 		return nil
 	}
 	tables, err := l.tablesByID(ctx)

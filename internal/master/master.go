@@ -69,15 +69,16 @@ type leader struct {
 	keeper  *keeper.Keeper
 	running sync.WaitGroup
 
-	roster    roster
-	assignDue [ids.Lanes]wake.Signal
-	orphans   atomic.Int64 // Tablets, the catalog's aside, last seen with no owner.
-	inTransit claims       // Tablets, by catalog key, that are being given to a server.
-	changing  claims       // Tables, by name, that are being created, altered or dropped.
-	settings  atomic.Pointer[wire.Settings]
-	resting   restList
-	unsealed  sync.Map // By incarnation, the error that keeps a dead one from being sealed.
-	trouble   trouble.Board
+	roster      roster
+	assignDue   [ids.Lanes]wake.Signal
+	orphans     atomic.Int64 // Tablets, the catalog's aside, last seen with no owner.
+	inTransit   claims       // Tablets, by catalog key, that are being given to a server.
+	changing    claims       // Tables, by name, that are being created, altered or dropped.
+	settings    atomic.Pointer[wire.Settings]
+	loadShifted time.Time // Only balance uses it.
+	resting     restList
+	unsealed    sync.Map // By incarnation, the error that keeps a dead one from being sealed.
+	trouble     trouble.Board
 }
 
 // Run serves until ctx ends.
@@ -201,11 +202,12 @@ func (m *master) handleAdmin(calls *rpc.Server) {
 	handle(m, calls, wire.GetStatus, (*leader).status)
 }
 
-// handle answers a method while the master leads. The call ends with the term.
+// handle answers a method while the master leads. The call ends with the term, or
+// when its caller hangs up.
 func handle[Request, Reply any](m *master, calls *rpc.Server, method rpc.Method[Request, Reply],
 	f func(*leader, context.Context, *Request) (*Reply, error),
 ) {
-	method.Handle(calls, func(ctx context.Context, request *Request) (*Reply, error) {
+	method.HandleLong(calls, func(ctx context.Context, request *Request) (*Reply, error) {
 		l := m.leading.Load()
 		if l == nil {
 			return nil, errs.New(errs.NotServing, "%s is not the leading master", m.Name)

@@ -5,6 +5,11 @@
 // will have caught up: the rate is the room that is left, over the time that the
 // backlog will take. If both are judged rightly they shrink together and the rate
 // stands still, so writers meet a slope and never the wall behind it.
+//
+// That rate jumps whenever a merge ends or falls due, and what is admitted now
+// shows as debt only several flushes later. So the throttle follows it at a
+// distance: down as fast as the room requires, and up no faster than the
+// consequences can be seen.
 package pushback
 
 import (
@@ -14,16 +19,17 @@ import (
 )
 
 const (
-	// MaxDepth is the depth at which a tablet is neither written nor flushed. A
-	// move or a recovery may still add a slice or two.
+	// MaxDepth is the wall: a tablet this deep takes no writes. What it has in its
+	// buffers, and a move or a recovery, may still add a slice or two.
 	MaxDepth = 17
 
-	// A rate may halve in a second. While merging is busy it rises only slowly,
-	// or each merge that ends would let loose a flood. Once merging has nothing to
-	// do, it doubles in a second.
-	fallPerS     = 0.5
-	riseBusyPerS = 1.03
-	riseIdlePerS = 2.0
+	// A rate closes on a lower target in this share of the time that the room
+	// would otherwise last.
+	fallShare = 0.125
+	// A rate doubles in the time that backlogs have been taking, or in fastestRise
+	// if that is more. While the server is saturated it takes saturatedRise times as long.
+	fastestRise   = 500 * time.Millisecond
+	saturatedRise = 64
 	// minRate, in bytes a second, is where a rate that has fallen rises from.
 	minRate = 1 << 10
 	// burst is how much unused time a writer may make up for.
@@ -32,58 +38,74 @@ const (
 
 // Debt is a tablet's state at one moment. Sizes are of buffered cells.
 type Debt struct {
-	Depth      int
-	Overdue    bool          // It is deep enough to be merged for that reason.
-	Buffered   int64         // What it holds now.
-	FlushBytes int64         // What it is likely to hold when flushed.
-	Backlog    time.Duration // Until all the server's overdue merges are done.
-	Written    float64       // Lately, in bytes a second.
+	Backlog            // Of its server.
+	Depth      int     // The slices that a read may touch.
+	Overdue    bool    // It is deep enough to be merged for that reason.
+	Buffered   int64   // What it holds now.
+	FlushBytes int64   // What it is likely to hold when flushed.
+	Written    float64 // Lately, in bytes a second.
 }
 
-// Affordable returns the rate, in bytes a second, that the debt allows.
-func (d Debt) Affordable() float64 {
-	room := int64(MaxDepth-d.Depth)*d.FlushBytes - min(d.Buffered, d.FlushBytes)
-	switch {
-	case d.Depth >= MaxDepth:
-		return 0
-	case !d.Overdue || d.Backlog <= 0:
+// room is what the tablet can take before it reaches the wall.
+func (d Debt) room() float64 {
+	return float64(max(int64(MaxDepth-d.Depth)*d.FlushBytes-min(d.Buffered, d.FlushBytes), 0))
+}
+
+// affordable returns the rate, in bytes a second, that the debt allows.
+func (d Debt) affordable() float64 {
+	if !d.Overdue || d.Now <= 0 {
 		return math.Inf(1)
 	}
-	return float64(room) / d.Backlog.Seconds()
+	return d.room() / d.Now.Seconds()
+}
+
+// doubling is the time in which a rate may double.
+func (b Backlog) doubling() time.Duration {
+	if b.Saturated {
+		return max(saturatedRise*b.Lately, fastestRise)
+	}
+	return max(b.Lately, fastestRise)
 }
 
 // Throttle paces the writes to one tablet. It is safe for concurrent use.
 type Throttle struct {
-	mu   sync.Mutex
-	rate float64   // Bytes a second; zero at the wall.
-	free time.Time // When all that has been admitted will be paid for.
+	mu     sync.Mutex
+	rate   float64       // Bytes a second; at least minRate.
+	owed   float64       // The bytes admitted and not yet paid for,
+	asOf   time.Time     // at this time.
+	unfelt time.Duration // How long it is since a write had to wait.
 }
 
 // Adjust returns the throttle for the next period: t, a new one if t is nil and
 // one is needed, or nil if none is.
 func Adjust(t *Throttle, d Debt, elapsed time.Duration) *Throttle {
-	target := d.Affordable()
+	target := d.affordable()
 	if t == nil {
-		if target >= d.Written && target > 0 {
+		if target >= d.Written {
 			return nil
 		}
-		t = &Throttle{rate: d.Written}
+		t = &Throttle{rate: max(d.Written, minRate)}
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	rise := riseBusyPerS
-	if d.Backlog < time.Second {
-		rise = riseIdlePerS
-	}
-	was := max(t.rate, minRate)
-	t.rate = min(max(target, was*math.Pow(fallPerS, elapsed.Seconds())), was*math.Pow(rise, elapsed.Seconds()))
-	if d.Depth >= MaxDepth {
-		t.rate = 0
-	}
-	if math.IsInf(target, 1) && (d.Backlog <= 0 || t.rate > 4*d.Written && d.Backlog < time.Second) {
+	t.unfelt += elapsed
+	switch {
+	case target < t.rate:
+		t.rate += (target - t.rate) * min(elapsed.Seconds()*t.rate/(fallShare*d.room()), 0.5)
+	case t.unfelt <= max(elapsed, fastestRise):
+		t.rate = min(target, t.rate*math.Exp2(elapsed.Seconds()/d.doubling().Seconds()))
+	case t.unfelt > max(d.Lately, time.Second):
 		return nil
 	}
+	t.rate = max(t.rate, minRate)
 	return t
+}
+
+// Share returns a throttle for one of the n pieces into which t's tablet has split.
+func (t *Throttle) Share(n int) *Throttle {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return &Throttle{rate: max(t.rate/float64(n), minRate)}
 }
 
 // Admit says how long a write must wait. If that is more than patience, the write
@@ -91,16 +113,15 @@ func Adjust(t *Throttle, d Debt, elapsed time.Duration) *Throttle {
 func (t *Throttle) Admit(now time.Time, bytes int, patience time.Duration) (wait time.Duration, admitted bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.rate == 0 {
-		return patience, false
+	if now.After(t.asOf) {
+		t.owed, t.asOf = max(t.owed-t.rate*now.Sub(t.asOf).Seconds(), -t.rate*burst.Seconds()), now
 	}
-	if earliest := now.Add(-burst); t.free.Before(earliest) {
-		t.free = earliest
+	if t.owed > 0 {
+		t.unfelt = 0
 	}
-	if wait = max(t.free.Sub(now), 0); wait > patience {
+	if wait = time.Duration(max(t.owed, 0) / t.rate * float64(time.Second)); wait > patience {
 		return min(wait-patience/2, 2*patience), false
 	}
-	// A write is paid for after it, so that one of any size gets through in the end.
-	t.free = t.free.Add(time.Duration(float64(bytes) / t.rate * float64(time.Second)))
+	t.owed += float64(bytes) // A write is paid for after it, so that one of any size gets through in the end.
 	return wait, true
 }

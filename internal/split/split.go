@@ -70,3 +70,13 @@ func ByLoad(earlier, later [][]byte, pieces int) (cuts [][]byte, _ Obstacle, nea
 	}
 	return nil, MovingEdge, median
 }
+
+// Outgrowth returns the shares of the later sample that lie below and above all of
+// the earlier one, if they are more than chance. Both samples must be sorted.
+func Outgrowth(earlier, later [][]byte) (below, above float64) {
+	const chance = 5 // Of two like samples, one outruns the other by more in one case of 64.
+	share := func(n int) float64 { return float64(max(n-chance, 0)) / float64(len(later)) }
+	from, _ := slices.BinarySearchFunc(later, earlier[0], bytes.Compare)
+	to, _ := slices.BinarySearchFunc(later, keys.After(earlier[len(earlier)-1]), bytes.Compare)
+	return share(from), share(len(later) - to)
+}

@@ -29,6 +29,9 @@ const (
 
 // Writers send a fleet's readings. Each Run goes on where the last one stopped.
 type Writers struct {
+	// Patience is added to the time that a batch may take, where pushback is expected.
+	Patience time.Duration
+
 	fleet fleet.Fleet
 	shape fleet.Shape
 	store Store
@@ -225,7 +228,7 @@ func (ws *Writers) send(ctx context.Context, w *writer, full <-chan parcel, empt
 			p.due = time.Now()
 		}
 		if p.tally.Bytes > 0 { // A run's last batch may find only readings held back.
-			call, cancel := context.WithTimeout(ctx, callTimeout)
+			call, cancel := context.WithTimeout(ctx, callTimeout+ws.Patience)
 			err := p.Send(call)
 			cancel()
 			if err != nil {
