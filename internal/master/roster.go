@@ -119,7 +119,9 @@ func (l *leader) watch(m *member) {
 		err := l.poll(m)
 		if errors.Is(err, syscall.ECONNREFUSED) || err != nil && l.superseded(m) {
 			l.Log.Info("a server's process is gone", "server", m.Name, "incarnation", m.Incarnation)
-			l.note("ending a lease", l.Registry.Evict(m.ctx, m.Server))
+			if err := l.Registry.Evict(m.ctx, m.Server); m.ctx.Err() == nil { // Success ends that context.
+				l.note("ending a lease", err)
+			}
 		}
 		if m.report.Load() == nil {
 			_ = starting.Wait(m.ctx)
