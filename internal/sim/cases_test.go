@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -288,6 +289,37 @@ func TestALateCreationRevivesNoDroppedTable(t *testing.T) {
 		time.Sleep(longAbsence)
 		if _, err := bystander.Get(ctx, []byte("z")); !errors.Is(err, tern.ErrNotFound) {
 			st.t.Errorf("a client that knew the table is told: %v", err)
+		}
+	})
+}
+
+// The rows are so large that an answer comes in many chunks, and each is lost in turn.
+func TestAScanWhoseAnswerBreaksOffAnywhereIsExact(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		const cells = 3
+		rows, value := strings.Fields("a b c m n z"), []byte(noise(200<<10))
+		for _, row := range rows {
+			for i := range cells {
+				st.must(st.admin.Table(notes).Put(st.ctx, []byte(row), "f", []byte{byte(i)}, value))
+			}
+		}
+		for _, options := range [][]tern.ReadOption{nil, {tern.Reverse()}} {
+			for skip, struck := 0, true; struck; skip++ {
+				chunk := st.lieInWait(skip, step(st.owner.Host, "read", nil), func(world.Step) (world.Fate, func()) { return world.Late, st.owner.ResetConnections })
+				time.AfterFunc(time.Second/2, chunk.end) // By then the chunks before it have arrived.
+				var got []string
+				for row, err := range st.admin.Table(notes).Scan(st.within(serviceLimit), tern.All(), options...) {
+					if st.must(err); len(row.Cells) == cells {
+						got = append(got, string(row.Key))
+					}
+				}
+				if !slices.Equal(got, rows) {
+					st.t.Fatalf("with message %d lost, the whole rows are %q", skip, got)
+				}
+				struck = chunk.hasSprung()
+				time.Sleep(time.Second)
+			}
+			slices.Reverse(rows)
 		}
 	})
 }

@@ -202,3 +202,12 @@ func (t *trap) end() {
 	t.skip = -1
 	t.undo()
 }
+
+func (t *trap) hasSprung() bool {
+	select {
+	case <-t.sprung:
+		return true
+	default:
+		return false
+	}
+}

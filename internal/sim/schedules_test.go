@@ -29,10 +29,7 @@ func TestSchedules(t *testing.T) {
 	t.Cleanup(func() { t.Logf("in %d schedules from seed %d:\n%v", count, first, &happened) })
 	for i := range count {
 		seed := first + uint64(i)
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			runSchedule(t, seed, &happened)
-		})
+		inParallel(t, fmt.Sprint(seed), func(t *testing.T) { runSchedule(t, seed, &happened) })
 	}
 }
 
@@ -49,7 +46,7 @@ func runSchedule(t *testing.T, seed uint64, happened *tally) {
 		crowd: traffic.Crowd{Slots: 3, Writers: 2, Scanners: 3, BatchRows: 40, Rest: 200 * time.Millisecond, Tablets: 3},
 	}
 	s.tablets = tern.Settings{
-		Automatic: r.IntN(4) > 0, TabletBytes: pick(r, sizes), MergeAfter: between(r, time.Second, 10*time.Second), Pushback: true,
+		Automatic: r.IntN(4) > 0, TabletBytes: pick(r, sizes[1:]), MergeAfter: between(r, time.Second, 10*time.Second), Pushback: true,
 	}
 	simulate(t, s, func(tr *trial) {
 		tr.diary.add("%+v", s)

@@ -216,8 +216,7 @@ func TestEveryStep(t *testing.T) {
 			t.Cleanup(func() { t.Logf("%d steps, %d blows:\n%v", len(points), len(blows), &happened) })
 			for _, a := range p.choose(points) {
 				name := fmt.Sprintf("%s at %s %d", a.name, strings.NewReplacer("/", " ", ">", "to").Replace(a.at.name), a.at.skip+1)
-				t.Run(name, func(t *testing.T) {
-					t.Parallel()
+				inParallel(t, name, func(t *testing.T) {
 					// Runs differ a little, as in how many messages a file takes.
 					struck := false
 					for attempt := 0; attempt < 3 && !struck; attempt++ {

@@ -70,6 +70,16 @@ func hurried() bool {
 	return testing.Short() || slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
+// inParallel runs one of many subtests. They all count as begun, so -failfast needs help.
+func inParallel(parent *testing.T, name string, test func(*testing.T)) {
+	parent.Run(name, func(t *testing.T) {
+		if t.Parallel(); parent.Failed() && flag.Lookup("test.failfast").Value.String() == "true" {
+			t.SkipNow()
+		}
+		test(t)
+	})
+}
+
 // someSeed returns TERN_SEED if that is set.
 func someSeed() (seed uint64, given bool) {
 	if seed, err := strconv.ParseUint(os.Getenv("TERN_SEED"), 10, 64); err == nil {

@@ -1,0 +1,49 @@
+package main
+
+// mutant is a bug, and the tests of package sim that must each catch it.
+type mutant struct {
+	name     string
+	file     string // From the module's root.
+	old, new string // The file has old exactly once.
+	caughtBy []string
+}
+
+const (
+	schedules = "TestSchedules"
+	fencing   = "TestAReplacedServerAcknowledgesNothingAndAnswersNothing"
+	twoSyncs  = "TestTheAnswerToAWriteComesAfterTwoSyncs"
+)
+
+var mutants = []mutant{
+	{
+		"skip the fsync", "internal/store/segment.go",
+		"a.file.Sync()", "nil",
+		[]string{twoSyncs, schedules},
+	},
+	{
+		"acknowledge after one copy", "internal/wal/writer.go",
+		"open.quorum(func(r *replica) int64 { return r.synced })",
+		"slices.MaxFunc(open.replicas, func(a, b *replica) int { return int(a.synced - b.synced) }).synced",
+		[]string{twoSyncs},
+	},
+	{
+		"skip the fence", "internal/store/segment.go",
+		"s.fences.raise(r.Name.File.Writer)", "",
+		[]string{fencing},
+	},
+	{
+		"skip the read confirmation", "internal/lane/read.go",
+		"s.lane.confirmed(ctx, s.confirmation)", "nil",
+		[]string{fencing},
+	},
+	{
+		"drop the version condition", "internal/catalog/row.go",
+		"if head.Version != edit.Expect {", "if head.Version != edit.Expect && false {",
+		[]string{"TestAReplacedServersLateCommitsChangeNothing"},
+	},
+	{
+		"resume a scan one row late", "internal/client/read.go",
+		"rest := keys.Range{Start: row}", "rest := keys.Range{Start: keys.After(row)}",
+		[]string{"TestAScanWhoseAnswerBreaksOffAnywhereIsExact"},
+	},
+}
