@@ -21,8 +21,9 @@ const (
 	// maxConnections and maxCalls are far above what keeps a gateway busy.
 	maxConnections = 4096
 	maxCalls       = 2048
-	// maxReads is lower, since a read holds a MiB or so of what it has yet to send.
-	maxReads = 256
+	// maxReads is lower, since a read holds a MiB or so of what it has yet to send. It
+	// is under a server's own limit, which one gateway's stalled reads then cannot fill.
+	maxReads = 192
 	// maxRequestBytes bounds the requests over smallBytes, from before they are read
 	// until they are answered. Decoded, they take several times as much.
 	maxRequestBytes = 32 << 20

@@ -7,9 +7,9 @@
 // caller may be as slow as it likes.
 //
 // Nothing tells a stalling caller from an honest one before it has been let in.
-// But eviction costs it its connection, so it is always a stranger. Strangers and
-// known callers queue apart and take turns: a crowd of the one slows the other by
-// half at most, and neither starves.
+// But eviction costs it its connection, so it is always a stranger. Strangers may
+// hold only half of a budget, so known callers need not wait for them. When all of
+// it is in use, the two kinds take turns.
 package budget
 
 import (
@@ -69,13 +69,34 @@ type Budget struct {
 	outsize *Budget
 
 	mu       sync.Mutex // Guards the fields below.
-	held     map[*Caller]int64
-	used     int64        // The sum of held. Only Owe takes it over the limit.
-	queues   [2]list.List // Of *waiter: strangers, and known callers.
-	turn     int          // The queue that is served next.
-	wanted   int64        // By all who wait.
+	held     map[*Caller]amounts
+	used     amounts      // The sum of held. Only Owe takes it over the limit.
+	queues   [2]list.List // Of *waiter, by rank.
+	wanted   amounts      // By all who wait.
+	turn     rank         // Whose queue is served next.
 	sweeping bool         // A sweep is scheduled.
 }
+
+type rank int
+
+const (
+	stranger rank = iota
+	known
+)
+
+func (r rank) other() rank { return known - r }
+
+func rankOf(c *Caller) rank {
+	if c.Known.Load() {
+		return known
+	}
+	return stranger
+}
+
+// amounts is by the rank under which they were asked for.
+type amounts [2]int64
+
+func (a amounts) total() int64 { return a[stranger] + a[known] }
 
 type waiter struct {
 	caller  *Caller
@@ -85,30 +106,46 @@ type waiter struct {
 
 // New returns a budget. Its refusals say that there are too many of what.
 func New(what string, limit int64) *Budget {
-	return &Budget{what: what, limit: limit, held: map[*Caller]int64{},
-		outsize: &Budget{what: what, limit: 1, held: map[*Caller]int64{}}}
+	return &Budget{what: what, limit: limit, held: map[*Caller]amounts{},
+		outsize: &Budget{what: what, limit: 1, held: map[*Caller]amounts{}}}
 }
+
+func (b *Budget) half() int64 { return (b.limit + 1) / 2 }
 
 // Take adds to what c holds. If no room is made in time, the error is errs.Busy.
 func (b *Budget) Take(ctx context.Context, c *Caller, amount int64) error {
-	if amount > max(b.limit/2, 1) {
+	if amount > b.half() {
 		b.Owe(c, 0) // So that Release looks there.
 		return b.outsize.Take(ctx, c, 1)
 	}
+	return b.take(ctx, c, rankOf(c), amount)
+}
+
+// Admit is Take for one more connection, which cannot be known yet and is not held
+// to the strangers' half. It waits until ctx ends.
+func (b *Budget) Admit(ctx context.Context, c *Caller) error {
+	for b.take(ctx, c, known, 1) != nil {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Budget) take(ctx context.Context, c *Caller, r rank, amount int64) error {
 	b.mu.Lock()
-	if b.wanted == 0 && b.used+amount <= b.limit {
-		b.add(c, amount)
+	if b.wanted.total() == 0 && b.used.total()+amount <= b.limit && b.allows(r, amount) {
+		b.add(c, r, amount)
 		b.mu.Unlock()
 		return nil
 	}
-	queue := &b.queues[rank(c)]
-	if queue.Len() >= maxQueue {
+	if b.queues[r].Len() >= maxQueue {
 		b.mu.Unlock()
 		return b.refusal()
 	}
 	w := &waiter{c, amount, make(chan struct{})}
-	place := queue.PushBack(w)
-	b.wanted += amount
+	place := b.queues[r].PushBack(w)
+	b.wanted[r] += amount
 	b.grant()
 	b.scheduleSweep()
 	b.mu.Unlock()
@@ -127,8 +164,8 @@ func (b *Budget) Take(ctx context.Context, c *Caller, amount int64) error {
 		return nil
 	default:
 	}
-	queue.Remove(place)
-	b.wanted -= amount
+	b.queues[r].Remove(place)
+	b.wanted[r] -= amount
 	b.grant()
 	return b.refusal()
 }
@@ -137,26 +174,18 @@ func (b *Budget) Take(ctx context.Context, c *Caller, amount int64) error {
 func (b *Budget) Owe(c *Caller, amount int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.add(c, amount)
+	b.add(c, known, amount)
 	b.scheduleSweep()
-}
-
-// Admit is Take for one more connection, and waits until ctx ends.
-func (b *Budget) Admit(ctx context.Context, c *Caller) error {
-	for b.Take(ctx, c, 1) != nil {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Release gives back all that c holds, if it holds anything.
 func (b *Budget) Release(c *Caller) {
 	b.mu.Lock()
-	amount, found := b.held[c]
+	held, found := b.held[c]
 	delete(b.held, c)
-	b.used -= amount
+	for r, amount := range held {
+		b.used[r] -= amount
+	}
 	b.grant()
 	b.mu.Unlock()
 	if found && b.outsize != nil {
@@ -164,41 +193,55 @@ func (b *Budget) Release(c *Caller) {
 	}
 }
 
-func rank(c *Caller) int {
-	if c.Known.Load() {
-		return 1
-	}
-	return 0
-}
-
 func (b *Budget) refusal() error {
 	return errs.New(errs.Busy, "the node has too many %s just now: try again", b.what)
 }
 
-func (b *Budget) add(c *Caller, amount int64) {
-	b.held[c] += amount
-	b.used += amount
+func (b *Budget) allows(r rank, amount int64) bool {
+	return r == known || b.used[stranger]+amount <= b.half()
+}
+
+func (b *Budget) add(c *Caller, r rank, amount int64) {
+	held := b.held[c]
+	held[r] += amount
+	b.held[c] = held
+	b.used[r] += amount
+}
+
+// next returns the waiter at the head of a queue, if its rank may hold more.
+func (b *Budget) next(r rank) *waiter {
+	if first := b.queues[r].Front(); first != nil && b.allows(r, first.Value.(*waiter).amount) {
+		return first.Value.(*waiter)
+	}
+	return nil
 }
 
 func (b *Budget) grant() {
-	for b.wanted > 0 {
-		if b.queues[b.turn].Len() == 0 {
-			b.turn = 1 - b.turn
+	for {
+		r := b.turn
+		if b.next(r) == nil {
+			r = r.other()
 		}
-		queue := &b.queues[b.turn]
-		w := queue.Front().Value.(*waiter)
-		if b.used+w.amount > b.limit {
+		w := b.next(r)
+		if w == nil || b.used.total()+w.amount > b.limit {
 			return
 		}
-		queue.Remove(queue.Front())
-		b.add(w.caller, w.amount)
-		b.wanted, b.turn = b.wanted-w.amount, 1-b.turn
+		b.queues[r].Remove(b.queues[r].Front())
+		b.add(w.caller, r, w.amount)
+		b.wanted[r], b.turn = b.wanted[r]-w.amount, r.other()
 		close(w.granted)
 	}
 }
 
+// short returns how much must be given back to let in all who wait: by strangers,
+// and by anyone.
+func (b *Budget) short() (ofStrangers, ofAll int64) {
+	strangers := b.used[stranger] + b.wanted[stranger]
+	return strangers - b.half(), min(strangers, b.half()) + b.used[known] + b.wanted[known] - b.limit
+}
+
 func (b *Budget) scheduleSweep() {
-	if !b.sweeping && b.used+b.wanted > b.limit {
+	if ofStrangers, ofAll := b.short(); !b.sweeping && max(ofStrangers, ofAll) > 0 {
 		b.sweeping = true
 		time.AfterFunc(sweepEvery, func() {
 			for _, c := range b.sweep() {
@@ -213,26 +256,26 @@ func (b *Budget) sweep() (evicted []*Caller) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.sweeping = false
-	short := b.used + b.wanted - b.limit
-	if short <= 0 {
+	ofStrangers, ofAll := b.short()
+	if max(ofStrangers, ofAll) <= 0 {
 		return nil
 	}
 	defer b.scheduleSweep()
 	type stalled struct {
 		*Caller
-		rank  int
+		rank  rank
 		since time.Time
 	}
 	var all []stalled
 	now := time.Now()
-	for c, amount := range b.held {
-		if due := c.due.Load(); amount > 0 && due != nil && due.Before(now) {
-			all = append(all, stalled{c, rank(c), *due})
+	for c, held := range b.held {
+		if due := c.due.Load(); due != nil && due.Before(now) && (held[stranger] > 0 || held[known] > 0 && ofAll > 0) {
+			all = append(all, stalled{c, rankOf(c), *due})
 		}
 	}
-	slices.SortFunc(all, func(a, b stalled) int { return cmp.Or(a.rank-b.rank, a.since.Compare(b.since)) })
-	for short += b.limit / headroom; short > 0 && len(all) > 0; all = all[1:] {
-		evicted, short = append(evicted, all[0].Caller), short-b.held[all[0].Caller]
+	slices.SortFunc(all, func(a, b stalled) int { return cmp.Or(cmp.Compare(a.rank, b.rank), a.since.Compare(b.since)) })
+	for short := max(ofStrangers, 0) + max(ofAll, 0) + b.limit/headroom; short > 0 && len(all) > 0; all = all[1:] {
+		evicted, short = append(evicted, all[0].Caller), short-b.held[all[0].Caller].total()
 	}
 	return evicted
 }

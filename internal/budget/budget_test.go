@@ -13,10 +13,11 @@ import (
 )
 
 // holder takes a share, and gives it up if it is evicted.
-func holder(t *testing.T, b *Budget, amount int64) (c *Caller, evicted *atomic.Bool) {
+func holder(t *testing.T, b *Budget, known bool) (c *Caller, evicted *atomic.Bool) {
 	c, evicted = new(Caller), new(atomic.Bool)
 	c.Evict = func() { evicted.Store(true); b.Release(c) }
-	if err := b.Take(t.Context(), c, amount); err != nil {
+	c.Known.Store(known)
+	if err := b.Take(t.Context(), c, 1); err != nil {
 		t.Fatal(err)
 	}
 	return c, evicted
@@ -25,20 +26,19 @@ func holder(t *testing.T, b *Budget, amount int64) (c *Caller, evicted *atomic.B
 func TestOnlyTheStalledAreEvictedAndOnlyInNeed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := New("things", 3)
-		_, working := holder(t, b, 1)
-		known, knownEvicted := holder(t, b, 1)
-		stranger, strangerEvicted := holder(t, b, 1)
-		known.Known.Store(true)
+		_, working := holder(t, b, true)
+		known, knownEvicted := holder(t, b, true)
+		stranger, strangerEvicted := holder(t, b, false)
 		known.Await(0)
 		time.Sleep(time.Second)
 		stranger.Await(0)
 		if time.Sleep(time.Hour); knownEvicted.Load() || strangerEvicted.Load() {
 			t.Fatal("evicted for nobody")
 		}
-		if holder(t, b, 1); knownEvicted.Load() || !strangerEvicted.Load() {
+		if holder(t, b, true); knownEvicted.Load() || !strangerEvicted.Load() {
 			t.Fatal("the stranger did not go first, or not alone")
 		}
-		holder(t, b, 1)
+		holder(t, b, true)
 		began := time.Now()
 		if err := b.Take(t.Context(), new(Caller), 1); !errs.Is(err, errs.Busy) || time.Since(began) >= time.Second || working.Load() {
 			t.Fatalf("got %v after %v", err, time.Since(began))
@@ -46,10 +46,25 @@ func TestOnlyTheStalledAreEvictedAndOnlyInNeed(t *testing.T) {
 	})
 }
 
+func TestStrangersLeaveHalfToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New("things", 2)
+		holder(t, b, false)
+		refused := make(chan error)
+		go func() { refused <- b.Take(t.Context(), new(Caller), 1) }()
+		synctest.Wait()
+		began := time.Now()
+		slow, evicted := holder(t, b, true)
+		if slow.Await(0); time.Since(began) > 0 || <-refused == nil || evicted.Load() {
+			t.Error("a stranger got in the way")
+		}
+	})
+}
+
 func TestAnOverdraftEvictsThoughNobodyWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := New("bytes", 100)
-		c, evicted := holder(t, b, 1)
+		c, evicted := holder(t, b, true)
 		c.Await(slowestBytesPerS)
 		b.Owe(c, 100)
 		if time.Sleep(time.Second); evicted.Load() {
@@ -64,7 +79,7 @@ func TestAnOverdraftEvictsThoughNobodyWaits(t *testing.T) {
 func TestStrangersAndKnownCallersTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := New("things", 1)
-		first, _ := holder(t, b, 1)
+		first, _ := holder(t, b, true)
 		var order []bool
 		for i := range 6 {
 			c := new(Caller)
@@ -110,7 +125,7 @@ func TestNoMoreIsHeldThanTheLimitAndOneOutsizeShare(t *testing.T) {
 			})
 		}
 		running.Wait()
-		if time.Sleep(sweepEvery); served.Load() < maxQueue || b.used+b.wanted+b.outsize.used != 0 {
+		if time.Sleep(sweepEvery); served.Load() < maxQueue || b.used.total()+b.wanted.total()+b.outsize.used.total() != 0 {
 			t.Errorf("%d were served, and %d is still held", served.Load(), b.used)
 		}
 	})

@@ -32,7 +32,7 @@ func goodbyes(conns []*conn) <-chan frameType {
 func TestASenderThatStallsLosesItsRoomAndIsToldSo(t *testing.T) {
 	n := start(t)
 	var stalled []*conn
-	for range 3 { // One more than there is room for.
+	for range 2 { // One more than there is room for.
 		half := frame(frameCall, append(make([]byte, 8), "\x04echo"+string(make([]byte, 1000))...))
 		binary.LittleEndian.PutUint32(half[2:], maxRequestBytes/2)
 		stalled = append(stalled, n.connect(t))
