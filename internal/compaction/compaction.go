@@ -41,9 +41,6 @@ type Plan struct {
 //
 // Contents that do not change can still come to need a merge as time passes.
 func Pick(c tablet.Contents, horizon int64) (Plan, bool) {
-	if plan, ok := pickRival(c); ok {
-		return plan, true
-	}
 	depth := Depth(c)
 	score := max(float64(depth)/MaxDepth, float64(len(c.Slices))/maxSlices)
 	if score <= 1 {
