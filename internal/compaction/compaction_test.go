@@ -209,3 +209,16 @@ func TestIdleTabletGivesSpaceBack(t *testing.T) {
 		}
 	}
 }
+
+func TestATrickleOfDeletesRewritesHistorySeldom(t *testing.T) {
+	const history = 750 * megabyte
+	s := simulate(t, schema.Rule{})
+	s.flush(history, span(0, 9))
+	for range 100 {
+		s.flush(megabyte, span(0, 9), func(slice *tablet.Slice) { slice.Deletes = megabyte })
+		s.wait(30 * minute)
+	}
+	if t.Logf("%d MB rewritten", s.rewritten/megabyte); s.rewritten > 3*history/2 {
+		t.Error("history was rewritten again and again")
+	}
+}

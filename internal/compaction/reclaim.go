@@ -14,6 +14,10 @@ import (
 const (
 	minPatience = time.Minute
 	maxPatience = 7 * 24 * time.Hour // One delete may be of a huge row.
+	// A large share is worth a rewrite whenever it is found. It waits only
+	// largePatience, for a burst of deletes to end.
+	largeShare    = 1.0 / 3
+	largePatience = 30 * time.Second
 
 	// minExpiredShare is how much of a slice must have aged out before it is
 	// rewritten for that alone. At a half, all such rewrites add up to one.
@@ -22,6 +26,8 @@ const (
 	// share of its lifetime left to be merged with others, or trimmed by itself.
 	minLifeToMerge = 0.75
 	minLifeToTrim  = 0.25
+	// If the aged cells are a large share of the tablet, only its last moments spare it.
+	lastMoments = time.Minute
 	// eraShare is the guess for a change of rule or a dropped family.
 	eraShare = 0.5
 )
@@ -33,10 +39,13 @@ type garbage struct {
 	since    int64   // The horizon from which it has been waiting.
 }
 
-// due reports whether g has waited long enough: four minutes if it is half of
-// the bytes, a hundred if a tenth, and a week if a hundredth or less.
+// due reports whether g has waited long enough: a hundred minutes if it is a
+// tenth of the bytes, and a week if a hundredth or less.
 func (g garbage) due(horizon int64) bool {
 	patience := min(float64(minPatience.Microseconds())/(g.share*g.share), float64(maxPatience.Microseconds()))
+	if g.share >= largeShare {
+		patience = float64(largePatience.Microseconds())
+	}
 	return g.share > 0 && float64(horizon-g.since) >= patience
 }
 
@@ -51,12 +60,27 @@ func reclaim(c tablet.Contents, horizon int64) (best Plan, ok bool) {
 	consider(retired(c))
 	consider(deleted(c.Slices))
 	consider(superseded(c))
-	for i, s := range c.Slices {
-		if share := agedShare(c, s, horizon); s.Era == c.Era && share >= minExpiredShare && !endsWithin(c, s, horizon, minLifeToTrim) {
-			consider(garbage{from: i, to: i + 1, share: share, since: s.Written})
-		}
+	for _, g := range aged(c, horizon) {
+		consider(g)
 	}
 	return best, ok
+}
+
+// aged is the slices that are worth trimming of what has aged out.
+func aged(c tablet.Contents, horizon int64) (found []garbage) {
+	var deadBytes float64
+	for i, s := range c.Slices {
+		share := agedShare(c, s, horizon)
+		if deadBytes += share * float64(s.Bytes); s.Era == c.Era && share >= minExpiredShare {
+			found = append(found, garbage{from: i, to: i + 1, share: share, since: s.Written})
+		}
+	}
+	return slices.DeleteFunc(found, func(g garbage) bool {
+		if deadBytes >= largeShare*float64(c.Bytes()) {
+			return endsWithin(c, c.Slices[g.from], horizon+lastMoments.Microseconds(), 0)
+		}
+		return endsWithin(c, c.Slices[g.from], horizon, minLifeToTrim)
+	})
 }
 
 // endsWithin reports whether all of s will have expired, and can be dropped
@@ -80,17 +104,31 @@ func retired(c tablet.Contents) (g garbage) {
 	return g
 }
 
-// deleted is the deletes and what they hide, taken to be one put each.
-func deleted(list []tablet.Slice) garbage {
-	g := garbage{since: math.MaxInt64}
-	var cells, deletes float64
+// deleted is the deletes and what they hide, taken to be one put each, or an
+// average row if the delete is of a row or a family.
+func deleted(list []tablet.Slice) (g garbage) {
+	var cells, puts, dead float64 // Of the slices so far.
+	// Slices may share rows or not, so the rows with puts number between these two.
+	var fewestRows, mostRows float64
+	first, last := int64(math.MaxInt64), int64(0)
 	for i, s := range list {
 		part := float64(s.Bytes+1) / float64(s.Section.Length+1)
 		cells += part * float64(s.Cells)
 		if s.Deletes > 0 {
-			deletes += part * float64(s.Deletes)
-			g.to, g.share, g.since = i+1, 2*deletes/cells, min(g.since, s.Written)
+			width := max(1, puts/max(math.Sqrt(fewestRows*mostRows), 1))
+			dead += part * (2*float64(s.Deletes) + (width-1)*float64(s.RowDeletes))
+			g.to, g.share, first, last = i+1, dead/cells, min(first, s.Written), max(last, s.Written)
 		}
+		if s.Rows > 0 {
+			puts += part * float64(s.Cells-s.Deletes)
+			rows := part * float64(s.Rows) * float64(s.Cells-s.Deletes) / float64(s.Cells)
+			fewestRows, mostRows = max(fewestRows, rows), mostRows+rows
+		}
+	}
+	// A small share waits for the deletes to stop. A trickle would otherwise have all
+	// history rewritten every few hours.
+	if g.since = last; g.share >= largeShare {
+		g.since = first
 	}
 	return g
 }
@@ -119,8 +157,8 @@ func superseded(c tablet.Contents) garbage {
 	return g
 }
 
-// agedShare guesses how much of s has aged out since it was written, as if its
-// timestamps were evenly spread. It goes by the family that ages most.
+// agedShare guesses how much of s has aged out since it was written, by how far
+// the cutoff has come through its timestamps. It goes by the family that ages most.
 func agedShare(c tablet.Contents, s tablet.Slice, horizon int64) (share float64) {
 	ranks := []int{0}
 	if s.Versions {
@@ -138,9 +176,24 @@ func agedShare(c tablet.Contents, s tablet.Slice, horizon int64) (share float64)
 			case now > s.MaxTimestamp: // This is the last chance.
 				share = 1
 			default:
-				share = max(share, float64(now-from)/float64(s.MaxTimestamp-s.MinTimestamp))
+				share = max(share, shareBefore(s, now)-shareBefore(s, from))
 			}
 		}
 	}
 	return share
+}
+
+// shareBefore guesses how many of the puts of s are older than a time within their
+// span, as if they were evenly spread on either side of their median.
+func shareBefore(s tablet.Slice, t int64) float64 {
+	least, median, most, at := float64(s.MinTimestamp), float64(s.MedianTimestamp), float64(s.MaxTimestamp), float64(t)
+	switch {
+	case at <= least:
+		return 0
+	case median < least || median > most: // It is not known.
+		return (at - least) / (most - least)
+	case at <= median:
+		return (at - least) / (median - least) / 2
+	}
+	return (1 + (at-median)/(most-median)) / 2
 }

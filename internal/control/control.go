@@ -6,6 +6,7 @@ package control
 import (
 	"github.com/terntables/tern/internal/balance"
 	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/compaction"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
@@ -30,6 +31,8 @@ const (
 	Writing = rpc.Method[For[rpc.None], WritingReply]("control.writing")
 	// InUse asks which of some files a server may still read.
 	InUse = rpc.Method[For[[]ids.File], []ids.File]("control.in-use")
+	// Vacate tells a server of files that are mostly dead. It is only advice.
+	Vacate = rpc.Method[For[[]compaction.Sparse], rpc.None]("control.vacate")
 )
 
 // For addresses a request to one incarnation.

@@ -232,7 +232,7 @@ func TestCollection(t *testing.T) {
 	}
 	f.must(backoff.Until(f.ctx, func() error {
 		f.must(f.keeper.Delete(f.ctx, []ids.File{doomed}))
-		listed, err := f.keeper.List(f.ctx, keeper.Everything())
+		listed, _, err := f.keeper.List(f.ctx, keeper.Everything())
 		copies := 0
 		stores, _ := f.keeper.Status(f.ctx)
 		for _, s := range stores {

@@ -17,16 +17,20 @@ import (
 const deleteBatch = 16
 
 // List returns, in order, the sorted files in a span of which a node within reach
-// has a copy.
-func (k *Keeper) List(ctx context.Context, span Span) ([]ids.File, error) {
+// has a copy, and their sizes.
+func (k *Keeper) List(ctx context.Context, span Span) (listed []ids.File, sizes map[ids.File]int64, _ error) {
 	s := k.takeStock(ctx)
 	volumes := span.of(s.view)
-	found := make([][]ids.File, len(volumes))
-	inParallel(volumes, func(i int, v files.Volume) {
-		found[i] = k.compile(ctx, s, v).sorted()
-		slices.SortFunc(found[i], func(a, b ids.File) int { return cmp.Or(cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.Seq, b.Seq)) })
-	})
-	return slices.Concat(found...), ctx.Err()
+	found := make([]map[ids.File]int64, len(volumes))
+	inParallel(volumes, func(i int, v files.Volume) { found[i] = k.compile(ctx, s, v).sorted() })
+	sizes = map[ids.File]int64{}
+	for _, inVolume := range found {
+		maps.Copy(sizes, inVolume)
+		listed = append(listed, slices.SortedFunc(maps.Keys(inVolume), func(a, b ids.File) int {
+			return cmp.Or(cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.Seq, b.Seq))
+		})...)
+	}
+	return listed, sizes, ctx.Err()
 }
 
 // Delete removes sorted files from the nodes that answer. A copy that it misses turns

@@ -73,13 +73,13 @@ func (k *Keeper) compile(ctx context.Context, s *stock, v files.Volume) *dossier
 	return d
 }
 
-// sorted returns the sorted files of which some node has a finished copy.
-func (d *dossier) sorted() (found []ids.File) {
-	seen := map[ids.File]bool{}
+// sorted returns the sorted files of which some node has a finished copy, and their sizes.
+func (d *dossier) sorted() map[ids.File]int64 {
+	found := map[ids.File]int64{}
 	for _, l := range d.listings {
 		for name, e := range l.entries {
-			if !name.Segment && !e.Writing && !seen[name.File] {
-				seen[name.File], found = true, append(found, name.File)
+			if !name.Segment && !e.Writing {
+				found[name.File] = max(found[name.File], e.Bytes)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -79,7 +80,7 @@ func (k *Keeper) plan(d *dossier, v files.Volume, segments []registry.Segment) *
 			j.settled = false
 		}
 	}
-	for _, s := range d.subjects(d.sorted(), segments) {
+	for _, s := range d.subjects(slices.Collect(maps.Keys(d.sorted())), segments) {
 		switch {
 		case s.uneven || !s.whole() && s.mendable():
 			j.settled = false

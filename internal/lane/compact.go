@@ -32,9 +32,10 @@ type merging struct {
 	running atomic.Bool // Whoever sets it may compact the tablet.
 	stale   atomic.Bool // The contents have changed since need was found.
 	need    atomic.Pointer[need]
-	depth   atomic.Int64 // Of the contents, always up to date.
-	budget  atomic.Int64 // The size of a merge that would not take long; zero if unknown.
-	input   atomic.Int64 // The size of the merge that is running.
+	vacate  atomic.Pointer[[]ids.File] // To be left when there is nothing else to do.
+	depth   atomic.Int64               // Of the contents, always up to date.
+	budget  atomic.Int64               // The size of a merge that would not take long; zero if unknown.
+	input   atomic.Int64               // The size of the merge that is running.
 }
 
 // changed follows every change to the contents.
@@ -44,7 +45,29 @@ func (m *merging) changed(c tablet.Contents) {
 }
 
 func (m *merging) pick(c tablet.Contents, horizon int64) (compaction.Plan, bool) {
-	return compaction.PickWithin(c, horizon, cmp.Or(m.budget.Load(), math.MaxInt64))
+	plan, ok := compaction.PickWithin(c, horizon, cmp.Or(m.budget.Load(), math.MaxInt64))
+	if files := m.vacate.Load(); !ok && files != nil {
+		return compaction.Vacate(c, *files)
+	}
+	return plan, ok
+}
+
+// Vacate has the tablets copy their slices out of files that are mostly dead.
+func (l *Lane) Vacate(sparse []compaction.Sparse) {
+	live := map[ids.File]float64{}
+	for _, s := range sparse {
+		live[s.File] = s.Live
+	}
+	for h := range l.all() {
+		if h.replaying {
+			continue
+		}
+		if files := compaction.ToVacate(h.data.Contents(), h.data.Horizon(), h.meter.unwrittenFor() >= idleFlush, live); len(files) > 0 {
+			h.merging.vacate.Store(&files)
+			h.merging.stale.Store(true)
+			l.compactDue.Raise()
+		}
+	}
 }
 
 type need struct {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/compaction"
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
@@ -24,6 +25,8 @@ import (
 const (
 	// callsAtOnce bounds the calls that go to all servers.
 	callsAtOnce = 32
+	// maxSparse bounds the sparse files that one round tells of. Which ones is left to chance.
+	maxSparse = 10_000
 	// restPerWork keeps the collector from taking more than a tenth of the time.
 	restPerWork = 9
 	// longestRest is for a round that was slow because it waited, not worked.
@@ -41,7 +44,7 @@ func forEach[T any](ctx context.Context, items []T, f func(context.Context, T) e
 
 // survey is what a scan of the whole catalog found to be needed.
 type survey struct {
-	files   map[ids.File]bool        // Of one span of volumes.
+	files   map[ids.File]int64       // Of one span of volumes, with the bytes that slices have in each.
 	named   map[ids.Incarnation]bool // As an owner, or as the writer of a log to replay.
 	orphans bool
 	tablets int
@@ -55,7 +58,7 @@ func (l *leader) allTables(ctx context.Context) ([]schema.Table, error) {
 
 // survey covers every key of the tables, or fails.
 func (l *leader) survey(ctx context.Context, tables []schema.Table, c census, span keeper.Span) (survey, error) {
-	s := survey{files: map[ids.File]bool{}, named: map[ids.Incarnation]bool{}}
+	s := survey{files: map[ids.File]int64{}, named: map[ids.Incarnation]bool{}}
 	for _, table := range tables {
 		for row, err := range l.catalog.Scan(ctx, table.ID, keys.Range{}, catalog.Skip{}) {
 			if err != nil {
@@ -64,9 +67,9 @@ func (l *leader) survey(ctx context.Context, tables []schema.Table, c census, sp
 				}
 				return s, err
 			}
-			for file := range row.Contents.Files() {
-				if span.Contains(file) {
-					s.files[file] = true
+			for _, slice := range row.Contents.Slices {
+				if file := slice.Section.File; span.Contains(file) {
+					s.files[file] += slice.Bytes
 				}
 			}
 			s.named[row.Owner.Incarnation], s.named[row.Replay.Writer] = true, true
@@ -111,7 +114,7 @@ func (l *leader) collect(ctx context.Context) error {
 }
 
 func (l *leader) collectSpan(ctx context.Context, span keeper.Span) error {
-	listed, err := l.keeper.List(ctx, span)
+	listed, sizes, err := l.keeper.List(ctx, span)
 	if err != nil {
 		return err
 	}
@@ -133,7 +136,8 @@ func (l *leader) collectSpan(ctx context.Context, span keeper.Span) error {
 	}
 	took := time.Since(began)
 	candidates = slices.DeleteFunc(candidates, func(f ids.File) bool {
-		return needed.files[f] || census.sealed[f.Writer] && needed.named[f.Writer]
+		_, live := needed.files[f]
+		return live || census.sealed[f.Writer] && needed.named[f.Writer]
 	})
 
 	if err := l.deleteUnused(ctx, candidates); err != nil {
@@ -142,10 +146,27 @@ func (l *leader) collectSpan(ctx context.Context, span keeper.Span) error {
 	if err := l.forgetLogs(ctx, census, needed); err != nil {
 		return err
 	}
+	l.adviseVacating(ctx, running, sizes, needed)
 	if needed.orphans { // The time went on waiting for a recovery.
 		return nil
 	}
 	return backoff.Sleep(ctx, min(restPerWork*took, longestRest))
+}
+
+// adviseVacating tells the servers of files that a few slices keep from being deleted.
+func (l *leader) adviseVacating(ctx context.Context, running []ids.Incarnation, sizes map[ids.File]int64, needed survey) {
+	var sparse []compaction.Sparse
+	for file, live := range needed.files {
+		if s, ok := compaction.IsSparse(file, sizes[file], live); ok && len(sparse) < maxSparse {
+			sparse = append(sparse, s)
+		}
+	}
+	if len(sparse) > 0 {
+		_ = forEach(ctx, running, func(ctx context.Context, id ids.Incarnation) error {
+			_, _ = ask(ctx, l, id, control.Vacate, sparse) // The next round says it again.
+			return nil
+		})
+	}
 }
 
 // settledFiles returns the files that no running writer will commit from now on.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/compaction"
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
@@ -21,6 +22,12 @@ func (s *server) handleControl(calls *rpc.Server) {
 	handle(s, calls, control.Do, obey)
 	handle(s, calls, control.Discard, func(_ context.Context, in *incarnation, table *ids.Table) (*rpc.None, error) {
 		return nil, in.lanes[ids.DataLane].Discard(*table)
+	})
+	handle(s, calls, control.Vacate, func(_ context.Context, in *incarnation, sparse *[]compaction.Sparse) (*rpc.None, error) {
+		for _, l := range in.lanes {
+			l.Vacate(*sparse)
+		}
+		return nil, nil
 	})
 	handle(s, calls, control.Writing, writing)
 	handle(s, calls, control.InUse, func(_ context.Context, in *incarnation, asked *[]ids.File) (*[]ids.File, error) {

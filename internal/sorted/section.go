@@ -36,6 +36,9 @@ type Stats struct {
 	MaxTimestamp int64 `cbor:"5,keyasint"`
 
 	Families []string `cbor:"6,keyasint,omitempty"` // Of puts and deletes, in order.
+
+	Rows       int64 `cbor:"7,keyasint,omitempty"`
+	RowDeletes int64 `cbor:"8,keyasint,omitempty"` // Those of Deletes that take a whole row or family.
 }
 
 // extent is a range of the bytes of a section.

@@ -114,7 +114,7 @@ func TestStats(t *testing.T) {
 		{Row: []byte("c"), Family: []byte("x"), Kind: cell.DeleteFamily},
 		{Row: []byte("d"), Family: []byte("y"), Kind: cell.Put, Timestamp: 3},
 	})
-	want := Stats{keys.Range{Start: []byte("b"), End: []byte("d\x00")}, 4, 2, 3, 7, []string{"x", "y"}}
+	want := Stats{keys.Range{Start: []byte("b"), End: []byte("d\x00")}, 4, 2, 3, 7, []string{"x", "y"}, 3, 2}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}

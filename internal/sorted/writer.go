@@ -121,6 +121,7 @@ func (w *Writer) shouldCut(shared, cellBytes int) bool {
 func (w *Writer) note(c, previous *cell.Cell, shared int) {
 	if shared != sameRow {
 		w.tails.add(c.Row, previous.Row, shared)
+		w.stats.Rows++
 	}
 	if shared != sameRow || len(w.hashes) == 0 {
 		w.hashes = append(w.hashes, hashRow(c.Row))
@@ -137,6 +138,9 @@ func (w *Writer) note(c, previous *cell.Cell, shared int) {
 		s.MinTimestamp, s.MaxTimestamp = min(s.MinTimestamp, c.Timestamp), max(s.MaxTimestamp, c.Timestamp)
 	} else {
 		s.Deletes++
+		if c.Kind != cell.DeleteCells {
+			s.RowDeletes++
+		}
 	}
 	if len(c.Family) > 0 && !bytes.Equal(c.Family, previous.Family) {
 		if i, found := slices.BinarySearch(s.Families, string(c.Family)); !found {

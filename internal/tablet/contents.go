@@ -27,6 +27,10 @@ type Slice struct {
 	MaxTimestamp int64    `cbor:"7,keyasint,omitempty"`
 	Families     []string `cbor:"8,keyasint,omitempty"`
 	Versions     bool     `cbor:"9,keyasint,omitempty"` // Some column has more than one cell.
+	// These serve only for guessing how much is dead.
+	Rows            int64 `cbor:"13,keyasint,omitempty"`
+	RowDeletes      int64 `cbor:"14,keyasint,omitempty"` // Those of Deletes that take a whole row or family.
+	MedianTimestamp int64 `cbor:"15,keyasint,omitempty"` // Of a sample of the puts.
 
 	// Written is the horizon at which the section was written.
 	Written int64 `cbor:"10,keyasint,omitempty"`

@@ -134,8 +134,10 @@ func write(ctx context.Context, layers []merge.Layer, o merge.Options, out Outpu
 	offset := out.Size()
 	w := sorted.NewWriter(out)
 	var versions versionFinder
+	var times timeSample
 	err := eachSpan(merge.New(ctx, layers, o), func(span block.Span) error {
 		versions.add(span)
+		times.add(span)
 		return w.Add(span)
 	})
 	if err != nil {
@@ -150,8 +152,41 @@ func write(ctx context.Context, layers []merge.Layer, o merge.Options, out Outpu
 		Range:   stats.Range, Bytes: length,
 		Cells: stats.Cells, Deletes: stats.Deletes, Families: stats.Families, Versions: versions.found,
 		MinTimestamp: stats.MinTimestamp, MaxTimestamp: stats.MaxTimestamp,
+		Rows: stats.Rows, RowDeletes: stats.RowDeletes, MedianTimestamp: times.median(),
 		Written: o.Horizon, Judged: o.RankedHorizon,
 	}, true, nil
+}
+
+// timeSample keeps the timestamps of evenly spaced puts, however many there are.
+type timeSample struct {
+	times     []int64
+	gap, skip int // How many cells lie between two samples, and before the next.
+}
+
+func (t *timeSample) add(span block.Span) {
+	const most = 128
+	var c cell.Cell
+	i := span.From + t.skip
+	for ; i < span.To; i += t.gap + 1 {
+		if span.Block.Cell(i, &c); c.Kind == cell.Put {
+			t.times = append(t.times, c.Timestamp)
+		}
+		if len(t.times) == most {
+			for j := range most / 2 {
+				t.times[j] = t.times[2*j]
+			}
+			t.times, t.gap = t.times[:most/2], 2*t.gap+2 // An odd stride meets every column.
+		}
+	}
+	t.skip = i - span.To
+}
+
+func (t *timeSample) median() int64 {
+	if len(t.times) == 0 {
+		return 0
+	}
+	slices.Sort(t.times)
+	return t.times[len(t.times)/2]
 }
 
 // versionFinder looks for two adjacent cells of one column.

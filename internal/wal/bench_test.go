@@ -113,7 +113,7 @@ func writeSortedFiles(b *testing.B, creator *files.Creator, k *keeper.Keeper, me
 	running.Go(func() {
 		began, contents := time.Now(), make([]byte, 64e6)
 		for written := 0; backoff.Sleep(ctx, time.Until(began.Add(time.Duration(written)*time.Second/time.Duration(megabytesPerSecond)))) == nil; written += 64 {
-			old, _ := k.List(b.Context(), keeper.Everything()) // At worst the disk fills sooner.
+			old, _, _ := k.List(b.Context(), keeper.Everything()) // At worst the disk fills sooner.
 			w, err := creator.Create(b.Context(), storerpc.Routine)
 			check(b, err)
 			_, err = w.Write(contents)

@@ -1,0 +1,53 @@
+package compaction
+
+import (
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/tablet"
+)
+
+// A file is freed only when no slice is left in it. So the last few tablets to have
+// one, be it from a shared flush, a split or a dropped range, copy theirs out.
+const (
+	// An idle tablet does so once less than this share of the file is live. The copy
+	// then frees more than it writes.
+	sparseForIdle = 0.5
+	// One that is being written may yet merge the slice anyway, and waits for longer.
+	sparseForBusy = 0.25
+	minSparseAge  = time.Minute
+	// minSparseBytes is well over what a file holds beside its sections, so that a
+	// copy is never sparse itself.
+	minSparseBytes = 64 << 10
+)
+
+// Sparse is a file that is mostly dead.
+type Sparse struct {
+	File ids.File
+	Live float64 // The share that slices still have.
+}
+
+// IsSparse judges a file of some size, in which all slices together have live bytes.
+func IsSparse(file ids.File, size, live int64) (Sparse, bool) {
+	s := Sparse{file, float64(live) / float64(size+1)}
+	return s, s.Live < sparseForIdle && size-live >= minSparseBytes
+}
+
+// ToVacate returns the files that a tablet should leave, given the live shares of
+// the sparse ones.
+func ToVacate(c tablet.Contents, horizon int64, idle bool, sparse map[ids.File]float64) (files []ids.File) {
+	for _, s := range c.Slices {
+		live, found := sparse[s.Section.File]
+		if found && (idle || live < sparseForBusy && horizon-s.Written >= minSparseAge.Microseconds()) {
+			files = append(files, s.Section.File)
+		}
+	}
+	return files
+}
+
+// Vacate returns a plan that copies a slice out of one of the files, if any is left.
+func Vacate(c tablet.Contents, files []ids.File) (Plan, bool) {
+	i := slices.IndexFunc(c.Slices, func(s tablet.Slice) bool { return slices.Contains(files, s.Section.File) })
+	return Plan{From: i, To: i + 1, Score: sparseForIdle}, i >= 0
+}
