@@ -121,19 +121,27 @@ func (c *Client) owner(key []byte) (wire.Owner, <-chan struct{}) {
 //
 // A change that gets no answer is sent again until it does. Nothing else can
 // settle it: after a mere read, the first attempt could still land. So Commit
-// fails only if ctx ends, and the caller must then not touch those tablets again.
+// fails only if ctx ends, or if the catalog says that a change is invalid; every
+// other refusal may be about the node that was asked. The error is errs.Invalid if
+// no change was or will be made. Otherwise the caller must not touch those tablets again.
 func (c *Client) Commit(ctx context.Context, changes []Change) ([]Outcome, error) {
 	outcomes := make([]Outcome, len(changes))
 	var retry backoff.Backoff
-	for {
+	for untouched := true; ; {
 		var failure error
 		for _, batch := range c.undecided(changes, outcomes) {
-			if err := c.send(ctx, changes, batch, outcomes); err != nil {
+			err := c.send(ctx, changes, batch, outcomes)
+			if untouched = untouched && errs.KindOf(err).Refused(); err != nil && !errs.Is(failure, errs.Invalid) {
 				failure = err
 			}
 		}
-		if !slices.Contains(outcomes, Undecided) {
+		switch {
+		case !slices.Contains(outcomes, Undecided):
 			return outcomes, nil
+		case errs.Is(failure, errs.Invalid) && untouched:
+			return nil, fmt.Errorf("the catalog refuses a write: %w", failure)
+		case errs.Is(failure, errs.Invalid):
+			return nil, errs.New(errs.Unknown, "the catalog refuses a write of which some may have been made: %w", failure)
 		}
 		if err := retry.Wait(ctx); err != nil {
 			return nil, errs.New(errs.Unknown, "a catalog write was left unsettled: %w (last failure: %v)", err, failure)

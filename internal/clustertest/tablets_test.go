@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/clustertest"
 	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/wire"
 )
@@ -103,4 +105,15 @@ func TestTheCatalogSplitsLikeAnyTable(t *testing.T) {
 	r.must(r.client.DropTable(r.ctx, "t"))
 	r.must(r.create("u").Put(r.ctx, key(1), "f", nil, nil))
 	r.sound()
+}
+
+func TestACatalogWriteThatIsRefusedForGoodEnds(t *testing.T) {
+	r := start(t, clustertest.Options{})
+	r.create("t")
+	c := r.catalog()
+	row := r.rows(c, "t")[0]
+	bad := catalog.Change{Table: row.Table, Edits: []catalog.Edit{{Key: row.Key(), Expect: row.Version, Stored: []byte("no row")}}}
+	if _, err := c.Commit(r.ctx, []catalog.Change{bad}); !errs.Is(err, errs.Invalid) {
+		t.Errorf("got %v", err)
+	}
 }

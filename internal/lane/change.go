@@ -35,15 +35,27 @@ func (h *held) revise() revision {
 	return r
 }
 
-// publish commits revisions of locked tablets and installs them. It fails only
-// when the lane ends.
+// commitRows makes changes to the catalog. If it fails, either none was made, or
+// the lane has ended: it no longer knows its rows, and leaves them to recovery.
+func (l *Lane) commitRows(changes []catalog.Change) ([]catalog.Outcome, error) {
+	outcomes, err := l.Catalog.Commit(l.ctx, changes)
+	if errs.Is(err, errs.Unknown) && l.ctx.Err() == nil {
+		l.Logger.Error("giving up all tablets", "because", err)
+		l.Log.Close()
+		<-l.ctx.Done()
+	}
+	return outcomes, err
+}
+
+// publish commits revisions of locked tablets and installs them. It fails as
+// commitRows does.
 func (l *Lane) publish(revisions []revision) error {
 	changes := make([]catalog.Change, len(revisions))
 	for i := range revisions {
 		r := &revisions[i]
 		changes[i] = catalog.Replace([]catalog.Row{*r.row.Load()}, []*catalog.Row{&r.next})
 	}
-	outcomes, err := l.Catalog.Commit(l.ctx, changes)
+	outcomes, err := l.commitRows(changes)
 	if err != nil {
 		return err
 	}
@@ -323,7 +335,7 @@ func (l *Lane) reshape(batch []*held, next []*catalog.Row) (applied bool, _ erro
 	for i, h := range batch {
 		old[i] = *h.row.Load()
 	}
-	outcomes, err := l.Catalog.Commit(l.ctx, []catalog.Change{catalog.Replace(old, next)})
+	outcomes, err := l.commitRows([]catalog.Change{catalog.Replace(old, next)})
 	switch {
 	case err != nil:
 		return false, err

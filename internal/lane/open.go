@@ -92,7 +92,7 @@ func (l *Lane) claim(rows []catalog.Row, open func(*catalog.Row) *held, edit fun
 		next[i] = row
 		changes[i] = catalog.Replace(rows[i:i+1], []*catalog.Row{&next[i]})
 	}
-	outcomes, err := l.Catalog.Commit(l.ctx, changes)
+	outcomes, err := l.commitRows(changes)
 	for i, outcome := range outcomes {
 		if row := next[i]; outcome == catalog.Applied {
 			claimed = append(claimed, open(&row))

@@ -16,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/guide"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/wire"
@@ -106,13 +107,17 @@ func (l *leader) orderTable(ctx context.Context, name string, r keys.Range, verb
 		return nil, err
 	}
 	_, err = l.orderAll(ctx, table.ID, r, control.Order{Verb: verb})
+	if l.dropped(ctx, table.Table, err) {
+		return nil, registry.NoTable(name)
+	}
 	return nil, halfway(err)
 }
 
 // halfway turns the failure of something that has begun into an unknown outcome.
+// What refused one step, such as a file that is not found, has not refused the whole.
 func halfway(err error) error {
-	if err == nil || errs.Is(err, errs.NotFound) {
-		return err
+	if err == nil {
+		return nil
 	}
 	return errs.New(errs.Unknown, "the change may be incomplete: %w", err)
 }
