@@ -3,6 +3,7 @@ package tern
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -98,10 +99,20 @@ func scanDay(tb testing.TB, table *Table) {
 	}
 }
 
+// allocations returns the fewest of many calls of f. AllocsPerRun counts what every
+// goroutine allocates, which can only add, and a cluster is running in this process.
+func allocations(f func()) float64 {
+	fewest := math.Inf(1)
+	for range 100 {
+		fewest = min(fewest, testing.AllocsPerRun(1, f))
+	}
+	return fewest
+}
+
 func TestNothingIsAllocatedForEachRow(t *testing.T) {
 	table, _ := idleCluster(t)
 	var b Batch
-	if n := testing.AllocsPerRun(10, func() { readings(&b, batchRows, 19_200) }); n > 0 {
+	if n := allocations(func() { readings(&b, batchRows, 19_200) }); n > 0 {
 		t.Errorf("refilling a batch allocates %v times", n)
 	}
 	write := func() {
@@ -109,10 +120,10 @@ func TestNothingIsAllocatedForEachRow(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if n := testing.AllocsPerRun(20, write); n > batchRows/2 {
+	if n := allocations(write); n > batchRows/2 {
 		t.Errorf("writing %d rows allocates %v times, servers included", batchRows, n)
 	}
-	if n := testing.AllocsPerRun(20, func() { scanDay(t, table) }); n > blockRows {
+	if n := allocations(func() { scanDay(t, table) }); n > blockRows {
 		t.Errorf("scanning %d rows allocates %v times, server included", blockRows*scanBlocks, n)
 	}
 }
