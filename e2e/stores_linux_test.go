@@ -93,3 +93,17 @@ func (r *rig) timeWrites(span time.Duration) []float64 {
 	slices.Sort(took)
 	return took
 }
+
+// BenchmarkStallOfMaster is BenchmarkStall for one master of three, the leader.
+func BenchmarkStallOfMaster(b *testing.B) {
+	for name, signal := range map[string]syscall.Signal{"dead": syscall.SIGKILL, "frozen": syscall.SIGSTOP} {
+		b.Run(name, func(b *testing.B) {
+			r := newRig(b, local.Options{Masters: 3, ServerArgs: []string{"--log-bytes=128MiB"}})
+			r.timeWrites(time.Second)
+			r.signal(signal, r.status().Leader)
+			after := r.timeWrites(15 * time.Second)
+			b.ReportMetric(after[len(after)*99/100], "p99-ms")
+			b.ReportMetric(after[len(after)-1], "max-ms")
+		})
+	}
+}

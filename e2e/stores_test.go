@@ -260,7 +260,9 @@ func TestFullCluster(t *testing.T) {
 	r.verify()
 	r.restart("server-1")
 
-	r.must(r.client.DropRows(r.ctx, rigTable, api.Range([]byte("1"), []byte("7"))))
+	for _, prefix := range []string{"1", "3", "7", "9"} { // No file holds these alone.
+		r.must(r.client.DropRows(r.ctx, rigTable, api.Prefix([]byte(prefix))))
+	}
 	r.await("writes resume after rows are dropped", func() error { return r.writeRows(r.ctx, r.rows, 10) })
 	r.fill()
 	r.must(r.client.DropTable(r.ctx, rigTable))

@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	sparseForIdle = 0.5
 	// One that is being written may yet merge the slice anyway, and waits for longer.
 	sparseForBusy = 0.25
+	// On full disks, any tablet does so for a smaller gain.
+	sparseForFull = 0.8
 	minSparseAge  = time.Minute
 	// minSparseBytes is well over what a file holds beside its sections, so that a
 	// copy is never sparse itself.
@@ -32,6 +35,28 @@ type Sparse struct {
 func IsSparse(file ids.File, size, live int64) (Sparse, bool) {
 	s := Sparse{file, float64(live) / float64(size+1)}
 	return s, s.Live < sparseForIdle && size-live >= minSparseBytes
+}
+
+// ToMakeRoom is IsSparse for disks that are full. It returns the emptiest files whose
+// live bytes fit into room, and one at least. Were all begun at once, the room could run
+// out before any was left by its last tablet.
+func ToMakeRoom(sizes, live map[ids.File]int64, room int64) (chosen []Sparse) {
+	var all []Sparse
+	for file, bytes := range live {
+		if s, _ := IsSparse(file, sizes[file], bytes); s.Live < sparseForFull && sizes[file]-bytes >= minSparseBytes {
+			all = append(all, s)
+		}
+	}
+	slices.SortFunc(all, func(a, b Sparse) int { return cmp.Or(cmp.Compare(a.Live, b.Live), cmp.Compare(a.File.Seq, b.File.Seq)) })
+	for _, s := range all {
+		if live[s.File] <= room {
+			chosen, room = append(chosen, s), room-live[s.File]
+		}
+	}
+	if len(chosen) == 0 && len(all) > 0 {
+		chosen = append(chosen, slices.MinFunc(all, func(a, b Sparse) int { return cmp.Compare(live[a.File], live[b.File]) }))
+	}
+	return chosen
 }
 
 // ToVacate returns the files that a tablet should leave, given the live shares of

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -17,6 +19,7 @@ import (
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keeper"
+	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/kv/memkv"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
@@ -28,6 +31,7 @@ type fixture struct {
 	*testing.T
 	*storetest.Cluster
 	ctx     context.Context
+	etcd    kv.Store
 	keeper  *keeper.Keeper
 	client  *files.Client
 	writer  ids.Incarnation
@@ -38,8 +42,9 @@ func start(t *testing.T, stores int) *fixture {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
-	c := storetest.Start(t, registry.New(memkv.New()), rpc.TCP{}, stores)
-	f := &fixture{T: t, Cluster: c, ctx: ctx, keeper: c.Keep(), client: c.Client(), writer: c.Join()}
+	etcd := memkv.New()
+	c := storetest.Start(t, registry.New(etcd), rpc.TCP{}, stores)
+	f := &fixture{T: t, Cluster: c, ctx: ctx, etcd: etcd, keeper: c.Keep(), client: c.Client(), writer: c.Join()}
 	f.creator = f.client.NewCreator(f.writer)
 	return f
 }
@@ -243,4 +248,56 @@ func TestCollection(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+// deaf is a registry whose watches never tell of a change.
+type deaf struct{ kv.Store }
+
+func (deaf) Watch(ctx context.Context, _ string, _ kv.Revision) iter.Seq[[]kv.Entry] {
+	return func(func([]kv.Entry) bool) { <-ctx.Done() }
+}
+
+func TestFileIsNotFinishedOnNodesThatHaveBeenReplaced(t *testing.T) {
+	f := start(t, 3)
+	f.put(nil)
+	stale, err := files.NewClient(f.ctx, registry.New(deaf{f.etcd}), f.Pool, slog.New(slog.DiscardHandler))
+	f.must(err)
+	f.creator = stale.NewCreator(f.Join())
+	f.put(nil)
+	for _, v := range stale.View().Volumes {
+		moved := v.Record()
+		moved.Stores[0], moved.Stores[1] = "elsewhere", "far away"
+		f.must(f.Term.ChangeVolume(f.ctx, v.Record(), moved))
+	}
+	if _, err := f.tryPut(nil); !errs.Is(err, errs.Unreachable) {
+		t.Fatalf("got %v for a file that is on one node of its volume", err)
+	}
+}
+
+func TestEmptierNodeGetsMoreNewFiles(t *testing.T) {
+	f := start(t, 6)
+	for _, n := range f.Nodes {
+		n.Kill()
+		n.Capacity = 40 << 20
+		if n != f.Nodes[0] {
+			ballast, err := n.Disk.Mount().Edit("999-1-1.sorted")
+			f.must(err)
+			_, err = ballast.WriteAt([]byte{0}, 16<<20)
+			f.must(err)
+		}
+		n.Start()
+	}
+	client, picks := f.Client(), map[string]int{}
+	for range 600 {
+		v, err := client.Pick(f.ctx)
+		f.must(err)
+		for _, n := range v.Nodes {
+			picks[n.Name]++
+		}
+	}
+	for name, count := range picks {
+		if most := picks[f.Nodes[0].Name]; name != f.Nodes[0].Name && (count >= most || count < most/3) {
+			t.Fatalf("of 600 files, the nodes got %v", picks)
+		}
+	}
 }

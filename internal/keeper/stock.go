@@ -10,6 +10,7 @@ import (
 
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/storerpc"
 )
 
@@ -79,6 +80,15 @@ func (s *stock) nodesOf(v files.Volume) []*files.Node {
 		}
 	}
 	return nodes
+}
+
+// WorkingRoom returns how many bytes of files can be rewritten before any is deleted.
+// It is a third of what is free, since flushes and the catalog need room too.
+func (k *Keeper) WorkingRoom() (bytes int64) {
+	for _, usage := range k.latest.Load().usage {
+		bytes += usage.FreeBytes
+	}
+	return bytes / registry.Copies / 3
 }
 
 // Span is the volumes with IDs from First to Last.

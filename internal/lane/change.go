@@ -241,6 +241,10 @@ func (l *Lane) DropRows(ctx context.Context, tablets []wire.Location, rows keys.
 		err := l.whileStopped(batch, func(r *revision) {
 			r.next.Epoch++
 			r.next.Contents = r.next.Contents.Without(rows)
+			// The sizes tell the master which files to vacate. Failing this, they are guesses.
+			if measured, err := l.Env.Measure(ctx, r.next.Contents); err == nil {
+				r.next.Contents = measured
+			}
 		})
 		// The commit may have landed before the row was taken, and its answer been lost.
 		// No other order does harm if the master then gives it to the new owner.

@@ -33,6 +33,7 @@ type merging struct {
 	stale   atomic.Bool // The contents have changed since need was found.
 	need    atomic.Pointer[need]
 	vacate  atomic.Pointer[[]ids.File] // To be left when there is nothing else to do.
+	cramped atomic.Bool                // The disks are full, so leaving those files comes first.
 	depth   atomic.Int64               // Of the contents, always up to date.
 	budget  atomic.Int64               // The size of a merge that would not take long; zero if unknown.
 	input   atomic.Int64               // The size of the merge that is running.
@@ -46,8 +47,10 @@ func (m *merging) changed(c tablet.Contents) {
 
 func (m *merging) pick(c tablet.Contents, horizon int64) (compaction.Plan, bool) {
 	plan, ok := compaction.PickWithin(c, horizon, cmp.Or(m.budget.Load(), math.MaxInt64))
-	if files := m.vacate.Load(); !ok && files != nil {
-		return compaction.Vacate(c, *files)
+	if files := m.vacate.Load(); (!ok || m.cramped.Load()) && files != nil {
+		if leaving, due := compaction.Vacate(c, *files); due {
+			return leaving, true
+		}
 	}
 	return plan, ok
 }
@@ -58,12 +61,14 @@ func (l *Lane) Vacate(sparse []compaction.Sparse) {
 	for _, s := range sparse {
 		live[s.File] = s.Live
 	}
+	full := l.Log.OutOfRoom()
 	for h := range l.all() {
 		if h.replaying {
 			continue
 		}
-		if files := compaction.ToVacate(h.data.Contents(), h.data.Horizon(), h.meter.unwrittenFor() >= idleFlush, live); len(files) > 0 {
+		if files := compaction.ToVacate(h.data.Contents(), h.data.Horizon(), full || h.meter.unwrittenFor() >= idleFlush, live); len(files) > 0 {
 			h.merging.vacate.Store(&files)
+			h.merging.cramped.Store(full)
 			h.merging.stale.Store(true)
 			l.compactDue.Raise()
 		}

@@ -161,6 +161,10 @@ func (l *leader) adviseVacating(ctx context.Context, running []ids.Incarnation, 
 			sparse = append(sparse, s)
 		}
 	}
+	if l.files.View().Full {
+		sparse = compaction.ToMakeRoom(sizes, needed.files, l.keeper.WorkingRoom())
+		sparse = sparse[:min(len(sparse), maxSparse)]
+	}
 	if len(sparse) > 0 {
 		_ = forEach(ctx, running, func(ctx context.Context, id ids.Incarnation) error {
 			_, _ = ask(ctx, l, id, control.Vacate, sparse) // The next round says it again.

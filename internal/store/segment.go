@@ -4,14 +4,22 @@ import (
 	"context"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/stored"
 	"github.com/terntables/tern/internal/storerpc"
+)
+
+// How long, and how often, an append tries for room.
+const (
+	roomPatience = 10 * time.Second
+	roomRetry    = 100 * time.Millisecond
 )
 
 // segment is what this run knows of its copy of a log segment. It is this, and
@@ -57,7 +65,7 @@ func (s *store) append(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.
 	if err := a.acknowledge(0); err != nil {
 		return err
 	}
-	return a.run()
+	return a.run(ctx)
 }
 
 func (s *store) admitToSegment(ctx context.Context, r *storerpc.WriteRequest) error {
@@ -82,7 +90,7 @@ type appender struct {
 	more    chan struct{} // Says that written has grown.
 }
 
-func (a *appender) run() error {
+func (a *appender) run(ctx context.Context) error {
 	stopped := make(chan error, 1)
 	go func() {
 		err := a.syncAll()
@@ -93,7 +101,7 @@ func (a *appender) run() error {
 		}
 		stopped <- err
 	}()
-	err := a.writeAll()
+	err := a.writeAll(ctx)
 	close(a.more)
 	if syncErr := <-stopped; syncErr != nil {
 		return syncErr
@@ -101,7 +109,7 @@ func (a *appender) run() error {
 	return err
 }
 
-func (a *appender) writeAll() error {
+func (a *appender) writeAll(ctx context.Context) error {
 	for {
 		data, err := a.peer.Recv()
 		if err != nil {
@@ -110,16 +118,28 @@ func (a *appender) writeAll() error {
 		if err := a.fences.check(a.name.File.Writer); err != nil {
 			return err
 		}
-		if err := a.claimRoom(storerpc.Vital, len(data)); err != nil {
+		if err := a.write(ctx, data); err != nil {
 			return err
-		}
-		if _, err := a.file.WriteAt(data, a.written.Load()); err != nil {
-			return a.diskFailed(a.name, err)
 		}
 		a.inventory.extend(a.name, a.written.Add(int64(len(data))))
 		select {
 		case a.more <- struct{}{}:
 		default:
+		}
+	}
+}
+
+// write waits a while for room, if there is none at all. To fail would take the
+// segment's pings down too, and so the reads of a cluster that is full.
+func (a *appender) write(ctx context.Context, data []byte) error {
+	for began := time.Now(); ; {
+		err := a.claimRoom(storerpc.Vital, len(data))
+		if err == nil {
+			_, err = a.file.WriteAt(data, a.written.Load())
+			err = a.diskFailed(a.name, err)
+		}
+		if !errs.Is(err, errs.Busy) || time.Since(began) > roomPatience || backoff.Sleep(ctx, roomRetry) != nil {
+			return err
 		}
 	}
 }

@@ -440,3 +440,52 @@ func TestTrimSweepAndForget(t *testing.T) {
 		return err
 	})
 }
+
+// cutPowerForGood leaves the first two nodes running again, and the third lost.
+func (f *fixture) cutPowerForGood(meanwhile func()) {
+	f.writer.Close()
+	for _, n := range f.Nodes {
+		n.Crash(nil)
+	}
+	meanwhile()
+	f.Nodes[0].Start()
+	f.Nodes[1].Start()
+	f.declareDead()
+	f.wantKind(f.trySeal(), errs.Unreachable)
+	f.must(f.keeper.Forget(f.ctx, f.Nodes[2].Name))
+}
+
+func TestTwoSoundDisksAreEnoughOnceTheThirdIsLost(t *testing.T) {
+	f := start(t, 3, large)
+	f.write(10)
+	f.Nodes[1].Freeze()
+	f.write(10)
+	f.cutPowerForGood(func() {})
+	f.must(f.trySeal())
+	f.Nodes[0].Kill()
+	f.checkLog()
+}
+
+func TestOldDiskIsNotBelievedOnceTheThirdIsLost(t *testing.T) {
+	f := start(t, 3, large)
+	f.write(10)
+	old := f.Nodes[0].Disk.Clone()
+	count := func() uint64 {
+		count, err := f.Registry.Count(f.ctx, f.Nodes[0].Name)
+		f.must(err)
+		return count
+	}
+	for enough := max(count(), 1) + 2; count() < enough; time.Sleep(50 * time.Millisecond) {
+		f.write(1)
+	}
+	f.Nodes[1].Freeze()
+	f.write(10)
+	f.cutPowerForGood(func() { f.Nodes[0].Disk = old })
+	f.wantKind(f.trySeal(), errs.Corrupt)
+	f.Nodes[0].Kill() // Starting again does not make it forget.
+	f.Nodes[0].Start()
+	f.wantKind(f.trySeal(), errs.Corrupt)
+	f.Nodes[2].Start()
+	f.eventually(f.trySeal)
+	f.checkLog()
+}

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -19,17 +21,37 @@ import (
 
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/wake"
 )
 
 // callTimeout outlasts an election, and ends a call to a member that is frozen.
 const callTimeout = 3 * time.Second
 
 // Client is a kv.Store.
-type Client struct{ etcd *clientv3.Client }
+type Client struct {
+	current  atomic.Pointer[clientv3.Client] // Of the members that answer: see steer.
+	slow     wake.Signal
+	stop     context.CancelFunc
+	steering sync.WaitGroup
+}
+
+func (c *Client) etcd() *clientv3.Client { return c.current.Load() }
 
 // Dial returns a client of the members at the given host:port addresses. It
 // does not wait for them.
 func Dial(endpoints []string) (*Client, error) {
+	first, err := connect(endpoints)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	c := &Client{slow: wake.NewSignal(), stop: stop}
+	c.current.Store(first)
+	c.steering.Go(func() { c.steer(ctx, endpoints) })
+	return c, nil
+}
+
+func connect(endpoints []string) (*clientv3.Client, error) {
 	// gRPC's own delays, from a second up to two minutes, would hold up a node
 	// that starts a moment before the masters, or outlives them.
 	reconnect := grpc.WithConnectParams(grpc.ConnectParams{
@@ -46,17 +68,20 @@ func Dial(endpoints []string) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("etcd at %v: %w", endpoints, err)
 	}
-	return &Client{c}, nil
+	return c, nil
 }
 
 // Close ends all calls and watches.
-func (c *Client) Close() { _ = c.etcd.Close() }
+func (c *Client) Close() {
+	c.stop()
+	c.steering.Wait()
+}
 
 // Get implements kv.Store.
 func (c *Client) Get(ctx context.Context, key string) (kv.Entry, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := c.begin(ctx)
 	defer cancel()
-	reply, err := c.etcd.Get(ctx, key)
+	reply, err := c.etcd().Get(ctx, key)
 	if err != nil || len(reply.Kvs) == 0 {
 		return kv.Entry{Key: key}, failed(err)
 	}
@@ -65,9 +90,9 @@ func (c *Client) Get(ctx context.Context, key string) (kv.Entry, error) {
 
 // List implements kv.Store.
 func (c *Client) List(ctx context.Context, prefix string) ([]kv.Entry, kv.Revision, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := c.begin(ctx)
 	defer cancel()
-	reply, err := c.etcd.Get(ctx, prefix, clientv3.WithPrefix())
+	reply, err := c.etcd().Get(ctx, prefix, clientv3.WithPrefix())
 	if err != nil {
 		return nil, 0, failed(err)
 	}
@@ -82,7 +107,7 @@ func (c *Client) List(ctx context.Context, prefix string) ([]kv.Entry, kv.Revisi
 
 // Txn implements kv.Store.
 func (c *Client) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.Op) (kv.Revision, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := c.begin(ctx)
 	defer cancel()
 	var ifs []clientv3.Cmp
 	for _, cond := range conditions {
@@ -99,7 +124,7 @@ func (c *Client) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.O
 			thens = append(thens, clientv3.OpDelete(op.Key))
 		}
 	}
-	reply, err := c.etcd.Txn(ctx).If(ifs...).Then(thens...).Commit()
+	reply, err := c.etcd().Txn(ctx).If(ifs...).Then(thens...).Commit()
 	if err != nil || !reply.Succeeded {
 		return 0, failed(err)
 	}
@@ -112,7 +137,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, after kv.Revision) it
 		// A member that is cut off from its leader would leave the watch silent.
 		ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 		defer cancel()
-		for reply := range c.etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(int64(after)+1)) {
+		for reply := range c.etcd().Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(int64(after)+1)) {
 			changes := make([]kv.Entry, len(reply.Events))
 			for i, event := range reply.Events {
 				var err error
@@ -131,9 +156,9 @@ func (c *Client) Watch(ctx context.Context, prefix string, after kv.Revision) it
 
 // Grant implements kv.Store.
 func (c *Client) Grant(ctx context.Context, ttl time.Duration) (kv.Lease, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := c.begin(ctx)
 	defer cancel()
-	reply, err := c.etcd.Grant(ctx, int64(math.Ceil(ttl.Seconds())))
+	reply, err := c.etcd().Grant(ctx, int64(math.Ceil(ttl.Seconds())))
 	if err != nil {
 		return 0, failed(err)
 	}
@@ -142,9 +167,9 @@ func (c *Client) Grant(ctx context.Context, ttl time.Duration) (kv.Lease, error)
 
 // Renew implements kv.Store.
 func (c *Client) Renew(ctx context.Context, lease kv.Lease) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := c.begin(ctx)
 	defer cancel()
-	_, err := c.etcd.KeepAliveOnce(ctx, clientv3.LeaseID(lease))
+	_, err := c.etcd().KeepAliveOnce(ctx, clientv3.LeaseID(lease))
 	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
 		return errs.New(errs.NotFound, "the lease has expired or was revoked")
 	}
@@ -153,9 +178,9 @@ func (c *Client) Renew(ctx context.Context, lease kv.Lease) error {
 
 // Revoke implements kv.Store.
 func (c *Client) Revoke(ctx context.Context, lease kv.Lease) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := c.begin(ctx)
 	defer cancel()
-	_, err := c.etcd.Revoke(ctx, clientv3.LeaseID(lease))
+	_, err := c.etcd().Revoke(ctx, clientv3.LeaseID(lease))
 	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
 		return nil
 	}

@@ -41,7 +41,7 @@ func usedFolder(t *testing.T) string {
 			kv.Op{Key: fmt.Sprint("/key", i), Value: fmt.Append(nil, "value", i)}, kv.Op{Key: fmt.Sprint("/key", i-7)})
 		must(t, err)
 		if i == 20 {
-			_, err := store.etcd.Compact(t.Context(), int64(revision))
+			_, err := store.etcd().Compact(t.Context(), int64(revision))
 			must(t, err)
 		}
 	}

@@ -143,7 +143,7 @@ func reachQuorum(ctx context.Context, endpoints []string) *Client {
 	}
 	ctx, cancel := context.WithTimeout(ctx, electionWait)
 	defer cancel()
-	if err := backoff.Until(ctx, func() error { _, err := client.etcd.MemberList(ctx); return err }); err != nil {
+	if err := backoff.Until(ctx, func() error { _, err := client.etcd().MemberList(ctx); return err }); err != nil {
 		client.Close()
 		return nil
 	}
@@ -165,17 +165,17 @@ func (c MemberConfig) rejoin(ctx context.Context, others *Client) error {
 	return backoff.Until(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		list, err := others.etcd.MemberList(ctx)
+		list, err := others.etcd().MemberList(ctx)
 		if err != nil {
 			return failed(err)
 		}
 		isSelf := func(m *etcdserverpb.Member) bool { return slices.Contains(m.PeerURLs, c.peerURL()) }
 		if i := slices.IndexFunc(list.Members, isSelf); i >= 0 {
-			if _, err := others.etcd.MemberRemove(ctx, list.Members[i].ID); err != nil {
+			if _, err := others.etcd().MemberRemove(ctx, list.Members[i].ID); err != nil {
 				return failed(err)
 			}
 		}
-		_, err = others.etcd.MemberAddAsLearner(ctx, []string{c.peerURL()})
+		_, err = others.etcd().MemberAddAsLearner(ctx, []string{c.peerURL()})
 		return failed(err)
 	})
 }

@@ -30,6 +30,7 @@ type Cluster struct {
 	Registry *registry.Registry
 	Pool     *rpc.Pool
 	Nodes    []*Node
+	Term     *registry.Term // That of the keeper, once Keep has been called.
 
 	t       testing.TB
 	network rpc.Network
@@ -50,18 +51,13 @@ type Node struct {
 func Start(t testing.TB, reg *registry.Registry, network rpc.Network, count int) *Cluster {
 	c := &Cluster{Registry: reg, Pool: rpc.NewPool(network), t: t, network: network}
 	t.Cleanup(c.Pool.Close)
-	for range count {
-		c.Add().Start()
+	for i := range count {
+		n := &Node{Name: fmt.Sprintf("store%d", i), Disk: disk.NewMemory(), cluster: c}
+		c.Nodes = append(c.Nodes, n)
+		t.Cleanup(n.Kill)
+		n.Start()
 	}
 	return c
-}
-
-// Add returns one more node, which has yet to be started.
-func (c *Cluster) Add() *Node {
-	n := &Node{Name: fmt.Sprintf("store%d", len(c.Nodes)), Disk: disk.NewMemory(), cluster: c}
-	c.Nodes = append(c.Nodes, n)
-	c.t.Cleanup(n.Kill)
-	return n
 }
 
 // Client returns a new client of the nodes.
@@ -75,6 +71,7 @@ func (c *Cluster) Client() *files.Client {
 func (c *Cluster) Keep() *keeper.Keeper {
 	term, err := c.Registry.Campaign(c.t.Context(), c.lease(), "keeper", "nowhere")
 	c.must(err)
+	c.Term = term
 	k := keeper.New(term, c.Client(), keeper.DefaultLostAfter, quiet)
 	var running sync.WaitGroup
 	running.Go(func() { k.Run(c.t.Context()) })
