@@ -12,7 +12,9 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/terntables/tern/internal/budget"
 	"github.com/terntables/tern/internal/errs"
@@ -67,7 +69,7 @@ func (c *call) RecvMsg(message any) error {
 	if !ok {
 		return errs.New(errs.Unimplemented, "the gateway was built with a version of gRPC that it cannot work with")
 	}
-	c.server.requests.Release(&c.caller) // Of the message before.
+	c.releaseRequest() // The message before.
 	size, err := c.readLength(t)
 	if err == nil && size > smallBytes {
 		err = c.server.requests.Take(c.Context(), &c.caller, int64(size))
@@ -80,15 +82,57 @@ func (c *call) RecvMsg(message any) error {
 		return err
 	}
 	defer whole.Free()
-	if c.method == bigtablepb.Bigtable_ReadRows_FullMethodName {
-		if err := c.server.reads.Take(c.Context(), &c.caller, 1); err != nil {
-			return err
-		}
+	if err := c.admit(whole.ReadOnlyData(), message.(proto.Message)); err != nil {
+		return err
 	}
 	if err := proto.Unmarshal(whole.ReadOnlyData(), message.(proto.Message)); err != nil {
 		return status.Errorf(codes.Internal, "the request cannot be parsed: %v", err) // As gRPC has it.
 	}
 	return nil
+}
+
+// admit takes what a request needs beside its bytes, before it is decoded.
+func (c *call) admit(encoded []byte, request proto.Message) error {
+	if len(encoded) > countedBytes {
+		n := countFields(encoded, request.ProtoReflect().Descriptor(), protowire.DefaultRecursionLimit)
+		if n > maxFields {
+			return invalid("the request has over %d fields: send less at once", maxFields)
+		}
+		if err := c.server.fields.Take(c.Context(), &c.caller, int64(n)); err != nil {
+			return err
+		}
+	}
+	if c.method == bigtablepb.Bigtable_ReadRows_FullMethodName {
+		return c.server.reads.Take(c.Context(), &c.caller, 1)
+	}
+	return nil
+}
+
+func (c *call) releaseRequest() {
+	c.server.requests.Release(&c.caller)
+	c.server.fields.Release(&c.caller)
+	c.server.reads.Release(&c.caller)
+}
+
+// countFields counts, at every depth, as far as a message is well formed.
+func countFields(encoded []byte, message protoreflect.MessageDescriptor, depth int) (n int) {
+	for depth > 0 && len(encoded) > 0 {
+		number, kind, tagBytes := protowire.ConsumeTag(encoded)
+		if tagBytes < 0 {
+			break
+		}
+		value := encoded[tagBytes:]
+		valueBytes := protowire.ConsumeFieldValue(number, kind, value)
+		if valueBytes < 0 {
+			break
+		}
+		if field := message.Fields().ByNumber(number); field != nil && field.Message() != nil && kind == protowire.BytesType {
+			inner, _ := protowire.ConsumeBytes(value)
+			n += countFields(inner, field.Message(), depth-1)
+		}
+		n, encoded = n+1, value[valueBytes:]
+	}
+	return n
 }
 
 func (c *call) readLength(t transport) (int, error) {
@@ -159,8 +203,7 @@ func (c *call) Put(buffer *[]byte) {
 
 // end is told what the handler returned.
 func (c *call) end(err error) {
-	c.server.requests.Release(&c.caller)
-	c.server.reads.Release(&c.caller)
+	c.releaseRequest()
 	c.mu.Lock()
 	c.ended, c.refused = true, err != nil
 	c.caller.Await(c.unsent)

@@ -28,6 +28,12 @@ const (
 	// until they are answered. Decoded, they take several times as much.
 	maxRequestBytes = 32 << 20
 	smallBytes      = 16 << 10
+	// maxFields does the same for the fields of requests over countedBytes, since a
+	// field of two bytes can be a hundred when decoded. No request may have more: the
+	// most mutations that one may have take a million. Counting them in an everyday
+	// batch would cost too much.
+	maxFields    = 2 << 20
+	countedBytes = 256 << 10
 	// maxAnswerBytes is how much may wait to be read before those that have stalled
 	// are cut off.
 	maxAnswerBytes = 64 << 20
@@ -48,7 +54,7 @@ const (
 // limitedServer is a gRPC server whose calls all go through its budgets.
 type limitedServer struct {
 	*grpc.Server
-	connections, calls, reads, requests, answers *budget.Budget
+	connections, calls, reads, requests, fields, answers *budget.Budget
 }
 
 func newLimitedServer(options ...grpc.ServerOption) *limitedServer {
@@ -57,6 +63,7 @@ func newLimitedServer(options ...grpc.ServerOption) *limitedServer {
 		calls:       budget.New("calls", maxCalls),
 		reads:       budget.New("reads", maxReads),
 		requests:    budget.New("large requests", maxRequestBytes),
+		fields:      budget.New("large requests", maxFields),
 		answers:     budget.New("unread answers", maxAnswerBytes),
 	}
 	s.Server = grpc.NewServer(append(options,

@@ -20,6 +20,10 @@ const (
 	// maxRequestBytes bounds clients' requests, from before they are read until
 	// they are answered. Nodes have as much again, so clients cannot hold them up.
 	maxRequestBytes = 64 << 20
+	// maxElements does the same for the elements of their lists, which may be a byte
+	// each in a frame and over a hundred when decoded. No request may have more.
+	maxElements = 1 << 20
+	fewElements = 128
 	// maxAnswerBytes is how much may wait for clients to read it before those that
 	// have stalled are cut off.
 	maxAnswerBytes = 64 << 20
@@ -61,7 +65,7 @@ func (s *Server) Limit(n int64, what string, methods ...string) {
 // port is what the connections of one listener share.
 type port struct {
 	*Server
-	connections, clientRequests, nodeRequests, answers *budget.Budget
+	connections, clientRequests, nodeRequests, elements, answers *budget.Budget
 }
 
 func newPort(s *Server) *port {
@@ -70,6 +74,7 @@ func newPort(s *Server) *port {
 		connections:    budget.New("connections", maxConnections),
 		clientRequests: budget.New("large requests", maxRequestBytes),
 		nodeRequests:   budget.New("large requests", maxRequestBytes),
+		elements:       budget.New("large requests", maxElements),
 		answers:        budget.New("unread answers", maxAnswerBytes),
 	}
 }

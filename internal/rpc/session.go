@@ -155,7 +155,17 @@ func (s *session) dispatch(ctx context.Context, call []byte) ([]byte, error) {
 		}
 		defer calls.Release(&s.caller)
 	}
-	return s.method.handle(ctx, call[nameAt+int(call[nameAt-1]):], &Peer{session: s})
+	request := call[nameAt+int(call[nameAt-1]):]
+	if n := codec.Elements(request); n > fewElements && !s.method.ofNode {
+		if n > maxElements {
+			return nil, errs.New(errs.Invalid, "the lists in the request have over %d elements: send less at once", maxElements)
+		}
+		if err := s.port.elements.Take(ctx, &s.caller, int64(n)); err != nil {
+			return nil, err
+		}
+		defer s.port.elements.Release(&s.caller)
+	}
+	return s.method.handle(ctx, request, &Peer{session: s})
 }
 
 // release lets go of the request.

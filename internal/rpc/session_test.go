@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"encoding/binary"
+	"strings"
 	"testing"
 
 	"github.com/terntables/tern/internal/backoff"
@@ -60,6 +61,15 @@ func TestARequestWithNoRoomIsRefusedAndHoldsUpNoOther(t *testing.T) {
 	n.port.clientRequests.Release(&busy)
 	if n.echo(t, maxRequestBytes+1); n.dials.Load() != 1 {
 		t.Errorf("%d connections were made", n.dials.Load())
+	}
+}
+
+func TestARequestThatWouldSwellIsNotDecoded(t *testing.T) {
+	n := start(t)
+	lists := [][]None{make([]None, maxElements/2), make([]None, maxElements/2)}
+	_, err := Method[[][]None, None](echo).Call(t.Context(), n.pool, n.addr, &lists)
+	if !errs.Is(err, errs.Invalid) || !strings.Contains(err.Error(), "send less") {
+		t.Errorf("got %v", err)
 	}
 }
 
