@@ -22,7 +22,8 @@ entropy of their sizes), divided by their total size to the power *thrift*. Simu
 Thrift 0.1. There are no levels or target sizes, and a big old slice is left alone until it has peers.
 
 Space is a separate reason to merge, and goes by guesses from the slices' counts: deletes, retired eras, the aged share of a
-slice, and, once a tablet is idle, overwrites. The smaller the guess the longer the wait, from a minute up to a week.
+slice, and, once a tablet is idle, overwrites. The smaller the guess the longer the wait, from half a minute up to a week.
+[077](077-three-policies-on-a-cluster.md) tries rivals on a cluster, and [078](078-getting-space-back.md) corrects the guesses.
 
 ## Wrong guesses
 - That entropy alone would do. It is blind to size, and merges everything when the cheap newest slices would have served.
