@@ -4,6 +4,7 @@
 package clustertest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -28,7 +29,7 @@ type Options struct {
 	Masters, Servers, Stores int
 
 	BufferBytes, LogBytes, CacheBytes int64
-	CollectEvery                      time.Duration
+	CollectEvery, LostAfter           time.Duration
 }
 
 // Cluster is stopped when its test ends. Its methods are for one goroutine at a time.
@@ -40,6 +41,7 @@ type Cluster struct {
 
 	t       testing.TB
 	options Options
+	diary   diary
 }
 
 // Node is a master or a server.
@@ -115,7 +117,7 @@ type Parts struct {
 func (o Options) RunMaster(ctx context.Context, p Parts) error {
 	return master.Run(ctx, master.Config{
 		Name: p.Name, Addr: p.Listener.Addr().String(), Listener: p.Listener, Registry: p.Registry, Pool: p.Pool,
-		CollectEvery: o.CollectEvery, Log: p.Log, Ready: p.Ready,
+		CollectEvery: o.CollectEvery, LostAfter: o.LostAfter, Log: p.Log, Ready: p.Ready,
 	})
 }
 
@@ -139,7 +141,7 @@ func (c *Cluster) start(name string, run func(context.Context, Parts) error) *No
 		Name: name, Addr: listener.Addr().String(),
 		stop: stop, abort: sync.OnceFunc(func() { close(abort) }), ended: make(chan struct{}),
 	}
-	out := &output{t: c.t}
+	out := &output{t: c.t, diary: &c.diary}
 	p := Parts{
 		Name: name, Listener: listener, Pool: rpc.NewPool(rpc.TCP{}), Registry: c.Registry, Abort: abort, Ready: func() { close(ready) },
 		Log: slog.New(slog.NewTextHandler(out, nil)).With("node", name),
@@ -160,13 +162,34 @@ func (c *Cluster) start(name string, run func(context.Context, Parts) error) *No
 	return n
 }
 
+// diary is all that the masters and servers have logged.
+type diary struct {
+	mu   sync.Mutex
+	text []byte
+}
+
+func (d *diary) add(line []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.text = append(d.text, line...)
+}
+
+// Logged counts how often some text has appeared in the logs of masters and servers.
+func (c *Cluster) Logged(text string) int {
+	c.diary.mu.Lock()
+	defer c.diary.mu.Unlock()
+	return bytes.Count(c.diary.text, []byte(text))
+}
+
 // output is a node's log. A test may not be written to once it has ended.
 type output struct {
-	mu sync.Mutex
-	t  testing.TB
+	mu    sync.Mutex
+	t     testing.TB
+	diary *diary
 }
 
 func (o *output) Write(line []byte) (int, error) {
+	o.diary.add(line)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.t == nil {

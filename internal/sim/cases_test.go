@@ -13,7 +13,6 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/control"
-	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/sim/world"
 )
@@ -52,36 +51,6 @@ func (st *stage) churn() {
 		st.put(fmt.Sprint("z", i%4), noise(4096))
 	}
 	time.Sleep(3 * time.Second)
-}
-
-func TestTheAnswerToAWriteComesAfterTwoSyncs(t *testing.T) {
-	onStage(t, calm(), func(st *stage) {
-		// The first node to sync will be wiped, so it alone must not be enough.
-		first := st.stores[st.seed%3]
-		hasten := st.always(world.Late, func(s world.Step) bool { return s.What == "sync" && s.Host != first.Host })
-		st.put("a", "acknowledged")
-		restore := st.blackout(nil)
-		hasten()
-		first.SwapDisk(disk.NewMemory())
-		restore()
-		st.expect("a", "acknowledged")
-	})
-}
-
-func TestAReadThatFailsDoesNotEndAReplay(t *testing.T) {
-	onStage(t, calm(), func(st *stage) {
-		st.put("a", "1")
-		st.put("z", "2")
-		failing := st.before(step(nil, "control.open", nil), func() func() { return st.always(world.Lose, step(nil, "pread", nil)) })
-		st.owner.kill()
-		st.await(failing)
-		if got, err := get(st.within(longAbsence), st.admin, "a"); err == nil {
-			st.t.Errorf("the log cannot be read, and yet the row is %q", got)
-		}
-		failing.end()
-		st.expect("a", "1")
-		st.expect("z", "2")
-	})
 }
 
 func TestAFailedFlushKeepsItsBuffer(t *testing.T) {
@@ -320,6 +289,27 @@ func TestAScanWhoseAnswerBreaksOffAnywhereIsExact(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 			slices.Reverse(rows)
+		}
+	})
+}
+
+func TestATabletOfOneRowIsNotCutHoweverLarge(t *testing.T) {
+	s := calm()
+	s.tablets.TabletBytes = 64 << 10
+	onStage(t, s, func(st *stage) {
+		ctx := st.within(2 * serviceLimit)
+		for i := range 16 {
+			st.must(st.admin.Table(notes).Put(ctx, []byte("m"), "f", []byte{byte(i)}, []byte(noise(32<<10))))
+		}
+		flushOnce(st, notes)
+		st.tablets.Automatic = true
+		st.must(st.admin.SetSettings(ctx, &st.tablets))
+		time.Sleep(longAbsence)
+		if st.admin.Split(ctx, notes, []byte("m")) == nil {
+			st.t.Error("a tablet was cut at its own start")
+		}
+		if rows := st.rows(notes); len(rows) != 2 {
+			st.t.Errorf("the tablets are %+v", locations(rows))
 		}
 	})
 }

@@ -100,7 +100,7 @@ func (tr *trial) order(ctx context.Context, order control.Order, tablets ...wire
 	order.Tablets = tablets
 	reply, err := control.Do.Call(ctx, tr.pool, owner.Addr, &control.For[control.Order]{Incarnation: owner.Incarnation, Request: order})
 	if err == nil && len(reply.Done) == 0 {
-		err = fmt.Errorf("%s did not carry out the order: %v", owner.Name, reply.Error)
+		err = fmt.Errorf("%s did not carry out the order: %+v", owner.Name, *reply)
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/sim/world"
@@ -50,6 +51,9 @@ func maroon(tr *trial, _ *rand.Rand, n *node) func() {
 	return all(n.Delude(), tr.sever(hostsOf(n), append(hostsOf(tr.masters...), tr.Etcd)))
 }
 
+// commonFaults is how many of the first faults are those of which every schedule has one.
+const commonFaults = 5
+
 var faults = []fault{
 	{"kill", to((*trial).anyNode, kill)},
 	{"power off", to((*trial).anyNode, powerOff)},
@@ -66,6 +70,7 @@ var faults = []fault{
 	{"roll back", to(unluckyStore, rollBack)},
 	{"rot", to(unluckyStore, rot)},
 	{"blackout", func(tr *trial, r *rand.Rand) (any, func()) { return "all", tr.blackout(r) }},
+	{"blackout and wipe", to(unluckyStore, wipeTheFastest)},
 	{"lose quorum", func(tr *trial, _ *rand.Rand) (any, func()) { return "etcd", tr.LoseQuorum() }},
 	{"expire leases", func(tr *trial, _ *rand.Rand) (any, func()) { tr.ExpireLeases(); return "all", func() {} }},
 	{"partition", func(tr *trial, r *rand.Rand) (any, func()) { return partition(tr, r, tr.sever) }},
@@ -84,6 +89,21 @@ func failSyncs(_ *trial, _ *rand.Rand, n *node) func() {
 func rollBack(_ *trial, _ *rand.Rand, n *node) func() {
 	old := n.Disk().Clone()
 	return func() { n.SwapDisk(old); n.kill()() }
+}
+
+// wipeTheFastest lets one disk get ahead of the others. In the end all power is cut, and that disk is lost.
+func wipeTheFastest(tr *trial, r *rand.Rand, fastest *node) func() {
+	var hasten []func()
+	for _, n := range tr.stores {
+		if n != fastest {
+			hasten = append(hasten, n.SlowDisk(time.Second))
+		}
+	}
+	return func() {
+		restore := tr.blackout(r)
+		fastest.SwapDisk(disk.NewMemory())
+		all(append(hasten, restore)...)()
+	}
 }
 
 // rot flips bits in some files under a running node, and cuts others short while it is down.

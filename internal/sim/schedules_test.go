@@ -41,6 +41,7 @@ func runSchedule(t *testing.T, seed uint64, happened *tally) {
 			Masters: 1 + r.IntN(3), Servers: 2 + r.IntN(3), Stores: 3 + r.IntN(3),
 			BufferBytes: pick(r, sizes), LogBytes: pick(r, sizes), CacheBytes: pick(r, sizes),
 			CollectEvery: between(r, 100*time.Millisecond, 2*time.Second),
+			LostAfter:    pick(r, []time.Duration{time.Second, 4 * time.Second, time.Hour}),
 		},
 		seed: seed, latency: between(r, 200*time.Microsecond, 4*time.Millisecond), rate: 150,
 		crowd: traffic.Crowd{Slots: 3, Writers: 2, Scanners: 3, BatchRows: 40, Rest: 200 * time.Millisecond, Tablets: 3},
@@ -68,7 +69,7 @@ func runSchedule(t *testing.T, seed uint64, happened *tally) {
 // strike begins some faults, and returns when all have ended. A schedule has only
 // a few kinds: with all at once, the cluster would seldom get far enough to go wrong.
 func (tr *trial) strike(r *rand.Rand, happened *tally) {
-	kinds := []fault{pick(r, faults), pick(r, faults), pick(r, faults), {"ambush", ambush}, faults[r.IntN(4)]}
+	kinds := []fault{pick(r, faults), pick(r, faults), pick(r, faults), {"ambush", ambush}, pick(r, faults[:commonFaults])}
 	longestGap := pick(r, []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second})
 	var running sync.WaitGroup
 	defer running.Wait()

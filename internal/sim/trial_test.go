@@ -51,6 +51,11 @@ func TestMain(m *testing.M) {
 	debug.SetGCPercent(400)
 	// A panic then says, beside each goroutine, which trial it belongs to.
 	_ = os.Setenv("GODEBUG", os.Getenv("GODEBUG")+",tracebacklabels=1")
+	// Go 1.26's race detector crashes if two threads run timers of one bubble at once.
+	// It goes by what orders two accesses, not by when they happen, so one thread will do.
+	if racing() {
+		runtime.GOMAXPROCS(1)
+	}
 	os.Exit(m.Run())
 }
 
@@ -65,9 +70,11 @@ func budget() int {
 	return runsPerCore * runtime.GOMAXPROCS(0)
 }
 
-func hurried() bool {
+func hurried() bool { return testing.Short() || racing() }
+
+func racing() bool {
 	info, _ := debug.ReadBuildInfo()
-	return testing.Short() || slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 // inParallel runs one of many subtests. They all count as begun, so -failfast needs help.

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/disk"
+	"github.com/terntables/tern/internal/sim/world"
+)
+
+// The write is acknowledged by the first node, which will be wiped, and by the second
+// or the third. The second can read the bytes whose sync failed, and its later syncs succeed.
+func TestBytesWhoseSyncFailedAreNoCopy(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		hasten := st.always(world.Late, step(st.stores[2].Host, "sync", nil))
+		time.AfterFunc(50*time.Millisecond, failSyncs(nil, nil, st.stores[1]))
+		st.put("a", "first")
+		st.put("b", "second")
+		restore := st.blackout(nil)
+		hasten()
+		st.stores[0].SwapDisk(disk.NewMemory())
+		restore()
+		st.expect("a", "first")
+		st.expect("b", "second")
+	})
+}
+
+func TestTheAnswerToAWriteComesAfterTwoSyncs(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		// The first node to sync will be wiped, so it alone must not be enough.
+		first := st.stores[st.seed%3]
+		hasten := st.always(world.Late, func(s world.Step) bool { return s.What == "sync" && s.Host != first.Host })
+		st.put("a", "acknowledged")
+		restore := st.blackout(nil)
+		hasten()
+		first.SwapDisk(disk.NewMemory())
+		restore()
+		st.expect("a", "acknowledged")
+	})
+}
+
+func TestAReadThatFailsDoesNotEndAReplay(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "1")
+		st.put("z", "2")
+		failing := st.before(step(nil, "control.open", nil), func() func() { return st.always(world.Lose, step(nil, "pread", nil)) })
+		st.owner.kill()
+		st.await(failing)
+		if got, err := get(st.within(longAbsence), st.admin, "a"); err == nil {
+			st.t.Errorf("the log cannot be read, and yet the row is %q", got)
+		}
+		failing.end()
+		st.expect("a", "1")
+		st.expect("z", "2")
+	})
+}
+
+func TestAllLosePowerAndOneStorageNodeNeverReturns(t *testing.T) {
+	for lost := range 4 {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			s := cramped()
+			s.Stores, s.LostAfter = 4, longAbsence
+			onStage(t, s, func(st *stage) {
+				st.underLoad(func() {
+					time.Sleep(3 * time.Second)
+					st.stores[lost].powerOff(nil)
+					restore := st.blackout(nil)
+					time.Sleep(time.Second)
+					restore()
+					time.Sleep(longAbsence)
+				})
+			})
+		})
+	}
+}
+
+func TestNoOneStorageNodeCanHoldUpWritesOrARecovery(t *testing.T) {
+	for name, h := range map[string]harm{
+		"paused": pause, "frozen": freeze, "dead": kill, "silent": powerOff, "failing syncs": failSyncs,
+		"hanging syncs": func(_ *trial, _ *rand.Rand, n *node) func() { return n.SlowDisk(time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, cramped(), func(st *stage) {
+				st.put("a", "before")
+				defer h(st.trial, nil, st.stores[st.seed%3])()
+				// This is on the fake clock, so it counts waits and not work.
+				for range 100 {
+					st.must(put(st.within(100*time.Millisecond), st.admin, "z", noise(1024)))
+					time.Sleep(100 * time.Millisecond)
+				}
+				st.owner.kill()
+				st.expect("a", "before")
+			})
+		})
+	}
+}
