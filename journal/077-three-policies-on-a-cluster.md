@@ -34,4 +34,4 @@ All the blocks were cached. Where scans go to disk each file costs a round trip,
 
 ## Wrong guesses
 - The simulation gave ours 0.95 rewrites in 60 flushes. On the cluster it took 1.6 to 1.85, in 70 to 78.
-- That levelling would at least bound the worst read. It fell behind, and its worst read also touched 12 files.
+- That levelling would at least bound the worst read. Its worst read also touched 12 files.
