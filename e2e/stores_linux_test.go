@@ -107,3 +107,30 @@ func BenchmarkStallOfMaster(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRebuild times writes while a node's share of a gigabyte is being rebuilt.
+func BenchmarkRebuild(b *testing.B) {
+	for _, rate := range []string{"64MiB", "64GiB"} {
+		b.Run(rate, func(b *testing.B) {
+			r := newRig(b, local.Options{
+				Stores: 6, StoreArgs: []string{"--repair-rate", rate}, ServerArgs: []string{"--buffer-bytes=64MiB", "--log-bytes=128MiB"},
+			})
+			r.write(1_000_000)
+			r.must(r.client.Flush(r.ctx, rigTable))
+			r.kill("store-2")
+			b.ReportMetric(float64(r.sortedBytes("store-2"))/1e6, "MB-lost")
+			r.must(r.client.ForgetStore(r.ctx, "store-2"))
+			began, rebuilt := time.Now(), make(chan time.Duration)
+			go func() {
+				for s, err := r.client.Status(r.ctx); err == nil && len(s.Stores) == 6; s, err = r.client.Status(r.ctx) {
+					time.Sleep(100 * time.Millisecond)
+				}
+				rebuilt <- time.Since(began)
+			}()
+			during := r.timeWrites(3 * time.Second)
+			b.ReportMetric((<-rebuilt).Seconds(), "rebuilt-s")
+			b.ReportMetric(during[len(during)*99/100], "p99-ms")
+			b.ReportMetric(during[len(during)-1], "max-ms")
+		})
+	}
+}

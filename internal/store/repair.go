@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// DefaultRepairRate, in bytes a second, leaves most of a disk and of a network
+	// DefaultRepairRate is in bytes a second. It leaves most of a disk and of a network
 	// link to the traffic. A lost node is rebuilt by many others, each at this rate.
 	DefaultRepairRate = 64 << 20
 	// maxScans limits the whole files being verified at once, and those being

@@ -42,10 +42,10 @@ func (c *Client) steer(ctx context.Context, all []string) {
 			return
 		}
 		present := c.rollCall(ctx, all)
-		if !slices.ContainsFunc(used, func(addr string) bool { return !slices.Contains(present, addr) }) {
-			c.etcd().SetEndpoints(present...)
-			used = present
-		} else if fresh, err := connect(present); err == nil {
+		if slices.Equal(present, used) {
+			continue
+		}
+		if fresh, err := connect(present); err == nil {
 			_ = c.current.Swap(fresh).Close() // Which ends the calls and watches that are stuck.
 			used = present
 		}
