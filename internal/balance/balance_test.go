@@ -110,3 +110,16 @@ func TestNoOscillation(t *testing.T) {
 		}
 	}
 }
+
+func TestWhileWritersAreHeldBackOnlyAnUnderusedServerGetsMore(t *testing.T) {
+	server := func(n int, full bool) Server {
+		return Server{Weight: Weight{Load: 10_000 * float64(n), Tablets: n}, Movable: tablets(n, 10_000, 0), Full: full}
+	}
+	if moves := Moves([]Server{server(20, true), server(10, false), server(2, true)}, 32); len(moves) > 0 {
+		t.Errorf("the moves are %v", moves)
+	}
+	moves := Moves([]Server{server(20, true), server(10, false), server(0, false)}, 32)
+	if len(moves) == 0 || slices.ContainsFunc(moves, func(m Move) bool { return m.To != 2 }) {
+		t.Errorf("with a new server, the moves are %v", moves)
+	}
+}

@@ -61,6 +61,13 @@ func Moves(servers []Server, limit int) []Move {
 		total.add(s.Weight, 1)
 	}
 	meanLoad, meanSize := total.load()/float64(len(servers)), total.size()/float64(len(servers))
+	// Writers that are held back by one server send less to all. So loads then say
+	// little, and only a server that is plainly underused is given more.
+	if slices.ContainsFunc(servers, func(s Server) bool { return s.Full }) {
+		for i, s := range servers {
+			p.servers[i].Full = s.Full || s.Load > meanLoad/2
+		}
+	}
 	loadSlack := max(tolerance*meanLoad, negligibleLoad)
 
 	p.even(Weight.load, meanLoad, loadSlack, func(Weight, Weight, Weight) bool { return true })

@@ -173,7 +173,7 @@ func (r *overloadRun) runHeld(ctx context.Context) error {
 	if err := r.limitCompaction(ctx, max(1, int64(r.share*r.needed)/int64(b.servers))); err != nil {
 		return err
 	}
-	r.load.writers.Patience = duration(r.seconds)
+	r.load.writers.Pushback = duration(r.seconds)
 	r.answers.start, r.load.store.OnAnswer = time.Now(), r.answers.add
 	return r.run(ctx, "held", &r.held, r.seconds, func(ctx context.Context) error { return r.limitCompaction(ctx, 0) })
 }

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,8 +82,9 @@ func (p *pacedOutput) Name() ids.File { return p.out.file.Name() }
 func (p *pacedOutput) Size() int64    { return p.out.file.Size() }
 
 func (p *pacedOutput) Write(data []byte) (int, error) {
-	for left := len(data); left > 0; left -= mergeBurstBytes {
-		n := min(left, mergeBurstBytes)
+	for left, n := len(data), 0; left > 0; left -= n {
+		// No wait is long, since one that has begun does not hear of a new limit.
+		n = min(left, int(min(1+p.meter.limiter.Limit()/10, mergeBurstBytes)))
 		if err := p.meter.limiter.WaitN(p.ctx, n); err != nil {
 			return 0, err
 		}
@@ -185,12 +187,13 @@ func (l *Lane) pace(ctx context.Context, b *batch) (refusals map[*held]error) {
 	return refusals
 }
 
-// patience is how long a throttle may keep a write waiting.
+// patience is how long a throttle may keep a write waiting. Were it always the same,
+// writers would fall into step with the throttle, and the same ones always lose.
 func (l *Lane) patience() time.Duration {
 	if l.delayed.Load() > maxDelayedBytes {
 		return 0
 	}
-	return maxDelay
+	return maxDelay/4 + rand.N(maxDelay*3/4)
 }
 
 // paceAll is pace for a batch that cannot be divided.

@@ -35,6 +35,10 @@ const (
 // master to take another tablet off it. Those left are recovered from its log.
 const handoverPatience = 4 * time.Second
 
+// farewell is how long it then goes on saying that its tablets have left. To a
+// caller that has not heard, a closed connection would mean an unknown outcome.
+const farewell = 500 * time.Millisecond
+
 // Config describes a table server.
 type Config struct {
 	Name     string
@@ -143,7 +147,11 @@ func (s *server) handOver(ctx context.Context) {
 		}
 		// Opens first: one that ends between the two looks has added its tablets.
 		left := int(in.opening.Load()) + in.load().Tablets
-		if left == 0 || backoff.Sleep(ctx, 10*time.Millisecond) != nil {
+		if left == 0 {
+			_ = backoff.Sleep(ctx, farewell)
+			return
+		}
+		if backoff.Sleep(ctx, 10*time.Millisecond) != nil {
 			return
 		}
 		if left != last {

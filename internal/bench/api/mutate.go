@@ -5,10 +5,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
+	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/bench/fleet"
@@ -33,7 +37,8 @@ type mutateBatch struct {
 	request message
 	// Entry i is request[bounds[i]:bounds[i+1]]. The table's name comes before them.
 	bounds   []int
-	outcomes []outcome // Of the attempt under way, by entry.
+	outcomes []outcome     // Of the attempt under way, by entry.
+	advised  time.Duration // The delay that came with its first refusal.
 }
 
 type outcome uint8
@@ -71,10 +76,11 @@ func (b *mutateBatch) Add(row *fleet.Row) {
 func (b *mutateBatch) Send(ctx context.Context) error {
 	var wait backoff.Backoff
 	for {
-		b.outcomes = append(b.outcomes[:0], make([]outcome, len(b.bounds)-1)...)
+		b.outcomes, b.advised = append(b.outcomes[:0], make([]outcome, len(b.bounds)-1)...), 0
 		err := b.store.call(ctx, mutateRowsMethod, b.request, b.takeResults)
 		switch {
 		case isRefusal(status.Code(err)):
+			b.advised = retryDelay(status.Convert(err))
 		case err != nil:
 			return err
 		case slices.Contains(b.outcomes, unanswered):
@@ -84,6 +90,7 @@ func (b *mutateBatch) Send(ctx context.Context) error {
 			return nil
 		}
 		b.dropAcknowledged()
+		_ = backoff.Sleep(ctx, b.advised) // The next wait sees if ctx has ended.
 		if err := wait.Wait(ctx); err != nil {
 			return fmt.Errorf("%d rows were still being refused: %w", len(b.bounds)-1, err)
 		}
@@ -91,6 +98,15 @@ func (b *mutateBatch) Send(ctx context.Context) error {
 }
 
 func isRefusal(code codes.Code) bool { return code == codes.Aborted || code == codes.ResourceExhausted }
+
+func retryDelay(s *status.Status) time.Duration {
+	for _, detail := range s.Details() {
+		if info, ok := detail.(*errdetails.RetryInfo); ok {
+			return info.GetRetryDelay().AsDuration()
+		}
+	}
+	return 0
+}
 
 // dropAcknowledged makes a new request, as gRPC may not be done with the old one.
 func (b *mutateBatch) dropAcknowledged() {
@@ -121,6 +137,10 @@ func (b *mutateBatch) takeResults(response *message) error {
 			b.outcomes[index] = acknowledged
 		case isRefusal(code):
 			b.outcomes[index] = refused
+			var entry pb.MutateRowsResponse_Entry
+			if b.advised == 0 && proto.Unmarshal(f.bytes, &entry) == nil {
+				b.advised = retryDelay(status.FromProto(entry.GetStatus()))
+			}
 		default:
 			return status.Error(code, string(text))
 		}

@@ -29,8 +29,10 @@ const (
 
 // Writers send a fleet's readings. Each Run goes on where the last one stopped.
 type Writers struct {
-	// Patience is added to the time that a batch may take, where pushback is expected.
-	Patience time.Duration
+	// Pushback is how long the store is expected to take less than it is offered. A
+	// batch may then take that much longer, and each writer keeps its own time: if
+	// they waited for the slowest, they would all rush on whenever it moved.
+	Pushback time.Duration
 
 	fleet fleet.Fleet
 	shape fleet.Shape
@@ -174,9 +176,12 @@ func (ws *Writers) write(ctx context.Context, group *errgroup.Group, w *writer, 
 	}
 	empty <- ws.store.NewBatch()
 
-	end, row := fleet.Position(never), fleet.NewRow(ws.shape)
+	end, row, origin := fleet.Position(never), fleet.NewRow(ws.shape), r.origin
+	if ws.Pushback > 0 && r.pace > 0 {
+		origin = w.stream.Time(w.sent)
+	}
 	if r.until != never {
-		end = w.stream.At(r.until)
+		end = w.stream.At(r.until + origin - r.origin)
 	}
 	for w.sent < end {
 		if !r.cutoff.IsZero() && time.Now().After(r.cutoff) {
@@ -194,7 +199,7 @@ func (ws *Writers) write(ctx context.Context, group *errgroup.Group, w *writer, 
 		}
 		p.to, p.tally = w.stream.Take(p.from, end, BatchRows, row, p.Add)
 		if r.pace > 0 { // A batch is due when its last reading is taken.
-			p.due = r.start.Add(time.Duration(float64(w.stream.Time(p.to-1)-r.origin) * r.pace))
+			p.due = r.start.Add(time.Duration(float64(w.stream.Time(p.to-1)-origin) * r.pace))
 			if err := alarm.await(p.due, &r.result.Lateness); err != nil {
 				return err
 			}
@@ -215,7 +220,7 @@ func (ws *Writers) keepTogether(ctx context.Context, w *writer) error {
 	w.clock.Store(clock)
 	lead := leadBatches * BatchRows * fleet.Writers * fleet.Cycle / ws.fleet.PerCycle()
 	for i := range ws.each {
-		for clock-lead > ws.each[i].clock.Load() && ctx.Err() == nil {
+		for ws.Pushback == 0 && clock-lead > ws.each[i].clock.Load() && ctx.Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
 	}
@@ -228,7 +233,7 @@ func (ws *Writers) send(ctx context.Context, w *writer, full <-chan parcel, empt
 			p.due = time.Now()
 		}
 		if p.tally.Bytes > 0 { // A run's last batch may find only readings held back.
-			call, cancel := context.WithTimeout(ctx, callTimeout+ws.Patience)
+			call, cancel := context.WithTimeout(ctx, callTimeout+ws.Pushback)
 			err := p.Send(call)
 			cancel()
 			if err != nil {
