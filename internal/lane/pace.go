@@ -82,12 +82,13 @@ func (p *pacedOutput) Name() ids.File { return p.out.file.Name() }
 func (p *pacedOutput) Size() int64    { return p.out.file.Size() }
 
 func (p *pacedOutput) Write(data []byte) (int, error) {
-	for left, n := len(data), 0; left > 0; left -= n {
+	for left := len(data); left > 0; {
 		// No wait is long, since one that has begun does not hear of a new limit.
-		n = min(left, int(min(1+p.meter.limiter.Limit()/10, mergeBurstBytes)))
+		n := min(left, int(min(1+p.meter.limiter.Limit()/10, mergeBurstBytes)))
 		if err := p.meter.limiter.WaitN(p.ctx, n); err != nil {
 			return 0, err
 		}
+		left -= n
 		p.written += int64(n)
 		p.meter.total.Add(int64(n))
 		p.meter.running.Add(int64(n))
