@@ -27,6 +27,9 @@ type stage struct {
 
 // onStage is simulateStage for a test that does nothing else.
 func onStage(t *testing.T, s setting, scenario func(*stage)) {
+	if racing() {
+		t.Skip("the race detector has one thread here, and the schedules make better use of it")
+	}
 	t.Parallel()
 	simulateStage(t, s, scenario)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/sim/world"
 )
@@ -95,4 +96,34 @@ func TestNoOneStorageNodeCanHoldUpWritesOrARecovery(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Two storage nodes are away for long enough to be replaced in all their volumes. A server
+// that has not heard of it then writes a file, and can reach only those two.
+func TestAFileWrittenToTheFormerNodesOfItsVolumeIsNotLost(t *testing.T) {
+	s := calm()
+	s.Stores, s.LostAfter = 5, time.Second
+	onStage(t, s, func(st *stage) {
+		st.put("a", "kept")
+		tablet := st.rows(notes)[0].Location
+		deafen := st.owner.LagWatches(time.Hour)
+		resume := all(st.stores[0].Pause(), st.stores[1].Pause())
+		time.Sleep(longAbsence)
+		resume()
+		time.Sleep(5 * time.Second)
+
+		heal := st.always(world.Lose, func(s world.Step) bool {
+			return s.Host == st.owner.Host && s.What == "store.put" && s.To != st.stores[0].Host && s.To != st.stores[1].Host
+		})
+		for range 12 {
+			err := st.order(st.within(serviceLimit), control.Order{Verb: control.Flush}, tablet)
+			if st.diary.add("the flush: %v", err); err == nil {
+				break
+			}
+			time.Sleep(2 * time.Second)
+		}
+		all(heal, deafen, st.owner.kill())()
+		st.expect("a", "kept")
+		st.awaitRepair()
+	})
 }

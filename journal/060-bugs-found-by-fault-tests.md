@@ -1,0 +1,16 @@
+# Bugs found by fault tests
+
+One entry for each: what it was, how it was found, the fix, and the test that now guards it.
+
+- **A late copy of a new table's rows brought back a tablet that had been merged away.** Creating a row expects "no row", which is
+  true again after a merge. The catalog then had an overlap, and the table could not be looked up any more. Suspected on reading the
+  code for conditions that can come true twice, and shown by delaying the master's first catalog write for 8 s in the simulation; 400
+  random schedules had passed. Now the catalog's server makes such a row only while, under the row's lock, etcd says that its table is
+  being created. `sim.TestALateCreationRevivesNoMergedTablet`.
+- **The same late write brought back the rows of a dropped table.** A client that knew the table then waited for an owner for ever,
+  and was never told that it was gone. Found by asking what else deletes a row; the same fix.
+  `sim.TestALateCreationRevivesNoDroppedTable`.
+- **A server could say "not done" of a drop of rows that had landed.** If the commit's answer was lost and the server was replaced
+  before it asked again, it got a conflict. A master that had not yet heard of its death would have had the new owner drop the rows
+  again, with all that had been written since. Suspected on reading, and the wrong answer shown by pausing the server at that step. It
+  now says "unknown", which the master does not repeat. `sim.TestADropOfRowsThatMayHaveLandedIsNotCalledUndone`.
