@@ -36,6 +36,12 @@ type transport interface {
 	Read(n int) (mem.BufferSlice, error)
 }
 
+// selfDecoding is a request that is not left to the generated code.
+type selfDecoding interface {
+	// decode keeps nothing that points into encoded.
+	decode(encoded []byte) error
+}
+
 // call is a stream that accounts for its messages. It keeps its place among the
 // calls until the handler has returned and gRPC has written all that was sent.
 type call struct {
@@ -85,7 +91,12 @@ func (c *call) RecvMsg(message any) error {
 	if err := c.admit(whole.ReadOnlyData(), message.(proto.Message)); err != nil {
 		return err
 	}
-	if err := proto.Unmarshal(whole.ReadOnlyData(), message.(proto.Message)); err != nil {
+	if own, ok := message.(selfDecoding); ok {
+		err = own.decode(whole.ReadOnlyData())
+	} else {
+		err = proto.Unmarshal(whole.ReadOnlyData(), message.(proto.Message))
+	}
+	if err != nil {
 		return status.Errorf(codes.Internal, "the request cannot be parsed: %v", err) // As gRPC has it.
 	}
 	return nil
@@ -166,21 +177,16 @@ func (c *call) readMessage(t transport, size int) (mem.Buffer, error) {
 		}
 		pieces = append(pieces, more...)
 	}
-	return pieces.MaterializeToBuffer(mem.DefaultBufferPool()), nil
+	return pieces.MaterializeToBuffer(&c.server.buffers), nil
 }
 
-// SendMsg encodes a message into a buffer that gRPC will give back to Put.
+// SendMsg takes a proto.Message or an encodedMessage, and is done with it when it returns.
 func (c *call) SendMsg(message any) error {
-	m := message.(proto.Message)
-	size := proto.Size(m)
-	buffer := c.Get(size)
-	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], m)
+	buffer, err := c.encode(message)
 	if err != nil {
-		c.Put(buffer)
-		return status.Errorf(codes.Internal, "the answer cannot be encoded: %v", err)
+		return err
 	}
-	*buffer = encoded
-	c.caller.Await(size)
+	c.caller.Await(len(*buffer))
 	err = c.ServerStream.SendMsg(mem.NewBuffer(buffer, c))
 	if c.method != grpc_health_v1.Health_Watch_FullMethodName { // Which does nothing but wait.
 		c.caller.Arrived()
@@ -188,9 +194,27 @@ func (c *call) SendMsg(message any) error {
 	return err
 }
 
+// encode returns a buffer that gRPC will give back to Put.
+func (c *call) encode(message any) (*[]byte, error) {
+	if encoded, ok := message.(encodedMessage); ok {
+		buffer := c.Get(len(encoded))
+		*buffer = append((*buffer)[:0], encoded...)
+		return buffer, nil
+	}
+	m := message.(proto.Message)
+	buffer := c.Get(proto.Size(m))
+	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], m)
+	if err != nil {
+		c.Put(buffer)
+		return nil, status.Errorf(codes.Internal, "the answer cannot be encoded: %v", err)
+	}
+	*buffer = encoded
+	return buffer, nil
+}
+
 // Get implements mem.BufferPool. The buffer may be longer than was asked for.
 func (c *call) Get(size int) *[]byte {
-	buffer := mem.DefaultBufferPool().Get(max(size, toldBytes))
+	buffer := c.server.buffers.Get(max(size, toldBytes))
 	c.settle(cap(*buffer))
 	return buffer
 }
@@ -198,7 +222,7 @@ func (c *call) Get(size int) *[]byte {
 // Put implements mem.BufferPool.
 func (c *call) Put(buffer *[]byte) {
 	c.settle(-cap(*buffer))
-	mem.DefaultBufferPool().Put(buffer)
+	c.server.buffers.Put(buffer)
 }
 
 // end is told what the handler returned.

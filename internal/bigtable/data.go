@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
-	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
@@ -31,15 +31,15 @@ type dataServer struct {
 	bigtablepb.UnimplementedBigtableServer
 	client *client.Client
 
-	batches   sync.Pool // Of empty *batch.
-	responses sync.Pool // Of empty *response.
+	batches sync.Pool // Of empty *batch.
+	writers sync.Pool // Of *chunkWriter.
 }
 
 func newDataServer(c *client.Client) *dataServer {
 	return &dataServer{
-		client:    c,
-		batches:   sync.Pool{New: func() any { return new(batch) }},
-		responses: sync.Pool{New: func() any { return new(response) }},
+		client:  c,
+		batches: sync.Pool{New: func() any { return new(batch) }},
+		writers: sync.Pool{New: func() any { return new(chunkWriter) }},
 	}
 }
 
@@ -50,11 +50,20 @@ func (s *dataServer) releaseBatch(b *batch) {
 	}
 }
 
-func (s *dataServer) releaseResponse(r *response) {
-	if r.memory() <= maxPooledBytes {
-		r.reset()
-		s.responses.Put(r)
+func (s *dataServer) releaseWriter(w *chunkWriter) {
+	if w.rows.memory() <= maxPooledBytes {
+		w.send = nil
+		s.writers.Put(w)
 	}
+}
+
+// dataService describes dataCalls. The generated handler of MutateRows would decode
+// the request, so it has its own.
+func dataService() *grpc.ServiceDesc {
+	service := only(bigtablepb.Bigtable_ServiceDesc, dataCalls)
+	i := slices.IndexFunc(service.Streams, func(s grpc.StreamDesc) bool { return s.StreamName == "MutateRows" })
+	service.Streams[i].Handler = func(s any, stream grpc.ServerStream) error { return s.(*dataServer).mutateRows(stream) }
+	return service
 }
 
 func (s *dataServer) PingAndWarm(_ context.Context, req *bigtablepb.PingAndWarmRequest) (*bigtablepb.PingAndWarmResponse, error) {
@@ -71,16 +80,17 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 	if err != nil {
 		return err
 	}
-	w := &rowWriter{send: stream.Send, maxRowBytes: maxRowBytesFor(ctx), response: s.responses.Get().(*response)}
-	defer s.releaseResponse(w.response)
+	w := s.writers.Get().(*chunkWriter)
+	w.start(stream.SendMsg, maxRowBytesFor(ctx))
+	defer s.releaseWriter(w)
 	if q.Filter != nil && featuresOf(ctx).LastScannedRowResponses {
-		w.reportProgress(q.Ranges, q.Reverse)
+		w.rows.reportProgress(q.Ranges, q.Reverse)
 	}
 	seen, err := s.client.Table(table).Read(ctx, q, w)
 	if err != nil || req.RequestStatsView != bigtablepb.ReadRowsRequest_REQUEST_STATS_FULL {
 		return err
 	}
-	return stream.Send(&bigtablepb.ReadRowsResponse{RequestStats: fromStats(seen, w.returned, time.Since(start))})
+	return stream.Send(&bigtablepb.ReadRowsResponse{RequestStats: fromStats(seen, w.rows.returned, time.Since(start))})
 }
 
 // maxRowBytesFor returns the size over which a row is cut for this caller. Google's
@@ -142,28 +152,22 @@ func (s *dataServer) MutateRow(ctx context.Context, req *bigtablepb.MutateRowReq
 	return &bigtablepb.MutateRowResponse{}, cmp.Or(s.write(ctx, table, b)...)
 }
 
-// MutateRows fails as a whole only when no entry can have been applied.
-func (s *dataServer) MutateRows(req *bigtablepb.MutateRowsRequest, stream bigtablepb.Bigtable_MutateRowsServer) error {
-	table, err := tableOf(req)
-	if err = cmp.Or(checkKnown(req.ProtoReflect()), err, checkEntries(req.Entries)); err != nil {
+// mutateRows fails as a whole only when no entry can have been applied.
+func (s *dataServer) mutateRows(stream grpc.ServerStream) error {
+	req := &entriesRequest{batch: s.batches.Get().(*batch)}
+	defer s.releaseBatch(req.batch)
+	if err := stream.RecvMsg(req); err != nil {
 		return err
 	}
-	b := s.batches.Get().(*batch)
-	defer s.releaseBatch(b)
-	results := make([]error, len(req.Entries))
-	for i, entry := range req.Entries {
-		results[i] = b.addEntry(entry)
+	table, err := req.check()
+	if err != nil {
+		return err
 	}
-	written := s.write(stream.Context(), table, b)
+	written := s.write(stream.Context(), table, req.batch)
 	if err := s.checkTableExists(stream.Context(), table, written); err != nil {
 		return err
 	}
-	for i := 0; len(written) > 0; i++ {
-		if results[i] == nil {
-			results[i], written = written[0], written[1:]
-		}
-	}
-	return sendResults(results, stream.Send)
+	return req.sendResults(written, stream.SendMsg)
 }
 
 // write returns nil, or one slot for each entry of b.
@@ -190,30 +194,6 @@ func (s *dataServer) checkTableExists(ctx context.Context, table string, written
 	defer cancel()
 	if _, err := s.client.Describe(ctx, table); errs.Is(err, errs.NotFound) {
 		return err
-	}
-	return nil
-}
-
-// sendResults keeps each response small. A client that found one too large would
-// fail the call with RESOURCE_EXHAUSTED, which means that nothing was applied.
-func sendResults(results []error, send func(*bigtablepb.MutateRowsResponse) error) error {
-	entries := make([]bigtablepb.MutateRowsResponse_Entry, len(results))
-	unsent, size := make([]*bigtablepb.MutateRowsResponse_Entry, 0, len(results)), 0
-	ok := new(statuspb.Status)
-	for i, err := range results {
-		e := &entries[i]
-		e.Index, e.Status = int64(i), ok
-		if err != nil {
-			e.Status = statusOf(err).Proto()
-			size += proto.Size(e.Status)
-		}
-		unsent, size = append(unsent, e), size+itemOverhead
-		if size >= responseBytes || i == len(results)-1 {
-			if err := send(&bigtablepb.MutateRowsResponse{Entries: unsent}); err != nil {
-				return err
-			}
-			unsent, size = unsent[len(unsent):], 0
-		}
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/experimental"
 
 	"github.com/terntables/tern/internal/budget"
 	"github.com/terntables/tern/internal/cell"
@@ -55,6 +56,8 @@ const (
 type limitedServer struct {
 	*grpc.Server
 	connections, calls, reads, requests, fields, answers *budget.Budget
+
+	buffers bufferPool
 }
 
 func newLimitedServer(options ...grpc.ServerOption) *limitedServer {
@@ -71,6 +74,7 @@ func newLimitedServer(options ...grpc.ServerOption) *limitedServer {
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
+		experimental.BufferPool(&s.buffers),
 		grpc.ForceServerCodecV2(encodedCodec{}),
 	)...)
 	return s

@@ -20,8 +20,7 @@ const (
 	// splitRowBytes is when a row is cut over several responses. With one more
 	// chunk, a response stays under the 4 MiB that stock clients take.
 	splitRowBytes = 4<<20 - 2*responseBytes
-	// itemOverhead is the most that the numbers, label and framing of a chunk, or
-	// of an entry's result, can take.
+	// itemOverhead is the most that the numbers, label and framing of a chunk can take.
 	itemOverhead = 64
 )
 

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
-	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
@@ -48,7 +47,7 @@ func Serve(ctx context.Context, l net.Listener, c *client.Client, log *slog.Logg
 		grpc.UnknownServiceHandler(unimplemented),
 		grpc.WaitForHandlers(true),
 	)
-	s.RegisterService(only(bigtablepb.Bigtable_ServiceDesc, dataCalls), newDataServer(c))
+	s.RegisterService(dataService(), newDataServer(c))
 	s.RegisterService(only(adminpb.BigtableTableAdmin_ServiceDesc, adminCalls), &adminServer{client: c})
 	healthy := health.NewServer()
 	for name := range s.GetServiceInfo() {

@@ -42,12 +42,17 @@ func (b *batch) add(row []byte, mutations []*bigtablepb.Mutation) error {
 	if err != nil {
 		return err
 	}
+	b.addCells(cells)
+	return nil
+}
+
+// addCells appends an entry that has been built in b.scratch.
+func (b *batch) addCells(cells []cell.Cell) {
 	for i := range cells {
 		b.cells.Add(&cells[i])
 	}
 	clear(cells) // They point into the request, which the batch outlives.
 	b.scratch, b.entries = cells, append(b.entries, len(cells))
-	return nil
 }
 
 // addEntry is add for a request that has not been through checkKnownDeeply.
@@ -70,18 +75,6 @@ func (n *familyNames) bytes(name string) []byte {
 		n.last = []byte(name)
 	}
 	return n.last
-}
-
-// checkEntries says what is wrong with a batch as a whole.
-func checkEntries(entries []*bigtablepb.MutateRowsRequest_Entry) error {
-	n := 0
-	for _, e := range entries {
-		n += len(e.Mutations)
-	}
-	if n == 0 {
-		return invalid(noMutations)
-	}
-	return checkMutationCount(max(n, len(entries)))
 }
 
 func checkMutationCount(n int) error {
