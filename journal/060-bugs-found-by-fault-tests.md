@@ -14,3 +14,8 @@ One entry for each: what it was, how it was found, the fix, and the test that no
   before it asked again, it got a conflict. A master that had not yet heard of its death would have had the new owner drop the rows
   again, with all that had been written since. Suspected on reading, and the wrong answer shown by pausing the server at that step. It
   now says "unknown", which the master does not repeat. `sim.TestADropOfRowsThatMayHaveLandedIsNotCalledUndone`.
+- **`tern check` passed while a copy of an open log segment was damaged,** and nothing repaired it. Found by `tern bench chaos --faults
+  rot`. Each node now checks and mends such a copy as far as it has synced it. `e2e.TestRotInAnOpenSegmentIsFound`.
+- **Dropping rows made no room in a full cluster.** Other tablets kept the shared files alive, and the sizes of the cut slices were guesses
+  that hid how much was dead. Found by filling real processes with `--capacity`. Dropping rows now measures, and a full cluster vacates
+  sparse files at once. `e2e.TestFullCluster`.

@@ -27,7 +27,9 @@ That path has not been run at such a size.
 
 Three nodes used to get one volume. They now get eight, or a fourth node could be given only all or nothing.
 
-The node that receives a copy sets the pace, so the total grows with the number of new members. REBUILD
+The node that receives a copy sets the pace, so the total grows with the number of new members. With six nodes, the 474 MB
+of one were rebuilt in 4.3 s at the default of 64 MiB a second each, and 530 MB in 2.3 s with no limit. Writes meanwhile had a
+p99 of 13 and 17 ms (`BenchmarkRebuild`, one run each, on a shared machine). That is too small a trial to show what the pace saves.
 
 ## Wrong guesses
 We left open log segments out of checks, as too short-lived to rot. An idle server keeps one for ever, and the

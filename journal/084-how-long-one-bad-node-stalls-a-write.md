@@ -1,0 +1,33 @@
+# How long one bad node stalls a write
+
+## Problem
+One dead, frozen or slow storage node may stall no write for more than 100 ms. By design none waits for it, but we had
+not looked.
+
+## Options
+`BenchmarkStall`, in `e2e`, sends 1,000 writes of 20 KB a second on a schedule to real processes, with buffers small enough
+that flushes run throughout. It reports the longest wait in the 10 s after the fault. *Slow* adds 500 ms to each of the
+node's syncs, and *failing* makes them fail, both through `strace`. All runs were on a shared machine with one disk.
+
+| longest wait, ms | load average | no fault | dead | frozen | slow | failing |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 stores, cores of their own | 43 | 75 | 32 | 31 | 42 | 21 |
+| 5 stores, cores of their own, other tests on the disk | 47 to 118 | 30 | 26 | 121 | 224 | 166 |
+| 5 stores, busy cores, files in memory | 106 to 118 | 154 | 95 | 102 | 91 | 93 |
+| 5 stores, busy cores | 83 to 118 | 144 | 73 | failed | 170 | 54 |
+
+The first row meets the limit. The others do not, and cannot tell why: the machine alone made waits as long. **Five stores
+must be measured again on a quiet machine.** The run that failed did so for a reason that we did not keep. Six more of
+that case, three at a time, all ended well, with waits of 138 to 740 ms (and 113 to 579 before the fault).
+
+## Choice
+Nothing changed for storage nodes. A frozen *master* was another matter. Its etcd member keeps its connections open, so
+calls to it hung until their timeout, and a server that was killed just after took 5.8 s to recover. A slow call now makes the
+client ask which members answer, and leave out the rest. That recovery then took 0.4 s.
+
+With the leader of three masters killed, the longest write took 68 ms. With it frozen, 1.4 s. We take that to be a log's
+roll waiting for etcd, and have not looked further.
+
+## Wrong guesses
+We first changed the members of a running etcd client with `SetEndpoints`. The race detector caught that racing with the
+client's own start. Each change now makes a new client.
