@@ -25,7 +25,7 @@ small file systems to the last byte from outside, under writes. Reads went on, o
 refused, and all was well again 2 s after the room was given back.
 
 ## Wrong guesses
-- We expected dropping rows to free their space. It freed none: one flush writes one file for many tablets, and the
+- We expected dropping rows to free their space. The cluster stayed full: one flush writes one file for many tablets, and the
   neighbours kept every file alive. `TestFullCluster` waited in vain. A full cluster now has sparse files vacated at once,
   and only as many at a time as there is room to finish.
 - That still freed next to nothing, because the size of a cut slice was guessed from its keys: dropping the prefix `1`
