@@ -19,3 +19,4 @@ One entry for each: what it was, how it was found, the fix, and the test that no
 - **Dropping rows made no room in a full cluster.** Other tablets kept the shared files alive, and the sizes of the cut slices were guesses
   that hid how much was dead. Found by filling real processes with `--capacity`. Dropping rows now measures, and a full cluster vacates
   sparse files at once. `e2e.TestFullCluster`.
+- **A server that was told to stop closed its connections as soon as its last tablet had left,** so a write already on its way got an unknown outcome. Found in one of 40 runs of `TestServersThatAreToldToStopHandOverUnnoticed`, which guards it. The server now goes on answering for half a second (072).
