@@ -2,8 +2,10 @@ package bigtable
 
 import (
 	"bytes"
+	"slices"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/terntables/tern/internal/block"
@@ -119,31 +121,41 @@ func appendPlainRow(dst []byte, s *block.Span) (_ []byte, end int) {
 }
 
 func appendChunk(dst []byte, c *cell.Cell, withFamily, withQualifier, commit bool) []byte {
+	const framingBytes = itemOverhead + varintRoom
+	dst = slices.Grow(dst, c.Size()+framingBytes)
+	out := dst[:cap(dst)]
 	// Most chunks are under 128 bytes, and so take one byte to say how long they are.
-	dst = append(dst, responseChunkTag, 0)
-	start := len(dst)
-	dst = appendBytes(dst, chunkKeyTag, c.Row)
+	start := len(dst) + 2
+	at := start
+	if len(c.Row) > 0 {
+		at = putHeader(out, at, chunkKeyTag, len(c.Row))
+		at += copy(out[at:], c.Row)
+	}
 	if withFamily {
-		dst = appendBytes(appendHeader(dst, chunkFamilyTag, bytesSize(c.Family)), wrapperContentsTag, c.Family)
+		at = putWrapped(out, at, chunkFamilyTag, c.Family)
 	}
 	if withQualifier {
-		dst = appendBytes(appendHeader(dst, chunkQualifierTag, bytesSize(c.Qualifier)), wrapperContentsTag, c.Qualifier)
+		at = putWrapped(out, at, chunkQualifierTag, c.Qualifier)
 	}
-	dst = appendVarint(dst, chunkTimestampTag, uint64(c.Timestamp))
-	size := len(dst) - start + bytesSize(c.Value)
+	if c.Timestamp != 0 {
+		out[at] = chunkTimestampTag
+		at = putVarint(out, at+1, uint64(c.Timestamp))
+	}
+	if len(c.Value) > 0 {
+		at = putHeader(out, at, chunkValueTag, len(c.Value))
+		at += copy(out[at:], c.Value)
+	}
 	if commit {
-		size += varintSize(1)
+		out[at], out[at+1] = chunkCommitTag, 1
+		at += 2
 	}
-	if more := varintSize(uint64(size)) - 2; more > 0 {
-		dst = append(dst, make([]byte, more)...)
-		copy(dst[start+more:], dst[start:])
+	size := at - start
+	if size >= 0x80 {
+		more := protowire.SizeVarint(uint64(size)) - 1
+		at = start + more + copy(out[start+more:], out[start:at])
 	}
-	appendHeader(dst[:start-2], responseChunkTag, size)
-	dst = appendBytes(dst, chunkValueTag, c.Value)
-	if commit {
-		dst = append(dst, chunkCommitTag, 1)
-	}
-	return dst
+	putHeader(out, len(dst), responseChunkTag, size)
+	return out[:at]
 }
 
 // take is how the rowWriter sends. All but a few whole rows goes by itself.

@@ -75,30 +75,46 @@ func (f *fields) varint(tag byte, absent uint64) uint64 {
 	return absent
 }
 
-// The functions that append a field, and those that give its size, leave it out if
-// it is zero or empty.
+// The put functions write to out[at:], which must have room, and return where they end.
 
-func varintSize(x uint64) int {
-	if x == 0 {
-		return 0
+// varintRoom is how much putVarint may write on, however short its number.
+const varintRoom = binary.MaxVarintLen64
+
+// putVarint has no loop for a number of up to 56 bits, such as the time in microseconds.
+func putVarint(out []byte, at int, x uint64) int {
+	if x >= 1<<56 {
+		return at + binary.PutUvarint(out[at:], x)
 	}
-	return 1 + (9*bits.Len64(x)+64)/64
+	x = x&0xfffffff | x>>28<<32
+	x = x&0x00003fff_00003fff | x&0x0fffc000_0fffc000<<2
+	x = x&0x007f007f_007f007f | x&0x3f803f80_3f803f80<<1
+	last := (bits.Len64(x|1) - 1) / 8
+	binary.LittleEndian.PutUint64(out[at:], x|0x80808080_80808080&(1<<(8*last&63)-1))
+	return at + last + 1
 }
 
-func bytesSize(b []byte) int { return varintSize(uint64(len(b))) + len(b) }
-
-func appendVarint(dst []byte, tag byte, x uint64) []byte {
-	if x == 0 {
-		return dst
+// putHeader begins a field of bytes, or a nested message.
+func putHeader(out []byte, at int, tag byte, size int) int {
+	out[at] = tag
+	for ; size >= 0x80; size >>= 7 {
+		at++
+		out[at] = byte(size) | 0x80
 	}
-	return binary.AppendUvarint(append(dst, tag), x)
+	out[at+1] = byte(size)
+	return at + 2
 }
 
-func appendBytes(dst []byte, tag byte, b []byte) []byte {
-	return append(appendVarint(dst, tag, uint64(len(b))), b...)
-}
-
-// appendHeader begins a nested message, which may be empty.
-func appendHeader(dst []byte, tag byte, size int) []byte {
-	return binary.AppendUvarint(append(dst, tag), uint64(size))
+// putWrapped writes a BytesValue or a StringValue.
+func putWrapped(out []byte, at int, tag byte, contents []byte) int {
+	n := len(contents)
+	switch {
+	case n == 0:
+		return putHeader(out, at, tag, 0)
+	case n < 0x80-2:
+		binary.LittleEndian.PutUint32(out[at:], uint32(tag)|uint32(n+2)<<8|uint32(wrapperContentsTag)<<16|uint32(n)<<24)
+		at += 4
+	default:
+		at = putHeader(out, putHeader(out, at, tag, 1+protowire.SizeBytes(n)), wrapperContentsTag, n)
+	}
+	return at + copy(out[at:], contents)
 }

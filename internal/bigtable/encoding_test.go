@@ -114,7 +114,7 @@ func playScan(t *testing.T, seed uint64, to sink) {
 		for range 1 + d.IntN(40) {
 			row += d.IntN(2)
 			c := cell.Cell{
-				Kind: cell.Put, Row: fmt.Appendf(nil, "%04d", row), Family: some(1, 1, 1, 64), Qualifier: some(0, 1, 1, 126),
+				Kind: cell.Put, Row: fmt.Appendf(nil, "%04d", row), Family: some(1, 1, 1, 64), Qualifier: some(0, 1, 1, 124+d.IntN(6)),
 				Value: some(0, 1, 90+d.IntN(50), 16300+d.IntN(100)), Timestamp: int64(d.Uint64() >> d.IntN(65)),
 			}
 			switch d.IntN(60) {

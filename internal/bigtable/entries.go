@@ -2,6 +2,7 @@ package bigtable
 
 import (
 	"cmp"
+	"encoding/binary"
 	"unicode/utf8"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
@@ -134,9 +135,7 @@ func (r *entriesRequest) sendResults(written []error, send func(any) error) erro
 				return err
 			}
 		}
-		size := varintSize(uint64(i)) + 1 + protowire.SizeBytes(len(status))
-		response = appendVarint(appendHeader(response, responseResultTag, size), resultIndexTag, uint64(i))
-		response = append(appendHeader(response, resultStatusTag, len(status)), status...)
+		response = appendResult(response, i, status)
 		if len(response) >= responseBytes || i == r.entries-1 {
 			if err := send(response); err != nil {
 				return err
@@ -145,4 +144,12 @@ func (r *entriesRequest) sendResults(written []error, send func(any) error) erro
 		}
 	}
 	return nil
+}
+
+func appendResult(dst []byte, index int, status []byte) []byte {
+	size := 1 + protowire.SizeVarint(uint64(index)) + 1 + protowire.SizeBytes(len(status))
+	dst = binary.AppendUvarint(append(dst, responseResultTag), uint64(size))
+	dst = binary.AppendUvarint(append(dst, resultIndexTag), uint64(index))
+	dst = binary.AppendUvarint(append(dst, resultStatusTag), uint64(len(status)))
+	return append(dst, status...)
 }
