@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	// chunkBytes keeps a chunk within the receive buffer that a connection reuses.
+	// chunkBytes is when a chunk is sent, counting its blocks before compression. So
+	// the caller decodes one while we make the next, and a chunk stays within the
+	// receive buffer that a connection reuses.
 	chunkBytes = 512 << 10
 	// gatherBytes is the size of the blocks made here, before compression.
 	gatherBytes = 128 << 10
@@ -46,8 +48,9 @@ func (b *buffers) release() {
 // packer packs spans into chunks.
 type packer struct {
 	*buffers
-	send  func(*wire.Chunk) error
-	bytes int // Of all the parts so far.
+	send   func(*wire.Chunk) error
+	bytes  int // Of all the parts so far.
+	unsent int // Of those in parts, decoded or encoded, whichever is more.
 }
 
 func (p *packer) add(s block.Span) error {
@@ -57,7 +60,7 @@ func (p *packer) add(s block.Span) error {
 			return err
 		}
 		// Copied, since a span is valid only until the cursor moves.
-		return p.addPart(append(p.encoded, stored...), s.From, s.To)
+		return p.addPart(append(p.encoded, stored...), s)
 	}
 	if err := s.Block.Load(); err != nil {
 		return err
@@ -94,18 +97,18 @@ func (p *packer) seal() error {
 	if p.gathered.Size() < rawBytes {
 		effort = block.Raw
 	}
-	return p.addPart(p.gathered.Encode(p.encoded, effort), 0, p.gathered.Len())
+	return p.addPart(p.gathered.Encode(p.encoded, effort), block.Span{Block: &p.gathered, To: p.gathered.Len()})
 }
 
-// addPart is given p.encoded with one more block appended.
-func (p *packer) addPart(encoded []byte, from, to int) error {
-	part := wire.Part{Block: encoded[len(p.encoded):], From: from, To: to}
+// addPart is given p.encoded with the block of s appended.
+func (p *packer) addPart(encoded []byte, s block.Span) error {
+	part := wire.Part{Block: encoded[len(p.encoded):], From: s.From, To: s.To}
 	p.encoded, p.parts, p.bytes = encoded, append(p.parts, part), p.bytes+len(part.Block)
-	if len(p.encoded) < chunkBytes {
+	if p.unsent += max(s.Block.Size(), len(part.Block)); p.unsent < chunkBytes {
 		return nil
 	}
 	err := p.send(&wire.Chunk{Parts: p.parts})
-	p.encoded, p.parts = p.encoded[:0], p.parts[:0]
+	p.encoded, p.parts, p.unsent = p.encoded[:0], p.parts[:0], 0
 	return err
 }
 

@@ -192,9 +192,15 @@ func (b *Block) summarize() Summary {
 }
 
 func (b *Block) hasVersions() bool {
-	for i := b.rows.nextRepeat(1); i < b.count; i = b.rows.nextRepeat(i + 1) {
-		if bytes.Equal(b.qualifiers.at(i), b.qualifiers.at(i-1)) && bytes.Equal(b.families.at(i), b.families.at(i-1)) {
+	// Either the rows or the qualifiers seldom repeat, so each skips ahead in turn.
+	for i := b.rows.nextRepeat(1); i < b.count; i = b.rows.nextRepeat(i) {
+		switch next := b.qualifiers.nextRepeat(i); {
+		case next > i:
+			i = next
+		case bytes.Equal(b.families.at(i), b.families.at(i-1)):
 			return true
+		default:
+			i++
 		}
 	}
 	return false

@@ -147,11 +147,29 @@ func (c *column) setFixed(width, count int) {
 	c.count, c.width, c.stride = count, width, width
 }
 
+// setUneven makes room for count items of size bytes in all. The caller must write
+// them to c.data, and where each ends to c.offsets[1:].
+func (c *column) setUneven(size, count int) {
+	c.reset()
+	c.data, c.offsets, c.count = resize(c.data, size), resize(c.offsets, count+1), count
+	c.offsets[0] = 0
+}
+
 // nextRepeat returns the first i >= from whose item equals the one before it,
 // or c.count if there is none.
 func (c *column) nextRepeat(from int) int {
+	// Neighbours mostly differ in their lengths or last bytes, which are quick to compare.
+	if c.uneven() {
+		for i := from; i < c.count; i++ {
+			before, start, end := c.offsets[i-1], c.offsets[i], c.offsets[i+1]
+			if start-before == end-start && (start == end ||
+				c.data[start-1] == c.data[end-1] && bytes.Equal(c.data[before:start], c.data[start:end])) {
+				return i
+			}
+		}
+		return c.count
+	}
 	for i := from; i < c.count; i++ {
-		// Neighbours mostly differ in their last bytes, which are quick to compare.
 		if w := c.stride; w >= 8 {
 			if binary.LittleEndian.Uint64(c.data[i*w-8:]) != binary.LittleEndian.Uint64(c.data[i*w+w-8:]) {
 				continue

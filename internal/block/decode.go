@@ -1,6 +1,9 @@
 package block
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // maxNesting is how deep columns lie within columns: runs, prefixed, suffixes.
 const maxNesting = 3
@@ -114,13 +117,34 @@ func (d *decoder) runs(c *column, count, room int) {
 	defer d.spare.giveBack(2)
 	lengths := d.list(&list.data, runs)
 	d.column(distinct, runs, room)
+	items, size := 0, 0
 	for i := 0; i < runs && !d.failed; i++ {
-		item, n := distinct.at(i), getWord(lengths, i*wordBytes)
-		if d.require(n <= uint64(count-c.count) && int(n)*len(item) <= room) {
-			for range n {
-				c.add(item)
+		if n := getWord(lengths, i*wordBytes); d.require(n <= uint64(count-items)) {
+			items, size = items+int(n), size+int(n)*len(distinct.at(i))
+		}
+	}
+	if d.require(items == count && size <= room); !d.failed {
+		c.setRuns(distinct, lengths, size, count)
+	}
+}
+
+// setRuns repeats each of some items as often as its word of lengths says.
+func (c *column) setRuns(distinct *column, lengths []byte, size, count int) {
+	var ends []uint32
+	if distinct.uneven() {
+		c.setUneven(size, count)
+		ends = c.offsets[1:]
+	} else {
+		c.setFixed(distinct.width, count)
+	}
+	data, at, items := c.data, 0, 0
+	for i := range distinct.count {
+		item := distinct.at(i)
+		for range getWord(lengths, i*wordBytes) {
+			if at += copy(data[at:], item); ends != nil {
+				ends[items] = uint32(at)
 			}
-			room -= int(n) * len(item)
+			items++
 		}
 	}
 }
@@ -138,21 +162,37 @@ func (d *decoder) grouped(c *column, count, room int) {
 	}
 	labels.data = resize(labels.data, count)
 	d.blob(labels.data)
-	var counts, next [maxGroups]int
+	var counts [maxGroups]int
 	for _, g := range labels.data {
 		if !d.require(int(g) < n) {
 			return
 		}
 		counts[g]++
 	}
+	size := 0
 	for g := 0; g < n && d.require(counts[g] > 0); g++ {
-		room -= d.column(groups[g], counts[g], room)
+		size += d.column(groups[g], counts[g], room-size)
 	}
-	if d.failed {
-		return
+	if !d.failed {
+		c.setInterleaved(groups[:n], labels.data, size)
 	}
-	for _, g := range labels.data {
-		c.add(groups[g].at(next[g]))
+}
+
+// setInterleaved takes each item in turn from the group that its label names.
+func (c *column) setInterleaved(groups []*column, labels []byte, size int) {
+	var ends []uint32
+	if slices.ContainsFunc(groups, func(g *column) bool { return g.uneven() || g.width != groups[0].width }) {
+		c.setUneven(size, len(labels))
+		ends = c.offsets[1:]
+	} else {
+		c.setFixed(groups[0].width, len(labels))
+	}
+	var next [maxGroups]int
+	data, at := c.data, 0
+	for i, g := range labels {
+		if at += copy(data[at:], groups[g].at(next[g])); ends != nil {
+			ends[i] = uint32(at)
+		}
 		next[g]++
 	}
 }

@@ -45,6 +45,7 @@ type encoder struct {
 	bytes, compressed []byte
 	labels            []byte // The group of each cell.
 	groups            int
+	examples          [maxGroups]int // A cell of each group.
 
 	zstdWriter *zstd.Encoder
 	zstdOutput *bytes.Buffer
@@ -64,7 +65,7 @@ func (e *encoder) plain(c *column) bool { return e.effort == Raw || c.constant()
 // runs stores each run of equal items once, if that leaves out enough of them.
 func (e *encoder) runs(dst []byte, c *column, areKeys bool) []byte {
 	repeats := 0
-	for i := 0; !e.plain(c) && i < c.count; repeats++ {
+	for i := 0; !e.plain(c) && i < c.count && repeats*3 <= c.count; repeats++ {
 		i = c.nextRepeat(i + 1)
 	}
 	if repeats*3 <= c.count || e.plain(c) {
@@ -73,8 +74,10 @@ func (e *encoder) runs(dst []byte, c *column, areKeys bool) []byte {
 	distinct := e.spare.take()
 	defer e.spare.giveBack(1)
 	e.numbers = e.numbers[:0]
+	var previous []byte
 	for i := range c.count {
-		if item := c.at(i); i == 0 || !bytes.Equal(item, c.at(i-1)) {
+		if item := c.at(i); i == 0 || !bytes.Equal(item, previous) {
+			previous = item
 			distinct.add(item)
 			e.numbers = append(e.numbers, 0)
 		}
@@ -90,12 +93,12 @@ func (e *encoder) cells(dst []byte, families, qualifiers, values *column) []byte
 	if e.plain(families) && e.plain(qualifiers) || !e.label(families, qualifiers) {
 		return e.column(e.keys(e.keys(dst, families), qualifiers), values, false)
 	}
-	return e.grouped(e.grouped(e.grouped(dst, families), qualifiers), values)
+	return e.grouped(e.names(e.names(dst, families), qualifiers), values)
 }
 
 // label numbers the distinct pairs of family and qualifier, unless they are many.
 func (e *encoder) label(families, qualifiers *column) bool {
-	var example [maxGroups]int // A cell of each group.
+	var names [maxGroups]struct{ family, qualifier []byte }
 	e.labels, e.groups = resize(e.labels, families.count), 0
 	group := 0
 	for i := range e.labels {
@@ -106,7 +109,7 @@ func (e *encoder) label(families, qualifiers *column) bool {
 			if group++; group == e.groups {
 				group = 0
 			}
-			if bytes.Equal(qualifier, qualifiers.at(example[group])) && bytes.Equal(family, families.at(example[group])) {
+			if bytes.Equal(qualifier, names[group].qualifier) && (families.constant() || bytes.Equal(family, names[group].family)) {
 				break
 			}
 		}
@@ -114,12 +117,26 @@ func (e *encoder) label(families, qualifiers *column) bool {
 			if e.groups == maxGroups || e.groups*minItems/2 > len(e.labels) {
 				return false
 			}
-			group, example[e.groups] = e.groups, i
+			group, e.examples[e.groups] = e.groups, i
+			names[group].family, names[group].qualifier = family, qualifier
 			e.groups++
 		}
 		e.labels[i] = byte(group)
 	}
 	return true
+}
+
+// names is grouped for families or qualifiers, which are constant within a group.
+func (e *encoder) names(dst []byte, c *column) []byte {
+	if c.constant() {
+		return e.column(dst, c, false)
+	}
+	dst = e.blob(append(dst, asGroups, byte(e.groups)), e.labels)
+	for _, i := range e.examples[:e.groups] {
+		name := c.at(i)
+		dst = e.blob(appendInt(append(dst, asConstant), len(name)), name)
+	}
+	return dst
 }
 
 func (e *encoder) grouped(dst []byte, c *column) []byte {
