@@ -19,10 +19,11 @@ had been flushed passed edits that were still in memory (HBASE-3845), or was kep
 ## Choice
 
 - **Shuffle.** Each segment is read once, by one heir, and cut into a piece for each. No file is written but the heirs'
-  ordinary flushes. Pieces are only a cache: an heir that cannot get one reads the segment itself. So the failure of a
-  worker needs no protocol.
+  own. Pieces are only a cache: an heir that cannot get one reads the segment itself. So the failure of a worker needs
+  no protocol. At first the pieces went into the heirs' buffers; now they are sorted runs
+  ([090](090-recovery-is-a-merge-sort.md)). Shared files were tried too ([091](091-shuffle-or-shared-files.md)).
 - **The row says what to replay:** a log and a position, committed together with the list of slices.
-- **A row points to one log, never to a list.** An heir flushes what it replayed before it takes a write. That puts a
+- **A row points to one log, never to a list.** An heir writes out what it replayed before it takes a write. That puts a
   flush on the path of recovery. In return a split, a move or a second crash has no pending logs to inherit, which is
   where the bugs above live.
 - A closed segment's length and last position are in etcd, so a reader knows when it has it all.
