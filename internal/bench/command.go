@@ -61,7 +61,9 @@ checked. docs/workload.md defines the traffic and each figure.
 It starts a cluster of its own, and removes it afterwards, unless one is named by
 --cluster, --masters or TERN_CLUSTER. At full size it needs 28 cores and 30 GB of disk.`,
 		Example: `  tern bench fleet --devices 1000 --rate 100000 --seconds 10 --idle 2
-  tern bench fleet --rate 0 --messy --api bigtable --json`,
+  tern bench fleet --rate 0 --messy --api bigtable --json
+  tern bench fleet --steps 250000,500000,1000000 --seconds 60 --json
+  tern bench fleet --rate 1400000 --disturb freeze-store`,
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&o.devices, "devices", 20_000, "devices in the fleet")
@@ -71,10 +73,12 @@ It starts a cluster of its own, and removes it afterwards, unless one is named b
 	flags.Float64Var(&o.idle, "idle", 10, "seconds of scans alone, after merging has ended")
 	flags.IntVar(&o.tablets, "tablets", 48, "equal ranges that the table is cut into beforehand")
 	flags.StringVar(&o.api, "api", nativeAPI, "native or bigtable")
-	flags.BoolVar(&o.messy, "messy", false, "text keys, five columns, and readings that come late or twice")
-	flags.BoolVar(&o.writesOnly, "writes-only", false, "no fill and no scans, for a fleet whose day would not fit on the disk")
+	o.addFlags(flags)
 	o.rig.addFlags(flags)
 	return scenarioCommand(cmd, &o.seed, func(ctx context.Context, progress io.Writer) (fmt.Stringer, error) {
+		if err := o.applyVariants(flags.Changed); err != nil {
+			return nil, err
+		}
 		return runFleet(ctx, connect, o, progress)
 	})
 }

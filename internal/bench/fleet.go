@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/terntables/tern/internal/bench/api"
 	"github.com/terntables/tern/internal/bench/fleet"
 	"github.com/terntables/tern/internal/bench/load"
 	"github.com/terntables/tern/internal/bench/meter"
+	"github.com/terntables/tern/internal/local"
 )
 
 const (
@@ -40,8 +40,8 @@ type fleetOptions struct {
 	rate                 int64
 	seconds, scans, idle float64
 	api                  string
-	messy, writesOnly    bool
 	rig                  rigOptions
+	variants
 }
 
 func (o fleetOptions) check() error {
@@ -59,7 +59,7 @@ func (o fleetOptions) check() error {
 	case o.writesOnly && o.scans > 0:
 		return errors.New("--writes-only leaves no day to scan: drop it or --scans")
 	}
-	return nil
+	return o.checkVariants()
 }
 
 func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
@@ -70,11 +70,11 @@ type fleetRun struct {
 	rig      *rig
 	progress io.Writer
 
-	fleet      fleet.Fleet
-	table      string
-	native     load.Store
-	writers    *load.Writers
-	dashboards load.Dashboards
+	fleet  fleet.Fleet
+	table  string
+	shape  fleet.Shape
+	native *fileCounter
+	crews  []crew // Just one, unless a server is to be killed: the second has its devices.
 
 	record fleetRecord
 }
@@ -83,7 +83,11 @@ func runFleet(ctx context.Context, connect Connect, o fleetOptions, progress io.
 	if err := o.check(); err != nil {
 		return nil, err
 	}
-	r := &fleetRun{fleetOptions: o, progress: progress}
+	r := &fleetRun{fleetOptions: o, progress: progress, fleet: fleet.Fleet{Seed: o.seed, Devices: o.devices}}
+	if o.cold {
+		o.rig.serverArgs = []string{fmt.Sprintf("--cache-bytes=%d", coldCacheBytes(r.fleet))}
+		r.record.cold = &coldReport{BlockCacheBytes: coldCacheBytes(r.fleet) * local.DefaultServers}
+	}
 	if err := onRig(ctx, connect, o.rig, progress, func(rig *rig) error { return r.run(ctx, rig) }); err != nil {
 		return nil, err
 	}
@@ -91,32 +95,45 @@ func runFleet(ctx context.Context, connect Connect, o fleetOptions, progress io.
 }
 
 func (r *fleetRun) run(ctx context.Context, rig *rig) error {
-	o := r.fleetOptions
-	r.rig = rig
-	r.fleet, r.table = fleet.Fleet{Seed: o.seed, Devices: o.devices}, fmt.Sprintf("bench-fleet-%d", o.seed)
-	var shape fleet.Shape = fleet.Tidy{Fleet: r.fleet}
-	if o.messy {
-		shape = fleet.Messy{Fleet: r.fleet}
+	if r.rig = rig; (r.cold || r.disturb != "") && rig.own == nil {
+		return errors.New("--cold and --disturb need a cluster of the benchmark's own: name none")
 	}
-	r.native = api.NewNative(rig.client.Table(r.table), shape.Columns())
-	store := r.native
-	if o.api == bigtableAPI {
+	r.table, r.shape = fmt.Sprintf("bench-fleet-%d", r.seed), fleet.Tidy{Fleet: r.fleet}
+	if r.messy {
+		r.shape = fleet.Messy{Fleet: r.fleet}
+	}
+	if r.long {
+		r.shape = &fleet.Stamped{Shape: r.shape}
+	}
+	native := api.NewNative(rig.client.Table(r.table), r.shape.Columns())
+	native.ResendUnknown = r.disturb == killServer
+	r.native = &fileCounter{Store: native}
+	var store load.Store = r.native
+	if r.api == bigtableAPI {
 		if len(rig.gateways) == 0 {
 			return errors.New("--api bigtable needs the servers' Bigtable addresses: name the cluster by its cluster.json")
 		}
-		bigtable, err := api.DialBigtable(rig.gateways, r.table, shape.Columns())
+		bigtable, err := api.DialBigtable(rig.gateways, r.table, r.shape.Columns())
 		if err != nil {
 			return err
 		}
 		defer bigtable.Close()
 		store = bigtable
 	}
-	r.writers = load.NewWriters(r.fleet, shape, store)
-	r.dashboards = load.Dashboards{Store: store, Writers: r.writers, Pick: fleet.NewZipf(r.fleet).Next}
+	writers := load.NewWriters(r.fleet, r.shape, store)
+	r.crews = []crew{{writers, load.Dashboards{Store: store, Writers: writers, Pick: r.picker(), MaxAge: r.maxAge()}, 1}}
 
-	cuts := shape.Cuts(o.tablets)
+	if r.manyTablets {
+		b, err := readBacklog(ctx, rig.client)
+		if err != nil {
+			return err
+		}
+		r.tablets = manyTabletsEach * b.servers
+	}
+	cuts := r.shape.Cuts(r.tablets)
 	r.tablets = len(cuts) + 1
-	return rig.withTable(ctx, r.table, cuts, r.fill, r.steady, r.settle, r.scanIdle, r.weigh)
+	return rig.withTable(ctx, r.table, cuts, r.setExpiry, r.fill, r.chilled(r.steady), r.settle,
+		r.readBack, r.chilled(r.scanIdle), r.weigh, r.writeAlone, r.compressSample)
 }
 
 func (r *fleetRun) mark() mark { return mark{time.Now(), r.rig.nodes.Usage(), meter.Self().Usage()} }
@@ -124,11 +141,11 @@ func (r *fleetRun) mark() mark { return mark{time.Now(), r.rig.nodes.Usage(), me
 func (r *fleetRun) fill(ctx context.Context) (err error) {
 	r.record.began = r.mark()
 	defer func() { r.record.filled = r.mark() }()
-	if r.writesOnly {
+	if r.writesOnly || r.long {
 		return nil
 	}
-	return showProgress(r.progress, "fill", fillGauge(r.writers, r.fleet), func() (err error) {
-		r.record.fill, err = r.writers.Fill(ctx)
+	return showProgress(r.progress, "fill", fillGauge(r.crews[0].writers, r.fleet), func() (err error) {
+		r.record.fill, err = r.crews[0].writers.Fill(ctx)
 		return err
 	})
 }
@@ -143,40 +160,6 @@ func fillGauge(writers *load.Writers, f fleet.Fleet) gauge {
 
 func writeNote(readings int64, since time.Time) string {
 	return fmt.Sprintf("%s readings, %s a second", humanize.Comma(readings), humanize.Comma(int64(float64(readings)/time.Since(since).Seconds())))
-}
-
-func (r *fleetRun) steady(ctx context.Context) error {
-	defer func() { r.record.stopped = r.mark() }()
-	if r.seconds == 0 {
-		return nil
-	}
-	length, start, before := duration(r.seconds), time.Now(), r.writers.Acknowledged().Readings
-	gauge := func() (float64, string) {
-		return time.Since(start).Seconds() / r.seconds, writeNote(r.writers.Acknowledged().Readings-before, start)
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		r.record.steady, err = r.writers.Run(ctx, float64(r.rate), length)
-		return err
-	})
-	group.Go(func() (err error) {
-		r.record.backlog, err = watchBacklog(ctx, r.rig.client, length)
-		return err
-	})
-	if !r.writesOnly {
-		group.Go(func() (err error) {
-			r.record.scans, err = r.dashboards.Run(ctx, cmp.Or(r.scans, float64(r.rate)/writesPerScan, defaultScans), length)
-			return err
-		})
-	}
-	if !r.writesOnly && r.api == bigtableAPI {
-		group.Go(func() (err error) {
-			probes := load.Dashboards{Store: r.native, Writers: r.writers, Pick: fleet.NewZipf(r.fleet).Next}
-			r.record.probes, err = probes.Run(ctx, probeScans, length)
-			return err
-		})
-	}
-	return showProgress(r.progress, "steady", gauge, group.Wait)
 }
 
 func (r *fleetRun) settle(ctx context.Context) error {
@@ -209,7 +192,7 @@ func (r *fleetRun) scanIdle(ctx context.Context) error {
 	start := time.Now()
 	gauge := func() (float64, string) { return time.Since(start).Seconds() / r.idle, "scans alone" }
 	return showProgress(r.progress, "idle", gauge, func() (err error) {
-		r.record.idle, err = r.dashboards.Run(ctx, cmp.Or(r.scans, defaultScans), duration(r.idle))
+		r.record.idle, err = r.crews[0].dashboards.Run(ctx, cmp.Or(r.scans, defaultScans), duration(r.idle))
 		return err
 	})
 }
@@ -223,6 +206,7 @@ func (r *fleetRun) weigh(ctx context.Context) error {
 		return fmt.Errorf("flushing the table to weigh it: %w", err)
 	}
 	tablets, err := r.rig.client.Tablets(ctx, r.table)
+	r.record.tablets = len(tablets)
 	for _, tablet := range tablets {
 		r.record.storedBytes += tablet.Bytes
 	}

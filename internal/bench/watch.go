@@ -26,7 +26,9 @@ type backlog struct {
 	servers     int
 	mergedBytes int64 // Since they joined.
 	debtBytes   int64
-	mostFiles   int // In one tablet.
+	storedBytes int64 // One copy of the sorted files in use.
+	diskBytes   int64 // All that the storage nodes hold.
+	mostFiles   int   // In one tablet.
 	busy        bool
 }
 
@@ -40,9 +42,13 @@ func readBacklog(ctx context.Context, client *tern.Client) (backlog, error) {
 	b := backlog{servers: len(status.Servers), busy: status.Unserved > 0}
 	for _, server := range status.Servers {
 		b.debtBytes += server.DebtBytes
+		b.storedBytes += server.StoredBytes
 		b.mergedBytes += server.MergedBytes
 		b.mostFiles = max(b.mostFiles, server.MostFiles)
 		b.busy = b.busy || server.Flushing || server.DebtBytes > 0
+	}
+	for _, store := range status.Stores {
+		b.diskBytes += store.UsedBytes
 	}
 	return b, nil
 }

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,6 +18,9 @@ import (
 type Native struct {
 	// OnAnswer, if not nil, hears how each attempt at a batch went, in rows.
 	OnAnswer func(acknowledged, refused int, took time.Duration)
+	// ResendUnknown sends again the rows whose outcome is unknown. A reading that is
+	// written twice is the same cell.
+	ResendUnknown bool
 
 	table   *tern.Table
 	columns [][]byte
@@ -50,6 +55,28 @@ func (n *Native) Scan(ctx context.Context, start, end []byte, check *fleet.Check
 	return stats.Files, nil
 }
 
+// Export shows take every row of the table, and stops at its first error.
+func (n *Native) Export(ctx context.Context, take func(*fleet.Row) error) error {
+	var out fleet.Row
+	for row, err := range n.table.Scan(ctx, tern.All()) {
+		if err != nil {
+			return err
+		}
+		out.Key, out.Values = row.Key, out.Values[:0]
+		for i := range row.Cells {
+			c := &row.Cells[i]
+			if i >= len(n.columns) || c.Family != fleet.Family || !bytes.Equal(c.Qualifier, n.columns[i]) || c.Timestamp != row.Cells[0].Timestamp {
+				return fmt.Errorf("%w: row %q has %s:%q at %d for its cell %d", fleet.ErrWrong, row.Key, c.Family, c.Qualifier, c.Timestamp, i)
+			}
+			out.Micros, out.Values = int64(c.Timestamp), append(out.Values, c.Value)
+		}
+		if err := take(&out); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // NewBatch implements load.Store.
 func (n *Native) NewBatch() load.Batch {
 	return &nativeBatch{store: n, puts: make([]tern.Mutation, len(n.columns))}
@@ -79,7 +106,7 @@ func (b *nativeBatch) Send(ctx context.Context) error {
 			return nil
 		}
 		failed, ok := errors.AsType[*tern.BatchError](err)
-		if !ok || slices.ContainsFunc(failed.Errors, func(err error) bool { return err != nil && tern.RetryAfter(err) == 0 }) {
+		if !ok || slices.ContainsFunc(failed.Errors, b.store.fatal) {
 			return err
 		}
 		b.batch.Retain(func(i int) bool { return failed.Errors[i] != nil })
@@ -88,6 +115,10 @@ func (b *nativeBatch) Send(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+func (n *Native) fatal(err error) bool {
+	return err != nil && tern.RetryAfter(err) == 0 && (!n.ResendUnknown || !errors.Is(err, tern.ErrUnknown))
 }
 
 func (n *Native) answered(acknowledged, refused int, sent time.Time) {

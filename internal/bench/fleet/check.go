@@ -15,10 +15,13 @@ var ErrWrong = errors.New("wrong answer")
 // cells as they come, and leaves the real work to End, so that a scan can be timed
 // without it. It can be used for one scan after another.
 //
-// The only latitude is for a Late reading that was on its way during the scan.
-// One acknowledged before the scan began must be there, and one not yet sent when
-// it ended must not.
+// The only latitude is for a reading that was on its way, or expiring, during the
+// scan. One acknowledged before the scan began must be there, and one not yet sent
+// when it ended must not.
 type Check struct {
+	// Cells stamped before Expired must be gone, and those before Expiring may be.
+	Expired, Expiring int64
+
 	shape   Shape
 	columns []string
 	want    *Row
@@ -43,11 +46,11 @@ func NewCheck(shape Shape) *Check {
 	return &Check{shape: shape, columns: shape.Columns(), want: NewRow(shape)}
 }
 
-// Begin starts on the last day of a device whose first acked turns, at least
-// DayRows, are acknowledged. It returns the keys [start, end) to scan. Scattered
+// Begin starts on the last day of a device whose first acked turns are
+// acknowledged, or on what there is. It returns the keys [start, end) to scan. Scattered
 // rows have no last day, so there it starts on a stretch of keys.
 func (c *Check) Begin(d Device, acked int64) (start, end []byte) {
-	start, end = c.BeginReadings(d, acked, acked-DayRows, acked)
+	start, end = c.BeginReadings(d, acked, max(0, acked-DayRows), max(1, acked))
 	if _, scattered := c.shape.(Scattered); scattered {
 		c.stretch = newStretch(d, acked)
 		return c.stretch.keys()
@@ -113,6 +116,9 @@ func (c *Check) EndRow() error {
 	return nil
 }
 
+// Rows returns how many rows the answer has so far.
+func (c *Check) Rows() int { return len(c.micros) }
+
 // End judges the whole answer. When that was complete, begun of the device's turns
 // had been sent, in whole or in part.
 func (c *Check) End(begun int64) error {
@@ -123,8 +129,8 @@ func (c *Check) End(begun int64) error {
 	for n := range c.asked(begun) {
 		c.shape.Fill(c.want, c.device, n)
 		present := len(micros) > 0 && bytes.Equal(data[:sizes[0]], c.want.Key)
-		switch turn := c.carrier(n); {
-		case !present && turn >= c.acked:
+		switch turn := carrier(c.shape, c.device, n); {
+		case !present && (turn >= c.acked || c.want.Micros < c.Expiring):
 			continue
 		case !present && len(micros) == 0:
 			return c.wrong("the answer ends before reading %d, row %q", n, c.want.Key)
@@ -132,6 +138,8 @@ func (c *Check) End(begun int64) error {
 			return c.wrong("row %q is where reading %d, row %q, should be", data[:sizes[0]], n, c.want.Key)
 		case turn >= begun:
 			return c.wrong("reading %d is in the answer, but has not been sent", n)
+		case c.want.Micros < c.Expired:
+			return c.wrong("reading %d is in the answer, but has expired", n)
 		case micros[0] != c.want.Micros:
 			return c.wrong("reading %d has timestamp %d, not %d", n, micros[0], c.want.Micros)
 		}
@@ -150,9 +158,9 @@ func (c *Check) End(begun int64) error {
 }
 
 // carrier returns the turn in which reading n is first sent.
-func (c *Check) carrier(n int64) int64 {
-	if c.shape.Fate(c.device, n) == Late {
-		return n + c.device.lateness()
+func carrier(shape Shape, d Device, n int64) int64 {
+	if shape.Fate(d, n) == Late {
+		return n + d.lateness()
 	}
 	return n
 }

@@ -32,10 +32,18 @@ type Stream struct {
 
 // Streams deals the fleet into its writers' streams, by a counting sort.
 func (f Fleet) Streams(shape Shape) *[Writers]Stream {
+	return f.StreamsOf(shape, func(Device) bool { return true })
+}
+
+// StreamsOf is Streams for only some of the devices.
+func (f Fleet) StreamsOf(shape Shape, has func(Device) bool) *[Writers]Stream {
 	streams := new([Writers]Stream)
 	eachTurn := func(do func(s *Stream, ms int64, device int)) {
 		for id := f.Devices - 1; id >= 0; id-- {
 			d := f.Device(id)
+			if !has(d) {
+				continue
+			}
 			for ms, s := d.phase, &streams[d.Writer()]; ms < Cycle; ms += d.period {
 				do(s, ms, id)
 			}

@@ -37,6 +37,9 @@ func NewZipf(f Fleet) *Zipf {
 // Next returns the device for the next scan.
 func (z *Zipf) Next() Device { return z.ranked(z.rank()) }
 
+// Any returns an ordinary device, with no regard to rank.
+func (z *Zipf) Any() Device { return z.ranked(z.rand.Uint64N(z.ranks)) }
+
 func (z *Zipf) ranked(rank uint64) Device {
 	id := int((rank*z.stride + z.shift) % z.ranks)
 	if first, chatty := z.fleet.chatty(); id >= first {

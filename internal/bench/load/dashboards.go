@@ -16,13 +16,26 @@ import (
 // when scans take longer than the 10 ms allowed.
 const scanners = 64
 
+// A cell may be returned for expiresLate after it has expired, and may go early by
+// as much as two machines' clocks differ.
+const (
+	expiresLate  = 3 * time.Second
+	expiresEarly = 100 * time.Millisecond
+)
+
 // Dashboards scan the last day of devices, and check every answer.
 type Dashboards struct {
 	Store   Store
-	Writers *Writers            // They must have written a day.
+	Writers *Writers
 	Pick    func() fleet.Device // Chooses among the ordinary devices.
 	// Points makes each scan a read of one row, any that has been acknowledged.
 	Points bool
+	// Readings, if not nil, chooses up to a day's readings to scan in place of the last day's.
+	Readings func(fleet.Device) (from, to int64)
+	// MaxAge, if not zero, is how long after its timestamp a cell expires.
+	MaxAge time.Duration
+	// OnWait, if not nil, hears of each scan's wait.
+	OnWait func(due time.Time, wait time.Duration)
 }
 
 // Scans is what a run of Dashboards did.
@@ -33,6 +46,14 @@ type Scans struct {
 	MostFiles int   // That one scan touched.
 	Files     int64 // That all touched, summed.
 	Behind    bool  // Whether scans that were due had to be given up.
+}
+
+// Merge adds what other dashboards did at the same time.
+func (s *Scans) Merge(other *Scans) {
+	s.MostFiles, s.Files = max(s.MostFiles, other.MostFiles), s.Files+other.Files
+	s.Elapsed, s.Behind = max(s.Elapsed, other.Elapsed), s.Behind || other.Behind
+	s.Waits.Merge(&other.Waits)
+	s.Lateness.Merge(&other.Lateness)
 }
 
 type scanOrder struct {
@@ -111,9 +132,36 @@ func (d Dashboards) scan(ctx context.Context, order scanOrder, check *fleet.Chec
 		n := rand.Int64N(acked)
 		start, end = check.BeginReadings(order.device, acked, n, n+1)
 	}
+	if d.Readings != nil {
+		from, to := d.Readings(order.device)
+		start, end = check.BeginReadings(order.device, acked, from, to)
+	}
+	sent := time.Now()
 	if files, err = d.Store.Scan(ctx, start, end, check); err != nil {
 		return 0, err
 	}
-	waits.Add(time.Since(order.due))
+	waits.since(order.due, d.OnWait)
+	if d.MaxAge > 0 {
+		check.Expired, check.Expiring = sent.Add(-d.MaxAge-expiresLate).UnixMicro(), time.Now().Add(-d.MaxAge+expiresEarly).UnixMicro()
+	}
 	return files, check.End(w.begun(order.device))
+}
+
+// ReadBack checks the last day of some devices, evenly spaced, and that the reading
+// after it is absent. The writers must be at rest. It returns how many rows it read.
+func (d Dashboards) ReadBack(ctx context.Context, devices int) (rows int64, err error) {
+	f, check, waits := d.Writers.fleet, fleet.NewCheck(d.Writers.shape), new(Waits)
+	d.Readings = func(device fleet.Device) (from, to int64) {
+		to = d.Writers.each[device.Writer()].begun(device) + 1
+		return max(0, to-fleet.DayRows), to
+	}
+	devices = min(devices, f.Devices)
+	for i := range devices {
+		device := f.Device(i * f.Devices / devices)
+		if _, err := d.scan(ctx, scanOrder{device, time.Now()}, check, waits); err != nil {
+			return 0, fmt.Errorf("reading back the rows of device %d: %w", device.ID, err)
+		}
+		rows += int64(check.Rows())
+	}
+	return rows, nil
 }

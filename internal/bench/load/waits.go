@@ -29,6 +29,15 @@ func (w *Waits) Add(wait time.Duration) {
 	_ = w.micros.RecordValue(min(max(wait, 0), longestWait).Microseconds()) // It is in range.
 }
 
+// since records the wait from due until now, and tells a listener if there is one.
+func (w *Waits) since(due time.Time, listener func(time.Time, time.Duration)) {
+	wait := time.Since(due)
+	w.Add(wait)
+	if listener != nil {
+		listener(due, wait)
+	}
+}
+
 // Merge adds the waits of other. Neither may be in use meanwhile.
 func (w *Waits) Merge(other *Waits) {
 	if other.micros == nil {

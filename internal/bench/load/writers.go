@@ -33,6 +33,11 @@ type Writers struct {
 	// batch may then take that much longer, and each writer keeps its own time: if
 	// they waited for the slowest, they would all rush on whenever it moved.
 	Pushback time.Duration
+	// Callers, if not zero, is how many calls may be in flight, over all writers and
+	// at least one for each. A call then has one reading.
+	Callers int
+	// OnWait, if not nil, hears of each batch's wait.
+	OnWait func(due time.Time, wait time.Duration)
 
 	fleet fleet.Fleet
 	shape fleet.Shape
@@ -65,6 +70,24 @@ func NewWriters(f fleet.Fleet, shape fleet.Shape, store Store) *Writers {
 	return ws
 }
 
+// Part returns writers that carry on with some of the devices, at the pace of the
+// whole fleet. All readings before a simulated time, and no others, must be acknowledged.
+func (ws *Writers) Part(has func(fleet.Device) bool, at int64) *Writers {
+	part := &Writers{Callers: ws.Callers, fleet: ws.fleet, shape: ws.shape, store: ws.store}
+	streams := ws.fleet.StreamsOf(ws.shape, has)
+	for i := range part.each {
+		part.each[i].stream, part.each[i].sent = &streams[i], streams[i].At(at)
+	}
+	return part
+}
+
+// NewExport returns a check for a scan of the whole table that begins after now.
+func (ws *Writers) NewExport() *fleet.Export {
+	return fleet.NewExport(ws.fleet, ws.shape,
+		func(d fleet.Device) int64 { return ws.each[d.Writer()].acknowledged(d) },
+		func(d fleet.Device) int64 { return ws.each[d.Writer()].begun(d) })
+}
+
 // Acknowledged returns the sum of all runs so far. It may be called during one.
 func (ws *Writers) Acknowledged() fleet.Tally {
 	return fleet.Tally{Readings: ws.readings.Load(), Bytes: ws.bytes.Load()}
@@ -86,6 +109,14 @@ type Writes struct {
 	Waits    Waits         // Of batches. Flat out, a batch is due when it is sent.
 	Lateness Waits         // How far the generator itself overslept.
 	Behind   bool          // Whether batches that were due had to be given up.
+}
+
+// Merge adds what other writers did at the same time.
+func (w *Writes) Merge(other *Writes) {
+	w.Readings, w.Bytes = w.Readings+other.Readings, w.Bytes+other.Bytes
+	w.Elapsed, w.Behind = max(w.Elapsed, other.Elapsed), w.Behind || other.Behind
+	w.Waits.Merge(&other.Waits)
+	w.Lateness.Merge(&other.Lateness)
 }
 
 // run is the schedule of one call of Fill or Run.
@@ -141,7 +172,11 @@ func (ws *Writers) execute(ctx context.Context, r *run) (*Writes, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range ws.each {
 		if w := &ws.each[i]; !w.stream.Empty() {
-			group.Go(func() error { return ws.write(ctx, group, w, r) })
+			rows, senders := BatchRows, InFlight
+			if ws.Callers > 0 {
+				rows, senders = 1, (ws.Callers+i)/fleet.Writers
+			}
+			group.Go(func() error { return ws.write(ctx, group, w, r, rows, senders) })
 		}
 	}
 	err := group.Wait()
@@ -160,17 +195,17 @@ type parcel struct {
 }
 
 // write is the loop of one writer. It makes each batch before that is due, and
-// hands it to one of InFlight senders.
-func (ws *Writers) write(ctx context.Context, group *errgroup.Group, w *writer, r *run) error {
+// hands it to one of its senders.
+func (ws *Writers) write(ctx context.Context, group *errgroup.Group, w *writer, r *run, rows, senders int) error {
 	defer w.clock.Store(never)
 	alarm, err := newAlarm(ctx)
 	if err != nil {
 		return err
 	}
 	defer alarm.close()
-	full, empty := make(chan parcel), make(chan Batch, InFlight+1)
+	full, empty := make(chan parcel), make(chan Batch, senders+1)
 	defer close(full)
-	for range InFlight {
+	for range senders {
 		empty <- ws.store.NewBatch()
 		group.Go(func() error { return ws.send(ctx, w, full, empty, &r.result.Waits) })
 	}
@@ -197,7 +232,7 @@ func (ws *Writers) write(ctx context.Context, group *errgroup.Group, w *writer, 
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		p.to, p.tally = w.stream.Take(p.from, end, BatchRows, row, p.Add)
+		p.to, p.tally = w.stream.Take(p.from, end, rows, row, p.Add)
 		if r.pace > 0 { // A batch is due when its last reading is taken.
 			p.due = r.start.Add(time.Duration(float64(w.stream.Time(p.to-1)-origin) * r.pace))
 			if err := alarm.await(p.due, &r.result.Lateness); err != nil {
@@ -239,7 +274,7 @@ func (ws *Writers) send(ctx context.Context, w *writer, full <-chan parcel, empt
 			if err != nil {
 				return fmt.Errorf("writing a batch: %w", err)
 			}
-			waits.Add(time.Since(p.due))
+			waits.since(p.due, ws.OnWait)
 		}
 		w.finish(p.span)
 		ws.readings.Add(p.tally.Readings)

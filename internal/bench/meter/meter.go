@@ -18,9 +18,10 @@ const ticksPerSecond = 100
 // that could not be read for every one of them is NaN, and so is all that is
 // worked out from it.
 type Usage struct {
-	CPUSeconds float64 // User and system.
-	DiskBytes  float64 // Handed to a block device, less what was deleted before it got there.
-	PeakBytes  float64 // The sum of each process's largest resident set.
+	CPUSeconds    float64 // User and system.
+	DiskBytes     float64 // Handed to a block device, less what was deleted before it got there.
+	PeakBytes     float64 // The sum of each process's largest resident set.
+	ResidentBytes float64 // The sum of their resident sets now.
 }
 
 // Processes is a set of process IDs on this machine. Nothing can be said of none.
@@ -32,14 +33,15 @@ func Self() Processes { return Processes{os.Getpid()} }
 // Usage reads the processes' counters.
 func (ps Processes) Usage() Usage {
 	if len(ps) == 0 {
-		return Usage{math.NaN(), math.NaN(), math.NaN()}
+		return Usage{math.NaN(), math.NaN(), math.NaN(), math.NaN()}
 	}
 	var u Usage
 	for _, pid := range ps {
-		io := read(pid, "io")
+		io, status := read(pid, "io"), read(pid, "status")
 		u.CPUSeconds += cpuTicks(read(pid, "stat")) / ticksPerSecond
 		u.DiskBytes += labelled(io, "write_bytes:") - labelled(io, "cancelled_write_bytes:")
-		u.PeakBytes += labelled(read(pid, "status"), "VmHWM:") * 1024
+		u.PeakBytes += labelled(status, "VmHWM:") * 1024
+		u.ResidentBytes += labelled(status, "VmRSS:") * 1024
 	}
 	return u
 }
