@@ -305,12 +305,20 @@ func TestWithoutEtcdServersSuspendAndThenResume(t *testing.T) {
 		before := st.incarnations()
 		regain := st.LoseQuorum()
 		time.Sleep(longAbsence)
-		if err := put(st.within(time.Second), st.admin, "a", "never"); err == nil {
-			st.t.Error("a server with no lease took a write")
+		for _, row := range []string{"a", "b"} {
+			if err := put(st.within(time.Second), st.admin, row, "never"); err == nil {
+				st.t.Error("a server with no lease took a write")
+			}
+		}
+		if got, err := get(st.within(time.Second), st.admin, "a"); err == nil {
+			st.t.Errorf("a server with no lease answered a read with %q", got)
 		}
 		regain()
 		st.expect("a", "old")
 		st.put("a", "new")
+		time.Sleep(longAbsence) // A write that was only held up would have landed by now.
+		st.expect("a", "new")
+		st.expect("b", "")
 		if after := st.incarnations(); !slices.Equal(before, after) {
 			st.t.Errorf("the servers were %v, and are %v", before, after)
 		}
