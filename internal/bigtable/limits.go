@@ -50,6 +50,12 @@ const (
 	// connectionWindowBytes limits nothing that we hold. It must only not be in the way.
 	connectionWindowBytes = 16 << 20
 	maxHeaderBytes        = 32 << 10
+	// writeBytes is how much goes to a socket at once. A connection holds it only while
+	// it writes, but one that is not read from may do that for ever.
+	writeBytes = 64 << 10
+	// workers are goroutines that take call after call, so that their stacks need not
+	// grow again each time. Further calls get their own.
+	workers = 64
 )
 
 // limitedServer is a gRPC server whose calls all go through its budgets.
@@ -74,6 +80,8 @@ func newLimitedServer(options ...grpc.ServerOption) *limitedServer {
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.WriteBufferSize(writeBytes),
+		grpc.NumStreamWorkers(workers),
 		experimental.BufferPool(&s.buffers),
 		grpc.ForceServerCodecV2(encodedCodec{}),
 	)...)
