@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/registry"
@@ -18,6 +19,12 @@ const (
 	// messageBytes is the most that is sent at once. A longer record is cut, so
 	// that a node needs little memory for it and shows progress along the way.
 	messageBytes = 1 << 20
+	// Records of batchBytes are gathered until a message has enoughBytes: see gather.
+	batchBytes  = 2 << 10
+	enoughBytes = 256 << 10
+	gatherTime  = 2 * time.Millisecond
+	// pingHedge is how long a confirmation waits before every replica is asked.
+	pingHedge = 2 * time.Millisecond
 	// maxLagBytes is how far a copy may fall behind the other two, holding on to
 	// records that are already durable, before it is given up.
 	maxLagBytes = 128 << 20
@@ -75,7 +82,21 @@ func (l *link) enqueue(record stored.Record) {
 	l.queuedBytes += int64(len(record))
 }
 
+// ping asks as many replicas as a quorum needs, not counting those that are late
+// with an answer. Every message wakes two processes, which costs more than it does.
 func (l *link) ping() {
+	prompt := 0
+	for _, r := range l.replicas {
+		if prompt == registry.Quorum {
+			return
+		}
+		if r.pingMore.raise(); r.live() && (r.pingOwed.IsZero() || time.Since(r.pingOwed) < pingHedge/2) {
+			prompt++
+		}
+	}
+}
+
+func (l *link) pingAll() {
 	for _, r := range l.replicas {
 		r.pingMore.raise()
 	}
@@ -157,8 +178,25 @@ func (r *replica) send(call *rpc.Call) {
 			if call.Send(message...) != nil {
 				return
 			}
+			r.gather(message)
 			clear(message)
 		}
+	}
+}
+
+// gather waits after a message, so that the next carries more. A sync costs the
+// node as much CPU as some hundred rows do, however few it covers.
+//
+// Those who send batches want throughput, and those who send single rows want
+// their answer. So it waits only after large records, and not for a lone writer.
+func (r *replica) gather(message [][]byte) {
+	size := 0
+	for _, part := range message {
+		size += len(part)
+	}
+	w := r.writer
+	if company := w.Last()-w.Durable() > 1; company && size >= batchBytes*len(message) && size < enoughBytes {
+		_ = backoff.Sleep(r.ctx, gatherTime)
 	}
 }
 

@@ -201,7 +201,7 @@ func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 	for _, record := range w.pending {
 		next.enqueue(record)
 	}
-	next.ping()
+	next.pingAll()
 	w.review.raise() // A replica may have been lost meanwhile.
 	return nil
 }

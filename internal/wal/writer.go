@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
@@ -139,7 +140,19 @@ func (w *Writer) Confirm() Confirmation {
 // message that was sent after Confirm was called. The log had then not been sealed
 // at the time of that call, so its tablets had no other owner.
 func (c Confirmation) Wait(ctx context.Context) error {
-	return c.writer.await(ctx, &c.writer.confirmed, c.number, &c.writer.moreSettled)
+	w := c.writer
+	if w.confirmed.Load() < c.number {
+		defer time.AfterFunc(pingHedge, w.pingAll).Stop()
+	}
+	return w.await(ctx, &w.confirmed, c.number, &w.moreSettled)
+}
+
+func (w *Writer) pingAll() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.open != nil {
+		w.open.pingAll()
+	}
 }
 
 // await waits for a counter, whose rise closes the channel that is then in risen.
