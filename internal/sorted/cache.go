@@ -2,7 +2,9 @@ package sorted
 
 import (
 	"context"
+	"io"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/maypok86/otter/v2"
@@ -24,6 +26,7 @@ type Source interface {
 // invalidated: the pieces of a deleted file are pushed out like any others.
 type Cache struct {
 	src     Source
+	bytes   int64
 	pieces  *otter.Cache[pieceKey, piece]
 	decoded sync.Pool // Of *block.Block, lent to cursors.
 }
@@ -53,10 +56,32 @@ func weigh(_ pieceKey, p piece) uint32 {
 	return uint32(min(n, math.MaxUint32))
 }
 
+// NewWriter returns a Writer of the section at an offset of a file, which leaves
+// the blocks in the cache. New cells are the likeliest to be read, and were in
+// memory a moment ago: without this, each flush would be followed by a miss for
+// every reader. A large section is mostly old cells, so only its start is kept.
+func (c *Cache) NewWriter(w io.Writer, f ids.File, offset int64) *Writer {
+	writer := NewWriter(w)
+	writer.keep = func(end int64, block []byte) {
+		if end <= c.bytes/keptShare {
+			c.pieces.Set(keyAt(f, offset+end), piece{bytes: slices.Clone(block)})
+		}
+	}
+	return writer
+}
+
+// keptShare is the part of the cache that one new section may take.
+const keptShare = 16
+
+func keyAt(f ids.File, end int64) pieceKey {
+	return pieceKey{uint64(f.Volume), uint64(f.Writer), f.Seq, end}
+}
+
 // NewCache returns a Cache that holds about the given number of bytes at most.
 func NewCache(src Source, bytes int64) *Cache {
 	return &Cache{
-		src: src,
+		src:   src,
+		bytes: bytes,
 		pieces: otter.Must(&otter.Options[pieceKey, piece]{
 			MaximumWeight: uint64(max(bytes, 1)),
 			Weigher:       weigh,

@@ -26,8 +26,7 @@ type reader struct {
 }
 
 func (r *reader) key(at extent) pieceKey {
-	f := r.section.File
-	return pieceKey{uint64(f.Volume), uint64(f.Writer), f.Seq, r.section.Offset + at.to}
+	return keyAt(r.section.File, r.section.Offset+at.to)
 }
 
 func (r *reader) cached(at extent) piece {

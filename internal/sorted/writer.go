@@ -38,6 +38,7 @@ type Writer struct {
 	tails   tailsBuilder
 	top     indexBuilder
 	buf     []byte
+	keep    func(end int64, block []byte) // Nil unless made by a Cache.
 
 	// The partition being written.
 	partitionStart int64
@@ -159,6 +160,9 @@ func (w *Writer) remember(c *cell.Cell) {
 func (w *Writer) finishBlock() {
 	w.buf = w.pending.Encode(w.buf[:0], block.Small)
 	w.index.add(w.pending.Row(0), w.pending.Row(w.pending.Len()-1), w.write(w.buf), 0, 0)
+	if w.keep != nil {
+		w.keep(w.written, w.buf)
+	}
 	w.pending.Reset()
 	w.pendingBytes = 0
 	if w.index.count == partitionBlocks {
