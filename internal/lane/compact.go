@@ -22,6 +22,8 @@ const (
 	// is quick: none of them counts until all are done.
 	mergeBytes   = 16 << 20
 	mergeTablets = 256
+	// pressingDepth is that at which a tablet does not wait for others' merges.
+	pressingDepth = compaction.MaxDepth + 2
 	// replanEvery is how often tablets that have not changed are looked at, since
 	// cells expire all the same.
 	replanEvery = 10 * time.Second
@@ -120,7 +122,7 @@ func (l *Lane) compactInBackground() {
 			return
 		}
 		for len(slots) < cap(slots) {
-			batch := l.reserveNeediest()
+			batch := l.reserveNeediest(len(slots) == 0)
 			if len(batch) == 0 {
 				break
 			}
@@ -137,15 +139,16 @@ func (l *Lane) compactInBackground() {
 	}
 }
 
-// reserveNeediest picks the tablets for one round of compaction.
-func (l *Lane) reserveNeediest() (batch []*held) {
+// reserveNeediest picks the tablets for one round of compaction. Rounds run side by
+// side only if they must: together they would take the cores from requests.
+func (l *Lane) reserveNeediest(alone bool) (batch []*held) {
 	type candidate struct {
 		*held
 		*need
 	}
 	var candidates []candidate
 	for h := range l.all() {
-		if n := h.currentNeed(); n.bytes > 0 && !h.merging.running.Load() {
+		if n := h.currentNeed(); n.bytes > 0 && !h.merging.running.Load() && (alone || n.depth >= pressingDepth) {
 			candidates = append(candidates, candidate{h, n})
 		}
 	}

@@ -22,6 +22,10 @@ const (
 	// idleFlush is how long a tablet goes unwritten before it is flushed, so that
 	// compaction learns of its deletes.
 	idleFlush = time.Minute
+	// An early flush costs as much as scanning this many bytes of a buffer, plus
+	// this share of what it holds: see journal/101.
+	sliceCostBytes = 512 << 10
+	rewriteCost    = 0.5
 	// flushCheck is how often the reasons to flush other than memory are looked at.
 	flushCheck = 200 * time.Millisecond
 	// failurePause keeps background work that fails from spinning.
@@ -171,7 +175,7 @@ func (l *Lane) flushInBackground() {
 			return
 		}
 		for workers < l.Workers {
-			batch := l.lockDueForFlush(l.Env.BufferBytes()-leaving > l.flushAbove())
+			batch := l.lockDueForFlush(l.Env.BufferBytes()-leaving > l.flushAbove(), workers == 0)
 			if len(batch) == 0 {
 				break
 			}
@@ -190,18 +194,19 @@ func (l *Lane) flushInBackground() {
 }
 
 // lockDueForFlush picks the tablets for one flush: those that hold back the
-// oldest part of a log that is too long, or that have gone idle; and if memory
-// is short the fullest, whose files will be the largest.
-func (l *Lane) lockDueForFlush(shortOfMemory bool) (batch []*held) {
+// oldest part of a log that is too long; and if memory is short the fullest, whose
+// files will be the largest. Those that have gone idle or are much scanned can wait
+// until no other flush runs, which leaves the cores to requests.
+func (l *Lane) lockDueForFlush(shortOfMemory, alone bool) (batch []*held) {
 	type candidate struct {
 		*held
-		bytes  int64
-		oldest ids.Position
+		bytes, scanned int64
+		oldest         ids.Position
 	}
 	var candidates []candidate
 	for h := range l.all() {
 		if bytes, oldest := h.data.Buffered(); oldest != 0 && !l.tooDeepToFlush(h) {
-			candidates = append(candidates, candidate{h, bytes, oldest})
+			candidates = append(candidates, candidate{h, bytes, h.data.Scanned(), oldest})
 		}
 	}
 	var size flushSize
@@ -224,7 +229,10 @@ func (l *Lane) lockDueForFlush(shortOfMemory bool) (batch []*held) {
 			return size.bytes < l.BufferBytes/8 && (len(batch) == 0 || c.bytes >= candidates[0].bytes/4)
 		})
 	}
-	take(func(c candidate) bool { return c.meter.unwrittenFor() >= idleFlush })
+	if alone {
+		slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.scanned, a.scanned) })
+		take(func(c candidate) bool { return c.meter.unwrittenFor() >= idleFlush || c.worthFlushingForScans(c.bytes) })
+	}
 	slices.SortFunc(batch, compareHeld)
 	return batch
 }
@@ -235,6 +243,13 @@ func (l *Lane) logLimit() int64 {
 		return min(l.LogBytes, wal.ShortBytes)
 	}
 	return l.LogBytes
+}
+
+// worthFlushingForScans weighs what scans have paid for reading a buffer against
+// what an early flush adds: a slice, and in the end more merging. Flushing when
+// the two are equal is never more than twice as dear as the best choice.
+func (h *held) worthFlushingForScans(buffered int64) bool {
+	return float64(h.data.Scanned()) > sliceCostBytes+rewriteCost*float64(buffered) && !h.currentNeed().overdue()
 }
 
 // flushedThrough returns the last position of the log that no tablet needs.

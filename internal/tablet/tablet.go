@@ -38,9 +38,10 @@ import (
 // Range, Contents, Horizon, Buffered and Tidy, but View returns nil, and
 // Apply and Install do nothing.
 type Tablet struct {
-	env   *Env
-	r     keys.Range
-	clock *clock // Shared with the other children of a split, for its pins.
+	env     *Env
+	r       keys.Range
+	clock   *clock       // Shared with the other children of a split, for its pins.
+	scanned atomic.Int64 // See Scanned.
 
 	mu      sync.Mutex // Guards the fields below. Never held for long.
 	edition *edition
@@ -149,6 +150,11 @@ func (t *Tablet) Buffered() (bytes int64, oldest ids.Position) {
 	return bytes, oldest
 }
 
+// Scanned returns how many bytes long scans have taken from the newest buffer
+// since the last flush. They would have had them far cheaper from a file, where
+// cells lie in order and are already encoded.
+func (t *Tablet) Scanned() int64 { return t.scanned.Load() }
+
 // Install replaces the contents with those just committed to the catalog. If
 // they include a flush, its buffers are released in the same step.
 func (t *Tablet) Install(c Contents, flushed *Frozen) {
@@ -161,6 +167,7 @@ func (t *Tablet) Install(c Contents, flushed *Frozen) {
 	t.edition = t.env.publish(c)
 	t.env.release(old)
 	if flushed != nil {
+		t.scanned.Store(0)
 		t.releaseBuffers(1 + slices.IndexFunc(t.buffers, func(b held) bool { return b.Buffer == flushed.newest }))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/buffer"
@@ -92,7 +93,12 @@ func (v *View) Scan(ctx context.Context, set keys.Set, o ScanOptions) block.Curs
 func (v *View) scan(ctx context.Context, r keys.Range, o ScanOptions, horizon int64) block.Cursor {
 	c := v.edition.Contents
 	layers := v.layers(ctx, c.Slices, c.Era, r, sorted.ScanOptions{Reverse: o.Reverse, Stats: o.Stats})
+	stored := len(layers)
 	layers = appendBuffers(layers, v.buffers, r, o.Reverse)
+	if len(layers) > stored && !r.IsSingle() {
+		newest := &layers[len(layers)-1]
+		newest.Cursor = &tollCursor{Cursor: newest.Cursor, toll: &v.t.scanned}
+	}
 	return merge.New(ctx, layers, merge.Options{Rules: c.rules(c.Era, horizon), Reverse: o.Reverse})
 }
 
@@ -123,6 +129,26 @@ func appendBuffers(layers []merge.Layer, buffers []buffer.Snapshot, r keys.Range
 		layers = append(layers, merge.Layer{Cursor: buffers[i].Scan(r, reverse), Versions: true})
 	}
 	return layers
+}
+
+// tollCursor counts the bytes that a scan takes from a buffer, once it has proved
+// to be a long one. For a few cells a buffer is cheaper than a file.
+type tollCursor struct {
+	block.Cursor
+	toll  *atomic.Int64
+	cells int
+}
+
+const tollFreeCells = 32
+
+func (c *tollCursor) Next() (block.Span, error) {
+	span, err := c.Cursor.Next()
+	if n := span.To - span.From; err == nil {
+		if c.cells += n; c.cells > tollFreeCells {
+			c.toll.Add(int64(span.Block.Size() / span.Block.Len() * n))
+		}
+	}
+	return span, err
 }
 
 // setCursor scans the ranges of a set one after another.
