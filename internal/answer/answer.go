@@ -33,6 +33,7 @@ func Stream(
 	buffers := pool.Get().(*buffers)
 	defer buffers.release()
 	a := answer{request: req, program: prog, began: time.Now(), out: packer{buffers: buffers, send: send}}
+	a.out.unbroken = len(req.Ranges) == 1 && !req.Reverse
 	for {
 		span, err := cur.Next()
 		if err == io.EOF { // A wrapped EOF is a failure, not the end.

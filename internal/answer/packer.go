@@ -1,6 +1,7 @@
 package answer
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/terntables/tern/internal/block"
@@ -14,6 +15,8 @@ const (
 	// the caller decodes one while we make the next, and a chunk stays within the
 	// receive buffer that a connection reuses.
 	chunkBytes = 512 << 10
+	// partBytes is about what a part takes in memory, without its block.
+	partBytes = 40
 	// gatherBytes is the size of the blocks made here, before compression.
 	gatherBytes = 128 << 10
 	// A stored block goes out as it is if one cell in this many is wanted. The
@@ -31,6 +34,7 @@ type buffers struct {
 	gathered block.Block // Cells that follow all those in parts.
 	encoded  []byte      // The blocks of parts.
 	parts    []wire.Part
+	short    []byte // The block that an empty one stands for: see wire.Part.
 	large    bool
 }
 
@@ -40,7 +44,7 @@ func (b *buffers) release() {
 	if !b.large {
 		b.filtered.Reset()
 		b.gathered.Reset()
-		b.encoded, b.parts = b.encoded[:0], b.parts[:0]
+		b.encoded, b.parts, b.short = b.encoded[:0], b.parts[:0], b.short[:0]
 		pool.Put(b)
 	}
 }
@@ -51,16 +55,17 @@ type packer struct {
 	send   func(*wire.Chunk) error
 	bytes  int // Of all the parts so far.
 	unsent int // Of those in parts, decoded or encoded, whichever is more.
+
+	unbroken bool // The answer is all the cells of one range, in rising order.
+	passing  bool // A stored block has gone out as it is.
 }
 
 func (p *packer) add(s block.Span) error {
 	p.large = p.large || s.Block.Size() > keptBytes
-	if stored := s.Block.Encoded(); stored != nil && (s.To-s.From)*passOneIn >= s.Block.Len() {
-		if err := p.seal(); err != nil {
-			return err
+	if stored := s.Block.Encoded(); stored != nil {
+		if again := bytes.Equal(stored, p.short); again || p.worthPassing(s) {
+			return p.pass(s, again)
 		}
-		// Copied, since a span is valid only until the cursor moves.
-		return p.addPart(append(p.encoded, stored...), s)
 	}
 	if err := s.Block.Load(); err != nil {
 		return err
@@ -78,6 +83,27 @@ func (p *packer) add(s block.Span) error {
 		}
 	}
 	return nil
+}
+
+// worthPassing reports whether enough of a stored block is wanted. In a long scan a span
+// that starts with its block is mostly cut short by a row of another layer, and goes on after it.
+func (p *packer) worthPassing(s block.Span) bool {
+	return (s.To-s.From)*passOneIn >= s.Block.Len() || p.unbroken && p.passing && s.From == 0
+}
+
+// pass adds a span of a stored block, which the caller may have already.
+func (p *packer) pass(s block.Span, again bool) error {
+	if err := p.seal(); err != nil {
+		return err
+	}
+	if again {
+		return p.addPart(p.encoded, s)
+	}
+	// Copied, since a span is valid only until the cursor moves.
+	if p.passing = true; s.To < s.Block.Len() {
+		p.short = append(p.short[:0], s.Block.Encoded()...)
+	}
+	return p.addPart(append(p.encoded, s.Block.Encoded()...), s)
 }
 
 func (p *packer) sealIfFull() error {
@@ -100,11 +126,14 @@ func (p *packer) seal() error {
 	return p.addPart(p.gathered.Encode(p.encoded, effort), block.Span{Block: &p.gathered, To: p.gathered.Len()})
 }
 
-// addPart is given p.encoded with the block of s appended.
+// addPart is given p.encoded with the block of s appended, unless the caller has that.
 func (p *packer) addPart(encoded []byte, s block.Span) error {
 	part := wire.Part{Block: encoded[len(p.encoded):], From: s.From, To: s.To}
-	p.encoded, p.parts, p.bytes = encoded, append(p.parts, part), p.bytes+len(part.Block)
-	if p.unsent += max(s.Block.Size(), len(part.Block)); p.unsent < chunkBytes {
+	p.encoded, p.parts, p.bytes = encoded, append(p.parts, part), p.bytes+len(part.Block)+partBytes
+	if len(part.Block) > 0 {
+		p.unsent += max(s.Block.Size(), len(part.Block))
+	}
+	if p.unsent += partBytes; p.unsent < chunkBytes {
 		return nil
 	}
 	err := p.send(&wire.Chunk{Parts: p.parts})

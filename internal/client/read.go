@@ -74,7 +74,7 @@ type scan struct {
 	// Memory that is reused from scan to scan.
 	lastRow []byte // Of the last cell given.
 	chunk   chunk
-	block   block.Block
+	blocks  [2]block.Block
 }
 
 type scanState struct {
@@ -83,12 +83,13 @@ type scanState struct {
 	sink     Sink
 	multiGet bool
 
-	tablets *locate.Map // Fixed once an answer has come: a scan is of one table.
-	rest    *keys.Range // Every key before it has been dealt with. Nil if none is left.
-	rows    int64       // Given, counting one that is open. Kept only if there is a limit.
-	open    bool        // lastRow has been given, and is not known to be whole.
-	moved   bool        // rest has shrunk since the last failure.
-	ahead   []*leg      // Sent but not yet read, in order.
+	tablets *locate.Map  // Fixed once an answer has come: a scan is of one table.
+	rest    *keys.Range  // Every key before it has been dealt with. Nil if none is left.
+	rows    int64        // Given, counting one that is open. Kept only if there is a limit.
+	open    bool         // lastRow has been given, and is not known to be whole.
+	moved   bool         // rest has shrunk since the last failure.
+	ahead   []*leg       // Sent but not yet read, in order.
+	short   *block.Block // What an empty block stands for in this answer: see wire.Part.
 	silence time.Duration
 	stats   wire.ReadStats
 	fatal   error // Ends the scan whatever its kind.
@@ -109,7 +110,8 @@ func (s *scan) release() {
 	if !s.large {
 		s.scanState = scanState{}
 		clear(s.chunk.Parts[:cap(s.chunk.Parts)])
-		s.block.Reset()
+		s.blocks[0].Reset()
+		s.blocks[1].Reset()
 		scans.Put(s)
 	}
 }
@@ -308,6 +310,7 @@ func (b *borrowed) UnmarshalBinary(data []byte) error {
 }
 
 func (s *scan) receive(l *leg) error {
+	s.short = nil
 	for hopeless := s.judge(l.server); ; {
 		s.chunk = chunk{Parts: s.chunk.Parts[:0]}
 		began := time.Now()
@@ -334,9 +337,25 @@ func (s *scan) receive(l *leg) error {
 	}
 }
 
+// decode returns the block of a part.
+func (s *scan) decode(encoded []byte, to int) (*block.Block, error) {
+	if len(encoded) == 0 && s.short != nil {
+		return s.short, nil
+	}
+	b := &s.blocks[0]
+	if b == s.short {
+		b = &s.blocks[1]
+	}
+	err := b.Decode(encoded)
+	if to < b.Len() {
+		s.short = b
+	}
+	return b, err
+}
+
 func (s *scan) give(encoded []byte, from, to int) error {
-	b := &s.block
-	if err := b.Decode(encoded); err != nil {
+	b, err := s.decode(encoded, to)
+	if err != nil {
 		return err
 	}
 	if s.large = s.large || b.Size() > keptBlockBytes; from < 0 || from >= to || to > b.Len() {

@@ -256,3 +256,35 @@ func TestADamagedAnswerIsReadAgain(t *testing.T) {
 		wantRows(t, table, q, expected(q))
 	})
 }
+
+func TestAnEmptyBlockIsTheLastOneThatWasCutShort(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *wiretest.Cluster, table *client.Table) {
+		fill(c)
+		c.ChunkCells = 3
+		var chunks atomic.Int64
+		c.Sending = func(_ string, chunk *wire.Chunk) error {
+			if len(chunk.Parts) != 1 || chunk.Parts[0].To-chunk.Parts[0].From != 3 {
+				return nil
+			}
+			whole, between := chunk.Parts[0], new(block.Block)
+			var b block.Block
+			if err := b.Decode(whole.Block); err != nil {
+				return err
+			}
+			between.AddSpan(block.Span{Block: &b, From: whole.From + 1, To: whole.From + 2})
+			chunk.Parts = []wire.Part{
+				{Block: whole.Block, From: whole.From, To: whole.From + 1},
+				{Block: between.Encode(nil, block.Raw), To: 1},
+				{Block: []byte{}, From: whole.From + 2, To: whole.To},
+			}
+			if chunks.Add(1) == 6 { // The first of the second answer, so it stands for nothing.
+				chunk.Parts = chunk.Parts[2:]
+			}
+			return nil
+		}
+		q := client.Query{Ranges: keys.Set{{}}}
+		if wantRows(t, table, q, expected(q)); chunks.Load() <= int64(len(alphabet)) {
+			t.Errorf("only %d chunks were cut up", chunks.Load())
+		}
+	})
+}

@@ -103,6 +103,9 @@ type Chunk struct {
 
 // Part is the cells [From, To) of an encoded block, often a block just as it is
 // stored in a sorted file. The other cells in it mean nothing.
+//
+// An empty Block stands for the latest one of this answer that came in a part with
+// To short of its end. So a block that other layers' rows cut into is sent once.
 type Part struct {
 	_        struct{} `cbor:",toarray"`
 	Block    []byte
