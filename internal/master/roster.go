@@ -22,8 +22,6 @@ const (
 	// pollEvery bounds how long a server's crash goes unnoticed.
 	pollEvery   = 250 * time.Millisecond
 	pollTimeout = time.Second
-	// horizonEvery is how late a cell may expire.
-	horizonEvery = 500 * time.Millisecond
 )
 
 // member is a table server whose lease holds, as far as the leader has heard.
@@ -221,20 +219,4 @@ func (l *leader) bury(in registry.Incarnation) {
 
 func (l *leader) advance(id ids.Incarnation, from, to registry.Fate) error {
 	return l.Registry.Advance(l.ctx, id, from, to)
-}
-
-// publishHorizon tells the servers the time by which cells expire. It is the
-// lower median of all clocks, so that one which leaps ahead destroys nothing.
-func (l *leader) publishHorizon(ctx context.Context) error {
-	clocks := []int64{time.Now().UnixMicro()}
-	for _, m := range l.roster.all() {
-		if m.answering.Load() {
-			clocks = append(clocks, m.report.Load().Clock)
-		}
-	}
-	if len(clocks) == 1 {
-		return nil
-	}
-	slices.Sort(clocks)
-	return l.term.AdvanceHorizon(ctx, clocks[(len(clocks)-1)/2])
 }
