@@ -29,8 +29,10 @@ const (
 	maxSparse = 10_000
 	// restPerWork keeps the collector from taking more than a tenth of the time.
 	restPerWork = 9
-	// longestRest is for a round that was slow because it waited, not worked.
-	longestRest = 5 * time.Minute
+	// workPerTablet is far more than a row takes to scan. A survey that took longer
+	// was waiting, as for the catalog's recovery, and has earned no rest by that.
+	workPerTablet = time.Millisecond
+	longestRest   = 5 * time.Minute
 )
 
 func forEach[T any](ctx context.Context, items []T, f func(context.Context, T) error) error {
@@ -147,10 +149,8 @@ func (l *leader) collectSpan(ctx context.Context, span keeper.Span) error {
 		return err
 	}
 	l.adviseVacating(ctx, running, sizes, needed)
-	if needed.orphans { // The time went on waiting for a recovery.
-		return nil
-	}
-	return backoff.Sleep(ctx, min(restPerWork*took, longestRest))
+	work := min(took, time.Duration(needed.tablets)*workPerTablet)
+	return backoff.Sleep(ctx, min(restPerWork*work, longestRest))
 }
 
 // adviseVacating tells the servers of files that a few slices keep from being deleted.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/sim/world"
 	"github.com/terntables/tern/internal/stored"
 )
 
@@ -94,6 +95,21 @@ func (a archive) count(set tern.RowSet) (rows, files int) {
 		rows++
 	}
 	return rows, stats.Files
+}
+
+func TestASurveyThatHadToWaitDoesNotHoldUpCollection(t *testing.T) {
+	onArchive(t, tern.Rule{}, 2, func(a archive) {
+		a.each(archiveRows, true, func(b *tern.Batch, i int) { b.Add(number(i), putNoise(0, time.Now(), 1000)) })
+		before := a.onDisk()
+		hurry := (&stage{trial: a.trial}).always(world.Lose, step(a.masters[0].Host, "catalog.list", nil))
+		time.Sleep(time.Minute)
+		hurry()
+		time.Sleep(10 * time.Second)
+		a.must(a.admin.DropTable(a.ctx, "archive"))
+		if time.Sleep(30 * time.Second); a.onDisk() > before/2 {
+			t.Errorf("%d bytes are stored, of %d", a.onDisk(), before)
+		}
+	})
 }
 
 func TestSpaceComesBackAfterDeletes(t *testing.T) {
