@@ -103,6 +103,13 @@ func (v *View) MostHealthy() (most int) {
 	return most
 }
 
+// Writable reports whether, by the registry alone, a volume has two nodes that run
+// with disks that work.
+func (v *View) Writable() bool {
+	sound := func(n *Node) bool { return n.Away() == 0 }
+	return slices.ContainsFunc(v.Volumes, func(v Volume) bool { return v.count(sound) >= registry.Quorum })
+}
+
 // Healthy counts the healthy nodes.
 func (v Volume) Healthy() int { return v.count((*Node).Healthy) }
 

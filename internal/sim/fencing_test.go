@@ -208,6 +208,21 @@ func TestASplitThatLandsDuringRecoveryStrandsNothing(t *testing.T) {
 	})
 }
 
+// Its lease holds, and the masters hear from it as ever.
+func TestAServerCutOffFromStorageGivesUpItsTablets(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "old")
+		before := st.rows(notes)[0].Owner
+		heal := st.sever(hostsOf(st.owner), hostsOf(st.stores...))
+		st.expect("a", "old")
+		st.put("a", "new")
+		st.awaitHeirs()
+		heal()
+		st.awaitRejoin(before)
+		st.expect("a", "new")
+	})
+}
+
 func TestWithoutAFenceThereIsNoRecovery(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		st.put("a", "old")

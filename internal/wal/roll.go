@@ -20,6 +20,9 @@ const (
 	stallAfter = 2 * time.Second
 	// createTimeout is how long two nodes may take to create a segment.
 	createTimeout = 10 * time.Second
+	// cutOffAfter is how long a writer goes without storage nodes that the registry
+	// calls sound. It is more than a node takes to report a disk that hangs.
+	cutOffAfter = 15 * time.Second
 )
 
 var errStalled = errors.New("it has stopped answering the log")
@@ -59,13 +62,31 @@ func (w *Writer) due(open *link) bool {
 	}
 	w.mu.Lock()
 	full := open.durableBytes >= limit
-	good := open.count(func(r *replica) bool { return r.live() && !r.suspectIfStalled() })
+	good := open.count((*replica).responsive)
 	w.mu.Unlock()
 	excused := open.count(func(r *replica) bool { return r.node.Excused() })
 	return full || open.count((*replica).live) < registry.Quorum ||
 		good < registry.Copies && view.MostHealthy() > max(good, registry.Quorum-1) ||
 		excused > 0 && view.MostHealthy() >= registry.Quorum
 }
+
+// giveUpIfCutOff ends a log that has long had no quorum although, by the registry, a
+// volume has. The fault is then likely this machine's, and its server's lease would
+// keep the tablets from one that could serve them.
+func (w *Writer) giveUpIfCutOff() {
+	for since, durable := time.Now(), w.Durable(); backoff.Sleep(w.ctx, stallAfter/2) == nil; {
+		w.mu.Lock()
+		stuck := w.open != nil && w.open.count((*replica).responsive) < registry.Quorum
+		w.mu.Unlock()
+		if !stuck || w.Durable() > durable || !w.config.Files.View().Writable() {
+			since, durable = time.Now(), w.Durable()
+		} else if time.Since(since) >= cutOffAfter {
+			w.giveUp(errs.New(errs.Unknown, "log %v is cut off from storage nodes that are running", w.config.Log))
+		}
+	}
+}
+
+func (r *replica) responsive() bool { return r.live() && !r.suspectIfStalled() }
 
 func (r *replica) suspectIfStalled() bool {
 	overdue := func(owed time.Time) bool { return !owed.IsZero() && time.Since(owed) > stallAfter }
@@ -121,7 +142,7 @@ func (w *Writer) createSegment() (*link, error) {
 	for {
 		w.mu.Lock()
 		created := l.count(func(r *replica) bool { return r.live() && r.created })
-		hopeful := l.count(func(r *replica) bool { return r.live() && !r.suspectIfStalled() })
+		hopeful := l.count((*replica).responsive)
 		w.mu.Unlock()
 		if created >= registry.Quorum {
 			return l, nil

@@ -44,7 +44,7 @@ type Config struct {
 // Writer appends to a log. It is safe for concurrent use.
 //
 // It never gives up on a record unless it gives up altogether, so positions have
-// no gaps: while too few storage nodes answer, callers simply wait.
+// no gaps: while too few storage nodes run, callers simply wait.
 type Writer struct {
 	config  Config
 	ctx     context.Context // Ends, with a cause, when the writer gives up.
@@ -84,6 +84,7 @@ func Open(ctx context.Context, config Config) (*Writer, error) {
 		return nil, errs.New(errs.KindOf(w.Err()), "opening log %v, which needs the masters and two storage nodes: %w", config.Log, w.Err())
 	}
 	w.running.Go(func() { w.keepRolling(first) })
+	w.running.Go(w.giveUpIfCutOff)
 	return w, nil
 }
 
@@ -223,7 +224,8 @@ func (w *Writer) BytesAfter(position ids.Position) (bytes int64) {
 // reserves, but should be given only what helps to make room.
 func (w *Writer) OutOfRoom() bool { return w.config.Files.View().Full }
 
-// Done is closed once the writer has given up for good: it was fenced or closed.
+// Done is closed once the writer has given up for good: it was fenced, cut off
+// from the storage nodes, or closed.
 func (w *Writer) Done() <-chan struct{} { return w.ctx.Done() }
 
 // Err says why Done is closed, or is nil. Its kind is never a refusal.
