@@ -20,3 +20,12 @@ One entry for each: what it was, how it was found, the fix, and the test that no
   that hid how much was dead. Found by filling real processes with `--capacity`. Dropping rows now measures, and a full cluster vacates
   sparse files at once. `e2e.TestFullCluster`.
 - **A server that was told to stop closed its connections as soon as its last tablet had left,** so a write already on its way got an unknown outcome. Found in one of 40 runs of `TestServersThatAreToldToStopHandOverUnnoticed`, which guards it. The server now goes on answering for half a second (072).
+- **One machine's clock could expire data early, for good.** The horizon was the median of the leading master's clock and each server's, so a
+  machine that ran both had two votes. Suspected on reading, and shown on separate machines: with one other server, a jump of five hours
+  took a cell that had an hour to live. A machine now has one vote. `master.TestOneMachinesClockCannotMoveTheHorizon`.
+- **A server cut off from the storage nodes, but not from the masters, kept its tablets and could not serve them.** Its lease held, so a
+  partition of 75 s cost 77 s. Found on separate machines (095). Its log now gives up after 15 s, if the registry says that the storage
+  nodes are sound. `sim.TestAServerCutOffFromStorageGivesUpItsTablets`.
+- **After a survey that had waited for the catalog, the collector rested nine times as long,** up to five minutes, and nothing was deleted.
+  Suspected when stores held 3.7 GiB each for 0.2 GiB of tables after a power cut, and shown in the simulation. It now rests for work only.
+  `sim.TestASurveyThatHadToWaitDoesNotHoldUpCollection`.
