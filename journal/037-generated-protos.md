@@ -23,7 +23,7 @@ Chunks, and the bytes they point to, are reused from response to response and fr
 encodes a message before `Send` returns. It would not be with a stats handler that kept messages, so there is none.
 
 What is left is nearly all generated code: nine tenths of a write, and over four fifths of a read. Walking the wire format by hand
-is the next step, and would replace only `batch.addEntry` and `response`.
+is the next step, and would replace only `batch.addEntry` and `response`. (It was [taken later](110-the-gateway-codes-rows-by-hand.md).)
 
 ## Wrong guesses
 We first cut responses wherever 256 KiB fell, as the protocol allows. Every test of small rows passed, the random ones too. The

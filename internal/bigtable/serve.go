@@ -4,8 +4,8 @@
 // The handlers are in data.go and admin.go, and do little but call the client.
 // What a request means is decided by the pure functions in the translate files,
 // what an error means in status.go, and how much callers can make us hold in
-// limits.go. Whatever Tern cannot do is refused, never ignored: docs/bigtable.md
-// has the list.
+// limits.go. encoding.go says which messages are coded by hand. Whatever Tern
+// cannot do is refused, never ignored: docs/bigtable.md has the list.
 package bigtable
 
 import (
