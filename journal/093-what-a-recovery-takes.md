@@ -32,7 +32,7 @@ The bystanders' scan p99 was 2 to 7 ms before the fault. With default limits, fo
 
 The hard limit and the default cases are met. **The 15 s goal is not, on 16 cores.** A row costs the survivors 0.9 to 1.2 µs
 however many they are, so 208 million rows are up to 250 CPU-seconds, and the goal should take 20 or more cores of
-survivors. We have not run that. Nor have we run 20 GB of incompressible values: 3 GB took 9.0 s on two survivors of four cores.
+survivors. 096 has runs on separate machines. Here, 3 GB of incompressible values took 9.0 s on two survivors of four cores.
 
 Two things are left as they are. A replay takes up to eight cores of each survivor, and on a small one other tablets' reads
 then queue behind it; we have not measured what leaving a core free would buy. And the cost of a row is mostly in `block`
