@@ -27,6 +27,7 @@ type Client struct {
 	maps      sync.Map           // From name to *locate.Map, of tables found to exist.
 	naming    singleflight.Group // By table name.
 	probing   singleflight.Group // By address.
+	carpool   carpool
 }
 
 // New returns a client of the cluster that has a master or a server at one of

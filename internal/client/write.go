@@ -227,14 +227,25 @@ func (w *write) sendAll(ctx context.Context, m *locate.Map) {
 }
 
 func (w *write) send(ctx context.Context, m *locate.Map, server *locate.Server, r *request) {
-	message := r.encode(w.cells)
-	message.Table = m.Table()
-	c, row := w.table.client, bytes.Clone(w.cells.Row(r.entries[0].from))
-	reply, err := watched(ctx, c, server.Addr, wire.Write, message, c.judgeWrite(m, server, row))
-	if err == nil {
-		r.failures, err = failuresOf(reply, len(r.entries))
+	if c, to := w.table.client, (route{m, server}); r.bytes <= smallBytes && ctx.Err() == nil {
+		c.sendSmall(ctx, to, w.cells, r)
+	} else {
+		c.sendAlone(ctx, to, w.cells, r)
 	}
-	r.err = err
+}
+
+func (c *Client) sendAlone(ctx context.Context, to route, cells *block.Block, r *request) {
+	r.failures, r.err = c.write(ctx, to, r.encode(cells), len(r.entries), bytes.Clone(cells.Row(r.entries[0].from)))
+}
+
+// write makes one call. If the server falls silent, it watches who has one of the rows.
+func (c *Client) write(ctx context.Context, to route, message *wire.WriteRequest, entries int, row []byte) ([]error, error) {
+	message.Table = to.tablets.Table()
+	reply, err := watched(ctx, c, to.server.Addr, wire.Write, message, c.judgeWrite(to.tablets, to.server, row))
+	if err != nil {
+		return nil, err
+	}
+	return failuresOf(reply, entries)
 }
 
 // failuresOf returns a slot for each entry, or nil if all were acknowledged.

@@ -154,8 +154,15 @@ func TestRetryAfterIsHonoured(t *testing.T) {
 			}
 			return &errs.Error{Kind: errs.Busy, RetryAfter: 3 * time.Second}
 		}
+		failures := table.Write(t.Context(), puts("a", "v"), nil)
+		if len(failures) != 1 || !errs.Is(failures[0], errs.Busy) || errs.From(failures[0]).RetryAfter != 3*time.Second {
+			t.Errorf("a caller that is not patient got %v, and not the refusal with its delay", failures)
+		}
+		wantValues(t, c, "a")
+
+		refused.Store(false)
 		began := time.Now()
-		if failures := table.Write(t.Context(), puts("a", "v"), nil); failures != nil || time.Since(began) < 3*time.Second {
+		if failures := table.WritePatiently(t.Context(), puts("a", "v"), nil); failures != nil || time.Since(began) < 3*time.Second {
 			t.Errorf("got %v after %v", failures, time.Since(began))
 		}
 	})
