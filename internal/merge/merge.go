@@ -13,6 +13,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
@@ -106,6 +107,7 @@ type source struct {
 	summary block.Summary
 	row     []byte    // Of the span's first cell.
 	cell    cell.Cell // That cell, during mergeRow.
+	err     error     // Of the last advance.
 }
 
 func (m *merger) close() {
@@ -152,18 +154,18 @@ func (m *merger) next() (block.Span, error) {
 
 // refill returns io.EOF when all the layers have ended.
 func (m *merger) refill() error {
+	if err := m.ctx.Err(); err != nil && len(m.dry) > 0 {
+		return err
+	}
+	advance(m.dry)
 	for _, s := range m.dry {
-		if err := m.ctx.Err(); err != nil {
-			return err
-		}
-		span, err := s.Cursor.Next()
-		if err == io.EOF { // A wrapped EOF is a failure, not the end.
+		if s.err == io.EOF { // A wrapped EOF is a failure, not the end.
 			continue
 		}
-		if err != nil {
-			return err
+		if s.err != nil {
+			return s.err
 		}
-		s.span, s.summary = span, span.Block.Summary()
+		s.summary = s.span.Block.Summary()
 		m.place(s)
 	}
 	if m.dry = m.dry[:0]; len(m.ready) == 0 {
@@ -171,6 +173,31 @@ func (m *merger) refill() error {
 	}
 	return nil
 }
+
+// uncached is how long a layer takes that has to ask a storage node.
+const uncached = 150 * time.Microsecond
+
+// advance gets each source its next span. If one had to wait for storage, the
+// others are likely to, and then wait side by side.
+func advance(sources []*source) {
+	for len(sources) > 2 {
+		began := time.Now()
+		sources[0].advance()
+		if sources = sources[1:]; time.Since(began) >= uncached {
+			var waiting sync.WaitGroup
+			for _, s := range sources {
+				waiting.Go(s.advance)
+			}
+			waiting.Wait()
+			return
+		}
+	}
+	for _, s := range sources {
+		s.advance()
+	}
+}
+
+func (s *source) advance() { s.span, s.err = s.Cursor.Next() }
 
 // place puts a source that is in neither list where it belongs.
 func (m *merger) place(s *source) {

@@ -153,7 +153,7 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 		if !chunk.Last {
 			return peer.Send(codec.Marshal(chunk))
 		}
-		chunk.Stats.Files = snapshot.Stats.Sections
+		chunk.Stats.Files = int(snapshot.Stats.Sections.Load())
 		peer.SendLast(codec.Marshal(chunk))
 		return nil
 	})

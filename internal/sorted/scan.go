@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"sort"
+	"sync/atomic"
 
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/keys"
@@ -28,13 +29,13 @@ const (
 type ScanOptions struct {
 	Reverse bool
 	Bulk    bool       // For compaction: read far ahead, and leave the cache alone.
-	Stats   *ReadStats // If not nil, added to by Next, without a lock.
+	Stats   *ReadStats // If not nil, added to by Next.
 }
 
 // ReadStats counts what scans have needed, from the cache or from the source.
 type ReadStats struct {
-	Sections int // Those from which any block was needed.
-	Blocks   int
+	Sections atomic.Int64 // Those from which any block was needed.
+	Blocks   atomic.Int64
 }
 
 // Scan returns a cursor over the cells of s whose rows are in r. Nothing is read
@@ -200,9 +201,9 @@ func (c *cursor) enterPartition() error {
 
 func (c *cursor) openBlock() error {
 	if c.stats != nil {
-		c.stats.Blocks++
+		c.stats.Blocks.Add(1)
 		if c.block == nil {
-			c.stats.Sections++
+			c.stats.Sections.Add(1)
 		}
 	}
 	if c.block == nil {

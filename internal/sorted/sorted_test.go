@@ -100,8 +100,8 @@ func TestReverseScanStreamsAWideRow(t *testing.T) {
 		_, err := cur.Next()
 		must(t, err)
 	}
-	if stats.Blocks > 3 {
-		t.Errorf("reaching the wide row's first cell took %d blocks", stats.Blocks)
+	if stats.Blocks.Load() > 3 {
+		t.Errorf("reaching the wide row's first cell took %d blocks", stats.Blocks.Load())
 	}
 	checkScan(t, c, s, cells, keys.Range{}, ScanOptions{Reverse: true})
 }
@@ -208,8 +208,8 @@ func TestFilterSparesPointReads(t *testing.T) {
 		}
 		checkScan(t, c, s, nil, keys.Single(key()), ScanOptions{Stats: &absent})
 	}
-	if absent.Blocks > len(cells)/50 {
-		t.Errorf("%d absent rows needed %d blocks", len(cells), absent.Blocks)
+	if absent.Blocks.Load() > int64(len(cells)/50) {
+		t.Errorf("%d absent rows needed %d blocks", len(cells), absent.Blocks.Load())
 	}
 }
 

@@ -69,8 +69,8 @@ func TestScansPassOverOtherTimes(t *testing.T) {
 					checkScan(t, c, s, cells, between(start-hour, start+2*period), ScanOptions{})
 				}
 			}
-			if stats != (ReadStats{}) {
-				t.Errorf("%s keys, %d rows a device: scans of other times needed %+v", name, rowsEach, stats)
+			if stats.Sections.Load()+stats.Blocks.Load() != 0 {
+				t.Errorf("%s keys, %d rows a device: scans of other times needed %+v", name, rowsEach, &stats)
 			}
 		}
 	}
