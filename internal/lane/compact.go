@@ -108,7 +108,6 @@ func (h *held) currentNeed() *need {
 func (l *Lane) compactInBackground() {
 	var running sync.WaitGroup
 	defer running.Wait()
-	slots := make(chan struct{}, l.Workers)
 	replan := time.NewTicker(replanEvery)
 	defer replan.Stop()
 	for {
@@ -121,18 +120,18 @@ func (l *Lane) compactInBackground() {
 		case <-l.ctx.Done():
 			return
 		}
-		for len(slots) < cap(slots) {
-			batch := l.reserveNeediest(len(slots) == 0)
+		for int(l.merges.Load()) < l.Workers {
+			batch := l.reserveNeediest(l.merges.Load() == 0 || l.totals.Load().throttled > 0)
 			if len(batch) == 0 {
 				break
 			}
-			slots <- struct{}{}
+			l.merges.Add(1)
 			running.Go(func() {
 				err := l.compact(batch, false)
 				if l.note("compacting", err); err != nil {
 					_ = backoff.Sleep(l.ctx, failurePause)
 				}
-				<-slots
+				l.merges.Add(-1)
 				l.compactDue.Raise()
 			})
 		}
@@ -141,14 +140,14 @@ func (l *Lane) compactInBackground() {
 
 // reserveNeediest picks the tablets for one round of compaction. Rounds run side by
 // side only if they must: together they would take the cores from requests.
-func (l *Lane) reserveNeediest(alone bool) (batch []*held) {
+func (l *Lane) reserveNeediest(evenMild bool) (batch []*held) {
 	type candidate struct {
 		*held
 		*need
 	}
 	var candidates []candidate
 	for h := range l.all() {
-		if n := h.currentNeed(); n.bytes > 0 && !h.merging.running.Load() && (alone || n.depth >= pressingDepth) {
+		if n := h.currentNeed(); n.bytes > 0 && !h.merging.running.Load() && (evenMild || n.depth >= pressingDepth) {
 			candidates = append(candidates, candidate{h, n})
 		}
 	}

@@ -79,6 +79,7 @@ type Lane struct {
 	compactDue wake.Signal
 	roomMade   wake.Broadcast // After every flush.
 
+	merges     atomic.Int32 // How many rounds of background compaction are running.
 	flushes    atomic.Int32 // How many are running.
 	advice     atomic.Pointer[Advice]
 	mergeMeter mergeMeter

@@ -133,7 +133,7 @@ func (l *Lane) backlog(elapsed time.Duration) (_ pushback.Backlog, tablets int) 
 // adjustThrottle reports whether the tablet's writers are then being held back.
 func (l *Lane) adjustThrottle(h *held, backlog pushback.Backlog, tablets int, elapsed time.Duration) bool {
 	var next *pushback.Throttle
-	if old, n := h.throttle.Load(), h.currentNeed(); l.advice.Load().Pushback && (old != nil || n.overdue()) {
+	if old, n := h.throttle.Load(), h.currentNeed(); l.advice.Load().Pushback && (old != nil || n.overdue() && !l.canMergeFaster(n)) {
 		next = pushback.Adjust(old, pushback.Debt{
 			Depth:      n.depth,
 			Overdue:    n.overdue(),
@@ -145,6 +145,12 @@ func (l *Lane) adjustThrottle(h *held, backlog pushback.Backlog, tablets int, el
 	}
 	h.throttle.Store(next)
 	return next != nil || l.atWall(h)
+}
+
+// canMergeFaster reports whether merging is only taking its time. The backlog is
+// then no measure of how long a tablet would wait, were its need to grow pressing.
+func (l *Lane) canMergeFaster(n *need) bool {
+	return n.depth <= pressingDepth && int(l.merges.Load()) < l.Workers && l.advice.Load().CompactionBytesPerS == 0
 }
 
 // atWall reports whether a tablet is too deep to take any write.
