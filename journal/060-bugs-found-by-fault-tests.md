@@ -29,3 +29,8 @@ One entry for each: what it was, how it was found, the fix, and the test that no
 - **After a survey that had waited for the catalog, the collector rested nine times as long,** up to five minutes, and nothing was deleted.
   Suspected when stores held 3.7 GiB each for 0.2 GiB of tables after a power cut, and shown in the simulation. It now rests for work only.
   `sim.TestASurveyThatHadToWaitDoesNotHoldUpCollection`.
+- **A storage node that came back in the middle of a seal cost acknowledged rows.** With one disk rolled back and a second node declared
+  lost, a seal must refuse. It asked twice whether that node was absent: "yes" excused it from being heard, and a moment later "no" took
+  it off the count of losses. The log was closed 300 rows short. Found by `e2e.TestLogInDoubtIsNeverGuessedAt`, once, under the race
+  detector. Absence is now part of the node's testimony, fixed when it is asked. `wal.TestANodeThatReturnsDuringASealIsNotCountedAsHeard`
+  failed 12 times of 12 before, and passes 12 of 12.

@@ -93,7 +93,9 @@ type sealer struct {
 	name    stored.Name
 }
 
-// testimony is what a holder of the segment said when it was fenced.
+// testimony is what a holder of the segment said when it was fenced. A verdict
+// rests on this alone, and never on how the node is by then: one that was excused
+// for being absent must still count as a loss, though it has just come back.
 type testimony struct {
 	node         *files.Node
 	err          error // Unless nil, the node may not be fenced.
@@ -101,11 +103,7 @@ type testimony struct {
 	witness      bool
 	acknowledged int64 // Zero unless it is a witness.
 	wentBack     bool  // Its disk has been found empty or old since the segment began.
-}
-
-// absent reports whether the node is no longer to be waited for.
-func (t testimony) absent() bool {
-	return t.err != nil && !t.unused && !errors.Is(t.err, errSilent) && (t.node.Lost() || t.node.Away() >= absentAfter)
+	absent       bool  // It did not answer, and is no longer to be waited for.
 }
 
 var errSilent = errors.New("no answer yet")
@@ -163,6 +161,7 @@ func (s *sealer) fence(ctx context.Context, holder registry.Holder, t testimony)
 			t.acknowledged = reply.Acknowledged
 		}
 	}
+	t.absent = err != nil && !t.unused && (t.node.Lost() || t.node.Away() >= absentAfter)
 	return t
 }
 
@@ -177,7 +176,7 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (stored.End, e
 		return stored.End{}, errs.New(errs.Unreachable, "too few of its nodes answer, or those that do have restarted")
 	}
 	end, first, err := s.mendAny(ctx, fenced, fenced, limit, func(end stored.End) error {
-		mayHaveLost := func(t testimony) bool { return t.wentBack || t.absent() || t.acknowledged >= end.Next }
+		mayHaveLost := func(t testimony) bool { return t.wentBack || t.absent || t.acknowledged >= end.Next }
 		if end.Next > limit || allHeard && count(holders, mayHaveLost) < registry.Quorum {
 			return nil
 		}
@@ -202,7 +201,7 @@ func weigh(heard []testimony) (limit int64, allHeard bool) {
 	allHeard = true
 	var most []int64
 	for _, t := range heard {
-		allHeard = allHeard && (t.err == nil || t.unused || t.absent())
+		allHeard = allHeard && (t.err == nil || t.unused || t.absent)
 		if t.witness {
 			most = append(most, t.acknowledged)
 		} else {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -466,7 +467,8 @@ func TestTwoSoundDisksAreEnoughOnceTheThirdIsLost(t *testing.T) {
 	f.checkLog()
 }
 
-func TestOldDiskIsNotBelievedOnceTheThirdIsLost(t *testing.T) {
+// inDoubt has a log whose last records are only on the third node, which is lost.
+func inDoubt(t *testing.T) *fixture {
 	f := start(t, 3, large)
 	f.write(10)
 	old := f.Nodes[0].Disk.Clone()
@@ -481,6 +483,28 @@ func TestOldDiskIsNotBelievedOnceTheThirdIsLost(t *testing.T) {
 	f.Nodes[1].Freeze()
 	f.write(10)
 	f.cutPowerForGood(func() { f.Nodes[0].Disk = old })
+	return f
+}
+
+func TestANodeThatReturnsDuringASealIsNotCountedAsHeard(t *testing.T) {
+	f := inDoubt(t)
+	f.wantKind(f.trySeal(), errs.Corrupt)
+	var sealers sync.WaitGroup
+	for range 16 { // Some are between their fences and their verdict at any moment.
+		sealers.Go(func() {
+			for f.trySeal() != nil && f.ctx.Err() == nil {
+				runtime.Gosched()
+			}
+		})
+	}
+	time.Sleep(50 * time.Millisecond)
+	f.Nodes[2].Start()
+	sealers.Wait()
+	f.checkLog()
+}
+
+func TestOldDiskIsNotBelievedOnceTheThirdIsLost(t *testing.T) {
+	f := inDoubt(t)
 	f.wantKind(f.trySeal(), errs.Corrupt)
 	f.Nodes[0].Kill() // Starting again does not make it forget.
 	f.Nodes[0].Start()
