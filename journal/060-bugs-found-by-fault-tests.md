@@ -34,3 +34,7 @@ One entry for each: what it was, how it was found, the fix, and the test that no
   it off the count of losses. The log was closed 300 rows short. Found by `e2e.TestLogInDoubtIsNeverGuessedAt`, once, under the race
   detector. Absence is now part of the node's testimony, fixed when it is asked. `wal.TestANodeThatReturnsDuringASealIsNotCountedAsHeard`
   failed 12 times of 12 before, and passes 12 of 12.
+- **A disk that went back in the middle of a seal was believed.** A seal may wait three seconds for a lost node. If another had vouched for
+  its disk, and in that time restarted at the same address with an old copy of it, the old copy was read on the strength of that word. The
+  log was closed 10 records short, though the signs were there. Found by looking for siblings of the bug above. An end that rests on what the
+  disks lack now has their nodes vouch again, after the reading. `wal.TestADiskThatGoesBackDuringASealIsNotBelieved` failed 6 times of 6 before.

@@ -177,8 +177,11 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (stored.End, e
 	}
 	end, first, err := s.mendAny(ctx, fenced, fenced, limit, func(end stored.End) error {
 		mayHaveLost := func(t testimony) bool { return t.wentBack || t.absent || t.acknowledged >= end.Next }
-		if end.Next > limit || allHeard && count(holders, mayHaveLost) < registry.Quorum {
+		if end.Next > limit {
 			return nil
+		}
+		if allHeard && count(holders, mayHaveLost) < registry.Quorum {
+			return s.stillSound(ctx, holders)
 		}
 		return errs.New(errs.Corrupt, "record %d may have been acknowledged, but no copy within reach has it intact%s", end.Last+1, doubts(holders))
 	})
@@ -193,6 +196,20 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (stored.End, e
 		return errs.New(errs.Corrupt, "a second copy has only %d of %d bytes", second.Bytes, end.Bytes)
 	})
 	return end, err
+}
+
+// stillSound is for an end that rests on what the disks lack. They were read after
+// their nodes had vouched for them, and one may have gone back in between.
+func (s *sealer) stillSound(ctx context.Context, holders []testimony) error {
+	for i, t := range holders {
+		if t.err != nil || t.unused || t.wentBack {
+			continue
+		}
+		if again := s.fence(ctx, s.segment.Holders[i], t); again.err != nil || again.wentBack {
+			return errs.New(errs.Unreachable, "storage node %q has stopped, or its disk has gone back, since it was fenced", t.node.Name)
+		}
+	}
+	return nil
 }
 
 // weigh returns a bound on the bytes that two nodes have acknowledged, if there is

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"runtime"
 	"slices"
 	"strings"
@@ -467,9 +468,8 @@ func TestTwoSoundDisksAreEnoughOnceTheThirdIsLost(t *testing.T) {
 	f.checkLog()
 }
 
-// inDoubt has a log whose last records are only on the third node, which is lost.
-func inDoubt(t *testing.T) *fixture {
-	f := start(t, 3, large)
+// writePastTheSecondNode returns a copy of the first node's disk that is plainly old.
+func (f *fixture) writePastTheSecondNode() *disk.Memory {
 	f.write(10)
 	old := f.Nodes[0].Disk.Clone()
 	count := func() uint64 {
@@ -482,8 +482,39 @@ func inDoubt(t *testing.T) *fixture {
 	}
 	f.Nodes[1].Freeze()
 	f.write(10)
+	return old
+}
+
+// inDoubt has a log whose last records are only on the third node, which is lost.
+func inDoubt(t *testing.T) *fixture {
+	f := start(t, 3, large)
+	old := f.writePastTheSecondNode()
 	f.cutPowerForGood(func() { f.Nodes[0].Disk = old })
 	return f
+}
+
+func TestADiskThatGoesBackDuringASealIsNotBelieved(t *testing.T) {
+	f := start(t, 3, large)
+	old := f.writePastTheSecondNode()
+	f.cutPowerForGood(func() {})
+	view := f.Client().View()
+	mute, err := net.Listen("tcp", view.Node(f.Nodes[2].Name).Addr)
+	f.must(err)
+	verdict := make(chan error, 1)
+	go func() { verdict <- f.trySeal() }()
+
+	// The seal waits for the third node, and the first, which has answered, goes back.
+	fence, err := mute.Accept()
+	f.must(err)
+	time.Sleep(200 * time.Millisecond)
+	f.Nodes[0].Kill()
+	f.Nodes[0].Disk, f.Nodes[0].Addr = old, view.Node(f.Nodes[0].Name).Addr
+	f.Nodes[0].Start()
+	f.must(errors.Join(mute.Close(), fence.Close()))
+	t.Logf("the seal said: %v", <-verdict)
+	f.Nodes[2].Start()
+	f.eventually(f.trySeal)
+	f.checkLog()
 }
 
 func TestANodeThatReturnsDuringASealIsNotCountedAsHeard(t *testing.T) {

@@ -2,6 +2,7 @@
 package storetest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -41,6 +42,7 @@ type Node struct {
 	Name     string
 	Disk     *disk.Memory // It may be replaced while the node is down.
 	Capacity int64        // For the node's next start.
+	Addr     string       // The same. If it is empty, the node takes a new one.
 
 	cluster *Cluster
 	stop    func() // Nil while the node is down.
@@ -100,13 +102,13 @@ func (c *Cluster) must(err error) {
 	}
 }
 
-// Start returns once the node is serving, at a new address if it was down.
+// Start returns once the node is serving.
 func (n *Node) Start() {
 	if n.stop != nil {
 		return
 	}
 	c := n.cluster
-	listener, err := c.network.Listen("127.0.0.1:0")
+	listener, err := c.network.Listen(cmp.Or(n.Addr, "127.0.0.1:0"))
 	c.must(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	ready, stopped := make(chan struct{}), make(chan error, 1)
