@@ -38,3 +38,8 @@ One entry for each: what it was, how it was found, the fix, and the test that no
   its disk, and in that time restarted at the same address with an old copy of it, the old copy was read on the strength of that word. The
   log was closed 10 records short, though the signs were there. Found by looking for siblings of the bug above. An end that rests on what the
   disks lack now has their nodes vouch again, after the reading. `wal.TestADiskThatGoesBackDuringASealIsNotBelieved` failed 6 times of 6 before.
+- **On a starved machine a stopping server gave up on its last tablet after 4 s,** while the master was still at work, and a caller got an
+  unknown outcome. Found by `TestServersThatAreToldToStopHandOverUnnoticed` under the race detector. The server now waits 20 s as long as a
+  master is polling it.
+- **One flush that took over 0.4 s reached callers as pushback.** Found by `TestLogsAndFilesThatNothingNeedsAreDeleted` in the same run. A full
+  buffer is now a stall that clients wait out; only merging debt is reported to the caller.

@@ -82,9 +82,9 @@ func (l *Lane) admit(ctx context.Context, size int) (release func(), _ error) {
 	ctx, cancel := context.WithTimeout(ctx, maxDelay)
 	defer cancel()
 	if l.awaitRoom(ctx) != nil || l.inFlight.Acquire(ctx, weight) != nil {
-		busy := errs.New(errs.Busy, "%s is taking writes faster than it can store them: slow down, or add servers", l.Owner.Name)
-		busy.RetryAfter = maxDelay / 4
-		return nil, busy
+		// With no delay named, clients try again by themselves. One slow flush is a
+		// stall like any other, and no reason to make every caller handle a refusal.
+		return nil, errs.New(errs.Busy, "%s is taking writes faster than it can store them: slow down, or add servers", l.Owner.Name)
 	}
 	return release, nil
 }

@@ -80,6 +80,7 @@ func handle[Request, Reply any](s *server, calls *rpc.Server, method rpc.Method[
 }
 
 func (s *server) report(_ context.Context, in *incarnation, request *control.PollRequest) (*control.Report, error) {
+	s.polled.Store(new(time.Now()))
 	advice := lane.Advice{Settings: request.Settings, MeanLoad: request.MeanLoad}
 	in.lanes[ids.DataLane].Advise(advice)
 	// Everything else waits for the catalog, so nothing may hold it back.

@@ -31,9 +31,13 @@ const (
 	DefaultLogBytes    = 1 << 30
 )
 
-// handoverPatience is how long a server that was told to stop waits for the
-// master to take another tablet off it. Those left are recovered from its log.
-const handoverPatience = 4 * time.Second
+// A server that was told to stop waits this long for the master to take another
+// tablet off it, or only masterSilence if no master has been asking after it. The
+// tablets that are left are recovered from its log.
+const (
+	handoverPatience = 20 * time.Second
+	masterSilence    = 4 * time.Second
+)
 
 // farewell is how long it then goes on saying that its tablets have left. To a
 // caller that has not heard, a closed connection would mean an unknown outcome.
@@ -69,6 +73,7 @@ type server struct {
 
 	current atomic.Pointer[incarnation] // Nil between two.
 	leaving atomic.Bool
+	polled  atomic.Pointer[time.Time] // When a master last asked for a report.
 }
 
 // Run serves until ctx ends, then hands its tablets over and returns.
@@ -138,9 +143,10 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 
 // handOver asks the master for relief, and waits as long as it is coming.
 func (s *server) handOver(ctx context.Context) {
+	s.polled.Store(new(time.Now()))
 	s.leaving.Store(true)
 	last, since := -1, time.Now()
-	for time.Since(since) < handoverPatience {
+	for time.Since(since) < handoverPatience && time.Since(*s.polled.Load()) < masterSilence {
 		in := s.current.Load()
 		if in == nil {
 			return
