@@ -62,7 +62,7 @@ func (t *Table) write(ctx context.Context, cells *block.Block, entries []int, pa
 // write is one call of Write. It goes in rounds: each sends at most one request
 // to each server, and waits for them all. In a round a row has one server, which
 // gets the row's oldest entries and takes or refuses them together. So no entry
-// overtakes another of its row.
+// overtakes another of its row, unless the outcome of that one is unknown.
 type write struct {
 	table    *Table
 	cells    *block.Block
