@@ -44,3 +44,11 @@ being moved and losing its throttle, without a log to prove it; such moves now g
   jumped between 2,000 and 32,000 rows a second. The generator's writers wait for the slowest, and would all send at once when
   it moves. In this scenario they no longer wait. With that, and a throttle's patience drawn at random, roughness on random
   keys fell from 0.22 to 0.09; the two were not measured apart.
+
+## Repeated
+`tern bench overload --seed 2`, and with `--keys random`, for the full 300 s on cores of their own:
+
+| keys | most files | files per point read | scan p99: held, calm | accepted of 100,000 | saw teeth | longest without an answer | full rate after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| fleet | 16 | 1.00 | 5.5, 8.9 ms | 10,785 | 0 | 409 ms | 4 s |
+| random | 16 | 1.10 | 5.3, 5.1 ms | 11,714 | 0 | 403 ms | 7 s |

@@ -36,3 +36,7 @@ split and five moves in the fill, two moves for size 20 s later, and nothing in 
 - That a server can exit once its last tablet has left. In one run of 40 of the hand-over test, a caller that had not yet
   heard lost its connection, and got an unknown outcome. The server now answers for half a second more. That narrows the
   window to callers idle for that long; closing it would take a goodbye in the protocol.
+
+## Repeated
+On a machine that ran nothing else, for 30 s each: *together* split after 1.29 s, was spread after 2.0 s, and its worst write took 72 ms;
+*rising* 1.24 s, 9.3 s and 108 ms; *edge* carried 300,000 a second on one tablet, with a worst write of 36 ms.

@@ -16,9 +16,12 @@ node's syncs, and *failing* makes them fail, both through `strace`. All runs wer
 | 5 stores, busy cores, files in memory | 106 to 118 | 154 | 95 | 102 | 91 | 93 |
 | 5 stores, busy cores | 83 to 118 | 144 | 73 | failed | 170 | 54 |
 
-The first row meets the limit. The others do not, and cannot tell why: the machine alone made waits as long. **Five stores
-must be measured again on a quiet machine.** The run that failed did so for a reason that we did not keep. Six more of
-that case, three at a time, all ended well, with waits of 138 to 740 ms (and 113 to 579 before the fault).
+The first row meets the limit. The others do not, and cannot tell why: the machine alone made waits as long. The run that
+failed did so for a reason that we did not keep. Six more of that case, three at a time, all ended well, with waits of 138
+to 740 ms (and 113 to 579 before the fault).
+
+Later, five stores on a machine that ran nothing else, three runs: frozen 32, 23 and 30 ms; slow 23, 49 and 73; failing 28, 31
+and 34. Before the fault the longest wait was 8 to 11 ms. The dead case passed each time, but we did not keep its figures.
 
 ## Choice
 Nothing changed for storage nodes. A frozen *master* was another matter. Its etcd member keeps its connections open, so
