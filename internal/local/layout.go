@@ -149,7 +149,7 @@ func (l *layout) preferredPort(s socket, bigtable int) int {
 		return s.usual
 	case bigtable != 0 && s.flag == "bigtable" && next <= math.MaxUint16:
 		return next
-	case last >= lowestFree && last <= highestFree:
+	case last >= lowestFree && last <= highestPort:
 		return last
 	}
 	return 0

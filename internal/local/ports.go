@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 
 	"github.com/terntables/tern/internal/backoff"
@@ -14,10 +15,9 @@ import (
 )
 
 const (
-	// Free ports are taken from below the range that Linux (and, higher still,
-	// macOS) gives to outgoing connections. Otherwise one of those could take the
-	// port of a node that is down, and keep it from coming back.
-	lowestFree, highestFree = 10000, 32767
+	lowestFree, highestPort = 10000, 65535
+	// A range with fewer ports than this is no use for several clusters.
+	fewestFree = 1000
 	// freeAttempts finds a port even when 99 in 100 are taken.
 	freeAttempts = 2000
 )
@@ -59,14 +59,33 @@ func (p *ports) prefer(port int) (int, error) {
 	if port != 0 && p.reserve(port) == nil {
 		return port, nil
 	}
+	outgoing, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Absent on other systems.
 	var err error
+	lowest, highest := freeRange(string(outgoing))
 	for range freeAttempts {
-		port = lowestFree + rand.N(highestFree-lowestFree+1)
+		port = lowest + rand.N(highest-lowest+1)
 		if err = p.reserve(port); err == nil {
 			return port, nil
 		}
 	}
-	return 0, fmt.Errorf("found no free port from %d to %d: %w", lowestFree, highestFree, err)
+	return 0, fmt.Errorf("found no free port from %d to %d: %w", lowest, highest, err)
+}
+
+// freeRange returns ports that the kernel does not give to outgoing connections,
+// if there are enough. Otherwise one of those could take the port of a node that
+// is down, and keep it from coming back.
+func freeRange(outgoing string) (lowest, highest int) {
+	var first, last int
+	if _, err := fmt.Sscan(outgoing, &first, &last); err != nil {
+		first, last = 32768, highestPort // Linux's default start. That of macOS is higher.
+	}
+	switch {
+	case first-lowestFree >= fewestFree:
+		return lowestFree, first - 1
+	case highestPort-last >= fewestFree:
+		return max(last+1, lowestFree), highestPort
+	}
+	return lowestFree, highestPort
 }
 
 func (p *ports) release() {
