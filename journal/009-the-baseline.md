@@ -13,8 +13,8 @@ One virtual machine with 32 Xeon cores and one disk; all nodes on cores 0-11 and
 
 | | baseline | HBase, 48 regions | HBase, 12 regions |
 | --- | --- | --- | --- |
-| fill, readings a second | **6,233,000** | 433,000 and 451,000 | 527,000 |
-| fill, CPU seconds per million | 1.48 | 25.0 and 23.1 | 20.7 |
+| fill, readings a second | **6,233,000** | 433,000 and 451,000 | 527,000 and 656,000 |
+| fill, CPU seconds per million | 1.48 | 25.0 and 23.1 | 20.7 and 16.7 |
 | steady rate, for 120 s | 1,000,000 | 200,000 | |
 | scan p99 at that rate | 3.7 ms | 69 ms | |
 | batch p99 | 12 ms | 301 ms | |
@@ -29,7 +29,7 @@ bench/hbase/run --rate 50000,200000 --idle 10 --seed 11
 bench/hbase/run --seconds 0 --idle 0 --regions 12 --seed 12     # and --regions 48
 ```
 
-The outputs are in [bench/results](../bench/results/). Builds and small tests ran on cores 28-31 during all of these. On a
+The outputs are in [bench/results](../bench/results/). Builds and small tests ran on cores 28-31 during all of these but HBase's fastest. On a
 second machine, with EPYC cores, three runs of the baseline filled at 2.9, 4.9 and 5.2 million a second.
 
 ## Wrong guesses
