@@ -19,6 +19,8 @@ func TestChaos(t *testing.T) {
 	for _, c := range []struct{ name, seed, masters, faults string }{
 		{"crashes", "1", "1", "kill,kill-all,reshape"},
 		{"fencing", "2", "3", "kill,pause,term,reshape"},
+		{"empty disks", "3", "3", "wipe,reshape"},
+		{"old disks", "4", "3", "rollback,reshape"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

@@ -44,5 +44,5 @@ One entry for each: what it was, how it was found, the fix, and the test that no
 - **One flush that took over 0.4 s reached callers as pushback.** Found by `TestLogsAndFilesThatNothingNeedsAreDeleted` in the same run. A full
   buffer is now a stall that clients wait out; only merging debt is reported to the caller.
 - **A node of a local cluster could not restart, because an outgoing connection had taken its port.** Free ports were drawn from below
-  32768, and on some machines outgoing ones begin at 16384. Found by `tern bench chaos` on such machines, in 4 runs of 11; no answer was
+  32768, and on some machines outgoing ones begin at 16384. Found by `tern bench chaos` on such machines, in 4 runs of 12; no answer was
   wrong. The range is now read from the kernel. `local.TestFreePortsAvoidThoseOfOutgoingConnections`.
