@@ -248,3 +248,8 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [337](337-more-tests-that-failed-by-chance.md) More tests that failed by chance, a node that never learned of new masters, and what two frozen masters cost
 - [382](382-three-tests-that-failed-by-chance.md) Three tests that failed by chance, two of them for bugs, and why the race detector was slow
 - [261](261-a-package-for-each-scenario.md) The benchmarks: a package for each scenario, and tests that do not mind a busy machine
+
+## Bugs, by number
+
+Each entry says how the bug showed, its cause, the fix, the test and the cost. The README's known issues have those that are open.
+

@@ -29,13 +29,18 @@ func TestTheIndexNamesEveryEntryAndNoOther(t *testing.T) {
 
 func TestEveryDecisionHasItsFourParts(t *testing.T) {
 	records := regexp.MustCompile(`the-check|bugs-found`)
+	bug := regexp.MustCompile(`^\d+-b\d+-`)
 	entries, _ := fs.Glob(os.DirFS("."), "[0-9]*.md")
 	for _, entry := range slices.DeleteFunc(entries, records.MatchString) {
 		text, err := os.ReadFile(entry)
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, part := range []string{"Problem", "Options", "Choice", "Wrong guess"} {
+		parts := []string{"Problem", "Options", "Choice", "Wrong guess"}
+		if bug.MatchString(entry) {
+			parts = []string{"How it showed", "Cause", "Fix", "Test", "Cost"}
+		}
+		for _, part := range parts {
 			if !regexp.MustCompile(`(?m)^## .*` + part).Match(text) {
 				t.Errorf("%s has no heading %q", entry, part)
 			}

@@ -1,0 +1,93 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/local"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// bucketProxyWithin repeats an attempt of 3 s until it succeeds, and returns the last error if it has not within a limit.
+func bucketProxyWithin(r *rig, limit time.Duration, try func(context.Context) error) (err error) {
+	for began := time.Now(); time.Since(began) < limit; time.Sleep(100 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(r.ctx, 3*time.Second)
+		err = try(ctx)
+		cancel()
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// The store is away, and the proxy in front of it has no route for the host: it answers "404 page not found".
+// docs/bucket.md says that a recovery goes on, and puts its files on the storage nodes.
+func TestBugBucketThatAnswers404StopsRecovery(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 60) {
+		return
+	}
+	r, store := newBucketRig(t, local.Options{Servers: 2})
+	r.write(100)
+	r.must(r.client.Flush(r.ctx, rigTable)) // Both servers have now used the bucket.
+	r.write(100)
+	store.Set(func(w http.ResponseWriter, request *http.Request, _ func(http.ResponseWriter)) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		http.NotFound(w, request)
+	})
+	r.kill("server-1")
+	if err := bucketProxyWithin(r, time.Minute, func(ctx context.Context) error { return r.writeRows(ctx, 0, 10) }); err != nil {
+		t.Fatalf("a minute after the crash its tablets take no write: %v; the status says %q", err, r.status().Notes)
+	}
+}
+
+// For a moment the proxy in front of the store answers every request with 200 and a maintenance page.
+func TestBugAnyAnswer200CountsAsStored(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 28) {
+		return
+	}
+	r, store := newBucketRig(t, local.Options{Servers: 1})
+	r.write(100)
+	store.Set(func(w http.ResponseWriter, request *http.Request, _ func(http.ResponseWriter)) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		w.Header().Set("Content-Type", "text/html")
+		_, _ = fmt.Fprint(w, "<html><body>We will be back soon.</body></html>")
+	})
+	_ = bucketProxyWithin(r, time.Second, func(ctx context.Context) error { return r.client.Flush(ctx, rigTable) }) // It should fail.
+	store.Set(nil)
+
+	r.kill("server-1") // Its cache has the rows.
+	r.restart("server-1")
+	if err := bucketProxyWithin(r, 20*time.Second, r.readAll); err != nil {
+		t.Fatalf("the store is back, and acknowledged rows cannot be read: %v", err)
+	}
+}
+
+// The link to the store carries 64 KiB a second for each request. docs/bucket.md says that a store
+// slower than 4 s for each MiB counts as away, and that a recovery then goes on.
+func TestBugBucketThatCrawlsStopsRecovery(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 60) {
+		return
+	}
+	r, store := newBucketRig(t, local.Options{Servers: 1})
+	r.write(10_000) // 10 MB, all in the log.
+	store.Set(func(w http.ResponseWriter, request *http.Request, pass func(http.ResponseWriter)) {
+		select {
+		case <-time.After(time.Duration(request.ContentLength) * time.Second / (64 << 10)):
+			pass(w)
+		case <-r.ctx.Done():
+		}
+	})
+	r.kill("server-1")
+	r.restart("server-1")
+	if err := bucketProxyWithin(r, 90*time.Second, r.readAll); err != nil {
+		t.Fatalf("no row was ever in the bucket, and 90 s after the crash they cannot be read: %v; the status says %q", err, r.status().Notes)
+	}
+}

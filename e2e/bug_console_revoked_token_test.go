@@ -1,0 +1,74 @@
+package e2e
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	api "github.com/terntables/tern"
+	"github.com/terntables/tern/internal/local"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// consoleRevokedRelay passes connections on to an address, until ctx ends.
+func consoleRevokedRelay(ctx context.Context, t *testing.T, to string) string {
+	l, err := net.Listen("tcp", testkit.Addr(t))
+	must(t, err)
+	context.AfterFunc(ctx, func() { _ = l.Close() })
+	go func() {
+		for in, err := l.Accept(); err == nil; in, err = l.Accept() {
+			out, err := net.Dial("tcp", to)
+			if err != nil {
+				_ = in.Close()
+				continue
+			}
+			context.AfterFunc(ctx, func() { _, _ = in.Close(), out.Close() })
+			go func() { _, _ = io.Copy(out, in) }()
+			go func() { _, _ = io.Copy(in, out) }()
+		}
+	}()
+	return l.Addr().String()
+}
+
+// A master that has lost etcd keeps its old tokens, and nobody fences it. Its row browser reads with the
+// master's own certificate, so the servers, which know of the revocation, never judge the token.
+func TestBugConsoleServesRevokedToken(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 90) {
+		return
+	}
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	reader, first := r.token("leaked", api.Grants{Read: []string{rigTable}}), r.node("master-1")
+	linked, cut := context.WithCancel(r.ctx)
+	defer cut()
+	standby := local.Node{Name: "standby", HTTP: testkit.Addr(t)}
+	tern(t, "master", "--name", standby.Name, "--listen", testkit.Addr(t), "--http", standby.HTTP,
+		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
+	browse := func() string {
+		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+standby.HTTP+"/api/rows?table="+rigTable, nil)
+		r.must(err)
+		request.Header.Set("Authorization", "Bearer "+reader.Token)
+		response, err := new(http.Transport{TLSClientConfig: reader.TLS, DisableKeepAlives: true}).RoundTrip(request)
+		if err != nil {
+			return err.Error()
+		}
+		defer func() { _ = response.Body.Close() }()
+		body, _ := io.ReadAll(response.Body)
+		return string(body)
+	}
+	r.must(r.client.Table(rigTable).Put(r.ctx, []byte("a"), "f", nil, []byte("before")))
+	eventually(t, "the standby shows rows", func() bool { return strings.Contains(browse(), "before") })
+
+	cut()
+	r.must(r.client.RevokeToken(r.ctx, "leaked"))
+	time.Sleep(20 * time.Second) // Four leases.
+	r.must(r.client.Table(rigTable).Put(r.ctx, []byte("b"), "f", nil, []byte("written-after-the-revocation")))
+	if page := browse(); strings.Contains(page, "written-after-the-revocation") {
+		t.Errorf("20 s after it was revoked, the token reads %s", page)
+	}
+}

@@ -1,0 +1,233 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/protobuf/proto"
+
+	api "github.com/terntables/tern"
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/codec"
+	"github.com/terntables/tern/internal/filter"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/local"
+	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// Each test here lets a few small requests loose on a server with 64 MiB of buffer and of cache, and holds it to
+// statedBytes, which is what docs/limits.md promises. It may refuse them. They do not run in parallel, since each may take 3.5 GB.
+
+func swellRig(t *testing.T) (*rig, local.Node) {
+	r := newRig(struct{ testing.TB }{t}, local.Options{Secure: true, Servers: 1, ServerArgs: []string{"--buffer-bytes=64MiB", "--cache-bytes=64MiB"}})
+	return r, r.node("server-1")
+}
+
+func swellPeak(pid int) int64 {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	found := regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(text)
+	if found == nil {
+		return 0
+	}
+	kib, _ := strconv.ParseInt(string(found[1]), 10, 64)
+	return kib << 10
+}
+
+// swellWith makes one call from each of some callers. To spare the machine, it kills a node that has taken twice what it may.
+func swellWith(r *rig, n local.Node, callers, requestBytes int, call func(context.Context) error) {
+	r.Helper()
+	calm := swellPeak(n.PID)
+	if calm == 0 {
+		r.Skip("this system does not tell a process's memory")
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, 40*time.Second)
+	defer cancel()
+	var running sync.WaitGroup
+	results := make([]error, callers)
+	for i := range callers {
+		running.Go(func() { results[i] = call(ctx) })
+	}
+	go func() { running.Wait(); cancel() }()
+	peak := calm
+	for ; ctx.Err() == nil && peak <= 2*statedBytes; time.Sleep(10 * time.Millisecond) {
+		peak = max(peak, swellPeak(n.PID))
+	}
+	ending := ""
+	if peak > 2*statedBytes {
+		ending = ", and was killed while it still grew"
+		r.must(r.Kill(n.Name))
+	}
+	cancel()
+	running.Wait()
+	r.Logf("the first call ended with: %.200v", results[0])
+	if peak > statedBytes {
+		r.Errorf("%d requests of %d bytes took %s from %d MiB to %d MiB%s; it may take %d MiB",
+			callers, requestBytes, n.Name, calm>>20, peak>>20, ending, statedBytes>>20)
+	}
+}
+
+// The token has no right on any table.
+func TestBugGatewaySwellsLongKeys(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 85) {
+		return
+	}
+	r, server := swellRig(t)
+	gateway := bigtablepb.NewBigtableClient(r.gatewayOf(server, r.token("prometheus", api.Grants{Monitor: true})))
+	request := &bigtablepb.MutateRowsRequest{TableName: "projects/p/instances/i/tables/" + rigTable}
+	deleteRow := &bigtablepb.Mutation{Mutation: &bigtablepb.Mutation_DeleteFromRow_{DeleteFromRow: &bigtablepb.Mutation_DeleteFromRow{}}}
+	for _, letter := range []string{"a", "b"} {
+		entry := &bigtablepb.MutateRowsRequest_Entry{RowKey: []byte(strings.Repeat(letter, cell.MaxRowKeyBytes))}
+		for range 50_000 {
+			entry.Mutations = append(entry.Mutations, deleteRow)
+		}
+		request.Entries = append(request.Entries, entry)
+	}
+	// A connection that has had an answer gets the whole of each budget.
+	_, err := gateway.PingAndWarm(r.ctx, &bigtablepb.PingAndWarmRequest{Name: "projects/p/instances/i"})
+	r.must(err)
+	swellWith(r, server, 10, proto.Size(request), func(ctx context.Context) error {
+		stream, err := gateway.MutateRows(ctx, request)
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		return err
+	})
+}
+
+func swellRead(t *testing.T, callers int, value []byte, tree filter.Tree) {
+	r, server := swellRig(t)
+	r.must(r.client.Table(rigTable).Apply(r.ctx, []byte("row"), api.Put("f", nil, 1000, value)))
+	pool := r.poolOf(r.token("dashboard", api.Grants{Read: []string{rigTable}}))
+	table, err := wire.Describe.Call(r.ctx, pool, server.Addr, &wire.TableName{Name: rigTable})
+	r.must(err)
+	request := &wire.ReadRequest{Table: table.ID, Ranges: keys.Set{keys.Single([]byte("row"))}, Filter: &tree}
+	swellWith(r, server, callers, len(codec.Marshal(request)), func(ctx context.Context) error {
+		call, err := wire.Read.Open(ctx, pool, server.Addr, request)
+		if err != nil {
+			return err
+		}
+		defer call.Close()
+		for err == nil {
+			_, err = call.Recv()
+		}
+		return err
+	})
+}
+
+// swellDoubling returns filters that together make 1<<n copies of each cell.
+func swellDoubling(n int) (parts []filter.Tree) {
+	for range n {
+		parts = append(parts, filter.Tree{Op: filter.Interleave, Parts: make([]filter.Tree, 2)})
+	}
+	return parts
+}
+
+// The table has one cell, and the answer is empty. Every level of the filter holds its own lists of two million picks.
+func TestBugFilterSwellsPicks(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 84) {
+		return
+	}
+	nested := filter.Tree{Op: filter.BlockAll}
+	for range filter.MaxDepth - 1 {
+		nested = filter.Tree{Op: filter.Interleave, Parts: []filter.Tree{nested, {Op: filter.BlockAll}}}
+	}
+	swellRead(t, 8, []byte("v"), filter.Tree{Op: filter.Chain, Parts: append(swellDoubling(21), nested)})
+}
+
+// The table has one cell of 1 KiB. All the copies are made before any is sent.
+func TestBugFilterSwellsCopies(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 84) {
+		return
+	}
+	copies := filter.Tree{Op: filter.Chain, Parts: swellDoubling(17)}
+	labelled := filter.Tree{Op: filter.Interleave, Parts: []filter.Tree{{}, {Op: filter.Label, Text: []byte("l")}}}
+	copies.Parts = append(copies.Parts, labelled)
+	swellRead(t, 32, bytes.Repeat([]byte("v"), 1<<10), copies)
+}
+
+// Each entry names another family that the table lacks, and gets its own refusal, which lists all the table's families.
+func TestBugRefusalsSwell(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 86) {
+		return
+	}
+	r, server := swellRig(t)
+	wide := api.Schema{Name: "wide"}
+	for i := range 100 {
+		wide.Families = append(wide.Families, api.Family{Name: fmt.Sprintf("%064d", i)})
+	}
+	r.must(r.client.CreateTable(r.ctx, wide))
+	pool := r.poolOf(r.token("ingest", api.Grants{Write: []string{"wide"}}))
+	table, err := wire.Describe.Call(r.ctx, pool, server.Addr, &wire.TableName{Name: "wide"})
+	r.must(err)
+	var cells block.Block
+	for i := range cell.MaxMutations {
+		cells.Add(&cell.Cell{Row: []byte("row"), Family: []byte{byte(i), byte(i >> 8), byte(i >> 16)}, Kind: cell.Put})
+	}
+	request := &wire.WriteRequest{Table: table.ID, Cells: cells.Encode(nil, block.Small)}
+	swellWith(r, server, 2, len(codec.Marshal(request)), func(ctx context.Context) error {
+		_, err := wire.Write.Call(ctx, pool, server.Addr, request)
+		return err
+	})
+}
+
+// The name of the instance, which may be of any length, is copied into that of each table.
+func TestBugListTablesSwellsParent(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 88) {
+		return
+	}
+	r, server := swellRig(t)
+	for i := range 100 {
+		r.must(r.client.CreateTable(r.ctx, api.Schema{Name: fmt.Sprint("table-", i)}))
+	}
+	admin := adminpb.NewBigtableTableAdminClient(r.gatewayOf(server, r.token("dashboard", api.Grants{Read: []string{"*"}})))
+	request := &adminpb.ListTablesRequest{Parent: "projects/p/instances/" + strings.Repeat("i", 15<<20)}
+	swellWith(r, server, 1, proto.Size(request), func(ctx context.Context) error {
+		_, err := admin.ListTables(ctx, request)
+		return err
+	})
+}
+
+// The admin of one table creates it, with the largest rules and 40,000 tablets. The master makes all their rows at once.
+// Masters have no stated limit, so it is held to that of a server.
+func TestBugCreateTableSwellsMaster(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 88) {
+		return
+	}
+	r, _ := swellRig(t)
+	master, pool := r.node("master-1"), r.poolOf(r.token("team", api.Grants{Admin: []string{"theirs"}}))
+	request := &wire.CreateTableRequest{Name: "theirs"}
+	var rule schema.Rule
+	for range 63 {
+		rule.Union = append(rule.Union, schema.Rule{MaxAge: math.MaxInt64})
+	}
+	for i := range schema.MaxFamilies {
+		request.Families = append(request.Families, schema.Change{Op: schema.Create, Family: fmt.Sprint("f", i), Rule: rule, Type: make([]byte, 500)})
+	}
+	for i := range 40_000 {
+		request.Cuts = append(request.Cuts, []byte{byte(i >> 8), byte(i)})
+	}
+	swellWith(r, master, 1, len(codec.Marshal(request)), func(ctx context.Context) error {
+		_, err := wire.CreateTable.Call(ctx, pool, master.Addr, request)
+		return err
+	})
+}

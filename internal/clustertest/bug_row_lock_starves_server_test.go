@@ -1,0 +1,47 @@
+package clustertest_test
+
+import (
+	"bytes"
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/clustertest"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// docs/limits.md lets a slow predicate hold up the other writes to its row. But those wait with their share
+// of the room that all the server's writes need, and so the server takes no write to any table.
+func TestBugRowLockStarvesServer(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 89) {
+		return
+	}
+	r := startAlone(t, clustertest.Options{Servers: 1})
+	theirs, others := r.create("theirs"), r.create("others")
+	row := []byte("row")
+	r.must(theirs.Apply(r.ctx, row, tern.Put("f", nil, 1000, bytes.Repeat([]byte("a"), 16<<20))))
+	r.must(others.Put(r.ctx, key(0), "f", nil, nil))
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	running.Go(func() {
+		slow := tern.ValueMatches(strings.Repeat("(?:.*a){1000}", 15) + "b")
+		_, _ = theirs.CheckAndMutate(ctx, row, slow, []tern.Mutation{tern.DeleteRow()}, nil)
+	})
+	time.Sleep(time.Second)
+	running.Go(func() { _ = theirs.Apply(ctx, row, tern.Put("f", []byte("q"), 1000, make([]byte, 64<<20))) })
+	time.Sleep(2 * time.Second)
+
+	const wait = 15 * time.Second
+	short, stop := context.WithTimeout(r.ctx, wait)
+	defer stop()
+	if err := others.Put(short, key(1), "f", nil, []byte("value")); err != nil {
+		t.Errorf("a small write to another table did not get through in %v: %v", wait, err)
+	}
+}

@@ -1,0 +1,77 @@
+package locate
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// deadAddressesNetwork leads to one node from the seed's address and from those of the
+// servers that run now. At those of earlier servers nothing answers, as when a machine or a pod is gone.
+type deadAddressesNetwork struct {
+	rpc.TCP
+	node       string
+	generation *atomic.Int64
+}
+
+func (n deadAddressesNetwork) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if addr != "seed:1" && !strings.HasPrefix(addr, fmt.Sprintf("generation-%d-", n.generation.Load())) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return n.TCP.Dial(ctx, n.node)
+}
+
+// A client outlives thirty rolling restarts of ten servers, each of which comes back at a new address.
+// Every running node answers at once, so asking where the catalog is should never take a second.
+func TestBugDeadAddressesAreNeverForgotten(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 102) {
+		return
+	}
+	const servers, restarts, questions = 10, 30, 10
+	listener, err := rpc.TCP{}.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var generation atomic.Int64
+	current := func() (catalog []wire.Location) {
+		for i := range servers {
+			catalog = append(catalog, wire.Location{Owner: wire.Owner{Addr: fmt.Sprintf("generation-%d-%d:1", generation.Load(), i)}})
+		}
+		return catalog
+	}
+	var node rpc.Server
+	wire.GetDirectory.Handle(&node, func(context.Context, *rpc.None) (*wire.Directory, error) {
+		return &wire.Directory{Catalog: current()}, nil
+	})
+	go node.Serve(t.Context(), listener)
+	pool := rpc.NewPool(deadAddressesNetwork{node: listener.Addr().String(), generation: &generation})
+	defer pool.Close()
+	d := NewDirectory(pool, []string{"seed:1"})
+	for range restarts {
+		generation.Add(1)
+		d.learn(current()) // As any look-up does.
+	}
+	slow, longest := 0, time.Duration(0)
+	for i := range 2 * questions {
+		began := time.Now()
+		if _, err := d.Refresh(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if took := time.Since(began); i >= questions && took > time.Second { // The first few may teach the client.
+			slow, longest = slow+1, max(longest, took)
+		}
+	}
+	if slow > 0 {
+		t.Errorf("%d of %d questions took over a second, and up to %v, though every running node answers at once", slow, questions, longest.Round(time.Millisecond))
+	}
+}

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/kv/memkv"
+	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+func oldRecordsSetting() setting {
+	s := calm()
+	s.LogBytes = 1 << 20 // A log goes on in a new segment after an eighth of that.
+	return s
+}
+
+// oldRecordsWrite writes a note into a log segment that begins during the call.
+func oldRecordsWrite(st *stage) {
+	before, err := st.registry.AllSegments(st.ctx)
+	st.must(err)
+	for noise := make([]byte, 48<<10); ; {
+		_, _ = rand.Read(noise)
+		st.put("filler", string(noise))
+		now, err := st.registry.AllSegments(st.ctx)
+		if st.must(err); len(now) > len(before) {
+			break
+		}
+	}
+	time.Sleep(20 * time.Millisecond)
+	st.put("a", "acknowledged")
+}
+
+// oldRecordsBoot cuts all power, and starts the masters on a folder. They may refuse to serve, but must not deny the note.
+func oldRecordsBoot(st *stage, folder *memkv.Store, meanwhile func()) {
+	var boot []func()
+	for _, n := range st.nodes() {
+		boot = append(boot, n.powerOff(nil))
+	}
+	meanwhile()
+	st.restartEtcd(folder)
+	all(boot...)()
+	time.Sleep(time.Minute)
+	client, err := st.connect(st.within(time.Second))
+	if err != nil {
+		return
+	}
+	if got, err := get(st.within(5*time.Second), client, "a"); err == nil && got != "acknowledged" || errors.Is(err, tern.ErrNotFound) {
+		st.must(fmt.Errorf("the acknowledged note is %q (%w)", got, err))
+	}
+}
+
+// The masters' folder lacks only the last moment before a power cut, in which a log went on in a new segment.
+func TestBugFolderThatLacksTheLastSecondPasses(t *testing.T) {
+	if testkit.KnownBug(t, 22) {
+		return
+	}
+	onStage(t, oldRecordsSetting(), func(st *stage) {
+		// A new table makes every storage node look at the records now, and next in a second.
+		st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: "marker", Families: []tern.Family{{Name: "f"}}}))
+		time.Sleep(100 * time.Millisecond)
+		old, began := st.CopyEtcd(), time.Now()
+		oldRecordsWrite(st)
+		t.Logf("the folder lacks the last %v", time.Since(began))
+		oldRecordsBoot(st, old, func() {})
+	})
+}
+
+// The same, but the storage nodes cannot reach etcd for the last three seconds. They go on acknowledging writes.
+func TestBugFolderThatLacksSecondsPassesIfStoresMissedThem(t *testing.T) {
+	if testkit.KnownBug(t, 22) {
+		return
+	}
+	onStage(t, oldRecordsSetting(), func(st *stage) {
+		heal := st.sever(hostsOf(st.stores...), []*world.Host{st.Etcd})
+		time.Sleep(100 * time.Millisecond)
+		old := st.CopyEtcd()
+		oldRecordsWrite(st)
+		time.Sleep(3 * time.Second)
+		oldRecordsBoot(st, old, heal)
+	})
+}
+
+// oldRecordsBump raises the revision, as 'etcdutl snapshot restore --bump-revision' does.
+func oldRecordsBump(st *stage, folder *memkv.Store) func() {
+	return func() {
+		for range 1000 {
+			_, err := folder.Txn(context.Background(), nil, kv.Op{Key: "/another-user", Value: []byte("x")})
+			st.must(err)
+		}
+	}
+}
+
+// An outside etcd is restored with a higher revision. The snapshot lacks a new table, which every storage node has noted,
+// but has the leader's last note of the time.
+func TestBugOutsideEtcdRestoredWithinOneTick(t *testing.T) {
+	if testkit.KnownBug(t, 21) {
+		return
+	}
+	onStage(t, oldRecordsSetting(), func(st *stage) {
+		last, err := st.registry.Watermark(st.ctx)
+		for st.must(err); ; time.Sleep(time.Millisecond) {
+			if now, _ := st.registry.Watermark(st.ctx); now.Revision != last.Revision {
+				break
+			}
+		}
+		old, began := st.CopyEtcd(), time.Now()
+		oldRecordsWrite(st)
+		st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: "later", Families: []tern.Family{{Name: "f"}}}))
+		time.Sleep(50 * time.Millisecond)
+		t.Logf("the snapshot lacks the last %v", time.Since(began))
+		oldRecordsBoot(st, old, oldRecordsBump(st, old))
+	})
+}
+
+// The masters are stopped for work on an outside etcd, which begins with a snapshot. Reads and writes go on, as they should, for
+// half a minute. The snapshot is then restored with a higher revision. The storage nodes have long seen what it lacks.
+func TestBugOutsideEtcdRestoredWhileNoMasterLeads(t *testing.T) {
+	if testkit.KnownBug(t, 21) {
+		return
+	}
+	onStage(t, oldRecordsSetting(), func(st *stage) {
+		var restart []func()
+		for _, n := range st.masters {
+			restart = append(restart, n.kill())
+		}
+		time.Sleep(10 * time.Second)
+		old := st.CopyEtcd()
+		oldRecordsWrite(st)
+		time.Sleep(30 * time.Second)
+		oldRecordsBoot(st, old, all(append(restart, oldRecordsBump(st, old))...))
+	})
+}

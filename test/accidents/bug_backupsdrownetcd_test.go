@@ -1,0 +1,114 @@
+package accidents
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/wire"
+)
+
+func drownSetting(name string, usual int) int {
+	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
+		return n
+	}
+	return usual
+}
+
+// drownCutCatalog cuts the catalog at the rows of some tablets, as it would cut itself once they had 8 MiB between them.
+func drownCutCatalog(c *cluster, pool *rpc.Pool, table string, starts [][]byte) {
+	master := c.addr("master1", "--listen")
+	described, err := wire.Describe.Call(c.ctx, pool, master, &wire.TableName{Name: table})
+	c.must("describing the table", err)
+	for some := range slices.Chunk(starts, kv.MaxOps-1) {
+		var cuts [][]byte
+		for _, start := range some {
+			cuts = append(cuts, wire.CatalogKey(described.ID, start))
+		}
+		c.must("cutting the catalog", c.within(patience, func() error {
+			roots := drownRoots(c, pool)
+			at := roots[slices.IndexFunc(roots, func(l wire.Location) bool { return l.Range.Contains(cuts[0]) })]
+			if slices.Equal(at.Range.Start, cuts[0]) {
+				return nil
+			}
+			order := control.Order{Verb: control.Split, Keys: cuts, Tablets: []wire.Location{at}}
+			reply, err := control.Do.Call(c.ctx, pool, at.Owner.Addr, &control.For[control.Order]{Incarnation: at.Owner.Incarnation, Request: order})
+			if err == nil && len(reply.Done) == 0 {
+				err = fmt.Errorf("it was not done: %w", reply.Error)
+			}
+			return err
+		}))
+	}
+}
+
+func drownRoots(c *cluster, pool *rpc.Pool) []wire.Location {
+	directory, err := wire.GetDirectory.Call(c.ctx, pool, c.addr("master1", "--listen"), &rpc.None{})
+	c.must("reading the directory", err)
+	return directory.Catalog
+}
+
+// The catalog splits at 8 MiB, and a row with a year of windows has 5.9 KB. So 1.2 million tablets make a catalog of 850 to 1,700
+// tablets, each with a row in etcd, and every backup adds as many. Here each of those holds one row, and the table holds next to nothing.
+// It takes about four minutes on three cores. On more, raise TERN_BACKUPS: the work grows with the square.
+func TestBugBackupsDrownEtcd(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 52) {
+		return
+	}
+	parts, backups := drownSetting("TERN_PARTS", 850), drownSetting("TERN_BACKUPS", 2)
+	c := newCluster(t, setup{servers: drownSetting("TERN_SERVERS", 6)})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(drownSetting("TERN_MINUTES", 9))*time.Minute)
+	defer cancel()
+	c.ctx = ctx
+	pool := rpc.NewPool(rpc.TCP{})
+	defer pool.Close()
+	client, err := tern.Connect(c.ctx, c.addr("master1", "--listen"))
+	c.must("connecting", err)
+	defer client.Close()
+	var cuts [][]byte
+	for i := 1; i < parts; i++ {
+		cuts = append(cuts, fmt.Appendf(nil, "device-%08d", i))
+	}
+	c.must("creating the table", client.CreateTable(c.ctx, tern.Schema{Name: "readings", Families: []tern.Family{{Name: "r"}}}, cuts...))
+	table := client.Table("readings")
+	for _, key := range cuts {
+		c.must("a write", table.Put(c.ctx, key, "r", nil, []byte("kept")))
+	}
+	drownCutCatalog(c, pool, "readings", cuts)
+	for day := 1; day <= backups; day++ {
+		began := time.Now()
+		_, err := c.run(5*time.Minute, nil, "backup", "create", "readings", fmt.Sprint("day", day), "--timeout", "5m")
+		c.must("a backup", err)
+		t.Logf("backup %d took %.0f s, and the catalog has %d tablets", day, time.Since(began).Seconds(), len(drownRoots(c, pool)))
+	}
+
+	c.powerCut()
+	c.start(c.members...)
+	began := time.Now()
+	err = c.within(time.Duration(drownSetting("TERN_WAIT", 150))*time.Second, func() error {
+		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+		defer cancel()
+		rows, err := table.GetMany(ctx, cuts)
+		if err == nil && len(rows) != len(cuts) {
+			t.Fatalf("%d rows of %d were found", len(rows), len(cuts))
+		}
+		return err
+	})
+	took := time.Since(began).Round(time.Second)
+	if err != nil {
+		t.Errorf("%v after a power cut, with %d backups, the table is not served: %.200v", took, backups, err)
+	} else if took > patience {
+		t.Errorf("with %d backups, the table was served again only %v after a power cut", backups, took)
+	} else {
+		t.Logf("the table was served again %v after a power cut", took)
+	}
+}

@@ -1,0 +1,37 @@
+package accidents
+
+import (
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// After a power cut one master of three boots with an empty folder and no --peers, and an operator runs tern init on it before
+// the storage nodes are up. Whether or not that succeeds, no client may then be told that its table does not exist.
+func TestBugInitOnAStrayMasterWhileStoresAreOff(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 34) {
+		return
+	}
+	t.Parallel()
+	c := newCluster(t, setup{masters: 3})
+	c.fill("t")
+	c.powerCut()
+	c.wipe("master1")
+	c.flags["master1"] = nil
+	c.start("master1")
+	c.useMasters("master1")
+	t.Logf("tern init returned %v", c.tern("init"))
+	c.start("server1")
+	c.wait(3 * time.Second)
+
+	c.useMasters("master2", "master3")
+	if err := c.serves(); err != nil {
+		t.Errorf("the two real masters and all storage nodes run, but: %v", err)
+	}
+	c.useMasters(threeMasters...)
+	for range 8 { // A client asks its masters in a random order.
+		c.mustNotAnswerWrongly()
+	}
+}

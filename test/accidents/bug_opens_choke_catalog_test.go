@@ -1,0 +1,54 @@
+package accidents
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// sim.TestBugOpensChokeTheCatalog with real processes and short keys. The rows of the catalog have about 7 KiB each,
+// as does that of a tablet with a year of time windows. All servers die, and one is back some seconds before the others.
+func TestBugOpensChokeTheCatalog(t *testing.T) {
+	testkit.Slow(t)
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 51) {
+		return
+	}
+	const servers, tablets = 24, 12_000
+	c := newCluster(t, setup{servers: servers})
+	client, err := tern.Connect(c.ctx, c.addr("master1", "--listen"))
+	c.must("connecting", err)
+	defer client.Close()
+	var families []tern.Family
+	for i := range 100 {
+		families = append(families, tern.Family{Name: fmt.Sprintf("%s%02d", strings.Repeat("f", 62), i)})
+	}
+	var cuts, some [][]byte
+	for i := 1; i < tablets; i++ {
+		cuts = append(cuts, fmt.Appendf(nil, "%06d", i))
+	}
+	c.must("creating the table", client.CreateTable(c.ctx, tern.Schema{Name: "large", Families: families}, cuts...))
+	table := client.Table("large")
+	for i := 0; i < len(cuts); i += 101 {
+		some = append(some, cuts[i])
+		c.must("a write", table.Put(c.ctx, cuts[i], families[0].Name, nil, []byte("kept")))
+	}
+
+	all := numbered("server", servers)
+	c.crash(all...)
+	c.wait(2 * time.Second)
+	c.start(all[0])
+	c.wait(15 * time.Second)
+	c.start(all...)
+
+	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	defer cancel()
+	if rows, err := table.GetMany(ctx, some); err != nil || len(rows) != len(some) {
+		t.Errorf("%v after all servers were back, %d rows of %d were found: %v", patience, len(rows), len(some), err)
+	}
+}

@@ -1,0 +1,43 @@
+package accidents
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// The machine with the only master and store1 hangs, and the master is replaced by a copy of its disk. The machine wakes for a
+// while, and its store1 is later started with the new master's address. That master's next restart must not stop the cluster.
+func TestBugStrayStoreBlocksTheNextRestart(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 69) {
+		return
+	}
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	c.signal(syscall.SIGSTOP, "master1", "store1")
+	c.copyDir(c.dir("master1"), c.dir("master2"))
+	c.without("master1", "store1")
+	c.members = append(c.members, "master2")
+	c.flags["master2"] = []string{"--name", "master1"}
+	c.useMasters("master2")
+	c.crash("store2", "store3", "server1")
+	c.mustServe()
+	c.signal(syscall.SIGCONT, "master1", "store1")
+	c.wait(5 * time.Second)
+	c.crash("master1", "store1")
+	c.members = append(c.members, "store1")
+	c.mustServe() // store1 stays out, and the others serve.
+	c.fill("u")
+
+	c.restart("master2")
+	c.must("creating a table after the master's restart", c.within(patience, func() error {
+		c.start(c.members...)
+		_, err := c.run(probeLimit, nil, "table", "create", "v", "f", "--timeout", "3s")
+		return err
+	}))
+	c.mustServe()
+}

@@ -1,0 +1,15 @@
+package bugs
+
+import (
+	"testing"
+
+	"github.com/terntables/tern/internal/testkit"
+)
+
+func TestBugScriptAdminCommandsNeverGiveUp(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 74) {
+		return
+	}
+	runScript(t, "admin-commands-never-give-up.sh")
+}

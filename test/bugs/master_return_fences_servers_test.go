@@ -1,0 +1,15 @@
+package bugs
+
+import (
+	"testing"
+
+	"github.com/terntables/tern/internal/testkit"
+)
+
+func TestBugScriptMasterReturnFencesServers(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 94) {
+		return
+	}
+	runScript(t, "master-return-fences-servers.sh")
+}

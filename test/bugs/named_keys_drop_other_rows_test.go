@@ -1,0 +1,15 @@
+package bugs
+
+import (
+	"testing"
+
+	"github.com/terntables/tern/internal/testkit"
+)
+
+func TestBugScriptNamedKeysDropOtherRows(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 12) {
+		return
+	}
+	runScript(t, "named-keys-drop-other-rows.sh")
+}

@@ -1,0 +1,15 @@
+package bugs
+
+import (
+	"testing"
+
+	"github.com/terntables/tern/internal/testkit"
+)
+
+func TestBugScriptStatusIsBlindToLostFiles(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 46) {
+		return
+	}
+	runScript(t, "status-is-blind-to-lost-files.sh")
+}

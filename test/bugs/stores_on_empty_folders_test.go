@@ -1,0 +1,15 @@
+package bugs
+
+import (
+	"testing"
+
+	"github.com/terntables/tern/internal/testkit"
+)
+
+func TestBugScriptStoresOnEmptyFolders(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 3) {
+		return
+	}
+	runScript(t, "stores-on-empty-folders.sh")
+}

@@ -1,0 +1,15 @@
+package bugs
+
+import (
+	"testing"
+
+	"github.com/terntables/tern/internal/testkit"
+)
+
+func TestBugScriptUpAfterRemoveMaster(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 77) {
+		return
+	}
+	runScript(t, "up-after-remove-master.sh")
+}
