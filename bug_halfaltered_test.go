@@ -17,9 +17,6 @@ import (
 // rule, the versions that are acknowledged from then on must be kept by it.
 func TestBugDescribedRuleIsNotInForce(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 4) {
-		return
-	}
 	for _, way := range []string{"nothing goes wrong", "the caller hangs up", "the master dies"} {
 		t.Run(way, func(t *testing.T) {
 			cluster := clustertest.Start(t, clustertest.Options{})

@@ -253,3 +253,5 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 
 Each entry says how the bug showed, its cause, the fix, the test and the cost. The README's known issues have those that are open.
 
+- [504](504-b4-described-rule-not-in-force.md) B4: a rule was described before it was in force
+- [513](513-b13-dropped-table-still-served.md) B13: a table that "did not exist" was still served

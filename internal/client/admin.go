@@ -13,10 +13,19 @@ import (
 	"github.com/terntables/tern/internal/wire"
 )
 
-// Describe returns a table's present definition. It needs no master.
-func (c *Client) Describe(ctx context.Context, name string) (table *schema.Table, err error) {
+// Describe returns the definition that is in force for a table. It needs no master, unless the table is being dropped.
+func (c *Client) Describe(ctx context.Context, name string) (*schema.Table, error) {
+	return c.describe(ctx, &wire.TableName{Name: name})
+}
+
+// target returns the record at which a change or a drop is to be aimed. It may not be in force yet.
+func (c *Client) target(ctx context.Context, name string) (*schema.Table, error) {
+	return c.describe(ctx, &wire.TableName{Name: name, Unfinished: true})
+}
+
+func (c *Client) describe(ctx context.Context, request *wire.TableName) (table *schema.Table, err error) {
 	err = c.retrying(ctx, func() error {
-		table, err = locate.Ask(ctx, c.directory, wire.Describe, &wire.TableName{Name: name})
+		table, err = locate.Ask(ctx, c.directory, wire.Describe, request)
 		return err
 	})
 	return table, err
@@ -30,7 +39,7 @@ func (c *Client) CreateTable(ctx context.Context, r *wire.CreateTableRequest) (*
 // AlterTable makes all the changes or none. Like every call that can destroy data, it first
 // finds out which table has the name, so that if it arrives late it spares a later one.
 func (c *Client) AlterTable(ctx context.Context, r *wire.AlterTableRequest) (*schema.Table, error) {
-	return onLatest(ctx, r.Name, c.Describe, func(table *schema.Table) (*schema.Table, error) {
+	return onLatest(ctx, r.Name, c.target, func(table *schema.Table) (*schema.Table, error) {
 		aimed := *r
 		aimed.ID, aimed.Version = table.ID, table.Version
 		return toLeader(ctx, c, wire.AlterTable, &aimed, once)
@@ -59,7 +68,7 @@ func onLatest[Reply any](ctx context.Context, name string,
 // DropTable deletes a table and all that it holds.
 func (c *Client) DropTable(ctx context.Context, name string) error {
 	defer c.maps.Delete(name)
-	table, err := c.Describe(ctx, name)
+	table, err := c.target(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -78,7 +87,7 @@ func (c *Client) ListTables(ctx context.Context) ([]schema.Table, error) {
 // DropRows deletes every row in a range. Where another drop overtakes it, it asks again with
 // a new ticket. A request that arrives after this has returned has nobody to do that for it.
 func (c *Client) DropRows(ctx context.Context, name string, r keys.Range) error {
-	table, err := c.Describe(ctx, name)
+	table, err := c.target(ctx, name)
 	if err != nil {
 		return err
 	}

@@ -4,17 +4,25 @@ package guide
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/terntables/tern/internal/access"
 	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/wire"
 )
+
+// ordersAtOnce bounds the servers that one description calls at a time.
+const ordersAtOnce = 32
 
 // Timeline tells whether the records that a node reads are still the cluster's.
 type Timeline struct {
@@ -25,7 +33,7 @@ type Timeline struct {
 }
 
 // Register has s answer wire.GetDirectory and wire.Describe until ctx ends.
-func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *catalog.Client, timeline Timeline) error {
+func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *catalog.Client, pool *rpc.Pool, timeline Timeline) error {
 	leaders, err := reg.MirrorLeader(ctx)
 	if err != nil {
 		return err
@@ -57,10 +65,44 @@ func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *c
 		if err := timeline.Check(ctx); err != nil {
 			return nil, err
 		}
+		if request.Unfinished {
+			table, err := reg.ReadyOrDropping(ctx, request.Name)
+			return &table.Table, err
+		}
 		table, err := reg.ReadyTable(ctx, request.Name)
+		if err == nil && table.Altering && !request.Lately {
+			if err := enforce(ctx, cat, pool, table.Table); err != nil {
+				return nil, registry.StillAltering(table.Name, err)
+			}
+		}
 		return &table.Table, err
 	})
 	return nil
+}
+
+// enforce makes one attempt to have every tablet of a table follow a definition that etcd has, or a later one. So a change
+// whose master has died does not keep the table from being described. Any node may do this: a tablet never takes an earlier definition.
+func enforce(ctx context.Context, cat *catalog.Client, pool *rpc.Pool, table schema.Table) error {
+	// Also the tablets whose rows have the definition: a server puts it in force only after the commit.
+	rows, err := cat.Rows(ctx, table.ID, keys.Range{}, catalog.Skip{Bodies: true})
+	if err != nil {
+		return err
+	}
+	byOwner := map[wire.Owner][]wire.Location{}
+	for _, row := range rows {
+		if row.Owner.Incarnation == 0 {
+			return errs.New(errs.NotServing, "a tablet has no server")
+		}
+		byOwner[row.Owner] = append(byOwner[row.Owner], row.Location)
+	}
+	return parallel.Try(ctx, ordersAtOnce, slices.Collect(maps.Keys(byOwner)), func(ctx context.Context, owner wire.Owner) error {
+		order := control.Order{Verb: control.Alter, Table: table, Tablets: byOwner[owner]}
+		reply, err := control.Do.Call(ctx, pool, owner.Addr, &control.For[control.Order]{Incarnation: owner.Incarnation, Request: order})
+		if err == nil && len(reply.Done) < len(order.Tablets) {
+			err = errs.New(errs.NotServing, "%s has not changed all of its tablets", owner.Name)
+		}
+		return err
+	})
 }
 
 // veil hides where the catalog is cut within tables that a caller may not see, for

@@ -214,6 +214,7 @@ func ask[Request, Reply any](
 	addrs := d.candidates()
 	results := make(chan result, len(addrs))
 	var failures []string
+	var busy error
 	for asked, patience := 0, hedgeAfter; len(failures) < len(addrs); {
 		var hedge <-chan time.Time
 		if asked < len(addrs) {
@@ -234,7 +235,16 @@ func ask[Request, Reply any](
 				return r.reply, r.err
 			}
 			failures = append(failures, r.err.Error())
+			if errs.Is(r.err, errs.Busy) {
+				busy = r.err
+			}
 		}
+	}
+	if busy != nil { // So the addresses are right, and the cluster runs.
+		d.mu.Lock()
+		d.reached = true
+		d.mu.Unlock()
+		return nil, busy
 	}
 	return nil, errs.New(errs.Unreachable,
 		"no node of the cluster answers (%s): check the addresses, or start a cluster with `tern up`", strings.Join(failures, "; "))

@@ -167,7 +167,7 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 		func() (err error) { m.catalog, err = catalog.NewClient(ctx, m.Registry, m.Pool); return err },
 		func() error {
 			timeline := guide.Timeline{Check: m.files.CheckTimeline, InDoubt: func() bool { return m.doubt.Load() != nil }}
-			return guide.Register(ctx, calls, m.Registry, m.catalog, timeline)
+			return guide.Register(ctx, calls, m.Registry, m.catalog, m.Pool, timeline)
 		},
 	)
 	if err != nil {

@@ -257,7 +257,8 @@ func TestClientsSeeOnlyTablesThatAreReady(t *testing.T) {
 	_, term := lead(ctx, r, "a")
 	for _, stage := range []Stage{Creating, Ready, Dropping} {
 		must(term.PutTable(ctx, Table{Table: schema.Table{Name: string(stage)}, Stage: stage}))
-		if _, err := r.ReadyTable(ctx, string(stage)); errs.Is(err, errs.NotFound) == (stage == Ready) {
+		_, err := r.ReadyTable(ctx, string(stage))
+		if errs.Is(err, errs.NotFound) != (stage == Creating) || errs.Is(err, errs.Busy) != (stage == Dropping) || (err == nil) != (stage == Ready) {
 			t.Errorf("a table that is %s gave %v", stage, err)
 		}
 	}

@@ -22,7 +22,7 @@ const (
 	Ready Stage = "ready"
 	// Kept is Ready for a table that holds a backup. Its rows never change.
 	Kept Stage = "kept"
-	// Dropping is losing its rows.
+	// Dropping is losing its rows. Servers may still serve it, so no client is told that it is gone.
 	Dropping Stage = "dropping"
 )
 
@@ -30,6 +30,9 @@ const (
 type Table struct {
 	schema.Table
 	Stage Stage
+	// Altering says that some tablets may still have an earlier definition. No client
+	// is told of this one until they have all been seen to have it.
+	Altering bool `json:",omitzero"`
 
 	revision kv.Revision // At which it was read or put; zero for a new table.
 }
@@ -53,14 +56,23 @@ func (r *Registry) Table(ctx context.Context, name string) (Table, error) {
 	return t, err
 }
 
-// ReadyTable returns a table that clients may see.
+// ReadyTable returns a table that clients may use. It fails with errs.Busy while the table is being dropped.
 func (r *Registry) ReadyTable(ctx context.Context, name string) (Table, error) {
+	table, err := r.ReadyOrDropping(ctx, name)
+	if err == nil && table.Stage == Dropping {
+		err = StillDropping(name)
+	}
+	return table, err
+}
+
+// ReadyOrDropping returns a table that servers may be serving.
+func (r *Registry) ReadyOrDropping(ctx context.Context, name string) (Table, error) {
 	if err := schema.CheckTableName(name); err != nil {
 		return Table{}, err
 	}
 	table, err := r.Table(ctx, name)
 	switch {
-	case err == nil && table.Stage != Ready:
+	case err == nil && table.Stage != Ready && table.Stage != Dropping:
 		err = NoTable(name)
 	case errs.Is(err, errs.Unknown):
 		err = errs.New(errs.NotServing, "the masters cannot be asked about table %q: %w", name, err)
@@ -71,6 +83,16 @@ func (r *Registry) ReadyTable(ctx context.Context, name string) (Table, error) {
 // NoTable is the error for a table that does not exist.
 func NoTable(name string) error {
 	return errs.New(errs.NotFound, "there is no table %.128q: create it, or list the tables to check the name", name)
+}
+
+// StillDropping is the error for a table that is neither whole nor gone.
+func StillDropping(name string) error {
+	return errs.New(errs.Busy, "table %q is being dropped, and some servers may still have it: if that lasts, tern status says why", name)
+}
+
+// StillAltering is the error for a table whose definition is not yet in force.
+func StillAltering(name string, why error) error {
+	return errs.New(errs.Busy, "a change to table %q has not reached all its tablets: if that lasts, tern status says why: %w", name, why)
 }
 
 // Tables returns the tables in every stage, in order of name.

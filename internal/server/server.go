@@ -153,7 +153,7 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 		func() (err error) { s.catalog, err = catalog.NewClient(ctx, s.Registry, s.Pool); return err },
 		func() (err error) { s.watermark.published, err = s.Registry.MirrorWatermark(ctx); return err },
 		func() error {
-			return guide.Register(ctx, calls, s.Registry, s.catalog, guide.Timeline{Check: s.files.CheckTimeline})
+			return guide.Register(ctx, calls, s.Registry, s.catalog, s.Pool, guide.Timeline{Check: s.files.CheckTimeline})
 		},
 	)
 	var _ sorted.Starter = s.files // Without it, each cold block would need a goroutine.

@@ -16,7 +16,8 @@ import (
 const (
 	// GetDirectory is answered by every master and server.
 	GetDirectory = rpc.Method[rpc.None, Directory]("directory")
-	// Describe is answered by every master and server, and is never stale unless Lately is set.
+	// Describe is answered by every master and server, and is never stale unless Lately is set. What it says is
+	// in force on every server, unless Lately or Unfinished is set. Until that is so it fails with errs.Busy.
 	Describe = rpc.Method[TableName, schema.Table]("describe")
 	// Locate is answered by the owner of the catalog tablet that holds the
 	// request's CatalogKey (or, with Before, the keys just below it). It fails
@@ -40,6 +41,9 @@ type TableName struct {
 	// Lately lets Describe answer from memory, without waiting for etcd. The table may
 	// then have been altered since, or dropped, which Locate will tell.
 	Lately bool `cbor:",omitempty"`
+	// Unfinished lets Describe answer while a change or a drop is unfinished. It is
+	// for aiming the next change or drop, which may be the only way to finish it.
+	Unfinished bool `cbor:",omitempty"`
 }
 
 // Owner is the server that a tablet was last given to. It may have died since.

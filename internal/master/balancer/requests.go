@@ -96,6 +96,11 @@ func (b *Balancer) reshape(ctx context.Context, request *wire.TabletRequest,
 		if err == nil {
 			done, err = step(table.Table, row)
 		}
+		if b.Catalog.Dropped(ctx, table.Table, err) { // Its rows go first, and only its record says when it is gone.
+			if _, err := b.Registry.ReadyTable(ctx, request.Name); errs.Is(err, errs.Busy) {
+				return nil, err
+			}
+		}
 		if done || errs.KindOf(err).Final() {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ package tables
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -23,12 +24,15 @@ import (
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wake"
 	"github.com/terntables/tern/internal/wire"
 )
 
 const (
-	// tidyEvery is how often tables are looked for that were left half made or half dropped.
+	// tidyEvery is how often tables are looked for that were left half made, half altered or half dropped.
 	tidyEvery = 2 * time.Second
+	// settlePatience is how long a call waits for another's change or drop, before it tells its caller why it waits.
+	settlePatience = 2 * time.Second
 	// rowsPerCatalogTablet is how finely the catalog is cut for a new table. So many
 	// rows take its server some tens of milliseconds to search.
 	rowsPerCatalogTablet = 8192
@@ -44,20 +48,84 @@ type Manager struct {
 	assigner *assign.Assigner
 	changing lead.Claims   // Tables, by name, that are being created, altered or dropped.
 	erasing  chan struct{} // Full while it is the turn of some table to lose its rows.
+	settling lead.Claims   // Tables, by name, whose change is being finished for a caller who has gone.
+
+	tidyDue, settleDue wake.Signal
 }
 
-// Start clears away what is half made, half dropped or expired, for the rest of the term.
+// Start finishes changes, and clears away what is half made, half dropped or expired, for the rest of the term.
 func Start(term *lead.Term, servers *roster.Roster, assigner *assign.Assigner) *Manager {
 	t := &Manager{Term: term, roster: servers, assigner: assigner, erasing: make(chan struct{}, 1)}
-	t.Repeat("finishing with a table", tidyEvery, t.tidyTables)
+	t.tidyDue = t.keepAt("finishing with a table", t.tidyTables)
+	t.settleDue = t.keepAt("looking for unfinished changes to tables", t.settleTables)
 	return t
 }
 
-// ListTables returns those that the caller may know of.
+// keepAt runs a chore now, every tidyEvery, and whenever the signal is raised: clients may be waiting for it.
+func (t *Manager) keepAt(what string, chore func(context.Context) error) wake.Signal {
+	due := wake.NewSignal()
+	t.Go(func() {
+		for t.Ctx.Err() == nil {
+			t.Note(what, chore(t.Ctx))
+			select {
+			case <-due:
+			case <-time.After(tidyEvery):
+			case <-t.Ctx.Done():
+			}
+		}
+	})
+	return due
+}
+
+// ListTables returns those that the caller may know of. It waits for the changes and drops of those that have begun.
 func (t *Manager) ListTables(ctx context.Context, _ *rpc.None) (*[]schema.Table, error) {
-	tables, err := t.Registry.TablesAt(ctx, registry.Ready)
-	tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return !access.CallerOf(ctx).May(access.Any, table.Name) })
-	return &tables, err
+	records, err := t.Registry.Tables(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, settlePatience)
+	defer cancel()
+	var tables []schema.Table
+	for _, record := range records {
+		switch {
+		case !access.CallerOf(ctx).May(access.Any, record.Name) || record.IsBackup():
+		case record.Stage == registry.Ready:
+			tables = append(tables, record.Table)
+			err = t.awaitInForce(ctx, record)
+		case record.Stage == registry.Dropping:
+			err = t.awaitGone(ctx, record)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &tables, nil
+}
+
+// awaitInForce returns once every tablet has a record's definition or a later one, or else fails with errs.Busy.
+func (t *Manager) awaitInForce(ctx context.Context, record registry.Table) error {
+	if !record.Altering {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, settlePatience)
+	defer cancel()
+	if err := t.enforce(ctx, record); err != nil {
+		return registry.StillAltering(record.Name, err)
+	}
+	return nil
+}
+
+// awaitGone returns once a drop is finished, or else fails with errs.Busy.
+func (t *Manager) awaitGone(ctx context.Context, record registry.Table) error {
+	t.tidyDue.Raise()
+	for retry := new(backoff.Backoff); ; {
+		if now, err := t.Registry.Table(ctx, record.Name); errs.Is(err, errs.NotFound) || err == nil && now.ID != record.ID {
+			return nil
+		}
+		if retry.Wait(ctx) != nil {
+			return registry.StillDropping(record.Name)
+		}
+	}
 }
 
 // CreateTable returns once the table is served.
@@ -210,6 +278,27 @@ func (t *Manager) AlterTable(ctx context.Context, request *wire.AlterTableReques
 	if err := stillAt(record, request.Version); err != nil {
 		return nil, err
 	}
+	altered, err := t.altered(record, request)
+	if err != nil { // That a family exists, say, is told only once it is so.
+		return nil, cmp.Or(t.awaitInForce(ctx, record), err)
+	}
+	altered.Altering = true
+	if altered, err = t.AsLeader.PutTable(ctx, altered); err == nil {
+		err = t.enforce(ctx, altered)
+	}
+	if err != nil {
+		t.settleDue.Raise()
+		return nil, lead.Halfway(err)
+	}
+	altered.Altering = false
+	if _, err := t.AsLeader.PutTable(ctx, altered); err != nil { // The change is in force all the same.
+		t.settleDue.Raise()
+	}
+	return &altered.Table, nil
+}
+
+// altered returns a record with a request's changes.
+func (t *Manager) altered(record registry.Table, request *wire.AlterTableRequest) (_ registry.Table, err error) {
 	if request.Protected != nil {
 		record.Protected = *request.Protected
 	}
@@ -220,18 +309,52 @@ func (t *Manager) AlterTable(ctx context.Context, request *wire.AlterTableReques
 		record.TierAfter = *request.TierAfter
 	}
 	if err := t.checkVersion(record.NoBloomFilters, record.TierAfter); err != nil {
-		return nil, err
+		return record, err
 	}
-	if record.Table, err = record.Alter(request.Changes); err != nil {
-		return nil, err
+	record.Table, err = record.Alter(request.Changes)
+	return record, err
+}
+
+// enforce returns once every tablet has a record's definition, or a later one.
+func (t *Manager) enforce(ctx context.Context, record registry.Table) error {
+	_, err := t.roster.OrderAll(ctx, record.ID, keys.Range{}, control.Order{Verb: control.Alter, Table: record.Table})
+	return err
+}
+
+// settleTables finishes the changes whose callers or masters have gone. Each is on its own, since one may wait long for a tablet.
+func (t *Manager) settleTables(ctx context.Context) error {
+	records, err := t.Registry.Tables(ctx)
+	for _, record := range records {
+		if record.Stage == registry.Ready && record.Altering && t.settling.Try(record.Name) {
+			t.Go(func() {
+				defer t.settling.Release(record.Name)
+				t.Note("finishing a change to a table", t.settle(ctx, record))
+			})
+		}
 	}
-	if _, err = t.AsLeader.PutTable(ctx, record); err == nil {
-		_, err = t.roster.OrderAll(ctx, record.ID, keys.Range{}, control.Order{Verb: control.Alter, Table: record.Table})
+	return err
+}
+
+// settle does not hold the table's name while it waits for tablets, so that a table with one that cannot be served can still be dropped.
+func (t *Manager) settle(ctx context.Context, record registry.Table) error {
+	if err := t.enforce(ctx, record); t.Catalog.Dropped(ctx, record.Table, err) {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	if err != nil {
-		t.assigner.Reassign()
+	if err := t.changing.Take(ctx, record.Name); err != nil {
+		return err
 	}
-	return &record.Table, lead.Halfway(err)
+	defer t.changing.Release(record.Name)
+	now, err := t.Registry.Table(ctx, record.Name)
+	if errs.Is(err, errs.NotFound) {
+		return nil
+	}
+	if err == nil && now.ID == record.ID && now.Version == record.Version && now.Stage == registry.Ready && now.Altering {
+		now.Altering = false
+		_, err = t.AsLeader.PutTable(ctx, now)
+	}
+	return err
 }
 
 // Flush has a table's buffers written to files.
@@ -247,7 +370,7 @@ func (t *Manager) Compact(ctx context.Context, request *wire.TableName) (*rpc.No
 }
 
 // orderTable is OrderAll for a client. Since some of it may have been done, its
-// only refusal is that there is no such table.
+// only refusals are that there is no such table, or soon will be none.
 func (t *Manager) orderTable(ctx context.Context, name string, id ids.Table, r keys.Range, order control.Order) (keys.Set, error) {
 	table, err := t.meant(ctx, name, id)
 	if err != nil {
@@ -255,22 +378,31 @@ func (t *Manager) orderTable(ctx context.Context, name string, id ids.Table, r k
 	}
 	left, err := t.roster.OrderAll(ctx, table.ID, r, order)
 	if t.Catalog.Dropped(ctx, table.Table, err) {
-		return nil, registry.NoTable(name)
+		_, err := t.meant(ctx, name, table.ID) // It is gone only once its record is.
+		return nil, cmp.Or(err, registry.NoTable(name))
 	}
 	return left, lead.Halfway(err)
 }
 
-// DropTable returns once no server has any of the table.
-func (t *Manager) DropTable(ctx context.Context, request *wire.TableName) (*rpc.None, error) {
+// DropTable returns once no server has any of the table. It finishes a drop that was cut short.
+func (t *Manager) DropTable(ctx context.Context, request *wire.TableName) (_ *rpc.None, err error) {
+	defer func() { // After the name is released.
+		if errs.Is(err, errs.Unknown) {
+			t.tidyDue.Raise()
+		}
+	}()
 	if err := t.changing.Take(ctx, request.Name); err != nil {
 		return nil, err
 	}
 	defer t.changing.Release(request.Name)
-	record, err := t.meant(ctx, request.Name, request.ID)
+	record, err := t.Registry.ReadyOrDropping(ctx, request.Name)
 	if err != nil {
 		return nil, err
 	}
-	if record.Protected {
+	if request.ID != 0 && record.ID != request.ID {
+		return nil, registry.NoTable(request.Name)
+	}
+	if record.Protected && record.Stage == registry.Ready {
 		return nil, errs.New(errs.Precondition, "table %q is protected: lift its deletion protection first (tern table alter --protected=false)", request.Name)
 	}
 	return nil, lead.Halfway(t.erase(ctx, record))
