@@ -92,13 +92,22 @@ func (w *write) classify(routes *router, notServing func() error) {
 	w.record.reset(w.table, routes.tablets)
 	w.route(routes)
 	var elsewhere error
+	// The client sends again what is refused for now. So a row's later entries must be refused with it, or they would be applied first.
+	var putOff map[string]error
 	whole := true
 	for i := range w.entries {
 		e := &w.entries[i]
 		switch {
 		case e.err != nil:
+		case putOff != nil && putOff[string(w.cells.Row(e.from))] != nil:
+			e.err = putOff[string(w.cells.Row(e.from))]
 		case e.tablet >= 0 && w.record.partAt(e.tablet).gate != nil:
-			e.err = w.check(e, w.record.partAt(e.tablet))
+			if e.err = w.check(e, w.record.partAt(e.tablet)); w.doubt.unknown && errs.Is(e.err, errs.Busy) {
+				if putOff == nil {
+					putOff = map[string]error{}
+				}
+				putOff[string(w.cells.Row(e.from))] = e.err
+			}
 		default:
 			if elsewhere == nil {
 				elsewhere = notServing()
