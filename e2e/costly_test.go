@@ -27,7 +27,7 @@ func TestACostlyFilterEndsWithItsCallOrItsToken(t *testing.T) {
 		if !strings.HasPrefix(stacks, "goroutine profile") {
 			t.Fatalf("the server's stacks are %.200q", stacks)
 		}
-		return strings.Contains(stacks, "binaryregexp.(*machine)")
+		return strings.Contains(stacks, "regexp.(*machine)")
 	}
 
 	calls := map[string]func(context.Context, api.Credentials) error{

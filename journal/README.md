@@ -256,3 +256,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [504](504-b4-described-rule-not-in-force.md) B4: a rule was described before it was in force
 - [513](513-b13-dropped-table-still-served.md) B13: a table that "did not exist" was still served
 - [527](527-b27-row-order-in-time-doubt.md) B27: a batch's writes to one row were applied out of order while the time was in doubt
+- [515](515-b15-patterns-lost-case.md) B15: Patterns with branches that begin alike missed rows, or found wrong ones
+- [516](516-b16-a-pattern-crashed-every-server.md) B16: One pattern crashed every table server in turn

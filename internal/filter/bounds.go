@@ -3,9 +3,8 @@ package filter
 import (
 	"bytes"
 	"cmp"
+	"regexp/syntax"
 	"slices"
-
-	"rsc.io/binaryregexp/syntax"
 
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/keys"
@@ -17,6 +16,7 @@ func (t *Tree) Bounds() *cell.Bounds {
 	if t == nil {
 		return nil
 	}
+	defer func() { _ = recover() }() // As in confine. The result is then nil, which is always right.
 	if b := t.narrow(cell.Unbounded()); b.From > 0 || b.Until < cell.Forever || !b.Columns.Equal(keys.Range{}) {
 		return &b
 	}
@@ -74,7 +74,7 @@ func narrowChain(parts []Tree, b cell.Bounds) cell.Bounds {
 
 // literal returns the one subject that t's pattern matches, if it is plain text.
 func (t *Tree) literal() ([]byte, bool) {
-	parsed, err := syntax.Parse(asLatin1(t.Text), syntax.Perl)
+	parsed, err := syntax.Parse(goSyntax(t.Text), syntax.Perl)
 	if err != nil {
 		return nil, false
 	}

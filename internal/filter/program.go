@@ -3,6 +3,8 @@ package filter
 import (
 	"bytes"
 	"context"
+	"log/slog"
+	"runtime/debug"
 
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
@@ -43,13 +45,14 @@ type position struct {
 //
 // A small tree can ask for hours of work on one span. Within some milliseconds of the end of
 // ctx the program stops, and fails with the context's error.
-func Compile(ctx context.Context, t *Tree) (*Program, error) {
+func Compile(ctx context.Context, t *Tree) (_ *Program, err error) {
 	if t == nil {
 		return nil, nil
 	}
+	defer confine(&err)
 	c := compiler{ctx: ctx}
 	var root step
-	err := t.checkLimits()
+	err = t.checkLimits()
 	if err == nil {
 		root, err = c.compile(t)
 	}
@@ -57,6 +60,15 @@ func Compile(ctx context.Context, t *Tree) (*Program, error) {
 		return nil, errs.New(errs.Invalid, "bad filter: %w", err)
 	}
 	return &Program{root: root, labels: c.labels, wholeRows: t.contains(Condition), batch: batch{ctx: ctx}}, nil
+}
+
+// confine, deferred, makes a panic the error of one call. A program shares nothing and holds no lock.
+// The error is final, since a client would take the same filter to one server after another.
+func confine(err *error) {
+	if crash := recover(); crash != nil {
+		slog.Error("a filter panicked", "panic", crash, "stack", string(debug.Stack()))
+		*err = errs.New(errs.Invalid, "the filter failed, by a bug in Tern: %.200v", crash)
+	}
 }
 
 // Check returns the error that Compile would.
@@ -68,11 +80,12 @@ func Check(t *Tree) error {
 // Feed adds to out what passes of s, which is loaded, is in scan order, and may
 // hold many rows or part of one. What passes of its last row may come only with
 // the next row, or with End.
-func (p *Program) Feed(s block.Span, out *block.Block) error {
+func (p *Program) Feed(s block.Span, out *block.Block) (err error) {
 	if p == nil {
 		out.AddSpan(s)
 		return nil
 	}
+	defer confine(&err)
 	if !p.wholeRows {
 		return p.run(s, out)
 	}
@@ -94,11 +107,12 @@ func (p *Program) Feed(s block.Span, out *block.Block) error {
 }
 
 // End says that the last row fed is over. More rows may be fed after it.
-func (p *Program) End(out *block.Block) error {
+func (p *Program) End(out *block.Block) (err error) {
 	if p == nil {
 		return nil
 	}
-	err := p.run(block.Span{Block: &p.held, To: p.held.Len()}, out)
+	defer confine(&err)
+	err = p.run(block.Span{Block: &p.held, To: p.held.Len()}, out)
 	p.held.Reset()
 	p.last.key = p.last.key[:0]
 	return err
