@@ -258,3 +258,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [527](527-b27-row-order-in-time-doubt.md) B27: a batch's writes to one row were applied out of order while the time was in doubt
 - [515](515-b15-patterns-lost-case.md) B15: Patterns with branches that begin alike missed rows, or found wrong ones
 - [516](516-b16-a-pattern-crashed-every-server.md) B16: One pattern crashed every table server in turn
+- [519](519-b19-strangers-filled-the-gateway.md) B19: Somebody with no token filled a server's memory through the gateway

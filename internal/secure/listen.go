@@ -38,25 +38,31 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	hello := &budget.Hello{Conn: socket}
 	admit := func(ctx context.Context, state *tls.ConnectionState, token string) (rpc.Guarded, error) {
 		guard, err := l.admit(ctx, state, token)
 		if err == nil {
+			hello.Done()
 			l.handshakes.Trust(socket.RemoteAddr())
 		}
 		return guard, err
 	}
-	return &accepted{conn: newConn(socket, tls.Server, l.config), admit: admit}, nil
+	return &accepted{conn: newConn(hello, tls.Server, l.config), admit: admit, raw: socket}, nil
 }
 
 // accepted is a node's end. Nothing but Close and the deadlines may overlap the first Read.
 type accepted struct {
 	*conn
 	admit Admit
+	raw   net.Conn
 
 	rpc.Guarded       // Set once the caller has been let in, before any byte is read.
 	refusal     error // Set if it has not.
 	plain       bool  // The caller does not speak TLS.
 }
+
+// NetConn returns the socket itself, for the server to set its options.
+func (a *accepted) NetConn() net.Conn { return a.raw }
 
 func (a *accepted) Read(b []byte) (int, error) {
 	if a.Guarded == nil && a.refusal == nil {

@@ -92,7 +92,8 @@ func NewServer(config *tls.Config, clientFor ClientFor, timed *metrics.Calls, op
 		answers:     budget.New("unread answers", maxAnswerBytes),
 	}
 	if s.encrypted = config != nil; s.encrypted {
-		options = append(options, grpc.Creds(credentials.NewTLS(config)))
+		strangers := budget.New("callers without a token", 2*maxStrangers) // They may hold half.
+		options = append(options, grpc.Creds(metered{credentials.NewTLS(config), strangers}))
 	}
 	s.Server = grpc.NewServer(append(options,
 		grpc.MaxConcurrentStreams(maxCallsEach),
@@ -138,6 +139,7 @@ func (s *Server) limited(handle grpc.StreamHandler, registered any) grpc.StreamH
 		if err != nil {
 			return translate.StatusOf(err).Err()
 		}
+		vouch(stream.Context())
 		c := newCall(s, stream)
 		if err = s.calls.Take(stream.Context(), &c.caller, 1); err == nil {
 			err = handle(handlers, c)

@@ -57,11 +57,12 @@ func (p *mtlsPort) accept(ctx context.Context, l net.Listener) {
 		*retry = backoff.Backoff{}
 		caller := &budget.Caller{Evict: func() { _ = socket.Close() }}
 		_ = p.pending.Admit(ctx, caller) // It waits for room, and ctx outlasts it.
-		go p.authenticate(ctx, tls.Server(socket, p.config), caller)
+		go p.authenticate(ctx, &budget.Hello{Conn: socket}, caller)
 	}
 }
 
-func (p *mtlsPort) authenticate(ctx context.Context, conn *tls.Conn, caller *budget.Caller) {
+func (p *mtlsPort) authenticate(ctx context.Context, hello *budget.Hello, caller *budget.Caller) {
+	conn := tls.Server(hello, p.config)
 	caller.Await(0)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -71,6 +72,7 @@ func (p *mtlsPort) authenticate(ctx context.Context, conn *tls.Conn, caller *bud
 		caller.Evict()
 		return
 	}
+	hello.Done()
 	p.handshakes.Trust(conn.RemoteAddr())
 	if conn.ConnectionState().NegotiatedProtocol == "h2" {
 		p.h2.offer(ctx, conn)

@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/local"
+)
+
+// withholding drops what is written after so many bytes.
+type withholding struct {
+	net.Conn
+	left int
+}
+
+func (w *withholding) Write(b []byte) (int, error) {
+	n, _ := w.Conn.Write(b[:min(len(b), w.left)])
+	w.left -= n
+	return len(b), nil
+}
+
+// TLS would hold 256 KiB of a certificate until the rest came, on each of thousands of connections.
+func TestAStrangersLongCertificateIsNotWaitedFor(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"tern/1", "h2"}} //nolint:gosec // A stranger has no ca.crt.
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		_, key, err := ed25519.GenerateKey(nil)
+		return &tls.Certificate{Certificate: [][]byte{make([]byte, 250<<10)}, PrivateKey: key}, err
+	}
+	for _, name := range []string{"master-1", "server-1", "store-1"} {
+		n := r.node(name)
+		for _, addr := range r.listeningSockets(n.PID) {
+			if addr == n.HTTP { // It has few connections.
+				continue
+			}
+			socket, err := new(net.Dialer).DialContext(r.ctx, "tcp", addr)
+			r.must(err)
+			ctx, cancel := context.WithTimeout(r.ctx, 9*time.Second) // The ports' own timeouts are 10 s or more.
+			deadline, _ := ctx.Deadline()
+			r.must(socket.SetDeadline(deadline))
+			conn := tls.Client(&withholding{socket, 200 << 10}, config)
+			r.must(conn.HandshakeContext(ctx))
+			if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Errorf("%s still waits at %s", name, addr)
+			}
+			cancel()
+			_ = socket.Close()
+		}
+	}
+}
