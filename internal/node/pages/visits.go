@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/budget"
@@ -28,7 +29,17 @@ const (
 type visit struct {
 	net.Conn
 	budget.Caller
-	door *doorway
+	door     *doorway
+	attended atomic.Bool // A page is being made for it.
+}
+
+// Write makes even an attended visit one that can be evicted, if it does not read.
+func (v *visit) Write(b []byte) (int, error) {
+	if v.attended.Load() {
+		v.Await(len(b))
+		defer v.Arrived()
+	}
+	return v.Conn.Write(b)
 }
 
 func (v *visit) Close() error {
@@ -38,13 +49,18 @@ func (v *visit) Close() error {
 
 type visitKey struct{}
 
-// attend keeps a request's connection from being evicted, until done is called.
+// attend keeps a request's connection from being evicted while its page is made, until done is called.
 func attend(r *http.Request) (done func()) {
 	v := r.Context().Value(visitKey{}).(*visit)
 	v.Known.Store(true)
 	v.door.handshakes.Trust(v.RemoteAddr())
+	if r.ContentLength != 0 { // The body may never come, and net/http waits for it even if the page does not.
+		v.Await(0)
+		return func() {}
+	}
+	v.attended.Store(true)
 	v.Arrived()
-	return func() { v.Await(0) }
+	return func() { v.attended.Store(false); v.Await(0) }
 }
 
 // doorway is a listener that makes room for each visit, until ctx ends.
