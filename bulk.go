@@ -272,13 +272,13 @@ func (w *BulkWriter) finish(b *bulkBatch) {
 }
 
 func (w *BulkWriter) send(b *Batch, width int) {
-	failures := w.table.inner.WriteWith(w.ctx, &b.cells, b.entries, client.WriteOptions{Patient: true, Batched: true, Width: width})
+	failures := w.table.inner.WriteWith(w.ctx, &b.cells, b.entries, client.WriteOptions{Patient: true, Batched: true, Width: width, Made: b.made})
 	if failures == nil {
 		return
 	}
 	writes := b.spans()
 	if w.options.AtLeastOnce {
-		w.resend(writes, failures)
+		w.resend(writes, b.made, failures)
 	}
 	w.reporting <- struct{}{}
 	defer func() { <-w.reporting }()
@@ -299,7 +299,7 @@ func (w *BulkWriter) send(b *Batch, width int) {
 // resend sends again each write of unknown outcome and, so that the last write to
 // its row stays last, the acknowledged ones after it. A write whose resend fails
 // is left unknown, even if it was refused: an earlier copy may have been applied.
-func (w *BulkWriter) resend(writes []block.Span, failures []error) {
+func (w *BulkWriter) resend(writes []block.Span, made []client.Moment, failures []error) {
 	var pause backoff.Backoff
 	for range maxResends {
 		var again Batch
@@ -312,13 +312,13 @@ func (w *BulkWriter) resend(writes []block.Span, failures []error) {
 			} else if failures[i] != nil || !doubtful[string(row)] {
 				continue
 			}
-			again.addSpan(write)
+			again.addSpan(write, made, i)
 			indexes = append(indexes, i)
 		}
 		if len(indexes) == 0 || pause.Wait(w.ctx) != nil {
 			return
 		}
-		results, hopeless := w.table.inner.WritePatiently(w.ctx, &again.cells, again.entries), false
+		results, hopeless := w.table.inner.WriteWith(w.ctx, &again.cells, again.entries, client.WriteOptions{Patient: true, Made: again.made}), false
 		for j, i := range indexes {
 			if failures[i] = nil; results != nil && results[j] != nil {
 				failures[i] = errs.New(errs.Unknown, "sent again, and failed: %w", results[j])

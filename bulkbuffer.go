@@ -45,7 +45,7 @@ func (p *bufferPool) trim(b *buffer) *buffer {
 	if b.largest <= 4*b.Size()+batchOverheadBytes {
 		return b
 	}
-	small := &buffer{Batch: Batch{entries: slices.Clone(b.entries)}, trimmed: true}
+	small := &buffer{Batch: Batch{entries: slices.Clone(b.entries), made: slices.Clone(b.made)}, trimmed: true}
 	small.cells.AddSpan(block.Span{Block: &b.cells, To: b.cells.Len()})
 	p.put(b)
 	return small

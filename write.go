@@ -8,6 +8,7 @@ import (
 
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/wire"
 )
@@ -16,7 +17,8 @@ import (
 type Timestamp int64
 
 const (
-	// ServerTime asks the server to stamp a cell with the time of the write.
+	// ServerTime asks the server to stamp a cell with the time of the write. Two such puts to a column that are
+	// made a millisecond or more apart are two versions, also in one [Batch] or [BulkWriter].
 	ServerTime = Timestamp(cell.ServerTime)
 	// Forever is the end of a range of timestamps that has none.
 	Forever = Timestamp(cell.Forever)
@@ -88,21 +90,38 @@ func (m *Mutation) cell(row []byte) cell.Cell {
 type Batch struct {
 	cells   block.Block
 	entries []int // The number of cells in each write.
+	// made says when each write was added, if it asks for the server's time. It ends with the last that does.
+	made []client.Moment
 }
 
 // Add adds a write, whose mutations will be applied in order and atomically.
 func (b *Batch) Add(row []byte, mutations ...Mutation) {
+	stamped := false
 	for i := range mutations {
 		c := mutations[i].cell(row)
 		b.cells.Add(&c)
+		stamped = stamped || c.NeedsStamp()
 	}
 	b.entries = append(b.entries, len(mutations))
+	if stamped {
+		b.setMade(client.Now())
+	}
+}
+
+// setMade says when the last write was added.
+func (b *Batch) setMade(at client.Moment) {
+	for len(b.made) < len(b.entries) {
+		b.made = append(b.made, at)
+	}
 }
 
 // Put adds a write of one cell.
 func (b *Batch) Put(row []byte, family string, qualifier []byte, ts Timestamp, value []byte) {
 	b.cells.Add(&cell.Cell{Row: row, Family: []byte(family), Qualifier: qualifier, Value: value, Timestamp: int64(ts), Kind: cell.Put})
 	b.entries = append(b.entries, 1)
+	if ts == ServerTime {
+		b.setMade(client.Now())
+	}
 }
 
 // Len returns the number of writes.
@@ -114,7 +133,7 @@ func (b *Batch) Size() int { return b.cells.Size() }
 // Reset empties the batch, keeping its memory.
 func (b *Batch) Reset() {
 	b.cells.Reset()
-	b.entries = b.entries[:0]
+	b.entries, b.made = b.entries[:0], b.made[:0]
 }
 
 // Retain removes all writes but those for whose index keep is true. It is for
@@ -123,7 +142,7 @@ func (b *Batch) Retain(keep func(i int) bool) {
 	var kept Batch
 	for i, write := range b.spans() {
 		if keep(i) {
-			kept.addSpan(write)
+			kept.addSpan(write, b.made, i)
 		}
 	}
 	*b = kept
@@ -139,16 +158,20 @@ func (b *Batch) spans() []block.Span {
 	return spans
 }
 
-func (b *Batch) addSpan(write block.Span) {
+// addSpan adds write i of another batch, whose field of that name is made.
+func (b *Batch) addSpan(write block.Span, made []client.Moment, i int) {
 	b.cells.AddSpan(write)
 	b.entries = append(b.entries, write.To-write.From)
+	if i < len(made) {
+		b.setMade(made[i])
+	}
 }
 
 // Write sends a batch to all its servers at once. Each write succeeds or fails
 // by itself, and those to one row are applied in order. Any error is a
 // [*BatchError]. The batch is left as it was.
 func (t *Table) Write(ctx context.Context, b *Batch) error {
-	failures := t.inner.Write(ctx, &b.cells, b.entries)
+	failures := t.inner.WriteWith(ctx, &b.cells, b.entries, client.WriteOptions{Made: b.made})
 	if failures == nil {
 		return nil
 	}

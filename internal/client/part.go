@@ -15,9 +15,12 @@ type part struct {
 	width        int // See Load.
 	entries      []entry
 	cells, bytes int
-	// overflow is the entries that did not fit, and all after them. They are not sent
-	// until the outcome of the others is known.
-	overflow []entry
+	// overflow is the entries that are not sent until the outcome of the others is known: all from
+	// the first that did not fit, and those of a row from the first that needs a later timestamp.
+	overflow  []entry
+	full      bool            // Some entry did not fit.
+	postponed map[string]bool // The rows of which some entry needs a later timestamp.
+	stamped   stampedColumns  // Of entries.
 
 	queue  *queue // Set while it is in use.
 	call   *call  // Set when it stops waiting. Guarded by queue.mu.
@@ -30,7 +33,8 @@ type part struct {
 
 func (p *part) add(e entry) {
 	cells, size := p.cells+e.to-e.from, p.bytes+e.bytes
-	if len(p.overflow) > 0 || len(p.entries) > 0 && (cells > cell.MaxMutations || size > maxPartBytes) {
+	p.full = p.full || len(p.entries) > 0 && (cells > cell.MaxMutations || size > maxPartBytes)
+	if p.full || !p.addStamps(e) {
 		p.overflow = append(p.overflow, e)
 		return
 	}

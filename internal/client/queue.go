@@ -135,8 +135,13 @@ func (q *queue) unlockAndSend() {
 // A large part goes alone: a server that slows it down then keeps nobody else waiting.
 func (q *queue) take() *call {
 	c := newCall(q, len(q.waiting))
+	var stamped stampedColumns
+	several := len(q.waiting) > 1
 	q.waiting = slices.DeleteFunc(q.waiting, func(p *part) bool {
 		if len(c.parts) > 0 && (c.parts[0].bytes >= fullBytes || p.bytes >= fullBytes || c.bytes >= maxSharedBytes) {
+			return false
+		}
+		if several && p.bytes < fullBytes && !stamped.addAll(p.stamped) {
 			return false
 		}
 		c.parts = append(c.parts, p)

@@ -39,6 +39,8 @@ type WriteOptions struct {
 	Batched bool
 	// Width is how many servers the caller is writing to, if that is more than this write goes to.
 	Width int
+	// Made says when the first so many entries were made, if they ask for the server's time. The others are made now.
+	Made []Moment
 }
 
 // WriteWith is Write with options.
@@ -46,6 +48,7 @@ func (t *Table) WriteWith(ctx context.Context, cells *block.Block, entries []int
 	w := writes.Get().(*write)
 	defer w.release()
 	w.table, w.ctx, w.cells, w.options, w.wake = t, ctx, cells, options, wake.NewSignal()
+	w.made = Now()
 	w.admit(entries)
 	w.run()
 	return w.failures
@@ -73,6 +76,7 @@ type write struct {
 	cells   *block.Block
 	options WriteOptions
 	entries int
+	made    Moment
 	wake    wake.Signal // Raised when returned needs a look.
 
 	pending  []entry // Not applied, failed or queued. In their given order.
@@ -86,18 +90,23 @@ type write struct {
 
 	// Memory that is reused from attempt to attempt, and from call to call.
 	servers  []*locate.Server // Of each of pending.
+	columns  []uint64         // The hashes of one entry's.
 	byServer map[*locate.Server]*part
 	parts    []*part // All that it has.
 	spare    []*part // Those that are not in use.
 }
 
-type entry struct{ index, from, to, bytes int }
+type entry struct {
+	index, from, to, bytes int
+	stamped                bool // Some put asks for the server's time.
+}
 
 var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Server]*part{}} }}
 
 func (w *write) release() {
 	w.table, w.ctx, w.cells, w.wake = nil, nil, nil, nil
 	w.refusal, w.retry, w.failures = nil, retry{}, nil
+	w.options = WriteOptions{}
 	if cap(w.pending) <= cell.MaxMutations {
 		writes.Put(w)
 	}
@@ -166,7 +175,8 @@ func (w *write) collect() (queued int) {
 	w.mu.Unlock()
 	for _, p := range w.spare[spare:] {
 		w.settle(p)
-		*p = part{entries: p.entries[:0], overflow: p.overflow[:0]}
+		clear(p.stamped)
+		*p = part{entries: p.entries[:0], overflow: p.overflow[:0], stamped: p.stamped}
 	}
 	if len(w.pending) > pending {
 		slices.SortFunc(w.pending, func(a, b entry) int { return cmp.Compare(a.index, b.index) })
@@ -206,6 +216,7 @@ func (w *write) measure(e *entry) error {
 	var c cell.Cell
 	for i := e.from; i < e.to; i++ {
 		w.cells.Cell(i, &c)
+		e.stamped = e.stamped || c.NeedsStamp()
 		switch e.bytes += c.Size(); {
 		case i > e.from && !bytes.Equal(c.Row, row):
 			return errs.New(errs.Invalid, "one write has mutations for both %.64q and %.64q: a write is to one row", row, c.Row)

@@ -84,8 +84,9 @@ type Lane struct {
 	mu      sync.Mutex
 	layout  atomic.Pointer[layout]
 	locked  map[rowID]*rowLock // The rows that transactions hold or wait for.
-	claims  map[rowID]bool     // The tablets, by start key, on their way into the layout.
-	flushed ids.Position       // No tablet needs the log up to here.
+	stamps  recentStamps
+	claims  map[rowID]bool // The tablets, by start key, on their way into the layout.
+	flushed ids.Position   // No tablet needs the log up to here.
 
 	pauses laneHistory
 

@@ -32,8 +32,9 @@ type write struct {
 	pushedBack map[*held]error
 	doubt      timeDoubt
 
-	record record      // The other entries that are accepted.
-	some   block.Block // Their cells, unless those are all.
+	record  record          // The other entries that are accepted.
+	some    block.Block     // Their cells, unless those are all.
+	stamped []stampedColumn // Their puts that ask for the server's time.
 }
 
 type entry struct {
@@ -120,6 +121,7 @@ func (w *write) classify(routes *router, notServing func() error) {
 	// The client's bytes are logged as they came, unless they are padded beyond what was admitted.
 	whole = whole && len(w.careful) == 0 && len(w.encoded) <= w.cells.Size()+(w.cells.Len()+1)*cellOverheadBytes
 	w.some.Reset()
+	w.stamped = w.stamped[:0]
 	for _, e := range w.entries {
 		from := e.from
 		if !whole {
@@ -129,7 +131,11 @@ func (w *write) classify(routes *router, notServing func() error) {
 			from = w.some.Len()
 			w.some.AddSpan(block.Span{Block: &w.cells, From: e.from, To: e.to})
 		}
-		w.record.partAt(e.tablet).add(from, from+e.to-e.from)
+		p := w.record.partAt(e.tablet)
+		p.add(from, from+e.to-e.from)
+		if p.stamped {
+			w.addStamped(e)
+		}
 	}
 	if whole {
 		w.record.seal(&w.cells, w.encoded)

@@ -238,7 +238,8 @@ func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
 func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (pos ids.Position, err error) {
 	l := tx.lane
 	var rec record
-	if len(cells) > 0 {
+	stamped, err := tx.awaitNewStamp(ctx, cells)
+	if err == nil && len(cells) > 0 {
 		if rec, err = tx.gather(ctx, cells); err == nil {
 			for _, refusal := range l.awaitThrottles(ctx, &rec) {
 				err = refusal // It cannot be divided.
@@ -255,6 +256,7 @@ func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (pos ids.Position,
 	if err == nil && len(cells) > 0 {
 		pos = l.commit(&rec)
 		tx.queued = pos
+		l.noteStamps(stamped)
 	}
 	tx.unlock()
 	l.mu.Unlock()

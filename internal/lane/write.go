@@ -76,11 +76,12 @@ func (l *Lane) writePlain(ctx context.Context, w *write) (ids.Position, error) {
 			return 0, err
 		}
 		l.mu.Lock()
-		if !w.record.gatesStand() || w.markLocked(l.locked) {
+		if !w.record.gatesStand() || w.markLocked(l.locked) || l.markRestamped(w) {
 			l.mu.Unlock()
 			continue
 		}
 		pos := l.commit(&w.record)
+		l.noteStamps(w.stamped)
 		l.mu.Unlock()
 		l.afterCommit(&w.record, l.Log.Durable())
 		return pos, nil
