@@ -14,6 +14,7 @@ import (
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/locate"
 	"github.com/terntables/tern/internal/wake"
 )
@@ -122,7 +123,7 @@ func (t *Table) NewBulkWriter(ctx context.Context, options BulkOptions) *BulkWri
 // take is told by [BulkWriter.Flush].
 func (w *BulkWriter) Add(row []byte, mutations ...Mutation) error {
 	if len(mutations) == 0 {
-		return invalid("the write to row %.64q has no mutations", row)
+		return invalid("the write to row %s has no mutations", keys.Quote(row))
 	}
 	hash, server := maphash.Bytes(w.seed, row), w.table.inner.ServerOf(row)
 	w.mu.Lock()
@@ -288,7 +289,7 @@ func (w *BulkWriter) send(b *Batch, width int) {
 		}
 		row, err := b.cells.Row(writes[i].From), classifiedWrite(err)
 		if w.failed++; w.example == nil || errors.Is(err, ErrUnknown) && !errors.Is(w.example, ErrUnknown) {
-			w.example = fmt.Errorf("row %.64q: %w", row, err)
+			w.example = fmt.Errorf("row %s: %w", keys.Quote(row), err)
 		}
 		if w.options.OnFailure != nil {
 			w.options.OnFailure(row, err)

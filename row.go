@@ -90,8 +90,8 @@ func After(key []byte) []byte { return keys.After(key) }
 func (s RowSet) set() (keys.Set, error) {
 	for _, r := range s.ranges {
 		if len(r.End) > 0 && bytes.Compare(r.Start, r.End) > 0 {
-			return nil, invalid("the range starts at %.64q, after its end at %.64q: give the lower key first, even to read in reverse",
-				r.Start, r.End)
+			return nil, invalid("the range starts at %s, after its end at %s: give the lower key first, even to read in reverse",
+				keys.Quote(r.Start), keys.Quote(r.End))
 		}
 	}
 	return keys.NewSet(s.ranges...), nil

@@ -80,7 +80,7 @@ func (s *rowSink) Cells(span block.Span) error {
 		from = span.SkipRow(from, s.held.Row(0))
 		s.hold(b, span.From, from)
 		if key := s.held.Row(0); int64(s.held.Size()-s.held.Len()*len(key)) > block.MaxHeldBytes {
-			return errs.New(errs.Precondition, "row %.64q has over 4 GiB, too much to hold whole: filter it, or use ScanCells", key)
+			return errs.New(errs.Precondition, "row %s has over 4 GiB, too much to hold whole: filter it, or use ScanCells", keys.Quote(key))
 		}
 		if from == span.To {
 			return nil

@@ -153,7 +153,7 @@ func (c *Change) Check() error {
 			continue
 		}
 		if head, err := Decode[Head](edit.Stored); err != nil || !head.Valid() || !bytes.Equal(head.Key(), edit.Key) {
-			return errs.New(errs.Invalid, "malformed catalog change: what it has for the key %.64q is no row of that key", edit.Key)
+			return errs.New(errs.Invalid, "malformed catalog change: what it has for the key %s is no row of that key", keys.Quote(edit.Key))
 		}
 	}
 	return nil

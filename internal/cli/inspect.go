@@ -152,7 +152,7 @@ func (in *inspector) cells(s block.Span) {
 		}
 		row, column := keys.Escape(c.Row), keys.Escape(c.Family)+":"+keys.Escape(c.Qualifier)
 		in.either(map[string]any{"kind": kind, "key": row, "column": column, "timestamp": c.Timestamp, "value": value}, func() {
-			in.printf("  %s  %s  %s  %d  %s\n", kind, row, column, c.Timestamp, value)
+			in.printf("  %s  %s  %s  %d  %s\n", kind, keys.Bare(c.Row), formatColumn(keys.Escape(c.Family), c.Qualifier), c.Timestamp, value)
 		})
 	}
 }

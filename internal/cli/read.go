@@ -91,7 +91,7 @@ func (a *app) getCommand() *cobra.Command {
 				return err
 			}
 			if len(row.Cells) == 0 {
-				return fmt.Errorf("found no cells in row %s of table %s", keys.Escape(key), args[0])
+				return fmt.Errorf("found no cells in row %s of table %s", keys.Quote(key), args[0])
 			}
 			out.row(row)
 			return nil
@@ -143,7 +143,7 @@ func addRange(cmd *cobra.Command) func() (keys.Range, error) {
 		if *prefix != "" && *start+*end != "" {
 			return keys.Range{}, errors.New("give either --prefix, or --start and --end")
 		}
-		given, err := parseEach([]string{*start, *end, *prefix}, keys.Unescape)
+		given, err := parseEach([]string{*start, *end, *prefix}, parseBound)
 		if *prefix != "" {
 			return keys.Prefix(given[2]), err
 		}
@@ -152,6 +152,14 @@ func addRange(cmd *cobra.Command) func() (keys.Range, error) {
 		}
 		return keys.Range{Start: given[0], End: given[1]}, err
 	}
+}
+
+// parseBound refuses what tern tablets prints for an open end, which is no key.
+func parseBound(text string) ([]byte, error) {
+	if text == openStart || text == openEnd {
+		return nil, fmt.Errorf(`%s stands for an open end: leave the flag out, or write \x28%s for a key of that name`, text, text[1:])
+	}
+	return keys.Unescape(text)
 }
 
 type shownRow struct {
@@ -168,15 +176,17 @@ type shownCell struct {
 
 func (o *output) row(row tern.Row) {
 	shown := shownRow{Key: keys.Escape(row.Key)}
-	width := 0
 	for _, c := range row.Cells {
-		cell := shownCell{c.Family, keys.Escape(c.Qualifier), c.Timestamp, keys.Escape(c.Value)}
-		shown.Cells, width = append(shown.Cells, cell), max(width, len(cell.Family)+len(":")+len(cell.Qualifier))
+		shown.Cells = append(shown.Cells, shownCell{c.Family, keys.Escape(c.Qualifier), c.Timestamp, keys.Escape(c.Value)})
 	}
 	o.either(shown, func() {
-		o.printf("%s\n", shown.Key)
-		for _, c := range shown.Cells {
-			o.printf("  %-*s  %s  %s\n", width, c.Family+":"+c.Qualifier, formatTimestamp(c.Timestamp), c.Value)
+		width := 0
+		for _, c := range row.Cells {
+			width = max(width, len(formatColumn(c.Family, c.Qualifier)))
+		}
+		o.printf("%s\n", keys.Bare(row.Key))
+		for _, c := range row.Cells {
+			o.printf("  %-*s  %s  %s\n", width, formatColumn(c.Family, c.Qualifier), formatTimestamp(c.Timestamp), keys.Bare(c.Value))
 		}
 	})
 }

@@ -216,6 +216,9 @@ func (a *app) dropRowsCommand() *cobra.Command {
 	parseRows, all := addRange(cmd), cmd.Flags().Bool("all", false, "drop every row")
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		rows, err := parseRows()
+		if err == nil {
+			err = checkDropBounds(cmd)
+		}
 		if bounded := len(rows.Start)+len(rows.End) > 0; err == nil && bounded == *all {
 			err = errors.New("say which rows to drop: give --prefix, or --start and --end, or else --all")
 		}
@@ -223,6 +226,17 @@ func (a *app) dropRowsCommand() *cobra.Command {
 			return out.done(c.DropRows(ctx, args[0], tern.Range(rows.Start, rows.End)), "Dropped the rows.")
 		}, err
 	})
+}
+
+// checkDropBounds refuses bounds that may not mean what their writer thinks.
+func checkDropBounds(cmd *cobra.Command) error {
+	for _, name := range []string{"start", "end", "prefix"} {
+		text := cmd.Flag(name).Value.String()
+		if strings.Count(text, `\`) != strings.Count(text, `\x`) { // Earlier versions' messages have escapes such as \n.
+			return fmt.Errorf(`--%s has a backslash that does not begin \xNN: write each such byte as \xNN, and a backslash itself as \x5c`, name)
+		}
+	}
+	return nil
 }
 
 func (a *app) dropCommand() *cobra.Command {

@@ -19,16 +19,35 @@ type shownTablet struct {
 	End    string `json:"end"`
 	Server string `json:"server"`
 
+	// The bounds again, as the command line reads them. An open end is left out.
+	StartKey string `json:"start_key,omitempty"`
+	EndKey   string `json:"end_key,omitempty"`
+
 	// These are left out unless some of the tablet is in the bucket.
 	NodeBytes   *int64 `json:"node_bytes,omitempty"`
 	BucketBytes int64  `json:"bucket_bytes,omitempty"`
 }
 
+// These stand for the open ends of a table's first and last tablets.
+const (
+	openStart = "(first)"
+	openEnd   = "(last)"
+)
+
+func formatBound(key []byte, open string) string {
+	text := keys.Bare(key)
+	if text == openStart || text == openEnd {
+		return `\x28` + text[1:]
+	}
+	return cmp.Or(text, open)
+}
+
 func (a *app) tabletsCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "tablets TABLE",
-		Short:   "List a table's tablets and their servers",
-		Long:    `List a table's tablets in key order. With --json, keys are in hex, and an open end is "".`,
+		Use:   "tablets TABLE",
+		Short: "List a table's tablets and their servers",
+		Long: `List a table's tablets in key order. With --json, start and end are in hex, with "" for an open end,
+and start_key and end_key are the same keys as other commands take them.`,
 		Example: "  tern tablets readings --json",
 	}
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
@@ -39,6 +58,7 @@ func (a *app) tabletsCommand() *cobra.Command {
 		shown := make([]shownTablet, len(tablets))
 		for i, t := range tablets {
 			shown[i] = shownTablet{Start: hex.EncodeToString(t.Start), End: hex.EncodeToString(t.End), Server: t.Server, BucketBytes: t.BucketBytes}
+			shown[i].StartKey, shown[i].EndKey = keys.Escape(t.Start), keys.Escape(t.End)
 			if t.BucketBytes > 0 {
 				shown[i].NodeBytes = new(t.Bytes - t.BucketBytes)
 			}
@@ -52,7 +72,7 @@ func (a *app) tabletsCommand() *cobra.Command {
 			out.table(heading, len(tablets), func(i int) string {
 				t := tablets[i]
 				line := fmt.Sprintf("%s\t%s\t%s\t%s",
-					cmp.Or(keys.Escape(t.Start), "(first)"), cmp.Or(keys.Escape(t.End), "(last)"), cmp.Or(t.Server, "(none)"), size(t.Bytes))
+					formatBound(t.Start, openStart), formatBound(t.End, openEnd), cmp.Or(t.Server, "(none)"), size(t.Bytes))
 				if usesBucket {
 					line += "\t" + size(t.Bytes-t.BucketBytes) + "\t" + size(t.BucketBytes)
 				}
@@ -72,7 +92,7 @@ func (a *app) splitCommand() *cobra.Command {
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		key, err := keys.Unescape(args[1])
 		return func(ctx context.Context, c *tern.Client, out *output) error {
-			return out.done(c.Split(ctx, args[0], key), "Split %s at %s.", args[0], keys.Escape(key))
+			return out.done(c.Split(ctx, args[0], key), "Split %s at %s.", args[0], keys.Quote(key))
 		}, err
 	})
 }

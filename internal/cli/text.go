@@ -30,6 +30,11 @@ func parseColumn(text string) (column, error) {
 	return column{family: family, qualifier: raw, whole: !one}, err
 }
 
+// formatColumn returns a column as put and add read it.
+func formatColumn(family string, qualifier []byte) string {
+	return family + ":" + strings.ReplaceAll(keys.Bare(qualifier), "=", `\x3d`)
+}
+
 // parseTimestamp reads a flag. If it is empty, the time is not the caller's to give.
 func parseTimestamp(text string) (tern.Timestamp, error) {
 	if text == "" {

@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/locate"
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/wake"
@@ -219,7 +220,7 @@ func (w *write) measure(e *entry) error {
 		e.stamped = e.stamped || c.NeedsStamp()
 		switch e.bytes += c.Size(); {
 		case i > e.from && !bytes.Equal(c.Row, row):
-			return errs.New(errs.Invalid, "one write has mutations for both %.64q and %.64q: a write is to one row", row, c.Row)
+			return errs.New(errs.Invalid, "one write has mutations for both %s and %s: a write is to one row", keys.Quote(row), keys.Quote(c.Row))
 		case len(c.Value) > cell.MaxValueBytes || len(c.Qualifier) > cell.MaxQualifierBytes:
 			return schema.Families{{Name: string(c.Family)}}.Check(&c)
 		case e.bytes > cell.MaxRowBytes:

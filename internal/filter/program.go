@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/keys"
 )
 
 // Program is a compiled Tree with the state of one scan. The nil Program lets
@@ -124,8 +125,8 @@ func (p *Program) hold(b *block.Block, from, to int) error {
 	}
 	if p.held.Size() > cell.MaxRowBytes || p.held.Len() > maxPicks {
 		return errs.New(errs.Precondition,
-			"row %.64q has over %d bytes or %d cells, too many for a filter with a condition: read it without one",
-			p.held.Row(0), cell.MaxRowBytes, maxPicks)
+			"row %s has over %d bytes or %d cells, too many for a filter with a condition: read it without one",
+			keys.Quote(p.held.Row(0)), cell.MaxRowBytes, maxPicks)
 	}
 	return nil
 }
@@ -146,8 +147,8 @@ func (p *Program) run(s block.Span, out *block.Block) error {
 		sortPicks(p.picks)
 	}
 	if b.overflowed || !p.emit(out) {
-		return errs.New(errs.Precondition, "the filter makes too many copies of the cells near row %.64q: interleave less",
-			s.Block.Row(s.From))
+		return errs.New(errs.Precondition, "the filter makes too many copies of the cells near row %s: interleave less",
+			keys.Quote(s.Block.Row(s.From)))
 	}
 	return nil
 }

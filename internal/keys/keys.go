@@ -3,7 +3,6 @@ package keys
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 )
 
@@ -80,7 +79,8 @@ func (r Range) Intersect(o Range) Range {
 	return r
 }
 
-func (r Range) String() string { return fmt.Sprintf("[%q, %q)", r.Start, r.End) }
+// String shows the bounds as the command line reads them.
+func (r Range) String() string { return "[" + Quote(r.Start) + ", " + Quote(r.End) + ")" }
 
 // Set is a list of ranges that are in order, disjoint and not empty. A Set with
 // no ranges holds no keys: it never stands for a whole table.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 )
@@ -43,4 +44,31 @@ func AppendEscaped(out, raw []byte, mark string) []byte {
 		}
 	}
 	return out
+}
+
+// maxQuotedBytes is the length of the longest row key.
+const maxQuotedBytes = 4 << 10
+
+// Quote returns a key in quotation marks, for a message. What stands between them can be typed back in, and so can
+// the whole, in a shell. Something that is too long to be a key is cut short, and followed by dots.
+func Quote(raw []byte) string {
+	if len(raw) > maxQuotedBytes {
+		return Quote(raw[:64]) + "..."
+	}
+	return `"` + quoting.Replace(Escape(raw)) + `"`
+}
+
+var quoting = strings.NewReplacer(`"`, `\x22`, `'`, `\x27`, `$`, `\x24`, "`", `\x60`, `!`, `\x21`)
+
+// Bare is Escape for text that is shown without quotation marks, perhaps in a column. It also
+// escapes the spaces that could not be told from those around it.
+func Bare(raw []byte) string {
+	text := strings.ReplaceAll(Escape(raw), "  ", ` \x20`)
+	if rest, found := strings.CutPrefix(text, " "); found {
+		text = `\x20` + rest
+	}
+	if rest, found := strings.CutSuffix(text, " "); found {
+		text = rest + `\x20`
+	}
+	return text
 }

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 )
 
@@ -34,4 +35,22 @@ func FuzzWhatIsPrintedCanBeTyped(f *testing.F) {
 			t.Errorf("%q came back as %q, %v", raw, got, err)
 		}
 	})
+}
+
+func TestKeysInMessagesAndColumnsCanBeTyped(t *testing.T) {
+	for b := range 256 {
+		for _, raw := range [][]byte{{byte(b)}, {0, byte(b)}, {' ', byte(b), ' ', ' ', ' '}, bytes.Repeat([]byte{byte(b)}, maxQuotedBytes)} {
+			quoted, bare := Quote(raw), Bare(raw)
+			inner := quoted[1 : len(quoted)-1]
+			if got, err := Unescape(inner); err != nil || !bytes.Equal(got, raw) || strings.ContainsAny(inner, "\"'$`!\n") {
+				t.Fatalf("%.20q is quoted as %.40s", raw, quoted)
+			}
+			if got, err := Unescape(strings.TrimSpace(bare)); err != nil || !bytes.Equal(got, raw) || strings.Contains(bare, "  ") {
+				t.Fatalf("%.20q is shown as %.40s", raw, bare)
+			}
+		}
+	}
+	if got := (Range{Start: []byte("\x00\x05"), End: []byte("\x00\n")}).String(); got != `["\x00\x05", "\x00\x0a")` {
+		t.Errorf("a range is shown as %s", got)
+	}
 }

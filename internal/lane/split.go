@@ -74,7 +74,7 @@ func holdCatalogRows(ctx context.Context, tx *Txn, cuts [][]byte) error {
 		if stored, err := tx.OnlyValue(ctx, cut); err != nil {
 			return err
 		} else if stored == nil {
-			return errs.New(errs.Precondition, "the catalog has no row %q to be cut at", cut)
+			return errs.New(errs.Precondition, "the catalog has no row %s to be cut at", keys.Quote(cut))
 		}
 	}
 	return tx.lane.settle(ctx, tx.seen, false)
@@ -94,7 +94,7 @@ func cutRange(r keys.Range, cuts [][]byte, longest int) (pieces []keys.Range, _ 
 	for _, cut := range cuts {
 		piece := keys.Range{Start: r.Start, End: cut}
 		if len(cut) == 0 || len(cut) > longest || piece.Empty() || !r.Contains(cut) {
-			return nil, errs.New(errs.Invalid, "cannot cut %v at %q: the key must lie strictly inside", r, cut)
+			return nil, errs.New(errs.Invalid, "cannot cut %v at %s: the key must lie strictly inside", r, keys.Quote(cut))
 		}
 		pieces, r.Start = append(pieces, piece), cut
 	}

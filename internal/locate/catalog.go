@@ -87,7 +87,7 @@ func checkReply(request *wire.LocateRequest, tablets []wire.Location) error {
 		sound = len(r.Start) > 0 && !r.Empty() && bytes.Equal(r.Start, tablets[i-1].Range.End)
 	}
 	if !sound {
-		return errs.New(errs.NotServing, "the catalog has a gap near key %q of table %d: run `tern check`", request.Key, request.Table)
+		return errs.New(errs.NotServing, "the catalog has a gap near key %s of table %d: run `tern check`", keys.Quote(request.Key), request.Table)
 	}
 	return nil
 }

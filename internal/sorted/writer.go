@@ -114,7 +114,7 @@ func (w *Writer) Add(s block.Span) error {
 			w.noteTimestamp(s, i)
 		}
 		if !ok {
-			w.err = errs.New(errs.Invalid, "cell of row %q is repeated or out of order after row %q", row, previous)
+			w.err = errs.New(errs.Invalid, "cell of row %s is repeated or out of order after row %s", keys.Quote(row), keys.Quote(previous))
 			return w.err
 		}
 		if !whole && w.shouldCut(shared, w.weigh(size)) {

@@ -150,11 +150,11 @@ func (m *Meter) Watch(tablet keys.Range, piece float64) (judging bool, note stri
 	obstacle, near := m.decide(tablet, earlier, later, int(load/piece+1))
 	switch obstacle {
 	case hotRow:
-		note = fmt.Sprintf("row %.64q gets most of a tablet's load of %.0f a second, and a row cannot be split: "+
-			"other tablets are moved out of its way; spread its traffic over several rows", near, load)
+		note = fmt.Sprintf("row %s gets most of a tablet's load of %.0f a second, and a row cannot be split: "+
+			"other tablets are moved out of its way; spread its traffic over several rows", keys.Quote(near), load)
 	case movingEdge:
-		note = fmt.Sprintf("a load of %.0f a second falls on keys that keep moving on, now near %.64q, so splitting would not help: "+
-			"other tablets are moved out of its way; begin the keys with something other than a time or a counter", load, near)
+		note = fmt.Sprintf("a load of %.0f a second falls on keys that keep moving on, now near %s, so splitting would not help: "+
+			"other tablets are moved out of its way; begin the keys with something other than a time or a counter", load, keys.Quote(near))
 	}
 	return false, note
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/filter"
+	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -85,8 +86,8 @@ func apply(step wire.Step, column *cell.Cell) error {
 		column.Value = make([]byte, 8)
 	}
 	if len(column.Value) != 8 {
-		return errs.New(errs.Invalid, "cannot increment %s:%q: it holds %d bytes, and a counter is a big-endian integer of 8",
-			step.Family, step.Qualifier, len(column.Value))
+		return errs.New(errs.Invalid, "cannot increment %s:%s: it holds %d bytes, and a counter is a big-endian integer of 8",
+			step.Family, keys.Quote(step.Qualifier), len(column.Value))
 	}
 	binary.BigEndian.PutUint64(column.Value, binary.BigEndian.Uint64(column.Value)+uint64(*step.Increment))
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/bench/fleet"
 	"github.com/terntables/tern/internal/bench/load"
+	"github.com/terntables/tern/internal/keys"
 )
 
 // Native is a load.Store that uses the public client, as any program would.
@@ -66,7 +67,7 @@ func (n *Native) Export(ctx context.Context, take func(*fleet.Row) error, option
 		for i := range row.Cells {
 			c := &row.Cells[i]
 			if i >= len(n.columns) || c.Family != fleet.Family || !bytes.Equal(c.Qualifier, n.columns[i]) || c.Timestamp != row.Cells[0].Timestamp {
-				return fmt.Errorf("%w: row %q has %s:%q at %d for its cell %d", fleet.ErrWrong, row.Key, c.Family, c.Qualifier, c.Timestamp, i)
+				return fmt.Errorf("%w: row %s has %s:%q at %d for its cell %d", fleet.ErrWrong, keys.Quote(row.Key), c.Family, c.Qualifier, c.Timestamp, i)
 			}
 			out.Micros, out.Values = int64(c.Timestamp), append(out.Values, c.Value)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/terntables/tern/internal/bench/fleet"
+	"github.com/terntables/tern/internal/keys"
 )
 
 // Field numbers of ReadRowsRequest, ReadRowsResponse and what is in them.
@@ -22,14 +23,14 @@ const (
 
 // Scan implements load.Store. The protocol does not tell of files.
 func (b *Bigtable) Scan(ctx context.Context, start, end []byte, check *fleet.Check) (files int, err error) {
-	keys := withBytes(withBytes(nil, rangeStartClosed, start), rangeEndOpen, end)
-	request := withBytes(withBytes(nil, readTable, b.table), readRows, withBytes(nil, rowsRange, keys))
+	bounds := withBytes(withBytes(nil, rangeStartClosed, start), rangeEndOpen, end)
+	request := withBytes(withBytes(nil, readTable, b.table), readRows, withBytes(nil, rowsRange, bounds))
 	rows := rowMerger{check: check}
 	if err := b.call(ctx, readRowsMethod, request, rows.takeResponse); err != nil {
 		return 0, err
 	}
 	if len(rows.cells) > 0 {
-		return 0, fmt.Errorf("%w: row %q was never committed", fleet.ErrWrong, rows.key)
+		return 0, fmt.Errorf("%w: row %s was never committed", fleet.ErrWrong, keys.Quote(rows.key))
 	}
 	return 0, nil
 }
@@ -101,7 +102,7 @@ func (r *rowMerger) takeChunk(c *chunk) error {
 	case last < 0:
 		r.key, r.cells = c.key, append(r.cells, *c)
 	case len(c.key) > 0 && string(c.key) != string(r.key):
-		return fmt.Errorf("%w: row %q began before row %q was committed", fleet.ErrWrong, c.key, r.key)
+		return fmt.Errorf("%w: row %s began before row %s was committed", fleet.ErrWrong, keys.Quote(c.key), keys.Quote(r.key))
 	case r.cells[last].more:
 		open := &r.cells[last]
 		open.value, open.more = slices.Concat(open.value, c.value), c.more

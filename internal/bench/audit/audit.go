@@ -9,6 +9,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/bench/fleet"
+	"github.com/terntables/tern/internal/keys"
 )
 
 // Table is a table of tidy keys that holds all that a fleet has sent up to some time.
@@ -78,7 +79,7 @@ func (t *Table) Count(ctx context.Context, from, to int) (found int64, _ error) 
 			more = next()
 		}
 		if !more || !same(row, want) {
-			return found, fmt.Errorf("%w: row %x is not as it was written, or not in its place", fleet.ErrWrong, row.Key)
+			return found, fmt.Errorf("%w: row %s is not as it was written, or not in its place", fleet.ErrWrong, keys.Quote(row.Key))
 		}
 		found++
 	}

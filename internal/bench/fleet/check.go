@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+
+	"github.com/terntables/tern/internal/keys"
 )
 
 // ErrWrong is wrapped by every error that says that an answer was wrong.
@@ -97,17 +99,17 @@ func (c *Check) asked(begun int64) iter.Seq[int64] {
 func (c *Check) Cell(key []byte, family string, qualifier []byte, micros int64, value []byte) error {
 	switch {
 	case c.column == 0 && len(c.micros) == DayRows:
-		return c.wrong("row %q is one more than a day has", string(key))
+		return c.wrong("row %s is one more than a day has", keys.Quote(key))
 	case c.column == 0:
 		c.keep(key)
 		c.key, c.micros = c.data[len(c.data)-len(key):], append(c.micros, micros)
 	case !bytes.Equal(key, c.key):
 		return c.EndRow()
 	case micros != c.micros[len(c.micros)-1]:
-		return c.wrong("the cells of row %q differ in their timestamps", c.key)
+		return c.wrong("the cells of row %s differ in their timestamps", keys.Quote(c.key))
 	}
 	if family != Family || string(qualifier) != c.columns[c.column] {
-		return c.wrong("row %q has %q where %s:%s should be", c.key, family+":"+string(qualifier), Family, c.columns[c.column])
+		return c.wrong("row %s has %q where %s:%s should be", keys.Quote(c.key), family+":"+string(qualifier), Family, c.columns[c.column])
 	}
 	c.keep(value)
 	if c.column++; c.column == len(c.columns) {
@@ -124,7 +126,7 @@ func (c *Check) keep(b []byte) {
 // EndRow takes word, from an API that gives it, that the last row is complete.
 func (c *Check) EndRow() error {
 	if c.column > 0 {
-		return c.wrong("row %q ends after %d cells", c.key, c.column)
+		return c.wrong("row %s ends after %d cells", keys.Quote(c.key), c.column)
 	}
 	return nil
 }
@@ -146,9 +148,9 @@ func (c *Check) End(begun int64) error {
 		case !present && (turn >= c.acked || c.want.Micros < c.Expiring):
 			continue
 		case !present && len(micros) == 0:
-			return c.wrong("the answer ends before reading %d, row %q", n, c.want.Key)
+			return c.wrong("the answer ends before reading %d, row %s", n, keys.Quote(c.want.Key))
 		case !present:
-			return c.wrong("row %q is where reading %d, row %q, should be", data[:sizes[0]], n, c.want.Key)
+			return c.wrong("row %s is where reading %d, row %s, should be", keys.Quote(data[:sizes[0]]), n, keys.Quote(c.want.Key))
 		case turn >= begun:
 			return c.wrong("reading %d is in the answer, but has not been sent", n)
 		case c.want.Micros < c.Expired:
@@ -165,7 +167,7 @@ func (c *Check) End(begun int64) error {
 		}
 	}
 	if len(micros) > 0 {
-		return c.wrong("row %q should not be there", data[:sizes[0]])
+		return c.wrong("row %s should not be there", keys.Quote(data[:sizes[0]]))
 	}
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+
+	"github.com/terntables/tern/internal/keys"
 )
 
 // Export checks a scan of a whole table that is being written, a row at a time.
@@ -44,9 +46,9 @@ func (e *Export) Row(row *Row) error {
 	case err != nil:
 		return err
 	case !found:
-		return fmt.Errorf("%w: row %q should not be there", ErrWrong, row.Key)
+		return fmt.Errorf("%w: row %s should not be there", ErrWrong, keys.Quote(row.Key))
 	case row.Micros != e.want.Micros || !slices.EqualFunc(row.Values, e.want.Values, bytes.Equal):
-		return fmt.Errorf("%w: row %q has %q at %d, not %q at %d", ErrWrong, row.Key, row.Values, row.Micros, e.want.Values, e.want.Micros)
+		return fmt.Errorf("%w: row %s has %q at %d, not %q at %d", ErrWrong, keys.Quote(row.Key), row.Values, row.Micros, e.want.Values, e.want.Micros)
 	}
 	return nil
 }
@@ -72,7 +74,7 @@ func (e *Export) skipTo(key []byte) (found bool, err error) {
 			return turn < d.acked || turn < e.begun(d.Device), nil
 		}
 		if turn < d.acked {
-			return false, fmt.Errorf("%w: row %q is where row %q should be", ErrWrong, key, e.want.Key)
+			return false, fmt.Errorf("%w: row %s is where row %s should be", ErrWrong, keys.Quote(key), keys.Quote(e.want.Key))
 		}
 	}
 	return false, nil

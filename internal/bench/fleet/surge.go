@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/terntables/tern/internal/keys"
 )
 
 // Arrival says on which keys the load of a Surge falls.
@@ -70,7 +72,7 @@ type ReadBack struct {
 // Cell takes the next cell of the answer.
 func (r *ReadBack) Cell(key []byte, micros int64, value []byte) error {
 	if order := bytes.Compare(key, r.key); order < 0 || order == 0 && micros >= r.micros {
-		return fmt.Errorf("%w: row %q at %d came after row %q at %d", ErrWrong, key, micros, r.key, r.micros)
+		return fmt.Errorf("%w: row %s at %d came after row %s at %d", ErrWrong, keys.Quote(key), micros, keys.Quote(r.key), r.micros)
 	}
 	r.key, r.micros = append(r.key[:0], key...), micros
 	r.got.Add(key, micros, value)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/bench/fleet"
+	"github.com/terntables/tern/internal/keys"
 )
 
 const (
@@ -135,17 +136,17 @@ func (c *check) row(got tern.Row) error {
 			return c.compare(got)
 		}
 		if c.mustBeThere() {
-			return fmt.Errorf("wrong answer: row %x came in place of row %x", got.Key, c.want.Key)
+			return fmt.Errorf("wrong answer: row %s came in place of row %s", keys.Quote(got.Key), keys.Quote(c.want.Key))
 		}
 	}
-	return fmt.Errorf("wrong answer: row %x should not be there", got.Key)
+	return fmt.Errorf("wrong answer: row %s should not be there", keys.Quote(got.Key))
 }
 
 // finish is called at the end of the answer.
 func (c *check) finish() error {
 	for ; c.next < c.end; c.next++ {
 		if c.mustBeThere() {
-			return fmt.Errorf("wrong answer: row %x is missing", c.key(c.device, c.next))
+			return fmt.Errorf("wrong answer: row %s is missing", keys.Quote(c.key(c.device, c.next)))
 		}
 	}
 	return nil
@@ -160,18 +161,18 @@ func (c *check) mustBeThere() bool {
 func (c *check) compare(got tern.Row) error {
 	switch {
 	case c.sentIn(c.device, c.next) > c.begun():
-		return fmt.Errorf("wrong answer: row %x has not been sent", got.Key)
+		return fmt.Errorf("wrong answer: row %s has not been sent", keys.Quote(got.Key))
 	case c.device.lastStep <= c.acknowledged:
-		return fmt.Errorf("wrong answer: row %x is of a deleted device", got.Key)
+		return fmt.Errorf("wrong answer: row %s is of a deleted device", keys.Quote(got.Key))
 	case c.asked.Sub(c.expires()) > expirySlack:
-		return fmt.Errorf("wrong answer: row %x expired %v ago", got.Key, c.asked.Sub(c.expires()))
+		return fmt.Errorf("wrong answer: row %s expired %v ago", keys.Quote(got.Key), c.asked.Sub(c.expires()))
 	case len(got.Cells) != 1:
-		return fmt.Errorf("wrong answer: row %x has %d cells", got.Key, len(got.Cells))
+		return fmt.Errorf("wrong answer: row %s has %d cells", keys.Quote(got.Key), len(got.Cells))
 	}
 	cell := &got.Cells[0]
 	if cell.Family != fleet.Family || !bytes.Equal(cell.Qualifier, qualifier) ||
 		int64(cell.Timestamp) != c.want.Micros || !bytes.Equal(cell.Value, c.want.Values[0]) {
-		return fmt.Errorf("wrong answer: row %x has the cell %+v", got.Key, *cell)
+		return fmt.Errorf("wrong answer: row %s has the cell %+v", keys.Quote(got.Key), *cell)
 	}
 	c.next++
 	return nil

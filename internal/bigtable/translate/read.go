@@ -59,7 +59,7 @@ func toRange(r *bigtablepb.RowRange) (keys.Range, error) {
 		end, out.End = key, keys.After(key)
 	}
 	if len(end) > 0 && bytes.Compare(start, end) > 0 {
-		return out, invalid("the row range starts at %.64q, after its end at %.64q: swap the two, even for a reverse scan", start, end)
+		return out, invalid("the row range starts at %s, after its end at %s: swap the two, even for a reverse scan", keys.Quote(start), keys.Quote(end))
 	}
 	return out, nil
 }

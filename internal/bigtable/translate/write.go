@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/wire"
 )
@@ -77,7 +78,7 @@ func appendCells(dst []cell.Cell, row []byte, mutations []*bigtablepb.Mutation) 
 		dst, size = append(dst, c), size+c.Size()
 	}
 	if size > cell.MaxRowBytes {
-		return nil, invalid("the write to row %.64q has %d bytes: split it into writes of %d or fewer", row, size, cell.MaxRowBytes)
+		return nil, invalid("the write to row %s has %d bytes: split it into writes of %d or fewer", keys.Quote(row), size, cell.MaxRowBytes)
 	}
 	return dst, nil
 }

@@ -41,7 +41,9 @@ type passage struct {
 }
 
 func (ex *Export) fresh() checkpoint {
-	return checkpoint{Job: fmt.Sprintf("export %v of %s as %s", ex.Rows, ex.Table, ex.Format), Left: []keys.Range{ex.Rows}}
+	// Progress files have the bounds in Go's quoting.
+	job := fmt.Sprintf("export [%q, %q) of %s as %s", ex.Rows.Start, ex.Rows.End, ex.Table, ex.Format)
+	return checkpoint{Job: job, Left: []keys.Range{ex.Rows}}
 }
 
 // To writes to a stream, and cannot be resumed.

@@ -16,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/schema"
 )
 
@@ -103,7 +104,7 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	var retried atomic.Pointer[error]
 	writer := im.Client.Table(im.Table).NewBulkWriter(im.watchRetries(writing, &retried), tern.BulkOptions{
 		AtLeastOnce: true,
-		OnFailure:   func(row []byte, err error) { stop(fmt.Errorf("writing row %.64q: %w", row, err)) },
+		OnFailure:   func(row []byte, err error) { stop(fmt.Errorf("writing row %s: %w", keys.Quote(row), err)) },
 	})
 	chunks := make(chan *chunk, runtime.GOMAXPROCS(0))
 	go readChunks(writing, text, parse, blank, earlier, chunks)

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -85,7 +87,7 @@ func (j *Job) load(ctx context.Context, fresh checkpoint) (_ checkpoint, err err
 	case saved.Version != checkpointVersion:
 		err = fmt.Errorf("its format is %d, and this program knows %d", saved.Version, checkpointVersion)
 	case saved.Job != fresh.Job:
-		err = fmt.Errorf("it is of another job (%s)", saved.Job)
+		err = fmt.Errorf("it is of another job (%s)", showJob(saved.Job))
 	case saved.TableID != 0 && saved.TableID != fresh.TableID:
 		err = fmt.Errorf("it is of an earlier table named %s", j.Table)
 	case !j.Resume:
@@ -120,4 +122,17 @@ func (j *Job) end(err error) error {
 		return fmt.Errorf("%w\nTo go on, run the same command with --resume", err)
 	}
 	return os.Remove(j.ProgressFile)
+}
+
+var goQuoted = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+// showJob returns a checkpoint's job with its keys as the command line reads them.
+func showJob(job string) string {
+	return goQuoted.ReplaceAllStringFunc(job, func(quoted string) string {
+		key, err := strconv.Unquote(quoted)
+		if err != nil {
+			return quoted
+		}
+		return keys.Quote([]byte(key))
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/master/assign"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/roster"
@@ -32,7 +33,7 @@ func (b *Balancer) Split(ctx context.Context, request *wire.TabletRequest) (*rpc
 			if tried {
 				return true, nil
 			}
-			return false, errs.New(errs.Exists, "table %q is already cut at %q: choose a key inside a tablet", request.Name, request.Key)
+			return false, errs.New(errs.Exists, "table %q is already cut at %s: choose a key inside a tablet", request.Name, keys.Quote(request.Key))
 		}
 		tried = true
 		left, err := b.roster.Order(ctx, []catalog.Row{row}, control.Order{Verb: control.Split, Keys: [][]byte{request.Key}})
@@ -71,7 +72,7 @@ func (b *Balancer) Merge(ctx context.Context, request *wire.TabletRequest) (*rpc
 		if seam == nil {
 			if seam = row.Range.End; len(seam) == 0 {
 				return false, errs.New(errs.Invalid,
-					"the tablet that holds %q is the last of table %q, and has no right neighbour to merge with", request.Key, request.Name)
+					"the tablet that holds %s is the last of table %q, and has no right neighbour to merge with", keys.Quote(request.Key), request.Name)
 			}
 		}
 		if row.Range.Contains(seam) {
