@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptNamedKeysDropOtherRows(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 12) {
-		return
-	}
 	runScript(t, "named-keys-drop-other-rows.sh")
 }
