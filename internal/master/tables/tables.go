@@ -50,12 +50,13 @@ type Manager struct {
 	erasing  chan struct{} // Full while it is the turn of some table to lose its rows.
 	settling lead.Claims   // Tables, by name, whose change is being finished for a caller who has gone.
 
+	began              time.Time
 	tidyDue, settleDue wake.Signal
 }
 
 // Start finishes changes, and clears away what is half made, half dropped or expired, for the rest of the term.
 func Start(term *lead.Term, servers *roster.Roster, assigner *assign.Assigner) *Manager {
-	t := &Manager{Term: term, roster: servers, assigner: assigner, erasing: make(chan struct{}, 1)}
+	t := &Manager{Term: term, roster: servers, assigner: assigner, erasing: make(chan struct{}, 1), began: time.Now()}
 	t.tidyDue = t.keepAt("finishing with a table", t.tidyTables)
 	t.settleDue = t.keepAt("looking for unfinished changes to tables", t.settleTables)
 	return t
@@ -465,6 +466,9 @@ func (t *Manager) tidyTables(ctx context.Context) error {
 	watermark, err := t.Registry.Watermark(ctx)
 	if err != nil {
 		return err
+	}
+	if time.Since(t.began) < tidyEvery { // An earlier version may have left it in the future, and this term has yet to set it back.
+		watermark.Micros = 0
 	}
 	records, failure := t.Registry.Tables(ctx)
 	for _, record := range records {
