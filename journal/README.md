@@ -262,3 +262,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [591](591-b91-stalled-visitors-shut-the-http-port.md) B91: Visitors who did not read shut a node's HTTP port
 - [505](505-b5-batched-puts-replaced-each-other.md) B5: batched puts with the server's time replaced each other
 - [512](512-b12-printed-keys-were-read-differently.md) B12: keys were printed in a form that the command line read differently
+- [511](511-b11-a-copy-deleted-the-originals-files.md) B11: A copy of a cluster deleted the original's files from the bucket

@@ -84,7 +84,8 @@ func (a *app) confirmRecoveryCommand() *cobra.Command {
 		Use:   "confirm-recovery",
 		Short: "Let the masters delete files again, after recover-master",
 		Long: `Say that the cluster is as it should be, after 'tern recover-master' or when 'tern status' asks for it. The masters then delete every
-file that their records do not name. If the folder was an old one, THIS CANNOT BE UNDONE.`,
+file that their records do not name. If the folder was an old one, THIS CANNOT BE UNDONE.
+Never run it in a copy of a cluster that has a bucket: the copy would delete the original's files there.`,
 		Example: "  tern confirm-recovery",
 	}
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, _ []string) error {

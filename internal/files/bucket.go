@@ -3,14 +3,17 @@ package files
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/s3"
 	"github.com/terntables/tern/internal/stored"
@@ -23,6 +26,15 @@ const (
 	markFormat   = "tern-mark 1 %d %s\n"
 	maxMarkBytes = 256
 )
+
+// The object in which a cluster that may be a copy names its timeline.
+const (
+	noticeName   = "copy"
+	noticeFormat = "tern-copy 1 %x\n"
+)
+
+// ErrMayBeCopy says that the cluster must neither mark its bucket nor delete there, until ClaimBucket.
+var ErrMayBeCopy = errors.New("nothing is deleted from the bucket")
 
 // Bucket is the sorted files that a cluster keeps in an object store.
 //
@@ -68,7 +80,7 @@ func AdoptBucket(ctx context.Context, reg *registry.Registry, url string) error 
 
 // MarkBucket fails with errs.Precondition if another cluster uses this one's folder in
 // the bucket, as one does that was started from a copy of its disks. Each would take
-// the other's files for garbage.
+// the other's files for garbage. It fails with ErrMayBeCopy until it is known which is the copy.
 func (c *Client) MarkBucket(ctx context.Context) error {
 	b, err := c.Bucket()
 	if b == nil {
@@ -83,7 +95,14 @@ func (c *Client) MarkBucket(ctx context.Context) error {
 	} else if !errs.Is(err, errs.NotFound) {
 		return err
 	}
-	next, err := c.registry.NextMark(ctx, found)
+	var next registry.Mark
+	err = c.registry.CheckMark(ctx, found)
+	if err == nil {
+		if err := c.checkOwner(ctx, b); err != nil {
+			return err
+		}
+		next, err = c.registry.NextMark(ctx, found)
+	}
 	if errs.Is(err, errs.Precondition) {
 		return fmt.Errorf("%v is not this cluster's alone: %w. One of the two was started from a copy of the other's folders. "+
 			"If the other is gone for good, delete the object %q there, and its newer files will be collected", b.objects, err, markName)
@@ -92,6 +111,64 @@ func (c *Client) MarkBucket(ctx context.Context) error {
 		_ = b.objects.Put(ctx, markName, fmt.Appendf(nil, markFormat, next.Count, next.Token))
 	}
 	return err
+}
+
+// checkOwner fails with ErrMayBeCopy in a cluster whose masters are all in new places. That one leaves a notice,
+// which stops the cluster in the old places too: the new one may have replaced it, and have files that it does not know.
+func (c *Client) checkOwner(ctx context.Context, b *Bucket) error {
+	// The notice is read first, so that the history is late enough to have it, if it is this cluster's.
+	copied, err := b.notice(ctx)
+	if err != nil {
+		return err
+	}
+	home, err := c.registry.Home(ctx)
+	if err != nil {
+		return err
+	}
+	switch {
+	case !home.Owns:
+		if copied != home.Current { // If this fails, the next round tries again.
+			_ = b.objects.Put(ctx, noticeName, fmt.Appendf(nil, noticeFormat, uint64(home.Current)))
+		}
+		return fmt.Errorf("%w, since no master is known to be on the machine and in the folder where it last ran, so this may be a copy of a cluster. "+
+			"If it is, stop it. If no other cluster will ever need the files in %v, run tern confirm-recovery", ErrMayBeCopy, b.objects)
+	case home.Foreign(copied):
+		return fmt.Errorf("%w, since a copy of this cluster has been started with %v. If that one has replaced this one, stop this one. "+
+			"If it is stopped for good, run tern confirm-recovery", ErrMayBeCopy, b.objects)
+	case copied != 0: // It is this cluster's own, or has been dealt with. A copy that still runs leaves it again.
+		_ = b.objects.Delete(ctx, []string{noticeName})
+	}
+	return nil
+}
+
+// notice returns the timeline of the last cluster that has said that it may be a copy, or zero.
+func (b *Bucket) notice(ctx context.Context) (copied timeline.ID, _ error) {
+	text, err := b.objects.Get(ctx, noticeName, 0, maxMarkBytes)
+	if errs.Is(err, errs.NotFound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	if _, err := fmt.Sscanf(string(text), noticeFormat, &copied); err != nil {
+		return 0, errs.New(errs.Corrupt, "%v/%s is damaged, or of a later version: %w", b.objects, noticeName, err)
+	}
+	return copied, nil
+}
+
+// ClaimBucket records a person's word that no other cluster needs the files in the bucket.
+func (c *Client) ClaimBucket(ctx context.Context) error {
+	b, _ := c.Bucket()
+	var copied timeline.ID
+	if b != nil { // If the store is away, the person is asked again about a notice there.
+		copied, _ = b.notice(ctx)
+	}
+	return backoff.Insist(ctx, func() error {
+		home, err := c.registry.Home(ctx)
+		if err != nil {
+			return err
+		}
+		return c.registry.ClaimBucket(ctx, home, copied)
+	})
 }
 
 func (c *Client) followBucket(ctx context.Context) (err error) {

@@ -13,6 +13,9 @@ import (
 	"github.com/terntables/tern/internal/storerpc"
 )
 
+// firstSeqsInBucket is how many Seqs an incarnation may begin with, in a cluster that has a bucket.
+const firstSeqsInBucket = 1 << 48
+
 // Creator names the files of one incarnation, which must have no other. It is
 // safe for concurrent use.
 type Creator struct {
@@ -26,7 +29,11 @@ type Creator struct {
 
 // NewCreator returns the Creator of an incarnation.
 func (c *Client) NewCreator(incarnation ids.Incarnation) *Creator {
-	return &Creator{client: c, incarnation: incarnation, next: 1, open: map[uint64]struct{}{}}
+	first := uint64(1)
+	if c.BucketURL() != "" { // A copy of the cluster gives out the same incarnations, and must not overwrite this one's files.
+		first += rand.N[uint64](firstSeqsInBucket)
+	}
+	return &Creator{client: c, incarnation: incarnation, next: first, open: map[uint64]struct{}{}}
 }
 
 // NameSegment returns a name with a Seq above all earlier ones.

@@ -104,5 +104,9 @@ func (l *leader) forgetStore(ctx context.Context, request *wire.NodeName) (*rpc.
 }
 
 func (l *leader) confirmRecovery(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
+	if err := l.collector.ClaimBucket(ctx); err != nil {
+		return nil, lead.Halfway(err)
+	}
+	_, _ = l.Registry.NotePlace(ctx, l.master.Name, l.master.Place) // If this fails, keepPlaceNoted does it within a second.
 	return nil, lead.Halfway(l.AsLeader.ReleaseDeletes(ctx))
 }

@@ -43,6 +43,7 @@ import (
 	"github.com/terntables/tern/internal/master/roster"
 	"github.com/terntables/tern/internal/master/tables"
 	"github.com/terntables/tern/internal/master/upgrade"
+	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/watch"
@@ -86,6 +87,8 @@ type Config struct {
 	LostAfter    time.Duration // How long a storage node may be away before others take its place.
 	// Bucket, unless it is empty, is the URL under which the cluster is to keep sorted files.
 	Bucket string
+	// Place differs between this master and one that runs on a copy of its records: see folder.Place.
+	Place string
 
 	Metrics prometheus.Registerer // May be nil.
 	Log     *slog.Logger
@@ -100,6 +103,7 @@ type master struct {
 	leading atomic.Pointer[leader]
 	events  event.Log
 	doubt   atomic.Pointer[error] // Nil, or why the storage nodes did not vouch for the timeline when last asked.
+	notedIn timeline.ID           // The timeline in which Place was last recorded. Only notePlace uses it.
 }
 
 // leader is a master during one term.
@@ -143,6 +147,7 @@ func Run(ctx context.Context, c Config) error {
 	defer running.Wait()
 	running.Go(func() { c.Serve(ctx, &calls) })
 	running.Go(func() { m.watchTimeline(ctx) })
+	running.Go(func() { m.keepPlaceNoted(ctx) })
 	if c.Ready != nil {
 		c.Ready()
 	}
@@ -163,6 +168,7 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 		return err
 	}
 	err := backoff.Steps(ctx,
+		func() error { return m.notePlace(ctx) },
 		func() (err error) { m.files, err = files.NewClient(ctx, m.Registry, m.Pool, m.Log); return err },
 		func() (err error) { m.catalog, err = catalog.NewClient(ctx, m.Registry, m.Pool); return err },
 		func() error {
@@ -188,6 +194,24 @@ func (m *master) watchTimeline(ctx context.Context) {
 		})
 		m.doubt.Store(nil)
 	}
+}
+
+// keepPlaceNoted records the master's place in each timeline, as soon as that is known to be no copy's.
+func (m *master) keepPlaceNoted(ctx context.Context) {
+	for backoff.Sleep(ctx, timelineCheckEvery) == nil {
+		if m.Registry.Timeline() != m.notedIn {
+			_ = m.notePlace(ctx)
+		}
+	}
+}
+
+func (m *master) notePlace(ctx context.Context) error {
+	in := m.Registry.Timeline()
+	noted, err := m.Registry.NotePlace(ctx, m.Name, m.Place)
+	if noted {
+		m.notedIn = in
+	}
+	return err
 }
 
 func (m *master) adoptBucket(ctx context.Context) error {

@@ -63,6 +63,9 @@ func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (
 	if held != "" {
 		s.Need(held + ". Nothing is deleted until you have checked the tables, and run tern confirm-recovery")
 	}
+	if why := l.collector.Waiting(); why != nil {
+		s.Need(why.Error())
+	}
 	for _, table := range tables {
 		if table.TierAfter > 0 && s.Bucket == "" {
 			s.Need(fmt.Sprintf("table %s is tiered by age, but the cluster has no bucket: start a master with --bucket, or turn its tiering off", table.Name))

@@ -88,7 +88,7 @@ func (m *masterNode) runWithOutsideEtcd(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return m.serve(ctx, reg, nil)
+	return m.serve(ctx, reg, nil, folder.PlaceWithout(m.Etcd))
 }
 
 func (m *masterNode) runWithOwnEtcd(ctx context.Context) error {
@@ -138,7 +138,7 @@ func (m *masterNode) runWithOwnEtcd(ctx context.Context) error {
 	if err := member.Confirm(); err != nil {
 		return err
 	}
-	return m.serve(ctx, reg, member)
+	return m.serve(ctx, reg, member, f.Place())
 }
 
 // stopWith stops the node if its member stops, unless the result is called first.
@@ -172,12 +172,12 @@ func (m *masterNode) rollBack(ctx context.Context, member *etcd.Member, why erro
 	return registry.ErrStartAgain
 }
 
-func (m *masterNode) serve(ctx context.Context, reg *registry.Registry, members kv.Members) error {
+func (m *masterNode) serve(ctx context.Context, reg *registry.Registry, members kv.Members, place string) error {
 	c := m.config
 	return master.Run(ctx, master.Config{
 		Name: m.Name, Addr: m.addr, Registry: reg, Pool: m.pool, Members: members,
 		LeaseTTL: c.LeaseTTL, CollectEvery: c.CollectEvery, LostAfter: c.LostAfter, Log: m.Log, Ready: m.ready,
-		Metrics: m.metrics, Bucket: c.Bucket, Clock: machineClock(),
+		Metrics: m.metrics, Bucket: c.Bucket, Place: place, Clock: machineClock(),
 		Serve: func(ctx context.Context, calls *rpc.Server) {
 			m.serving.Store(calls)
 			<-ctx.Done()

@@ -42,16 +42,27 @@ type Mark struct {
 // A mark is recorded before it is left, so the cluster never finds one of its own that is
 // ahead of its record. Of two that began as one, the first to fall behind stays behind.
 func (r *Registry) NextMark(ctx context.Context, found Mark) (Mark, error) {
-	last, revision, err := get[Mark](ctx, r, markKey)
+	last, revision, err := r.lastMark(ctx, found)
 	if err != nil {
 		return Mark{}, err
-	}
-	if found.Count >= last.Count && found != last {
-		return Mark{}, errs.New(errs.Precondition, "it has mark %d of another cluster, and this one's last was %d", found.Count, last.Count)
 	}
 	next := Mark{last.Count + 1, rand.Text()}
 	if revision, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: markKey, Revision: revision}}, put(markKey, next)); err == nil && revision == 0 {
 		err = errs.New(errs.Busy, "another master is marking the bucket")
 	}
 	return next, err
+}
+
+// CheckMark is NextMark without the new mark.
+func (r *Registry) CheckMark(ctx context.Context, found Mark) error {
+	_, _, err := r.lastMark(ctx, found)
+	return err
+}
+
+func (r *Registry) lastMark(ctx context.Context, found Mark) (Mark, kv.Revision, error) {
+	last, revision, err := get[Mark](ctx, r, markKey)
+	if err == nil && found.Count >= last.Count && found != last {
+		err = errs.New(errs.Precondition, "it has mark %d of another cluster, and this one's last was %d", found.Count, last.Count)
+	}
+	return last, revision, err
 }

@@ -18,6 +18,7 @@ package collector
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,7 @@ import (
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keeper"
 	"github.com/terntables/tern/internal/keys"
@@ -57,6 +59,7 @@ type Collector struct {
 	roster *roster.Roster
 	keeper *keeper.Keeper
 	last   atomic.Pointer[wire.Collection]
+	copied atomic.Pointer[error] // Nil, or the files.ErrMayBeCopy of the last attempt at the bucket.
 }
 
 // Start collects for the rest of the term, with at least a pause between two rounds.
@@ -70,6 +73,53 @@ func Start(term *lead.Term, servers *roster.Roster, k *keeper.Keeper, pause time
 // Last describes the latest round that went to the end.
 func (c *Collector) Last() wire.Collection { return *c.last.Load() }
 
+// Waiting says why a person must decide whose the bucket is, or returns nil.
+func (c *Collector) Waiting() error {
+	if why := c.copied.Load(); why != nil {
+		return *why
+	}
+	return nil
+}
+
+// ClaimBucket is that person's word that it is this cluster's.
+func (c *Collector) ClaimBucket(ctx context.Context) error {
+	err := c.Files.ClaimBucket(ctx)
+	if err == nil {
+		c.copied.Store(nil)
+	}
+	return err
+}
+
+func (c *Collector) markBucket(ctx context.Context) error {
+	err := c.Files.MarkBucket(ctx)
+	if errors.Is(err, files.ErrMayBeCopy) && c.claimAfterUpgrade(ctx) {
+		err = c.Files.MarkBucket(ctx)
+	}
+	if errors.Is(err, files.ErrMayBeCopy) {
+		c.copied.Store(&err)
+	} else if err == nil {
+		c.copied.Store(nil)
+	}
+	return err
+}
+
+// claimAfterUpgrade is for masters that have no places on record. The cluster is no copy if a server has run since before they started.
+func (c *Collector) claimAfterUpgrade(ctx context.Context) (claimed bool) {
+	home, err := c.Registry.Home(ctx)
+	if err != nil || !home.Unrecorded {
+		return false
+	}
+	for _, server := range c.roster.All() {
+		// A server that reports no version may also answer a copy's master.
+		if server.Version != 0 && home.Predates(uint64(server.Incarnation)) {
+			if _, err := roster.Ask(ctx, c.roster, server.Incarnation, control.Writing, rpc.None{}); err == nil {
+				return c.Registry.ClaimBucket(ctx, home, 0) == nil
+			}
+		}
+	}
+	return false
+}
+
 // collect makes one round, a span of volumes at a time.
 func (c *Collector) collect(ctx context.Context) error {
 	if held, err := c.Registry.DeletesHeld(ctx); held != "" || err != nil {
@@ -80,7 +130,10 @@ func (c *Collector) collect(ctx context.Context) error {
 	for _, span := range c.keeper.Spans(ctx) {
 		_ = backoff.Sleep(ctx, rest) // If ctx has ended, the next step says so.
 		began := time.Now()
-		if err := c.collectSpan(ctx, span, &round); err != nil {
+		err := c.collectSpan(ctx, span, &round)
+		if errors.Is(err, files.ErrMayBeCopy) { // The status says so. The spans of the bucket come last.
+			break
+		} else if err != nil {
 			return err
 		}
 		took := time.Since(began)
@@ -93,7 +146,7 @@ func (c *Collector) collect(ctx context.Context) error {
 func (c *Collector) collectSpan(ctx context.Context, span keeper.Span, round *wire.Collection) error {
 	listed, sizes, err := c.keeper.List(ctx, span)
 	if err == nil && span.InBucket() {
-		err = c.Files.MarkBucket(ctx) // Whoever wrote those files has left a mark before.
+		err = c.markBucket(ctx) // Whoever wrote those files has left a mark or a notice before.
 	}
 	if err != nil {
 		return err

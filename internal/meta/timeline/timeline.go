@@ -188,6 +188,14 @@ func (h History) Includes(id ID) bool {
 	return ended || id == h.Current
 }
 
+// Began returns the last revision before the current timeline, or zero if that is the first.
+func (h History) Began() int64 {
+	if len(h.Past) == 0 {
+		return 0
+	}
+	return h.Past[len(h.Past)-1].Last
+}
+
 // JustBefore reports whether a timeline is the one before the current, with no recovery in between.
 func (h History) JustBefore(id ID) bool {
 	last := len(h.Past) - 1

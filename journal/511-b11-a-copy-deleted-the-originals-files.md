@@ -1,0 +1,34 @@
+# B11: A copy of a cluster deleted the original's files from the bucket
+
+## How it showed
+
+A cluster was stopped, and its folders were copied to try something out. The copy was compacted, and its collector deleted the original's only copies
+of its files. The original then refused to start, and after following its advice could read no row.
+
+## Cause
+
+Whichever of the two marked the bucket first owned it. Nothing told a copy from the original.
+
+The two also give out the same incarnation IDs, and file names began at 1. So each file of the copy had one chance in 256 of overwriting one of the original's.
+
+## Fix
+
+- Each master records a digest of its place in etcd: the machine's ID and network cards, and the folder's path, inode and time of birth. With an outside etcd, its addresses stand for the folder.
+- A copy always begins a new timeline. A timeline owns the bucket only if one of its masters is in its recorded place, or after `tern confirm-recovery`.
+  Until then the cluster serves, leaves no mark, and deletes nothing there.
+- It leaves a notice instead, and the original then stops deleting too. The "copy" may be the cluster's new home, with acknowledged writes that the old machines know nothing of.
+- Earlier versions recorded no places. Their cluster is taken for the original if it has marked the bucket in this timeline, or a server has run since before it. Otherwise a person is asked,
+  since trying an upgrade on a copy is the likeliest way to meet this bug.
+- In a cluster with a bucket, an incarnation's file names begin at a random one of 2^48 numbers.
+
+A clone of whole machines that keeps the ID, the paths and the network cards' addresses looks like a reboot from within. Only the marks guard against that, as before.
+
+## Test
+
+`e2e.TestBugACopyOfAClusterDeletesTheOriginalsFilesFromTheBucket`. In `test/accidents`: `TestAMovedClusterAndItsOriginalBothWaitForAPerson`,
+`TestUpgradeOfACopyDeletesNothingFromTheBucket`, and for false alarms `TestRestartsDoNotStopCollectionInTheBucket`.
+
+## Cost
+
+Garbage stays in the bucket until a person confirms: after every master's folder has been moved or restored, after a copy has run, and once after an upgrade with all servers stopped.
+One more request to the bucket in each round of collection. A file's name takes up to 8 more bytes in the catalog. A new key in etcd, which earlier versions ignore. Speed was not measured.

@@ -1,0 +1,120 @@
+package accidents
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/terntables/tern/internal/s3/s3test"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// newBucketCluster returns a cluster that has a table's files in a bucket.
+func newBucketCluster(t *testing.T, s setup) (*cluster, *s3test.Server) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("an accident takes up to a minute")
+	}
+	bucket := s3test.Start(t)
+	s.masterFlags, s.env = []string{"--bucket", bucket.URL, "--collect-every", "500ms"}, s3test.Env()
+	c := newCluster(t, s)
+	c.fill("t")
+	return c, bucket
+}
+
+// makeGarbage returns new files in the bucket, of which one at least is needed no more.
+func makeGarbage(c *cluster, bucket *s3test.Server) []string {
+	c.t.Helper()
+	before := bucket.Files(".sorted")
+	table := fmt.Sprint("garbage", c.serial)
+	c.must("creating a table", c.within(patience, func() error { return c.tern("table", "create", table, "f") }))
+	c.write(table, 5)
+	c.must("flushing", c.tern("flush", table))
+	c.must("dropping", c.tern("table", "drop", table))
+	delete(c.acked, table)
+	return slices.DeleteFunc(slices.Collect(maps.Keys(bucket.Files(".sorted"))), func(path string) bool { return before[path] != 0 })
+}
+
+// mustCollect waits until the masters have deleted garbage from the bucket, with no word from a person.
+func mustCollect(c *cluster, bucket *s3test.Server) {
+	c.t.Helper()
+	c.mustServe()
+	marks := func() string {
+		for path := range bucket.Files("mark") {
+			text, _ := os.ReadFile(path)
+			return string(text)
+		}
+		return ""
+	}
+	garbage, before := makeGarbage(c, bucket), marks()
+	c.must("collecting in the bucket", c.within(patience, func() error {
+		if len(missing(garbage)) == 0 || marks() == before {
+			return errors.New("the garbage is still there, or no new mark")
+		}
+		return nil
+	}))
+	if status, _ := c.run(commandLimit, nil, "status"); strings.Contains(string(status), "confirm-recovery") {
+		c.t.Errorf("the status asks for a person:\n%s", status)
+	}
+}
+
+// Power cuts, and a master that gets a new disk, do not make a cluster a copy.
+func TestRestartsDoNotStopCollectionInTheBucket(t *testing.T) {
+	testkit.Slow(t)
+	c, bucket := newBucketCluster(t, setup{masters: 3})
+	c.powerCut()
+	c.wipe("master1")
+	mustCollect(c, bucket)
+}
+
+// A cluster is moved by copying its folders, and takes writes. Then the old machines boot once more.
+// Neither may delete the other's files, and the one that a person confirms goes on.
+func TestAMovedClusterAndItsOriginalBothWaitForAPerson(t *testing.T) {
+	testkit.Slow(t)
+	c, bucket := newBucketCluster(t, setup{})
+	disks := []string{"master1", "store1", "store2", "store3"}
+	c.powerCut()
+	c.snapshot(disks...)
+	c.unmount(disks...)
+	c.rollBack(disks...)
+	c.mustServe()
+	mustSay(c, "this may be a copy", "status")
+	c.fill("u")
+	files := slices.Collect(maps.Keys(bucket.Files(".sorted")))
+	c.powerCut()
+
+	swap := func() {
+		for _, node := range disks {
+			testkit.Check(t, os.Rename(c.dir(node), c.dir(node)+".swap"))
+			testkit.Check(t, os.Rename(c.unmountedDir(node), c.dir(node)))
+			testkit.Check(t, os.Rename(c.dir(node)+".swap", c.unmountedDir(node)))
+		}
+	}
+	swap()
+	c.start(c.members...)
+	mustSay(c, "a copy of this cluster has been started", "status")
+	c.powerCut()
+	if gone := missing(files); len(gone) > 0 {
+		t.Fatalf("these files have been deleted: %v", gone)
+	}
+
+	swap()
+	c.mustServe()
+	c.must("confirming", c.tern("confirm-recovery"))
+	c.powerCut()
+	mustCollect(c, bucket)
+}
+
+// Earlier versions noted no places. A copy of their folders is held to be one all the same.
+func TestUpgradeOfACopyDeletesNothingFromTheBucket(t *testing.T) {
+	testkit.Slow(t)
+	c, _ := newBucketCluster(t, setup{binary: oldBinary(t)})
+	c.powerCut()
+	c.binary = currentBinary(t)
+	c.mustServe()
+	mustSay(c, "this may be a copy", "status")
+}
