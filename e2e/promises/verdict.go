@@ -22,12 +22,13 @@ var promises = map[int]string{
 	6: "fencing", 7: "no wrong answer", 10: "recovery in 60 s", 12: "refused is never applied", 13: "unknown is at most once",
 	14: "errors are refused or unknown", 15: "conditional writes", 16: "aggregates", 17: "deletes", 18: "versions", 19: "filters and row sets",
 	20: "order in batches and bulk writers", 21: "calls end with their contexts", 23: "Bigtable's codes", 25: "ScanCells", 26: "drops of rows",
-	27: "repeated drops", 28: "the truth about tables", 29: "changes of families", 30: "backups", 34: "no early expiry",
+	27: "repeated drops", 28: "the truth about tables", 29: "changes of families", 30: "backups", 33: "imports", 34: "no early expiry",
 	35: "expired cells go in time", 36: "servers' timestamps", 40: "no stall over 1 s", 41: "nor when packets are lost",
 	42: "without a leader or a quorum", 43: "partial cuts", 44: "new clients", 45: "no errors from restarts and drains",
 	46: "no crash or hang", 47: "one lost disk", 48: "stores on empty folders", 49: "disks that hang, fail or fill", 50: "a full cluster",
 	53: "a master catches up", 54: "old and empty masters", 55: "init", 56: "a replaced master", 57: "recover-master",
-	58: "replacing masters", 60: "drains", 74: "expired cells stay gone",
+	58: "replacing masters", 60: "drains", 73: "commands and the status", 74: "expired cells stay gone",
+	75: "abandoned attempts undo nothing",
 }
 
 var ledger = struct {
@@ -110,7 +111,7 @@ func report(v violation) {
 	}
 	all := slices.Clone(v.promises)
 	for _, promise := range more {
-		ofData, ofAccident := promise == 2 || promise == 6, promise >= 47
+		ofData, ofAccident := promise == 2 || promise == 6, promise >= 47 && promise <= 60
 		if first := v.promises[0]; (first == 1 || first == 3) && (ofData || ofAccident) || first == 7 && ofAccident {
 			all = append(all, promise)
 		}
