@@ -157,7 +157,7 @@ func add(t *testing.T, r *rand.Rand, s *cellsort.Sorter, batch []cell.Cell) (add
 func TestSortedCellsHaveTheEffectOfTheWrites(t *testing.T) {
 	r := testkit.Rand(t)
 	s := &cellsort.Sorter{Limit: 100 << 10}
-	for round := range 150 {
+	for round := range 300 {
 		s.Reset()
 		key, mostCells, deletePercent := randomKeys(r), 1+r.IntN(2)*r.IntN(12), r.IntN(2)*r.IntN(40)
 		want, got := model{}, model{}

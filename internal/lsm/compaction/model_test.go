@@ -51,7 +51,7 @@ func TestTimeWindowsAgreeWithAMap(t *testing.T) {
 // Here each device has one row. Reads pass over slices by their timestamps and their qualifiers.
 func TestWindowsOfWideRowsAgreeWithAMap(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(*seeds / 2) {
+	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModelRun(t, seed)

@@ -117,7 +117,7 @@ func TestOneWideRowForEachDeviceGetsWindows(t *testing.T) {
 // Near minTimesPerRow some windows count as wide and others do not.
 func TestRowsThatAreBarelyWideCostNoMoreThanTiered(t *testing.T) {
 	t.Parallel()
-	for _, perDay := range []int64{12, 25} {
+	for _, perDay := range []int64{12, 24, 25, 28} {
 		t.Run(fmt.Sprint(perDay), func(t *testing.T) {
 			t.Parallel()
 			tiered := (&wideFleet{fleet: newFleet(t, withVersionLimit), perDay: perDay}).run(3)
