@@ -38,8 +38,9 @@ type dropping struct {
 func (l *Lane) mustWaitToDrop(h *held, drop func(tablet.Contents) tablet.Contents) bool {
 	now := h.data.Contents()
 	then := drop(now)
-	// Full disks may need the drop before they can take a merge.
-	starvesMerging := h.dropping.unmerged && compaction.Depth(then) > compaction.MaxDepth && !l.Log.OutOfRoom()
+	// A merge may need the drop first: to get room on full disks, or to be rid of a file that cannot be read.
+	canMerge := !l.Log.OutOfRoom() && !h.merging.failed.Load()
+	starvesMerging := canMerge && h.dropping.unmerged && compaction.Depth(then) > compaction.MaxDepth
 	tooMany := compaction.DropBytes(then) > max(compaction.DropBytes(now), maxDropBytes) || len(then.Slices) > max(len(now.Slices), maxCutSlices)
 	return starvesMerging || tooMany || time.Now().Before(h.dropping.respiteEnds)
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/terntables/tern/internal/tablet"
 )
 
-// deepestServed is the most slices that a read of a recovered tablet may touch.
+// deepestServed is the most slices that a read of a recovered tablet should touch.
 // Only a log of many times its heirs' memory leaves more.
 const deepestServed = 20
 
@@ -72,11 +72,29 @@ func (in *inheritance) save(piles []replay.Pile, last bool) error {
 	if err != nil || !last {
 		return err
 	}
-	for deep := tooDeepToServe(batch); len(deep) > 0; deep = tooDeepToServe(deep) {
-		if err := in.rewrite(deep, in.mergeSlices); err != nil {
+	deep := tooDeepToServe(batch)
+	in.serveAll(slices.DeleteFunc(slices.Clone(batch), func(h *held) bool { return slices.Contains(deep, h) }))
+	for _, h := range deep {
+		in.compactForReaders(h)
+		if err := in.ctx.Err(); err != nil {
 			return err
 		}
+		in.serveAll([]*held{h})
 	}
+	return nil
+}
+
+// compactForReaders gives up at the first failure. The tablet may have a file that cannot be read,
+// and only while it serves can its other keys be read and that file's keys be dropped.
+func (in *inheritance) compactForReaders(h *held) {
+	for alone := []*held{h}; len(tooDeepToServe(alone)) > 0; {
+		if in.tryRewrite(alone, in.mergeSlices) != nil {
+			return // The background compaction tries again, and reports what fails.
+		}
+	}
+}
+
+func (in *inheritance) serveAll(batch []*held) {
 	var replayed, serving []*held
 	for _, h := range batch {
 		if !h.gone {
@@ -84,7 +102,6 @@ func (in *inheritance) save(piles []replay.Pile, last bool) error {
 		}
 	}
 	in.replace(replayed, serving)
-	return nil
 }
 
 func tooDeepToServe(batch []*held) []*held {
@@ -93,30 +110,31 @@ func tooDeepToServe(batch []*held) []*held {
 	})
 }
 
-// rewrite commits revisions of locked tablets, which share a file. It tries
-// again until the lane ends.
+// rewrite is tryRewrite, again and again until the lane ends.
 func (in *inheritance) rewrite(batch []*held, edit func(*revision, *output) error) error {
-	attempt := func() error {
-		// The log is on the storage nodes, and recovery need wait for nothing else.
-		out := in.newOutput(storerpc.Urgent, in.Creator.Refusal() != nil || in.hasTiered())
-		defer out.release()
-		revisions := make([]revision, len(batch))
-		for i, h := range batch {
-			revisions[i] = h.revise()
-			if err := edit(&revisions[i], out); err != nil {
-				return err
-			}
-		}
-		if err := out.finish(); err != nil {
-			return err
-		}
-		return in.publish(revisions)
-	}
 	return backoff.Until(in.ctx, func() error {
-		err := attempt()
+		err := in.tryRewrite(batch, edit)
 		in.note("recovering tablets", err)
 		return err
 	})
+}
+
+// tryRewrite commits revisions of locked tablets, which share a file.
+func (in *inheritance) tryRewrite(batch []*held, edit func(*revision, *output) error) error {
+	// The log is on the storage nodes, and recovery need wait for nothing else.
+	out := in.newOutput(storerpc.Urgent, in.Creator.Refusal() != nil || in.hasTiered())
+	defer out.release()
+	revisions := make([]revision, len(batch))
+	for i, h := range batch {
+		revisions[i] = h.revise()
+		if err := edit(&revisions[i], out); err != nil {
+			return err
+		}
+	}
+	if err := out.finish(); err != nil {
+		return err
+	}
+	return in.publish(revisions)
 }
 
 func (in *inheritance) writePile(r *revision, pile *replay.Pile, out *output) error {

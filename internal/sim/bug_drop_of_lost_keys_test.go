@@ -17,9 +17,6 @@ import (
 // says to drop the keys of each. The second drop waits for a compaction, and that fails on the file which it is to remove.
 func TestBugTheDropOfALostFilesKeysWaitsForEver(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 63) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		flushed := func(row func(device int) string) error {
 			var b tern.Batch

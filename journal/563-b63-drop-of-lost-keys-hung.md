@@ -1,0 +1,21 @@
+# B63: the drop of a lost file's keys hung at the second file
+
+## How it showed
+
+Two files of a tablet had no copy left. docs/storage.md says to drop the keys of each. The first drop worked, and the second waited for ever.
+
+## Cause
+
+A deep tablet refused a second drop until a compaction had been committed. Every compaction failed on the file that the drop would have removed.
+
+## Fix
+
+A drop does not wait for compaction while the last compaction of that tablet has failed.
+
+## Test
+
+`TestBugTheDropOfALostFilesKeysWaitsForEver`.
+
+## Cost
+
+None is known.
