@@ -263,3 +263,9 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [505](505-b5-batched-puts-replaced-each-other.md) B5: batched puts with the server's time replaced each other
 - [512](512-b12-printed-keys-were-read-differently.md) B12: keys were printed in a form that the command line read differently
 - [511](511-b11-a-copy-deleted-the-originals-files.md) B11: A copy of a cluster deleted the original's files from the bucket
+- [551](551-b51-opens-choked-the-catalog.md) B51: recovery deadlocked on the room that its own requests held
+- [565](565-b65-drops-starved-recovery.md) B65: each drop of a table restarted the search for a dead server's tablets
+- [563](563-b63-drop-of-lost-keys-hung.md) B63: the drop of a lost file's keys hung at the second file
+- [562](562-b62-deep-tablet-stopped-recovery.md) B62: a deep tablet with a lost file stopped the recovery of other tablets
+- [559](559-b59-unreachable-heir.md) B59: tablets that were dealt to an unreachable server stayed unserved
+- [600](600-b100-unannounced-release.md) B100: a tablet that was released unannounced had no owner for 10 s

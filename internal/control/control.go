@@ -101,6 +101,8 @@ type Report struct {
 	Elapsed time.Duration // For the After of the next poll's Time.
 	Leaving bool          // It wants to be relieved of its tablets, and takes no more.
 	Notes   []string      // What a person should know.
+	// Releases counts the orders that left tablets with no owner. They may have come from a master that no longer leads.
+	Releases uint64 `cbor:",omitempty"`
 
 	Weight  balance.Weight
 	Movable []Offer         // The busiest tablets, and a few others.

@@ -53,6 +53,8 @@ type method struct {
 	stream bool
 	calls  *budget.Budget // Nil if any number may run.
 
+	waitsForNodes bool
+
 	supervised     bool
 	superviseAfter time.Duration
 }
@@ -81,6 +83,14 @@ func (s *Server) Limit(n int64, what string, methods ...string) {
 	calls := budget.New(what, n)
 	for _, name := range methods {
 		s.methods[name].calls = calls
+	}
+}
+
+// WaitForNodes marks registered methods of nodes whose handlers wait for calls to other nodes, or to this one.
+// Their requests hold room only while they are read. They could otherwise take all the room that those calls need.
+func (s *Server) WaitForNodes(methods ...string) {
+	for _, name := range methods {
+		s.methods[name].waitsForNodes = true
 	}
 }
 

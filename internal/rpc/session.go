@@ -203,6 +203,9 @@ func (s *session) dispatch(ctx context.Context, call []byte) ([][]byte, error) {
 		}
 		defer s.port.elements.Release(&s.caller)
 	}
+	if s.method.waitsForNodes {
+		s.releaseRoom()
+	}
 	if s.method.supervised {
 		var finish func()
 		ctx, finish = s.supervise(ctx, s.method.superviseAfter)
@@ -213,11 +216,15 @@ func (s *session) dispatch(ctx context.Context, call []byte) ([][]byte, error) {
 
 // release lets go of the request.
 func (s *session) release() {
+	s.releaseRoom()
+	s.shed()
+}
+
+func (s *session) releaseRoom() {
 	if s.charged != nil {
 		s.charged.Release(&s.caller)
 		s.charged = nil
 	}
-	s.shed()
 }
 
 func (s *session) send(t frameType, parts ...[]byte) error {

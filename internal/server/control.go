@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/balance"
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/control"
@@ -31,6 +30,7 @@ func (s *server) handleControl(calls *rpc.Server) {
 	handle(s, calls, control.Open, s.open)
 	handle(s, calls, control.Prepare, s.prepare)
 	handle(s, calls, control.Do, s.obey)
+	calls.WaitForNodes(string(control.Open), string(control.Do)) // Both commit to the catalog.
 	handle(s, calls, control.Discard, func(_ context.Context, in *incarnation, table *ids.Table) (*rpc.None, error) {
 		return nil, in.lanes[ids.DataLane].Discard(*table)
 	})
@@ -108,8 +108,11 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 	advice.MeanLoad = math.Inf(1)
 	in.lanes[ids.CatalogLane].Advise(advice)
 
-	if err := backoff.Sleep(ctx, min(request.Hold, control.LongestHold)); err != nil {
-		return nil, err
+	select {
+	case <-time.After(min(request.Hold, control.LongestHold)):
+	case <-in.released:
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 	report := &control.Report{
 		Load:    in.load(),
@@ -117,6 +120,8 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 		Leaving: s.leaving.Load(),
 		Notes:   slices.Concat(data.Notes(), in.lanes[ids.CatalogLane].Notes()),
 		Cold:    data.SomeCold(),
+
+		Releases: in.releases.Load(),
 	}
 	for at, weight := range data.Offers(max(request.MoreOffers, 0)) {
 		report.Movable = append(report.Movable, control.Offer{At: at, Weight: weight})
@@ -215,7 +220,7 @@ func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.O
 	case order.Verb == control.Release && order.Direct:
 		return s.handOverTo(in, l, order)
 	case order.Verb == control.Release:
-		return release(ctx, l, order)
+		return release(ctx, in, l, order)
 	case order.Verb == control.Split && len(tablets) == 1:
 		return all(l.Split(ctx, tablets[0], order.Keys))
 	case order.Verb == control.Merge && len(tablets) == 2:

@@ -34,8 +34,12 @@ func (s *server) handOverTo(in *incarnation, l *lane.Lane, order *control.Order)
 }
 
 // release leaves tablets with no owner.
-func release(ctx context.Context, l *lane.Lane, order *control.Order) ([]int, error) {
+func release(ctx context.Context, in *incarnation, l *lane.Lane, order *control.Order) ([]int, error) {
 	done, err := l.Release(ctx, order.Tablets, order.Optional)
+	if len(done) > 0 {
+		in.releases.Add(1)
+		in.released.Raise()
+	}
 	if err == nil && order.To.Addr != "" { // Any error makes the master look for rows to open.
 		err = errs.New(errs.NotServing, "the tablets have yet to be opened by %s", order.To.Name)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/replay"
 	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/wake"
 	"github.com/terntables/tern/internal/wal"
 	"github.com/terntables/tern/internal/wire"
 )
@@ -46,6 +47,8 @@ type incarnation struct {
 	opening atomic.Int32 // Calls to open tablets that are running.
 
 	receivers receivers
+	releases  atomic.Uint64 // For control.Report.
+	released  wake.Signal   // Ends the poll that is being held.
 }
 
 // live joins the cluster and serves. It returns why that has ended.
@@ -74,6 +77,8 @@ func (s *server) live(ctx context.Context, ready func()) error {
 		ctx:     ctx,
 		owner:   wire.Owner{Incarnation: joined.Incarnation, Name: s.Name, Addr: s.Addr},
 		creator: s.files.NewCreator(joined.Incarnation),
+
+		released: wake.NewSignal(),
 	}
 	for id := range ids.Lane(ids.Lanes) {
 		l, err := s.newLane(ctx, in, id, lease)

@@ -15,9 +15,6 @@ import (
 // between, the whole search fails and begins again. So no tablet of any table is recovered while a script drops old tables.
 func TestBugDropsOfTablesStarveRecovery(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 65) {
-		return
-	}
 	const tables = 300
 	onStage(t, calm(), func(st *stage) {
 		name := func(i int) string { return fmt.Sprintf("old-%03d", i) }

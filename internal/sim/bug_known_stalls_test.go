@@ -54,9 +54,6 @@ func (st *stage) knownStallsWaits(f func()) waits {
 
 // This is TestATabletOfTheCatalogThatIsLetGoUnannouncedSoonHasAnOwner, for the tablet of a table.
 func TestBugATabletThatIsLetGoUnannouncedWaitsForTheNextSearch(t *testing.T) {
-	if testkit.KnownBug(t, 100) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		for range 2 {
 			time.Sleep(time.Second)

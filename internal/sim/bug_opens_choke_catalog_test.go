@@ -18,9 +18,6 @@ import (
 // server's log. Long keys stand in for what makes real rows large (many slices, many families), since they cost the test least.
 func TestBugOpensChokeTheCatalog(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 51) {
-		return
-	}
 	const servers, tablets, keyBytes = 16, 3200, 4000
 	s := calm()
 	s.Servers, s.CollectEvery, s.CacheBytes = servers, time.Hour, 64<<20

@@ -40,9 +40,6 @@ func TestBugOneStuckConnectionPausesATablet(t *testing.T) {
 // The masters lose their way to an heir just as they give it tablets. It keeps its lease, and has claimed nothing.
 // Another server is free to take the tablets, but the master waits for the first without a time limit.
 func TestBugAnUnreachableHeirKeepsItsShareUnserved(t *testing.T) {
-	if testkit.KnownBug(t, 59) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		st.put("a", "kept")
 		st.put("z", "kept")

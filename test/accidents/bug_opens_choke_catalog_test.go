@@ -16,9 +16,6 @@ import (
 func TestBugOpensChokeTheCatalog(t *testing.T) {
 	testkit.Slow(t)
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 51) {
-		return
-	}
 	const servers, tablets = 24, 12_000
 	c := newCluster(t, setup{servers: servers})
 	client, err := tern.Connect(c.ctx, c.addr("master1", "--listen"))

@@ -157,6 +157,9 @@ func (a *Assigner) assign(lane ids.Lane) error {
 	unserved := 0
 	for _, table := range tables {
 		rows, err := a.Catalog.Rows(a.Ctx, table.ID, keys.Range{}, catalog.Skip{Owners: census.Unsealed, Schema: table.Version, Decoding: true})
+		if a.Catalog.Dropped(a.Ctx, table, err) {
+			continue
+		}
 		if err != nil {
 			return err
 		}
@@ -261,7 +264,9 @@ func (a *Assigner) bequeath(log ids.Log, rows []catalog.Row, unserved int, commo
 		a.Go(func() {
 			request := common
 			request.Rows, request.Plan, request.Heir = shares[i], plan, i
-			err := a.open(a.Ctx, heir, request)
+			ctx, cancel := a.roster.WhileAnswering(a.Ctx, heir)
+			err := a.open(ctx, heir, request)
+			cancel()
 			heir.Incoming.Add(-int64(len(shares[i])))
 			if err != nil {
 				a.Log.Warn("a server did not take tablets", "server", heir.Name, "error", err)

@@ -177,6 +177,9 @@ func (a *Assigner) relieve(ctx context.Context, leaving func(*roster.Member) boo
 		found := false
 		for _, table := range tables {
 			rows, err := a.leaversRows(ctx, table.ID, staying, leavers)
+			if a.Catalog.Dropped(ctx, table, err) {
+				continue
+			}
 			if err != nil {
 				return err
 			}

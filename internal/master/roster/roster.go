@@ -27,6 +27,8 @@ const (
 	PollEvery     = 250 * time.Millisecond
 	pollPerServer = 3 * time.Millisecond
 	pollTimeout   = time.Second
+	// maxSilence is longer than a lease, so that the lease decides if a server is frozen or dead.
+	maxSilence = 10 * time.Second
 )
 
 // Member is a table server whose lease holds, as far as the leader has heard.
@@ -54,7 +56,7 @@ func (m *Member) Stopping() bool { return m.Answering() && m.Report().Leaving }
 // Roster is safe for concurrent use.
 type Roster struct {
 	*lead.Term
-	// News is raised when a server has been sealed, or has become able to take tablets.
+	// News is raised when a server has been sealed, has released tablets, or has become able to take tablets.
 	News     wake.Broadcast
 	MeanLoad atomic.Int64 // For the next polls.
 
@@ -261,11 +263,29 @@ func (r *Roster) Poll(m *Member, hold time.Duration) error {
 		return err
 	}
 	m.report.Store(report)
+	if last != nil && report.Releases > last.Releases {
+		r.News.Raise()
+	}
 	if !m.answering.Swap(true) {
 		r.grown.Store(new(time.Now()))
 		r.News.Raise()
 	}
 	return nil
+}
+
+// WhileAnswering returns a context that ends once the member has answered no poll for maxSilence.
+// Its lease does not show that the master can reach it.
+func (r *Roster) WhileAnswering(ctx context.Context, m *Member) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	r.Go(func() {
+		defer cancel()
+		for heard := time.Now(); time.Since(heard) < maxSilence && backoff.Sleep(ctx, PollEvery) == nil; {
+			if m.Answering() {
+				heard = time.Now()
+			}
+		}
+	})
+	return ctx, cancel
 }
 
 // superseded reports whether a later incarnation has taken a member's address.

@@ -1,0 +1,21 @@
+# B59: tablets that were dealt to an unreachable server stayed unserved
+
+## How it showed
+
+A server died, and the masters lost their way to another just as they gave it some of the tablets. It kept its lease. Those tablets were still unserved after five minutes.
+
+## Cause
+
+The call to open them ended only with that server's lease, and no search deals out tablets whose call is still open.
+
+## Fix
+
+The call ends once the server has answered no poll for 10 s, and the tablets are dealt again. That is safe, since a claim is conditional on the row.
+
+## Test
+
+`TestBugAnUnreachableHeirKeepsItsShareUnserved`.
+
+## Cost
+
+Such tablets wait about 10 s longer than the others.
