@@ -200,7 +200,7 @@ func (m *masterNode) memberConfig(ctx context.Context, f *folder.Folder) (_ etcd
 	c, label := m.config, f.Label()
 	member := etcd.MemberConfig{
 		Name: m.Name, Dir: etcdDir(f), Peers: c.Peers, Join: c.Join, Certs: m.certs, Log: m.Log,
-		Founding: m.init.Ordered, Resumed: proposeTimeline, Provisional: registry.IsProvisional, NeverLeads: *m.outdated != nil,
+		Founding: m.init.Ordered, Resumed: proposeTimeline, NeverLeads: *m.outdated != nil,
 	}
 	if err := checkPeers(m.Name, c.Peers, c.Join); err != nil {
 		return member, err

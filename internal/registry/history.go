@@ -1,13 +1,11 @@
 package registry
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"time"
 
@@ -148,23 +146,6 @@ func (r *Registry) propose(ctx context.Context, old Identity, cause timeline.Cau
 func (r *Registry) holdDeletes(ctx context.Context, in Identity, why string) error {
 	_, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{in.unchanged, {Key: deletesHeldKey}}, put(deletesHeldKey, why))
 	return err
-}
-
-var (
-	anyKey          = regexp.MustCompile(root + `[a-z]+`)
-	namesConfirmed  = regexp.MustCompile(confirmedPrefix + `[0-9a-f]{16}`)
-	provisionalKeys = []string{clusterKey, root + "votes", root + "offers", root + "deletes", horizonKey}
-)
-
-// IsProvisional reports whether a change, as etcd has logged it, is sure to be no part of a confirmed timeline.
-// Nothing has been promised on the strength of such a one.
-func IsProvisional(logged []byte) bool {
-	if namesConfirmed.Match(logged) {
-		return false
-	}
-	return !slices.ContainsFunc(anyKey.FindAll(logged, -1), func(key []byte) bool {
-		return !slices.ContainsFunc(provisionalKeys, func(known string) bool { return bytes.HasPrefix(key, []byte(known)) })
-	})
 }
 
 func (r *Registry) vote(ctx context.Context, on Identity, v timeline.Vote) error {

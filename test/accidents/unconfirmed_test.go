@@ -29,8 +29,8 @@ func TestOldMastersAreStoppedBeforeTheyAreRefused(t *testing.T) {
 	c.mustSurvive()
 }
 
-// After a power cut the masters wait for the storage nodes. One hangs. The other two restart, undo their
-// start, and go on. The first then wakes, with entries in its log that the others have forgotten.
+// After a power cut the masters wait for the storage nodes. One hangs. The other two restart during the vote,
+// and go on. The first then wakes. Earlier versions had forgotten entries of its log by then (B17).
 func TestAMasterHangsWhileTheOthersUndoTheirStart(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{masters: 3})

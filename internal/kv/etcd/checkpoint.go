@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -25,8 +24,9 @@ import (
 // checkpoint of it. If the storage nodes refuse the result, the member rolls back to the checkpoint, and starts
 // again with NeverLeads set. It can then vote for a member that has more, but cannot repeat the mistake.
 //
-// It may be stopped before it hears of the refusal. So a start that was never confirmed is also rolled back at
-// the next, if its log shows that nothing rests on it.
+// It may be stopped before it hears of the refusal. It then keeps its checkpoint, and goes on from its log, until the next
+// vote is refused or confirmed. Only a refusal may undo a start: Raft has committed its entries, perhaps together with a
+// member that has no checkpoint (B17).
 //
 // A rollback moves on to Raft's next term. Another member may have hung meanwhile, and still hold the entries that were
 // forgotten. If a term were used again, Raft would take those for the new leader's. As it is, that member can apply
@@ -38,6 +38,8 @@ const (
 	stuckAfter = 5 * time.Second
 	// leastLogEntries is more than the 100 entries after which etcd makes its first snapshot in memory.
 	leastLogEntries = 128
+	// noKey never exists. To delete it adds an entry to the log, changes no revision, and works even in a full database.
+	noKey = "\x00"
 )
 
 // padLog gives a new cluster's log enough entries for a snapshot, and changes no key. An old leader sends a
@@ -49,7 +51,7 @@ func (m *Member) padLog(ctx context.Context) error {
 		return parallel.Times(ctx, leastLogEntries, lacking, func(ctx context.Context, _ int) error {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
-			_, err := server.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte{0}})
+			_, err := server.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte(noKey)})
 			return err
 		})
 	})
@@ -70,31 +72,6 @@ func (c MemberConfig) makeCheckpoint() error {
 		return nil
 	}
 	return copyFolder(c.dataDir(), c.checkpointDir())
-}
-
-// undoUnconfirmedStart rolls back, and reports that, if the log has grown since the checkpoint, but only by provisional entries.
-func (c MemberConfig) undoUnconfirmedStart() (undone bool, _ error) {
-	if c.Provisional == nil || !exists(c.checkpointDir()) {
-		return false, nil
-	}
-	oldFirst, old, err := readLog(filepath.Join(c.checkpointDir(), "wal"))
-	if err != nil {
-		return false, discard(c.checkpointDir()) // It is damaged, and the data itself is not.
-	}
-	first, entries, err := readLog(filepath.Join(c.dataDir(), "wal"))
-	if err != nil || first != oldFirst { // A snapshot has taken the place of entries, whatever they were.
-		return false, err
-	}
-	same := 0
-	for same < min(len(old), len(entries)) && old[same].GetTerm() == entries[same].GetTerm() {
-		same++
-	}
-	added := entries[same:]
-	matters := func(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal || !c.Provisional(e.GetData()) }
-	if len(added) == 0 || slices.ContainsFunc(added, matters) {
-		return false, nil
-	}
-	return true, c.rollBack()
 }
 
 // rollBack gives the member the data of its checkpoint, if there is one, and a term that it has not used.

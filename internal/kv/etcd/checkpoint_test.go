@@ -111,6 +111,53 @@ func TestAnOldLeaderSurvivesAMemberWithALongerLog(t *testing.T) {
 	c.write(0, 1)
 }
 
+// B17: a follower that restarted took the leader and a member that could append nothing for a quorum, and gave up its data.
+func TestAMemberThatCannotAppendIsNoPartOfAQuorum(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	c.stop(0, 1, 2)
+	for _, config := range c.configs[:2] {
+		must(t, copyFolder(config.Dir, config.Dir+".copy"))
+	}
+	c.start(0, 1, 2)
+	c.write(2, 10)
+	c.stop(0, 1, 2)
+	for _, config := range c.configs[:2] {
+		must(t, errors.Join(os.RemoveAll(config.Dir), os.Rename(config.Dir+".copy", config.Dir)))
+		for range 10 { // Their next leader has a later term than the third member has seen.
+			log := filepath.Join(config.dataDir(), "wal")
+			must(t, advanceTerm(log, log))
+		}
+	}
+	c.start(0, 1)
+	c.write(0, 50)
+	ctx, cancel := context.WithCancel(c.ctx)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		c.members[2], _ = StartMember(ctx, c.alone(2))
+	}()
+	defer func() { cancel(); <-ended }()
+
+	follower := 0
+	if server := c.members[0].etcd.Server; server.Leader() == server.MemberID() {
+		follower = 1
+	}
+	must(t, backoff.Until(c.ctx, func() error {
+		_, err := c.configs[0].askPeer(c.ctx, c.configs[2].ListenPeer)
+		return err
+	}))
+	c.stop(follower)
+	must(t, backoff.Until(c.ctx, func() error { // The other two can serve a read.
+		_, err := c.members[1-follower].inProcess().Get(c.ctx, "k")
+		return err
+	}))
+	if others := c.configs[follower].reachQuorum(c.ctx, []string{c.configs[1-follower].ListenClient}); others != nil {
+		others.Close()
+		t.Error("the other two pass for a quorum")
+	}
+}
+
 // Raft panicked in the follower with "tocommit is out of range".
 func TestAMemberRollsBackWhileItsLeaderRuns(t *testing.T) {
 	t.Parallel()

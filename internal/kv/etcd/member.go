@@ -40,8 +40,6 @@ const (
 	// neverLeadsFor is how long old members wait for a newer one before they try by themselves
 	// again. A person may have replaced the storage node that objected.
 	neverLeadsFor = 30 * time.Second
-	// headStart is that time for a member whose last start was only never confirmed. It is enough for a few elections.
-	headStart = 4 * time.Second
 )
 
 // MemberConfig describes one member of an embedded etcd cluster. All addresses
@@ -73,8 +71,6 @@ type MemberConfig struct {
 	// Resumed, if set, is called when the member has started from its own data, which may be an
 	// old copy, and before it answers any client. An error ends the start.
 	Resumed func(ctx context.Context, own kv.Store) error
-	// Provisional, if set, reports whether an entry of the log may be forgotten: see checkpoint.go.
-	Provisional func(entry []byte) bool
 	// Waiting, if set, is told again and again why the member has not started.
 	Waiting func(why error)
 	// Fatal, if set, is called in place of etcd's panic when a full disk or an old folder has stopped it. It must end the process.
@@ -89,15 +85,14 @@ func (c MemberConfig) waits(why error) {
 
 // Member is a running member.
 type Member struct {
-	config    MemberConfig
-	etcd      *embed.Etcd
-	ports     *ports
-	server    atomic.Pointer[etcdserver.EtcdServer] // That of etcd, for its own goroutines. Nil until it has started.
-	admitted  atomic.Bool
-	logLevel  zap.AtomicLevel
-	closing   sync.Once
-	closedFor time.Duration // How long config.NeverLeads holds.
-	stuck     chan struct{}
+	config   MemberConfig
+	etcd     *embed.Etcd
+	ports    *ports
+	server   atomic.Pointer[etcdserver.EtcdServer] // That of etcd, for its own goroutines. Nil until it has started.
+	admitted atomic.Bool
+	logLevel zap.AtomicLevel
+	closing  sync.Once
+	stuck    chan struct{}
 
 	turnedAway  atomic.Pointer[turnedAway] // The latest.
 	unconfirmed bool                       // It has started from data that may be old. Member.Confirm does not change this.
@@ -125,11 +120,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	closedFor := neverLeadsFor
-	if how.undone && !c.NeverLeads {
-		c.NeverLeads, closedFor = true, headStart
-	}
-	m, cfg := &Member{config: c, closedFor: closedFor, stuck: make(chan struct{}), logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}, c.embedded()
+	m, cfg := &Member{config: c, stuck: make(chan struct{}), logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}, c.embedded()
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{NameKey: "name", MessageKey: "message"})
 	lines := slog.NewLogLogger(cmp.Or(c.Log, slog.Default()).Handler(), slog.LevelError).Writer()
 	core := reprieve{zapcore.NewCore(encoder, zapcore.AddSync(lines), m.logLevel), m.leads}
@@ -224,7 +215,7 @@ func (m *Member) awaitReady(ctx context.Context, couldRejoin bool) error {
 			return ctx.Err()
 		case <-time.After(time.Second):
 		}
-		if m.config.NeverLeads && time.Since(began) > m.closedFor {
+		if m.config.NeverLeads && time.Since(began) > neverLeadsFor {
 			m.ports.neverLeads.Store(false)
 		}
 		if couldRejoin && m.config.othersHaveQuorum(ctx, m) {

@@ -73,7 +73,6 @@ func (c MemberConfig) HadData() bool { return c.hasData() || c.hasAside() || exi
 type startPlan struct {
 	token   string // If it founds a cluster.
 	addedTo string // The members, in etcd's notation, if it has been added to them anew.
-	undone  bool   // Its last start has been rolled back.
 }
 
 // prepare waits until the member can start in some way.
@@ -110,11 +109,7 @@ func (c MemberConfig) prepare(ctx context.Context) (startPlan, error) {
 		case damage() == nil && c.NeverLeads && time.Since(began) < neverLeadsFor && c.storedAlone():
 			why = errNoQuorum // It would elect itself, and its peers would take it for a quorum and wait for it.
 		case damage() == nil:
-			undone, err := c.undoUnconfirmedStart()
-			if err != nil {
-				return startPlan{}, err
-			}
-			return startPlan{undone: undone}, c.prepareOwnData()
+			return startPlan{}, c.prepareOwnData()
 		case len(c.Peers) == 1:
 			return startPlan{}, fmt.Errorf("%w; a lone master has nobody to catch up from, so it refuses to serve: "+
 				"bring back a sound copy of its newest folder", damage())
@@ -241,7 +236,8 @@ func (c MemberConfig) askPeer(ctx context.Context, addr string) ([]peer, error) 
 	return peers, err
 }
 
-// reachQuorum returns a client of the members, or nil if they cannot agree.
+// reachQuorum returns a client of the members, or nil if they cannot commit a write. A read would prove less:
+// a member whose log can take no entry still answers its leader's heartbeats.
 func (c MemberConfig) reachQuorum(ctx context.Context, endpoints []string) *Client {
 	if len(endpoints) == 0 {
 		return nil
@@ -252,7 +248,13 @@ func (c MemberConfig) reachQuorum(ctx context.Context, endpoints []string) *Clie
 	}
 	ctx, cancel := context.WithTimeout(ctx, electionWait)
 	defer cancel()
-	if err := backoff.Until(ctx, func() error { _, err := client.members(ctx); return err }); err != nil {
+	err = backoff.Until(ctx, func() error {
+		ctx, cancel := client.begin(ctx)
+		defer cancel()
+		_, err := client.etcd().Delete(ctx, noKey)
+		return err
+	})
+	if err != nil {
 		client.Close()
 		return nil
 	}
