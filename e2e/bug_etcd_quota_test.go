@@ -36,9 +36,6 @@ func etcdQuotaFamilies() (changes []schema.Change) {
 // everybody else. When it fails, this test needs 5 GB of disk.
 func TestBugEtcdQuotaFilledByOneTablesAdmin(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 18) {
-		return
-	}
 	ctx, cancel := context.WithTimeout(t.Context(), 13*time.Minute)
 	defer cancel()
 	r := &rig{TB: t, ctx: ctx}
@@ -81,9 +78,6 @@ func TestBugEtcdQuotaFilledByOneTablesAdmin(t *testing.T) {
 // The master, or else an operator with etcdctl or 'tern recover-master', must be able to lift it.
 func TestBugEtcdQuotaAlarmKeepsMasterFromStarting(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 18) {
-		return
-	}
 	r := newRig(t, local.Options{Servers: 1})
 	r.write(100)
 	master := r.node("master-1")

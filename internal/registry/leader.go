@@ -29,6 +29,7 @@ type Leader struct {
 type Term struct {
 	*Registry
 	lasts kv.Unchanged
+	sizes tableSizes
 }
 
 // Campaign waits until no other master leads, and begins a term that lasts as
@@ -53,7 +54,7 @@ func (r *Registry) Campaign(ctx context.Context, lease *Lease, name, addr string
 				return nil, err
 			}
 			if revision != 0 {
-				return &Term{r, kv.Unchanged{Key: leaderKey, Revision: revision}}, nil
+				return &Term{Registry: r, lasts: kv.Unchanged{Key: leaderKey, Revision: revision}}, nil
 			}
 		} else if current[0].Addr == addr {
 			// That was this master before it restarted.

@@ -131,10 +131,14 @@ func (r *Registry) TicketLimit(ctx context.Context) (ids.Ticket, error) {
 
 // PutTable records a new table, or one that is unchanged since it was read or put, and
 // returns the record for the next change. Whoever read it by name instead might get
-// that of a later table.
+// that of a later table. It fails with ErrNoRoom if the records of all tables would be too large.
 func (t *Term) PutTable(ctx context.Context, table Table) (_ Table, err error) {
 	key := tablesPrefix + table.Name
-	table.revision, err = t.commitAt(ctx, []kv.Unchanged{{Key: key, Revision: table.revision}}, put(key, table))
+	op := put(key, table)
+	if err := t.makeRoom(ctx, table, len(op.Value)); err != nil {
+		return table, err
+	}
+	table.revision, err = t.commitAt(ctx, []kv.Unchanged{{Key: key, Revision: table.revision}}, op)
 	return table, err
 }
 

@@ -75,6 +75,8 @@ type MemberConfig struct {
 	Waiting func(why error)
 	// Fatal, if set, is called in place of etcd's panic when a full disk or an old folder has stopped it. It must end the process.
 	Fatal func(why error)
+
+	smallQuota int64 // For tests.
 }
 
 func (c MemberConfig) waits(why error) {
@@ -145,6 +147,9 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	m.server.Store(m.etcd.Server)
 	go m.handOverAfterFreezes(pulseEvery)
 	err = m.awaitReady(ctx, fromOwnData)
+	if err == nil {
+		m.keepSpace()
+	}
 	if err == nil && how.token != "" {
 		err = m.padLog(ctx)
 	}
@@ -281,6 +286,7 @@ func (c MemberConfig) embedded() *embed.Config {
 	cfg.TickMs, cfg.ElectionMs = 50, 500
 	// By default etcd keeps all history, until its quota is full.
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, "5m"
+	cfg.QuotaBackendBytes = c.quota()
 	// The check would refuse a member that rejoins within 5 s of another's start.
 	cfg.StrictReconfigCheck = false
 	// By default, one learner that never catches up would keep every other master from rejoining.

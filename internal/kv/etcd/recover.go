@@ -58,8 +58,12 @@ func forceAlone(ctx context.Context, c MemberConfig, change func(kv.Store) error
 		return fmt.Errorf("starting etcd: %w", err)
 	}
 	defer e.Close()
-	m := &Member{etcd: e}
+	m := &Member{config: c, etcd: e}
 	if err := m.awaitReady(ctx, false); err != nil {
+		return err
+	}
+	m.keepSpace()
+	if err := m.awaitSpace(ctx); err != nil {
 		return err
 	}
 	return change(m.inProcess())

@@ -4,6 +4,7 @@ package lead
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -80,8 +81,8 @@ func Within(ctx, other context.Context) (context.Context, context.CancelFunc) {
 // Halfway turns the failure of something that has begun into an unknown outcome.
 // What refused one step, such as a file that is not found, has not refused the whole.
 func Halfway(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, registry.ErrNoRoom) { // That refusal comes before any change that a client could see.
+		return err
 	}
 	return errs.New(errs.Unknown, "the change may be incomplete: %w", err)
 }

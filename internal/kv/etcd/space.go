@@ -1,0 +1,114 @@
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"github.com/terntables/tern/internal/backoff"
+)
+
+// A database that reaches its quota raises the NOSPACE alarm. etcd then takes no write, and the alarm outlasts
+// restarts. By itself etcd compacts only by age, and never defragments or disarms. So each member does all three.
+
+const (
+	// defaultQuota is twice that of earlier versions. So whatever they have filled has room for the writes that drop tables.
+	defaultQuota = 4 << 30
+	// The history is compacted once it takes this part of the quota: 128 MiB.
+	historyShare = 32
+	// A file that is mostly free is defragmented once it takes this part of the quota: 512 MiB. The member stops meanwhile.
+	fileShare = 8
+	// spaceEvery is also the least history that a compaction leaves to watchers.
+	spaceEvery = time.Second
+)
+
+func (c MemberConfig) quota() int64 { return cmp.Or(c.smallQuota, defaultQuota) }
+
+// keepSpace keeps the database below its quota from now on. The member does not stop in the middle of a step.
+func (m *Member) keepSpace() {
+	server := m.etcd.Server
+	server.GoAttach(func() {
+		last := spaceReading{revision: server.KV().Rev()}
+		for failing := false; ; {
+			select {
+			case <-time.After(spaceEvery):
+			case <-server.StoppingNotify():
+				return
+			}
+			err := m.makeSpace(&last)
+			if err != nil && !failing && !m.stopping() {
+				cmp.Or(m.config.Log, slog.Default()).Warn("cannot make room in etcd's database yet", "error", err)
+			}
+			failing = err != nil
+		}
+	})
+}
+
+// spaceReading is what one round of makeSpace leaves for the next.
+type spaceReading struct {
+	revision int64
+	inUse    int64
+	least    int64 // The fewest bytes that were in use since the last compaction. It stands for the live data.
+	grown    bool  // The history was too large. A compaction spares the latest, so the next round makes another.
+	alarmed  bool
+}
+
+func (m *Member) makeSpace(last *spaceReading) error {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	server, quota := m.etcd.Server, m.config.quota()
+	size, inUse := server.Backend().Size(), server.Backend().SizeInUse()
+	before := *last
+	alarms := m.spaceAlarms()
+	*last = spaceReading{revision: server.KV().Rev(), inUse: inUse, least: min(before.least, inUse), alarmed: len(alarms) > 0}
+
+	last.grown = inUse > last.least+quota/historyShare
+	if last.grown || before.grown || last.alarmed {
+		_, err := server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: before.revision})
+		if err != nil && !errors.Is(err, mvcc.ErrCompacted) {
+			return err
+		}
+		last.least = inUse
+	}
+	nearlyFull := size > quota-quota/fileShare
+	compacting := inUse < before.inUse // The less there is left, the shorter the stop.
+	mostlyFree := size > quota/fileShare && inUse < size/4
+	// Pages count as free only after a later write, and under the alarm there is none.
+	if !compacting && (mostlyFree || nearlyFull && before.alarmed) {
+		return server.Defragment()
+	}
+	if nearlyFull {
+		return nil
+	}
+	// An alarm may name a member that has since been replaced. Another that is still full raises its own again.
+	for _, alarm := range alarms {
+		request := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm}
+		if _, err := server.Alarm(ctx, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Member) spaceAlarms() []*etcdserverpb.AlarmMember {
+	return slices.DeleteFunc(m.etcd.Server.Alarms(), func(a *etcdserverpb.AlarmMember) bool { return a.Alarm != etcdserverpb.AlarmType_NOSPACE })
+}
+
+// awaitSpace waits until keepSpace has disarmed the alarm, if that was raised.
+func (m *Member) awaitSpace(ctx context.Context) error {
+	const patience = 5 * time.Minute // Many times what it takes to compact a full database.
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return backoff.Until(ctx, func() error {
+		if len(m.spaceAlarms()) > 0 {
+			return errors.New("etcd's database is full, and could not be defragmented: see that its disk has room for a copy of it")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,94 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+func loneConfig(t *testing.T) MemberConfig {
+	c := MemberConfig{Name: "m", Dir: t.TempDir() + "/etcd", ListenClient: testkit.Addr(t), ListenPeer: testkit.Addr(t)}
+	c.AdvertiseClient, c.Peers, c.Founding, c.Log = c.ListenClient, map[string]string{"m": c.ListenPeer}, now, slog.New(slog.DiscardHandler)
+	return c
+}
+
+func putLarge(ctx context.Context, store kv.Store) error {
+	_, err := store.Txn(ctx, nil, kv.Op{Key: "large", Value: make([]byte, 256<<10)})
+	return err
+}
+
+// B18: the history was kept for five minutes, however large it was.
+func TestALargeHistoryIsCompacted(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config := loneConfig(t)
+	config.smallQuota = 64 << 20
+	m, err := StartMember(ctx, config)
+	must(t, err)
+	defer m.Close()
+	for range 100 {
+		must(t, putLarge(ctx, m.inProcess()))
+	}
+	must(t, backoff.Until(ctx, func() error {
+		_, err := m.inProcess().Txn(ctx, nil, kv.Op{Key: "time", Value: []byte("passes")})
+		if size := m.etcd.Server.Backend().Size(); size > config.smallQuota/fileShare {
+			return fmt.Errorf("the database has %d bytes", size)
+		}
+		return err
+	}))
+}
+
+// B18: a member whose database was over its quota could not propose a timeline, and so never started.
+func TestAFullMemberStartsAndTakesWrites(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config := loneConfig(t)
+	m, err := StartMember(ctx, config)
+	must(t, err)
+	for range 100 {
+		must(t, putLarge(ctx, m.inProcess()))
+	}
+	m.Close()
+
+	var refused bool
+	config.smallQuota = 16 << 20
+	config.Resumed = func(ctx context.Context, own kv.Store) error {
+		return backoff.Until(ctx, func() error {
+			err := putLarge(ctx, own)
+			refused = refused || err != nil && strings.Contains(err.Error(), "space exceeded")
+			return err
+		})
+	}
+	m, err = StartMember(ctx, config)
+	must(t, err)
+	defer m.Close()
+	if !refused {
+		t.Error("the database was never full")
+	}
+}
+
+// B18: recover-master failed under the alarm.
+func TestRecoveryDisarmsTheAlarm(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config := loneConfig(t)
+	m, err := StartMember(ctx, config)
+	must(t, err)
+	_, err = m.etcd.Server.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: 7, Alarm: etcdserverpb.AlarmType_NOSPACE})
+	m.Close()
+	_, recovering := Recover(ctx, config.Name, config.Dir, func(own kv.Store) error { return putLarge(ctx, own) })
+	must(t, errors.Join(err, recovering))
+}
