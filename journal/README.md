@@ -271,3 +271,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [600](600-b100-unannounced-release.md) B100: a tablet that was released unannounced had no owner for 10 s
 - [517](517-b17-masters-undid-committed-entries.md) B17: A master undid entries that Raft had committed
 - [518](518-b18-a-full-etcd.md) B18: One token could fill etcd, and a master could not start under the alarm
+- [553](553-b53-backups-starved-the-collector.md) B53: regular backups stopped all collection of garbage

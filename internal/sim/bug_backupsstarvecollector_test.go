@@ -16,9 +16,6 @@ import (
 // for each backup that is kept. Here it takes half a minute in all, and a small table is backed up a little more often than that.
 func TestBugBackupsStarveCollector(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 53) {
-		return
-	}
 	const kept, perPage, limit = 30, time.Second, 15 * time.Minute
 	for name, every := range map[string]time.Duration{"control": 2 * limit, "backups": 20 * time.Second} {
 		t.Run(name, func(t *testing.T) {

@@ -8,8 +8,8 @@
 //  2. Scan the catalog, leaving no gap. A remaining file that was not seen has
 //     left the catalog for good, or never will enter it. But the last commit of a
 //     sealed writer can still land while some row names it as owner. And a
-//     backup or a restore may have taken it to rows that were not scanned, so one
-//     that overlaps the scan voids the round.
+//     backup or a restore may have taken it to rows that were not scanned, so those
+//     that overlap the scan are waited for and scanned too, until there are no more.
 //  3. Ask the servers which of those an unfinished read still uses.
 //
 // Any failure ends the round: doubt is never absence. After the masters have been recovered from one
@@ -26,6 +26,7 @@ import (
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keeper"
@@ -51,6 +52,9 @@ const (
 	// that took longer was waiting, as for the catalog's recovery, and has earned no rest by that.
 	workPerTablet = time.Millisecond
 	longestRest   = 5 * time.Minute
+	// longestClone is how long a survey waits for a backup or a restore. One of 120,000 tablets has taken 16 s.
+	longestClone    = 10 * time.Minute
+	cloneCheckEvery = time.Second
 )
 
 // Collector is safe for concurrent use.
@@ -158,15 +162,8 @@ func (c *Collector) collectSpan(ctx context.Context, span keeper.Span, round *wi
 	writing := c.askWriters(ctx, census)
 	candidates := settledFiles(listed, census, writing)
 
-	tables, err := c.Catalog.Tables(ctx, registry.Ready, registry.Kept)
+	needed, err := c.survey(ctx, census, span)
 	if err != nil {
-		return err
-	}
-	needed, err := c.survey(ctx, tables, census, span)
-	if err != nil {
-		return err
-	}
-	if void, err := c.clonedSince(ctx, tables); void || err != nil {
 		return err
 	}
 	candidates = slices.DeleteFunc(candidates, func(f ids.File) bool {
@@ -219,10 +216,26 @@ type survey struct {
 	coverage compaction.Coverage // Of the same files, by tables only.
 }
 
-// survey covers every key of the tables, or fails.
-func (c *Collector) survey(ctx context.Context, tables []schema.Table, census roster.Census, span keeper.Span) (survey, error) {
+// survey covers every key of all tables, or fails.
+func (c *Collector) survey(ctx context.Context, census roster.Census, span keeper.Span) (survey, error) {
 	s := survey{files: map[ids.File]int64{}, named: map[ids.Incarnation]bool{}, owners: map[ids.Incarnation]bool{}}
 	s.coverage = compaction.Coverage{}
+	surveyed := map[ids.Table]bool{}
+	tables, err := c.Catalog.Tables(ctx, registry.Ready, registry.Kept)
+	for err == nil && len(tables) > 0 {
+		if err := c.scan(ctx, tables, census, span, &s); err != nil {
+			return s, err
+		}
+		for _, table := range tables {
+			surveyed[table.ID] = true
+		}
+		tables, err = c.clonedSince(ctx, surveyed)
+	}
+	return s, err
+}
+
+// scan adds some tables to a survey.
+func (c *Collector) scan(ctx context.Context, tables []schema.Table, census roster.Census, span keeper.Span, s *survey) error {
 	watermark := c.Time.Watermark()
 	for _, table := range tables {
 		for row, err := range c.Catalog.Scan(ctx, table.ID, keys.Range{}, catalog.Skip{}) {
@@ -230,7 +243,7 @@ func (c *Collector) survey(ctx context.Context, tables []schema.Table, census ro
 				if c.Catalog.Dropped(ctx, table, err) {
 					break
 				}
-				return s, err
+				return err
 			}
 			for _, slice := range row.Contents.Slices {
 				if file := slice.Section.File; span.Contains(file) {
@@ -251,18 +264,37 @@ func (c *Collector) survey(ctx context.Context, tables []schema.Table, census ro
 			s.tablets++
 		}
 	}
-	return s, nil
+	return nil
 }
 
-// clonedSince reports whether a clone exists that was not complete when the
-// surveyed tables were listed. One that has come and gone can have passed files on
-// only to another such.
-func (c *Collector) clonedSince(ctx context.Context, surveyed []schema.Table) (bool, error) {
-	records, err := c.Registry.Tables(ctx)
-	return slices.ContainsFunc(records, func(r registry.Table) bool {
-		return r.Backup != nil && r.Stage != registry.Dropping &&
-			!slices.ContainsFunc(surveyed, func(t schema.Table) bool { return t.ID == r.ID })
-	}), err
+// clonedSince returns complete clones that have not been surveyed. It returns none only if, at one
+// moment, there was no other clone, complete or not. One that has come and gone can have passed
+// files on only to another such.
+func (c *Collector) clonedSince(ctx context.Context, surveyed map[ids.Table]bool) (complete []schema.Table, _ error) {
+	unsurveyed := func(r registry.Table) bool { return r.Backup != nil && r.Stage != registry.Dropping && !surveyed[r.ID] }
+	for began := time.Now(); ; {
+		records, err := c.Registry.Tables(ctx)
+		if err != nil {
+			return nil, err
+		}
+		unfinished := ""
+		for _, r := range records {
+			if unsurveyed(r) && r.Stage == registry.Creating {
+				unfinished = r.Name
+			} else if unsurveyed(r) {
+				complete = append(complete, r.Table)
+			}
+		}
+		if len(complete) > 0 || unfinished == "" {
+			return complete, nil
+		}
+		if time.Since(began) > longestClone {
+			return nil, errs.New(errs.Busy, "no file can be deleted while rows are copied to %s, which has taken over %v", unfinished, longestClone)
+		}
+		if err := backoff.Sleep(ctx, cloneCheckEvery); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // sparseFiles returns those that a few slices keep from being deleted. One that has held dead

@@ -31,8 +31,8 @@ import (
 // and if its master dies, the record is tidied away like any half-made table's.
 //
 // A clone is the one way for a file to pass from table to table, perhaps behind
-// the collector's back. Two checks rule that out. The collector gives up its round
-// if a clone may have overlapped its survey: see its clonedSince. And a clone fails
+// the collector's back. Two checks rule that out. The collector also surveys every
+// clone that may have overlapped its survey: see its clonedSince. And a clone fails
 // unless its source is still whole at the end, so it has read no row that an
 // earlier round took for gone.
 

@@ -1,0 +1,21 @@
+# B53: regular backups stopped all collection of garbage
+
+## How it showed
+
+While a small table was backed up more often than one survey of the catalog takes, no file of any table was deleted, and the status had no note.
+
+## Cause
+
+A backup or restore that overlapped a survey voided it, with no error. The next survey began from nothing, and met the next backup.
+
+## Fix
+
+The collector waits for such a backup or restore, surveys its rows too, and repeats that until one listing of the tables shows no other. If one is unfinished for ten minutes, the round fails and the status says why.
+
+## Test
+
+`TestBugBackupsStarveCollector`. `TestABackupBehindTheCollectorsBackKeepsItsFiles` and its planted bug still show that such a backup keeps its files.
+
+## Cost
+
+None is known. A survey still reads every backup's rows for each span of files, and a round that fails still begins again with the first span. This was not run at 1.2 million tablets.
