@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,9 +28,36 @@ func (a *app) putCommand() *cobra.Command {
 		timestamp, timeErr := parseTimestamp(*when)
 		puts, err := parseEach(args[2:], func(text string) (tern.Mutation, error) { return parsePut(text, timestamp) })
 		return func(ctx context.Context, c *tern.Client, out *output) error {
+			if err := checkAge(ctx, c, args[0], args[2:], timestamp, true); err != nil {
+				return err
+			}
 			return out.done(c.Table(args[0]).Apply(ctx, key, puts...), "Wrote %s.", count(len(puts), "cell"))
 		}, errors.Join(keyErr, timeErr, err)
 	})
+}
+
+// checkAge refuses cells that would have expired when they are written, by this machine's clock.
+// Unless the user has chosen their timestamp, it refuses any that an age limit could make expire.
+func checkAge(ctx context.Context, c *tern.Client, table string, cells []string, timestamp tern.Timestamp, chosen bool) error {
+	if timestamp == tern.ServerTime {
+		return nil
+	}
+	schema, err := c.DescribeTable(ctx, table)
+	if err != nil {
+		return err
+	}
+	for _, f := range schema.Families {
+		switch {
+		case !slices.ContainsFunc(cells, func(text string) bool { return strings.HasPrefix(text, f.Name+":") }):
+		case !chosen && f.Rule.CountsAge():
+			return fmt.Errorf("family %s has the rule %s, and the default timestamp is in 1970: give --timestamp, such as the start of the day or hour that the cell is for",
+				f.Name, formatRule(f.Rule))
+		case f.Rule.Expired(0, int64(timestamp), time.Now().UnixMicro()):
+			return fmt.Errorf("family %s has the rule %s, so a cell of %s could never be read: give a later --timestamp",
+				f.Name, formatRule(f.Rule), formatTimestamp(timestamp))
+		}
+	}
+	return nil
 }
 
 func parsePut(text string, timestamp tern.Timestamp) (tern.Mutation, error) {
@@ -52,7 +81,7 @@ func (a *app) addCommand() *cobra.Command {
 		Example: `  tern table create usage bytes=sum peak=max
   tern add usage truck-7 bytes:sent=1400 peak:speed=61 --timestamp 2027-01-15T00:00:00Z`,
 	}
-	when := cmd.Flags().String("timestamp", "0", "of the cells: microseconds since 1970, or an RFC 3339 `TIME`")
+	when := cmd.Flags().String("timestamp", "0", "of the cells: microseconds since 1970, or an RFC 3339 `TIME`; needed if a family has an age limit")
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		key, keyErr := keys.Unescape(args[1])
 		timestamp, timeErr := parseTimestamp(*when)
@@ -66,6 +95,9 @@ func (a *app) addCommand() *cobra.Command {
 			return tern.Add(c.family, c.qualifier, timestamp, n), err
 		})
 		return func(ctx context.Context, c *tern.Client, out *output) error {
+			if err := checkAge(ctx, c, args[0], args[2:], timestamp, cmd.Flags().Changed("timestamp")); err != nil {
+				return err
+			}
 			return out.done(c.Table(args[0]).Apply(ctx, key, adds...), "Added to %s.", count(len(adds), "cell"))
 		}, errors.Join(keyErr, timeErr, err)
 	})

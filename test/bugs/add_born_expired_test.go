@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptAddBornExpired(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 7) {
-		return
-	}
 	runScript(t, "add-born-expired.sh")
 }
