@@ -56,7 +56,8 @@ key,timestamp,r:speed,r:fuel. A bad line is reported by its number and left out.
 The other lines are written, and the exit code is then 1.
 
 Each line is written as soon as it arrives. When interrupted, the import first writes
-the lines that it has read, says how far it came, and exits with 1.`,
+the lines that it has read, says how far it came, and exits with 1. So it does if a pipe
+ends in the middle of a line, which is not written.`,
 		Example: `  tern import readings readings.csv
   tern import readings readings.csv --resume
   zcat readings.jsonl.gz | tern import readings - --format jsonl --progress-file readings.progress`,
@@ -86,6 +87,7 @@ func runImport(ctx context.Context, im *transfer.Import, path string, out *outpu
 	if err != nil {
 		return err
 	}
+	im.Pipe = !info.Mode().IsRegular()
 	err = progress.ShowBelow(os.Stderr, "import", func() (done float64, note string) {
 		if info.Size() > 0 { // A pipe has none.
 			done = float64(im.Bytes.Load()) / float64(info.Size())

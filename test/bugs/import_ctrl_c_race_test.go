@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptImportCtrlCRace(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 14) {
-		return
-	}
 	runScript(t, "import-ctrl-c-race.sh")
 }

@@ -39,6 +39,8 @@ type Import struct {
 	Job
 	Literal   bool           // Whether \xNN is just those four characters.
 	Timestamp tern.Timestamp // For cells that have none. ServerTime means the start of the job.
+	// Pipe says that the input is no regular file. A last line without its line end is then an error.
+	Pipe bool
 	// OnBad hears of each record that is left out, in order, and again in a run that resumes.
 	OnBad func(firstLine, lastLine int64, why error)
 	// OnPushback, if set, is told now and then why a server makes the writes wait. It may run beside OnBad.
@@ -91,6 +93,7 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	reading, stopReading := outlast(ctx, readGrace)
 	defer stopReading(nil)
 	text := newCutter(ctx, reading, in, im.Format)
+	text.pipe = im.Pipe
 	parse, err := im.parser(text, blank)
 	if err == nil {
 		err = im.save(earlier)

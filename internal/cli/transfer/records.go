@@ -7,12 +7,19 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"time"
 
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/cell"
 )
 
 // maxRecordBytes has room for a full line and then the largest cell, at five bytes for each.
 const maxRecordBytes = 6 * cell.MaxValueBytes
+
+// signalDelay is how long a signal may take to arrive here, after it has ended the producer of a pipe.
+const signalDelay = 200 * time.Millisecond
+
+var errNoLineEnd = errors.New("has no line end, so the program that wrote it may have stopped in the middle of it")
 
 // byteOrderMark is how spreadsheets begin a file.
 const byteOrderMark = "\ufeff"
@@ -28,6 +35,8 @@ type record struct {
 type cutter struct {
 	in  io.Reader
 	csv bool
+	// pipe says that the input also ends if its producer dies, perhaps in the middle of a line.
+	pipe bool
 	// Once interrupt has ended, the end of the input is not believed: the same signal may
 	// have stopped its producer in the middle of a line. Once reading has, no more is read.
 	interrupt, reading context.Context
@@ -62,6 +71,9 @@ func (c *cutter) cut(enough int) (text []byte, records []record, _ error) {
 		if size > 0 {
 			break
 		}
+		if errors.Is(c.err, io.EOF) && len(c.pending) > 0 {
+			return nil, nil, fmt.Errorf("line %d %w", c.lines+1, errNoLineEnd)
+		}
 		if c.err != nil {
 			return nil, nil, c.err
 		}
@@ -87,7 +99,7 @@ func (c *cutter) nextEnd(from int) (end int, found bool) {
 			return c.line, true
 		}
 	}
-	if !errors.Is(c.err, io.EOF) || from == len(c.pending) {
+	if c.pipe || !errors.Is(c.err, io.EOF) || from == len(c.pending) {
 		return 0, false
 	}
 	if c.line < len(c.pending) { // The last line has no line end.
@@ -132,6 +144,9 @@ func (c *cutter) read() {
 	}
 	n, err := readUntilDone(c.reading, c.in, c.pending[len(c.pending):cap(c.pending)])
 	c.pending, c.err = c.pending[:len(c.pending)+n], err
+	if c.pipe && errors.Is(err, io.EOF) {
+		_ = backoff.Sleep(c.interrupt, signalDelay)
+	}
 	if err != nil && c.interrupt.Err() != nil {
 		c.err = errInterrupted
 	}
