@@ -276,3 +276,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [512](512-b12-printed-keys-were-read-differently.md) B12: keys were printed in a form that the command line read differently
 - [507](507-b7-add-wrote-expired-cells.md) B7: `tern add` wrote cells that had already expired
 - [514](514-b14-import-stored-half-a-line.md) B14: a piped import stored half a line
+- [506](506-b6-a-long-import-wrote-expired-cells.md) B6: a long import stamped its cells with its start

@@ -64,7 +64,7 @@ ends in the middle of a line, which is not written.`,
 	}
 	parseJob := addJob(cmd)
 	literal := cmd.Flags().Bool("literal", false, `take \xNN for four characters, and not for a byte`)
-	when := cmd.Flags().String("timestamp", "", "the `TIME` of cells that have none, such as 2027-01-15T08:00:00Z or 1800000000s (default: when the import began)")
+	when := cmd.Flags().String("timestamp", "", "the `TIME` of cells that have none, such as 2027-01-15T08:00:00Z or 1800000000s (default: when the import began, or for - when each line is read)")
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		job, jobErr := parseJob(args)
 		timestamp, err := parseTimestamp(*when)
@@ -87,6 +87,7 @@ func runImport(ctx context.Context, im *transfer.Import, path string, out *outpu
 	if err != nil {
 		return err
 	}
+	im.Stream = path == standardStream
 	im.Pipe = !info.Mode().IsRegular()
 	err = progress.ShowBelow(os.Stderr, "import", func() (done float64, note string) {
 		if info.Size() > 0 { // A pipe has none.
@@ -103,6 +104,9 @@ func runImport(ctx context.Context, im *transfer.Import, path string, out *outpu
 		im.OnPushback = func(why error) { _, _ = fmt.Fprintf(above, "waiting: %v\n", why) }
 		return im.Run(ctx, in)
 	})
+	if expired := int(im.Expired.Load()); expired > 0 {
+		_, _ = fmt.Fprintf(os.Stderr, "warning: %s had expired by their own timestamps and the families' age limits, and cannot be read.\n", count(expired, "cell"))
+	}
 	if odd := int(im.OddTimestamps.Load()); odd > 0 {
 		_, _ = fmt.Fprintf(os.Stderr, "warning: the timestamps of %s are before 1974 or after 5137. "+
 			"A number without s, ms or ns after it is taken for microseconds.\n", count(odd, "cell"))

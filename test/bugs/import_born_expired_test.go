@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptImportBornExpired(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 6) {
-		return
-	}
 	runScript(t, "import-born-expired.sh")
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/cell"
@@ -21,11 +22,15 @@ type entries struct {
 	families  schema.Families
 	literal   bool
 	timestamp tern.Timestamp // For cells that have none.
+	now       tern.Timestamp // When the records were read.
 
 	writes    []write
 	mutations []tern.Mutation
 	cells     int64
 	odd       int64 // See Import.OddTimestamps.
+	expired   int64 // See Import.Expired.
+	stamped   bool  // Some cell has been given timestamp.
+	tooOld    error // By that, it has expired.
 
 	// Of the record in hand.
 	fields      [][]byte
@@ -40,7 +45,7 @@ type write struct {
 
 // add takes all of a record, or none of it.
 func (e *entries) add(parse parser, record []byte) error {
-	before, odd := len(e.mutations), e.odd
+	before, odd, expired := len(e.mutations), e.odd, e.expired
 	e.puts, e.bytes = 0, 0
 	key, err := parse(e, record)
 	if err == nil {
@@ -56,7 +61,7 @@ func (e *entries) add(parse parser, record []byte) error {
 		err = schema.CheckRowKey(key)
 	}
 	if err != nil {
-		e.mutations, e.odd = e.mutations[:before], odd
+		e.mutations, e.odd, e.expired = e.mutations[:before], odd, expired
 		return err
 	}
 	e.writes, e.cells = append(e.writes, write{key, len(e.mutations)}), e.cells+int64(e.puts)
@@ -80,6 +85,15 @@ func (e *entries) put(family, qualifier, timestamp, value []byte) (err error) {
 	}
 	if err = cmp.Or(err, e.families.Check(&c)); err != nil {
 		return err
+	}
+	e.stamped = e.stamped || len(timestamp) == 0
+	if f.Rule.Expired(0, c.Timestamp, int64(e.now)) {
+		if len(timestamp) > 0 {
+			e.expired++
+		} else if e.tooOld == nil {
+			e.tooOld = fmt.Errorf("%w, by the age limit of family %s: theirs is %s. Import the rest with a later --timestamp, or from the standard input",
+				errTooOld, f.Name, ts.Time().UTC().Format(time.RFC3339))
+		}
 	}
 	e.puts, e.bytes = e.puts+1, e.bytes+c.Size()
 	if c.Kind == cell.Put {

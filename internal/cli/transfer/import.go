@@ -33,12 +33,14 @@ const (
 //
 // Chunks of the text are parsed side by side, and then given to one BulkWriter in
 // their order, so of two lines for one cell the later wins. Every cell has a timestamp
-// that is fixed for the whole job. Writing a stretch of the text again therefore
+// that is in the progress file before the cell is sent. Writing a stretch of the text again therefore
 // changes nothing, which is what makes it safe to resend and to resume.
 type Import struct {
 	Job
 	Literal   bool           // Whether \xNN is just those four characters.
-	Timestamp tern.Timestamp // For cells that have none. ServerTime means the start of the job.
+	Timestamp tern.Timestamp // For cells that have none. ServerTime means the start of the job, or else see Stream.
+	// Stream makes ServerTime mean the time at which each line is read.
+	Stream bool
 	// Pipe says that the input is no regular file. A last line without its line end is then an error.
 	Pipe bool
 	// OnBad hears of each record that is left out, in order, and again in a run that resumes.
@@ -51,6 +53,8 @@ type Import struct {
 	// OddTimestamps counts the cells of this run whose timestamps may be in another unit. They
 	// are taken for microseconds only in the layouts of an export, which can hold any number.
 	OddTimestamps atomic.Int64
+	// Expired counts the cells of this run that had expired by their own timestamps.
+	Expired atomic.Int64
 }
 
 // chunk is a stretch of the text on its way to the table.
@@ -88,7 +92,7 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	}
 	blank := entries{literal: im.Literal, timestamp: earlier.Timestamp}
 	for _, f := range table.Families {
-		blank.families = append(blank.families, schema.Family{Name: f.Name, Aggregate: f.Aggregate})
+		blank.families = append(blank.families, schema.Family{Name: f.Name, Aggregate: f.Aggregate, Rule: f.Rule})
 	}
 	reading, stopReading := outlast(ctx, readGrace)
 	defer stopReading(nil)
@@ -110,7 +114,7 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 		OnFailure:   func(row []byte, err error) { stop(fmt.Errorf("writing row %s: %w", keys.Quote(row), err)) },
 	})
 	chunks := make(chan *chunk, runtime.GOMAXPROCS(0))
-	go readChunks(writing, text, parse, blank, earlier, chunks)
+	go im.readChunks(writing, text, parse, blank, earlier, chunks)
 	err = im.writeChunks(writing, chunks, writer, earlier)
 	if err = cmp.Or(err, writer.Close()); err != nil {
 		err = cmp.Or(context.Cause(writing), err)
@@ -187,18 +191,26 @@ func (im *Import) parser(text *cutter, blank entries) (parser, error) {
 
 // readChunks sends chunks in order, each while it is being parsed. Those that an earlier
 // run dealt with are only checksummed, unless there are bad lines to tell of again.
-func readChunks(ctx context.Context, from *cutter, parse parser, blank entries, earlier checkpoint, chunks chan<- *chunk) {
+func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, blank entries, earlier checkpoint, chunks chan<- *chunk) {
+	stamps := stamper{earlier: earlier.Stamps, families: blank.families}
 	for {
 		enough := int64(chunkBytes)
 		if from.bytes < earlier.Bytes { // A chunk must end where the earlier run did.
 			enough = min(enough, earlier.Bytes-from.bytes)
+		} else if stamp, found := stamps.earlierAt(from.bytes); found {
+			enough = min(enough, stamp.Bytes-from.bytes)
 		}
+		began := from.bytes
 		text, records, err := from.cut(int(enough))
 		if errors.Is(err, io.EOF) {
 			close(chunks)
 			return
 		}
 		c := &chunk{bytes: from.bytes, crc: from.crc, lines: from.lines, parsed: make(chan struct{}), entries: blank, err: err}
+		c.now = tern.At(time.Now())
+		if im.stampsAsItReads() && began >= earlier.Bytes {
+			c.timestamp = stamps.next(began, c.now)
+		}
 		if c.bytes <= earlier.Bytes && earlier.BadLines == 0 {
 			records = nil
 		}
@@ -230,7 +242,8 @@ var (
 
 // writeChunks writes nothing until it has passed what the earlier run did, and found it unchanged.
 func (im *Import) writeChunks(ctx context.Context, chunks <-chan *chunk, writer *tern.BulkWriter, earlier checkpoint) error {
-	now, passed := earlier, earlier.Bytes == 0
+	now, saved, passed := earlier, earlier, earlier.Bytes == 0
+	var lines int64 // Before the chunk in hand.
 	im.Cells.Store(earlier.Cells)
 	for tick := time.Tick(saveEvery); ; {
 		var err error
@@ -239,7 +252,9 @@ func (im *Import) writeChunks(ctx context.Context, chunks <-chan *chunk, writer 
 			err = ctx.Err()
 		case <-tick:
 			if err = writer.Flush(); err == nil {
-				err = im.save(now)
+				now.Stamps = stampsBeyond(saved.Stamps, now.Bytes)
+				saved = now
+				err = im.save(saved)
 			}
 		case c, more := <-chunks:
 			if !more && passed {
@@ -249,6 +264,7 @@ func (im *Import) writeChunks(ctx context.Context, chunks <-chan *chunk, writer 
 			}
 			<-c.parsed
 			if c.err != nil && passed {
+				now.Stamps = stampsBeyond(saved.Stamps, now.Bytes)
 				return im.stopAt(c, writer, now)
 			}
 			if c.err != nil {
@@ -257,9 +273,18 @@ func (im *Import) writeChunks(ctx context.Context, chunks <-chan *chunk, writer 
 			if !passed && c.bytes >= earlier.Bytes && (c.bytes != earlier.Bytes || c.crc != earlier.CRC) {
 				return errChanged
 			}
+			if passed && c.tooOld != nil {
+				now.Stamps = stampsBeyond(saved.Stamps, now.Bytes)
+				return im.stopAt(&chunk{lines: lines, err: c.tooOld}, writer, now)
+			}
+			lines = c.lines
 			im.report(c)
 			if passed {
-				err = c.writeTo(writer)
+				err = im.saveStamp(&saved, c)
+				if err == nil {
+					err = c.writeTo(writer)
+				}
+				im.Expired.Add(c.expired)
 				im.OddTimestamps.Add(c.odd)
 				now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(c.cells), im.BadLines.Load()
 			}

@@ -60,6 +60,7 @@ type checkpoint struct {
 	CRC       uint32         `json:"crc,omitzero"` // Of those bytes.
 	BadLines  int64          `json:"bad_lines,omitzero"`
 	Timestamp tern.Timestamp `json:"timestamp,omitzero"` // For cells that have none.
+	Stamps    []stamp        `json:"stamps,omitempty"`   // In its place, for the lines of a stream after Bytes that may have been written.
 
 	// Of an export.
 	Left []keys.Range `json:"left,omitempty"`
@@ -118,6 +119,8 @@ func (j *Job) end(err error) error {
 	switch {
 	case j.ProgressFile == "", errors.Is(err, errChanged):
 		return err
+	case errors.Is(err, errTooOld): // To resume would use the same timestamp.
+		return errors.Join(err, os.Remove(j.ProgressFile))
 	case err != nil:
 		return fmt.Errorf("%w\nTo go on, run the same command with --resume", err)
 	}

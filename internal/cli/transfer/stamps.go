@@ -1,0 +1,73 @@
+package transfer
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/schema"
+)
+
+var errTooOld = errors.New("the cells that have no timestamp of their own would have expired when they are written")
+
+// stamp is the timestamp that a stream's cells were given, from the end of the stamp before it.
+type stamp struct {
+	Bytes     int64          `json:"bytes"` // Where it ends.
+	Timestamp tern.Timestamp `json:"timestamp"`
+}
+
+func (im *Import) stampsAsItReads() bool { return im.Stream && im.Timestamp == tern.ServerTime }
+
+// stampsBeyond returns the stamps of the text after so many bytes.
+func stampsBeyond(stamps []stamp, bytes int64) []stamp {
+	for len(stamps) > 0 && stamps[0].Bytes <= bytes {
+		stamps = stamps[1:]
+	}
+	return stamps
+}
+
+// stamper chooses the timestamps of a stream's chunks.
+type stamper struct {
+	families schema.Families
+	earlier  []stamp        // Of lines that an earlier run may have written.
+	last     tern.Timestamp // So that a later line is never older, though the clock is set back.
+}
+
+func (s *stamper) earlierAt(bytes int64) (_ stamp, found bool) {
+	s.earlier = stampsBeyond(s.earlier, bytes)
+	if len(s.earlier) == 0 {
+		return stamp{}, false
+	}
+	return s.earlier[0], true
+}
+
+// next returns the timestamp of a chunk that begins after so many bytes. That of an earlier run is used
+// again, so that its cells get no second version, unless it has expired.
+func (s *stamper) next(bytes int64, now tern.Timestamp) tern.Timestamp {
+	chosen := now - now%1000 // As Bigtable's clients expect.
+	old, found := s.earlierAt(bytes)
+	expires := func(f schema.Family) bool { return f.Rule.Expired(0, int64(old.Timestamp), int64(now)) }
+	if found && !slices.ContainsFunc(s.families, expires) {
+		chosen = old.Timestamp
+	}
+	s.last = max(s.last, chosen)
+	return s.last
+}
+
+// saveStamp adds a chunk's timestamp to the progress file, before any cell is written with it.
+func (im *Import) saveStamp(saved *checkpoint, c *chunk) error {
+	if !im.stampsAsItReads() || !c.stamped || im.ProgressFile == "" {
+		return nil
+	}
+	at, found := slices.BinarySearchFunc(saved.Stamps, c.bytes, func(s stamp, bytes int64) int { return cmp.Compare(s.Bytes, bytes) })
+	if at < len(saved.Stamps) && saved.Stamps[at].Timestamp == c.timestamp {
+		return nil
+	}
+	after := saved.Stamps[at:]
+	if found {
+		after = after[1:]
+	}
+	saved.Stamps = slices.Concat(saved.Stamps[:at], []stamp{{Bytes: c.bytes, Timestamp: c.timestamp}}, after)
+	return im.save(*saved)
+}

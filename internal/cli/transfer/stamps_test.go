@@ -1,0 +1,59 @@
+package transfer
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// after is an empty input that lets a test act between two others.
+func after(act func()) io.Reader { return readerFunc(func() error { act(); return io.EOF }) }
+
+func (r rig) awaitCells(table string, n int) {
+	for len(r.cells(table)) < n {
+		time.Sleep(2 * time.Millisecond)
+	}
+	time.Sleep(2 * time.Millisecond)
+}
+
+func TestAStreamIsStampedAsItIsReadAndResumesWithTheSameStamps(t *testing.T) {
+	r := newRig(t)
+	job := r.job("t", CSV)
+	var progress []byte
+	in := io.MultiReader(
+		strings.NewReader("key,f:a\n1,x\n"), after(func() { r.awaitCells("t", 1) }),
+		strings.NewReader("1,y\n"), after(func() { r.awaitCells("t", 2) }),
+		strings.NewReader("2,z\n"), after(func() {
+			r.awaitCells("t", 3)
+			progress, _ = os.ReadFile(job.ProgressFile) // As a kill would leave it.
+		}))
+	testkit.Check(t, (&Import{Job: job, Timestamp: tern.ServerTime, Stream: true}).Run(t.Context(), in))
+	want := r.cells("t")
+
+	testkit.Check(t, os.WriteFile(job.ProgressFile, progress, 0o600))
+	job.Resume = true
+	_, err := r.importText(&Import{Job: job, Timestamp: tern.ServerTime, Stream: true}, "key,f:a\n1,x\n1,y\n2,z\n3,more\n")
+	if got := r.cells("t"); err != nil || len(got) != 4 || !slices.Equal(got[:3], want) {
+		t.Errorf("the first run gave %q, and the second %q, %v", want, got, err)
+	}
+}
+
+func TestAnImportStopsOnceItsTimestampHasExpired(t *testing.T) {
+	r := newRig(t)
+	im := &Import{Job: r.job("t", CSV), Timestamp: tern.At(time.Now().Add(-2 * time.Hour))}
+	testkit.Check(t, r.client.AlterTable(t.Context(), "t", tern.SetRule("f", tern.Rule{MaxAge: time.Hour})))
+	if _, err := r.importText(im, "key,f:a\n1,x\n"); !errors.Is(err, errTooOld) || im.Cells.Load() != 0 {
+		t.Errorf("it counted %d cells: %v", im.Cells.Load(), err)
+	}
+	_, err := r.importText(im, "key,timestamp,f:a,g:a\n1,2020-01-01T00:00:00Z,x,y\n2,,,y\n")
+	if err != nil || im.Expired.Load() != 1 || len(r.cells("t")) != 2 {
+		t.Errorf("it counted %d cells as expired, and wrote %q: %v", im.Expired.Load(), r.cells("t"), err)
+	}
+}
