@@ -277,3 +277,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [507](507-b7-add-wrote-expired-cells.md) B7: `tern add` wrote cells that had already expired
 - [514](514-b14-import-stored-half-a-line.md) B14: a piped import stored half a line
 - [506](506-b6-a-long-import-wrote-expired-cells.md) B6: a long import stamped its cells with its start
+- [580](580-b80-a-quoted-header-crashed-the-import.md) B80: a header that was quoted as one field crashed the import

@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptImportQuotedHeaderPanics(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 80) {
-		return
-	}
 	runScript(t, "import-quoted-header-panics.sh")
 }

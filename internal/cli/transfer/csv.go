@@ -13,7 +13,10 @@ import (
 )
 
 // cellHeader begins a CSV file that has a line for each cell.
-const cellHeader = "key,family,qualifier,timestamp,value"
+const (
+	cellHeader = "key,family,qualifier,timestamp,value"
+	cellFields = 5
+)
 
 func appendCSV(out []byte, row tern.Row) []byte {
 	from := len(out)
@@ -110,7 +113,7 @@ func csvParser(header []byte, blank entries) (parser, error) {
 		return nil, err
 	}
 	parse := parseCellLine
-	if string(bytes.Join(fields, []byte(","))) != cellHeader {
+	if len(fields) != cellFields || string(bytes.Join(fields, []byte(","))) != cellHeader {
 		if parse, err = rowLineParser(fields, blank); err != nil {
 			return nil, err
 		}

@@ -52,3 +52,11 @@ func TestTheEndOfAPipeIsNotBelievedIfASignalFollows(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestAHeaderWithQuotedCommasIsRefused(t *testing.T) {
+	for _, text := range []string{`"key,family,qualifier,timestamp,value"` + "\na\n", `key,"family,qualifier",timestamp,value` + "\na,f,1,v\n"} {
+		if e, bad := parseAll(CSV, []byte(text)); bad != 1 || len(e.writes) != 0 {
+			t.Errorf("%q was taken", text)
+		}
+	}
+}
