@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/locate"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
@@ -75,8 +76,28 @@ func (t *Table) Tablets(ctx context.Context) (tablets []wire.Location, err error
 	return tablets, err
 }
 
+type tableKey struct{}
+
+// WithTable returns a context under which reads and writes refuse a table that was made after the one with this ID.
+// It is for a job of many calls, whose table may be dropped and made again between them.
+func WithTable(ctx context.Context, id ids.Table) context.Context {
+	return context.WithValue(ctx, tableKey{}, id)
+}
+
 // open returns the map of the table. Its errors are refusals.
 func (t *Table) open(ctx context.Context) (*locate.Map, error) {
+	m, err := t.openByName(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// IDs only rise. The map of an earlier table is forgotten as soon as it is used.
+	if id, given := ctx.Value(tableKey{}).(ids.Table); given && m.Table() > id {
+		return nil, errs.New(errs.NotFound, "table %q was dropped meanwhile, and another has its name", t.name)
+	}
+	return m, nil
+}
+
+func (t *Table) openByName(ctx context.Context) (*locate.Map, error) {
 	c := t.client
 	if m, ok := c.maps.Load(t.name); ok {
 		return m.(*locate.Map), nil

@@ -48,6 +48,11 @@ func (ex *Export) fresh() checkpoint {
 
 // To writes to a stream, and cannot be resumed.
 func (ex *Export) To(ctx context.Context, out io.Writer) error {
+	id, err := ex.Client.TableID(ctx, ex.Table)
+	if err != nil {
+		return err
+	}
+	ctx = keepTo(ctx, id)
 	pieces, err := ex.cutAtTablets(ctx, ex.fresh().Left)
 	if err != nil {
 		return err
@@ -64,6 +69,7 @@ func (ex *Export) ToFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
+	ctx = keepTo(ctx, earlier.TableID)
 	pieces, err := ex.cutAtTablets(ctx, earlier.Left)
 	if err != nil {
 		return err

@@ -86,6 +86,7 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	if err != nil {
 		return err
 	}
+	ctx = keepTo(ctx, earlier.TableID)
 	table, err := im.Client.DescribeTable(ctx, im.Table)
 	if err != nil {
 		return err

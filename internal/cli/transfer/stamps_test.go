@@ -57,3 +57,17 @@ func TestAnImportStopsOnceItsTimestampHasExpired(t *testing.T) {
 		t.Errorf("it counted %d cells as expired, and wrote %q: %v", im.Expired.Load(), r.cells("t"), err)
 	}
 }
+
+func TestAnImportWritesNothingToALaterTable(t *testing.T) {
+	r := newRig(t)
+	im := &Import{Job: r.job("t", CSV)}
+	replace := after(func() {
+		r.awaitCells("t", 1)
+		testkit.Check(t, r.client.DropTable(t.Context(), "t"))
+		r.job("t", CSV)
+	})
+	err := im.Run(t.Context(), io.MultiReader(strings.NewReader("key,f:a\n1,x\n"), replace, strings.NewReader("2,y\n")))
+	if got := r.cells("t"); err == nil || len(got) != 0 {
+		t.Errorf("the later table has %q: %v", got, err)
+	}
+}

@@ -16,6 +16,8 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/atomicfile"
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
 )
 
@@ -97,7 +99,13 @@ func (j *Job) load(ctx context.Context, fresh checkpoint) (_ checkpoint, err err
 	if err != nil {
 		return fresh, fmt.Errorf("%s: %w; to start afresh, delete that file", j.ProgressFile, err)
 	}
+	saved.TableID = fresh.TableID
 	return saved, nil
+}
+
+// keepTo returns a context under which nothing is read from or written to a later table of the same name.
+func keepTo(ctx context.Context, tableID uint64) context.Context {
+	return client.WithTable(ctx, ids.Table(tableID))
 }
 
 func (j *Job) save(c checkpoint) error {

@@ -1,0 +1,22 @@
+# B36: an export or import went on in a later table of the same name
+
+## How it showed
+
+A table of 40 rows was dropped and made again while an export waited for its output. The export succeeded with 3 rows. An import likewise wrote its remaining lines to the new table.
+
+## Cause
+
+Each scan and write finds its table by name. The table's ID was compared only on `--resume`.
+
+## Fix
+
+Both take the ID at the start and give it to the client with their context (`client.WithTable`). Every attempt at a read or write then refuses a later table.
+A comparison at the end would have reported the failure, but only after the import had written to the wrong table.
+
+## Test
+
+`TestBugExportGoesOnInALaterTable` and `TestAnImportWritesNothingToALaterTable`.
+
+## Cost
+
+An export to the standard output makes one more call.
