@@ -279,3 +279,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [506](506-b6-a-long-import-wrote-expired-cells.md) B6: a long import stamped its cells with its start
 - [580](580-b80-a-quoted-header-crashed-the-import.md) B80: a header that was quoted as one field crashed the import
 - [536](536-b36-transfers-went-on-in-a-later-table.md) B36: an export or import went on in a later table of the same name
+- [529](529-b29-a-mended-copy-was-still-damaged.md) B29: `copy-out` left a damaged copy damaged, and succeeded

@@ -12,8 +12,8 @@ import (
 	"github.com/terntables/tern/internal/wire"
 )
 
-// Out copies a backup to the place. It trusts the parts that an unfinished run has left.
-// A copy that was complete it reads through, and mends.
+// Out copies a backup to the place. It reads through the parts that are there already, and mends them: a copy
+// without a manifest may be unfinished, or may be one that has lost files.
 func (j *Job) Out(ctx context.Context, c *client.Client, backup string) error {
 	table, tablets, err := c.BackupTable(ctx, backup)
 	if err != nil {
@@ -23,23 +23,18 @@ func (j *Job) Out(ctx context.Context, c *client.Client, backup string) error {
 	for _, t := range tablets[1:] {
 		m.Cuts = append(m.Cuts, t.Range.Start)
 	}
-	complete, err := j.claim(ctx, m)
-	if err != nil {
+	if err := j.claim(ctx, m); err != nil {
 		return err
 	}
-	err = j.eachPart(ctx, m, func(ctx context.Context, part index) (x index, err error) {
-		if complete {
-			x, err = j.verifyPart(ctx, part)
-		} else {
-			x, err = getIndex(ctx, j.Place, part)
-		}
+	err = j.eachPart(ctx, m, func(ctx context.Context, part index) (index, error) {
+		x, err := j.verifyPart(ctx, part)
 		if !errs.Is(err, errs.Precondition) { // It is there, or the place does not answer.
 			return x, err
 		}
 		return j.copyPart(ctx, c, &wire.ReadBackupRequest{Name: backup, ID: table.ID, Range: part.Range}, part)
 	})
 	if err == nil {
-		_, err = j.claim(ctx, m) // Another copy may have been finished meanwhile.
+		err = j.claim(ctx, m) // Another copy may have been finished meanwhile.
 	}
 	if err != nil {
 		return err
@@ -48,18 +43,21 @@ func (j *Job) Out(ctx context.Context, c *client.Client, backup string) error {
 }
 
 // claim fails if the place has a copy of another backup, or what may be one.
-func (j *Job) claim(ctx context.Context, m *manifest) (complete bool, _ error) {
+func (j *Job) claim(ctx context.Context, m *manifest) error {
 	var found manifest
 	switch err := getRecord(ctx, j.Place, manifestName, &found); {
 	case errors.Is(err, fs.ErrNotExist):
-		return false, nil
+		return nil
+	case errors.Is(err, errDamaged):
+		return errs.New(errs.Precondition, "the file %s that is there is damaged, so it may be that of another backup. "+
+			"If it is this backup's, delete it and run the command again, which mends the copy", manifestName)
 	case err != nil:
-		return false, err
+		return err
 	case found.id() != m.id():
-		return false, errs.New(errs.Exists, "a copy of another backup is there already (%s, of table %s at %v): name a new place",
+		return errs.New(errs.Exists, "a copy of another backup is there already (%s, of table %s at %v): name a new place",
 			found.Backup.Name, found.Backup.Table, time.UnixMicro(found.Backup.Started).UTC().Truncate(time.Second))
 	}
-	return true, nil
+	return nil
 }
 
 func (j *Job) copyPart(ctx context.Context, c *client.Client, request *wire.ReadBackupRequest, x index) (index, error) {

@@ -31,7 +31,7 @@ func (a *app) copyOutCommand() *cobra.Command {
 		Use:   "copy-out BACKUP PLACE",
 		Short: "Copy a backup to a folder or a bucket",
 		Long: `Copy a backup to a place of its own, where it needs nothing of the cluster.
-Run again, it goes on where it left off, or reads a complete copy through and mends it.`,
+Run again, it reads through what is there, mends it, and goes on where it left off.`,
 		Example: "  tern backup copy-out monday /mnt/safe/monday\n  tern backup copy-out monday s3://backups/readings/monday --workers 32",
 	}
 	newJob := addCopy(cmd)

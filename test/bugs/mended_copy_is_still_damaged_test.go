@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptMendedCopyIsStillDamaged(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 29) {
-		return
-	}
 	runScript(t, "mended-copy-is-still-damaged.sh")
 }

@@ -1,0 +1,21 @@
+# B29: `copy-out` left a damaged copy damaged, and succeeded
+
+## How it showed
+
+A copy had lost its manifest and one piece. `verify` said to run `copy-out` again. That exited with 0, and the copy still could not be restored.
+
+## Cause
+
+Without a manifest, `copy-out` took the place for an unfinished run, trusted every index, and read no piece.
+
+## Fix
+
+It reads through every part that is there, and copies again those that are not sound. If the manifest is damaged, its message says to delete it.
+
+## Test
+
+`mended-copy-is-still-damaged.sh`.
+
+## Cost
+
+A `copy-out` that resumes first reads all that earlier runs wrote (not measured).
