@@ -44,9 +44,6 @@ func (c largeCopy) Get(ctx context.Context, name string, limit int) ([]byte, err
 // table of two is rewritten to be that of one with more, and the test does not wait for a table that is being created.
 func TestBugLargeCopyCannotComeIn(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 30) {
-		return
-	}
 	const tablets = 2_100_000
 	r := newRig(t)
 	r.must(r.CreateTable(r.ctx, tern.Schema{Name: "t", Families: []tern.Family{{Name: "f"}}}, []byte("z")))

@@ -20,6 +20,8 @@ import (
 const (
 	// maxUnknown is how often one block is sent again for want of an answer.
 	maxUnknown = 10
+	// maxCutBytes keeps the request that creates the draft well within a frame.
+	maxCutBytes = 128 << 20
 	// doneFamily is the ledger's only one.
 	doneFamily = "done"
 )
@@ -91,7 +93,7 @@ func (a *arrival) changes(op schema.Op) (changes []schema.Change) {
 
 func (a *arrival) load(ctx context.Context, table string) error {
 	for _, request := range []*wire.CreateTableRequest{
-		{Name: a.draft, Families: a.changes(schema.Create), Cuts: slices.Clone(a.Cuts)},
+		{Name: a.draft, Families: a.changes(schema.Create), Cuts: fewEnough(a.Cuts, wire.MaxCuts, maxCutBytes)},
 		{Name: a.ledger, Families: []schema.Change{{Op: schema.Create, Family: doneFamily}}},
 	} {
 		if _, err := a.client.CreateTable(ctx, request); unless(errs.Exists, err) != nil {
@@ -115,6 +117,22 @@ func (a *arrival) load(ctx context.Context, table string) error {
 	}
 	_, err = a.client.RestoreTable(ctx, &wire.RestoreTableRequest{Name: table, Backup: a.draft})
 	return err
+}
+
+// fewEnough returns every nth cut, so that they are within both limits. A table can split into more tablets than it
+// can be created with, and the draft does so as it is written.
+func fewEnough(cuts [][]byte, most, mostBytes int) [][]byte {
+	for n := 1; ; n++ {
+		var kept [][]byte
+		size := 0
+		for i := n - 1; i < len(cuts); i += n {
+			kept = append(kept, cuts[i])
+			size += len(cuts[i])
+		}
+		if len(kept) <= most && size <= mostBytes {
+			return kept
+		}
+	}
 }
 
 // tidy deletes the backup last, which until then shows that the job is unfinished.

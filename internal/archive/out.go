@@ -23,6 +23,10 @@ func (j *Job) Out(ctx context.Context, c *client.Client, backup string) error {
 	for _, t := range tablets[1:] {
 		m.Cuts = append(m.Cuts, t.Range.Start)
 	}
+	sealed := seal(m)
+	if len(sealed) > maxFileBytes {
+		return errs.New(errs.Invalid, "the bounds of the backup's %d tablets take over %d bytes, so a copy could not be read: use tern export", m.parts(), maxFileBytes)
+	}
 	if err := j.claim(ctx, m); err != nil {
 		return err
 	}
@@ -39,7 +43,7 @@ func (j *Job) Out(ctx context.Context, c *client.Client, backup string) error {
 	if err != nil {
 		return err
 	}
-	return j.Place.Put(ctx, manifestName, seal(m))
+	return j.Place.Put(ctx, manifestName, sealed)
 }
 
 // claim fails if the place has a copy of another backup, or what may be one.

@@ -1,0 +1,21 @@
+# B30: a copy of over two million tablets could not be copied in
+
+## How it showed
+
+A copy of 2,100,000 tablets passed `verify`, and `copy-in` failed with "malformed create-table request".
+
+## Cause
+
+`copy-in` created its draft with all the cuts in one request, which holds at most 2,097,152.
+
+## Fix
+
+It creates the draft with every nth cut, within that number and 128 MiB. Cells are written by key, so the tablets need not match the parts. `copy-out` refuses to begin a copy whose manifest would be too large to read.
+
+## Test
+
+`TestBugLargeCopyCannotComeIn`, which stops waiting once the draft is being created, and `TestADraftIsCreatedWithAsManyCutsAsARequestHolds`. No copy of that size has been brought in to the end.
+
+## Cost
+
+Such a table begins with larger tablets, which split as they fill.
