@@ -63,6 +63,7 @@ type BulkWriter struct {
 	mu      sync.Mutex // Guards the fields below, and those of the batches.
 	room    sync.Cond  // Signalled when a batch is done, and when the writer is closed.
 	closed  bool
+	taken   int                             // Writes, ever.
 	bytes   int                             // Of all the batches.
 	batches map[*bulkBatch]struct{}         // Those that are not done.
 	servers map[*locate.Server]*bulkBacklog // Those that have batches. Nil stands for rows whose server is not known.
@@ -150,6 +151,7 @@ func (w *BulkWriter) Add(row []byte, mutations ...Mutation) error {
 	before := b.writes.Size()
 	b.writes.Add(row, mutations...)
 	b.backlog.writes++
+	w.taken++
 	w.charge(b, b.writes.Size()-before+rowOverheadBytes)
 	if b.bytes >= min(w.options.MaxBytes/minBulkBatches, maxBulkBatchBytes) {
 		w.seal(b)
@@ -201,7 +203,8 @@ func (w *BulkWriter) seal(b *bulkBatch) {
 
 // Flush waits until every write added before it has been acknowledged or has
 // failed. It returns an error if any write has ever failed, so that no failure is
-// lost to a concurrent Flush. That error is [ErrUnknown] if any outcome was.
+// lost to a concurrent Flush. That error is [ErrUnknown] if any outcome was, and
+// [ErrRefused] only if every write that the writer has taken was refused.
 func (w *BulkWriter) Flush() error {
 	w.mu.Lock()
 	batches := slices.Collect(maps.Keys(w.batches))
@@ -218,8 +221,28 @@ func (w *BulkWriter) Flush() error {
 	if failed == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d writes failed, such as that to %w", failed, example)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return &bulkError{failed: failed, all: failed == w.taken, example: example}
 }
+
+// bulkError is like the error of one failed write, except that the others may have been applied.
+// So it has no Unwrap, which would make it ErrRefused whenever that one is.
+type bulkError struct {
+	failed  int
+	all     bool
+	example error
+}
+
+func (e *bulkError) Error() string {
+	return fmt.Sprintf("%d writes failed, such as that to %v", e.failed, e.example)
+}
+
+func (e *bulkError) Is(target error) bool {
+	return (target != ErrRefused || e.all) && errors.Is(e.example, target)
+}
+
+func (e *bulkError) As(target any) bool { return errors.As(e.example, target) }
 
 // Close flushes the writer and stops it.
 func (w *BulkWriter) Close() error {

@@ -281,3 +281,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [536](536-b36-transfers-went-on-in-a-later-table.md) B36: an export or import went on in a later table of the same name
 - [529](529-b29-a-mended-copy-was-still-damaged.md) B29: `copy-out` left a damaged copy damaged, and succeeded
 - [530](530-b30-a-large-copy-could-not-come-in.md) B30: a copy of over two million tablets could not be copied in
+- [537](537-b37-applied-writes-were-called-refused.md) B37: applied writes were called refused

@@ -1,0 +1,21 @@
+# B37: applied writes were called refused
+
+## How it showed
+
+One write of a bulk writer was refused and another applied, and `Close` gave an `ErrRefused`, which means that nothing was changed. The page on the Bigtable API said that `RESOURCE_EXHAUSTED` means "never read", though a client's own gRPC gives that code for an answer that is too large.
+
+## Cause
+
+`Flush` wrapped the error of one failed write. The page overlooked a code that the gateway does not send.
+
+## Fix
+
+The error of `Flush` and `Close` is `ErrRefused` only if every write that the writer took was refused, as with `BatchError`. The page tells the two cases apart; no server can change what a client's gRPC says.
+
+## Test
+
+`TestBugBulkCloseSaysRefusedOfAppliedWrites`.
+
+## Cost
+
+None.
