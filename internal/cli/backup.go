@@ -40,6 +40,13 @@ func parseKeep(text string) (time.Time, error) {
 	return time.Time{}, fmt.Errorf("cannot keep a backup for '%s': write it like 30d, 12h or forever", text)
 }
 
+func expiry(at time.Time) string {
+	if at.IsZero() {
+		return "never expires"
+	}
+	return "expires at " + at.Format(time.RFC3339)
+}
+
 func (a *app) newBackupCommand(
 	create func(c *tern.Client, ctx context.Context, backup, source string, expires time.Time) (tern.Backup, error), cmd *cobra.Command,
 ) *cobra.Command {
@@ -50,7 +57,7 @@ func (a *app) newBackupCommand(
 			b, err := create(c, ctx, args[1], args[0], expires)
 			if err == nil {
 				out.either(b, func() {
-					out.printf("Made backup %s: %s in %s.\n", b.Name, size(b.Bytes), count(int(b.Tablets), "tablet"))
+					out.printf("Made backup %s: %s in %s. It %s.\n", b.Name, size(b.Bytes), count(int(b.Tablets), "tablet"), expiry(b.Expires))
 				})
 			}
 			return err
@@ -93,7 +100,7 @@ func (a *app) keepBackupCommand() *cobra.Command {
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		expires, err := parseKeep(args[1])
 		return func(ctx context.Context, c *tern.Client, out *output) error {
-			return out.done(c.ExpireBackup(ctx, args[0], expires), "Changed when backup %s expires.", args[0])
+			return out.done(c.ExpireBackup(ctx, args[0], expires), "Backup %s now %s.", args[0], expiry(expires))
 		}, err
 	})
 }

@@ -76,6 +76,7 @@ environment, as $TERN_MASTERS and so on.`,
 	}
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.cluster, "cluster", "", "find the cluster by this cluster.json `FILE` (default $"+clusterVariable+")")
+	flags.Lookup("cluster").Value = &onceFlag{Value: flags.Lookup("cluster").Value}
 	flags.StringSliceVar(&a.masters, "masters", nil, "find the cluster by its masters, at `host:port,...`")
 	flags.BoolVar(&a.json, "json", false, "print JSON, for scripts")
 	a.credentials.add(flags)

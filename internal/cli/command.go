@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/terntables/tern"
 )
@@ -72,6 +73,11 @@ type action func(ctx context.Context, c *tern.Client, out *output) error
 func (a *app) parsingCommand(cmd *cobra.Command, parse func(args []string) (action, error)) *cobra.Command {
 	timeout := cmd.Flags().Duration("timeout", 0, "give up after this long (default: after a minute without progress)")
 	cmd.ValidArgsFunction = a.complete
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if f.Value.Type() == "string" {
+			f.Value = &onceFlag{Value: f.Value}
+		}
+	})
 	return a.plainCommand(cmd, func(ctx context.Context, out *output, args []string) error {
 		act, err := parse(args)
 		if err != nil {
@@ -89,4 +95,18 @@ func (a *app) parsingCommand(cmd *cobra.Command, parse func(args []string) (acti
 		defer given.Client.Close()
 		return act(ctx, given.Client, out)
 	})
+}
+
+// onceFlag refuses a second value, which would replace the first in silence.
+type onceFlag struct {
+	pflag.Value
+	given bool
+}
+
+func (f *onceFlag) Set(text string) error {
+	if f.given && text != f.String() {
+		return errors.New("it has been given already, and takes only one value")
+	}
+	f.given = true
+	return f.Value.Set(text)
 }

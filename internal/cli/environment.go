@@ -36,6 +36,9 @@ func configurable(cmd *cobra.Command, example string) *cobra.Command {
 // fillConnection takes from the environment how a client finds the cluster, and who it
 // is. Nothing else: a forgotten variable must not change what a command does to data.
 func (a *app) fillConnection(cmd *cobra.Command, _ []string) error {
+	if flags := cmd.Root().PersistentFlags(); flags.Changed("cluster") && a.cluster == "" || flags.Changed("masters") && len(a.masters) == 0 {
+		return errors.New("--cluster or --masters is empty: name the cluster, or leave the flag out for the default one")
+	}
 	wanted := map[string]bool{
 		"ca": true, "token-file": true, "masters": os.Getenv(clusterVariable) == "",
 		// Whoever presents a token does not mean to have a node's rights.

@@ -28,9 +28,15 @@ func addSelection(cmd *cobra.Command) *selection {
 }
 
 func (s *selection) options() ([]tern.ReadOption, error) {
-	columns, err := parseEach(slices.Compact(slices.Sorted(slices.Values(s.columns))), parseColumn)
+	columns, err := parseEach(s.columns, parseColumn)
 	var filters []tern.Filter
-	for _, c := range columns {
+	for i, c := range columns {
+		same := func(o column) bool {
+			return o.family == c.family && o.whole == c.whole && bytes.Equal(o.qualifier, c.qualifier)
+		}
+		if slices.ContainsFunc(columns[:i], same) {
+			continue
+		}
 		if c.whole {
 			filters = append(filters, tern.InFamily(c.family))
 		} else if !slices.Contains(s.columns, c.family) { // Or else it would come twice.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,6 +52,11 @@ func (a *app) createCommand() *cobra.Command {
 	tierText := cmd.Flags().String("tier-after", "off", tierAfterUsage)
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		families, err1 := parseEach(args[1:], parseFamily)
+		for _, word := range []string{"true", "false"} {
+			if slices.Contains(args[1:], word) && (cmd.Flags().Changed("protected") || cmd.Flags().Changed("bloom-filters")) {
+				err1 = fmt.Errorf("join '%s' to its flag with '=', as in --flag=%[1]s; for a family of that name, write %[1]s:never", word)
+			}
+		}
 		cuts, err2 := parseEach(*cutTexts, keys.Unescape)
 		tierAfter, err3 := parseTierAfter(*tierText)
 		return func(ctx context.Context, c *tern.Client, out *output) error {
@@ -201,7 +207,10 @@ func familyChanges(drop, add, set []string) (changes []tern.Change, _ error) {
 		}
 		return parseFamily(text)
 	})
-	for _, f := range changed {
+	for i, f := range changed {
+		if err2 == nil && slices.ContainsFunc(changed[:i], func(other tern.Family) bool { return other.Name == f.Name }) {
+			err2 = fmt.Errorf(`--set gives family %s two rules: join them with "or" or "and"`, f.Name)
+		}
 		changes = append(changes, tern.SetRule(f.Name, f.Rule))
 	}
 	return changes, errors.Join(err1, err2)
@@ -232,6 +241,9 @@ func (a *app) dropRowsCommand() *cobra.Command {
 func checkDropBounds(cmd *cobra.Command) error {
 	for _, name := range []string{"start", "end", "prefix"} {
 		text := cmd.Flag(name).Value.String()
+		if text == "" && cmd.Flags().Changed(name) {
+			return fmt.Errorf("--%s is empty: give a key, or leave the flag out for a range that is open at that end", name)
+		}
 		if strings.Count(text, `\`) != strings.Count(text, `\x`) { // Earlier versions' messages have escapes such as \n.
 			return fmt.Errorf(`--%s has a backslash that does not begin \xNN: write each such byte as \xNN, and a backslash itself as \x5c`, name)
 		}

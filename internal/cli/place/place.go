@@ -4,10 +4,12 @@ package place
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -25,6 +27,9 @@ const bucketPatience = time.Minute
 // Open takes the path of a folder, or the URL of a bucket.
 func Open(where string) (archive.Place, error) {
 	if !strings.Contains(where, "://") {
+		if scheme, _, found := strings.Cut(where, ":"); where == "" || found && slices.Contains([]string{"s3", "http", "https"}, strings.ToLower(scheme)) {
+			return nil, fmt.Errorf("'%s' names no place: give a folder, or s3://BUCKET/PREFIX, or https://HOST/BUCKET/PREFIX", where)
+		}
 		return folderPlace(where), nil
 	}
 	bucket, err := s3.Open(where)
