@@ -89,7 +89,8 @@ func TestABackupInABucketOutlivesItsClusterThoughBothCopiesAreKilled(t *testing.
 		p.kill()
 		var refusals atomic.Int32
 		store.Set(func(w http.ResponseWriter, request *http.Request, pass func(http.ResponseWriter)) {
-			if strings.Contains(request.URL.Path, "/1/") && !strings.HasSuffix(request.URL.Path, "index") {
+			verifying := args[0] == "copy-out" && request.Method == http.MethodGet // It reads through what it finds.
+			if strings.Contains(request.URL.Path, "/1/") && !strings.HasSuffix(request.URL.Path, "index") && !verifying {
 				t.Errorf("%s %s is done a second time", request.Method, request.URL.Path)
 			}
 			if strings.Contains(request.URL.Path, "/3/") && refusals.Add(1) <= 6 { // More than one request's attempts.

@@ -14,7 +14,7 @@ It reads through every part that is there, and copies again those that are not s
 
 ## Test
 
-`mended-copy-is-still-damaged.sh`.
+`mended-copy-is-still-damaged.sh`. `TestABackupInABucketOutlivesItsClusterThoughBothCopiesAreKilled` forbade a resumed `copy-out` to read a finished piece, which was the bug. It still forbids writing one again.
 
 ## Cost
 
