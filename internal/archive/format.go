@@ -84,7 +84,8 @@ func sum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 var errDamaged = errors.New("the copy is damaged")
 
 func damaged(name, why string, args ...any) error {
-	return errs.New(errs.Precondition, "%w: its file %s %s. Use another copy, or mend this one with copy-out while its backup exists", errDamaged, name, fmt.Sprintf(why, args...))
+	return errs.New(errs.Precondition, "%w: its file %s %s. Use another copy, or mend this one with copy-out while its backup exists",
+		errDamaged, name, fmt.Sprintf(why, args...))
 }
 
 // seal returns a manifest or an index as a file: a line with the format and a checksum, and JSON.

@@ -25,7 +25,8 @@ func (j *Job) Out(ctx context.Context, c *client.Client, backup string) error {
 	}
 	sealed := seal(m)
 	if len(sealed) > maxFileBytes {
-		return errs.New(errs.Invalid, "the bounds of the backup's %d tablets take over %d bytes, so a copy could not be read: use tern export", m.parts(), maxFileBytes)
+		return errs.New(errs.Invalid, "the bounds of the backup's %d tablets take over %d bytes, so a copy could not be read: use tern export",
+			m.parts(), maxFileBytes)
 	}
 	if err := j.claim(ctx, m); err != nil {
 		return err

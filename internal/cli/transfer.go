@@ -64,7 +64,8 @@ ends in the middle of a line, which is not written.`,
 	}
 	parseJob := addJob(cmd)
 	literal := cmd.Flags().Bool("literal", false, `take \xNN for four characters, and not for a byte`)
-	when := cmd.Flags().String("timestamp", "", "the `TIME` of cells that have none, such as 2027-01-15T08:00:00Z or 1800000000s (default: when the import began, or for - when each line is read)")
+	when := cmd.Flags().String("timestamp", "", "the `TIME` of cells that have none, such as 2027-01-15T08:00:00Z or 1800000000s "+
+		"(default: when the import began, or for - when each line is read)")
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		job, jobErr := parseJob(args)
 		timestamp, err := parseTimestamp(*when)

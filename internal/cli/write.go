@@ -50,7 +50,8 @@ func checkAge(ctx context.Context, c *tern.Client, table string, cells []string,
 		switch {
 		case !slices.ContainsFunc(cells, func(text string) bool { return strings.HasPrefix(text, f.Name+":") }):
 		case !chosen && f.Rule.CountsAge():
-			return fmt.Errorf("family %s has the rule %s, and the default timestamp is in 1970: give --timestamp, such as the start of the day or hour that the cell is for",
+			return fmt.Errorf("family %s has the rule %s, and the default timestamp is in 1970: "+
+				"give --timestamp, such as the start of the day or hour that the cell is for",
 				f.Name, formatRule(f.Rule))
 		case f.Rule.Expired(0, int64(timestamp), time.Now().UnixMicro()):
 			return fmt.Errorf("family %s has the rule %s, so a cell of %s could never be read: give a later --timestamp",

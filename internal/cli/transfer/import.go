@@ -281,12 +281,7 @@ func (im *Import) writeChunks(ctx context.Context, chunks <-chan *chunk, writer 
 			lines = c.lines
 			im.report(c)
 			if passed {
-				err = im.saveStamp(&saved, c)
-				if err == nil {
-					err = c.writeTo(writer)
-				}
-				im.Expired.Add(c.expired)
-				im.OddTimestamps.Add(c.odd)
+				err = im.write(c, writer, &saved)
 				now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(c.cells), im.BadLines.Load()
 			}
 			passed = c.bytes >= earlier.Bytes
@@ -295,6 +290,15 @@ func (im *Import) writeChunks(ctx context.Context, chunks <-chan *chunk, writer 
 			return err
 		}
 	}
+}
+
+func (im *Import) write(c *chunk, writer *tern.BulkWriter, saved *checkpoint) error {
+	if err := im.saveStamp(saved, c); err != nil {
+		return err
+	}
+	im.Expired.Add(c.expired)
+	im.OddTimestamps.Add(c.odd)
+	return c.writeTo(writer)
 }
 
 // stopAt writes and records all that came before the chunk at which the input broke off.
