@@ -272,8 +272,6 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [517](517-b17-masters-undid-committed-entries.md) B17: A master undid entries that Raft had committed
 - [518](518-b18-a-full-etcd.md) B18: One token could fill etcd, and a master could not start under the alarm
 - [553](553-b53-backups-starved-the-collector.md) B53: regular backups stopped all collection of garbage
-- [505](505-b5-batched-puts-replaced-each-other.md) B5: batched puts with the server's time replaced each other
-- [512](512-b12-printed-keys-were-read-differently.md) B12: keys were printed in a form that the command line read differently
 - [507](507-b7-add-wrote-expired-cells.md) B7: `tern add` wrote cells that had already expired
 - [514](514-b14-import-stored-half-a-line.md) B14: a piped import stored half a line
 - [506](506-b6-a-long-import-wrote-expired-cells.md) B6: a long import stamped its cells with its start
