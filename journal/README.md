@@ -281,3 +281,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [530](530-b30-a-large-copy-could-not-come-in.md) B30: a copy of over two million tablets could not be copied in
 - [537](537-b37-applied-writes-were-called-refused.md) B37: applied writes were called refused
 - [539](539-b39-empty-and-repeated-arguments.md) B39: empty and repeated arguments deleted other rows
+- [524](524-b24-accepted-loss-of-the-catalog.md) B24: an accepted loss of the catalog's log cost healthy servers their writes

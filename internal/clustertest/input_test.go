@@ -242,6 +242,7 @@ func (r *rig) samples() map[string]any {
 		string(control.Writing):     to(at, rpc.None{}),
 		string(control.Prepare):     to(at, at),
 		string(control.InUse):       to(at, rpc.None{}),
+		string(control.Held):        to(at, []keys.Range{{}}),
 		string(control.Discard):     to(at, ids.Table(1<<40)),
 		string(control.Do):          to(at, control.Order{Verb: control.Split, Tablets: []wire.Location{at}, Keys: cuts(3, 1)}),
 		string(control.Open):        to(at, control.OpenRequest{Tables: []schema.Table{definition}, Rows: []catalog.Row{row}, Plan: plan}),

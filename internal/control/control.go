@@ -39,6 +39,8 @@ const (
 	Writing = rpc.Method[For[rpc.None], WritingReply]("control.writing")
 	// InUse asks which files a server may still read.
 	InUse = rpc.Method[For[rpc.None], []ids.File]("control.in-use")
+	// Held returns the rows, as last committed, of those of a server's tablets whose catalog keys are in some ranges.
+	Held = rpc.Method[For[[]keys.Range], []catalog.Row]("control.held")
 	// Verify has a server read a file in the bucket through. It says errs.Corrupt if the
 	// file is damaged or missing.
 	Verify = rpc.Method[For[ids.File], rpc.None]("control.verify")

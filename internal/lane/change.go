@@ -1,9 +1,14 @@
 package lane
 
 import (
+	"fmt"
+	"slices"
+
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/tablet"
 )
 
@@ -81,14 +86,22 @@ func (l *Lane) tryPublish(revisions []revision) (lost []*held, _ error) {
 	return lost, nil
 }
 
-// abandon forgets locked tablets whose rows somebody else has changed. That
-// means that their table has been dropped, or that this incarnation is sealed.
-// Either way nobody needs what is in their buffers.
+// abandon forgets locked tablets whose rows are not as this lane left them. If their table is being dropped, nobody needs
+// what is in their buffers. Otherwise this incarnation is sealed, or the catalog has gone back and still names it.
+// So the lane ends first, and its log is kept for the recovery.
 func (l *Lane) abandon(lost []*held) {
-	if len(lost) > 0 {
-		l.Logger.Info("tablets are no longer this server's", "table", lost[0].table, "tablets", len(lost))
-		l.replace(lost, nil)
+	if len(lost) == 0 {
+		return
 	}
+	var ready []schema.Table
+	_ = backoff.Until(l.ctx, func() (err error) { ready, err = l.Catalog.Tables(l.ctx, registry.Ready); return err })
+	for _, table := range ready {
+		if slices.ContainsFunc(lost, func(h *held) bool { return h.table == table.ID }) {
+			l.giveUp(fmt.Errorf("the catalog's rows for table %q are not those that this server committed", table.Name))
+		}
+	}
+	l.Logger.Info("tablets are no longer this server's", "table", lost[0].table, "tablets", len(lost))
+	l.replace(lost, nil)
 }
 
 // reshape replaces the rows of locked, adjacent tablets by others for the same keys.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/wire"
 )
@@ -23,6 +25,17 @@ func (l *Lane) Probe(tablets []wire.Location) (served []int, _ error) {
 		}
 	}
 	return served, nil
+}
+
+// Rows returns the rows, as last committed, of the tablets whose catalog keys are in some ranges.
+func (l *Lane) Rows(within []keys.Range) (rows []catalog.Row) {
+	for h := range l.all() {
+		row := h.row.Load()
+		if slices.ContainsFunc(within, func(r keys.Range) bool { return r.Contains(row.Key()) }) {
+			rows = append(rows, *row)
+		}
+	}
+	return rows
 }
 
 // Flush writes the tablets' buffers to files.

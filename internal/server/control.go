@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/lane"
 	"github.com/terntables/tern/internal/lsm/compaction"
 	"github.com/terntables/tern/internal/parallel"
@@ -42,6 +43,9 @@ func (s *server) handleControl(calls *rpc.Server) {
 	})
 	handle(s, calls, control.Verify, func(ctx context.Context, _ *incarnation, f *ids.File) (*rpc.None, error) {
 		return nil, s.files.VerifyInBucket(ctx, *f)
+	})
+	handle(s, calls, control.Held, func(_ context.Context, in *incarnation, within *[]keys.Range) (*[]catalog.Row, error) {
+		return new(in.lanes[ids.DataLane].Rows(*within)), nil
 	})
 	handle(s, calls, control.Writing, writing)
 	handle(s, calls, control.InUse, func(_ context.Context, in *incarnation, _ *rpc.None) (*[]ids.File, error) {

@@ -63,8 +63,11 @@ func Seal(ctx context.Context, reg *registry.Registry, fc *files.Client, incarna
 
 // SealAtALoss is Seal for a person who says that the nodes declared lost will never
 // return. Each log ends where the other nodes' disks do, whatever was acknowledged.
-func SealAtALoss(ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation) error {
-	return seal(ctx, reg, sealer{files: fc, atALoss: true}, incarnation)
+// It calls beforeClosing for each log whose end it has found and not yet recorded.
+func SealAtALoss(
+	ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation, beforeClosing func(context.Context, ids.Log) error,
+) error {
+	return seal(ctx, reg, sealer{files: fc, atALoss: true, beforeClosing: beforeClosing}, incarnation)
 }
 
 // SealIfUnused is Seal, except that a log whose end is in doubt ends where the disks do if
@@ -109,6 +112,9 @@ func sealLog(ctx context.Context, reg *registry.Registry, s sealer, log ids.Log)
 		s.atALoss = true
 		end, err = s.seal(ctx)
 	}
+	if err == nil && s.beforeClosing != nil {
+		err = s.beforeClosing(ctx, log)
+	}
 	if err != nil {
 		return fmt.Errorf("sealing segment %v: %w", s.name, err)
 	}
@@ -123,6 +129,8 @@ type sealer struct {
 	unused  func(context.Context, ids.Log) bool // Nil, or as in SealIfUnused.
 	segment Segment
 	name    stored.Name
+
+	beforeClosing func(context.Context, ids.Log) error // Nil, or as in SealAtALoss.
 }
 
 // testimony is what a holder of the segment said when it was fenced. A verdict

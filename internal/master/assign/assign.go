@@ -178,6 +178,9 @@ func (a *Assigner) assign(lane ids.Lane) error {
 	}
 	if lane == ids.DataLane {
 		a.orphans.Store(int64(unserved))
+		if err := a.roster.RowsStand(census); err != nil {
+			return err
+		}
 	}
 
 	if unserved == 0 {

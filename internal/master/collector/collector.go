@@ -166,6 +166,9 @@ func (c *Collector) collectSpan(ctx context.Context, span keeper.Span, round *wi
 	if err != nil {
 		return err
 	}
+	if err := c.roster.RowsStand(census); err != nil {
+		return err
+	}
 	candidates = slices.DeleteFunc(candidates, func(f ids.File) bool {
 		_, live := needed.files[f]
 		return live || census.Sealed[f.Writer] && needed.owners[f.Writer]

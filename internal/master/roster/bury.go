@@ -22,12 +22,14 @@ type Census struct {
 	Sealed   map[ids.Incarnation]bool
 
 	registry *registry.Registry
+	restored int64 // Roster.restored, before the rest was read.
 }
 
 // TakeCensus asks etcd, not the roster, which may lag.
 func (r *Roster) TakeCensus(ctx context.Context) (Census, error) {
+	restored := r.restored.Load()
 	incarnations, err := r.Registry.Incarnations(ctx)
-	c := Census{Sealed: map[ids.Incarnation]bool{}, registry: r.Registry}
+	c := Census{Sealed: map[ids.Incarnation]bool{}, registry: r.Registry, restored: restored}
 	for _, in := range incarnations {
 		if in.Fate == registry.Sealed {
 			c.Sealed[in.ID] = true
@@ -156,7 +158,7 @@ func (r *Roster) AcceptLoss(ctx context.Context, request *wire.NodeName) (*rpc.N
 		return nil, errs.New(errs.NotFound, "no log of a server named %.128q is in doubt: tern check names those that are", request.Name)
 	}
 	for _, in := range dead {
-		if err := wal.SealAtALoss(ctx, r.Registry, r.Files, in.ID); err != nil {
+		if err := wal.SealAtALoss(ctx, r.Registry, r.Files, in.ID, r.prepareForLoss); err != nil {
 			return nil, err
 		}
 		r.Log.Warn("gave up the end of a log", "event", "admin", "server", in.Name, "incarnation", in.ID, "why", "tern accept-loss")

@@ -66,6 +66,8 @@ type Roster struct {
 	shunned  atomic.Pointer[map[string]string] // By name, how a server that has been fenced is still cut off.
 	unsealed sync.Map                          // By incarnation, the error that keeps a dead one from being sealed.
 	deaths   deaths
+
+	restoring, restored atomic.Int64 // How many runs of restoreRows are under way, and how many have ended.
 }
 
 // Start follows the servers for the rest of the term.

@@ -62,5 +62,8 @@ func (r *Roster) ownsTablets(ctx context.Context, log ids.Log) (bool, error) {
 			}
 		}
 	}
-	return false, nil
+	if log.Lane == ids.DataLane {
+		err = r.RowsStand(census)
+	}
+	return false, err
 }
