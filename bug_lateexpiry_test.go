@@ -11,9 +11,6 @@ import (
 // docs/bigtable.md: "A cell stops being returned within about a second of expiring." Reads go on while no master leads.
 func TestBugNothingExpiresWithoutALeader(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 38) {
-		return
-	}
 	for _, way := range []string{"the master runs", "the master dies"} {
 		t.Run(way, func(t *testing.T) {
 			ctx, cluster, client := start(t)

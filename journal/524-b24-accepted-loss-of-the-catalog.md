@@ -24,4 +24,4 @@ A fix would have each server write its commits to its own log too, which is a ne
 
 ## Cost
 
-Such an acceptance makes every server join again, and every tablet is recovered; not measured. There is one new call, `control.held`. An older server cannot answer it, and is only fenced.
+Such an acceptance makes every server join again, and every tablet is recovered; not measured. There is one new call, `control.Held`. An older server cannot answer it, and is only fenced.

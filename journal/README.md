@@ -282,3 +282,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [537](537-b37-applied-writes-were-called-refused.md) B37: applied writes were called refused
 - [539](539-b39-empty-and-repeated-arguments.md) B39: empty and repeated arguments deleted other rows
 - [524](524-b24-accepted-loss-of-the-catalog.md) B24: an accepted loss of the catalog's log cost healthy servers their writes
+- [525](525-b25-a-clock-that-boots-behind.md) B25: a correct confirm-time deleted what was written after a boot with a slow clock
+- [526](526-b26-a-lost-reading-forgot-a-leap.md) B26: one lost reading of a clock made the master forget its leap
+- [538](538-b38-expiry-without-a-leader.md) B38: nothing expired while no master led
+- [541](541-b41-containers-had-a-vote-each.md) B41: containers on one host voted as several machines
+- [542](542-b42-after-a-leap.md) B42: after a leap, expired cells returned and timestamps stayed ahead

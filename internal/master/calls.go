@@ -30,7 +30,7 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.ConfirmRecovery, self, (*leader).confirmRecovery)
 	handle(m, calls, wire.GetStatus, self, (*leader).status)
 
-	wire.HandleReadClock(calls, m.Clock.Wall)
+	wire.HandleReadClock(calls, m.Clock)
 	timeOf := func(l *leader) *clustertime.Service { return l.time }
 	handle(m, calls, wire.ConfirmTime, timeOf, (*clustertime.Service).Confirm)
 

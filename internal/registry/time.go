@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// The two are always written together.
+	// The leading master writes the two together.
 	horizonKey = root + "horizon"
 	timeKey    = root + "time"
 )
@@ -29,14 +29,20 @@ type Time struct {
 	// Lead is how far servers' timestamps are ahead of Proven, having followed leaps that are not proven.
 	Lead int64 `json:",omitzero"`
 
+	// Resumed is the Suspicion that there would be if the clocks had been wrong ever since the last Gap began. It is zero once that is long ago.
+	Resumed Suspicion `json:",omitzero"`
+
 	Suspicion Suspicion   `json:",omitzero"`
 	Leaps     clock.Leaps `json:"-"` // They are stored with Watermark, so that no server has one without the other.
 }
 
-// Suspicion says that some clock has been far ahead of the servers' timestamps, which are too early if it is right. It is zero if none has.
+// Suspicion says that some clock has been far ahead of the servers' timestamps, which are too early if it is right,
+// or that the clocks have offered no time after an outage. It is zero if neither is so.
 type Suspicion struct {
 	From int64 // The first of those timestamps.
 	Lead int64 `json:",omitzero"` // The least Time.Lead since.
+	// Machines is the most that the cluster has had while a clock was ahead. Fewer cannot show that it has gone back.
+	Machines int `json:",omitzero"`
 }
 
 // Time returns what was last published. Only the leader can count on its parts being of one write.
@@ -56,11 +62,24 @@ func (t *Term) PutTime(ctx context.Context, now Time) error {
 	if err != nil {
 		return err
 	}
-	watermark := put(horizonKey, now.Watermark)
-	if len(now.Leaps) > 0 {
-		watermark = put(horizonKey, Watermark{Micros: now.Watermark, Leaps: now.Leaps})
+	return t.PutTimeOver(ctx, old, now)
+}
+
+// PutTimeOver is PutTime, if a publication is still the latest.
+func (t *Term) PutTimeOver(ctx context.Context, old Watermark, now Time) error {
+	return t.commit(ctx, []kv.Unchanged{{Key: horizonKey, Revision: old.Revision}}, putWatermark(now.Watermark, now.Leaps), put(timeKey, now))
+}
+
+// AdvanceWatermark raises the watermark in place of a master, if a publication is still the latest. It returns the revision that it made, or else zero.
+func (r *Registry) AdvanceWatermark(ctx context.Context, old Watermark, micros int64) (kv.Revision, error) {
+	return r.kv.Txn(ctx, []kv.Unchanged{{Key: horizonKey, Revision: old.Revision}}, putWatermark(micros, old.Leaps))
+}
+
+func putWatermark(micros int64, leaps clock.Leaps) kv.Op {
+	if len(leaps) > 0 {
+		return put(horizonKey, Watermark{Micros: micros, Leaps: leaps})
 	}
-	return t.commit(ctx, []kv.Unchanged{{Key: horizonKey, Revision: old.Revision}}, watermark, put(timeKey, now))
+	return put(horizonKey, micros)
 }
 
 // Watermark is one publication of Time.Watermark. Of two, that with the higher revision holds.

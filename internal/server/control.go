@@ -26,7 +26,7 @@ const maxReaching = 256
 
 func (s *server) handleControl(calls *rpc.Server) {
 	control.Reach.Handle(calls, s.reach)
-	wire.HandleReadClock(calls, s.Clock.Wall)
+	wire.HandleReadClock(calls, s.Clock)
 	handle(s, calls, control.Poll, s.report)
 	handle(s, calls, control.Open, s.open)
 	handle(s, calls, control.Prepare, s.prepare)

@@ -97,6 +97,8 @@ func (s *server) live(ctx context.Context, ready func()) error {
 		})
 	}
 
+	running.Go(func() { s.keepWatermarkMoving(ctx, in) })
+
 	s.current.Store(in)
 	defer s.current.Store(nil)
 	s.Log.Info("serving", "event", "server", "incarnation", joined.Incarnation)

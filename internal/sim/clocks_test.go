@@ -192,7 +192,6 @@ func TestTimestampsGoNoFurtherThanTheEarliestOfClocksThatAreAllWrong(t *testing.
 		for i, n := range v.nodes() {
 			defer skew(time.Duration(i+1)*15*day, n)()
 		}
-		v.noteClocks()
 		restore()
 		v.awaitWrite()
 		v.writeFor(3 * time.Second)

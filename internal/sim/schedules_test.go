@@ -80,9 +80,6 @@ func runSchedule(t *testing.T, seed uint64, happened *tally) {
 		})
 		v.verify()
 		happened.add("versions with the server's time", len(v.acknowledged["a"]))
-		if tr.seemingOutage() > 0 {
-			happened.add("schedules whose clocks looked like an outage", 1)
-		}
 		happened.addRecord(tr.record)
 		happened.add("seconds simulated", int(tr.record.Now().Seconds()))
 	})
@@ -100,14 +97,12 @@ func (tr *trial) strike(r *rand.Rand, happened *tally) {
 		time.Sleep(between(r, 0, longestGap))
 		f, lasts := pick(r, kinds), between(r, time.Millisecond, pick(r, []time.Duration{100 * time.Millisecond, 3 * time.Second, 12 * time.Second}))
 		whom, end := f.begin(tr, fork(r))
-		tr.noteClocks()
 		tr.diary.add("FAULT: %s: %v, for %v", f.name, whom, lasts.Round(time.Millisecond))
 		happened.add("fault: "+f.name, 1)
 		running.Go(func() {
 			time.Sleep(lasts)
 			tr.diary.add("OVER: %s: %v", f.name, whom)
 			end()
-			tr.noteClocks()
 		})
 	}
 }

@@ -127,9 +127,6 @@ type trial struct {
 	traffic *traffic.Traffic
 	admin   *tern.Client
 	record  *history.History
-
-	clocksMu      sync.Mutex
-	plausibleLeap time.Duration // See noteClocks.
 }
 
 // simulate runs a scenario on a new cluster that has its tables, and checks the record.

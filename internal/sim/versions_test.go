@@ -17,8 +17,6 @@ const (
 	versionsAge = 9 * time.Minute
 	// timeSlack is how far ahead of the true time a timestamp or the GC watermark may be.
 	timeSlack = 10 * time.Second
-	// longestOutage is the longest leap that timestamps follow, as in docs/time.md.
-	longestOutage = 180 * day
 )
 
 // versions is a table that keeps every version for versionsAge, and a record of the
@@ -34,7 +32,6 @@ type versions struct {
 type version struct {
 	column, value string
 	answered      time.Time
-	mayLead       time.Duration // How far an outage that did not happen may have put its timestamp ahead.
 }
 
 func (tr *trial) newVersions() *versions {
@@ -56,43 +53,11 @@ func (v *versions) write(ctx context.Context, rows ...string) error {
 		return err
 	}
 	next.answered = time.Now()
-	next.mayLead = v.seemingOutage()
 	for _, row := range rows {
 		v.acknowledged[row] = append(v.acknowledged[row], next)
 	}
 	time.Sleep(time.Millisecond) // Two writes in one millisecond are one version, on any clock.
 	return nil
-}
-
-// noteClocks must be called whenever a schedule has changed the clocks. Jumps that overlap can
-// leave every clock wrong, and the earliest that is ahead just as it would be after an outage.
-func (tr *trial) noteClocks() {
-	var ahead []time.Duration
-	for _, n := range tr.nodes() {
-		offset := time.Until(time.UnixMicro(n.Wall()))
-		if offset.Abs() <= timeSlack {
-			return
-		}
-		if offset > 0 {
-			ahead = append(ahead, offset)
-		}
-	}
-	tr.clocksMu.Lock()
-	defer tr.clocksMu.Unlock()
-	if len(ahead) > 0 && slices.Min(ahead) <= tr.plausibleLeap+longestOutage {
-		tr.plausibleLeap = max(tr.plausibleLeap, slices.Min(ahead))
-	}
-}
-
-// seemingOutage returns the longest leap that timestamps may rightly have followed so far.
-// The first leader has measured all time, and must follow none.
-func (tr *trial) seemingOutage() time.Duration {
-	tr.clocksMu.Lock()
-	defer tr.clocksMu.Unlock()
-	if tr.plausibleLeap == 0 || tr.diary.count(": leading event=master") < 2 {
-		return 0
-	}
-	return tr.plausibleLeap
 }
 
 // writeFor writes both tablets for so long, and requires every write to succeed.
@@ -139,7 +104,7 @@ func (v *versions) requireVersions() {
 			if stamp <= last || stamp%1000 != 0 {
 				v.must(fmt.Errorf("row %s: version %s has the timestamp %d, after %d", key, w.value, stamp, last))
 			}
-			if lead := stamp.Time().Sub(w.answered); lead > w.mayLead+timeSlack && !slices.Contains(v.ahead, key) {
+			if lead := stamp.Time().Sub(w.answered); lead > timeSlack && !slices.Contains(v.ahead, key) {
 				v.must(fmt.Errorf("row %s: version %s has a timestamp %v in the future", key, w.value, lead))
 			}
 			last = stamp

@@ -244,7 +244,7 @@ func (s *store) server() *rpc.Server {
 	method(s, server, storerpc.Delete, s.delete)
 	method(s, server, storerpc.Probe, s.probe)
 	method(s, server, storerpc.Vouch, s.vouch)
-	wire.HandleReadClock(server, clock.OrProcess(s.Clock).Wall)
+	wire.HandleReadClock(server, clock.OrProcess(s.Clock))
 	return server
 }
 

@@ -164,9 +164,13 @@ func Join(left, right Contents) (Contents, bool) {
 	return joined, true
 }
 
-// NeedsEra reports whether going over to fs drops a family or changes a rule.
+// NeedsEra reports whether going over to fs drops a family, changes a rule, or puts a new age limit beside others.
 // If so, the tablet must be stopped and flushed before WithFamilies.
 func (c Contents) NeedsEra(fs schema.Families) bool {
+	// After a leap of the clocks, a new age limit may hold the horizon further back. What has expired must stay so.
+	if ages := c.Families.AppendAges(nil); len(ages) > 0 && len(fs.AppendAges(ages)) > len(ages) {
+		return true
+	}
 	return slices.ContainsFunc(c.Families, func(old schema.Family) bool {
 		f := fs.Find([]byte(old.Name))
 		return f == nil || f.Born != old.Born || !f.Rule.Equal(old.Rule)

@@ -3,15 +3,52 @@ package wire
 import (
 	"context"
 
+	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/codec"
 	"github.com/terntables/tern/internal/rpc"
 )
 
-// ReadClock returns a node's wall clock, in microseconds. Every kind of node answers it, to other nodes.
-const ReadClock = rpc.Method[rpc.None, int64]("clock.read")
+// ReadClock returns a node's wall clock. Every kind of node answers it, to other nodes.
+const ReadClock = rpc.Method[ReadClockRequest, ClockReading]("clock.read")
+
+// ReadClockRequest is empty when it comes from an older master.
+type ReadClockRequest struct {
+	Boot bool `cbor:",omitempty"` // The caller can read ClockReading.Boot.
+}
+
+// ClockReading is sent as a bare number unless it has Boot, since older nodes send and read only that.
+type ClockReading struct {
+	Wall int64  // In microseconds.
+	Boot string // As in clock.Uptime. Containers on one host have the same.
+}
+
+type wholeClockReading ClockReading
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r ClockReading) MarshalCBOR() ([]byte, error) {
+	if r.Boot == "" {
+		return codec.Marshal(r.Wall), nil
+	}
+	return codec.Marshal(wholeClockReading(r)), nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *ClockReading) UnmarshalCBOR(data []byte) error {
+	if codec.Unmarshal(data, &r.Wall) == nil {
+		return nil
+	}
+	return codec.Unmarshal(data, (*wholeClockReading)(r))
+}
 
 // HandleReadClock answers ReadClock.
-func HandleReadClock(calls *rpc.Server, wall func() int64) {
-	ReadClock.Handle(calls, func(context.Context, *rpc.None) (*int64, error) { return new(wall()), nil })
+func HandleReadClock(calls *rpc.Server, machine clock.Machine) {
+	ReadClock.Handle(calls, func(_ context.Context, request *ReadClockRequest) (*ClockReading, error) {
+		reading := &ClockReading{Wall: machine.Wall()}
+		if request.Boot {
+			reading.Boot = machine.Uptime().Boot
+		}
+		return reading, nil
+	})
 }
 
 // ConfirmTimeRequest is a person's word on the time of day.

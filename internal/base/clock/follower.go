@@ -14,7 +14,7 @@ type Sample struct {
 	Micros int64
 	// AtLeast says that the master does not know how much later it is, as after a failover.
 	AtLeast bool `cbor:",omitempty"`
-	// Suggested may come with AtLeast. It is what the clocks that the master has read say, which are too few to be believed.
+	// Suggested may come with AtLeast. It is what the master's own clock says, which is not enough to be believed.
 	Suggested int64 `cbor:",omitempty"`
 	// Unknown may come with AtLeast. It says that the clocks suggest no plausible time.
 	Unknown bool `cbor:",omitempty"`

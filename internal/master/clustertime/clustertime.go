@@ -53,6 +53,8 @@ type Service struct {
 	readings []reading          // The latest.
 	weighed  clock.Uptime       // When those were.
 	stored   registry.Suspicion // The latest that etcd is known to have.
+
+	storedSetBacks int // How many of judge.setBacks etcd is known to have.
 }
 
 // reading is what a node's wall clock said.
@@ -60,13 +62,35 @@ type reading struct {
 	node, addr string
 	running    bool
 	heard      bool
+	boot       string // Of its kernel, as last heard. It is empty if the node is too old to say.
 	// origin is the wall clock less the leader's uptime when the answer came. So readings
 	// that were taken at different moments can be compared, and a delay makes one early.
 	origin int64
 }
 
-// machineOf names the machine of a node. Nodes on one host share a clock.
-func machineOf(addr string) string {
+// machinesOf gives the hosts that share a kernel, and so a clock, the name of one of them.
+func machinesOf(readings []reading) func(reading) string {
+	same := map[string]string{} // Leads from a host to an earlier one on its machine.
+	find := func(r reading) string {
+		host := hostOf(r.addr)
+		for same[host] != "" {
+			host = same[host]
+		}
+		return host
+	}
+	first := map[string]reading{}
+	for _, r := range readings {
+		if other, seen := first[r.boot]; !seen {
+			first[r.boot] = r
+		} else if r.boot != "" && find(r) != find(other) {
+			same[find(r)] = find(other)
+		}
+	}
+	return find
+}
+
+// hostOf returns the host in a node's address. Nodes on one host share a clock.
+func hostOf(addr string) string {
 	host, _, err := net.SplitHostPort(addr)
 	if err != nil {
 		return addr
@@ -113,7 +137,7 @@ func Start(term *lead.Term, name, addr string, machine clock.Machine, servers *r
 // uptime names the machine too, since virtual machines that were cloned share a boot ID.
 func (s *Service) uptime() clock.Uptime {
 	u := s.machine.Uptime()
-	u.Boot = machineOf(s.addr) + " " + u.Boot
+	u.Boot = hostOf(s.addr) + " " + u.Boot
 	return u
 }
 
@@ -155,7 +179,7 @@ func (s *Service) Now() time.Time {
 	return time.UnixMicro(least)
 }
 
-// nodes lists those that have a vote. A storage node that is down counts too, so that the
+// nodes lists those that have a vote, this master first. A storage node that is down counts too, so that the
 // first machines to start after a power cut are not taken for the whole cluster.
 func (s *Service) nodes() []reading {
 	nodes := []reading{{node: s.name, addr: s.addr, running: true}}
@@ -177,7 +201,8 @@ func (s *Service) nodes() []reading {
 
 func (s *Service) read(ctx context.Context, r reading) reading {
 	if r.addr == s.addr {
-		r.heard, r.origin = true, s.machine.Wall()-s.machine.Uptime().Elapsed.Microseconds()
+		uptime := s.machine.Uptime()
+		r.heard, r.boot, r.origin = true, uptime.Boot, s.machine.Wall()-uptime.Elapsed.Microseconds()
 		return r
 	}
 	if !r.running {
@@ -186,23 +211,31 @@ func (s *Service) read(ctx context.Context, r reading) reading {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	asked := s.machine.Uptime().Elapsed
-	wall, err := wire.ReadClock.Call(ctx, s.Pool, r.addr, &rpc.None{})
+	reply, err := wire.ReadClock.Call(ctx, s.Pool, r.addr, &wire.ReadClockRequest{Boot: true})
 	answered := s.machine.Uptime().Elapsed
 	if err == nil && answered-asked <= readTimeout {
-		r.heard, r.origin = true, *wall-answered.Microseconds()
+		r.heard, r.boot, r.origin = true, reply.Boot, reply.Wall-answered.Microseconds()
 	}
 	return r
 }
 
 func (s *Service) readAll(ctx context.Context) []reading {
-	return parallel.Map(readsAtOnce, s.nodes(), func(r reading) reading { return s.read(ctx, r) })
+	_, last := s.seen()
+	boots := map[string]string{}
+	for _, r := range last {
+		boots[r.addr] = r.boot
+	}
+	return parallel.Map(readsAtOnce, s.nodes(), func(r reading) reading {
+		r.boot = boots[r.addr]
+		return s.read(ctx, r)
+	})
 }
 
 // clocksOf returns, by machine, the median of its nodes' clocks as of j.At, and how many machines there are.
 func clocksOf(readings []reading, j *judge) (clocks map[string]int64, machines int) {
-	heard := map[string][]int64{}
+	heard, machineOf := map[string][]int64{}, machinesOf(readings)
 	for _, r := range readings {
-		machine := machineOf(r.addr)
+		machine := machineOf(r)
 		walls := heard[machine]
 		if r.heard {
 			walls = append(walls, r.origin+j.At.Elapsed.Microseconds())
@@ -222,6 +255,7 @@ func clocksOf(readings []reading, j *judge) (clocks map[string]int64, machines i
 func votesOf(readings []reading, j *judge) votes {
 	clocks, machines := clocksOf(readings, j)
 	v := votes{heard: slices.Sorted(maps.Values(clocks)), machines: machines}
+	v.own = readings[0].origin + j.At.Elapsed.Microseconds()
 	for _, r := range readings {
 		if r.heard {
 			v.latest = max(v.latest, r.origin+j.At.Elapsed.Microseconds())
@@ -256,20 +290,28 @@ func (s *Service) compareClocks(ctx context.Context) time.Duration {
 func (s *Service) publish(ctx context.Context) error {
 	s.publishing <- struct{}{}
 	defer func() { <-s.publishing }()
+	old, err := s.Registry.Watermark(ctx)
+	if err != nil {
+		return err
+	}
 	s.mu.Lock()
 	j := s.current()
+	setBacks := j.setBacks
+	if setBacks == s.storedSetBacks { // Servers advance it while no master does.
+		j.Watermark = max(j.Watermark, old.Micros)
+	}
 	j.raiseWatermark()
 	record := j.Time
 	s.mu.Unlock()
 	if s.Version() < registry.PackedRows { // Older nodes could not read the watermark.
 		record.Leaps = nil
 	}
-	if err := s.AsLeader.PutTime(ctx, record); err != nil {
+	if err := s.AsLeader.PutTimeOver(ctx, old, record); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.stored = record.Suspicion
+	s.stored, s.storedSetBacks = record.Suspicion, setBacks
 	return nil
 }
 

@@ -34,6 +34,7 @@ type votes struct {
 	heard    []int64 // One for each machine that answered, in ascending order. Never empty.
 	machines int     // With those that did not.
 	latest   int64   // Of any one node, which may differ from its machine's vote.
+	own      int64   // The leader's.
 }
 
 // near returns the votes that are at most so far from a time.
@@ -63,11 +64,14 @@ type judge struct {
 	registry.Time
 
 	inherited   bool          // The watermark is from a version that believed any clock, and has not been judged.
+	resuming    bool          // A Gap has begun, and the clocks have not yet said what time it is.
 	heldFor     time.Duration // How long the clocks have been a large leap ahead.
 	agreeingFor time.Duration // How long the machines have agreed on a large leap.
+	setBacks    int           // How often the watermark has been set back.
 
 	// The rest is as of the last votes, and advances with Proven.
 	clocks  int64 // Their median.
+	own     int64 // The leader's.
 	now     int64 // The cluster time. Invariant: it is at least Proven.
 	atLeast bool  // It may be much later than now.
 	quorum  bool  // Most of the machines were heard.
@@ -87,14 +91,16 @@ func (j *judge) advance(to clock.Uptime) {
 	elapsed, known := to.Since(j.At)
 	j.At = to
 	j.Gap = j.Gap || !known
+	j.resuming = j.resuming || !known && !j.inherited
 	j.Proven += elapsed.Microseconds()
 	j.clocks += elapsed.Microseconds()
+	j.own += elapsed.Microseconds()
 	j.now += elapsed.Microseconds()
 }
 
 // weigh takes votes that are as of j.At. The last were taken so long before.
 func (j *judge) weigh(v votes, after time.Duration) {
-	j.clocks = median(v.heard, j.Proven)
+	j.clocks, j.own = median(v.heard, j.Proven), v.own
 	j.quorum = v.majority(len(v.heard))
 	j.several = v.machines > 1
 	backers := len(v.near(j.clocks, maxOffset))
@@ -164,8 +170,8 @@ func (j *judge) plausible(micros int64) bool {
 // sample returns the cluster time, for a server.
 func (j *judge) sample() clock.Sample {
 	s := clock.Sample{Micros: j.now, AtLeast: j.atLeast, Unknown: j.unknown(), Disputed: j.disputed()}
-	if j.atLeast && j.plausible(j.clocks) {
-		s.Suggested = j.clocks
+	if j.atLeast && j.plausible(j.own) {
+		s.Suggested = j.own
 	}
 	return s
 }
@@ -186,9 +192,10 @@ func (j *judge) likely(v votes) (micros int64, ok bool) {
 	case j.Gap && backed, j.agreeingFor > 0, v.machines == 1 && j.heldFor > agreeFor:
 		return j.clocks, true
 	case j.Gap && j.quorum:
-		// If any clock is right, the earliest that is possible is not too late.
+		// If any clock is right, the earliest that is possible is not too late. But it may be alone in being wrong that
+		// way, and timestamps cannot come back from a leap. So where there are other machines, one must be near it.
 		i, _ := slices.BinarySearch(v.heard, j.Proven-maxOffset)
-		if i < len(v.heard) {
+		if i < len(v.heard) && (!j.several || v.heard[i]-j.Proven-j.Lead <= smallLeap || len(v.near(v.heard[i], suspectLeap)) >= 2) {
 			return v.heard[i], true
 		}
 	}
@@ -203,6 +210,7 @@ func (j *judge) adopt(micros int64) {
 	j.heldFor, j.agreeingFor = 0, 0
 	if j.Watermark > micros+maxOffset {
 		j.Watermark = micros
+		j.setBacks++
 	}
 }
 
@@ -213,7 +221,9 @@ func (j *judge) confirm(v votes, given int64) bool {
 	if 2*len(right) < len(v.heard) {
 		return false
 	}
+	j.suspectSinceResuming(median(right, given)) // The clocks may have been set since they were last read.
 	j.adopt(median(right, given))
+	j.Resumed, j.resuming = registry.Suspicion{}, false
 	return true
 }
 

@@ -21,6 +21,8 @@ const (
 	unpublished = int64(2 * publishEvery / time.Microsecond)
 	// newsDelay is far longer than a server that has its lease takes to hear of a new time.
 	newsDelay = int64(time.Minute / time.Microsecond)
+	// settingClocks is how long after a reboot a leap may be NTP's first correction, of a clock that began where it had stopped.
+	settingClocks = int64(time.Hour / time.Microsecond)
 	// maxLeaps bounds the record that every server follows. The cells of earlier leaps go by their timestamps.
 	maxLeaps = 16
 )
@@ -29,27 +31,65 @@ const (
 func (j *judge) suspect(v votes) {
 	s := &j.Suspicion
 	latest := max(v.latest, slices.Max(v.heard))
-	ahead := latest-max(j.now, j.sample().Suggested) > suspectLeap
+	stamping := j.now
+	if !j.quorum { // Until the votes are in, a server that agrees with the leader's clock goes by that.
+		stamping = max(stamping, j.sample().Suggested)
+	}
+	ahead := latest-stamping > suspectLeap
 	from := j.now
 	if j.atLeast {
 		from += unpublished
 	}
+	// A lone machine stamps cells with the lower bound, which is early by the whole outage.
+	behind := j.atLeast && !j.several && j.clocks < j.Proven-smallLeap
 	switch {
 	case s.From == 0 && ahead:
 		*s = registry.Suspicion{From: from, Lead: j.Lead}
+	case s.From == 0 && behind:
+		*s = registry.Suspicion{From: wholeMillisecond(j.now), Lead: j.Lead}
 	case s.From == 0:
-	case j.quorum && latest-j.Proven-s.Lead <= suspectLeap && !ahead:
+	case len(v.heard) >= max(v.machines, s.Machines) && latest-j.Proven-s.Lead <= suspectLeap && !ahead && !behind:
 		*s = registry.Suspicion{}
 	default: // The timestamps may have gone back.
 		s.From, s.Lead = min(s.From, j.now+unpublished), min(s.Lead, j.Lead)
 	}
+	j.suspectSinceResuming(latest)
+	if ahead {
+		s.Machines = max(s.Machines, v.machines)
+	}
 }
+
+// suspectSinceResuming takes a leap that comes soon after a reboot to mean that the clocks have been behind since they started.
+func (j *judge) suspectSinceResuming(latest int64) {
+	r, s := &j.Resumed, &j.Suspicion
+	if j.resuming && j.quorum && !j.unknown() && latest-j.now <= suspectLeap {
+		*r, j.resuming = registry.Suspicion{From: wholeMillisecond(j.now), Lead: j.Lead}, false
+	}
+	r.Lead = min(r.Lead, j.Lead)
+	switch {
+	case r.From == 0 || j.resuming:
+	case j.Proven+r.Lead-r.From > settingClocks:
+		*r = registry.Suspicion{}
+	case latest-j.Proven-r.Lead <= suspectLeap:
+	case s.From == 0:
+		*s = *r
+	default:
+		s.From, s.Lead = min(s.From, r.From), min(s.Lead, r.Lead)
+	}
+}
+
+// wholeMillisecond returns the timestamp that a server chooses at a time.
+func wholeMillisecond(micros int64) int64 { return micros - micros%1000 }
 
 // noteLeap must be called just before a time is taken as proven.
 func (j *judge) noteLeap(to int64) {
 	if to < j.Proven-smallLeap { // The leaps beyond it were wrong.
 		j.Leaps = slices.DeleteFunc(slices.Clone(j.Leaps), func(leap clock.Leap) bool { return leap.From+leap.By > to })
 	}
+	if abs(to-j.Proven-j.Resumed.Lead) > suspectLeap {
+		j.Resumed = registry.Suspicion{}
+	}
+	j.Resumed.Lead = 0
 	s := &j.Suspicion
 	if s.From == 0 {
 		return

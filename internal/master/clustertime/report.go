@@ -78,10 +78,11 @@ func (s *Service) AddTo(status *wire.Status, tables []schema.Table) {
 		status.Tell(fmt.Sprintf("cells expire %v late, and that is being made up", span(lag)))
 	}
 
+	machineOf := machinesOf(readings)
 	nodes, offsets := map[string][]string{}, map[string]int64{}
 	for _, r := range readings {
 		if offset := r.offset(&j); r.heard && abs(offset) > maxOffset {
-			machine := machineOf(r.addr)
+			machine := machineOf(r)
 			nodes[machine], offsets[machine] = append(nodes[machine], r.node), offset
 		}
 	}
@@ -104,7 +105,7 @@ func (s *Service) Measure(report metrics.Report) {
 	report("tern_cluster_time_in_doubt", "1 while cells do not expire by the machines' clocks.", metrics.Flag(doubt(&j) != ""))
 	worst := map[string]int64{}
 	for _, r := range readings {
-		machine := machineOf(r.addr)
+		machine := hostOf(r.addr)
 		if r.heard && abs(r.offset(&j)) >= abs(worst[machine]) {
 			worst[machine] = r.offset(&j)
 		}

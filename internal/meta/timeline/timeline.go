@@ -29,7 +29,7 @@ type Position struct {
 	Generation uint64
 	Timeline   ID // Zero if the node was of a version that had no timelines. It is then judged by Revision alone.
 	Revision   int64
-	// Tick is the revision at which the leading master last wrote the time. Only Tern raises it, whereas an
+	// Tick is the revision at which the time was last written. Only Tern raises it, whereas an
 	// outside etcd's revision rises with every other user's writes, and when it is restored with a bump.
 	Tick int64 `json:",omitzero"`
 }

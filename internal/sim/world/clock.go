@@ -1,7 +1,9 @@
 package world
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
@@ -21,8 +23,13 @@ func (h *Host) Wall() int64 {
 func (h *Host) Uptime() clock.Uptime {
 	h.world.mu.Lock()
 	defer h.world.mu.Unlock()
-	return clock.Uptime{Boot: fmt.Sprint(h.boots), Elapsed: time.Since(h.booted)}
+	kernel := cmp.Or(h.kernel, h)
+	machine, _, _ := strings.Cut(kernel.Name, ":") // As in an address.
+	return clock.Uptime{Boot: fmt.Sprint(machine, " ", kernel.boots), Elapsed: time.Since(kernel.booted)}
 }
+
+// RunOn makes the host a container, with an address of its own and the uptime of another host.
+func (h *Host) RunOn(kernel *Host) { h.world.change(func() { h.kernel = kernel }) }
 
 func (h *Host) reboot() {
 	h.world.change(func() {

@@ -184,6 +184,7 @@ type Host struct {
 	listener *listener
 	boots    int
 	booted   time.Time
+	kernel   *Host // Nil unless it is a container.
 
 	// Each of these is a sum over the faults that are under way.
 	off, paused, deluded         int

@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// B25 with a clock that boots at about the time of the shutdown, as where there is no battery and the time is saved in a file.
+func TestBugClocksThatBootWhereTheyStoppedLoseNoWrite(t *testing.T) {
+	for name, s := range map[string]setting{"one machine": onOneMachine(), "many": calm()} {
+		for _, behind := range []time.Duration{day, day + time.Minute, day - time.Hour} {
+			t.Run(fmt.Sprint(name, " ", behind), func(t *testing.T) {
+				onClocks(t, s, func(v *versions) {
+					restore := v.blackout(nil)
+					skew(day-behind, v.nodes()...) // The day is a skew too, since sleeping through it takes long.
+					restore()
+					clear(v.acknowledged)
+					v.ahead = []string{"a", "z"}
+					v.awaitWrite()
+					v.writeFor(5 * time.Second)
+					skew(behind, v.nodes()...) // NTP.
+					v.writeFor(2 * time.Second)
+					v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(day)))
+					time.Sleep(5 * time.Second)
+					v.requireBackup(false)
+					v.requireVersions()
+				})
+			})
+		}
+	}
+}
+
+// B26 with a server whose clock leaps first, and which then stops, so that it has no vote.
+func TestBugALeapIsNotForgottenWithItsMachine(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		first := v.ownerOf("a")
+		skew(day, first)
+		time.Sleep(5 * time.Second)
+		clear(v.acknowledged)
+		v.ahead = []string{"a", "z"}
+		v.writeFor(3 * time.Second)
+		restart := first.kill()
+		time.Sleep(15 * time.Second)
+		restart()
+		for _, n := range v.nodes() {
+			if n != first {
+				skew(day, n)
+			}
+		}
+		time.Sleep(time.Minute)
+		v.requireBackup(false)
+		v.requireVersions()
+	})
+}
+
+// fleeting is a table whose cells live for two seconds.
+const fleeting = "fleeting"
+
+func (v *versions) createFleeting() {
+	v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: []tern.Family{{Name: "f", Rule: tern.Rule{MaxAge: 2 * time.Second}}}}))
+}
+
+func (v *versions) putFleeting() {
+	v.must(v.admin.Table(fleeting).Put(v.within(serviceLimit), []byte("a"), "f", nil, []byte("v")))
+}
+
+func (v *versions) requireFleeting(cells int, when string) {
+	v.t.Helper()
+	row, err := v.admin.Table(fleeting).Get(v.within(serviceLimit), []byte("a"))
+	if v.must(err); len(row.Cells) != cells {
+		v.must(fmt.Errorf("%s, the row has %d cells, and should have %d", when, len(row.Cells), cells))
+	}
+}
+
+// B38. After the power cut a lone machine cannot tell how much time has passed, and goes on from what etcd has.
+func TestBugCellsExpireWithoutALeaderAndStayExpired(t *testing.T) {
+	for name, s := range map[string]setting{"one machine": onOneMachine(), "many": calm()} {
+		t.Run(name, func(t *testing.T) {
+			onClocks(t, s, func(v *versions) {
+				v.createFleeting()
+				restart := (&stage{trial: v.trial}).killMasters()
+				time.Sleep(20 * time.Second)
+				v.putFleeting()
+				time.Sleep(1900 * time.Millisecond)
+				v.requireFleeting(1, "just within its age limit")
+				time.Sleep(time.Second)
+				v.requireFleeting(0, "a second after it has expired")
+				restart()
+				v.blackout(nil)()
+				v.requireFleeting(0, "after a power cut")
+				v.verify()
+			})
+		})
+	}
+}
+
+// What is left of B38. The same clocks would be seen after a reboot of a second with a clock that is a day ahead.
+func TestBugCellsOutliveALoneMachinesOutage(t *testing.T) {
+	if testkit.KnownBug(t, 38) {
+		return
+	}
+	onClocks(t, onOneMachine(), func(v *versions) {
+		restore := v.blackout(nil)
+		time.Sleep(day)
+		restore()
+		time.Sleep(time.Minute)
+		v.requireCount("a", 0)
+	})
+}
+
+// B41. Every node has an address of its own, and all have one kernel, whose clock is wrong for two minutes.
+func TestBugContainersOnOneHostHaveOneVote(t *testing.T) {
+	withClocks(t, calm(), func(v *versions) {
+		kernel := v.NewHost("kernel")
+		for _, n := range v.nodes() {
+			n.RunOn(kernel)
+		}
+		time.Sleep(5 * time.Second)
+		undo := skew(tenYears, v.nodes()...)
+		time.Sleep(2 * time.Minute)
+		v.requireWatermarkNotAhead()
+		v.requireProblem("tern confirm-time")
+		undo()
+	})
+}
+
+// B42. The new family's age limit reaches back to the cells of the leap, so the table's watermark goes back.
+func TestBugANewAgeLimitBringsNoCellBack(t *testing.T) {
+	month := tern.Rule{MaxAge: 30 * day}
+	for name, change := range map[string]tern.Change{"a new family": tern.AddFamily("g", month), "a new rule": tern.SetRule("f", month)} {
+		t.Run(name, func(t *testing.T) {
+			onClocks(t, onOneMachine(), func(v *versions) {
+				v.createFleeting()
+				skew(365*day, v.nodes()...)
+				time.Sleep(5 * time.Second)
+				v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(365*day)))
+				time.Sleep(90 * time.Second)
+				v.putFleeting()
+				time.Sleep(4 * time.Second)
+				v.requireFleeting(0, "at twice its age limit")
+				v.must(v.admin.AlterTable(v.within(serviceLimit), fleeting, change))
+				v.requireFleeting(0, "after the change")
+				v.blackout(nil)()
+				v.requireFleeting(0, "after a power cut")
+			})
+		})
+	}
+}
+
+// requireLaterCellWins sets the clocks, and requires that a cell with the client's time is newer than the one before it, with the server's.
+func (v *versions) requireLaterCellWins(setClocks func()) {
+	table := v.admin.Table(versionsTable)
+	v.eventually(serviceLimit, func(ctx context.Context) error { return table.Put(ctx, []byte("b"), "f", nil, []byte("first")) })
+	setClocks()
+	time.Sleep(10 * time.Second)
+	v.must(table.Apply(v.within(serviceLimit), []byte("b"), tern.Put("f", nil, tern.At(time.Now()), []byte("second"))))
+	row, err := table.Get(v.within(serviceLimit), []byte("b"))
+	v.must(err)
+	if value, _ := row.Value("f", nil); string(value) != "second" {
+		v.must(errors.New("a cell whose timestamp is in the future hides the one that was written after it"))
+	}
+}
+
+// B42. A new leader finds every clock ahead, and no two near each other.
+func TestBugTimestampsFollowNoClockThatStandsAlone(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		restore := v.blackout(nil)
+		var undo []func()
+		for i, n := range v.nodes() {
+			undo = append(undo, skew(time.Duration(i+1)*15*day, n))
+		}
+		restore()
+		v.requireLaterCellWins(all(undo...))
+	})
+}
+
+// What is left of B42. The same clocks would be seen after an outage of a day.
+func TestBugTimestampsThatFollowedAWrongLeapHideLaterCells(t *testing.T) {
+	if testkit.KnownBug(t, 42) {
+		return
+	}
+	onClocks(t, onOneMachine(), func(v *versions) {
+		restore := v.blackout(nil)
+		undo := skew(day, v.nodes()...)
+		restore()
+		v.requireLaterCellWins(undo)
+	})
+}

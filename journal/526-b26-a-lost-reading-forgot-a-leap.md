@@ -1,0 +1,21 @@
+# B26: one lost reading of a clock made the master forget its leap
+
+## How it showed
+
+All machines had been frozen, and NTP set one clock first. Writes were acknowledged, and one reading of that clock was lost. When the other clocks followed, those writes expired at once.
+
+## Cause
+
+The master took a clock that it did not hear for one that had gone back, and ended its suspicion. So it did when that machine's only server stopped.
+
+## Fix
+
+A suspicion ends only when every machine is heard, and as many as the cluster had while a clock was ahead. A machine that leaves while another joins can still pass for one whose clock has gone back.
+
+## Test
+
+`sim.TestBugOneLostClockReadingForgetsTheLeap` and `sim.TestBugALeapIsNotForgottenWithItsMachine`.
+
+## Cost
+
+If a machine with a fast clock is removed for good, the suspicion lasts until the next leap or outage that is taken as proven. The cells written in between then expire late by its length. The record of the time has a new field.

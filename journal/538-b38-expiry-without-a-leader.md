@@ -1,0 +1,25 @@
+# B38: nothing expired while no master led
+
+## How it showed
+
+With the master dead, a cell with an age limit of 2 s was returned at an age of 8 s. After a lone machine has been off, cells are returned for as much longer.
+
+## Cause
+
+Only the leading master published the GC watermark.
+
+## Fix
+
+When the watermark has stood still for 0.75 s, the server of the catalog's first tablet advances it by elapsed time, and never beyond its own clock. If that server does not, another does within 4 s.
+It writes to etcd, on condition that nobody else has, and a master goes on from there. So no later owner brings a cell back. Advancing it in each server's memory would have done that after a crash.
+
+**The lone machine's reboot has no fix that we can see.** A reboot after a day, with a right clock, leaves the same disk, uptime and clock as a reboot after a second with a clock that is a day ahead.
+Whatever hides a cell in the first case hides a live one in the second, which is a wrong answer, and a conditional write could then make that last. So those cells stay until `tern confirm-time`, which the status asks for.
+
+## Test
+
+`TestBugNothingExpiresWithoutALeader` and `sim.TestBugCellsExpireWithoutALeaderAndStayExpired`. `sim.TestBugCellsOutliveALoneMachinesOutage` is an expected failure.
+
+## Cost
+
+Each server wakes for every publication, and writes to etcd when there is none. If etcd stalls for seconds, every server has one such call waiting. Not measured.

@@ -1,0 +1,29 @@
+# B42: after a leap, expired cells returned and timestamps stayed ahead
+
+## How it showed
+
+- After a leap had been taken, adding a family with a longer age limit brought back the expired cells of the others.
+- A new leader found every clock wrong, and timestamps followed the earliest. They stayed ahead, and hid later cells that had a client's timestamp. The schedules' check had been loosened to allow this, and schedule 912643 failed even that (B105).
+
+## Cause
+
+- A table's watermark is held back for each of its age limits, so a new limit can lower it. Only a change of a rule began a new era, which records what had expired.
+- One clock was enough for timestamps to follow a leap of up to 180 days. In schedule 912643 the leader had not heard the earliest clock, which the loosened check relied on.
+
+## Fix
+
+- A new age limit beside others begins an era too.
+- Among several machines, timestamps follow a large leap only if a second clock is near the first. Otherwise they ignore it, and their cells get their whole age as in any ignored leap. The time that a master suggests
+  before the votes are in is its own clock's, so no server vouches for itself. The schedules' check is strict again: no timestamp may be ahead.
+
+**What is left has no fix that we can see.** A lone machine that boots a day ahead, or several whose clocks agree on that, look just as they would after a day's outage. If timestamps follow, and the clocks were wrong, those cells hide
+later ones with a client's timestamp. If they do not, and the clocks were right, earlier cells with a client's timestamp hide them. Delaying the writes would stop a lone machine after every night off, until a person came.
+
+## Test
+
+`sim.TestBugANewAgeLimitBringsNoCellBack`, `sim.TestBugTimestampsFollowNoClockThatStandsAlone`, and `sim.TestSchedules` with `TERN_SEED=912643`.
+`sim.TestBugTimestampsThatFollowedAWrongLeapHideLaterCells` is an expected failure. One case of `TestWhatTheClocksCanMove` expected timestamps to follow a clock that stands alone, and now expects that they do not.
+
+## Cost
+
+Adding such a family pauses and flushes each tablet. After an outage in which only one of several clocks is right, timestamps are early by the outage until a second is set. Not measured.
