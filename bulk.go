@@ -52,8 +52,8 @@ type BulkOptions struct {
 // BulkWriter writes a stream of rows in the background, sending those for one
 // server together. A slow server delays only its own rows. It is safe for concurrent use.
 //
-// Writes to one row are applied in the order in which they were added, except
-// that one whose outcome is unknown could still land after a later one.
+// Writes to one row are applied in the order in which they were added. One whose outcome
+// is unknown may be missing, but never lands after a later one that was acknowledged.
 type BulkWriter struct {
 	table   *Table
 	ctx     context.Context

@@ -25,9 +25,6 @@ import (
 // server, and write newer values. The frozen server is fenced. When it wakes, its gateway passes the old requests on.
 func TestBugAFencedServersGatewayAppliesWritesThatTimedOutLongAgo(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 1) {
-		return
-	}
 	t.Run("each request races with its cancellation", func(t *testing.T) { frozenGatewayPlay(t, false) })
 	t.Run("the cancellations are lost", func(t *testing.T) { frozenGatewayPlay(t, true) })
 }

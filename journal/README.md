@@ -287,3 +287,6 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [538](538-b38-expiry-without-a-leader.md) B38: nothing expired while no master led
 - [541](541-b41-containers-had-a-vote-each.md) B41: containers on one host voted as several machines
 - [542](542-b42-after-a-leap.md) B42: after a leap, expired cells returned and timestamps stayed ahead
+- [501](501-b1-a-fenced-gateway-applied-old-writes.md) B1: A fenced server's gateway applied writes that had timed out long ago
+- [502](502-b2-abandoned-writes-landed-late.md) B2: A write that had been given up landed after its repeat, and undid later writes
+- [540](540-b40-a-drop-held-up-in-a-gateway.md) B40: A drop that was held up in a gateway took what was made after its repeat

@@ -82,6 +82,8 @@ func (s *adminServer) alter(ctx context.Context, name string, change wire.AlterT
 		return nil, err
 	}
 	change.Name = path.ID
+	ctx, cancel := client.Promptly(ctx)
+	defer cancel()
 	t, err := s.client.AlterTable(ctx, &change)
 	if err != nil {
 		return nil, err
@@ -126,6 +128,8 @@ func (s *adminServer) DeleteTable(ctx context.Context, req *adminpb.DeleteTableR
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := client.Promptly(ctx)
+	defer cancel()
 	return &emptypb.Empty{}, s.client.DropTable(ctx, path.ID)
 }
 
@@ -138,6 +142,8 @@ func (s *adminServer) DropRowRange(ctx context.Context, req *adminpb.DropRowRang
 	if err != nil || rows == nil {
 		return &emptypb.Empty{}, err
 	}
+	ctx, cancel := client.Promptly(ctx)
+	defer cancel()
 	return &emptypb.Empty{}, s.client.DropRows(ctx, path.ID, *rows)
 }
 

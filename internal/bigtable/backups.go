@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/terntables/tern/internal/bigtable/translate"
+	"github.com/terntables/tern/internal/client"
 )
 
 func completed(start *timestamppb.Timestamp) *adminpb.OperationProgress {
@@ -99,6 +100,8 @@ func (s *adminServer) DeleteBackup(ctx context.Context, req *adminpb.DeleteBacku
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := client.Promptly(ctx)
+	defer cancel()
 	return &emptypb.Empty{}, s.client.DeleteBackup(ctx, id)
 }
 

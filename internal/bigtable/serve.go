@@ -43,16 +43,24 @@ const (
 // Serve answers on l, under any project and instance name, until ctx ends. It
 // then gives the calls under way a moment to finish, closes l and returns nil.
 func Serve(ctx context.Context, l net.Listener, c *client.Client, log *slog.Logger, timed *metrics.Calls) error {
-	return ServeTLS(ctx, l, nil, func(context.Context, string) (*client.Client, error) { return c, nil }, log, timed)
+	return ServeTLS(ctx, l, nil, Always(c), nil, log, timed)
 }
 
-// ServeTLS is Serve for callers who present tokens. A nil config means no TLS.
-func ServeTLS(ctx context.Context, l net.Listener, config *tls.Config, clientFor admission.ClientFor, log *slog.Logger, timed *metrics.Calls) error {
+// Always has one client act for all callers.
+func Always(c *client.Client) admission.ClientFor {
+	return func(context.Context, string) (*client.Client, error) { return c, nil }
+}
+
+// ServeTLS is Serve for callers who present tokens, and for the gateway of a server. A nil config means no TLS, and a nil host no server.
+func ServeTLS(
+	ctx context.Context, l net.Listener, config *tls.Config, clientFor admission.ClientFor, host admission.Host, log *slog.Logger, timed *metrics.Calls,
+) error {
 	s := admission.NewServer(config, clientFor, timed,
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingGap / 2, PermitWithoutStream: true}),
 		grpc.UnknownServiceHandler(unimplemented),
 		grpc.WaitForHandlers(true),
 	)
+	s.Host = host
 	pool := new(rowcodec.Pool)
 	s.RegisterService(dataService(), admission.PerCaller(func(c *client.Client) any { return &dataServer{client: c, pool: pool} }))
 	s.RegisterService(only(adminpb.BigtableTableAdmin_ServiceDesc, adminCalls), admission.PerCaller(func(c *client.Client) any { return &adminServer{client: c} }))

@@ -7,6 +7,7 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/locate"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
@@ -228,7 +229,11 @@ func toLeader[Request, Reply any](
 		if d.Leader == "" {
 			return errs.New(errs.Unreachable, "no master leads the cluster: check that most of its masters are running")
 		}
-		reply, err = watched(ctx, c, d.Leader, method, request, c.judgeLeader(d.Leader))
+		if late.CarrierOf(request) != nil && (again == once || promptness(ctx) != nil) {
+			reply, err = sendOwnChange(ctx, c, d.Leader, method, *request, c.judgeLeader(d.Leader))
+		} else {
+			reply, err = watched(ctx, c, d.Leader, method, request, c.judgeLeader(d.Leader))
+		}
 		if again == once {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -23,9 +24,10 @@ type call struct {
 
 	// mu is held from newCall until the parts' cells have been encoded. So a caller that has abandoned
 	// the call may change its cells.
-	mu     sync.Mutex
-	parts  []*part            // Nil in place of one that has been returned.
-	cancel context.CancelFunc // Nil if there is one part.
+	mu      sync.Mutex
+	parts   []*part            // Nil in place of one that has been returned.
+	cancel  context.CancelFunc // Nil if there is one part.
+	attempt *late.Attempt      // The latest. Nil until there is one.
 }
 
 func newCall(q *queue, mostParts int) *call {
@@ -45,7 +47,7 @@ func (c *call) run() {
 	row := r.encode(c.parts)
 	c.mu.Unlock()
 
-	failures, err := c.queue.client.send(ctx, c.queue.to, r, row)
+	failures, attempt, err := c.send(ctx, r, row)
 	if c.bytes <= maxPartBytes {
 		requests.Put(r)
 	}
@@ -54,6 +56,7 @@ func (c *call) run() {
 		silence = err
 	}
 	c.queue.ended(c, silence)
+	attempt.Outlast(ctx, err)
 	c.finish(failures, err)
 }
 
@@ -82,6 +85,9 @@ func (c *call) abandon(p *part, reason error) {
 		return
 	}
 	c.parts[at] = nil
+	if c.attempt != nil {
+		c.attempt.Abandon()
+	}
 	p.finish(nil, errs.New(errs.Unknown, "no answer from %s: %w", p.server.Addr, reason))
 	if !slices.ContainsFunc(c.parts, func(other *part) bool { return other != nil }) {
 		c.cancel()
@@ -140,13 +146,33 @@ func (r *request) copyCells(parts []*part) *block.Block {
 }
 
 // send makes one call. If the server falls silent, it watches who has one of the rows.
-func (c *Client) send(ctx context.Context, to destination, r *request, row []byte) ([]error, error) {
-	reply, err := watched(ctx, c, to.server.Addr, wire.Write, &r.message, c.judgeWrite(to.tablets, to.server, row))
+func (c *call) send(ctx context.Context, r *request, row []byte) ([]error, *late.Attempt, error) {
+	client, to := c.queue.client, c.queue.to
+	reply, attempt, err := sendChange(ctx, client, to.server.Addr, wire.Write, &r.message, client.judgeWrite(to.tablets, to.server, row), c.begin)
 	if err != nil {
-		return nil, err
+		return nil, attempt, err
 	}
 	to.server.Answers.Add(1)
-	return failuresOf(reply, r.entries)
+	if at := slices.IndexFunc(reply.Failures, func(f wire.Failure) bool { return f.Error != nil && f.Error.Overdue }); at >= 0 {
+		attempt.End(reply.Failures[at].Error)
+	}
+	failures, err := failuresOf(reply, r.entries)
+	return failures, nil, err
+}
+
+// begin makes an attempt, unless some part has been abandoned. The cells of that one must not be sent again.
+func (c *call) begin(s *late.Sender, h *late.Heard) (_ *late.Attempt, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	callers := make([]context.Context, len(c.parts))
+	for i, p := range c.parts {
+		if p == nil {
+			return nil, errs.New(errs.Busy, "not sent, because a write that shared its call was given up")
+		}
+		callers[i] = p.write.ctx
+	}
+	c.attempt, err = s.Begin(h, c.bytes, callers...)
+	return c.attempt, err
 }
 
 // failuresOf returns a slot for each entry, or nil if all were acknowledged.

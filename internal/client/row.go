@@ -49,7 +49,7 @@ func toOwner[Request, Reply any](
 			return err
 		}
 		server := tablet.Server
-		reply, err = watched(ctx, c, server.Addr, method, request(m.Table()), c.judgeWrite(m, server, row))
+		reply, err = sendOwnChange(ctx, c, server.Addr, method, *request(m.Table()), c.judgeWrite(m, server, row))
 		if err != nil && ctx.Err() == nil {
 			blame(m, server, at, err)
 		}

@@ -55,6 +55,7 @@ type Error struct {
 	Kind       Kind          `cbor:"1,keyasint"`
 	Message    string        `cbor:"2,keyasint"`
 	RetryAfter time.Duration `cbor:"3,keyasint,omitempty"` // Advice that goes with Busy.
+	Overdue    bool          `cbor:"4,keyasint,omitempty"` // Goes with Busy too: see package late.
 
 	cause error // Stays on the node where the error arose.
 }
@@ -75,7 +76,7 @@ func From(err error) *Error {
 	}
 	out := &Error{Message: err.Error(), cause: err}
 	if e, ok := errors.AsType[*Error](err); ok {
-		out.Kind, out.RetryAfter = e.Kind, e.RetryAfter
+		out.Kind, out.RetryAfter, out.Overdue = e.Kind, e.RetryAfter, e.Overdue
 	}
 	return out
 }

@@ -3,6 +3,7 @@
 package guide
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
@@ -103,6 +105,18 @@ func enforce(ctx context.Context, cat *catalog.Client, pool *rpc.Pool, table sch
 		}
 		return err
 	})
+}
+
+// NewGuard returns the node's guard against late changes, which follows the servers' leases until ctx ends.
+func NewGuard(ctx context.Context, s *rpc.Server, reg *registry.Registry) (*late.Guard, error) {
+	servers, err := reg.MirrorServers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return late.NewGuard(s, func(id ids.Incarnation) bool {
+		_, found := slices.BinarySearchFunc(servers.All(), id, func(s registry.Server, id ids.Incarnation) int { return cmp.Compare(s.Incarnation, id) })
+		return found
+	}), nil
 }
 
 // veil hides where the catalog is cut within tables that a caller may not see, for

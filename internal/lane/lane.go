@@ -45,6 +45,7 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/pace"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/replay"
@@ -59,6 +60,7 @@ import (
 type Config struct {
 	Owner   wire.Owner
 	Leased  func() bool // Whether the owner's lease holds.
+	Late    *late.Guard
 	Log     *wal.Writer
 	Creator *files.Creator
 	Catalog *catalog.Client

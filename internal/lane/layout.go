@@ -35,6 +35,8 @@ type held struct {
 	gate atomic.Pointer[gate]
 	// clock chooses the timestamps of its cells, under Lane.mu.
 	clock clock.Sequence
+	// arrived is from late.Guard.Arrive: since then no other server has had any of its keys. Guarded by Lane.mu.
+	arrived uint64
 
 	changing chan struct{}               // The change lock: held by sending.
 	row      atomic.Pointer[catalog.Row] // As last committed. Set under the change lock.
@@ -177,13 +179,19 @@ func (l *Lane) rearrange(out, in []*held) {
 	next := maps.Clone(*l.layout.Load())
 	changed := map[ids.Table]tablets{}
 	leaving := map[*held]bool{}
+	var arrived uint64 // Tablets that replace others have no keys but theirs.
+	if len(out) == 0 && len(in) > 0 {
+		arrived = l.Late.Arrive()
+	}
 	for _, h := range out {
+		arrived = max(arrived, h.arrived)
 		h.gate.Store(nil)
 		h.gone, leaving[h] = true, true
 		h.data.Close()
 		changed[h.table] = nil
 	}
 	for _, h := range in {
+		h.arrived = arrived
 		changed[h.table] = append(changed[h.table], h)
 	}
 	for table, ts := range changed {

@@ -8,6 +8,7 @@ import (
 	"github.com/terntables/tern/internal/base/prefetch"
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/lsm/memtable"
 	"github.com/terntables/tern/internal/replay"
 	"github.com/terntables/tern/internal/wal"
@@ -76,6 +77,15 @@ func (rec *record) seal(cells *block.Block, encoded []byte) {
 
 func (rec *record) gatesStand() bool {
 	return !slices.ContainsFunc(rec.parts, func(p part) bool { return p.held.gate.Load() != p.gate })
+}
+
+// checkTerms refuses a record that its sender may have given up. The caller holds l.mu until it has committed it.
+func (l *Lane) checkTerms(rec *record, terms *late.Terms) error {
+	var arrived uint64
+	for i := range rec.parts {
+		arrived = max(arrived, rec.parts[i].arrived)
+	}
+	return l.Late.Check(terms, arrived)
 }
 
 // commit appends a record to the log and applies it. The caller holds l.mu, and

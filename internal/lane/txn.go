@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/tablet"
 	"github.com/terntables/tern/internal/update"
@@ -32,6 +33,8 @@ type rowLock struct {
 // its own record is queued. So updates of one hot row share an fsync. The price
 // is that nothing it has read may be told to anyone before Commit succeeds.
 type Txn struct {
+	Terms *late.Terms // Of the request that it serves. Nil if that has none.
+
 	lane   *Lane
 	table  ids.Table
 	locks  []rowID
@@ -252,6 +255,9 @@ func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (pos ids.Position,
 	l.mu.Lock()
 	if err == nil && !rec.gatesStand() {
 		err = l.notServing()
+	}
+	if err == nil && len(cells) > 0 {
+		err = l.checkTerms(&rec, tx.Terms)
 	}
 	if err == nil && len(cells) > 0 {
 		pos = l.commit(&rec)

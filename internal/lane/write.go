@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -35,7 +36,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	}
 	w.doubt = l.timeDoubt()
 
-	last, err := l.writePlain(ctx, w)
+	last, err := l.writePlain(ctx, w, request.Terms)
 	if err != nil {
 		return nil, err
 	}
@@ -43,6 +44,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 		txns := make([]*Txn, len(rows))
 		for i := range txns {
 			txns[i] = l.NewTxn(w.table)
+			txns[i].Terms = request.Terms
 			defer txns[i].Close()
 		}
 		careful := ctx
@@ -61,7 +63,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 }
 
 // writePlain logs, as one record, all the entries that need no row lock.
-func (l *Lane) writePlain(ctx context.Context, w *write) (ids.Position, error) {
+func (l *Lane) writePlain(ctx context.Context, w *write, terms *late.Terms) (ids.Position, error) {
 	for paced := false; ; {
 		w.classify(l.layout.Load().of(w.table), l.notServing)
 		if len(w.record.parts) == 0 {
@@ -79,6 +81,10 @@ func (l *Lane) writePlain(ctx context.Context, w *write) (ids.Position, error) {
 		if !w.record.gatesStand() || w.markLocked(l.locked) || l.markRestamped(w) {
 			l.mu.Unlock()
 			continue
+		}
+		if err := l.checkTerms(&w.record, terms); err != nil {
+			l.mu.Unlock()
+			return 0, err
 		}
 		pos := l.commit(&w.record)
 		l.noteStamps(w.stamped)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/master/balancer"
 	"github.com/terntables/tern/internal/master/checker"
 	"github.com/terntables/tern/internal/master/clustertime"
@@ -88,6 +89,11 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 		defer cancel()
 		if !slices.Contains(worksWithoutStores, string(method)) {
 			if err := m.files.CheckTimeline(ctx); err != nil {
+				return nil, err
+			}
+		}
+		if carrier := late.CarrierOf(request); carrier != nil {
+			if err := m.late.Admit(carrier.Terms); err != nil {
 				return nil, err
 			}
 		}

@@ -34,6 +34,7 @@ import (
 	"github.com/terntables/tern/internal/guide"
 	"github.com/terntables/tern/internal/keeper"
 	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/master/assign"
 	"github.com/terntables/tern/internal/master/balancer"
 	"github.com/terntables/tern/internal/master/clustertime"
@@ -100,6 +101,7 @@ type master struct {
 	Config
 	files   *files.Client
 	catalog *catalog.Client
+	late    *late.Guard
 	leading atomic.Pointer[leader]
 	events  event.Log
 	doubt   atomic.Pointer[error] // Nil, or why the storage nodes did not vouch for the timeline when last asked.
@@ -171,6 +173,7 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 		func() error { return m.notePlace(ctx) },
 		func() (err error) { m.files, err = files.NewClient(ctx, m.Registry, m.Pool, m.Log); return err },
 		func() (err error) { m.catalog, err = catalog.NewClient(ctx, m.Registry, m.Pool); return err },
+		func() (err error) { m.late, err = guide.NewGuard(ctx, calls, m.Registry); return err },
 		func() error {
 			timeline := guide.Timeline{Check: m.files.CheckTimeline, InDoubt: func() bool { return m.doubt.Load() != nil }}
 			return guide.Register(ctx, calls, m.Registry, m.catalog, m.Pool, timeline)

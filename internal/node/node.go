@@ -156,18 +156,20 @@ func (n *node) close() {
 	}
 }
 
-// background runs f until the node closes, and then waits for it.
-func (n *node) background(f func(context.Context)) {
+// background runs f until the node closes or stop is called, which then waits for it.
+func (n *node) background(f func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		f(ctx)
 	}()
-	n.atClose(func() {
+	stop = func() {
 		cancel()
 		<-done
-	})
+	}
+	n.atClose(stop)
+	return stop
 }
 
 func (n *node) ready() {

@@ -40,8 +40,9 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 			return err
 		}
 		// The gateway outlives ctx, and so serves while tablets are handed over.
-		n.background(func(ctx context.Context) {
-			if err := n.serveGateway(ctx, gateway); err != nil {
+		standing := new(server.Standing)
+		stopGateway := n.background(func(ctx context.Context) {
+			if err := n.serveGateway(ctx, gateway, standing); err != nil {
 				n.healthy.Store(false)
 				n.Log.Error("the Bigtable gateway has stopped", "error", err)
 			}
@@ -50,18 +51,19 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 			Name: n.Name, Addr: n.addr, Listener: n.listener, Registry: reg, Pool: n.pool,
 			LeaseTTL: c.LeaseTTL, BufferBytes: c.BufferBytes, CacheBytes: c.CacheBytes, LogBytes: c.LogBytes,
 			MemoryLimit: limit, Metrics: n.metrics, Log: n.Log, Ready: n.ready, Clock: machineClock(),
+			Standing: standing, HandedOver: stopGateway,
 		})
 	})
 }
 
-func (n *node) serveGateway(ctx context.Context, l net.Listener) error {
+func (n *node) serveGateway(ctx context.Context, l net.Listener, standing *server.Standing) error {
 	timed := metrics.NewCalls(n.metrics, "tern_bigtable_call")
 	if n.certs == nil {
 		pool := rpc.NewGatewayPool(rpc.TCP{})
 		defer pool.Close()
-		return bigtable.Serve(ctx, l, client.New(pool, []string{n.addr}), n.Log, timed)
+		return bigtable.ServeTLS(ctx, l, nil, bigtable.Always(client.New(pool, []string{n.addr})), standing.Since, n.Log, timed)
 	}
 	d := &deputies{node: n}
 	defer d.dismiss(func(string) bool { return true })
-	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, n.Log, timed)
+	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, standing.Since, n.Log, timed)
 }

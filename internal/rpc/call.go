@@ -50,6 +50,7 @@ func (p *Pool) open(ctx context.Context, addr, method string, request any) (*Cal
 
 // begin is the rest of open, once there is a connection.
 func (p *Pool) begin(ctx context.Context, addr string, c *conn, method string, request any) (*Call, error) {
+	c.resets.Store(!ofNode(method))
 	call := p.newCall(ctx, addr, c)
 	err := call.sayTimeline()
 	if err == nil && c.traces(method) {
@@ -86,7 +87,7 @@ func (p *Pool) greet(ctx context.Context, addr string, c *conn) error {
 }
 
 func (p *Pool) newCall(ctx context.Context, addr string, c *conn) *Call {
-	return &Call{ctx: ctx, pool: p, addr: addr, conn: c, stop: context.AfterFunc(ctx, func() { _ = c.Close() })}
+	return &Call{ctx: ctx, pool: p, addr: addr, conn: c, stop: context.AfterFunc(ctx, c.abandon)}
 }
 
 func (c *Call) writeCall(method string, request any) error {
@@ -178,9 +179,24 @@ func (c *Call) AllTaken() { c.sent.Store(false) }
 func (c *Call) Close() {
 	if c.stop() && c.ended && !c.sent.Load() && !c.spent {
 		c.pool.put(c.addr, c.conn)
-	} else {
+	} else if c.ended {
 		_ = c.conn.Close()
+	} else {
+		c.conn.abandon()
 	}
+}
+
+// abandon closes a connection whose call has not ended. After a plain close the kernel would go on
+// sending a client's request for minutes, even once the process has exited.
+func (c *conn) abandon() {
+	socket := c.Conn
+	if layer, ok := socket.(interface{ NetConn() net.Conn }); ok { // As TLS is.
+		socket = layer.NetConn()
+	}
+	if tcp, ok := socket.(interface{ SetLinger(int) error }); ok && c.resets.Load() {
+		_ = tcp.SetLinger(0)
+	}
+	_ = c.Close()
 }
 
 func (c *Call) broken(err error) error {

@@ -79,6 +79,7 @@ type conn struct {
 	timeline uint64       // What the caller has said by InTimeline. Both ends keep it.
 	calls    int64        // The call frames that have been begun on it.
 	heard    atomic.Int64 // The bytes that have come.
+	resets   atomic.Bool  // Its latest call is a client's. See abandon.
 }
 
 func newConn(socket net.Conn) *conn {

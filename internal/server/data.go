@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/lane"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/tablet"
@@ -58,6 +59,9 @@ func (s *server) write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 	if err != nil {
 		return nil, err
 	}
+	if err := s.late.Admit(request.Terms); err != nil {
+		return nil, err
+	}
 	return l.Write(s.files.Rationed(ctx), request)
 }
 
@@ -70,7 +74,7 @@ func (s *server) checkAndMutate(ctx context.Context, request *wire.CheckAndMutat
 		return nil, errs.New(errs.Invalid, "a conditional write needs 1 to %d mutations, and has %d", cell.MaxMutations, n)
 	}
 	ctx, reply := s.files.Rationed(ctx), new(wire.CheckAndMutateReply)
-	return reply, s.updateRow(ctx, request.Table, request.Row, func(row lane.Row) (_ []cell.Cell, err error) {
+	return reply, s.updateRow(ctx, request.Table, request.Row, request.Terms, func(row lane.Row) (_ []cell.Cell, err error) {
 		for _, branch := range [][]cell.Cell{request.Then, request.Else} {
 			for i := range branch {
 				branch[i].Row = request.Row
@@ -93,7 +97,7 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 		return nil, errs.New(errs.Invalid, "give 1 to %d increments or appends, not %d", cell.MaxMutations, n)
 	}
 	ctx, reply := s.files.Rationed(ctx), new(wire.ModifyReply)
-	return reply, s.updateRow(ctx, request.Table, request.Row, func(row lane.Row) (_ []cell.Cell, err error) {
+	return reply, s.updateRow(ctx, request.Table, request.Row, request.Terms, func(row lane.Row) (_ []cell.Cell, err error) {
 		cells := row.Cells(ctx, nil)
 		defer cells.Close()
 		reply.Cells, err = update.Modify(cells, request.Row, request.Steps, row.Now())
@@ -102,7 +106,7 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 }
 
 // updateRow writes what decide makes of a row, with no other write in between.
-func (s *server) updateRow(ctx context.Context, table ids.Table, key []byte, decide func(lane.Row) ([]cell.Cell, error)) error {
+func (s *server) updateRow(ctx context.Context, table ids.Table, key []byte, terms *late.Terms, decide func(lane.Row) ([]cell.Cell, error)) error {
 	if err := schema.CheckRowKey(key); err != nil {
 		return err
 	}
@@ -110,7 +114,11 @@ func (s *server) updateRow(ctx context.Context, table ids.Table, key []byte, dec
 	if err != nil {
 		return err
 	}
+	if err := s.late.Admit(terms); err != nil {
+		return err
+	}
 	tx := l.NewTxn(table)
+	tx.Terms = terms
 	defer tx.Close()
 	if err := tx.Lock(ctx, key); err != nil {
 		return err

@@ -99,6 +99,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 
 	running.Go(func() { s.keepWatermarkMoving(ctx, in) })
 
+	defer s.Standing.begin(joined.Incarnation, lease.Held)()
 	s.current.Store(in)
 	defer s.current.Store(nil)
 	s.Log.Info("serving", "event", "server", "incarnation", joined.Incarnation)
@@ -111,6 +112,7 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 	c := lane.Config{
 		Owner:       in.owner,
 		Leased:      lease.Held,
+		Late:        s.late,
 		Creator:     in.creator,
 		Catalog:     s.catalog,
 		Env:         tablet.NewEnv(s.cache, s.watermark.micros),

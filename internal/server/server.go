@@ -20,6 +20,7 @@ import (
 	"github.com/terntables/tern/internal/event"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/guide"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/sorted"
@@ -67,6 +68,11 @@ type Config struct {
 	Metrics prometheus.Registerer // May be nil.
 	Log     *slog.Logger
 	Ready   func() // If not nil, called once the server can be given tablets.
+
+	Standing *Standing // If not nil, kept up to date for the gateway.
+	// HandedOver, if not nil, is called when a server that was told to stop is about to give up its lease.
+	// The gateway can send no change after that, so it finishes its calls first.
+	HandedOver func()
 }
 
 // server is what outlives an incarnation.
@@ -75,6 +81,7 @@ type server struct {
 	files     *files.Client
 	cache     *sorted.Cache
 	catalog   *catalog.Client
+	late      *late.Guard
 	watermark watermark
 	time      *clock.Follower
 	events    event.Log
@@ -94,6 +101,7 @@ func Run(ctx context.Context, c Config) error {
 	c.BufferBytes = cmp.Or(c.BufferBytes, DefaultBufferBytes)
 	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
 	c.LogBytes = cmp.Or(c.LogBytes, DefaultLogBytes)
+	c.Standing = cmp.Or(c.Standing, new(Standing))
 	c.Clock = clock.OrProcess(c.Clock)
 	s := &server{Config: c, time: clock.NewFollower(c.Clock)}
 	s.Log = s.events.Tap(c.Log, c.Name)
@@ -106,7 +114,9 @@ func Run(ctx context.Context, c Config) error {
 		defer end()
 		select {
 		case <-ctx.Done():
-			s.handOver(life)
+			if s.handOver(life); c.HandedOver != nil {
+				c.HandedOver()
+			}
 		case <-c.Abort:
 		case <-life.Done():
 		}
@@ -151,6 +161,7 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 	err := backoff.Steps(ctx,
 		func() (err error) { s.files, err = files.NewClient(ctx, s.Registry, s.Pool, s.Log); return err },
 		func() (err error) { s.catalog, err = catalog.NewClient(ctx, s.Registry, s.Pool); return err },
+		func() (err error) { s.late, err = guide.NewGuard(ctx, calls, s.Registry); return err },
 		func() (err error) { s.watermark.published, err = s.Registry.MirrorWatermark(ctx); return err },
 		func() error {
 			return guide.Register(ctx, calls, s.Registry, s.catalog, s.Pool, guide.Timeline{Check: s.files.CheckTimeline})

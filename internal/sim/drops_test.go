@@ -52,7 +52,9 @@ func TestALateDropSparesRowsWrittenAfterItsRepeat(t *testing.T) {
 			onStage(t, calm(), func(st *stage) {
 				ctx := st.within(2 * serviceLimit)
 				st.put("n", "old")
-				awaitArrival := st.delayDrop(func(ctx context.Context) { _ = st.admin.DropRows(ctx, notes, dropped) })
+				older := st.olderClient()
+				defer older.Close()
+				awaitArrival := st.delayDrop(func(ctx context.Context) { _ = older.DropRows(ctx, notes, dropped) })
 				st.must(st.admin.DropRows(ctx, notes, dropped))
 				st.expect("n", "")
 				st.put("n", "kept")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
 )
@@ -41,6 +42,7 @@ const (
 
 // CreateTableRequest makes a table with one more tablet than it has cuts.
 type CreateTableRequest struct {
+	late.Carrier
 	Name      string
 	Families  []schema.Change
 	Cuts      Cuts // In any order.
@@ -80,6 +82,7 @@ func (c *Cuts) UnmarshalBinary(data []byte) error {
 
 // AlterTableRequest makes all its changes or none.
 type AlterTableRequest struct {
+	late.Carrier
 	Name      string
 	ID        ids.Table `cbor:",omitempty"` // As in TableName.
 	Changes   []schema.Change
@@ -95,6 +98,7 @@ type AlterTableRequest struct {
 
 // DropRowsRequest deletes every row in a range, atomically within each tablet.
 type DropRowsRequest struct {
+	late.Carrier
 	Name  string
 	ID    ids.Table `cbor:",omitempty"` // As in TableName.
 	Range keys.Range

@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
 )
@@ -46,18 +47,21 @@ type ReadBackupRequest struct {
 
 // BackupName names a backup.
 type BackupName struct {
+	late.Carrier
 	Name string
 	ID   ids.Table `cbor:",omitempty"` // As in TableName.
 }
 
 // CreateBackupRequest makes a backup of Table or, if CopyOf is set, of that backup.
 type CreateBackupRequest struct {
+	late.Carrier
 	Name, Table, CopyOf string
 	Expires             int64 // As in schema.Backup.
 }
 
 // ExpireBackupRequest says when a backup is to be deleted.
 type ExpireBackupRequest struct {
+	late.Carrier
 	Name    string
 	ID      ids.Table `cbor:",omitempty"` // As in TableName.
 	Version uint64    `cbor:",omitempty"` // As in AlterTableRequest.
@@ -66,6 +70,7 @@ type ExpireBackupRequest struct {
 
 // RestoreTableRequest makes a new table out of a backup.
 type RestoreTableRequest struct {
+	late.Carrier
 	Name, Backup string
 	// KeepRules lets the cells go on expiring. Otherwise the families have no rules,
 	// and the table shows all that the backup holds, however old that now is.

@@ -7,6 +7,7 @@ import (
 	"github.com/terntables/tern/internal/filter"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
 )
 
@@ -26,6 +27,7 @@ const (
 // in order and atomically. They may be for any of the server's tablets. Entries
 // for one row that are accepted are applied in the order given.
 type WriteRequest struct {
+	late.Carrier
 	Table ids.Table `cbor:"1,keyasint"`
 	// Cells is an encoded block with the entries end to end. If all are
 	// accepted, these very bytes go into the log.
@@ -52,6 +54,7 @@ type Failure struct {
 // CheckAndMutateRequest applies one of two lists of mutations, by whether the
 // predicate lets any cell of the row through. The cells' own Row is ignored.
 type CheckAndMutateRequest struct {
+	late.Carrier
 	Table     ids.Table
 	Row       []byte
 	Predicate *filter.Tree // Nil lets every cell through.
@@ -64,6 +67,7 @@ type CheckAndMutateReply struct{ Matched bool }
 
 // ModifyRequest changes the newest values of some columns, in order and atomically.
 type ModifyRequest struct {
+	late.Carrier
 	Table ids.Table
 	Row   []byte
 	Steps []Step

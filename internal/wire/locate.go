@@ -8,6 +8,7 @@ import (
 
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
 )
@@ -34,6 +35,7 @@ const ForwardWithin = 200 * time.Millisecond
 
 // TableName is a request about a whole table.
 type TableName struct {
+	late.Carrier
 	Name string
 	// ID, unless it is zero, says which table of that name is to be changed. A call may
 	// arrive long after its sender has given up, and has made another.

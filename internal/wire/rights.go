@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/terntables/tern/internal/access"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
 )
 
@@ -48,7 +49,7 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Known, Table: access.All}
 	case string(rpc.Label), string(rpc.Trace): // A label is a secret, and so its own authority.
 		return Need{Right: access.Known, Table: access.All}
-	case string(rpc.InTimeline):
+	case string(rpc.InTimeline), string(late.Ask):
 		return Need{Right: access.Known, Table: access.All}
 	case string(GetStatus):
 		return Need{Right: access.Monitor, Table: access.All}

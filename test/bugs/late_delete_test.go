@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptLateDelete(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 2) {
-		return
-	}
 	runScript(t, "late-delete.sh")
 }

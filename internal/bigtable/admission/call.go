@@ -24,6 +24,7 @@ const toldBytes = 2 << 10
 // calls until the handler has returned and gRPC has written all that was sent.
 type call struct {
 	grpc.ServerStream
+	ctx        context.Context // From Server.dated.
 	server     *Server
 	connection *connection
 	read       *read // Nil unless it is one.
@@ -37,11 +38,15 @@ type call struct {
 	refused bool       // with an error.
 }
 
-func newCall(s *Server, stream grpc.ServerStream) *call {
+func connectionOf(stream grpc.ServerStream) *connection {
 	p, _ := peer.FromContext(stream.Context())
-	from := p.Addr.(remote).connection
+	return p.Addr.(remote).connection
+}
+
+func newCall(ctx context.Context, s *Server, stream grpc.ServerStream) *call {
+	from := connectionOf(stream)
 	method, _ := grpc.MethodFromServerStream(stream)
-	c := &call{ServerStream: stream, server: s, connection: from, method: method}
+	c := &call{ServerStream: stream, ctx: ctx, server: s, connection: from, method: method}
 	c.caller.Evict = from.caller.Evict
 	if method == bigtablepb.Bigtable_ReadRows_FullMethodName {
 		c.read = newRead(c)
@@ -56,7 +61,7 @@ func (c *call) Context() context.Context {
 	if c.read != nil {
 		return c.read.ctx
 	}
-	return c.ServerStream.Context()
+	return c.ctx
 }
 
 // SendMsg takes a proto.Message or the bytes of one, and is done with it when it returns.

@@ -16,13 +16,17 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	if s.encrypted {
 		l = s.handshakes.Ration(l)
 	}
-	return s.Server.Serve(&listener{l, ctx, s.connections})
+	beating, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	go s.pulse.run(beating)
+	return s.Server.Serve(&listener{l, ctx, s.connections, &s.pulse})
 }
 
 type listener struct {
 	net.Listener
 	ctx         context.Context
 	connections *budget.Budget
+	pulse       *pulse
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -31,7 +35,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &connection{Conn: accepted, budget: l.connections, calls: map[*call]struct{}{}}
+		c := &connection{Conn: accepted, budget: l.connections, pulse: l.pulse, calls: map[*call]struct{}{}}
 		c.caller.Evict = func() { _ = c.Close() }
 		if l.connections.Admit(l.ctx, &c.caller) == nil {
 			c.caller.Await(0)
@@ -47,6 +51,9 @@ type connection struct {
 	budget *budget.Budget
 	caller budget.Caller
 	closed atomic.Bool
+
+	pulse   *pulse
+	backlog atomic.Pointer[backlog] // The latest. Nil until the process has paused.
 
 	mu    sync.Mutex
 	calls map[*call]struct{} // Those that hold anything. Guarded by mu.

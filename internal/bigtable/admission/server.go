@@ -69,11 +69,14 @@ const (
 // Server is a gRPC server whose calls all go through its budgets.
 type Server struct {
 	*grpc.Server
+	Host Host // May be nil. It is set before Serve.
+
 	connections, calls, reads, requests, fields, answers *budget.Budget
 
 	encrypted  bool
 	handshakes budget.Handshakes
 	slowReads  slowReads
+	pulse      pulse
 	buffers    bufferPool
 	clientFor  ClientFor
 	timed      *metrics.Calls
@@ -134,13 +137,15 @@ func (s *Server) RegisterService(service *grpc.ServiceDesc, handlers any) {
 // limited admits each call to a handler, and gives its error a code.
 func (s *Server) limited(handle grpc.StreamHandler, registered any) grpc.StreamHandler {
 	return func(_ any, stream grpc.ServerStream) error {
+		ctx, cancel := s.dated(stream.Context(), connectionOf(stream))
+		defer cancel()
 		// A stranger gets no share of any budget, and its connection stays among the idle.
 		handlers, err := s.handlersFor(stream.Context(), registered)
 		if err != nil {
 			return translate.StatusOf(err).Err()
 		}
 		vouch(stream.Context())
-		c := newCall(s, stream)
+		c := newCall(ctx, s, stream)
 		if err = s.calls.Take(stream.Context(), &c.caller, 1); err == nil {
 			err = handle(handlers, c)
 		}

@@ -88,6 +88,26 @@ var mutants = []mutant{
 		[]string{"TestALateDropSparesRowsWrittenAfterItsRepeat"},
 	},
 	{
+		"apply an attempt that has been called off", "internal/late/guard.go",
+		"case calledOff:", "case calledOff && false:",
+		[]string{"TestACancelledWriteNeverUndoesItsClientsNext"},
+	},
+	{
+		"apply an attempt that is older than its tablet's arrival", "internal/late/guard.go",
+		"case t.Arrivals < arrived:", "case false:",
+		[]string{"TestACancelledWriteNeverUndoesItsClientsNext"},
+	},
+	{
+		"apply an attempt that has run out", "internal/late/guard.go",
+		"case t.Name.Until <= time.Since(g.began):", "case false:",
+		[]string{"TestAChangeThatHasEndedAsUnknownUndoesNobodysNext"},
+	},
+	{
+		"apply what a fenced gateway has sent", "internal/late/guard.go",
+		"case t.Gateway != 0 && !g.runs(t.Gateway):", "case false:",
+		[]string{"TestTheReceiverRefusesWhatAFencedGatewayHasSent"},
+	},
+	{
 		"collect while a backup is taken", "internal/master/collector/collector.go",
 		"return r.Backup != nil &&", "return false &&",
 		[]string{"TestABackupBehindTheCollectorsBackKeepsItsFiles"},

@@ -1,0 +1,139 @@
+package bigtable
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	google "cloud.google.com/go/bigtable"
+	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/clustertest"
+	"github.com/terntables/tern/internal/metrics"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// holdingNetwork keeps the first call of a method waiting until release is closed.
+type holdingNetwork struct {
+	rpc.TCP
+	method        string
+	struck        atomic.Bool
+	held, release chan struct{}
+}
+
+func (n *holdingNetwork) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	c, err := n.TCP.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return holdingConn{c, n}, nil
+}
+
+type holdingConn struct {
+	net.Conn
+	network *holdingNetwork
+}
+
+func (c holdingConn) Write(p []byte) (int, error) {
+	if n := c.network; bytes.Contains(p, []byte(n.method)) && !n.struck.Swap(true) {
+		close(n.held)
+		<-n.release
+	}
+	return c.Conn.Write(p)
+}
+
+// The gateway never hears that its caller has given up: there is no deadline, and no cancellation comes.
+func TestBugADropHeldUpBehindAGatewayTakesWhatWasMadeAfterItsRepeat(t *testing.T) {
+	const instance = "projects/p/instances/i"
+	seeds := clustertest.Start(t, clustertest.Options{}).Seeds()
+	prompt := serve(t, seeds)
+	for _, method := range []string{"drop-ticket", "drop-rows", "drop-table", "get-backup-table", "delete-backup"} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			ctx, name := t.Context(), "t-"+method[len(method)-4:]+method[:1] // Which must not hold the method's name.
+			table, backup := instance+"/tables/"+name, instance+"/clusters/c/backups/"+name
+			create := func() {
+				fill(t, prompt.create(t, name), "a")
+			}
+			drop := func(u *user) error {
+				return errorOf(u.rawAdmin.DropRowRange(ctx, &adminpb.DropRowRangeRequest{
+					Name: table, Target: &adminpb.DropRowRangeRequest_RowKeyPrefix{RowKeyPrefix: []byte("a")},
+				}))
+			}
+			remake := func() { fill(t, prompt.data.Open(name), "a") }
+			create()
+			switch method {
+			case "drop-table":
+				drop = func(u *user) error {
+					return errorOf(u.rawAdmin.DeleteTable(ctx, &adminpb.DeleteTableRequest{Name: table}))
+				}
+				remake = create
+			case "get-backup-table", "delete-backup":
+				drop = func(u *user) error {
+					return errorOf(u.rawAdmin.DeleteBackup(ctx, &adminpb.DeleteBackupRequest{Name: backup}))
+				}
+				remake = func() {
+					must(prompt.native.CreateBackup(ctx, &wire.CreateBackupRequest{Name: name, Table: name}))(t)
+				}
+				remake()
+				defer func() { must(prompt.rawAdmin.GetBackup(ctx, &adminpb.GetBackupRequest{Name: backup}))(t) }()
+			}
+
+			network := &holdingNetwork{method: method, held: make(chan struct{}), release: make(chan struct{})}
+			held, result := serveOver(t, network, seeds), make(chan error, 1)
+			go func() { result <- drop(held) }()
+			<-network.held
+			testkit.Check(t, drop(prompt))
+			remake()
+			time.Sleep(1100 * time.Millisecond)
+			close(network.release)
+			wantCode(t, "the drop that was held up", <-result, codes.Aborted)
+			if got := keysOf(t, prompt.data.Open(name), google.InfiniteRange("")); got != "a" {
+				t.Errorf("the table has the rows %q", got)
+			}
+		})
+	}
+}
+
+// The request that comes late is no different from one that is sent late, so this cannot be mended.
+func TestBugADropHeldUpBeforeAGatewayTakesWhatWasMadeAfterItsRepeat(t *testing.T) {
+	if testkit.KnownBug(t, 40) {
+		return
+	}
+	u := serveCluster(t)
+	table := u.create(t, "t")
+	network := &holdingNetwork{method: "truck-7", held: make(chan struct{}), release: make(chan struct{})}
+	held := dial(t, u.conn.Target(), grpc.WithContextDialer(network.Dial))
+	result := make(chan error, 1)
+	drop := &adminpb.DropRowRangeRequest{Name: "projects/p/instances/i/tables/t", Target: &adminpb.DropRowRangeRequest_RowKeyPrefix{RowKeyPrefix: []byte("truck-7")}}
+	go func() { result <- errorOf(held.rawAdmin.DropRowRange(t.Context(), drop)) }()
+	<-network.held
+	must(u.rawAdmin.DropRowRange(t.Context(), drop))(t)
+	fill(t, table, "truck-7")
+	close(network.release)
+	if err := <-result; keysOf(t, table, google.InfiniteRange("")) == "" {
+		t.Errorf("the first drop ended with %v, and has taken the row", err)
+	}
+}
+
+func serveOver(t *testing.T, network rpc.Network, seeds []string) *user {
+	l, pool := must(net.Listen("tcp", "127.0.0.1:0"))(t), rpc.NewPool(network)
+	ended := make(chan error)
+	go func() {
+		ended <- Serve(t.Context(), l, client.New(pool, seeds), slog.New(slog.DiscardHandler), metrics.NewCalls(nil, "gateway"))
+	}()
+	t.Cleanup(func() {
+		testkit.Check(t, <-ended)
+		pool.Close()
+	})
+	return dial(t, l.Addr().String())
+}

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+
+	"github.com/terntables/tern/internal/late"
+	"github.com/terntables/tern/internal/rpc"
+)
+
+// attemptsAtOnce is how often a change is sent without a pause while it is refused only for its terms.
+// The first after a tablet has moved is, as a rule.
+const attemptsAtOnce = 2
+
+type promptKey struct{}
+
+// Promptly returns a context that ends as soon as a call to the leading master is found to have been held up on its way.
+// It is for a gateway's drops. Their callers may have given up unheard, and a new ticket or ID would take what they have made since.
+func Promptly(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	return context.WithValue(ctx, promptKey{}, cancel), cancel
+}
+
+// promptness returns what ends a context from Promptly, or nil.
+func promptness(ctx context.Context) context.CancelFunc {
+	cancel, _ := ctx.Value(promptKey{}).(context.CancelFunc)
+	return cancel
+}
+
+// begin makes the terms of an attempt, or refuses to.
+type begin func(*late.Sender, *late.Heard) (*late.Attempt, error)
+
+// sendChange sends a request that embeds a late.Carrier, and sets its terms. It returns the last
+// attempt, if there was one, which the caller should outlast before it reports an unknown outcome.
+func sendChange[Request, Reply any](
+	ctx context.Context, c *Client, addr string, method rpc.Method[Request, Reply], request *Request, hopeless judge, begin begin,
+) (reply *Reply, attempt *late.Attempt, err error) {
+	found, ok := c.senders.Load(addr)
+	if !ok {
+		found, _ = c.senders.LoadOrStore(addr, new(late.Sender))
+	}
+	sender := found.(*late.Sender)
+	for range attemptsAtOnce {
+		var heard *late.Heard
+		heard, err = sender.Read(func() (*late.Reading, error) { return watched(ctx, c, addr, late.Ask, &rpc.None{}, hopeless) })
+		if err != nil {
+			return nil, nil, harmless(err)
+		}
+		if attempt, err = begin(sender, heard); err != nil {
+			return nil, nil, err
+		}
+		late.CarrierOf(request).Terms = &attempt.Terms
+		reply, err = watched(ctx, c, addr, method, request, hopeless)
+		if attempt.End(err); !late.Overdue(err) {
+			break
+		}
+		if giveUp := promptness(ctx); giveUp != nil && attempt.RanOut() {
+			giveUp()
+			break
+		}
+	}
+	return reply, attempt, err
+}
+
+// sendOwnChange is sendChange for a request of one caller. Once it has returned, the request can no longer begin to be applied,
+// unless ctx was cancelled.
+func sendOwnChange[Request, Reply any](
+	ctx context.Context, c *Client, addr string, method rpc.Method[Request, Reply], request Request, hopeless judge,
+) (*Reply, error) {
+	reply, attempt, err := sendChange(ctx, c, addr, method, &request, hopeless,
+		func(s *late.Sender, h *late.Heard) (*late.Attempt, error) { return s.Begin(h, 0, ctx) })
+	attempt.Outlast(ctx, err)
+	return reply, err
+}

@@ -1,0 +1,100 @@
+package late
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/rpc"
+)
+
+const (
+	// maxCalledOff bounds the attempts that have been called off and have yet to run out, which most do within a second.
+	maxCalledOff = 1 << 16
+	// sweepEvery keeps callers from making a guard do nothing but look for those that have.
+	sweepEvery = 100 * time.Millisecond
+)
+
+// Guard is the receiver's side. A process has one.
+type Guard struct {
+	life     uint64
+	began    time.Time
+	runs     func(ids.Incarnation) bool
+	arrivals atomic.Uint64
+
+	mu        sync.Mutex // Guards the fields below.
+	calledOff map[Name]struct{}
+	swept     time.Duration
+}
+
+// NewGuard answers Ask. It asks runs whether a gateway's incarnation still holds its lease.
+func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
+	g := &Guard{life: rand.Uint64() | 1, began: time.Now(), runs: runs, calledOff: map[Name]struct{}{}}
+	Ask.Handle(calls, func(context.Context, *rpc.None) (*Reading, error) { return new(g.read()), nil })
+	return g
+}
+
+func (g *Guard) read() Reading {
+	return Reading{Life: g.life, Elapsed: time.Since(g.began), Arrivals: g.arrivals.Load()}
+}
+
+// Arrive counts the arrival of tablets, before they serve. Check must be given the result for every write to them.
+func (g *Guard) Arrive() uint64 { return g.arrivals.Add(1) }
+
+// Admit is called when a request comes. If it succeeds, none of the attempts that t calls off passes a later Check.
+func (g *Guard) Admit(t *Terms) error {
+	if t != nil && t.Life == g.life && len(t.CalledOff) > 0 {
+		if err := g.callOff(t.CalledOff); err != nil {
+			return err
+		}
+	}
+	return g.Check(t, 0)
+}
+
+func (g *Guard) callOff(names []Name) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Since(g.began)
+	if now-g.swept >= sweepEvery {
+		g.swept = now
+		maps.DeleteFunc(g.calledOff, func(n Name, _ struct{}) bool { return n.Until <= now })
+	}
+	for _, n := range names {
+		if _, known := g.calledOff[n]; known || n.Until <= now {
+			continue
+		} else if len(g.calledOff) >= maxCalledOff {
+			return errs.New(errs.Busy, "too many requests to this node have been given up: try again")
+		}
+		g.calledOff[n] = struct{}{}
+	}
+	return nil
+}
+
+// Check refuses an attempt that may no longer be applied to tablets whose latest arrival is given.
+// The caller must let no other change to its rows come between this and applying it.
+func (g *Guard) Check(t *Terms, arrived uint64) error {
+	if t == nil {
+		return nil
+	}
+	g.mu.Lock()
+	_, calledOff := g.calledOff[t.Name]
+	g.mu.Unlock()
+	switch {
+	case t.Life != g.life:
+		return overdue("was made before this node started")
+	case t.Arrivals < arrived:
+		return overdue("may be older than the tablet's arrival on this server")
+	case calledOff:
+		return overdue("was called off by its sender")
+	case t.Name.Until <= time.Since(g.began): // Read after calledOff, which forgets by this clock.
+		return overdue("was held up too long")
+	case t.Gateway != 0 && !g.runs(t.Gateway):
+		return errs.New(errs.Busy, "the request came through a server that has lost its lease, and was not applied: try again")
+	}
+	return nil
+}

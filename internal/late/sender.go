@@ -1,0 +1,183 @@
+package late
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+)
+
+const (
+	// An attempt runs out after window, and a second for each slowBytes that it has, unless its deadline comes first.
+	// That is more than a server keeps a write waiting on purpose.
+	window    = time.Second
+	slowBytes = 16 << 20
+	// After an attempt has run out, those to its node get up to three times as long, for at least slowSpell.
+	slowSpell = 10 * time.Second
+	// A reading is used for readingLife. The node's clock may meanwhile be slower than ours by one part in drift.
+	readingLife = 30 * time.Second
+	drift       = 1000
+)
+
+// Sender is one client's side of its attempts at one address. The zero value is ready.
+type Sender struct {
+	mu      sync.Mutex
+	reading *Heard // Nil if the node must be asked.
+	// abandoned has each attempt that may still land, with the Life that it names. It leaves when the node
+	// has acknowledged a later one, or has been seen to pass its Until.
+	abandoned map[Name]uint64
+
+	extra     time.Duration // What attempts get besides the window, until extraEnds.
+	extraEnds time.Time
+}
+
+// Heard is a reading, and when it came.
+type Heard struct {
+	Reading
+	at   time.Time
+	took time.Duration
+}
+
+// Read returns a recent reading, for which it may call Ask through ask. Its errors are ask's.
+func (s *Sender) Read(ask func() (*Reading, error)) (*Heard, error) {
+	s.mu.Lock()
+	h := s.reading
+	s.mu.Unlock()
+	began := time.Now()
+	if h != nil && began.Sub(h.at) < readingLife {
+		return h, nil
+	}
+	r, err := ask()
+	if errs.Is(err, errs.Unimplemented) { // If it is upgraded meanwhile, it refuses the Life of zero.
+		r, err = new(Reading), nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	h = &Heard{*r, time.Now(), time.Since(began)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reading = h
+	maps.DeleteFunc(s.abandoned, func(n Name, life uint64) bool { return life == r.Life && n.Until <= r.Elapsed })
+	return h, nil
+}
+
+// Attempt is one sending of a request.
+type Attempt struct {
+	Terms
+
+	sender      *Sender
+	heard       *Heard
+	began, ends time.Time // By ends, the receiver's clock has passed Until.
+	extra       time.Duration
+	settles     []Name // All that had been abandoned when it began.
+}
+
+// Begin makes the terms of an attempt of some bytes, on behalf of the callers whose contexts are given.
+// They must all still be waiting, and h must have been read before that was seen. Its errors are refusals.
+func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attempt, error) {
+	a := &Attempt{sender: s, heard: h, began: time.Now()} // Before the permits, so that a pause after them counts.
+	a.ends = a.began.Add(window + time.Duration(bytes)*time.Second/slowBytes)
+	s.mu.Lock()
+	if a.began.Before(s.extraEnds) {
+		a.extra, a.ends = s.extra, a.ends.Add(s.extra)
+	}
+	for name, life := range s.abandoned {
+		if a.settles = append(a.settles, name); life == h.Life {
+			a.CalledOff = append(a.CalledOff, name)
+		}
+	}
+	s.mu.Unlock()
+	for _, ctx := range callers {
+		if deadline, ok := ctx.Deadline(); ok && deadline.Before(a.ends) {
+			a.ends = deadline
+		}
+		gateway, err := Permitted(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if a.Gateway == 0 || gateway != 0 && gateway < a.Gateway {
+			a.Gateway = gateway
+		}
+	}
+	// The reading was taken before it came, so this is never later than ends.
+	left := a.ends.Sub(h.at)
+	a.Life, a.Arrivals, a.Name = h.Life, h.Arrivals, Name{ID: rand.Uint64(), Until: h.Elapsed + left - left/drift}
+	return a, nil
+}
+
+// Abandon has later attempts call this one off. It must be called before any caller is told that its outcome is unknown.
+func (a *Attempt) Abandon() {
+	s := a.sender
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reading = nil // So a node that is silent is sent no more of them, and the next reading clears those that have run out.
+	if a.Life == 0 {
+		return
+	}
+	if s.abandoned == nil {
+		s.abandoned = map[Name]uint64{}
+	}
+	s.abandoned[a.Name] = a.Life
+}
+
+// End is told how the call ended, or an Overdue refusal of some part of it.
+func (a *Attempt) End(err error) {
+	if err == nil && len(a.settles) == 0 {
+		return
+	} else if err != nil && !errs.KindOf(err).Refused() {
+		a.Abandon()
+		return
+	}
+	s := a.sender
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case err == nil:
+		for _, name := range a.settles {
+			delete(s.abandoned, name)
+		}
+	case Overdue(err):
+		if s.reading == a.heard {
+			s.reading = nil
+		}
+		if took := time.Since(a.began) + a.heard.took; took > window/2 {
+			s.extra, s.extraEnds = max(a.extra, 2*min(took, window+a.extra)), time.Now().Add(max(slowSpell, 2*took))
+		}
+	}
+}
+
+// RanOut reports whether the attempt's time is up.
+func (a *Attempt) RanOut() bool { return !time.Now().Before(a.ends) }
+
+// Outlast waits until an attempt that ended with err can no longer land, or ctx ends. The caller
+// may then have its change repeated by another process, which could not call the attempt off.
+func (a *Attempt) Outlast(ctx context.Context, err error) {
+	if a != nil && a.Life != 0 && err != nil && !errs.KindOf(err).Refused() {
+		_ = backoff.Sleep(ctx, time.Until(a.ends))
+	}
+}
+
+// Permit is how a gateway says, just before each attempt, that its own caller can still be waiting. It returns
+// the incarnation in whose name it acts, if it has one, or else a refusal. It must not wait.
+type Permit func() (ids.Incarnation, error)
+
+type permitKey struct{}
+
+// WithPermit returns a context under which no change is sent unless p allows it.
+func WithPermit(ctx context.Context, p Permit) context.Context {
+	return context.WithValue(ctx, permitKey{}, p)
+}
+
+// Permitted asks the permit of ctx, if it has one.
+func Permitted(ctx context.Context) (ids.Incarnation, error) {
+	if p, ok := ctx.Value(permitKey{}).(Permit); ok {
+		return p()
+	}
+	return 0, nil
+}

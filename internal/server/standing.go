@@ -1,0 +1,47 @@
+package server
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
+)
+
+// unreadFor is how long after an incarnation has ended its gateway may still be reading what came before. That
+// matters if the process's clock stood still with it, so that it knows of no pause.
+const unreadFor = 500 * time.Millisecond
+
+// Standing tells a server's gateway in which incarnation's name it acts. The zero value is ready.
+type Standing struct {
+	now atomic.Pointer[standing]
+}
+
+type standing struct {
+	id     ids.Incarnation // Zero between two.
+	leased func() bool
+	ended  time.Time // When the one before did.
+}
+
+// Since returns the incarnation that answers for a request which came at a time or later. It fails with errs.Fenced
+// if the request may have been sent to one that has ended, and with errs.Busy while there is none that is sure of its lease.
+func (s *Standing) Since(came time.Time) (ids.Incarnation, error) {
+	now := s.now.Load()
+	switch {
+	case now != nil && came.Before(now.ended.Add(unreadFor)):
+		return 0, errs.New(errs.Fenced, "the gateway's server has lost its lease since the request came")
+	case now == nil || now.id == 0 || !now.leased():
+		return 0, errs.New(errs.Busy, "the gateway's server has not joined the cluster, or cannot renew its lease")
+	}
+	return now.id, nil
+}
+
+// begin notes a new incarnation, and returns what notes its end.
+func (s *Standing) begin(id ids.Incarnation, leased func() bool) (end func()) {
+	next := &standing{id: id, leased: leased}
+	if last := s.now.Load(); last != nil {
+		next.ended = last.ended
+	}
+	s.now.Store(next)
+	return func() { s.now.Store(&standing{ended: time.Now()}) }
+}

@@ -1,0 +1,302 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/codec"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/late"
+	"github.com/terntables/tern/internal/rpc"
+)
+
+// holder is a proxy that keeps the first frame with a mark in it until it is told to pass it on, whatever its sender does meanwhile.
+type holder struct {
+	rpc.Network
+	mark   []byte
+	resets bool // It tells the sender that the connection has broken.
+
+	struck  atomic.Bool
+	held    chan struct{}
+	release func()
+}
+
+func (h *holder) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	c, err := h.Network.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return &heldConn{Conn: c, holder: h, closed: make(chan struct{})}, nil
+}
+
+type heldConn struct {
+	net.Conn
+	holder  *holder
+	holding atomic.Bool
+	closing sync.Once
+	closed  chan struct{}
+}
+
+func (c *heldConn) Write(data []byte) (int, error) {
+	h := c.holder
+	if !bytes.Contains(data, h.mark) || h.struck.Swap(true) {
+		return c.Conn.Write(data)
+	}
+	c.holding.Store(true)
+	frame := bytes.Clone(data)
+	h.release = func() {
+		_, _ = c.Conn.Write(frame)
+		time.Sleep(2 * time.Second)
+		_ = c.Conn.Close()
+	}
+	close(h.held)
+	return len(data), nil
+}
+
+func (c *heldConn) Read(p []byte) (int, error) {
+	if !c.holding.Load() {
+		return c.Conn.Read(p)
+	}
+	if !c.holder.resets {
+		<-c.closed
+	}
+	return 0, syscall.ECONNRESET
+}
+
+func (c *heldConn) Close() error {
+	if c.closing.Do(func() { close(c.closed) }); c.holding.Load() {
+		return nil
+	}
+	return c.Conn.Close()
+}
+
+// through returns a client on a host of its own, whose network is wrapped.
+func (st *stage) through(name string, wrap func(rpc.Network) rpc.Network) *tern.Client {
+	host := st.NewHost(name)
+	st.clients = append(st.clients, host)
+	client, err := tern.Connect(rpc.WithNetwork(st.within(serviceLimit), wrap(host.Start())), st.master.Name)
+	st.must(err)
+	return client
+}
+
+func (st *stage) behindHolder(mark string) (*tern.Client, *holder) {
+	h := &holder{mark: []byte(mark), held: make(chan struct{})}
+	return st.through("held client", func(n rpc.Network) rpc.Network { h.Network = n; return h }), h
+}
+
+// cancelWhenHeld makes a call that has no deadline, and gives it up as soon as it is on its way.
+func (st *stage) cancelWhenHeld(ctx context.Context, h *holder, call func(context.Context) error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	go func() { <-h.held; cancel() }()
+	st.requireUnknown(call(ctx))
+}
+
+func (st *stage) requireUnknown(err error) {
+	if !errors.Is(err, tern.ErrUnknown) {
+		st.t.Fatalf("the call was held up, and ended with %v", err)
+	}
+}
+
+func note(value string) tern.Mutation { return tern.Put("f", nil, 1000, []byte(value)) }
+
+var lateChanges = map[string]func(context.Context, *tern.Table) error{
+	"put": func(ctx context.Context, t *tern.Table) error { return t.Apply(ctx, []byte("a"), note("held")) },
+	"delete": func(ctx context.Context, t *tern.Table) error {
+		return t.Apply(ctx, []byte("a"), tern.Put("f", []byte("held"), 1000, nil), tern.DeleteRow())
+	},
+	"append": func(ctx context.Context, t *tern.Table) error {
+		_, err := t.Append(ctx, []byte("a"), "f", nil, []byte("held"))
+		return err
+	},
+}
+
+// The attempt is let go before it has run out, so only the client's calling it off, or the tablet's arrival, can stop it.
+func TestACancelledWriteNeverUndoesItsClientsNext(t *testing.T) {
+	for kind, change := range lateChanges {
+		for _, moves := range []bool{false, true} {
+			t.Run(kind+map[bool]string{true: " through two moves"}[moves], func(t *testing.T) {
+				onStage(t, calm(), func(st *stage) {
+					client, h := st.behindHolder("held")
+					defer client.Close()
+					ctx, table := st.within(serviceLimit), client.Table(notes)
+					st.must(table.Apply(ctx, []byte("a"), note("old")))
+					began := time.Now()
+					st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return change(ctx, table) })
+					if moves {
+						st.must(st.admin.Move(ctx, notes, []byte("a"), st.receiver.Name))
+						_, err := table.Get(ctx, []byte("a")) // So that the next write never goes to the first server.
+						st.must(err)
+					}
+					st.must(table.Apply(ctx, []byte("a"), note("new")))
+					if moves {
+						st.must(st.admin.Move(ctx, notes, []byte("a"), st.owner.Name))
+					}
+					st.t.Logf("the attempt was held for %v", time.Since(began))
+					h.release()
+					st.expect("a", "new")
+				})
+			})
+		}
+	}
+}
+
+// The server is fenced, and joins again in the same process, so the attempt's connection lives on.
+func TestACancelledWriteNeverUndoesItsClientsNextThroughARecovery(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		client, h := st.behindHolder("held")
+		defer client.Close()
+		ctx, table := st.within(2*serviceLimit), client.Table(notes)
+		st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return lateChanges["put"](ctx, table) })
+		was := st.rows(notes)[0].Owner
+		st.evict(was.Incarnation)
+		st.awaitRejoin(was)
+		st.must(table.Apply(ctx, []byte("a"), note("new")))
+		st.insist(func(ctx context.Context, st *stage) error {
+			return st.admin.Move(ctx, notes, []byte("a"), st.owner.Name)
+		})
+		h.release()
+		st.expect("a", "new")
+	})
+}
+
+func (st *stage) evict(id ids.Incarnation) {
+	ctx := st.within(serviceLimit)
+	servers, err := st.registry.Servers(ctx)
+	st.must(err)
+	for _, s := range servers {
+		if s.Incarnation == id {
+			st.must(st.registry.Evict(ctx, s))
+		}
+	}
+}
+
+// The next write comes from another client, as from a second run of the tern command or through another gateway.
+func TestAChangeThatHasEndedAsUnknownUndoesNobodysNext(t *testing.T) {
+	changes := map[string]func(context.Context, *tern.Client) error{
+		"drop-rows":  func(ctx context.Context, c *tern.Client) error { return c.DropRows(ctx, notes, tern.All()) },
+		"drop-table": func(ctx context.Context, c *tern.Client) error { return c.DropTable(ctx, notes) },
+		"held":       func(ctx context.Context, c *tern.Client) error { return lateChanges["delete"](ctx, c.Table(notes)) },
+	}
+	for mark, change := range changes {
+		for _, resets := range []bool{false, true} {
+			t.Run(mark+map[bool]string{false: " times out", true: " is reset"}[resets], func(t *testing.T) {
+				onStage(t, calm(), func(st *stage) {
+					client, h := st.behindHolder(mark)
+					defer client.Close()
+					h.resets = resets
+					limit := map[bool]time.Duration{false: 500 * time.Millisecond, true: serviceLimit}[resets]
+					st.requireUnknown(change(st.within(limit), client))
+					st.put("a", "new")
+					h.release()
+					st.expect("a", "new")
+				})
+			})
+		}
+	}
+}
+
+// A gateway has seen that its lease holds, and is fenced before its request arrives. The request has not run out.
+func TestTheReceiverRefusesWhatAFencedGatewayHasSent(t *testing.T) {
+	for mark, change := range map[string]func(context.Context, *tern.Client) error{
+		"drop-rows": func(ctx context.Context, c *tern.Client) error { return c.DropRows(ctx, notes, tern.All()) },
+		"held":      func(ctx context.Context, c *tern.Client) error { return lateChanges["put"](ctx, c.Table(notes)) },
+	} {
+		t.Run(mark, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				client, h := st.behindHolder(mark)
+				defer client.Close()
+				ctx := st.within(serviceLimit)
+				servers, err := st.registry.Servers(ctx)
+				st.must(err)
+				var gateway ids.Incarnation
+				for _, s := range servers {
+					if s.Name == st.receiver.Name {
+						gateway = s.Incarnation
+					}
+				}
+				ctx = late.WithPermit(ctx, func() (ids.Incarnation, error) { return gateway, nil })
+				st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return change(ctx, client) })
+				st.evict(gateway)
+				st.put("a", "new")
+				time.Sleep(100 * time.Millisecond)
+				h.release()
+				st.expect("a", "new")
+			})
+		})
+	}
+}
+
+// Every attempt takes longer on its way than the first is given.
+func TestAWriteOnASlowLinkIsAppliedOnceInTheEnd(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		client := st.through("slow client", func(n rpc.Network) rpc.Network {
+			return rewriting{n, func(frame []byte) []byte {
+				if bytes.Contains(frame, []byte("slow")) {
+					time.Sleep(5 * time.Second)
+				}
+				return frame
+			}}
+		})
+		defer client.Close()
+		for range 2 {
+			_, err := client.Table(notes).Append(st.within(20*time.Second), []byte("a"), "f", nil, []byte("slow"))
+			st.must(err)
+		}
+		st.expect("a", "slowslow")
+	})
+}
+
+// rewriting is a network that changes what is sent. Each write to it must be one whole frame, as small ones are.
+type rewriting struct {
+	rpc.Network
+	change func(frame []byte) []byte
+}
+
+func (n rewriting) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	c, err := n.Network.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return rewrittenConn{c, n.change}, nil
+}
+
+type rewrittenConn struct {
+	net.Conn
+	change func([]byte) []byte
+}
+
+func (c rewrittenConn) Write(frame []byte) (int, error) {
+	_, err := c.Conn.Write(c.change(frame))
+	return len(frame), err
+}
+
+// olderClient returns one that sends no terms. Tickets, IDs and versions must stop its late calls by themselves, as they
+// must those that are held up inside the master. See docs/formats/protocol.md for the frames.
+func (st *stage) olderClient() *tern.Client {
+	const nameAt, termsKey = 19, uint64(20)
+	return st.through("older client", func(n rpc.Network) rpc.Network {
+		return rewriting{n, func(frame []byte) []byte {
+			var request map[any]any
+			requestAt := nameAt + int(frame[nameAt-1])
+			if codec.Unmarshal(frame[requestAt:], &request) != nil || request[termsKey] == nil {
+				return frame
+			}
+			delete(request, termsKey)
+			frame = append(bytes.Clone(frame[:requestAt]), codec.Marshal(request)...)
+			binary.LittleEndian.PutUint32(frame[2:], uint32(len(frame)-10))
+			table := crc32.MakeTable(crc32.Castagnoli)
+			binary.LittleEndian.PutUint32(frame[6:], crc32.Update(crc32.Checksum(frame[:6], table), table, frame[10:]))
+			return frame
+		}}
+	})
+}

@@ -1,0 +1,31 @@
+# B40: A drop that was held up in a gateway took what was made after its repeat
+
+## How it showed
+
+It was found by reading. In the tests, a paused gateway woke and carried out a `DropRowRange`, a `DeleteTable` and a `DeleteBackup` whose callers had given up. A gateway whose call to the master was held up
+took a new ticket, or the ID of a new backup, and deleted what had been made since.
+
+## Cause
+
+The Bigtable API has no ticket and no ID, so the gateway takes them for its caller. It did so without knowing whether the caller was still waiting.
+
+## Fix
+
+A drop needs the call's [permit](501-b1-a-fenced-gateway-applied-old-writes.md), which is asked after the ticket or the ID has been taken. If the caller can still be waiting then, they are older than any repeat's.
+
+The gateway's calls for a drop or a change of families, those for the ticket and the backup's ID too, carry [terms](502-b2-abandoned-writes-landed-late.md). If the master finds that one has run out, the gateway
+does not send it again, and answers `ABORTED` (`client.Promptly`).
+
+Taking only one ticket was the other way. But drops of different rows in one tablet overtake each other, and all but one would then fail.
+
+**What cannot be mended.** A request that is held up before the gateway is, byte for byte, one that was sent later: gRPC's timeout is relative, and the request has no number. So no gateway can refuse the one and apply the other. Likewise,
+a caller that gives up before its deadline, and whose cancellation is lost, cannot be told from one that is waiting. Its drop goes on if the master is only slow, or has yet to be elected.
+
+## Test
+
+`e2e.TestBugAPausedGatewayAppliesDropsAndWritesThatWereGivenUp`, and `bigtable.TestBugADropHeldUpBehindAGatewayTakesWhatWasMadeAfterItsRepeat`.
+`bigtable.TestBugADropHeldUpBeforeAGatewayTakesWhatWasMadeAfterItsRepeat` is an expected failure, for what cannot be mended.
+
+## Cost
+
+A drop or a change of families through a gateway fails with `ABORTED` if one of its calls takes over a second to reach the master. Stock clients do not repeat those by themselves.
