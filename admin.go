@@ -286,6 +286,12 @@ func (c *Client) RemoveMaster(ctx context.Context, name string) error {
 	return classifiedWrite(c.inner.RemoveMaster(ctx, name))
 }
 
+// ForgetDisk gives up the disk that a running storage node had before its present one. The volumes that
+// wait for that disk then take writes again, and whatever only the disks that are gone had is lost.
+func (c *Client) ForgetDisk(ctx context.Context, name string) error {
+	return classifiedWrite(c.inner.ForgetDisk(ctx, name))
+}
+
 // ForgetStore declares a storage node that is down to be lost, so that its copies are
 // rebuilt on others without the usual delay. If the node returns, it is used again.
 func (c *Client) ForgetStore(ctx context.Context, name string) error {

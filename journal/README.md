@@ -290,3 +290,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [501](501-b1-a-fenced-gateway-applied-old-writes.md) B1: A fenced server's gateway applied writes that had timed out long ago
 - [502](502-b2-abandoned-writes-landed-late.md) B2: A write that had been given up landed after its repeat, and undid later writes
 - [540](540-b40-a-drop-held-up-in-a-gateway.md) B40: A drop that was held up in a gateway took what was made after its repeat
+- [503](503-b3-stand-in-disks.md) B3: storage nodes on empty folders cost what was written before

@@ -94,6 +94,20 @@ Its copies are then rebuilt on other nodes. If it does come back, it is used aga
 	})
 }
 
+func (a *app) forgetDiskCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "forget-disk NAME",
+		Short: "Give up the disk that a storage node had before",
+		Long: `Let volumes take writes again, when 'tern status' says that a running storage node is not on the disk
+that held its files, and that disk is gone for good. The node's present folder then counts as its own.
+IF THE DISK STILL EXISTS, START THE NODE ON IT INSTEAD. What only the missing disks had cannot be read.`,
+		Example: "  tern forget-disk store-2",
+	}
+	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
+		return out.done(c.ForgetDisk(ctx, args[0]), "The folder that %s runs on counts as its own. tern check lists what is missing.", args[0])
+	})
+}
+
 func (a *app) acceptLossCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "accept-loss SERVER",

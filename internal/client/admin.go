@@ -155,6 +155,11 @@ func (c *Client) Check(ctx context.Context) (*wire.CheckReply, error) {
 	return toLeader(ctx, c, wire.Check, &rpc.None{}, repeatable)
 }
 
+// ForgetDisk gives up a storage node's earlier disk.
+func (c *Client) ForgetDisk(ctx context.Context, name string) error {
+	return onlyError(toLeader(ctx, c, wire.ForgetDisk, &wire.NodeName{Name: name}, once))
+}
+
 // ForgetStore declares a storage node lost.
 func (c *Client) ForgetStore(ctx context.Context, name string) error {
 	return onlyError(toLeader(ctx, c, wire.ForgetStore, &wire.NodeName{Name: name}, idempotent))

@@ -95,7 +95,7 @@ func (c *Client) publish(stores, running []registry.Store, volumes []registry.Vo
 		next.Nodes = append(next.Nodes, n)
 	}
 	for _, record := range volumes {
-		v := Volume{ID: record.ID, Former: next.Node(record.Former)}
+		v := Volume{ID: record.ID, Former: next.Node(record.Former), Disks: record.Disks}
 		for i, name := range record.Stores {
 			v.Nodes[i] = next.Node(name)
 		}
@@ -103,6 +103,7 @@ func (c *Client) publish(stores, running []registry.Store, volumes []registry.Vo
 			next.Volumes = append(next.Volumes, v)
 		}
 	}
+	next.findStandIns()
 	next.weighRoom()
 	c.view.Store(next)
 	close(old.Stale)

@@ -42,6 +42,7 @@ type copies struct {
 	ctx      context.Context
 	client   *Client
 	name     ids.File
+	members  [registry.Copies]*Node
 	priority storerpc.Priority
 	chunk    *chunk // Written but not yet queued, unless nil.
 	uploads  []*upload
@@ -81,7 +82,7 @@ type upload struct {
 }
 
 func (c *Client) newCopies(ctx context.Context, volume Volume, name ids.File, priority storerpc.Priority) *copies {
-	w := &copies{ctx: ctx, client: c, name: name, priority: priority, progress: wake.NewSignal()}
+	w := &copies{ctx: ctx, client: c, name: name, members: volume.Nodes, priority: priority, progress: wake.NewSignal()}
 	spare := volume.Healthy() >= registry.Quorum
 	for _, node := range volume.Nodes {
 		if spare && node.Excused() {
@@ -147,6 +148,9 @@ func (w *copies) awaitDurable() error {
 		volume, err := w.client.registry.Volume(w.ctx, w.name.Volume)
 		if err != nil {
 			return errs.New(errs.Unreachable, "cannot tell whether volume %d has moved: %w", w.name.Volume, err)
+		}
+		if err := refuseStandIns(volume, w.members[:]); err != nil {
+			return err
 		}
 		replaced := func(u *upload) bool { return !slices.Contains(volume.Stores[:], u.node.Name) }
 		if len(slices.DeleteFunc(durable, replaced)) >= registry.Quorum {

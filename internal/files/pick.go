@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/registry"
@@ -15,14 +16,18 @@ const (
 	minMeanFill = 10
 )
 
-// Pick chooses a volume for a new file, and waits if there are none. Among those
+// Pick chooses a volume for a new file, and waits if none takes any. Among those
 // with the most healthy nodes, it takes the one whose nodes have rested longest:
 // load is then even over the nodes, however many volumes each of them is in, but
 // that emptier nodes need less rest. Chance has a say too, or the same few volumes
 // would take turns for ever, and a lost node would be rebuilt by one or two others.
 func (c *Client) Pick(ctx context.Context) (Volume, error) {
-	view, err := c.await(ctx, func(v *View) bool { return len(v.Volumes) > 0 })
-	if err != nil {
+	view, err := c.await(ctx, func(v *View) bool {
+		return slices.ContainsFunc(v.Volumes, func(v Volume) bool { return !v.Suspended() })
+	})
+	if err != nil && len(c.View().Volumes) > 0 {
+		return Volume{}, errs.New(errs.Unreachable, "two nodes of every volume run on other disks than their own (%w): see tern status", err)
+	} else if err != nil {
 		return Volume{}, errs.New(errs.Unreachable,
 			"there is no volume yet (%w): start %d storage nodes in different failure domains", err, registry.Copies)
 	}
@@ -30,6 +35,9 @@ func (c *Client) Pick(ctx context.Context) (Volume, error) {
 	bestHealthy, bestPicked := -1, int64(0)
 	for _, i := range rand.Perm(len(view.Volumes)) {
 		v := view.Volumes[i]
+		if v.Suspended() {
+			continue
+		}
 		healthy, picked := v.Healthy(), rand.Int64N(view.usualRest()*2+1)
 		for _, n := range v.Nodes {
 			picked += n.picked.Load()
@@ -43,6 +51,22 @@ func (c *Client) Pick(ctx context.Context) (Volume, error) {
 		n.picked.Store(now - view.headStart(n))
 	}
 	return best, nil
+}
+
+// CheckDisks fails if the volume is suspended by its record as it is now. The view that chose it may be old.
+func (c *Client) CheckDisks(ctx context.Context, v Volume) error {
+	record, err := c.registry.Volume(ctx, v.ID)
+	if err != nil {
+		return err
+	}
+	return refuseStandIns(record, v.Nodes[:])
+}
+
+func refuseStandIns(record registry.Volume, nodes []*Node) error {
+	if len(standIns(record, nodes)) >= registry.Quorum {
+		return errs.New(errs.Unreachable, "two nodes of volume %d run on other disks than their own", record.ID)
+	}
+	return nil
 }
 
 func (v *View) usualRest() int64 { return int64(len(v.Nodes)) * pickTime / registry.Copies }

@@ -23,6 +23,24 @@ type View struct {
 	MaxWrite int64
 
 	meanFill int
+	standIns map[*Node]bool
+}
+
+// StandsIn reports whether a node is a stand-in in any of its volumes.
+func (v *View) StandsIn(n *Node) bool { return v.standIns[n] }
+
+// findStandIns counts a node as a stand-in in all its volumes until it has been refilled in all. Or an empty
+// volume, which is refilled at once, would take in the rows whose other files are still on the missing disks.
+func (v *View) findStandIns() {
+	v.standIns = map[*Node]bool{}
+	for _, volume := range v.Volumes {
+		for _, n := range volume.StandIns() {
+			v.standIns[n] = true
+		}
+	}
+	for i, volume := range v.Volumes {
+		v.Volumes[i].suspended = volume.count(v.StandsIn) >= registry.Quorum
+	}
 }
 
 // Node returns the node of that name, or nil.
@@ -72,7 +90,7 @@ func (v *View) weighRoom() {
 	for _, volume := range v.Volumes {
 		var limits [registry.Copies]int64
 		for i, n := range volume.Nodes {
-			if roomy(n) {
+			if roomy(n) && !volume.Suspended() {
 				limits[i] = cmp.Or(n.Condition().MaxWrite, math.MaxInt64)
 			}
 		}
@@ -88,12 +106,15 @@ func (v *View) weighRoom() {
 type Volume struct {
 	ID     ids.Volume
 	Nodes  [registry.Copies]*Node
-	Former *Node // Unless nil, it may have files that the others still lack.
+	Former *Node                   // Unless nil, it may have files that the others still lack.
+	Disks  [registry.Copies]string // As in registry.Volume.
+
+	suspended bool
 }
 
 // Record returns the volume as the registry has it.
 func (v Volume) Record() registry.Volume {
-	record := registry.Volume{ID: v.ID}
+	record := registry.Volume{ID: v.ID, Disks: v.Disks}
 	for i, n := range v.Nodes {
 		record.Stores[i] = n.Name
 	}
@@ -111,10 +132,30 @@ func (v Volume) Keepers() []*Node {
 	return append(v.Nodes[:], v.Former)
 }
 
-// Healthy counts the healthy nodes.
+// StandIns returns the members whose disks have changed, and have not been refilled with this volume's files since.
+func (v Volume) StandIns() []*Node { return standIns(v.Record(), v.Nodes[:]) }
+
+func standIns(record registry.Volume, nodes []*Node) (found []*Node) {
+	for _, n := range nodes {
+		if i := slices.Index(record.Stores[:], n.Name); i >= 0 && record.StandsIn(i, n.Disk) {
+			found = append(found, n)
+		}
+	}
+	return found
+}
+
+// Suspended reports whether the volume is to take no new file or segment. One stand-in is a repair. But two
+// could acknowledge a file alone, which would be gone once their nodes are back on their own disks.
+func (v Volume) Suspended() bool { return v.suspended }
+
+// Healthy counts the healthy nodes. A suspended volume has none.
 func (v Volume) Healthy() int { return v.count((*Node).Healthy) }
 
+// count counts the members that match and can be written to.
 func (v Volume) count(matches func(*Node) bool) (count int) {
+	if v.Suspended() {
+		return 0
+	}
 	for _, n := range v.Nodes {
 		if matches(n) {
 			count++

@@ -36,6 +36,7 @@ type job struct {
 	strays  map[*files.Node][]stored.Name
 	// settled says that the former member has nothing to give to the others.
 	settled bool
+	disks   [registry.Copies]string // What the volume's record should say of them.
 }
 
 func (k *Keeper) keepHealing(ctx context.Context) {
@@ -81,7 +82,9 @@ func (k *Keeper) plan(d *dossier, v files.Volume, segments []registry.Segment) *
 			j.settled = false
 		}
 	}
-	for _, s := range d.subjects(slices.Collect(maps.Keys(d.sorted())), segments) {
+	subjects := d.subjects(slices.Collect(maps.Keys(d.sorted())), segments)
+	j.disks = k.filledDisks(d, v, subjects)
+	for _, s := range subjects {
 		switch {
 		case s.uneven || !s.whole() && s.mendable():
 			j.settled = false
@@ -117,11 +120,12 @@ func (s *subject) wants(n *files.Node) bool {
 
 func (k *Keeper) work(ctx context.Context, j *job) {
 	record := j.volume.Record()
-	if j.settled {
-		next := record
-		if next.Former = ""; k.term.ChangeVolume(ctx, record, next) == nil {
-			k.log.Info("a volume has all its files on its new members", "event", "repair", "volume", record.ID, "stores", record.Stores)
-		}
+	next := record
+	if next.Disks = j.disks; j.settled {
+		next.Former = ""
+	}
+	if next != record && k.term.ChangeVolume(ctx, record, next) == nil && j.settled {
+		k.log.Info("a volume has all its files on its new members", "event", "repair", "volume", record.ID, "stores", record.Stores)
 	}
 	_ = k.deleteFrom(ctx, j.strays, &record) // What is left turns up in the next round.
 	repaired := 0
@@ -142,7 +146,7 @@ func (k *Keeper) work(ctx context.Context, j *job) {
 	}
 	if failure != nil && ctx.Err() == nil {
 		k.log.Info("could not rebuild a copy, of a file that may just have been deleted", "error", failure)
-	} else if len(j.repairs) == maxJobFiles {
+	} else if len(j.repairs) == maxJobFiles || repaired > 0 && j.volume.Suspended() {
 		k.roundDue.Raise()
 	}
 }

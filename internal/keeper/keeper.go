@@ -48,14 +48,16 @@ type Keeper struct {
 	latest   atomic.Pointer[stock]
 	doomed   atomic.Pointer[map[ids.File]bool] // By the latest Delete, and so not worth repairing.
 
-	mu   sync.Mutex         // Guards the field below.
-	owed map[ids.Volume]int // Repairs still to do, for each volume that is being worked on.
+	mu      sync.Mutex         // Guards the fields below.
+	refills map[string]refill  // By the name of a stand-in.
+	owed    map[ids.Volume]int // Repairs still to do, for each volume that is being worked on.
 }
 
 // New returns the keeper for a master's term. A storage node that is down, or whose
 // disk is failing, is replaced after lostAfter, and one that is draining at once.
 func New(term *registry.Term, fc *files.Client, lostAfter time.Duration, draining func(name string) bool, log *slog.Logger) *Keeper {
 	k := &Keeper{term: term, files: fc, lostAfter: lostAfter, draining: draining, log: log, roundDue: wake.NewSignal(), owed: map[ids.Volume]int{}}
+	k.refills = map[string]refill{}
 	k.latest.Store(new(stock))
 	k.doomed.Store(new(map[ids.File]bool))
 	return k
@@ -85,8 +87,9 @@ func (k *Keeper) Run(ctx context.Context) {
 // fails, since its IDs are taken.
 func (k *Keeper) addVolumes(ctx context.Context, view *files.View) bool {
 	var members []member
+	standIns := suspendedBy(view)
 	for _, n := range view.Nodes {
-		if n.Away() == 0 && !n.Condition().Full && !k.draining(n.Name) {
+		if n.Away() == 0 && !n.Condition().Full && !k.draining(n.Name) && standIns[n] == 0 {
 			members = append(members, member{n.Name, n.Domain})
 		}
 	}
@@ -95,6 +98,9 @@ func (k *Keeper) addVolumes(ctx context.Context, view *files.View) bool {
 		existing[i] = v.Record()
 	}
 	planned := planVolumes(members, existing)
+	for i := range planned {
+		planned[i] = withDisks(view, registry.Volume{}, planned[i])
+	}
 	for batch := range slices.Chunk(planned, kv.MaxOps-1) {
 		if err := k.term.AddVolumes(ctx, batch); err != nil {
 			k.log.Debug("could not add volumes; will plan again", "error", err)
@@ -127,6 +133,7 @@ func (k *Keeper) Forget(ctx context.Context, name string) error {
 // rearrange declares nodes lost, and changes the members of volumes.
 func (k *Keeper) rearrange(ctx context.Context, s *stock) {
 	var places []place
+	standIns := suspendedBy(s.view)
 	for _, n := range s.view.Nodes {
 		p := place{member: member{n.Name, n.Domain}, gone: n.Lost() || n.Away() > k.lostAfter, running: n.Running()}
 		p.draining = k.draining(n.Name)
@@ -135,7 +142,7 @@ func (k *Keeper) rearrange(ctx context.Context, s *stock) {
 			k.log.Warn("a storage node has stayed away, and is declared lost", "store", n.Name, "away", n.Away().Round(time.Second), "drained", p.draining)
 		}
 		if u := s.usage[n.Name]; u != nil {
-			p.size, p.open = u.UsedBytes+u.FreeBytes, n.Away() == 0 && !n.Condition().Full && !p.draining
+			p.size, p.open = u.UsedBytes+u.FreeBytes, n.Away() == 0 && !n.Condition().Full && !p.draining && standIns[n] == 0
 		}
 		places = append(places, p)
 	}
@@ -144,7 +151,10 @@ func (k *Keeper) rearrange(ctx context.Context, s *stock) {
 		volumes[i] = load{v.Record(), s.volumes[v.ID].bytes}
 	}
 	for _, m := range planMoves(places, volumes) {
-		if err := k.term.ChangeVolume(ctx, m.from, m.to); err != nil {
+		if v, _ := s.view.Volume(m.from.ID); awaitsDisks(v) {
+			continue
+		}
+		if err := k.term.ChangeVolume(ctx, m.from, withDisks(s.view, m.from, m.to)); err != nil {
 			k.log.Debug("could not move a volume; will plan again", "error", err)
 			return
 		}

@@ -28,6 +28,7 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.Drain, self, (*leader).drain)
 	handle(m, calls, wire.RemoveMaster, self, (*leader).removeMaster)
 	handle(m, calls, wire.ForgetStore, self, (*leader).forgetStore)
+	handle(m, calls, wire.ForgetDisk, self, (*leader).forgetDisk)
 	handle(m, calls, wire.ConfirmRecovery, self, (*leader).confirmRecovery)
 	handle(m, calls, wire.GetStatus, self, (*leader).status)
 
@@ -70,7 +71,7 @@ func (m *master) handleCalls(calls *rpc.Server) {
 // worksWithoutStores has the calls by which a person examines and repairs a cluster whose storage nodes are down. Every
 // other call is refused then, since the master cannot tell that from having been replaced: see files.Client.CheckTimeline.
 var worksWithoutStores = []string{
-	string(wire.GetStatus), string(wire.Check), string(wire.Drain), string(wire.ForgetStore), string(wire.AcceptLoss),
+	string(wire.GetStatus), string(wire.Check), string(wire.Drain), string(wire.ForgetStore), string(wire.ForgetDisk), string(wire.AcceptLoss),
 	string(wire.RemoveMaster), string(wire.ConfirmRecovery), string(wire.ConfirmTime),
 	string(watch.GetOverview), string(watch.GetHeat), string(watch.GetEvents), string(watch.GetTablets),
 }
@@ -107,6 +108,10 @@ func (l *leader) check(ctx context.Context, _ *rpc.None) (*wire.CheckReply, erro
 
 func (l *leader) forgetStore(ctx context.Context, request *wire.NodeName) (*rpc.None, error) {
 	return nil, l.keeper.Forget(ctx, request.Name)
+}
+
+func (l *leader) forgetDisk(ctx context.Context, request *wire.NodeName) (*rpc.None, error) {
+	return nil, l.keeper.ForgetDisk(ctx, request.Name)
 }
 
 func (l *leader) confirmRecovery(ctx context.Context, _ *rpc.None) (*rpc.None, error) {

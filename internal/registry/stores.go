@@ -38,7 +38,7 @@ type Store struct {
 	// IntactSince is the latest run that found the disk empty or an old copy. There
 	// is no sign that it has lost anything written in that run or a later one.
 	IntactSince Run `json:",omitzero"`
-	// Replaced are disks that the node ran on earlier, and that a seal may yet need.
+	// Replaced are disks that the node ran on earlier, and that a seal or a volume may yet need.
 	Replaced []KnownDisk `json:",omitempty"`
 	// Votes says that the node votes on timelines, which earlier versions did not.
 	Votes   bool    `json:",omitzero"`
@@ -72,7 +72,13 @@ type Volume struct {
 	// Former is a node that one of those has replaced. It is named until the others
 	// have all its files, so that readers can turn to it.
 	Former string `json:",omitzero"`
+	// Disks has, for each of Stores, the disk that was last known to hold the volume's files. A member
+	// that runs on another is a stand-in until it has been refilled. Earlier versions left these empty.
+	Disks [Copies]string `json:",omitzero"`
 }
+
+// StandsIn reports whether a disk of the ith member is another than the one that holds the volume's files.
+func (v Volume) StandsIn(i int, disk string) bool { return v.Disks[i] != "" && v.Disks[i] != disk }
 
 // NewRun returns a Run above all earlier ones.
 func (r *Registry) NewRun(ctx context.Context) (Run, error) {
@@ -172,6 +178,11 @@ func (t *Term) AddVolumes(ctx context.Context, volumes []Volume) error {
 func (r *Registry) Volume(ctx context.Context, id ids.Volume) (Volume, error) {
 	v, _, err := get[Volume](ctx, r, numbered(volumesPrefix, id))
 	return v, err
+}
+
+// Volumes returns all volumes, in order of ID.
+func (r *Registry) Volumes(ctx context.Context) ([]Volume, error) {
+	return list[Volume](ctx, r, volumesPrefix)
 }
 
 // ChangeVolume fails with errs.Precondition unless the record is as expected.

@@ -67,8 +67,8 @@ func (s *store) recognizeDisk(ctx context.Context, before registry.Store, counte
 	})
 }
 
-// worthRemembering bounds the list of replaced disks. Only the seal of an open segment asks
-// whether a disk is intact. The disk of the last run is kept in any case, because a segment
+// worthRemembering bounds the list of replaced disks. Only the seal of an open segment, and a volume
+// that names the disk, ask whether it is intact. The disk of the last run is kept in any case, because a segment
 // that names it may still be on its way to the registry.
 func (s *store) worthRemembering(ctx context.Context, replaced []registry.KnownDisk, last string) ([]registry.KnownDisk, error) {
 	if len(replaced) == 0 {
@@ -78,7 +78,16 @@ func (s *store) worthRemembering(ctx context.Context, replaced []registry.KnownD
 	if err != nil {
 		return nil, err
 	}
+	volumes, err := s.Registry.Volumes(ctx)
+	if err != nil {
+		return nil, err
+	}
 	wanted := map[string]bool{last: true}
+	for _, v := range volumes {
+		for _, disk := range v.Disks {
+			wanted[disk] = true
+		}
+	}
 	for _, seg := range segments {
 		for _, holder := range seg.Holders {
 			if !seg.Closed {

@@ -90,6 +90,7 @@ func (s *store) install(name stored.Name, from origin, priority storerpc.Priorit
 	s.inventory.put(name, w.size)
 	s.inventory.borrow(-w.size)
 	w.size = 0
+	s.appended.Store(true)
 	return s.diskFailed(name, s.FS.SyncNames())
 }
 

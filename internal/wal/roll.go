@@ -159,6 +159,9 @@ func (w *Writer) roll(old *link) *link {
 // registered, so if we die now the file is mere garbage.
 func (w *Writer) createSegment() (*link, error) {
 	volume, err := w.config.Files.Pick(w.ctx)
+	if err == nil {
+		err = w.config.Files.CheckDisks(w.ctx, volume)
+	}
 	if err != nil {
 		return nil, err
 	}

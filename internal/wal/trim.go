@@ -22,7 +22,7 @@ func (w *Writer) Trim(ctx context.Context, through ids.Position) error {
 	for {
 		w.mu.Lock()
 		count := 0
-		for count < min(len(w.closed), kv.MaxOps) && w.closed[count].Last <= through {
+		for count < min(len(w.closed), kv.MaxOps) && w.closed[count].Last <= through && !w.suspended(w.closed[count]) {
 			count++
 		}
 		spent := slices.Clone(w.closed[:count])
@@ -38,6 +38,12 @@ func (w *Writer) Trim(ctx context.Context, through ids.Position) error {
 		w.mu.Unlock()
 		w.deleteFiles(ctx, spent)
 	}
+}
+
+// suspended reports whether a segment's volume is. What its own disks hold then stays as it is until they are back.
+func (w *Writer) suspended(seg Segment) bool {
+	volume, known := w.config.Files.View().Volume(seg.File.Volume)
+	return known && volume.Suspended()
 }
 
 // deleteFiles does what it can. The master sweeps up the rest.

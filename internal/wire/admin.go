@@ -31,6 +31,7 @@ const (
 	GetSettings  = rpc.Method[rpc.None, Settings]("get-settings")
 	SetSettings  = rpc.Method[Settings, rpc.None]("set-settings") // Servers follow within a second.
 	ForgetStore  = rpc.Method[NodeName, rpc.None]("forget-store")
+	ForgetDisk   = rpc.Method[NodeName, rpc.None]("forget-disk")
 	Drain        = rpc.Method[DrainRequest, Drainage]("drain") // Returns at once.
 	RemoveMaster = rpc.Method[NodeName, rpc.None]("remove-master")
 	AcceptLoss   = rpc.Method[NodeName, rpc.None]("accept-loss")

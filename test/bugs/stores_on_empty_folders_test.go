@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptStoresOnEmptyFolders(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 3) {
-		return
-	}
 	runScript(t, "stores-on-empty-folders.sh")
 }

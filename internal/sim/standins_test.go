@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/disk"
+	"github.com/terntables/tern/internal/sim/world"
+)
+
+// restartOnDisk starts a storage node on another disk, and returns the one that it had.
+func restartOnDisk(n *node, d *disk.Memory) (had *disk.Memory) {
+	restart, had := n.kill(), n.Disk()
+	n.SwapDisk(d)
+	restart()
+	return had
+}
+
+// awaitNeed waits until the status does, or does not, ask a person for something.
+func (st *stage) awaitNeed(text string, wanted bool) {
+	st.t.Helper()
+	st.eventually(serviceLimit, func(ctx context.Context) error {
+		status, err := st.admin.Status(ctx)
+		if err == nil && strings.Contains(strings.Join(status.Needs, "\n"), text) != wanted {
+			err = fmt.Errorf("waiting for %q to be %v, the status needs %q", text, wanted, status.Needs)
+		}
+		return err
+	})
+}
+
+func TestTwoStandInsTakeNothingUntilTheyAreRefilled(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("z", "flushed")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		st.put("a", "logged")
+		st.awaitRepair()
+		allow := st.always(world.Lose, step(nil, "store.mend", nil))
+		own := []*disk.Memory{restartOnDisk(st.stores[0], disk.NewMemory()), restartOnDisk(st.stores[1], disk.NewMemory())}
+		st.awaitNeed("forget-disk "+st.stores[1].Name, true)
+		if st.admin.Flush(st.within(30*time.Second), notes) == nil {
+			st.t.Error("a volume with two stand-ins has taken a file")
+		}
+		allow()
+		st.put("b", "after the refill")
+		st.awaitNeed("forget-disk", false)
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		st.awaitRepair()
+
+		// Now it is the nodes' first disks that stand in.
+		restartOnDisk(st.stores[0], own[0])
+		restartOnDisk(st.stores[1], own[1])
+		st.put("c", "after the return")
+		st.awaitRepair()
+		st.blackout(nil)()
+		for row, want := range map[string]string{"z": "flushed", "a": "logged", "b": "after the refill", "c": "after the return"} {
+			st.expect(row, want)
+		}
+	})
+}
+
+func TestOneStandInStopsNoWrite(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "flushed")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		defer st.always(world.Lose, step(nil, "store.mend", nil))()
+		restartOnDisk(st.stores[0], disk.NewMemory())
+		time.Sleep(10 * time.Second)
+		defer st.stores[1].kill()()
+		st.put("a", "on the stand-in and a sound member")
+		st.awaitNeed("forget-disk", false)
+	})
+}
+
+func TestThreeStandInsWaitUntilAPersonGivesADiskUp(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "logged")
+		if st.admin.ForgetDisk(st.within(serviceLimit), st.stores[0].Name) == nil {
+			st.t.Error("a disk that nothing waits for has been given up")
+		}
+		restart := all(st.stores[0].kill(), st.stores[1].kill(), st.stores[2].kill())
+		for _, n := range st.stores {
+			n.SwapDisk(disk.NewMemory())
+		}
+		restart()
+		if put(st.within(2*time.Minute), st.admin, "b", "meanwhile") == nil {
+			st.t.Error("three stand-ins have acknowledged a write")
+		}
+		st.awaitNeed("forget-disk "+st.stores[2].Name, true)
+		st.must(st.admin.ForgetDisk(st.within(serviceLimit), st.stores[2].Name))
+		st.awaitNeed("forget-disk", false)
+		st.put("b", "after the disks were given up")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		st.expect("a", "logged") // The server had it in memory.
+	})
+}
+
+// A bad rollout takes the nodes in turn, and is quicker than their repair.
+func TestNodesThatLoseTheirFoldersInTurnTakeNoFlush(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("z", "flushed")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		st.put("a", "logged")
+		st.awaitRepair()
+		allow := st.always(world.Lose, step(nil, "store.mend", nil))
+		var own []*disk.Memory
+		for _, n := range st.stores {
+			own = append(own, restartOnDisk(n, disk.NewMemory()))
+			time.Sleep(10 * time.Second)
+		}
+		time.Sleep(2 * time.Minute)
+		for i, n := range st.stores {
+			restartOnDisk(n, own[i])
+		}
+		allow()
+		st.put("b", "afterwards")
+		st.awaitRepair()
+		st.blackout(nil)()
+		st.expect("z", "flushed")
+		st.expect("a", "logged")
+	})
+}

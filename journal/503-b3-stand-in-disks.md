@@ -1,0 +1,33 @@
+# B3: storage nodes on empty folders cost what was written before
+
+## How it showed
+
+Three storage nodes ran for 80 s on empty folders, and then on their own disks again. Every table was lost, and the status asked for nobody.
+
+## Cause
+
+A node on an unknown disk counted as a copy at once, however many members of its volume were in that state. The idle flush wrote rows and the
+catalog to the empty folders alone, and the logs on the real disks were trimmed.
+
+## Fix
+
+A volume's record names the disk on which each member holds its files. A member on another disk is a stand-in, and counts as one
+in all its volumes until it has been refilled in all: otherwise an empty volume, which is refilled at once, would take the flushes. With two, the volume is suspended:
+`Pick` passes over it, its segments are not trimmed, and the status names the nodes. Files and segments check the record in etcd too, since a view may lag.
+The stand-ins of a suspended volume join no other volume, and a volume with nothing to refill from keeps its members.
+
+The keeper names a stand-in's disk in the records once, in each of its volumes, it has lacked no file that a sound member has. `tern forget-disk` does so at a person's word.
+A node remembers every disk that a volume names, and counts files as well as appends, so that an old copy of such a disk does not pass for it.
+
+Nodes that change disks one after another, each refilled before the next, cannot be told from a replacement of disks. If they then all go back at once, the volume is
+suspended, and the status asks for the later disks.
+
+## Test
+
+`sim.TestBugStorageNodesOnEmptyFoldersCostWhatWasWrittenBefore`, `sim.TestBugStandInFoldersSwallowEarlierWrites`, the script `stores-on-empty-folders.sh`,
+and the tests in `internal/sim/standins_test.go`.
+
+## Cost
+
+Reads and writes wait while every volume is suspended. In a cluster of three with two new disks, that lasts until one has been refilled. A log with a segment in a
+suspended volume grows meanwhile. Each roll reads one more key from etcd (not measured). Records of volumes gain a field, and there is one new call.
