@@ -118,5 +118,8 @@ func (k *Keeper) SweepSegments(ctx context.Context) error {
 			}
 		}
 	}
+	if err := k.sweepTails(ctx, s, listed, garbage); err != nil {
+		return err
+	}
 	return k.deleteFrom(ctx, garbage, nil)
 }

@@ -127,7 +127,7 @@ func (k *Keeper) work(ctx context.Context, j *job) {
 	if next != record && k.term.ChangeVolume(ctx, record, next) == nil && j.settled {
 		k.log.Info("a volume has all its files on its new members", "event", "repair", "volume", record.ID, "stores", record.Stores)
 	}
-	_ = k.deleteFrom(ctx, j.strays, &record) // What is left turns up in the next round.
+	_ = k.deleteStrays(ctx, j.strays, &record) // What is left turns up in the next round.
 	repaired := 0
 	var failure error
 	for _, s := range j.repairs {

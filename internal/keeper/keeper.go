@@ -47,6 +47,7 @@ type Keeper struct {
 	roundDue wake.Signal
 	latest   atomic.Pointer[stock]
 	doomed   atomic.Pointer[map[ids.File]bool] // By the latest Delete, and so not worth repairing.
+	tails    atomic.Pointer[[]registry.Tail]   // As of the latest sweep.
 
 	mu      sync.Mutex         // Guards the fields below.
 	refills map[string]refill  // By the name of a stand-in.
@@ -59,6 +60,7 @@ func New(term *registry.Term, fc *files.Client, lostAfter time.Duration, drainin
 	k := &Keeper{term: term, files: fc, lostAfter: lostAfter, draining: draining, log: log, roundDue: wake.NewSignal(), owed: map[ids.Volume]int{}}
 	k.refills = map[string]refill{}
 	k.latest.Store(new(stock))
+	k.tails.Store(new([]registry.Tail))
 	k.doomed.Store(new(map[ids.File]bool))
 	return k
 }

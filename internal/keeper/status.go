@@ -59,6 +59,7 @@ func (k *Keeper) report(to *wire.Status, view *files.View, sizes *stock, answers
 			"nothing can be stored until storage nodes run in 3 failure domains, and they are in %d: start more, each with its own --name and --domain", len(domains)))
 	}
 	reportStandIns(to, view)
+	k.reportTails(to)
 	if view.Full {
 		to.Need("the cluster is full, and refuses writes: drop tables or rows, or add storage nodes")
 	}

@@ -80,6 +80,8 @@ func TestGoldenKeys(t *testing.T) {
 	must(r.PutRoots(ctx, []Root{{Location: wire.Location{Table: ids.Catalog, Range: keys.Range{Start: []byte("k")}, Epoch: 2, Owner: owner}, Stored: []byte{1}}}))
 	segment := Segment{File: ids.File{Volume: 1, Writer: server.Incarnation, Seq: 7}, Holders: [Copies]Holder{{"a", "D", 3}}, First: 1}
 	check(must(r.PrepareRoll(ctx, ids.Log{Writer: server.Incarnation})).Commit(ctx, nil, segment))
+	must(r.AddProgress(ctx, segment, Progress{Synced: [Copies]int64{48}, CutShort: [Copies]bool{true}}))
+	check(term.PutTail(ctx, Tail{Node: "a", Disk: "D", File: segment.File, Last: 2, Bytes: 48, Records: 3, Acknowledged: true}))
 	check(term.ChangeEvents(ctx, []event.Event{{
 		Time: 1_800_000_000_000_000, Node: "server-1", Kind: "split", What: "split a tablet", Why: "it was big", Facts: "pieces 2", Table: "t", Keys: []string{"a", ""},
 	}}, nil))

@@ -103,12 +103,18 @@ func (roll *Roll) Commit(ctx context.Context, closed *Segment, next Segment) err
 }
 
 // CloseSegment records the end of a dead writer's segment, unless one has been.
-func (r *Registry) CloseSegment(ctx context.Context, closed Segment) error {
+// With it goes a Tail for each holder whose disk had no say in that.
+func (r *Registry) CloseSegment(ctx context.Context, closed Segment, unheard ...Holder) error {
 	old, revision, err := get[Segment](ctx, r, closed.key())
 	if err != nil || revision == 0 || old.Closed {
 		return err
 	}
-	_, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: closed.key(), Revision: revision}}, put(closed.key(), closed))
+	ops := []kv.Op{put(closed.key(), closed)}
+	for _, h := range unheard {
+		tail := Tail{Node: h.Name, Disk: h.Disk, File: closed.File, Lane: closed.Lane, Last: closed.Last, Bytes: closed.Bytes}
+		ops = append(ops, put(tail.key(), tail))
+	}
+	_, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: closed.key(), Revision: revision}}, ops...)
 	return err
 }
 
@@ -140,6 +146,7 @@ func (r *Registry) ForgetDeletedSegment(ctx context.Context, s Segment) error {
 func (r *Registry) ForgetLogs(ctx context.Context, id ids.Incarnation) error {
 	_, err := r.kv.Txn(ctx, nil,
 		kv.Op{Key: writerPrefix(id), Prefix: true},
+		kv.Op{Key: progressOf(id), Prefix: true},
 		kv.Op{Key: numbered(headsPrefix, id) + "/", Prefix: true})
 	return err
 }

@@ -302,6 +302,7 @@ func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest, pace *
 		return s.diskFailed(r.Name, out.patch(record, end.Bytes-int64(len(record))))
 	})
 	if err == nil && end.Next <= limit {
+		end.Damaged = merge.DamagedTails()
 		err = merge.CheckTail()
 	}
 	if err != nil {

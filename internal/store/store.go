@@ -239,6 +239,7 @@ func (s *store) server() *rpc.Server {
 	method(s, server, storerpc.Fence, s.fence)
 	method(s, server, storerpc.Verify, s.verify)
 	method(s, server, storerpc.Mend, s.mend)
+	method(s, server, storerpc.KeepTail, s.keepTail)
 	method(s, server, storerpc.List, s.list)
 	method(s, server, storerpc.Usage, s.usage)
 	method(s, server, storerpc.Delete, s.delete)

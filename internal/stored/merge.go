@@ -1,6 +1,7 @@
 package stored
 
 import (
+	"bytes"
 	"errors"
 	"hash/crc32"
 	"io"
@@ -18,6 +19,8 @@ const (
 	// windowBytes is how much a Merge reads from a copy at a time. It is the largest
 	// message that rpc receives into a pooled buffer.
 	windowBytes = 1 << 20
+	// sectorBytes is the least that a disk saves or loses at a time.
+	sectorBytes = 512
 )
 
 // End is where a run of whole, sound records stops.
@@ -27,6 +30,8 @@ type End struct {
 	// Next is the least offset at which one more record could end. A copy that
 	// was only ever given fewer bytes than this never held one more.
 	Next int64
+	// Damaged has a bit for each copy in which the next record is whole and yet unsound. Run leaves it zero: see Merge.DamagedTails.
+	Damaged uint8 `cbor:",omitempty"`
 }
 
 // Merge reads a segment record by record, taking each from the first copy in
@@ -128,6 +133,43 @@ func (m *Merge) CheckTail() error {
 		}
 	}
 	return m.doubt()
+}
+
+// DamagedTails is for after Run. It returns a bit for each copy that has all the bytes of the record at which
+// the merge stopped, with a checksum that fails, unless a crash could have left them so.
+func (m *Merge) DamagedTails() (copies uint8) {
+	at := m.end.Bytes
+	for i := range m.copies {
+		w, from, size := &m.copies[i], at, HeaderBytes
+		h, sound := parseHeader(w.get(at, HeaderBytes), m.log)
+		if sound {
+			from, size = at+HeaderBytes, h.payloadBytes
+		}
+		// A write ends with a record, so a hole that begins in a header goes on after it.
+		next := w.get(from+int64(size), 1)
+		followed := next != nil && (sound || next[0] == 0)
+		if b := w.get(from, size); len(b) > 0 && !torn(b, from, followed) {
+			copies |= 1 << i
+		}
+	}
+	return copies
+}
+
+// torn reports whether bytes that begin at an offset have a hole. A file can grow before its unsynced bytes are
+// saved, and those then read as zeros: to the end of a sector, or of a write that was saved only in part.
+// A few zeros at the end are a hole only if they are followed by more of the file, whose saving has made it grow.
+func torn(b []byte, at int64, followed bool) bool {
+	if zeros := len(b) - len(bytes.TrimRight(b, "\x00")); zeros >= crc32.Size || zeros > 0 && followed {
+		return true
+	}
+	for len(b) > 0 {
+		n := min(len(b), int(sectorBytes-at%sectorBytes))
+		if len(bytes.TrimRight(b[:n], "\x00")) == 0 {
+			return true
+		}
+		b, at = b[n:], at+int64(n)
+	}
+	return false
 }
 
 // window buffers one copy.

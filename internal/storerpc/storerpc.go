@@ -38,6 +38,9 @@ const (
 	// Mend makes the node's copy as complete as the sources allow, and durable.
 	// For a segment, it tells how far that is.
 	Mend = rpc.Method[CopyRequest, stored.End]("store.mend")
+	// KeepTail looks for records beyond the end of a segment that is no longer needed. If the node's copy
+	// has any, it gets a name that ends in KeptSuffix, and only a person removes it.
+	KeepTail = rpc.Method[KeepTailRequest, KeepTailReply]("store.keep-tail")
 	// List tells which of a volume's files the node has.
 	List = rpc.Method[ListRequest, ListReply]("store.list")
 	// Usage tells how full the node is.
@@ -122,6 +125,25 @@ type CopyRequest struct {
 	Limit    int64        // A segment's length, or a bound on it, or stored.NoLimit, or AsSynced.
 	Sources  []Node       // For Mend: the other copies.
 	Priority Priority     // For Mend. Unless it is Vital, the node paces the work.
+}
+
+// KeptSuffix follows the name of a segment's copy that KeepTail has set aside.
+const KeptSuffix = ".kept"
+
+// KeepTailRequest names a segment, and where it was sealed.
+type KeepTailRequest struct {
+	To
+	Name  stored.Name
+	Last  ids.Position
+	Bytes int64
+	Known bool // The copy has been set aside, and the caller asks only whether it is still there.
+}
+
+// KeepTailReply tells what a copy has beyond the end.
+type KeepTailReply struct {
+	Kept         bool
+	Records      int  // Zero if the request says Known.
+	Acknowledged bool // A later record shows that the first was.
 }
 
 // ListRequest names a volume. Volume zero stands for the segments of them all.

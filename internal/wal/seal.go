@@ -53,8 +53,9 @@ const (
 // Where there are signs that two have, Seal refuses to guess.
 //
 // A node that stays away counts as the one that has lost its data. The other two are
-// then believed only if neither disk shows any sign of having gone back. Should the
-// third return, it can add nothing that was acknowledged: that is on a second disk.
+// then believed only if neither disk shows any sign of a loss: of having gone back, of lacking
+// bytes that it had synced, or of damage to the record after the end. A loss without
+// any sign would be a second fault, so the third's copy is kept until it has been looked at.
 // A node whose disk cannot read its copy counts as one that stays away, once an attempt
 // with that disk has failed or has run for unreadableAfter.
 func Seal(ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation) error {
@@ -105,12 +106,13 @@ func sealLog(ctx context.Context, reg *registry.Registry, s sealer, log ids.Log)
 		return err
 	}
 	seg := segments[len(segments)-1]
-	s.segment, s.name = seg, stored.Segment(seg.File, seg.Lane)
+	s.registry, s.segment, s.name = reg, seg, stored.Segment(seg.File, seg.Lane)
 	end, err := s.seal(ctx)
 	// Only an attempt that has fenced the writer can fail with errs.Corrupt.
 	if errs.Is(err, errs.Corrupt) && s.unused != nil && s.unused(ctx, log) {
 		s.atALoss = true
 		end, err = s.seal(ctx)
+		end.unheard = nil
 	}
 	if err == nil && s.beforeClosing != nil {
 		err = s.beforeClosing(ctx, log)
@@ -119,18 +121,25 @@ func sealLog(ctx context.Context, reg *registry.Registry, s sealer, log ids.Log)
 		return fmt.Errorf("sealing segment %v: %w", s.name, err)
 	}
 	seg.Closed, seg.Last, seg.Bytes = true, end.Last, end.Bytes
-	return reg.CloseSegment(ctx, seg)
+	return reg.CloseSegment(ctx, seg, end.unheard...)
 }
 
 // sealer finds the end of one open segment.
 type sealer struct {
-	files   *files.Client
-	atALoss bool
-	unused  func(context.Context, ids.Log) bool // Nil, or as in SealIfUnused.
-	segment Segment
-	name    stored.Name
+	registry *registry.Registry
+	files    *files.Client
+	atALoss  bool
+	unused   func(context.Context, ids.Log) bool // Nil, or as in SealIfUnused.
+	segment  Segment
+	name     stored.Name
 
 	beforeClosing func(context.Context, ids.Log) error // Nil, or as in SealAtALoss.
+}
+
+// ending is where a segment ends.
+type ending struct {
+	stored.End
+	unheard []registry.Holder // Those whose disks had no say in it, and may have more.
 }
 
 // testimony is what a holder of the segment said when it was fenced. A verdict
@@ -155,12 +164,12 @@ var (
 	errReadable   = errors.New("its disk can read the segment")
 )
 
-func (s *sealer) seal(ctx context.Context) (stored.End, error) {
+func (s *sealer) seal(ctx context.Context) (ending, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	nodes, err := s.files.Keepers(ctx, s.segment)
 	if err != nil {
-		return stored.End{}, err
+		return ending{}, err
 	}
 	answers := make(chan testimony, len(nodes))
 	// A node that was left out is a witness even if it stays silent. So is one that
@@ -199,11 +208,11 @@ func (s *sealer) seal(ctx context.Context) (stored.End, error) {
 
 // concludeDespiteBadDisk is conclude with all that was heard. If that fails or takes long, it
 // also tries without each node that is to blame. The first end found counts.
-func (s *sealer) concludeDespiteBadDisk(ctx context.Context, heard []testimony) (stored.End, error) {
+func (s *sealer) concludeDespiteBadDisk(ctx context.Context, heard []testimony) (ending, error) {
 	ctx, cancel := context.WithTimeout(ctx, mendTimeout+unreadableAfter)
 	defer cancel()
 	type outcome struct {
-		end stored.End
+		end ending
 		err error
 	}
 	var withAll error
@@ -228,15 +237,15 @@ func (s *sealer) concludeDespiteBadDisk(ctx context.Context, heard []testimony) 
 			return o.end, nil
 		}
 	}
-	return stored.End{}, withAll
+	return ending{}, withAll
 }
 
 // concludeWithout waits until a node that was fenced calls its copy unreadable, or has become
 // absent, and then goes on without it. It asks one last time when the attempt with all has failed.
-func (s *sealer) concludeWithout(ctx context.Context, heard []testimony, i int, failed <-chan struct{}) (stored.End, error) {
+func (s *sealer) concludeWithout(ctx context.Context, heard []testimony, i int, failed <-chan struct{}) (ending, error) {
 	t := heard[i]
 	if t.err != nil {
-		return stored.End{}, t.err
+		return ending{}, t.err
 	}
 	for wait, last := unreadableAfter, false; !last; wait = askUnreadableEvery {
 		select {
@@ -244,7 +253,7 @@ func (s *sealer) concludeWithout(ctx context.Context, heard []testimony, i int, 
 		case <-failed:
 			last = true
 		case <-ctx.Done():
-			return stored.End{}, ctx.Err()
+			return ending{}, ctx.Err()
 		}
 		again := s.fence(ctx, t)
 		if again.unreadable || again.absent || again.err != nil && t.unused {
@@ -254,7 +263,7 @@ func (s *sealer) concludeWithout(ctx context.Context, heard []testimony, i int, 
 			return s.conclude(ctx, without)
 		}
 	}
-	return stored.End{}, errReadable
+	return ending{}, errReadable
 }
 
 func (s *sealer) fence(ctx context.Context, t testimony) testimony {
@@ -273,7 +282,7 @@ func (s *sealer) fence(ctx context.Context, t testimony) testimony {
 }
 
 // conclude finds the end and brings it to two copies, if what has been heard is enough.
-func (s *sealer) conclude(ctx context.Context, heard []testimony) (stored.End, error) {
+func (s *sealer) conclude(ctx context.Context, heard []testimony) (ending, error) {
 	holders := heard[:registry.Copies]
 	limit, allHeard := weigh(holders)
 	fenced := slices.DeleteFunc(slices.Clone(heard), func(t testimony) bool { return t.err != nil })
@@ -281,27 +290,40 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (stored.End, e
 	mayWrite := count(holders, func(t testimony) bool { return t.err != nil && !t.unused })
 	if s.atALoss {
 		if len(fenced) < registry.Quorum || slices.ContainsFunc(holders, func(t testimony) bool { return t.err != nil && !t.unused && !t.node.Lost() }) {
-			return stored.End{}, errs.New(errs.Precondition, "each of its nodes must be running or forgotten, and its volume must have two that run")
+			return ending{}, errs.New(errs.Precondition, "each of its nodes must be running or forgotten, and its volume must have two that run")
 		}
 		limit = stored.NoLimit
 	} else if len(fenced) < registry.Quorum || mayWrite >= registry.Quorum || limit == stored.NoLimit && !allHeard {
-		return stored.End{}, errs.New(errs.Unreachable, "too few of its nodes answer, or those that do have restarted")
+		return ending{}, errs.New(errs.Unreachable, "too few of its nodes answer, or those that do have restarted")
 	} else if limit == stored.NoLimit && count(fenced, func(t testimony) bool { return !t.missing }) == 0 {
 		// Two nodes synced the file's name before it was registered, so two have lost it. A mend would create it empty.
-		return stored.End{}, errs.New(errs.Corrupt, "no node within reach has its file (if that was moved away, put it back and restart the node)%s", doubts(holders))
+		return ending{}, errs.New(errs.Corrupt, "no node within reach has its file (if that was moved away, put it back and restart the node)%s", doubts(holders))
 	}
-	end, first, err := s.mendAny(ctx, fenced, fenced, limit, func(end stored.End) error {
-		mayHaveLost := func(t testimony) bool { return t.wentBack || t.absent || t.acknowledged >= end.Next }
+	var known registry.Progress
+	if limit == stored.NoLimit && !s.atALoss {
+		var err error
+		if known, err = s.findCuts(ctx, holders); err != nil {
+			return ending{}, err
+		}
+	}
+	found, first, err := s.mendAny(ctx, fenced, fenced, limit, func(end stored.End) error {
 		if end.Next > limit || s.atALoss {
 			return nil
 		}
-		if allHeard && count(holders, mayHaveLost) < registry.Quorum {
+		losses, harms := countLosses(holders, fenced, known, end)
+		if allHeard && losses < registry.Quorum {
 			return s.stillSound(ctx, holders)
 		}
-		return errs.New(errs.Corrupt, "record %d may have been acknowledged, but no copy within reach has it intact%s", end.Last+1, doubts(holders))
+		return errs.New(errs.Corrupt, "record %d may have been acknowledged, but no copy within reach has it intact%s%s", end.Last+1, doubts(holders), harms)
 	})
 	if err != nil {
-		return end, err
+		return ending{}, errors.Join(err, s.keepTestimony(ctx, holders))
+	}
+	end := ending{End: found}
+	for _, t := range holders {
+		if end.Next <= limit && !t.unused && (t.err != nil || t.wentBack) {
+			end.unheard = append(end.unheard, t.holder)
+		}
 	}
 	sources := append([]testimony{fenced[first]}, slices.Concat(fenced[:first], fenced[first+1:])...)
 	_, _, err = s.mendAny(ctx, sources[1:], sources, end.Bytes, func(second stored.End) error {
@@ -311,6 +333,27 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (stored.End, e
 		return errs.New(errs.Corrupt, "a second copy has only %d of %d bytes", second.Bytes, end.Bytes)
 	})
 	return end, err
+}
+
+// countLosses counts the holders that may have had the record after an end, which was found from some sources.
+// It also says what is wrong with their copies. One that was cut short is known to have lost only what the others
+// had, so it counts only while some other disk is missing.
+func countLosses(holders, sources []testimony, known registry.Progress, end stored.End) (losses int, harms string) {
+	missing := func(t testimony) bool { return t.wentBack || t.absent }
+	for i, t := range holders {
+		source := slices.IndexFunc(sources, func(s testimony) bool { return s.node == t.node })
+		switch {
+		case missing(t):
+		case max(t.acknowledged, known.Synced[i]) >= end.Next, known.CutShort[i] && count(holders, missing) > 0:
+			harms += fmt.Sprintf(", and %q has lost bytes that it had synced", t.node.Name)
+		case !t.witness && source >= 0 && end.Damaged&(1<<source) != 0:
+			harms += fmt.Sprintf(", and it is damaged on %q", t.node.Name)
+		default:
+			continue
+		}
+		losses++
+	}
+	return losses, harms
 }
 
 // stillSound is for an end that rests on what the disks lack. They were read after
@@ -399,12 +442,24 @@ func (s *sealer) mendAny(
 	return stored.End{}, 0, errors.Join(failures...)
 }
 
+// mend returns an end whose bits for damage go by the order of the sources.
 func (s *sealer) mend(ctx context.Context, target *files.Node, sources []testimony, limit int64) (*stored.End, error) {
 	request := &storerpc.CopyRequest{To: target.To, Name: s.name, First: s.segment.First, Limit: limit, Priority: storerpc.Vital}
-	for _, t := range sources {
+	copies := make([]int, len(sources)) // The target's own comes first.
+	for i, t := range sources {
 		if t.node != target {
 			request.Sources = append(request.Sources, t.node.Node)
+			copies[i] = len(request.Sources)
 		}
 	}
-	return storerpc.Mend.Call(ctx, s.files.Pool(), target.Addr, request)
+	end, err := storerpc.Mend.Call(ctx, s.files.Pool(), target.Addr, request)
+	if err != nil {
+		return nil, err
+	}
+	var damaged uint8
+	for i, at := range copies {
+		damaged |= end.Damaged >> at & 1 << i
+	}
+	end.Damaged = damaged
+	return end, nil
 }

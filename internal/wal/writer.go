@@ -90,6 +90,7 @@ func Open(ctx context.Context, config Config) (*Writer, error) {
 	}
 	w.running.Go(func() { w.keepRolling(first) })
 	w.running.Go(w.giveUpIfCutOff)
+	w.running.Go(w.tellProgress)
 	return w, nil
 }
 

@@ -1,0 +1,168 @@
+package wal_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/terntables/tern/internal/disk"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/store/storetest"
+	"github.com/terntables/tern/internal/wal"
+	"github.com/terntables/tern/internal/wire"
+)
+
+func harmLogs(n *storetest.Node, harm func([]byte) []byte) {
+	n.Disk.Damage(func(name string, data []byte) []byte {
+		if strings.Contains(name, ".log") && len(data) > 0 {
+			return harm(data)
+		}
+		return data
+	})
+}
+
+// awaitProgress waits until the registry has heard that every node has all of the only segment.
+func (f *fixture) awaitProgress() {
+	f.eventually(func() error {
+		known, err := f.Registry.AddProgress(f.ctx, f.segments()[0], registry.Progress{})
+		if err == nil && slices.Min(known.Synced[:]) < f.writer.BytesAfter(0) {
+			err = errors.New("not yet")
+		}
+		return err
+	})
+}
+
+// The first node loses the last record, which the second lacks. The seal's own mends, and restarts, must not hide that.
+func TestSignsOfALossOutlastASealAndARestart(t *testing.T) {
+	for name, harm := range map[string]func([]byte) []byte{
+		"cut to nothing":  func(data []byte) []byte { return data[:0] },
+		"cut in two":      func(data []byte) []byte { return data[:len(data)/2] },
+		"zeros":           func(data []byte) []byte { return make([]byte, len(data)) },
+		"a flipped bit":   func(data []byte) []byte { data[len(data)-9] ^= 1; return data },
+		"a broken header": func(data []byte) []byte { data[len(data)-len(payload(11))-20] ^= 1; return data },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, 3, large)
+			f.write(10)
+			f.awaitProgress()
+			f.Nodes[1].Freeze()
+			f.write(1)
+			f.cutPowerForGood(func() { harmLogs(f.Nodes[0], harm) })
+			for range 2 {
+				f.wantKind(f.trySeal(), errs.Corrupt)
+				bootOn(f.Nodes[0], f.Nodes[0].Disk)
+			}
+			f.Nodes[2].Start()
+			f.eventually(f.trySeal)
+			f.checkLog()
+		})
+	}
+}
+
+func TestWhatWitnessesHaveSaidOutlastsTheirRestart(t *testing.T) {
+	f := start(t, 3, large)
+	f.write(10)
+	f.settle()
+	f.writer.Close()
+	for _, n := range f.Nodes {
+		harmLogs(n, func(data []byte) []byte { return data[:0] })
+	}
+	f.declareDead()
+	for range 2 {
+		f.wantKind(f.trySeal(), errs.Corrupt)
+		for _, n := range f.Nodes {
+			bootOn(n, n.Disk)
+		}
+	}
+}
+
+func TestTornTailsAreNoDoubtThoughANodeStaysAway(t *testing.T) {
+	for round := range 12 {
+		t.Run(fmt.Sprint(round), func(t *testing.T) {
+			f := start(t, 3, large)
+			random := f.random()
+			f.write(10)
+			f.awaitProgress()
+			var resume []func()
+			for _, n := range f.Nodes {
+				resume = append(resume, n.Disk.Stall())
+			}
+			for range 8 { // Each is a write of its own, which the power cut may save, tear or lose.
+				f.appendNext()
+				f.eventually(func() error {
+					for _, n := range f.Nodes {
+						entries, _ := n.Disk.Mount().List()
+						if !slices.ContainsFunc(entries, func(e disk.Entry) bool { return e.Bytes == f.writer.BytesAfter(0) }) {
+							return errors.New("not yet written")
+						}
+					}
+					return nil
+				})
+			}
+			f.writer.Close()
+			for i, n := range f.Nodes {
+				n.Disk.Crash(random)
+				resume[i]()
+			}
+			f.cutPowerForGood(func() {})
+			f.must(f.trySeal())
+			f.checkLog()
+		})
+	}
+}
+
+// The first node loses its last records without a trace, so the log is sealed without them.
+func TestALongerTailThatTurnsUpLateIsKeptAndReported(t *testing.T) {
+	for _, more := range []int{0, 1, 3} {
+		t.Run(fmt.Sprint(more), func(t *testing.T) {
+			f := start(t, 3, large)
+			f.write(10)
+			f.settle()
+			bytes := f.writer.BytesAfter(0)
+			f.etcd.down.Store(true)
+			f.Nodes[1].Freeze()
+			f.write(more)
+			f.cutPowerForGood(func() { harmLogs(f.Nodes[0], func(data []byte) []byte { return data[:bytes] }) })
+			f.must(f.trySeal())
+			f.must(wal.Forget(f.ctx, f.Registry, f.log.Writer))
+			f.must(f.keeper.SweepSegments(f.ctx))
+
+			late := f.Nodes[2]
+			late.Start()
+			var status wire.Status
+			var kept string
+			sweepUntil := func(tails int) {
+				f.eventually(func() error {
+					f.must(f.keeper.SweepSegments(f.ctx))
+					status, kept = wire.Status{}, ""
+					f.keeper.Glance(&status)
+					entries, _ := late.Disk.Clone().Mount().List()
+					for _, e := range entries {
+						if strings.HasSuffix(e.Name, ".kept") {
+							kept = e.Name
+						}
+					}
+					entries, _ = late.Disk.Mount().List()
+					left, err := f.Registry.Tails(f.ctx)
+					if len(left) != tails || slices.ContainsFunc(entries, func(e disk.Entry) bool { return strings.HasSuffix(e.Name, ".log0") }) {
+						return fmt.Errorf("the tails are %v, and the node has %v", left, entries)
+					}
+					return err
+				})
+			}
+			sweepUntil(min(more, 1))
+			told := strings.Contains(strings.Join(status.Notes, "\n"), fmt.Sprintf("%d more records", more))
+			needed := strings.Contains(strings.Join(status.Needs, "\n"), "some were acknowledged")
+			if (kept != "") != (more > 0) || told != (more > 0) || needed != (more > 1) {
+				t.Fatalf("the node keeps %q, and the status says %q", kept, status.Notes)
+			}
+			if more > 0 {
+				f.must(late.Disk.Mount().Remove(kept))
+				sweepUntil(0)
+			}
+		})
+	}
+}

@@ -1,0 +1,33 @@
+# B8: a damaged log tail was believed while its other copy was away
+
+## How it showed
+
+A write was on two nodes. After a power cut one of them booted late, and the other had a flipped bit in its last record, or a file that was cut short. The log was
+sealed without the write, and the sound copy was deleted when it came back. A disk that was 30 s old passed too, if its node had been unable to reach etcd.
+
+## Cause
+
+The seal knew one sign of a loss on a node that had restarted: a count that was behind etcd's. That says nothing of single files, and the node itself had to report it.
+
+## Fix
+
+- The log's writer records in etcd, about once a second, how much each holder has synced. It is the writer and not the node, since a node that cannot reach etcd goes on acknowledging.
+- Before it mends anything, a seal reads the last of those bytes from each disk, and records which lack them. A seal that fails records what its witnesses have said. So neither a mend nor a restart ends a doubt.
+- A mend tells which copies have the next record whole, with a bad checksum. A power cut can leave a whole record with a hole, so one with a sector of zeros, or that ends in zeros, counts as torn.
+- Each of these counts as a loss, as an absent node does, and with two losses the seal waits.
+- A seal that goes on without a disk leaves a record of that, which outlives the log. The keeper deletes that node's copy only once the node has found nothing beyond the end.
+  Otherwise the copy is renamed, and the status tells of it.
+
+What is left cannot be told from a write that was never synced: the last second is cut off or zeroed on one disk, while the other that has it is away. Those
+records are not served, but they are kept and reported if that disk returns. To close the gap, every write would have to wait for etcd, or every recovery for all three nodes.
+
+## Test
+
+`sim.TestBugLogTailIsLostWhileItsOtherCopyBootsLate`, `sim.TestBugAnOldDiskPassesIfItsNodeMissedEtcd`, and those in `internal/wal/tails_test.go`, of which
+`TestTornTailsAreNoDoubtThoughANodeStaysAway` is the opposite case.
+
+## Cost
+
+Each log that is being written costs etcd two reads and a write a second. With more than 66 storage nodes that is rarer: every 6 s with 400. A seal after a power cut
+reads two more keys, and 512 bytes of each copy. Neither was measured. A recovery waits for an absent node in the cases above. After a power cut under load, a node that
+returns late may keep a file of up to a segment's size for each log, until a person removes it. The record for a disk that never returns stays in etcd.
