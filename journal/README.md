@@ -292,3 +292,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [540](540-b40-a-drop-held-up-in-a-gateway.md) B40: A drop that was held up in a gateway took what was made after its repeat
 - [503](503-b3-stand-in-disks.md) B3: storage nodes on empty folders cost what was written before
 - [508](508-b8-log-tail.md) B8: a damaged log tail was believed while its other copy was away
+- [531](531-b31-two-identities.md) B31: a folder that was found to be old was believed after a restart

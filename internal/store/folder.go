@@ -28,27 +28,38 @@ func claimFolder(folder disk.FS, cluster, node string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	identity, holdsFiles := "", false
+	var identities []string
+	holdsFiles := false
 	for _, e := range entries {
 		if _, ok := stored.ParseName(e.Name); ok {
 			holdsFiles = true
 		} else if strings.HasPrefix(e.Name, identityPrefix) {
-			identity = e.Name
+			identities = append(identities, e.Name)
 		}
 	}
-	if identity == "" {
-		if holdsFiles {
-			return "", errs.New(errs.Precondition,
-				"the folder holds data but no %s* file to say whose: put that file back, or use an empty folder", identityPrefix)
-		}
-		identity = identityPrefix + strings.Join([]string{folderFormat, cluster, rand.Text(), url.PathEscape(node)}, ".")
-		if err := touch(folder, identity, nil); err != nil {
+	if len(identities) == 0 && holdsFiles {
+		return "", errs.New(errs.Precondition,
+			"the folder holds data but no %s* file to say whose: put that file back, or use an empty folder", identityPrefix)
+	}
+	var id string
+	for _, identity := range identities {
+		if id, err = checkIdentity(identity, cluster, url.PathEscape(node)); err != nil {
 			return "", err
 		}
 	}
-	id, err := checkIdentity(identity, cluster, url.PathEscape(node))
-	if err != nil {
-		return "", err
+	if len(identities) != 1 {
+		// With several, one folder has been written over another, and it is neither. The new
+		// identity is durable before they go, so that no crash leaves one of them alone.
+		id = rand.Text()
+		if err := touch(folder, identityPrefix+strings.Join([]string{folderFormat, cluster, id, url.PathEscape(node)}, "."), nil); err != nil {
+			return "", err
+		}
+		if err := folder.SyncNames(); err != nil {
+			return "", err
+		}
+		for _, identity := range identities {
+			err = errors.Join(err, folder.Remove(identity))
+		}
 	}
 	for _, e := range entries {
 		if name, ok := strings.CutSuffix(e.Name, partialSuffix); ok {
