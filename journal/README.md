@@ -293,3 +293,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [503](503-b3-stand-in-disks.md) B3: storage nodes on empty folders cost what was written before
 - [508](508-b8-log-tail.md) B8: a damaged log tail was believed while its other copy was away
 - [531](531-b31-two-identities.md) B31: a folder that was found to be old was believed after a restart
+- [532](532-b32-seal-hid-a-missing-segment.md) B32: a seal that failed created the missing segment

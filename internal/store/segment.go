@@ -2,7 +2,10 @@ package store
 
 import (
 	"context"
+	"errors"
 	"io"
+	"io/fs"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -280,19 +283,24 @@ func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest, pace *
 	synced := seg.synced
 	s.mu.Unlock()
 
-	f, err := s.FS.Edit(r.Name.String())
+	out := patcher{folder: s.FS, name: r.Name.String()}
+	own, err := out.openExisting()
 	if err != nil {
 		return nil, s.diskFailed(r.Name, err)
 	}
-	defer func() { _ = f.Close() }()
 	whole := false
-	defer func() { s.restock(r.Name, f, whole) }()
-	copies := []io.ReaderAt{f}
+	defer func() {
+		if out.file != nil {
+			s.restock(r.Name, out.file, whole)
+			_ = out.file.Close()
+		}
+	}()
+	copies := []io.ReaderAt{own}
 	for _, node := range r.Sources {
 		copies = append(copies, paced(ctx, storerpc.Reader(ctx, s.Pool, node, r.Name), pace))
 	}
 	limit := s.limit(r)
-	merge, out := stored.NewMerge(r.Name.Log(), r.First, limit, copies...), patcher{file: f}
+	merge := stored.NewMerge(r.Name.Log(), r.First, limit, copies...)
 	end, err := merge.Run(func(record stored.Record, end stored.End, from int) error {
 		if from == 0 && end.Bytes <= synced {
 			return nil
@@ -308,7 +316,7 @@ func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest, pace *
 	if err != nil {
 		return nil, err
 	}
-	if err := s.diskFailed(r.Name, out.flush(), f.Sync(), s.FS.SyncNames()); err != nil {
+	if err := s.diskFailed(r.Name, out.flush(), out.sync(), s.FS.SyncNames()); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
@@ -326,11 +334,45 @@ func (s *store) restock(name stored.Name, f disk.File, whole bool) {
 	}
 }
 
-// patcher joins writes that follow one another.
+// patcher joins writes that follow one another. It creates the file only when it has a record
+// to write, since a seal takes an empty file for an empty log, and a missing one for a loss.
 type patcher struct {
-	file disk.File
-	at   int64
-	data []byte
+	folder disk.FS
+	name   string
+	file   disk.File // Nil while there is none.
+	at     int64
+	data   []byte
+}
+
+// openExisting returns what the file holds, which is nothing if it is missing.
+func (p *patcher) openExisting() (io.ReaderAt, error) {
+	f, err := p.folder.Open(p.name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return strings.NewReader(""), nil
+	} else if err != nil {
+		return nil, err
+	}
+	_ = f.Close()
+	err = p.open()
+	return p.file, err
+}
+
+func (p *patcher) open() error {
+	if p.file != nil {
+		return nil
+	}
+	f, err := p.folder.Edit(p.name)
+	if err == nil {
+		p.file = f
+	}
+	return err
+}
+
+func (p *patcher) sync() error {
+	if p.file == nil {
+		return nil
+	}
+	return p.file.Sync()
 }
 
 func (p *patcher) patch(data []byte, at int64) (err error) {
@@ -343,6 +385,12 @@ func (p *patcher) patch(data []byte, at int64) (err error) {
 }
 
 func (p *patcher) flush() error {
+	if len(p.data) == 0 {
+		return nil
+	}
+	if err := p.open(); err != nil {
+		return err
+	}
 	_, err := p.file.WriteAt(p.data, p.at)
 	p.data = p.data[:0]
 	return err

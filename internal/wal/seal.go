@@ -296,7 +296,7 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (ending, error
 	} else if len(fenced) < registry.Quorum || mayWrite >= registry.Quorum || limit == stored.NoLimit && !allHeard {
 		return ending{}, errs.New(errs.Unreachable, "too few of its nodes answer, or those that do have restarted")
 	} else if limit == stored.NoLimit && count(fenced, func(t testimony) bool { return !t.missing }) == 0 {
-		// Two nodes synced the file's name before it was registered, so two have lost it. A mend would create it empty.
+		// Two nodes synced the file's name before it was registered, so two have lost it.
 		return ending{}, errs.New(errs.Corrupt, "no node within reach has its file (if that was moved away, put it back and restart the node)%s", doubts(holders))
 	}
 	var known registry.Progress

@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/store/storetest"
+	"github.com/terntables/tern/internal/stored"
 	"github.com/terntables/tern/internal/wal"
 	"github.com/terntables/tern/internal/wire"
 )
@@ -164,5 +165,23 @@ func TestALongerTailThatTurnsUpLateIsKeptAndReported(t *testing.T) {
 				sweepUntil(0)
 			}
 		})
+	}
+}
+
+func TestAFailedSealCreatesNoFile(t *testing.T) {
+	f := start(t, 3, large)
+	f.write(10)
+	f.settle()
+	f.writer.Close()
+	name := stored.Segment(f.segments()[0].File, f.log.Lane).String()
+	for _, n := range f.Nodes {
+		f.must(n.Disk.Mount().Remove(name))
+	}
+	f.declareDead()
+	f.wantKind(f.trySeal(), errs.Corrupt)
+	for _, n := range f.Nodes {
+		if _, err := n.Disk.Mount().Open(name); err == nil {
+			t.Errorf("%s has the file again", n.Name)
+		}
 	}
 }
