@@ -294,3 +294,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [508](508-b8-log-tail.md) B8: a damaged log tail was believed while its other copy was away
 - [531](531-b31-two-identities.md) B31: a folder that was found to be old was believed after a restart
 - [532](532-b32-seal-hid-a-missing-segment.md) B32: a seal that failed created the missing segment
+- [549](549-b49-atomicfile.md) B49: labels, saved records and certificates could go back after a power cut

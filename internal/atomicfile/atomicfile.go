@@ -6,10 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Write is os.WriteFile, except that a reader, even after a crash, finds either all the
-// old content or all the new. A path must have one writer at a time.
+// old content or all the new, and the new once Write has succeeded. A path must have one writer at a time.
 func Write(path string, data []byte, mode fs.FileMode) error {
 	draft := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".draft")
 	_ = os.Remove(draft) // One that a crash has left may have another mode. If it stays, the next step says so.
@@ -18,8 +19,42 @@ func Write(path string, data []byte, mode fs.FileMode) error {
 		return err
 	}
 	_, err = f.Write(data)
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if err = errors.Join(err, sync(f), f.Close()); err != nil {
 		return err
 	}
-	return os.Rename(draft, path)
+	if err := os.Rename(draft, path); err != nil {
+		return err
+	}
+	return syncFolder(filepath.Dir(path))
+}
+
+// MkdirAll is os.MkdirAll, except that the folders that it makes survive a power cut.
+func MkdirAll(path string, mode fs.FileMode) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return os.MkdirAll(path, mode) // Which says what is in the way, if anything is.
+	}
+	if parent := filepath.Dir(path); parent != path {
+		if err := MkdirAll(parent, mode); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return syncFolder(filepath.Dir(path))
+}
+
+// sync is a variable because a test cannot cut the power.
+var sync = (*os.File).Sync
+
+func syncFolder(path string) error {
+	folder, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	if err = sync(folder); errors.Is(err, syscall.EINVAL) { // Some shared file systems have no such call.
+		err = nil
+	}
+	return errors.Join(err, folder.Close())
 }

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/terntables/tern/internal/atomicfile"
 )
 
 // folder is the real FS.
@@ -21,7 +23,7 @@ type folder struct {
 
 // Open locks a folder, which it creates if need be.
 func Open(path string) (FS, error) {
-	if err := makeDurably(filepath.Clean(path)); err != nil {
+	if err := atomicfile.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
 	dir, err := os.Open(path)
@@ -35,24 +37,6 @@ func Open(path string) (FS, error) {
 	f := &folder{path: path, dir: dir}
 	f.stopShredder = f.shredder.start(f.FreeBytes)
 	return f, nil
-}
-
-// makeDurably is os.MkdirAll, but its folders survive a power cut.
-func makeDurably(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := makeDurably(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	parent, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
 }
 
 func (f *folder) Open(name string) (File, error) { return f.open(name, unix.O_RDONLY) }

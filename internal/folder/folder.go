@@ -34,7 +34,7 @@ type Folder struct {
 // Claim makes the folder if need be, locks it, and labels it as the owner's. It
 // fails if the folder is in use or has another owner.
 func Claim(ctx context.Context, path, owner string) (*Folder, error) {
-	if err := os.MkdirAll(path, 0o755); err != nil {
+	if err := atomicfile.MkdirAll(path, 0o755); err != nil {
 		return nil, fmt.Errorf("cannot make the folder (%w): choose another --dir", err)
 	}
 	lock, err := os.Open(path)

@@ -1,0 +1,21 @@
+# B49: labels, saved records and certificates could go back after a power cut
+
+## How it showed
+
+By reading. No run has shown it.
+
+## Cause
+
+`atomicfile.Write` synced the new file and renamed it, but did not sync the folder. Nor was the name of a node's own folder synced when that was made.
+
+## Fix
+
+`Write` syncs the folder after the rename. `atomicfile.MkdirAll`, which was `disk`'s, makes the nodes' folders too.
+
+## Test
+
+`atomicfile.TestBugAWrittenFileCanGoBackAfterAPowerCut` watches the syncs, and requires that each name was there when its folder was synced. It cuts no power.
+
+## Cost
+
+One more sync for each such file (not measured).
