@@ -13,9 +13,6 @@ import (
 // stores are restarted on their own disks. To a running store, renaming the folders is just what a mount is.
 func TestBugLateMountMakesAGoodDiskOld(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 66) {
-		return
-	}
 	t.Parallel()
 	c := newCluster(t, setup{})
 	c.fill("t")
