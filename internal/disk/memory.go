@@ -21,6 +21,7 @@ type Memory struct {
 	names   map[string]*inode
 	durable map[string]*inode // What names would be after a crash.
 	failure error
+	full    bool
 	stall   chan struct{} // Unless nil, syncs wait until it is closed.
 }
 
@@ -73,6 +74,13 @@ func (m *Memory) Fail(err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.failure = err
+}
+
+// SetFull makes the disk say that it has no room, as if another program had taken it all, or undoes that.
+func (m *Memory) SetFull(full bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.full = full
 }
 
 // Stall makes syncs wait until resume is called.
@@ -189,8 +197,16 @@ func (m mount) List() (entries []Entry, err error) {
 	return entries, err
 }
 
-func (m mount) FreeBytes() (int64, error) { return memoryFreeBytes, nil }
-func (m mount) Close() error              { return nil }
+func (m mount) FreeBytes() (int64, error) {
+	m.disk.mu.Lock()
+	defer m.disk.mu.Unlock()
+	if m.disk.full {
+		return 0, nil
+	}
+	return memoryFreeBytes, nil
+}
+
+func (m mount) Close() error { return nil }
 
 type memoryFile struct {
 	mount mount

@@ -141,8 +141,8 @@ func (a *appender) writeAll(ctx context.Context) error {
 }
 
 // write soon refuses a table's log that the node could not flush, and its writer may then end it.
-// It waits longer if there is no room at all, since no recovery could run either. To fail would
-// take the segment's pings down too, and so the reads of a cluster that is full.
+// If there is no room at all, no recovery could run either, so the writer must keep its log: the refusal is then not
+// errs.Busy. It also comes later, since it takes the segment's pings down, and so holds up reads until the next roll.
 func (a *appender) write(ctx context.Context, data []byte) error {
 	priority := tableLog
 	if a.name.Lane == ids.CatalogLane {
@@ -154,7 +154,9 @@ func (a *appender) write(ctx context.Context, data []byte) error {
 			return err
 		}
 		patience := roomPatience
-		if priority == tableLog && !a.space().exhausted() {
+		if a.space().exhausted() {
+			err = errs.New(errs.NotServing, "%w, and has no room even for a recovery", err)
+		} else if priority == tableLog {
 			patience = logRoomPatience
 		}
 		if time.Since(began) > patience || backoff.Sleep(ctx, roomRetry) != nil {

@@ -17,7 +17,8 @@ import (
 const (
 	// Append writes a new segment. The caller sends its bytes, cut anywhere. The
 	// node sends a Number, first zero, whenever more of them are durable, or an
-	// empty message if no more will be. An errs.Busy after the first says that it has no room.
+	// empty message if no more will be. An errs.Busy after the first says that it has no room,
+	// and that ending the log would make some.
 	Append = rpc.Stream[WriteRequest]("store.append")
 	// Ping echoes each message for as long as the file's writer is not fenced.
 	// It never waits for the disk.

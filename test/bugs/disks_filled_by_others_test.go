@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptDisksFilledByOthers(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 54) {
-		return
-	}
 	runScript(t, "disks-filled-by-others.sh")
 }
