@@ -297,3 +297,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [549](549-b49-atomicfile.md) B49: labels, saved records and certificates could go back after a power cut
 - [566](566-b66-late-mount.md) B66: a disk that was mounted under a running node was called an old copy
 - [554](554-b54-disks-filled-by-others.md) B54: reads stopped when another program filled the disks
+- [550](550-b50-unreachable-store.md) B50: a storage node that kept its lease but could not be reached stopped all recovery

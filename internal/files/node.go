@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ type Node struct {
 	suspect  atomic.Bool // While it is set, a goroutine is probing the node.
 	shunned  atomic.Pointer[time.Time]
 	picked   atomic.Int64 // Client.picks when it was last picked.
+	silence  spell        // In which it has not answered this client, though others have.
+	cutOff   spell        // In which other storage nodes could not reach it.
 	backlog  atomic.Int64 // Bytes of sorted files that wait to be sent to it.
 }
 
@@ -74,6 +77,63 @@ func (n *Node) Away() time.Duration {
 		return max(time.Since(since), 1)
 	}
 	return 0
+}
+
+// spellGap is the longest time between two observations of one spell. A keeper's rounds are at most a minute apart.
+const spellGap = 2 * time.Minute
+
+// silenceGrace outlasts a lease, so that a node which is silent is given up no sooner than one which is off.
+const silenceGrace = 7 * time.Second
+
+// spell is a series of failures with no success between them.
+type spell struct {
+	mu          sync.Mutex
+	first, last time.Time // Zero after a success.
+}
+
+func (s *spell) note(failed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch now := time.Now(); {
+	case !failed:
+		s.first, s.last = time.Time{}, time.Time{}
+	case s.last.IsZero() || now.Sub(s.last) > spellGap:
+		s.first, s.last = now, now
+	default:
+		s.last = now
+	}
+}
+
+func (s *spell) length() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last.Sub(s.first)
+}
+
+// NoteAnswers notes which nodes answered a call that went to all of them. Unless most did, the
+// fault may be the caller's, and those that did not are not blamed.
+func NoteAnswers(nodes []*Node, answered func(*Node) bool) {
+	heard := 0
+	for _, n := range nodes {
+		if answered(n) {
+			heard++
+		}
+	}
+	for _, n := range nodes {
+		if answered(n) || heard > len(nodes)/2 {
+			n.silence.note(!answered(n))
+		}
+	}
+}
+
+// OutOfReach is Away, or the time for which the node has been noted not to answer, less a lease, if that is longer. A lease does not
+// show that a node can be called.
+func (n *Node) OutOfReach() time.Duration { return max(n.Away(), n.silence.length()-silenceGrace) }
+
+// NoteCutOff notes whether other storage nodes have failed to reach the node, and returns for how long they have.
+func (n *Node) NoteCutOff(missed bool) time.Duration {
+	n.cutOff.note(missed)
+	return n.cutOff.length()
 }
 
 // Excused reports whether the node is to be left out of new writes, if two others

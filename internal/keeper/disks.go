@@ -47,13 +47,13 @@ func awaitsDisks(v files.Volume) bool {
 }
 
 // filledDisks returns the disks that hold a volume's files. A stand-in is among them once it lacks nothing that
-// the other nodes could give it. One of those must be a sound member, and all that are not lost must have been listed.
+// the other nodes could give it. One of those must be a sound member, and all that are not gone must have been listed.
 func (k *Keeper) filledDisks(d *dossier, v files.Volume, subjects []*subject) [registry.Copies]string {
 	standIns, soundMembers, unheard := v.StandIns(), 0, 0
 	for i, n := range v.Keepers() {
 		switch {
 		case slices.Contains(standIns, n):
-		case d.listings[i].err != nil && !n.Lost():
+		case d.listings[i].err != nil && !k.gone(n):
 			unheard++
 		case d.listings[i].err == nil && i < registry.Copies:
 			soundMembers++

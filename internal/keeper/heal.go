@@ -78,7 +78,7 @@ func (k *Keeper) startJobs(ctx context.Context, s *stock, jobs *sync.WaitGroup) 
 func (k *Keeper) plan(d *dossier, v files.Volume, segments []registry.Segment) *job {
 	j := &job{volume: v, strays: map[*files.Node][]stored.Name{}, settled: v.Former != nil}
 	for i, n := range v.Keepers() {
-		if d.listings[i].err != nil && (i < registry.Copies || !n.Lost()) {
+		if d.listings[i].err != nil && (i < registry.Copies || !k.gone(n)) {
 			j.settled = false
 		}
 	}

@@ -54,7 +54,7 @@ type Keeper struct {
 	owed    map[ids.Volume]int // Repairs still to do, for each volume that is being worked on.
 }
 
-// New returns the keeper for a master's term. A storage node that is down, or whose
+// New returns the keeper for a master's term. A storage node that is down, out of reach, or whose
 // disk is failing, is replaced after lostAfter, and one that is draining at once.
 func New(term *registry.Term, fc *files.Client, lostAfter time.Duration, draining func(name string) bool, log *slog.Logger) *Keeper {
 	k := &Keeper{term: term, files: fc, lostAfter: lostAfter, draining: draining, log: log, roundDue: wake.NewSignal(), owed: map[ids.Volume]int{}}
@@ -91,7 +91,7 @@ func (k *Keeper) addVolumes(ctx context.Context, view *files.View) bool {
 	var members []member
 	standIns := suspendedBy(view)
 	for _, n := range view.Nodes {
-		if n.Away() == 0 && !n.Condition().Full && !k.draining(n.Name) && standIns[n] == 0 {
+		if n.OutOfReach() == 0 && !n.Condition().Full && !k.draining(n.Name) && standIns[n] == 0 {
 			members = append(members, member{n.Name, n.Domain})
 		}
 	}
@@ -132,12 +132,15 @@ func (k *Keeper) Forget(ctx context.Context, name string) error {
 	}
 }
 
+// gone reports whether a node is to be replaced. One that holds its lease is never declared lost, but may be gone.
+func (k *Keeper) gone(n *files.Node) bool { return n.Lost() || n.OutOfReach() > k.lostAfter }
+
 // rearrange declares nodes lost, and changes the members of volumes.
 func (k *Keeper) rearrange(ctx context.Context, s *stock) {
 	var places []place
 	standIns := suspendedBy(s.view)
 	for _, n := range s.view.Nodes {
-		p := place{member: member{n.Name, n.Domain}, gone: n.Lost() || n.Away() > k.lostAfter, running: n.Running()}
+		p := place{member: member{n.Name, n.Domain}, gone: k.gone(n), running: n.Running()}
 		p.draining = k.draining(n.Name)
 		p.gone = p.gone || p.draining && !p.running
 		if p.gone && !n.Lost() && !n.Running() && k.term.DeclareLost(ctx, n.Name) == nil {

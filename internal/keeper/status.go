@@ -73,6 +73,10 @@ func (k *Keeper) describe(n *files.Node, answers bool) (state, note string) {
 	switch c := n.Condition(); {
 	case n.Lost():
 		return "lost", "is lost, and others take its place as far as they can: if this stays, add a storage node in a domain like its own"
+	case !answers && n.Running() && n.OutOfReach() > 0:
+		return "down", fmt.Sprintf("is down: it holds its lease, but does not answer at %s, and others take its place in %v: "+
+			"check its firewall and its --advertise, or stop it",
+			n.Addr, max(k.lostAfter-n.OutOfReach(), 0).Round(time.Second))
 	case !answers:
 		return "down", fmt.Sprintf("is down: start it again, or it is declared lost in %v (at once by tern forget-store %s)",
 			max(k.lostAfter-n.Away(), 0).Round(time.Second), n.Name)

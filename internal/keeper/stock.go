@@ -69,6 +69,8 @@ func (k *Keeper) takeStockOf(ctx context.Context, atOnce int) *stock {
 	}
 	if ctx.Err() == nil {
 		k.latest.Store(s)
+		running := slices.DeleteFunc(slices.Clone(s.view.Nodes), func(n *files.Node) bool { return !n.Running() })
+		files.NoteAnswers(running, func(n *files.Node) bool { return s.usage[n.Name] != nil })
 	}
 	return s
 }

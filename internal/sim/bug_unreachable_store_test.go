@@ -9,7 +9,6 @@ import (
 
 	"github.com/terntables/tern/internal/sim/world"
 	"github.com/terntables/tern/internal/stored"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // unreachableStoreWallOff cuts a node off from all but etcd, as a firewall that drops incoming
@@ -21,9 +20,6 @@ func unreachableStoreWallOff(st *stage, n *node) (heal func()) {
 
 // Had the node stayed off, the cluster would serve again after about 27 s.
 func TestBugUnreachableStoreStopsRecoveryAfterAPowerCut(t *testing.T) {
-	if testkit.KnownBug(t, 50) {
-		return
-	}
 	for name, cut := range map[string]func(*stage, *node) (heal func()){
 		"from all but etcd": unreachableStoreWallOff,
 		"from the other storage nodes": func(st *stage, n *node) func() {
@@ -56,9 +52,6 @@ func TestBugUnreachableStoreStopsRecoveryAfterAPowerCut(t *testing.T) {
 
 // tern status calls the node DOWN, and says that it is declared lost after --lost-after.
 func TestBugUnreachableStoreIsNeverReplaced(t *testing.T) {
-	if testkit.KnownBug(t, 50) {
-		return
-	}
 	s := calm()
 	s.Stores, s.LostAfter = 4, 30*time.Second
 	onStage(t, s, func(st *stage) {
@@ -93,4 +86,20 @@ func TestBugUnreachableStoreIsNeverReplaced(t *testing.T) {
 
 func unreachableStoreHas(n *node, name stored.Name) bool {
 	return slices.Contains(namesOn(n), name.String())
+}
+
+// The fault is then the master's, and nothing would be gained by moving volumes.
+func TestAMasterThatMissesMostStorageNodesReplacesNone(t *testing.T) {
+	s := calm()
+	s.Stores, s.LostAfter = 5, 10*time.Second
+	onStage(t, s, func(st *stage) {
+		st.put("a", "acknowledged")
+		heal := st.sever(hostsOf(st.stores[:3]...), hostsOf(st.masters...))
+		time.Sleep(6 * s.LostAfter)
+		moves := st.diary.count("is being replaced")
+		if heal(); moves > 0 {
+			st.t.Errorf("%d volumes were moved", moves)
+		}
+		st.expect("a", "acknowledged")
+	})
 }

@@ -244,9 +244,17 @@ func (s *store) server() *rpc.Server {
 	method(s, server, storerpc.Usage, s.usage)
 	method(s, server, storerpc.Delete, s.delete)
 	method(s, server, storerpc.Probe, s.probe)
+	method(s, server, storerpc.Reach, s.reach)
 	method(s, server, storerpc.Vouch, s.vouch)
 	wire.HandleReadClock(server, clock.OrProcess(s.Clock))
 	return server
+}
+
+func (s *store) reach(ctx context.Context, request *storerpc.ReachRequest) (*storerpc.ReachReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := storerpc.Usage.Call(ctx, s.Pool, request.Other.Addr, &request.Other.To)
+	return &storerpc.ReachReply{Answered: err == nil}, nil
 }
 
 func (s *store) vouch(_ context.Context, request *storerpc.VouchRequest) (*rpc.None, error) {

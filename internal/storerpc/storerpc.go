@@ -50,6 +50,8 @@ const (
 	Delete = rpc.Method[DeleteRequest, rpc.None]("store.delete")
 	// Probe succeeds if the node's disk takes writes.
 	Probe = rpc.Method[To, rpc.None]("store.probe")
+	// Reach tells whether another storage node answers this one within a second.
+	Reach = rpc.Method[ReachRequest, ReachReply]("store.reach")
 	// Vouch succeeds if the node follows a timeline, and has heard of no later one.
 	Vouch = rpc.Method[VouchRequest, rpc.None]("store.vouch")
 )
@@ -169,6 +171,15 @@ type Entry struct {
 
 // ListReply is in no order.
 type ListReply struct{ Entries []Entry }
+
+// ReachRequest names the node to call.
+type ReachRequest struct {
+	To
+	Other Node
+}
+
+// ReachReply says how that went.
+type ReachReply struct{ Answered bool }
 
 // VouchRequest names the timeline of the caller.
 type VouchRequest struct {

@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/stored"
 	"github.com/terntables/tern/internal/storerpc"
@@ -28,7 +29,7 @@ const (
 	hastyTimeout = time.Second
 	// A second node is asked to find the end if the first takes this long.
 	mendHedge = 500 * time.Millisecond
-	// absentAfter is how long a node must have been down for a seal to go on without
+	// absentAfter is how long a node must have been down or silent for a seal to go on without
 	// its disk. With a lease before it and a replay after, that is within a minute.
 	absentAfter = 20 * time.Second
 	// unreadableAfter is how long an attempt with all three disks runs alone. From then on
@@ -57,7 +58,7 @@ const (
 // bytes that it had synced, or of damage to the record after the end. A loss without
 // any sign would be a second fault, so the third's copy is kept until it has been looked at.
 // A node whose disk cannot read its copy counts as one that stays away, once an attempt
-// with that disk has failed or has run for unreadableAfter.
+// with that disk has failed or has run for unreadableAfter. So does one that the other two cannot reach.
 func Seal(ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation) error {
 	return seal(ctx, reg, sealer{files: fc}, incarnation)
 }
@@ -194,6 +195,9 @@ func (s *sealer) seal(ctx context.Context) (ending, error) {
 			return end, nil
 		}
 	}
+	if ctx.Err() == nil {
+		files.NoteAnswers(nodes, func(n *files.Node) bool { return heard[slices.Index(nodes, n)].err == nil })
+	}
 	end, err := s.concludeDespiteBadDisk(ctx, heard)
 	if err == nil {
 		return end, nil
@@ -241,7 +245,7 @@ func (s *sealer) concludeDespiteBadDisk(ctx context.Context, heard []testimony) 
 }
 
 // concludeWithout waits until a node that was fenced calls its copy unreadable, or has become
-// absent, and then goes on without it. It asks one last time when the attempt with all has failed.
+// absent or cut off, and then goes on without it. It asks one last time when the attempt with all has failed.
 func (s *sealer) concludeWithout(ctx context.Context, heard []testimony, i int, failed <-chan struct{}) (ending, error) {
 	t := heard[i]
 	if t.err != nil {
@@ -256,7 +260,7 @@ func (s *sealer) concludeWithout(ctx context.Context, heard []testimony, i int, 
 			return ending{}, ctx.Err()
 		}
 		again := s.fence(ctx, t)
-		if again.unreadable || again.absent || again.err != nil && t.unused {
+		if again.unreadable || again.absent || again.err != nil && t.unused || s.cutOff(ctx, heard, t) {
 			without := slices.Clone(heard)
 			without[i].err = errUnreadable
 			without[i].absent = !t.unused
@@ -264,6 +268,29 @@ func (s *sealer) concludeWithout(ctx context.Context, heard []testimony, i int, 
 		}
 	}
 	return ending{}, errReadable
+}
+
+// cutOff reports whether two of the other nodes that were fenced have for long been unable to reach one, and none of them can.
+func (s *sealer) cutOff(ctx context.Context, heard []testimony, t testimony) bool {
+	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
+	defer cancel()
+	others := slices.DeleteFunc(slices.Clone(heard), func(o testimony) bool { return o.err != nil || o.node == t.node })
+	var missed int
+	for _, reply := range parallel.Map(len(heard), others, func(o testimony) *storerpc.ReachReply {
+		reply, err := storerpc.Reach.Call(ctx, s.files.Pool(), o.node.Addr, &storerpc.ReachRequest{To: o.node.To, Other: t.node.Node})
+		if err != nil {
+			return nil
+		}
+		return reply
+	}) {
+		if reply != nil && reply.Answered {
+			t.node.NoteCutOff(false)
+			return false
+		} else if reply != nil {
+			missed++
+		}
+	}
+	return missed >= registry.Quorum && t.node.NoteCutOff(true) >= unreadableAfter
 }
 
 func (s *sealer) fence(ctx context.Context, t testimony) testimony {
@@ -277,7 +304,7 @@ func (s *sealer) fence(ctx context.Context, t testimony) testimony {
 		}
 	}
 	t.unreadable, t.missing = err == nil && reply.Unreadable, err == nil && reply.Missing
-	t.absent = err != nil && !t.unused && (t.node.Lost() || t.node.Away() >= absentAfter)
+	t.absent = err != nil && !t.unused && (t.node.Lost() || t.node.OutOfReach() >= absentAfter)
 	return t
 }
 
