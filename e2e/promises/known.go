@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -46,10 +47,7 @@ var knownFaults = []*fault{
 		b.outlast()
 	}},
 	{"B57 a table is dropped while a server is cut from stores", recovery, p(10, 43), 0, dropDuringCut},
-	{"B76 clients miss one server", recovery, p(10), 0, func(b *blow) {
-		b.any("server").firewall("input", "ip saddr "+clientsIP+" tcp dport 7101 drop")
-		b.outlast()
-	}},
+	{"B76 clients miss one server", recovery, p(10), 0, missServer},
 }
 
 // lastKnownFaults may wreck the cluster.
@@ -234,6 +232,21 @@ func closeStore(b *blow, to []*node) {
 func fillAll() {
 	var over atomic.Bool
 	var fillers sync.WaitGroup
+	large, servers := make([]byte, 2<<20), members("server")
+	_, _ = rand.Read(large)
+	spread(servers)
+	for i := range 2 * len(servers) {
+		fillers.Go(func() {
+			for row := fmt.Appendf(nil, "%02x/large", 128*i/len(servers)); !over.Load(); {
+				if fateOf("Apply", call("Apply", 5*time.Second, func(ctx context.Context) error {
+					return anyClient().Table(latestTable).Apply(ctx, row, tern.Put("all", nil, 1000, large), tern.DeleteRow())
+				})) != acked {
+					sleep(0.05)
+				}
+			}
+		})
+	}
+	sleep(0.2)
 	for _, n := range members("store") {
 		fillers.Go(func() {
 			for sh("fallocate -l 5G %s/filler || true", n.disk()); !over.Load(); sleep(0.1) {
@@ -281,6 +294,19 @@ func dropDuringCut(b *blow) {
 	if err != nil && !errors.Is(err, tern.ErrNotFound) {
 		broken(43, "70 s into the cut, a table cannot be dropped: %v", err)
 	}
+}
+
+// missServer reads the table "latest", since the others' tablets are moved all the time, and that could cure the cut.
+func missServer(b *blow) {
+	n := b.any("server")
+	spread(members("server"))
+	n.firewall("input", "ip saddr "+clientsIP+" tcp dport 7101 drop")
+	ctx, cancel := limited(time.Minute)
+	defer cancel()
+	if _, err := scan(ctx, anyClient().Table(latestTable), tern.All(), tern.Where(tern.Nothing())); err != nil {
+		broken(10, "a minute into the fault: %v", err)
+	}
+	b.outlast()
 }
 
 // killVoters restarts masters at any moment of their votes, which last 3 s since a storage node is off.

@@ -163,6 +163,15 @@ func graceful(since time.Duration) bool {
 	return slices.ContainsFunc(ledger.blows, func(b *blow) bool { return b.ended == 0 && b.began < since && slices.Contains(b.promises, 45) })
 }
 
+// allFilled reports whether a fault that fills every storage node has been under way since that time.
+func allFilled(since time.Duration) bool {
+	ledger.Lock()
+	defer ledger.Unlock()
+	return slices.ContainsFunc(ledger.blows, func(b *blow) bool {
+		return (b.ended == 0 || b.ended > since) && (strings.HasPrefix(b.name, "all stores are full") || strings.HasPrefix(b.name, "B54 "))
+	})
+}
+
 var concluding sync.Mutex
 
 // conclude prints the verdicts and exits: with 1 for a broken promise, or with 2 if only a limit of seconds was passed.
