@@ -298,3 +298,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [566](566-b66-late-mount.md) B66: a disk that was mounted under a running node was called an old copy
 - [554](554-b54-disks-filled-by-others.md) B54: reads stopped when another program filled the disks
 - [550](550-b50-unreachable-store.md) B50: a storage node that kept its lease but could not be reached stopped all recovery
+- [509](509-b9-no-recovery-without-a-folder.md) B9: A lone master's dead disk lost the cluster
+- [510](510-b10-a-recovery-overwrote-the-saved-records.md) B10: A recovery overwrote the only saved records
+- [523](523-b23-accept-loss-took-stale-records.md) B23: An accepted loss did not wait for the nodes with the latest records
+- [607](607-b107-a-recovery-revived-revoked-tokens.md) B107: A recovery from a folder alone made revoked tokens good again
+- [567](567-b67-masters-refused-two-peers.md) B67: Masters refused the --peers that remove-master asked for

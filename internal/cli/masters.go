@@ -69,12 +69,23 @@ If a storage node has seen later records than the folder has, the master does no
 --accept-loss makes it serve all the same, if it starts within 15 minutes. It then takes the latest
 copy of the records that the storage nodes have saved, so have them all running. That copy is usually
 complete, however old the folder is. 'tern status' says which was used. TABLES, BACKUPS AND ACKNOWLEDGED
-WRITES THAT NEITHER THE FOLDER NOR THE COPY KNOWS OF ARE LOST.`,
-		Example: "  tern recover-master /var/lib/tern/master",
+WRITES THAT NEITHER THE FOLDER NOR THE COPY KNOWS OF ARE LOST.
+
+If no master's folder is left at all, name a new one, with --accept-loss, --name and --cluster-id.
+That master serves only once it has the storage nodes' copy.`,
+		Example: `  tern recover-master /var/lib/tern/master
+  tern recover-master --accept-loss --name master-1 --cluster-id ID /var/lib/tern/master`,
 	}
-	acceptLoss := cmd.Flags().Bool("accept-loss", false, "go on from the folder or the storage nodes' copy, even if they have seen later records")
+	var r node.Recovery
+	cmd.Flags().BoolVar(&r.AcceptLoss, "accept-loss", false, "go on from the folder or the storage nodes' copy, even if they have seen later records")
+	cmd.Flags().StringVar(&r.Name, "name", "", "for a new folder, the `NAME` with which the master will start")
+	cmd.Flags().StringVar(&r.Cluster, "cluster-id", "", "for a new folder, the `ID` that a storage node logs when it starts")
 	return a.plainCommand(cmd, func(ctx context.Context, out *output, args []string) error {
-		name, backup, err := node.RecoverMaster(ctx, args[0], *acceptLoss)
+		r.Dir = args[0]
+		name, backup, err := node.RecoverMaster(ctx, r)
+		if backup == "" {
+			return out.done(err, "%s is now the only master: start it. It has no records, and will take the storage nodes' copy.", name)
+		}
 		return out.done(err, "%s is now the only master: start it. Its records as they were are in %s, which you may delete afterwards.", name, backup)
 	})
 }

@@ -120,5 +120,28 @@ func (f *Folder) relabel(label Label) error {
 	return nil
 }
 
+// GiveToOwner gives all that is in the folder to the folder's own user, after root has worked there.
+func (f *Folder) GiveToOwner() error {
+	info, err := f.lock.Stat()
+	if err != nil {
+		return err
+	}
+	owner, ok := info.Sys().(*syscall.Stat_t)
+	if !ok || os.Geteuid() != 0 || owner.Uid == 0 {
+		return nil
+	}
+	root, err := os.OpenRoot(f.Path) // No link leads out of it.
+	if err != nil {
+		return err
+	}
+	defer func() { _ = root.Close() }()
+	return fs.WalkDir(root.FS(), ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		return root.Lchown(path, int(owner.Uid), int(owner.Gid))
+	})
+}
+
 // Release lets other processes claim the folder.
 func (f *Folder) Release() { _ = f.lock.Close() }

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -202,7 +204,7 @@ func (m *masterNode) memberConfig(ctx context.Context, f *folder.Folder) (_ etcd
 		Name: m.Name, Dir: etcdDir(f), Peers: c.Peers, Join: c.Join, Certs: m.certs, Log: m.Log,
 		Founding: m.init.Ordered, Resumed: proposeTimeline, NeverLeads: *m.outdated != nil,
 	}
-	if err := checkPeers(m.Name, c.Peers, c.Join); err != nil {
+	if err := checkPeers(m.Name, c.Peers, c.Join, member.HadData()); err != nil {
 		return member, err
 	}
 	if member.ListenClient, err = m.probe(ctx, "etcd-listen", c.EtcdListen); err != nil {
@@ -276,29 +278,59 @@ func mayCatchUp(ctx context.Context, others *registry.Registry, own folder.Label
 	return nil
 }
 
+// Recovery describes a run of RecoverMaster.
+type Recovery struct {
+	Dir        string
+	AcceptLoss bool
+	// These two are for a folder whose label has been lost, or has never named a cluster.
+	Name, Cluster string
+}
+
 // RecoverMaster makes the stopped master that has a folder the only master of its cluster, and holds back all
-// deletes. It returns the name of a copy of the master's records as they were.
-func RecoverMaster(ctx context.Context, dir string, acceptLoss bool) (name, backup string, _ error) {
-	f, name, err := folder.ClaimLabelled(ctx, dir, "master")
-	if err != nil {
+// deletes. It returns the name of a copy of the master's records as they were, if it had any.
+func RecoverMaster(ctx context.Context, r Recovery) (name, backup string, err error) {
+	if r.Cluster != "" && !r.AcceptLoss {
+		return "", "", errors.New("--cluster-id needs --accept-loss")
+	}
+	var f *folder.Folder
+	if name = r.Name; name != "" {
+		f, err = folder.Claim(ctx, r.Dir, "master "+name)
+	} else {
+		f, name, err = folder.ClaimLabelled(ctx, r.Dir, "master")
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", "", fmt.Errorf("%w. If every master's folder is lost, see 'tern recover-master --help'", err)
+	} else if err != nil {
 		return "", "", err
 	}
 	defer f.Release()
-	cause := timeline.Recovery
-	if acceptLoss {
-		cause = timeline.AcceptedLoss
+	labelled := f.Label().Cluster
+	cluster := cmp.Or(r.Cluster, labelled)
+	if labelled != "" && labelled != cluster {
+		return "", "", fmt.Errorf("the folder %s belongs to cluster %s, and not to %s: name another folder", r.Dir, labelled, cluster)
 	}
-	backup, err = etcd.Recover(ctx, name, etcdDir(f), func(own kv.Store) error { return registry.New(own).Propose(ctx, cause) })
-	return name, backup, err
+	mayBeEmpty := r.AcceptLoss && cluster != ""
+	backup, err = etcd.Recover(ctx, name, etcdDir(f), mayBeEmpty, func(own kv.Store) error {
+		switch records := registry.New(own); {
+		case mayBeEmpty:
+			return records.ProposeWithoutRecords(ctx, cluster)
+		case r.AcceptLoss:
+			return records.Propose(ctx, timeline.AcceptedLoss)
+		default:
+			return records.Propose(ctx, timeline.Recovery)
+		}
+	})
+	return name, backup, errors.Join(err, f.GiveToOwner())
 }
 
-func checkPeers(self string, peers map[string]string, join bool) error {
+// checkPeers lets a master that has run list an even number, as it must between the removal of one and the arrival of the next.
+func checkPeers(self string, peers map[string]string, join, hadData bool) error {
 	switch {
 	case join && len(peers) < 2:
 		return errors.New("--join needs --peers, with this master and at least one that is running")
 	case len(peers) == 0:
 		return nil
-	case len(peers)%2 == 0 && !join:
+	case len(peers)%2 == 0 && !join && !hadData:
 		return fmt.Errorf("--peers lists %d masters: they decide by majority, so run an odd number, such as 1 or 3", len(peers))
 	case peers[self] == "":
 		return fmt.Errorf("--peers does not list %s: list every master, this one too, by its --name", self)

@@ -3,20 +3,14 @@ package node
 import (
 	"cmp"
 	"context"
-	"os"
 	"path/filepath"
-	"time"
 
-	"github.com/terntables/tern/internal/atomicfile"
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/folder"
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/node/tuning"
 	"github.com/terntables/tern/internal/store"
 )
-
-// savedRecordsName is the file, beside the label, that has the node's copy of the masters' records.
-const savedRecordsName = "records.json.gz"
 
 // StoreConfig describes a storage node.
 type StoreConfig struct {
@@ -48,20 +42,17 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 		if label := f.Label(); remembered.Seen == (timeline.Position{}) && label.Cluster == remembered.Cluster {
 			remembered.Seen = label.Seen() // Earlier versions kept it there.
 		}
-		records := filepath.Join(f.Path, savedRecordsName)
-		remembered.Saved = func() []byte {
-			saved, _ := os.ReadFile(records) // Most nodes have none, and the others' copies stand in for one that cannot be read.
-			if len(saved) > 0 {              // The recovery replaces it, and may be a mistake. A full disk must not stop the vote.
-				_ = atomicfile.Write(records+".before-recovery-"+time.Now().UTC().Format("20060102T150405"), saved, 0o600)
-			}
-			return saved
+		if remembered.Cluster != "" { // tern recover-master may need it.
+			n.Log.Info("this node's folder belongs to a cluster", "cluster-id", remembered.Cluster)
 		}
+		records := &savedRecords{path: filepath.Join(f.Path, savedRecordsName)}
+		remembered.Saved, remembered.Earlier = records.latest, records.earlier
 		reg, err := n.connect(ctx, remembered)
 		if err != nil {
 			return err
 		}
 		n.background(func(ctx context.Context) {
-			reg.SaveRecords(ctx, n.Name, n.Log, func(saved []byte) error { return atomicfile.Write(records, saved, 0o600) })
+			reg.SaveRecords(ctx, n.Name, n.Log, records.save)
 		})
 		return store.Run(ctx, store.Config{
 			Name: n.Name, Domain: cmp.Or(c.Domain, hostOf(n.addr)), Addr: n.addr,

@@ -54,6 +54,8 @@ type FollowerConfig struct {
 	Remember func(cluster string, seen timeline.Position) error
 	// Saved, if not nil, returns the last copy that the node has from Registry.SaveRecords, or nil.
 	Saved func() []byte
+	// Earlier, if not nil, returns the copies of earlier generations that the node keeps until a recovery is confirmed.
+	Earlier func() [][]byte
 	// Unused, if not nil, reports that the node has never served, and so may move to another cluster.
 	Unused func() bool
 
@@ -314,11 +316,9 @@ func (f *Follower) consider(ctx context.Context, s *standing, masters Identity) 
 	if f.Votes && !s.voted {
 		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == ""}
 		if masters.Cause == timeline.AcceptedLoss && f.Saved != nil && !vote.Empty {
-			saved := f.Saved()
-			if err := f.raw.offer(ctx, masters, f.Name, saved); err != nil {
+			if err := f.offerAll(ctx, masters, &vote); err != nil {
 				return err
 			}
-			vote.Offers = len(saved) > 0
 		}
 		if err := f.raw.vote(ctx, masters, vote); err != nil {
 			return err
@@ -349,17 +349,27 @@ func (f *Follower) tally(ctx context.Context, s *standing, masters Identity) err
 	if next.State == timeline.Confirmed {
 		return errors.Join(errors.New("confirming the timeline"), f.confirm(ctx, masters, next, voters, votes))
 	}
+	if len(missing) == 0 && masters.Cause == timeline.AcceptedLoss && len(masters.Past) == 0 {
+		return errNoCopy
+	}
 	if len(missing) == 0 && masters.Cause != timeline.Founding {
 		return errors.New("at least one storage node must run, to check the masters' records")
 	}
 	if len(missing) == 0 {
 		return errors.New("storage nodes have a few seconds to object to the masters' records")
 	}
+	return errMissingVotes(missing)
+}
+
+func errMissingVotes(missing []string) error {
 	return fmt.Errorf("storage nodes in most failure domains must confirm that the masters' records are up to date, and these have not: %.200s. "+
 		"Start them on their own disks, or run 'tern forget-store' on those that are gone for good", strings.Join(missing, ", "))
 }
 
 func (f *Follower) confirm(ctx context.Context, masters Identity, next timeline.History, voters []timeline.Voter, votes []timeline.Vote) error {
+	if masters.Cause == timeline.Recovery && len(masters.Past) == 0 { // The order to take a storage node's copy has lapsed.
+		return errors.New("this master has no records of its own: stop it, and run 'tern recover-master --accept-loss' again")
+	}
 	if masters.Cause != timeline.AcceptedLoss {
 		return f.raw.replaceHistory(ctx, masters, next)
 	}

@@ -168,6 +168,11 @@ func (r *Registry) votes(ctx context.Context) (voters []timeline.Voter, votes []
 	if err != nil {
 		return nil, nil, err
 	}
+	votes, err = list[timeline.Vote](ctx, r, votesPrefix)
+	return votersOf(stores, volumes, running), votes, err
+}
+
+func votersOf(stores []Store, volumes []Volume, running []Store) (voters []timeline.Voter) {
 	for _, s := range stores {
 		holdsFiles := slices.ContainsFunc(volumes, func(v Volume) bool { return slices.Contains(v.Stores[:], s.Name) })
 		if holdsFiles {
@@ -175,8 +180,7 @@ func (r *Registry) votes(ctx context.Context) (voters []timeline.Voter, votes []
 			voters = append(voters, timeline.Voter{Name: s.Name, Domain: s.Domain, Lost: s.Lost, RunsOldVersion: old})
 		}
 	}
-	votes, err = list[timeline.Vote](ctx, r, votesPrefix)
-	return voters, votes, err
+	return voters
 }
 
 // DeletesHeld returns why the masters must delete nothing until a person has confirmed their records, or "".
@@ -187,5 +191,5 @@ func (r *Registry) DeletesHeld(ctx context.Context) (why string, _ error) {
 
 // ReleaseDeletes ends that.
 func (t *Term) ReleaseDeletes(ctx context.Context) error {
-	return t.commit(ctx, nil, kv.Op{Key: deletesHeldKey})
+	return t.commit(ctx, nil, kv.Op{Key: deletesHeldKey}, kv.Op{Key: attemptKey})
 }

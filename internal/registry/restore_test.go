@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"reflect"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -58,6 +59,15 @@ func TestWhichCopyARecoveryTakes(t *testing.T) {
 	restored.Values[restoredKey] = string(put(restoredKey, []end{{ID: 1, Last: 40}, {ID: 2, Last: 90}}).Value)
 	replaced := []savedRecords{copyIn("a", 1, 275), copyIn("b", 2, 60, end{ID: 1, Last: 40})} // a has followed a master that was replaced.
 	strayed := []savedRecords{copyIn("a", 2, 275, end{ID: 1, Last: 40}), copyIn("b", 1, 60), copyIn("c", 1, 61)}
+	attempted := func(s savedRecords, generation uint64, from attempt) savedRecords {
+		s.At.Generation, s.Values[attemptKey] = generation, string(put(attemptKey, from).Value)
+		return s
+	}
+	tenth := end{ID: 1, Last: 10}
+	alone := []savedRecords{attempted(copyIn("a", 2, 30, tenth), 1, attempt{FolderAlone: true}), attempted(copyIn("b", 2, 31, tenth), 1, attempt{FolderAlone: true})}
+	fromCopy := attempted(copyIn("b", 3, 60, end{ID: 1, Last: 90}), 2, attempt{})
+	confirmed := copyIn("b", 2, 31, tenth)
+	confirmed.At.Generation = 1
 	for name, c := range map[string]struct {
 		folder end
 		copies []savedRecords
@@ -72,6 +82,12 @@ func TestWhichCopyARecoveryTakes(t *testing.T) {
 		"a folder from before the replacement":  {end{ID: 1, Last: 10}, replaced, "b"},
 		"the replaced master's folder":          {end{ID: 1, Last: 200}, replaced, "a"},
 		"a node of a copy of the cluster":       {end{ID: 1, Last: 10}, strayed, "c"},
+		"after an attempt without a copy":       {tenth, []savedRecords{alone[0], alone[1], copyIn("c", 1, 90)}, "c"},
+		"that attempt's own folder":             {end{ID: 2, Last: 20}, []savedRecords{alone[0], alone[1], copyIn("c", 1, 90)}, "b"},
+		"after a second attempt with one":       {tenth, []savedRecords{alone[0], fromCopy, copyIn("c", 1, 90)}, "b"},
+		"one node has more than that had":       {tenth, []savedRecords{fromCopy, copyIn("c", 1, 95)}, "b"},
+		"two nodes have more than that had":     {tenth, []savedRecords{fromCopy, copyIn("a", 1, 94), copyIn("c", 1, 95)}, "c"},
+		"after a confirmed loss":                {tenth, []savedRecords{confirmed, copyIn("c", 1, 90)}, "b"},
 	} {
 		var votes []timeline.Vote
 		for _, s := range c.copies {
@@ -92,6 +108,49 @@ func TestARecoveryTakesTheLastMarkFromAnyCopy(t *testing.T) {
 	must(r.restore(ctx, on, nil, []timeline.Vote{{Node: "a", Offers: true}}))
 	must(r.ClusterID(ctx)) // The copy is of another history, so nothing else is taken from it.
 	must(r.NextMark(ctx, last))
+}
+
+// B107: the folder has a token, and cannot know whether it was revoked later.
+func TestBugARecoveryFromAFolderAloneMakesRevokedTokensGood(t *testing.T) {
+	for seen, kept := range map[int64]bool{1: true, 1000: false} {
+		ctx, store := t.Context(), memkv.New()
+		r := New(store)
+		must(store.Txn(ctx, nil, put(tokensPrefix+"leaked", Token{})))
+		on := proposeALoss(ctx, r)
+		votes := []timeline.Vote{{Node: "a", Timeline: on.Current, Seen: timeline.Position{Timeline: on.Past[0].ID, Revision: seen}}}
+		check(r.replaceHistory(ctx, on, on.History, must(r.restore(ctx, on, nil, votes))...))
+		said := strings.Contains(must(r.DeletesHeld(ctx)), "tokens have been revoked")
+		if tokens := must(r.Tokens(ctx)); len(tokens) > 0 != kept || said == kept {
+			t.Errorf("after a node had seen revision %d, there are %d tokens, and the status says: %s", seen, len(tokens), must(r.DeletesHeld(ctx)))
+		}
+	}
+}
+
+// B23: the folder knows none of the nodes that save the records now, and a former one offers its stale copy.
+func TestARecoveryWaitsForTheNodesThatTheCopyNames(t *testing.T) {
+	ctx, r := t.Context(), New(memkv.New())
+	on := proposeALoss(ctx, r)
+	stale := savedRecords{Format: savedFormat, Node: "a", At: point{0, 40}, Values: savedValues(first(r.kv.List(ctx, clusterKey)))}
+	stale.History = timeline.History{Current: on.Past[0].ID, State: timeline.Confirmed}
+	ops := []kv.Op{
+		put(numbered(volumesPrefix, savingVolume), Volume{Stores: [Copies]string{"a", "e", "f"}}),
+		put(numbered(volumesPrefix, savingVolume+1), Volume{Stores: [Copies]string{"a", "b", "c"}}),
+	}
+	for name, domain := range map[string]string{"a": "1", "b": "2", "c": "3", "e": "2", "f": "3"} {
+		ops = append(ops, put(storesPrefix+name, Store{Name: name, Domain: domain}))
+	}
+	for _, op := range ops {
+		stale.Values[op.Key] = string(op.Value)
+	}
+	check(r.offer(ctx, on, "a", stale.encode()))
+	var votes []timeline.Vote
+	for _, step := range []struct{ voter, waitsFor string }{{"a", "b, c, e, f"}, {"b", "e, f"}, {"c", "e, f"}, {"e", ""}} {
+		votes = append(votes, timeline.Vote{Node: step.voter, Timeline: on.Current, Offers: step.voter == "a"})
+		_, err := r.restore(ctx, on, nil, votes)
+		if (err == nil) != (step.waitsFor == "") || err != nil && !strings.Contains(err.Error(), ": "+step.waitsFor+".") {
+			t.Errorf("after the vote of %s: %v", step.voter, err)
+		}
+	}
 }
 
 // proposeALoss founds a cluster with one table, and begins its recovery.
@@ -141,6 +200,7 @@ func TestALargeRestoreCanBeStoppedAndRepeated(t *testing.T) {
 	check(r.replaceHistory(ctx, on, on.History, must(r.restore(ctx, on, nil, votes))...))
 	got := savedValues(first(store.List(ctx, root)))
 	delete(got, restoredKey)
+	delete(got, attemptKey)
 	if !maps.Equal(got, saved.Values) {
 		t.Errorf("the records have %d keys, which differ from the copy's %d", len(got), len(saved.Values))
 	}

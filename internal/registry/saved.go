@@ -72,6 +72,7 @@ type savedRecords struct {
 	At      point
 	History timeline.History
 	Values  map[string]string // By key.
+	Held    bool              `json:",omitzero"` // Deletes were held, so a person may still go back to an earlier copy.
 }
 
 func savedValues(entries []kv.Entry) map[string]string {
@@ -108,6 +109,12 @@ func decodeSaved(encoded []byte) (s savedRecords, _ error) {
 		return s, errs.New(errs.Corrupt, "the saved records have format %d, and this program knows only %d", s.Format, savedFormat)
 	}
 	return s, nil
+}
+
+// DescribeSaved returns the generation of a copy, and whether the recovery that began it may still be undone.
+func DescribeSaved(encoded []byte) (generation uint64, unconfirmed bool, _ error) {
+	s, err := decodeSaved(encoded)
+	return s.At.Generation, s.Held, err
 }
 
 // SaveRecords runs on every storage node until ctx ends. While the node is one of the three
@@ -161,7 +168,7 @@ func (s *saver) follow(ctx context.Context, store kv.Store) {
 			continue
 		}
 		s.update(func(r *savedRecords) {
-			r.Values, r.At.Revision = map[string]string{}, revision
+			r.Values, r.At.Revision, r.Held = map[string]string{}, revision, false
 			r.apply(entries)
 		})
 		s.urgent.Raise()
@@ -186,6 +193,8 @@ func (s *savedRecords) apply(changes []kv.Entry) {
 	for _, e := range changes {
 		s.At.Revision = max(s.At.Revision, e.Revision)
 		switch {
+		case e.Key == deletesHeldKey:
+			s.Held = e.Revision != 0
 		case e.Revision == 0:
 			delete(s.Values, e.Key)
 		case e.Key == historyKey:

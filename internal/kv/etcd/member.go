@@ -169,7 +169,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 		return nil, cmp.Or(context.Cause(starting), err)
 	}
 	m.admitted.Store(true)
-	return m, os.RemoveAll(c.asideDir())
+	return m, discard(c.asideDir())
 }
 
 // inProcess returns a client that needs no port, and no Close.

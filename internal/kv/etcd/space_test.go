@@ -89,6 +89,6 @@ func TestRecoveryDisarmsTheAlarm(t *testing.T) {
 	must(t, err)
 	_, err = m.etcd.Server.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: 7, Alarm: etcdserverpb.AlarmType_NOSPACE})
 	m.Close()
-	_, recovering := Recover(ctx, config.Name, config.Dir, func(own kv.Store) error { return putLarge(ctx, own) })
+	_, recovering := Recover(ctx, config.Name, config.Dir, false, func(own kv.Store) error { return putLarge(ctx, own) })
 	must(t, errors.Join(err, recovering))
 }

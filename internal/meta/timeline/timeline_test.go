@@ -114,6 +114,7 @@ func TestTally(t *testing.T) {
 		{"a recovery needs a majority too", Recovery, three, "a1", time.Hour, Proposed},
 		{"a loss is not accepted with one", AcceptedLoss, three, "a1", time.Hour, Proposed},
 		{"unless a person gives up another", AcceptedLoss, three, "a1 b1!", minorityWait, Confirmed},
+		{"it waits for nodes that the folder does not know", AcceptedLoss, three, three, minorityWait - 1, Proposed},
 		{"and never with none", AcceptedLoss, three, "", time.Hour, Proposed},
 		{"a founding waits for objections", Founding, "", "a1 b1", ObjectionWait - 1, Proposed},
 		{"but not for ever", Founding, "", "", ObjectionWait, Confirmed},
@@ -137,7 +138,7 @@ func TestOnlyAnAcceptedLossOverrulesNodesAndOnlyAsFarAsTheyHadSeen(t *testing.T)
 	if _, missing := proposed.Tally(voters("a1 b1"), votes[:1], 0); !slices.Equal(missing, []string{"b1"}) {
 		t.Errorf("it waits for %v", missing)
 	}
-	h, _ := proposed.Tally(voters("a1 b1"), votes, 0)
+	h, _ := proposed.Tally(voters("a1 b1"), votes, minorityWait)
 	if h.Generation != 5 || !h.Holds(at(4, 77, 600), 402, 0) || h.Holds(at(4, 77, 601), 402, 0) {
 		t.Errorf("the accepted loss leaves %+v", h)
 	}

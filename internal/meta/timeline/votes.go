@@ -32,7 +32,8 @@ type Vote struct {
 	Seen     Position
 	Empty    bool `json:",omitzero"` // The node has an empty folder, and so knows nothing.
 	Excused  bool `json:",omitzero"` // A person has given up on the node, and cast the vote for it.
-	Offers   bool `json:",omitzero"` // The node has offered its copy of the records, for an AcceptedLoss.
+	Offers   bool `json:",omitzero"` // The node has offered its copy of the records, for an AcceptedLoss,
+	Earlier  int  `json:",omitzero"` // and so many more, of earlier generations.
 }
 
 // Tally confirms the proposed timeline if enough storage nodes have consented. If not, it returns h
@@ -63,6 +64,9 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 	case len(domains) == 0:
 		enough = len(votes) >= enoughToSkipWait || waited >= ObjectionWait
 	case silent:
+		enough = enough && waited >= minorityWait
+	}
+	if h.Cause == AcceptedLoss { // The nodes with the latest records may be newer than the folder, and so not among the voters.
 		enough = enough && waited >= minorityWait
 	}
 	if !enough || !checked {

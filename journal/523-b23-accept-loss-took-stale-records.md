@@ -1,0 +1,22 @@
+# B23: An accepted loss did not wait for the nodes with the latest records
+
+## How it showed
+
+The cluster had grown since the folder, and newer storage nodes saved the records. They voted two seconds after the others. The master had by then taken a former member's stale copy, and a table was gone.
+
+## Cause
+
+The vote ended as soon as the nodes that the folder knew had voted.
+
+## Fix
+
+It now lasts until no vote has come for 3 s. The records that the master is about to take then name their own voters: most of their failure domains must
+have voted, and two of the three nodes that save the records. A stale copy names the successors of its node, so the master waits for those. `tern forget-store` ends that wait.
+
+## Test
+
+`accidents.TestBugAcceptLossDoesNotWaitForNewerStores` and `registry.TestARecoveryWaitsForTheNodesThatTheCopyNames`.
+
+## Cost
+
+Every accepted loss takes 3 s, and one that lacks two of those three nodes waits for them or for a person.

@@ -1,0 +1,21 @@
+# B67: Masters refused the --peers that remove-master asked for
+
+## How it showed
+
+`tern remove-master` says to take the master out of `--peers`. The other two then exited at their next start, since two is an even number.
+
+## Cause
+
+The number was checked at every start.
+
+## Fix
+
+It is checked only for a master that has no data yet.
+
+## Test
+
+`accidents.TestBugMastersRefuseThePeersThatRemoveMasterAsksFor`.
+
+## Cost
+
+None.
