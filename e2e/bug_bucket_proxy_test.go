@@ -49,9 +49,6 @@ func TestBugBucketThatAnswers404StopsRecovery(t *testing.T) {
 // For a moment the proxy in front of the store answers every request with 200 and a maintenance page.
 func TestBugAnyAnswer200CountsAsStored(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 28) {
-		return
-	}
 	r, store := newBucketRig(t, local.Options{Servers: 1})
 	r.write(100)
 	store.Set(func(w http.ResponseWriter, request *http.Request, _ func(http.ResponseWriter)) {

@@ -303,3 +303,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [523](523-b23-accept-loss-took-stale-records.md) B23: An accepted loss did not wait for the nodes with the latest records
 - [607](607-b107-a-recovery-revived-revoked-tokens.md) B107: A recovery from a folder alone made revoked tokens good again
 - [567](567-b67-masters-refused-two-peers.md) B67: Masters refused the --peers that remove-master asked for
+- [528](528-b28-any-answer-200-counted-as-stored.md) B28: A flush to the bucket took any answer with status 200 for a stored object

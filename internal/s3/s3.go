@@ -157,8 +157,11 @@ func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
 }
 
 func (b *Bucket) put(ctx context.Context, name string, data []byte) error {
-	_, err := b.core.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), checksum(data), "",
+	stored, err := b.core.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), checksum(data), "",
 		minio.PutObjectOptions{DisableContentSha256: true})
+	if err == nil && name == probeName && stored.ETag == "" { // Or a proxy's page would open the gate. Uploads are read back.
+		return errors.New("the answer has no ETag, and so is not the store's: check what is in front of it")
+	}
 	return err
 }
 

@@ -215,3 +215,28 @@ func TestATrialOutlastsADeleteThatFailsOnce(t *testing.T) {
 		t.Error("no delete was sent")
 	}
 }
+
+func TestAnUploadThatWasNotStoredFails(t *testing.T) {
+	for name, methods := range map[string][]string{"a web page": {"PUT", "GET", "POST"}, "swallowed": {"PUT"}} {
+		t.Run(name, func(t *testing.T) {
+			server, b := start(t)
+			server.Set(func(w http.ResponseWriter, r *http.Request, pass func(http.ResponseWriter)) {
+				if !slices.Contains(methods, r.Method) {
+					pass(w)
+					return
+				}
+				_, _ = io.Copy(io.Discard, r.Body)
+				w.Header().Set("ETag", `"5f3a-20"`) // As any web server has for its files.
+				w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+				_, _ = io.WriteString(w, "<html>We will be back soon.</html>")
+			})
+			u := b.Upload(t.Context(), "object")
+			defer u.Close()
+			_, err := u.Write(noise(1000))
+			testkit.Check(t, err)
+			if err := u.Finish(); !errs.Is(err, errs.Unreachable) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}

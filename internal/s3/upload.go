@@ -3,6 +3,7 @@ package s3
 import (
 	"bytes"
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -12,6 +13,9 @@ import (
 // partBytes is the same for all parts but the last, as some stores require. S3 allows
 // 10,000 parts, so an object can have 78 GiB.
 const partBytes = 8 << 20
+
+// shownBytes of an upload are read back. They cover a sorted file's trailer, which has its name and checksum.
+const shownBytes = 64
 
 // Upload writes an object whose size is not known beforehand, from one goroutine. It
 // sends one part while the next fills, and an object of one part in one request.
@@ -78,8 +82,25 @@ func (u *Upload) send(part []byte) error {
 	})
 }
 
-// Finish returns once the store has the whole object.
+// Finish returns once the store has the whole object, and has shown its end. Any web server can say 200.
 func (u *Upload) Finish() error {
+	if err := u.complete(); err != nil || u.bytes == 0 {
+		return err
+	}
+	b, end := u.bucket, u.filling[max(len(u.filling)-shownBytes, 0):]
+	return b.explain("writing", u.name, b.writes.pass(u.ctx, 0, func(ctx context.Context) error {
+		shown, err := b.get(ctx, u.name, u.bytes-int64(len(end)), len(end)+1)
+		if err == nil && !bytes.Equal(shown, end) {
+			err = errors.New("it has other bytes")
+		}
+		if err != nil { // Not wrapped: that the object is missing is here a failure of the store.
+			return errors.New("the store took the object, but its end could not be read back: " + err.Error())
+		}
+		return nil
+	}))
+}
+
+func (u *Upload) complete() error {
 	b := u.bucket
 	if u.sent == nil {
 		return b.Put(u.ctx, u.name, u.filling)

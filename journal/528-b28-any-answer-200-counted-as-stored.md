@@ -1,0 +1,17 @@
+# B28: A flush to the bucket took any answer with status 200 for a stored object
+
+## How it showed
+For a moment a proxy in front of the store answered everything with 200 and a maintenance page. A flush was committed, the log was trimmed, and the rows were gone.
+
+## Cause
+Nothing but the status of the answer to an upload was looked at.
+
+## Fix
+An upload is finished only when its last 64 bytes have been read back from where it should end. They cover the file's trailer, which has its name and checksum. An ETag would not be enough, since web servers give
+their own pages one. A failure of this read counts as a failure to write. The probe, which says whether the store is back, must at least get an ETag.
+
+## Test
+`TestBugAnyAnswer200CountsAsStored`, and `TestAnUploadThatWasNotStoredFails`, whose page has an ETag.
+
+## Cost
+One more request, and its round trip, for each file that goes to the bucket: not measured. A store that cannot be read takes no files either.
