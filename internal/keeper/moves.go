@@ -72,22 +72,34 @@ func planMoves(places []place, volumes []load) []move {
 // replaceGone leaves alone a volume with no member running. There is nothing to copy,
 // and its record is what says which nodes to bring back.
 func (m *mover) replaceGone(v *load) {
-	gone := slices.IndexFunc(v.Stores[:], func(name string) bool { return m.byName[name].gone })
-	if gone < 0 && v.Former == "" { // One at a time, since readers turn to only one former member.
-		gone = slices.IndexFunc(v.Stores[:], func(name string) bool { return m.byName[name].draining })
-	}
-	if gone < 0 || !slices.ContainsFunc(v.Stores[:], func(name string) bool { return m.byName[name].running }) {
+	if !slices.ContainsFunc(v.Stores[:], func(name string) bool { return m.byName[name].running }) {
 		return
 	}
+	for i, name := range v.Stores {
+		if m.byName[name].gone && m.replace(v, i) {
+			return
+		}
+	}
+	for i, name := range v.Stores {
+		// One at a time, since readers turn to only one former member.
+		if m.byName[name].draining && v.Former == "" && m.replace(v, i) {
+			return
+		}
+	}
+}
+
+// replace reports whether it has found a node to stand in for a volume's ith member.
+func (m *mover) replace(v *load, i int) bool {
 	var best *place
 	for _, p := range m.places {
-		if m.fits(v, gone, p) && (best == nil || cmp.Or(p.arriving-best.arriving, cmp.Compare(p.fill(), best.fill()), p.volumes-best.volumes) < 0) {
+		if m.fits(v, i, p) && (best == nil || cmp.Or(p.arriving-best.arriving, cmp.Compare(p.fill(), best.fill()), p.volumes-best.volumes) < 0) {
 			best = p
 		}
 	}
 	if best != nil {
-		m.swap(v, gone, best)
+		m.swap(v, i, best)
 	}
+	return best != nil
 }
 
 // fits reports whether p can stand in for a volume's ith member.

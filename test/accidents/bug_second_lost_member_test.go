@@ -15,9 +15,6 @@ var secondLostMemberSingleCopy = regexp.MustCompile(`the copy of \S+\.sorted .*;
 // for all that it held. Long after --lost-after, no file may be left with its only copy in rack c.
 func TestBugSecondLostMemberLeavesOneCopy(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 45) {
-		return
-	}
 	t.Parallel()
 	c := newCluster(t, setup{domains: []string{"a", "a", "b", "b", "c", "c"}, masterFlags: []string{"--lost-after", "5s"}})
 	for i := range 12 {
