@@ -106,10 +106,10 @@ func (k *Keeper) plan(d *dossier, v files.Volume, segments []registry.Segment) *
 	return j
 }
 
-// mendable reports whether there is anything to mend from. A segment can be pieced
+// mendable reports whether there is anything to mend from. A file can be pieced
 // together from copies that are all damaged.
 func (s *subject) mendable() bool {
-	return s.sound() > 0 || s.name.Segment && s.count(Short, Damaged) > 1
+	return s.sound() > 0 || s.count(Short, Damaged) > 1
 }
 
 // wants reports whether a member lacks a sound copy, and can take one.
@@ -161,7 +161,7 @@ func (k *Keeper) repair(ctx context.Context, s *subject) (count int, failure err
 	}
 	var holders []*files.Node
 	for i, c := range s.copies {
-		if c.fault == "" || s.name.Segment && (c.fault == Short || c.fault == Damaged) {
+		if c.fault == "" || (s.name.Segment || s.sound() == 0) && (c.fault == Short || c.fault == Damaged) {
 			holders = append(holders, s.nodes[i])
 		}
 	}

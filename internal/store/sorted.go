@@ -139,5 +139,29 @@ func (s *store) mendSorted(ctx context.Context, r *storerpc.CopyRequest) error {
 		}
 		failures = errors.Join(failures, errs.New(errs.KindOf(err), "from %q: %w", node.Name, err))
 	}
+	if s.failing() == nil && len(r.Sources) > 0 {
+		err := s.pieceSorted(ctx, r)
+		if err == nil || errs.Is(err, errs.Busy) {
+			return err
+		}
+		failures = errors.Join(failures, errs.New(errs.KindOf(err), "from all of them together: %w", err))
+	}
 	return errs.New(errs.Unreachable, "no sound copy of %v is within reach: %w", r.Name, failures)
+}
+
+// pieceSorted mends a file of which every copy is damaged. This node's own is one of them.
+func (s *store) pieceSorted(ctx context.Context, r *storerpc.CopyRequest) error {
+	var copies []io.ReaderAt
+	if own, err := s.open(r.Name); err == nil {
+		defer func() { _ = own.Close() }()
+		copies = append(copies, own)
+	}
+	for _, node := range r.Sources {
+		copies = append(copies, paced(ctx, storerpc.Reader(ctx, s.Pool, node, r.Name), s.repairPace))
+	}
+	whole, err := stored.PieceSorted(copies, r.Name.File)
+	if err != nil {
+		return err
+	}
+	return s.install(r.Name, fromPeer, r.Priority, func(w io.Writer) error { return stored.CopySorted(w, whole, r.Name.File) })
 }

@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptReadableFileIsGivenUp(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 47) {
-		return
-	}
 	runScript(t, "readable-file-is-given-up.sh")
 }
