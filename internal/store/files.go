@@ -31,6 +31,7 @@ func (s *store) read(_ context.Context, r *storerpc.ReadRequest, peer *rpc.Peer)
 	done := s.watchRead(r.Name)
 	data, err := s.readRange(r, peer)
 	done(err)
+	s.readFailed(err)
 	if err == nil {
 		peer.SendLast(data)
 	}

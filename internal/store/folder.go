@@ -19,6 +19,7 @@ const (
 
 	partialSuffix = ".partial"
 	probeName     = "probe"
+	trialName     = probeName + partialSuffix
 )
 
 // claimFolder checks that the folder is this node's, or makes an empty one so. It
@@ -63,7 +64,7 @@ func claimFolder(folder disk.FS, cluster, node string) (string, error) {
 	}
 	for _, e := range entries {
 		if name, ok := strings.CutSuffix(e.Name, partialSuffix); ok {
-			if _, ours := stored.ParseName(name); ours {
+			if _, ours := stored.ParseName(name); ours || e.Name == trialName {
 				err = errors.Join(err, folder.Remove(e.Name))
 			}
 		}

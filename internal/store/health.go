@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"math/rand/v2"
 	"syscall"
 	"time"
 
@@ -19,6 +21,8 @@ const (
 	lookEvery = time.Second
 	// probation is how long a disk that has failed must work before it is used again.
 	probation = 10 * time.Second
+	// It must then take a new file as large as the one that failed, within these bounds.
+	leastTrialBytes, mostTrialBytes = 64 << 10, 64 << 20
 	// hungAfter is how long one small sync may take before that counts as a failure.
 	hungAfter = 10 * time.Second
 	// fillStep is the least change, in percent, that all other nodes are told of.
@@ -52,7 +56,7 @@ func (s *store) failing() error {
 	if s.hung.Load() {
 		return errHung
 	}
-	if f := s.failure.Load(); f != nil && time.Since(f.at) < probation {
+	if f := s.failure.Load(); f != nil {
 		return f.err
 	}
 	return nil
@@ -69,9 +73,55 @@ func (s *store) probe(context.Context, *storerpc.To) (*rpc.None, error) {
 
 func (s *store) tryDisk() error {
 	if s.space().free() == 0 {
-		return nil // It is known to be full, and may yet confirm reads.
+		return s.diskFailed(probeName, s.tryOpening()) // It is known to be full, and may yet confirm reads.
 	}
 	return s.diskFailed(probeName, touch(s.FS, probeName, []byte{0}))
+}
+
+func (s *store) tryOpening() error {
+	f, err := s.FS.Open(probeName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+// readFailed has the disk probed if a read's error may be the disk's. Where nobody writes, nothing else would find it dead.
+func (s *store) readFailed(err error) {
+	if _, ofDisk := errors.AsType[syscall.Errno](err); ofDisk {
+		s.doubted.Store(true)
+	}
+}
+
+// endProbation clears a failure that is old enough, if the disk now takes a new file. Overwriting
+// the probe does not show that: it works under a quota, and on a thin volume whose pool is used up.
+func (s *store) endProbation() {
+	f := s.failure.Load()
+	if f == nil || time.Since(f.at) < probation {
+		return
+	}
+	bytes := min(max(s.failedAt.Load(), leastTrialBytes), mostTrialBytes, s.space().free()/4)
+	if bytes > 0 {
+		_ = s.diskFailed(trialName, s.writeTrial(bytes)) // It replaces f, unless the disk is merely full.
+	}
+	if s.failure.CompareAndSwap(f, nil) {
+		s.failedAt.Store(0)
+	}
+}
+
+func (s *store) writeTrial(bytes int64) error {
+	f, err := s.FS.Edit(trialName)
+	if err != nil {
+		return err
+	}
+	piece := make([]byte, min(bytes, writeBackBytes))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(piece) // Zeros may take no room.
+	for at := int64(0); at < bytes && err == nil; at += writeBackBytes {
+		_, err = f.WriteAt(piece[:min(bytes-at, writeBackBytes)], at)
+	}
+	return errors.Join(err, f.Sync(), f.Close(), s.FS.Remove(trialName))
 }
 
 // watchDisk does the I/O on which the node's condition rests. It is apart from
@@ -80,7 +130,7 @@ func (s *store) watchDisk(ctx context.Context) {
 	for counted := time.Now(); backoff.Sleep(ctx, lookEvery) == nil; s.changed.Raise() {
 		watchdog := time.AfterFunc(hungAfter, func() { s.hung.Store(true); s.changed.Raise() })
 		_ = s.diskFailed("its folder", s.measure())
-		if s.awaited.Load() > 0 || s.failing() != nil {
+		if s.doubted.Swap(false) || s.awaited.Load() > 0 || s.failing() != nil {
 			_ = s.tryDisk()
 		}
 		due := time.Since(counted) >= s.countEvery() && s.appended.Swap(false)
@@ -89,6 +139,7 @@ func (s *store) watchDisk(ctx context.Context) {
 		}
 		watchdog.Stop()
 		s.hung.Store(false)
+		s.endProbation()
 		if due {
 			counted = time.Now()
 			if s.Registry.PutCount(ctx, s.Name, uint64(s.count)) != nil {

@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -45,6 +47,7 @@ func (s *store) verify(ctx context.Context, r *storerpc.CopyRequest) (*rpc.None,
 func (s *store) verifyCopy(ctx context.Context, r *storerpc.CopyRequest, pace *rate.Limiter) (err error) {
 	news := s.inventory.judge(r.Name, func() (damaged, sure bool) {
 		err = s.readThrough(ctx, r, pace)
+		s.readFailed(err)
 		return err != nil, err == nil || errs.Is(err, errs.Corrupt) || errs.Is(err, errs.NotFound)
 	})
 	if news {
@@ -59,7 +62,9 @@ func (s *store) readThrough(ctx context.Context, r *storerpc.CopyRequest, pace *
 		return errs.New(errs.NotFound, "this run of storage node %q has not written %v", s.Name, r.Name)
 	}
 	f, err := s.open(r.Name)
-	if err != nil {
+	if errors.Is(err, syscall.EIO) && !r.Name.Segment { // It may be this file alone, so the probe may not find it.
+		return errs.New(errs.Corrupt, "%w", err)
+	} else if err != nil {
 		return err
 	}
 	defer func() { _ = f.Close() }()

@@ -171,6 +171,7 @@ func (a *appender) tryWrite(priority storerpc.Priority, data []byte) error {
 	}
 	defer a.inventory.borrow(-int64(len(data)))
 	if _, err := a.file.WriteAt(data, a.written.Load()); err != nil {
+		a.failedAt.Store(a.written.Load() + int64(len(data)))
 		return a.diskFailed(a.name, err)
 	}
 	a.inventory.extend(a.name, a.written.Add(int64(len(data))))

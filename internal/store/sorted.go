@@ -116,6 +116,9 @@ func (w *pacedWriter) Write(p []byte) (int, error) {
 		err = w.file.WriteBack(w.started, whole)
 		w.started = whole
 	}
+	if err != nil {
+		w.store.failedAt.Store(w.size + int64(len(p)-n))
+	}
 	return n, w.store.diskFailed(w.name, err)
 }
 

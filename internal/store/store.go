@@ -67,7 +67,9 @@ type store struct {
 	hung     atomic.Bool
 	awaited  atomic.Int32 // Probes and repairs under way. On an idle node, nothing else has watchDisk find a hang.
 	failure  atomic.Pointer[failure]
-	changed  wake.Signal // The node's condition may have.
+	failedAt atomic.Int64 // The size that a file was to reach by the latest write that failed.
+	doubted  atomic.Bool  // A read has failed since the last probe.
+	changed  wake.Signal  // The node's condition may have.
 
 	syncs   prometheus.Histogram
 	damaged atomic.Int64 // Copies found so.
