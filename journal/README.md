@@ -307,3 +307,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [545](545-b45-second-lost-member-was-never-replaced.md) B45: A volume's second lost member was never replaced
 - [547](547-b47-a-readable-file-was-given-up.md) B47: A file with a different bad block in each copy was never mended
 - [548](548-b48-a-dead-disk-was-never-replaced.md) B48: A dead disk that nobody wrote to, or one that passed only its probe, was never replaced
+- [546](546-b46-status-was-blind-to-lost-files.md) B46: With a file gone from every node, the status asked for nobody

@@ -98,7 +98,8 @@ type subject struct {
 	writing bool      // Some copy is still arriving from the writer.
 	// uneven says that a sorted file's copies differ in length. Nothing central knows
 	// which is right.
-	uneven bool
+	uneven  bool
+	refusal error // Why a member has put off its repair.
 }
 
 type verdict struct {

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -101,6 +102,8 @@ func (k *Keeper) plan(d *dossier, v files.Volume, segments []registry.Segment) *
 	}
 	slices.SortStableFunc(j.repairs, func(a, b *subject) int { return a.sound() - b.sound() })
 	k.owe(v.ID, len(j.repairs))
+	k.noteFindings(v.ID, d, subjects, j.repairs)
+	j.repairs = slices.DeleteFunc(j.repairs, k.resting)
 	j.repairs = slices.Clone(j.repairs[:min(len(j.repairs), maxJobFiles)])
 	clear(d.listings)
 	return j
@@ -134,7 +137,9 @@ func (k *Keeper) work(ctx context.Context, j *job) {
 		if now, _ := k.files.View().Volume(record.ID); ctx.Err() != nil || now.Nodes != j.volume.Nodes {
 			break
 		}
+		began := time.Now()
 		count, err := k.repair(ctx, s)
+		k.noteRepair(s, began, cmp.Or(err, s.refusal))
 		if repaired += count; err != nil {
 			failure = err
 		}
@@ -174,7 +179,9 @@ func (k *Keeper) repair(ctx context.Context, s *subject) (count int, failure err
 			count++
 		case err == nil:
 			failure = fmt.Errorf("no copy of %v within reach is intact at offset %d", s.name, end.Bytes)
-		case !errs.Is(err, errs.Busy): // Or else it is full, or has a copy coming.
+		case errs.Is(err, errs.Busy): // It is full, or has a copy coming.
+			s.refusal = err
+		default:
 			failure = fmt.Errorf("%v on %q: %w", s.name, target.Name, err)
 		}
 	}
@@ -214,13 +221,4 @@ func (k *Keeper) end(volume ids.Volume) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	delete(k.owed, volume)
-}
-
-func (k *Keeper) repairsOwed() (total int) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	for _, repairs := range k.owed {
-		total += repairs
-	}
-	return total
 }

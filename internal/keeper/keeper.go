@@ -52,6 +52,9 @@ type Keeper struct {
 	mu      sync.Mutex         // Guards the fields below.
 	refills map[string]refill  // By the name of a stand-in.
 	owed    map[ids.Volume]int // Repairs still to do, for each volume that is being worked on.
+
+	findings        map[ids.Volume]*finding
+	damagedInBucket map[ids.File]bool
 }
 
 // New returns the keeper for a master's term. A storage node that is down, out of reach, or whose
@@ -59,6 +62,7 @@ type Keeper struct {
 func New(term *registry.Term, fc *files.Client, lostAfter time.Duration, draining func(name string) bool, log *slog.Logger) *Keeper {
 	k := &Keeper{term: term, files: fc, lostAfter: lostAfter, draining: draining, log: log, roundDue: wake.NewSignal(), owed: map[ids.Volume]int{}}
 	k.refills = map[string]refill{}
+	k.findings, k.damagedInBucket = map[ids.Volume]*finding{}, map[ids.File]bool{}
 	k.latest.Store(new(stock))
 	k.tails.Store(new([]registry.Tail))
 	k.doomed.Store(new(map[ids.File]bool))

@@ -63,9 +63,7 @@ func (k *Keeper) report(to *wire.Status, view *files.View, sizes *stock, answers
 	if view.Full {
 		to.Need("the cluster is full, and refuses writes: drop tables or rows, or add storage nodes")
 	}
-	if to.Repairs = k.repairsOwed(); to.Repairs > 0 {
-		to.Tell(fmt.Sprintf("copies are being rebuilt or moved: %d to go", to.Repairs))
-	}
+	k.reportRepairs(to)
 }
 
 // describe returns a node's state, and the rest of a sentence about it.

@@ -75,6 +75,7 @@ func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (
 	l.time.AddTo(s, tables)
 	l.addServers(s)
 	addStores(s)
+	l.collector.AddTo(s)
 	l.roster.NoteTroubles(s)
 	return s, nil
 }

@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptStatusIsBlindToLostFiles(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 46) {
-		return
-	}
 	runScript(t, "status-is-blind-to-lost-files.sh")
 }

@@ -275,6 +275,9 @@ func (c *check) auditBucket(ctx context.Context, _ keeper.Span, needed []ids.Fil
 			readers.Go(func() error {
 				for i := int(taken.Add(1)) - 1; i < len(needed); i = int(taken.Add(1)) - 1 {
 					_, err := roster.Ask(reading, c.roster, m.Incarnation, control.Verify, needed[i])
+					if err == nil || errs.Is(err, errs.Corrupt) {
+						c.keeper.NoteVerified(needed[i], err != nil)
+					}
 					if errs.Is(err, errs.Corrupt) {
 						mu.Lock()
 						faults = append(faults, keeper.Problem{File: stored.Sorted(needed[i]), Fault: keeper.Damaged, Detail: err.Error()})

@@ -64,6 +64,7 @@ type Collector struct {
 	keeper *keeper.Keeper
 	last   atomic.Pointer[wire.Collection]
 	copied atomic.Pointer[error] // Nil, or the files.ErrMayBeCopy of the last attempt at the bucket.
+	lost   losses
 }
 
 // Start collects for the rest of the term, with at least a pause between two rounds.
@@ -169,6 +170,7 @@ func (c *Collector) collectSpan(ctx context.Context, span keeper.Span, round *wi
 	if err := c.roster.RowsStand(census); err != nil {
 		return err
 	}
+	c.noteLosses(span, sizes, needed.files)
 	candidates = slices.DeleteFunc(candidates, func(f ids.File) bool {
 		_, live := needed.files[f]
 		return live || census.Sealed[f.Writer] && needed.owners[f.Writer]
