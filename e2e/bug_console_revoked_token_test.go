@@ -39,9 +39,6 @@ func consoleRevokedRelay(ctx context.Context, t *testing.T, to string) string {
 // master's own certificate, so the servers, which know of the revocation, never judge the token.
 func TestBugConsoleServesRevokedToken(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 90) {
-		return
-	}
 	r := newRig(t, local.Options{Secure: true, Servers: 1})
 	reader, first := r.token("leaked", api.Grants{Read: []string{rigTable}}), r.node("master-1")
 	linked, cut := context.WithCancel(r.ctx)

@@ -308,3 +308,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [547](547-b47-a-readable-file-was-given-up.md) B47: A file with a different bad block in each copy was never mended
 - [548](548-b48-a-dead-disk-was-never-replaced.md) B48: A dead disk that nobody wrote to, or one that passed only its probe, was never replaced
 - [546](546-b46-status-was-blind-to-lost-files.md) B46: With a file gone from every node, the status asked for nobody
+- [590](590-b90-the-console-served-a-revoked-token.md) B90: A master that had lost etcd showed rows to a revoked token

@@ -118,7 +118,7 @@ func FuzzCalls(f *testing.F) {
 
 func FuzzPages(f *testing.F) {
 	r, mux := startFuzzed(f), http.NewServeMux()
-	console.Mount(mux, client.New(r.pool, r.Seeds()))
+	console.Mount(mux, client.New(r.pool, r.Seeds()), nil)
 	for _, page := range []string{"", "assets/../index.html", "api/overview", "api/heat", "api/events", "api/tablets", "api/rows"} {
 		f.Add("/"+page, `table=target&key=\x30&scale=1&before=1&kind=admin&start=0&end=1&prefix=00`)
 	}

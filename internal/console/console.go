@@ -45,16 +45,23 @@ type Mux interface {
 	Handle(pattern string, handler http.Handler)
 }
 
+// ClientFor returns the client that acts for a visitor, with no more rights than the visitor has.
+type ClientFor func(*http.Request) (*client.Client, error)
+
 type console struct {
-	client *client.Client
-	turns  chan struct{}
+	clientFor ClientFor
+	turns     chan struct{}
 }
 
 // Mount adds the console of the cluster that c is a client of. The client needs a node's authority.
-func Mount(mux Mux, c *client.Client) {
+// If clientFor is nil, it acts for every visitor.
+func Mount(mux Mux, c *client.Client, clientFor ClientFor) {
+	if clientFor == nil {
+		clientFor = func(*http.Request) (*client.Client, error) { return c, nil }
+	}
 	files, _ := fs.Sub(web, "web") // The name is valid.
 	// Those who browse rows take turns apart, and so cannot keep an operator waiting.
-	con, browser := console{c, make(chan struct{}, maxQuestions)}, console{c, make(chan struct{}, maxQuestions)}
+	con, browser := console{clientFor, make(chan struct{}, maxQuestions)}, console{clientFor, make(chan struct{}, maxQuestions)}
 	for pattern, handler := range map[string]http.Handler{
 		"GET /{$}":          http.FileServerFS(files),
 		"GET /assets/":      http.FileServerFS(files),
@@ -62,8 +69,8 @@ func Mount(mux Mux, c *client.Client) {
 		"GET /api/heat":     con.answer(fromLeader(c, watch.GetHeat)),
 		"GET /api/events":   con.answer(fromLeader(c, watch.GetEvents)),
 		"GET /api/tablets":  con.answer(fromLeader(c, watch.GetTablets)),
-		"GET /api/rows":     browser.answer(browser.rows),
-		"GET /api/tables":   browser.answer(browser.tables),
+		"GET /api/rows":     browser.answer(rows),
+		"GET /api/tables":   browser.answer(tables),
 	} {
 		mux.Handle(pattern, guarded(gzhttp.GzipHandler(handler)))
 	}
@@ -83,7 +90,7 @@ func guarded(next http.Handler) http.Handler {
 }
 
 // question is answered with a value that becomes JSON.
-type question func(context.Context, url.Values) (any, error)
+type question func(ctx context.Context, visitor *client.Client, v url.Values) (any, error)
 
 func (c console) answer(ask question) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -91,7 +98,7 @@ func (c console) answer(ask question) http.Handler {
 		case err == nil:
 			w.Header().Set("Content-Type", "application/json")
 			_ = json.NewEncoder(w).Encode(value) // The browser has gone.
-		case errs.Is(err, errs.Denied):
+		case errs.Is(err, errs.Denied), errs.Is(err, errs.Unauthenticated):
 			http.Error(w, err.Error(), http.StatusForbidden)
 		case errs.KindOf(err).Final():
 			http.Error(w, err.Error(), http.StatusBadRequest)
@@ -107,19 +114,28 @@ func (c console) inTurn(r *http.Request, ask question) (any, error) {
 	select {
 	case c.turns <- struct{}{}:
 		defer func() { <-c.turns }()
-		return ask(ctx, r.URL.Query())
+		visitor, err := c.clientFor(r)
+		if err != nil {
+			return nil, err
+		}
+		return ask(ctx, visitor, r.URL.Query())
 	case <-ctx.Done():
 		return nil, errs.New(errs.Busy, "the console is busy: try again")
 	}
 }
 
 func fromLeader[Reply any](c *client.Client, method rpc.Method[watch.Query, Reply]) question {
-	return func(ctx context.Context, v url.Values) (any, error) {
+	return func(ctx context.Context, visitor *client.Client, v url.Values) (any, error) {
 		key, badKey := keys.Unescape(v.Get("key"))
 		scale, badScale := number(v, "scale")
 		before, badTime := number(v, "before")
 		if err := errors.Join(badKey, badScale, badTime); err != nil {
 			return nil, errs.New(errs.Invalid, "%w", err)
+		}
+		if visitor != c { // Only a node may ask, so the leader judges the token by another call.
+			if _, err := visitor.Settings(ctx); err != nil {
+				return nil, err
+			}
 		}
 		return client.AskLeader(ctx, c, method, &watch.Query{Scale: int(scale), Table: v.Get("table"), Key: key, Kind: v.Get("kind"), Before: before})
 	}

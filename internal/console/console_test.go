@@ -45,7 +45,7 @@ type site struct {
 
 func newSite(t testing.TB, pool *rpc.Pool, addr string) site {
 	mux := http.NewServeMux()
-	console.Mount(mux, client.New(pool, []string{addr}))
+	console.Mount(mux, client.New(pool, []string{addr}), nil)
 	s := site{httptest.NewServer(mux), t, pool}
 	t.Cleanup(s.Close)
 	return s

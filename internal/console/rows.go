@@ -49,8 +49,8 @@ type shown struct {
 }
 
 // tables names those that the caller may read.
-func (c console) tables(ctx context.Context, _ url.Values) (any, error) {
-	all, err := c.client.ListTables(ctx)
+func tables(ctx context.Context, visitor *client.Client, _ url.Values) (any, error) {
+	all, err := visitor.ListTables(ctx)
 	names := []string{}
 	for _, table := range all {
 		if access.CallerOf(ctx).May(access.Read, table.Name) {
@@ -61,7 +61,7 @@ func (c console) tables(ctx context.Context, _ url.Values) (any, error) {
 }
 
 // rows reads from start to before end, among the keys that have a prefix.
-func (c console) rows(ctx context.Context, v url.Values) (any, error) {
+func rows(ctx context.Context, visitor *client.Client, v url.Values) (any, error) {
 	if err := access.CallerOf(ctx).Check(access.Read, v.Get("table")); err != nil {
 		return nil, err
 	}
@@ -72,7 +72,7 @@ func (c console) rows(ctx context.Context, v url.Values) (any, error) {
 		return nil, errs.New(errs.Invalid, "%w", err)
 	}
 	p := &page{Rows: []row{}}
-	_, err := c.client.Table(v.Get("table")).Read(ctx, client.Query{
+	_, err := visitor.Table(v.Get("table")).Read(ctx, client.Query{
 		Ranges: keys.NewSet(keys.Prefix(prefix).Intersect(keys.Range{Start: start, End: end})),
 		Limit:  pageRows + 1,
 		Filter: &filter.Tree{Op: filter.RowLimit, Count: rowCells + 1},

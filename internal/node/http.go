@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/console"
 	"github.com/terntables/tern/internal/kv/etcd"
 	"github.com/terntables/tern/internal/metrics"
 	"github.com/terntables/tern/internal/node/pages"
@@ -42,6 +44,20 @@ func (n *node) serveHTTP(ctx context.Context) error {
 	}
 	n.background(func(ctx context.Context) { n.site.Serve(ctx, listener) })
 	return nil
+}
+
+// mountConsole has it act with its visitor's token, as a gateway does. Nobody fences a master
+// that has lost etcd, so its own copy of the tokens may be of any age.
+func (n *node) mountConsole() {
+	own := client.New(n.newPool(), []string{n.addr}) // A client sets its pool's timeline, and only the follower may set the node's.
+	d := &deputies{node: n}
+	n.atClose(func() { d.dismiss(func(string) bool { return true }) })
+	console.Mount(n.site, own, func(r *http.Request) (*client.Client, error) {
+		if n.certs == nil || pages.Token(r) == "" { // The site has let it in by its certificate.
+			return own, nil
+		}
+		return d.clientFor(r.Context(), pages.Token(r))
+	})
 }
 
 func (n *node) gather() ([]*dto.MetricFamily, error) {

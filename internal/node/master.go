@@ -14,8 +14,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/console"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/folder"
 	"github.com/terntables/tern/internal/kv"
@@ -64,8 +62,7 @@ type masterNode struct {
 func RunMaster(ctx context.Context, c MasterConfig) error {
 	var outdated error
 	return run(ctx, c.Config, func(ctx context.Context, n *node) error {
-		pool := n.newPool() // A client sets its pool's timeline, and only the follower may set the node's.
-		console.Mount(n.site, client.New(pool, []string{n.addr}))
+		n.mountConsole()
 		m := &masterNode{node: n, config: c, outdated: &outdated}
 		m.init.Name = n.Name
 		if len(n.Etcd) > 0 {

@@ -93,11 +93,7 @@ func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
 	case s.Certs == nil:
 		return access.Caller{}, nil
 	}
-	_, secret, basic := r.BasicAuth()
-	if !basic {
-		secret = access.Bearer(r.Header.Get("Authorization"))
-	}
-	caller, err := s.Keyring.Identify(r.Context(), r.TLS, strings.TrimSpace(secret))
+	caller, err := s.Keyring.Identify(r.Context(), r.TLS, Token(r))
 	if err != nil {
 		return caller, err
 	}
@@ -106,6 +102,15 @@ func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
 		right = access.Admin
 	}
 	return caller, caller.Check(right, access.All)
+}
+
+// Token returns the one that a visitor shows, or "".
+func Token(r *http.Request) string {
+	_, secret, basic := r.BasicAuth()
+	if !basic {
+		secret = access.Bearer(r.Header.Get("Authorization"))
+	}
+	return strings.TrimSpace(secret)
 }
 
 // embeddedElsewhere reports whether a browser asks on behalf of another site's page, and not to follow a link.
