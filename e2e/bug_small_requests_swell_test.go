@@ -97,9 +97,6 @@ func TestBugGatewayCopiesKeyForEachMutation(t *testing.T) {
 // Each entry that names a missing family gets an error of its own, which lists all the families of the table.
 func TestBugRefusalsListEveryFamily(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 86) {
-		return
-	}
 	var families []public.Family
 	for i := range 100 {
 		families = append(families, public.Family{Name: fmt.Sprintf("%s%02d", strings.Repeat("f", 62), i)})

@@ -165,9 +165,6 @@ func TestBugFilterSwellsCopies(t *testing.T) {
 // Each entry names another family that the table lacks, and gets its own refusal, which lists all the table's families.
 func TestBugRefusalsSwell(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 86) {
-		return
-	}
 	r, server := swellRig(t)
 	wide := api.Schema{Name: "wide"}
 	for i := range 100 {

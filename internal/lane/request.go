@@ -95,6 +95,7 @@ func (w *write) classify(routes *router, notServing func() error) {
 	var elsewhere error
 	// The client sends again what is refused for now. So a row's later entries must be refused with it, or they would be applied first.
 	var putOff map[string]error
+	var told refusals
 	whole := true
 	for i := range w.entries {
 		e := &w.entries[i]
@@ -115,7 +116,9 @@ func (w *write) classify(routes *router, notServing func() error) {
 			}
 			e.err = elsewhere
 		}
-		whole = whole && e.err == nil
+		if e.err != nil {
+			e.err, whole = told.share(e.err), false
+		}
 	}
 
 	// The client's bytes are logged as they came, unless they are padded beyond what was admitted.
@@ -142,6 +145,30 @@ func (w *write) classify(routes *router, notServing func() error) {
 	} else {
 		w.record.seal(&w.some, w.some.Encode(nil, block.Fast))
 	}
+}
+
+// refusals are the different final errors of one write, by message.
+type refusals map[string]error
+
+// maxRefusals bounds them, since a few bytes of request can stand for a hundred thousand bad entries.
+const maxRefusals = 256
+
+// share returns an error to keep in place of err, and of the same kind.
+func (r *refusals) share(err error) error {
+	kind := errs.KindOf(err)
+	if !kind.Final() {
+		return err
+	}
+	if *r == nil {
+		*r = refusals{}
+	}
+	if (*r)[err.Error()] == nil && len(*r) >= maxRefusals {
+		err = errs.New(kind, "the entry is refused (kind %d), and the write has too many different faults to tell: mend the earlier ones, and send it again", kind)
+	}
+	if (*r)[err.Error()] == nil {
+		(*r)[err.Error()] = err
+	}
+	return (*r)[err.Error()]
 }
 
 // route checks each entry's key, finds its tablet, and gives that a part of the record. With thousands of

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/terntables/tern/internal/cell"
@@ -22,7 +23,7 @@ func CheckRowKey(row []byte) error {
 func (fs Families) Check(c *cell.Cell) error {
 	f := fs.Find(c.Family)
 	if c.Kind != cell.DeleteRow && f == nil {
-		return errs.New(errs.NotFound, "the table has no family %.64q: create it, or use one of %v", c.Family, fs)
+		return errs.New(errs.NotFound, "the table has no family %.64q: create it, or use one of %s", c.Family, fs.few())
 	}
 	if len(c.Qualifier) > cell.MaxQualifierBytes {
 		return errs.New(errs.Invalid, "the qualifier has %d bytes: shorten it to %d or fewer",
@@ -65,6 +66,18 @@ func (fs Families) Check(c *cell.Cell) error {
 		}
 	}
 	return errs.New(errs.Invalid, "malformed mutation of kind %d: check that the client's version matches the server's", c.Kind)
+}
+
+// few is String within a bound, since each entry of a large write may get a refusal of its own.
+func (fs Families) few() string {
+	const mostBytes = 200
+	bytes := 0
+	for i, f := range fs {
+		if bytes += len(f.Name) + 1; bytes > mostBytes {
+			return fmt.Sprintf("%v and %d more", fs[:i], len(fs)-i)
+		}
+	}
+	return fs.String()
 }
 
 func (fs Families) String() string {
