@@ -188,9 +188,6 @@ func TestBugRefusalsSwell(t *testing.T) {
 // The name of the instance, which may be of any length, is copied into that of each table.
 func TestBugListTablesSwellsParent(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 88) {
-		return
-	}
 	r, server := swellRig(t)
 	for i := range 100 {
 		r.must(r.client.CreateTable(r.ctx, api.Schema{Name: fmt.Sprint("table-", i)}))
@@ -207,9 +204,6 @@ func TestBugListTablesSwellsParent(t *testing.T) {
 // Masters have no stated limit, so it is held to that of a server.
 func TestBugCreateTableSwellsMaster(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 88) {
-		return
-	}
 	r, _ := swellRig(t)
 	master, pool := r.node("master-1"), r.poolOf(r.token("team", api.Grants{Admin: []string{"theirs"}}))
 	request := &wire.CreateTableRequest{Name: "theirs"}

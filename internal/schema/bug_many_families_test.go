@@ -12,9 +12,6 @@ import (
 // families before it. A request may have ten times as many, which takes a hundred times as long and cannot be called off.
 func TestBugManyFamiliesTakeQuadraticTime(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 88) {
-		return
-	}
 	var changes []Change
 	for i := 100_000; i > 0; i-- {
 		changes = append(changes, Change{Op: Create, Family: fmt.Sprintf("%06d", i)})

@@ -106,8 +106,14 @@ type Change struct {
 	Type      []byte    `cbor:",omitempty"` // For Create and Retype.
 }
 
+// maxChanges is enough to drop every family, make it again and change it. The time that they take is quadratic.
+const maxChanges = 10 * MaxFamilies
+
 // Alter returns the next version of t, with all the changes made in order.
 func (t Table) Alter(changes []Change) (Table, error) {
+	if len(changes) > maxChanges {
+		return Table{}, errs.New(errs.Invalid, "there are %d changes to families: make %d or fewer at once", len(changes), maxChanges)
+	}
 	t.Version++
 	t.Families = slices.Clone(t.Families)
 	for _, c := range changes {

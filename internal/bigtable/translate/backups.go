@@ -29,7 +29,7 @@ func (p ClusterPath) backup(id string) string {
 // ParseClusterPath reads projects/P/instances/I/clusters/C, whatever P, I and C are.
 func ParseClusterPath(name string) (ClusterPath, error) {
 	instance, id, found := strings.Cut(name, "/clusters/")
-	if !found || CheckInstance(instance) != nil || id == "" || strings.Contains(id, "/") {
+	if !found || CheckInstance(instance) != nil || id == "" || strings.Contains(id, "/") || len(id) > maxNameBytes {
 		return ClusterPath{}, invalid("bad cluster name %.200q: write projects/PROJECT/instances/INSTANCE/clusters/CLUSTER", name)
 	}
 	if id == "-" { // All of them.

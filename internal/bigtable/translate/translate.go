@@ -14,13 +14,16 @@ import (
 	"github.com/terntables/tern/internal/schema"
 )
 
+// maxNameBytes bounds the name of an instance or a cluster, which a listing repeats for each table or backup. Google's are far shorter.
+const maxNameBytes = 512
+
 // CheckInstance accepts projects/P/instances/I, whatever P and I are.
 func CheckInstance(name string) error {
 	rest, inProject := strings.CutPrefix(name, "projects/")
 	_, rest, _ = strings.Cut(rest, "/")
 	instance, inInstance := strings.CutPrefix(rest, "instances/")
-	if !inProject || !inInstance || strings.Contains(instance, "/") {
-		return invalid("bad instance name %.200q: write projects/PROJECT/instances/INSTANCE", name)
+	if !inProject || !inInstance || strings.Contains(instance, "/") || len(name) > maxNameBytes {
+		return invalid("bad instance name %.200q: write projects/PROJECT/instances/INSTANCE, in %d bytes at most", name, maxNameBytes)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/access"
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/codec"
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
@@ -36,6 +37,8 @@ const (
 	// rowsPerCatalogTablet is how finely the catalog is cut for a new table. So many
 	// rows take its server some tens of milliseconds to search.
 	rowsPerCatalogTablet = 8192
+	// maxDefinitionBytes bounds the copies of a new table's families in its tablets' rows, which the master holds all at once.
+	maxDefinitionBytes = 256 << 20
 	// turnPatience bounds how long a drop waits for others, which may be stuck on
 	// a part of the catalog that is not its own.
 	turnPatience = 3 * time.Second
@@ -169,7 +172,11 @@ func define(request *wire.CreateTableRequest) (schema.Table, error) {
 		}
 	}
 	table := schema.Table{Name: request.Name, Protected: request.Protected, NoBloomFilters: request.NoBloomFilters, TierAfter: request.TierAfter}
-	return table.Alter(request.Families)
+	table, err := table.Alter(request.Families)
+	if each := len(codec.Marshal(table.Families)); err == nil && each*len(request.Cuts) > maxDefinitionBytes {
+		err = errs.New(errs.Invalid, "each tablet keeps the table's families, and these take %d bytes: make %d tablets or fewer", each, maxDefinitionBytes/each)
+	}
+	return table, err
 }
 
 // checkVersion refuses settings that nodes of an earlier version would drop, or whose files they could not read.
