@@ -67,9 +67,6 @@ func swellStrike(t *testing.T, families []public.Family, callers int, prepare fu
 // The gateway copies an entry's key once for each of its mutations, before it has looked at the table or the caller's rights.
 func TestBugGatewayCopiesKeyForEachMutation(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 85) {
-		return
-	}
 	swellStrike(t, []public.Family{{Name: "f"}}, 64, func(server local.Node, _ *public.Client) func(context.Context) {
 		conn, err := grpc.NewClient(server.Bigtable, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		must(t, err)

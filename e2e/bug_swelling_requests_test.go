@@ -83,9 +83,6 @@ func swellWith(r *rig, n local.Node, callers, requestBytes int, call func(contex
 // The token has no right on any table.
 func TestBugGatewaySwellsLongKeys(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 85) {
-		return
-	}
 	r, server := swellRig(t)
 	gateway := bigtablepb.NewBigtableClient(r.gatewayOf(server, r.token("prometheus", api.Grants{Monitor: true})))
 	request := &bigtablepb.MutateRowsRequest{TableName: "projects/p/instances/i/tables/" + rigTable}

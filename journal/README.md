@@ -311,3 +311,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [590](590-b90-the-console-served-a-revoked-token.md) B90: A master that had lost etcd showed rows to a revoked token
 - [586](586-b86-refusals-listed-every-family.md) B86: Refusals that listed every family took gigabytes
 - [588](588-b88-small-admin-calls-took-gigabytes.md) B88: One ListTables or CreateTable took gigabytes, and one AlterTable half a minute
+- [585](585-b85-the-gateway-copied-a-key-for-each-mutation.md) B85: The gateway copied a key for each mutation, and no budget counted that

@@ -97,12 +97,16 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 		return nil, errs.New(errs.Invalid, "give 1 to %d increments or appends, not %d", cell.MaxMutations, n)
 	}
 	ctx, reply := s.files.Rationed(ctx), new(wire.ModifyReply)
-	return reply, s.updateRow(ctx, request.Table, request.Row, request.Terms, func(row lane.Row) (_ []cell.Cell, err error) {
+	err := s.updateRow(ctx, request.Table, request.Row, request.Terms, func(row lane.Row) (_ []cell.Cell, err error) {
 		cells := row.Cells(ctx, nil)
 		defer cells.Close()
 		reply.Cells, err = update.Modify(cells, request.Row, request.Steps, row.Now())
 		return reply.Cells, err
 	})
+	for i := range reply.Cells {
+		reply.Cells[i].Row = nil // The caller knows it, and it may be long.
+	}
+	return reply, err
 }
 
 // updateRow writes what decide makes of a row, with no other write in between.

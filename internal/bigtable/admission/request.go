@@ -90,6 +90,11 @@ func (c *call) admit(encoded []byte, request proto.Message) error {
 			return err
 		}
 	}
+	if n := copiedKeys(c.method, encoded); n > int64(max(len(encoded), smallBytes)) {
+		if err := c.server.copies.Take(c.Context(), &c.caller, n); err != nil {
+			return err
+		}
+	}
 	if c.read != nil {
 		return c.read.takePlace()
 	}
@@ -99,6 +104,7 @@ func (c *call) admit(encoded []byte, request proto.Message) error {
 func (c *call) releaseRequest() {
 	c.server.requests.Release(&c.caller)
 	c.server.fields.Release(&c.caller)
+	c.server.copies.Release(&c.caller)
 }
 
 // countFields counts, at every depth, as far as a message is well formed.

@@ -71,7 +71,7 @@ type Server struct {
 	*grpc.Server
 	Host Host // May be nil. It is set before Serve.
 
-	connections, calls, reads, requests, fields, answers *budget.Budget
+	connections, calls, reads, requests, fields, copies, answers *budget.Budget
 
 	encrypted  bool
 	handshakes budget.Handshakes
@@ -92,6 +92,7 @@ func NewServer(config *tls.Config, clientFor ClientFor, timed *metrics.Calls, op
 		reads:       budget.New("reads", maxReads),
 		requests:    budget.New("large requests", maxRequestBytes),
 		fields:      budget.New("large requests", maxFields),
+		copies:      budget.New("large requests", maxCopiedBytes),
 		answers:     budget.New("unread answers", maxAnswerBytes),
 	}
 	if s.encrypted = config != nil; s.encrypted {

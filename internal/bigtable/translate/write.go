@@ -156,6 +156,11 @@ func ToBranches(req *bigtablepb.CheckAndMutateRowRequest) (then, otherwise []cel
 		return nil, nil, err
 	}
 	otherwise, err = appendCells(nil, req.RowKey, req.FalseMutations)
+	for _, branch := range [][]cell.Cell{then, otherwise} {
+		for i := range branch {
+			branch[i].Row = nil // The request names the row once, and the server fills it in.
+		}
+	}
 	return then, otherwise, err
 }
 
