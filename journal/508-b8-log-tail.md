@@ -24,7 +24,7 @@ records are not served, but they are kept and reported if that disk returns. To 
 ## Test
 
 `sim.TestBugLogTailIsLostWhileItsOtherCopyBootsLate`, `sim.TestBugAnOldDiskPassesIfItsNodeMissedEtcd`, and those in `internal/wal/tails_test.go`, of which
-`TestTornTailsAreNoDoubtThoughANodeStaysAway` is the opposite case.
+`TestTornTailsAreNoDoubtThoughANodeStaysAway` is the opposite case, as is `sim.TestAPowerCutAndALateNodeRaiseNoDoubt`.
 
 ## Cost
 
