@@ -312,3 +312,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [586](586-b86-refusals-listed-every-family.md) B86: Refusals that listed every family took gigabytes
 - [588](588-b88-small-admin-calls-took-gigabytes.md) B88: One ListTables or CreateTable took gigabytes, and one AlterTable half a minute
 - [585](585-b85-the-gateway-copied-a-key-for-each-mutation.md) B85: The gateway copied a key for each mutation, and no budget counted that
+- [594](594-b94-a-masters-return-stopped-etcd.md) B94: A master's return after a power cut stopped etcd for 5 s

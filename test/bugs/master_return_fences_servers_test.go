@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptMasterReturnFencesServers(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 94) {
-		return
-	}
 	runScript(t, "master-return-fences-servers.sh")
 }

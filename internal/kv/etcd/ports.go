@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +21,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/certs"
 )
 
@@ -116,11 +119,34 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			http.Error(w, "this master waits for one with newer records", http.StatusServiceUnavailable)
 			return
 		}
+		if strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) {
+			defer cutOnRemoval(w, r, e.Server)()
+		}
 		if p.unconfirmed.Load() && strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) {
 			w = withoutRemovals{w}
 		}
 		raft.ServeHTTP(w, r)
 	})
+}
+
+// cutOnRemoval ends the writes to a Raft stream once its reader has been removed from the cluster, until the result is called.
+// etcd applies nothing after a removal until the stream's writer has stopped, and that may be blocked on a machine that has lost power.
+func cutOnRemoval(w http.ResponseWriter, r *http.Request, server *etcdserver.EtcdServer) (stop func()) {
+	const lookEvery = 50 * time.Millisecond
+	reader, _ := strconv.ParseUint(path.Base(r.URL.Path), 16, 64) // etcd refuses a stream that names none.
+	ctx, cancel := context.WithCancel(context.Background())
+	var looking sync.WaitGroup
+	looking.Go(func() {
+		for backoff.Sleep(ctx, lookEvery) == nil {
+			if server.IsIDRemoved(reader) {
+				_ = http.NewResponseController(w).SetWriteDeadline(time.Now()) // Again and again, since each write sets its own.
+			}
+		}
+	})
+	return func() {
+		cancel()
+		looking.Wait()
+	}
 }
 
 // withoutRemovals replaces the two answers that a member takes for its removal with one that makes it try again.
