@@ -313,3 +313,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [588](588-b88-small-admin-calls-took-gigabytes.md) B88: One ListTables or CreateTable took gigabytes, and one AlterTable half a minute
 - [585](585-b85-the-gateway-copied-a-key-for-each-mutation.md) B85: The gateway copied a key for each mutation, and no budget counted that
 - [594](594-b94-a-masters-return-stopped-etcd.md) B94: A master's return after a power cut stopped etcd for 5 s
+- [521](521-b21-a-restored-outside-etcd-lost-writes.md) B21: A restored outside etcd lost writes unnoticed
+- [522](522-b22-a-folder-that-lacked-the-last-seconds-passed.md) B22: A master's folder that lacked the last seconds passed for the newest

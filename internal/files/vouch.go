@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/storerpc"
 )
 
@@ -20,6 +21,8 @@ import (
 const (
 	// vouchTimeout leaves time for an answer within a client's 2 s.
 	vouchTimeout = time.Second
+	// RememberTimeout is for a call that syncs a folder, perhaps behind another such sync.
+	RememberTimeout = 10 * time.Second
 	// vouchLinger lets the calls that were not needed end by themselves, which keeps their connections open.
 	vouchLinger = 50 * time.Millisecond
 	// maxDomainsAsked and maxAskedInDomain bound the calls of one check in a large cluster.
@@ -58,11 +61,38 @@ func (c *Client) CheckTimeline(ctx context.Context) error {
 }
 
 func (c *Client) askForTimeline(ctx context.Context) error {
+	return c.askVouchers(ctx, vouchTimeout, func(ctx context.Context, n *Node) error {
+		_, err := storerpc.Vouch.Call(ctx, c.pool, n.Addr, &storerpc.VouchRequest{To: n.To, Timeline: c.pool.Timeline()})
+		return err
+	})
+}
+
+// Anchor returns once storage nodes in half of the failure domains would object to
+// records that lack a change made before the call. No such records can then be confirmed.
+func (c *Client) Anchor(ctx context.Context) error {
+	stamp, err := c.registry.Stamp(ctx)
+	if err != nil || stamp.Timeline == 0 {
+		return err
+	}
+	return c.askVouchers(ctx, RememberTimeout, func(ctx context.Context, n *Node) error { return n.Remember(ctx, stamp) })
+}
+
+// Remember has the node write a stamp to its disk. One of an earlier version cannot, and that is no error.
+func (n *Node) Remember(ctx context.Context, stamp timeline.Position) error {
+	_, err := storerpc.Remember.Call(ctx, n.client.pool, n.Addr, &storerpc.RememberRequest{To: n.To, Stamp: stamp})
+	if errs.Is(err, errs.Unimplemented) {
+		return nil
+	}
+	return err
+}
+
+// askVouchers fails with errs.NotServing unless a call succeeds on nodes in half of the failure domains.
+func (c *Client) askVouchers(ctx context.Context, timeout time.Duration, ask func(context.Context, *Node) error) error {
 	nodes, needed := c.View().vouchers()
 	if needed == 0 {
 		return nil
 	}
-	calling, cancel := context.WithTimeout(c.ctx, vouchTimeout)
+	calling, cancel := context.WithTimeout(c.ctx, timeout)
 	defer time.AfterFunc(vouchLinger, cancel)
 	type answer struct {
 		node *Node
@@ -70,10 +100,7 @@ func (c *Client) askForTimeline(ctx context.Context) error {
 	}
 	answers := make(chan answer, len(nodes))
 	for _, n := range nodes {
-		go func() {
-			_, err := storerpc.Vouch.Call(calling, c.pool, n.Addr, &storerpc.VouchRequest{To: n.To, Timeline: c.pool.Timeline()})
-			answers <- answer{n, err}
-		}()
+		go func() { answers <- answer{n, ask(calling, n)} }()
 	}
 	vouching := map[string]bool{}
 	var failed answer

@@ -40,6 +40,9 @@ func (l *Lane) commitRows(changes []catalog.Change) ([]catalog.Outcome, error) {
 	if errs.Is(err, errs.Unknown) {
 		l.giveUp(err)
 	}
+	if err == nil && l.Vital { // Its rows are in etcd. Older ones would send a recovery to a log that lacks the later writes.
+		_ = backoff.Until(l.ctx, func() error { return l.Log.Anchor(l.ctx) })
+	}
 	return outcomes, err
 }
 

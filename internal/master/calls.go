@@ -76,6 +76,12 @@ var worksWithoutStores = []string{
 	string(watch.GetOverview), string(watch.GetHeat), string(watch.GetEvents), string(watch.GetTablets),
 }
 
+// changesRecords has the calls whose success must not be undone in silence by masters that start from older folders.
+var changesRecords = []string{
+	string(wire.CreateTable), string(wire.AlterTable), string(wire.DropTable), string(wire.CreateToken), string(wire.RevokeToken),
+	string(wire.CreateBackup), string(wire.ExpireBackup), string(wire.DeleteBackup), string(wire.RestoreTable),
+}
+
 // handle has a part of the leader answer a method, while the master leads. The call
 // ends with the term, or when its caller hangs up.
 func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.Method[Request, Reply],
@@ -98,7 +104,11 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 				return nil, err
 			}
 		}
-		return f(part(l), ctx, request)
+		reply, err := f(part(l), ctx, request)
+		if err == nil && slices.Contains(changesRecords, string(method)) {
+			err = lead.Halfway(m.files.Anchor(ctx))
+		}
+		return reply, err
 	})
 }
 

@@ -78,9 +78,12 @@ type Follower struct {
 	required requirement
 
 	recheck wake.Signal
-	checked wake.Broadcast // Raised after each check.
+	checked wake.Broadcast // Raised after each check, and when told or written changes.
 	begun   atomic.Int64   // Counts the checks.
 	last    atomic.Pointer[standing]
+
+	told    atomic.Pointer[timeline.Position] // Nil, or the latest that Registry.Remember was given.
+	written atomic.Pointer[timeline.Position] // Nil, or the latest that has been written to the node's disk.
 }
 
 // standing is what a check leaves a node knowing.
@@ -175,6 +178,7 @@ func (f *Follower) rest(ctx context.Context, pause time.Duration) {
 // check asks the masters once, and does what their answer asks of this node.
 func (f *Follower) check(ctx context.Context, s standing) standing {
 	s.check = f.begun.Add(1)
+	s.seen = f.withTold(s.seen) // Before the masters are asked, so that they must have it.
 	if !s.barred {
 		latest, holds, err := f.glance(ctx, s)
 		if err != nil {
@@ -224,6 +228,15 @@ func (f *Follower) glance(ctx context.Context, s standing) (latest Identity, hol
 			return latest, false, err
 		}
 	}
+	if f.Votes {
+		stamp, err := f.raw.kv.Get(ctx, stampKey)
+		if errors.Is(err, kv.ErrRequirement) {
+			return latest, false, nil
+		} else if err != nil {
+			return latest, false, err
+		}
+		latest.Stamp = stamp.Revision
+	}
 	found, revision, err := f.raw.kv.List(kv.Unchecked(ctx), confirmedKey(s.seen.Timeline))
 	latest.Revision = revision
 	return latest, len(found) == 1 && latest.Holds(s.seen), err
@@ -239,6 +252,9 @@ func (f *Follower) follow(s standing, masters Identity) standing {
 		tick = max(tick, s.seen.Tick)
 	}
 	s.seen = timeline.Position{Generation: masters.Generation, Timeline: masters.Current, Revision: int64(masters.Revision), Tick: tick}
+	if f.Votes {
+		s.seen.Stamp = int64(masters.Stamp)
+	}
 	f.required.enter(masters.Current, masters.Revision)
 	if entering {
 		s.entered = time.Now()
@@ -271,7 +287,7 @@ func (f *Follower) accept(ctx context.Context, s standing, masters Identity) err
 	case masters.Current == s.seen.Timeline && f.Remember != nil:
 		// etcd has gone back with no restart that a master saw: it is an outside one, or a machine was resumed from
 		// a snapshot. Its revision would soon pass this node's, so the timeline must end here, where the gap shows.
-		proposed := masters.Propose(newTimelineID(), timeline.Restart, int64(masters.Tick))
+		proposed := masters.Propose(newTimelineID(), timeline.Restart, int64(masters.Tick)).Stamped(int64(masters.Stamp))
 		_ = f.raw.replaceHistory(ctx, masters, proposed.EndingAt(int64(masters.Revision)))
 	case f.Remember == nil: // It must not take its clients to a copy of the cluster by itself.
 		return fmt.Errorf("%s; if they are as they should be, restart this node", f.objection(s, masters))
@@ -398,12 +414,15 @@ func (f *Follower) recheckOnChanges(ctx context.Context, prefix string) {
 // fails, an older Position is still true, and the node must run all the same, to serve its files and to say what is wrong.
 func (f *Follower) remember(ctx context.Context) {
 	for written := f.Seen; ctx.Err() == nil; {
-		s, err := f.await(ctx, func(s *standing) bool { return s.seen != written })
+		s, err := f.await(ctx, func(s *standing) bool { return f.withTold(s.seen) != written })
 		if err != nil {
 			return
 		}
-		if f.Remember(s.cluster, s.seen) == nil {
-			written = s.seen
+		seen := f.withTold(s.seen)
+		if f.Remember(s.cluster, seen) == nil {
+			written = seen
+			f.written.Store(&seen)
+			f.checked.Raise()
 		} else {
 			_ = backoff.Sleep(ctx, checkEvery)
 		}

@@ -39,12 +39,16 @@ type Identity struct {
 	timeline.History
 	Revision kv.Revision
 	Tick     kv.Revision // As in timeline.Position. It was read just before the rest.
+	Stamp    kv.Revision // As in timeline.Position.
 
 	unchanged kv.Unchanged // The condition that History is still as it was read.
 }
 
 // Holds reports whether the records hold all that a node has seen.
 func (i Identity) Holds(seen timeline.Position) bool {
+	if seen.Timeline == i.Current && seen.Stamp > int64(i.Stamp) {
+		return false
+	}
 	return i.History.Holds(seen, int64(i.Revision), int64(i.Tick))
 }
 
@@ -69,7 +73,7 @@ func (r *Registry) Identity(ctx context.Context) (Identity, error) {
 		byKey[e.Key] = e
 	}
 	record := byKey[historyKey]
-	i := Identity{Revision: revision, Tick: tick, unchanged: kv.Unchanged{Key: historyKey, Revision: record.Revision}}
+	i := Identity{Revision: revision, Tick: tick, Stamp: byKey[stampKey].Revision, unchanged: kv.Unchanged{Key: historyKey, Revision: record.Revision}}
 	if i.Cluster, err = decodeCluster(byKey[clusterKey]); err != nil {
 		return i, err
 	}
@@ -91,8 +95,8 @@ func (r *Registry) replaceHistory(ctx context.Context, old Identity, next timeli
 		ops = append(ops, kv.Op{Key: confirmedPrefix, Prefix: true})
 	}
 	conditions := []kv.Unchanged{old.unchanged}
-	if old.State == timeline.Confirmed && next.Current != old.Current { // The timeline that ends has noted its tick.
-		conditions = append(conditions, kv.Unchanged{Key: horizonKey, Revision: old.Tick})
+	if old.State == timeline.Confirmed && next.Current != old.Current { // The timeline that ends has noted its tick and stamp.
+		conditions = append(conditions, kv.Unchanged{Key: horizonKey, Revision: old.Tick}, kv.Unchanged{Key: stampKey, Revision: old.Stamp})
 	}
 	revision, err := r.kv.Txn(kv.Unchecked(ctx), conditions, ops...)
 	if err == nil && revision == 0 {
@@ -139,7 +143,7 @@ func (r *Registry) propose(ctx context.Context, old Identity, cause timeline.Cau
 	if cause != timeline.Restart {
 		hold = append(hold, put(deletesHeldKey, "the masters were recovered from one folder"))
 	}
-	return r.replaceHistory(ctx, old, old.Propose(newTimelineID(), cause, int64(old.Tick)), hold...)
+	return r.replaceHistory(ctx, old, old.Propose(newTimelineID(), cause, int64(old.Tick)).Stamped(int64(old.Stamp)), hold...)
 }
 
 // holdDeletes holds back all deletes in a history, unless they are held already.

@@ -12,7 +12,6 @@ import (
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/kv/memkv"
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 func oldRecordsSetting() setting {
@@ -58,9 +57,6 @@ func oldRecordsBoot(st *stage, folder *memkv.Store, meanwhile func()) {
 
 // The masters' folder lacks only the last moment before a power cut, in which a log went on in a new segment.
 func TestBugFolderThatLacksTheLastSecondPasses(t *testing.T) {
-	if testkit.KnownBug(t, 22) {
-		return
-	}
 	onStage(t, oldRecordsSetting(), func(st *stage) {
 		// A new table makes every storage node look at the records now, and next in a second.
 		st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: "marker", Families: []tern.Family{{Name: "f"}}}))
@@ -74,9 +70,6 @@ func TestBugFolderThatLacksTheLastSecondPasses(t *testing.T) {
 
 // The same, but the storage nodes cannot reach etcd for the last three seconds. They go on acknowledging writes.
 func TestBugFolderThatLacksSecondsPassesIfStoresMissedThem(t *testing.T) {
-	if testkit.KnownBug(t, 22) {
-		return
-	}
 	onStage(t, oldRecordsSetting(), func(st *stage) {
 		heal := st.sever(hostsOf(st.stores...), []*world.Host{st.Etcd})
 		time.Sleep(100 * time.Millisecond)
@@ -100,9 +93,6 @@ func oldRecordsBump(st *stage, folder *memkv.Store) func() {
 // An outside etcd is restored with a higher revision. The snapshot lacks a new table, which every storage node has noted,
 // but has the leader's last note of the time.
 func TestBugOutsideEtcdRestoredWithinOneTick(t *testing.T) {
-	if testkit.KnownBug(t, 21) {
-		return
-	}
 	onStage(t, oldRecordsSetting(), func(st *stage) {
 		last, err := st.registry.Watermark(st.ctx)
 		for st.must(err); ; time.Sleep(time.Millisecond) {
@@ -122,9 +112,6 @@ func TestBugOutsideEtcdRestoredWithinOneTick(t *testing.T) {
 // The masters are stopped for work on an outside etcd, which begins with a snapshot. Reads and writes go on, as they should, for
 // half a minute. The snapshot is then restored with a higher revision. The storage nodes have long seen what it lacks.
 func TestBugOutsideEtcdRestoredWhileNoMasterLeads(t *testing.T) {
-	if testkit.KnownBug(t, 21) {
-		return
-	}
 	onStage(t, oldRecordsSetting(), func(st *stage) {
 		var restart []func()
 		for _, n := range st.masters {

@@ -12,26 +12,28 @@ import (
 )
 
 // How far the node has seen the masters' records go is the name of an empty file, like its identity.
-const seenFormat = "seen.%d.%x.%d.%d"
+// Earlier versions neither write nor read the stamp at its end.
+const seenFormat = "seen.%d.%x.%d.%d.%d"
 
 func seenName(p timeline.Position) string {
-	return fmt.Sprintf(seenFormat, p.Generation, uint64(p.Timeline), p.Revision, p.Tick)
+	return fmt.Sprintf(seenFormat, p.Generation, uint64(p.Timeline), p.Revision, p.Tick, p.Stamp)
 }
 
 // FollowerConfig returns what a storage node's folder remembers of the masters, and the way to add to that.
 func FollowerConfig(folder disk.FS) (registry.FollowerConfig, error) {
 	c := registry.FollowerConfig{Votes: true}
+	current := seenName(c.Seen)
 	entries, err := folder.List()
 	for _, e := range entries {
 		if rest, ok := strings.CutPrefix(e.Name, identityPrefix+folderFormat+"."); ok {
 			c.Cluster, _, _ = strings.Cut(rest, ".")
 		}
 		var p timeline.Position
-		if _, err := fmt.Sscanf(e.Name, seenFormat, &p.Generation, &p.Timeline, &p.Revision, &p.Tick); err == nil && p.After(c.Seen) {
-			c.Seen = p
+		fields, _ := fmt.Sscanf(e.Name, seenFormat, &p.Generation, &p.Timeline, &p.Revision, &p.Tick, &p.Stamp)
+		if fields >= 4 && p.After(c.Seen) {
+			c.Seen, current = p, e.Name
 		}
 	}
-	current := seenName(c.Seen)
 	if c.Cluster == "" { // The node stopped before it took part in that cluster.
 		c.Seen = timeline.Position{}
 	}

@@ -248,6 +248,7 @@ func (s *store) server() *rpc.Server {
 	method(s, server, storerpc.Probe, s.probe)
 	method(s, server, storerpc.Reach, s.reach)
 	method(s, server, storerpc.Vouch, s.vouch)
+	method(s, server, storerpc.Remember, s.remember)
 	wire.HandleReadClock(server, clock.OrProcess(s.Clock))
 	return server
 }
@@ -261,6 +262,10 @@ func (s *store) reach(ctx context.Context, request *storerpc.ReachRequest) (*sto
 
 func (s *store) vouch(_ context.Context, request *storerpc.VouchRequest) (*rpc.None, error) {
 	return nil, s.Registry.Vouch(request.Timeline)
+}
+
+func (s *store) remember(ctx context.Context, request *storerpc.RememberRequest) (*rpc.None, error) {
+	return nil, s.Registry.Remember(ctx, request.Stamp)
 }
 
 type addressed interface{ Addressee() string }

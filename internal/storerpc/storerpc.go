@@ -9,6 +9,7 @@ import (
 
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/stored"
@@ -54,6 +55,8 @@ const (
 	Reach = rpc.Method[ReachRequest, ReachReply]("store.reach")
 	// Vouch succeeds if the node follows a timeline, and has heard of no later one.
 	Vouch = rpc.Method[VouchRequest, rpc.None]("store.vouch")
+	// Remember succeeds once the node would object to masters whose records lack a stamp, even after a power cut.
+	Remember = rpc.Method[RememberRequest, rpc.None]("store.remember")
 )
 
 // To begins every request. Addresses are reused, even between clusters, so a node
@@ -185,6 +188,12 @@ type ReachReply struct{ Answered bool }
 type VouchRequest struct {
 	To
 	Timeline uint64
+}
+
+// RememberRequest has a result of registry.Registry.Stamp.
+type RememberRequest struct {
+	To
+	Stamp timeline.Position
 }
 
 // UsageReply tells how full a node is.

@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/wake"
 )
@@ -251,6 +252,9 @@ func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 			return w.Err()
 		}
 	}
+	if w.anchorRoll(next) != nil {
+		return w.Err()
+	}
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -265,3 +269,55 @@ func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 	w.review.Raise() // A replica may have been lost meanwhile.
 	return nil
 }
+
+// anchorRoll has two nodes of a segment remember that the records have it, before anything is acknowledged on
+// that segment alone. They then object to masters whose records have gone back to before the roll, and
+// would end the log without it. A node that cannot is given up. It fails only if the writer has.
+func (w *Writer) anchorRoll(l *link) error {
+	var stamp timeline.Position
+	err := backoff.Until(w.ctx, func() (err error) {
+		stamp, err = w.config.Registry.Stamp(w.ctx)
+		return err
+	})
+	if err != nil || stamp.Timeline == 0 {
+		return err
+	}
+	answers := make(chan bool, len(l.replicas))
+	for _, r := range l.replicas {
+		w.running.Go(func() {
+			ctx, cancel := context.WithTimeout(r.ctx, files.RememberTimeout)
+			defer cancel()
+			err := r.node.Remember(ctx, stamp)
+			if err != nil {
+				r.lose(err)
+			}
+			answers <- err == nil
+		})
+	}
+	ticker := time.NewTicker(reviewEvery)
+	defer ticker.Stop()
+	for remembered, answered := 0, 0; remembered < registry.Quorum && answered < len(l.replicas); {
+		select {
+		case ok := <-answers:
+			answered++
+			if ok {
+				remembered++
+			}
+		case <-ticker.C:
+			if w.stalled(l) && w.config.Files.View().MostHealthy() >= registry.Quorum {
+				l.cancel() // Another volume can do better.
+			}
+		}
+	}
+	return w.ctx.Err()
+}
+
+// stalled reports whether a segment lacks a quorum that has no answer overdue.
+func (w *Writer) stalled(l *link) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return l.count((*replica).responsive) < registry.Quorum
+}
+
+// Anchor is files.Client.Anchor, for a change to the records that later appends to the log will depend on.
+func (w *Writer) Anchor(ctx context.Context) error { return w.config.Files.Anchor(ctx) }

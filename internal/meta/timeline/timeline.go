@@ -32,6 +32,8 @@ type Position struct {
 	// Tick is the revision at which the time was last written. Only Tern raises it, whereas an
 	// outside etcd's revision rises with every other user's writes, and when it is restored with a bump.
 	Tick int64 `json:",omitzero"`
+	// Stamp is like Tick, for the key that any node writes after a change that must not be lost unnoticed. Only storage nodes keep it.
+	Stamp int64 `json:",omitzero"`
 }
 
 // After reports whether p is later than another Position of the same node.
@@ -68,7 +70,8 @@ type Ended struct {
 	ID         ID
 	Generation uint64
 	Last       int64 // Its last revision,
-	Tick       int64 `json:",omitzero"` // and its last Position.Tick.
+	Tick       int64 `json:",omitzero"` // its last Position.Tick,
+	Stamp      int64 `json:",omitzero"` // and its last Position.Stamp, or 1 for none. Zero if an earlier version has written the History.
 }
 
 // Overruled is what a person has accepted the loss of: all that nodes of a lower generation had seen, up to a revision.
@@ -121,6 +124,15 @@ func (h History) Propose(next ID, cause Cause, tick int64) History {
 	return h
 }
 
+// Stamped completes the result of Propose with the records' Position.Stamp.
+func (h History) Stamped(stamp int64) History {
+	if last := len(h.Past) - 1; last >= 0 && h.Past[last].Last == 0 {
+		h.Past = slices.Clone(h.Past)
+		h.Past[last].Stamp = max(stamp, 1)
+	}
+	return h
+}
+
 // orderLasts is how long after a person's order to accept a loss the master must start. The order is kept in
 // its folder, which may be started, or restored from a snapshot, when the storage nodes have seen much more.
 const orderLasts = 15 * time.Minute
@@ -164,7 +176,7 @@ func (h History) Holds(seen Position, revision, tick int64) bool {
 		return seen.Revision <= revision && seen.Tick <= tick
 	}
 	if ended, ok := h.find(seen.Timeline); ok {
-		return seen.Revision <= ended.Last && seen.Tick <= ended.Tick
+		return seen.Revision <= ended.Last && seen.Tick <= ended.Tick && (seen.Stamp <= ended.Stamp || ended.Stamp == 0)
 	}
 	return seen.Revision <= h.Dropped
 }
@@ -177,7 +189,7 @@ func (h History) Lacks(seen Position, revision int64) string {
 		return fmt.Sprintf("revision %d of timeline %x, which the masters have never heard of", seen.Revision, seen.Timeline)
 	}
 	if seen.Revision <= revision {
-		return fmt.Sprintf("a record of revision %d, which the masters lack", seen.Tick)
+		return fmt.Sprintf("a record of revision %d, which the masters lack", max(seen.Tick, seen.Stamp))
 	}
 	return fmt.Sprintf("revision %d, but the masters' records end at %d", seen.Revision, revision)
 }

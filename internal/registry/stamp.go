@@ -1,0 +1,68 @@
+package registry
+
+// This file lets a node make sure that a change to the records cannot be lost unnoticed. A storage node looks at
+// them only once a second, and not at all while it misses etcd. So the node that has made the change stamps the
+// records, and hands the stamp to storage nodes. They then object to any records that lack it.
+
+import (
+	"context"
+	"errors"
+
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/meta/timeline"
+)
+
+// The revision of this key is the records' stamp. It begins with clusterKey, so that it is read with the history.
+const stampKey = clusterKey + "/stamp"
+
+// Stamp returns a Position that comes after every change that was made before the call. It is zero if the registry has no Follower.
+func (r *Registry) Stamp(ctx context.Context) (timeline.Position, error) {
+	if r.follower == nil {
+		return timeline.Position{}, nil
+	}
+	for {
+		// The condition puts the stamp inside the timeline. Another change may land just after its timeline has ended.
+		in := r.follower.last.Load().followed
+		revision, err := r.kv.Txn(ctx, []kv.Unchanged{in.unchanged}, put(stampKey, struct{}{}))
+		if err != nil || revision != 0 {
+			return timeline.Position{Generation: in.Generation, Timeline: in.Current, Revision: int64(revision), Stamp: int64(revision)}, err
+		}
+		if err := r.CheckMasters(ctx); err != nil {
+			return timeline.Position{}, err
+		}
+	}
+}
+
+// Remember returns once this storage node's disk has a result of Stamp, or a later Position. It does not need the masters.
+func (r *Registry) Remember(ctx context.Context, p timeline.Position) error {
+	f := r.follower
+	if f == nil {
+		return nil
+	}
+	if !f.last.Load().followed.Includes(p.Timeline) {
+		if s, err := f.checkNow(ctx); !s.followed.Includes(p.Timeline) {
+			return errors.Join(errs.New(errs.NotServing, "%s does not follow the caller's timeline", f.Name), err)
+		}
+	}
+	for {
+		told := f.told.Load()
+		if told != nil && !p.After(*told) || f.told.CompareAndSwap(told, &p) {
+			break
+		}
+	}
+	f.checked.Raise()
+	_, err := f.await(ctx, func(*standing) bool {
+		written := f.written.Load()
+		return written != nil && !p.After(*written) && (written.Timeline != p.Timeline || written.Stamp >= p.Stamp)
+	})
+	return err
+}
+
+// withTold returns what the node has seen, together with what it has been told of the same timeline.
+func (f *Follower) withTold(seen timeline.Position) timeline.Position {
+	if told := f.told.Load(); told != nil && told.Timeline == seen.Timeline {
+		seen.Revision, seen.Stamp = max(seen.Revision, told.Revision), max(seen.Stamp, told.Stamp)
+	}
+	return seen
+}
