@@ -315,3 +315,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [594](594-b94-a-masters-return-stopped-etcd.md) B94: A master's return after a power cut stopped etcd for 5 s
 - [521](521-b21-a-restored-outside-etcd-lost-writes.md) B21: A restored outside etcd lost writes unnoticed
 - [522](522-b22-a-folder-that-lacked-the-last-seconds-passed.md) B22: A master's folder that lacked the last seconds passed for the newest
+- [520](520-b20-accept-loss-lost-tables-and-segments.md) B20: `recover-master --accept-loss` after a power cut lost tables and a log's last segment

@@ -69,11 +69,13 @@ func (c *Client) askForTimeline(ctx context.Context) error {
 
 // Anchor returns once storage nodes in half of the failure domains would object to
 // records that lack a change made before the call. No such records can then be confirmed.
+// It also waits for the saved copies, from which a recovery would take the change.
 func (c *Client) Anchor(ctx context.Context) error {
 	stamp, err := c.registry.Stamp(ctx)
 	if err != nil || stamp.Timeline == 0 {
 		return err
 	}
+	defer c.AwaitSaved(ctx, stamp)
 	return c.askVouchers(ctx, RememberTimeout, func(ctx context.Context, n *Node) error { return n.Remember(ctx, stamp) })
 }
 

@@ -66,6 +66,9 @@ func (k *Keeper) deleteFrom(ctx context.Context, names map[*files.Node][]stored.
 	if held, err := k.term.DeletesHeld(ctx); held != "" || err != nil {
 		return err
 	}
+	if err := k.files.BeforeDelete(ctx); err != nil {
+		return err
+	}
 	s, failures := k.latest.Load(), make([]error, len(names))
 	parallel.Each(maxCalls, slices.Collect(maps.Keys(names)), func(i int, n *files.Node) {
 		for batch := range slices.Chunk(names[n], deleteBatch) {

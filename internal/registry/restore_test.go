@@ -229,7 +229,7 @@ func TestTheLastChangeIsSavedThoughTheMastersDieAtOnce(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		store := &dyingStore{Store: memkv.New()}
-		must(store.Txn(ctx, nil, put(numbered(volumesPrefix, savingVolume), Volume{Stores: [Copies]string{"a", "b", "c"}}), put(tablesPrefix+"dropped", 1)))
+		must(store.Txn(ctx, nil, put(numbered(volumesPrefix, SavingVolume), Volume{Stores: [Copies]string{"a", "b", "c"}}), put(tablesPrefix+"dropped", 1)))
 		var saved sync.Map
 		for _, node := range []string{"a", "d"} {
 			go New(store).SaveRecords(ctx, node, slog.Default(), func(encoded []byte) error {

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
@@ -28,9 +29,9 @@ const (
 	savedFormat = 1
 	// maxSavedBytes is ten times what the records of 1,000 nodes take.
 	maxSavedBytes = 256 << 20
-	// savingVolume is the volume whose nodes save the records. They are in three failure
+	// SavingVolume is the volume whose nodes save the records. They are in three failure
 	// domains, and the leading master replaces any that is lost.
-	savingVolume ids.Volume = 1
+	SavingVolume ids.Volume = 1
 
 	// Between two saves a node rests for minSaveRest, or for restPerEncoding times as long as encoding the records took.
 	minSaveRest     = 250 * time.Millisecond
@@ -122,7 +123,7 @@ func DescribeSaved(encoded []byte) (generation uint64, unconfirmed bool, _ error
 func (r *Registry) SaveRecords(ctx context.Context, node string, log *slog.Logger, save func([]byte) error) {
 	var volume *Mirror[Volume]
 	err := backoff.Until(ctx, func() (err error) {
-		volume, err = mirror[Volume](ctx, r, numbered(volumesPrefix, savingVolume))
+		volume, err = mirror[Volume](ctx, r, numbered(volumesPrefix, SavingVolume))
 		return err
 	})
 	if err != nil {
@@ -142,11 +143,14 @@ func (r *Registry) SaveRecords(ctx context.Context, node string, log *slog.Logge
 	}
 	for awaitMembership(true); ctx.Err() == nil; awaitMembership(true) {
 		s := &saver{urgent: wake.NewSignal(), records: savedRecords{Format: savedFormat, Node: node, At: point{Generation: r.generation}}}
+		s.awaited = wake.NewSignal()
+		r.setSaver(s)
 		saving, stop := context.WithCancel(ctx)
 		var running sync.WaitGroup
 		running.Go(func() { s.follow(saving, r.kv) })
 		running.Go(func() { s.saveChanges(saving, log, save) })
 		awaitMembership(false)
+		r.setSaver(nil)
 		stop()
 		running.Wait()
 	}
@@ -155,6 +159,10 @@ func (r *Registry) SaveRecords(ctx context.Context, node string, log *slog.Logge
 // saver keeps the records in memory, and saves them from there. So it can save the last changes after the masters have died.
 type saver struct {
 	urgent wake.Signal // Raised by a significant change.
+
+	awaited wake.Signal                // Raised by AwaitSaved, which ends the least rest.
+	tried   atomic.Pointer[saveResult] // Nil, or that of the latest save.
+	moved   wake.Broadcast             // Raised after each update and each save.
 
 	mu      sync.Mutex   // Guards the fields below.
 	records savedRecords // Invariant: its Values are those of one revision.
@@ -187,6 +195,7 @@ func (s *saver) update(change func(*savedRecords)) {
 	change(&s.records)
 	s.records.Time = time.Now().UTC()
 	s.unsaved = true
+	s.moved.Raise()
 }
 
 func (s *savedRecords) apply(changes []kv.Entry) {
@@ -233,12 +242,19 @@ func (s *saver) saveChanges(ctx context.Context, log *slog.Logger, save func([]b
 			continue
 		}
 		encoded := records.encode()
-		rest := min(max(minSaveRest, restPerEncoding*time.Since(began)), saveEvery)
+		rest := min(restPerEncoding*time.Since(began), saveEvery)
 		err := save(encoded)
 		if err != nil && !failing {
 			log.Warn("cannot save a copy of the masters' records", "error", err)
 		}
 		failing = err != nil
+		s.tried.Store(&saveResult{records.At.Revision, err})
+		s.moved.Raise()
 		_ = backoff.Sleep(ctx, rest)
+		select {
+		case <-time.After(minSaveRest - rest):
+		case <-s.awaited:
+		case <-ctx.Done():
+		}
 	}
 }

@@ -42,6 +42,10 @@ func writerPrefix(id ids.Incarnation) string { return numbered(segmentsPrefix, i
 
 func logPrefix(log ids.Log) string { return fmt.Sprintf("%s%d/", writerPrefix(log.Writer), log.Lane) }
 
+func headKey(log ids.Log) string {
+	return fmt.Sprintf("%s/%d", numbered(headsPrefix, log.Writer), log.Lane)
+}
+
 func (s Segment) key() string {
 	return numbered(logPrefix(ids.Log{Writer: s.File.Writer, Lane: s.Lane}), s.File.Seq)
 }
@@ -71,7 +75,7 @@ func (r *Registry) PrepareRoll(ctx context.Context, log ids.Log) (*Roll, error) 
 	if err != nil {
 		return nil, err
 	}
-	key := fmt.Sprintf("%s/%d", numbered(headsPrefix, log.Writer), log.Lane)
+	key := headKey(log)
 	_, revision, err := get[uint64](ctx, r, key)
 	return &Roll{registry: r, alive: alive, head: kv.Unchanged{Key: key, Revision: revision}}, err
 }
@@ -139,6 +143,34 @@ func (r *Registry) ForgetSegments(ctx context.Context, writer ids.Incarnation, s
 // ForgetDeletedSegment removes the record of a segment whose file is gone. Its writer must be dead and not yet sealed.
 func (r *Registry) ForgetDeletedSegment(ctx context.Context, s Segment) error {
 	_, err := r.kv.Txn(ctx, nil, kv.Op{Key: s.key()})
+	return err
+}
+
+// Head returns the Seq of the last segment that was recorded for a log, or zero.
+func (r *Registry) Head(ctx context.Context, log ids.Log) (uint64, error) {
+	seq, _, err := get[uint64](ctx, r, headKey(log))
+	return seq, err
+}
+
+// AdoptSegment records a roll that the records have lost, unless the log's head is no longer
+// the one given. closed may be nil. The writer must be dead and not yet sealed.
+func (r *Registry) AdoptSegment(ctx context.Context, head uint64, closed *Segment, next Segment) error {
+	key := headKey(ids.Log{Writer: next.File.Writer, Lane: next.Lane})
+	now, revision, err := get[uint64](ctx, r, key)
+	if err != nil {
+		return err
+	}
+	ops := []kv.Op{put(key, next.File.Seq), put(next.key(), next)}
+	if closed != nil {
+		ops = append(ops, put(closed.key(), closed))
+	}
+	var done kv.Revision
+	if now == head {
+		done, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, ops...)
+	}
+	if err == nil && done == 0 {
+		err = errs.New(errs.Busy, "another master is adopting the segments of incarnation %d", next.File.Writer)
+	}
 	return err
 }
 

@@ -66,3 +66,41 @@ func (f *Follower) withTold(seen timeline.Position) timeline.Position {
 	}
 	return seen
 }
+
+// saveResult is the outcome of saving the records as of a revision.
+type saveResult struct {
+	revision kv.Revision
+	err      error
+}
+
+func (r *Registry) setSaver(s *saver) {
+	if r.follower != nil {
+		r.follower.saver.Store(s)
+	}
+}
+
+// AwaitSaved returns once this storage node's copy of the records has a stamp, or could not be saved. A node that keeps none returns at once.
+func (r *Registry) AwaitSaved(ctx context.Context, stamp timeline.Position) error {
+	if r.follower == nil {
+		return nil
+	}
+	for s := r.follower.saver.Load(); s != nil; s = r.follower.saver.Load() {
+		moved := s.moved.Next()
+		if tried := s.tried.Load(); tried != nil && int64(tried.revision) >= stamp.Revision {
+			return tried.err
+		}
+		s.mu.Lock()
+		arrived := s.unsaved && int64(s.records.At.Revision) >= stamp.Revision
+		s.mu.Unlock()
+		if arrived {
+			s.urgent.Raise()
+			s.awaited.Raise()
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

@@ -62,7 +62,7 @@ func startCluster(t *testing.T, d *diary, s setting) *cluster {
 		return following(ctx, p, on, registry.FollowerConfig{Tallies: true}, o.RunMaster)
 	})
 	c.stores = c.addNodes(s.machine+"store", cmp.Or(o.Stores, 3), func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
-		return c.runStore(ctx, p, on, s.capacity)
+		return c.runStore(ctx, p, on, s)
 	})
 	c.servers = c.addNodes(s.machine+"server", cmp.Or(o.Servers, 3), func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
 		return following(ctx, p, on, registry.FollowerConfig{}, o.RunServer)
@@ -93,7 +93,7 @@ func following(
 	return role(ctx, p)
 }
 
-func (c *cluster) runStore(ctx context.Context, p clustertest.Parts, on *world.Process, capacity int64) error {
+func (c *cluster) runStore(ctx context.Context, p clustertest.Parts, on *world.Process, s setting) error {
 	folder := on.Folder()
 	remembered, err := store.FollowerConfig(folder)
 	if err != nil {
@@ -108,9 +108,12 @@ func (c *cluster) runStore(ctx context.Context, p clustertest.Parts, on *world.P
 		return err
 	}
 	err = following(ctx, p, on, remembered, func(ctx context.Context, p clustertest.Parts) error {
+		if s.saveRecords != nil {
+			go p.Registry.SaveRecords(ctx, p.Name, p.Log, func(saved []byte) error { return s.saveRecords(p.Name, saved) })
+		}
 		return store.Run(ctx, store.Config{
 			Name: p.Name, Domain: p.Name, Addr: p.Name, Listener: p.Listener, FS: folder, Registry: p.Registry, Pool: p.Pool, Log: p.Log,
-			Clock: p.Clock, Capacity: capacity,
+			Clock: p.Clock, Capacity: s.capacity,
 		})
 	})
 	if err != nil {

@@ -106,6 +106,8 @@ type setting struct {
 	machine string // If it is "HOST:", every node's address has that host.
 
 	capacity int64 // Of each storage node. Zero is no limit.
+	// saveRecords, if not nil, is given each copy of the masters' records that a storage node would write to its disk.
+	saveRecords func(node string, saved []byte) error
 }
 
 // calm is a cluster that does nothing to its tablets unless it is told to.

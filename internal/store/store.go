@@ -249,6 +249,7 @@ func (s *store) server() *rpc.Server {
 	method(s, server, storerpc.Reach, s.reach)
 	method(s, server, storerpc.Vouch, s.vouch)
 	method(s, server, storerpc.Remember, s.remember)
+	method(s, server, storerpc.AwaitSaved, s.awaitSaved)
 	wire.HandleReadClock(server, clock.OrProcess(s.Clock))
 	return server
 }
@@ -266,6 +267,10 @@ func (s *store) vouch(_ context.Context, request *storerpc.VouchRequest) (*rpc.N
 
 func (s *store) remember(ctx context.Context, request *storerpc.RememberRequest) (*rpc.None, error) {
 	return nil, s.Registry.Remember(ctx, request.Stamp)
+}
+
+func (s *store) awaitSaved(ctx context.Context, request *storerpc.RememberRequest) (*rpc.None, error) {
+	return nil, s.Registry.AwaitSaved(ctx, request.Stamp)
 }
 
 type addressed interface{ Addressee() string }

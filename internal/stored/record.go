@@ -78,6 +78,12 @@ func parseHeader(b []byte, log ids.Log) (h header, ok bool) {
 	return h, size <= MaxPayloadBytes
 }
 
+// PositionOf returns that of the record that begins with some bytes, if its header is sound.
+func PositionOf(b []byte, log ids.Log) (_ ids.Position, ok bool) {
+	h, ok := parseHeader(b, log)
+	return h.position, ok
+}
+
 // FirstPosition returns that of a segment's first record, or 1 if its header is not sound.
 func FirstPosition(segment io.ReaderAt, log ids.Log) ids.Position {
 	b := make([]byte, HeaderBytes)

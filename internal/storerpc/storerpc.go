@@ -57,6 +57,8 @@ const (
 	Vouch = rpc.Method[VouchRequest, rpc.None]("store.vouch")
 	// Remember succeeds once the node would object to masters whose records lack a stamp, even after a power cut.
 	Remember = rpc.Method[RememberRequest, rpc.None]("store.remember")
+	// AwaitSaved succeeds once the node's copy of the masters' records, if it keeps one, has a stamp.
+	AwaitSaved = rpc.Method[RememberRequest, rpc.None]("store.await-saved")
 )
 
 // To begins every request. Addresses are reused, even between clusters, so a node

@@ -252,7 +252,7 @@ func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 			return w.Err()
 		}
 	}
-	if w.anchorRoll(next) != nil {
+	if w.anchorRoll(next, old == nil) != nil {
 		return w.Err()
 	}
 
@@ -273,7 +273,7 @@ func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 // anchorRoll has two nodes of a segment remember that the records have it, before anything is acknowledged on
 // that segment alone. They then object to masters whose records have gone back to before the roll, and
 // would end the log without it. A node that cannot is given up. It fails only if the writer has.
-func (w *Writer) anchorRoll(l *link) error {
+func (w *Writer) anchorRoll(l *link, first bool) error {
 	var stamp timeline.Position
 	err := backoff.Until(w.ctx, func() (err error) {
 		stamp, err = w.config.Registry.Stamp(w.ctx)
@@ -281,6 +281,9 @@ func (w *Writer) anchorRoll(l *link) error {
 	})
 	if err != nil || stamp.Timeline == 0 {
 		return err
+	}
+	if first { // A recovery finds later segments by itself, but only of a log that it knows.
+		w.config.Files.AwaitSaved(w.ctx, stamp)
 	}
 	answers := make(chan bool, len(l.replicas))
 	for _, r := range l.replicas {

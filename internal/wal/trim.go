@@ -36,6 +36,9 @@ func (w *Writer) Trim(ctx context.Context, through ids.Position) error {
 		w.mu.Lock()
 		w.closed = slices.DeleteFunc(w.closed, func(s Segment) bool { return s.File.Seq <= spent[count-1].File.Seq })
 		w.mu.Unlock()
+		if err := w.config.Files.BeforeDelete(ctx); err != nil { // The master sweeps them up.
+			return err
+		}
 		w.deleteFiles(ctx, spent)
 	}
 }

@@ -1,10 +1,7 @@
 package accidents
 
 import (
-	"bytes"
-	"compress/gzip"
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -29,9 +26,6 @@ func acceptLossLagRecover(c *cluster, lagging []byte) {
 // The log has just gone on in a new segment. Every acknowledged write is still on the storage nodes.
 func TestBugAcceptLossDropsTheLastSegment(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 20) {
-		return
-	}
 	t.Parallel()
 	c := newCluster(t, setup{})
 	c.snapshot("master1")
@@ -47,32 +41,16 @@ func TestBugAcceptLossDropsTheLastSegment(t *testing.T) {
 	c.mustServe()
 }
 
-// acceptLossLagRoot returns store1's copy of the records, and what that says of the catalog's first tablet.
-func acceptLossLagRoot(c *cluster) (saved []byte, root string) {
-	saved, _ = os.ReadFile(savedRecordsPath(c, "store1"))
-	unzipped, err := gzip.NewReader(bytes.NewReader(saved))
-	if err != nil {
-		return nil, ""
-	}
-	var records struct{ Values map[string]string }
-	_ = json.NewDecoder(unzipped).Decode(&records)
-	return saved, records.Values["/tern/catalog/"]
-}
-
-// The catalog has just been flushed, and its log trimmed. The copy is the last one from before that flush. The table "t" and its
-// backup are much older, and every file that they need is on the storage nodes.
+// The catalog has just been flushed, and power is cut as the first file of its old log is deleted. The table "t" and its backup are
+// much older, and every file that they need is on the storage nodes. sim.TestSavedRecordsNeverNameADeletedSegment has slow saves too.
 func TestBugAcceptLossJustAfterTheCatalogWasFlushed(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 20) {
-		return
-	}
 	t.Parallel()
 	c := newCluster(t, setup{})
 	c.snapshot("master1")
 	c.must("turning splits off", c.tern("settings", "--automatic=false"))
 	c.fill("t")
 	awaitSavedRecords(c)
-	lagging, root := acceptLossLagRoot(c)
 	logs, err := filepath.Glob(filepath.Join(c.root, "store?", "data", "*.log1"))
 	c.must("listing the catalog's log", err)
 
@@ -88,17 +66,13 @@ func TestBugAcceptLossJustAfterTheCatalogWasFlushed(t *testing.T) {
 			_ = client.CreateTable(c.ctx, tern.Schema{Name: fmt.Sprint("filler", i), Families: []tern.Family{{Name: "f"}}}, cuts...)
 		}
 	}()
-	lastCurrent := time.Now()
-	for end := time.Now().Add(patience); len(missing(logs)) < len(logs); {
+	for end := time.Now().Add(patience); len(missing(logs)) == 0; c.wait(time.Millisecond) {
 		if time.Now().After(end) {
-			t.Skip("the catalog has not been flushed")
+			t.Fatal("the catalog has not been flushed")
 		}
-		if saved, now := acceptLossLagRoot(c); now == root {
-			lagging, lastCurrent = saved, time.Now()
-		}
-		c.wait(2 * time.Millisecond)
 	}
-	t.Logf("store1 still had this copy %v before the catalog's log was deleted", time.Since(lastCurrent))
-	acceptLossLagRecover(c, lagging)
+	c.powerCut()
+	c.rollBack("master1")
+	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
 	c.mustServe()
 }

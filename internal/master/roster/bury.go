@@ -117,7 +117,7 @@ func (r *Roster) bury(in registry.Incarnation) {
 	}
 	err := backoff.Steps(r.Ctx,
 		noted(func() error { return r.Registry.Advance(r.Ctx, in.ID, registry.Alive, registry.Dead) }),
-		noted(func() error { return r.forgetDeletedSegments(in) }),
+		noted(func() error { return r.updateSegments(in) }),
 		noted(func() error { return wal.Seal(r.Ctx, r.Registry, r.Files, in.ID) }),
 		noted(func() error { return r.Registry.Advance(r.Ctx, in.ID, registry.Dead, registry.Sealed) }),
 	)
@@ -128,7 +128,8 @@ func (r *Roster) bury(in registry.Incarnation) {
 	}
 }
 
-func (r *Roster) forgetDeletedSegments(in registry.Incarnation) error {
+// updateSegments brings the records of a log in line with the storage nodes' files, after an accepted loss.
+func (r *Roster) updateSegments(in registry.Incarnation) error {
 	if !r.Registry.FromBeforeALoss(uint64(in.ID)) {
 		return nil
 	}
@@ -136,6 +137,14 @@ func (r *Roster) forgetDeletedSegments(in registry.Incarnation) error {
 	if forgotten > 0 {
 		r.Log.Warn("passed over log segments that have been deleted", "event", "recovery", "server", in.Name, "incarnation", in.ID,
 			"segments", forgotten, "why", "the records that tern recover-master found were out of date")
+	}
+	if err != nil {
+		return err
+	}
+	adopted, err := wal.AdoptLater(r.Ctx, r.Registry, r.Files, in.ID)
+	if adopted > 0 {
+		r.Log.Warn("found later log segments", "event", "recovery", "server", in.Name, "incarnation", in.ID,
+			"segments", adopted, "why", "the records that tern recover-master found were out of date")
 	}
 	return err
 }

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/stored"
+)
+
+// savedCopies is the copy of the masters' records that each storage node has saved last.
+type savedCopies struct{ byNode sync.Map }
+
+// saveAfter returns a setting.saveRecords for disks that take some time.
+func (c *savedCopies) saveAfter(delay time.Duration) func(string, []byte) error {
+	return func(node string, saved []byte) error {
+		time.Sleep(delay)
+		text, err := gzip.NewReader(bytes.NewReader(saved))
+		if err != nil {
+			return err
+		}
+		var records struct{ Values map[string]string }
+		err = json.NewDecoder(text).Decode(&records)
+		c.byNode.Store(node, records.Values)
+		return err
+	}
+}
+
+// count returns how many copies have an entry that matches.
+func (c *savedCopies) count(matches func(key, value string) bool) (copies int) {
+	for _, values := range c.byNode.Range {
+		for key, value := range values.(map[string]string) {
+			if matches(key, value) {
+				copies++
+				break
+			}
+		}
+	}
+	return copies
+}
+
+// A power cut may come at any deletion, and leave a recovery only those copies.
+func TestSavedRecordsNeverNameADeletedSegment(t *testing.T) {
+	var copies savedCopies
+	s := oldRecordsSetting()
+	s.saveRecords = copies.saveAfter(3 * time.Second)
+	onStage(t, s, func(st *stage) {
+		var removed atomic.Int64
+		st.lieInWait(0, func(step world.Step) bool {
+			name, ok := stored.ParseName(step.On)
+			if step.What != "remove" || !ok || !name.Segment {
+				return false
+			}
+			removed.Add(1)
+			naming := copies.count(func(key, value string) bool {
+				var seg registry.Segment
+				return strings.HasPrefix(key, "/tern/segments/") && json.Unmarshal([]byte(value), &seg) == nil && seg.File == name.File
+			})
+			if naming >= registry.Quorum {
+				t.Errorf("%d saved copies still name a segment that is deleted: %v", naming, step)
+			}
+			return false
+		}, nil)
+		for range 3 {
+			oldRecordsWrite(st)
+			time.Sleep(7 * time.Second) // The copies have the segment.
+			st.must(st.admin.Flush(st.within(serviceLimit), notes))
+			time.Sleep(15 * time.Second)
+		}
+		if removed.Load() == 0 {
+			t.Error("no segment has been deleted")
+		}
+	})
+}
+
+func TestSavedRecordsHaveATableOnceItIsMade(t *testing.T) {
+	var copies savedCopies
+	s := calm()
+	s.saveRecords = copies.saveAfter(20 * time.Millisecond)
+	onStage(t, s, func(st *stage) {
+		for i := range 5 {
+			name := fmt.Sprint("new", i)
+			st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: name, Families: []tern.Family{{Name: "f"}}}))
+			ready := func(key, value string) bool {
+				var table registry.Table
+				return key == "/tern/tables/"+name && json.Unmarshal([]byte(value), &table) == nil && table.Stage == registry.Ready
+			}
+			if have := copies.count(ready); have < registry.Quorum {
+				t.Errorf("%d saved copies have the table %s", have, name)
+			}
+		}
+	})
+}

@@ -1,0 +1,162 @@
+package wal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/parallel"
+	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/stored"
+	"github.com/terntables/tern/internal/storerpc"
+)
+
+// listsAtOnce bounds the calls of one search for later segments.
+const listsAtOnce = 32
+
+// AdoptLater is for the same incarnations as ForgetDeleted, and comes between that and Seal. It records the
+// segments that the writer began after the last that the records have, and returns how many there were.
+//
+// A segment gets its first record only once its roll has been sent, and from then on has every record that is acknowledged:
+// see switchTo. So each one with a record is the next of its log, whether or not that roll landed.
+func AdoptLater(ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation) (adopted int, _ error) {
+	if err := requireDead(ctx, reg, incarnation); err != nil {
+		return 0, err
+	}
+	found, err := findSegments(ctx, fc, incarnation)
+	if err != nil {
+		return 0, err
+	}
+	for _, seg := range found {
+		done, err := adopt(ctx, reg, fc, seg)
+		if err != nil {
+			return adopted, fmt.Errorf("adopting segment %v: %w", seg.name, err)
+		}
+		if done {
+			adopted++
+		}
+	}
+	return adopted, nil
+}
+
+// foundSegment is a file, and the nodes that have bytes of it.
+type foundSegment struct {
+	name  stored.Name
+	nodes []*files.Node
+}
+
+// findSegments returns a writer's segments in order of Seq. Like a seal, it goes on without a node that stays away.
+func findSegments(ctx context.Context, fc *files.Client, writer ids.Incarnation) ([]foundSegment, error) {
+	nodes := fc.View().Nodes
+	entries, failures := make([][]storerpc.Entry, len(nodes)), make([]error, len(nodes))
+	parallel.Each(listsAtOnce, nodes, func(i int, n *files.Node) {
+		ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
+		defer cancel()
+		reply, err := storerpc.List.Call(ctx, fc.Pool(), n.Addr, &storerpc.ListRequest{To: n.To})
+		if err == nil {
+			entries[i] = reply.Entries
+		} else if !n.Lost() && n.Away() < absentAfter {
+			failures[i] = fmt.Errorf("looking for later segments on %q: %w", n.Name, err)
+		}
+	})
+	var found []foundSegment
+	for i, n := range nodes {
+		for _, e := range entries[i] {
+			if e.Name.File.Writer != writer || e.Bytes == 0 {
+				continue
+			}
+			at := slices.IndexFunc(found, func(f foundSegment) bool { return f.name == e.Name })
+			if at < 0 {
+				at, found = len(found), append(found, foundSegment{name: e.Name})
+			}
+			found[at].nodes = append(found[at].nodes, n)
+		}
+	}
+	slices.SortFunc(found, func(a, b foundSegment) int { return cmp.Compare(a.name.File.Seq, b.name.File.Seq) })
+	return found, errors.Join(failures...)
+}
+
+// adopt records a segment as the open one of its log, if it is later than the last.
+func adopt(ctx context.Context, reg *registry.Registry, fc *files.Client, found foundSegment) (adopted bool, _ error) {
+	log := found.name.Log()
+	head, err := reg.Head(ctx, log)
+	if err != nil || found.name.File.Seq <= head {
+		return false, err
+	}
+	segments, err := Segments(ctx, reg, log)
+	if err != nil {
+		return false, err
+	}
+	volume, known := fc.View().Volume(found.name.File.Volume)
+	switch {
+	case !known: // Nothing could read it.
+		return false, nil
+	case len(segments) > 0 && segments[len(segments)-1].Closed: // A seal has ended the log.
+		return false, nil
+	case len(segments) == 0 && head != 0 && log.Lane == ids.CatalogLane: // After a gap, its rows would not fit the older ones.
+		return false, nil
+	}
+	next := Segment{File: found.name.File, Lane: log.Lane}
+	if next.First, err = found.first(ctx, fc); err != nil || next.First == 0 {
+		return false, err
+	}
+	for i, n := range volume.Nodes {
+		// No run has the writer's ID. So no node is a witness, and a disk that has gone back since the writer began counts as lost.
+		next.Holders[i] = registry.Holder{Name: n.Name, Disk: n.Disk, Run: registry.Run(log.Writer)}
+	}
+	var closed *Segment
+	if len(segments) > 0 {
+		closed = &segments[len(segments)-1]
+		if fits, err := closeBefore(ctx, fc, closed, next.First); err != nil || !fits {
+			return false, err
+		}
+	}
+	err = reg.AdoptSegment(ctx, head, closed, next)
+	return err == nil, err
+}
+
+// first returns the position of the segment's first record, or zero if no copy has a sound header.
+func (f foundSegment) first(ctx context.Context, fc *files.Client) (position ids.Position, failures error) {
+	for _, n := range f.nodes {
+		sound := false
+		err := storerpc.Fetch(ctx, fc.Pool(), n.Node, f.name, 0, stored.HeaderBytes, func(b []byte) {
+			position, sound = stored.PositionOf(b, f.name.Log())
+		})
+		if sound {
+			return position, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return 0, failures
+}
+
+var errFarEnough = errors.New("the next segment has the rest")
+
+// closeBefore ends an open segment just before a position. It reports false if its copies do not go so far.
+func closeBefore(ctx context.Context, fc *files.Client, seg *Segment, next ids.Position) (fits bool, _ error) {
+	seg.Closed, seg.Last, seg.Bytes = true, seg.First-1, 0
+	if next <= seg.First {
+		return next == seg.First, nil
+	}
+	copies, err := fc.SegmentReaders(ctx, *seg)
+	if err != nil {
+		return false, err
+	}
+	log := ids.Log{Writer: seg.File.Writer, Lane: seg.Lane}
+	// The first reader takes only whole ranges, and the length is not known.
+	end, err := stored.NewMerge(log, seg.First, stored.NoLimit, copies[1:]...).Run(func(_ stored.Record, end stored.End, _ int) error {
+		if end.Last+1 == next {
+			return errFarEnough
+		}
+		return nil
+	})
+	if !errors.Is(err, errFarEnough) {
+		return false, err
+	}
+	seg.Last, seg.Bytes = end.Last, end.Bytes
+	return true, nil
+}
