@@ -316,3 +316,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [521](521-b21-a-restored-outside-etcd-lost-writes.md) B21: A restored outside etcd lost writes unnoticed
 - [522](522-b22-a-folder-that-lacked-the-last-seconds-passed.md) B22: A master's folder that lacked the last seconds passed for the newest
 - [520](520-b20-accept-loss-lost-tables-and-segments.md) B20: `recover-master --accept-loss` after a power cut lost tables and a log's last segment
+- [534](534-b34-init-on-a-stray-master.md) B34: `tern init` on a stray master made clients hear "no table"
+- [535](535-b35-a-master-without-storage-nodes-denied-tables.md) B35: A replaced master that had no storage nodes said "no table"

@@ -30,6 +30,14 @@ const (
 	maxAskedInDomain = 2
 )
 
+// ErrNoVolume says that there is no storage node to ask. The cluster may be new. Its master may also have been
+// replaced before there were any, or have been given an empty folder and `tern init` while they were off.
+var ErrNoVolume = errs.New(errs.NotServing, "these masters have no storage nodes yet, and so cannot say which tables exist: start three, in different failure domains. "+
+	"If the cluster is not new, these masters have the wrong folders, or have been replaced")
+
+// Unvouched reports whether the records name no storage node that could vouch for them.
+func (c *Client) Unvouched() bool { return len(c.View().Volumes) == 0 }
+
 // timelineChecks lets all the callers that arrive during one check share the next.
 type timelineChecks struct {
 	turn   chan struct{} // Held, by sending, during a check. It guards the last two fields.
@@ -39,8 +47,11 @@ type timelineChecks struct {
 }
 
 // CheckTimeline fails with errs.NotServing unless storage nodes say, after the call has begun, that they
-// are in this node's timeline. It succeeds in a new cluster, which has no volume and so no table.
+// are in this node's timeline. In a cluster that has no volume it fails with ErrNoVolume.
 func (c *Client) CheckTimeline(ctx context.Context) error {
+	if c.Unvouched() {
+		return ErrNoVolume
+	}
 	checks := &c.timelineChecks
 	before := checks.begun.Load()
 	select {

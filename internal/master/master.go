@@ -175,7 +175,7 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 		func() (err error) { m.catalog, err = catalog.NewClient(ctx, m.Registry, m.Pool); return err },
 		func() (err error) { m.late, err = guide.NewGuard(ctx, calls, m.Registry); return err },
 		func() error {
-			timeline := guide.Timeline{Check: m.files.CheckTimeline, InDoubt: func() bool { return m.doubt.Load() != nil }}
+			timeline := guide.Timeline{Check: m.files.CheckTimeline, InDoubt: func() bool { return m.doubt.Load() != nil || m.files.Unvouched() }}
 			return guide.Register(ctx, calls, m.Registry, m.catalog, m.Pool, timeline)
 		},
 	)
@@ -190,6 +190,9 @@ func (m *master) watchTimeline(ctx context.Context) {
 	for backoff.Sleep(ctx, timelineCheckEvery) == nil {
 		_ = backoff.Until(ctx, func() error {
 			err := m.files.CheckTimeline(ctx)
+			if errors.Is(err, files.ErrNoVolume) { // The status asks for storage nodes already.
+				return nil
+			}
 			if err != nil && m.doubt.Swap(&err) == nil && ctx.Err() == nil {
 				m.Log.Warn("answering no questions about tables", "why", err)
 			}

@@ -265,11 +265,12 @@ func mayCatchUp(ctx context.Context, others *registry.Registry, own folder.Label
 	case theirs.State != timeline.Confirmed:
 		return errs.New(errs.NotServing, "the storage nodes have not confirmed that the other masters' records are up to date. %s", theirs.Objection)
 	case own.Cluster != "" && own.Cluster != theirs.Cluster:
-		return errs.New(errs.Precondition, "the folder %s belongs to another cluster (%s, and the other masters' is %s): "+
-			"check --peers, or start with an empty folder", path, own.Cluster, theirs.Cluster)
+		return errs.New(errs.Precondition, "the folder %s belongs to %w (%s, and the other masters' is %s): "+
+			"check --peers, and stop any master on which 'tern init' was run by mistake. Keep this folder: it may have the only records of its cluster",
+			path, etcd.ErrAnotherCluster, own.Cluster, theirs.Cluster)
 	case !theirs.Holds(own.Seen()):
 		return errs.New(errs.Precondition, "the folder %s has newer records than the other masters: it has %s. "+
-			"Stop them, and see 'tern recover-master --help'; or give its records up, by starting with an empty folder",
+			"Stop them, and see 'tern recover-master --help'; or give its records up, by moving the folder aside. Keep it until you have checked every table",
 			path, theirs.Lacks(own.Seen(), int64(theirs.Revision)))
 	}
 	return nil

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"time"
 
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/bigtable"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/metrics"
@@ -39,6 +41,9 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 		if err != nil {
 			return err
 		}
+		if len(n.Etcd) > 1 {
+			n.background(func(ctx context.Context) { n.leaveIfNoStores(ctx, reg) })
+		}
 		// The gateway outlives ctx, and so serves while tablets are handed over.
 		standing := new(server.Standing)
 		stopGateway := n.background(func(ctx context.Context) {
@@ -54,6 +59,20 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 			Standing: standing, HandedOver: stopGateway,
 		})
 	})
+}
+
+// storesPatience is how long a server stays with masters that have never had a storage node.
+const storesPatience = 5 * time.Second
+
+// leaveIfNoStores has the server ask all of --etcd again. The master that answered first may be a stray one, with a cluster of its own.
+func (n *node) leaveIfNoStores(ctx context.Context, reg *registry.Registry) {
+	for backoff.Sleep(ctx, storesPatience) == nil && !n.served.Load() {
+		if known, err := reg.HasStores(ctx); known {
+			return
+		} else if err == nil {
+			n.stop(fmt.Errorf("%w, or no storage node has joined them yet", registry.ErrStartAgain))
+		}
+	}
 }
 
 func (n *node) serveGateway(ctx context.Context, l net.Listener, standing *server.Standing) error {

@@ -275,7 +275,7 @@ func (f *Follower) accept(ctx context.Context, s standing, masters Identity) err
 			s.cluster, masters.Cluster)
 	case foreign:
 		return errs.New(errs.Precondition, "this node belongs to another cluster (%s, and the masters' is %s): "+
-			"check the addresses and the folders of the masters, or start with an empty folder", s.cluster, masters.Cluster)
+			"check the addresses and the folders of the masters. Keep this node's folder: it may have the only copy of some data", s.cluster, masters.Cluster)
 	case masters.Holds(s.seen) && s.followed.Current != 0 && s.followed.Generation != masters.Generation:
 		return ErrStartAgain
 	case masters.Holds(s.seen) && masters.unchanged.Revision == 0:

@@ -197,3 +197,9 @@ func (t *Term) ChangeVolume(ctx context.Context, expected, next Volume) error {
 	}
 	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, put(key, next))
 }
+
+// HasStores reports whether any storage node has ever joined the cluster.
+func (r *Registry) HasStores(ctx context.Context) (bool, error) {
+	entries, _, err := r.kv.List(ctx, storesPrefix)
+	return len(entries) > 0, err
+}

@@ -164,7 +164,7 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 		func() (err error) { s.late, err = guide.NewGuard(ctx, calls, s.Registry); return err },
 		func() (err error) { s.watermark.published, err = s.Registry.MirrorWatermark(ctx); return err },
 		func() error {
-			return guide.Register(ctx, calls, s.Registry, s.catalog, s.Pool, guide.Timeline{Check: s.files.CheckTimeline})
+			return guide.Register(ctx, calls, s.Registry, s.catalog, s.Pool, guide.Timeline{Check: s.files.CheckTimeline, InDoubt: s.files.Unvouched})
 		},
 	)
 	var _ sorted.Starter = s.files // Without it, each cold block would need a goroutine.

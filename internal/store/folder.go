@@ -40,7 +40,7 @@ func claimFolder(folder disk.FS, cluster, node string) (string, error) {
 	}
 	if len(identities) == 0 && holdsFiles {
 		return "", errs.New(errs.Precondition,
-			"the folder holds data but no %s* file to say whose: put that file back, or use an empty folder", identityPrefix)
+			"the folder holds data but no %s* file to say whose: put that file back, or keep this folder and choose another --dir", identityPrefix)
 	}
 	var id string
 	for _, identity := range identities {
@@ -96,11 +96,11 @@ func checkIdentity(identity, cluster, node string) (string, error) {
 			"the folder is marked %s, and this program knows only format %s: run the version that made it", identity, folderFormat)
 	case field[1] != cluster:
 		return "", errs.New(errs.Precondition,
-			"the folder belongs to cluster %s, but these masters are of cluster %s: check their addresses and their folders, or use an empty folder",
+			"the folder belongs to cluster %s, but these masters are of cluster %s: check their addresses and their folders, and keep this one",
 			field[1], cluster)
 	case field[3] != node:
 		return "", errs.New(errs.Precondition,
-			"the folder belongs to storage node %q, not %q: start the node under that name, or use an empty folder", field[3], node)
+			"the folder belongs to storage node %q, not %q: start the node under that name, or choose another --dir", field[3], node)
 	default:
 		return field[2], nil
 	}

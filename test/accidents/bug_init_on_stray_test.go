@@ -11,9 +11,6 @@ import (
 // the storage nodes are up. Whether or not that succeeds, no client may then be told that its table does not exist.
 func TestBugInitOnAStrayMasterWhileStoresAreOff(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 34) {
-		return
-	}
 	t.Parallel()
 	c := newCluster(t, setup{masters: 3})
 	c.fill("t")

@@ -12,9 +12,6 @@ import (
 // The only master hangs just after tern init, before any storage node has run. A copy of its disk replaces it. Then it wakes.
 func TestBugReplacedMasterWithoutStoresDeniesTables(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 35) {
-		return
-	}
 	t.Parallel()
 	c := newRig(t, "")
 	c.members = []string{"master1"}

@@ -79,6 +79,7 @@ type startPlan struct {
 func (c MemberConfig) prepare(ctx context.Context) (startPlan, error) {
 	damage := sync.OnceValue(c.damage)
 	began := time.Now()
+	smallest := 0
 	for retry := new(backoff.Backoff); ; {
 		var token string
 		if c.Founding != nil && !c.HadData() {
@@ -87,7 +88,7 @@ func (c MemberConfig) prepare(ctx context.Context) (startPlan, error) {
 		var why error
 		var others *Client
 		if token == "" {
-			others = c.reachQuorum(ctx, c.survey(ctx))
+			others = c.reachQuorum(ctx, c.surveyAbove(ctx, smallest))
 		}
 		switch {
 		case token != "":
@@ -99,6 +100,10 @@ func (c MemberConfig) prepare(ctx context.Context) (startPlan, error) {
 			var addedTo string
 			addedTo, why = c.rejoin(ctx, others)
 			others.Close()
+			if errors.Is(why, ErrAnotherCluster) && smallest == 0 && len(c.Peers) > 1 { // It may be a stray master's. If it is most masters', it is met again.
+				smallest = len(c.Peers)/2 + 1
+				continue
+			}
 			if why == nil || errs.KindOf(why).Final() {
 				return startPlan{addedTo: addedTo}, why
 			}
@@ -186,7 +191,10 @@ func (c MemberConfig) storedAlone() bool {
 
 // survey asks the other members about the cluster. It returns the client
 // addresses of the running voters, if there are enough of them for a quorum.
-func (c MemberConfig) survey(ctx context.Context) (voters []string) {
+func (c MemberConfig) survey(ctx context.Context) (voters []string) { return c.surveyAbove(ctx, 0) }
+
+// surveyAbove is survey, but passes over members of a cluster that has fewer than the smallest number of voters.
+func (c MemberConfig) surveyAbove(ctx context.Context, smallest int) (voters []string) {
 	addrs, size := slices.Collect(maps.Values(c.Peers)), 0
 	for i := 0; i < len(addrs); i++ {
 		if addrs[i] == c.Peers[c.Name] {
@@ -197,6 +205,9 @@ func (c MemberConfig) survey(ctx context.Context) (voters []string) {
 			continue
 		}
 		peers = slices.DeleteFunc(peers, func(p peer) bool { return p.IsLearner || len(p.PeerURLs) == 0 })
+		if len(peers) < smallest {
+			continue
+		}
 		size = len(peers)
 		for _, p := range peers {
 			switch addr := hostPort(p.PeerURLs[0]); {
@@ -391,3 +402,6 @@ func (m *Member) promote(ctx context.Context) error {
 		return err
 	})
 }
+
+// ErrAnotherCluster is in the error of MemberConfig.Rejoining if the other members are not of this one's cluster.
+var ErrAnotherCluster = errors.New("another cluster")

@@ -1,0 +1,28 @@
+# B34: `tern init` on a stray master made clients hear "no table"
+
+## How it showed
+
+After a power cut, one master of three booted with an empty folder and no `--peers`, and `tern init` was run on it while the storage nodes were off. Clients heard "no table".
+The two real masters exited at every start, and they and the storage nodes advised starting with an empty folder.
+
+## Cause
+
+The new cluster had no storage node to ask, and took that for consent, as in [B35](535-b35-a-master-without-storage-nodes-denied-tables.md). A master believed any one peer's list of members, so the lone stray passed for a quorum.
+A server stayed for good with the first cluster that answered.
+
+## Fix
+
+- The fix of B35: the stray answers "not serving", and gives clients no timeline.
+- A master that finds another cluster among its peers surveys them again without any cluster that has no more than half as many members as `--peers`. It then starts as if the stray were off.
+- A server whose masters have never had a storage node asks all of `--etcd` again after 5 s.
+- No message about another cluster advises an empty folder.
+
+`tern init` still succeeds there, since a new cluster looks the same. A storage node that asks the stray first still exits, and finds the real masters when its service restarts it.
+
+## Test
+
+`accidents.TestBugInitOnAStrayMasterWhileStoresAreOff`.
+
+## Cost
+
+A server with several addresses in `--etcd` starts again within its process every 5 s until the first storage node has joined.

@@ -1,0 +1,21 @@
+# B35: A replaced master that had no storage nodes said "no table"
+
+## How it showed
+
+The only master hung just after `tern init`, and was replaced by a copy of its disk. When it woke, it told clients that tables which existed did not.
+
+## Cause
+
+A master asks the storage nodes to vouch for its records before it answers. With no volume it had nobody to ask, and answered.
+
+## Fix
+
+With no volume, `files.Client.CheckTimeline` fails with a retryable error, and the directory names no timeline, so the client goes on to other masters. Only tokens, settings and the commands for repairs work then.
+
+## Test
+
+`accidents.TestBugReplacedMasterWithoutStoresDeniesTables`.
+
+## Cost
+
+In a new cluster, `tern table list` waits for the storage nodes, where it printed an empty list.
