@@ -274,6 +274,7 @@ func (s *scan) send(ctx context.Context, m *locate.Map, server *locate.Server, s
 	}
 	l := &leg{tablets: m, window: window, start: start, server: server, watch: newWatch(ctx)}
 	l.watch.start(s.judge(server))
+	s.table.client.directory.KeepUp(server.Addr)
 	l.call, l.err = wire.Read.Open(l.watch.ctx, s.table.client.pool, server.Addr, request)
 	l.err = l.watch.stop(l.err)
 	return l

@@ -76,6 +76,7 @@ func watched[Request, Reply any](
 	w := newWatch(ctx)
 	defer w.close()
 	w.start(hopeless)
+	c.directory.KeepUp(addr)
 	reply, err := method.Call(w.ctx, c.pool, addr, request)
 	return reply, w.stop(err)
 }

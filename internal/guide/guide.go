@@ -34,7 +34,7 @@ type Timeline struct {
 	InDoubt func() bool
 }
 
-// Register has s answer wire.GetDirectory and wire.Describe until ctx ends.
+// Register has s answer wire.GetDirectory, wire.CheckHistory and wire.Describe until ctx ends.
 func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *catalog.Client, pool *rpc.Pool, timeline Timeline) error {
 	leaders, err := reg.MirrorLeader(ctx)
 	if err != nil {
@@ -46,7 +46,10 @@ func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *c
 	}
 	inDoubt := func() bool { return timeline.InDoubt != nil && timeline.InDoubt() }
 	wire.GetDirectory.Handle(s, func(ctx context.Context, _ *rpc.None) (*wire.Directory, error) {
-		directory := &wire.Directory{Catalog: veil(cat.Roots(), access.CallerOf(ctx).Sees), Timeline: uint64(reg.Timeline())}
+		seen := reg.Seen()
+		directory := &wire.Directory{
+			Catalog: veil(cat.Roots(), access.CallerOf(ctx).Sees), Timeline: seen.Timeline, Cluster: seen.Cluster, Revision: seen.Revision,
+		}
 		if inDoubt() { // The client must be free to follow another node's timeline. It needs the leader for `tern status`.
 			directory = &wire.Directory{}
 		}
@@ -55,6 +58,7 @@ func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *c
 		}
 		return directory, nil
 	})
+	wire.CheckHistory.Handle(s, reg.CheckHistory)
 	wire.Describe.Handle(s, func(ctx context.Context, request *wire.TableName) (*schema.Table, error) {
 		known := tables.All()
 		i, found := slices.BinarySearchFunc(known, request.Name, func(t registry.Table, name string) int { return strings.Compare(t.Name, name) })

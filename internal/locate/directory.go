@@ -12,6 +12,7 @@ package locate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -48,11 +49,14 @@ type Directory struct {
 	clock      clock
 	refreshing singleflight.Group
 	questions  atomic.Int64
-	doubtSince time.Time // When a new timeline was first offered, unless it has been settled. Only the call that refreshes uses it.
+	keptUp     atomic.Int64 // The moment at which KeepUp last asked.
+	doubtSince time.Time    // When a new timeline was first offered, unless it has been settled. Only the call that refreshes uses it.
 
 	mu      sync.Mutex      // Guards the fields below.
 	latest  *wire.Directory // Never modified.
 	reached bool
+	seen    wire.Seen          // The furthest in the pool's timeline. Its Revision is zero if no node has said.
+	informs string             // The node that last answered KeepUp.
 	servers map[string]*Server // By address: all that any answer has named.
 }
 
@@ -87,6 +91,9 @@ func (d *Directory) Get(ctx context.Context) (*wire.Directory, error) {
 func (d *Directory) Refresh(ctx context.Context) (*wire.Directory, error) {
 	result := d.refreshing.DoChan("", func() (any, error) {
 		latest, err := ask(context.Background(), d, wire.GetDirectory, &rpc.None{})
+		if errors.As(err, new(turnedAway)) && d.rejoin() {
+			latest, err = ask(context.Background(), d, wire.GetDirectory, &rpc.None{})
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -94,10 +101,13 @@ func (d *Directory) Refresh(ctx context.Context) (*wire.Directory, error) {
 			if latest, err = d.chooseTimeline(own, latest); err != nil {
 				return nil, err
 			}
+			if err := d.checkContinues(latest); err != nil {
+				return nil, err
+			}
 		}
 		if latest.Timeline != 0 { // From now on, only this cluster answers the pool.
 			d.doubtSince = time.Time{}
-			d.pool.SetTimeline(latest.Timeline)
+			d.enter(wire.Seen{Cluster: latest.Cluster, Timeline: latest.Timeline, Revision: latest.Revision})
 		}
 		d.learn(latest.Catalog)
 		d.mu.Lock()
@@ -214,6 +224,7 @@ func ask[Request, Reply any](
 	addrs := d.candidates()
 	results := make(chan result, len(addrs))
 	var failures []string
+	refused := false
 	var busy error
 	for asked, patience := 0, hedgeAfter; len(failures) < len(addrs); {
 		var hedge <-chan time.Time
@@ -235,6 +246,7 @@ func ask[Request, Reply any](
 				return r.reply, r.err
 			}
 			failures = append(failures, r.err.Error())
+			refused = refused || errs.Is(r.err, errs.NotServing)
 			if errs.Is(r.err, errs.Busy) {
 				busy = r.err
 			}
@@ -246,8 +258,12 @@ func ask[Request, Reply any](
 		d.mu.Unlock()
 		return nil, busy
 	}
-	return nil, errs.New(errs.Unreachable,
+	err := errs.New(errs.Unreachable,
 		"no node of the cluster answers (%s): check the addresses, or start a cluster with `tern up`", strings.Join(failures, "; "))
+	if refused {
+		return nil, turnedAway{err}
+	}
+	return nil, err
 }
 
 func call[Request, Reply any](

@@ -89,7 +89,8 @@ type Follower struct {
 
 // standing is what a check leaves a node knowing.
 type standing struct {
-	check    int64     // Its number.
+	check    int64     // Its number,
+	began    time.Time // and when it began.
 	followed Identity  // Zero until the node has followed a timeline in this run.
 	entered  time.Time // When it began to follow that one.
 	cluster  string
@@ -178,7 +179,7 @@ func (f *Follower) rest(ctx context.Context, pause time.Duration) {
 
 // check asks the masters once, and does what their answer asks of this node.
 func (f *Follower) check(ctx context.Context, s standing) standing {
-	s.check = f.begun.Add(1)
+	s.check, s.began = f.begun.Add(1), time.Now()
 	s.seen = f.withTold(s.seen) // Before the masters are asked, so that they must have it.
 	if !s.barred {
 		latest, holds, err := f.glance(ctx, s)
@@ -294,7 +295,9 @@ func (f *Follower) accept(ctx context.Context, s standing, masters Identity) err
 		return fmt.Errorf("%s; if they are as they should be, restart this node", f.objection(s, masters))
 	case f.Votes:
 		// It comes too late for the vote. It must not stop the cluster, since it may itself have strayed from a copy.
-		_ = f.raw.holdDeletes(ctx, masters, f.objection(s, masters))
+		if f.raw.holdDeletes(ctx, masters, f.objection(s, masters)) == nil {
+			_ = f.raw.passOver(ctx, masters, f.Name, s.seen)
+		}
 	}
 	return errors.New(f.objection(s, masters))
 }
@@ -319,6 +322,10 @@ func (f *Follower) consider(ctx context.Context, s *standing, masters Identity) 
 		return fmt.Errorf("the masters are starting another cluster (%s, and this node's is %s)", masters.Cluster, s.cluster)
 	case f.Remember != nil && masters.Cause != timeline.AcceptedLoss && !masters.Holds(s.seen):
 		objection = f.objection(*s, masters)
+		// The masters have served without this node since, so to stop them now would save nothing. It casts no vote.
+		if passed, err := f.raw.passedOver(ctx, f.Name, s.seen); err != nil || passed && f.Votes {
+			return errors.Join(errors.New(objection), err)
+		}
 	case masters.Cause == timeline.Founding && f.TurnedAway != nil:
 		// A storage node that other masters serve never reads this proposal. It only keeps trying this master's address.
 		if store := f.TurnedAway(s.proposedAt); store != "" {

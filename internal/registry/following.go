@@ -35,6 +35,49 @@ func (r *Registry) Timeline() timeline.ID {
 	return 0
 }
 
+// Unheard returns the node's timeline, and the failure domains that had no part in confirming it.
+func (r *Registry) Unheard() (timeline.ID, []string) {
+	if r.follower == nil {
+		return 0, nil
+	}
+	followed := r.follower.last.Load().followed
+	return followed.Current, followed.Unheard
+}
+
+// Seen returns how far the node knows its Timeline to have gone. It is zero if that is.
+func (r *Registry) Seen() wire.Seen {
+	if r.follower == nil {
+		return wire.Seen{}
+	}
+	return r.follower.last.Load().forClients()
+}
+
+func (s *standing) forClients() wire.Seen {
+	if s.err != nil {
+		return wire.Seen{}
+	}
+	return wire.Seen{Cluster: s.cluster, Timeline: uint64(s.seen.Timeline), Revision: s.seen.Revision}
+}
+
+// CheckHistory answers wire.CheckHistory. While clients ask, it has even a node without a disk check the masters every second.
+func (r *Registry) CheckHistory(ctx context.Context, caller *wire.Seen) (*wire.HistoryReply, error) {
+	f := r.follower
+	if f == nil {
+		return &wire.HistoryReply{Continues: true}, nil
+	}
+	s := f.last.Load()
+	if time.Since(s.began) > checkEvery {
+		ctx, cancel := context.WithTimeout(ctx, callerWait)
+		defer cancel()
+		s, _ = f.checkNow(ctx)
+	}
+	if s.err != nil || caller.Cluster != s.cluster {
+		return nil, errs.New(errs.NotServing, "%s does not follow the masters of the caller's cluster just now", f.Name)
+	}
+	id := timeline.ID(caller.Timeline)
+	return &wire.HistoryReply{Seen: s.forClients(), Continues: s.followed.Continues(id, caller.Revision), Forgotten: !s.followed.Includes(id)}, nil
+}
+
 // CheckCaller fails with errs.NotServing unless the node may answer a caller that is in a timeline.
 //
 // One that has ended here may go on in the cluster that this one was copied from. So its callers are told nothing
@@ -45,7 +88,7 @@ func (r *Registry) CheckCaller(ctx context.Context, caller uint64, method string
 		return id == s.followed.Current || method == string(wire.GetDirectory) && s.followed.Includes(id) ||
 			s.followed.JustBefore(id) && time.Since(s.entered) < laggardGrace && strings.Contains(method, ".")
 	}
-	if f == nil || admits(f.last.Load()) {
+	if f == nil || method == string(wire.CheckHistory) || admits(f.last.Load()) {
 		return nil
 	}
 	s := f.last.Load()

@@ -21,6 +21,8 @@ const (
 	confirmedPrefix = clusterKey + "/confirmed/"
 
 	votesPrefix = root + "votes/"
+	// Followed by the name of a storage node that has objected too late. The value is what it had seen.
+	passedOverPrefix = root + "passed-over/"
 	// This key says why the records may lack files that are needed, until a person has confirmed them.
 	deletesHeldKey = root + "deletes-held"
 )
@@ -144,6 +146,21 @@ func (r *Registry) propose(ctx context.Context, old Identity, cause timeline.Cau
 		hold = append(hold, put(deletesHeldKey, "the masters were recovered from one folder"))
 	}
 	return r.replaceHistory(ctx, old, old.Propose(newTimelineID(), cause, int64(old.Tick)).Stamped(int64(old.Stamp)), hold...)
+}
+
+// passOver records that a confirmed timeline has gone on without what a storage node has seen.
+func (r *Registry) passOver(ctx context.Context, in Identity, node string, seen timeline.Position) error {
+	if passed, err := r.passedOver(ctx, node, seen); passed || err != nil {
+		return err
+	}
+	_, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{in.unchanged}, put(passedOverPrefix+node, seen))
+	return err
+}
+
+// passedOver reports whether the records come from a timeline that has served in spite of this very objection.
+func (r *Registry) passedOver(ctx context.Context, node string, seen timeline.Position) (bool, error) {
+	recorded, revision, err := get[timeline.Position](kv.Unchecked(ctx), r, passedOverPrefix+node)
+	return revision != 0 && recorded.Timeline == seen.Timeline && recorded.Generation == seen.Generation, err
 }
 
 // holdDeletes holds back all deletes in a history, unless they are held already.

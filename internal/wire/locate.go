@@ -17,6 +17,8 @@ import (
 const (
 	// GetDirectory is answered by every master and server.
 	GetDirectory = rpc.Method[rpc.None, Directory]("directory")
+	// CheckHistory is answered by every master and server, whatever the caller's timeline.
+	CheckHistory = rpc.Method[Seen, HistoryReply]("history")
 	// Describe is answered by every master and server, and is never stale unless Lately is set. What it says is
 	// in force on every server, unless Lately or Unfinished is set. Until that is so it fails with errs.Busy.
 	Describe = rpc.Method[TableName, schema.Table]("describe")
@@ -76,6 +78,23 @@ type Directory struct {
 	Leader  string     // The leading master's address, if there is one.
 	// Timeline names the cluster, and the history of it that this is from. A client says it on every connection.
 	Timeline uint64 `cbor:",omitempty"`
+	// Cluster and Revision make a Seen with it. A node that leaves them out does not answer CheckHistory.
+	Cluster  string `cbor:",omitempty"`
+	Revision int64  `cbor:",omitempty"`
+}
+
+// Seen is how far a node or a client knows the masters' records to have gone.
+type Seen struct {
+	Cluster  string
+	Timeline uint64
+	Revision int64
+}
+
+// HistoryReply is how a node's history relates to what the caller has seen.
+type HistoryReply struct {
+	Seen      Seen // By the node, within about a second.
+	Continues bool // It has all that the caller has seen, or a person has recovered the masters since.
+	Forgotten bool // The caller's timeline is older than any that it lists.
 }
 
 // MaxLocations is the most that one LocateReply holds.

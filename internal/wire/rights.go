@@ -45,7 +45,7 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Any, ID: request.(*Location).Table}
 	case string(Describe):
 		return Need{Right: access.Any, Table: request.(*TableName).Name}
-	case string(GetDirectory), string(ListTables): // Their handlers leave out other tables.
+	case string(GetDirectory), string(CheckHistory), string(ListTables): // Their handlers leave out other tables.
 		return Need{Right: access.Known, Table: access.All}
 	case string(rpc.Label), string(rpc.Trace): // A label is a secret, and so its own authority.
 		return Need{Right: access.Known, Table: access.All}

@@ -12,9 +12,6 @@ import (
 // seen more than the copy has, and must not follow it.
 func TestBugClientFollowsACopyAtTheSameAddresses(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 33) {
-		return
-	}
 	t.Parallel()
 	c := newCluster(t, setup{})
 	load := c.startLoad("load")

@@ -12,9 +12,6 @@ import (
 // while, and its store1 is later started with the new master's address. That master's next restart must not stop the cluster.
 func TestBugStrayStoreBlocksTheNextRestart(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 69) {
-		return
-	}
 	t.Parallel()
 	c := newCluster(t, setup{})
 	c.fill("t")

@@ -91,6 +91,8 @@ type History struct {
 	Cause      Cause  `json:",omitzero"`
 	Ordered    int64  `json:",omitzero"` // When a person ordered an AcceptedLoss, in Unix seconds.
 	Objection  string `json:",omitzero"` // Why Current was Refused.
+	// Unheard has the failure domains without whose consent Current was Confirmed. They may know better.
+	Unheard []string `json:",omitempty"`
 
 	Past    []Ended `json:",omitempty"` // Oldest first.
 	Dropped int64   `json:",omitzero"`  // The last revision of the latest timeline that has left Past.
@@ -198,6 +200,14 @@ func (h History) Lacks(seen Position, revision int64) string {
 func (h History) Includes(id ID) bool {
 	_, ended := h.find(id)
 	return ended || id == h.Current
+}
+
+// Continues reports whether a client that has seen a revision of a timeline may move to the current one.
+func (h History) Continues(id ID, revision int64) bool {
+	if ended, ok := h.find(id); ok {
+		return revision <= ended.Last || ended.Generation < h.Generation
+	}
+	return id == h.Current || revision <= h.Dropped
 }
 
 // Began returns the last revision before the current timeline, or zero if that is the first.

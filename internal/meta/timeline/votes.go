@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -71,6 +72,12 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 	}
 	if !enough || !checked {
 		return h, missing
+	}
+	h.Unheard = nil
+	for _, domain := range slices.Sorted(maps.Keys(domains)) {
+		if !consenting[domain] {
+			h.Unheard = append(h.Unheard, domain)
+		}
 	}
 	return h.confirm(votes), nil
 }

@@ -1,0 +1,23 @@
+# B69: A stray storage node blocked the masters' next restart
+
+## How it showed
+
+A storage node hung with the only master, which was replaced. It woke, followed the old master for a while, and was later pointed at the new one. It stayed out, and the cluster served.
+At the new master's next restart it objected, and nothing served.
+
+## Cause
+
+One objection refuses a timeline, even one that an earlier, confirmed timeline has already gone on without.
+
+## Fix
+
+A node that objects too late holds back deletes, as before, and records its position under `passed-over/`. In a later vote on records that have that key, it abstains.
+Records from before that lack the key, so it still refuses those. A stray node that has never reached the masters before their restart cannot be told from one that knows better, and still refuses it.
+
+## Test
+
+`accidents.TestBugStrayStoreBlocksTheNextRestart`.
+
+## Cost
+
+A new key in etcd, which earlier versions ignore. Each restart waits 3 s for the node that abstains.
