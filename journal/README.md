@@ -318,3 +318,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [520](520-b20-accept-loss-lost-tables-and-segments.md) B20: `recover-master --accept-loss` after a power cut lost tables and a log's last segment
 - [534](534-b34-init-on-a-stray-master.md) B34: `tern init` on a stray master made clients hear "no table"
 - [535](535-b35-a-master-without-storage-nodes-denied-tables.md) B35: A replaced master that had no storage nodes said "no table"
+- [569](569-b69-a-stray-storage-node-blocked-a-restart.md) B69: A stray storage node blocked the masters' next restart
+- [544](544-b44-most-domains-know-no-better.md) B44: Old masters serve if most failure domains know no better
+- [533](533-b33-a-client-followed-a-copy.md) B33: A running client followed a copy of the cluster at the same addresses
+- [575](575-b75-an-idle-client-was-shut-out.md) B75: A client that was idle through 256 restarts of a master was shut out

@@ -63,6 +63,10 @@ func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (
 	if held != "" {
 		s.Need(held + ". Nothing is deleted until you have checked the tables, and run tern confirm-recovery")
 	}
+	if domains := l.collector.Unheard(); len(domains) > 0 {
+		s.Notes = append(s.Notes, fmt.Sprintf("no garbage is collected until these failure domains have checked the masters' records, or are declared lost: %.200s",
+			strings.Join(domains, ", ")))
+	}
 	if why := l.collector.Waiting(); why != nil {
 		s.Need(why.Error())
 	}

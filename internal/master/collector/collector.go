@@ -65,11 +65,14 @@ type Collector struct {
 	last   atomic.Pointer[wire.Collection]
 	copied atomic.Pointer[error] // Nil, or the files.ErrMayBeCopy of the last attempt at the bucket.
 	lost   losses
+
+	heard   map[heardFrom]bool // Only collect uses it.
+	unheard atomic.Pointer[[]string]
 }
 
 // Start collects for the rest of the term, with at least a pause between two rounds.
 func Start(term *lead.Term, servers *roster.Roster, k *keeper.Keeper, pause time.Duration) *Collector {
-	c := &Collector{Term: term, roster: servers, keeper: k}
+	c := &Collector{Term: term, roster: servers, keeper: k, heard: map[heardFrom]bool{}}
 	c.last.Store(new(wire.Collection))
 	c.Repeat("collecting garbage", pause, c.collect)
 	return c
@@ -127,6 +130,9 @@ func (c *Collector) claimAfterUpgrade(ctx context.Context) (claimed bool) {
 
 // collect makes one round, a span of volumes at a time.
 func (c *Collector) collect(ctx context.Context) error {
+	if !c.allDomainsHeard(ctx) {
+		return nil
+	}
 	if held, err := c.Registry.DeletesHeld(ctx); held != "" || err != nil {
 		return err
 	}
