@@ -12,12 +12,13 @@ With a higher revision, only the leader's note of the time showed a loss. That s
 
 The stamp of [B22](522-b22-a-folder-that-lacked-the-last-seconds-passed.md) is the revision of a key that only Tern writes, at every roll. Storage nodes compare it as they do the leader's note.
 
-An outside etcd cannot turn away a node that has seen more. So a server that runs through the restore, and rolls a log before any storage node has looked at the restored etcd,
-still raises the stamp and hides the loss. Storage nodes look once a second. docs/masters.md says to stop the servers for a restore.
+A new stamp would hide the loss, so no node writes one while the stamp is lower than it has seen. A server looks every 5 s. One that has seen nothing of what was lost,
+and rolls a log before any storage node has looked at the restored etcd, still hides it. Storage nodes look once a second. docs/masters.md says to stop the servers for a restore.
 
 ## Test
 
-`sim.TestBugOutsideEtcdRestoredWhileNoMasterLeads` and `sim.TestBugOutsideEtcdRestoredWithinOneTick`.
+`sim.TestBugOutsideEtcdRestoredWhileNoMasterLeads`, `TestBugOutsideEtcdRestoredWithinOneTick` and `TestBugOutsideEtcdRestoredUnderRunningServers`.
+`TestBugOutsideEtcdRestoredAtOnceUnderRunningServers` is an expected failure.
 
 ## Cost
 

@@ -25,5 +25,5 @@ The stamp is a write of its own, since the change itself may land just after its
 
 ## Cost
 
-One more write to etcd, and a sync of the folder on three nodes, for each roll. The same on up to 18 nodes for each of the other changes. A storage node reads one more key each second. Speed was not measured.
+One more read and write of etcd, and a sync of the folder on three nodes, for each roll. The same on up to 18 nodes for each of the other changes. Every node reads one more key at each check of the masters. Speed was not measured.
 A folder that lacks only the last moment now needs `recover-master --accept-loss`. Nodes of earlier versions neither send nor keep stamps, and work as before.

@@ -220,7 +220,7 @@ func (f *Follower) check(ctx context.Context, s standing) standing {
 	return s
 }
 
-// glance is the usual check. It reads two small keys, and reports whether the node's timeline goes on.
+// glance is the usual check. It reads three small keys, and reports whether the node's timeline goes on.
 func (f *Follower) glance(ctx context.Context, s standing) (latest Identity, holds bool, err error) {
 	latest = s.followed
 	if f.Remember != nil { // It is read first, so that it is of the timeline that is then found to go on.
@@ -230,15 +230,13 @@ func (f *Follower) glance(ctx context.Context, s standing) (latest Identity, hol
 			return latest, false, err
 		}
 	}
-	if f.Votes {
-		stamp, err := f.raw.kv.Get(ctx, stampKey)
-		if errors.Is(err, kv.ErrRequirement) {
-			return latest, false, nil
-		} else if err != nil {
-			return latest, false, err
-		}
-		latest.Stamp = stamp.Revision
+	stamp, err := f.raw.kv.Get(ctx, stampKey)
+	if errors.Is(err, kv.ErrRequirement) {
+		return latest, false, nil
+	} else if err != nil {
+		return latest, false, err
 	}
+	latest.Stamp = stamp.Revision
 	found, revision, err := f.raw.kv.List(kv.Unchecked(ctx), confirmedKey(s.seen.Timeline))
 	latest.Revision = revision
 	return latest, len(found) == 1 && latest.Holds(s.seen), err
@@ -254,9 +252,7 @@ func (f *Follower) follow(s standing, masters Identity) standing {
 		tick = max(tick, s.seen.Tick)
 	}
 	s.seen = timeline.Position{Generation: masters.Generation, Timeline: masters.Current, Revision: int64(masters.Revision), Tick: tick}
-	if f.Votes {
-		s.seen.Stamp = int64(masters.Stamp)
-	}
+	s.seen.Stamp = int64(masters.Stamp)
 	f.required.enter(masters.Current, masters.Revision)
 	if entering {
 		s.entered = time.Now()

@@ -22,8 +22,18 @@ func (r *Registry) Stamp(ctx context.Context) (timeline.Position, error) {
 		return timeline.Position{}, nil
 	}
 	for {
+		s := r.follower.last.Load()
+		in := s.followed
+		last, err := r.kv.Get(ctx, stampKey)
+		if err != nil {
+			return timeline.Position{}, err
+		}
+		if int64(last.Revision) < s.seen.Stamp {
+			// An outside etcd has been restored with a higher revision. A new stamp would hide that from the storage nodes.
+			r.follower.recheck.Raise()
+			return timeline.Position{}, errs.New(errs.Busy, "the masters' records have gone back")
+		}
 		// The condition puts the stamp inside the timeline. Another change may land just after its timeline has ended.
-		in := r.follower.last.Load().followed
 		revision, err := r.kv.Txn(ctx, []kv.Unchanged{in.unchanged}, put(stampKey, struct{}{}))
 		if err != nil || revision != 0 {
 			return timeline.Position{Generation: in.Generation, Timeline: in.Current, Revision: int64(revision), Stamp: int64(revision)}, err

@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/kv/memkv"
 	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 func oldRecordsSetting() setting {
@@ -123,4 +124,46 @@ func TestBugOutsideEtcdRestoredWhileNoMasterLeads(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		oldRecordsBoot(st, old, all(append(restart, oldRecordsBump(st, old))...))
 	})
+}
+
+// The same, but the servers run through the restore, and one rolls its log before the storage nodes reach etcd again.
+func TestBugOutsideEtcdRestoredUnderRunningServers(t *testing.T) {
+	oldRecordsRestoreUnderServers(t, 30*time.Second)
+}
+
+// The same, but that server has yet to hear of anything that the snapshot lacks.
+func TestBugOutsideEtcdRestoredAtOnceUnderRunningServers(t *testing.T) {
+	if testkit.KnownBug(t, 21) {
+		return
+	}
+	oldRecordsRestoreUnderServers(t, 0)
+}
+
+func oldRecordsRestoreUnderServers(t *testing.T, pause time.Duration) {
+	onStage(t, oldRecordsSetting(), func(st *stage) {
+		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("z"), st.receiver.Name))
+		st.put("z", "elsewhere")
+		var restart []func()
+		for _, n := range st.masters {
+			restart = append(restart, n.kill())
+		}
+		time.Sleep(10 * time.Second)
+		old := st.CopyEtcd()
+		oldRecordsWrite(st)
+		time.Sleep(pause)
+		restart = append(restart, st.sever(hostsOf(st.stores...), []*world.Host{st.Etcd}))
+		oldRecordsBump(st, old)()
+		st.RestartEtcd(old, func(restored kv.Store) { old = restored.(*memkv.Store) })
+		for range 4 {
+			_ = put(st.within(time.Second), st.admin, "z", string(oldRecordsNoise()))
+		}
+		time.Sleep(time.Second)
+		oldRecordsBoot(st, old, all(restart...))
+	})
+}
+
+func oldRecordsNoise() []byte {
+	noise := make([]byte, 48<<10)
+	_, _ = rand.Read(noise)
+	return noise
 }

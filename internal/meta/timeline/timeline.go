@@ -32,7 +32,7 @@ type Position struct {
 	// Tick is the revision at which the time was last written. Only Tern raises it, whereas an
 	// outside etcd's revision rises with every other user's writes, and when it is restored with a bump.
 	Tick int64 `json:",omitzero"`
-	// Stamp is like Tick, for the key that any node writes after a change that must not be lost unnoticed. Only storage nodes keep it.
+	// Stamp is like Tick, for the key that any node writes after a change that must not be lost unnoticed. Only storage nodes keep it on their disks.
 	Stamp int64 `json:",omitzero"`
 }
 
