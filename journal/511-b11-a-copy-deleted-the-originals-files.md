@@ -26,7 +26,8 @@ A clone of whole machines that keeps the ID, the paths and the network cards' ad
 ## Test
 
 `e2e.TestBugACopyOfAClusterDeletesTheOriginalsFilesFromTheBucket`. In `test/accidents`: `TestAMovedClusterAndItsOriginalBothWaitForAPerson`,
-`TestUpgradeOfACopyDeletesNothingFromTheBucket`, and for false alarms `TestRestartsDoNotStopCollectionInTheBucket`.
+`TestUpgradeOfACopyDeletesNothingFromTheBucket`, and for false alarms `TestRestartsDoNotStopCollectionInTheBucket` and `TestRollingUpgradeDoesNotStopCollectionInTheBucket`.
+`TestBugAnExactCloneDeletesTheOriginalsFilesFromTheBucket` is an expected failure.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A revision in every answer would not close that gap: a write to an open log segm
 
 ## Test
 
-`accidents.TestBugClientFollowsACopyAtTheSameAddresses`.
+`accidents.TestBugClientFollowsACopyAtTheSameAddresses`. `TestBugClientFollowsAFreshCopyAtTheSameAddresses` is an expected failure.
 
 ## Cost
 

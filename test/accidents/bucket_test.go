@@ -118,3 +118,37 @@ func TestUpgradeOfACopyDeletesNothingFromTheBucket(t *testing.T) {
 	c.mustServe()
 	mustSay(c, "this may be a copy", "status")
 }
+
+// A cluster whose server runs through the master's upgrade is no copy.
+func TestRollingUpgradeDoesNotStopCollectionInTheBucket(t *testing.T) {
+	testkit.Slow(t)
+	c, bucket := newBucketCluster(t, setup{binary: oldBinary(t)})
+	c.binary = currentBinary(t)
+	for _, node := range []string{"server1", "master1"} {
+		c.restart(node)
+		c.mustServe()
+	}
+	mustCollect(c, bucket)
+}
+
+// A clone of whole machines has the original's IDs, paths and inodes. Here the same folders stand in for it, and their snapshots for the original.
+func TestBugAnExactCloneDeletesTheOriginalsFilesFromTheBucket(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 11) {
+		return
+	}
+	c, bucket := newBucketCluster(t, setup{})
+	c.powerCut()
+	c.snapshot("master1", "store1", "store2", "store3")
+	needed := slices.Collect(maps.Keys(bucket.Files(".sorted")))
+	c.start(c.members...)
+	c.must("reading", c.within(patience, c.verifyTables))
+	for backup := range c.backups {
+		c.must("deleting a backup", c.tern("backup", "delete", backup))
+	}
+	c.must("compacting", c.tern("compact", "t"))
+	c.wait(5 * time.Second)
+	if gone := missing(needed); len(gone) > 0 {
+		t.Errorf("the original's files have been deleted: %v", gone)
+	}
+}

@@ -13,10 +13,24 @@ import (
 func TestBugClientFollowsACopyAtTheSameAddresses(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
+	mustNotFollowACopy(t, 5*time.Second)
+}
+
+// The same, but the copy is so fresh that it has every revision that the client has heard of.
+func TestBugClientFollowsAFreshCopyAtTheSameAddresses(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 33) {
+		return
+	}
+	t.Parallel()
+	mustNotFollowACopy(t, 100*time.Millisecond)
+}
+
+func mustNotFollowACopy(t *testing.T, age time.Duration) {
 	c := newCluster(t, setup{})
 	load := c.startLoad("load")
 	copied := copyCluster(c)
-	c.wait(5 * time.Second)
+	c.wait(age)
 	c.powerCut()
 
 	copied.addrs = maps.Clone(c.addrs)
