@@ -9,6 +9,7 @@ import (
 
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/storerpc"
 )
 
@@ -39,7 +40,7 @@ func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, patien
 	if !ok {
 		return
 	}
-	calling, cancel := context.WithTimeout(c.ctx, patience)
+	calling, cancel := context.WithTimeout(rpc.Rare(c.ctx), patience)
 	defer func() { time.AfterFunc(vouchLinger, cancel) }()
 	answers, asked := make(chan error, len(volume.Nodes)), 0
 	for _, n := range volume.Nodes {

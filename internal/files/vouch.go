@@ -10,6 +10,7 @@ import (
 
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/meta/timeline"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/storerpc"
 )
 
@@ -87,7 +88,7 @@ func (c *Client) Anchor(ctx context.Context) error {
 		return err
 	}
 	defer c.AwaitSaved(ctx, stamp)
-	return c.askVouchers(ctx, RememberTimeout, func(ctx context.Context, n *Node) error { return n.Remember(ctx, stamp) })
+	return c.askVouchers(ctx, RememberTimeout, func(ctx context.Context, n *Node) error { return n.Remember(rpc.Rare(ctx), stamp) })
 }
 
 // Remember has the node write a stamp to its disk. One of an earlier version cannot, and that is no error.

@@ -24,11 +24,17 @@ type Call struct {
 	ended bool        // The handler has returned.
 	sent  atomic.Bool // Data frames went out, which the handler may not have read.
 	spent bool        // The node is closing the connection.
+	lone  bool        // The connection was made for this call, and is not worth keeping: see Rare.
 
 	tracing      tracing                // Zero if the call is not traced.
 	answersAhead int                    // To calls of InTimeline and Label, which are yet to be read.
 	found        atomic.Pointer[ending] // By a trace, which then closes the connection.
 }
+
+type rareKey struct{}
+
+// Rare returns a context for calls to nodes that the caller otherwise has no business with. They leave no new connection open.
+func Rare(ctx context.Context) context.Context { return context.WithValue(ctx, rareKey{}, true) }
 
 // open sends a request. Its errors are refusals: a frame that was not written
 // whole is never acted on.
@@ -52,6 +58,7 @@ func (p *Pool) open(ctx context.Context, addr, method string, request any) (*Cal
 func (p *Pool) begin(ctx context.Context, addr string, c *conn, method string, request any) (*Call, error) {
 	c.resets.Store(!ofNode(method))
 	call := p.newCall(ctx, addr, c)
+	call.lone = c.calls == 0 && ctx.Value(rareKey{}) != nil
 	err := call.sayTimeline()
 	if err == nil && c.traces(method) {
 		err = call.beTraced()
@@ -177,7 +184,7 @@ func (c *Call) AllTaken() { c.sent.Store(false) }
 // Close ends the call. It must be called once, when no Send or Recv is running.
 // The connection is used again only if the call was read to its end.
 func (c *Call) Close() {
-	if c.stop() && c.ended && !c.sent.Load() && !c.spent {
+	if c.stop() && c.ended && !c.sent.Load() && !c.spent && !c.lone {
 		c.pool.put(c.addr, c.conn)
 	} else if c.ended {
 		_ = c.conn.Close()
