@@ -33,8 +33,8 @@ const (
 
 // ErrNoVolume says that there is no storage node to ask. The cluster may be new. Its master may also have been
 // replaced before there were any, or have been given an empty folder and `tern init` while they were off.
-var ErrNoVolume = errs.New(errs.NotServing, "these masters have no storage nodes yet, and so cannot say which tables exist: start three, in different failure domains. "+
-	"If the cluster is not new, these masters have the wrong folders, or have been replaced")
+var ErrNoVolume = errs.New(errs.NotServing, "these masters have no storage nodes yet, and so cannot say which tables exist: "+
+	"start three, in different failure domains. If the cluster is not new, these masters have the wrong folders, or have been replaced")
 
 // Unvouched reports whether the records name no storage node that could vouch for them.
 func (c *Client) Unvouched() bool { return len(c.View().Volumes) == 0 }

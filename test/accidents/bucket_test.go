@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/terntables/tern/internal/s3/s3test"
 	"github.com/terntables/tern/internal/testkit"
