@@ -292,7 +292,7 @@ func awaitHolders(on Identity, values map[string]string, votes []timeline.Vote) 
 	if next.State != timeline.Confirmed {
 		return false, errMissingVotes(missing)
 	}
-	saving, _ := decode[Volume](kv.Entry{Value: []byte(values[numbered(volumesPrefix, savingVolume)])})
+	saving, _ := decode[Volume](kv.Entry{Value: []byte(values[numbered(volumesPrefix, SavingVolume)])})
 	var informed int
 	var silent []string
 	for _, holder := range voters {

@@ -133,8 +133,8 @@ func TestARecoveryWaitsForTheNodesThatTheCopyNames(t *testing.T) {
 	stale := savedRecords{Format: savedFormat, Node: "a", At: point{0, 40}, Values: savedValues(first(r.kv.List(ctx, clusterKey)))}
 	stale.History = timeline.History{Current: on.Past[0].ID, State: timeline.Confirmed}
 	ops := []kv.Op{
-		put(numbered(volumesPrefix, savingVolume), Volume{Stores: [Copies]string{"a", "e", "f"}}),
-		put(numbered(volumesPrefix, savingVolume+1), Volume{Stores: [Copies]string{"a", "b", "c"}}),
+		put(numbered(volumesPrefix, SavingVolume), Volume{Stores: [Copies]string{"a", "e", "f"}}),
+		put(numbered(volumesPrefix, SavingVolume+1), Volume{Stores: [Copies]string{"a", "b", "c"}}),
 	}
 	for name, domain := range map[string]string{"a": "1", "b": "2", "c": "3", "e": "2", "f": "3"} {
 		ops = append(ops, put(storesPrefix+name, Store{Name: name, Domain: domain}))

@@ -59,12 +59,18 @@ func findSegments(ctx context.Context, fc *files.Client, writer ids.Incarnation)
 		reply, err := storerpc.List.Call(ctx, fc.Pool(), n.Addr, &storerpc.ListRequest{To: n.To})
 		if err == nil {
 			entries[i] = reply.Entries
-		} else if !n.Lost() && n.Away() < absentAfter {
+		} else {
 			failures[i] = fmt.Errorf("looking for later segments on %q: %w", n.Name, err)
 		}
 	})
+	if ctx.Err() == nil {
+		files.NoteAnswers(nodes, func(n *files.Node) bool { return failures[slices.Index(nodes, n)] == nil })
+	}
 	var found []foundSegment
 	for i, n := range nodes {
+		if n.Lost() || n.OutOfReach() >= absentAfter {
+			failures[i] = nil
+		}
 		for _, e := range entries[i] {
 			if e.Name.File.Writer != writer || e.Bytes == 0 {
 				continue
