@@ -31,5 +31,5 @@ A clone of whole machines that keeps the ID, the paths and the network cards' ad
 
 ## Cost
 
-Garbage stays in the bucket until a person confirms: after every master's folder has been moved or restored, after a copy has run, and once after an upgrade with all servers stopped.
+Garbage stays in the bucket until a person confirms: after every master's folder has been moved or restored, after a copy has run, and once after an upgrade in which no server kept its lease through the masters' restart.
 One more request to the bucket in each round of collection. A file's name takes up to 8 more bytes in the catalog. A new key in etcd, which earlier versions ignore. Speed was not measured.

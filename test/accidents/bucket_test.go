@@ -125,7 +125,8 @@ func TestRollingUpgradeDoesNotStopCollectionInTheBucket(t *testing.T) {
 	testkit.Slow(t)
 	c, bucket := newBucketCluster(t, setup{binary: oldBinary(t)})
 	c.binary = currentBinary(t)
-	for _, node := range []string{"server1", "master1"} {
+	c.flags["server1"] = []string{"--lease", "60s"} // It outlasts the master's restart on a slow machine too.
+	for _, node := range []string{"store1", "store2", "store3", "server1", "master1"} {
 		c.restart(node)
 		c.mustServe()
 	}
