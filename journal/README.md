@@ -322,3 +322,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [544](544-b44-most-domains-know-no-better.md) B44: Old masters serve if most failure domains know no better
 - [533](533-b33-a-client-followed-a-copy.md) B33: A running client followed a copy of the cluster at the same addresses
 - [575](575-b75-an-idle-client-was-shut-out.md) B75: A client that was idle through 256 restarts of a master was shut out
+- [574](574-b74-administrative-commands-never-gave-up.md) B74: administrative commands waited for ever

@@ -90,7 +90,7 @@ var changesRecords = []string{
 }
 
 // handle has a part of the leader answer a method, while the master leads. The call
-// ends with the term, or when its caller hangs up.
+// ends with the term, when its caller hangs up, or as lead.Patiently says.
 func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.Method[Request, Reply],
 	part func(*leader) Part, f func(Part, context.Context, *Request) (*Reply, error),
 ) {
@@ -115,11 +115,17 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 				return nil, err
 			}
 		}
-		reply, err := f(part(l), ctx, request)
-		if err == nil && slices.Contains(changesRecords, string(method)) {
-			err = lead.Halfway(m.files.Anchor(ctx))
+		if string(method) == string(wire.Check) { // It takes as long as its audit, and bounds its own waits.
+			return f(part(l), ctx, request)
 		}
-		return reply, err
+		harmless := string(method) == string(wire.Flush) || string(method) == string(wire.Compact)
+		return lead.Patiently(ctx, harmless, func(ctx context.Context) (*Reply, error) {
+			reply, err := f(part(l), ctx, request)
+			if err == nil && slices.Contains(changesRecords, string(method)) {
+				err = lead.Halfway(m.files.Anchor(ctx))
+			}
+			return reply, err
+		})
 	})
 }
 

@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptAdminCommandsNeverGiveUp(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 74) {
-		return
-	}
 	runScript(t, "admin-commands-never-give-up.sh")
 }

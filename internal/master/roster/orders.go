@@ -41,6 +41,9 @@ func (r *Roster) Order(ctx context.Context, rows []catalog.Row, order control.Or
 	for i, row := range rows {
 		byOwner[row.Owner.Incarnation] = append(byOwner[row.Owner.Incarnation], i)
 	}
+	if order.Verb == control.Compact {
+		defer lead.Busy(ctx)()
+	}
 	done := make([]bool, len(rows))
 	var mu sync.Mutex
 	var calls errgroup.Group
@@ -58,6 +61,9 @@ func (r *Roster) Order(ctx context.Context, rows []catalog.Row, order control.Or
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
+				if len(reply.Done) > 0 {
+					lead.Progress(ctx)
+				}
 				for _, i := range reply.Done {
 					done[indexes[i]] = true
 				}

@@ -279,6 +279,7 @@ func (t *Manager) cloneRange(ctx context.Context, from, to ids.Table, r keys.Ran
 		if slices.ContainsFunc(outcomes, func(o catalog.Outcome) bool { return o != catalog.Applied }) {
 			return errs.New(errs.Precondition, "another master has given the copy up")
 		}
+		lead.Progress(ctx)
 		changes = changes[:0]
 	}
 	return nil

@@ -242,6 +242,7 @@ func (t *Manager) createRows(ctx context.Context, table schema.Table, cuts [][]b
 			changes = append(changes, catalog.Create(table, keys.Range{Start: bounds[i], End: bounds[i+1]}))
 		}
 		_, err := t.Catalog.Commit(ctx, changes)
+		lead.Progress(ctx)
 		return err
 	}
 	// The catalog can be cut only at rows that exist, so those come first.

@@ -1,0 +1,65 @@
+package lead
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/terntables/tern/internal/errs"
+)
+
+const (
+	// Patience is how long a call that has no deadline goes on without progress. It is the same as a client's.
+	Patience = time.Minute
+	// busyEvery is how often long work counts as progress. An order that is refused at once never does.
+	busyEvery = Patience / 6
+)
+
+var errStalled = errors.New("no progress")
+
+type progressKey struct{}
+
+// Patiently runs a client's call. If ctx has no deadline, it ends the call after Patience without Progress,
+// just as if the caller had hung up. The error is then one that no client retries.
+// harmless says that the call changes nothing that a client can see.
+func Patiently[Reply any](ctx context.Context, harmless bool, call func(context.Context) (*Reply, error)) (*Reply, error) {
+	if _, bounded := ctx.Deadline(); bounded {
+		return call(ctx)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(Patience, func() { cancel(errStalled) })
+	defer timer.Stop()
+	reply, err := call(context.WithValue(ctx, progressKey{}, timer))
+	if err == nil || !errors.Is(context.Cause(ctx), errStalled) {
+		return reply, err
+	}
+	kind := errs.Unknown
+	if harmless || errs.KindOf(err).Refused() {
+		kind = errs.Precondition
+	}
+	return nil, errs.New(kind, "gave up after %v without progress (tern status says what is not served): %v", Patience, err)
+}
+
+// Progress says that the call under Patiently, if there is one, has got further.
+func Progress(ctx context.Context) {
+	if timer, found := ctx.Value(progressKey{}).(*time.Timer); found && ctx.Err() == nil {
+		timer.Reset(Patience)
+	}
+}
+
+// Busy counts as Progress until done is called. It is for work that may rightly take any time.
+func Busy(ctx context.Context) (done func()) {
+	ctx, done = context.WithCancel(ctx)
+	go func() {
+		for tick := time.Tick(busyEvery); ; {
+			select {
+			case <-tick:
+				Progress(ctx)
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return done
+}

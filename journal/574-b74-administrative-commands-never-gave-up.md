@@ -1,0 +1,22 @@
+# B74: administrative commands waited for ever
+
+## How it showed
+
+With no server running, `backup create`, `flush`, `table alter`, `drop` and `drop-rows` were still waiting after 130 s, and had printed nothing. Every `--help` promises a minute without progress.
+
+## Cause
+
+A client waits for as long as the master answers its probes, and the master retries until its caller hangs up.
+
+## Fix
+
+The master ends a call that has no deadline after a minute without progress (`lead.Patiently`), by the same path as when its caller hangs up. Progress is a tablet that has carried out its order,
+a batch of rows in the catalog, or a compaction that is running. The error has the last failure, says whether the change may be incomplete, and is of a kind that clients do not retry. `tern check` is left alone.
+
+## Test
+
+`admin-commands-never-give-up.sh` and `TestACallEndsOnlyAfterAMinuteWithoutProgressOrAtItsDeadline`.
+
+## Cost
+
+A call without a deadline now fails if a recovery, a flush or another change to its table takes over a minute. `--timeout` waits longer.
