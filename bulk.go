@@ -30,6 +30,9 @@ const (
 	// rowOverheadBytes and batchOverheadBytes are about what it takes to keep track of each.
 	rowOverheadBytes   = 96
 	batchOverheadBytes = 1 << 10
+	// Add spends at most maxLookUpTime on end in finding servers, and one part in lookUpShare of all time.
+	maxLookUpTime = 500 * time.Millisecond
+	lookUpShare   = 20
 	// maxResends bounds AtLeastOnce. Each resend waits for a live owner, so only
 	// a write that keeps losing its server runs out of them.
 	maxResends = 8
@@ -73,6 +76,8 @@ type BulkWriter struct {
 	// done. This keeps a row's writes in order wherever its tablet goes. A collision only costs a wait.
 	latest  rowIndex
 	buffers bufferPool
+	// lookUpsPaid is when the time that findServer has taken will be within its share.
+	lookUpsPaid time.Time
 
 	reporting chan struct{} // A lock that may be held while OnFailure blocks.
 	failed    int           // Guarded by reporting.
@@ -127,6 +132,9 @@ func (w *BulkWriter) Add(row []byte, mutations ...Mutation) error {
 		return invalid("the write to row %s has no mutations", keys.Quote(row))
 	}
 	hash, server := maphash.Bytes(w.seed, row), w.table.inner.ServerOf(row)
+	if server == nil {
+		server = w.findServer(row)
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for !w.hasRoom(server) && !w.closed {
@@ -158,6 +166,28 @@ func (w *BulkWriter) Add(row []byte, mutations ...Mutation) error {
 		b.urgent.Raise()
 	}
 	return nil
+}
+
+// findServer looks a row's server up, or returns nil. Rows of unknown servers share batches, and so wait for the slowest of
+// those servers. But a look-up holds up the caller, so all of them together get only a little of its time.
+func (w *BulkWriter) findServer(row []byte) *locate.Server {
+	w.mu.Lock()
+	began := time.Now()
+	if w.lookUpsPaid.Before(began) {
+		w.lookUpsPaid = began
+	}
+	left := maxLookUpTime - w.lookUpsPaid.Sub(began)/lookUpShare
+	w.mu.Unlock()
+	if left < maxLookUpTime/2 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(w.ctx, left)
+	defer cancel()
+	server := w.table.inner.FindServer(ctx, row)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lookUpsPaid = w.lookUpsPaid.Add(time.Since(began) * lookUpShare)
+	return server
 }
 
 // hasRoom lets a server have as many bytes as are left free. So however many servers are

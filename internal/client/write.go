@@ -65,6 +65,12 @@ func (t *Table) ServerOf(row []byte) *locate.Server {
 	return tablet.Server
 }
 
+// FindServer is ServerOf with a look-up. It returns nil if that fails.
+func (t *Table) FindServer(ctx context.Context, row []byte) *locate.Server {
+	_, tablet, _ := t.find(ctx, locate.Place{Key: row})
+	return tablet.Server
+}
+
 // write is one call of Write. It cuts its entries into a part for each server, and queues
 // those. What a part brings back refused is routed and queued again, without waiting for the others.
 //
