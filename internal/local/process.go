@@ -79,6 +79,10 @@ func (p *process) kill() {
 
 // failure says why a process that has ended did so.
 func (p *process) failure() error {
+	return fmt.Errorf("%s ended: %s (its log is %s)", p.node.Name, p.lastWords(), p.node.Log)
+}
+
+func (p *process) lastWords() string {
 	why := p.cmd.ProcessState.String()
 	// A node that gives up exits with 1, and its last words are "tern: " and why.
 	tail, code := logTail(p.node.Log), p.cmd.ProcessState.ExitCode()
@@ -87,7 +91,7 @@ func (p *process) failure() error {
 	} else if code > 0 && strings.Contains(tail, syscall.ENOSPC.Error()) { // At which etcd panics.
 		why += ", after it found the disk full"
 	}
-	return fmt.Errorf("%s ended: %s (its log is %s)", p.node.Name, why, p.node.Log)
+	return why
 }
 
 // logTail returns a newline and the end of a log, or as much as can be read.

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,11 +9,13 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/certs"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/folder"
 	"github.com/terntables/tern/internal/node/bootstrap"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/secure"
@@ -50,6 +53,9 @@ func await(ctx context.Context, processes []*process, probe func(context.Context
 
 // found does what `tern init` does, if the masters have no cluster yet.
 func (c *Cluster) found(ctx context.Context) error {
+	if c.founded() { // Some of them may have been removed, and would never answer.
+		return nil
+	}
 	pool := rpc.NewPool(secure.Credentials(c.AsNode()).Over(rpc.TCP{}))
 	defer pool.Close()
 	var masters []string
@@ -69,6 +75,14 @@ func (c *Cluster) found(ctx context.Context) error {
 	return errors.Join(err, refusal)
 }
 
+// founded reports whether some master's folder names a cluster.
+func (c *Cluster) founded() bool {
+	return slices.ContainsFunc(c.WithRole(Master), func(n Node) bool {
+		label, err := folder.ReadLabel(n.Dir)
+		return err == nil && label.Cluster != ""
+	})
+}
+
 // storesAreNew does not wait for the storage nodes to object, since their folders are at hand.
 func (c *Cluster) storesAreNew() error {
 	for _, n := range c.WithRole(Store) {
@@ -83,15 +97,62 @@ func (c *Cluster) storesAreNew() error {
 func (c *Cluster) awaitServing(ctx context.Context) error {
 	pool := rpc.NewPool(secure.Credentials(c.AsNode()).Over(rpc.TCP{}))
 	defer pool.Close()
+	// A master that has been removed ends when it finds that out. Only the others can say whether that is why it ended.
+	var needed, masters []*process
+	for _, n := range c.Nodes {
+		if n.Role == Master {
+			masters = append(masters, c.processes[n.Name])
+		} else {
+			needed = append(needed, c.processes[n.Name])
+		}
+	}
+	var failure error
 	waiting := c.Nodes
-	return await(ctx, slices.Collect(maps.Values(c.processes)), func(ctx context.Context) error {
-		for ; len(waiting) > 0; waiting = waiting[1:] {
-			if err := c.Healthy(ctx, waiting[0]); err != nil {
-				return err
+	err := await(ctx, needed, func(ctx context.Context) error {
+		gone := slices.DeleteFunc(slices.Clone(masters), func(p *process) bool { return !p.ended() })
+		for _, p := range gone {
+			if len(gone) == len(masters) || !strings.Contains(p.lastWords(), "removed") {
+				failure = p.failure()
+				return nil
 			}
 		}
-		return c.serving(ctx, pool)
+		for ; len(waiting) > 0; waiting = waiting[1:] {
+			if slices.Contains(gone, c.processes[waiting[0].Name]) {
+				continue
+			}
+			if err := c.Healthy(ctx, waiting[0]); err != nil {
+				return errors.Join(err, failures(gone))
+			}
+		}
+		status, err := c.serving(ctx, pool)
+		if err != nil {
+			return errors.Join(err, failures(gone))
+		}
+		failure = c.leaveOut(gone, status)
+		return nil
 	})
+	return cmp.Or(failure, err)
+}
+
+func failures(ended []*process) (err error) {
+	for _, p := range ended {
+		err = errors.Join(err, p.failure())
+	}
+	return err
+}
+
+// leaveOut forgets the masters that have ended, and fails unless they have been removed from the cluster.
+func (c *Cluster) leaveOut(gone []*process, status *wire.Status) error {
+	for _, p := range gone {
+		name := p.node.Name
+		if slices.ContainsFunc(status.Masters, func(m wire.MasterStatus) bool { return m.Name == name }) {
+			return p.failure()
+		}
+		c.log.Warn(name + " has been removed from the cluster's masters, and is left out")
+		c.Nodes = slices.DeleteFunc(c.Nodes, func(n Node) bool { return n.Name == name })
+		delete(c.processes, name)
+	}
+	return nil
 }
 
 // Healthy asks a node's /healthz. It may be called at any time.
@@ -109,20 +170,24 @@ func (c *Cluster) Healthy(ctx context.Context, n Node) error {
 }
 
 // serving succeeds once the leading master knows all the servers, and the catalog has a home.
-func (c *Cluster) serving(ctx context.Context, pool *rpc.Pool) error {
-	directory, err := wire.GetDirectory.Call(ctx, pool, c.Seeds()[0], &rpc.None{})
+func (c *Cluster) serving(ctx context.Context, pool *rpc.Pool) (*wire.Status, error) {
+	running := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.Role == Master && !c.processes[n.Name].ended() })
+	if running < 0 {
+		return nil, errors.New("no master is running")
+	}
+	directory, err := wire.GetDirectory.Call(ctx, pool, c.Nodes[running].Addr, &rpc.None{})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if directory.Leader == "" || len(directory.Catalog) == 0 {
-		return errors.New("no master has taken charge")
+		return nil, errors.New("no master has taken charge")
 	}
 	status, err := wire.GetStatus.Call(ctx, pool, directory.Leader, &rpc.None{})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if servers := len(c.WithRole(Server)); len(status.Servers) != servers || status.Unserved > 0 {
-		return fmt.Errorf("%d of %d servers have joined, and %d tablets are not served", len(status.Servers), servers, status.Unserved)
+		return nil, fmt.Errorf("%d of %d servers have joined, and %d tablets are not served", len(status.Servers), servers, status.Unserved)
 	}
-	return nil
+	return status, nil
 }

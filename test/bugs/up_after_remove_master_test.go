@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptUpAfterRemoveMaster(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 77) {
-		return
-	}
 	runScript(t, "up-after-remove-master.sh")
 }
