@@ -109,6 +109,13 @@ func (f *Folder) Remember(cluster string, seen timeline.Position) error {
 	})
 }
 
+// NoteFounding records that the owner is about to found a cluster. Remember forgets that.
+func (f *Folder) NoteFounding(cluster string) error {
+	label := f.label
+	label.Founding = cluster
+	return f.relabel(label)
+}
+
 func (f *Folder) relabel(label Label) error {
 	if label == f.label {
 		return nil

@@ -19,6 +19,8 @@ const (
 type Label struct {
 	Owner   string // Such as "store store-1".
 	Cluster string // Empty until the owner has first reached its cluster.
+	// Founding is the cluster that a master was told to found, until it has reached it.
+	Founding string `json:",omitzero"`
 	// These are a timeline.Position. Earlier versions wrote only Revision.
 	Revision   int64
 	Timeline   timeline.ID `json:",omitzero"`

@@ -67,7 +67,7 @@ func (c *Cluster) found(ctx context.Context) error {
 		_, err := bootstrap.Init(ctx, pool, masters, c.storesAreNew)
 		if errs.Is(err, errs.Precondition) {
 			refusal = err
-		} else if !errs.Is(err, errs.Exists) {
+		} else if !errs.Is(err, errs.Exists) || !c.founded() { // A master that has data may yet turn out to have no cluster.
 			return err
 		}
 		return nil

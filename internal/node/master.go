@@ -100,6 +100,14 @@ func (m *masterNode) runWithOwnEtcd(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if label.Cluster == "" {
+		if err := config.DiscardUnbegun(); err != nil {
+			return err
+		}
+	}
+	if config.HadData() && !config.Join {
+		m.init.Began = label.Founding
+	}
 	m.init.Masters, m.init.Cluster, m.init.HasData = len(config.Peers), label.Cluster, config.HadData() || config.Join
 	m.answerCalls(ctx)
 
@@ -199,7 +207,8 @@ func (m *masterNode) memberConfig(ctx context.Context, f *folder.Folder) (_ etcd
 	c, label := m.config, f.Label()
 	member := etcd.MemberConfig{
 		Name: m.Name, Dir: etcdDir(f), Peers: c.Peers, Join: c.Join, Certs: m.certs, Log: m.Log,
-		Founding: m.init.Ordered, Resumed: proposeTimeline, NeverLeads: *m.outdated != nil,
+		Founding: func() string { return m.foundingOrder(f) },
+		Resumed:  proposeTimeline, NeverLeads: *m.outdated != nil,
 	}
 	if err := checkPeers(m.Name, c.Peers, c.Join, member.HadData()); err != nil {
 		return member, err
@@ -234,6 +243,18 @@ func (m *masterNode) memberConfig(ctx context.Context, f *folder.Folder) (_ etcd
 		return err
 	}
 	return member, nil
+}
+
+// foundingOrder returns the cluster that the master is to found, once that is in its label.
+func (m *masterNode) foundingOrder(f *folder.Folder) string {
+	cluster := m.init.Ordered()
+	if cluster == "" {
+		return ""
+	}
+	if err := f.NoteFounding(cluster); err != nil { // Only a founding that is cut short needs it.
+		m.Log.Warn("founding a cluster without a note of that in the label", "error", err)
+	}
+	return cluster
 }
 
 func etcdDir(f *folder.Folder) string { return filepath.Join(f.Path, "etcd") }

@@ -14,9 +14,6 @@ import (
 // Power is cut during tern init, when one master of three has begun its log and the others have not. Nothing has been founded.
 func TestBugInitThatWasCutShortCannotBeRepeated(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 71) {
-		return
-	}
 	t.Parallel()
 	c := newRig(t, "")
 	c.members = slices.Concat(threeMasters, threeStores, []string{"server1"})

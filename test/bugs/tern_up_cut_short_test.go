@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptTernUpCutShort(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 71) {
-		return
-	}
 	runScript(t, "tern-up-cut-short.sh")
 }

@@ -45,6 +45,7 @@ type Master struct {
 	Masters int
 	Cluster string // What the folder's label says.
 	HasData bool   // The folder has data of etcd, or the master is to join a running cluster.
+	Began   string // The cluster whose founding that data is from, if the master was stopped before it had reached it.
 
 	mu       sync.Mutex // Guards the fields below.
 	ordered  string     // The cluster that the master was told to found before etcd ran.
@@ -85,6 +86,8 @@ func (m *Master) answer(ctx context.Context, order *request) (*reply, error) {
 		return r, found(ctx, reg, order.Cluster, r)
 	case ordered != "":
 		r.Stage, r.Cluster = founding, ordered
+	case m.Began != "":
+		r.Stage, r.Cluster = founding, m.Began
 	case !m.HasData:
 		r.Stage = empty
 	}

@@ -31,7 +31,8 @@ func Init(ctx context.Context, pool *rpc.Pool, addrs []string, allow func() erro
 	if cluster, err = choose(masters); err != nil {
 		return "", err
 	}
-	if allow != nil {
+	begun := slices.ContainsFunc(masters, func(m *reply) bool { return m.Stage == founding })
+	if allow != nil && !begun {
 		if err := allow(); err != nil {
 			return "", err
 		}
