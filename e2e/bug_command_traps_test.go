@@ -44,3 +44,15 @@ func TestBugEmptyAndRepeatedArgumentsDeleteOtherRows(t *testing.T) {
 	}
 	equal(t, "the rows", c.cells("scan t"), before)
 }
+
+func TestBugForgetStorePrintsNothing(t *testing.T) {
+	t.Parallel()
+	c := up(t, t.TempDir(), "--servers", "1", "--stores", "4")
+	c.kill("store-4")
+	var p *process
+	eventually(t, "the storage node is seen to be down", func() bool {
+		p = c.tern("forget-store", "store-4", "--json")
+		return p.exitCode() == 0
+	})
+	equal(t, "forget-store --json", p.stdout.String(), `{"ok":true}`+"\n")
+}

@@ -89,8 +89,8 @@ func (a *app) forgetStoreCommand() *cobra.Command {
 Its copies are then rebuilt on other nodes. If it does come back, it is used again.`,
 		Example: "  tern forget-store store-4",
 	}
-	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, _ *output, args []string) error {
-		return c.ForgetStore(ctx, args[0])
+	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
+		return out.done(c.ForgetStore(ctx, args[0]), "Gave up on %s. Its copies will be rebuilt on other nodes.", args[0])
 	})
 }
 

@@ -61,5 +61,5 @@ func silentWhileDrained(n *files.Node) error {
 		return errs.New(errs.Busy, "storage node %s does not answer", n.Name)
 	}
 	return errs.New(errs.Precondition,
-		"storage node %s is down, so its copies are being rebuilt from the others: tern check --wait says when that is done", n.Name)
+		"storage node %s is down, so its copies are being rebuilt from the others: tern check --wait 1h says when that is done", n.Name)
 }
