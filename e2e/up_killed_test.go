@@ -13,7 +13,7 @@ func TestUpServesWhereverItsFirstStartWasKilled(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
 	for _, masters := range []string{"1", "3"} {
-		for _, delay := range []time.Duration{0, 10, 40, 150, 400, 800} {
+		for _, delay := range []int{0, 10, 40, 150, 400, 800} {
 			dir := t.TempDir()
 			keepPorts(t, dir)
 			first := tern(t, "up", "--dir", dir, "--port", "0", "--servers", "1", "--masters", masters)
@@ -21,7 +21,7 @@ func TestUpServesWhereverItsFirstStartWasKilled(t *testing.T) {
 				logs, _ := filepath.Glob(filepath.Join(dir, "master-*", "etcd", "member", "wal"))
 				return len(logs) > 0
 			})
-			time.Sleep(delay * time.Millisecond)
+			time.Sleep(time.Duration(delay) * time.Millisecond)
 			first.kill()
 
 			c := up(t, dir)
