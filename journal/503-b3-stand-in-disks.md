@@ -25,7 +25,7 @@ suspended, and the status asks for the later disks.
 ## Test
 
 `sim.TestBugStorageNodesOnEmptyFoldersCostWhatWasWrittenBefore`, `sim.TestBugStandInFoldersSwallowEarlierWrites`, the script `stores-on-empty-folders.sh`,
-and the tests in `internal/sim/standins_test.go`.
+`wal.TestNothingIsTrimmedFromASuspendedVolume`, and the tests in `internal/sim/standins_test.go`.
 
 ## Cost
 

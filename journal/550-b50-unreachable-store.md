@@ -15,11 +15,12 @@ A node counted as away only if its lease had ended or its disk was failing.
 both feed that, and both go by it. When a seal's mends fail, it asks the nodes whether they reach one another, and after 10 s goes on without one that the other two miss.
 Such a node counts as a loss, as one that is off does, with the checks of [B8](508-b8-log-tail.md).
 
-A node that only other storage nodes miss is not replaced. It takes new files, but repairs to it and from it fail, and `tern check` lists the copies that it lacks.
+The keeper asks the same question when a repair fails or is slow, so a node that only other storage nodes miss is replaced too.
 
 ## Test
 
-`sim.TestBugUnreachableStoreStopsRecoveryAfterAPowerCut`, `sim.TestBugOneUnreachableStorageNodeStopsRecoveryAfterAPowerCut`, `sim.TestBugUnreachableStoreIsNeverReplaced`, and
+`sim.TestBugUnreachableStoreStopsRecoveryAfterAPowerCut`, `sim.TestBugOneUnreachableStorageNodeStopsRecoveryAfterAPowerCut`, `sim.TestBugUnreachableStoreIsNeverReplaced`,
+`sim.TestANodeThatOnlyItsPeersMissIsReplaced`, and
 for the opposite `sim.TestAMasterThatMissesMostStorageNodesReplacesNone`.
 
 ## Cost

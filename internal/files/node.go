@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/storerpc"
 )
@@ -17,6 +18,8 @@ const (
 	probeEvery = time.Second
 	// shunFor is how long a node is read last after it has been late or has failed.
 	shunFor = time.Second
+	// askPeersTimeout is more than a node takes to give up on another.
+	askPeersTimeout = 3 * time.Second
 )
 
 // Node is one run of a storage node, and how it has been behaving. That decides
@@ -126,14 +129,38 @@ func NoteAnswers(nodes []*Node, answered func(*Node) bool) {
 	}
 }
 
-// OutOfReach is Away, or the time for which the node has been noted not to answer, less a lease, if that is longer. A lease does not
-// show that a node can be called.
-func (n *Node) OutOfReach() time.Duration { return max(n.Away(), n.silence.length()-silenceGrace) }
+// OutOfReach is Away, or the time for which the node has been noted not to answer this client or its peers, less a lease, if that is
+// longer. A lease does not show that a node can be called.
+func (n *Node) OutOfReach() time.Duration {
+	return max(n.Away(), n.silence.length()-silenceGrace, n.cutOff.length()-silenceGrace)
+}
 
-// NoteCutOff notes whether other storage nodes have failed to reach the node, and returns for how long they have.
-func (n *Node) NoteCutOff(missed bool) time.Duration {
-	n.cutOff.note(missed)
-	return n.cutOff.length()
+// CutOff returns for how long other storage nodes have been found to miss the node, and whether they did when last asked.
+func (n *Node) CutOff() (_ time.Duration, missed bool) {
+	n.cutOff.mu.Lock()
+	defer n.cutOff.mu.Unlock()
+	return n.cutOff.last.Sub(n.cutOff.first), !n.cutOff.last.IsZero()
+}
+
+// AskPeers has some other storage nodes call the node. It reports whether two of them have missed it and none
+// has reached it, which CutOff then counts.
+func (n *Node) AskPeers(ctx context.Context, peers []*Node) (missed bool) {
+	ctx, cancel := context.WithTimeout(ctx, askPeersTimeout)
+	defer cancel()
+	var reached, misses atomic.Int32
+	parallel.Each(registry.Copies, peers, func(_ int, peer *Node) {
+		reply, err := storerpc.Reach.Call(ctx, n.client.pool, peer.Addr, &storerpc.ReachRequest{To: peer.To, Other: n.Node})
+		if err == nil && reply.Answered {
+			reached.Add(1)
+		} else if err == nil {
+			misses.Add(1)
+		}
+	})
+	missed = reached.Load() == 0 && misses.Load() >= registry.Quorum
+	if missed || reached.Load() > 0 {
+		n.cutOff.note(missed)
+	}
+	return missed
 }
 
 // Excused reports whether the node is to be left out of new writes, if two others

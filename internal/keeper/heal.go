@@ -45,6 +45,7 @@ func (k *Keeper) keepHealing(ctx context.Context) {
 	defer jobs.Wait()
 	for backoff.Sleep(ctx, askedRest) == nil {
 		s := k.takeStock(ctx)
+		k.findCutOff(ctx, s)
 		k.rearrange(ctx, s)
 		began := time.Now()
 		k.startJobs(ctx, s, &jobs)
@@ -197,7 +198,17 @@ func (k *Keeper) mend(ctx context.Context, s *subject, target *files.Node, holde
 	defer cancel()
 	request := s.request(target)
 	request.Sources = files.Sources(holders, s.name.File, target)
-	return storerpc.Mend.Call(ctx, k.files.Pool(), target.Addr, request)
+	suspect := func() {
+		for _, n := range append(slices.Clone(holders), target) {
+			k.inFailedRepair.Store(n.Name, nil)
+		}
+	}
+	defer time.AfterFunc(callTimeout, suspect).Stop() // A mend tries each source several times before it fails.
+	end, err := storerpc.Mend.Call(ctx, k.files.Pool(), target.Addr, request)
+	if errs.Is(err, errs.Unreachable) {
+		suspect()
+	}
+	return end, err
 }
 
 // begin reports whether the volume was free to be worked on.

@@ -44,6 +44,8 @@ type Keeper struct {
 	draining  func(name string) bool
 	log       *slog.Logger
 
+	inFailedRepair sync.Map // Its keys are the names of nodes: see findCutOff.
+
 	roundDue wake.Signal
 	latest   atomic.Pointer[stock]
 	doomed   atomic.Pointer[map[ids.File]bool] // By the latest Delete, and so not worth repairing.
@@ -151,7 +153,7 @@ func (k *Keeper) rearrange(ctx context.Context, s *stock) {
 			k.log.Warn("a storage node has stayed away, and is declared lost", "store", n.Name, "away", n.Away().Round(time.Second), "drained", p.draining)
 		}
 		if u := s.usage[n.Name]; u != nil {
-			p.size, p.open = u.UsedBytes+u.FreeBytes, n.Away() == 0 && !n.Condition().Full && !p.draining && standIns[n] == 0
+			p.size, p.open = u.UsedBytes+u.FreeBytes, n.OutOfReach() == 0 && !n.Condition().Full && !p.draining && standIns[n] == 0
 		}
 		places = append(places, p)
 	}

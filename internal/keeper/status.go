@@ -68,6 +68,7 @@ func (k *Keeper) report(to *wire.Status, view *files.View, sizes *stock, answers
 
 // describe returns a node's state, and the rest of a sentence about it.
 func (k *Keeper) describe(n *files.Node, answers bool) (state, note string) {
+	_, cutOff := n.CutOff()
 	switch c := n.Condition(); {
 	case n.Lost():
 		return "lost", "is lost, and others take its place as far as they can: if this stays, add a storage node in a domain like its own"
@@ -80,6 +81,9 @@ func (k *Keeper) describe(n *files.Node, answers bool) (state, note string) {
 			max(k.lostAfter-n.Away(), 0).Round(time.Second), n.Name)
 	case c.Failure != "":
 		return "failing", fmt.Sprintf("has a failing disk, and is out of new writes (%s): check the disk, or replace it", c.Failure)
+	case cutOff && n.OutOfReach() > 0:
+		return "down", fmt.Sprintf("is down for the other storage nodes, which cannot reach it at %s, and they take its place in %v: check its firewall",
+			n.Addr, max(k.lostAfter-n.OutOfReach(), 0).Round(time.Second))
 	case c.Full:
 		return "full", "is full, and out of new writes: drop some data, or add storage nodes"
 	}

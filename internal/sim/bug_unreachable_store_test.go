@@ -103,3 +103,25 @@ func TestAMasterThatMissesMostStorageNodesReplacesNone(t *testing.T) {
 		st.expect("a", "acknowledged")
 	})
 }
+
+// The node has missed some files, and cannot fetch them.
+func TestANodeThatOnlyItsPeersMissIsReplaced(t *testing.T) {
+	s := calm()
+	s.Stores, s.LostAfter = 4, 30*time.Second
+	onStage(t, s, func(st *stage) {
+		st.put("a", "acknowledged")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		st.awaitRepair()
+		first := stored.Sorted(st.rows(notes)[0].Contents.Slices[0].Section.File)
+		at := slices.IndexFunc(st.stores, func(n *node) bool { return unreachableStoreHas(n, first) })
+		bad, restart := st.stores[at], st.stores[at].kill()
+		st.must(bad.Disk().Mount().Remove(first.String()))
+		heal := st.sever(hostsOf(bad), hostsOf(slices.Delete(slices.Clone(st.stores), at, at+1)...))
+		restart()
+		st.awaitNeed(bad.Name+" is down for the other storage nodes", true)
+		time.Sleep(s.LostAfter)
+		st.awaitRepair()
+		heal()
+		st.awaitNeed(bad.Name, false)
+	})
+}

@@ -13,7 +13,6 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/stored"
 	"github.com/terntables/tern/internal/storerpc"
@@ -272,25 +271,15 @@ func (s *sealer) concludeWithout(ctx context.Context, heard []testimony, i int, 
 
 // cutOff reports whether two of the other nodes that were fenced have for long been unable to reach one, and none of them can.
 func (s *sealer) cutOff(ctx context.Context, heard []testimony, t testimony) bool {
-	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
-	defer cancel()
-	others := slices.DeleteFunc(slices.Clone(heard), func(o testimony) bool { return o.err != nil || o.node == t.node })
-	var missed int
-	for _, reply := range parallel.Map(len(heard), others, func(o testimony) *storerpc.ReachReply {
-		reply, err := storerpc.Reach.Call(ctx, s.files.Pool(), o.node.Addr, &storerpc.ReachRequest{To: o.node.To, Other: t.node.Node})
-		if err != nil {
-			return nil
-		}
-		return reply
-	}) {
-		if reply != nil && reply.Answered {
-			t.node.NoteCutOff(false)
-			return false
-		} else if reply != nil {
-			missed++
+	var peers []*files.Node
+	for _, other := range heard {
+		if other.err == nil && other.node != t.node {
+			peers = append(peers, other.node)
 		}
 	}
-	return missed >= registry.Quorum && t.node.NoteCutOff(true) >= unreadableAfter
+	missed := t.node.AskPeers(ctx, peers)
+	since, _ := t.node.CutOff()
+	return missed && since >= unreadableAfter
 }
 
 func (s *sealer) fence(ctx context.Context, t testimony) testimony {

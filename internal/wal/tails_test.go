@@ -185,3 +185,30 @@ func TestAFailedSealCreatesNoFile(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingIsTrimmedFromASuspendedVolume(t *testing.T) {
+	f := start(t, 3, small)
+	for len(f.segments()) < 3 {
+		f.write(10)
+	}
+	first, own := f.segments()[0], []*disk.Memory{f.Nodes[0].Disk, f.Nodes[1].Disk}
+	f.Nodes[2].Kill()
+	f.etcd.down.Store(true)
+	bootOn(f.Nodes[0], disk.NewMemory())
+	bootOn(f.Nodes[1], disk.NewMemory())
+	trim := func() error { return f.writer.Trim(f.ctx, first.Last) }
+	f.eventually(trim) // Only a trim that does nothing succeeds without etcd.
+	f.etcd.down.Store(false)
+	if f.must(trim()); f.segments()[0].File != first.File {
+		t.Fatal("the first segment has been trimmed")
+	}
+	bootOn(f.Nodes[0], own[0])
+	bootOn(f.Nodes[1], own[1])
+	f.Nodes[2].Start()
+	f.eventually(func() error {
+		if f.must(trim()); f.segments()[0].File == first.File {
+			return errors.New("the disks are back, and nothing is trimmed")
+		}
+		return nil
+	})
+}
