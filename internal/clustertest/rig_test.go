@@ -150,7 +150,11 @@ func (r *rig) rewriteRow(c *catalog.Client, table string, edit func(*catalog.Row
 		old := r.rows(c, table)
 		if at := old[0].Location; at.Owner.Incarnation != 0 {
 			release := to(at, control.Order{Verb: control.Release, Tablets: []wire.Location{at}})
-			return errors.Join(errors.New("it has an owner"), second(control.Do.Call(r.ctx, r.pool, at.Owner.Addr, &release)))
+			err := second(control.Do.Call(r.ctx, r.pool, at.Owner.Addr, &release))
+			// Look again at once. After a pause between attempts, the master has usually given the tablet away.
+			if old = r.rows(c, table); old[0].Owner.Incarnation != 0 {
+				return errors.Join(errors.New("it has an owner"), err)
+			}
 		}
 		next = old[0]
 		edit(&next)
