@@ -327,3 +327,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [577](577-b77-up-failed-after-remove-master.md) B77: `tern up` never started after `remove-master`
 - [571](571-b71-a-first-start-could-not-be-repeated.md) B71: a first start that was cut short could not be repeated
 - [606](606-b106-commands-and-sentences-that-were-untrue.md) B106: commands and sentences in the documents that were not true
+- [543](543-b43-another-cluster-took-bigtable-writes.md) B43: Another cluster at the address that a Bigtable client calls took its writes

@@ -46,6 +46,9 @@ func (o *output) status(s *tern.Status, all bool) {
 	}
 	o.printf("\n")
 	o.totals(s)
+	if all && s.Instance != "" {
+		o.printf("Bigtable clients that name the instance %s reach no other cluster.\n", s.Instance)
+	}
 	if all {
 		o.printf("\n")
 		o.nodes(s)

@@ -39,7 +39,11 @@ func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (
 	if err != nil {
 		return nil, err
 	}
-	s := &wire.Status{Leader: l.master.Name, Bucket: l.Files.BucketURL(), Collection: l.collector.Last()}
+	cluster, err := l.Registry.ClusterID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := &wire.Status{Leader: l.master.Name, Instance: wire.InstanceOf(cluster), Bucket: l.Files.BucketURL(), Collection: l.collector.Last()}
 	for _, table := range tables {
 		if !table.IsBackup() {
 			s.Tables++

@@ -80,9 +80,9 @@ func (n *node) serveGateway(ctx context.Context, l net.Listener, standing *serve
 	if n.certs == nil {
 		pool := rpc.NewGatewayPool(rpc.TCP{})
 		defer pool.Close()
-		return bigtable.ServeTLS(ctx, l, nil, bigtable.Always(client.New(pool, []string{n.addr})), standing.Since, n.Log, timed)
+		return bigtable.ServeTLS(ctx, l, nil, bigtable.Always(client.New(pool, []string{n.addr})), standing, n.Log, timed)
 	}
 	d := &deputies{node: n}
 	defer d.dismiss(func(string) bool { return true })
-	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, standing.Since, n.Log, timed)
+	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, standing, n.Log, timed)
 }

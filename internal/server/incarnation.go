@@ -53,6 +53,10 @@ type incarnation struct {
 
 // live joins the cluster and serves. It returns why that has ended.
 func (s *server) live(ctx context.Context, ready func()) error {
+	cluster, err := s.Registry.ClusterID(ctx)
+	if err != nil {
+		return fmt.Errorf("reading the cluster's ID: %w", err)
+	}
 	lease, err := s.Registry.NewLease(ctx, s.LeaseTTL)
 	if err != nil {
 		return fmt.Errorf("taking a lease: %w", err)
@@ -99,7 +103,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 
 	running.Go(func() { s.keepWatermarkMoving(ctx, in) })
 
-	defer s.Standing.begin(joined.Incarnation, lease.Held)()
+	defer s.Standing.begin(cluster, joined.Incarnation, lease.Held)()
 	s.current.Store(in)
 	defer s.current.Store(nil)
 	s.Log.Info("serving", "event", "server", "incarnation", joined.Incarnation)

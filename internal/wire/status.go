@@ -16,7 +16,8 @@ type CheckReply struct {
 // Status is the leading master's view of the cluster.
 type Status struct {
 	Leader   string         `json:"leader"`
-	Bucket   string         `json:"bucket,omitempty"` // The URL under which sorted files are kept, if any.
+	Instance string         `json:"instance,omitempty"` // See InstanceOf.
+	Bucket   string         `json:"bucket,omitempty"`   // The URL under which sorted files are kept, if any.
 	Tables   int            `json:"tables"`
 	Tablets  int            `json:"tablets"`
 	Unserved int            `json:"unserved_tablets"`

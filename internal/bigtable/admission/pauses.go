@@ -26,9 +26,13 @@ const (
 	longPause = time.Second
 )
 
-// Host is the server that a gateway belongs to. It returns its incarnation; or errs.Fenced if one has ended
-// since a time; or another refusal while it is not sure of its lease.
-type Host func(since time.Time) (ids.Incarnation, error)
+// Host is the server that a gateway belongs to.
+type Host interface {
+	// Since returns its incarnation; or errs.Fenced if one has ended since a time; or another refusal while it is not sure of its lease.
+	Since(time.Time) (ids.Incarnation, error)
+	// Instance returns wire.InstanceOf its cluster.
+	Instance() (string, error)
+}
 
 // pulse notices when the process has stood still.
 type pulse struct {
@@ -142,7 +146,7 @@ func (s *Server) dated(ctx context.Context, from *connection) (context.Context, 
 	return late.WithPermit(ctx, func() (id ids.Incarnation, err error) {
 		b := s.pulse.now()
 		if s.Host != nil {
-			id, err = s.Host(since)
+			id, err = s.Host.Since(since)
 		}
 		switch {
 		case errs.Is(err, errs.Fenced):

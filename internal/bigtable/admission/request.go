@@ -60,6 +60,9 @@ func (c *call) RecvMsg(message any) error {
 	if err := decode(whole.ReadOnlyData(), message.(proto.Message)); err != nil {
 		return err
 	}
+	if err := c.server.checkInstance(message); err != nil {
+		return err
+	}
 	if request, ok := message.(*bigtablepb.ReadRowsRequest); ok && c.read != nil {
 		c.read.isOf(request.GetTableName())
 	}

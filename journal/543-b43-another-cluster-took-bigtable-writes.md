@@ -1,0 +1,26 @@
+# B43: Another cluster at the address that a Bigtable client calls took its writes
+
+## How it showed
+
+It was found by reading, and the guarantees admitted it. In the test, a second cluster acknowledges writes, answers reads and deletes a table for a client of the first.
+
+## Cause
+
+A native client names its timeline on every connection. A Bigtable client names only a project and an instance, and the gateway took any.
+
+## Fix
+
+Each cluster has an instance name, `tern-` and 16 hexadecimal digits of the hash of its ID, which `tern status --all` shows. Every gateway refuses a name of that form that is not its own.
+
+A flag that lists a cluster's names was the other way. But it is the other cluster that has to refuse, and that is typically one that somebody has started for a trial, with no flags.
+
+**What is left.** A client that gives another name sends the two clusters the very same bytes, and remembers nothing of either. They can be told apart only by refusing all such names, and then no program
+that was written for Bigtable or its emulator would run unchanged. A copy of a cluster has the original's name, and a gateway of an earlier version takes any.
+
+## Test
+
+`e2e.TestBugAnotherClusterTakesABigtableClientsWrites`. `e2e.TestBugAnotherClusterTakesTheWritesOfABigtableClientThatNamesNone` is an expected failure.
+
+## Cost
+
+The status has one more field. An instance name of that form no longer works with any other cluster. Speed: not measured.
