@@ -74,12 +74,13 @@ type Client struct {
 	registry *registry.Registry
 	roots    *registry.Mirror[registry.Root]
 	pool     *rpc.Pool
+	hedges   chan struct{} // Held, by sending, for a second call.
 }
 
 // NewClient returns a client that lasts as long as ctx.
 func NewClient(ctx context.Context, reg *registry.Registry, pool *rpc.Pool) (*Client, error) {
 	roots, err := reg.MirrorRoots(ctx)
-	return &Client{reg, roots, pool}, err
+	return &Client{reg, roots, pool, make(chan struct{}, maxHedges)}, err
 }
 
 // Roots returns where the catalog's own tablets were last heard to be.
@@ -210,7 +211,7 @@ func (c *Client) send(ctx context.Context, changes []Change, batch []int, outcom
 		request[i] = changes[index]
 	}
 	return c.withOwner(ctx, first.Edits[0].Key, func(ctx context.Context, addr string) error {
-		reply, err := Swap.Call(ctx, c.pool, addr, &request)
+		reply, err := hedged(ctx, c, Swap, addr, &request)
 		if err == nil && len(*reply) == len(batch) {
 			for i, index := range batch {
 				outcomes[index] = (*reply)[i]
