@@ -21,7 +21,7 @@ Package `late`. A client asks each node for a reading: a random number for its p
 2. B was applied by another process. For P to apply A the tablet must come to P after B, by a move or a recovery, and so after A's reading. P refuses A for that tablet. Splits and merges keep the latest arrival.
 3. A reaches another process at P's address. That has another random number.
 
-None of these compares two clocks.
+None of these compares two clocks. A drop of rows counts as an arrival, so B may be a drop too.
 
 **Other clients.** A second run of `tern`, or another gateway, knows nothing of A. So A also runs out, by P's clock, at its deadline or after a second. The reading was taken before it came, so the client's
 estimate of P's clock is never ahead, as long as that clock loses under 0.1%. A call whose connection breaks waits for A to run out before it returns. One that is cancelled cannot wait.

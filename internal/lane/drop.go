@@ -76,6 +76,12 @@ func (l *Lane) DropRows(ctx context.Context, tablets []wire.Location, rows keys.
 				r.next.Contents.Slices[i].Bytes = s.Bytes
 			}
 		}
+		// A write that was given up before the drop must not bring a row back. Its sender calls it off only with its next write.
+		l.mu.Lock()
+		for _, h := range batch {
+			h.arrived = l.Late.Arrive()
+		}
+		l.mu.Unlock()
 		began := time.Now()
 		// Reads go on throughout. Nobody is told of the drop before they see it.
 		err := l.whilePaused(batch, pausing{commit: func(revisions []revision, _ *attempt) error { return l.publishEdited(revisions, edit) }})

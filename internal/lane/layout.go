@@ -35,7 +35,8 @@ type held struct {
 	gate atomic.Pointer[gate]
 	// clock chooses the timestamps of its cells, under Lane.mu.
 	clock clock.Sequence
-	// arrived is from late.Guard.Arrive: since then no other server has had any of its keys. Guarded by Lane.mu.
+	// arrived is from late.Guard.Arrive: since then no other server has had any of its keys, and no drop has begun.
+	// Guarded by Lane.mu.
 	arrived uint64
 
 	changing chan struct{}               // The change lock: held by sending.

@@ -300,3 +300,15 @@ func (st *stage) olderClient() *tern.Client {
 		}}
 	})
 }
+
+func TestACancelledWriteNeverBringsBackWhatItsClientHasDropped(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		client, h := st.behindHolder("held")
+		defer client.Close()
+		ctx := st.within(serviceLimit)
+		st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return lateChanges["put"](ctx, client.Table(notes)) })
+		st.must(client.DropRows(ctx, notes, tern.All()))
+		h.release()
+		st.expect("a", "")
+	})
+}
