@@ -130,7 +130,6 @@ func TestACancelledWriteNeverUndoesItsClientsNext(t *testing.T) {
 					defer client.Close()
 					ctx, table := st.within(serviceLimit), client.Table(notes)
 					st.must(table.Apply(ctx, []byte("a"), note("old")))
-					began := time.Now()
 					st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return change(ctx, table) })
 					if moves {
 						st.must(st.admin.Move(ctx, notes, []byte("a"), st.receiver.Name))
@@ -141,7 +140,6 @@ func TestACancelledWriteNeverUndoesItsClientsNext(t *testing.T) {
 					if moves {
 						st.must(st.admin.Move(ctx, notes, []byte("a"), st.owner.Name))
 					}
-					st.t.Logf("the attempt was held for %v", time.Since(began))
 					h.release()
 					st.expect("a", "new")
 				})
