@@ -76,6 +76,7 @@ type MemberConfig struct {
 	// Fatal, if set, is called in place of etcd's panic when a full disk or an old folder has stopped it. It must end the process.
 	Fatal func(why error)
 
+	mustRejoin bool  // A start from its own data has left it out of the quorum.
 	smallQuota int64 // For tests.
 }
 
@@ -106,6 +107,7 @@ func StartMember(ctx context.Context, c MemberConfig) (*Member, error) {
 		if m, err := startOnce(ctx, c); !errors.Is(err, errLeftOut) {
 			return m, err
 		}
+		c.mustRejoin = true
 	}
 }
 
@@ -135,7 +137,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 		cfg.ClusterState, cfg.InitialCluster = embed.ClusterStateFlagExisting, how.addedTo
 	}
 	fromOwnData := how.token == "" && !added
-	m.unconfirmed = fromOwnData && c.Resumed != nil
+	m.unconfirmed = fromOwnData && !how.keepsVote && c.Resumed != nil
 	err = m.start(ctx, c, cfg)
 	if err == nil && added && m.stalled(ctx) {
 		m.stop(false)
@@ -158,7 +160,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	if err == nil {
 		go m.noticeStuck(ctx, func() { abandon(errLeftOut); close(m.stuck) })
 	}
-	if err == nil && fromOwnData && c.Resumed != nil {
+	if err == nil && m.unconfirmed {
 		err = c.Resumed(starting, m.inProcess())
 	}
 	if err == nil {

@@ -115,6 +115,10 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			http.Error(w, "this port is for masters, which must call it by its name in --peers, localhost or an IP address", http.StatusForbidden)
 			return
 		}
+		if r.URL.Path == statusPath {
+			serveStatus(w)
+			return
+		}
 		if p.neverLeads.Load() && (r.URL.Path == rafthttp.RaftPrefix || strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix)) {
 			http.Error(w, "this master waits for one with newer records", http.StatusServiceUnavailable)
 			return

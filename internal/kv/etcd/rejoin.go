@@ -29,7 +29,7 @@ import (
 
 // Raft assumes that a member never forgets what it has voted for or stored, and
 // a member cannot tell from its own disk that the disk is an old copy. So one
-// that returns while the others have a quorum does not use its disk at all. It
+// that returns while the others have a quorum uses its disk only as resume.go allows. Otherwise it
 // puts its data aside, has itself removed, comes back as a learner under a new
 // identity, and votes again once it has caught up. Only when the others need it
 // for a quorum does it start from what it has, and then only if that shows no damage.
@@ -71,8 +71,9 @@ func (c MemberConfig) HadData() bool { return c.hasData() || c.hasAside() || exi
 
 // startPlan says how a member is to start. With neither of the first two, it is from its own data.
 type startPlan struct {
-	token   string // If it founds a cluster.
-	addedTo string // The members, in etcd's notation, if it has been added to them anew.
+	token     string // If it founds a cluster.
+	addedTo   string // The members, in etcd's notation, if it has been added to them anew.
+	keepsVote bool   // It starts from its own data, among others that have a quorum without it.
 }
 
 // prepare waits until the member can start in some way.
@@ -97,15 +98,15 @@ func (c MemberConfig) prepare(ctx context.Context) (startPlan, error) {
 				return startPlan{token: token}, nil
 			}
 		case others != nil:
-			var addedTo string
-			addedTo, why = c.rejoin(ctx, others)
+			var plan startPlan
+			plan, why = c.rejoin(ctx, others)
 			others.Close()
 			if errors.Is(why, ErrAnotherCluster) && smallest == 0 && len(c.Peers) > 1 { // It may be a stray master's. If it is most masters', it is met again.
 				smallest = len(c.Peers)/2 + 1
 				continue
 			}
 			if why == nil || errs.KindOf(why).Final() {
-				return startPlan{addedTo: addedTo}, why
+				return plan, why
 			}
 		case !c.hasData():
 			why = fmt.Errorf("%s is empty, and no quorum of other masters runs to catch up from. "+
@@ -272,24 +273,31 @@ func (c MemberConfig) reachQuorum(ctx context.Context, endpoints []string) *Clie
 	return client
 }
 
-// rejoin makes the member a learner with no data. If it is cut short, the next
+// rejoin makes the member a learner with no data, unless it can keep its vote. If it is cut short, the next
 // start finds no data but some aside, and does it again.
-func (c MemberConfig) rejoin(ctx context.Context, others *Client) (addedTo string, _ error) {
+func (c MemberConfig) rejoin(ctx context.Context, others *Client) (startPlan, error) {
 	if err := c.Rejoining(ctx, others); err != nil {
-		return "", err
+		return startPlan{}, err
 	}
 	var members []*etcdserverpb.Member
 	if err := backoff.Until(ctx, func() (err error) { members, err = others.members(ctx); return err }); err != nil {
-		return "", err
+		return startPlan{}, err
 	}
 	if err := c.mayBeAmong(members); err != nil {
-		return "", err
+		return startPlan{}, err
 	}
 	if err := c.checkRoom(); err != nil { // Before it gives up its vote.
-		return "", err
+		return startPlan{}, err
+	}
+	why := c.keepVote(ctx, members)
+	if why == nil {
+		return startPlan{keepsVote: true}, nil
+	}
+	if c.hasData() {
+		cmp.Or(c.Log, slog.Default()).Info("putting etcd's data aside, and copying the other masters'", "why", why)
 	}
 	if err := c.putAside(); err != nil {
-		return "", errs.New(errs.Precondition, "putting etcd's data aside: %w", err)
+		return startPlan{}, errs.New(errs.Precondition, "putting etcd's data aside: %w", err)
 	}
 	err := backoff.Until(ctx, func() (err error) {
 		if members, err = c.becomeLearner(ctx, others); err != nil {
@@ -306,7 +314,7 @@ func (c MemberConfig) rejoin(ctx context.Context, others *Client) (addedTo strin
 		}
 		named = append(named, name+"="+m.PeerURLs[0])
 	}
-	return strings.Join(named, ","), err
+	return startPlan{addedTo: strings.Join(named, ",")}, err
 }
 
 // putAside leaves the member no data. What is aside shows that it has had some, and so

@@ -151,3 +151,22 @@ func TestARejoinThatIsCutShortTwiceKeepsTheDataAside(t *testing.T) {
 		t.Errorf("the data aside: %v; the next start: %v", err, c.mayBeAmong(nil))
 	}
 }
+
+// B68: the member had begun a new log, and its whole data was aside.
+func TestRecoveryTakesTheDataThatIsAside(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	c.write(0, 1)
+	c.stop(0, 1, 2)
+	config := c.configs[0]
+	must(t, errors.Join(config.putAside(), os.MkdirAll(config.dataDir(), 0o700)))
+	must(t, copyFolder(config.asideDir()+"/member/wal", config.dataDir()+"/wal"))
+	_, err := Recover(c.ctx, config.Name, config.Dir, false, func(own kv.Store) error {
+		e, err := own.Get(c.ctx, "k")
+		if string(e.Value) != "v" {
+			t.Errorf("it has %q", e.Value)
+		}
+		return err
+	})
+	must(t, err)
+}

@@ -1,0 +1,129 @@
+package etcd
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"expvar"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/terntables/tern/internal/certs"
+)
+
+// A member that rejoins has no vote until it has caught up, and if another fails meanwhile, the cluster stops. So it
+// keeps its data and its identity when that is safe even if its disk is an old copy:
+//
+//   - The others have just committed a write without it. So a majority of them have every entry that it may have forgotten.
+//   - It takes their leader's term, and votes for that leader. So it casts no second vote in a term.
+//   - Its log has all that this leader counts on it for, and no more than the leader's.
+
+// statusPath is where a member's peer port serves its raftStatus. Earlier versions do not.
+const statusPath = "/tern/raft-status"
+
+// raftStatus is a part of raft.Status, in that type's JSON. IDs are in hex.
+type raftStatus struct {
+	ID       string `json:"id"`
+	Term     uint64 `json:"term"`
+	Commit   uint64 `json:"commit"`
+	Progress map[string]struct {
+		Match uint64 `json:"match"`
+	} `json:"progress"` // Only a leader has any.
+}
+
+// serveStatus gives that of the member which this process started last. etcd offers no other way to it.
+func serveStatus(w http.ResponseWriter) {
+	if status := expvar.Get("raft.status"); status != nil {
+		_, _ = io.WriteString(w, status.String())
+	}
+}
+
+func hexID(id uint64) string { return strconv.FormatUint(id, 16) }
+
+// askLeader returns the leader's ID and status, or zero.
+func (c MemberConfig) askLeader(ctx context.Context, members []*etcdserverpb.Member) (uint64, raftStatus) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	for _, m := range members {
+		if c.isSelf(m) {
+			continue
+		}
+		response, err := certs.Get(ctx, c.Certs.Node(), hostPort(m.PeerURLs[0]), statusPath)
+		if err != nil {
+			continue
+		}
+		var status raftStatus
+		err = json.NewDecoder(io.LimitReader(response.Body, maxMembersBytes)).Decode(&status)
+		_ = response.Body.Close()
+		if err == nil && status.ID == hexID(m.ID) && len(status.Progress) > 0 {
+			return m.ID, status
+		}
+	}
+	return 0, raftStatus{}
+}
+
+// keepVote prepares the member's own data for a start among members that have just committed a write. After an error it must rejoin.
+func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Member) error {
+	if c.mustRejoin || c.NeverLeads || !c.hasData() || c.hasAside() || exists(c.checkpointDir()) {
+		return fmt.Errorf("the last start from %s did not succeed", c.Dir)
+	}
+	if err := c.damage(); err != nil {
+		return err
+	}
+	id, err := c.sameMembers(members)
+	if err != nil {
+		return err
+	}
+	if _, err := c.askPeer(ctx, c.Peers[c.Name]); err == nil {
+		return fmt.Errorf("another process answers at %s", c.Peers[c.Name])
+	}
+	first, entries, err := readLog(datadir.ToWALDir(c.Dir))
+	if err != nil {
+		return err
+	}
+	last := first + uint64(len(entries))
+	leader, status := c.askLeader(ctx, members)
+	progress, known := status.Progress[hexID(id)]
+	if !known || last < progress.Match || last > status.Commit {
+		return fmt.Errorf("the log in %s is not known to be as the leader left it", c.Dir)
+	}
+	if progress.Match > first && entries[progress.Match-first-1].GetTerm() != status.Term { // The leader would have it commit that entry unseen.
+		return fmt.Errorf("the log in %s has entries that the leader had replaced", c.Dir)
+	}
+	var ahead error
+	err = editState(datadir.ToWALDir(c.Dir), func(state *raftpb.HardState, _ []*raftpb.Entry) {
+		if state.GetTerm() > status.Term {
+			ahead = fmt.Errorf("%s has a later term than the leader", c.Dir)
+			return
+		}
+		state.Term, state.Vote = new(status.Term), new(leader)
+	})
+	return errors.Join(err, ahead)
+}
+
+// sameMembers returns the ID of the member's data, if that is a voter's among the members, and lists just those.
+func (c MemberConfig) sameMembers(members []*etcdserverpb.Member) (uint64, error) {
+	id, err := storedID(c.Dir)
+	if err != nil {
+		return 0, err
+	}
+	stored, err := storedMembers(c.Dir)
+	if err != nil {
+		return 0, err
+	}
+	unknown := slices.ContainsFunc(members, func(m *etcdserverpb.Member) bool {
+		return !slices.ContainsFunc(stored, func(p peer) bool { return p.ID == m.ID })
+	})
+	votes := slices.ContainsFunc(members, func(m *etcdserverpb.Member) bool { return m.ID == id && c.isSelf(m) && !m.IsLearner })
+	if unknown || !votes || len(stored) != len(members) {
+		return 0, fmt.Errorf("the members have changed since %s was last used", c.Dir)
+	}
+	return id, nil
+}

@@ -1,0 +1,29 @@
+# B68: A master that restarted gave up its vote
+
+## How it showed
+
+A master restarted, and power was cut while it caught up. Another master stayed off. Two masters of three then ran on intact disks, and had no quorum.
+If that folder was the only one left, `tern recover-master` said that the masters had no cluster, or panicked.
+
+## Cause
+
+Every master that returned to a quorum put its data aside and had its member removed, since it cannot tell an old copy of its disk from the newest
+([041](041-a-master-that-returns.md)). `recover-master` used the data that was aside only if no new log had been begun.
+
+## Fix
+
+A master keeps its data and its vote when that is safe even for an old copy (`kv/etcd/resume.go`). The others must just have committed a write, so that a majority of them
+have every entry that it may have forgotten. It takes the leader's term and votes for that leader, so it cannot vote twice. And its log must have all that the leader
+counts on it for. If it is then not ready within 3 s, it rejoins as before.
+
+It also still rejoins, and has no vote for about a second, if its folder is damaged, if its last start was never confirmed, if the members have changed while it was off,
+or if the leader runs an earlier version. A second failure in that second still needs `recover-master`, which now takes the data that is aside unless the new data is a voter's.
+
+## Test
+
+`accidents.TestBugRestartedMasterHasGivenUpItsVote`, `TestBugRecoverMasterFailsOnAFolderThatWasCatchingUp` and `TestOnlyAnOldMasterGivesUpItsVote`.
+A sound master no longer reaches the state that the second is about, so `etcd.TestRecoveryTakesTheDataThatIsAside` makes it by hand.
+
+## Cost
+
+One more path at the peer port, `/tern/raft-status`.
