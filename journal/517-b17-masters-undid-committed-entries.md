@@ -16,7 +16,8 @@ see whether the others had a quorum. The leader and the stuck member can serve o
 
 `undoUnconfirmedStart` is gone, with `registry.IsProvisional` and its test. It had been added for a panic that `padLog` has since cured.
 A member keeps its checkpoint until a vote ends, and only a refusal by a storage node rolls it back. And a member now gives up its data only
-after the others have committed a write without it.
+after the others have committed a write without it. The first version of that sent the write at once. Just after the leader's death it was never answered,
+and the member started from its own data. It now waits for a read first (`etcd.TestTheOthersHaveAQuorumJustAfterTheirLeaderDied`).
 
 ## Test
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -156,6 +157,21 @@ func TestAMemberThatCannotAppendIsNoPartOfAQuorum(t *testing.T) {
 		others.Close()
 		t.Error("the other two pass for a quorum")
 	}
+}
+
+// A write that is sent just after the leader's death is never answered. The member must not start from its own data for that.
+func TestTheOthersHaveAQuorumJustAfterTheirLeaderDied(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	c.write(0, 1)
+	leader := slices.IndexFunc(c.members[:], func(m *Member) bool { return m.etcd.Server.MemberID() == c.members[0].etcd.Server.Leader() })
+	leader = max(leader, 0)
+	c.members[leader].etcd.Server.HardStop()
+	others := c.configs[leader].reachQuorum(c.ctx, []string{c.configs[(leader+1)%3].ListenClient, c.configs[(leader+2)%3].ListenClient})
+	if others == nil {
+		t.Fatal("the other two are taken to have no quorum")
+	}
+	others.Close()
 }
 
 // Raft panicked in the follower with "tocommit is out of range".

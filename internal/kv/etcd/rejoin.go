@@ -258,19 +258,29 @@ func (c MemberConfig) reachQuorum(ctx context.Context, endpoints []string) *Clie
 	if err != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, electionWait)
-	defer cancel()
-	err = backoff.Until(ctx, func() error {
-		ctx, cancel := client.begin(ctx)
-		defer cancel()
-		_, err := client.etcd().Delete(ctx, noKey)
-		return err
-	})
-	if err != nil {
+	if !client.commits(ctx) {
 		client.Close()
 		return nil
 	}
 	return client
+}
+
+// commits reports whether the members can commit a write. It first waits for a read, since etcd
+// repeats that after an election, whereas a write that went to the last leader only times out.
+func (c *Client) commits(ctx context.Context) bool {
+	electing, cancel := context.WithTimeout(ctx, electionWait)
+	defer cancel()
+	if backoff.Until(electing, func() error { _, err := c.members(electing); return err }) != nil {
+		return false
+	}
+	writing, cancel := context.WithTimeout(ctx, 2*callTimeout) // A second attempt outlasts another election.
+	defer cancel()
+	return backoff.Until(writing, func() error {
+		ctx, cancel := c.begin(writing)
+		defer cancel()
+		_, err := c.etcd().Delete(ctx, noKey)
+		return err
+	}) == nil
 }
 
 // rejoin makes the member a learner with no data, unless it can keep its vote. If it is cut short, the next
