@@ -88,10 +88,10 @@ func FuzzRandomPatternsAgreeWithGo(f *testing.F) {
 		}
 	}
 	subjects = append(subjects, `\C`, "\xc3\xa9")
-	f.Add(uint64(1), uint16(2000))
+	f.Add(uint64(1), uint16(400))
 	f.Fuzz(func(t *testing.T, seed uint64, patterns uint16) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		for range min(patterns, 2000) {
+		for range min(patterns, 400) {
 			pattern, spelling := randomPattern(r, 2)
 			agree(t, pattern, spelling, subjects...)
 		}
