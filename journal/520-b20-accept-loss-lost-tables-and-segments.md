@@ -21,7 +21,7 @@ In a cluster whose records take over 25 ms to encode, a change of a table can th
 
 ## Test
 
-`accidents.TestBugAcceptLossDropsTheLastSegment`, `sim.TestSavedRecordsNeverNameADeletedSegment` and `sim.TestSavedRecordsHaveATableOnceItIsMade`.
+`accidents.TestBugAcceptLossDropsTheLastSegment`, `wal.TestRollsThatTheRecordsLackAreAdopted`, `sim.TestSavedRecordsNeverNameADeletedSegment` and `sim.TestSavedRecordsHaveATableOnceItIsMade`.
 
 `accidents.TestBugAcceptLossJustAfterTheCatalogWasFlushed` put back the last copy from before the flush, however long before the deletion of the log that had been replaced.
 No power cut leaves that state now, and no recovery could mend it. The test now cuts the power at the first deletion, and the first of the simulations checks every deletion with saves that take 3 s.

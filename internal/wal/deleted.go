@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
@@ -60,8 +61,17 @@ func (s *sealer) deleted(ctx context.Context) (bool, error) {
 	if count(heard, func(t testimony) bool { return t.err == nil && !t.missing }) > 0 {
 		return false, nil
 	}
+	volume, err := s.files.Volume(ctx, s.segment.File.Volume)
+	if err != nil {
+		return false, err
+	}
+	member := func(t testimony) bool {
+		return slices.ContainsFunc(volume.Nodes[:], func(n *files.Node) bool { return n.Name == t.node.Name })
+	}
+	// If the volume has moved, the holders lack the file for that reason, and only its members can tell.
+	membersHeard := count(heard, func(t testimony) bool { return member(t) && t.err == nil }) >= registry.Quorum
 	for _, t := range heard {
-		if t.err != nil && !t.unused && !t.absent {
+		if t.err != nil && (!t.unused && !t.absent || member(t) && !membersHeard) {
 			return false, t.err
 		}
 	}

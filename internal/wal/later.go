@@ -111,8 +111,8 @@ func adopt(ctx context.Context, reg *registry.Registry, fc *files.Client, found 
 		return false, err
 	}
 	for i, n := range volume.Nodes {
-		// No run has the writer's ID. So no node is a witness, and a disk that has gone back since the writer began counts as lost.
-		next.Holders[i] = registry.Holder{Name: n.Name, Disk: n.Disk, Run: registry.Run(log.Writer)}
+		// No run has the writer's ID. So a node that has started since is no witness, and a disk that has gone back since counts as lost.
+		next.Holders[i] = registry.Holder{Name: n.Name, Disk: n.Disk, Run: min(n.Run, registry.Run(log.Writer))}
 	}
 	var closed *Segment
 	if len(segments) > 0 {

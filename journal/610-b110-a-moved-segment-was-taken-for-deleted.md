@@ -1,0 +1,22 @@
+# B110: After an accepted loss, a segment whose volume had moved was taken for deleted
+
+## How it showed
+
+`accidents.TestBugAcceptLossDoesNotWaitForNewerStores` failed once on a busy machine. The master "passed over" both logs of the only server, and every table was gone.
+
+## Cause
+
+The segments' first holders had been drained, so they were intact and lacked the files. The volume's new members had them, but were starting again, as every node does after a recovery.
+`wal.ForgetDeleted` ignored errors from nodes that were not holders.
+
+## Fix
+
+A segment counts as deleted only once two present members of its volume have answered too.
+
+## Test
+
+`wal.TestBugAMovedSegmentIsTakenForDeleted`.
+
+## Cost
+
+After an accepted loss, a log whose first segment is missing waits for two members of that volume.
