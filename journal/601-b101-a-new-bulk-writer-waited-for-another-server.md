@@ -15,7 +15,7 @@ Beyond that, as in the first seconds on a table of a million tablets, rows of un
 
 ## Test
 
-`TestBugColdBulkWriterWaitsForAnotherServer`.
+`TestBugColdBulkWriterWaitsForAnotherServer`. `TestBugColdBulkWriterWaitsForAnotherServerIfTheCatalogIsSlow` shows the part that is left, as an expected failure.
 
 ## Cost
 

@@ -50,6 +50,8 @@ type Cluster struct {
 	Sending func(addr string, chunk *wire.Chunk) error
 	// Forward, if set, names the server that a tablet is said to have gone to.
 	Forward func(addr string) string
+	// Locating runs before each look-up in the catalog.
+	Locating func()
 	// An answer is cut into chunks of so many cells, and ends after so many rows.
 	ChunkCells, AnswerRows int
 
@@ -262,6 +264,9 @@ func (c *Cluster) server(addr string) *rpc.Server {
 }
 
 func (c *Cluster) locate(r *wire.LocateRequest) (*wire.LocateReply, error) {
+	if c.Locating != nil {
+		c.Locating()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if r.Table != c.id {
