@@ -15,3 +15,8 @@ their own pages one. A failure of this read counts as a failure to write. The pr
 
 ## Cost
 One more request, and its round trip, for each file that goes to the bucket: not measured. A store that cannot be read takes no files either.
+
+## Second review
+
+`tern backup copy-out` to a bucket had the same bug: it confirmed a piece that a proxy had swallowed. Each of its files is now read back too, and sent again if that fails
+(`place.TestBugACopyTakesAnyAnswer200ForStored`). That is one more request for each file (not measured).

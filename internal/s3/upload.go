@@ -87,9 +87,14 @@ func (u *Upload) Finish() error {
 	if err := u.complete(); err != nil || u.bytes == 0 {
 		return err
 	}
-	b, end := u.bucket, u.filling[max(len(u.filling)-shownBytes, 0):]
-	return b.explain("writing", u.name, b.writes.pass(u.ctx, 0, func(ctx context.Context) error {
-		shown, err := b.get(ctx, u.name, u.bytes-int64(len(end)), len(end)+1)
+	return u.bucket.ReadBack(u.ctx, u.name, u.bytes, u.filling)
+}
+
+// ReadBack fails as a write does, unless an object that has just been stored has that size, and ends as last does.
+func (b *Bucket) ReadBack(ctx context.Context, name string, size int64, last []byte) error {
+	end := last[max(len(last)-shownBytes, 0):]
+	return b.explain("writing", name, b.writes.pass(ctx, 0, func(ctx context.Context) error {
+		shown, err := b.get(ctx, name, size-int64(len(end)), len(end)+1)
 		if err == nil && !bytes.Equal(shown, end) {
 			err = errors.New("it has other bytes")
 		}

@@ -81,7 +81,12 @@ func (b *bucketPlace) Get(ctx context.Context, name string, limit int) (data []b
 }
 
 func (b *bucketPlace) Put(ctx context.Context, name string, data []byte) error {
-	return b.patiently(ctx, func() error { return b.Bucket.Put(ctx, name, data) })
+	return b.patiently(ctx, func() error {
+		if err := b.Bucket.Put(ctx, name, data); err != nil || len(data) == 0 {
+			return err
+		}
+		return b.ReadBack(ctx, name, int64(len(data)), data)
+	})
 }
 
 func (b *bucketPlace) patiently(ctx context.Context, request func() error) error {
