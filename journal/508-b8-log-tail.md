@@ -31,3 +31,17 @@ records are not served, but they are kept and reported if that disk returns. To 
 Each log that is being written costs etcd two reads and a write a second. With more than 66 storage nodes that is rarer: every 6 s with 400. A seal after a power cut
 reads two more keys, and 512 bytes of each copy. Neither was measured. A recovery waits for an absent node in the cases above. After a power cut under load, a node that
 returns late may keep a file of up to a segment's size for each log, until a person removes it. The record for a disk that never returns stays in etcd.
+
+## Second review
+
+A value of zeros raises no false doubt, since records are compressed and end in a checksum (`sim.TestAValueOfZerosIsNoLostTail`). But a value that does not compress
+keeps its zeros. With a sector of them, a record with a flipped bit passed for torn, and an acknowledged write was lost (`sim.TestBugAFlippedBitIsTakenForATornTail`).
+Now a record of up to 1 MiB is damaged if one bit explains its checksum (`stored.TestAFlippedBitIsDamageWhateverZerosTheRecordHas`). By calculation, that is so by chance
+for one torn record in 500 of that size, and in 500,000 of 1 KiB. The recovery then waits for an absent node. Other damage to a record with such zeros still passes for a tear.
+
+**What is left** has an expected failure, `sim.TestBugTheLastWriteIsLostWithoutATrace`. Take two runs that end in a power cut, after which the third node is away. In one, the first and third have acknowledged a
+write, and the first disk drops it before the registry has heard. In the other, the write was never sent, and the third node is destroyed. The registry and the two disks are the same in both. The second
+must recover without a person, so the first does too. Only a third synced witness of every write could tell them apart, and then no write would succeed with one node of three down, or without etcd.
+
+By reading: an idle log asks etcd nothing. The pause between reports grows with the storage nodes and not with the servers, so 600 busy servers beside 66 nodes write 600 times a second.
+The three mutants of `store` and `wal` are still caught. Upgrades from 7b6468c pass, all at once and with the servers first. No power was cut to a real file system.

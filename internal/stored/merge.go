@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/terntables/tern/internal/errs"
@@ -21,6 +22,8 @@ const (
 	windowBytes = 1 << 20
 	// sectorBytes is the least that a disk saves or loses at a time.
 	sectorBytes = 512
+	// maxFlippedBytes keeps the chance below 1 in 500 that some bit happens to explain the checksum of a torn record.
+	maxFlippedBytes = 1 << 20
 )
 
 // End is where a run of whole, sound records stops.
@@ -148,7 +151,7 @@ func (m *Merge) DamagedTails() (copies uint8) {
 		// A write ends with a record, so a hole that begins in a header goes on after it.
 		next := w.get(from+int64(size), 1)
 		followed := next != nil && (sound || next[0] == 0)
-		if b := w.get(from, size); len(b) > 0 && !torn(b, from, followed) {
+		if b := w.get(from, size); len(b) > 0 && (!torn(b, from, followed) || sound && oneBitOff(b, h.payloadSum)) {
 			copies |= 1 << i
 		}
 	}
@@ -168,6 +171,26 @@ func torn(b []byte, at int64, followed bool) bool {
 			return true
 		}
 		b, at = b[n:], at+int64(n)
+	}
+	return false
+}
+
+// oneBitOff reports whether a payload would have its checksum but for one bit, in a byte that is not
+// zero. Its zeros are then its own, and no hole.
+func oneBitOff(payload []byte, sum uint32) bool {
+	if len(payload) > maxFlippedBytes {
+		return false
+	}
+	// The checksums differ by the remainder of the wrong bits alone. Undoing the division finds a single one.
+	remainder := sum ^ crc32.Checksum(payload, castagnoli)
+	for _, b := range slices.Backward(payload) {
+		for range 8 {
+			carry := remainder >> 31
+			remainder = (remainder^carry*crc32.Castagnoli)<<1 | carry
+		}
+		if b != 0 && remainder <= math.MaxUint8 && bits.OnesCount32(remainder) == 1 {
+			return true
+		}
 	}
 	return false
 }

@@ -141,3 +141,24 @@ func FuzzDamagedCopy(f *testing.F) {
 		}
 	})
 }
+
+func TestAFlippedBitIsDamageWhateverZerosTheRecordHas(t *testing.T) {
+	r := NewRecord([]byte("before"), make([]byte, 2*sectorBytes), []byte("between"), make([]byte, 8), []byte{1})
+	r.Stamp(testLog, first, first-1)
+	damaged := func(data []byte) bool {
+		m := NewMerge(testLog, first, NoLimit, bytes.NewReader(data))
+		_, err := m.Run(func(Record, End, int) error { return nil })
+		testkit.Check(t, err)
+		return m.DamagedTails() != 0
+	}
+	for at := HeaderBytes; at < len(r); at++ {
+		data := slices.Clone(r)
+		if data[at] ^= 1 << (at % 8); data[at] != 0 && !damaged(data) {
+			t.Errorf("a bit that has flipped at %d is taken for a hole", at)
+		}
+		data = slices.Clone(r)
+		if clear(data[at:]); damaged(data) {
+			t.Errorf("a hole from %d on is taken for damage", at)
+		}
+	}
+}

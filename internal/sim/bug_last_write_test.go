@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// A value may be all zeros. That is no sign of a loss, so two sound disks must be enough after a power cut.
+func TestAValueOfZerosIsNoLostTail(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		zeros := strings.Repeat("\x00", 4096)
+		st.put("a", zeros)
+		time.Sleep(5 * time.Second) // The registry hears how much has been synced.
+		boot := st.stores[2].powerOff(nil)
+		st.blackout(nil)()
+		st.expect("a", zeros)
+		boot()
+	})
+}
+
+// loseLastWrite cuts all power just after a write that the second node lacks, and harms it on the first. The third boots late.
+func (st *stage) loseLastWrite(value string, damage func(data []byte, before int) []byte) {
+	st.put("a", "old")
+	time.Sleep(5 * time.Second)
+	before := 0
+	logTailDamage(st.stores[0], func(data []byte) []byte { before = len(data); return data })
+	hasten := st.always(world.Late, step(st.stores[1].Host, "sync", nil))
+	st.put("a", value)
+	boot := st.stores[2].powerOff(nil)
+	restore := st.blackout(nil)
+	hasten()
+	logTailDamage(st.stores[0], func(data []byte) []byte { return damage(data, before) })
+	restore()
+	logTailRequire(st, boot, "a", value)
+}
+
+// A value that does not compress is logged as it is, with any sector of zeros in it. A torn record has those too.
+func TestBugAFlippedBitIsTakenForATornTail(t *testing.T) {
+	value := make([]byte, 64<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	clear(value[30_000:31_100])
+	onStage(t, calm(), func(st *stage) {
+		st.loseLastWrite(string(value), func(data []byte, before int) []byte {
+			if len(data) > before+len(value)/2 {
+				data[len(data)-100] ^= 4
+			}
+			return data
+		})
+	})
+}
+
+// The first disk drops a write that it has synced, before the registry has heard of it. The two
+// disks that are left are then just as they would be if the write had never been sent.
+func TestBugTheLastWriteIsLostWithoutATrace(t *testing.T) {
+	if testkit.KnownBug(t, 8) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		st.loseLastWrite("acknowledged", func(data []byte, before int) []byte { return data[:min(before, len(data))] })
+	})
+}
