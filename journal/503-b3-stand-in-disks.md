@@ -31,3 +31,16 @@ suspended, and the status asks for the later disks.
 
 Reads and writes wait while every volume is suspended. In a cluster of three with two new disks, that lasts until one has been refilled. A log with a segment in a
 suspended volume grows meanwhile. Each roll reads one more key from etcd (not measured). Records of volumes gain a field, and there is one new call.
+
+## Second review
+
+Sixty simulated runs moved two or more of three to six nodes to empty folders at once, with writes, flushes and power cuts meanwhile, and then threw those folders away.
+None gave a wrong answer. In one, two nodes had been refilled and went back together just before a power cut. The logs were then in doubt, as after any loss of two disks.
+
+**What is left.** Three nodes move to wrong folders in turn, each refilled before the next, and then all go back at once. While the wrong folders exist nothing is lost, and nothing is deleted
+from the first disks (`sim.TestNodesThatWereRefilledOnOtherFoldersAskForThem`). If they are gone, as a container's own are, even the earlier rows cannot be read:
+`sim.TestBugNodesThatWereRefilledOnOtherFoldersLoseEarlierWrites` is an expected failure.
+
+Up to the return, every node sees just what it would see if three failed disks were replaced in turn. That must need no person, and the logs must be trimmed afterwards,
+so the records come to name files that only the new disks have. The return is then the loss of all three. Making the third change wait for some time or for a person
+was considered and not built: a slower rollout would pass, and one changed disk would no longer be a repair. To avoid it, put such nodes back one at a time, with `tern check --wait` between.

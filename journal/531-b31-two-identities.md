@@ -19,3 +19,7 @@ A folder with several identities is none of them. It gets a new one, which is sy
 ## Cost
 
 None.
+
+## Second review
+
+The test fails with the fix undone: 60 records were acknowledged, and the log was sealed at 50.

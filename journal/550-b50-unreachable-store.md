@@ -26,3 +26,7 @@ for the opposite `sim.TestAMasterThatMissesMostStorageNodesReplacesNone`.
 ## Cost
 
 One new call between nodes. A node that only the leading master misses for `--lost-after` has its copies rebuilt elsewhere, though servers could use it.
+
+## Second review
+
+The four tests of the bug fail once silence and the word of peers are no longer counted.

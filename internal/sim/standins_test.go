@@ -3,12 +3,15 @@ package sim
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/stored"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 // restartOnDisk starts a storage node on another disk, and returns the one that it had.
@@ -117,6 +120,63 @@ func TestNodesThatLoseTheirFoldersInTurnTakeNoFlush(t *testing.T) {
 		allow()
 		st.put("b", "afterwards")
 		st.awaitRepair()
+		st.blackout(nil)()
+		st.expect("z", "flushed")
+		st.expect("a", "logged")
+	})
+}
+
+// moveToOtherFolders is a bad rollout that waits for each node's repair, and is then undone on all at once.
+func (st *stage) moveToOtherFolders() (other []*disk.Memory) {
+	var own []*disk.Memory
+	st.put("z", "flushed")
+	st.must(st.admin.Flush(st.within(serviceLimit), notes))
+	st.put("a", "logged")
+	for _, n := range st.stores {
+		st.awaitRepair()
+		own = append(own, restartOnDisk(n, disk.NewMemory()))
+		time.Sleep(30 * time.Second)
+	}
+	st.put("b", "meanwhile")
+	time.Sleep(2 * time.Minute)
+	return emptyFoldersRestart(st, own...)
+}
+
+// Nothing is lost while the other folders exist. Nor is anything deleted from the first disks, which may be all that is left.
+func TestNodesThatWereRefilledOnOtherFoldersAskForThem(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		other := st.moveToOtherFolders()
+		var had [][]string
+		for _, n := range st.stores {
+			had = append(had, namesOn(n))
+		}
+		st.awaitNeed("is not on the disk that held its files", true)
+		time.Sleep(3 * time.Minute)
+		st.blackout(nil)()
+		if got, err := get(st.within(2*time.Minute), st.admin, "b"); err == nil && got != "meanwhile" {
+			st.t.Errorf("a row is %q", got)
+		}
+		for i, n := range st.stores {
+			for _, name := range had[i] {
+				if _, isData := stored.ParseName(name); isData && !slices.Contains(namesOn(n), name) {
+					st.t.Errorf("%s has been deleted from the first disk of %s", name, n.Name)
+				}
+			}
+		}
+		emptyFoldersRestart(st, other...)
+		for row, want := range map[string]string{"z": "flushed", "a": "logged", "b": "meanwhile"} {
+			st.expect(row, want)
+		}
+	})
+}
+
+// The other folders were a container's own, and went with it.
+func TestBugNodesThatWereRefilledOnOtherFoldersLoseEarlierWrites(t *testing.T) {
+	if testkit.KnownBug(t, 3) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		st.moveToOtherFolders()
 		st.blackout(nil)()
 		st.expect("z", "flushed")
 		st.expect("a", "logged")
