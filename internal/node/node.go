@@ -226,5 +226,6 @@ func (n *node) connect(ctx context.Context, c registry.FollowerConfig) (*registr
 	if err != nil {
 		return nil, err
 	}
+	c.Several = len(n.Etcd) > 1
 	return n.await(ctx, n.follow(store, c))
 }

@@ -30,6 +30,8 @@ const (
 	proposeAgainAfter = 10 * time.Second
 	// giveUpAfter is how long a node with no disk keeps to its history while every master that answers has accepted its loss.
 	giveUpAfter = 10 * time.Second
+	// strayPatience is how long a storage node that starts asks its masters in turn, before it dials them all again.
+	strayPatience = 4 * time.Second
 	// complainEvery is how often a node repeats why it waits. It says nothing for the first second.
 	complainEvery = 5 * time.Second
 )
@@ -59,6 +61,9 @@ type FollowerConfig struct {
 	// Unused, if not nil, reports that the node has never served, and so may move to another cluster.
 	Unused func() bool
 
+	// Several says that the node was given more than one address of etcd, so one may be a stray master's.
+	Several bool
+
 	Votes   bool // As a storage node does.
 	Tallies bool // As a master does.
 	// TurnedAway, if not nil, names a storage node of another cluster that has called this master's etcd since a moment, or returns "".
@@ -76,6 +81,7 @@ type Follower struct {
 	FollowerConfig
 	raw      *Registry
 	required requirement
+	created  time.Time
 
 	recheck wake.Signal
 	checked wake.Broadcast // Raised after each check, and when told or written changes.
@@ -115,7 +121,7 @@ type standing struct {
 
 // NewFollower returns a Follower that does nothing until Run.
 func NewFollower(store kv.Store, c FollowerConfig) *Follower {
-	f := &Follower{FollowerConfig: c, raw: New(store), required: requirement{store: store}, recheck: wake.NewSignal()}
+	f := &Follower{FollowerConfig: c, raw: New(store), required: requirement{store: store}, created: time.Now(), recheck: wake.NewSignal()}
 	if c.Votes {
 		f.required.voter = c.Name
 	}
@@ -270,6 +276,11 @@ func (f *Follower) accept(ctx context.Context, s standing, masters Identity) err
 	case foreign && f.Remember == nil:
 		return fmt.Errorf("this node has served cluster %s, and the masters' is %s: check their addresses and folders, or restart it to join theirs",
 			s.cluster, masters.Cluster)
+	case foreign && f.Several && masters.Stamp == 0 && s.followed.Current == 0: // That cluster has never had a log, and the next address may be right.
+		if time.Since(f.created) > strayPatience { // The client of etcd may have stopped using the others.
+			return fmt.Errorf("%w, or a stray master answers with cluster %s: keep this node's folder, which is of %s", ErrStartAgain, masters.Cluster, s.cluster)
+		}
+		return fmt.Errorf("this node belongs to cluster %s, and a master has answered with another, unused one (%s)", s.cluster, masters.Cluster)
 	case foreign:
 		return errs.New(errs.Precondition, "this node belongs to another cluster (%s, and the masters' is %s): "+
 			"check the addresses and the folders of the masters. Keep this node's folder: it may have the only copy of some data", s.cluster, masters.Cluster)

@@ -170,7 +170,10 @@ func (r *Registry) holdDeletes(ctx context.Context, in Identity, why string) err
 }
 
 func (r *Registry) vote(ctx context.Context, on Identity, v timeline.Vote) error {
-	_, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{on.unchanged}, put(votesPrefix+v.Node, v))
+	revision, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{on.unchanged}, put(votesPrefix+v.Node, v))
+	if err == nil && revision == 0 {
+		err = errs.New(errs.Busy, "the vote has ended, or has reached a master of another cluster")
+	}
 	return err
 }
 
