@@ -14,7 +14,7 @@ A server stayed for good with the first cluster that answered.
 
 - The fix of B35: the stray answers "not serving", and gives clients no timeline.
 - A master that finds another cluster among its peers surveys them again without any cluster that has no more than half as many members as `--peers`. It then starts as if the stray were off.
-- A server whose masters have never had a storage node asks all of `--etcd` again after 5 s.
+- A server whose masters have never had a storage node asks all of `--etcd` again after 2 s.
 - A storage node that meets another cluster, which has never had a log, goes on to its other addresses instead of exiting. A vote that reached the stray is cast again.
 - No message about another cluster advises an empty folder.
 
@@ -26,4 +26,4 @@ A server stayed for good with the first cluster that answered.
 
 ## Cost
 
-A server with several addresses in `--etcd` starts again within its process every 5 s until the first storage node has joined.
+A server with several addresses in `--etcd` starts again within its process every 2 s until the first storage node has joined.

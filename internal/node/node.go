@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"regexp"
 	"runtime"
@@ -222,6 +223,8 @@ func (n *node) await(ctx context.Context, follower *registry.Follower) (*registr
 
 // connect does all that for a node that is no master.
 func (n *node) connect(ctx context.Context, c registry.FollowerConfig) (*registry.Registry, error) {
+	n.Etcd = slices.Clone(n.Etcd) // A node that starts again must not always hear from the same master first.
+	rand.Shuffle(len(n.Etcd), func(i, j int) { n.Etcd[i], n.Etcd[j] = n.Etcd[j], n.Etcd[i] })
 	store, err := n.dial()
 	if err != nil {
 		return nil, err

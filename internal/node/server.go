@@ -62,7 +62,7 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 }
 
 // storesPatience is how long a server stays with masters that have never had a storage node.
-const storesPatience = 5 * time.Second
+const storesPatience = 2 * time.Second
 
 // leaveIfNoStores has the server ask all of --etcd again. The master that answered first may be a stray one, with a cluster of its own.
 func (n *node) leaveIfNoStores(ctx context.Context, reg *registry.Registry) {
