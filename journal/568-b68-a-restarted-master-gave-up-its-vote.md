@@ -16,13 +16,15 @@ A master keeps its data and its vote when that is safe even for an old copy (`kv
 have every entry that it may have forgotten. It takes the leader's term and votes for that leader, so it cannot vote twice. And its log must have all that the leader
 counts on it for. If it is then not ready within 3 s, it rejoins as before.
 
-It also still rejoins, and has no vote for about a second, if its folder is damaged, if its last start was never confirmed, if the members have changed while it was off,
+It also still rejoins, and has no vote for about a second, if its folder is damaged, if its log conflicts with the leader's, if the members have changed while it was off,
 or if the leader runs an earlier version. A second failure in that second still needs `recover-master`, which now takes the data that is aside unless the new data is a voter's.
 
 ## Test
 
 `accidents.TestBugRestartedMasterHasGivenUpItsVote`, `TestBugRecoverMasterFailsOnAFolderThatWasCatchingUp` and `TestOnlyAnOldMasterGivesUpItsVote`.
 A sound master no longer reaches the state that the second is about, so `etcd.TestRecoveryTakesTheDataThatIsAside` makes it by hand.
+`accidents.TestBugMasterThatMissedAChangeOfMembersGivesUpItsVote` is expected to fail, and shows what is left. In 8 runs of two minutes of random kills and pauses,
+3 of 192 returns to a quorum still gave up the vote.
 
 ## Cost
 

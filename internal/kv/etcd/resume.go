@@ -71,7 +71,7 @@ func (c MemberConfig) askLeader(ctx context.Context, members []*etcdserverpb.Mem
 
 // keepVote prepares the member's own data for a start among members that have just committed a write. After an error it must rejoin.
 func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Member) error {
-	if c.mustRejoin || c.NeverLeads || !c.hasData() || c.hasAside() || exists(c.checkpointDir()) {
+	if c.mustRejoin || c.NeverLeads || !c.hasData() || c.hasAside() {
 		return fmt.Errorf("the last start from %s did not succeed", c.Dir)
 	}
 	if err := c.damage(); err != nil {
@@ -105,7 +105,10 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 		}
 		state.Term, state.Vote = new(status.Term), new(leader)
 	})
-	return errors.Join(err, ahead)
+	if err := errors.Join(err, ahead); err != nil {
+		return err
+	}
+	return discard(c.checkpointDir()) // The others' records are confirmed, so nothing may go back to it.
 }
 
 // sameMembers returns the ID of the member's data, if that is a voter's among the members, and lists just those.
