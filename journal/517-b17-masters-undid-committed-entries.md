@@ -19,6 +19,9 @@ A member keeps its checkpoint until a vote ends, and only a refusal by a storage
 after the others have committed a write without it. The first version of that sent the write at once. Just after the leader's death it was never answered,
 and the member started from its own data. It now waits for a read first (`etcd.TestTheOthersHaveAQuorumJustAfterTheirLeaderDied`).
 
+A refusal must still undo committed entries, since the disk that they rest on is old. A member that ran all along may have them too. It now starts again, and
+catches up, once it has heard a leader for 15 s and has committed nothing (`accidents.TestARunningMasterHasCommittedARefusedStart`).
+
 ## Test
 
 `accidents.TestBugUndoneStartWedgesAllThreeMastersForGood`, `TestBugUndoneStartLeavesTwoMastersWithoutAQuorum`,

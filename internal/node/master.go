@@ -160,7 +160,7 @@ func (m *masterNode) stopWith(member *etcd.Member) (cancel func()) {
 			}
 		case <-member.Stuck():
 			if ctx.Err() == nil {
-				m.Log.Warn("etcd does not follow a quorum, and its start has not been confirmed: starting again")
+				m.Log.Warn("etcd does not follow a quorum: starting again")
 				m.stop(registry.ErrStartAgain)
 			}
 		case <-ctx.Done():

@@ -199,17 +199,33 @@ func (m *Member) Confirm() error {
 	return discard(m.config.checkpointDir())
 }
 
-// Stuck is closed if a member that has a checkpoint cannot read its quorum's data for stuckAfter. It must then start again.
+// Stuck is closed if the member cannot read its quorum's data, and must start again. One that has a
+// checkpoint has stuckAfter for that. Any other must have heard a leader, and committed nothing, for several times as long.
 func (m *Member) Stuck() <-chan struct{} { return m.stuck }
 
-// noticeStuck runs until the member is confirmed or stops.
+// noticeStuck runs until the member stops. Even one that has run all along may have committed a start that another has since rolled back.
 func (m *Member) noticeStuck(ctx context.Context, report func()) {
-	own := m.inProcess()
-	for m.HasCheckpoint() && !m.stopping() && backoff.Sleep(ctx, stuckAfter/10) == nil {
+	const confirmedPatience = 3 // Failed reads in a row. One may only have spanned a pause of this process.
+	own, server := m.inProcess(), m.etcd.Server
+	for failures := 0; !m.stopping(); {
+		committed := server.CommittedIndex()
+		if backoff.Sleep(ctx, stuckAfter/10) != nil {
+			return
+		}
+		leftBehind := func() bool {
+			leader := server.Leader()
+			return leader != 0 && leader != server.MemberID() && server.CommittedIndex() == committed
+		}
+		if m.stopping() || !m.HasCheckpoint() && !leftBehind() {
+			failures = 0
+			continue
+		}
 		attempt, cancel := context.WithTimeout(ctx, stuckAfter)
 		err := backoff.Insist(attempt, func() error { _, err := own.Get(attempt, "any"); return err })
 		cancel()
-		if err != nil && m.HasCheckpoint() && !m.stopping() {
+		if failures++; err == nil {
+			failures = 0
+		} else if !m.stopping() && (m.HasCheckpoint() || failures >= confirmedPatience && leftBehind()) {
 			report()
 			return
 		}
