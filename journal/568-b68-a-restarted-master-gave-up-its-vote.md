@@ -14,9 +14,10 @@ Every master that returned to a quorum put its data aside and had its member rem
 
 A master keeps its data and its vote when that is safe even for an old copy (`kv/etcd/resume.go`). The others must just have committed a write, so that a majority of them
 have every entry that it may have forgotten. It takes the leader's term and votes for that leader, so it cannot vote twice. And its log must have all that the leader
-counts on it for. If it is then not ready within 3 s, it rejoins as before.
+counts on it for. Its last request must be in the leader's log too, since two old members may have used a term again, and Raft compares only terms.
+If it is then not ready within 3 s, it rejoins as before.
 
-It also still rejoins, and has no vote for about a second, if its folder is damaged, if its log conflicts with the leader's, if the members have changed while it was off,
+It also still rejoins, and has no vote for about a second, if its folder is damaged, if its log conflicts with the leader's or ends before the leader's last snapshot, if the members have changed while it was off,
 or if the leader runs an earlier version. A second failure in that second still needs `recover-master`, which now takes the data that is aside unless the new data is a voter's.
 
 ## Test
@@ -28,4 +29,4 @@ A sound master no longer reaches the state that the second is about, so `etcd.Te
 
 ## Cost
 
-One more path at the peer port, `/tern/raft-status`.
+Two more paths at the peer port, `/tern/raft-status` and `/tern/raft-entry/`. The leader reads its log once for each return. Not measured.

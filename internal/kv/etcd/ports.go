@@ -119,6 +119,10 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			serveStatus(w)
 			return
 		}
+		if strings.HasPrefix(r.URL.Path, entryPath) {
+			serveEntry(w, r, e.Config().Dir)
+			return
+		}
 		if p.neverLeads.Load() && (r.URL.Path == rafthttp.RaftPrefix || strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix)) {
 			http.Error(w, "this master waits for one with newer records", http.StatusServiceUnavailable)
 			return

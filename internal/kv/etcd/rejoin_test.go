@@ -14,12 +14,14 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/terntables/tern/internal/backoff"
@@ -169,4 +171,21 @@ func TestRecoveryTakesTheDataThatIsAside(t *testing.T) {
 		return err
 	})
 	must(t, err)
+}
+
+// Two old members can elect a leader in a term that the others have used. Raft would take their entries for the others'.
+func TestAnEntryOfTheSameTermWithOtherDataIsAnotherHistory(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	c.write(0, 1)
+	_, entries, err := readLog(filepath.Join(c.configs[0].dataDir(), "wal"))
+	must(t, err)
+	other := &etcdserverpb.Member{PeerURLs: []string{c.configs[0].peerURL()}}
+	if !c.configs[1].sharesHistory(c.ctx, other, entries) {
+		t.Error("a log does not share its own history")
+	}
+	entries[len(entries)-1].Data = []byte("another request")
+	if c.configs[1].sharesHistory(c.ctx, other, entries) {
+		t.Error("another request passes")
+	}
 }

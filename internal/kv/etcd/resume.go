@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"expvar"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -24,9 +26,56 @@ import (
 //   - The others have just committed a write without it. So a majority of them have every entry that it may have forgotten.
 //   - It takes their leader's term, and votes for that leader. So it casts no second vote in a term.
 //   - Its log has all that this leader counts on it for, and no more than the leader's.
+//   - Its last request is in the leader's log too. Raft compares only terms, and old members may have used a term again.
 
-// statusPath is where a member's peer port serves its raftStatus. Earlier versions do not.
-const statusPath = "/tern/raft-status"
+// A member's peer port serves these. Earlier versions do not.
+const (
+	statusPath = "/tern/raft-status" // Its raftStatus.
+	entryPath  = "/tern/raft-entry/" // Followed by an index: the entrySum there, if the log still has it.
+)
+
+// entrySum tells an entry that has data from any other, since each request has a unique ID.
+func entrySum(e *raftpb.Entry) string {
+	return fmt.Sprintf("%d %x", e.GetTerm(), sha256.Sum256(e.GetData()))
+}
+
+// readingLog lets callers make the process read one log at a time.
+var readingLog = make(chan struct{}, 1)
+
+func serveEntry(w http.ResponseWriter, r *http.Request, dir string) {
+	select {
+	case readingLog <- struct{}{}:
+		defer func() { <-readingLog }()
+	case <-r.Context().Done():
+		return
+	}
+	index, _ := strconv.ParseUint(strings.TrimPrefix(r.URL.Path, entryPath), 10, 64)
+	first, entries, err := readLog(datadir.ToWALDir(dir))
+	if err != nil || index <= first || index-first > uint64(len(entries)) {
+		http.NotFound(w, r)
+		return
+	}
+	_, _ = io.WriteString(w, entrySum(entries[index-first-1]))
+}
+
+// sharesHistory reports whether a member's log has the last of some entries that has data.
+func (c MemberConfig) sharesHistory(ctx context.Context, other *etcdserverpb.Member, entries []*raftpb.Entry) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	for _, e := range slices.Backward(entries) {
+		if len(e.GetData()) == 0 {
+			continue
+		}
+		response, err := certs.Get(ctx, c.Certs.Node(), hostPort(other.PeerURLs[0]), fmt.Sprint(entryPath, e.GetIndex()))
+		if err != nil {
+			return false
+		}
+		theirs, _ := io.ReadAll(io.LimitReader(response.Body, maxMembersBytes))
+		_ = response.Body.Close()
+		return string(theirs) == entrySum(e)
+	}
+	return false
+}
 
 // raftStatus is a part of raft.Status, in that type's JSON. IDs are in hex.
 type raftStatus struct {
@@ -47,8 +96,8 @@ func serveStatus(w http.ResponseWriter) {
 
 func hexID(id uint64) string { return strconv.FormatUint(id, 16) }
 
-// askLeader returns the leader's ID and status, or zero.
-func (c MemberConfig) askLeader(ctx context.Context, members []*etcdserverpb.Member) (uint64, raftStatus) {
+// askLeader returns the leader and its status, or nil.
+func (c MemberConfig) askLeader(ctx context.Context, members []*etcdserverpb.Member) (*etcdserverpb.Member, raftStatus) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	for _, m := range members {
@@ -63,10 +112,10 @@ func (c MemberConfig) askLeader(ctx context.Context, members []*etcdserverpb.Mem
 		err = json.NewDecoder(io.LimitReader(response.Body, maxMembersBytes)).Decode(&status)
 		_ = response.Body.Close()
 		if err == nil && status.ID == hexID(m.ID) && len(status.Progress) > 0 {
-			return m.ID, status
+			return m, status
 		}
 	}
-	return 0, raftStatus{}
+	return nil, raftStatus{}
 }
 
 // keepVote prepares the member's own data for a start among members that have just committed a write. After an error it must rejoin.
@@ -97,13 +146,16 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 	if progress.Match > first && entries[progress.Match-first-1].GetTerm() != status.Term { // The leader would have it commit that entry unseen.
 		return fmt.Errorf("the log in %s has entries that the leader had replaced", c.Dir)
 	}
+	if !c.sharesHistory(ctx, leader, entries) {
+		return fmt.Errorf("the last entry of the log in %s is not in the leader's", c.Dir)
+	}
 	var ahead error
 	err = editState(datadir.ToWALDir(c.Dir), func(state *raftpb.HardState, _ []*raftpb.Entry) {
 		if state.GetTerm() > status.Term {
 			ahead = fmt.Errorf("%s has a later term than the leader", c.Dir)
 			return
 		}
-		state.Term, state.Vote = new(status.Term), new(leader)
+		state.Term, state.Vote = new(status.Term), new(leader.ID)
 	})
 	if err := errors.Join(err, ahead); err != nil {
 		return err
