@@ -20,7 +20,7 @@ after the others have committed a write without it. The first version of that se
 and the member started from its own data. It now waits for a read first (`etcd.TestTheOthersHaveAQuorumJustAfterTheirLeaderDied`).
 
 A refusal must still undo committed entries, since the disk that they rest on is old. A member that ran all along may have them too. It now starts again, and
-catches up, once it has heard a leader for 15 s and has committed nothing (`accidents.TestARunningMasterHasCommittedARefusedStart`).
+catches up, once it has heard a leader for 15 s and has committed nothing (`etcd.TestARunningMemberNoticesThatItsEntriesWereUndone`).
 
 ## Test
 

@@ -174,6 +174,29 @@ func TestTheOthersHaveAQuorumJustAfterTheirLeaderDied(t *testing.T) {
 	others.Close()
 }
 
+// B17: a member that has no checkpoint has committed a start that the others undo after a refusal. It stayed behind for good.
+func TestARunningMemberNoticesThatItsEntriesWereUndone(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	c.stop(0, 1, 2)
+	for i := range c.configs {
+		c.configs[i] = c.alone(i)
+	}
+	c.start(0, 1, 2)
+	must(t, c.members[2].Confirm())
+	c.write(2, 10)
+	c.members[2].etcd.Server.PauseSending()
+	must(t, errors.Join(c.members[0].RollBack(), c.members[1].RollBack()))
+	c.start(0, 1)
+	c.write(0, 50)
+	c.members[2].etcd.Server.ResumeSending()
+	select {
+	case <-c.members[2].Stuck():
+	case <-c.ctx.Done():
+		t.Error("it has not noticed")
+	}
+}
+
 // Raft panicked in the follower with "tocommit is out of range".
 func TestAMemberRollsBackWhileItsLeaderRuns(t *testing.T) {
 	t.Parallel()
