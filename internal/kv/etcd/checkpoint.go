@@ -207,6 +207,15 @@ func (m *Member) Stuck() <-chan struct{} { return m.stuck }
 func (m *Member) noticeStuck(ctx context.Context, report func()) {
 	const confirmedPatience = 3 // Failed reads in a row. One may only have spanned a pause of this process.
 	own, server := m.inProcess(), m.etcd.Server
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() { // The member's stop waits for this function.
+		select {
+		case <-server.StoppingNotify():
+			stop()
+		case <-ctx.Done():
+		}
+	}()
 	for failures := 0; !m.stopping(); {
 		committed := server.CommittedIndex()
 		if backoff.Sleep(ctx, stuckAfter/10) != nil {
@@ -225,7 +234,7 @@ func (m *Member) noticeStuck(ctx context.Context, report func()) {
 		cancel()
 		if failures++; err == nil {
 			failures = 0
-		} else if !m.stopping() && (m.HasCheckpoint() || failures >= confirmedPatience && leftBehind()) {
+		} else if ctx.Err() == nil && !m.stopping() && (m.HasCheckpoint() || failures >= confirmedPatience && leftBehind()) {
 			report()
 			return
 		}

@@ -158,7 +158,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	starting, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
 	if err == nil {
-		go m.noticeStuck(ctx, func() { abandon(errLeftOut); close(m.stuck) })
+		m.etcd.Server.GoAttach(func() { m.noticeStuck(ctx, func() { abandon(errLeftOut); close(m.stuck) }) }) // It reads the database.
 	}
 	if err == nil && m.unconfirmed {
 		err = c.Resumed(starting, m.inProcess())
