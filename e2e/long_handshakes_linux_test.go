@@ -5,11 +5,15 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
+	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
+	api "github.com/terntables/tern"
 	"github.com/terntables/tern/internal/local"
 )
 
@@ -36,9 +40,6 @@ func TestAStrangersLongCertificateIsNotWaitedFor(t *testing.T) {
 	for _, name := range []string{"master-1", "server-1", "store-1"} {
 		n := r.node(name)
 		for _, addr := range r.listeningSockets(n.PID) {
-			if addr == n.HTTP { // It has few connections.
-				continue
-			}
 			socket, err := new(net.Dialer).DialContext(r.ctx, "tcp", addr)
 			r.must(err)
 			ctx, cancel := context.WithTimeout(r.ctx, 9*time.Second) // The ports' own timeouts are 10 s or more.
@@ -52,5 +53,22 @@ func TestAStrangersLongCertificateIsNotWaitedFor(t *testing.T) {
 			cancel()
 			_ = socket.Close()
 		}
+	}
+}
+
+// What a stranger may send on one connection to the HTTP port is bounded, which must not fail a check of health.
+func TestChecksOfHealthMayKeepTheirConnections(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	transport := &http.Transport{TLSClientConfig: r.token("any", api.Grants{Monitor: true}).TLS}
+	defer transport.CloseIdleConnections()
+	for range 100 {
+		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+r.node("master-1").HTTP+"/healthz", nil)
+		r.must(err)
+		request.Header.Set("Cookie", strings.Repeat("c", 15<<10))
+		request.Body = io.NopCloser(strings.NewReader("")) // So that it is never sent again.
+		response, err := transport.RoundTrip(request)
+		r.must(err)
+		_, err = io.Copy(io.Discard, response.Body)
+		r.must(errors.Join(err, response.Body.Close()))
 	}
 }

@@ -12,7 +12,7 @@ It lets in one call at a time, and 256 KiB between two answers, counting each ca
 A caller with a bad token still hears why. At most 128 connections may be past their settings without a token, and the oldest make way.
 
 The other ports had a smaller hole. TLS holds up to 256 KiB of a certificate until the rest comes, and the native port has 8,192 connections. The native port, the gateway and etcd's ports now read
-32 KiB at most from a caller who has yet to be let in. The HTTP port has 512 connections, which bounds it.
+32 KiB at most from a caller who has yet to be let in. The HTTP port reads 64 KiB.
 
 A caller with a token can still do what a stranger could: that is B109, and `TestBugCallerWithATokenQueuesRefusals` shows it.
 
@@ -23,3 +23,11 @@ A caller with a token can still do what a stranger could: that is B109, and `Tes
 ## Cost
 On a new connection, the second call waits until the first one's token has been looked up: not measured. A client with a bad token that sends many large requests at once may wait 10 s and see `UNAVAILABLE`.
 A node's chain of certificates must fit into 32 KiB.
+
+## Second review
+The meter was compared with what gRPC does with each frame. It had a hole: gRPC reads on after a frame that names an old stream, and the meter took that stream's
+answer for the end of the present call. So each answer read could buy two more calls. A stream must now be higher than the last. `TestAStrangerGainsNothingByNamingAnOldCall` shows
+that on the meter alone, and fails without the fix. An attempt over a real connection did not get the timing right.
+
+The HTTP port now has a limit too. `TestAStrangersLongCertificateIsNotWaitedFor` no longer leaves it out, and failed there before. A checker of health that keeps its
+connection makes a new one after each 32 KiB, and sees no error: `TestChecksOfHealthMayKeepTheirConnections`.

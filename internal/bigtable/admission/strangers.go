@@ -83,6 +83,7 @@ type meter struct {
 
 	mu    sync.Mutex // Guards the fields below.
 	call  uint32     // The stream that is yet to be answered, or zero.
+	last  uint32     // The highest stream that has begun.
 	spent int
 }
 
@@ -170,11 +171,12 @@ func (m *meter) charge(f http2.FrameHeader) (spent int, ok bool) {
 	if spent = m.spent + frameCost + int(f.Length); begins {
 		spent += callCost
 	}
-	if spent > strangerAllowance || begins && m.call != 0 {
+	// The answer to an old stream would renew the allowance while later ones are still held.
+	if spent > strangerAllowance || begins && (m.call != 0 || f.StreamID <= m.last) {
 		return 0, false
 	}
 	if m.spent = spent; begins {
-		m.call = f.StreamID
+		m.call, m.last = f.StreamID, f.StreamID
 	} else if f.Type == http2.FrameRSTStream && f.StreamID == m.call {
 		m.call = 0
 	}

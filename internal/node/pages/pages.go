@@ -64,6 +64,9 @@ func (s *Site) guarded() http.Handler {
 	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, pattern := s.mux.Handler(r)
 		caller, err := s.visitor(r, pattern)
+		if isSpent(r) {
+			w.Header().Set("Connection", "close")
+		}
 		switch {
 		case err == nil:
 			if pattern != Health { // Which is quick, and says nothing of who asks.

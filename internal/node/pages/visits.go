@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"log"
 	"log/slog"
 	"net"
@@ -23,14 +24,39 @@ const (
 	maxBodyBytes   = 1 << 20
 	// httpTimeout is how long a silent visitor may keep its connection even with room to spare.
 	httpTimeout = 30 * time.Second
+	// With TLS, a connection may send maxStrangerBytes until it has shown a token or a certificate: TLS would
+	// hold 256 KiB of certificates, even after its handshake. Each half is enough for a handshake, or for a request.
+	maxStrangerBytes = 64 << 10
 )
+
+var errTooMuch = errors.New("the visitor has shown no token, and has sent too much")
 
 // visit is one connection.
 type visit struct {
 	net.Conn
 	budget.Caller
 	door     *doorway
-	attended atomic.Bool // A page is being made for it.
+	attended atomic.Bool  // A page is being made for it.
+	sent     atomic.Int64 // Bytes, while it was a stranger to a port with TLS.
+}
+
+func (v *visit) Read(b []byte) (int, error) {
+	if !v.door.encrypted || v.Known.Load() {
+		return v.Conn.Read(b)
+	}
+	left := maxStrangerBytes - int(v.sent.Load())
+	if left <= 0 {
+		return 0, errTooMuch
+	}
+	n, err := v.Conn.Read(b[:min(len(b), left)])
+	v.sent.Add(int64(n))
+	return n, err
+}
+
+// isSpent reports whether a stranger's next request might not fit, and should come on a new connection.
+func isSpent(r *http.Request) bool {
+	v := r.Context().Value(visitKey{}).(*visit)
+	return !v.Known.Load() && v.sent.Load() > maxStrangerBytes/2
 }
 
 // Write makes even an attended visit one that can be evicted, if it does not read.
@@ -69,6 +95,7 @@ type doorway struct {
 	ctx        context.Context
 	room       *budget.Budget
 	handshakes budget.Handshakes
+	encrypted  bool
 }
 
 func (d *doorway) Accept() (net.Conn, error) {
@@ -88,7 +115,7 @@ func (d *doorway) Accept() (net.Conn, error) {
 
 // Serve answers visitors until ctx ends.
 func (s *Site) Serve(ctx context.Context, l net.Listener) {
-	door := &doorway{Listener: l, ctx: ctx, room: budget.New("connections", maxVisits)}
+	door := &doorway{Listener: l, ctx: ctx, room: budget.New("connections", maxVisits), encrypted: s.Certs != nil}
 	if l = door; s.Certs != nil {
 		door.Listener = door.handshakes.Ration(door.Listener)
 		l = tls.NewListener(door, s.Certs.Node())
