@@ -10,10 +10,13 @@ Each mutation becomes a cell with its row's key. The budgets counted only the by
 Before a write is decoded, the gateway adds up the copies that it will make. If they outweigh the request, they are charged to a budget of 32 MiB. One that needs over half of that goes alone, so the largest legal write still works.
 A conditional write and the reply to an increment or an append no longer carry the key in each cell.
 
-Rights are still judged afterwards, by the server. A token without them can keep other such writes waiting, but not take more memory.
-
 ## Test
 `TestBugGatewayCopiesKeyForEachMutation` and `TestBugGatewaySwellsLongKeys`.
 
 ## Cost
 One more pass over the tags of each write at the gateway: not measured. No client read the keys that the reply has lost.
+
+## Second review
+Rights were judged only after decoding, so a token without any could keep other large writes waiting. The gateway now finds the table's name in a data request that has,
+or would copy, over 16 KiB, and judges the token first. `TestBugGatewayDecodesLargeWritesBeforeRights` fails without that. It costs such a request one more look-up of its token,
+and one more pass over its tags unless the token has the right on all tables: not measured. Administrative requests and those on the native port are still decoded first, within their budgets.

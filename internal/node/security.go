@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/secure"
+	"github.com/terntables/tern/internal/server"
 )
 
 // openCerts makes all that the node opens from now on speak TLS, if it has a folder of them.
@@ -65,6 +66,16 @@ func (n *node) followTokens(reg *registry.Registry) {
 	if !n.onlyForNodes {
 		n.background(func(ctx context.Context) { n.keyring.FollowTables(ctx, reg) })
 	}
+}
+
+// judgingHost is an admission.Judge.
+type judgingHost struct {
+	*server.Standing
+	keyring *guard.Keyring
+}
+
+func (h judgingHost) Identify(ctx context.Context, secret string) (access.Caller, error) {
+	return h.keyring.Identify(ctx, nil, secret)
 }
 
 // deputies are the clients by which a gateway acts for its callers, one for each

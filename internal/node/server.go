@@ -84,5 +84,5 @@ func (n *node) serveGateway(ctx context.Context, l net.Listener, standing *serve
 	}
 	d := &deputies{node: n}
 	defer d.dismiss(func(string) bool { return true })
-	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, standing, n.Log, timed)
+	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, judgingHost{standing, &n.keyring}, n.Log, timed)
 }

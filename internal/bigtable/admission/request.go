@@ -84,6 +84,12 @@ func decode(encoded []byte, request proto.Message) (err error) {
 
 // admit takes what a request needs beside its bytes, before it is decoded.
 func (c *call) admit(encoded []byte, request proto.Message) error {
+	copies := copiedKeys(c.method, encoded)
+	if len(encoded) > smallBytes || copies > smallBytes {
+		if err := c.checkRight(encoded); err != nil {
+			return err
+		}
+	}
 	if len(encoded) > countedBytes {
 		n := countFields(encoded, request.ProtoReflect().Descriptor(), protowire.DefaultRecursionLimit)
 		if n > maxFields {
@@ -93,8 +99,8 @@ func (c *call) admit(encoded []byte, request proto.Message) error {
 			return err
 		}
 	}
-	if n := copiedKeys(c.method, encoded); n > int64(max(len(encoded), smallBytes)) {
-		if err := c.server.copies.Take(c.Context(), &c.caller, n); err != nil {
+	if copies > int64(max(len(encoded), smallBytes)) {
+		if err := c.server.copies.Take(c.Context(), &c.caller, copies); err != nil {
 			return err
 		}
 	}
