@@ -95,7 +95,7 @@ func (w *write) classify(routes *router, notServing func() error) {
 	var elsewhere error
 	// The client sends again what is refused for now. So a row's later entries must be refused with it, or they would be applied first.
 	var putOff map[string]error
-	var told refusals
+	var told errs.Refusals
 	whole := true
 	for i := range w.entries {
 		e := &w.entries[i]
@@ -117,7 +117,7 @@ func (w *write) classify(routes *router, notServing func() error) {
 			e.err = elsewhere
 		}
 		if e.err != nil {
-			e.err, whole = told.share(e.err), false
+			e.err, whole = told.Share(e.err), false
 		}
 	}
 
@@ -145,30 +145,6 @@ func (w *write) classify(routes *router, notServing func() error) {
 	} else {
 		w.record.seal(&w.some, w.some.Encode(nil, block.Fast))
 	}
-}
-
-// refusals are the different final errors of one write, by message.
-type refusals map[string]error
-
-// maxRefusals bounds them, since a few bytes of request can stand for a hundred thousand bad entries.
-const maxRefusals = 256
-
-// share returns an error to keep in place of err, and of the same kind.
-func (r *refusals) share(err error) error {
-	kind := errs.KindOf(err)
-	if !kind.Final() {
-		return err
-	}
-	if *r == nil {
-		*r = refusals{}
-	}
-	if (*r)[err.Error()] == nil && len(*r) >= maxRefusals {
-		err = errs.New(kind, "the entry is refused (kind %d), and the write has too many different faults to tell: mend the earlier ones, and send it again", kind)
-	}
-	if (*r)[err.Error()] == nil {
-		(*r)[err.Error()] = err
-	}
-	return (*r)[err.Error()]
 }
 
 // route checks each entry's key, finds its tablet, and gives that a part of the record. With thousands of

@@ -9,6 +9,7 @@ import (
 
 	"github.com/terntables/tern/internal/bigtable/translate"
 	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/errs"
 )
 
 // Request is a MutateRowsRequest whose entries go straight into a batch.
@@ -18,7 +19,8 @@ type Request struct {
 	Batch *Batch // Empty before Decode.
 
 	entries, mutations int
-	refusals           map[int]error // Of the entries that are not in the batch, by index.
+	refusals           []error // By index, up to the last entry that is not in the batch.
+	told               errs.Refusals
 }
 
 // Decode keeps nothing that points into encoded.
@@ -60,10 +62,8 @@ func (r *Request) decodeEntry(encoded []byte) error {
 		return nil // The whole request will be refused.
 	}
 	if err := r.Batch.Add(&entry); err != nil {
-		if r.refusals == nil {
-			r.refusals = make(map[int]error)
-		}
-		r.refusals[r.entries] = err
+		r.refusals = append(r.refusals, make([]error, r.entries+1-len(r.refusals))...)
+		r.refusals[r.entries] = r.told.Share(err)
 	}
 	return nil
 }
@@ -80,7 +80,10 @@ func (r *Request) SendResults(written []error, send func(any) error) error {
 	const usualResultBytes = 8
 	response := make([]byte, 0, min(r.entries*usualResultBytes, responseBytes))
 	for i := range r.entries {
-		result := r.refusals[i]
+		var result error
+		if i < len(r.refusals) {
+			result = r.refusals[i]
+		}
 		if result == nil && written != nil {
 			result, written = written[0], written[1:]
 		}
