@@ -219,3 +219,62 @@ func TestBugCreateTableSwellsMaster(t *testing.T) {
 		return err
 	})
 }
+
+// swellFamilies are the largest that a table may have.
+func swellFamilies() (changes []schema.Change) {
+	var rule schema.Rule
+	for range 63 {
+		rule.Union = append(rule.Union, schema.Rule{MaxAge: math.MaxInt64})
+	}
+	for i := range schema.MaxFamilies {
+		changes = append(changes, schema.Change{Op: schema.Create, Family: fmt.Sprint("f", i), Rule: rule, Type: make([]byte, 500)})
+	}
+	return changes
+}
+
+func swellCuts(n int) (cuts [][]byte) {
+	for i := range n {
+		cuts = append(cuts, []byte{byte(i >> 8), byte(i)})
+	}
+	return cuts
+}
+
+// The table gets its tablets first, and its families afterwards.
+func TestBugAlterTableSwellsServer(t *testing.T) {
+	testkit.Slow(t)
+	r, server := swellRig(t)
+	master, pool := r.node("master-1"), r.poolOf(r.token("team", api.Grants{Admin: []string{"theirs"}}))
+	_, err := wire.CreateTable.Call(r.ctx, pool, master.Addr, &wire.CreateTableRequest{Name: "theirs", Cuts: swellCuts(20_000)})
+	r.must(err)
+	request := &wire.AlterTableRequest{Name: "theirs", Changes: swellFamilies()}
+	swellWith(r, server, 1, len(codec.Marshal(request)), func(ctx context.Context) error {
+		_, err := wire.AlterTable.Call(ctx, pool, master.Addr, request)
+		return err
+	})
+	_, err = wire.AlterTable.Call(r.ctx, pool, master.Addr, &wire.AlterTableRequest{Name: "theirs", Changes: []schema.Change{{Op: schema.Create, Family: "small"}}})
+	r.must(err)
+}
+
+// Each table is within the limit on families times tablets. Splits are not held to that limit either.
+func TestBugManyTablesWithLargeFamiliesSwellNodes(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 88) {
+		return
+	}
+	r, server := swellRig(t)
+	var names []string
+	for i := range 20 {
+		names = append(names, fmt.Sprint("theirs-", i))
+	}
+	master, pool := r.node("master-1"), r.poolOf(r.token("team", api.Grants{Admin: names}))
+	request := wire.CreateTableRequest{Families: swellFamilies(), Cuts: swellCuts(2000)}
+	for _, request.Name = range names {
+		_, err := wire.CreateTable.Call(r.ctx, pool, master.Addr, &request)
+		if peak := max(swellPeak(server.PID), swellPeak(master.PID)); peak > statedBytes {
+			t.Fatalf("by table %s a node had taken %d MiB; it may take %d MiB", request.Name, peak>>20, statedBytes>>20)
+		} else if err != nil {
+			t.Log(err)
+			break
+		}
+	}
+}

@@ -9,10 +9,19 @@ The parent's name is copied into that of each table, and the families into each 
 ## Fix
 Each has a limit, which is checked first: 512 bytes for the name of an instance or a cluster, 256 MiB for a new table's families times its tablets, and 1,000 changes in a call. Making the rows in batches would not have been enough, since the master also reads them all to assign them.
 
-Nothing yet compares the families' size with the number of tablets when a table is altered or split.
+The rest is open: see below.
 
 ## Test
 `TestBugListTablesSwellsParent`, `TestBugCreateTableSwellsMaster` and `TestBugManyFamiliesTakeQuadraticTime`.
 
 ## Cost
 Calls beyond those limits are refused.
+
+## Second review
+A table could get its tablets first and its families afterwards. A change that makes the families grow beyond 16 KiB is now held to the same limit, at the cost of one search
+of the table's rows. Without that, `TestBugAlterTableSwellsServer` fails: its change had not ended after 40 s, and the table could not be changed again.
+
+The limit for a new table broke `copy-in`: see B30.
+
+**Still open.** The limit is for each table, and splits are not held to it, since a table that may not split would fail in worse ways. Two tables of 2,001 tablets with
+121 KB of families took a node to 2,608 MiB: `TestBugManyTablesWithLargeFamiliesSwellNodes` is an expected failure. A cure would keep the families once, and not in each tablet's row. That was not tried.

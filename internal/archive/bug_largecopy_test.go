@@ -72,3 +72,31 @@ func TestBugLargeCopyCannotComeIn(t *testing.T) {
 	}
 	r.same("again", want)
 }
+
+// A table cannot be created if its families times its tablets are too much, but it can split into as many.
+func TestBugCopyWithLargeFamiliesCannotComeIn(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t)
+	table := tern.Schema{Name: "t"}
+	for i := range 100 {
+		table.Families = append(table.Families, tern.Family{Name: fmt.Sprintf("%064d", i)})
+	}
+	r.must(r.CreateTable(r.ctx, table, []byte("z")))
+	r.backUp("t", "b")
+	large := largeCopy{place: newPlace(), cuts: [][]byte{[]byte("z")}}
+	r.must(r.CopyOut(r.ctx, "b", &tern.Copy{Place: large.place}))
+	for len(large.cuts) < 50_000 {
+		large.cuts = append(large.cuts, fmt.Appendf(nil, "z%07d", len(large.cuts)))
+	}
+	var manifest map[string]json.RawMessage
+	_, text, _ := bytes.Cut(large.files["manifest"], []byte("\n"))
+	r.must(json.Unmarshal(text, &manifest))
+	manifest["Cuts"], _ = json.Marshal(large.cuts)
+	large.files["manifest"] = largeCopySeal(manifest)
+
+	ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
+	defer cancel()
+	if err := r.CopyIn(ctx, "again", &tern.Copy{Place: large}, tern.RestoreOptions{}); err != nil && ctx.Err() == nil {
+		t.Fatalf("the copy cannot be copied in: %v", err)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/codec"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
@@ -92,8 +93,10 @@ func (a *arrival) changes(op schema.Op) (changes []schema.Change) {
 }
 
 func (a *arrival) load(ctx context.Context, table string) error {
+	// Half, so that the table can still be given its rules once the draft has split.
+	mostCuts := min(wire.MaxCuts, wire.MaxDefinitionBytes/2/len(codec.Marshal(a.Families)))
 	for _, request := range []*wire.CreateTableRequest{
-		{Name: a.draft, Families: a.changes(schema.Create), Cuts: fewEnough(a.Cuts, wire.MaxCuts, maxCutBytes)},
+		{Name: a.draft, Families: a.changes(schema.Create), Cuts: fewEnough(a.Cuts, mostCuts, maxCutBytes)},
 		{Name: a.ledger, Families: []schema.Change{{Op: schema.Create, Family: doneFamily}}},
 	} {
 		if _, err := a.client.CreateTable(ctx, request); unless(errs.Exists, err) != nil {

@@ -56,6 +56,9 @@ type CreateTableRequest struct {
 // MaxCuts bounds what a request of few bytes can make a master allocate.
 const MaxCuts = 1 << 21
 
+// MaxDefinitionBytes bounds a new table's encoded families times its cuts. Each tablet's row has a copy, and the master holds them all at once.
+const MaxDefinitionBytes = 256 << 20
+
 // Cuts travel as one byte string, each after its length, since there may be more
 // of them than a message may have elements.
 type Cuts [][]byte

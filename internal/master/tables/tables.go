@@ -37,8 +37,8 @@ const (
 	// rowsPerCatalogTablet is how finely the catalog is cut for a new table. So many
 	// rows take its server some tens of milliseconds to search.
 	rowsPerCatalogTablet = 8192
-	// maxDefinitionBytes bounds the copies of a new table's families in its tablets' rows, which the master holds all at once.
-	maxDefinitionBytes = 256 << 20
+	// A table may be altered to have families of usualFamilyBytes, however many tablets it has split into.
+	usualFamilyBytes = 16 << 10
 	// turnPatience bounds how long a drop waits for others, which may be stuck on
 	// a part of the catalog that is not its own.
 	turnPatience = 3 * time.Second
@@ -173,8 +173,8 @@ func define(request *wire.CreateTableRequest) (schema.Table, error) {
 	}
 	table := schema.Table{Name: request.Name, Protected: request.Protected, NoBloomFilters: request.NoBloomFilters, TierAfter: request.TierAfter}
 	table, err := table.Alter(request.Families)
-	if each := len(codec.Marshal(table.Families)); err == nil && each*len(request.Cuts) > maxDefinitionBytes {
-		err = errs.New(errs.Invalid, "each tablet keeps the table's families, and these take %d bytes: make %d tablets or fewer", each, maxDefinitionBytes/each)
+	if each := len(codec.Marshal(table.Families)); err == nil && each*len(request.Cuts) > wire.MaxDefinitionBytes {
+		err = errs.New(errs.Invalid, "each tablet keeps the table's families, and these take %d bytes: make %d tablets or fewer", each, wire.MaxDefinitionBytes/each)
 	}
 	return table, err
 }
@@ -291,6 +291,9 @@ func (t *Manager) AlterTable(ctx context.Context, request *wire.AlterTableReques
 	if err != nil { // That a family exists, say, is told only once it is so.
 		return nil, cmp.Or(t.awaitInForce(ctx, record), err)
 	}
+	if err := t.checkGrowth(ctx, record.Table, altered.Table); err != nil {
+		return nil, err
+	}
 	altered.Altering = true
 	if altered, err = t.AsLeader.PutTable(ctx, altered); err == nil {
 		err = t.enforce(ctx, altered)
@@ -304,6 +307,22 @@ func (t *Manager) AlterTable(ctx context.Context, request *wire.AlterTableReques
 		t.settleDue.Raise()
 	}
 	return &altered.Table, nil
+}
+
+// checkGrowth holds a table whose families grow to the limit of a new one.
+func (t *Manager) checkGrowth(ctx context.Context, before, after schema.Table) error {
+	each := len(codec.Marshal(after.Families))
+	if each <= max(usualFamilyBytes, len(codec.Marshal(before.Families))) {
+		return nil
+	}
+	rows, err := t.Catalog.Rows(ctx, after.ID, keys.Range{}, catalog.Skip{Bodies: true})
+	if err != nil {
+		return errs.New(errs.Busy, "the table's tablets cannot be counted just now: %w", err)
+	}
+	if most := max(usualFamilyBytes, wire.MaxDefinitionBytes/max(len(rows)-1, 1)); each > most {
+		return errs.New(errs.Invalid, "each of the %d tablets keeps the table's families, and these would take %d bytes: keep them to %d", len(rows), each, most)
+	}
+	return nil
 }
 
 // altered returns a record with a request's changes.
