@@ -69,3 +69,35 @@ func TestBugConsoleServesRevokedToken(t *testing.T) {
 		t.Errorf("20 s after it was revoked, the token reads %s", page)
 	}
 }
+
+// Such a master still judges by its own copy who may see its metrics and profiles.
+func TestBugCutOffMasterShowsMetricsToRevokedToken(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 90) {
+		return
+	}
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	admin, first := r.token("leaked", api.Grants{Admin: []string{"*"}}), r.node("master-1")
+	linked, cut := context.WithCancel(r.ctx)
+	defer cut()
+	standby := local.Node{Name: "standby", HTTP: testkit.Addr(t)}
+	tern(t, "master", "--name", standby.Name, "--listen", testkit.Addr(t), "--http", standby.HTTP, "--pprof",
+		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
+	shows := func(page string) bool {
+		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+standby.HTTP+page, nil)
+		r.must(err)
+		request.Header.Set("Authorization", "Bearer "+admin.Token)
+		response, err := new(http.Transport{TLSClientConfig: admin.TLS, DisableKeepAlives: true}).RoundTrip(request)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}
+	eventually(t, "the standby shows its metrics", func() bool { return shows("/metrics") })
+
+	cut()
+	r.must(r.client.RevokeToken(r.ctx, "leaked"))
+	time.Sleep(10 * time.Second) // Two leases.
+	for _, page := range []string{"/metrics", "/debug/pprof/"} {
+		if shows(page) {
+			t.Errorf("10 s after it was revoked, the token is shown %s", page)
+		}
+	}
+}

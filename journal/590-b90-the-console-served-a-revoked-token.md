@@ -15,3 +15,7 @@ makes a small call to the leader with the visitor's token.
 
 ## Cost
 One more call to the leader for each of the console's questions, with TLS, and connections for each token in use: not measured. Such a master still shows its own `/metrics` and profiles to a token whose revocation it has missed.
+
+## Second review
+By reading, every page with rows, keys or names of tables is judged by a server or the leader. **Still open:** 10 s after its revocation, a token was shown the `/metrics` and the profiles of a master
+that had lost etcd. `TestBugCutOffMasterShowsMetricsToRevokedToken` is an expected failure. No fix was tried: such a master cannot tell that from a loss of etcd's quorum, when its metrics are needed most.
