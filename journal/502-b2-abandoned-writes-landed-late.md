@@ -46,3 +46,14 @@ The tests of tickets, IDs and versions now send their late calls without terms, 
 The protocol has one more call and a field of about 35 bytes; older nodes and clients work as before, unprotected. A client makes one more round trip to each server every 30 s. Its first write to a tablet
 that has just arrived is refused, and sent again at once. So is a write or conditional write that takes over a second to reach the log, which is then given more time. A call whose connection breaks, as when its
 server is killed, ends as unknown up to a second later. Speed: not measured.
+
+## Second review
+
+`late-delete.sh` loses the row with 7b6468c, and keeps it now. The tests of tickets, IDs and versions are as strict as they were: with terms, their late calls would never reach what they test.
+By reading, a plain write is checked once for each call, with no lock or allocation for a row, and no refusal follows a commit.
+
+The fix had a bug of its own. Every drop made all earlier readings void for its tablet, so a burst of drops kept out any writer whose round trip was longer than the gap between two, whatever its rows
+(`sim.TestABurstOfDropsKeepsOutNoDistantWriterOfOtherRows`). For its first 2 s a drop now counts as an arrival only for its own rows, which costs a comparison for each cell and recent drop.
+`sim.TestACancelledWriteNeverBringsBackARowWhateverFollowsTheDrop` shows that this lets nothing through.
+
+What is left is [B111](611-b111-a-drop-that-was-given-up-takes-a-later-write.md) and [B112](612-b112-a-cancelled-write-lands-over-another-clients.md).

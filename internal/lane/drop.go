@@ -1,13 +1,16 @@
 package lane
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/lsm/compaction"
 	"github.com/terntables/tern/internal/tablet"
 	"github.com/terntables/tern/internal/wire"
@@ -32,6 +35,49 @@ const (
 type dropping struct {
 	respiteEnds time.Time
 	unmerged    bool // No merge has been committed since.
+}
+
+// A write that was given up before a drop must not bring a row back, and its sender calls it off only with its next write.
+// So a drop counts as an arrival. But drops can come faster than a distant writer can take a reading and use it, so
+// at first it counts only for its own rows.
+const (
+	maxRecentDrops = 64
+	recentFor      = 2 * time.Second // Then one refusal is cheaper than looking at every row.
+)
+
+type recentDrop struct {
+	rows    keys.Range
+	arrived uint64
+	at      time.Time
+}
+
+// noteDrop needs Lane.mu.
+func (h *held) noteDrop(rows keys.Range, arrived uint64) {
+	for len(h.recentDrops) >= maxRecentDrops || len(h.recentDrops) > 0 && time.Since(h.recentDrops[0].at) > recentFor {
+		h.arrived = max(h.arrived, h.recentDrops[0].arrived)
+		h.recentDrops = slices.Delete(h.recentDrops, 0, 1)
+	}
+	h.recentDrops = append(h.recentDrops, recentDrop{keys.Range{Start: bytes.Clone(rows.Start), End: bytes.Clone(rows.End)}, arrived, time.Now()})
+}
+
+// lastArrival needs Lane.mu.
+func (h *held) lastArrival() uint64 {
+	if n := len(h.recentDrops); n > 0 {
+		return h.recentDrops[n-1].arrived
+	}
+	return h.arrived
+}
+
+// arrivalFor returns the arrival against which an attempt to write the part's cells is to be checked. It needs Lane.mu.
+func (p *part) arrivalFor(cells *block.Block, terms *late.Terms) uint64 {
+	for _, d := range slices.Backward(p.recentDrops) {
+		if d.arrived <= terms.Arrivals {
+			break
+		} else if time.Since(d.at) > recentFor || slices.ContainsFunc(p.cells, func(i int32) bool { return d.rows.Contains(cells.Row(int(i))) }) {
+			return d.arrived
+		}
+	}
+	return p.arrived
 }
 
 // mustWaitToDrop takes a locked tablet.
@@ -76,10 +122,9 @@ func (l *Lane) DropRows(ctx context.Context, tablets []wire.Location, rows keys.
 				r.next.Contents.Slices[i].Bytes = s.Bytes
 			}
 		}
-		// A write that was given up before the drop must not bring a row back. Its sender calls it off only with its next write.
 		l.mu.Lock()
 		for _, h := range batch {
-			h.arrived = l.Late.Arrive()
+			h.noteDrop(rows, l.Late.Arrive())
 		}
 		l.mu.Unlock()
 		began := time.Now()

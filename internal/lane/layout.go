@@ -35,9 +35,10 @@ type held struct {
 	gate atomic.Pointer[gate]
 	// clock chooses the timestamps of its cells, under Lane.mu.
 	clock clock.Sequence
-	// arrived is from late.Guard.Arrive: since then no other server has had any of its keys, and no drop has begun.
-	// Guarded by Lane.mu.
-	arrived uint64
+	// arrived is from late.Guard.Arrive: since then no other server has had any of its keys, and no drop
+	// has begun but recentDrops. Both are guarded by Lane.mu.
+	arrived     uint64
+	recentDrops []recentDrop // Oldest first.
 
 	changing chan struct{}               // The change lock: held by sending.
 	row      atomic.Pointer[catalog.Row] // As last committed. Set under the change lock.
@@ -185,7 +186,7 @@ func (l *Lane) rearrange(out, in []*held) {
 		arrived = l.Late.Arrive()
 	}
 	for _, h := range out {
-		arrived = max(arrived, h.arrived)
+		arrived = max(arrived, h.lastArrival())
 		h.gate.Store(nil)
 		h.gone, leaving[h] = true, true
 		h.data.Close()

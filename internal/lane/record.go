@@ -81,9 +81,12 @@ func (rec *record) gatesStand() bool {
 
 // checkTerms refuses a record that its sender may have given up. The caller holds l.mu until it has committed it.
 func (l *Lane) checkTerms(rec *record, terms *late.Terms) error {
+	if terms == nil {
+		return nil
+	}
 	var arrived uint64
 	for i := range rec.parts {
-		arrived = max(arrived, rec.parts[i].arrived)
+		arrived = max(arrived, rec.parts[i].arrivalFor(rec.cells, terms))
 	}
 	return l.Late.Check(terms, arrived)
 }

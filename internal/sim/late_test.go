@@ -15,9 +15,12 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/codec"
+	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 // holder is a proxy that keeps the first frame with a mark in it until it is told to pass it on, whatever its sender does meanwhile.
@@ -278,25 +281,32 @@ func (c rewrittenConn) Write(frame []byte) (int, error) {
 	return len(frame), err
 }
 
+const termsKey = uint64(20)
+
 // olderClient returns one that sends no terms. Tickets, IDs and versions must stop its late calls by themselves, as they
-// must those that are held up inside the master. See docs/formats/protocol.md for the frames.
+// must those that are held up inside the master.
 func (st *stage) olderClient() *tern.Client {
-	const nameAt, termsKey = 19, uint64(20)
 	return st.through("older client", func(n rpc.Network) rpc.Network {
-		return rewriting{n, func(frame []byte) []byte {
-			var request map[any]any
-			requestAt := nameAt + int(frame[nameAt-1])
-			if codec.Unmarshal(frame[requestAt:], &request) != nil || request[termsKey] == nil {
-				return frame
-			}
-			delete(request, termsKey)
-			frame = append(bytes.Clone(frame[:requestAt]), codec.Marshal(request)...)
-			binary.LittleEndian.PutUint32(frame[2:], uint32(len(frame)-10))
-			table := crc32.MakeTable(crc32.Castagnoli)
-			binary.LittleEndian.PutUint32(frame[6:], crc32.Update(crc32.Checksum(frame[:6], table), table, frame[10:]))
-			return frame
-		}}
+		return withRequests(n, func(request map[any]any) { delete(request, termsKey) })
 	})
+}
+
+// withRequests changes the requests that have terms. See docs/formats/protocol.md for the frames.
+func withRequests(n rpc.Network, change func(request map[any]any)) rpc.Network {
+	const nameAt = 19
+	return rewriting{n, func(frame []byte) []byte {
+		var request map[any]any
+		requestAt := nameAt + int(frame[nameAt-1])
+		if codec.Unmarshal(frame[requestAt:], &request) != nil || request[termsKey] == nil {
+			return frame
+		}
+		change(request)
+		frame = append(bytes.Clone(frame[:requestAt]), codec.Marshal(request)...)
+		binary.LittleEndian.PutUint32(frame[2:], uint32(len(frame)-10))
+		table := crc32.MakeTable(crc32.Castagnoli)
+		binary.LittleEndian.PutUint32(frame[6:], crc32.Update(crc32.Checksum(frame[:6], table), table, frame[10:]))
+		return frame
+	}}
 }
 
 func TestACancelledWriteNeverBringsBackWhatItsClientHasDropped(t *testing.T) {
@@ -308,5 +318,104 @@ func TestACancelledWriteNeverBringsBackWhatItsClientHasDropped(t *testing.T) {
 		st.must(client.DropRows(ctx, notes, tern.All()))
 		h.release()
 		st.expect("a", "")
+	})
+}
+
+// Each drop comes sooner than the writer can take a reading and use it.
+func TestABurstOfDropsKeepsOutNoDistantWriterOfOtherRows(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		client := st.through("distant client", func(n rpc.Network) rpc.Network {
+			return rewriting{n, func(frame []byte) []byte { time.Sleep(200 * time.Millisecond); return frame }}
+		})
+		defer client.Close()
+		table := client.Table(notes)
+		st.must(table.Apply(st.within(serviceLimit), []byte("a"), note("old")))
+		defer st.inBackground(func(ctx context.Context) {
+			for ctx.Err() == nil {
+				_ = st.admin.DropRows(ctx, notes, tern.Prefix([]byte("b")))
+			}
+		})()
+		for range 5 {
+			st.must(table.Apply(st.within(10*time.Second), []byte("a"), note("new")))
+		}
+	})
+}
+
+func TestACancelledWriteNeverBringsBackARowWhateverFollowsTheDrop(t *testing.T) {
+	dropOthers := func(drops int) func(context.Context, *stage) {
+		return func(ctx context.Context, st *stage) {
+			for range drops {
+				st.must(st.admin.DropRows(ctx, notes, tern.Prefix([]byte("b"))))
+			}
+		}
+	}
+	for name, next := range map[string]func(context.Context, *stage){
+		"another drop": dropOthers(1),
+		"many drops":   dropOthers(70),
+		"a split":      func(ctx context.Context, st *stage) { st.must(st.admin.Split(ctx, notes, []byte("c"))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				// The attempt is given an hour, as if the server's clock stood still.
+				h := &holder{mark: []byte("held"), held: make(chan struct{})}
+				client := st.through("held client", func(n rpc.Network) rpc.Network {
+					h.Network = n
+					return withRequests(h, func(request map[any]any) {
+						name := request[termsKey].(map[any]any)[uint64(3)].([]any)
+						name[1] = name[1].(uint64) + uint64(time.Hour)
+					})
+				})
+				defer client.Close()
+				ctx := st.within(2 * serviceLimit)
+				st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return lateChanges["put"](ctx, client.Table(notes)) })
+				st.must(st.admin.DropRows(ctx, notes, tern.Keys([]byte("a"))))
+				next(ctx, st)
+				h.release()
+				st.expect("a", "")
+			})
+		})
+	}
+}
+
+// The drop's order is held up between the master and the server, or its request is cancelled. The client does not repeat it.
+func TestBugADropThatWasGivenUpTakesItsClientsNextWrite(t *testing.T) {
+	if testkit.KnownBug(t, 111) {
+		return
+	}
+	t.Run("cancelled", func(t *testing.T) {
+		onStage(t, calm(), func(st *stage) {
+			client, h := st.behindHolder("drop-rows")
+			defer client.Close()
+			ctx := st.within(serviceLimit)
+			st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return client.DropRows(ctx, notes, tern.All()) })
+			st.must(client.Table(notes).Apply(ctx, []byte("a"), note("new")))
+			h.release()
+			st.expect("a", "new")
+		})
+	})
+	t.Run("begun", func(t *testing.T) {
+		onStage(t, calm(), func(st *stage) {
+			order := st.once(world.Late, step(st.master.Host, string(control.Do), st.owner.Host))
+			st.requireUnknown(st.admin.DropRows(st.within(2*time.Second), notes, tern.Keys([]byte("a"))))
+			st.await(order)
+			st.put("a", "new")
+			time.Sleep(2 * world.Lateness)
+			st.expect("a", "new")
+		})
+	})
+}
+
+// A sender that is killed looks the same to the server.
+func TestBugACancelledWriteUndoesAnotherClientsNext(t *testing.T) {
+	if testkit.KnownBug(t, 112) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		client, h := st.behindHolder("held")
+		defer client.Close()
+		st.cancelWhenHeld(st.within(serviceLimit), h, func(ctx context.Context) error { return lateChanges["put"](ctx, client.Table(notes)) })
+		st.put("a", "new")
+		h.release()
+		st.expect("a", "new")
 	})
 }
