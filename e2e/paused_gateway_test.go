@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -14,7 +15,9 @@ import (
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	grpcstatus "google.golang.org/grpc/status"
 
 	api "github.com/terntables/tern"
 	"github.com/terntables/tern/internal/local"
@@ -154,4 +157,42 @@ func (c mutedConn) Write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	return c.Conn.Write(p)
+}
+
+// A machine that is starved, or held to a quota of processor time, pauses its gateway again and again. The callers go on waiting.
+func TestAGatewayThatIsOftenPausedLosesNoWrite(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t, local.Options{Servers: 2, ServerArgs: []string{"--lease", "30s"}})
+	paused := r.node("server-2")
+	conn, err := grpc.NewClient(paused.Bigtable, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	r.must(err)
+	defer func() { _ = conn.Close() }()
+	// It repeats a write only for the code for which every stock client does.
+	write := func() (err error) {
+		ctx, cancel := context.WithTimeout(r.ctx, 20*time.Second)
+		defer cancel()
+		for err = grpcstatus.Error(codes.Unavailable, ""); grpcstatus.Code(err) == codes.Unavailable; {
+			_, err = pb.NewBigtableClient(conn).MutateRow(ctx, &pb.MutateRowRequest{
+				TableName: "projects/p/instances/i/tables/" + rigTable, RowKey: []byte("0"),
+				Mutations: []*pb.Mutation{{Mutation: &pb.Mutation_SetCell_{SetCell: &pb.Mutation_SetCell{FamilyName: "f", TimestampMicros: 1000}}}},
+			})
+		}
+		return err
+	}
+	r.await("the gateway takes writes", write)
+
+	for _, c := range []struct{ stopped, running time.Duration }{{150 * time.Millisecond, 35 * time.Millisecond}, {1500 * time.Millisecond, 3 * time.Second}} {
+		r.signal(syscall.SIGSTOP, paused.Name)
+		result := make(chan error, 1)
+		go func() { result <- errors.Join(write(), write()) }()
+		for ; len(result) == 0; r.signal(syscall.SIGSTOP, paused.Name) {
+			time.Sleep(c.stopped)
+			r.signal(syscall.SIGCONT, paused.Name)
+			time.Sleep(c.running)
+		}
+		r.signal(syscall.SIGCONT, paused.Name)
+		if err := <-result; err != nil {
+			t.Errorf("with pauses of %v: %v", c.stopped, err)
+		}
+	}
 }

@@ -36,3 +36,11 @@ A gateway sends no change while its server has no lease, though it could reach t
 A server wakes 40 times a second more, and every server and master watches one more prefix in etcd. A server's stop may take the gateway's 2 s longer to end its lease. Speed: see B2.
 
 What is left: a pause in which the process's clock stands still too, and which does not end the lease, cannot be seen. Nor can a delay before the gateway.
+
+## Second review
+
+The paused and the fenced gateway applied nothing. But a gateway on a starved machine raised two false alarms, which `e2e.TestAGatewayThatIsOftenPausedLosesNoWrite` showed.
+
+- One that paused again within 50 ms, time after time, never settled, and refused every write until its deadline. A call now waits for that for at most eight beats. After those, a cancellation that came in a
+  pause of under a second may be read too late, which is [B112](612-b112-a-cancelled-write-lands-over-another-clients.md).
+- After a pause of over a second, callers that were still waiting got `ABORTED`, which not every stock client retries. `MutateRow` and `MutateRows` now get `UNAVAILABLE`, with `RetryInfo`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/terntables/tern/internal/bigtable/admission"
 	"github.com/terntables/tern/internal/bigtable/rowcodec"
 	"github.com/terntables/tern/internal/bigtable/translate"
 	"github.com/terntables/tern/internal/cell"
@@ -160,7 +162,13 @@ func (s *dataServer) write(ctx context.Context, table string, b *rowcodec.Batch)
 	cells, entries := b.Cells()
 	ctx, cancel := writeContext(ctx)
 	defer cancel()
-	return s.client.Table(table).Write(ctx, cells, entries)
+	failures := s.client.Table(table).Write(ctx, cells, entries)
+	if errors.Is(context.Cause(ctx), admission.ErrStoodStill) { // As a starved machine may, with nothing else amiss.
+		for i, err := range failures {
+			failures[i] = translate.AsUnavailable(err)
+		}
+	}
+	return failures
 }
 
 // writeContext ends a little before the caller gives up. The native client

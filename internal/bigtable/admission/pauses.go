@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -22,9 +23,14 @@ const (
 	maxCatchUpBeats = 20
 	// No change is sent for settleBeats after a pause, in which the cancellations that lay behind the requests are read.
 	settleBeats = 2
+	// A starved process pauses again before it has settled, so a call waits for that for no more than this many beats.
+	maxSettleBeats = 8
 	// No change outlives a longPause, whatever its deadline: its cancellation may have been lost.
 	longPause = time.Second
 )
+
+// ErrStoodStill is the cause with which a call's context ends if the call has waited through a longPause.
+var ErrStoodStill = errors.New("the gateway has stood still, and the request may have been given up meanwhile")
 
 // Host is the server that a gateway belongs to.
 type Host interface {
@@ -41,6 +47,7 @@ type pulse struct {
 
 type beat struct {
 	at        time.Time
+	number    int
 	since     time.Time // The start of the earliest pause that has not been caught up with. Zero if there is none.
 	settling  bool
 	longEnded time.Time // When the latest long pause did.
@@ -59,7 +66,7 @@ func (p *pulse) run(ctx context.Context) {
 		if backoff.Sleep(ctx, beatEvery) != nil {
 			return
 		}
-		next := beat{at: time.Now(), longEnded: last.longEnded}
+		next := beat{at: time.Now(), number: last.number + 1, longEnded: last.longEnded}
 		gap := next.at.Sub(last.at)
 		if calm++; gap > shortPause {
 			pauses, calm = append(pauses, pause{last.at, min(int(gap/beatEvery), maxCatchUpBeats) + 1}), 0
@@ -135,14 +142,13 @@ func (c *connection) behind() backlog {
 // dated returns the context for a call that has just begun. Its deadline counts from the earliest moment at which the
 // request can have come, and it permits changes only while the caller can still be waiting and the host has not been fenced.
 func (s *Server) dated(ctx context.Context, from *connection) (context.Context, context.CancelFunc) {
-	now := time.Now()
-	since := earlier(now, earlier(s.pulse.now().since, from.behind().since))
-	var cancel context.CancelFunc
+	now, first := time.Now(), s.pulse.now()
+	since := earlier(now, earlier(first.since, from.behind().since))
+	release := func() {}
 	if deadline, ok := ctx.Deadline(); ok && since.Before(now) {
-		ctx, cancel = context.WithDeadline(ctx, deadline.Add(since.Sub(now)))
-	} else {
-		ctx, cancel = context.WithCancel(ctx)
+		ctx, release = context.WithDeadline(ctx, deadline.Add(since.Sub(now)))
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
 	return late.WithPermit(ctx, func() (id ids.Incarnation, err error) {
 		b := s.pulse.now()
 		if s.Host != nil {
@@ -150,14 +156,14 @@ func (s *Server) dated(ctx context.Context, from *connection) (context.Context, 
 		}
 		switch {
 		case errs.Is(err, errs.Fenced):
-			cancel()
+			cancel(nil)
 			return 0, errs.New(errs.Unreachable, "not sent: %w", err)
 		case b.longEnded.After(since):
-			cancel()
-			return 0, errs.New(errs.Unreachable, "not sent: the gateway has stood still, and the request may have been given up meanwhile")
-		case b.settling || from.behind().more:
+			cancel(ErrStoodStill)
+			return 0, errs.New(errs.Unreachable, "not sent: %w", ErrStoodStill)
+		case b.settling && b.number-first.number < maxSettleBeats || from.behind().more:
 			return 0, errs.New(errs.Busy, "not sent: the gateway is catching up after a pause")
 		}
 		return id, err
-	}), cancel
+	}), func() { cancel(nil); release() }
 }

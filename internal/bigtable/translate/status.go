@@ -42,6 +42,17 @@ func StatusOf(err error) *status.Status {
 	return s
 }
 
+// AsUnavailable gives a refusal that would be ABORTED the code which every stock client retries. Other errors stay as they are.
+func AsUnavailable(err error) error {
+	s := StatusOf(err)
+	if s.Code() != codes.Aborted {
+		return err
+	}
+	changed := s.Proto()
+	changed.Code = int32(codes.Unavailable)
+	return status.ErrorProto(changed)
+}
+
 func codeOf(e *errs.Error) codes.Code {
 	switch e.Kind {
 	case errs.Unreachable, errs.NotServing, errs.Busy:
