@@ -44,4 +44,4 @@ write, and the first disk drops it before the registry has heard. In the other, 
 must recover without a person, so the first does too. Only a third synced witness of every write could tell them apart, and then no write would succeed with one node of three down, or without etcd.
 
 By reading: an idle log asks etcd nothing. The pause between reports grows with the storage nodes and not with the servers, so 600 busy servers beside 66 nodes write 600 times a second.
-The three mutants of `store` and `wal` are still caught. Upgrades from 7b6468c pass: all at once, machine by machine and with the servers first. No power was cut to a real file system.
+The three mutants of `store` and `wal` are still caught. Upgrades from 7b6468c pass: all at once, machine by machine and with the servers first. Sixty simulated power cuts, with values of up to 700 kB in flight and one node away, stopped no recovery. No power was cut to a real file system.

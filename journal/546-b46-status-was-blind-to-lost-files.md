@@ -19,3 +19,9 @@ Nothing but a check reads the bucket's objects through, and a new leader does no
 
 ## Cost
 A look-up for each needed file in each round of collection: not measured. A file with no sound copy is pieced together every 30 s at most.
+
+## Second review
+
+With the same byte bad in all three copies, the status asks for a person, and stops once one copy is put right. But with the catalog's own file gone, no key could be read and the status
+asked for nobody: the collector and the assigner waited for the catalog without end, so neither had anything to report. Now a read of the catalog that has failed for
+over a minute, for whatever reason, is a need for as long as it does (`sim.TestBugALostFileOfTheCatalogAsksForNobody`).

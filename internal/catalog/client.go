@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
@@ -31,6 +32,8 @@ const (
 const (
 	// callTimeout is how long to wait for an owner that may be frozen.
 	callTimeout = 5 * time.Second
+	// overdueAfter is as long as the recovery of an owner may take.
+	overdueAfter = time.Minute
 	// maxSwap and maxSwapBytes bound the changes in one call.
 	maxSwap      = 512
 	maxSwapBytes = 16 << 20
@@ -75,12 +78,13 @@ type Client struct {
 	roots    *registry.Mirror[registry.Root]
 	pool     *rpc.Pool
 	hedges   chan struct{} // Held, by sending, for a second call.
+	overdue  sync.Map      // The latest error of each *ListRequest that is.
 }
 
 // NewClient returns a client that lasts as long as ctx.
 func NewClient(ctx context.Context, reg *registry.Registry, pool *rpc.Pool) (*Client, error) {
 	roots, err := reg.MirrorRoots(ctx)
-	return &Client{reg, roots, pool, make(chan struct{}, maxHedges)}, err
+	return &Client{registry: reg, roots: roots, pool: pool, hedges: make(chan struct{}, maxHedges)}, err
 }
 
 // Roots returns where the catalog's own tablets were last heard to be.
@@ -341,13 +345,27 @@ func (c *Client) list(ctx context.Context, request *ListRequest) (page *ListRepl
 	if request.Table == ids.Catalog {
 		return c.listRoots(ctx, request)
 	}
+	began := time.Now()
+	defer c.overdue.Delete(request)
 	err = backoff.Insist(ctx, func() error {
-		return c.withOwner(ctx, wire.CatalogKey(request.Table, request.Range.Start), func(ctx context.Context, addr string) (err error) {
+		err := c.withOwner(ctx, wire.CatalogKey(request.Table, request.Range.Start), func(ctx context.Context, addr string) (err error) {
 			page, err = List.Call(ctx, c.pool, addr, request)
 			return err
 		})
+		if err != nil && time.Since(began) > overdueAfter {
+			c.overdue.Store(request, err)
+		}
+		return err
 	})
 	return page, err
+}
+
+// Overdue returns the latest failure of a read that has been tried for over a minute and still is, or nil.
+func (c *Client) Overdue() error {
+	for _, failure := range c.overdue.Range {
+		return failure.(error)
+	}
+	return nil
 }
 
 func (c *Client) listRoots(ctx context.Context, request *ListRequest) (*ListReply, error) {

@@ -84,6 +84,9 @@ func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (
 	l.addServers(s)
 	addStores(s)
 	l.collector.AddTo(s)
+	if why := l.Catalog.Overdue(); why != nil { // Without its rows, no lost file and no unserved tablet is known.
+		s.Need(fmt.Sprintf("a part of the catalog has not been readable for over a minute (%.300q): tern check says more", why))
+	}
 	l.roster.NoteTroubles(s)
 	return s, nil
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -58,4 +59,31 @@ func (st *stage) expectRepairsOwed() {
 			return
 		}
 	}
+}
+
+// No key can be read, and the masters cannot even tell which tablets there are.
+func TestBugALostFileOfTheCatalogAsksForNobody(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "1")
+		time.Sleep(3 * time.Minute) // Idle tablets are flushed.
+		restore := st.blackout(nil)
+		rename := func(from, to string) {
+			for _, n := range st.stores {
+				folder := n.Disk().Mount()
+				for _, name := range namesOn(n) {
+					if base, found := strings.CutSuffix(name, from); found {
+						st.must(errors.Join(folder.Rename(name, base+to), folder.SyncNames()))
+					}
+				}
+			}
+		}
+		rename(".sorted", ".aside")
+		restore()
+		st.awaitNeedOrNone(2*time.Minute, "the catalog has not been readable", true)
+		restore = st.blackout(nil)
+		rename(".aside", ".sorted")
+		restore()
+		st.expect("a", "1")
+		st.awaitNeedOrNone(serviceLimit, "the catalog has not been readable", false)
+	})
 }
