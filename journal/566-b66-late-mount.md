@@ -19,3 +19,7 @@ The node held its folder open, but found files by their paths. After the mount i
 ## Cost
 
 None is expected (not measured).
+
+## Second review
+
+The test fails with the fix undone: the catalog is not served again.
