@@ -20,3 +20,9 @@ If a clock leaps within an hour, the suspicion goes back to that. A clock that b
 ## Cost
 
 If every machine is frozen within an hour of a change of leader, the cells of that hour expire late by the length of the freeze. The record of the time has a new field, which older masters drop.
+
+## Second review
+
+A second reboot or a change of leader before the clocks were set replaced the first timestamp, so the writes before it expired at once. The earlier one is now kept, unless timestamps have leapt in between, and the hour counts from the last start
+(`sim.TestBugASecondStartOnSlowClocksLosesNoWrite`, which failed before). The record of the time has one more field.
+A clock that is set after more than an hour still costs the writes since the boot, and now has an expected failure, `sim.TestBugAClockThatIsSetAfterAnHourLosesWrites`.

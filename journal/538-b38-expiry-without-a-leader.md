@@ -23,3 +23,11 @@ Whatever hides a cell in the first case hides a live one in the second, which is
 ## Cost
 
 Each server wakes for every publication, and writes to etcd when there is none. If etcd stalls for seconds, every server has one such call waiting. Not measured.
+
+## Second review
+
+- Running servers wrote the watermark into an outside etcd that had been restored. Its revision is one of the signs by which storage nodes see that the records have gone back. A server now leaves it alone if it has seen a later one,
+  or has no tablet (`sim.TestBugNoServerAdvancesAWatermarkThatHasGoneBack`, which failed before).
+- Cells still outlive their limit while etcd has no quorum, or on a server that cannot hear it, until that server's lease ends. To hide them sooner would let the next owner bring them back.
+  `sim.TestBugNothingExpiresWhileEtcdHasNoQuorum` is an expected failure.
+- No way was found to refute the argument about the lone machine.

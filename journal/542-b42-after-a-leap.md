@@ -27,3 +27,9 @@ later ones with a client's timestamp. If they do not, and the clocks were right,
 ## Cost
 
 Adding such a family pauses and flushes each tablet. After an outage in which only one of several clocks is right, timestamps are early by the outage until a second is set. Not measured.
+
+## Second review
+
+A server on the leader's own machine still vouched for that machine's clock, and its timestamps were 15 days ahead. Once a second machine has been heard, the master suggests no large leap
+(`sim.TestBugALeadersClockIsNotVouchedForByItsOwnMachine`, which failed before). The changed case of `TestWhatTheClocksCanMove` is as exact as it was, and `TestSchedules` allows no timestamp more than its slack ahead.
+No way was found to refute the argument about what is left.

@@ -31,6 +31,8 @@ type Time struct {
 
 	// Resumed is the Suspicion that there would be if the clocks had been wrong ever since the last Gap began. It is zero once that is long ago.
 	Resumed Suspicion `json:",omitzero"`
+	// ResumedLast is the first timestamp after the last Gap. Resumed goes further back if that Gap came soon after another.
+	ResumedLast int64 `json:",omitzero"`
 
 	Suspicion Suspicion   `json:",omitzero"`
 	Leaps     clock.Leaps `json:"-"` // They are stored with Watermark, so that no server has one without the other.

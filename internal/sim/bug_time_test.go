@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -190,5 +191,105 @@ func TestBugTimestampsThatFollowedAWrongLeapHideLaterCells(t *testing.T) {
 		undo := skew(day, v.nodes()...)
 		restore()
 		v.requireLaterCellWins(undo)
+	})
+}
+
+// B42. The leader's clock stands alone too, and the servers are on the leader's machine.
+func TestBugALeadersClockIsNotVouchedForByItsOwnMachine(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		restore := v.blackout(nil)
+		kernel, together := v.NewHost("kernel"), slices.Concat(v.masters, v.servers)
+		for _, n := range together {
+			n.RunOn(kernel)
+		}
+		undo := []func(){skew(15*day, together...)}
+		for i, n := range v.stores {
+			undo = append(undo, skew(time.Duration(i+2)*15*day, n))
+		}
+		restore()
+		v.requireLaterCellWins(all(undo...))
+	})
+}
+
+// onSlowClocks boots the machines with clocks that are a day behind, and writes. NTP sets them after something else has happened.
+func onSlowClocks(t *testing.T, s setting, meanwhile func(*versions)) {
+	onClocks(t, s, func(v *versions) {
+		v.blackout(nil)()
+		clear(v.acknowledged)
+		v.ahead = []string{"a", "z"}
+		v.awaitWrite()
+		meanwhile(v)
+		skew(day, v.nodes()...)
+		v.writeFor(2 * time.Second)
+		v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(day)))
+		time.Sleep(5 * time.Second)
+		v.requireVersions()
+	})
+}
+
+// B25. Another leader takes over before the clocks are set.
+func TestBugASecondStartOnSlowClocksLosesNoWrite(t *testing.T) {
+	for name, s := range map[string]setting{"one machine": onOneMachine(), "many": calm()} {
+		t.Run(name, func(t *testing.T) {
+			onSlowClocks(t, s, func(v *versions) {
+				v.writeFor(5 * time.Second)
+				v.blackout(nil)()
+				v.awaitWrite()
+				v.writeFor(5 * time.Second)
+			})
+		})
+	}
+}
+
+// What is left of B25. The same clocks would be seen if the machine had been frozen for a day just before they were set.
+func TestBugAClockThatIsSetAfterAnHourLosesWrites(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 25) {
+		return
+	}
+	onSlowClocks(t, onOneMachine(), func(v *versions) {
+		time.Sleep(time.Hour + time.Minute)
+		clear(v.acknowledged)
+		v.writeFor(5 * time.Second)
+		time.Sleep(10 * time.Second)
+	})
+}
+
+// B38 and B41. Containers on one host have one vote, which proves no outage. But the next leader can read the same uptime.
+func TestBugCellsExpireOnTimeUnderAnotherContainersLead(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		kernel := v.NewHost("kernel")
+		for _, n := range v.nodes() {
+			n.RunOn(kernel)
+		}
+		v.createFleeting()
+		time.Sleep(5 * time.Second)
+		status, err := v.admin.Status(v.within(serviceLimit))
+		v.must(err)
+		var restart []func()
+		for _, n := range slices.Concat(v.masters, v.servers) {
+			if again := n.kill(); n.Name != status.Leader {
+				restart = append(restart, again)
+			}
+		}
+		time.Sleep(20 * time.Second)
+		all(restart...)()
+		v.putFleeting()
+		time.Sleep(3 * time.Second)
+		v.requireFleeting(0, "a second after it has expired")
+	})
+}
+
+// What is left of B38. Servers hide a cell only by a watermark that etcd has, since no later owner may bring it back.
+func TestBugNothingExpiresWhileEtcdHasNoQuorum(t *testing.T) {
+	if testkit.KnownBug(t, 38) {
+		return
+	}
+	onClocks(t, calm(), func(v *versions) {
+		v.createFleeting()
+		v.putFleeting()
+		defer v.LoseQuorum()()
+		time.Sleep(3500 * time.Millisecond)
+		v.requireFleeting(0, "well after it has expired")
 	})
 }

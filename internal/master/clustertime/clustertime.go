@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -114,6 +115,9 @@ func Start(term *lead.Term, name, addr string, machine clock.Machine, servers *r
 		return nil, err
 	}
 	s.weighed = s.uptime()
+	if s.sharesUptime(last) {
+		last.At.Boot = s.weighed.Boot
+	}
 	s.judge = resume(last, s.weighed)
 	s.stored = last.Suspicion
 
@@ -262,6 +266,15 @@ func votesOf(readings []reading, j *judge) votes {
 		}
 	}
 	return v
+}
+
+// sharesUptime reports whether the last leader was another container on this kernel. It may have been a clone of this
+// machine, so the wall clock must say the same, and the time must be no more than would be made up with nobody's word.
+func (s *Service) sharesUptime(last registry.Time) bool {
+	now := s.machine.Uptime()
+	_, last.At.Boot, _ = strings.Cut(last.At.Boot, " ")
+	elapsed, known := now.Since(last.At)
+	return known && elapsed <= clock.LargeLeap && abs(last.Proven+last.Lead+elapsed.Microseconds()-s.machine.Wall()) <= maxOffset
 }
 
 // compareClocks has the judge weigh new readings, and returns how long to wait for the next.

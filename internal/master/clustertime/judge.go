@@ -75,6 +75,7 @@ type judge struct {
 	now     int64 // The cluster time. Invariant: it is at least Proven.
 	atLeast bool  // It may be much later than now.
 	quorum  bool  // Most of the machines were heard.
+	second  bool  // Another machine than the leader's was heard.
 	several bool  // There is more than one machine, so the clocks may yet prove a leap with no person.
 }
 
@@ -102,7 +103,7 @@ func (j *judge) advance(to clock.Uptime) {
 func (j *judge) weigh(v votes, after time.Duration) {
 	j.clocks, j.own = median(v.heard, j.Proven), v.own
 	j.quorum = v.majority(len(v.heard))
-	j.several = v.machines > 1
+	j.several, j.second = v.machines > 1, len(v.heard) > 1
 	backers := len(v.near(j.clocks, maxOffset))
 	agreed := backers >= 2 && v.majority(backers)
 	steady := v.near(j.Proven, maxOffset)
@@ -170,7 +171,8 @@ func (j *judge) plausible(micros int64) bool {
 // sample returns the cluster time, for a server.
 func (j *judge) sample() clock.Sample {
 	s := clock.Sample{Micros: j.now, AtLeast: j.atLeast, Unknown: j.unknown(), Disputed: j.disputed()}
-	if j.atLeast && j.plausible(j.own) {
+	// A server that agrees may be on the leader's machine. So once others are heard, it is for them to back a large leap.
+	if j.atLeast && j.plausible(j.own) && (!j.second || j.own-j.now <= suspectLeap) {
 		s.Suggested = j.own
 	}
 	return s

@@ -63,12 +63,16 @@ func (j *judge) suspect(v votes) {
 func (j *judge) suspectSinceResuming(latest int64) {
 	r, s := &j.Resumed, &j.Suspicion
 	if j.resuming && j.quorum && !j.unknown() && latest-j.now <= suspectLeap {
-		*r, j.resuming = registry.Suspicion{From: wholeMillisecond(j.now), Lead: j.Lead}, false
+		// Unless timestamps have leapt since an earlier start, the clocks may have been behind since that.
+		if r.From == 0 || j.Lead-r.Lead > suspectLeap {
+			*r = registry.Suspicion{From: wholeMillisecond(j.now), Lead: j.Lead}
+		}
+		j.ResumedLast, j.resuming = j.now, false
 	}
 	r.Lead = min(r.Lead, j.Lead)
 	switch {
 	case r.From == 0 || j.resuming:
-	case j.Proven+r.Lead-r.From > settingClocks:
+	case j.Proven+r.Lead-max(r.From, j.ResumedLast) > settingClocks:
 		*r = registry.Suspicion{}
 	case latest-j.Proven-r.Lead <= suspectLeap:
 	case s.From == 0:
