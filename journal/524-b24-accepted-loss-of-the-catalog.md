@@ -14,14 +14,26 @@ The catalog's rows went back, and nobody told the servers. A lane took every con
 - Once the catalog is served, the master puts back the rows that are later than the catalog's. Until then it assigns no tablet and deletes no file.
 - A lane that meets a conflict in a table that is not being dropped ends, and keeps its log.
 
-**What is left.** If a server that made a lost commit dies before the loss is accepted, or the master dies before it has put the rows back, the tablet goes back to the catalog's row.
-The writes that rested on that commit are lost, though they may be on sound disks. None that is acknowledged after the acceptance is.
-A fix would have each server write its commits to its own log too, which is a new format; that was not tried.
+**What is left,** after the second review below. A server that is dead when the loss is accepted may have no trace of a lost commit in its log: it wrote no more to that tablet, or has trimmed that record, or is of an older version.
+The tablet then goes back to an earlier row. If that commit was a flush and the log was trimmed, those writes are lost, though their file may be on sound disks. None that is acknowledged after the acceptance is.
+A fix left to try is to log every tablet's row again before each trim.
 
 ## Test
 
-`sim.TestBugAnAcceptedLossOfTheCatalogsLogStrandsLiveTablets` and `sim.TestBugAnAcceptedLossOfTheCatalogsLogKeepsWhatServersHold`. `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersClaim` is an expected failure.
+`sim.TestBugAnAcceptedLossOfTheCatalogsLogStrandsLiveTablets` and `sim.TestBugAnAcceptedLossOfTheCatalogsLogKeepsWhatServersHold`. `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersFlush` is an expected failure.
 
 ## Cost
 
 Such an acceptance makes every server join again, and every tablet is recovered; not measured. There is one new call, `control.Held`. An older server cannot answer it, and is only fenced.
+
+## Second review
+
+Three things broke, and each has a test that failed before its fix.
+
+- If the lost commits had made a table, that table had no rows, and the search for orphans failed on it for ever. All servers had been fenced, so no table was served. Such a table now gets one empty tablet, and then its servers' rows
+  (`sim.TestBugAnAcceptedLossOfTheCatalogsLogKeepsANewTable`). If only some of its first commits are lost, the catalog has a gap, and all waits until that table is dropped; that was read and not run.
+- The rows were only in the master's memory. They are now put in etcd before the fence, and any leader finishes the work (`sim.TestBugAnAcceptedLossOfTheCatalogsLogOutlivesItsMaster`).
+- A server now puts a tablet's row into its own log before the first write that rests on it, and the master reads the logs of dead servers (`sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersClaim`).
+  That is an ordinary record of the catalog's table, which a replay by any version passes over.
+
+This costs one more record for each row that is committed and then written under; not measured. If a dead server's own log is in doubt too, no tablet is assigned until that is settled.

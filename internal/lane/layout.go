@@ -33,6 +33,8 @@ type held struct {
 	// under Lane.mu, to a new pointer each time, so a request that finds the same
 	// gate twice knows that nothing has happened to the tablet in between.
 	gate atomic.Pointer[gate]
+	// rowLogged says that the lane's log has row. See logRows.
+	rowLogged atomic.Bool
 	// clock chooses the timestamps of its cells, under Lane.mu.
 	clock clock.Sequence
 	// arrived is from late.Guard.Arrive: since then no other server has had any of its keys, and no drop

@@ -7,6 +7,8 @@ import (
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/prefetch"
 	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/lsm/memtable"
@@ -102,11 +104,27 @@ func (l *Lane) commit(rec *record) ids.Position {
 
 // append is commit once the timestamp has been chosen. That is zero if no put asks for one.
 func (l *Lane) append(rec *record, stamp int64, now clock.Instant) ids.Position {
+	l.logRows(rec)
 	logged := replay.Record{Table: rec.table, Now: stamp}
 	var header [replay.HeaderBytes]byte
 	pos := l.Log.AppendWith(rec.urgency, logged.AppendHeader(header[:0]), rec.encoded)
 	rec.apply(pos, min(l.Log.Durable(), pos-1), stamp, now)
 	return pos
+}
+
+// logRows has a tablet's row go into the log before the first write that rests on it. If the end of the catalog's log is given up
+// once this server is dead, nothing else leads to such writes. A replay passes over these records, as it does any other table's.
+func (l *Lane) logRows(rec *record) {
+	for i := range rec.parts {
+		if h := rec.parts[i].held; !h.rowLogged.Load() && rec.table != ids.Catalog {
+			h.rowLogged.Store(true)
+			row := h.row.Load()
+			var cells block.Block
+			cells.Add(&cell.Cell{Row: row.Key(), Family: []byte(catalog.Family), Kind: cell.Put, Value: row.Encode()})
+			logged := replay.Record{Table: ids.Catalog}
+			l.Log.AppendWith(wal.Unhurried, cells.Encode(logged.AppendHeader(nil), block.Fast))
+		}
+	}
 }
 
 // apply puts a record into its tablets' buffers.

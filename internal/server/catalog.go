@@ -181,9 +181,13 @@ func (s *server) creatable(ctx context.Context, changes []catalog.Change) (map[i
 		return nil, nil
 	}
 	records, err := s.Registry.Tables(ctx)
+	if err != nil {
+		return nil, err
+	}
+	held, err := s.Registry.AllHeld(ctx) // The commits that made a table may have been given up.
 	creating := map[ids.Table]bool{}
 	for _, record := range records {
-		creating[record.ID] = record.Stage == registry.Creating
+		creating[record.ID] = record.Stage == registry.Creating || record.Stage == registry.Ready && len(held) > 0
 	}
 	return creating, err
 }

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/sim/world"
 	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wal"
 )
@@ -14,7 +17,10 @@ import (
 // onLostCommits makes commits that only two storage nodes get, and loses those two and the catalog's server. Row "a" is then
 // written, by a server that does not know. The scenario is given the step by which a person accepts the loss.
 func onLostCommits(t *testing.T, commit func(*stage), scenario func(st *stage, accept func())) {
-	s := calm()
+	onLostCommitsIn(t, calm(), commit, scenario)
+}
+
+func onLostCommitsIn(t *testing.T, s setting, commit func(*stage), scenario func(st *stage, accept func())) {
 	s.Stores = 7
 	onStage(t, s, func(st *stage) {
 		st.put("c", "before")
@@ -79,14 +85,67 @@ func TestBugAnAcceptedLossOfTheCatalogsLogKeepsWhatServersHold(t *testing.T) {
 	}
 }
 
-// What is left of B24: nobody who runs knows of the lost commit, though the receiver's log is sound.
+// B24. Nobody who runs knows of the lost commit, though the receiver's log is sound.
 func TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersClaim(t *testing.T) {
-	if testkit.KnownBug(t, 24) {
-		return
-	}
 	onLostCommits(t, moveNotes, func(st *stage, accept func()) {
 		st.receiver.kill()()
 		accept()
 		st.expect("a", "while in doubt")
+	})
+}
+
+// B24. The lost commits are those that made a table, so the catalog has no row of it at all.
+func TestBugAnAcceptedLossOfTheCatalogsLogKeepsANewTable(t *testing.T) {
+	rows := [][]byte{[]byte("a"), []byte("z")}
+	create := func(st *stage) {
+		st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: "new", Families: []tern.Family{{Name: "f"}}}, []byte("m")))
+		for _, row := range rows {
+			st.must(st.admin.Move(st.within(serviceLimit), "new", row, st.receiver.Name))
+			st.must(st.admin.Table("new").Put(st.within(serviceLimit), row, "f", nil, row))
+		}
+	}
+	onLostCommits(t, create, func(st *stage, accept func()) {
+		accept()
+		st.expect("c", "before")
+		for _, row := range rows {
+			found, err := st.admin.Table("new").Get(st.within(serviceLimit), row)
+			if st.must(err); len(found.Cells) != 1 {
+				t.Errorf("row %s of the new table has %d cells", row, len(found.Cells))
+			}
+		}
+		st.requireCover("new")
+	})
+}
+
+// B24. The master that has asked the servers for their rows dies before the catalog can take them.
+func TestBugAnAcceptedLossOfTheCatalogsLogOutlivesItsMaster(t *testing.T) {
+	onLostCommits(t, moveNotes, func(st *stage, accept func()) {
+		heal := st.always(world.Lose, step(nil, string(control.Open), nil))
+		accept()
+		st.killMasters()()
+		heal()
+		st.expect("a", "while in doubt")
+		st.expect("c", "before")
+	})
+}
+
+// What is left of B24. The lost commit is a flush, and its server has trimmed its log and died without another write to that tablet.
+func TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersFlush(t *testing.T) {
+	if testkit.KnownBug(t, 24) {
+		return
+	}
+	flush := func(st *stage) {
+		st.put("z", "flushed")
+		oldRecordsWrite(st)
+		st.must(st.admin.Table(notes).Delete(st.within(serviceLimit), []byte("a")))
+		for _, row := range st.rows(notes) {
+			st.must(st.order(st.within(serviceLimit), control.Order{Verb: control.Flush}, row.Location))
+		}
+		time.Sleep(1100 * time.Millisecond) // For the trim.
+	}
+	onLostCommitsIn(t, oldRecordsSetting(), flush, func(st *stage, accept func()) {
+		st.owner.kill()()
+		accept()
+		st.expect("z", "flushed")
 	})
 }

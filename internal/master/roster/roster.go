@@ -68,11 +68,14 @@ type Roster struct {
 	deaths   deaths
 
 	restoring, restored atomic.Int64 // How many runs of restoreRows are under way, and how many have ended.
+
+	lastRestore atomic.Pointer[chan struct{}] // Closed when the latest of them ends.
 }
 
 // Start follows the servers for the rest of the term.
 func Start(term *lead.Term, servers *registry.Mirror[registry.Server], drains *registry.Mirror[string]) *Roster {
 	r := &Roster{Term: term, drains: drains}
+	r.resumeRestoring()
 	r.Go(func() { r.followServers(servers) })
 	r.Go(func() { r.buryTheDead(servers) })
 	return r
