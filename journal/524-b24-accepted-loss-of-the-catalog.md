@@ -28,7 +28,7 @@ Such an acceptance makes every server join again, and every tablet is recovered;
 
 ## Second review
 
-Three things broke, and each has a test that failed before its fix.
+The first test fails without the first fix, in three runs of three. Three things broke, and each has a test that failed before its fix.
 
 - If the lost commits had made a table, that table had no rows, and the search for orphans failed on it for ever. All servers had been fenced, so no table was served. Such a table now gets one empty tablet, and then its servers' rows
   (`sim.TestBugAnAcceptedLossOfTheCatalogsLogKeepsANewTable`). If only some of its first commits are lost, the catalog has a gap, and all waits until that table is dropped; that was read and not run.

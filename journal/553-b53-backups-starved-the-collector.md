@@ -19,3 +19,9 @@ The collector waits for such a backup or restore, surveys its rows too, and repe
 ## Cost
 
 None is known. A survey still reads every backup's rows for each span of files, and a round that fails still begins again with the first span. This was not run at 1.2 million tablets.
+
+## Second review
+
+Reading found no order of backups, restores and drops in which a needed file is deleted. But while backups followed one another without a pause, the survey never ended, and nothing said so.
+A backup that begins after its table has been surveyed is now passed over, since it can have no file that the survey missed (`sim.TestBugBackupsWithoutAPauseStarveCollector`, which failed before,
+and `collector.TestOnlyABackupThatBeganAfterItsTablesSurveyIsPassedOver`). Restores or copies of backups that overlap without a pause would still hold a survey up; that was not run.

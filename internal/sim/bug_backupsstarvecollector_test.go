@@ -61,3 +61,35 @@ func TestBugBackupsStarveCollector(t *testing.T) {
 		})
 	}
 }
+
+// B53. Each backup begins as soon as the last has ended, so there is no moment without one that has not been surveyed.
+func TestBugBackupsWithoutAPauseStarveCollector(t *testing.T) {
+	onArchive(t, tern.Rule{}, 2, func(a archive) {
+		a.must(a.admin.CreateTable(a.ctx, tern.Schema{Name: "small", Families: []tern.Family{{Name: "f"}}}))
+		a.each(archiveRows, true, func(b *tern.Batch, i int) { b.Add(number(i), putNoise(0, time.Now(), 1000)) })
+		before := a.onDisk()
+		pages := step(a.masters[0].Host, "catalog.list", nil)
+		defer a.Intercept(func(s world.Step) world.Fate {
+			if pages(s) {
+				time.Sleep(time.Second)
+			}
+			return world.Proceed
+		})()
+		for script := range 2 {
+			defer a.inBackground(func(ctx context.Context) {
+				time.Sleep(time.Duration(script) * time.Second)
+				for i := 0; ctx.Err() == nil; i++ {
+					_, _ = a.admin.CreateBackup(ctx, fmt.Sprint("b", script, "-", i), "small", time.Time{})
+					_ = a.admin.DeleteBackup(ctx, fmt.Sprint("b", script, "-", i-1))
+				}
+			})()
+		}
+		time.Sleep(10 * time.Second)
+		a.must(a.admin.DropTable(a.ctx, "archive"))
+		for began := time.Now(); a.onDisk() > before/2; time.Sleep(5 * time.Second) {
+			if time.Since(began) > 3*time.Minute {
+				t.Fatalf("%d bytes are still stored, of %d", a.onDisk(), before)
+			}
+		}
+	})
+}

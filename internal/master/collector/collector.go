@@ -231,7 +231,7 @@ type survey struct {
 func (c *Collector) survey(ctx context.Context, census roster.Census, span keeper.Span) (survey, error) {
 	s := survey{files: map[ids.File]int64{}, named: map[ids.Incarnation]bool{}, owners: map[ids.Incarnation]bool{}}
 	s.coverage = compaction.Coverage{}
-	surveyed := map[ids.Table]bool{}
+	surveyed, later := map[ids.Table]bool{}, new(laterBackups)
 	tables, err := c.Catalog.Tables(ctx, registry.Ready, registry.Kept)
 	for err == nil && len(tables) > 0 {
 		if err := c.scan(ctx, tables, census, span, &s); err != nil {
@@ -240,7 +240,7 @@ func (c *Collector) survey(ctx context.Context, census roster.Census, span keepe
 		for _, table := range tables {
 			surveyed[table.ID] = true
 		}
-		tables, err = c.clonedSince(ctx, surveyed)
+		tables, err = c.clonedSince(ctx, surveyed, later)
 	}
 	return s, err
 }
@@ -281,13 +281,14 @@ func (c *Collector) scan(ctx context.Context, tables []schema.Table, census rost
 // clonedSince returns complete clones that have not been surveyed. It returns none only if, at one
 // moment, there was no other clone, complete or not. One that has come and gone can have passed
 // files on only to another such.
-func (c *Collector) clonedSince(ctx context.Context, surveyed map[ids.Table]bool) (complete []schema.Table, _ error) {
+func (c *Collector) clonedSince(ctx context.Context, surveyed map[ids.Table]bool, later *laterBackups) (complete []schema.Table, _ error) {
 	unsurveyed := func(r registry.Table) bool { return r.Backup != nil && r.Stage != registry.Dropping && !surveyed[r.ID] }
 	for began := time.Now(); ; {
 		records, err := c.Registry.Tables(ctx)
 		if err != nil {
 			return nil, err
 		}
+		later.passOver(records, surveyed)
 		unfinished := ""
 		for _, r := range records {
 			if unsurveyed(r) && r.Stage == registry.Creating {
@@ -306,6 +307,33 @@ func (c *Collector) clonedSince(ctx context.Context, surveyed map[ids.Table]bool
 			return nil, err
 		}
 	}
+}
+
+// laterBackups finds the backups that began after their table had been surveyed. They have no file that the
+// survey has missed. Without this, a survey would never end while one backup follows another.
+type laterBackups struct {
+	listed   map[ids.Table]bool   // All that were in the last listing,
+	surveyed map[string]ids.Table // and by name those of them that had been surveyed before it.
+}
+
+// passOver takes the next listing, and counts such backups as surveyed.
+func (l *laterBackups) passOver(records []registry.Table, surveyed map[ids.Table]bool) {
+	next := laterBackups{listed: map[ids.Table]bool{}, surveyed: map[string]ids.Table{}}
+	for _, r := range records {
+		if next.listed[r.ID] = true; surveyed[r.ID] {
+			next.surveyed[r.Name] = r.ID
+		}
+	}
+	for _, r := range records {
+		if !r.IsBackup() || r.Backup.CopyOf != "" || l.listed[r.ID] {
+			continue
+		}
+		// The name has had that table all along, and a backup of an earlier one fails.
+		if source, ok := l.surveyed[r.Backup.Table]; ok && next.surveyed[r.Backup.Table] == source {
+			surveyed[r.ID] = true
+		}
+	}
+	*l = next
 }
 
 // sparseFiles returns those that a few slices keep from being deleted. One that has held dead
