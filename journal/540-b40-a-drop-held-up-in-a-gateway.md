@@ -18,14 +18,28 @@ does not send it again, and answers `ABORTED` (`client.Promptly`).
 
 Taking only one ticket was the other way. But drops of different rows in one tablet overtake each other, and all but one would then fail.
 
-**What cannot be mended.** A request that is held up before the gateway is, byte for byte, one that was sent later: gRPC's timeout is relative, and the request has no number. So no gateway can refuse the one and apply the other. Likewise,
+**What seemed impossible to mend** (see the second review). A request that is held up before the gateway is, byte for byte, one that was sent later: gRPC's timeout is relative, and the request has no number. So no gateway can refuse the one and apply the other. Likewise,
 a caller that gives up before its deadline, and whose cancellation is lost, cannot be told from one that is waiting. Its drop goes on if the master is only slow, or has yet to be elected.
 
 ## Test
 
 `e2e.TestBugAPausedGatewayAppliesDropsAndWritesThatWereGivenUp`, and `bigtable.TestBugADropHeldUpBehindAGatewayTakesWhatWasMadeAfterItsRepeat`.
-`bigtable.TestBugADropHeldUpBeforeAGatewayTakesWhatWasMadeAfterItsRepeat` is an expected failure, for what cannot be mended.
+`bigtable.TestBugADropHeldUpBeforeAGatewayTakesWhatWasMadeAfterItsRepeat` is an expected failure, for what is left.
 
 ## Cost
 
 A drop or a change of families through a gateway fails with `ABORTED` if one of its calls takes over a second to reach the master. Stock clients do not repeat those by themselves.
+
+## Second review
+
+The argument above fails for a caller that is connected to the gateway itself. The request is the same, but the gateway can ask. A caller that has given up has sent a cancellation or closed
+its connection, so its answer to a later HTTP/2 `PING` comes behind that, or never. The gateway now sends one after it has taken the ticket or the ID, and sends the drop only if the call outlives the answer
+(`admission/ping.go`). The ticket is then older than any repeat's, and no clock is needed.
+
+`bigtable.TestBugADropThatWasGivenUpBeforeItReachedAGatewayTakesWhatWasMadeAfterItsRepeat` loses the row without this. It costs each drop or change of families a round trip to the caller, and the gateway
+follows the headers of all frames, both ways. Speed: not measured.
+
+Two cases are left, each with an expected failure.
+
+- A proxy that speaks HTTP/2 answers the ping itself, whether or not its own caller has given up (`bigtable.TestBugADropHeldUpBeforeAGatewayTakesWhatWasMadeAfterItsRepeat`).
+- Writes do not wait for a ping, which would add a round trip to each (`bigtable.TestBugAWriteThatWasGivenUpBeforeItReachedAGatewayUndoesALaterOne`). That fix is left to try.

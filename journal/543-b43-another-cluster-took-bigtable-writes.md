@@ -24,3 +24,7 @@ that was written for Bigtable or its emulator would run unchanged. A copy of a c
 ## Cost
 
 The status has one more field. An instance name of that form no longer works with any other cluster. Speed: not measured.
+
+## Second review
+
+The test was run again. By reading, every call that the gateway serves has its names checked before its handler acts, `MutateRows` too. No way was found to tell two clusters apart for a client that names neither.

@@ -22,3 +22,7 @@ A shorter timeout would give up on a catalog that is merely slow, again and agai
 ## Cost
 
 A slow catalog gets up to four more calls at a time from each node. If both connections stand still, or four other commits of that node are slow too, the wait is as long as before. Speed: not measured.
+
+## Second review
+
+Both tests were run again. By reading, the second call is no different from the repeat that `Commit` has always made, and a pair of which one may have landed is never taken for refused. Nothing was changed.

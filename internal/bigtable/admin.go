@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/terntables/tern/internal/bigtable/admission"
 	"github.com/terntables/tern/internal/bigtable/translate"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/errs"
@@ -82,7 +83,7 @@ func (s *adminServer) alter(ctx context.Context, name string, change wire.AlterT
 		return nil, err
 	}
 	change.Name = path.ID
-	ctx, cancel := client.Promptly(ctx)
+	ctx, cancel := client.Promptly(ctx, admission.CallerWaits)
 	defer cancel()
 	t, err := s.client.AlterTable(ctx, &change)
 	if err != nil {
@@ -128,7 +129,7 @@ func (s *adminServer) DeleteTable(ctx context.Context, req *adminpb.DeleteTableR
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := client.Promptly(ctx)
+	ctx, cancel := client.Promptly(ctx, admission.CallerWaits)
 	defer cancel()
 	return &emptypb.Empty{}, s.client.DropTable(ctx, path.ID)
 }
@@ -142,7 +143,7 @@ func (s *adminServer) DropRowRange(ctx context.Context, req *adminpb.DropRowRang
 	if err != nil || rows == nil {
 		return &emptypb.Empty{}, err
 	}
-	ctx, cancel := client.Promptly(ctx)
+	ctx, cancel := client.Promptly(ctx, admission.CallerWaits)
 	defer cancel()
 	return &emptypb.Empty{}, s.client.DropRows(ctx, path.ID, *rows)
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/terntables/tern/internal/bigtable/admission"
 	"github.com/terntables/tern/internal/bigtable/translate"
 	"github.com/terntables/tern/internal/client"
 )
@@ -100,7 +101,7 @@ func (s *adminServer) DeleteBackup(ctx context.Context, req *adminpb.DeleteBacku
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := client.Promptly(ctx)
+	ctx, cancel := client.Promptly(ctx, admission.CallerWaits)
 	defer cancel()
 	return &emptypb.Empty{}, s.client.DeleteBackup(ctx, id)
 }

@@ -11,12 +11,15 @@ import (
 
 	google "cloud.google.com/go/bigtable"
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/clustertest"
 	"github.com/terntables/tern/internal/metrics"
+	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wire"
@@ -26,6 +29,7 @@ import (
 type holdingNetwork struct {
 	rpc.TCP
 	method        string
+	thenMute      bool // Nothing that is sent after it arrives.
 	struck        atomic.Bool
 	held, release chan struct{}
 }
@@ -47,6 +51,8 @@ func (c holdingConn) Write(p []byte) (int, error) {
 	if n := c.network; bytes.Contains(p, []byte(n.method)) && !n.struck.Swap(true) {
 		close(n.held)
 		<-n.release
+	} else if n.thenMute && n.struck.Load() {
+		return len(p), nil
 	}
 	return c.Conn.Write(p)
 }
@@ -104,7 +110,86 @@ func TestBugADropHeldUpBehindAGatewayTakesWhatWasMadeAfterItsRepeat(t *testing.T
 	}
 }
 
-// The request that comes late is no different from one that is sent late, so this cannot be mended.
+// givenUpAndThenDelivered has a call held up before the gateway, and given up. After remake, the request
+// arrives, and nothing that was sent after it does.
+func givenUpAndThenDelivered(t *testing.T, u *user, call func(context.Context, *user) error, remake func()) {
+	network := &holdingNetwork{method: "truck-7", held: make(chan struct{}), release: make(chan struct{}), thenMute: true}
+	held := dial(t, u.conn.Target(), grpc.WithContextDialer(network.Dial))
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { <-network.held; cancel() }()
+	wantCode(t, "the call that was held up", call(ctx, held), codes.Canceled)
+	testkit.Check(t, call(t.Context(), u))
+	remake()
+	close(network.release)
+	time.Sleep(time.Second)
+}
+
+func TestBugADropThatWasGivenUpBeforeItReachedAGatewayTakesWhatWasMadeAfterItsRepeat(t *testing.T) {
+	const name, path = "truck-7", "projects/p/instances/i/tables/truck-7"
+	u := serveCluster(t)
+	create := func() { fill(t, u.create(t, name), "a") }
+	create()
+	for what, c := range map[string]struct {
+		drop   func(context.Context, *user) error
+		remake func()
+	}{
+		"rows": {func(ctx context.Context, u *user) error {
+			return errorOf(u.rawAdmin.DropRowRange(ctx, &adminpb.DropRowRangeRequest{
+				Name: path, Target: &adminpb.DropRowRangeRequest_RowKeyPrefix{RowKeyPrefix: []byte("a")},
+			}))
+		}, func() { fill(t, u.data.Open(name), "a") }},
+		"table": {func(ctx context.Context, u *user) error {
+			return errorOf(u.rawAdmin.DeleteTable(ctx, &adminpb.DeleteTableRequest{Name: path}))
+		}, create},
+	} {
+		givenUpAndThenDelivered(t, u, c.drop, c.remake)
+		if got := keysOf(t, u.data.Open(name), google.InfiniteRange("")); got != "a" {
+			t.Fatalf("after the late drop of the %s, the table has the rows %q", what, got)
+		}
+	}
+}
+
+// The pings that drops wait for share a connection with large answers.
+func TestDropsAndScansShareAConnection(t *testing.T) {
+	u := serveCluster(t)
+	table, put := u.create(t, "t"), google.NewMutation()
+	u.create(t, "dropped")
+	drop := &adminpb.DropRowRangeRequest{Name: "projects/p/instances/i/tables/dropped", Target: &adminpb.DropRowRangeRequest_RowKeyPrefix{RowKeyPrefix: []byte("a")}}
+	put.Set("f", "q", 1000, bytes.Repeat([]byte("v"), 1<<20))
+	testkit.Check(t, table.Apply(t.Context(), "a", put))
+	testkit.Check(t, parallel.Times(t.Context(), 8, 8, func(ctx context.Context, i int) (err error) {
+		for n := 0; n < 5 && err == nil && i%2 == 0; n++ {
+			if _, err = u.rawAdmin.DropRowRange(ctx, drop); status.Code(err) == codes.Aborted { // On a starved machine.
+				err = nil
+				n--
+			}
+		}
+		for n := 0; n < 20 && err == nil && i%2 == 1; n++ {
+			_, err = table.ReadRow(ctx, "a")
+		}
+		return err
+	}))
+}
+
+// A write does not wait for a ping.
+func TestBugAWriteThatWasGivenUpBeforeItReachedAGatewayUndoesALaterOne(t *testing.T) {
+	if testkit.KnownBug(t, 40) {
+		return
+	}
+	u := serveCluster(t)
+	table := u.create(t, "t")
+	givenUpAndThenDelivered(t, u, func(ctx context.Context, u *user) error {
+		return errorOf(u.rawData.MutateRow(ctx, &pb.MutateRowRequest{
+			TableName: "projects/p/instances/i/tables/t", RowKey: []byte("truck-7"),
+			Mutations: []*pb.Mutation{{Mutation: &pb.Mutation_DeleteFromRow_{DeleteFromRow: &pb.Mutation_DeleteFromRow{}}}},
+		}))
+	}, func() { fill(t, table, "truck-7") })
+	if keysOf(t, table, google.InfiniteRange("")) == "" {
+		t.Error("the first delete has taken the row")
+	}
+}
+
+// The held call goes on answering pings, as a proxy does that has not heard its own caller give up.
 func TestBugADropHeldUpBeforeAGatewayTakesWhatWasMadeAfterItsRepeat(t *testing.T) {
 	if testkit.KnownBug(t, 40) {
 		return

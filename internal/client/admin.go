@@ -224,6 +224,11 @@ const (
 func toLeader[Request, Reply any](
 	ctx context.Context, c *Client, method rpc.Method[Request, Reply], request *Request, again resending,
 ) (reply *Reply, err error) {
+	if p := promptness(ctx); p != nil && again == once {
+		if err := p.callerWaits(ctx); err != nil {
+			return nil, err
+		}
+	}
 	directory, doubtful := c.directory.Get, false
 	err = c.retrying(ctx, func() error {
 		d, err := directory(ctx)

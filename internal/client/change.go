@@ -15,15 +15,21 @@ type promptKey struct{}
 
 // Promptly returns a context that ends as soon as a call to the leading master is found to have been held up on its way.
 // It is for a gateway's drops. Their callers may have given up unheard, and a new ticket or ID would take what they have made since.
-func Promptly(ctx context.Context) (context.Context, context.CancelFunc) {
+// For the same reason callerWaits must succeed after the ticket or the ID has been taken, and before the change is sent.
+func Promptly(ctx context.Context, callerWaits func(context.Context) error) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	return context.WithValue(ctx, promptKey{}, cancel), cancel
+	return context.WithValue(ctx, promptKey{}, &prompt{cancel, callerWaits}), cancel
 }
 
-// promptness returns what ends a context from Promptly, or nil.
-func promptness(ctx context.Context) context.CancelFunc {
-	cancel, _ := ctx.Value(promptKey{}).(context.CancelFunc)
-	return cancel
+type prompt struct {
+	giveUp      context.CancelFunc
+	callerWaits func(context.Context) error
+}
+
+// promptness returns nil unless ctx is from Promptly.
+func promptness(ctx context.Context) *prompt {
+	p, _ := ctx.Value(promptKey{}).(*prompt)
+	return p
 }
 
 // begin makes the terms of an attempt, or refuses to.
@@ -53,8 +59,8 @@ func sendChange[Request, Reply any](
 		if attempt.End(err); !late.Overdue(err) {
 			break
 		}
-		if giveUp := promptness(ctx); giveUp != nil && attempt.RanOut() {
-			giveUp()
+		if p := promptness(ctx); p != nil && attempt.RanOut() {
+			p.giveUp()
 			break
 		}
 	}

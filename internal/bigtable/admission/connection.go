@@ -19,7 +19,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	beating, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	go s.pulse.run(beating)
-	return s.Server.Serve(&listener{l, ctx, s.connections, &s.pulse})
+	return s.Server.Serve(&listener{l, ctx, s.connections, &s.pulse, s.encrypted})
 }
 
 type listener struct {
@@ -27,6 +27,7 @@ type listener struct {
 	ctx         context.Context
 	connections *budget.Budget
 	pulse       *pulse
+	encrypted   bool
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -39,7 +40,10 @@ func (l *listener) Accept() (net.Conn, error) {
 		c.caller.Evict = func() { _ = c.Close() }
 		if l.connections.Admit(l.ctx, &c.caller) == nil {
 			c.caller.Await(0)
-			return c, nil
+			if l.encrypted { // Then the handshake does this.
+				return c, nil
+			}
+			return c.pinged(c), nil
 		}
 		_ = accepted.Close()
 	}
@@ -52,6 +56,7 @@ type connection struct {
 	caller budget.Caller
 	closed atomic.Bool
 
+	pinger  *pinger // Set before gRPC has read anything.
 	pulse   *pulse
 	backlog atomic.Pointer[backlog] // The latest. Nil until the process has paused.
 

@@ -57,7 +57,7 @@ func (c metered) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInf
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &meter{Conn: conn, hello: hello, ctx: ctx, strangers: c.strangers, unread: len(http2.ClientPreface), changed: make(chan struct{}, 1)}
 	m.caller.Evict = func() { cancel(); _ = socket.Close(); m.strangers.Release(&m.caller) }
-	return m, shown{info, m}, nil
+	return socket.RemoteAddr().(remote).connection.pinged(m), shown{info, m}, nil
 }
 
 // meter lets gRPC have a stranger's calls one at a time, each once the last has been answered or
