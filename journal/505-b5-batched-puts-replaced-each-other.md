@@ -26,3 +26,9 @@ A gateway cannot know when the entries of one `MutateRows` were made, so those s
 
 One cell takes at most 1,000 calls a second that ask for the server's time. From one batch or bulk writer it takes one version for each round trip, so a writer that makes them faster is slowed.
 Each such put costs a hash and a map entry at both ends (not measured). Puts with their own timestamps cost nothing more. No format or protocol changes.
+
+## Second review
+
+Broken through the gateway, which took the arrival of a request for the time at which it was made. Of 100 `MutateRow` calls that were sent 2 ms apart and held up on their link, all were acknowledged and 11 to 20 were there.
+Two requests that ask for the server's time for one column now never share a call (`TestPutsThatReachTheGatewayTogetherAreVersions`, which failed without that).
+So through gateways one cell takes at most 1,000 such requests a second, and more callers than that wait. The lane's part was read: it takes no new lock, and makes a map for each millisecond, not for each row.

@@ -162,7 +162,7 @@ func (s *dataServer) write(ctx context.Context, table string, b *rowcodec.Batch)
 	cells, entries := b.Cells()
 	ctx, cancel := writeContext(ctx)
 	defer cancel()
-	failures := s.client.Table(table).Write(ctx, cells, entries)
+	failures := s.client.Table(table).WriteWith(ctx, cells, entries, client.WriteOptions{Relayed: true})
 	if errors.Is(context.Cause(ctx), admission.ErrStoodStill) { // As a starved machine may, with nothing else amiss.
 		for i, err := range failures {
 			failures[i] = translate.AsUnavailable(err)

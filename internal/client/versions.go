@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/cell"
@@ -13,6 +14,11 @@ var epoch = time.Now()
 
 // Now returns the present moment.
 func Now() Moment { return Moment(time.Since(epoch)) }
+
+var unknownMoments atomic.Int64
+
+// unknownMoment returns a moment that is a millisecond or more from every other.
+func unknownMoment() Moment { return Moment(time.Duration(-unknownMoments.Add(1)) * time.Millisecond) }
 
 // stampedColumns has the columns that some entries ask the server's time for, by their hashes.
 //

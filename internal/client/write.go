@@ -42,6 +42,8 @@ type WriteOptions struct {
 	Width int
 	// Made says when the first so many entries were made, if they ask for the server's time. The others are made now.
 	Made []Moment
+	// Relayed says that somebody else made the write, at a time that is not known. It may have been held up on its way here.
+	Relayed bool
 }
 
 // WriteWith is Write with options.
@@ -49,7 +51,9 @@ func (t *Table) WriteWith(ctx context.Context, cells *block.Block, entries []int
 	w := writes.Get().(*write)
 	defer w.release()
 	w.table, w.ctx, w.cells, w.options, w.wake = t, ctx, cells, options, wake.NewSignal()
-	w.made = Now()
+	if w.made = Now(); options.Relayed {
+		w.made = unknownMoment()
+	}
 	w.admit(entries)
 	w.run()
 	return w.failures
