@@ -12,7 +12,7 @@ Messages used Go's quoting, and cut keys at 64 characters without a sign. The co
 
 Every message prints a row key whole with `keys.Quote`, which also escapes what a shell would act on between quotation marks. Output without quotation marks uses `keys.Bare`, which escapes
 spaces that cannot be seen, and an `=` in a qualifier is escaped. `tern tablets --json` has each bound in that form beside the hex. A range refuses `(first)` and `(last)`, which `tern tablets` prints for open ends.
-`drop-rows` refuses a backslash that does not begin `\xNN`, since a master of an earlier version still prints those. The console's list of events still shows only the first 128 bytes of a key.
+`drop-rows` refuses a backslash that does not begin `\xNN`, since a master of an earlier version still prints those. The console's list of events still shows only the first 128 bytes of a key, followed by `…`.
 
 ## Test
 
@@ -21,3 +21,8 @@ spaces that cannot be seen, and an `=` in a qualifier is escaped. `tern tablets 
 ## Cost
 
 A message can be up to 16 KiB longer. No stored format or protocol changes.
+
+## Second review
+
+A search of the code found no key in Go's quoting outside the benchmarks. An open bound is printed as `""`, which `drop-rows` refuses with what to do, so it cannot drop other rows.
+An event showed the first 128 bytes of a key as if they were all of it. A cut key now ends in `…` (`TestOnlyMarkedLinesAreEventsWhateverTheLevel`).

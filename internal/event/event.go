@@ -40,7 +40,7 @@ type Event struct {
 	// Servers know a table only by its ID. The master fills in the name.
 	Table   string    `json:"table,omitempty"`
 	TableID ids.Table `json:"-" cbor:"TableID,omitempty"`
-	// Keys is nil, or the start and the end of a range, escaped and perhaps cut short.
+	// Keys is nil, or the start and the end of a range, escaped. One that is cut short ends in "…".
 	Keys []string `json:"keys,omitempty"`
 }
 
@@ -181,13 +181,20 @@ func parse(line slog.Record) Event {
 		case a.Key == "table":
 			e.Table = a.Value.String()
 		case a.Key == "keys" && isRange:
-			e.Keys = []string{keys.Escape(r.Start[:min(len(r.Start), maxKeyBytes)]), keys.Escape(r.End[:min(len(r.End), maxKeyBytes)])}
+			e.Keys = []string{clipKey(r.Start), clipKey(r.End)}
 		default:
 			facts = append(facts, fmt.Sprintf("%s %+v", a.Key, a.Value.Any()))
 		}
 	}
 	e.Facts = clip(strings.Join(facts, " · "))
 	return e
+}
+
+func clipKey(key []byte) string {
+	if len(key) > maxKeyBytes {
+		return keys.Escape(key[:maxKeyBytes]) + "…"
+	}
+	return keys.Escape(key)
 }
 
 func clip(text string) string {

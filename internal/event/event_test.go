@@ -22,7 +22,7 @@ func TestOnlyMarkedLinesAreEventsWhateverTheLevel(t *testing.T) {
 	got := l.Latest("", math.MaxInt64, 10)
 	want := Event{
 		Time: got[0].Time, Node: "n", Kind: "split", What: "split", Facts: "pieces 2", TableID: 7,
-		Keys: []string{"", strings.Repeat(`\x00`, maxKeyBytes)}, Why: strings.Repeat("é", maxTextBytes/2) + "…",
+		Keys: []string{"", strings.Repeat(`\x00`, maxKeyBytes) + "…"}, Why: strings.Repeat("é", maxTextBytes/2) + "…",
 	}
 	if len(got) != 1 || !reflect.DeepEqual(got[0], want) {
 		t.Errorf("the events are %+v", got)
