@@ -19,4 +19,9 @@ a batch of rows in the catalog, or a compaction that is running. The error has t
 
 ## Cost
 
-A call without a deadline now fails if a recovery, a flush or another change to its table takes over a minute. `--timeout` waits longer.
+A call without a deadline now fails if a recovery, one file of a flush, the merging that a flush waits for, or another change to its table takes over a minute. `--timeout` waits longer.
+
+## Second review
+
+`admin-commands-never-give-up.sh` fails on 7b6468c. The fix caused a new bug: a server answered the order to flush only when all its tablets were done, so a healthy backup whose flush took over a minute was ended.
+A server now answers with what it has done once 15 s have passed, and is ordered the rest again (`TestABackupOutlastsAFlushOfMinutes`, which failed without that).

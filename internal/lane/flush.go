@@ -20,6 +20,8 @@ const (
 	// file and a catalog write, which is what makes small tablets affordable.
 	flushBytes   = 32 << 20
 	flushTablets = 512
+	// flushTurn is well within the minute that a master waits for progress.
+	flushTurn = 15 * time.Second
 	// idleFlush is how long a tablet goes unwritten before it is flushed, so that
 	// compaction learns of its deletes.
 	idleFlush = time.Minute

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/terntables/tern/internal/catalog"
@@ -46,6 +47,17 @@ func (l *Lane) Flush(ctx context.Context, tablets []wire.Location) ([]int, error
 		}
 		return l.flush(batch)
 	})
+}
+
+// FlushSome is Flush, but begins no file after flushTurn. The master orders the rest again, and so sees that a long flush is getting further.
+func (l *Lane) FlushSome(ctx context.Context, tablets []wire.Location) ([]int, error) {
+	turn, cancel := context.WithTimeout(ctx, flushTurn)
+	defer cancel()
+	done, err := l.Flush(turn, tablets)
+	if len(done) > 0 && ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
+		return done, nil
+	}
+	return done, err
 }
 
 // Alter makes the tablets follow a table's definition, unless they have a later one.

@@ -214,7 +214,7 @@ func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.O
 	case order.Verb == control.Cold:
 		return l.Cold(tablets), nil
 	case order.Verb == control.Flush:
-		return l.Flush(ctx, tablets)
+		return l.FlushSome(ctx, tablets)
 	case order.Verb == control.Compact:
 		return l.Compact(ctx, tablets)
 	case order.Verb == control.Alter:
