@@ -16,7 +16,7 @@ A test checked that the commands and flags which are shown exist, and nothing ra
 
 ## Fix
 
-The first three and the message of `copy-out` (with B29) now work as they are shown. The other sentences are corrected.
+The first three and the message of `copy-out` (with B29) now work as they are shown. The other sentences are corrected, but for the last, which is B113.
 
 ## Test
 
@@ -25,3 +25,7 @@ The first three and the message of `copy-out` (with B29) now work as they are sh
 ## Cost
 
 None.
+
+## Second review
+
+The new sentence in the guarantees weakened a promise, and was no correction. It now says that the promise is broken: see B113.
