@@ -12,7 +12,7 @@ Cells without a timestamp all got the time at which the import began, so that a 
 
 The standard input is stamped as it is read. With a progress file, each stamp is saved before its lines are sent, so a resumed run still adds no second version. It takes a new stamp only if the saved one has expired.
 A named input keeps one stamp. Once that has expired for a family that a line writes to, the import stops, says how far it came, and exits with 1.
-Cells whose own timestamps have expired are still written, since an old export must be importable, and are counted in a warning.
+Cells whose own timestamps have expired are still written, since an old export must be importable, but are not counted as imported, and the exit code is 1.
 
 ## Test
 
@@ -20,5 +20,14 @@ Cells whose own timestamps have expired are still written, since an old export m
 
 ## Cost
 
-A stream with a progress file and without timestamps syncs that file once for each chunk (not measured). The file has a new field, `stamps`, which earlier versions ignore.
+A stream with a progress file and without timestamps syncs that file up to once for each chunk (not measured). The file has two new fields, `stamps` and `expired`, which earlier versions ignore.
 Two lines of a stream for one cell are now two versions, unless they are read within a millisecond.
+
+## Second review
+
+`import-born-expired.sh` fails on 7b6468c. Two more cases were broken, and are fixed:
+
+- An import of cells that had expired by their own timestamps counted them as imported, and exited with 0. It now exits with 1, also after a resume
+  (`TestCommandsRefuseCellsThatHaveAlreadyExpired`, `TestARunThatResumesCountsTheExpiredCellsOfTheEarlierOne`).
+- While its writes waited, as for a recovery, an import stopped reading after a few lines. The rest gathered in the pipe and got one timestamp, so lines for one cell replaced each other.
+  It now reads on for 8 MiB or about 15,000 slow lines, and saves their stamps together (`TestAStreamIsReadOnWhileItsWritesWait`). Lines that gather beyond that, or while the import itself is paused, still share a timestamp.

@@ -105,9 +105,6 @@ func runImport(ctx context.Context, im *transfer.Import, path string, out *outpu
 		im.OnPushback = func(why error) { _, _ = fmt.Fprintf(above, "waiting: %v\n", why) }
 		return im.Run(ctx, in)
 	})
-	if expired := int(im.Expired.Load()); expired > 0 {
-		_, _ = fmt.Fprintf(os.Stderr, "warning: %s had expired by their own timestamps and the families' age limits, and cannot be read.\n", count(expired, "cell"))
-	}
 	if odd := int(im.OddTimestamps.Load()); odd > 0 {
 		_, _ = fmt.Fprintf(os.Stderr, "warning: the timestamps of %s are before 1974 or after 5137. "+
 			"A number without s, ms or ns after it is taken for microseconds.\n", count(odd, "cell"))
@@ -115,12 +112,18 @@ func runImport(ctx context.Context, im *transfer.Import, path string, out *outpu
 	if err != nil {
 		return err
 	}
-	cells, bad := int(im.Cells.Load()), int(im.BadLines.Load())
-	out.either(map[string]int{"cells": cells, "bad_lines": bad}, func() { out.printf("Imported %s.\n", count(cells, "cell")) })
+	expired := int(im.Expired.Load())
+	cells, bad := int(im.Cells.Load())-expired, int(im.BadLines.Load())
+	counts := map[string]int{"cells": cells, "bad_lines": bad}
 	if bad > 0 {
-		return fmt.Errorf("left out %s, listed above; the others were imported", count(bad, "bad line"))
+		err = fmt.Errorf("left out %s, listed above; the others were imported", count(bad, "bad line"))
 	}
-	return nil
+	if expired > 0 {
+		counts["expired"] = expired
+		err = errors.Join(err, fmt.Errorf("%s cannot be read, being older than the family's age limit; the others were imported", count(expired, "cell")))
+	}
+	out.either(counts, func() { out.printf("Imported %s.\n", count(cells, "cell")) })
+	return err
 }
 
 func (a *app) exportCommand() *cobra.Command {

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/terntables/tern"
@@ -27,6 +27,11 @@ const (
 	writeGrace = 8 * time.Second
 
 	pushbackReportEvery = 10 * time.Second
+
+	// While writes wait, an import reads on for readAheadBytes, so that a slow stream is still stamped as it arrives.
+	// Each chunk counts for chunkOverheadBytes more than its text.
+	readAheadBytes     = 8 << 20
+	chunkOverheadBytes = 512
 )
 
 // Import writes the records of a text to a table.
@@ -48,13 +53,18 @@ type Import struct {
 	// OnPushback, if set, is told now and then why a server makes the writes wait. It may run beside OnBad.
 	OnPushback func(why error)
 
-	// How far it has come, over all its runs.
-	Bytes, Cells, BadLines atomic.Int64
+	// How far it has come, over all its runs. Expired counts those of Cells that had expired by their own timestamps.
+	Bytes, Cells, Expired, BadLines atomic.Int64
 	// OddTimestamps counts the cells of this run whose timestamps may be in another unit. They
 	// are taken for microseconds only in the layouts of an export, which can hold any number.
 	OddTimestamps atomic.Int64
-	// Expired counts the cells of this run that had expired by their own timestamps.
-	Expired atomic.Int64
+}
+
+// backlog is the chunks that have been read, and not yet taken to be written.
+type backlog struct {
+	chunks chan *chunk
+	room   *semaphore.Weighted
+	stamps unsavedStamps
 }
 
 // chunk is a stretch of the text on its way to the table.
@@ -62,6 +72,7 @@ type chunk struct {
 	bytes int64  // Of the text, up to the end of the chunk.
 	crc   uint32 // Of those.
 	lines int64  // In those.
+	room  int64  // That it takes in the backlog.
 
 	parsed chan struct{} // Closed once the fields below are set.
 	entries
@@ -114,9 +125,9 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 		AtLeastOnce: true,
 		OnFailure:   func(row []byte, err error) { stop(fmt.Errorf("writing row %s: %w", keys.Quote(row), err)) },
 	})
-	chunks := make(chan *chunk, runtime.GOMAXPROCS(0))
-	go im.readChunks(writing, text, parse, blank, earlier, chunks)
-	err = im.writeChunks(writing, chunks, writer, earlier)
+	read := &backlog{chunks: make(chan *chunk, readAheadBytes/chunkOverheadBytes), room: semaphore.NewWeighted(readAheadBytes)}
+	go im.readChunks(writing, text, parse, blank, earlier, read)
+	err = im.writeChunks(writing, read, writer, earlier)
 	if err = cmp.Or(err, writer.Close()); err != nil {
 		err = cmp.Or(context.Cause(writing), err)
 	}
@@ -192,7 +203,7 @@ func (im *Import) parser(text *cutter, blank entries) (parser, error) {
 
 // readChunks sends chunks in order, each while it is being parsed. Those that an earlier
 // run dealt with are only checksummed, unless there are bad lines to tell of again.
-func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, blank entries, earlier checkpoint, chunks chan<- *chunk) {
+func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, blank entries, earlier checkpoint, to *backlog) {
 	stamps := stamper{earlier: earlier.Stamps, families: blank.families}
 	for {
 		enough := int64(chunkBytes)
@@ -204,13 +215,14 @@ func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, bl
 		began := from.bytes
 		text, records, err := from.cut(int(enough))
 		if errors.Is(err, io.EOF) {
-			close(chunks)
+			close(to.chunks)
 			return
 		}
 		c := &chunk{bytes: from.bytes, crc: from.crc, lines: from.lines, parsed: make(chan struct{}), entries: blank, err: err}
 		c.now = tern.At(time.Now())
-		if im.stampsAsItReads() && began >= earlier.Bytes {
+		if im.stampsAsItReads() && began >= earlier.Bytes && err == nil {
 			c.timestamp = stamps.next(began, c.now)
+			to.stamps.add(stamp{Bytes: c.bytes, Timestamp: c.timestamp})
 		}
 		if c.bytes <= earlier.Bytes && earlier.BadLines == 0 {
 			records = nil
@@ -224,11 +236,11 @@ func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, bl
 				}
 			}
 		}()
-		select {
-		case chunks <- c:
-		case <-ctx.Done():
+		c.room = min(int64(len(text))+chunkOverheadBytes, readAheadBytes)
+		if to.room.Acquire(ctx, c.room) != nil {
 			return
 		}
+		to.chunks <- c
 		if err != nil {
 			return
 		}
@@ -242,10 +254,11 @@ var (
 )
 
 // writeChunks writes nothing until it has passed what the earlier run did, and found it unchanged.
-func (im *Import) writeChunks(ctx context.Context, chunks <-chan *chunk, writer *tern.BulkWriter, earlier checkpoint) error {
+func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.BulkWriter, earlier checkpoint) error {
 	now, saved, passed := earlier, earlier, earlier.Bytes == 0
 	var lines int64 // Before the chunk in hand.
 	im.Cells.Store(earlier.Cells)
+	im.Expired.Store(earlier.Expired)
 	for tick := time.Tick(saveEvery); ; {
 		var err error
 		select {
@@ -257,13 +270,14 @@ func (im *Import) writeChunks(ctx context.Context, chunks <-chan *chunk, writer 
 				saved = now
 				err = im.save(saved)
 			}
-		case c, more := <-chunks:
+		case c, more := <-read.chunks:
 			if !more && passed {
 				return nil
 			} else if !more {
 				return errChanged
 			}
 			<-c.parsed
+			read.room.Release(c.room)
 			if c.err != nil && passed {
 				now.Stamps = stampsBeyond(saved.Stamps, now.Bytes)
 				return im.stopAt(c, writer, now)
@@ -281,7 +295,8 @@ func (im *Import) writeChunks(ctx context.Context, chunks <-chan *chunk, writer 
 			lines = c.lines
 			im.report(c)
 			if passed {
-				err = im.write(c, writer, &saved)
+				err = im.write(c, writer, &saved, read.stamps.take(c))
+				now.Expired = im.Expired.Add(c.expired)
 				now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(c.cells), im.BadLines.Load()
 			}
 			passed = c.bytes >= earlier.Bytes
@@ -292,11 +307,10 @@ func (im *Import) writeChunks(ctx context.Context, chunks <-chan *chunk, writer 
 	}
 }
 
-func (im *Import) write(c *chunk, writer *tern.BulkWriter, saved *checkpoint) error {
-	if err := im.saveStamp(saved, c); err != nil {
+func (im *Import) write(c *chunk, writer *tern.BulkWriter, saved *checkpoint, stamps []stamp) error {
+	if err := im.saveStamps(saved, stamps); err != nil {
 		return err
 	}
-	im.Expired.Add(c.expired)
 	im.OddTimestamps.Add(c.odd)
 	return c.writeTo(writer)
 }

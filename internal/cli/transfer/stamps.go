@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/schema"
@@ -55,19 +56,46 @@ func (s *stamper) next(bytes int64, now tern.Timestamp) tern.Timestamp {
 	return s.last
 }
 
-// saveStamp adds a chunk's timestamp to the progress file, before any cell is written with it.
-func (im *Import) saveStamp(saved *checkpoint, c *chunk) error {
-	if !im.stampsAsItReads() || !c.stamped || im.ProgressFile == "" {
+// unsavedStamps has the stamps of the last chunks that were read. They are saved together, since each save waits for a sync.
+type unsavedStamps struct {
+	mu     sync.Mutex
+	stamps []stamp
+}
+
+func (u *unsavedStamps) add(s stamp) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.stamps = append(u.stamps, s)
+}
+
+// take returns the stamps to save before a chunk is written. It must be given the chunks in order.
+func (u *unsavedStamps) take(c *chunk) (taken []stamp) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if c.stamped && len(u.stamps) > 0 && u.stamps[0].Bytes <= c.bytes {
+		taken, u.stamps = u.stamps, nil
+	}
+	u.stamps = stampsBeyond(u.stamps, c.bytes)
+	return taken
+}
+
+// saveStamps adds timestamps to the progress file, before any cell is written with them.
+func (im *Import) saveStamps(saved *checkpoint, stamps []stamp) error {
+	if len(stamps) == 0 || im.ProgressFile == "" {
 		return nil
 	}
-	at, found := slices.BinarySearchFunc(saved.Stamps, c.bytes, func(s stamp, bytes int64) int { return cmp.Compare(s.Bytes, bytes) })
-	if at < len(saved.Stamps) && saved.Stamps[at].Timestamp == c.timestamp {
+	all := slices.Clone(saved.Stamps)
+	for _, next := range stamps {
+		at, found := slices.BinarySearchFunc(all, next.Bytes, func(s stamp, bytes int64) int { return cmp.Compare(s.Bytes, bytes) })
+		if found {
+			all[at] = next
+		} else if at == len(all) || all[at].Timestamp != next.Timestamp {
+			all = slices.Insert(all, at, next)
+		}
+	}
+	if slices.Equal(all, saved.Stamps) {
 		return nil
 	}
-	after := saved.Stamps[at:]
-	if found {
-		after = after[1:]
-	}
-	saved.Stamps = slices.Concat(saved.Stamps[:at], []stamp{{Bytes: c.bytes, Timestamp: c.timestamp}}, after)
+	saved.Stamps = all
 	return im.save(*saved)
 }

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -69,5 +70,54 @@ func TestAnImportWritesNothingToALaterTable(t *testing.T) {
 	err := im.Run(t.Context(), io.MultiReader(strings.NewReader("key,f:a\n1,x\n"), replace, strings.NewReader("2,y\n")))
 	if got := r.cells("t"); err == nil || len(got) != 0 {
 		t.Errorf("the later table has %q: %v", got, err)
+	}
+}
+
+// Lines that are left in a pipe are read at once later. They then have one timestamp, and replace each other.
+func TestAStreamIsReadOnWhileItsWritesWait(t *testing.T) {
+	r := newRig(t)
+	const lines = 300
+	job, allRead := r.job("t", CSV), make(chan struct{})
+	text, in := "key,f:a\nbad\n", []io.Reader{strings.NewReader("key,f:a\nbad\n")}
+	for i := range lines {
+		line := fmt.Sprintf("1,%d\n", i)
+		text, in = text+line, append(in, after(func() { time.Sleep(time.Millisecond) }), strings.NewReader(line))
+	}
+	var progress []byte
+	in = append(in, after(func() {
+		close(allRead)
+		r.awaitCells("t", lines)
+		progress, _ = os.ReadFile(job.ProgressFile) // As a kill would leave it.
+	}))
+	im := &Import{Job: job, Timestamp: tern.ServerTime, Stream: true, OnBad: func(int64, int64, error) {
+		select { // This holds the writes up, as a recovery does.
+		case <-allRead:
+		case <-time.After(time.Minute):
+			t.Error("the input was not read meanwhile")
+		}
+	}}
+	testkit.Check(t, im.Run(t.Context(), io.MultiReader(in...)))
+	want := r.cells("t")
+
+	testkit.Check(t, os.WriteFile(job.ProgressFile, progress, 0o600))
+	job.Resume = true
+	_, err := r.importText(&Import{Job: job, Timestamp: tern.ServerTime, Stream: true}, text)
+	if got := r.cells("t"); err != nil || !slices.Equal(got, want) {
+		t.Errorf("the first run gave %q, and the second %q, %v", want, got, err)
+	}
+}
+
+func TestARunThatResumesCountsTheExpiredCellsOfTheEarlierOne(t *testing.T) {
+	r := newRig(t)
+	job := r.job("t", CSV)
+	testkit.Check(t, r.client.AlterTable(t.Context(), "t", tern.SetRule("f", tern.Rule{MaxAge: time.Hour})))
+	const text = "key,timestamp,f:a\n1,2020-01-01T00:00:00Z,x\n2,2020-01-01T00:00:00Z,y"
+	if _, err := r.importText(&Import{Job: job, Pipe: true}, text); !errors.Is(err, errNoLineEnd) {
+		t.Fatal(err)
+	}
+	job.Resume = true
+	im := &Import{Job: job}
+	if _, err := r.importText(im, text); err != nil || im.Expired.Load() != 2 {
+		t.Errorf("it counted %d cells as expired: %v", im.Expired.Load(), err)
 	}
 }

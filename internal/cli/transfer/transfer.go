@@ -61,6 +61,7 @@ type checkpoint struct {
 	// Of an import.
 	CRC       uint32         `json:"crc,omitzero"` // Of those bytes.
 	BadLines  int64          `json:"bad_lines,omitzero"`
+	Expired   int64          `json:"expired,omitzero"`   // Of Cells.
 	Timestamp tern.Timestamp `json:"timestamp,omitzero"` // For cells that have none.
 	Stamps    []stamp        `json:"stamps,omitempty"`   // In its place, for the lines of a stream after Bytes that may have been written.
 
