@@ -334,3 +334,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [611](611-b111-a-drop-that-was-given-up-takes-a-later-write.md) B111: A drop that was given up takes its own client's later write
 - [612](612-b112-a-cancelled-write-lands-over-another-clients.md) B112: A cancelled write can land over another client's later write
 - [613](613-b113-a-failover-believes-wrong-clocks.md) B113: clocks that are wrong together at a failover expire cells up to five minutes early
+- [615](615-b115-a-flush-took-its-logs-room.md) B115: a flush took the room that its own log record needed

@@ -86,6 +86,9 @@ func (l *Lane) writeBuffers(out *output, batch []*held) (revisions []revision, _
 		frozen := h.data.Freeze()
 		r := h.revise() // After freezing, so that its clock covers what is frozen.
 		if r.flushed = frozen; frozen != nil {
+			if err := l.letLogGoFirst(&r); err != nil {
+				return nil, err
+			}
 			if err := l.writeFrozen(&r, out); err != nil {
 				return nil, err
 			}
@@ -98,6 +101,15 @@ func (l *Lane) writeBuffers(out *output, batch []*held) (revisions []revision, _
 	}
 	// A file may hold only what the log does, or readers would see it too soon.
 	return revisions, l.Log.Wait(l.ctx, newest)
+}
+
+// letLogGoFirst waits until the log has a buffer that is large for the room that is left. Its file could
+// otherwise take the room that the rest of its records need, and the flush waits for those.
+func (l *Lane) letLogGoFirst(r *revision) error {
+	if room := l.Log.MaxWrite(); room > 0 && r.buffered() > room/8 {
+		return l.Log.Wait(l.ctx, r.flushed.Last())
+	}
+	return nil
 }
 
 // publishFlush is the second half.

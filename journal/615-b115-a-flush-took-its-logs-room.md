@@ -1,0 +1,21 @@
+# B115: a flush took the room that its own log record needed
+
+## How it showed
+
+`TestAServerThatDiesInAFlushIsRecoveredOnSmallDisks` failed in 6 runs of 120. On nearly full disks a server gave up its log after one large write, and all its tablets were recovered.
+
+## Cause
+
+A full buffer is flushed at once, while its last record may still be on its way to the log. The file took the room, the storage nodes refused the rest of the record, and the flush waited for that record.
+
+## Fix
+
+While room is limited, the flush of a buffer that is over an eighth of it waits for the log before it writes.
+
+## Test
+
+That test, unchanged, then passed 153 runs of 153.
+
+## Cost
+
+Such a flush begins one log write later; not measured.
