@@ -82,6 +82,16 @@ var lastKnownFaults = []*fault{
 		kill(members("server")...) // So that nothing is answered from memory.
 		b.after = awaitSound
 	}},
+	{"B9 every master's records are lost", blackout, p(1, 57), 0, func(b *blow) {
+		n := b.any("master")
+		cutPower(members("master")...)
+		n.powerOn()
+		sh("cd %s; rm -rf etcd etcd.*; sync -f .", n.dir())
+		sleep(1)
+		recoverFrom(n, "--accept-loss")
+		connect()
+		b.after = awaitSound
+	}},
 }
 
 // closeTo drops what these others send to the node's own port. It can still call them.
