@@ -66,20 +66,26 @@ func overwrite(via string, promises []int, hidden bool, send sender) {
 	finals.rows = append(finals.rows, row)
 }
 
+// keepClient gives the table of one client, until an accepted loss makes all clients connect again.
+func keepClient() (table func() *tern.Table) {
+	i := rand.IntN(len(*clients.Load()))
+	return func() *tern.Table { return (*clients.Load())[i].Table(latestTable) }
+}
+
 func overwriteByApply(limit func() time.Duration) {
-	table := anyClient().Table(latestTable)
+	table := keepClient()
 	overwrite("Apply", p(75), false, func(o *op, _ int) error {
-		return call("Apply", limit(), func(ctx context.Context) error { return table.Apply(ctx, []byte(o.Row), o.native()...) })
+		return call("Apply", limit(), func(ctx context.Context) error { return table().Apply(ctx, []byte(o.Row), o.native()...) })
 	})
 }
 
 func overwriteAtLeastOnce() {
-	table := anyClient().Table(latestTable)
+	table := keepClient()
 	overwrite("AtLeastOnce", p(3, 20, 75), true, func(o *op, _ int) error {
 		ctx, cancel := limited(patience)
 		defer cancel()
 		var failure error
-		writer := table.NewBulkWriter(ctx, tern.BulkOptions{AtLeastOnce: true, OnFailure: func(_ []byte, err error) { failure = err }})
+		writer := table().NewBulkWriter(ctx, tern.BulkOptions{AtLeastOnce: true, OnFailure: func(_ []byte, err error) { failure = err }})
 		err := writer.Add([]byte(o.Row), o.native()...)
 		_ = writer.Close() // OnFailure has the details.
 		return errors.Join(err, failure)
