@@ -83,8 +83,17 @@ func swellWith(r *rig, n local.Node, callers, requestBytes int, call func(contex
 // The token has no right on any table.
 func TestBugGatewaySwellsLongKeys(t *testing.T) {
 	testkit.Slow(t)
+	swellLongKeys(t, api.Grants{Monitor: true})
+}
+
+func TestBugGatewaySwellsAWritersLongKeys(t *testing.T) {
+	testkit.Slow(t)
+	swellLongKeys(t, api.Grants{Write: []string{rigTable}})
+}
+
+func swellLongKeys(t *testing.T, grants api.Grants) {
 	r, server := swellRig(t)
-	gateway := bigtablepb.NewBigtableClient(r.gatewayOf(server, r.token("prometheus", api.Grants{Monitor: true})))
+	gateway := bigtablepb.NewBigtableClient(r.gatewayOf(server, r.token("caller", grants)))
 	request := &bigtablepb.MutateRowsRequest{TableName: "projects/p/instances/i/tables/" + rigTable}
 	deleteRow := &bigtablepb.Mutation{Mutation: &bigtablepb.Mutation_DeleteFromRow_{DeleteFromRow: &bigtablepb.Mutation_DeleteFromRow{}}}
 	for _, letter := range []string{"a", "b"} {

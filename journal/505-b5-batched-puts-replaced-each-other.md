@@ -32,3 +32,5 @@ Each such put costs a hash and a map entry at both ends (not measured). Puts wit
 Broken through the gateway, which took the arrival of a request for the time at which it was made. Of 100 `MutateRow` calls that were sent 2 ms apart and held up on their link, all were acknowledged and 11 to 20 were there.
 Two requests that ask for the server's time for one column now never share a call (`TestPutsThatReachTheGatewayTogetherAreVersions`, which failed without that).
 So through gateways one cell takes at most 1,000 such requests a second, and more callers than that wait. The lane's part was read: it takes no new lock, and makes a map for each millisecond, not for each row.
+
+The lane's memory of stamps was compared with `clock.Sequence`, also for a tablet that is ahead of the time, and the tests were run under the race detector. Nothing was found.

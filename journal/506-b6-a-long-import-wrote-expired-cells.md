@@ -31,3 +31,5 @@ Two lines of a stream for one cell are now two versions, unless they are read wi
   (`TestCommandsRefuseCellsThatHaveAlreadyExpired`, `TestARunThatResumesCountsTheExpiredCellsOfTheEarlierOne`).
 - While its writes waited, as for a recovery, an import stopped reading after a few lines. The rest gathered in the pipe and got one timestamp, so lines for one cell replaced each other.
   It now reads on for 8 MiB or about 15,000 slow lines, and saves their stamps together (`TestAStreamIsReadOnWhileItsWritesWait`). Lines that gather beyond that, or while the import itself is paused, still share a timestamp.
+
+A stream that was silent for longer than its family's age limit stored a readable cell. The same pipe, named as `/dev/stdin`, stopped with the error. It held.

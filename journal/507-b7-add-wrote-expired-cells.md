@@ -20,3 +20,7 @@ The default stays 0, so that sums made by earlier versions go on in the same cel
 ## Cost
 
 `add`, and `put` with a timestamp, make one more call, for the table's rules.
+
+## Second review
+
+Tried: an empty `--timestamp`, a chosen 0, a rule with `or`, and a `put` to two families of which one had expired. Each was refused, and nothing was written.

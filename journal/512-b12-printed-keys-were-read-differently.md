@@ -26,3 +26,5 @@ A message can be up to 16 KiB longer. No stored format or protocol changes.
 
 A search of the code found no key in Go's quoting outside the benchmarks. An open bound is printed as `""`, which `drop-rows` refuses with what to do, so it cannot drop other rows.
 An event showed the first 128 bytes of a key as if they were all of it. A cut key now ends in `…` (`TestOnlyMarkedLinesAreEventsWhateverTheLevel`).
+
+Ten keys with control bytes, spaces, quotation marks, a backslash, a leading dash, broken UTF-8 and the text `(first)` were made bounds of tablets. Each that `tern tablets --json` printed was found by `get`. It held.

@@ -20,3 +20,7 @@ At the end of a pipe it also waits 0.2 s for a signal, so that an import which w
 ## Cost
 
 A piped import ends 0.2 s later. A producer must end its last line.
+
+## Second review
+
+Pipes were ended inside a quoted field, after a line end within one, between CR and LF, in the header and in a JSON line. None stored anything, and each exited with 1. A redirected file without its last line end is still taken.

@@ -16,3 +16,6 @@ patterns with `\C` and high bytes, and gives the judge each branch in a group, w
 
 ## Cost
 A subject with a byte above 127 cannot use the regexp's backtracker or its search for a prefix, and so may be slower: not measured. Groups nested over 1,000 deep are refused.
+
+## Second review
+Both fuzzers ran for 25 s and found nothing: 126,617 patterns, and 94 series of random ones. Their seeds, one of which was cut from 2,000 patterns to 400, still fail with the old library. Google's suites pass.

@@ -17,3 +17,6 @@ pattern took 792 MiB. And a short pattern gets a copy of a class at each instruc
 
 ## Cost
 A pattern with about 500 capturing groups or more may now be too large. Written with `(?:...)` it is taken as before.
+
+## Second review
+The estimate was read for other ways to overflow, and none was found. The fuzzers of B15 met no panic.

@@ -19,3 +19,7 @@ It reads through every part that is there, and copies again those that are not s
 ## Cost
 
 A `copy-out` that resumes first reads all that earlier runs wrote (not measured).
+
+## Second review
+
+Indexes and pieces were damaged one at a time, and each was mended. Another backup was copied to a place that had lost its manifest, and came in with only its own cells. The changed test still forbids writing a piece twice.

@@ -20,3 +20,7 @@ A comparison at the end would have reported the failure, but only after the impo
 ## Cost
 
 An export to the standard output makes one more call.
+
+## Second review
+
+The change was read, and its tests were run under the race detector. Nothing was found.

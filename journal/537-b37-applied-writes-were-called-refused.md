@@ -19,3 +19,7 @@ The error of `Flush` and `Close` is `ErrRefused` only if every write that the wr
 ## Cost
 
 None.
+
+## Second review
+
+The change was read, also for mixed refused and unknown outcomes, and its test was run under the race detector. Nothing was found.

@@ -20,3 +20,7 @@ Each of those is refused, and `get` compares the columns' bytes. So are an empty
 ## Cost
 
 A script that passes `--end ""` on purpose must leave the flag out.
+
+## Second review
+
+Eighteen empty, repeated or contradictory arguments were given to `drop-rows`, `delete`, `alter`, `drop` and `backup create`. All were refused but `--protected --protected=false`, where the last one counts.

@@ -23,3 +23,7 @@ Discarding all data that has no cluster in its label would be simpler, but the f
 ## Cost
 
 The label has a new field, `Founding`, which earlier versions ignore.
+
+## Second review
+
+A first `tern up --masters 3` was killed with all its nodes after 0.3, 0.6, 1 and 1.6 s. Each time the next one served, and made a table.

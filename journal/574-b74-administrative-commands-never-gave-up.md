@@ -25,3 +25,5 @@ A call without a deadline now fails if a recovery, one file of a flush, the merg
 
 `admin-commands-never-give-up.sh` fails on 7b6468c. The fix caused a new bug: a server answered the order to flush only when all its tablets were done, so a healthy backup whose flush took over a minute was ended.
 A server now answers with what it has done once 15 s have passed, and is ordered the rest again (`TestABackupOutlastsAFlushOfMinutes`, which failed without that).
+
+With every server paused, `split`, `merge`, `move`, `compact`, `flush`, `create`, `alter`, `drop`, `backup delete`, `tablets` and `export` each gave up after 60 to 64 s. It held.

@@ -20,3 +20,7 @@ Nothing is noted in the folder, so a master that a person adds again is used aga
 ## Cost
 
 None.
+
+## Second review
+
+The first master was removed, and not the last. `tern up` came back twice, with its row.

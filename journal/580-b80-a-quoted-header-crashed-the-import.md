@@ -19,3 +19,7 @@ The header must also have five fields.
 ## Cost
 
 None.
+
+## Second review
+
+Seven headers with quoted commas or too few fields, each followed by short and long lines, caused no panic.

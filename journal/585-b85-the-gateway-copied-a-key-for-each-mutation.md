@@ -20,3 +20,5 @@ One more pass over the tags of each write at the gateway: not measured. No clien
 Rights were judged only after decoding, so a token without any could keep other large writes waiting. The gateway now finds the table's name in a data request that has,
 or would copy, over 16 KiB, and judges the token first. `TestBugGatewayDecodesLargeWritesBeforeRights` fails without that. It costs such a request one more look-up of its token,
 and one more pass over its tags unless the token has the right on all tables: not measured. Administrative requests and those on the native port are still decoded first, within their budgets.
+
+Without the budget, `TestBugGatewaySwellsLongKeys` took a server to 3,460 MiB. Its token is now refused before that matters, so `TestBugGatewaySwellsAWritersLongKeys` sends the same with the right to write: 1,246 MiB at most in six runs.

@@ -18,3 +18,5 @@ A write with over 256 different faults is not told all of them at once.
 ## Second review
 The entries that a gateway refuses itself still had an error each: a request of 234 KiB held 9.4 MiB until its answers were read. They now share errors as a server's do.
 `TestEntriesThatTheGatewayRefusesHoldLittle` fails without that.
+
+With the server's fix taken out, `TestBugRefusalsSwell` took it to 3,459 MiB.

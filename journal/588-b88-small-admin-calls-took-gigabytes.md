@@ -25,3 +25,5 @@ The limit for a new table broke `copy-in`: see B30.
 
 **Still open.** The limit is for each table, and splits are not held to it, since a table that may not split would fail in worse ways. Two tables of 2,001 tablets with
 121 KB of families took a node to 2,608 MiB: `TestBugManyTablesWithLargeFamiliesSwellNodes` is an expected failure. A cure would keep the families once, and not in each tablet's row. That was not tried.
+
+With their limits taken out, `TestBugListTablesSwellsParent` and `TestBugCreateTableSwellsMaster` reached 3,084 and 3,466 MiB.

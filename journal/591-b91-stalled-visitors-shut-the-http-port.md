@@ -14,3 +14,6 @@ A connection counts as stalled while a write to it is overdue, as on the other p
 
 ## Cost
 While all 512 connections are taken, a slow visitor may be cut off in the middle of a page.
+
+## Second review
+The code was read for other waits in which a connection cannot be closed, and the test was run again. Nothing was found. A good token whose 512 connections keep asking and reading is not cut off; that was not tried.

@@ -20,3 +20,7 @@ Beyond that, as in the first seconds on a table of a million tablets, rows of un
 ## Cost
 
 `Add` can wait for up to 0.5 s for the catalog, and loses up to a twentieth of its time while tablets are unknown or unserved (not measured).
+
+## Second review
+
+The change was read for waits without end, and its test was run under the race detector. Nothing was found.
