@@ -29,3 +29,7 @@ None.
 ## Second review
 
 The new sentence in the guarantees weakened a promise, and was no correction. It now says that the promise is broken: see B113.
+
+## Second review
+
+Its three tests were run again, and pass. The corrected sentences were not checked.
