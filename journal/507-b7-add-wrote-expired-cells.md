@@ -24,3 +24,5 @@ The default stays 0, so that sums made by earlier versions go on in the same cel
 ## Second review
 
 Tried: an empty `--timestamp`, a chosen 0, a rule with `or`, and a `put` to two families of which one had expired. Each was refused, and nothing was written.
+
+It held against an empty `--timestamp`, and `add` and `put` still work with a token that may only write. The same fault in `tern import` is in B6.

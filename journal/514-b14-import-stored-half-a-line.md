@@ -24,3 +24,5 @@ A piped import ends 0.2 s later. A producer must end its last line.
 ## Second review
 
 Pipes were ended inside a quoted field, after a line end within one, between CR and LF, in the header and in a JSON line. None stored anything, and each exited with 1. A redirected file without its last line end is still taken.
+
+`import-ctrl-c-race.sh` fails on 7b6468c. The fix held against a quoted field that is left open, JSON Lines, and a pipe that is named as a file.

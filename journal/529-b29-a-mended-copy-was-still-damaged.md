@@ -23,3 +23,5 @@ A `copy-out` that resumes first reads all that earlier runs wrote (not measured)
 ## Second review
 
 Indexes and pieces were damaged one at a time, and each was mended. Another backup was copied to a place that had lost its manifest, and came in with only its own cells. The changed test still forbids writing a piece twice.
+
+`mended-copy-is-still-damaged.sh` fails on 7b6468c and passes now. The changed test was checked: it allows only the reads of `copy-out`, which the fix needs, and still forbids every second write and a second read by `copy-in`.

@@ -23,3 +23,5 @@ Such a table begins with larger tablets, which split as they fill.
 ## Second review
 The limit that B88 set on a new table's families times its tablets brought this back: a copy of 50,001 tablets with 100 families passed `verify`, and could not come in.
 The draft now has few enough cuts for that limit too. `TestBugCopyWithLargeFamiliesCannotComeIn` fails without the fix. It too stops waiting once the draft is being created.
+
+`TestBugLargeCopyCannotComeIn` was seen to fail with the limit on cuts taken out.

@@ -24,3 +24,5 @@ An export to the standard output makes one more call.
 ## Second review
 
 The change was read, and its tests were run under the race detector. Nothing was found.
+
+The change was read, for stale maps and for a table that is dropped and not made again. Nothing was found, and no new case was run.

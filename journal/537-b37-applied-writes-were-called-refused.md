@@ -23,3 +23,5 @@ None.
 ## Second review
 
 The change was read, also for mixed refused and unknown outcomes, and its test was run under the race detector. Nothing was found.
+
+The change was read, also for a `Flush` beside other writes. Nothing was found, and no new case was run.

@@ -24,3 +24,5 @@ A script that passes `--end ""` on purpose must leave the flag out.
 ## Second review
 
 Eighteen empty, repeated or contradictory arguments were given to `drop-rows`, `delete`, `alter`, `drop` and `backup create`. All were refused but `--protected --protected=false`, where the last one counts.
+
+It held against empty arguments of `delete`, `alter` and `backup keep`, a repeated `--tier-after`, `--add` and `--column`, and bounds in the wrong order. Of two values for a yes-or-no flag, the last still counts.

@@ -27,3 +27,5 @@ The label has a new field, `Founding`, which earlier versions ignore.
 ## Second review
 
 A first `tern up --masters 3` was killed with all its nodes after 0.3, 0.6, 1 and 1.6 s. Each time the next one served, and made a table.
+
+`tern-up-cut-short.sh` fails on 7b6468c and passes now. By reading, the data that `recover-master` makes is never discarded as unbegun, since it has had a leader.

@@ -24,3 +24,5 @@ None.
 ## Second review
 
 The first master was removed, and not the last. `tern up` came back twice, with its row.
+
+The change was read, and `up-after-remove-master.sh` was run again. Nothing was found.

@@ -23,3 +23,5 @@ None.
 ## Second review
 
 Seven headers with quoted commas or too few fields, each followed by short and long lines, caused no panic.
+
+`import-quoted-header-panics.sh` fails on 7b6468c and passes now.
