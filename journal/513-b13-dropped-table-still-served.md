@@ -21,3 +21,8 @@ and a repeated drop finishes the work. So does the leading master, at once when 
 
 While a drop is unfinished, its table cannot be described, and those who may see it cannot list tables. That lasts for as long as no master leads, the catalog is not served, or a dead server cannot be fenced.
 An older node still answers "not found" too early, until it is upgraded.
+
+## Second review
+
+Under the race detector `TestBugDroppedTableStillServes` ran out of its two minutes after 386 rounds: most drops were cancelled before they began, and each table that was left slowed the next rounds.
+Each round now drops the last one's table, and has a time limit of its own. The rounds and the checks are the same, and all 1,500 took 78 s. The changed `TestClientsSeeOnlyTablesThatAreReady` is stricter than it was.
