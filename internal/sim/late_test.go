@@ -342,16 +342,10 @@ func TestABurstOfDropsKeepsOutNoDistantWriterOfOtherRows(t *testing.T) {
 }
 
 func TestACancelledWriteNeverBringsBackARowWhateverFollowsTheDrop(t *testing.T) {
-	dropOthers := func(drops int) func(context.Context, *stage) {
-		return func(ctx context.Context, st *stage) {
-			for range drops {
-				st.must(st.admin.DropRows(ctx, notes, tern.Prefix([]byte("b"))))
-			}
-		}
-	}
+	dropOthers := func(ctx context.Context, st *stage) { st.must(st.admin.DropRows(ctx, notes, tern.Prefix([]byte("b")))) }
 	for name, next := range map[string]func(context.Context, *stage){
-		"another drop": dropOthers(1),
-		"many drops":   dropOthers(70),
+		"another drop": dropOthers,
+		"a later drop": func(ctx context.Context, st *stage) { time.Sleep(5 * time.Second); dropOthers(ctx, st) },
 		"a split":      func(ctx context.Context, st *stage) { st.must(st.admin.Split(ctx, notes, []byte("c"))) },
 	} {
 		t.Run(name, func(t *testing.T) {
