@@ -45,3 +45,6 @@ must recover without a person, so the first does too. Only a third synced witnes
 
 By reading: an idle log asks etcd nothing. The pause between reports grows with the storage nodes and not with the servers, so 600 busy servers beside 66 nodes write 600 times a second.
 The three mutants of `store` and `wal` are still caught. Upgrades from 7b6468c pass: all at once, machine by machine and with the servers first. Sixty simulated power cuts, with values of up to 700 kB in flight and one node away, stopped no recovery. No power was cut to a real file system.
+
+A further reviewer flipped single bits. One that left its byte zero, as in a space, still passed for a hole in a record that has zeros of its own. Now it does so only if zeros
+go on from there to the end of the sector or record (`stored.TestBugABitThatFlipsToAZeroByteIsTakenForAHole`). A header whose last byte begins a sector, and flips to zero, still passes for torn.

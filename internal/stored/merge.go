@@ -151,7 +151,7 @@ func (m *Merge) DamagedTails() (copies uint8) {
 		// A write ends with a record, so a hole that begins in a header goes on after it.
 		next := w.get(from+int64(size), 1)
 		followed := next != nil && (sound || next[0] == 0)
-		if b := w.get(from, size); len(b) > 0 && (!torn(b, from, followed) || sound && oneBitOff(b, h.payloadSum)) {
+		if b := w.get(from, size); len(b) > 0 && (!torn(b, from, followed) || sound && oneBitOff(b, from, h.payloadSum)) {
 			copies |= 1 << i
 		}
 	}
@@ -175,20 +175,22 @@ func torn(b []byte, at int64, followed bool) bool {
 	return false
 }
 
-// oneBitOff reports whether a payload would have its checksum but for one bit, in a byte that is not
-// zero. Its zeros are then its own, and no hole.
-func oneBitOff(payload []byte, sum uint32) bool {
+// oneBitOff reports whether a payload that begins at an offset would have its checksum but for one bit, which
+// is not among zeros that reach to the end of a sector, or to its own. Its zeros are then its own, and no hole.
+func oneBitOff(payload []byte, at int64, sum uint32) bool {
 	if len(payload) > maxFlippedBytes {
 		return false
 	}
 	// The checksums differ by the remainder of the wrong bits alone. Undoing the division finds a single one.
 	remainder := sum ^ crc32.Checksum(payload, castagnoli)
-	for _, b := range slices.Backward(payload) {
+	inHole := true
+	for i, b := range slices.Backward(payload) {
+		inHole = b == 0 && (inHole || (at+int64(i)+1)%sectorBytes == 0)
 		for range 8 {
 			carry := remainder >> 31
 			remainder = (remainder^carry*crc32.Castagnoli)<<1 | carry
 		}
-		if b != 0 && remainder <= math.MaxUint8 && bits.OnesCount32(remainder) == 1 {
+		if !inHole && remainder <= math.MaxUint8 && bits.OnesCount32(remainder) == 1 {
 			return true
 		}
 	}

@@ -162,3 +162,27 @@ func TestAFlippedBitIsDamageWhateverZerosTheRecordHas(t *testing.T) {
 		}
 	}
 }
+
+// A byte that had one bit set is zero without it. That is no hole, if its sector goes on with other bytes.
+func TestBugABitThatFlipsToAZeroByteIsTakenForAHole(t *testing.T) {
+	r := NewRecord([]byte("a b"), make([]byte, 2*sectorBytes), []byte("c d"))
+	r.Stamp(testLog, first, first-1)
+	damaged := func(from, to int) bool {
+		data := slices.Clone(r)
+		clear(data[from:to])
+		m := NewMerge(testLog, first, NoLimit, bytes.NewReader(data))
+		_, err := m.Run(func(Record, End, int) error { return nil })
+		testkit.Check(t, err)
+		return m.DamagedTails() != 0
+	}
+	for _, at := range []int{HeaderBytes + 1, len(r) - 2} {
+		if !damaged(at, at+1) {
+			t.Errorf("the space at %d has lost its bit, which is taken for a hole", at)
+		}
+	}
+	r = NewRecord(make([]byte, sectorBytes), []byte(" "), make([]byte, sectorBytes), []byte("end"))
+	r.Stamp(testLog, first, first-1)
+	if damaged(sectorBytes, 2*sectorBytes) {
+		t.Error("a lost sector that had one bit set is taken for damage")
+	}
+}
