@@ -17,3 +17,10 @@ Having the tablets rewrite the file would not have mended a backup's. It is stil
 
 ## Cost
 A file that cannot be mended is read up to 16 times in each attempt, at the repair rate.
+
+## Second review
+
+6,000 random sets of copies were cut short, lengthened, zeroed, unreadable in a sector, or different at each read. 1,222 were mended, and none gave a wrong byte.
+
+But a copy with one unreadable sector was left out for the whole MiB around it. So the file was not mended if the other copy had a bad block in that MiB. Now such a read is halved
+until the sector is found, at most 128 times for each MiB ("one of each" and "and a bad block" in `TestASortedFileIsPiecedTogether`). What those reads cost was not measured.

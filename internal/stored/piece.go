@@ -1,6 +1,7 @@
 package stored
 
 import (
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -13,6 +14,8 @@ const (
 	// maxDisputes bounds the places at which no two copies agree. Each doubles the passes over the file.
 	// Differences within sectorBytes of each other are one dispute.
 	maxDisputes = 4
+	// maxHalvings bounds the search for the sectors that a copy cannot read, in each read: it may be all of them.
+	maxHalvings = 128
 )
 
 // PieceSorted returns a reader of a whole sorted file, given copies that are each damaged in other places.
@@ -35,23 +38,34 @@ type pieced struct {
 	copies   []io.ReaderAt
 	disputes []dispute // In order.
 	choices  int       // Bit i says that the last copy is believed in dispute i, and not the first.
+	halvings int       // In the current read.
 }
 
 type dispute struct{ first, last int64 }
 
 func (p *pieced) ReadAt(b []byte, off int64) (int, error) {
+	p.halvings = 0
+	return p.read(b, off)
+}
+
+func (p *pieced) read(b []byte, off int64) (int, error) {
 	var read [][]byte
 	var failure error
-	length := 0
+	length, badSector := 0, false
 	for _, c := range p.copies {
 		data := make([]byte, len(b))
 		if n, err := c.ReadAt(data, off); err != nil && !errors.Is(err, io.EOF) {
 			failure = err
+			badSector = badSector || !errs.Is(err, errs.Unreachable) && !errors.Is(err, context.DeadlineExceeded)
 		} else {
 			read, length = append(read, data[:n]), max(length, n)
 		}
 	}
 	if length == 0 && failure != nil { // Each copy may have a sector here that cannot be read.
+		return p.readHalves(b, off, failure)
+	}
+	if badSector && len(b) > sectorBytes && p.halvings < maxHalvings { // The rest of that copy may be needed.
+		p.halvings++
 		return p.readHalves(b, off, failure)
 	}
 	var votes []byte
@@ -77,11 +91,11 @@ func (p *pieced) readHalves(b []byte, off int64, failure error) (int, error) {
 	if len(b) <= sectorBytes {
 		return 0, failure
 	}
-	n, err := p.ReadAt(b[:len(b)/2], off)
+	n, err := p.read(b[:len(b)/2], off)
 	if err != nil {
 		return n, err
 	}
-	more, err := p.ReadAt(b[n:], off+int64(n))
+	more, err := p.read(b[n:], off+int64(n))
 	return n + more, err
 }
 

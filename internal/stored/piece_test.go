@@ -21,6 +21,10 @@ func (b badSector) ReadAt(p []byte, off int64) (int, error) {
 	return b.ReaderAt.ReadAt(p, off)
 }
 
+type deadDisk struct{}
+
+func (deadDisk) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
 func TestASortedFileIsPiecedTogether(t *testing.T) {
 	contents := make([]byte, pieceBytes+100_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(contents)
@@ -41,6 +45,9 @@ func TestASortedFileIsPiecedTogether(t *testing.T) {
 		"two and a gap":    {[]io.ReaderAt{bytes.NewReader(nil), rotten(9000), rotten(0)}, true},
 		"one cut short":    {[]io.ReaderAt{rotten(0), bytes.NewReader(whole[:5000])}, true},
 		"bad sectors":      {[]io.ReaderAt{badSector{rotten(), 5000}, badSector{rotten(), 9000}}, true},
+		"and a bad block":  {[]io.ReaderAt{badSector{rotten(), 5000}, badSector{rotten(), 20_000}, rotten(50_000)}, true},
+		"one of each":      {[]io.ReaderAt{badSector{rotten(), 5000}, rotten(50_000)}, true},
+		"and a dead disk":  {[]io.ReaderAt{deadDisk{}, rotten(0), rotten(9000)}, true},
 		"the same bytes":   {[]io.ReaderAt{rotten(0), rotten(100)}, false},
 		"the same sector":  {[]io.ReaderAt{badSector{rotten(), 5000}, badSector{rotten(), 5000}}, false},
 		"too many to try":  {[]io.ReaderAt{rotten(0, 20_000, 40_000), rotten(10_000, 30_000)}, false},
