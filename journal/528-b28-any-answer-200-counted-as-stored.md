@@ -20,3 +20,6 @@ One more request, and its round trip, for each file that goes to the bucket: not
 
 `tern backup copy-out` to a bucket had the same bug: it confirmed a piece that a proxy had swallowed. Each of its files is now read back too, and sent again if that fails
 (`place.TestBugACopyTakesAnyAnswer200ForStored`). That is one more request for each file (not measured).
+
+A further reviewer found that this does not cover a copy that is being mended: the damaged file that is there may have the same size and end. A part that had an index
+is now verified again after it has been copied (`archive.TestBugAMendThatWasNotStoredSucceeds`). That reads the part once more.

@@ -440,3 +440,26 @@ func TestACopyWhoseDraftIsMadeAgainLeavesNoPartialTable(t *testing.T) {
 	}
 	r.same("u", r.dump("t"))
 }
+
+// swallowing confirms each file and stores none, as a bucket behind a proxy does if the old file ends like the new.
+type swallowing struct{ *place }
+
+func (swallowing) Put(context.Context, string, []byte) error { return nil }
+
+func TestBugAMendThatWasNotStoredSucceeds(t *testing.T) {
+	t.Parallel()
+	r, sound := newRig(t), newPlace()
+	r.fill(testkit.Seed(t), 100)
+	r.backUp("t", "b")
+	r.must(r.CopyOut(r.ctx, "b", &tern.Copy{Place: sound}))
+	piece := sound.puts[slices.IndexFunc(sound.puts, isPiece)]
+	index := sound.puts[slices.IndexFunc(sound.puts, func(name string) bool { return filepath.Base(name) == "index" })]
+	for _, name := range []string{piece, index} {
+		p := sound.clone()
+		p.files[name] = bytes.Clone(p.files[name])
+		p.files[name][0] ^= 1
+		if r.CopyOut(r.ctx, "b", &tern.Copy{Place: swallowing{p}}) == nil {
+			t.Errorf("the copy succeeded, and %s is still damaged", name)
+		}
+	}
+}

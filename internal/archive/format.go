@@ -129,10 +129,15 @@ func getManifest(ctx context.Context, place Place) (*manifest, error) {
 	return m, err
 }
 
+// missingIndex is the error for a part that has not been copied to its end.
+type missingIndex struct{ error }
+
+func (m missingIndex) Unwrap() error { return m.error }
+
 // getIndex adds the pieces to an index.
 func getIndex(ctx context.Context, place Place, want index) (x index, err error) {
 	if err = getRecord(ctx, place, want.Name, &x); errors.Is(err, fs.ErrNotExist) {
-		return x, damaged(want.Name, "is missing")
+		return x, missingIndex{damaged(want.Name, "is missing")}
 	} else if err != nil {
 		return x, err
 	}

@@ -36,7 +36,12 @@ func (j *Job) Out(ctx context.Context, c *client.Client, backup string) error {
 		if !errs.Is(err, errs.Precondition) { // It is there, or the place does not answer.
 			return x, err
 		}
-		return j.copyPart(ctx, c, &wire.ReadBackupRequest{Name: backup, ID: table.ID, Range: part.Range}, part)
+		_, isNew := errors.AsType[missingIndex](err)
+		x, err = j.copyPart(ctx, c, &wire.ReadBackupRequest{Name: backup, ID: table.ID, Range: part.Range}, part)
+		if err != nil || isNew {
+			return x, err
+		}
+		return j.verifyPart(ctx, part) // A bucket reads back only a file's end, which the damaged file may have too.
 	})
 	if err == nil {
 		err = j.claim(ctx, m) // Another copy may have been finished meanwhile.
