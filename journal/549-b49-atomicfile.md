@@ -19,3 +19,8 @@ By reading. No run has shown it.
 ## Cost
 
 One more sync for each such file (not measured).
+
+## Second review
+
+`strace` of `tern up` shows the folder synced after each of these renames. But nothing synced the name of etcd's `member` folder, or of its database. A master now does so when etcd has started
+(`etcd.TestBugTheNamesOfAMembersDataAreNotSynced`), which is three syncs at each start. No power was cut.

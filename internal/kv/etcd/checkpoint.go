@@ -128,12 +128,18 @@ func rename(from, to string) error {
 	return syncPath(filepath.Dir(to))
 }
 
-func syncPath(path string) error {
+// syncPath is a variable because a test cannot cut the power.
+var syncPath = func(path string) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	return errors.Join(f.Sync(), f.Close())
+}
+
+// syncNames makes the names of a member's folders and database durable. etcd sees only to those of its log.
+func (c MemberConfig) syncNames() error {
+	return errors.Join(syncPath(filepath.Join(c.dataDir(), "snap")), syncPath(c.Dir), syncPath(filepath.Dir(c.Dir)))
 }
 
 // copyFolder makes a durable copy, which has its name only once it is whole.

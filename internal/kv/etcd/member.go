@@ -148,7 +148,9 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	}
 	m.server.Store(m.etcd.Server)
 	go m.handOverAfterFreezes(pulseEvery)
-	err = m.awaitReady(ctx, fromOwnData)
+	if err = c.syncNames(); err == nil {
+		err = m.awaitReady(ctx, fromOwnData)
+	}
 	if err == nil {
 		m.keepSpace()
 	}
