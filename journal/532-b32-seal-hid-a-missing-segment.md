@@ -20,3 +20,8 @@ restart ends no doubt, whatever has become of the files.
 ## Cost
 
 A mend opens its file twice.
+
+## Second review
+
+Each of the three copies was left, removed or emptied, in all 26 ways, with the nodes running and with them restarted. The seal was tried three times, with restarts between.
+It never sealed a log short, and always succeeded if one copy was sound.

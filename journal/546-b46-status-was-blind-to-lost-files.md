@@ -25,3 +25,6 @@ A look-up for each needed file in each round of collection: not measured. A file
 With the same byte bad in all three copies, the status asks for a person, and stops once one copy is put right. But with the catalog's own file gone, no key could be read and the status
 asked for nobody: the collector and the assigner waited for the catalog without end, so neither had anything to report. Now a read of the catalog that has failed for
 over a minute, for whatever reason, is a need for as long as it does (`sim.TestBugALostFileOfTheCatalogAsksForNobody`).
+
+A further reviewer had the catalog's files rot, emptied, removed and unreadable, with and without a power cut, and with their server or the leader killed. The status asked for a person each time, when
+first asked after 80 s. It did not ask for the catalog's sake after any of 48 ordinary kills, pauses, power cuts and losses of quorum of up to 90 s.

@@ -17,3 +17,9 @@ If only larger files fail, the node still comes and goes, and the status asks fo
 
 ## Cost
 A failing disk is written up to 64 MiB every 10 s, and is back in use up to a second later, plus the time of that write.
+
+## Second review
+
+In the simulation, a disk that had failed for 15 s was back in use 30 s later: also when it was full meanwhile, when etcd had no quorum, and when its node was killed in the trial, which left no file.
+Reads that failed for 15 s did not mark a disk that could write. In 48 random kills, pauses, power cuts and losses of quorum, a disk was called failing three times,
+each by the older watch for a sync that takes 10 s, and never by this fix.

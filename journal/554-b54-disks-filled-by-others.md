@@ -18,4 +18,9 @@ A node that has no room even for a recovery refuses with `errs.NotServing`. Writ
 
 ## Cost
 
-None. Writes in flight wait until a person frees some room, as the documents say.
+A new segment about every 10 s while a write waits. Writes in flight wait until a person frees some room, as the documents say.
+
+## Second review
+
+The script passes. In the simulation, reads went on for six minutes with two or three disks full, filled one after another or again and again, with a storage node restarted, and with the leader killed.
+There is one cost: while a write waits, each node gains a file about every 10 s (43 after six minutes), since the writer keeps beginning segments.
