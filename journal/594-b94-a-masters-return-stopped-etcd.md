@@ -20,3 +20,8 @@ The peer port ends a stream's writes within 50 ms of its reader's removal (`cutO
 ## Cost
 
 A goroutine for each stream, which wakes 20 times a second. Not measured.
+
+## Second review
+
+Since B68 a sound master that returns is not removed, so the script no longer has to reach this fix. `etcd.TestARemovalDoesNotWaitForABlockedStream` does:
+without `cutOnRemoval` its removal took over 4 s.

@@ -3,8 +3,10 @@ package folder
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -95,4 +97,25 @@ func FuzzLabel(f *testing.F) {
 			t.Errorf("%+v came back as %+v, %v", label, again, err)
 		}
 	})
+}
+
+func TestRootGivesItsFilesToTheFoldersOwner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	const owner = 12345
+	path, outside := t.TempDir(), t.TempDir()
+	f := claim(t, path, "master a")
+	defer f.Release()
+	err := errors.Join(os.Chown(path, owner, owner), os.Mkdir(path+"/etcd", 0o700), os.WriteFile(path+"/etcd/db", nil, 0o600),
+		os.WriteFile(outside+"/secret", nil, 0o600), os.Symlink(outside, path+"/link"), f.GiveToOwner())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]uint32{path + "/etcd": owner, path + "/etcd/db": owner, outside: 0, outside + "/secret": 0} {
+		var info syscall.Stat_t
+		if err := syscall.Stat(name, &info); err != nil || info.Uid != want {
+			t.Errorf("%s belongs to user %d, and not to %d (%v)", name, info.Uid, want, err)
+		}
+	}
 }
