@@ -20,3 +20,9 @@ If some node has seen more than the folder has, and the recovery has no copy, or
 ## Cost
 
 After such a recovery, every client needs a new token.
+
+## Second review
+
+It was broken once more. Two of the three nodes were off when the token was revoked, and the third was off at the recovery. Their stale copy passed for the latest.
+Tokens are now also revoked if only two have voted, and some node has a stamp or a generation beyond the copy (`registry.TestBugARecoveryFromTwoStaleCopiesMakesRevokedTokensGood`,
+which failed before). That can be a false alarm, if the storage nodes lost power with the masters and one of the three stays off. If all three vote, their latest copy is still believed.

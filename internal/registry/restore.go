@@ -254,7 +254,7 @@ func (r *Registry) restore(ctx context.Context, on Identity, voters []timeline.V
 		want = maps.Clone(chosen.Values)
 		want[restoredKey] = string(put(restoredKey, list[max(len(list)-maxRestored, 0):]).Value)
 	}
-	latest, err := awaitHolders(on, want, votes)
+	latest, err := awaitHolders(on, want, chosen.At, votes)
 	if err != nil {
 		return nil, err
 	}
@@ -281,8 +281,8 @@ var errNoCopy = errors.New("this master has no records of its own, and no storag
 	"start all storage nodes, on their own disks and with this master in --etcd, and check the --cluster-id that 'tern recover-master' was given")
 
 // awaitHolders fails until the storage nodes that some records know of have had their say. The folder alone may know too few.
-// It reports whether most of those that were to save a copy of the records have voted, so that the latest copy was on offer.
-func awaitHolders(on Identity, values map[string]string, votes []timeline.Vote) (latest bool, _ error) {
+// It reports whether the latest copy was on offer: all that were to save one have voted, or most have and no node has a stamp beyond at.
+func awaitHolders(on Identity, values map[string]string, at point, votes []timeline.Vote) (latest bool, _ error) {
 	stores, volumes := valuesUnder[Store](values, storesPrefix), valuesUnder[Volume](values, volumesPrefix)
 	voters := votersOf(stores, volumes, nil)
 	if len(voters) == 0 {
@@ -305,12 +305,14 @@ func awaitHolders(on Identity, values map[string]string, votes []timeline.Vote) 
 			informed++
 		}
 	}
-	latest = informed > Copies/2
-	if !latest && len(silent) > 0 {
+	if informed <= Copies/2 && len(silent) > 0 {
 		return false, fmt.Errorf("these storage nodes may have the latest copy of the masters' records, and have not voted: %s. "+
 			"Start them on their own disks, or run 'tern forget-store' on those that are gone for good", strings.Join(silent, ", "))
 	}
-	return latest, nil
+	beyond := slices.ContainsFunc(votes, func(v timeline.Vote) bool { // Those that have voted may have been off at the time.
+		return cmp.Or(cmp.Compare(v.Seen.Generation, at.Generation), cmp.Compare(v.Seen.Stamp, int64(at.Revision))) > 0
+	})
+	return informed == Copies || informed > Copies/2 && !beyond, nil
 }
 
 // valuesUnder decodes the values under a prefix, in order of key. It leaves out any that is damaged.

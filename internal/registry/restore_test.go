@@ -126,6 +126,40 @@ func TestBugARecoveryFromAFolderAloneMakesRevokedTokensGood(t *testing.T) {
 	}
 }
 
+// B107: a and b were off when the token was revoked. c had saved that, and is off now. d has the revocation's stamp.
+func TestBugARecoveryFromTwoStaleCopiesMakesRevokedTokensGood(t *testing.T) {
+	for _, c := range []struct {
+		voters string
+		stamp  int64
+		kept   bool
+	}{{"a b d", 41, false}, {"a b d", 40, true}, {"a b c d", 41, true}} {
+		ctx, r := t.Context(), New(memkv.New())
+		on := proposeALoss(ctx, r)
+		saved := savedRecords{Format: savedFormat, Node: "a", At: point{0, 40}, Values: savedValues(first(r.kv.List(ctx, clusterKey)))}
+		saved.History = timeline.History{Current: on.Past[0].ID, State: timeline.Confirmed}
+		ops := []kv.Op{put(numbered(volumesPrefix, SavingVolume), Volume{Stores: [Copies]string{"a", "b", "c"}}), put(tokensPrefix+"leaked", Token{})}
+		for _, name := range []string{"a", "b", "c"} {
+			ops = append(ops, put(storesPrefix+name, Store{Name: name, Domain: name}))
+		}
+		for _, op := range ops {
+			saved.Values[op.Key] = string(op.Value)
+		}
+		check(r.offer(ctx, on, "a", saved.encode()))
+		var votes []timeline.Vote
+		for name := range strings.FieldsSeq(c.voters) {
+			seen := timeline.Position{Timeline: on.Past[0].ID, Revision: 40}
+			if name == "d" {
+				seen.Revision, seen.Stamp = 50, c.stamp
+			}
+			votes = append(votes, timeline.Vote{Node: name, Timeline: on.Current, Seen: seen, Offers: name == "a"})
+		}
+		check(r.replaceHistory(ctx, on, on.History, must(r.restore(ctx, on, nil, votes))...))
+		if tokens := must(r.Tokens(ctx)); len(tokens) > 0 != c.kept {
+			t.Errorf("with the votes of %s, and a stamp of %d, there are %d tokens", c.voters, c.stamp, len(tokens))
+		}
+	}
+}
+
 // B23: the folder knows none of the nodes that save the records now, and a former one offers its stale copy.
 func TestARecoveryWaitsForTheNodesThatTheCopyNames(t *testing.T) {
 	ctx, r := t.Context(), New(memkv.New())
