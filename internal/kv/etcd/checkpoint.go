@@ -108,6 +108,19 @@ func advanceTerm(from, to string) error {
 	})
 }
 
+// skipUsedTerms gives a log that may be an old copy a term beyond all that its cluster has used. Old members would
+// otherwise elect a leader in such a term, and one that has hung meanwhile would take that leader's entries for its own.
+// The term comes from the clock, so that members which start in the same second agree on it. Any higher term is safe in Raft.
+func skipUsedTerms(log string, now time.Time) error {
+	const termsPerSecond = 16 // Many times as many as Raft can use.
+	fresh := uint64(max(now.Unix(), 0)) * termsPerSecond
+	return editState(log, func(state *raftpb.HardState, _ []*raftpb.Entry) {
+		if state.GetTerm() < fresh {
+			state.Term, state.Vote = new(fresh), new(uint64(0))
+		}
+	})
+}
+
 // discard removes a folder, if it exists. A crash leaves all of it under its name, or none.
 func discard(dir string) error {
 	trash := dir + ".trash"

@@ -125,10 +125,8 @@ func TestAMemberThatCannotAppendIsNoPartOfAQuorum(t *testing.T) {
 	c.stop(0, 1, 2)
 	for _, config := range c.configs[:2] {
 		must(t, errors.Join(os.RemoveAll(config.Dir), os.Rename(config.Dir+".copy", config.Dir)))
-		for range 10 { // Their next leader has a later term than the third member has seen.
-			log := filepath.Join(config.dataDir(), "wal")
-			must(t, advanceTerm(log, log))
-		}
+		// Their next leader has a later term than the third member has seen, or takes when it starts.
+		must(t, skipUsedTerms(filepath.Join(config.dataDir(), "wal"), time.Now().Add(time.Hour)))
 	}
 	c.start(0, 1)
 	c.write(0, 50)
@@ -230,4 +228,54 @@ func TestEtcdPanicsOnlyForWhatAPersonCannotCure(t *testing.T) {
 			t.Errorf("it said %q, and not %q", said, want)
 		}
 	}
+}
+
+// Two masters go back to copies from before the last election, while the third hangs. They elected a leader in the
+// same term again. The third took their entries for its own, and went on with other data than theirs.
+func TestBugOldMembersUseATermAgain(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	c.write(0, 1)
+	c.stop(0, 1, 2)
+	for i := range c.configs {
+		c.configs[i] = c.alone(i)
+		must(t, copyFolder(c.configs[i].Dir, c.configs[i].Dir+".copy"))
+	}
+	c.start(0, 1, 2)
+	must(t, c.members[2].Confirm())
+	hanging := c.members[2].etcd.Server
+	put := func(through int, value string) {
+		must(t, backoff.Until(c.ctx, func() error {
+			_, err := c.members[through].inProcess().Txn(c.ctx, nil, kv.Op{Key: value, Value: []byte(value)})
+			return err
+		}))
+	}
+	put(2, "forgotten")
+	c.write(2, 10)
+	hanging.PauseSending()
+	c.stop(0, 1)
+	time.Sleep(time.Second) // No disk is restored more quickly.
+	for _, config := range c.configs[:2] {
+		must(t, errors.Join(os.RemoveAll(config.Dir), os.Rename(config.Dir+".copy", config.Dir)))
+	}
+	c.start(0, 1)
+	put(0, "missed")
+	c.write(0, 50)
+	hanging.ResumeSending()
+	for c.ctx.Err() == nil {
+		select {
+		case <-c.members[2].Stuck():
+			return
+		case <-time.After(100 * time.Millisecond):
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		e, err := c.members[2].inProcess().Get(ctx, "missed")
+		cancel()
+		if err == nil && e.Revision == 0 {
+			t.Fatal("the third member denies a key that the others have committed")
+		} else if err == nil {
+			return
+		}
+	}
+	t.Error("it neither answers nor starts again")
 }

@@ -151,7 +151,7 @@ func (c MemberConfig) prepareOwnData() error {
 	if err := c.makeCheckpoint(); err != nil { // Only an old copy among the masters' folders would make it needed.
 		cmp.Or(c.Log, slog.Default()).Warn("starting etcd without a checkpoint", "error", err)
 	}
-	return nil
+	return skipUsedTerms(filepath.Join(c.dataDir(), "wal"), time.Now())
 }
 
 func (c MemberConfig) hasAside() bool { return exists(c.asideDir()) }
