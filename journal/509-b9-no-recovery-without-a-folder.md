@@ -22,3 +22,7 @@ Run as root, the command gives what it has made to the folder's owner.
 ## Cost
 
 Two flags.
+
+## Second review
+
+It held with three masters that had all lost their data (`accidents.TestThreeMastersComeBackFromTheSavedRecords`). `folder.TestRootGivesItsFilesToTheFoldersOwner` now covers the run as root, and a link that leads out of the folder.

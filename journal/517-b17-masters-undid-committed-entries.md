@@ -30,3 +30,8 @@ catches up, once it has heard a leader for 15 s and has committed nothing (`etcd
 ## Cost
 
 One more entry in etcd's log when a master rejoins. Not measured.
+
+## Second review
+
+The doubt that old members could use a term again was right: see [B114](614-b114-old-masters-used-a-term-again.md). The deleted test was of `IsProvisional` alone, which nothing uses now.
+All the accidents were run, with upgrades from 54a231f.

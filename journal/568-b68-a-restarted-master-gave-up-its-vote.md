@@ -30,3 +30,8 @@ A sound master no longer reaches the state that the second is about, so `etcd.Te
 ## Cost
 
 Two more paths at the peer port, `/tern/raft-status` and `/tern/raft-entry/`. The leader reads its log once for each return. Not measured.
+
+## Second review
+
+Forgotten votes and entries were argued through for three and five members, and no fault was found: every later majority has a member with the write that the others have just committed.
+But a copy of a master that only hangs kept its identity, and a committed write was lost: see [B116](616-b116-a-copy-shared-a-hung-masters-vote.md).

@@ -206,7 +206,7 @@ func proposeTimeline(ctx context.Context, store kv.Store) error {
 func (m *masterNode) memberConfig(ctx context.Context, f *folder.Folder) (_ etcd.MemberConfig, err error) {
 	c, label := m.config, f.Label()
 	member := etcd.MemberConfig{
-		Name: m.Name, Dir: etcdDir(f), Peers: c.Peers, Join: c.Join, Certs: m.certs, Log: m.Log,
+		Name: m.Name, Dir: etcdDir(f), Place: f.Place(), Peers: c.Peers, Join: c.Join, Certs: m.certs, Log: m.Log,
 		Founding: func() string { return m.foundingOrder(f) },
 		Resumed:  proposeTimeline, NeverLeads: *m.outdated != nil,
 	}

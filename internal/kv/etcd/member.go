@@ -49,6 +49,8 @@ type MemberConfig struct {
 
 	Name string
 	Dir  string
+	// Place tells Dir from a copy of it, here or on another machine.
+	Place string
 
 	ListenClient, ListenPeer string
 	AdvertiseClient          string
@@ -124,6 +126,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.notePlace()
 	m, cfg := &Member{config: c, stuck: make(chan struct{}), logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}, c.embedded()
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{NameKey: "name", MessageKey: "message"})
 	lines := slog.NewLogLogger(cmp.Or(c.Log, slog.Default()).Handler(), slog.LevelError).Writer()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"expvar"
 	"fmt"
 	"io"
 	"log"
@@ -188,4 +189,57 @@ func TestAnEntryOfTheSameTermWithOtherDataIsAnotherHistory(t *testing.T) {
 	if c.configs[1].sharesHistory(c.ctx, other, entries) {
 		t.Error("another request passes")
 	}
+}
+
+// A member hangs, and a copy of its folder is started at its address, on another machine. The first then wakes.
+// It helped the leader commit a write, which the copy and the third member later did without.
+func TestBugACopyOfAHungMemberSharesItsVote(t *testing.T) { // Not parallel: a process has only one raftStatus.
+	c := newTrio(t)
+	c.write(0, 1)
+	var last raftStatus
+	must(t, json.Unmarshal([]byte(expvar.Get("raft.status").String()), &last))
+	leader := slices.IndexFunc(c.members[:], func(m *Member) bool { return hexID(uint64(m.etcd.Server.MemberID())) == last.ID })
+	copied, third := (leader+1)%3, (leader+2)%3
+	lead := func(i int) {
+		server := c.members[i].etcd.Server
+		must(t, backoff.Until(c.ctx, func() error {
+			ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+			defer cancel()
+			return server.MoveLeader(ctx, uint64(server.Leader()), uint64(server.MemberID()))
+		}))
+	}
+	lead(leader)
+	c.write(copied, 1)
+
+	original := c.members[copied]
+	defer original.Close()
+	original.etcd.Server.PauseSending()
+	original.ports.close()
+	config := &c.configs[copied]
+	must(t, copyFolder(config.Dir, config.Dir+".copy"))
+	config.Dir, config.Place = config.Dir+".copy", "another machine"
+	c.start(copied)
+	c.write(copied, 1)
+
+	c.stop(copied)
+	lead(third) // After an election, no leader knows how much the copy has.
+	lead(leader)
+	c.write(third, 1)
+	original.etcd.Server.ResumeSending()
+	c.stop(third)
+	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
+	defer cancel()
+	if _, err := c.members[leader].inProcess().Txn(ctx, nil, kv.Op{Key: "acknowledged", Value: []byte("v")}); err != nil {
+		return
+	}
+	original.etcd.Server.HardStop()
+	c.stop(leader)
+	c.start(copied, third)
+	must(t, backoff.Until(c.ctx, func() error {
+		e, err := c.members[third].inProcess().Get(c.ctx, "acknowledged")
+		if err == nil && e.Revision == 0 {
+			t.Error("a committed write is lost")
+		}
+		return err
+	}))
 }

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/terntables/tern/internal/atomicfile"
 	"github.com/terntables/tern/internal/certs"
 )
 
@@ -27,6 +30,7 @@ import (
 //   - It takes their leader's term, and votes for that leader. So it casts no second vote in a term.
 //   - Its log has all that this leader counts on it for, and no more than the leader's.
 //   - Its last request is in the leader's log too. Raft compares only terms, and old members may have used a term again.
+//   - Its folder is where it began. The original of a copy may only hang, and would wake with the same identity.
 
 // A member's peer port serves these. Earlier versions do not.
 const (
@@ -118,10 +122,23 @@ func (c MemberConfig) askLeader(ctx context.Context, members []*etcdserverpb.Mem
 	return nil, raftStatus{}
 }
 
+func (c MemberConfig) placeFile() string { return filepath.Join(c.Dir, "place") }
+
+// notePlace records where the member's data began, unless it says so already. If that fails, the member rejoins when it next returns.
+func (c MemberConfig) notePlace() {
+	if !exists(c.placeFile()) {
+		_ = os.MkdirAll(c.Dir, 0o700)
+		_ = atomicfile.Write(c.placeFile(), []byte(c.Place), 0o600)
+	}
+}
+
 // keepVote prepares the member's own data for a start among members that have just committed a write. After an error it must rejoin.
 func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Member) error {
 	if c.mustRejoin || c.NeverLeads || !c.hasData() || c.hasAside() {
 		return fmt.Errorf("the last start from %s did not succeed", c.Dir)
+	}
+	if began, err := os.ReadFile(c.placeFile()); err != nil || string(began) != c.Place {
+		return fmt.Errorf("%s may be a copy of a folder that is still in use", c.Dir)
 	}
 	if err := c.damage(); err != nil {
 		return err
