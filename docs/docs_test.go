@@ -135,6 +135,29 @@ func TestNamedTestsAndIdentifiersExist(t *testing.T) {
 	}
 }
 
+func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
+	marked := regexp.MustCompile(`func (Test\w+)\(t \*testing.T\) \{\n(?:\t.*\n)*?\tif testkit\.KnownBug\(t, (\d+)\)`)
+	rows := map[string]string{}
+	for _, row := range regexp.MustCompile(`(?m)^\| \[?B(\d+).*`).FindAllStringSubmatch(read(t, "README.md"), -1) {
+		rows[row[1]] = row[0]
+	}
+	open := map[string]bool{}
+	for _, file := range glob("*_test.go", "*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go", "*/*/*/*/*_test.go") {
+		for _, test := range marked.FindAllStringSubmatch(read(t, file), -1) {
+			name, bug := test[1], test[2]
+			open[bug] = true
+			if !strings.Contains(rows[bug], "`"+name+"`") {
+				t.Errorf("the README's known issues do not name %s under B%s", name, bug)
+			}
+		}
+	}
+	for bug := range rows {
+		if !open[bug] {
+			t.Errorf("the README has B%s as a known issue, and no test is expected to fail for it", bug)
+		}
+	}
+}
+
 func TestEveryKnownFailureHasATest(t *testing.T) {
 	const known = 35
 	text := read(t, "docs/failures.md")
