@@ -27,3 +27,9 @@ An outside etcd gets only the last of these. etcd's own log is bounded by a coun
 ## Cost
 
 The new limit on definitions. A member answers nothing while it defragments, for as long as it takes to copy its live data. Not measured.
+
+## Second review
+
+`etcd.TestALargeHistoryIsCompacted` failed once under the race detector. By reading, what is written while a compaction frees as much shows as no growth, and stayed until the compaction by age.
+A member now compacts once more, ten seconds after the history was last too large (`etcd.TestHistoryThatACompactionHidIsCompactedToo`).
+The records of tokens are bounded too, by reading. The log's size is [B117](617-b117-etcds-log-is-not-bounded-in-bytes.md).

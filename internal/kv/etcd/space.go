@@ -26,6 +26,9 @@ const (
 	fileShare = 8
 	// spaceEvery is also the least history that a compaction leaves to watchers.
 	spaceEvery = time.Second
+	// So many rounds after the history was last too large, it is compacted once more. What was written
+	// while a compaction freed as much has shown as no growth.
+	settleRounds = 10
 )
 
 func (c MemberConfig) quota() int64 { return cmp.Or(c.smallQuota, defaultQuota) }
@@ -57,6 +60,7 @@ type spaceReading struct {
 	least    int64 // The fewest bytes that were in use since the last compaction. It stands for the live data.
 	grown    bool  // The history was too large. A compaction spares the latest, so the next round makes another.
 	alarmed  bool
+	settling int // The rounds that are left of settleRounds.
 }
 
 func (m *Member) makeSpace(last *spaceReading) error {
@@ -69,7 +73,10 @@ func (m *Member) makeSpace(last *spaceReading) error {
 	*last = spaceReading{revision: server.KV().Rev(), inUse: inUse, least: min(before.least, inUse), alarmed: len(alarms) > 0}
 
 	last.grown = inUse > last.least+quota/historyShare
-	if last.grown || before.grown || last.alarmed {
+	if last.settling = max(before.settling-1, 0); last.grown {
+		last.settling = settleRounds
+	}
+	if last.grown || before.grown || before.settling == 1 || last.alarmed {
 		_, err := server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: before.revision})
 		if err != nil && !errors.Is(err, mvcc.ErrCompacted) {
 			return err

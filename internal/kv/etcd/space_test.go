@@ -92,3 +92,60 @@ func TestRecoveryDisarmsTheAlarm(t *testing.T) {
 	_, recovering := Recover(ctx, config.Name, config.Dir, false, func(own kv.Store) error { return putLarge(ctx, own) })
 	must(t, errors.Join(err, recovering))
 }
+
+// The second burst takes the pages that the first has left, so the database does not grow. It was never compacted.
+func TestHistoryThatACompactionHidIsCompactedToo(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	m, err := StartMember(ctx, loneConfig(t))
+	must(t, err)
+	defer m.Close()
+	server := m.etcd.Server
+	stepped := &Member{etcd: m.etcd, config: MemberConfig{smallQuota: 64 << 20}} // The member's own rounds see too little to act.
+	last := spaceReading{revision: server.KV().Rev()}
+	burst := func(writes int) {
+		for range writes {
+			must(t, putLarge(ctx, m.inProcess()))
+		}
+		server.Backend().ForceCommit()
+	}
+	burst(20)
+	must(t, stepped.makeSpace(&last))
+	last.inUse, last.least = 32<<20, 32<<20 // As if that round had freed much.
+	burst(20)
+	hidden := server.KV().Rev()
+	for range settleRounds {
+		must(t, stepped.makeSpace(&last))
+	}
+	if first := server.KV().FirstRev(); first < hidden {
+		t.Errorf("the history begins at revision %d, and not at %d", first, hidden)
+	}
+}
+
+// B117: the database stays small, but the log keeps 10,000 entries of any size, which a start reads into memory.
+func TestBugTheLogIsNotBoundedInBytes(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 117) {
+		return
+	}
+	config := loneConfig(t)
+	config.smallQuota = 64 << 20
+	m, err := StartMember(t.Context(), config)
+	must(t, err)
+	defer m.Close()
+	for range 512 {
+		must(t, backoff.Until(t.Context(), func() error { return putLarge(t.Context(), m.inProcess()) }))
+		time.Sleep(20 * time.Millisecond) // The database is compacted meanwhile.
+	}
+	m.Close()
+	_, entries, err := readLog(config.dataDir() + "/wal")
+	must(t, err)
+	var size int64
+	for _, e := range entries {
+		size += int64(len(e.GetData()))
+	}
+	if size > config.smallQuota {
+		t.Errorf("the log has %d MiB since its last snapshot, and the quota is %d MiB", size>>20, config.smallQuota>>20)
+	}
+}
