@@ -1,6 +1,7 @@
 package accidents
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -31,9 +32,11 @@ func TestBugStrayStoreBlocksTheNextRestart(t *testing.T) {
 	c.fill("u")
 
 	c.restart("master2")
+	attempts := 0 // One that times out may still make its table, so each has another name.
 	c.must("creating a table after the master's restart", c.within(patience, func() error {
 		c.start(c.members...)
-		_, err := c.run(probeLimit, nil, "table", "create", "v", "f", "--timeout", "3s")
+		attempts++
+		_, err := c.run(probeLimit, nil, "table", "create", fmt.Sprint("v", attempts), "f", "--timeout", "3s")
 		return err
 	}))
 	c.mustServe()
