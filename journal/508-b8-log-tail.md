@@ -47,4 +47,9 @@ By reading: an idle log asks etcd nothing. The pause between reports grows with 
 The three mutants of `store` and `wal` are still caught. Upgrades from 7b6468c pass: all at once, machine by machine and with the servers first. Sixty simulated power cuts, with values of up to 700 kB in flight and one node away, stopped no recovery. No power was cut to a real file system.
 
 A further reviewer flipped single bits. One that left its byte zero, as in a space, still passed for a hole in a record that has zeros of its own. Now it does so only if zeros
-go on from there to the end of the sector or record (`stored.TestBugABitThatFlipsToAZeroByteIsTakenForAHole`). A header whose last byte begins a sector, and flips to zero, still passes for torn.
+go on from there to the end of the sector or record (`stored.TestBugABitThatFlipsToAZeroByteIsTakenForAHole`).
+
+A header whose last byte began a sector, and flipped to zero, passed for torn too. Now the payload's first byte must also be zero (`stored.TestBugAHeadersLastByteIsTakenForALostSector`).
+Lost sectors raise no false doubt, wherever they cut a header (`stored.TestLostSectorsAreNoDamageWhereverTheyCutAHeader`).
+**Still open:** damage of several bits to a last record that has a sector of zeros of its own. `stored.TestBugTwoFlippedBitsBesideZerosAreTakenForAHole` is an expected failure.
+The record's one checksum cannot tell that from a lost sector. That would take a checksum for each sector, and so a new format, which was not tried.

@@ -151,6 +151,9 @@ func (m *Merge) DamagedTails() (copies uint8) {
 		// A write ends with a record, so a hole that begins in a header goes on after it.
 		next := w.get(from+int64(size), 1)
 		followed := next != nil && (sound || next[0] == 0)
+		if inSector := (from + int64(size)) % sectorBytes; next != nil && !followed && inSector > 0 && inSector < crc32.Size {
+			size++ // Nor are a few zeros at a header's end a lost sector, if that sector has other bytes.
+		}
 		if b := w.get(from, size); len(b) > 0 && (!torn(b, from, followed) || sound && oneBitOff(b, from, h.payloadSum)) {
 			copies |= 1 << i
 		}

@@ -186,3 +186,58 @@ func TestBugABitThatFlipsToAZeroByteIsTakenForAHole(t *testing.T) {
 		t.Error("a lost sector that had one bit set is taken for damage")
 	}
 }
+
+// tailIsDamaged merges a copy that has only a broken record, which begins at an offset.
+func tailIsDamaged(t *testing.T, at int, record []byte) bool {
+	before := NewRecord(make([]byte, at-HeaderBytes))
+	before.Stamp(testLog, first, first-1)
+	m := NewMerge(testLog, first, NoLimit, bytes.NewReader(slices.Concat(before, record)))
+	_, err := m.Run(func(Record, End, int) error { return nil })
+	testkit.Check(t, err)
+	return m.DamagedTails() != 0
+}
+
+func secondRecord(payload ...[]byte) Record {
+	r := NewRecord(payload...)
+	r.Stamp(testLog, first+1, first)
+	return r
+}
+
+// A lost sector that has the end of a header has the payload's first byte too.
+func TestBugAHeadersLastByteIsTakenForALostSector(t *testing.T) {
+	r := secondRecord([]byte("payload"))
+	r[HeaderBytes-1] = 0
+	if !tailIsDamaged(t, sectorBytes-HeaderBytes+1, r) {
+		t.Error("one zero at the start of a sector is taken for a hole")
+	}
+}
+
+func TestLostSectorsAreNoDamageWhereverTheyCutAHeader(t *testing.T) {
+	r := secondRecord([]byte("a b"), make([]byte, sectorBytes), []byte(" "), make([]byte, 100), bytes.Repeat([]byte("c \x00"), 150), []byte("end"))
+	for at := 2*sectorBytes - HeaderBytes - 4; at < 2*sectorBytes; at++ {
+		for lost := 1; lost < 1<<4; lost++ { // A bit for each sector.
+			data := slices.Clone(r)
+			for i := range data {
+				if lost>>((at+i)/sectorBytes-1)&1 != 0 {
+					data[i] = 0
+				}
+			}
+			for _, size := range []int{HeaderBytes, HeaderBytes + 1, len(data)} {
+				if tailIsDamaged(t, at, data[:size]) {
+					t.Fatalf("%d bytes at %d without the sectors %04b are taken for damage", size, at, lost)
+				}
+			}
+		}
+	}
+}
+
+func TestBugTwoFlippedBitsBesideZerosAreTakenForAHole(t *testing.T) {
+	if testkit.KnownBug(t, 8) {
+		return
+	}
+	r := secondRecord([]byte("before"), make([]byte, 2*sectorBytes), []byte("after"))
+	r[HeaderBytes] ^= 3
+	if !tailIsDamaged(t, sectorBytes, r) {
+		t.Error("the record has lost no sector, and is taken for torn")
+	}
+}
