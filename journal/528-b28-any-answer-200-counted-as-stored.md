@@ -23,3 +23,6 @@ One more request, and its round trip, for each file that goes to the bucket: not
 
 A further reviewer found that this does not cover a copy that is being mended: the damaged file that is there may have the same size and end. A part that had an index
 is now verified again after it has been copied (`archive.TestBugAMendThatWasNotStoredSucceeds`). That reads the part once more.
+
+That left a damaged piece whose index was missing too. Each piece is now looked up before it is sent, and one that was there is read back whole (`archive.TestBugARottenPieceWithoutAnIndexIsKept`,
+which failed without that). It costs one more request for each piece (not measured).

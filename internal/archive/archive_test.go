@@ -463,3 +463,18 @@ func TestBugAMendThatWasNotStoredSucceeds(t *testing.T) {
 		}
 	}
 }
+
+func TestBugARottenPieceWithoutAnIndexIsKept(t *testing.T) {
+	t.Parallel()
+	r, p := newRig(t), newPlace()
+	r.fill(testkit.Seed(t), 100)
+	r.backUp("t", "b")
+	r.must(r.CopyOut(r.ctx, "b", &tern.Copy{Place: p}))
+	piece := p.puts[slices.IndexFunc(p.puts, isPiece)]
+	p.files[piece][0] ^= 1
+	maps.DeleteFunc(p.files, func(name string, _ []byte) bool { return filepath.Base(name) == "index" })
+	if r.CopyOut(r.ctx, "b", &tern.Copy{Place: swallowing{p}}) == nil {
+		t.Errorf("the copy succeeded, and %s is still damaged", piece)
+	}
+	r.must(r.CopyOut(r.ctx, "b", &tern.Copy{Place: p}))
+}

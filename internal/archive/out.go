@@ -75,7 +75,11 @@ func (j *Job) copyPart(ctx context.Context, c *client.Client, request *wire.Read
 	var cells int64
 	store := func() error {
 		p := piece{SHA256: sum(data), Bytes: int64(len(data)), Cells: cells}
+		_, lookUp := j.Place.Get(ctx, x.nameOf(p), 1)
 		err := j.Place.Put(ctx, x.nameOf(p), data)
+		if err == nil && !errors.Is(lookUp, fs.ErrNotExist) { // What was there may be damaged, and have passed for what was sent.
+			err = eachBlock(ctx, j.Place, x.nameOf(p), p, func(*block.Block) error { return nil })
+		}
 		x.Pieces, data, cells = append(x.Pieces, p), data[:0], 0
 		return err
 	}
