@@ -24,3 +24,6 @@ One more sync for each such file (not measured).
 
 `strace` of `tern up` shows the folder synced after each of these renames. But nothing synced the name of etcd's `member` folder, or of its database. A master now does so when etcd has started
 (`etcd.TestBugTheNamesOfAMembersDataAreNotSynced`), which is three syncs at each start. No power was cut.
+
+Nor were the names of a new folder of certificates, or of a finished export, synced. They are now, for one more sync each. `e2e.TestBugTheNamesOfCertificatesAndExportsAreNotSynced` watches
+both commands with `strace`, and failed for both without the fix.

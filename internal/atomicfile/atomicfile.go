@@ -22,10 +22,15 @@ func Write(path string, data []byte, mode fs.FileMode) error {
 	if err = errors.Join(err, sync(f), f.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(draft, path); err != nil {
+	return Rename(draft, path)
+}
+
+// Rename is os.Rename within one folder, except that the new name survives a power cut.
+func Rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	return syncFolder(filepath.Dir(path))
+	return syncFolder(filepath.Dir(to))
 }
 
 // MkdirAll is os.MkdirAll, except that the folders that it makes survive a power cut.

@@ -111,7 +111,7 @@ func sign(template *x509.Certificate, days int, signer *tls.Certificate) (cert, 
 
 // write replaces a file at a stroke, since a running node may be reading it.
 func write(dir, name string, data []byte, mode fs.FileMode) error {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := atomicfile.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	return atomicfile.Write(filepath.Join(dir, name), data, mode)

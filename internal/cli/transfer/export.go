@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/atomicfile"
 	"github.com/terntables/tern/internal/keys"
 )
 
@@ -94,7 +95,7 @@ func (ex *Export) ToFile(ctx context.Context, path string) error {
 	if err = ex.end(err); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	return atomicfile.Rename(file.Name(), path)
 }
 
 // cutAtTablets only spreads the work: the pieces hold the same keys whatever the tablets do.
