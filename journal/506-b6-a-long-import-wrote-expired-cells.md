@@ -33,3 +33,5 @@ Two lines of a stream for one cell are now two versions, unless they are read wi
   It now reads on for 8 MiB or about 15,000 slow lines, and saves their stamps together (`TestAStreamIsReadOnWhileItsWritesWait`). Lines that gather beyond that, or while the import itself is paused, still share a timestamp.
 
 A stream that was silent for longer than its family's age limit stored a readable cell. The same pipe, named as `/dev/stdin`, stopped with the error. It held.
+
+**Still open:** that last case, for which `TestBugLinesThatWaitInAPipeReplaceEachOther` is an expected failure. A pipe does not say when a line was made. Lines that carry their own timestamps are safe.

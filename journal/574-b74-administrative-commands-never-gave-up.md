@@ -27,3 +27,6 @@ A call without a deadline now fails if a recovery, one file of a flush, the merg
 A server now answers with what it has done once 15 s have passed, and is ordered the rest again (`TestABackupOutlastsAFlushOfMinutes`, which failed without that).
 
 With every server paused, `split`, `merge`, `move`, `compact`, `flush`, `create`, `alter`, `drop`, `backup delete`, `tablets` and `export` each gave up after 60 to 64 s. It held.
+
+**Still open:** a flush or a backup that waits over a minute for the merging of a tablet with too many files ends with an error, though the merging gets on. `--timeout` avoids it.
+`TestBugABackupDoesNotOutlastTheMergingThatItWaitsFor` is an expected failure. To count a running merge as progress would bring back the endless wait where merges fail again and again.

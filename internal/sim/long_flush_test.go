@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"crypto/rand"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/pushback"
 	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 // A call without a deadline ends after a minute without progress. Each file that a flush has written is progress.
@@ -33,5 +36,34 @@ func TestABackupOutlastsAFlushOfMinutes(t *testing.T) {
 		if took := time.Since(began); err != nil || took < time.Minute {
 			st.t.Errorf("the backup ended after %v with %v", took, err)
 		}
+	})
+}
+
+// A tablet that has too many files is flushed only once they have been merged, which is slow here, but gets on.
+func TestBugABackupDoesNotOutlastTheMergingThatItWaitsFor(t *testing.T) {
+	if testkit.KnownBug(t, 74) {
+		return
+	}
+	s := calm()
+	s.rate, s.tablets.Pushback, s.tablets.CompactionBytesPerS = 1, false, 2<<10
+	onStage(t, s, func(st *stage) {
+		value := make([]byte, 128<<10)
+		for i := range pushback.MaxDepth + 4 {
+			_, _ = rand.Read(value)
+			st.must(st.admin.Table(notes).Put(st.within(serviceLimit), []byte("a"), "f", fmt.Append(nil, i), value))
+			st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		}
+		st.put("a", "not flushed")
+		settings, err := st.admin.Settings(st.within(serviceLimit))
+		st.must(err)
+		settings.Pushback = true
+		st.must(st.admin.SetSettings(st.within(serviceLimit), settings))
+		time.Sleep(5 * time.Second)
+		began := time.Now()
+		if _, err := st.admin.CreateBackup(st.ctx, "nightly", notes, time.Time{}); err != nil {
+			st.t.Errorf("the backup ended after %v with %v", time.Since(began), err)
+		}
+		settings.CompactionBytesPerS = 0
+		st.must(st.admin.SetSettings(st.within(serviceLimit), settings))
 	})
 }

@@ -121,3 +121,24 @@ func TestARunThatResumesCountsTheExpiredCellsOfTheEarlierOne(t *testing.T) {
 		t.Errorf("it counted %d cells as expired: %v", im.Expired.Load(), err)
 	}
 }
+
+// The lines gather in a pipe, as they do while an import is paused or has read as far ahead as it may.
+func TestBugLinesThatWaitInAPipeReplaceEachOther(t *testing.T) {
+	if testkit.KnownBug(t, 6) {
+		return
+	}
+	r := newRig(t)
+	out, in, err := os.Pipe()
+	testkit.Check(t, err)
+	defer func() { _ = out.Close() }()
+	for _, line := range []string{"key,f:a\n", "1,x\n", "1,y\n"} {
+		_, err := in.WriteString(line)
+		testkit.Check(t, err)
+		time.Sleep(5 * time.Millisecond)
+	}
+	testkit.Check(t, in.Close())
+	testkit.Check(t, (&Import{Job: r.job("t", CSV), Timestamp: tern.ServerTime, Stream: true}).Run(t.Context(), out))
+	if got := r.cells("t"); len(got) != 2 {
+		t.Errorf("two lines that were made 5 ms apart left %q", got)
+	}
+}
