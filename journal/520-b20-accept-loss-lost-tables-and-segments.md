@@ -14,19 +14,30 @@ Files were deleted, and changes were acknowledged, as soon as etcd had committed
 - After an accepted loss, `wal.AdoptLater` lists the storage nodes' segments, and records the rolls that are missing. A segment that has a record is always the next of its log, and its first
   record says where the one before ends. So no roll waits for the copies. The catalog's log is not continued across a gap.
 - Before a trim or the collector deletes files, it writes a [stamp](522-b22-a-folder-that-lacked-the-last-seconds-passed.md), and waits until two saved copies have that.
-- So do changes to tables, backups, tokens and the catalog's own tablets, and a new server's first segment. A node that is waited for skips its rest of 250 ms.
+- So do changes to tables, backups, tokens and the catalog's own tablets, and a new server's first segment. A node that such a change waits for skips its rest.
 
-The waits end after 500 ms, or 12 s for a delete, and at once if a copy cannot be written. Otherwise two full disks could stop the deletes that would make room.
-In a cluster whose records take over 25 ms to encode, a change of a table can therefore be acknowledged before it is saved.
+The waits end after 12 s, and at once if no copy can be written. Otherwise full disks could stop the deletes that would make room. A change waits only 500 ms for the second copy.
+So the bug is left where none of the three nodes can save the records.
 
 ## Test
 
 `accidents.TestBugAcceptLossDropsTheLastSegment`, `wal.TestRollsThatTheRecordsLackAreAdopted`, `sim.TestSavedRecordsNeverNameADeletedSegment` and `sim.TestSavedRecordsHaveATableOnceItIsMade`.
 
 `accidents.TestBugAcceptLossJustAfterTheCatalogWasFlushed` put back the last copy from before the flush, however long before the deletion of the log that had been replaced.
-No power cut leaves that state now, and no recovery could mend it. The test now cuts the power at the first deletion, and the first of the simulations checks every deletion with saves that take 3 s.
+A power cut leaves that state now only if no node can save. So that scenario is the expected failure `TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed`.
+The test itself now makes the records large, so that the saves really lag, and puts nothing back.
 
 ## Cost
 
 One more write to etcd for each trim and each batch of the collector's deletes, and a save of the records on three nodes. A change of a table waits for that save. Speed was not measured.
-After an accepted loss, logs are sealed only when every storage node has answered, or has been away for 20 s.
+After an accepted loss, logs are sealed only when every storage node has answered, or has been away for 20 s. With two members of a volume away, they wait until those are declared lost.
+
+## Second review
+
+- The first rewrite of the test of the flush passed at 7b6468c. The present one fails there, as the original does, with `table "t" has been dropped`.
+- The search for later segments ended without them if their nodes booted over 20 s late, and the log was then sealed short for good. It now needs two members of every volume:
+  `wal.TestBugASegmentOnLateNodesIsNotAdopted`. That also adopts and seals with one node away. `TestSegmentsAfterATrimmedStretchAreAdopted` held.
+- With slow saves a table was acknowledged before any copy had it. It now waits for one: `sim.TestBugATableIsMadeBeforeASlowSave`. With very large records, each change of a table costs three nodes an encoding of them.
+- A node that kept no copy, as just after its start, counted as one that had saved. It no longer does.
+- By reading: a segment is not adopted if the one before it is gone and an earlier one is still there. That needs a delete that no copy has recorded, or the loss of two disks.
+- The tests of `registry`, `files`, `wal`, `locate` and `client` passed under the race detector.

@@ -15,49 +15,55 @@ import (
 
 // The copies guard against the loss of all masters' disks. Their own nodes' troubles must not stop the cluster, so the waits end.
 const (
-	// savePatience is many times what a save takes, unless the cluster has hundreds of nodes.
+	// savePatience is how long a change waits for a second copy. That is many times what a save takes, unless the cluster has hundreds of nodes.
 	savePatience = 500 * time.Millisecond
-	// savePatienceToDelete is more than a node ever rests between two saves.
-	savePatienceToDelete = 12 * time.Second
+	// saveLimit ends every wait. It is more than a node ever rests between two saves.
+	saveLimit = 12 * time.Second
 )
 
-// AwaitSaved waits a little for two of the saved copies to have a stamp.
+// AwaitSaved has the copies saved at once. It waits for one of them to have a stamp, and a little for a second.
 func (c *Client) AwaitSaved(ctx context.Context, stamp timeline.Position) {
-	c.awaitSaved(ctx, stamp, savePatience)
+	c.awaitSaved(ctx, stamp, true)
 }
 
 // BeforeDelete comes between the change to the records that frees files, and their deletion.
 func (c *Client) BeforeDelete(ctx context.Context) error {
 	stamp, err := c.registry.Stamp(ctx)
 	if err == nil && stamp.Timeline != 0 {
-		c.awaitSaved(ctx, stamp, savePatienceToDelete)
+		c.awaitSaved(ctx, stamp, false)
 	}
 	return err
 }
 
-func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, patience time.Duration) {
+func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bool) {
 	volume, ok := c.View().Volume(registry.SavingVolume)
 	if !ok {
 		return
 	}
-	calling, cancel := context.WithTimeout(rpc.Rare(c.ctx), patience)
+	calling, cancel := context.WithTimeout(rpc.Rare(c.ctx), saveLimit)
 	defer func() { time.AfterFunc(vouchLinger, cancel) }()
 	answers, asked := make(chan error, len(volume.Nodes)), 0
 	for _, n := range volume.Nodes {
 		if n.Answering() {
 			asked++
 			go func() {
-				_, err := storerpc.AwaitSaved.Call(calling, c.pool, n.Addr, &storerpc.RememberRequest{To: n.To, Stamp: stamp})
+				_, err := storerpc.AwaitSaved.Call(calling, c.pool, n.Addr, &storerpc.AwaitSavedRequest{To: n.To, Stamp: stamp, Now: now})
 				answers <- err
 			}()
 		}
 	}
-	for saved := 0; asked > 0 && saved < registry.Quorum; asked-- {
+	var impatient <-chan time.Time
+	if now {
+		impatient = time.After(savePatience)
+	}
+	for saved, wanted := 0, registry.Quorum; asked > 0 && saved < wanted; {
 		select {
 		case err := <-answers:
-			if err == nil {
+			if asked--; err == nil {
 				saved++
 			}
+		case <-impatient:
+			wanted = 1
 		case <-ctx.Done():
 			return
 		}

@@ -143,7 +143,7 @@ func (r *Registry) SaveRecords(ctx context.Context, node string, log *slog.Logge
 	}
 	for awaitMembership(true); ctx.Err() == nil; awaitMembership(true) {
 		s := &saver{urgent: wake.NewSignal(), records: savedRecords{Format: savedFormat, Node: node, At: point{Generation: r.generation}}}
-		s.awaited = wake.NewSignal()
+		s.awaited, s.hurried = wake.NewSignal(), wake.NewSignal()
 		r.setSaver(s)
 		saving, stop := context.WithCancel(ctx)
 		var running sync.WaitGroup
@@ -161,6 +161,7 @@ type saver struct {
 	urgent wake.Signal // Raised by a significant change.
 
 	awaited wake.Signal                // Raised by AwaitSaved, which ends the least rest.
+	hurried wake.Signal                // Raised with it for a caller that cannot wait, which ends any rest.
 	tried   atomic.Pointer[saveResult] // Nil, or that of the latest save.
 	moved   wake.Broadcast             // Raised after each update and each save.
 
@@ -236,6 +237,10 @@ func (s *saver) saveChanges(ctx context.Context, log *slog.Logger, save func([]b
 		case <-ctx.Done():
 			stopping = true
 		}
+		select {
+		case <-s.hurried: // This save serves that caller.
+		default:
+		}
 		began := time.Now()
 		records, changed := s.takeUnsaved()
 		if !changed {
@@ -250,7 +255,12 @@ func (s *saver) saveChanges(ctx context.Context, log *slog.Logger, save func([]b
 		failing = err != nil
 		s.tried.Store(&saveResult{records.At.Revision, err})
 		s.moved.Raise()
-		_ = backoff.Sleep(ctx, rest)
+		select {
+		case <-time.After(rest):
+		case <-s.hurried:
+			continue
+		case <-ctx.Done():
+		}
 		select {
 		case <-time.After(minSaveRest - rest):
 		case <-s.awaited:

@@ -89,10 +89,11 @@ func (r *Registry) setSaver(s *saver) {
 	}
 }
 
-// AwaitSaved returns once this storage node's copy of the records has a stamp, or could not be saved. A node that keeps none returns at once.
-func (r *Registry) AwaitSaved(ctx context.Context, stamp timeline.Position) error {
+// AwaitSaved returns once this storage node's copy of the records has a stamp, or could not be saved. A node that keeps none fails at once.
+// If now is set, the node does not rest before that save.
+func (r *Registry) AwaitSaved(ctx context.Context, stamp timeline.Position, now bool) error {
 	if r.follower == nil {
-		return nil
+		return errNotSaving
 	}
 	for s := r.follower.saver.Load(); s != nil; s = r.follower.saver.Load() {
 		moved := s.moved.Next()
@@ -105,6 +106,9 @@ func (r *Registry) AwaitSaved(ctx context.Context, stamp timeline.Position) erro
 		if arrived {
 			s.urgent.Raise()
 			s.awaited.Raise()
+			if now {
+				s.hurried.Raise()
+			}
 		}
 		select {
 		case <-moved:
@@ -112,5 +116,7 @@ func (r *Registry) AwaitSaved(ctx context.Context, stamp timeline.Position) erro
 			return ctx.Err()
 		}
 	}
-	return nil
+	return errNotSaving
 }
+
+var errNotSaving = errs.New(errs.NotServing, "this storage node keeps no copy of the records")

@@ -83,9 +83,16 @@ func TestSavedRecordsNeverNameADeletedSegment(t *testing.T) {
 }
 
 func TestSavedRecordsHaveATableOnceItIsMade(t *testing.T) {
+	newTablesAreSaved(t, 20*time.Millisecond, registry.Quorum)
+}
+
+// Very large records take that long.
+func TestBugATableIsMadeBeforeASlowSave(t *testing.T) { newTablesAreSaved(t, 2*time.Second, 1) }
+
+func newTablesAreSaved(t *testing.T, saving time.Duration, want int) {
 	var copies savedCopies
 	s := calm()
-	s.saveRecords = copies.saveAfter(20 * time.Millisecond)
+	s.saveRecords = copies.saveAfter(saving)
 	onStage(t, s, func(st *stage) {
 		for i := range 5 {
 			name := fmt.Sprint("new", i)
@@ -94,7 +101,7 @@ func TestSavedRecordsHaveATableOnceItIsMade(t *testing.T) {
 				var table registry.Table
 				return key == "/tern/tables/"+name && json.Unmarshal([]byte(value), &table) == nil && table.Stage == registry.Ready
 			}
-			if have := copies.count(ready); have < registry.Quorum {
+			if have := copies.count(ready); have < want {
 				t.Errorf("%d saved copies have the table %s", have, name)
 			}
 		}

@@ -269,8 +269,8 @@ func (s *store) remember(ctx context.Context, request *storerpc.RememberRequest)
 	return nil, s.Registry.Remember(ctx, request.Stamp)
 }
 
-func (s *store) awaitSaved(ctx context.Context, request *storerpc.RememberRequest) (*rpc.None, error) {
-	return nil, s.Registry.AwaitSaved(ctx, request.Stamp)
+func (s *store) awaitSaved(ctx context.Context, request *storerpc.AwaitSavedRequest) (*rpc.None, error) {
+	return nil, s.Registry.AwaitSaved(ctx, request.Stamp, request.Now)
 }
 
 type addressed interface{ Addressee() string }

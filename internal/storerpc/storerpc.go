@@ -57,8 +57,8 @@ const (
 	Vouch = rpc.Method[VouchRequest, rpc.None]("store.vouch")
 	// Remember succeeds once the node would object to masters whose records lack a stamp, even after a power cut.
 	Remember = rpc.Method[RememberRequest, rpc.None]("store.remember")
-	// AwaitSaved succeeds once the node's copy of the masters' records, if it keeps one, has a stamp.
-	AwaitSaved = rpc.Method[RememberRequest, rpc.None]("store.await-saved")
+	// AwaitSaved succeeds once the node's copy of the masters' records has a stamp.
+	AwaitSaved = rpc.Method[AwaitSavedRequest, rpc.None]("store.await-saved")
 )
 
 // To begins every request. Addresses are reused, even between clusters, so a node
@@ -196,6 +196,13 @@ type VouchRequest struct {
 type RememberRequest struct {
 	To
 	Stamp timeline.Position
+}
+
+// AwaitSavedRequest has one too.
+type AwaitSavedRequest struct {
+	To
+	Stamp timeline.Position
+	Now   bool // The node is not to rest first, however large the records are.
 }
 
 // UsageReply tells how full a node is.

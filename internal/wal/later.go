@@ -49,9 +49,11 @@ type foundSegment struct {
 	nodes []*files.Node
 }
 
-// findSegments returns a writer's segments in order of Seq. Like a seal, it goes on without a node that stays away.
+// findSegments returns a writer's segments in order of Seq. Like a seal, it goes on without a node that stays
+// away, but not without two of one volume, until they are declared lost: they may have the only copies of a segment.
 func findSegments(ctx context.Context, fc *files.Client, writer ids.Incarnation) ([]foundSegment, error) {
-	nodes := fc.View().Nodes
+	view := fc.View()
+	nodes := view.Nodes
 	entries, failures := make([][]storerpc.Entry, len(nodes)), make([]error, len(nodes))
 	parallel.Each(listsAtOnce, nodes, func(i int, n *files.Node) {
 		ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
@@ -66,9 +68,10 @@ func findSegments(ctx context.Context, fc *files.Client, writer ids.Incarnation)
 	if ctx.Err() == nil {
 		files.NoteAnswers(nodes, func(n *files.Node) bool { return failures[slices.Index(nodes, n)] == nil })
 	}
+	needed := lackingAQuorum(view, failures)
 	var found []foundSegment
 	for i, n := range nodes {
-		if n.Lost() || n.OutOfReach() >= absentAfter {
+		if n.Lost() || n.OutOfReach() >= absentAfter && !needed[n] {
 			failures[i] = nil
 		}
 		for _, e := range entries[i] {
@@ -84,6 +87,26 @@ func findSegments(ctx context.Context, fc *files.Client, writer ids.Incarnation)
 	}
 	slices.SortFunc(found, func(a, b foundSegment) int { return cmp.Compare(a.name.File.Seq, b.name.File.Seq) })
 	return found, errors.Join(failures...)
+}
+
+// lackingAQuorum returns the members of each volume of which fewer than two have answered. failures is in the order of the view's nodes.
+func lackingAQuorum(view *files.View, failures []error) map[*files.Node]bool {
+	answered, members := map[*files.Node]bool{}, map[*files.Node]bool{}
+	for i, n := range view.Nodes {
+		answered[n] = failures[i] == nil
+	}
+	for _, volume := range view.Volumes {
+		heard := 0
+		for _, n := range volume.Nodes {
+			if answered[n] {
+				heard++
+			}
+		}
+		for _, n := range volume.Nodes {
+			members[n] = members[n] || heard < registry.Quorum
+		}
+	}
+	return members
 }
 
 // adopt records a segment as the open one of its log, if it is later than the last.

@@ -1,11 +1,18 @@
 package wal_test
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/store/storetest"
+	"github.com/terntables/tern/internal/stored"
+	"github.com/terntables/tern/internal/storerpc"
 	"github.com/terntables/tern/internal/wal"
 )
 
@@ -39,6 +46,75 @@ func TestRollsThatTheRecordsLackAreAdopted(t *testing.T) {
 			return err
 		})
 		f.seal()
+	}
+	f.checkLog()
+}
+
+// All three nodes of the last segment boot late after the power cut, and one of them never does.
+func TestBugASegmentOnLateNodesIsNotAdopted(t *testing.T) {
+	f := start(t, 6, 16<<10)
+	for len(f.segments()) < 3 {
+		f.write(10)
+	}
+	f.write(1)
+	f.declareDead()
+	f.writer.Close()
+	segments, client := f.segments(), f.Client()
+	f.endRecordsAt(segments[len(segments)-2])
+	late := slices.DeleteFunc(slices.Clone(f.Nodes), func(n *storetest.Node) bool {
+		return !slices.ContainsFunc(segments[len(segments)-1].Holders[:], func(h registry.Holder) bool { return h.Name == n.Name })
+	})
+	for _, n := range late {
+		n.Kill()
+	}
+	for _, n := range late {
+		for client.View().Node(n.Name).Away() < 20*time.Second {
+			f.must(backoff.Sleep(f.ctx, 100*time.Millisecond))
+		}
+	}
+	adopt := func() error {
+		_, err := wal.AdoptLater(f.ctx, f.Registry, client, f.log.Writer)
+		return err
+	}
+	if adopt() == nil {
+		t.Fatal("the search has ended without any node of the last segment")
+	}
+	late[0].Start()
+	late[1].Start()
+	f.eventually(adopt)
+	f.eventually(func() error { return wal.Seal(f.ctx, f.Registry, client, f.log.Writer) })
+	f.checkLog()
+}
+
+// All that the records have has been trimmed, and so have some later segments.
+func TestSegmentsAfterATrimmedStretchAreAdopted(t *testing.T) {
+	f := start(t, 6, 16<<10)
+	for len(f.segments()) < 6 {
+		f.write(10)
+	}
+	f.write(1)
+	segments := f.segments()
+	f.must(f.writer.Trim(f.ctx, segments[2].Last))
+	f.declareDead()
+	f.writer.Close()
+	for _, n := range f.Nodes { // Trim gives each node only a second.
+		request := &storerpc.DeleteRequest{To: f.Client().View().Node(n.Name).To}
+		for _, seg := range segments[:3] {
+			request.Names = append(request.Names, stored.Segment(seg.File, seg.Lane))
+		}
+		_, err := storerpc.Delete.Call(f.ctx, f.Pool, f.Client().View().Node(n.Name).Addr, request)
+		f.must(err)
+	}
+	f.endRecordsAt(segments[0])
+	for _, step := range []func(context.Context, *registry.Registry, *files.Client, ids.Incarnation) (int, error){wal.ForgetDeleted, wal.AdoptLater} {
+		f.eventually(func() error {
+			_, err := step(f.ctx, f.Registry, f.Client(), f.log.Writer)
+			return err
+		})
+	}
+	f.seal()
+	if first := f.segments()[0]; first.File != segments[3].File {
+		t.Errorf("the log begins with %v, not %v", first.File, segments[3].File)
 	}
 	f.checkLog()
 }
