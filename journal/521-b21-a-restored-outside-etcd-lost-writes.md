@@ -13,13 +13,20 @@ With a higher revision, only the leader's note of the time showed a loss. That s
 The stamp of [B22](522-b22-a-folder-that-lacked-the-last-seconds-passed.md) is the revision of a key that only Tern writes, at every roll. Storage nodes compare it as they do the leader's note.
 
 A new stamp would hide the loss, so no node writes one while the stamp is lower than it has seen. A server looks every 5 s. One that has seen nothing of what was lost,
-and rolls a log before any storage node has looked at the restored etcd, still hides it. Storage nodes look once a second. docs/masters.md says to stop the servers for a restore.
+and rolls a log before any storage node has looked at the restored etcd, hid it until the second review. Storage nodes look once a second. docs/masters.md says to stop the servers for a restore.
 
 ## Test
 
 `sim.TestBugOutsideEtcdRestoredWhileNoMasterLeads`, `TestBugOutsideEtcdRestoredWithinOneTick` and `TestBugOutsideEtcdRestoredUnderRunningServers`.
-`TestBugOutsideEtcdRestoredAtOnceUnderRunningServers` is an expected failure.
+`TestBugOutsideEtcdRestoredAtOnceUnderRunningServers` since the second review.
 
 ## Cost
 
 That of B22.
+
+## Second review
+
+The original tests are as strict as they were. What was left had a fix. The stamp's value now has the timeline's longest run of revisions in which no stamp was written, and a raised revision leaves such a run.
+A storage node whose stamp lies in it objects to the records, and refuses later stamps. That needs no more calls. The history keeps the run of each timeline.
+
+The loss can still be hidden if the revision was raised by less than an earlier run of the same timeline: `sim.TestBugOutsideEtcdRestoredAtOnceWithASmallBump` is an expected failure.

@@ -242,7 +242,7 @@ func (f *Follower) glance(ctx context.Context, s standing) (latest Identity, hol
 	} else if err != nil {
 		return latest, false, err
 	}
-	latest.Stamp = stamp.Revision
+	latest.Stamp, latest.Quiet = stamp.Revision, quietOf(stamp)
 	found, revision, err := f.raw.kv.List(kv.Unchecked(ctx), confirmedKey(s.seen.Timeline))
 	latest.Revision = revision
 	return latest, len(found) == 1 && latest.Holds(s.seen), err
@@ -296,7 +296,7 @@ func (f *Follower) accept(ctx context.Context, s standing, masters Identity) err
 	case masters.Current == s.seen.Timeline && f.Remember != nil:
 		// etcd has gone back with no restart that a master saw: it is an outside one, or a machine was resumed from
 		// a snapshot. Its revision would soon pass this node's, so the timeline must end here, where the gap shows.
-		proposed := masters.Propose(newTimelineID(), timeline.Restart, int64(masters.Tick)).Stamped(int64(masters.Stamp))
+		proposed := masters.Propose(newTimelineID(), timeline.Restart, int64(masters.Tick)).Stamped(int64(masters.Stamp), masters.Quiet)
 		_ = f.raw.replaceHistory(ctx, masters, proposed.EndingAt(int64(masters.Revision)))
 	case f.Remember == nil: // It must not take its clients to a copy of the cluster by itself.
 		return fmt.Errorf("%s; if they are as they should be, restart this node", f.objection(s, masters))

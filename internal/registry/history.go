@@ -42,13 +42,14 @@ type Identity struct {
 	Revision kv.Revision
 	Tick     kv.Revision // As in timeline.Position. It was read just before the rest.
 	Stamp    kv.Revision // As in timeline.Position.
+	Quiet    timeline.Quiet
 
 	unchanged kv.Unchanged // The condition that History is still as it was read.
 }
 
 // Holds reports whether the records hold all that a node has seen.
 func (i Identity) Holds(seen timeline.Position) bool {
-	if seen.Timeline == i.Current && seen.Stamp > int64(i.Stamp) {
+	if seen.Timeline == i.Current && (seen.Stamp > int64(i.Stamp) || i.Quiet.Has(seen.Stamp)) {
 		return false
 	}
 	return i.History.Holds(seen, int64(i.Revision), int64(i.Tick))
@@ -76,6 +77,7 @@ func (r *Registry) Identity(ctx context.Context) (Identity, error) {
 	}
 	record := byKey[historyKey]
 	i := Identity{Revision: revision, Tick: tick, Stamp: byKey[stampKey].Revision, unchanged: kv.Unchanged{Key: historyKey, Revision: record.Revision}}
+	i.Quiet = quietOf(byKey[stampKey])
 	if i.Cluster, err = decodeCluster(byKey[clusterKey]); err != nil {
 		return i, err
 	}
@@ -145,7 +147,7 @@ func (r *Registry) propose(ctx context.Context, old Identity, cause timeline.Cau
 	if cause != timeline.Restart {
 		hold = append(hold, put(deletesHeldKey, "the masters were recovered from one folder"))
 	}
-	return r.replaceHistory(ctx, old, old.Propose(newTimelineID(), cause, int64(old.Tick)).Stamped(int64(old.Stamp)), hold...)
+	return r.replaceHistory(ctx, old, old.Propose(newTimelineID(), cause, int64(old.Tick)).Stamped(int64(old.Stamp), old.Quiet), hold...)
 }
 
 // passOver records that a confirmed timeline has gone on without what a storage node has seen.

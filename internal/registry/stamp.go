@@ -13,8 +13,14 @@ import (
 	"github.com/terntables/tern/internal/meta/timeline"
 )
 
-// The revision of this key is the records' stamp. It begins with clusterKey, so that it is read with the history.
+// The revision of this key is the records' stamp, and its value a timeline.Quiet. It begins with clusterKey, so that it is read with the history.
 const stampKey = clusterKey + "/stamp"
+
+// quietOf returns the value of the stamp's entry, or zero.
+func quietOf(stamp kv.Entry) timeline.Quiet {
+	quiet, _ := decode[timeline.Quiet](stamp)
+	return quiet
+}
 
 // Stamp returns a Position that comes after every change that was made before the call. It is zero if the registry has no Follower.
 func (r *Registry) Stamp(ctx context.Context) (timeline.Position, error) {
@@ -24,9 +30,18 @@ func (r *Registry) Stamp(ctx context.Context) (timeline.Position, error) {
 	for {
 		s := r.follower.last.Load()
 		in := s.followed
-		last, err := r.kv.Get(ctx, stampKey)
+		found, now, err := r.kv.List(ctx, stampKey)
 		if err != nil {
 			return timeline.Position{}, err
+		}
+		var last kv.Entry
+		if len(found) > 0 {
+			last = found[0]
+		}
+		quiet := quietOf(last)
+		latest := timeline.Quiet{After: max(int64(last.Revision), in.Began()), Through: int64(now)}
+		if quiet.After < in.Began() || latest.Through-latest.After > quiet.Through-quiet.After {
+			quiet = latest
 		}
 		if int64(last.Revision) < s.seen.Stamp {
 			// An outside etcd has been restored with a higher revision. A new stamp would hide that from the storage nodes.
@@ -34,9 +49,9 @@ func (r *Registry) Stamp(ctx context.Context) (timeline.Position, error) {
 			return timeline.Position{}, errs.New(errs.Busy, "the masters' records have gone back")
 		}
 		// The condition puts the stamp inside the timeline. Another change may land just after its timeline has ended.
-		revision, err := r.kv.Txn(ctx, []kv.Unchanged{in.unchanged}, put(stampKey, struct{}{}))
+		revision, err := r.kv.Txn(ctx, []kv.Unchanged{in.unchanged}, put(stampKey, quiet))
 		if err != nil || revision != 0 {
-			return timeline.Position{Generation: in.Generation, Timeline: in.Current, Revision: int64(revision), Stamp: int64(revision)}, err
+			return timeline.Position{Generation: in.Generation, Timeline: in.Current, Revision: int64(revision), Stamp: int64(revision), Quiet: quiet}, err
 		}
 		if err := r.CheckMasters(ctx); err != nil {
 			return timeline.Position{}, err
@@ -54,6 +69,9 @@ func (r *Registry) Remember(ctx context.Context, p timeline.Position) error {
 		if s, err := f.checkNow(ctx); !s.followed.Includes(p.Timeline) {
 			return errors.Join(errs.New(errs.NotServing, "%s does not follow the caller's timeline", f.Name), err)
 		}
+	}
+	if seen := f.withTold(f.last.Load().seen); seen.Timeline == p.Timeline && p.Quiet.Has(seen.Stamp) {
+		return errs.New(errs.NotServing, "%s has seen revision %d, which the masters' records have lost", f.Name, seen.Stamp)
 	}
 	for {
 		told := f.told.Load()

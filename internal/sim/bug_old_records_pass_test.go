@@ -52,7 +52,7 @@ func oldRecordsBoot(st *stage, folder *memkv.Store, meanwhile func()) {
 		return
 	}
 	if got, err := get(st.within(5*time.Second), client, "a"); err == nil && got != "acknowledged" || errors.Is(err, tern.ErrNotFound) {
-		st.must(fmt.Errorf("the acknowledged note is %q (%w)", got, err))
+		st.must(errors.Join(fmt.Errorf("the acknowledged note is %q", got), err))
 	}
 }
 
@@ -128,19 +128,33 @@ func TestBugOutsideEtcdRestoredWhileNoMasterLeads(t *testing.T) {
 
 // The same, but the servers run through the restore, and one rolls its log before the storage nodes reach etcd again.
 func TestBugOutsideEtcdRestoredUnderRunningServers(t *testing.T) {
-	oldRecordsRestoreUnderServers(t, 30*time.Second)
+	oldRecordsRestoreUnderServers(t, 30*time.Second, nil)
 }
 
 // The same, but that server has yet to hear of anything that the snapshot lacks.
 func TestBugOutsideEtcdRestoredAtOnceUnderRunningServers(t *testing.T) {
+	oldRecordsRestoreUnderServers(t, 0, nil)
+}
+
+// The same, but the restore raises the revision by less than it once rose between two stamps.
+func TestBugOutsideEtcdRestoredAtOnceWithASmallBump(t *testing.T) {
 	if testkit.KnownBug(t, 21) {
 		return
 	}
-	oldRecordsRestoreUnderServers(t, 0)
+	oldRecordsRestoreUnderServers(t, 0, func(st *stage) {
+		for range 2000 {
+			_, err := st.Store().Txn(st.ctx, nil, kv.Op{Key: "/another-user", Value: []byte("x")})
+			st.must(err)
+		}
+		st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: "stamped", Families: []tern.Family{{Name: "f"}}}))
+	})
 }
 
-func oldRecordsRestoreUnderServers(t *testing.T, pause time.Duration) {
+func oldRecordsRestoreUnderServers(t *testing.T, pause time.Duration, before func(*stage)) {
 	onStage(t, oldRecordsSetting(), func(st *stage) {
+		if before != nil {
+			before(st)
+		}
 		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("z"), st.receiver.Name))
 		st.put("z", "elsewhere")
 		var restart []func()

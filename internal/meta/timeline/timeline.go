@@ -34,6 +34,8 @@ type Position struct {
 	Tick int64 `json:",omitzero"`
 	// Stamp is like Tick, for the key that any node writes after a change that must not be lost unnoticed. Only storage nodes keep it on their disks.
 	Stamp int64 `json:",omitzero"`
+	// Quiet is set only in a stamp that is handed to a storage node.
+	Quiet Quiet `json:",omitzero"`
 }
 
 // After reports whether p is later than another Position of the same node.
@@ -72,7 +74,15 @@ type Ended struct {
 	Last       int64 // Its last revision,
 	Tick       int64 `json:",omitzero"` // its last Position.Tick,
 	Stamp      int64 `json:",omitzero"` // and its last Position.Stamp, or 1 for none. Zero if an earlier version has written the History.
+	Quiet      Quiet `json:",omitzero"`
 }
+
+// Quiet is the longest run of a timeline's revisions in which no stamp was written. A restore that raises the revision leaves one,
+// and a node that has a stamp from within it knows of lost records, even after later stamps.
+type Quiet struct{ After, Through int64 }
+
+// Has reports whether a revision is in the run.
+func (q Quiet) Has(revision int64) bool { return q.After < revision && revision <= q.Through }
 
 // Overruled is what a person has accepted the loss of: all that nodes of a lower generation had seen, up to a revision.
 // A node that has seen more belongs to a copy of the cluster that has gone on by itself.
@@ -126,11 +136,11 @@ func (h History) Propose(next ID, cause Cause, tick int64) History {
 	return h
 }
 
-// Stamped completes the result of Propose with the records' Position.Stamp.
-func (h History) Stamped(stamp int64) History {
+// Stamped completes the result of Propose with the records' Position.Stamp and Quiet.
+func (h History) Stamped(stamp int64, quiet Quiet) History {
 	if last := len(h.Past) - 1; last >= 0 && h.Past[last].Last == 0 {
 		h.Past = slices.Clone(h.Past)
-		h.Past[last].Stamp = max(stamp, 1)
+		h.Past[last].Stamp, h.Past[last].Quiet = max(stamp, 1), quiet
 	}
 	return h
 }
@@ -178,9 +188,13 @@ func (h History) Holds(seen Position, revision, tick int64) bool {
 		return seen.Revision <= revision && seen.Tick <= tick
 	}
 	if ended, ok := h.find(seen.Timeline); ok {
-		return seen.Revision <= ended.Last && seen.Tick <= ended.Tick && (seen.Stamp <= ended.Stamp || ended.Stamp == 0)
+		return seen.Revision <= ended.Last && seen.Tick <= ended.Tick && ended.hasStamp(seen.Stamp)
 	}
 	return seen.Revision <= h.Dropped
+}
+
+func (e Ended) hasStamp(stamp int64) bool {
+	return e.Stamp == 0 || stamp <= e.Stamp && !e.Quiet.Has(stamp)
 }
 
 // Lacks says in words what records that do not hold a Position are missing.
