@@ -24,3 +24,8 @@ A revision in every answer would not close that gap: a write to an open log segm
 
 One small call a second for each client that is in use, and a read of etcd each second, instead of every five, by a server that gets such calls. One more call after a restart of the masters. Speed was not measured.
 Running clients must connect again after the whole cluster has been restored from snapshots.
+
+## Second review
+
+The first test is as strict as the original. By reading, the gap of 2 s is not beyond a fix: an answer to a write could carry its position in the log, and the masters could keep where each log was sealed.
+That changes the protocol of writes, and was not tried.

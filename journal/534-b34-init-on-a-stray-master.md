@@ -27,3 +27,10 @@ A server stayed for good with the first cluster that answered.
 ## Cost
 
 A server with several addresses in `--etcd` starts again within its process every 2 s until the first storage node has joined.
+
+## Second review
+
+`tern init` on the stray master is now the expected failure `accidents.TestBugInitSucceedsOnAStrayMaster`.
+
+The time to serve varies because a server takes whichever master answers first, and tries again 2 s after each time that this is the stray. In one run it met the stray three times more after the real masters led.
+In six runs on a busy machine the cluster served 6 to 15 s after the real masters had started.

@@ -24,3 +24,8 @@ later history are still there when the third machine objects within `--lost-afte
 ## Cost
 
 Garbage stays for up to `--lost-after` when the masters restart while a whole failure domain is off. A new field in the history, which earlier versions ignore.
+
+## Second review
+
+The test is the original. The argument was read for a third witness, and none was found: servers keep no state, clients may all be new, and a bucket is optional.
+Waiting for every domain would break the promise that a cluster returns from a power cut while one storage node stays off.

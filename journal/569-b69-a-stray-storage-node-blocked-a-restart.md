@@ -21,3 +21,8 @@ Records from before that lack the key, so it still refuses those. A stray node t
 ## Cost
 
 A new key in etcd, which earlier versions ignore. Each restart waits 3 s for the node that abstains.
+
+## Second review
+
+What is left is now the expected failure `accidents.TestBugStrayStoreThatComesWithTheRestartBlocksIt`. The node could abstain whenever a later timeline has been confirmed without it.
+But the third machine of [B44](544-b44-most-domains-know-no-better.md) looks the same, and its objection then ends wrong answers. So the cluster still waits.

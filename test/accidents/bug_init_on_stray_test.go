@@ -32,3 +32,21 @@ func TestBugInitOnAStrayMasterWhileStoresAreOff(t *testing.T) {
 		c.mustNotAnswerWrongly()
 	}
 }
+
+// That tern init should fail, since the master's addresses belong to a cluster that has data.
+func TestBugInitSucceedsOnAStrayMaster(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 34) {
+		return
+	}
+	t.Parallel()
+	c := newCluster(t, setup{masters: 3})
+	c.powerCut()
+	c.wipe("master1")
+	c.flags["master1"] = nil
+	c.start("master1")
+	c.useMasters("master1")
+	if c.within(10*time.Second, func() error { return c.tern("init") }) == nil {
+		t.Error("tern init has founded a second cluster")
+	}
+}

@@ -14,6 +14,33 @@ import (
 func TestBugStrayStoreBlocksTheNextRestart(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
+	c := strayStore(t)
+	c.members = append(c.members, "store1")
+	c.mustServe() // store1 stays out, and the others serve.
+	c.fill("u")
+
+	c.restart("master2")
+	mustCreateATable(c)
+}
+
+// The same, but store1 first reaches the new master as that restarts.
+func TestBugStrayStoreThatComesWithTheRestartBlocksIt(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 69) {
+		return
+	}
+	t.Parallel()
+	c := strayStore(t)
+	c.fill("u")
+	c.powerCut()
+	c.members = append(c.members, "store1")
+	c.start("master2", "store1")
+	c.wait(5 * time.Second)
+	mustCreateATable(c)
+}
+
+// strayStore returns a cluster whose store1 is off, and has followed a master that had been replaced.
+func strayStore(t *testing.T) *cluster {
 	c := newCluster(t, setup{})
 	c.fill("t")
 	c.signal(syscall.SIGSTOP, "master1", "store1")
@@ -27,11 +54,10 @@ func TestBugStrayStoreBlocksTheNextRestart(t *testing.T) {
 	c.signal(syscall.SIGCONT, "master1", "store1")
 	c.wait(5 * time.Second)
 	c.crash("master1", "store1")
-	c.members = append(c.members, "store1")
-	c.mustServe() // store1 stays out, and the others serve.
-	c.fill("u")
+	return c
+}
 
-	c.restart("master2")
+func mustCreateATable(c *cluster) {
 	attempts := 0 // One that times out may still make its table, so each has another name.
 	c.must("creating a table after the master's restart", c.within(patience, func() error {
 		c.start(c.members...)
