@@ -26,3 +26,8 @@ Showing the old definition meanwhile would be wrong too: some tablets already ha
 
 One more write to etcd for each change; not measured. While a change waits for a tablet that is not served, its table cannot be described, and those who may see it cannot list tables.
 The record and the call each have a new field, which older nodes ignore. An older node still describes too early, until it is upgraded.
+
+## Second review
+
+Eight kinds of fault were dealt at the master's steps of a change, under load, while clients described and listed the table. No family was told of before it took writes.
+The death of the master is kept as `sim.TestBugAChangeIsToldOfOnlyOnceItHoldsWhereverTheMasterDies`, which fails without the fix.

@@ -26,3 +26,5 @@ An older node still answers "not found" too early, until it is upgraded.
 
 Under the race detector `TestBugDroppedTableStillServes` ran out of its two minutes after 386 rounds: most drops were cancelled before they began, and each table that was left slowed the next rounds.
 Each round now drops the last one's table, and has a time limit of its own. The rounds and the checks are the same, and all 1,500 took 78 s. The changed `TestClientsSeeOnlyTablesThatAreReady` is stricter than it was.
+
+That test is now among the slow ones. It still fails without the fix, in three runs of three. The faults of B4's review were also dealt at the steps of a drop, and no write was acknowledged once the table was said to be gone.

@@ -37,3 +37,5 @@ The first test fails without the first fix, in three runs of three. Three things
   That is an ordinary record of the catalog's table, which a replay by any version passes over.
 
 This costs one more record for each row that is committed and then written under; not measured. If a dead server's own log is in doubt too, no tablet is assigned until that is settled.
+
+A further review found nothing. Both earlier versions replay a log that has such records (`accidents.TestUpgradeLetsAnOldServerReplayANewServersLog`), and no write was lost when every server and master was killed before the acceptance.

@@ -25,3 +25,5 @@ None is known. A survey still reads every backup's rows for each span of files, 
 Reading found no order of backups, restores and drops in which a needed file is deleted. But while backups followed one another without a pause, the survey never ended, and nothing said so.
 A backup that begins after its table has been surveyed is now passed over, since it can have no file that the survey missed (`sim.TestBugBackupsWithoutAPauseStarveCollector`, which failed before,
 and `collector.TestOnlyABackupThatBeganAfterItsTablesSurveyIsPassedOver`). Restores or copies of backups that overlap without a pause would still hold a survey up; that was not run.
+
+A further review ran chains of 25 backups, drops, restores and compactions against slow surveys, 18 times. No row was lost. With every clone passed over, all six runs failed.

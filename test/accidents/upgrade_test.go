@@ -222,3 +222,25 @@ func up(c *cluster, flags ...string) {
 		return err
 	}))
 }
+
+// B24. A new server logs its tablets' rows among the writes. An old server must pass over them when it replays that log.
+func TestUpgradeLetsAnOldServerReplayANewServersLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{masters: 1, servers: 2, binary: oldBinary(t)})
+	c.must("creating a table", c.tern("table", "create", "d", "f"))
+	c.binary = currentBinary(t)
+	c.restart("server1")
+	c.mustServe()
+	for _, step := range [][]string{
+		{"move", "d", "a", "server1"}, {"put", "d", "a", "f:q=1"}, {"split", "d", "m"}, {"put", "d", "b", "f:q=1"}, {"put", "d", "z", "f:q=1"},
+	} {
+		c.must(fmt.Sprint(step), c.within(patience, func() error { return c.tern(step...) }))
+	}
+	c.without("server1")
+	c.crash("server1")
+	out, err := c.run(patience, nil, "scan", "d", "--json")
+	c.must("a scan", err)
+	if bytes.Count(out, []byte("\n")) != 3 {
+		t.Errorf("the table has\n%s", out)
+	}
+}
