@@ -24,3 +24,7 @@ Only a node that voted kept its copy, under a name that no later vote looked at.
 ## Cost
 
 A field in the saved records and one in a vote, and the key `attempt`. Earlier versions ignore all three. The files `records.json.gz.before-recovery-TIME` are no longer made.
+
+## Second review
+
+The order of saves, renames and generations was read for another way to overwrite a copy, and none was found. Its accidents passed again.

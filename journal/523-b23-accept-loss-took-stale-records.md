@@ -20,3 +20,7 @@ have voted, and two of the three nodes that save the records. A stale copy names
 ## Cost
 
 Every accepted loss takes 3 s, and one that lacks two of those three nodes waits for them or for a person.
+
+## Second review
+
+Its accident passed again. The timeline test that now waits `minorityWait` checks what it did before, and a new case checks the wait. Two stale copies that vote are believed: see [B107](607-b107-a-recovery-revived-revoked-tokens.md).

@@ -19,3 +19,7 @@ It is checked only for a master that has no data yet.
 ## Cost
 
 None.
+
+## Second review
+
+It was read, and its accident passed again. Nothing was found.
