@@ -25,3 +25,5 @@ The limit that B88 set on a new table's families times its tablets brought this 
 The draft now has few enough cuts for that limit too. `TestBugCopyWithLargeFamiliesCannotComeIn` fails without the fix. It too stops waiting once the draft is being created.
 
 `TestBugLargeCopyCannotComeIn` was seen to fail with the limit on cuts taken out.
+
+By reading, not run: the draft gets its rules last. If they take the families over 16 KiB, and the draft has by then split so far that its tablets would hold over 256 MiB of them, B88's limit refuses that change, and `copy-in` fails with all the rows in the table, but without its rules.

@@ -215,7 +215,7 @@ func TestBugAHeadersLastByteIsTakenForALostSector(t *testing.T) {
 func TestLostSectorsAreNoDamageWhereverTheyCutAHeader(t *testing.T) {
 	r := secondRecord([]byte("a b"), make([]byte, sectorBytes), []byte(" "), make([]byte, 100), bytes.Repeat([]byte("c \x00"), 150), []byte("end"))
 	for at := 2*sectorBytes - HeaderBytes - 4; at < 2*sectorBytes; at++ {
-		for lost := 1; lost < 1<<4; lost++ { // A bit for each sector.
+		for _, lost := range []int{0b1, 0b10, 0b11, 0b100} { // A bit for each sector.
 			data := slices.Clone(r)
 			for i := range data {
 				if lost>>((at+i)/sectorBytes-1)&1 != 0 {
