@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"testing"
 
@@ -28,6 +29,10 @@ func runScript(t *testing.T, name string) {
 	log, err := os.Create(filepath.Join(t.TempDir(), "log")) // With a pipe, Run would wait for the script's children too.
 	testkit.Check(t, err)
 	defer func() { _ = log.Close() }()
+	// A background job ignores SIGINT, and so would a script's programs. They inherit no handler, so with one they get the default.
+	if signal.Ignored(os.Interrupt) {
+		signal.Notify(make(chan os.Signal, 1), os.Interrupt)
+	}
 	script := exec.Command("bash", filepath.Join("scripts", name), program)
 	script.Stdout, script.Stderr = log, log
 	failure := script.Run()
