@@ -26,4 +26,4 @@ The draft now has few enough cuts for that limit too. `TestBugCopyWithLargeFamil
 
 `TestBugLargeCopyCannotComeIn` was seen to fail with the limit on cuts taken out.
 
-By reading, not run: the draft gets its rules last. If they take the families over 16 KiB, and the draft has by then split so far that its tablets would hold over 256 MiB of them, B88's limit refuses that change, and `copy-in` fails with all the rows in the table, but without its rules.
+Left open under B88, and shown by `TestBugACopyThatHasSplitIsRefusedItsLargeRules`: the draft gets its rules last. If they take the families over 16 KiB, and the draft has by then split so far that its tablets would hold over 256 MiB of them, B88's limit refuses that change, and `copy-in` fails with all the rows in the table, but without its rules.
