@@ -30,3 +30,5 @@ The original tests are as strict as they were. What was left had a fix. The stam
 A storage node whose stamp lies in it objects to the records, and refuses later stamps. That needs no more calls. The history keeps the run of each timeline.
 
 The loss can still be hidden if the revision was raised by less than an earlier run of the same timeline: `sim.TestBugOutsideEtcdRestoredAtOnceWithASmallBump` is an expected failure.
+
+A third reviewer looked for false alarms, and saw none: in twelve simulations of eight kills, pauses, power cuts or restarts of etcd each, while three callers made tables, and in a rolling upgrade from 7b6468c with a power cut halfway.

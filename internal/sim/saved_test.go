@@ -107,3 +107,45 @@ func newTablesAreSaved(t *testing.T, saving time.Duration, want int) {
 		}
 	})
 }
+
+// Two copies are enough, so a storage node that is frozen, off or slow to save holds up no change of a table.
+func TestOneStorageNodeHoldsUpNoChangeOfATable(t *testing.T) {
+	for _, fault := range []string{"frozen", "off", "saving"} {
+		for victim := range 3 {
+			t.Run(fmt.Sprint(fault, victim), func(t *testing.T) {
+				var stuck sync.Map
+				s := calm()
+				s.saveRecords = func(node string, _ []byte) error {
+					if _, ok := stuck.Load(node); ok {
+						time.Sleep(time.Minute)
+					}
+					return nil
+				}
+				onStage(t, s, func(st *stage) {
+					switch n := st.stores[victim]; fault {
+					case "frozen":
+						defer n.freeze()()
+					case "off":
+						defer n.powerOff(nil)()
+					default:
+						stuck.Store(n.Name, true)
+						defer time.Sleep(time.Minute)
+						defer stuck.Clear()
+					}
+					var worst time.Duration
+					for i := range 12 {
+						began, name := time.Now(), fmt.Sprint("new", i)
+						st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: name, Families: []tern.Family{{Name: "f"}}}))
+						st.put("a", name)
+						st.expect("a", name)
+						worst = max(worst, time.Since(began))
+						time.Sleep(2 * time.Second)
+					}
+					if worst > time.Second {
+						t.Errorf("a new table, a write and a read took %v", worst)
+					}
+				})
+			})
+		}
+	}
+}
