@@ -33,3 +33,11 @@ A clone of whole machines that keeps the ID, the paths and the network cards' ad
 
 Garbage stays in the bucket until a person confirms: after every master's folder has been moved or restored, after a copy has run, and once after an upgrade in which no server kept its lease through the masters' restart.
 One more request to the bucket in each round of collection. A file's name takes up to 8 more bytes in the catalog. A new key in etcd, which earlier versions ignore. Speed was not measured.
+
+## Second review
+
+- A copy that was started with `recover-master` still deleted the original's files. Its status asked for `tern confirm-recovery` on account of the recovery, said nothing of a copy, and that command claimed the bucket.
+  While deletes are held, it now only releases them. A cluster that may be a copy then says so, and needs the command again: `accidents.TestBugConfirmingARecoveredCopyDeletesTheOriginalsFiles`.
+- A copy that was restarted twice, compacted and had its table dropped deleted nothing.
+- The original went on collecting after restarts of its only master, after power cuts, and after `recover-master` in its own folder with one confirmation. A real reboot was not tried.
+- The tests listed their garbage after the drop, and failed if it had been collected by then, as it had in 5 of 64 drops on a busy machine. They now list it first.

@@ -142,7 +142,12 @@ func (l *leader) forgetDisk(ctx context.Context, request *wire.NodeName) (*rpc.N
 }
 
 func (l *leader) confirmRecovery(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
-	if err := l.collector.ClaimBucket(ctx); err != nil {
+	// While deletes are held, the status has not said that this may be a copy. So that question is asked afterwards.
+	held, err := l.Registry.DeletesHeld(ctx)
+	if err == nil && held == "" {
+		err = l.collector.ClaimBucket(ctx)
+	}
+	if err != nil {
 		return nil, lead.Halfway(err)
 	}
 	_, _ = l.Registry.NotePlace(ctx, l.master.Name, l.master.Place) // If this fails, keepPlaceNoted does it within a second.

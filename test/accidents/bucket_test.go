@@ -35,9 +35,11 @@ func makeGarbage(c *cluster, bucket *s3test.Server) []string {
 	c.must("creating a table", c.within(patience, func() error { return c.tern("table", "create", table, "f") }))
 	c.write(table, 5)
 	c.must("flushing", c.tern("flush", table))
+	// They are listed first, since the collector may delete them before the drop returns.
+	made := slices.DeleteFunc(slices.Collect(maps.Keys(bucket.Files(".sorted"))), func(path string) bool { return before[path] != 0 })
 	c.must("dropping", c.tern("table", "drop", table))
 	delete(c.acked, table)
-	return slices.DeleteFunc(slices.Collect(maps.Keys(bucket.Files(".sorted"))), func(path string) bool { return before[path] != 0 })
+	return made
 }
 
 // mustCollect waits until the masters have deleted garbage from the bucket, with no word from a person.
@@ -153,4 +155,34 @@ func TestBugAnExactCloneDeletesTheOriginalsFilesFromTheBucket(t *testing.T) {
 	if gone := missing(needed); len(gone) > 0 {
 		t.Errorf("the original's files have been deleted: %v", gone)
 	}
+}
+
+// A copy is started with recover-master, as one that has only one master's folder must be. Its status asks for
+// confirm-recovery for that reason. To do so is not yet a person's word that no other cluster needs the bucket.
+func TestBugConfirmingARecoveredCopyDeletesTheOriginalsFiles(t *testing.T) {
+	testkit.Slow(t)
+	c, bucket := newBucketCluster(t, setup{})
+	disks := []string{"master1", "store1", "store2", "store3"}
+	c.powerCut()
+	needed := slices.Collect(maps.Keys(bucket.Files(".sorted")))
+	c.snapshot(disks...)
+	c.unmount(disks...)
+	c.rollBack(disks...)
+	c.must("recovering", c.tern("recover-master", c.dir("master1")))
+	c.start(c.members...)
+	c.must("reading", c.within(patience, c.verifyTables))
+	mustSay(c, "until you have checked the tables", "status")
+	c.must("confirming", c.tern("confirm-recovery"))
+	for backup := range c.backups {
+		c.must("deleting a backup", c.tern("backup", "delete", backup))
+		delete(c.backups, backup)
+	}
+	c.must("compacting", c.tern("compact", "t"))
+	c.wait(3 * time.Second) // Several rounds of collection.
+	if gone := missing(needed); len(gone) > 0 {
+		t.Fatalf("the original's files have been deleted: %v", gone)
+	}
+	mustSay(c, "this may be a copy", "status")
+	c.must("confirming again", c.tern("confirm-recovery"))
+	mustCollect(c, bucket)
 }
