@@ -43,3 +43,6 @@ Two cases are left, each with an expected failure.
 
 - A proxy that speaks HTTP/2 answers the ping itself, whether or not its own caller has given up (`bigtable.TestBugADropHeldUpBeforeAGatewayTakesWhatWasMadeAfterItsRepeat`).
 - Writes do not wait for a ping, which would add a round trip to each (`bigtable.TestBugAWriteThatWasGivenUpBeforeItReachedAGatewayUndoesALaterOne`). That fix is left to try.
+
+A third reviewer sent pings through a connection that was busy with large requests, answers and headers of several frames, and cancelled calls, with and without TLS and under the race detector
+(`admission.TestPingsGetThroughABusyConnectionAndSpoilNoCall`). Nothing broke. Only Go's gRPC was tried: a client that lets its answer to a ping overtake a cancellation in its own queue would not be protected.
