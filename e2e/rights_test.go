@@ -63,7 +63,8 @@ var allowed = map[string]string{
 	"directory": bearers, "history": bearers, "list-tables": bearers, "describe": users, "locate": users, "forward": users, "status": monitors,
 	"read": readers, "write": writers, "check-and-mutate": updaters, "modify": updaters,
 	"create-table": owners, "alter-table": owners, "drop-table": owners, "drop-rows": owners, "drop-ticket": owners,
-	"flush": owners, "compact": owners, "split": owners, "move": owners, "merge": owners,
+	"call-off-drops": owners,
+	"flush":          owners, "compact": owners, "split": owners, "move": owners, "merge": owners,
 
 	"Check": bearers, "List": bearers, "Watch": bearers, "ServerReflectionInfo": bearers, "PingAndWarm": bearers, "ListTables": bearers,
 	"GetTable": users, "SampleRowKeys": users, "GenerateConsistencyToken": users, "CheckConsistency": users,

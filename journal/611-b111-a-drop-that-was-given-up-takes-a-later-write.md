@@ -10,14 +10,22 @@ A drop's [terms](502-b2-abandoned-writes-landed-late.md) are checked by the mast
 
 ## Fix
 
-None yet. A client that repeats the drop until it succeeds, and only then writes, is safe: the repeat's ticket keeps the first drop out.
+A client remembers the rows and the ticket T of each drop that has ended as unknown, until a repeat succeeds. Before it writes one of those rows it calls `call-off-drops`. The master has each tablet in question
+commit a new epoch and the ticket T + 1, and delete nothing. The write is sent only after that.
 
-To try: before its next write to the range, the client has a higher ticket recorded in those tablets, by an order that drops nothing. That needs a new call and a new order, and such writes would wait for a master.
+- An order that is on its way names the old epoch, so it is void. One that the server has begun holds the tablet's change lock, so it ends first.
+- A master that reads the row later finds a higher ticket, and passes the tablet over. Only a caller that is still waiting asks again.
+- Every later drop has T + 1 or more, so none is kept out. A tablet that has such a ticket is left as it is, so the call can be repeated.
+
+**What is left.** Only the client that sent the drop knows of it. Another process's write can still be taken, and so can one through another gateway, or one that reaches the gateway before the gateway's
+own call has ended. Repeat the drop until it succeeds, and only then write. If the master or a server is too old for the call, the write goes on without it.
 
 ## Test
 
-`sim.TestBugADropThatWasGivenUpTakesItsClientsNextWrite` is an expected failure.
+`sim.TestBugADropThatWasGivenUpTakesItsClientsNextWrite`, `sim.TestACancelledDropSparesItsClientsNextWritesWhateverFollows` and `sim.TestManyWritersCallOffADropAtOnce`. A planted bug leaves out the new epoch.
+`sim.TestBugADropThatWasGivenUpTakesAnotherClientsNextWrite` is an expected failure. No test has older nodes.
 
 ## Cost
 
-None.
+The protocol has one more call and one more order. After a drop has ended as unknown, that client's first write to each of its tablets waits for a leading master, and the tablet pauses as for a drop.
+So do the other entries of its batch, and a batch also waits for the tablets between its rows. A gateway is one client, so this holds for all its callers. Speed: not measured.

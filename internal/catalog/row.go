@@ -35,7 +35,7 @@ type Head struct {
 	Version uint64 `cbor:"6,keyasint"`
 	// Schema is the version of the table whose families the contents have.
 	Schema uint64 `cbor:"7,keyasint"`
-	// Ticket is the highest of any drop of rows that these keys' tablets have carried out.
+	// Ticket is the highest of any drop of rows that these keys' tablets have carried out, or is above that of one called off.
 	// Invariant: for any key it never falls, and it rises only together with Epoch.
 	Ticket ids.Ticket `cbor:"11,keyasint,omitempty"`
 }

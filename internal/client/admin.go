@@ -120,8 +120,12 @@ func (c *Client) dropOnce(ctx context.Context, table *schema.Table, r keys.Range
 	}
 	reply, err := toLeader(ctx, c, wire.DropRows, &wire.DropRowsRequest{Name: table.Name, ID: table.ID, Range: r, Ticket: *ticket}, once)
 	if err != nil {
+		if !errs.KindOf(err).Refused() && *ticket != 0 {
+			c.doubts.add(table.ID, r, *ticket)
+		}
 		return nil, err
 	}
+	c.doubts.settle(table.ID, r, *ticket) // Where it was overtaken, so were they.
 	return reply.Overtaken, nil
 }
 

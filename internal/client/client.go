@@ -31,6 +31,7 @@ type Client struct {
 	probing   singleflight.Group // By address.
 	queues    sync.Map           // From destination to *queue, while that is in use.
 	senders   sync.Map           // From address to *late.Sender.
+	doubts    doubts
 	backlog   backlog
 	servers   atomic.Pointer[wire.Status] // For reading backups. Nil until needed, and after a failure.
 }

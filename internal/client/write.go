@@ -262,6 +262,9 @@ func (w *write) attempt() (refusal error) {
 	m, err := w.table.open(w.ctx)
 	if err == nil {
 		err = w.route(w.ctx, m)
+		if stuck := w.table.callOffDrops(w.ctx, m, len(w.pending), func(i int) []byte { return w.cells.Row(w.pending[i].from) }); stuck != nil {
+			m, err = nil, stuck
+		}
 	}
 	if errs.KindOf(err).Final() {
 		w.failPending(err)

@@ -144,6 +144,7 @@ const (
 	Release              // Flush, and give the tablets up. Only one flush's worth is done.
 	Split                // Cut one tablet at Order.Keys.
 	Merge                // Join two adjacent tablets.
+	CallOff              // Raise the epoch and record Order.Ticket, as DropRows does, but delete nothing.
 )
 
 // Order applies to a tablet only if the server has it with just that range and
@@ -153,7 +154,7 @@ type Order struct {
 	Tablets []wire.Location // Of one table, in key order.
 	Table   schema.Table    `cbor:",omitzero"`
 	Range   keys.Range
-	Ticket  ids.Ticket `cbor:",omitempty"` // Of a DropRows. It goes into the tablets' rows.
+	Ticket  ids.Ticket `cbor:",omitempty"` // Of a DropRows or a CallOff. It goes into the tablets' rows.
 	Keys    [][]byte
 	// AllReadDrops, for a DropRows, says that the cluster's version allows a tablet.Drop.
 	AllReadDrops bool `cbor:",omitempty"`

@@ -145,3 +145,21 @@ func (l *Lane) DropRows(ctx context.Context, tablets []wire.Location, rows keys.
 		return nil
 	})
 }
+
+// CallOffDrops voids the orders that are on their way, by a new epoch. The ticket keeps a master from giving earlier drops new ones.
+func (l *Lane) CallOffDrops(ctx context.Context, tablets []wire.Location, ticket ids.Ticket) ([]int, error) {
+	return l.each(ctx, tablets, func(batch []*held) error {
+		if err := l.quieten(batch, false); err != nil {
+			return err
+		}
+		edit := func(r *revision) {
+			r.next.Epoch++
+			r.next.Ticket = max(r.next.Ticket, ticket)
+		}
+		err := l.whilePaused(batch, pausing{commit: func(revisions []revision, _ *attempt) error { return l.publishEdited(revisions, edit) }})
+		if err == nil && slices.ContainsFunc(batch, func(h *held) bool { return h.gone }) {
+			return errs.New(errs.Unknown, "%s lost a tablet while it was calling off drops", l.Owner.Name)
+		}
+		return err
+	})
+}

@@ -221,6 +221,8 @@ func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.O
 		return l.Alter(ctx, tablets, order.Table)
 	case order.Verb == control.DropRows:
 		return l.DropRows(ctx, tablets, order.Range, order.Ticket, order.AllReadDrops)
+	case order.Verb == control.CallOff:
+		return l.CallOffDrops(ctx, tablets, order.Ticket)
 	case order.Verb == control.Release && order.Direct:
 		return s.handOverTo(in, l, order)
 	case order.Verb == control.Release:

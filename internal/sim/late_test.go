@@ -18,6 +18,7 @@ import (
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/late"
+	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/sim/world"
 	"github.com/terntables/tern/internal/testkit"
@@ -373,9 +374,6 @@ func TestACancelledWriteNeverBringsBackARowWhateverFollowsTheDrop(t *testing.T) 
 
 // The drop's order is held up between the master and the server, or its request is cancelled. The client does not repeat it.
 func TestBugADropThatWasGivenUpTakesItsClientsNextWrite(t *testing.T) {
-	if testkit.KnownBug(t, 111) {
-		return
-	}
 	t.Run("cancelled", func(t *testing.T) {
 		onStage(t, calm(), func(st *stage) {
 			client, h := st.behindHolder("drop-rows")
@@ -399,6 +397,62 @@ func TestBugADropThatWasGivenUpTakesItsClientsNextWrite(t *testing.T) {
 	})
 }
 
+// The drop is let go before it has run out. Calling it off costs no row, and keeps out no later drop.
+func TestACancelledDropSparesItsClientsNextWritesWhateverFollows(t *testing.T) {
+	type action func(context.Context, *stage) error
+	split := func(ctx context.Context, st *stage) error { return st.admin.Split(ctx, notes, []byte("b")) }
+	move := func(ctx context.Context, st *stage) error {
+		return st.admin.Move(ctx, notes, []byte("a"), st.receiver.Name)
+	}
+	merge := func(ctx context.Context, st *stage) error { return st.admin.Merge(ctx, notes, []byte("a")) }
+	for name, c := range map[string]struct{ before, after []action }{
+		"nothing": {}, "split": {after: []action{split}}, "move": {after: []action{move}},
+		"two tablets": {before: []action{split}}, "merge": {[]action{split}, []action{merge}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				client, h := st.behindHolder("drop-rows")
+				defer client.Close()
+				ctx, table := st.within(serviceLimit), client.Table(notes)
+				for _, do := range c.before {
+					st.must(do(ctx, st))
+				}
+				st.put("d", "outside")
+				st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return client.DropRows(ctx, notes, tern.Range(nil, []byte("d"))) })
+				st.must(table.Apply(ctx, []byte("a"), note("new")))
+				_, err := table.Append(ctx, []byte("c"), "f", nil, []byte("appended"))
+				st.must(err)
+				for _, do := range c.after {
+					st.must(do(ctx, st))
+				}
+				h.release()
+				st.expect("a", "new")
+				st.expect("c", "appended")
+				st.expect("d", "outside")
+				st.must(client.DropRows(ctx, notes, tern.Keys([]byte("a"))))
+				st.expect("a", "")
+			})
+		})
+	}
+}
+
+// Only the client that gave a drop up knows of it. A new process, or another gateway, is another client.
+func TestBugADropThatWasGivenUpTakesAnotherClientsNextWrite(t *testing.T) {
+	if testkit.KnownBug(t, 111) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		other := st.through("other client", func(n rpc.Network) rpc.Network { return n })
+		defer other.Close()
+		order := st.once(world.Late, step(st.master.Host, string(control.Do), st.owner.Host))
+		st.requireUnknown(other.DropRows(st.within(2*time.Second), notes, tern.Keys([]byte("a"))))
+		st.await(order)
+		st.put("a", "new")
+		time.Sleep(2 * world.Lateness)
+		st.expect("a", "new")
+	})
+}
+
 // A sender that is killed looks the same to the server.
 func TestBugACancelledWriteUndoesAnotherClientsNext(t *testing.T) {
 	if testkit.KnownBug(t, 112) {
@@ -411,5 +465,24 @@ func TestBugACancelledWriteUndoesAnotherClientsNext(t *testing.T) {
 		st.put("a", "new")
 		h.release()
 		st.expect("a", "new")
+	})
+}
+
+// As a gateway's callers do, many writers find the same drop in doubt.
+func TestManyWritersCallOffADropAtOnce(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		client, h := st.behindHolder("drop-rows")
+		defer client.Close()
+		ctx, table := st.within(serviceLimit), client.Table(notes)
+		st.must(st.admin.Split(ctx, notes, []byte("b")))
+		st.must(st.admin.Move(ctx, notes, []byte("a"), st.receiver.Name))
+		st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return client.DropRows(ctx, notes, tern.All()) })
+		st.must(parallel.Times(ctx, 16, 16, func(ctx context.Context, i int) error {
+			return table.Apply(ctx, []byte{'a', byte('a' + i)}, note("new"))
+		}))
+		h.release()
+		for i := range 16 {
+			st.expect(string([]byte{'a', byte('a' + i)}), "new")
+		}
 	})
 }

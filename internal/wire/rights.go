@@ -57,7 +57,7 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Admin, Table: request.(*CreateTableRequest).Name}
 	case string(AlterTable):
 		return Need{Right: access.Admin, Table: request.(*AlterTableRequest).Name}
-	case string(DropRows):
+	case string(DropRows), string(CallOffDrops):
 		return Need{Right: access.Admin, Table: request.(*DropRowsRequest).Name}
 	case string(DropTable), string(DropTicket), string(Flush), string(Compact):
 		return Need{Right: access.Admin, Table: request.(*TableName).Name}

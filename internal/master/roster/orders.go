@@ -117,6 +117,9 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 			if order.Verb == control.DropRows {
 				rows, overtaken = setAsideOvertaken(rows, order, overtaken)
 			}
+			if order.Verb == control.CallOff {
+				rows = slices.DeleteFunc(rows, func(row catalog.Row) bool { return row.Ticket >= order.Ticket })
+			}
 			rows, failure = r.Order(ctx, rows, order)
 			// Done twice, it would also drop what was written in between.
 			if order.Verb == control.DropRows && errs.Is(failure, errs.Unknown) || errs.KindOf(failure).Final() {

@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -43,6 +44,29 @@ func (t *Manager) DropRows(ctx context.Context, request *wire.DropRowsRequest) (
 		return nil, lead.Halfway(errs.New(errs.Busy, "another drop of rows overtook this one: repeat it"))
 	}
 	return &wire.DropRowsReply{Overtaken: overtaken}, nil
+}
+
+// CallOffDrops returns once no drop with the request's ticket, or a lower one, can land in a range.
+// The tablets get the next ticket, which keeps out no later drop.
+func (t *Manager) CallOffDrops(ctx context.Context, request *wire.DropRowsRequest) (*rpc.None, error) {
+	if request.Range.Empty() || request.Ticket == 0 {
+		return nil, errs.New(errs.Invalid, "malformed request to call off drops: it needs a range and a ticket")
+	}
+	ticket, err := t.ticketOf(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	table, err := t.meant(ctx, request.Name, request.ID)
+	if err != nil {
+		return nil, err
+	}
+	_, err = t.roster.OrderAll(ctx, table.ID, request.Range, control.Order{Verb: control.CallOff, Ticket: ticket + 1})
+	if errs.Is(err, errs.Invalid) {
+		return nil, errs.New(errs.Unimplemented, "a server is too old to call off drops: %w", err)
+	} else if err != nil { // If the table is being dropped, the next attempt hears of it.
+		return nil, errs.New(errs.Busy, "calling off a drop of rows that ended as unknown: %w", err)
+	}
+	return nil, nil
 }
 
 // ticketOf refuses a ticket that was never issued. Once in a tablet's row, it would keep out all later drops.

@@ -88,6 +88,11 @@ var mutants = []mutant{
 		[]string{"TestALateDropSparesRowsWrittenAfterItsRepeat"},
 	},
 	{
+		"call off a drop without a new epoch", "internal/lane/drop.go",
+		"r.next.Epoch++\n\t\t\tr.next.Ticket = max(r.next.Ticket, ticket)\n\t\t}", "r.next.Ticket = max(r.next.Ticket, ticket)\n\t\t}",
+		[]string{"TestBugADropThatWasGivenUpTakesItsClientsNextWrite"},
+	},
+	{
 		"apply an attempt that has been called off", "internal/late/guard.go",
 		"case calledOff:", "case calledOff && false:",
 		[]string{"TestACancelledWriteNeverUndoesItsClientsNext"},
