@@ -44,3 +44,5 @@ The paused and the fenced gateway applied nothing. But a gateway on a starved ma
 - One that paused again within 50 ms, time after time, never settled, and refused every write until its deadline. A call now waits for that for at most eight beats. After those, a cancellation that came in a
   pause of under a second may be read too late, which is [B112](612-b112-a-cancelled-write-lands-over-another-clients.md).
 - After a pause of over a second, callers that were still waiting got `ABORTED`, which not every stock client retries. `MutateRow` and `MutateRows` now get `UNAVAILABLE`, with `RetryInfo`.
+
+A third reviewer reran the tests of the fenced, the paused and the often paused gateway, which pass. By reading, the limit of eight beats lifts neither the refusal after a lost lease nor that after a long pause.
