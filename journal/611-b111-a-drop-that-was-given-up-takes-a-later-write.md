@@ -23,7 +23,7 @@ own call has ended. Repeat the drop until it succeeds, and only then write. If t
 ## Test
 
 `sim.TestBugADropThatWasGivenUpTakesItsClientsNextWrite`, `sim.TestACancelledDropSparesItsClientsNextWritesWhateverFollows` and `sim.TestManyWritersCallOffADropAtOnce`. A planted bug leaves out the new epoch.
-`sim.TestBugADropThatWasGivenUpTakesAnotherClientsNextWrite` is an expected failure. No test has older nodes.
+The first test's last case, in which another process writes, is an expected failure. No test has older nodes.
 
 ## Cost
 

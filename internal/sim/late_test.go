@@ -395,6 +395,22 @@ func TestBugADropThatWasGivenUpTakesItsClientsNextWrite(t *testing.T) {
 			st.expect("a", "new")
 		})
 	})
+	// Only the process that gave the drop up knows of it.
+	if testkit.KnownBug(t, 111) {
+		return
+	}
+	t.Run("from another process", func(t *testing.T) {
+		onStage(t, calm(), func(st *stage) {
+			other := st.through("other client", func(n rpc.Network) rpc.Network { return n })
+			defer other.Close()
+			order := st.once(world.Late, step(st.master.Host, string(control.Do), st.owner.Host))
+			st.requireUnknown(other.DropRows(st.within(2*time.Second), notes, tern.Keys([]byte("a"))))
+			st.await(order)
+			st.put("a", "new")
+			time.Sleep(2 * world.Lateness)
+			st.expect("a", "new")
+		})
+	})
 }
 
 // The drop is let go before it has run out. Calling it off costs no row, and keeps out no later drop.
@@ -434,23 +450,6 @@ func TestACancelledDropSparesItsClientsNextWritesWhateverFollows(t *testing.T) {
 			})
 		})
 	}
-}
-
-// Only the client that gave a drop up knows of it. A new process, or another gateway, is another client.
-func TestBugADropThatWasGivenUpTakesAnotherClientsNextWrite(t *testing.T) {
-	if testkit.KnownBug(t, 111) {
-		return
-	}
-	onStage(t, calm(), func(st *stage) {
-		other := st.through("other client", func(n rpc.Network) rpc.Network { return n })
-		defer other.Close()
-		order := st.once(world.Late, step(st.master.Host, string(control.Do), st.owner.Host))
-		st.requireUnknown(other.DropRows(st.within(2*time.Second), notes, tern.Keys([]byte("a"))))
-		st.await(order)
-		st.put("a", "new")
-		time.Sleep(2 * world.Lateness)
-		st.expect("a", "new")
-	})
 }
 
 // A sender that is killed looks the same to the server.
