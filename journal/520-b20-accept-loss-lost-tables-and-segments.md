@@ -42,3 +42,4 @@ After an accepted loss, logs are sealed only when every storage node has answere
 - By reading: a segment is not adopted if the one before it is gone and an earlier one is still there. That needs a delete that no copy has recorded, or the loss of two disks.
 - The tests of `registry`, `files`, `wal`, `locate` and `client` passed under the race detector.
 - A third reviewer tried the wait for one copy. With one storage node frozen, off or stuck in a save, a new table, a write and a read took under 0.3 s together in the simulation: `sim.TestOneStorageNodeHoldsUpNoChangeOfATable`.
+- `TestBugAcceptLossJustAfterTheCatalogWasFlushed` also fails, in the same way, if only the waits for the copies are taken out.

@@ -27,3 +27,8 @@ The stamp is a write of its own, since the change itself may land just after its
 
 One more read and write of etcd, and a sync of the folder on three nodes, for each roll. The same on up to 18 nodes for each of the other changes. Every node reads one more key at each check of the masters. Speed was not measured.
 A folder that lacks only the last moment now needs `recover-master --accept-loss`. Nodes of earlier versions neither send nor keep stamps, and work as before.
+
+## Second review
+
+One storage node was frozen, off or cut from the servers during the roll, and none reached etcd. The masters then booted from the old folder with that node, while one of the two that had the stamp stayed off.
+In none of the nine simulations was the acknowledged write denied.
