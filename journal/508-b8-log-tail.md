@@ -53,3 +53,5 @@ A header whose last byte began a sector, and flipped to zero, passed for torn to
 Lost sectors raise no false doubt, wherever they cut a header (`stored.TestLostSectorsAreNoDamageWhereverTheyCutAHeader`).
 **Still open:** damage of several bits to a last record that has a sector of zeros of its own. `stored.TestBugTwoFlippedBitsBesideZerosAreTakenForAHole` is an expected failure.
 The record's one checksum cannot tell that from a lost sector. That would take a checksum for each sector, and so a new format, which was not tried.
+
+A further reviewer read that change and ran its tests, and found no lost sector that it takes for damage.

@@ -26,3 +26,5 @@ is now verified again after it has been copied (`archive.TestBugAMendThatWasNotS
 
 That left a damaged piece whose index was missing too. Each piece is now looked up before it is sent, and one that was there is read back whole (`archive.TestBugARottenPieceWithoutAnIndexIsKept`,
 which failed without that). It costs one more request for each piece (not measured).
+
+A further reviewer read that change and ran its test, and found no fault.

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"sort"
 	"sync"
 
 	"github.com/terntables/tern/internal/errs"
@@ -21,6 +22,17 @@ type doubts struct {
 type doubt struct {
 	rows   keys.Set
 	ticket ids.Ticket // The highest of those drops'.
+}
+
+func (d doubt) coversAny(n int, row func(int) []byte) bool {
+	for i := 0; i < n && len(d.rows) > 0; i++ {
+		key := row(i)
+		at := sort.Search(len(d.rows), func(j int) bool { return keys.Below(key, d.rows[j].End) })
+		if at < len(d.rows) && d.rows[at].Contains(key) {
+			return true
+		}
+	}
+	return false
 }
 
 func (ds *doubts) of(table ids.Table) doubt {
@@ -67,6 +79,9 @@ func cloneRange(r keys.Range) keys.Range {
 func (t *Table) callOffDrops(ctx context.Context, m *locate.Map, n int, row func(int) []byte) error {
 	c := t.client
 	d := c.doubts.of(m.Table())
+	if !d.coversAny(n, row) {
+		return nil
+	}
 	for _, r := range d.rows {
 		var first, last []byte
 		for i := range n {

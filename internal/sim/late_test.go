@@ -485,3 +485,38 @@ func TestManyWritersCallOffADropAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// The other drop has the lower ticket, so it is called off too. Its caller is still waiting, and must not be told that it is done until it is.
+func TestCallingOffADropDoesNotLoseAnotherClientsDrop(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		client, h := st.behindHolder("drop-rows")
+		defer client.Close()
+		ctx := st.within(serviceLimit)
+		st.put("b", "old")
+		dropped := make(chan error, 1)
+		order := st.once(world.Late, step(st.master.Host, string(control.Do), st.owner.Host))
+		go func() { dropped <- st.admin.DropRows(ctx, notes, tern.Keys([]byte("b"))) }()
+		st.await(order)
+		st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return client.DropRows(ctx, notes, tern.Keys([]byte("a"))) })
+		st.must(client.Table(notes).Apply(ctx, []byte("a"), note("new")))
+		st.must(<-dropped)
+		h.release()
+		st.expect("a", "new")
+		st.expect("b", "")
+	})
+}
+
+func TestADropInDoubtHoldsUpNoWriteToALaterTableOfThatName(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		client, h := st.behindHolder("drop-rows")
+		defer client.Close()
+		ctx, table := st.within(serviceLimit), client.Table(notes)
+		st.must(table.Apply(ctx, []byte("a"), note("old")))
+		st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return client.DropRows(ctx, notes, tern.All()) })
+		st.must(st.admin.DropTable(ctx, notes))
+		st.must(st.admin.CreateTable(ctx, tern.Schema{Name: notes, Families: []tern.Family{{Name: "f"}}}))
+		st.must(table.Apply(ctx, []byte("a"), note("new")))
+		h.release()
+		st.expect("a", "new")
+	})
+}
