@@ -338,3 +338,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [614](614-b114-old-masters-used-a-term-again.md) B114: Masters on old disks used a Raft term again
 - [616](616-b116-a-copy-shared-a-hung-masters-vote.md) B116: A copy of a hung master's folder shared its vote
 - [617](617-b117-etcds-log-is-not-bounded-in-bytes.md) B117: etcd's log is not bounded in bytes
+- [618](618-b118-some-of-many-drops-of-rows-never-succeed.md) B118: Some of many drops of rows never succeed
