@@ -28,4 +28,4 @@ One more sync for each such file (not measured).
 Nor were the names of a new folder of certificates, or of a finished export, synced. They are now, for one more sync each. `e2e.TestBugTheNamesOfCertificatesAndExportsAreNotSynced` watches
 both commands with `strace`, and failed for both without the fix.
 
-The test skips without `strace`, so `.ci/run test` installs that.
+The test skips without `strace`, so `.ci/run race` installs that.
