@@ -25,3 +25,9 @@ It gave them ten more, and now gives them an hour more. Its checks are unchanged
 ## Cost
 
 Such a start can take one more election, which is up to a second. Not measured. Terms are large numbers now.
+
+## Second review
+
+It held in three runs each of three members that restarted together with terms from equal clocks, from clocks up to an hour apart, and from one clock 200 years ahead. They served within a second, and lost no key.
+The limit above is real: after one start with clocks that were ahead, the first case shows again (`etcd.TestBugOldMembersUseATermAgainAfterAClockWasAhead`, which failed three times of three, and is expected to). No fix was tried.
+The changed test is as strict as it was: it fails three times of three if a read passes for a quorum's write.

@@ -23,3 +23,9 @@ The digest cannot tell a machine that was cloned whole, with its ID and the addr
 ## Cost
 
 One more file. A master whose folder was moved, or written by an earlier version, rejoins once, and has no vote for about a second.
+
+## Second review
+
+No key was lost when a lone member's place changed, or when all three changed at once and were then restarted in turn. A new network card is such a change: that master rejoins once. A real reboot was not tried.
+Both limits above lose a committed write, three times of three. They are expected failures: `etcd.TestBugAnExactCloneOfAHungMemberSharesItsVote` and `etcd.TestBugACopyThatFindsNoQuorumSharesAHungMembersVote`.
+No fix was tried. To avoid them, make sure that a master is off for good before you start a copy of it.

@@ -234,10 +234,25 @@ func TestEtcdPanicsOnlyForWhatAPersonCannotCure(t *testing.T) {
 // same term again. The third took their entries for its own, and went on with other data than theirs.
 func TestBugOldMembersUseATermAgain(t *testing.T) {
 	t.Parallel()
+	oldMembersGoOn(t, time.Time{})
+}
+
+// The same, but the masters once started with clocks that were a day ahead.
+func TestBugOldMembersUseATermAgainAfterAClockWasAhead(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 114) {
+		return
+	}
+	oldMembersGoOn(t, time.Now().Add(24*time.Hour))
+}
+
+// oldMembersGoOn is given what the clocks read at a start before the copies were made.
+func oldMembersGoOn(t *testing.T, clockOnceRead time.Time) {
 	c := newTrio(t)
 	c.write(0, 1)
 	c.stop(0, 1, 2)
 	for i := range c.configs {
+		must(t, skipUsedTerms(filepath.Join(c.configs[i].dataDir(), "wal"), clockOnceRead))
 		c.configs[i] = c.alone(i)
 		must(t, copyFolder(c.configs[i].Dir, c.configs[i].Dir+".copy"))
 	}

@@ -194,6 +194,30 @@ func TestAnEntryOfTheSameTermWithOtherDataIsAnotherHistory(t *testing.T) {
 // A member hangs, and a copy of its folder is started at its address, on another machine. The first then wakes.
 // It helped the leader commit a write, which the copy and the third member later did without.
 func TestBugACopyOfAHungMemberSharesItsVote(t *testing.T) { // Not parallel: a process has only one raftStatus.
+	copyAHungMember(t, func(copied *MemberConfig) { copied.Place = "another machine" })
+}
+
+// The same, but the machine is cloned whole, with its ID and the addresses of its network cards.
+func TestBugAnExactCloneOfAHungMemberSharesItsVote(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 116) {
+		return
+	}
+	copyAHungMember(t, func(*MemberConfig) {})
+}
+
+// The same, but the copy reaches no other member when it looks for a quorum.
+func TestBugACopyThatFindsNoQuorumSharesAHungMembersVote(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 116) {
+		return
+	}
+	copyAHungMember(t, func(copied *MemberConfig) {
+		copied.Place, copied.Peers = "another machine", map[string]string{copied.Name: copied.ListenPeer}
+	})
+}
+
+func copyAHungMember(t *testing.T, move func(copied *MemberConfig)) {
 	c := newTrio(t)
 	c.write(0, 1)
 	var last raftStatus
@@ -217,7 +241,8 @@ func TestBugACopyOfAHungMemberSharesItsVote(t *testing.T) { // Not parallel: a p
 	original.ports.close()
 	config := &c.configs[copied]
 	must(t, copyFolder(config.Dir, config.Dir+".copy"))
-	config.Dir, config.Place = config.Dir+".copy", "another machine"
+	config.Dir += ".copy"
+	move(config)
 	c.start(copied)
 	c.write(copied, 1)
 
