@@ -184,9 +184,9 @@ func (c *Client) ConfirmTime(ctx context.Context, micros int64) error {
 	return onlyError(toLeader(ctx, c, wire.ConfirmTime, &wire.ConfirmTimeRequest{Micros: micros}, idempotent))
 }
 
-// ConfirmRecovery lets the masters delete files again.
+// ConfirmRecovery lets the masters delete files again. It is never resent, since a second one claims the bucket.
 func (c *Client) ConfirmRecovery(ctx context.Context) error {
-	return onlyError(toLeader(ctx, c, wire.ConfirmRecovery, &rpc.None{}, idempotent))
+	return onlyError(toLeader(ctx, c, wire.ConfirmRecovery, &rpc.None{}, once))
 }
 
 // RemoveMaster takes a master out of etcd's members.

@@ -256,3 +256,16 @@ func TestNoClusterIsAQuickRefusal(t *testing.T) {
 		}
 	})
 }
+
+// B11: a second confirmation claims the bucket, so only a person may send one.
+func TestBugALostAnswerConfirmsARecoveryTwice(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *wiretest.Cluster, _ *client.Table) {
+		c.Applied = func(string) error { return wiretest.ErrSever }
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		err := client.New(c.Pool, []string{wiretest.Master}).ConfirmRecovery(ctx)
+		if n := c.Calls(string(wire.ConfirmRecovery), wiretest.Master); !errs.Is(err, errs.Unknown) || n != 1 {
+			t.Errorf("it was sent %d times, and gave %v", n, err)
+		}
+	})
+}

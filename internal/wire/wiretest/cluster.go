@@ -259,6 +259,7 @@ func (c *Cluster) server(addr string) *rpc.Server {
 	handle(c, s, addr, wire.Modify, func(*wire.ModifyRequest) (*wire.ModifyReply, error) { return nil, c.applied(addr) })
 	handle(c, s, addr, wire.DropTicket, func(*wire.TableName) (*ids.Ticket, error) { return new(ids.Ticket(1)), nil })
 	handle(c, s, addr, wire.DropRows, func(*wire.DropRowsRequest) (*wire.DropRowsReply, error) { return nil, c.applied(addr) })
+	handle(c, s, addr, wire.ConfirmRecovery, func(*rpc.None) (*rpc.None, error) { return nil, c.applied(addr) })
 	wire.Read.Handle(s, func(_ context.Context, r *wire.ReadRequest, peer *rpc.Peer) error { return c.read(addr, r, peer) })
 	return s
 }
