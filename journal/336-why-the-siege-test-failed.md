@@ -46,3 +46,11 @@ the old server's threads the lowest priority, it reached 1,413. That fits a garb
 
 - That the honest calls were refused or evicted. They returned no error before the test's deadline.
 - Our first version made the empty call while dialling. A pool dials only 16 connections to a node at once, so in a flood an honest call would have waited for the others' round trips.
+
+## It came again (B104)
+
+At ca8b57a the test failed once in `.ci/run test`, beside the simulation: the server took 4,224 MiB, and an honest round waited 2.8 s. It is not fixed, and the test is unchanged.
+
+Repeats of the test on a busy machine did not show it, at that commit or at 7b6468c: every peak was under 1,300 MiB. One trace of the garbage collector at each commit shows the same live heap, about 700 MB,
+and the same allocation, about 1 GB a second. The excess of 3 GB is 2.8 s of that, which again fits one collection that was held up. That has not been shown, and a regression has not been ruled out.
+A fix to try: refuse large requests and reads as busy while the heap is over the process's limit.
