@@ -27,3 +27,5 @@ The draft now has few enough cuts for that limit too. `TestBugCopyWithLargeFamil
 `TestBugLargeCopyCannotComeIn` was seen to fail with the limit on cuts taken out.
 
 Left open under B88, and shown by `TestBugACopyThatHasSplitIsRefusedItsLargeRules`: the draft gets its rules last. If they take the families over 16 KiB, and the draft has by then split so far that its tablets would hold over 256 MiB of them, B88's limit refuses that change, and `copy-in` fails with all the rows in the table, but without its rules.
+
+`TestBugCopyWithLargeFamiliesCannotComeIn` once failed by chance: the master reported the test's own deadline just before the test's context had ended. Both tests now cancel after the same time instead.

@@ -40,6 +40,14 @@ func (c largeCopy) Get(ctx context.Context, name string, limit int) ([]byte, err
 	return largeCopySeal(map[string]any{"Name": name, "Range": bounds}), nil
 }
 
+// largeCopyCancelAfter sets no deadline, which the master would be told of, and could report before the context has ended here.
+func largeCopyCancelAfter(r rig, limit time.Duration) context.Context {
+	ctx, cancel := context.WithCancel(r.ctx)
+	timer := time.AfterFunc(limit, cancel)
+	r.Cleanup(func() { timer.Stop(); cancel() })
+	return ctx
+}
+
 // A table can split into any number of tablets, but can be created with at most 2,097,153. To spare memory, the copy of a
 // table of two is rewritten to be that of one with more, and the test does not wait for a table that is being created.
 func TestBugLargeCopyCannotComeIn(t *testing.T) {
@@ -63,8 +71,7 @@ func TestBugLargeCopyCannotComeIn(t *testing.T) {
 	large.files["manifest"] = largeCopySeal(manifest)
 	r.must((&tern.Copy{Place: large}).Verify(r.ctx))
 
-	ctx, cancel := context.WithTimeout(r.ctx, 20*time.Second)
-	defer cancel()
+	ctx := largeCopyCancelAfter(r, 20*time.Second)
 	if err := r.CopyIn(ctx, "again", &tern.Copy{Place: large}, tern.RestoreOptions{}); ctx.Err() != nil {
 		return
 	} else if err != nil {
@@ -94,8 +101,7 @@ func TestBugCopyWithLargeFamiliesCannotComeIn(t *testing.T) {
 	manifest["Cuts"], _ = json.Marshal(large.cuts)
 	large.files["manifest"] = largeCopySeal(manifest)
 
-	ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
-	defer cancel()
+	ctx := largeCopyCancelAfter(r, 10*time.Second)
 	if err := r.CopyIn(ctx, "again", &tern.Copy{Place: large}, tern.RestoreOptions{}); err != nil && ctx.Err() == nil {
 		t.Fatalf("the copy cannot be copied in: %v", err)
 	}
