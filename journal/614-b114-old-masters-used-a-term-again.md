@@ -31,3 +31,6 @@ Such a start can take one more election, which is up to a second. Not measured. 
 It held in three runs each of three members that restarted together with terms from equal clocks, from clocks up to an hour apart, and from one clock 200 years ahead. They served within a second, and lost no key.
 The limit above is real: after one start with clocks that were ahead, the first case shows again (`etcd.TestBugOldMembersUseATermAgainAfterAClockWasAhead`, which failed three times of three, and is expected to). No fix was tried.
 The changed test is as strict as it was: it fails three times of three if a read passes for a quorum's write.
+
+`TestAnOldLeaderSurvivesAMemberWithALongerLog` failed once under the race detector, with no snapshot sent. It needs the old members' leader to have the later term, which since this fix depends on the second
+in which each member starts. That is the likely cause; the failure did not come again in 20 runs. Its setup now gives the old members that term, as that of `TestAMemberThatCannotAppendIsNoPartOfAQuorum` does.

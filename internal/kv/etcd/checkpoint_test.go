@@ -93,6 +93,8 @@ func TestAnOldLeaderSurvivesAMemberWithALongerLog(t *testing.T) {
 	c.stop(0, 1, 2)
 	for _, config := range c.configs[:2] {
 		must(t, errors.Join(os.RemoveAll(config.Dir), os.Rename(config.Dir+".copy", config.Dir)))
+		// Their next leader has a later term than the third member has seen, or takes when it starts.
+		must(t, skipUsedTerms(filepath.Join(config.dataDir(), "wal"), time.Now().Add(time.Hour)))
 	}
 	c.start(0, 1)
 
