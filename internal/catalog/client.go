@@ -41,6 +41,10 @@ const (
 	callsAtOnce = 32
 )
 
+// BackupCoarseness is how many times larger the catalog's tablets are where they hold only a backup's rows. Nobody looks
+// those up, but each such tablet has a row in etcd and must be recovered. So a month of daily backups costs as much as their table.
+const BackupCoarseness = 32
+
 // ListRequest asks for the first rows of the tablets that overlap Range.
 type ListRequest struct {
 	Table ids.Table
@@ -119,6 +123,12 @@ func (c *Client) withOwner(ctx context.Context, key []byte, call func(ctx contex
 }
 
 func (c *Client) owner(key []byte) (wire.Owner, <-chan struct{}) {
+	root, changed := c.lastHeard(key)
+	return root.Owner, changed
+}
+
+// lastHeard returns the catalog's tablet that holds key, by the mirror.
+func (c *Client) lastHeard(key []byte) (wire.Location, <-chan struct{}) {
 	roots, changed := c.roots.Get()
 	i, found := slices.BinarySearchFunc(roots, key, func(r registry.Root, key []byte) int {
 		return bytes.Compare(r.Location.Range.Start, key)
@@ -127,9 +137,9 @@ func (c *Client) owner(key []byte) (wire.Owner, <-chan struct{}) {
 		i--
 	}
 	if i < 0 {
-		return wire.Owner{}, changed
+		return wire.Location{}, changed
 	}
-	return roots[i].Location.Owner, changed
+	return roots[i].Location, changed
 }
 
 // Commit makes changes, each on its own, and returns their outcomes.
@@ -227,16 +237,13 @@ func (c *Client) send(ctx context.Context, changes []Change, batch []int, outcom
 
 // swapRoots makes a change to the catalog's own tablets.
 func (c *Client) swapRoots(ctx context.Context, change *Change) (Outcome, error) {
-	roots := make([]registry.Root, len(change.Edits))
-	stored := make([][]byte, len(roots))
-	all, err := c.registry.Roots(ctx)
+	roots, err := c.readRoots(ctx, change.Edits)
 	if err != nil {
 		return Undecided, err
 	}
+	stored := make([][]byte, len(roots))
 	for i, edit := range change.Edits {
-		if at := slices.IndexFunc(all, func(r registry.Root) bool { return bytes.Equal(r.Key(), edit.Key) }); at >= 0 {
-			roots[i], stored[i] = all[at], all[at].Stored
-		}
+		stored[i] = roots[i].Stored
 		if roots[i].Stored = edit.Stored; edit.Stored == nil {
 			continue // If it is gone already, Judge will see no need to write.
 		}
@@ -253,6 +260,21 @@ func (c *Client) swapRoots(ctx context.Context, change *Change) (Outcome, error)
 		}
 	}
 	return outcome, err
+}
+
+// readRoots returns the rows that some edits would replace. They are of no one moment, so the first is read last.
+// If that does not show an earlier attempt at the same change, the others do not either, and cannot be taken for a conflict.
+func (c *Client) readRoots(ctx context.Context, edits []Edit) ([]registry.Root, error) {
+	roots := make([]registry.Root, len(edits))
+	read := func(ctx context.Context, i int) (err error) {
+		_, start := wire.SplitCatalogKey(edits[i].Key)
+		roots[i], err = c.registry.Root(ctx, start)
+		return err
+	}
+	if err := parallel.Times(ctx, callsAtOnce, len(edits)-1, func(ctx context.Context, i int) error { return read(ctx, i+1) }); err != nil {
+		return nil, err
+	}
+	return roots, read(ctx, 0)
 }
 
 // Scan yields, in key order, the rows of the tablets that overlap r.
@@ -313,6 +335,19 @@ func (c *Client) RowAt(ctx context.Context, table ids.Table, key []byte) (Row, e
 	return rows[0], nil
 }
 
+// HoldsOnlyABackup reports whether a range of the catalog's keys lies within the rows of one backup. The answer never changes from true.
+func (c *Client) HoldsOnlyABackup(ctx context.Context, r keys.Range) (bool, error) {
+	if len(r.Start) == 0 || len(r.End) == 0 {
+		return false, nil
+	}
+	first, _ := wire.SplitCatalogKey(r.Start)
+	if last, _ := wire.SplitCatalogKey(r.End); first != last {
+		return false, nil
+	}
+	tables, err := c.registry.Tables(ctx)
+	return slices.ContainsFunc(tables, func(t registry.Table) bool { return t.ID == first && t.IsBackup() }), err
+}
+
 // Tables returns the catalog itself, and then the tables that are at some stages.
 func (c *Client) Tables(ctx context.Context, stages ...registry.Stage) ([]schema.Table, error) {
 	tables, err := c.registry.TablesAt(ctx, stages...)
@@ -368,8 +403,19 @@ func (c *Client) Overdue() error {
 	return nil
 }
 
+// rootsCovering returns rows that cover r, as of one moment. It reads only one if that is enough.
+func (c *Client) rootsCovering(ctx context.Context, r keys.Range) ([]registry.Root, error) {
+	if heard, _ := c.lastHeard(r.Start); heard.Range.Covers(r) {
+		root, err := c.registry.Root(ctx, heard.Range.Start)
+		if err != nil || root.Stored != nil && root.Location.Range.Covers(r) {
+			return []registry.Root{root}, err
+		}
+	}
+	return c.registry.Roots(ctx)
+}
+
 func (c *Client) listRoots(ctx context.Context, request *ListRequest) (*ListReply, error) {
-	roots, err := c.registry.Roots(ctx)
+	roots, err := c.rootsCovering(ctx, request.Range)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
@@ -36,6 +37,7 @@ const (
 type splitting struct {
 	running  atomic.Bool
 	notUntil time.Time // For size. Only splitInBackground uses it.
+	ofBackup bool      // It is a tablet of the catalog that holds only a backup's rows. The same.
 }
 
 // pieceLoad returns the load that tablets are cut down to.
@@ -74,9 +76,18 @@ func (l *Lane) proposeCuts(h *held, advice *Advice) (cuts [][]byte, why string) 
 		return cuts, fmt.Sprintf("its load was %s a second, and tablets are cut to about %s each, so that servers can share it",
 			humanize.Comma(h.meter.Load()), humanize.Comma(int64(advice.pieceLoad())))
 	}
-	size := h.size()
-	if size <= advice.TabletBytes || time.Now().Before(h.splitting.notUntil) {
+	size, limit := h.size(), advice.TabletBytes
+	if h.splitting.ofBackup {
+		limit *= catalog.BackupCoarseness
+	}
+	if size <= limit || time.Now().Before(h.splitting.notUntil) {
 		return nil, ""
+	}
+	if h.table == ids.Catalog && !h.splitting.ofBackup {
+		var err error
+		if h.splitting.ofBackup, err = l.Catalog.HoldsOnlyABackup(l.ctx, h.keys); err != nil || h.splitting.ofBackup {
+			return nil, "" // A cut is for as long as its table lasts, so none is made in doubt.
+		}
 	}
 	h.splitting.notUntil = time.Now().Add(sizeRetry)
 	view := h.data.View(l.Log.Durable())
@@ -84,9 +95,9 @@ func (l *Lane) proposeCuts(h *held, advice *Advice) (cuts [][]byte, why string) 
 		return nil, ""
 	}
 	defer view.Close()
-	cuts, err := view.Cuts(l.ctx, min(int(size/advice.TabletBytes), split.MaxPieces-1))
+	cuts, err := view.Cuts(l.ctx, min(int(size/limit), split.MaxPieces-1))
 	l.note("choosing where to split a tablet", err)
-	return cuts, fmt.Sprintf("it held %s, and the limit is %s", humanize.IBytes(uint64(size)), humanize.IBytes(uint64(advice.TabletBytes)))
+	return cuts, fmt.Sprintf("it held %s, and the limit is %s", humanize.IBytes(uint64(size)), humanize.IBytes(uint64(limit)))
 }
 
 // size is about what the tablet will take when it has been flushed.

@@ -16,7 +16,7 @@ type Root struct {
 	Location wire.Location // A copy of what Stored says.
 	Stored   []byte
 
-	revision kv.Revision // At which Roots read it; zero for a new one.
+	revision kv.Revision // At which it was read; zero for a new one.
 }
 
 // Key returns the key that the row would have, were it in the catalog.
@@ -38,18 +38,27 @@ func (r *Registry) Roots(ctx context.Context) ([]Root, error) {
 	return roots, nil
 }
 
+// Root returns the row of the tablet that starts at a key. It has nothing Stored if there is none.
+func (r *Registry) Root(ctx context.Context, start []byte) (Root, error) {
+	row, revision, err := get[Root](ctx, r, rootKey(start))
+	row.revision = revision
+	return row, err
+}
+
+func rootKey(start []byte) string { return rootsPrefix + hex.EncodeToString(start) }
+
 // MirrorRoots follows Roots.
 func (r *Registry) MirrorRoots(ctx context.Context) (*Mirror[Root], error) {
 	return mirror[Root](ctx, r, rootsPrefix)
 }
 
-// PutRoots writes all the rows, if each is new or unchanged since Roots returned it.
+// PutRoots writes all the rows, if each is new or unchanged since it was read.
 // It deletes those that have nothing Stored.
 func (r *Registry) PutRoots(ctx context.Context, roots []Root) (written bool, _ error) {
 	var conditions []kv.Unchanged
 	var ops []kv.Op
 	for _, row := range roots {
-		key := rootsPrefix + hex.EncodeToString(row.Location.Range.Start)
+		key := rootKey(row.Location.Range.Start)
 		conditions = append(conditions, kv.Unchanged{Key: key, Revision: row.revision})
 		if row.Stored == nil {
 			ops = append(ops, kv.Op{Key: key})

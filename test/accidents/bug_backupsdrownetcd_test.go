@@ -57,14 +57,11 @@ func drownRoots(c *cluster, pool *rpc.Pool) []wire.Location {
 }
 
 // The catalog splits at 8 MiB, and a row with a year of windows has 5.9 KB. So 1.2 million tablets make a catalog of 850 to 1,700
-// tablets, each with a row in etcd, and every backup adds as many. Here each of those holds one row, and the table holds next to nothing.
-// It takes about four minutes on three cores. On more, raise TERN_BACKUPS: the work grows with the square.
+// tablets, each with a row in etcd, and every backup used to add as many. Here each of those holds one row, and the table holds next to nothing.
+// TestBugAChangeToOneRootReadsThemAll and its neighbours count the work.
 func TestBugBackupsDrownEtcd(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 52) {
-		return
-	}
-	parts, backups := drownSetting("TERN_PARTS", 850), drownSetting("TERN_BACKUPS", 2)
+	parts, backups := drownSetting("TERN_PARTS", 850), drownSetting("TERN_BACKUPS", 30)
 	c := newCluster(t, setup{servers: drownSetting("TERN_SERVERS", 6)})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(drownSetting("TERN_MINUTES", 9))*time.Minute)
 	defer cancel()

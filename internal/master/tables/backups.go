@@ -220,7 +220,7 @@ func (t *Manager) clone(ctx context.Context, source registry.Table, table schema
 	if record, err = t.begin(ctx, table); err != nil {
 		return record, now, err
 	}
-	if err = t.cloneRows(ctx, source.ID, record.ID, edit); err == nil {
+	if err = t.cloneRows(ctx, source.ID, record.ID, t.partsOfCopy(source, table), edit); err == nil {
 		now, err = t.Registry.Table(ctx, source.Name)
 	}
 	if err == nil && (now.ID != source.ID || now.Stage != source.Stage) {
@@ -229,10 +229,26 @@ func (t *Manager) clone(ctx context.Context, source registry.Table, table schema
 	return record, now, err
 }
 
-// cloneRows has the catalog cut for the copy as it is for the source, so that many
-// servers share the work. It can be cut only at rows that exist, so those come first.
-func (t *Manager) cloneRows(ctx context.Context, from, to ids.Table, edit func(*catalog.Row)) error {
-	parts := t.Catalog.Parts(from, keys.Range{})
+// partsOfCopy cuts a copy's keys as the catalog is cut for the source. A backup of a table keeps few of those cuts:
+// see catalog.BackupCoarseness. It keeps the first and the last, since the outer parts share their tablets with other tables.
+func (t *Manager) partsOfCopy(source registry.Table, copied schema.Table) (parts []keys.Range) {
+	fine := t.Catalog.Parts(source.ID, keys.Range{})
+	if source.IsBackup() || !copied.IsBackup() {
+		return fine
+	}
+	for i, part := range fine {
+		if i == 0 || i%catalog.BackupCoarseness == 1 || i == len(fine)-1 {
+			parts = append(parts, part)
+		} else {
+			parts[len(parts)-1].End = part.End
+		}
+	}
+	return parts
+}
+
+// cloneRows has the catalog cut between the parts of the copy, so that many servers
+// share the work. It can be cut only at rows that exist, so those come first.
+func (t *Manager) cloneRows(ctx context.Context, from, to ids.Table, parts []keys.Range, edit func(*catalog.Row)) error {
 	firsts, rests, seams := []keys.Range{}, []keys.Range{parts[0]}, [][]byte{}
 	for _, part := range parts[1:] {
 		row, err := t.Catalog.RowAt(ctx, from, part.Start)
