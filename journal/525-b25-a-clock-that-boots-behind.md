@@ -10,19 +10,19 @@ The master recorded a leap only from the moment at which a clock was far ahead o
 
 ## Fix
 
-A lone machine whose clock is far behind the lower bound begins a suspicion at once. And after every reboot or change of leader the master notes the first timestamp (`Time.Resumed`).
-If a clock leaps within an hour, the suspicion goes back to that. A clock that boots at a plausible time and is set more than an hour later is still taken for a frozen machine's, whose earlier writes are older than the leap.
+A lone machine whose clock is far behind the lower bound begins a suspicion at once. And after every outage that no machine's uptime has measured, the master notes the first timestamp (`Time.Resumed`).
+When a clock next leaps, however much later, the suspicion goes back to that. A clock that is set looks the same as a machine that was frozen, but one answer is safe for both: to keep the cells.
 
 ## Test
 
-`sim.TestBugLoneMachineBootsBehindAndLosesItsWrites` and `sim.TestBugClocksThatBootWhereTheyStoppedLoseNoWrite`.
+`sim.TestBugLoneMachineBootsBehindAndLosesItsWrites`, `sim.TestBugAClockThatIsSetAfterAnHourLosesWrites` and `sim.TestBugClocksThatBootWhereTheyStoppedLoseNoWrite`.
 
 ## Cost
 
-If every machine is frozen within an hour of a change of leader, the cells of that hour expire late by the length of the freeze. The record of the time has a new field, which older masters drop.
+The first time that every machine is frozen after such an outage, the cells written between the two expire late by the length of the freeze. The record of the time has a new field, which older masters drop.
 
 ## Second review
 
-A second reboot or a change of leader before the clocks were set replaced the first timestamp, so the writes before it expired at once. The earlier one is now kept, unless timestamps have leapt in between, and the hour counts from the last start
-(`sim.TestBugASecondStartOnSlowClocksLosesNoWrite`, which failed before). The record of the time has one more field.
-A clock that is set after more than an hour still costs the writes since the boot, and now has an expected failure, `sim.TestBugAClockThatIsSetAfterAnHourLosesWrites`.
+A second reboot or a change of leader before the clocks were set replaced the first timestamp, so the writes before it expired at once. The earlier one is now kept, unless timestamps have leapt in between
+(`sim.TestBugASecondStartOnSlowClocksLosesNoWrite`, which failed before).
+The first fix held only for an hour after the boot. That limit is gone.

@@ -31,3 +31,10 @@ Each server wakes for every publication, and writes to etcd when there is none. 
 - Cells still outlive their limit while etcd has no quorum, or on a server that cannot hear it, until that server's lease ends. To hide them sooner would let the next owner bring them back.
   `sim.TestBugNothingExpiresWhileEtcdHasNoQuorum` is an expected failure.
 - No way was found to refute the argument about the lone machine.
+
+## Third review
+
+- Containers on one host were late for minutes after an outage of over five minutes, or after any if they were late already. The uptimes that [B113's fix](613-b113-a-failover-believes-wrong-clocks.md) records
+  prove an outage of any length to any leader (`sim.TestBugUptimeProvesAnOutageToAnotherContainer`, which failed before).
+- The argument about the lone machine stands. After a reboot, every witness of the time is gone but the wall clock. File times come from that clock, and the disk's own counters do not run without power.
+  To refuse the reads that are in doubt would give no wrong answer, but the test demands an answer, and a lone machine would stop serving old cells after every night off.

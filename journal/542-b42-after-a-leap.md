@@ -33,3 +33,12 @@ Adding such a family pauses and flushes each tablet. After an outage in which on
 A server on the leader's own machine still vouched for that machine's clock, and its timestamps were 15 days ahead. Once a second machine has been heard, the master suggests no large leap
 (`sim.TestBugALeadersClockIsNotVouchedForByItsOwnMachine`, which failed before). The changed case of `TestWhatTheClocksCanMove` is as exact as it was, and `TestSchedules` allows no timestamp more than its slack ahead.
 No way was found to refute the argument about what is left.
+
+## Third review
+
+Two ways round the argument were looked at, and both fail.
+
+- Decide at the second write, once the clock has been set back. But a real outage of a day, then a clock that is wrongly set back, and then a client that fills in yesterday's cell, give the same messages and the same clocks.
+  There the first cell must stay the newest.
+- Never follow a lone machine's clock, and stamp each cell just after the newest in its tablet. The order is then right in both cases. But after every night off the timestamps are wrong by that night,
+  and a read of the last hour misses what was just written. That is a wrong answer with a right clock, where this bug needs a wrong one.

@@ -7,17 +7,21 @@ at a failover or a power cut, the watermark moves by four minutes. B106 had adde
 
 ## Cause
 
-A new leader cannot measure the time since the last one published. It takes a gap of up to five minutes from the first vote in which most machines agree (`judge.weigh`).
+A new leader could not measure the time since the last one published. It took a gap of up to five minutes from the first vote in which most machines agree (`judge.weigh`).
 
 ## Fix
 
-None has been tried. To wait for 30 s of agreement would keep this promise. But after every failover cells would then be returned for that long after they had expired, which is B38,
-and `TestWhatTheClocksCanMove` requires the opposite. To avoid it, have machines set their clocks before Tern starts.
+The clocks must now agree on the length of any outage for 30 s, and on one and the same time throughout. Before, 30 s of agreement on one time proved whatever they said next.
+
+That alone would return expired cells for 30 s after every failover (B38). So the leader records the uptimes of up to eight hosts with the time (`registry.Time.Witnesses`).
+One that has not rebooted tells the next leader how much time has passed, and nobody can set it. What it proves counts only as far as the wall clocks have come too.
 
 ## Test
 
-`TestBugClocksThatAreWrongForASecondAtAFailoverExpireCells`, which is expected to fail.
+`TestBugClocksThatAreWrongForASecondAtAFailoverExpireCells`, `TestBugAgreementOnOneTimeProvesNoOther` and `sim.TestBugAFailoverExpiresNothingEarlyOrLate`.
+The case "a failover" of `TestWhatTheClocksCanMove` demanded the bug: a leap on one vote, with no other evidence. It now has a witness, and demands the same times. Four cases were added.
 
 ## Cost
 
-None.
+After an outage in which every witness rebooted, cells expire late for 30 s. So they do at the first failover from an older master, unless the new leader is on its machine.
+`wire.ReadClock` returns the uptime too, and the record of the time has up to 16 more entries. Older nodes ignore both.

@@ -28,11 +28,11 @@ type Time struct {
 	Agreed bool `json:",omitzero"` // Most of the machines, and at least two, have agreed on the time before.
 	// Lead is how far servers' timestamps are ahead of Proven, having followed leaps that are not proven.
 	Lead int64 `json:",omitzero"`
+	// Witnesses gives, for a few machines' hosts and boot IDs, a time that had surely come when they booted.
+	Witnesses map[string]int64 `json:",omitzero"`
 
-	// Resumed is the Suspicion that there would be if the clocks had been wrong ever since the last Gap began. It is zero once that is long ago.
+	// Resumed is the Suspicion that there would be if the clocks had been wrong ever since the last outage that had no witness. It is zero once a leap has been taken.
 	Resumed Suspicion `json:",omitzero"`
-	// ResumedLast is the first timestamp after the last Gap. Resumed goes further back if that Gap came soon after another.
-	ResumedLast int64 `json:",omitzero"`
 
 	Suspicion Suspicion   `json:",omitzero"`
 	Leaps     clock.Leaps `json:"-"` // They are stored with Watermark, so that no server has one without the other.

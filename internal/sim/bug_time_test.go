@@ -241,12 +241,9 @@ func TestBugASecondStartOnSlowClocksLosesNoWrite(t *testing.T) {
 	}
 }
 
-// What is left of B25. The same clocks would be seen if the machine had been frozen for a day just before they were set.
+// B25. The same clocks would be seen if the machine had been frozen for a day just before they were set.
 func TestBugAClockThatIsSetAfterAnHourLosesWrites(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 25) {
-		return
-	}
 	onSlowClocks(t, onOneMachine(), func(v *versions) {
 		time.Sleep(time.Hour + time.Minute)
 		clear(v.acknowledged)

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/codec"
@@ -18,8 +19,9 @@ type ReadClockRequest struct {
 
 // ClockReading is sent as a bare number unless it has Boot, since older nodes send and read only that.
 type ClockReading struct {
-	Wall int64  // In microseconds.
-	Boot string // As in clock.Uptime. Containers on one host have the same.
+	Wall   int64         // In microseconds.
+	Boot   string        // As in clock.Uptime. Containers on one host have the same.
+	Uptime time.Duration `cbor:",omitempty"` // Since that boot. Older nodes leave it out.
 }
 
 type wholeClockReading ClockReading
@@ -45,7 +47,8 @@ func HandleReadClock(calls *rpc.Server, machine clock.Machine) {
 	ReadClock.Handle(calls, func(_ context.Context, request *ReadClockRequest) (*ClockReading, error) {
 		reading := &ClockReading{Wall: machine.Wall()}
 		if request.Boot {
-			reading.Boot = machine.Uptime().Boot
+			uptime := machine.Uptime()
+			reading.Boot, reading.Uptime = uptime.Boot, uptime.Elapsed
 		}
 		return reading, nil
 	})

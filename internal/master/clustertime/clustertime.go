@@ -67,6 +67,8 @@ type reading struct {
 	// origin is the wall clock less the leader's uptime when the answer came. So readings
 	// that were taken at different moments can be compared, and a delay makes one early.
 	origin int64
+	// uptime is the node's less the leader's. Its boot is empty if the node is too old to say.
+	uptime uptimeRange
 }
 
 // machinesOf gives the hosts that share a kernel, and so a clock, the name of one of them.
@@ -141,9 +143,11 @@ func Start(term *lead.Term, name, addr string, machine clock.Machine, servers *r
 // uptime names the machine too, since virtual machines that were cloned share a boot ID.
 func (s *Service) uptime() clock.Uptime {
 	u := s.machine.Uptime()
-	u.Boot = hostOf(s.addr) + " " + u.Boot
+	u.Boot = bootAt(s.addr, u.Boot)
 	return u
 }
+
+func bootAt(addr, boot string) string { return hostOf(addr) + " " + boot }
 
 // current returns the judge as of now. It needs s.mu.
 func (s *Service) current() *judge {
@@ -207,6 +211,7 @@ func (s *Service) read(ctx context.Context, r reading) reading {
 	if r.addr == s.addr {
 		uptime := s.machine.Uptime()
 		r.heard, r.boot, r.origin = true, uptime.Boot, s.machine.Wall()-uptime.Elapsed.Microseconds()
+		r.uptime = uptimeRange{boot: bootAt(r.addr, r.boot)}
 		return r
 	}
 	if !r.running {
@@ -219,6 +224,9 @@ func (s *Service) read(ctx context.Context, r reading) reading {
 	answered := s.machine.Uptime().Elapsed
 	if err == nil && answered-asked <= readTimeout {
 		r.heard, r.boot, r.origin = true, reply.Boot, reply.Wall-answered.Microseconds()
+		if reply.Uptime > 0 {
+			r.uptime = uptimeRange{bootAt(r.addr, r.boot), (reply.Uptime - answered).Microseconds(), (reply.Uptime - asked).Microseconds()}
+		}
 	}
 	return r
 }
@@ -263,6 +271,9 @@ func votesOf(readings []reading, j *judge) votes {
 	for _, r := range readings {
 		if r.heard {
 			v.latest = max(v.latest, r.origin+j.At.Elapsed.Microseconds())
+		}
+		if u, at := r.uptime, j.At.Elapsed.Microseconds(); u.boot != "" {
+			v.uptimes = append(v.uptimes, uptimeRange{u.boot, u.least + at, u.most + at})
 		}
 	}
 	return v

@@ -24,17 +24,18 @@ const (
 const (
 	// slewDivisor makes up a small leap by running the time a tenth faster or slower.
 	slewDivisor = 10
-	// agreeFor is how long the machines must agree on a large leap. Clocks that are wrong
+	// agreeFor is how long the machines must agree on a large leap, or on the length of an outage. Clocks that are wrong
 	// together at boot have that long to be corrected by NTP.
 	agreeFor = 30 * time.Second
 )
 
 // votes is what the machines' wall clocks said at one moment.
 type votes struct {
-	heard    []int64 // One for each machine that answered, in ascending order. Never empty.
-	machines int     // With those that did not.
-	latest   int64   // Of any one node, which may differ from its machine's vote.
-	own      int64   // The leader's.
+	heard    []int64       // One for each machine that answered, in ascending order. Never empty.
+	machines int           // With those that did not.
+	latest   int64         // Of any one node, which may differ from its machine's vote.
+	own      int64         // The leader's.
+	uptimes  []uptimeRange // Of the nodes that answered, the leader first.
 }
 
 // near returns the votes that are at most so far from a time.
@@ -65,8 +66,10 @@ type judge struct {
 
 	inherited   bool          // The watermark is from a version that believed any clock, and has not been judged.
 	resuming    bool          // A Gap has begun, and the clocks have not yet said what time it is.
+	earlierGap  bool          // The last term ended in a Gap.
+	voted       bool          // This term has weighed votes.
 	heldFor     time.Duration // How long the clocks have been a large leap ahead.
-	agreeingFor time.Duration // How long the machines have agreed on a large leap.
+	agreeingFor time.Duration // How long the machines have agreed on one leap that needs agreeFor.
 	setBacks    int           // How often the watermark has been set back.
 
 	// The rest is as of the last votes, and advances with Proven.
@@ -81,7 +84,7 @@ type judge struct {
 
 // resume returns a judge that continues from what was last published.
 func resume(last registry.Time, at clock.Uptime) *judge {
-	j := &judge{Time: last, inherited: last.Proven == 0}
+	j := &judge{Time: last, inherited: last.Proven == 0, earlierGap: last.Gap}
 	j.advance(at)
 	j.Proven = max(j.Proven, j.Watermark)
 	return j
@@ -101,6 +104,11 @@ func (j *judge) advance(to clock.Uptime) {
 
 // weigh takes votes that are as of j.At. The last were taken so long before.
 func (j *judge) weigh(v votes, after time.Duration) {
+	if !j.voted {
+		j.catchUp(v)
+		j.voted = true
+	}
+	expected := j.clocks
 	j.clocks, j.own = median(v.heard, j.Proven), v.own
 	j.quorum = v.majority(len(v.heard))
 	j.several, j.second = v.machines > 1, len(v.heard) > 1
@@ -114,8 +122,11 @@ func (j *judge) weigh(v votes, after time.Duration) {
 	} else {
 		j.heldFor = 0
 	}
+	if abs(j.clocks-expected) > maxOffset { // What they agreed on was another time.
+		j.agreeingFor = 0
+	}
 	// While no time has gone unmeasured, one clock that has not leapt outweighs all that have.
-	if agreed && leap > smallLeap && (j.Gap || len(steady) == 0) {
+	if agreed && (j.Gap && leap > maxOffset || leap > smallLeap && len(steady) == 0) {
 		j.agreeingFor += after
 	} else {
 		j.agreeingFor = 0
@@ -128,7 +139,9 @@ func (j *judge) weigh(v votes, after time.Duration) {
 		j.adopt(j.clocks)
 	case agreed && !j.Agreed && leap < 0: // The time has rested on one machine's word, and going back deletes nothing.
 		j.adopt(j.clocks)
-	case agreed && j.Gap && 0 <= leap && leap <= smallLeap, j.agreeingFor > agreeFor:
+	case agreed && j.Gap && 0 <= leap && leap <= maxOffset, j.agreeingFor > agreeFor:
+		j.adopt(j.clocks)
+	case j.quorum && j.Gap && leap > maxOffset && j.clocks-j.witnessed(v) <= maxOffset: // A witness has answered late.
 		j.adopt(j.clocks)
 	case 2*len(steady) >= len(v.heard):
 		j.clocks = median(steady, j.Proven)
@@ -145,6 +158,7 @@ func (j *judge) weigh(v votes, after time.Duration) {
 
 	j.chooseNow(v)
 	j.suspect(v)
+	j.recordWitnesses(v)
 }
 
 // chooseNow sets the cluster time. It keeps the lead that it has over proven time until the
@@ -210,6 +224,7 @@ func (j *judge) adopt(micros int64) {
 	j.Proven, j.clocks, j.now = micros, micros, micros
 	j.Lead, j.Gap, j.atLeast = 0, false, false
 	j.heldFor, j.agreeingFor = 0, 0
+	j.Witnesses = nil // They may have been given a time that was wrong.
 	if j.Watermark > micros+maxOffset {
 		j.Watermark = micros
 		j.setBacks++

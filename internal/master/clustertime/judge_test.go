@@ -24,6 +24,7 @@ func TestWhatTheClocksCanMove(t *testing.T) {
 		clocks         clocks // How far each that answers is ahead of elapsed time.
 		silent         int
 		reboot         bool
+		witnessed      time.Duration // The outage, as a machine that has not rebooted has measured it.
 		seconds        int
 		watermark, now time.Duration // How far each should be ahead of elapsed time.
 		doubt          bool
@@ -50,11 +51,18 @@ func TestWhatTheClocksCanMove(t *testing.T) {
 		"two of three are near after a power cut": {clocks: clocks{day, day + time.Minute}, silent: 1, reboot: true, seconds: 1000, now: day, doubt: true},
 		"one stood still during a power cut":      {clocks: clocks{0, day, day}, reboot: true, seconds: 31, watermark: day, now: day},
 		"a failover": {
-			clocks: clocks{6 * time.Second, 6 * time.Second, year}, reboot: true, seconds: 1, watermark: 6 * time.Second, now: 6 * time.Second,
+			clocks: clocks{6 * time.Second, 6 * time.Second, year}, reboot: true, witnessed: 6 * time.Second, seconds: 1, watermark: 6 * time.Second, now: 6 * time.Second,
 		},
+		"a failover with wrong clocks": {
+			clocks: clocks{time.Minute, time.Minute, time.Minute}, reboot: true, witnessed: 6 * time.Second, seconds: 10, watermark: 7 * time.Second, now: time.Minute,
+		},
+		"a witness whose uptime leaps": {clocks: clocks{0, 0, 0}, reboot: true, witnessed: year, seconds: 10},
+		"a short power cut, at first":  {clocks: clocks{time.Minute, time.Minute, year}, reboot: true, seconds: 30, watermark: 3 * time.Second, now: time.Minute},
+		"a short power cut":            {clocks: clocks{time.Minute, time.Minute, year}, reboot: true, seconds: 31, watermark: time.Minute, now: time.Minute},
 	} {
 		at := clock.Uptime{Boot: "first"}
 		last := registry.Time{Watermark: start, Proven: start, At: at, Agreed: len(c.clocks)+c.silent > 1}
+		last.Witnesses = map[string]int64{"witness": start}
 		if c.reboot {
 			at.Boot = "second"
 		}
@@ -63,6 +71,9 @@ func TestWhatTheClocksCanMove(t *testing.T) {
 			at.Elapsed += time.Second
 			j.advance(at)
 			v := votes{machines: len(c.clocks) + c.silent}
+			if uptime := (at.Elapsed + c.witnessed).Microseconds(); c.witnessed > 0 {
+				v.uptimes = []uptimeRange{{"witness", uptime, uptime}}
+			}
 			for _, ahead := range c.clocks {
 				v.heard = append(v.heard, start+(at.Elapsed+ahead).Microseconds())
 			}

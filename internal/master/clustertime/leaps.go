@@ -21,8 +21,6 @@ const (
 	unpublished = int64(2 * publishEvery / time.Microsecond)
 	// newsDelay is far longer than a server that has its lease takes to hear of a new time.
 	newsDelay = int64(time.Minute / time.Microsecond)
-	// settingClocks is how long after a reboot a leap may be NTP's first correction, of a clock that began where it had stopped.
-	settingClocks = int64(time.Hour / time.Microsecond)
 	// maxLeaps bounds the record that every server follows. The cells of earlier leaps go by their timestamps.
 	maxLeaps = 16
 )
@@ -59,7 +57,8 @@ func (j *judge) suspect(v votes) {
 	}
 }
 
-// suspectSinceResuming takes a leap that comes soon after a reboot to mean that the clocks have been behind since they started.
+// suspectSinceResuming takes the first leap after a reboot, however late, to mean that the clocks have been behind since they started.
+// If the machines were frozen instead, that only makes cells expire late.
 func (j *judge) suspectSinceResuming(latest int64) {
 	r, s := &j.Resumed, &j.Suspicion
 	if j.resuming && j.quorum && !j.unknown() && latest-j.now <= suspectLeap {
@@ -67,13 +66,11 @@ func (j *judge) suspectSinceResuming(latest int64) {
 		if r.From == 0 || j.Lead-r.Lead > suspectLeap {
 			*r = registry.Suspicion{From: wholeMillisecond(j.now), Lead: j.Lead}
 		}
-		j.ResumedLast, j.resuming = j.now, false
+		j.resuming = false
 	}
 	r.Lead = min(r.Lead, j.Lead)
 	switch {
 	case r.From == 0 || j.resuming:
-	case j.Proven+r.Lead-max(r.From, j.ResumedLast) > settingClocks:
-		*r = registry.Suspicion{}
 	case latest-j.Proven-r.Lead <= suspectLeap:
 	case s.From == 0:
 		*s = *r

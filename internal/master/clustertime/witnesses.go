@@ -1,0 +1,66 @@
+package clustertime
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// A new leader has not measured the time since the last one published. But a machine that has not rebooted since then has,
+// with its uptime, which nobody can set. Such a machine is a witness: see registry.Time.Witnesses.
+
+// maxWitnesses bounds a record that is written twice a second. Masters come first, so this leaves room for other machines.
+const maxWitnesses = 8
+
+// uptimeRange bounds a machine's uptime at one moment, in microseconds. The bounds differ by the time that the reading took.
+type uptimeRange struct {
+	boot        string // With the host, since virtual machines that were cloned share a boot ID.
+	least, most int64
+}
+
+// witnessed returns the latest time that the witnesses prove to have come, or zero. In case an uptime
+// has leapt after all, it is no later than the clocks.
+func (j *judge) witnessed(v votes) (micros int64) {
+	for _, u := range v.uptimes {
+		if booted, ok := j.Witnesses[u.boot]; ok {
+			micros = max(micros, booted+u.least)
+		}
+	}
+	return min(micros, median(v.heard, j.Proven))
+}
+
+// catchUp lets the time pass that the witnesses have measured since the last term. It takes a term's first votes:
+// no server has had a sample yet, so no timestamp has ignored that time.
+func (j *judge) catchUp(v votes) {
+	if witnessed := j.witnessed(v); j.Gap && witnessed != 0 {
+		j.Proven = max(j.Proven, witnessed)
+		j.resuming = j.resuming && j.earlierGap
+	}
+}
+
+// recordWitnesses replaces the map, which a publication may be reading.
+func (j *judge) recordWitnesses(v votes) {
+	next := map[string]int64{}
+	for _, u := range v.uptimes {
+		if _, seen := next[u.boot]; !seen && len(next) < maxWitnesses {
+			next[u.boot] = j.Proven - u.most
+		}
+	}
+	if j.Gap { // The old witnesses may yet prove a later time.
+		for _, boot := range j.latestWitnesses() {
+			if booted, heard := next[boot]; heard {
+				next[boot] = max(booted, j.Witnesses[boot])
+			} else if len(next) < 2*maxWitnesses {
+				next[boot] = j.Witnesses[boot]
+			}
+		}
+	}
+	j.Witnesses = next
+}
+
+// latestWitnesses lists those that booted last first. A lone machine's Gap can last through any number of reboots.
+func (j *judge) latestWitnesses() []string {
+	return slices.SortedFunc(maps.Keys(j.Witnesses), func(a, b string) int {
+		return cmp.Or(cmp.Compare(j.Witnesses[b], j.Witnesses[a]), cmp.Compare(a, b))
+	})
+}
