@@ -29,6 +29,18 @@ That of B22.
 The original tests are as strict as they were. What was left had a fix. The stamp's value now has the timeline's longest run of revisions in which no stamp was written, and a raised revision leaves such a run.
 A storage node whose stamp lies in it objects to the records, and refuses later stamps. That needs no more calls. The history keeps the run of each timeline.
 
-The loss can still be hidden if the revision was raised by less than an earlier run of the same timeline: `sim.TestBugOutsideEtcdRestoredAtOnceWithASmallBump` is an expected failure.
+The loss could still be hidden if the revision was raised by less than an earlier run of the same timeline: see below.
 
 A third reviewer looked for false alarms, and saw none: in twelve simulations of eight kills, pauses, power cuts or restarts of etcd each, while three callers made tables, and in a rolling upgrade from 7b6468c with a power cut halfway.
+
+## A small bump, or none
+
+The stamp's value now lists the last 512 stamps, and a storage node looks for its own among them. Each has a random mark of 16 bits, since without a bump a new stamp can get the revision of a lost one.
+A stamp is written only if the last is unchanged, so the list is whole. A node that loses that race uses the winner's stamp, which also came after its change.
+
+Tests: `sim.TestBugOutsideEtcdRestoredAtOnceWithASmallBump`, `registry.TestLaterStampsDoNotHideALostOne`, and `TestStampsThatAreMadeAtOnceAreAllHeld` against false alarms.
+
+Cost: the value has about 3 KB. It is written at each roll, sent with each stamp, and read at each check. The history keeps it for eight timelines. A lost race costs two more reads. Speed was not measured.
+
+Still open: after a small bump, 512 stamps are written before any storage node that has the lost one reaches etcd (`registry.TestBugManyStampsHideALostOne`, an expected failure). And two marks are equal once in 65,535 times.
+A list without an end would grow with every roll. To refuse stamps while it is full would stop all logs whenever the storage nodes miss etcd.

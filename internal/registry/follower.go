@@ -258,7 +258,7 @@ func (f *Follower) follow(s standing, masters Identity) standing {
 		tick = max(tick, s.seen.Tick)
 	}
 	s.seen = timeline.Position{Generation: masters.Generation, Timeline: masters.Current, Revision: int64(masters.Revision), Tick: tick}
-	s.seen.Stamp = int64(masters.Stamp)
+	s.seen.Stamp, s.seen.Mark = int64(masters.Stamp), masters.Quiet.LastMark()
 	f.required.enter(masters.Current, masters.Revision)
 	if entering {
 		s.entered = time.Now()

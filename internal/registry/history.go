@@ -49,7 +49,7 @@ type Identity struct {
 
 // Holds reports whether the records hold all that a node has seen.
 func (i Identity) Holds(seen timeline.Position) bool {
-	if seen.Timeline == i.Current && (seen.Stamp > int64(i.Stamp) || i.Quiet.Has(seen.Stamp)) {
+	if seen.Timeline == i.Current && (seen.Stamp > int64(i.Stamp) || i.Quiet.Excludes(seen)) {
 		return false
 	}
 	return i.History.Holds(seen, int64(i.Revision), int64(i.Tick))

@@ -7,19 +7,30 @@ package registry
 import (
 	"context"
 	"errors"
+	"math"
+	"math/rand/v2"
 
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
 
-// The revision of this key is the records' stamp, and its value a timeline.Quiet. It begins with clusterKey, so that it is read with the history.
+// The revision of this key is the records' stamp, and its value a stampRecord. It begins with clusterKey, so that it is read with the history.
 const stampKey = clusterKey + "/stamp"
 
-// quietOf returns the value of the stamp's entry, or zero.
+// stampRecord lists the stamps before its own, whose revision the writer cannot know.
+type stampRecord struct {
+	timeline.Quiet
+	Mark timeline.Mark `json:",omitzero"`
+}
+
+// quietOf returns what the stamp's entry says of all stamps, its own too. It is zero if there is none.
 func quietOf(stamp kv.Entry) timeline.Quiet {
-	quiet, _ := decode[timeline.Quiet](stamp)
-	return quiet
+	record, err := decode[stampRecord](stamp)
+	if err != nil {
+		return timeline.Quiet{}
+	}
+	return record.With(int64(stamp.Revision), record.Mark)
 }
 
 // Stamp returns a Position that comes after every change that was made before the call. It is zero if the registry has no Follower.
@@ -29,34 +40,59 @@ func (r *Registry) Stamp(ctx context.Context) (timeline.Position, error) {
 	}
 	for {
 		s := r.follower.last.Load()
-		in := s.followed
-		found, now, err := r.kv.List(ctx, stampKey)
+		stamp, err := r.stampAfter(ctx, s)
 		if err != nil {
 			return timeline.Position{}, err
 		}
-		var last kv.Entry
-		if len(found) > 0 {
-			last = found[0]
-		}
-		quiet := quietOf(last)
-		latest := timeline.Quiet{After: max(int64(last.Revision), in.Began()), Through: int64(now)}
-		if quiet.After < in.Began() || latest.Through-latest.After > quiet.Through-quiet.After {
-			quiet = latest
-		}
-		if int64(last.Revision) < s.seen.Stamp {
-			// An outside etcd has been restored with a higher revision. A new stamp would hide that from the storage nodes.
-			r.follower.recheck.Raise()
-			return timeline.Position{}, errs.New(errs.Busy, "the masters' records have gone back")
-		}
-		// The condition puts the stamp inside the timeline. Another change may land just after its timeline has ended.
-		revision, err := r.kv.Txn(ctx, []kv.Unchanged{in.unchanged}, put(stampKey, quiet))
-		if err != nil || revision != 0 {
-			return timeline.Position{Generation: in.Generation, Timeline: in.Current, Revision: int64(revision), Stamp: int64(revision), Quiet: quiet}, err
+		if stamp.Revision != 0 {
+			p := timeline.Position{Generation: s.followed.Generation, Timeline: s.followed.Current, Quiet: quietOf(stamp)}
+			p.Revision, p.Stamp, p.Mark = int64(stamp.Revision), int64(stamp.Revision), p.Quiet.LastMark()
+			return p, nil
 		}
 		if err := r.CheckMasters(ctx); err != nil {
 			return timeline.Position{}, err
 		}
 	}
+}
+
+// stampAfter returns a stamp that was written during the call, in the timeline that s follows. Its revision is zero if that has ended.
+func (r *Registry) stampAfter(ctx context.Context, s *standing) (kv.Entry, error) {
+	in := s.followed
+	found, now, err := r.kv.List(ctx, stampKey)
+	if err != nil {
+		return kv.Entry{}, err
+	}
+	var last kv.Entry
+	if len(found) > 0 {
+		last = found[0]
+	}
+	next := stampRecord{Quiet: quietOf(last), Mark: 1 + rand.N[timeline.Mark](math.MaxUint16)}
+	if int64(last.Revision) < s.seen.Stamp || next.Excludes(s.seen) {
+		// An outside etcd has been restored with a higher revision. A new stamp would hide that from the storage nodes.
+		r.follower.recheck.Raise()
+		return kv.Entry{}, errs.New(errs.Busy, "the masters' records have gone back")
+	}
+	after, through := max(int64(last.Revision), in.Began()), int64(now)
+	if next.After < in.Began() || through-after > next.Through-next.After {
+		next.After, next.Through = after, through
+	}
+	// The first condition puts the stamp inside the timeline. Another change may land just after its timeline has ended.
+	// The second keeps the list whole.
+	op := put(stampKey, next)
+	revision, err := r.kv.Txn(ctx, []kv.Unchanged{in.unchanged, {Key: stampKey, Revision: last.Revision}}, op)
+	if err != nil || revision != 0 {
+		return kv.Entry{Key: stampKey, Value: op.Value, Revision: revision}, err
+	}
+	// Another node's stamp will do, so that callers never compete.
+	other, err := r.kv.Get(ctx, stampKey)
+	if err != nil {
+		return kv.Entry{}, err
+	}
+	history, err := r.kv.Get(ctx, historyKey)
+	if err != nil || history.Revision != in.unchanged.Revision || other.Revision <= now {
+		return kv.Entry{}, err
+	}
+	return other, nil
 }
 
 // Remember returns once this storage node's disk has a result of Stamp, or a later Position. It does not need the masters.
@@ -70,7 +106,7 @@ func (r *Registry) Remember(ctx context.Context, p timeline.Position) error {
 			return errors.Join(errs.New(errs.NotServing, "%s does not follow the caller's timeline", f.Name), err)
 		}
 	}
-	if seen := f.withTold(f.last.Load().seen); seen.Timeline == p.Timeline && p.Quiet.Has(seen.Stamp) {
+	if seen := f.withTold(f.last.Load().seen); seen.Timeline == p.Timeline && p.Quiet.Excludes(seen) {
 		return errs.New(errs.NotServing, "%s has seen revision %d, which the masters' records have lost", f.Name, seen.Stamp)
 	}
 	for {
@@ -90,7 +126,10 @@ func (r *Registry) Remember(ctx context.Context, p timeline.Position) error {
 // withTold returns what the node has seen, together with what it has been told of the same timeline.
 func (f *Follower) withTold(seen timeline.Position) timeline.Position {
 	if told := f.told.Load(); told != nil && told.Timeline == seen.Timeline {
-		seen.Revision, seen.Stamp = max(seen.Revision, told.Revision), max(seen.Stamp, told.Stamp)
+		seen.Revision = max(seen.Revision, told.Revision)
+		if told.Stamp > seen.Stamp {
+			seen.Stamp, seen.Mark = told.Stamp, told.Mark
+		}
 	}
 	return seen
 }

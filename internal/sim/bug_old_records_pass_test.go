@@ -12,7 +12,6 @@ import (
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/kv/memkv"
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 func oldRecordsSetting() setting {
@@ -138,9 +137,6 @@ func TestBugOutsideEtcdRestoredAtOnceUnderRunningServers(t *testing.T) {
 
 // The same, but the restore raises the revision by less than it once rose between two stamps.
 func TestBugOutsideEtcdRestoredAtOnceWithASmallBump(t *testing.T) {
-	if testkit.KnownBug(t, 21) {
-		return
-	}
 	oldRecordsRestoreUnderServers(t, 0, func(st *stage) {
 		for range 2000 {
 			_, err := st.Store().Txn(st.ctx, nil, kv.Op{Key: "/another-user", Value: []byte("x")})

@@ -12,11 +12,11 @@ import (
 )
 
 // How far the node has seen the masters' records go is the name of an empty file, like its identity.
-// Earlier versions neither write nor read the stamp at its end.
-const seenFormat = "seen.%d.%x.%d.%d.%d"
+// Earlier versions neither write nor read the stamp and its mark at the end.
+const seenFormat = "seen.%d.%x.%d.%d.%d.%d"
 
 func seenName(p timeline.Position) string {
-	return fmt.Sprintf(seenFormat, p.Generation, uint64(p.Timeline), p.Revision, p.Tick, p.Stamp)
+	return fmt.Sprintf(seenFormat, p.Generation, uint64(p.Timeline), p.Revision, p.Tick, p.Stamp, p.Mark)
 }
 
 // FollowerConfig returns what a storage node's folder remembers of the masters, and the way to add to that.
@@ -29,7 +29,7 @@ func FollowerConfig(folder disk.FS) (registry.FollowerConfig, error) {
 			c.Cluster, _, _ = strings.Cut(rest, ".")
 		}
 		var p timeline.Position
-		fields, _ := fmt.Sscanf(e.Name, seenFormat, &p.Generation, &p.Timeline, &p.Revision, &p.Tick, &p.Stamp)
+		fields, _ := fmt.Sscanf(e.Name, seenFormat, &p.Generation, &p.Timeline, &p.Revision, &p.Tick, &p.Stamp, &p.Mark)
 		if fields >= 4 && p.After(c.Seen) {
 			c.Seen, current = p, e.Name
 		}

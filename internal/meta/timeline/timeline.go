@@ -34,6 +34,7 @@ type Position struct {
 	Tick int64 `json:",omitzero"`
 	// Stamp is like Tick, for the key that any node writes after a change that must not be lost unnoticed. Only storage nodes keep it on their disks.
 	Stamp int64 `json:",omitzero"`
+	Mark  Mark  `json:",omitzero"` // That stamp's.
 	// Quiet is set only in a stamp that is handed to a storage node.
 	Quiet Quiet `json:",omitzero"`
 }
@@ -76,13 +77,6 @@ type Ended struct {
 	Stamp      int64 `json:",omitzero"` // and its last Position.Stamp, or 1 for none. Zero if an earlier version has written the History.
 	Quiet      Quiet `json:",omitzero"`
 }
-
-// Quiet is the longest run of a timeline's revisions in which no stamp was written. A restore that raises the revision leaves one,
-// and a node that has a stamp from within it knows of lost records, even after later stamps.
-type Quiet struct{ After, Through int64 }
-
-// Has reports whether a revision is in the run.
-func (q Quiet) Has(revision int64) bool { return q.After < revision && revision <= q.Through }
 
 // Overruled is what a person has accepted the loss of: all that nodes of a lower generation had seen, up to a revision.
 // A node that has seen more belongs to a copy of the cluster that has gone on by itself.
@@ -141,6 +135,9 @@ func (h History) Stamped(stamp int64, quiet Quiet) History {
 	if last := len(h.Past) - 1; last >= 0 && h.Past[last].Last == 0 {
 		h.Past = slices.Clone(h.Past)
 		h.Past[last].Stamp, h.Past[last].Quiet = max(stamp, 1), quiet
+		if last >= listedTimelines {
+			h.Past[last-listedTimelines].Quiet.Recent = ""
+		}
 	}
 	return h
 }
@@ -188,13 +185,13 @@ func (h History) Holds(seen Position, revision, tick int64) bool {
 		return seen.Revision <= revision && seen.Tick <= tick
 	}
 	if ended, ok := h.find(seen.Timeline); ok {
-		return seen.Revision <= ended.Last && seen.Tick <= ended.Tick && ended.hasStamp(seen.Stamp)
+		return seen.Revision <= ended.Last && seen.Tick <= ended.Tick && ended.hasStamp(seen)
 	}
 	return seen.Revision <= h.Dropped
 }
 
-func (e Ended) hasStamp(stamp int64) bool {
-	return e.Stamp == 0 || stamp <= e.Stamp && !e.Quiet.Has(stamp)
+func (e Ended) hasStamp(seen Position) bool {
+	return e.Stamp == 0 || seen.Stamp <= e.Stamp && !e.Quiet.Excludes(seen)
 }
 
 // Lacks says in words what records that do not hold a Position are missing.

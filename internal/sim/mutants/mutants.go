@@ -69,7 +69,7 @@ var mutants = []mutant{
 	},
 	{
 		"trust masters whose records have gone back", "internal/meta/timeline/timeline.go",
-		"return seen.Revision <= ended.Last && seen.Tick <= ended.Tick && ended.hasStamp(seen.Stamp)", "return ended.Last > 0",
+		"return seen.Revision <= ended.Last && seen.Tick <= ended.Tick && ended.hasStamp(seen)", "return ended.Last > 0",
 		[]string{"TestMastersOnOldDisksChangeNothing"},
 	},
 	{

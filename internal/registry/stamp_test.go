@@ -1,0 +1,104 @@
+package registry
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/kv/memkv"
+	"github.com/terntables/tern/internal/meta/timeline"
+	"github.com/terntables/tern/internal/parallel"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// stamper returns a server's registry, on new records whose revision once rose by 5,000 between two stamps. All such records have the same timeline.
+func stamper(t *testing.T) *Registry {
+	ctx, store := t.Context(), memkv.New()
+	testkit.Check(t, New(store).Found(ctx, "CLUSTER"))
+	founding, err := New(store).Identity(ctx)
+	testkit.Check(t, err)
+	testkit.Check(t, New(store).replaceHistory(ctx, founding, timeline.History{Current: 1, State: timeline.Confirmed}))
+	f := NewFollower(store, FollowerConfig{Name: "server", Log: slog.Default(), Entered: func(timeline.ID) {}})
+	f.last.Store(new(f.check(ctx, *f.last.Load())))
+	r, err := f.Await(ctx)
+	testkit.Check(t, err)
+	raiseRevision(t, r, 5000)
+	mustStamp(t, r)
+	return r
+}
+
+func raiseRevision(t *testing.T, r *Registry, by int) {
+	for range by {
+		_, err := r.kv.Txn(t.Context(), nil, kv.Op{Key: "/another-user", Value: []byte("x")})
+		testkit.Check(t, err)
+	}
+}
+
+func mustStamp(t *testing.T, r *Registry) timeline.Position {
+	stamp, err := r.Stamp(t.Context())
+	testkit.Check(t, err)
+	return stamp
+}
+
+// holds asks both before and after a restart of the masters.
+func holds(t *testing.T, r *Registry, seen timeline.Position) bool {
+	now, err := r.Identity(t.Context())
+	testkit.Check(t, err)
+	ended := now.Propose(2, timeline.Restart, 0).Stamped(int64(now.Stamp), now.Quiet).EndingAt(int64(now.Revision))
+	if now.Holds(seen) != ended.Holds(seen, int64(now.Revision), 0) {
+		t.Errorf("a restart changes the verdict on stamp %d", seen.Stamp)
+	}
+	return now.Holds(seen)
+}
+
+// B21: the revision is raised by nothing, so a new stamp has that of the lost one, or by a little.
+func TestLaterStampsDoNotHideALostOne(t *testing.T) {
+	for bump := range 3 {
+		restored, lost := stamper(t), mustStamp(t, stamper(t))
+		raiseRevision(t, restored, bump)
+		if first := mustStamp(t, restored); first.Mark == lost.Mark {
+			lost.Mark = lost.Mark%2 + 1 // Two marks are equal once in 65,535 times.
+		}
+		for range timeline.RecentStamps - 2 {
+			mustStamp(t, restored)
+		}
+		if holds(t, restored, lost) {
+			t.Errorf("with a bump of %d, the records pass for having the lost stamp", bump)
+		}
+	}
+}
+
+// What is left of B21: no storage node that knows better reaches etcd until the list of stamps has moved on.
+func TestBugManyStampsHideALostOne(t *testing.T) {
+	if testkit.KnownBug(t, 21) {
+		return
+	}
+	restored, lost := stamper(t), mustStamp(t, stamper(t))
+	raiseRevision(t, restored, 10)
+	for range timeline.RecentStamps {
+		mustStamp(t, restored)
+	}
+	if holds(t, restored, lost) {
+		t.Error("the records pass for having the lost stamp")
+	}
+}
+
+func TestStampsThatAreMadeAtOnceAreAllHeld(t *testing.T) {
+	r, stamps := stamper(t), make([]timeline.Position, 2*timeline.RecentStamps)
+	testkit.Check(t, parallel.Times(t.Context(), 32, len(stamps), func(ctx context.Context, i int) error {
+		change, err := r.kv.Txn(ctx, nil, put(sequenceKey, i))
+		if err != nil {
+			return err
+		}
+		if stamps[i], err = r.Stamp(ctx); err == nil && stamps[i].Stamp <= int64(change) {
+			t.Errorf("stamp %d does not follow the change %d", stamps[i].Stamp, change)
+		}
+		return err
+	}))
+	for _, stamp := range stamps {
+		if !holds(t, r, stamp) {
+			t.Fatalf("sound records lack stamp %d", stamp.Stamp)
+		}
+	}
+}
