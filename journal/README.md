@@ -267,6 +267,10 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [565](565-b65-drops-starved-recovery.md) B65: each drop of a table restarted the search for a dead server's tablets
 - [563](563-b63-drop-of-lost-keys-hung.md) B63: the drop of a lost file's keys hung at the second file
 - [562](562-b62-deep-tablet-stopped-recovery.md) B62: a deep tablet with a lost file stopped the recovery of other tablets
+- [555](555-b55-a-leader-missed-the-storage-nodes.md) B55: a leader that missed two storage nodes recovered no server
+- [556](556-b56-the-masters-missed-the-catalog.md) B56: if only the masters missed the catalog's server, no server was recovered
+- [557](557-b57-a-cut-off-server-blocked-all.md) B57: one cut-off server stopped garbage collection, balancing and drops of tables
+- [558](558-b58-a-server-missed-its-files.md) B58: a server that reached no copy of a file kept its tablet
 - [559](559-b59-unreachable-heir.md) B59: tablets that were dealt to an unreachable server stayed unserved
 - [600](600-b100-unannounced-release.md) B100: a tablet that was released unannounced had no owner for 10 s
 - [517](517-b17-masters-undid-committed-entries.md) B17: A master undid entries that Raft had committed

@@ -20,6 +20,9 @@ var decoding = must(cbor.DecOptions{
 	UTF8:             cbor.UTF8DecodeInvalid, // Error messages quote what clients sent.
 }.DecMode())
 
+// Raw is a value that is passed on as it was encoded.
+type Raw = cbor.RawMessage
+
 // Marshal encodes v. Equal values without maps in them give equal bytes. It
 // panics if v's type cannot be encoded, which no input can cause.
 func Marshal(v any) []byte { return must(cbor.Marshal(v)) }

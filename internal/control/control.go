@@ -7,7 +7,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/balance"
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/catalog"
@@ -44,23 +43,11 @@ const (
 	// Verify has a server read a file in the bucket through. It says errs.Corrupt if the
 	// file is damaged or missing.
 	Verify = rpc.Method[For[ids.File], rpc.None]("control.verify")
+	// Seal has a server run wal.Seal on a dead incarnation, for a leader that cannot reach the storage nodes.
+	Seal = rpc.Method[For[ids.Incarnation], rpc.None]("control.seal")
 	// Vacate tells a server of files that are mostly dead. It is only advice.
 	Vacate = rpc.Method[For[[]compaction.Sparse], rpc.None]("control.vacate")
 )
-
-// Reach has a server call the servers at some addresses, and say of each whether it
-// stayed silent for ReachTimeout. Any incarnation answers it, and so does none.
-const (
-	Reach        = rpc.Method[[]string, []bool]("control.reach")
-	ReachTimeout = 2 * time.Second
-)
-
-// CallReach tries again for as long as there is no answer and ctx lasts. One connection
-// that breaks, or has broken while it was idle, shows nobody to be cut off.
-func CallReach(ctx context.Context, pool *rpc.Pool, addr string, others []string) (silent *[]bool, err error) {
-	err = backoff.While(ctx, errs.Silent, func() error { silent, err = Reach.Call(ctx, pool, addr, &others); return err })
-	return silent, err
-}
 
 // CallPrepare says errs.Unreachable if the server does not answer before ctx ends, and errs.Busy if it is not ready.
 func CallPrepare(ctx context.Context, pool *rpc.Pool, to wire.Owner, at wire.Location) error {
@@ -105,6 +92,8 @@ type Report struct {
 	Notes   []string      // What a person should know.
 	// Releases counts the orders that left tablets with no owner. They may have come from a master that no longer leads.
 	Releases uint64 `cbor:",omitempty"`
+	// MissedStores has the addresses of the running nodes of one volume, if the server has had to read there and none of them answers.
+	MissedStores []string `cbor:",omitempty"`
 
 	Weight  balance.Weight
 	Movable []Offer         // The busiest tablets, and a few others.

@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -217,4 +218,43 @@ func (n *Node) reluctance() int {
 		return 1
 	}
 	return 0
+}
+
+// SilentVolume returns the addresses of a volume's running nodes, if each was late or failed when it was last
+// asked for a read, and none answers now. It is given a function that calls nodes, and says which are silent.
+func (c *Client) SilentVolume(call func(addrs []string) (silent []bool)) []string {
+	var doubtful [][]*Node
+	var nodes []*Node
+	for _, volume := range c.View().Volumes {
+		running := slices.DeleteFunc(slices.Clone(volume.Keepers()), func(n *Node) bool { return !n.Running() })
+		if len(running) == 0 || slices.ContainsFunc(running, func(n *Node) bool { return n.shunned.Load() == nil }) {
+			continue
+		}
+		doubtful = append(doubtful, running)
+		for _, n := range running {
+			if !slices.Contains(nodes, n) {
+				nodes = append(nodes, n)
+			}
+		}
+	}
+	answered := map[*Node]bool{}
+	for i, silent := range call(addrsOf(nodes)) {
+		answered[nodes[i]] = !silent
+		if at := nodes[i].shunned.Load(); !silent && at != nil && time.Since(*at) >= shunFor {
+			nodes[i].shunned.CompareAndSwap(at, nil)
+		}
+	}
+	for _, running := range doubtful {
+		if !slices.ContainsFunc(running, func(n *Node) bool { return answered[n] }) {
+			return addrsOf(running)
+		}
+	}
+	return nil
+}
+
+func addrsOf(nodes []*Node) (addrs []string) {
+	for _, n := range nodes {
+		addrs = append(addrs, n.Addr)
+	}
+	return addrs
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/event"
 	"github.com/terntables/tern/internal/files"
@@ -61,6 +62,9 @@ const (
 const (
 	// standAside is how long a master that has resigned leaves the election to others.
 	standAside = time.Second
+	// blindFor is how long a master that has resigned for being cut off stands aside at every election. So the next
+	// leader is one that has not been tried.
+	blindFor = 5 * time.Minute
 	// markPatience is how long a store that is away may hold up a master's start.
 	markPatience = 2 * time.Second
 	// timelineCheckEvery is how long a master that has been replaced may keep clients from its successor.
@@ -69,7 +73,7 @@ const (
 
 var (
 	errResigned = errors.New("it has resigned")
-	errBlind    = fmt.Errorf("%w, since it cannot reach most servers, or one that has the catalog", errResigned)
+	errBlind    = fmt.Errorf("%w, since it cannot reach most servers, one that has the catalog, or two storage nodes of a volume", errResigned)
 )
 
 // Config describes a master.
@@ -106,6 +110,7 @@ type master struct {
 	events  event.Log
 	doubt   atomic.Pointer[error] // Nil, or why the storage nodes did not vouch for the timeline when last asked.
 	notedIn timeline.ID           // The timeline in which Place was last recorded. Only notePlace uses it.
+	blindAt time.Time             // When it last resigned with errBlind. It changes only between terms.
 }
 
 // leader is a master during one term.
@@ -144,6 +149,7 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	m.handleCalls(&calls)
+	control.HandleReach(&calls, m.Pool)
 	m.export(&calls)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -155,6 +161,9 @@ func Run(ctx context.Context, c Config) error {
 	}
 	for retry := new(backoff.Backoff); ; {
 		err := m.stand(ctx)
+		if errors.Is(err, errBlind) {
+			m.blindAt = time.Now()
+		}
 		if errors.Is(err, errResigned) {
 			_ = backoff.Sleep(ctx, standAside)
 		}
@@ -238,6 +247,8 @@ func (m *master) refuseSharedBucket(ctx context.Context) error {
 	return nil
 }
 
+func (m *master) wasBlind() bool { return !m.blindAt.IsZero() && time.Since(m.blindAt) < blindFor }
+
 // stand waits for its turn to lead, and leads. It returns why that has ended.
 func (m *master) stand(ctx context.Context) error {
 	lease, err := m.Registry.NewLease(ctx, m.LeaseTTL)
@@ -247,7 +258,11 @@ func (m *master) stand(ctx context.Context) error {
 	defer lease.Release()
 	ctx, resign := context.WithCancelCause(lease.Context())
 	defer resign(nil)
-	term, err := m.Registry.Campaign(ctx, lease, m.Name, m.Addr)
+	var wait time.Duration
+	if m.wasBlind() {
+		wait = standAside
+	}
+	term, err := m.Registry.CampaignLate(ctx, lease, m.Name, m.Addr, wait)
 	if err != nil {
 		return err
 	}
@@ -286,7 +301,7 @@ func (m *master) stand(ctx context.Context) error {
 func (l *leader) start(servers *registry.Mirror[registry.Server], drains *registry.Mirror[string]) {
 	l.roster = roster.Start(l.Term, servers, drains)
 	l.Go(func() {
-		if blind := cutoff.Watch(l.roster); blind {
+		if blind := cutoff.Watch(l.roster, l.master.Name, l.master.wasBlind()); blind {
 			l.resign(errBlind)
 		}
 	})

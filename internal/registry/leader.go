@@ -2,7 +2,9 @@ package registry
 
 import (
 	"context"
+	"time"
 
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/wire"
@@ -35,6 +37,11 @@ type Term struct {
 // Campaign waits until no other master leads, and begins a term that lasts as
 // long as the lease. After an error, release the lease: it may hold the post.
 func (r *Registry) Campaign(ctx context.Context, lease *Lease, name, addr string) (*Term, error) {
+	return r.CampaignLate(ctx, lease, name, addr, 0)
+}
+
+// CampaignLate is Campaign for a master that leaves each vacancy to the others for a while.
+func (r *Registry) CampaignLate(ctx context.Context, lease *Lease, name, addr string, wait time.Duration) (*Term, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	leaders, err := r.MirrorLeader(ctx)
@@ -49,6 +56,9 @@ func (r *Registry) Campaign(ctx context.Context, lease *Lease, name, addr string
 	for {
 		current, changed := leaders.Get()
 		if len(current) == 0 {
+			if wait > 0 && backoff.Sleep(ctx, wait) != nil {
+				return nil, ctx.Err()
+			}
 			revision, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: leaderKey}}, claim)
 			if err != nil {
 				return nil, err

@@ -22,7 +22,18 @@ type Server struct {
 	Addr        string
 	Lease       kv.Lease
 	Version     Version `json:",omitzero"`
+	Use         Use     `json:",omitzero"`
 }
+
+// Use says whether an incarnation may have had tablets. It only ever advances, and as a rule stays empty, which means that it may.
+type Use string
+
+const (
+	// Unused is an incarnation that has never claimed a tablet, and will not before it is Used. It may be cut off.
+	Unused Use = "unused"
+	// Used is one that may have, and can no longer become Unused.
+	Used Use = "used"
+)
 
 // Fate is a stage in the life of an incarnation. It only ever advances.
 type Fate string
@@ -58,6 +69,30 @@ func (r *Registry) Join(ctx context.Context, lease *Lease, name, addr string) (S
 		put(key, Incarnation{ID: s.Incarnation, Name: name, Fate: Alive}),
 		lease.put(numbered(serversPrefix, id), s))
 	return s, err
+}
+
+// DeclareUnused makes a server Unused, unless it is Used or has lost its lease.
+func (r *Registry) DeclareUnused(ctx context.Context, s Server) error {
+	key := numbered(serversPrefix, s.Incarnation)
+	record, revision, err := get[Server](ctx, r, key)
+	if err != nil || revision == 0 || record.Use != "" {
+		return err
+	}
+	_, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, putServer(s, Unused))
+	return err
+}
+
+// DeclareUsed makes a server Used. It fails if the server has lost its lease.
+func (r *Registry) DeclareUsed(ctx context.Context, s Server) error {
+	_, err := r.kv.Txn(ctx, nil, putServer(s, Used))
+	return err
+}
+
+func putServer(s Server, use Use) kv.Op {
+	s.Use = use
+	op := put(numbered(serversPrefix, s.Incarnation), s)
+	op.Lease = s.Lease
+	return op
 }
 
 // Servers returns the servers whose leases hold.

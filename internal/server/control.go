@@ -14,18 +14,16 @@ import (
 	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/lane"
 	"github.com/terntables/tern/internal/lsm/compaction"
-	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/replay"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wal"
 	"github.com/terntables/tern/internal/wire"
 )
 
-// maxReaching is far more servers than the master has this one call.
-const maxReaching = 256
-
 func (s *server) handleControl(calls *rpc.Server) {
-	control.Reach.Handle(calls, s.reach)
+	control.HandleReach(calls, s.Pool)
+	control.HandleRelay(calls, s.Pool)
 	wire.HandleReadClock(calls, s.Clock)
 	handle(s, calls, control.Poll, s.report)
 	handle(s, calls, control.Open, s.open)
@@ -43,6 +41,9 @@ func (s *server) handleControl(calls *rpc.Server) {
 	})
 	handle(s, calls, control.Verify, func(ctx context.Context, _ *incarnation, f *ids.File) (*rpc.None, error) {
 		return nil, s.files.VerifyInBucket(ctx, *f)
+	})
+	handle(s, calls, control.Seal, func(ctx context.Context, _ *incarnation, dead *ids.Incarnation) (*rpc.None, error) {
+		return nil, wal.Seal(ctx, s.Registry, s.files, *dead)
 	})
 	handle(s, calls, control.Held, func(_ context.Context, in *incarnation, within *[]keys.Range) (*[]catalog.Row, error) {
 		return new(in.lanes[ids.DataLane].Rows(*within)), nil
@@ -96,6 +97,9 @@ func handle[Request, Reply any](s *server, calls *rpc.Server, method rpc.Method[
 
 func (s *server) report(ctx context.Context, in *incarnation, request *control.PollRequest) (*control.Report, error) {
 	s.polled.Store(new(time.Now()))
+	if err := in.admission.admit(ctx); err != nil { // Now, so that no tablet has to wait for it.
+		return nil, err
+	}
 	if request.Time.Micros != 0 { // An older master sends none.
 		s.time.Observe(request.Time)
 	}
@@ -127,21 +131,14 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 
 		Releases: in.releases.Load(),
 	}
+	if missed := s.missedStores.Load(); missed != nil {
+		report.MissedStores = *missed
+	}
 	for at, weight := range data.Offers(max(request.MoreOffers, 0)) {
 		report.Movable = append(report.Movable, control.Offer{At: at, Weight: weight})
 	}
 	report.Weight = balance.Weight{Load: data.Busyness(), Bytes: report.Load.StoredBytes, Tablets: report.Load.Tablets - report.Load.CatalogTablets}
 	return report, nil
-}
-
-func (s *server) reach(ctx context.Context, addrs *[]string) (*[]bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, control.ReachTimeout)
-	defer cancel()
-	silent := parallel.Map(maxReaching, *addrs, func(addr string) bool {
-		_, err := control.CallReach(ctx, s.Pool, addr, nil)
-		return errs.Silent(err)
-	})
-	return &silent, nil
 }
 
 func writing(_ context.Context, in *incarnation, _ *rpc.None) (*control.WritingReply, error) {
@@ -165,6 +162,9 @@ func (s *server) open(ctx context.Context, in *incarnation, request *control.Ope
 		tables[table.ID] = table
 	}
 	if err := checkOpen(request, tables); err != nil {
+		return nil, err
+	}
+	if err := in.admission.admit(ctx); err != nil {
 		return nil, err
 	}
 	// The last owner may have heard of a later watermark than this server has.

@@ -46,6 +46,7 @@ type incarnation struct {
 	lanes   [ids.Lanes]*lane.Lane
 	opening atomic.Int32 // Calls to open tablets that are running.
 
+	admission admission
 	receivers receivers
 	releases  atomic.Uint64 // For control.Report.
 	released  wake.Signal   // Ends the poll that is being held.
@@ -82,8 +83,10 @@ func (s *server) live(ctx context.Context, ready func()) error {
 		owner:   wire.Owner{Incarnation: joined.Incarnation, Name: s.Name, Addr: s.Addr},
 		creator: s.files.NewCreator(joined.Incarnation),
 
-		released: wake.NewSignal(),
+		admission: admission{registry: s.Registry, server: joined},
+		released:  wake.NewSignal(),
 	}
+	running.Go(func() { in.admission.declareIfUnused(ctx) })
 	for id := range ids.Lane(ids.Lanes) {
 		l, err := s.newLane(ctx, in, id, lease)
 		if err != nil {

@@ -93,6 +93,8 @@ type server struct {
 	leaving atomic.Bool
 	version atomic.Int64              // See clusterVersion.
 	polled  atomic.Pointer[time.Time] // When a master last asked for a report.
+
+	missedStores atomic.Pointer[[]string] // For control.Report.
 }
 
 // Run serves until ctx ends, then hands its tablets over and returns.
@@ -133,6 +135,7 @@ func Run(ctx context.Context, c Config) error {
 	if s.MemoryLimit > 0 {
 		running.Go(func() { s.governMemory(life) })
 	}
+	running.Go(func() { s.watchVolumes(life) })
 	s.handleData(&calls)
 	s.handleCatalog(&calls)
 	s.handleControl(&calls)

@@ -22,9 +22,6 @@ func partialCutRequire(st *stage, row, want string) {
 
 // The other master reaches everything, and could lead.
 func TestBugALeaderThatMissesTheStorageNodesRecoversNobody(t *testing.T) {
-	if testkit.KnownBug(t, 55) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		st.put("a", "acknowledged")
 		defer st.sever(hostsOf(st.master), hostsOf(st.stores[:2]...))()
@@ -35,9 +32,6 @@ func TestBugALeaderThatMissesTheStorageNodesRecoversNobody(t *testing.T) {
 
 // The masters reach etcd, all storage nodes and an idle server, which could take the catalog.
 func TestBugACatalogThatOnlyTheMastersMissStopsEveryRecovery(t *testing.T) {
-	if testkit.KnownBug(t, 56) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		st.put("a", "acknowledged")
 		defer st.sever(hostsOf(st.masters...), hostsOf(st.cataloger))()
@@ -48,9 +42,6 @@ func TestBugACatalogThatOnlyTheMastersMissStopsEveryRecovery(t *testing.T) {
 
 // The other two servers reach every storage node.
 func TestBugAServerThatMissesItsFilesKeepsItsTablet(t *testing.T) {
-	if testkit.KnownBug(t, 58) {
-		return
-	}
 	s := calm()
 	s.Stores, s.CacheBytes = 6, 1
 	onStage(t, s, func(st *stage) {

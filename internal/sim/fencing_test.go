@@ -228,6 +228,9 @@ func TestWithoutAFenceThereIsNoRecovery(t *testing.T) {
 		st.put("a", "old")
 		_, end := marooned(st)
 		heal := st.sever(hostsOf(st.masters...), hostsOf(st.stores[1:]...))
+		for _, n := range st.stores[1:] { // The leader would otherwise have a server put up the fence.
+			heal = all(heal, st.always(world.Lose, step(nil, "store.fence", n.Host)))
+		}
 		time.Sleep(20 * time.Minute)
 		if owner := st.rows(notes)[0].Owner; owner.Name != st.owner.Name {
 			st.t.Errorf("%v has the tablet of a server that one storage node has fenced", owner)

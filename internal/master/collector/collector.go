@@ -198,7 +198,11 @@ func (c *Collector) collectSpan(ctx context.Context, span keeper.Span, round *wi
 
 // askWriters returns a reply for each of census.Unsealed, or nil if it gives none.
 func (c *Collector) askWriters(ctx context.Context, census roster.Census) []*control.WritingReply {
+	toAsk, _ := c.roster.WithoutUnused(ctx, census.Unsealed) // After an error, that is all of them.
 	return parallel.Map(lead.CallsAtOnce, census.Unsealed, func(id ids.Incarnation) *control.WritingReply {
+		if _, found := slices.BinarySearch(toAsk, id); !found {
+			return nil
+		}
 		reply, _ := roster.Ask(ctx, c.roster, id, control.Writing, rpc.None{}) // Its files stay if it does not say.
 		return reply
 	})
@@ -366,6 +370,7 @@ func (c *Collector) unused(ctx context.Context, candidates []ids.File, sparse ma
 	if err != nil {
 		return nil, err
 	}
+	servers = slices.DeleteFunc(servers, func(s registry.Server) bool { return s.Use == registry.Unused }) // They can claim no row that names a candidate.
 	used := map[ids.File]*atomic.Bool{}
 	for _, f := range candidates {
 		used[f] = new(atomic.Bool)

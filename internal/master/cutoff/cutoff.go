@@ -4,6 +4,10 @@
 // would keep its tablets for as long as that lasts. So in each round the leader calls
 // every server, and has it call a few others and the owners of the catalog. Who is
 // cut off is then decided by a vote in which the leader has one voice: see judge.
+//
+// The same rounds find a server that misses a volume which others reach, and a leader that misses
+// what it needs. Such a leader makes way if another master reaches more. If none does, it works around
+// the cut: it calls a server through another, has a server seal logs, and moves the catalog.
 package cutoff
 
 import (
@@ -18,6 +22,7 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/master/roster"
+	"github.com/terntables/tern/internal/parallel"
 )
 
 const (
@@ -32,11 +37,12 @@ const (
 	theMaster ids.Incarnation = 0
 )
 
-// Watch fences the servers that are cut off. It returns true as soon as the leader
-// seems to be the one, and otherwise false at the end of the term.
+// Watch fences the servers that are cut off. It returns true as soon as the leader, whose name is self,
+// seems to be the one, and otherwise false at the end of the term. wasBlind says that it has lately resigned for that.
 // It goes by names, since a fenced server soon joins again, no better off than before.
-func Watch(servers *roster.Roster) (blind bool) {
+func Watch(servers *roster.Roster, self string, wasBlind bool) (blind bool) {
 	var last round
+	var missedFor map[ids.Incarnation]int // For how many rounds in a row the leader has missed each server.
 	for suspicions, blindRounds := map[string]suspicion{}, 0; backoff.Sleep(servers.Ctx, reachEvery) == nil; {
 		members := servers.All()
 		last = callAround(servers, members, last)
@@ -49,29 +55,96 @@ func Watch(servers *roster.Roster) (blind bool) {
 			}
 		}
 		servers.Shun(shunned)
+		missedFor = reroute(servers, members, last, missedFor)
 		for _, m := range members {
-			if s := suspicions[m.Name]; s.strikes == reachRounds && s.sound == 0 {
-				servers.Log.Warn("fencing a server that is cut off", "server", m.Name, "incarnation", m.Incarnation, "why", shunned[m.Name])
-				servers.Evict(m, "it was cut off: "+shunned[m.Name])
+			s := suspicions[m.Name]
+			if s.sound == 0 && (s.strikes == reachRounds || s.strikes > reachRounds && awaited(servers, m, missedFor[m.Incarnation])) {
+				fence(servers, m, shunned[m.Name])
 			}
 		}
+		servers.MissesStorage.Store(last.missesStorage)
+
 		if blindRounds++; !last.blind(verdicts) {
 			blindRounds = 0
-		} else if blindRounds == reachRounds {
+		}
+		if blindRounds == 0 || blindRounds%reachRounds != 0 {
+			continue
+		}
+		// A master that cannot say may reach more, but gets only one turn if there is another cure.
+		better, unknown := askOtherMasters(servers, self)
+		stranded := last.strandedCatalogers(missedFor)
+		if better || unknown && (!wasBlind || len(stranded) == 0 && !last.missesStorage) {
 			return true
+		}
+		for _, id := range stranded {
+			if m := servers.Find(id); m != nil && !m.Answering() && len(servers.Willing()) > 0 {
+				fence(servers, m, "it has a part of the catalog, and the masters cannot reach it")
+			}
 		}
 	}
 	return false
 }
 
+// awaited reports whether the leader has no way to an incarnation that it has missed for some rounds, and must
+// ask it before it deletes a file or a table. That is so if a server is fenced for one cut, and then suffers another.
+func awaited(servers *roster.Roster, m *roster.Member, missedFor int) bool {
+	if missedFor == 0 || missedFor%reachRounds != 0 || m.Via() != nil {
+		return false
+	}
+	used, err := servers.WithoutUnused(servers.Ctx, []ids.Incarnation{m.Incarnation})
+	return err == nil && len(used) > 0
+}
+
+func fence(servers *roster.Roster, m *roster.Member, why string) {
+	servers.Log.Warn("fencing a server that is cut off", "server", m.Name, "incarnation", m.Incarnation, "why", why)
+	servers.Evict(m, "it was cut off: "+why)
+}
+
+// reroute has the leader's calls to a server that it has long missed go through one that reaches it. If there is none,
+// it ends those calls in every round. It returns missedFor with one more round counted.
+func reroute(servers *roster.Roster, members []*roster.Member, r round, missedFor map[ids.Incarnation]int) map[ids.Incarnation]int {
+	next := map[ids.Incarnation]int{}
+	for _, m := range members {
+		relays := func(via *roster.Member) bool {
+			missed, tried := r.missed[sighting{via.Incarnation, m.Incarnation}]
+			return tried && !missed
+		}
+		if r.missed[sighting{theMaster, m.Incarnation}] {
+			next[m.Incarnation] = missedFor[m.Incarnation] + 1
+		}
+		via := m.Via()
+		switch {
+		case next[m.Incarnation] < reachRounds && via != nil:
+			m.Reroute(nil)
+		case next[m.Incarnation] >= reachRounds && (via == nil || !relays(via)):
+			via = nil
+			if i := slices.IndexFunc(members, relays); i >= 0 {
+				via = members[i]
+				servers.Log.Warn("calling a server through another", "server", m.Name, "through", via.Name)
+			}
+			m.Reroute(via)
+		}
+	}
+	return next
+}
+
+// catalogersOf returns the members that have a part of the catalog.
+func catalogersOf(servers *roster.Roster) (catalogers []*roster.Member) {
+	seen := map[*roster.Member]bool{}
+	for _, root := range servers.Catalog.Roots() {
+		if m := servers.Find(root.Owner.Incarnation); m != nil && !seen[m] {
+			seen[m], catalogers = true, append(catalogers, m)
+		}
+	}
+	return catalogers
+}
+
 // callAround makes one round. A server's witnesses are the next that answer the leader.
 func callAround(servers *roster.Roster, members []*roster.Member, last round) round {
-	r := round{servers: len(members), catalogers: map[ids.Incarnation]bool{}, missed: map[sighting]bool{}}
-	var catalogers []*roster.Member
-	for _, root := range servers.Catalog.Roots() {
-		if m := servers.Find(root.Owner.Incarnation); m != nil && !r.catalogers[m.Incarnation] {
-			r.catalogers[m.Incarnation], catalogers = true, append(catalogers, m)
-		}
+	r := round{servers: len(members), catalogers: map[ids.Incarnation]bool{}, missed: map[sighting]bool{}, missStores: map[ids.Incarnation]bool{}}
+	catalogers := catalogersOf(servers)
+	for _, m := range catalogers {
+		r.catalogers[m.Incarnation] = true
 	}
 	toCall, addrs := map[*roster.Member][]*roster.Member{}, map[*roster.Member][]string{}
 	assign := func(from, to *roster.Member) {
@@ -109,6 +182,31 @@ func callAround(servers *roster.Roster, members []*roster.Member, last round) ro
 			}
 		})
 	}
+	for _, m := range members {
+		if !m.Answering() || len(m.Report().MissedStores) == 0 {
+			continue
+		}
+		calls.Go(func() {
+			alone := missesStoresAlone(ctx, servers, m)
+			mu.Lock()
+			defer mu.Unlock()
+			r.missStores[m.Incarnation] = alone
+		})
+	}
+	calls.Go(func() { r.missesStorage = missesAVolume(servers) })
 	calls.Wait()
 	return r
+}
+
+// missesStoresAlone reports whether most of some other servers reach one of the storage nodes that a member says it misses.
+func missesStoresAlone(ctx context.Context, servers *roster.Roster, m *roster.Member) bool {
+	stores := m.Report().MissedStores
+	others := slices.DeleteFunc(servers.Willing(), func(other *roster.Member) bool { return other == m })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	others = others[:min(len(others), witnesses)]
+	reached := parallel.Map(witnesses, others, func(other *roster.Member) bool {
+		silent, err := control.CallReach(ctx, servers.Pool, other.Addr, stores)
+		return err == nil && slices.Contains(*silent, false)
+	})
+	return 2*len(slices.DeleteFunc(reached, func(ok bool) bool { return !ok })) > len(others)
 }

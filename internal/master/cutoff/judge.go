@@ -16,6 +16,9 @@ type round struct {
 	servers    int
 	catalogers map[ids.Incarnation]bool
 	missed     map[sighting]bool // False for those that got through.
+
+	missStores    map[ids.Incarnation]bool // True for the servers that reach no node of a volume, though most others do.
+	missesStorage bool                     // The leader reaches too few nodes of a volume for a seal.
 }
 
 // judge returns the servers that are cut off, and how.
@@ -34,7 +37,13 @@ func (r round) judge() map[ids.Incarnation]string {
 		return lost // The others can be judged once the catalog has moved.
 	}
 	lost = r.missingTheCatalog()
-	if maps.Copy(lost, r.missedByMost(lost)); 2*len(lost) > r.servers {
+	maps.Copy(lost, r.missedByMost(lost))
+	for id, alone := range r.missStores {
+		if alone && lost[id] == "" {
+			lost[id] = "it cannot reach any copy of some files, which others can"
+		}
+	}
+	if 2*len(lost) > r.servers {
 		return nil
 	}
 	return lost
@@ -80,7 +89,7 @@ func (r round) missedByMost(ignored map[ids.Incarnation]string) map[ids.Incarnat
 	return lost
 }
 
-// blind reports whether the leader misses servers without which it can recover no other.
+// blind reports whether the leader misses nodes without which it can recover no server.
 func (r round) blind(cutOff map[ids.Incarnation]string) bool {
 	silent := 0
 	for s, missed := range r.missed {
@@ -90,7 +99,20 @@ func (r round) blind(cutOff map[ids.Incarnation]string) bool {
 			}
 		}
 	}
-	return 2*silent > r.servers
+	return 2*silent > r.servers || r.missesStorage
+}
+
+// strandedCatalogers returns the owners of the catalog that the leader has missed for reachRounds, unless it misses most servers.
+func (r round) strandedCatalogers(missedFor map[ids.Incarnation]int) (stranded []ids.Incarnation) {
+	if 2*len(missedFor) > r.servers {
+		return nil
+	}
+	for id, rounds := range missedFor {
+		if r.catalogers[id] && rounds >= reachRounds {
+			stranded = append(stranded, id)
+		}
+	}
+	return stranded
 }
 
 // suspicion is what the rounds have had against one name.

@@ -2,12 +2,15 @@ package roster
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/registry"
@@ -118,7 +121,7 @@ func (r *Roster) bury(in registry.Incarnation) {
 	err := backoff.Steps(r.Ctx,
 		noted(func() error { return r.Registry.Advance(r.Ctx, in.ID, registry.Alive, registry.Dead) }),
 		noted(func() error { return r.updateSegments(in) }),
-		noted(func() error { return wal.Seal(r.Ctx, r.Registry, r.Files, in.ID) }),
+		noted(func() error { return r.seal(in.ID) }),
 		noted(func() error { return r.Registry.Advance(r.Ctx, in.ID, registry.Dead, registry.Sealed) }),
 	)
 	if err == nil {
@@ -126,6 +129,32 @@ func (r *Roster) bury(in registry.Incarnation) {
 			"took", time.Since(began).Round(time.Millisecond), "why", r.deaths.fenced(in))
 		r.News.Raise()
 	}
+}
+
+// seal is wal.Seal. If that fails while the leader misses storage nodes, a server tries it.
+func (r *Roster) seal(dead ids.Incarnation) error {
+	err := wal.Seal(r.Ctx, r.Registry, r.Files, dead)
+	willing := r.Willing()
+	if !errs.Is(err, errs.Unreachable) || !r.MissesStorage.Load() || len(willing) == 0 {
+		return err
+	}
+	m := willing[rand.IntN(len(willing))]
+	ctx, cancel := r.WhileAnswering(r.Ctx, m)
+	defer cancel()
+	if _, second := Ask(ctx, r, m.Incarnation, control.Seal, dead); second != nil {
+		return fmt.Errorf("%w; nor could %s seal it", err, m.Name)
+	}
+	return nil
+}
+
+// WithoutUnused leaves out the incarnations that had never claimed a tablet when it was called. Nobody need wait for those.
+func (r *Roster) WithoutUnused(ctx context.Context, incarnations []ids.Incarnation) ([]ids.Incarnation, error) {
+	servers, err := r.Registry.Servers(ctx)
+	unused := map[ids.Incarnation]bool{}
+	for _, s := range servers {
+		unused[s.Incarnation] = s.Use == registry.Unused
+	}
+	return slices.DeleteFunc(slices.Clone(incarnations), func(id ids.Incarnation) bool { return unused[id] }), err
 }
 
 // updateSegments brings the records of a log in line with the storage nodes' files, after an accepted loss.

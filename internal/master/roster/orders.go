@@ -20,7 +20,7 @@ import (
 	"github.com/terntables/tern/internal/rpc"
 )
 
-// Ask calls a server, and stops waiting for it if it loses its lease.
+// Ask calls a server, and stops waiting for it if it loses its lease or is found to be out of reach.
 func Ask[Request, Reply any](ctx context.Context, r *Roster, id ids.Incarnation,
 	method rpc.Method[control.For[Request], Reply], request Request,
 ) (*Reply, error) {
@@ -28,9 +28,14 @@ func Ask[Request, Reply any](ctx context.Context, r *Roster, id ids.Incarnation,
 	if m == nil {
 		return nil, errs.New(errs.NotServing, "incarnation %d is not running", id)
 	}
-	ctx, cancel := lead.Within(ctx, m.ctx)
+	way := m.route.Load()
+	ctx, cancel := lead.Within(ctx, way.ctx)
 	defer cancel()
-	return method.Call(ctx, r.Pool, m.Addr, &control.For[Request]{Incarnation: id, Request: request})
+	call := &control.For[Request]{Incarnation: id, Request: request}
+	if way.via != nil && !m.Answering() {
+		return control.CallVia(ctx, r.Pool, way.via.Addr, method, m.Addr, call)
+	}
+	return method.Call(ctx, r.Pool, m.Addr, call)
 }
 
 // Order sends an order to the owners of some rows of one table, which are in key

@@ -39,6 +39,8 @@ type Member struct {
 
 	report    atomic.Pointer[control.Report] // The latest; nil before the first.
 	answering atomic.Bool                    // The last poll got through.
+	heard     atomic.Pointer[time.Time]      // When a poll last did, or else when the member was first seen.
+	route     atomic.Pointer[route]          // Never nil.
 
 	Incoming   atomic.Int64 // Tablets that are being given to it.
 	MoreOffers atomic.Int64 // For the next poll.
@@ -66,6 +68,8 @@ type Roster struct {
 	shunned  atomic.Pointer[map[string]string] // By name, how a server that has been fenced is still cut off.
 	unsealed sync.Map                          // By incarnation, the error that keeps a dead one from being sealed.
 	deaths   deaths
+	// MissesStorage says that the leader has lately reached too few nodes of some volume to seal a log there.
+	MissesStorage atomic.Bool
 
 	restoring, restored atomic.Int64 // How many runs of restoreRows are under way, and how many have ended.
 
@@ -150,9 +154,12 @@ func (r *Roster) Spare(m *Member) bool {
 	return len(willing) > 0 && !slices.Contains(willing, m)
 }
 
-// Settled reports whether all tablets are with the willing.
+// Settled reports whether all tablets are with the willing, or with members that have been silent for too long to be waited for.
 func (r *Roster) Settled(willing []*Member) bool {
 	return len(willing) == len(r.All()) || !slices.ContainsFunc(r.All(), func(m *Member) bool {
+		if time.Since(*m.heard.Load()) > maxSilence {
+			return false
+		}
 		report := m.Report()
 		return (report == nil && r.whyShunned(m) == "" || report != nil && report.Load.Tablets > 0) && !slices.Contains(willing, m)
 	})
@@ -178,6 +185,10 @@ func (r *Roster) NoteTroubles(s *wire.Status) {
 		}
 		if r.tooOld(m) {
 			s.Need(fmt.Sprintf("%s is too old for the cluster's version %d, and gets no tablets: upgrade it", m.Name, r.Version()))
+			continue
+		}
+		if via := m.Via(); via != nil && !m.Answering() {
+			s.Need(fmt.Sprintf("%s does not answer the master, which calls it through %s: check its network and firewall", m.Name, via.Name))
 			continue
 		}
 		if !m.Answering() {
@@ -206,6 +217,8 @@ func (r *Roster) followServers(servers *registry.Mirror[registry.Server]) {
 			if m == nil {
 				m = &Member{Server: s}
 				m.ctx, m.leave = context.WithCancel(r.Ctx)
+				m.heard.Store(new(time.Now()))
+				m.Reroute(nil)
 				fresh = append(fresh, m)
 			}
 			members = append(members, m)
@@ -259,15 +272,16 @@ func (r *Roster) Poll(m *Member, hold time.Duration) error {
 	if last != nil {
 		now.After = last.Elapsed
 	}
-	report, err := Ask(ctx, r, m.Incarnation, control.Poll, control.PollRequest{
+	report, err := control.Poll.Call(ctx, r.Pool, m.Addr, &control.For[control.PollRequest]{Incarnation: m.Incarnation, Request: control.PollRequest{
 		Settings: *r.Settings.Load(), MeanLoad: float64(r.MeanLoad.Load()), Hold: hold, MoreOffers: int(m.MoreOffers.Load()),
 		Time: now, Version: r.Version(),
-	})
+	}})
 	if err != nil {
 		m.answering.Store(false)
 		return err
 	}
 	m.report.Store(report)
+	m.heard.Store(new(time.Now()))
 	if last != nil && report.Releases > last.Releases {
 		r.News.Raise()
 	}

@@ -481,7 +481,11 @@ func (t *Manager) discard(ctx context.Context, table ids.Table) error {
 	if err != nil {
 		return err
 	}
-	return parallel.Try(ctx, lead.CallsAtOnce, census.Unsealed, func(ctx context.Context, id ids.Incarnation) error {
+	servers, err := t.roster.WithoutUnused(ctx, census.Unsealed) // The rows are gone, so those can claim none now.
+	if err != nil {
+		return err
+	}
+	return parallel.Try(ctx, lead.CallsAtOnce, servers, func(ctx context.Context, id ids.Incarnation) error {
 		_, err := roster.Ask(ctx, t.roster, id, control.Discard, table)
 		return err
 	})

@@ -1,0 +1,29 @@
+# B55: a leader that missed two storage nodes recovered no server
+
+## How it showed
+
+A firewall rule kept the leading master from two of three storage nodes, and a server died. Its log was never sealed, though the other master reached everything.
+
+## Cause
+
+`cutoff` asked only whether the leader reached the servers.
+
+## Fix
+
+In each round the leader also calls the storage nodes. If for five rounds it reaches fewer than two running nodes of some volume, it asks the other masters what they reach, and
+resigns if one lacks less or cannot say. So storage nodes that nobody reaches cause no election. A master that has resigned for this waits 1 s at each election of the next five
+minutes, so that two such masters do not pass the post to and fro.
+
+Meanwhile, and if no master is better off, a seal that fails for want of storage nodes is tried by a server (`control.Seal`). Any number of callers may seal at once.
+
+## Test
+
+`sim.TestBugALeaderThatMissesTheStorageNodesRecoversNobody`, `sim.TestAServerIsRecoveredThoughEveryMasterMissesTheStorageNodes`, `sim.TestTheMasterThatReachesEverythingComesToLead`,
+and for the opposite `sim.TestStorageNodesThatNobodyReachesCostNoLeaderAndNoReader`.
+
+`sim.TestWithoutAFenceThereIsNoRecovery` kept the fence from being made by cutting the masters off from two storage nodes. A server now makes it then, so the test also loses every
+call to fence those two, whoever makes it. It requires what it did before.
+
+## Cost
+
+One call from the leader to each storage node every 2 s. A round takes 2 s longer while a storage node is silent. An election can take 1 s longer after such a resignation.
