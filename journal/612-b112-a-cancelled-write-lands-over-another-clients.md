@@ -6,19 +6,24 @@ In the simulation, a write was held up in the network and cancelled. Another cli
 
 ## Cause
 
-Only its own sender can call an attempt off. Others are safe once it has [run out](502-b2-abandoned-writes-landed-late.md), as a rule after a second, and a cancelled call does not wait for that.
+Only its own sender can call an attempt off. Others are safe once it has [run out](502-b2-abandoned-writes-landed-late.md), as a rule after a second, and a cancelled call did not wait for that.
 Each gateway is a client of its own. One that misses a pause (under 0.1 s, or with its clock stopped and its lease intact) may also send a write whose caller has given up.
 
 ## Fix
 
-None yet. End calls by deadlines, or let a second pass before another process writes the row.
+A call that is cancelled sends `call-off` to its node, and returns when that is answered or the attempt has run out. The node checks terms under the commit lock, so after its
+answer the attempt is either in the log already or never will be. A write that leaves a shared call does the same. The others in that call are refused, and sent again.
 
-A cancelled call could wait too, but then every cancellation of a write would take up to a second, and a killed sender still could not. To cover both, a server would have to refuse a write whose row has been written since it was sent.
+**What is left.** A sender that is killed can neither call off nor wait, and a Bigtable client that cancels does not wait for its gateway to do so. The server sees the same
+bytes at the same moment whether the sender of a delayed request is alive or dead, so it would have to ask, and hold the row until the answer came: the answer can be delayed too.
+Asking only when the row has been written since the request was sent needs a look-up for every row. That moment is known only to within a round trip and 30 ms of drift, so nearly every
+write to a row that two clients share would ask. Each would hold the row for a round trip to its client, or for a second if that had died. This design was not built.
 
 ## Test
 
-`sim.TestBugACancelledWriteUndoesAnotherClientsNext` is an expected failure.
+`sim.TestBugACancelledWriteUndoesAnotherClientsNext`, `sim.TestACancelledChangeReturnsOnceItCannotLand` and `sim.TestACancelledWriteInASharedCallUndoesNobodysNext`.
+The tests of the other defences now garble `call-off`, which would otherwise stop their attempts first. `sim.TestBugAKilledSendersWriteUndoesAnotherClientsNext` is an expected failure.
 
 ## Cost
 
-None.
+The protocol has one more call. A cancelled write takes one more round trip to return, or up to a second if its server is silent; longer if it is large, or attempts there have lately run out.

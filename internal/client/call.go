@@ -56,7 +56,7 @@ func (c *call) run() {
 		silence = err
 	}
 	c.queue.ended(c, silence)
-	attempt.Outlast(ctx, err)
+	c.queue.client.outlast(ctx, c.queue.to.server.Addr, attempt, err)
 	c.finish(failures, err)
 }
 
@@ -76,7 +76,8 @@ func (c *call) finish(failures []error, err error) {
 	}
 }
 
-// abandon returns a part of a shared call as unknown, unless it has been returned already.
+// abandon returns a part of a shared call as unknown, unless it has been returned already. It does so
+// once the attempt can no longer land, but does not wait for that: the write may have parts in other calls.
 func (c *call) abandon(p *part, reason error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -85,10 +86,14 @@ func (c *call) abandon(p *part, reason error) {
 		return
 	}
 	c.parts[at] = nil
-	if c.attempt != nil {
-		c.attempt.Abandon()
+	attempt, unknown := c.attempt, errs.New(errs.Unknown, "no answer from %s: %w", p.server.Addr, reason)
+	if attempt != nil {
+		attempt.Abandon()
 	}
-	p.finish(nil, errs.New(errs.Unknown, "no answer from %s: %w", p.server.Addr, reason))
+	go func() {
+		c.queue.client.outlast(p.write.ctx, p.server.Addr, attempt, unknown)
+		p.finish(nil, unknown)
+	}()
 	if !slices.ContainsFunc(c.parts, func(other *part) bool { return other != nil }) {
 		c.cancel()
 	}

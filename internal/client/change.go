@@ -67,13 +67,19 @@ func sendChange[Request, Reply any](
 	return reply, attempt, err
 }
 
-// sendOwnChange is sendChange for a request of one caller. Once it has returned, the request can no longer begin to be applied,
-// unless ctx was cancelled.
+// sendOwnChange is sendChange for a request of one caller. Once it has returned, the request can no longer begin to be applied.
 func sendOwnChange[Request, Reply any](
 	ctx context.Context, c *Client, addr string, method rpc.Method[Request, Reply], request Request, hopeless judge,
 ) (*Reply, error) {
 	reply, attempt, err := sendChange(ctx, c, addr, method, &request, hopeless,
 		func(s *late.Sender, h *late.Heard) (*late.Attempt, error) { return s.Begin(h, 0, ctx) })
-	attempt.Outlast(ctx, err)
+	c.outlast(ctx, addr, attempt, err)
 	return reply, err
+}
+
+// outlast returns once an attempt that ended with err can no longer land. The attempt may be nil.
+func (c *Client) outlast(ctx context.Context, addr string, attempt *late.Attempt, err error) {
+	attempt.Outlast(ctx, err, func(ctx context.Context, terms *late.Terms) error {
+		return onlyError(late.CallOff.Call(ctx, c.pool, addr, terms))
+	})
 }

@@ -32,10 +32,16 @@ type Guard struct {
 	swept     time.Duration
 }
 
-// NewGuard answers Ask. It asks runs whether a gateway's incarnation still holds its lease.
+// NewGuard answers Ask and CallOff. It asks runs whether a gateway's incarnation still holds its lease.
 func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
 	g := &Guard{life: rand.Uint64() | 1, began: time.Now(), runs: runs, calledOff: map[Name]struct{}{}}
 	Ask.Handle(calls, func(context.Context, *rpc.None) (*Reading, error) { return new(g.read()), nil })
+	CallOff.Handle(calls, func(_ context.Context, t *Terms) (*rpc.None, error) {
+		if t.Life != g.life {
+			return nil, errs.New(errs.Precondition, "the attempt was sent to another process")
+		}
+		return nil, g.callOff([]Name{t.Name}, maxCalledOff/2) // Any token may ask, so half the room is kept for writers.
+	})
 	return g
 }
 
@@ -49,14 +55,14 @@ func (g *Guard) Arrive() uint64 { return g.arrivals.Add(1) }
 // Admit is called when a request comes. If it succeeds, none of the attempts that t calls off passes a later Check.
 func (g *Guard) Admit(t *Terms) error {
 	if t != nil && t.Life == g.life && len(t.CalledOff) > 0 {
-		if err := g.callOff(t.CalledOff); err != nil {
+		if err := g.callOff(t.CalledOff, maxCalledOff); err != nil {
 			return err
 		}
 	}
 	return g.Check(t, 0)
 }
 
-func (g *Guard) callOff(names []Name) error {
+func (g *Guard) callOff(names []Name, room int) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Since(g.began)
@@ -67,7 +73,7 @@ func (g *Guard) callOff(names []Name) error {
 	for _, n := range names {
 		if _, known := g.calledOff[n]; known || n.Until <= now {
 			continue
-		} else if len(g.calledOff) >= maxCalledOff {
+		} else if len(g.calledOff) >= room {
 			return errs.New(errs.Busy, "too many requests to this node have been given up: try again")
 		}
 		g.calledOff[n] = struct{}{}

@@ -10,7 +10,8 @@
 //     that has come to the node since it was made. So it never lands after its sender's next write to the row,
 //     wherever that went. No clock can undo this: a guard forgets an attempt only when it refuses it anyway.
 //   - It runs out, by the receiver's own clock, before its call returns. That protects the writes of other processes,
-//     for as long as that clock keeps pace with the sender's. Their times of day play no part.
+//     for as long as that clock keeps pace with the sender's. Their times of day play no part. A call that is
+//     cancelled returns sooner only if the receiver has answered CallOff.
 //
 // journal/502-b2-abandoned-writes-landed-late.md has the argument.
 package late
@@ -25,6 +26,9 @@ import (
 
 // Ask is answered by any master or server.
 const Ask = rpc.Method[rpc.None, Reading]("elapsed")
+
+// CallOff is answered by any master or server, once the attempt with those terms can no longer begin to be applied there.
+const CallOff = rpc.Method[Terms, rpc.None]("call-off")
 
 // Reading is a moment in the life of a node's process.
 type Reading struct {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
@@ -76,6 +77,8 @@ type Attempt struct {
 	began, ends time.Time // By ends, the receiver's clock has passed Until.
 	extra       time.Duration
 	settles     []Name // All that had been abandoned when it began.
+
+	stopped atomic.Pointer[chan struct{}] // Nil until Outlast calls it off. Closed when it can no longer land.
 }
 
 // Begin makes the terms of an attempt of some bytes, on behalf of the callers whose contexts are given.
@@ -155,11 +158,26 @@ func (a *Attempt) End(err error) {
 // RanOut reports whether the attempt's time is up.
 func (a *Attempt) RanOut() bool { return !time.Now().Before(a.ends) }
 
-// Outlast waits until an attempt that ended with err can no longer land, or ctx ends. The caller
-// may then have its change repeated by another process, which could not call the attempt off.
-func (a *Attempt) Outlast(ctx context.Context, err error) {
-	if a != nil && a.Life != 0 && err != nil && !errs.KindOf(err).Refused() {
-		_ = backoff.Sleep(ctx, time.Until(a.ends))
+// Outlast waits until an attempt that ended with err can no longer land. The caller may then have its change
+// repeated by another process, which could not call the attempt off. If ctx ends first, Outlast tries to shorten
+// the wait by making the call CallOff through callOff. Several callers that share the attempt share that call too.
+func (a *Attempt) Outlast(ctx context.Context, err error, callOff func(context.Context, *Terms) error) {
+	if a == nil || a.Life == 0 || err == nil || errs.KindOf(err).Refused() {
+		return
+	}
+	if _ = backoff.Sleep(ctx, time.Until(a.ends)); a.RanOut() {
+		return
+	}
+	stopped := make(chan struct{})
+	if !a.stopped.CompareAndSwap(nil, &stopped) {
+		<-*a.stopped.Load()
+		return
+	}
+	defer close(stopped)
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), a.ends)
+	defer cancel()
+	if callOff(ctx, &Terms{Life: a.Life, Name: a.Name}) != nil {
+		<-ctx.Done()
 	}
 }
 

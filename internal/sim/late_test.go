@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"net"
 	"sync"
@@ -29,11 +30,22 @@ type holder struct {
 	rpc.Network
 	mark   []byte
 	resets bool // It tells the sender that the connection has broken.
+	// callOffs is what becomes of the sender's calls of late.CallOff. By default they arrive.
+	callOffs fate
 
 	struck  atomic.Bool
 	held    chan struct{}
 	release func()
 }
+
+type fate int
+
+const (
+	arrive fate = iota
+	lost
+	// garbled ones are answered, but name another attempt. The other defences must then stop the held one by themselves.
+	garbled
+)
 
 func (h *holder) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	c, err := h.Network.Dial(ctx, addr)
@@ -53,6 +65,13 @@ type heldConn struct {
 
 func (c *heldConn) Write(data []byte) (int, error) {
 	h := c.holder
+	if h.callOffs != arrive && methodOf(data) == string(late.CallOff) {
+		if h.callOffs == lost {
+			return len(data), nil
+		}
+		_, err := c.Conn.Write(rewritten(data, func(terms map[any]any) bool { delete(terms, uint64(3)); return true }))
+		return len(data), err
+	}
 	if !bytes.Contains(data, h.mark) || h.struck.Swap(true) {
 		return c.Conn.Write(data)
 	}
@@ -132,6 +151,7 @@ func TestACancelledWriteNeverUndoesItsClientsNext(t *testing.T) {
 				onStage(t, calm(), func(st *stage) {
 					client, h := st.behindHolder("held")
 					defer client.Close()
+					h.callOffs = garbled
 					ctx, table := st.within(serviceLimit), client.Table(notes)
 					st.must(table.Apply(ctx, []byte("a"), note("old")))
 					st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return change(ctx, table) })
@@ -157,6 +177,7 @@ func TestACancelledWriteNeverUndoesItsClientsNextThroughARecovery(t *testing.T) 
 	onStage(t, calm(), func(st *stage) {
 		client, h := st.behindHolder("held")
 		defer client.Close()
+		h.callOffs = garbled
 		ctx, table := st.within(2*serviceLimit), client.Table(notes)
 		st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return lateChanges["put"](ctx, table) })
 		was := st.rows(notes)[0].Owner
@@ -217,6 +238,7 @@ func TestTheReceiverRefusesWhatAFencedGatewayHasSent(t *testing.T) {
 			onStage(t, calm(), func(st *stage) {
 				client, h := st.behindHolder(mark)
 				defer client.Close()
+				h.callOffs = garbled
 				ctx := st.within(serviceLimit)
 				servers, err := st.registry.Servers(ctx)
 				st.must(err)
@@ -294,26 +316,44 @@ func (st *stage) olderClient() *tern.Client {
 
 // withRequests changes the requests that have terms. See docs/formats/protocol.md for the frames.
 func withRequests(n rpc.Network, change func(request map[any]any)) rpc.Network {
-	const nameAt = 19
 	return rewriting{n, func(frame []byte) []byte {
-		var request map[any]any
-		requestAt := nameAt + int(frame[nameAt-1])
-		if codec.Unmarshal(frame[requestAt:], &request) != nil || request[termsKey] == nil {
-			return frame
-		}
-		change(request)
-		frame = append(bytes.Clone(frame[:requestAt]), codec.Marshal(request)...)
-		binary.LittleEndian.PutUint32(frame[2:], uint32(len(frame)-10))
-		table := crc32.MakeTable(crc32.Castagnoli)
-		binary.LittleEndian.PutUint32(frame[6:], crc32.Update(crc32.Checksum(frame[:6], table), table, frame[10:]))
-		return frame
+		return rewritten(frame, func(request map[any]any) bool {
+			if request[termsKey] == nil {
+				return false
+			}
+			change(request)
+			return true
+		})
 	}}
+}
+
+const nameAt = 19
+
+func methodOf(frame []byte) string {
+	if len(frame) < nameAt {
+		return ""
+	}
+	return string(frame[nameAt:min(len(frame), nameAt+int(frame[nameAt-1]))])
+}
+
+func rewritten(frame []byte, change func(request map[any]any) (changed bool)) []byte {
+	var request map[any]any
+	requestAt := nameAt + len(methodOf(frame))
+	if codec.Unmarshal(frame[requestAt:], &request) != nil || !change(request) {
+		return frame
+	}
+	frame = append(bytes.Clone(frame[:requestAt]), codec.Marshal(request)...)
+	binary.LittleEndian.PutUint32(frame[2:], uint32(len(frame)-10))
+	table := crc32.MakeTable(crc32.Castagnoli)
+	binary.LittleEndian.PutUint32(frame[6:], crc32.Update(crc32.Checksum(frame[:6], table), table, frame[10:]))
+	return frame
 }
 
 func TestACancelledWriteNeverBringsBackWhatItsClientHasDropped(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		client, h := st.behindHolder("held")
 		defer client.Close()
+		h.callOffs = garbled
 		ctx := st.within(serviceLimit)
 		st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return lateChanges["put"](ctx, client.Table(notes)) })
 		st.must(client.DropRows(ctx, notes, tern.All()))
@@ -361,6 +401,7 @@ func TestACancelledWriteNeverBringsBackARowWhateverFollowsTheDrop(t *testing.T) 
 					})
 				})
 				defer client.Close()
+				h.callOffs = garbled
 				ctx := st.within(2 * serviceLimit)
 				st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return lateChanges["put"](ctx, client.Table(notes)) })
 				st.must(st.admin.DropRows(ctx, notes, tern.Keys([]byte("a"))))
@@ -378,6 +419,7 @@ func TestBugADropThatWasGivenUpTakesItsClientsNextWrite(t *testing.T) {
 		onStage(t, calm(), func(st *stage) {
 			client, h := st.behindHolder("drop-rows")
 			defer client.Close()
+			h.callOffs = garbled
 			ctx := st.within(serviceLimit)
 			st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return client.DropRows(ctx, notes, tern.All()) })
 			st.must(client.Table(notes).Apply(ctx, []byte("a"), note("new")))
@@ -429,6 +471,7 @@ func TestACancelledDropSparesItsClientsNextWritesWhateverFollows(t *testing.T) {
 			onStage(t, calm(), func(st *stage) {
 				client, h := st.behindHolder("drop-rows")
 				defer client.Close()
+				h.callOffs = garbled
 				ctx, table := st.within(serviceLimit), client.Table(notes)
 				for _, do := range c.before {
 					st.must(do(ctx, st))
@@ -452,11 +495,7 @@ func TestACancelledDropSparesItsClientsNextWritesWhateverFollows(t *testing.T) {
 	}
 }
 
-// A sender that is killed looks the same to the server.
 func TestBugACancelledWriteUndoesAnotherClientsNext(t *testing.T) {
-	if testkit.KnownBug(t, 112) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		client, h := st.behindHolder("held")
 		defer client.Close()
@@ -467,11 +506,82 @@ func TestBugACancelledWriteUndoesAnotherClientsNext(t *testing.T) {
 	})
 }
 
+// It takes one round trip if the server answers, and otherwise as long as the attempt lasts.
+func TestACancelledChangeReturnsOnceItCannotLand(t *testing.T) {
+	for kind, change := range lateChanges {
+		for callOffs, limit := range map[fate]time.Duration{arrive: 100 * time.Millisecond, lost: 1100 * time.Millisecond} {
+			t.Run(kind+map[fate]string{lost: " that cannot be called off"}[callOffs], func(t *testing.T) {
+				onStage(t, calm(), func(st *stage) {
+					client, h := st.behindHolder("held")
+					defer client.Close()
+					h.callOffs = callOffs
+					began := time.Now()
+					st.cancelWhenHeld(st.within(serviceLimit), h, func(ctx context.Context) error { return change(ctx, client.Table(notes)) })
+					if took := time.Since(began); took > limit {
+						t.Errorf("it took %v", took)
+					}
+					st.put("a", "new")
+					h.release()
+					st.expect("a", "new")
+				})
+			})
+		}
+	}
+}
+
+// Writes that come together share calls. The others in the held call go on waiting, so the cancelled one must leave it.
+func TestACancelledWriteInASharedCallUndoesNobodysNext(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		client, h := st.behindHolder("held")
+		defer client.Close()
+		const writers = 1000
+		ctx, table := st.within(serviceLimit), client.Table(notes)
+		st.must(table.Apply(ctx, []byte("a"), note("old")))
+		begin := make(chan struct{})
+		defer st.inBackground(func(ctx context.Context) {
+			_ = parallel.Times(ctx, writers, writers, func(ctx context.Context, i int) error {
+				if i == writers/2 {
+					close(begin)
+				}
+				return table.Apply(ctx, fmt.Appendf(nil, "b%d", i), note("other"))
+			})
+		})()
+		<-begin
+		st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return lateChanges["put"](ctx, table) })
+		st.put("a", "new")
+		h.release()
+		st.expect("a", "new")
+	})
+}
+
+// The sender says nothing more once its request is on its way, as if it had been killed. A gateway's caller that
+// cancels does not wait for the gateway either.
+func TestBugAKilledSendersWriteUndoesAnotherClientsNext(t *testing.T) {
+	if testkit.KnownBug(t, 112) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		client, h := st.behindHolder("held")
+		defer client.Close()
+		h.callOffs = lost
+		ctx, kill := context.WithCancel(st.within(serviceLimit))
+		ended := make(chan error)
+		go func() { ended <- lateChanges["put"](ctx, client.Table(notes)) }()
+		<-h.held
+		kill()
+		st.put("a", "new")
+		h.release()
+		<-ended
+		st.expect("a", "new")
+	})
+}
+
 // As a gateway's callers do, many writers find the same drop in doubt.
 func TestManyWritersCallOffADropAtOnce(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		client, h := st.behindHolder("drop-rows")
 		defer client.Close()
+		h.callOffs = garbled
 		ctx, table := st.within(serviceLimit), client.Table(notes)
 		st.must(st.admin.Split(ctx, notes, []byte("b")))
 		st.must(st.admin.Move(ctx, notes, []byte("a"), st.receiver.Name))
