@@ -6,7 +6,7 @@ In the simulation, a drop of rows ended as unknown, and its client wrote a row i
 
 ## Cause
 
-A drop's [terms](502-b2-abandoned-writes-landed-late.md) are checked by the master before it begins. Its orders to the servers have none, and the client's next write goes to a server, so it calls off nothing at the master.
+A drop's [terms](502-b2-abandoned-writes-landed-late.md) are checked by the master before it begins. Its orders to the servers had none, and the client's next write goes to a server, so it calls off nothing at the master.
 
 ## Fix
 
@@ -17,18 +17,28 @@ commit a new epoch and the ticket T + 1, and delete nothing. The write is sent o
 - A master that reads the row later finds a higher ticket, and passes the tablet over. Only a caller that is still waiting asks again.
 - Every later drop has T + 1 or more, so none is kept out. A tablet that has such a ticket is left as it is, so the call can be repeated.
 
-**What is left.** Only the client that sent the drop knows of it. Another process's write can still be taken, and so can one through another gateway or with another token, or one that reaches the gateway before the gateway's
-own call has ended. Repeat the drop until it succeeds, and only then write. If the master or a server is too old for the call, the write goes on without it.
+**Other clients** know nothing of that. So a drop also has a limit (`late.Limit`): its deadline, or 10 s if that is sooner. The master takes a reading from each server, and gives its order terms that run
+out by then. The server checks them after it has stopped the tablet's writes, so a write that is made later comes after the drop. A call whose outcome is unknown sends `call-off-drops` at once, and
+returns when that has succeeded or the limit has passed. If the limit passes while the caller is waiting, the master lists what is left, and the client asks again for that. It doubles the limit
+each time that work was cut short. This needs the nodes' counts of elapsed time to keep pace; calling off before a write needs no clock.
+
+**What is left.** A sender that is killed cannot wait, and a Bigtable client that cancels does not wait for its gateway. Their drops can land until the limit. The argument is that of
+[B112](612-b112-a-cancelled-write-lands-over-another-clients.md). A master or server of 7b6468c or 54a231f has neither limits nor the call, and the write goes on without them.
 
 ## Test
 
 `sim.TestBugADropThatWasGivenUpTakesItsClientsNextWrite`, `sim.TestACancelledDropSparesItsClientsNextWritesWhateverFollows` and `sim.TestManyWritersCallOffADropAtOnce`. A planted bug leaves out the new epoch.
-The first test's last case, in which another process writes, is an expected failure. No test has older nodes.
+For other clients: the first test's last case, `sim.TestACancelledDropTakesNobodysNextWrite`, `sim.TestADropThatRunsOutAtAnyStepTakesNobodysNextWrite`,
+`sim.TestADropThatRunsOutInsideAServerTakesNobodysNextWrite` and `sim.TestADropOutlastsItsLimit`.
+`sim.TestBugAKilledSendersDropTakesAnotherClientsNextWrite` is an expected failure. No test has older nodes.
 
 ## Cost
 
 The protocol has one more call and one more order. After a drop has ended as unknown, that client's first write to each of its tablets waits for a leading master, and the tablet pauses as for a drop.
 So do the other entries of its batch, and a batch also waits for the tablets between its rows. A gateway is one client for each token, so this holds for all who share that. Speed: not measured.
+
+Each order of a drop costs one more round trip. A drop that is cancelled, or loses its master or a server, returns up to its limit later. One that outlasts its limit sends each range that is left in a call
+of its own. Through a gateway, a drop ends up to 0.5 s before its deadline.
 
 ## Second review
 
@@ -36,7 +46,7 @@ A drop that another client still waits for, and that has a lower ticket, is call
 A doubt holds up no write to a later table of that name (`sim.TestADropInDoubtHoldsUpNoWriteToALaterTableOfThatName`).
 
 Every write compared each of its rows with each range in doubt, and those stay until they are written or dropped again. It now makes a binary search first
-(`client.TestAWriteElsewhereIsNotComparedWithEveryDropInDoubt`, which failed without that). The ranges still have no bound but their client's life, even once their table is gone.
+(`client.TestAWriteElsewhereIsNotComparedWithEveryDropInDoubt`, which failed without that). Over 1,024 ranges of a table are joined into one, and a new doubt clears out the tables that have had none for an hour (`client.TestDropsInDoubtAreBounded`).
 
-By reading only: a gateway has one client for each token, and a token that may not drop gets no ticket, so it has nothing to call off. A write with another token is thus neither held up nor protected.
+By reading only: a gateway has one client for each token, and a token that may not drop gets no ticket, so it has nothing to call off. A write with another token is thus not held up, and only the limit protects it.
 A master of 7b6468c answers *unimplemented* before it looks at the rights. A recovery of the masters raises the generation, so earlier tickets stay valid.

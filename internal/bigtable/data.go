@@ -178,11 +178,12 @@ func (s *dataServer) write(ctx context.Context, table string, b *rowcodec.Batch)
 func writeContext(ctx context.Context) (context.Context, context.CancelFunc) {
 	wait := maxWriteWait
 	if deadline, ok := ctx.Deadline(); ok {
-		left := time.Until(deadline)
-		wait = min(wait, left-min(left/5, maxReplyTime))
+		wait = min(wait, time.Until(deadline)-replyTime(deadline))
 	}
 	return context.WithTimeout(ctx, wait)
 }
+
+func replyTime(deadline time.Time) time.Duration { return min(time.Until(deadline)/5, maxReplyTime) }
 
 // checkTable tells a table that is missing or closed to the caller, which fails a
 // call, from a missing family, which fails an entry.

@@ -85,32 +85,43 @@ func (c *Client) ListTables(ctx context.Context) ([]schema.Table, error) {
 	return *tables, nil
 }
 
-// DropRows deletes every row in a range. Where another drop overtakes it, it asks again with
+// dropLimit is how long the orders of a drop may be applied, unless that has proved too little. A drop
+// whose outcome is unknown waits that out, if it cannot be called off.
+const dropLimit = 10 * time.Second
+
+// DropRows deletes every row in a range. Where another drop overtakes it, or its time is up, it asks again with
 // a new ticket. A request that arrives after this has returned has nobody to do that for it.
 func (c *Client) DropRows(ctx context.Context, name string, r keys.Range) error {
 	table, err := c.target(ctx, name)
 	if err != nil {
 		return err
 	}
-	todo, err := c.dropOnce(ctx, table, r)
-	if err != nil {
-		return err
-	}
-	for len(todo) > 0 {
-		overtaken, err := c.dropOnce(ctx, table, todo[0])
-		if errs.Is(err, errs.NotFound) { // The table is gone, so no partial drop can be seen.
+	_, bounded := ctx.Deadline()
+	limit, progressed := dropLimit, time.Now()
+	for todo, first := []keys.Range{r}, true; len(todo) > 0; first = false {
+		reply, err := c.dropOnce(ctx, table, todo[0], limit)
+		if err != nil && (first || errs.Is(err, errs.NotFound)) { // If the table is gone, no partial drop can be seen.
 			return err
 		}
 		if err != nil {
 			return errs.New(errs.Unknown, "the drop may be incomplete: %w", err)
 		}
-		todo = append(todo[1:], overtaken...)
+		if reply.Slow {
+			limit *= 2
+		}
+		if !reply.Stalled {
+			progressed = time.Now()
+		} else if !bounded && time.Since(progressed) >= patience {
+			return errs.New(errs.Unknown,
+				"the drop may be incomplete: gave up after %v without progress (tern status says what is not served) in %v", patience, todo[0])
+		}
+		todo = append(todo[1:], reply.Overtaken...)
 	}
 	return nil
 }
 
-// dropOnce takes a ticket and sends one drop with it.
-func (c *Client) dropOnce(ctx context.Context, table *schema.Table, r keys.Range) (overtaken []keys.Range, _ error) {
+// dropOnce takes a ticket and sends one drop with it. Once it has returned, that can take no later write.
+func (c *Client) dropOnce(ctx context.Context, table *schema.Table, r keys.Range, length time.Duration) (*wire.DropRowsReply, error) {
 	ticket, err := toLeader(ctx, c, wire.DropTicket, &wire.TableName{Name: table.Name}, repeatable)
 	if errs.Is(err, errs.Unimplemented) { // In a rolling upgrade the leader may be too old to issue tickets.
 		ticket, err = new(ids.Ticket), nil
@@ -118,15 +129,33 @@ func (c *Client) dropOnce(ctx context.Context, table *schema.Table, r keys.Range
 	if err != nil {
 		return nil, err
 	}
-	reply, err := toLeader(ctx, c, wire.DropRows, &wire.DropRowsRequest{Name: table.Name, ID: table.ID, Range: r, Ticket: *ticket}, once)
+	request, limit := &wire.DropRowsRequest{Name: table.Name, ID: table.ID, Range: r, Ticket: *ticket}, &late.Limit{Length: length}
+	reply, err := toLeader(late.WithLimit(ctx, limit), c, wire.DropRows, request, once)
 	if err != nil {
 		if !errs.KindOf(err).Refused() && *ticket != 0 {
 			c.doubts.add(table.ID, r, *ticket)
+			c.outlastDrop(request, limit.Ends)
 		}
 		return nil, err
 	}
-	c.doubts.settle(table.ID, r, *ticket) // Where it was overtaken, so were they.
-	return reply.Overtaken, nil
+	if len(reply.Overtaken) == 0 {
+		c.doubts.settle(table.ID, r, *ticket)
+	}
+	return reply, nil
+}
+
+// outlastDrop returns once a drop has been called off, or its orders have run out.
+func (c *Client) outlastDrop(request *wire.DropRowsRequest, ends time.Time) {
+	if !time.Now().Before(ends) {
+		return
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), ends) // The caller's has often ended.
+	defer cancel()
+	if _, err := toLeader(ctx, c, wire.CallOffDrops, request, repeatable); err == nil || errs.Is(err, errs.NotFound) {
+		c.doubts.settle(request.ID, request.Range, request.Ticket)
+		return
+	}
+	<-ctx.Done()
 }
 
 // Flush writes a table's buffers to files.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
@@ -13,7 +14,15 @@ import (
 	"github.com/terntables/tern/internal/wire"
 )
 
-// doubts holds the drops of rows that have ended as unknown. Each may yet land, so it is called off before any of its rows is written.
+const (
+	// maxDoubts bounds the ranges of one table. More are joined into one, since calling off too much loses nothing.
+	maxDoubts = 1024
+	// doubtLife is how long a table's doubts are kept at least. No server's clock stands still for so long within its lease.
+	doubtLife = time.Hour
+)
+
+// doubts holds the drops of rows that have ended as unknown, and have run out but not been called off. One may yet land
+// if a server's clock has stood still, so it is called off before any of its rows is written.
 type doubts struct {
 	mu      sync.Mutex // Is held to change byTable.
 	byTable sync.Map   // From ids.Table to doubt.
@@ -22,6 +31,7 @@ type doubts struct {
 type doubt struct {
 	rows   keys.Set
 	ticket ids.Ticket // The highest of those drops'.
+	added  time.Time  // When the latest of them was.
 }
 
 func (d doubt) coversAny(n int, row func(int) []byte) bool {
@@ -44,8 +54,17 @@ func (ds *doubts) of(table ids.Table) doubt {
 func (ds *doubts) add(table ids.Table, r keys.Range, ticket ids.Ticket) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
+	for other, d := range ds.byTable.Range {
+		if time.Since(d.(doubt).added) > doubtLife {
+			ds.byTable.Delete(other)
+		}
+	}
 	d := ds.of(table)
-	ds.byTable.Store(table, doubt{keys.NewSet(append([]keys.Range{cloneRange(r)}, d.rows...)...), max(d.ticket, ticket)})
+	rows := keys.NewSet(append([]keys.Range{cloneRange(r)}, d.rows...)...)
+	if len(rows) > maxDoubts {
+		rows = keys.Set{{Start: rows[0].Start, End: rows[len(rows)-1].End}}
+	}
+	ds.byTable.Store(table, doubt{rows, max(d.ticket, ticket), time.Now()})
 }
 
 // settle notes that no drop with a ticket up to this one can land in r any more.
@@ -66,7 +85,7 @@ func (ds *doubts) settle(table ids.Table, r keys.Range, ticket ids.Ticket) {
 	if len(left) == 0 {
 		ds.byTable.Delete(table)
 	} else {
-		ds.byTable.Store(table, doubt{left, d.ticket})
+		ds.byTable.Store(table, doubt{left, d.ticket, d.added})
 	}
 }
 
@@ -104,6 +123,9 @@ func (t *Table) callOffDrops(ctx context.Context, m *locate.Map, n int, row func
 		}
 		if tablet, _ := m.Cached(locate.Place{Key: last}); tablet.Server != nil && tablet.Range.Contains(last) {
 			within.End = tablet.Range.End
+		}
+		if len(c.doubts.of(m.Table()).rows) >= maxDoubts { // Settling a part of r would make two ranges of it.
+			within = r
 		}
 		within = cloneRange(within.Intersect(r))
 		_, err := toLeader(ctx, c, wire.CallOffDrops, &wire.DropRowsRequest{Name: t.name, ID: m.Table(), Range: within, Ticket: d.ticket}, repeatable)

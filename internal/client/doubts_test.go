@@ -3,6 +3,8 @@ package client
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
@@ -25,4 +27,26 @@ func TestAWriteElsewhereIsNotComparedWithEveryDropInDoubt(t *testing.T) {
 	if looks > rows {
 		t.Errorf("%d rows were looked at %d times", rows, looks)
 	}
+}
+
+func TestDropsInDoubtAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const table, drops = ids.Catalog + 1, 1500
+		var ds doubts
+		for i := range drops {
+			ds.add(table, keys.Single(fmt.Appendf(nil, "%04d", i)), 1)
+		}
+		if n := len(ds.of(table).rows); n > 1024 {
+			t.Errorf("it keeps %d ranges", n)
+		}
+		for i := range drops {
+			if !ds.of(table).coversAny(1, func(int) []byte { return fmt.Appendf(nil, "%04d", i) }) {
+				t.Fatalf("it has forgotten drop %d", i)
+			}
+		}
+		time.Sleep(2 * time.Hour)
+		if ds.add(table+1, keys.Range{}, 2); len(ds.of(table).rows) > 0 {
+			t.Error("it keeps the doubts of every table for ever")
+		}
+	})
 }

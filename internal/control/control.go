@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/lsm/compaction"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/replay"
@@ -145,6 +146,8 @@ type Order struct {
 	Range   keys.Range
 	Ticket  ids.Ticket `cbor:",omitempty"` // Of a DropRows or a CallOff. It goes into the tablets' rows.
 	Keys    [][]byte
+	// Terms say until when a DropRows may be applied, if its client has set a late.Limit.
+	Terms *late.Terms `cbor:",omitempty"`
 	// AllReadDrops, for a DropRows, says that the cluster's version allows a tablet.Drop.
 	AllReadDrops bool `cbor:",omitempty"`
 	// To is the next server of the tablets of a Release, if they have one. It opens them under Table.

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -93,7 +94,9 @@ func (l *Lane) mustWaitToDrop(h *held, drop func(tablet.Contents) tablet.Content
 
 // DropRows deletes a range from the tablets without rewriting their slices. It records
 // the ticket in the same commit. The master has compared it with the rows of these epochs.
-func (l *Lane) DropRows(ctx context.Context, tablets []wire.Location, rows keys.Range, ticket ids.Ticket, allReadDrops bool) ([]int, error) {
+func (l *Lane) DropRows(
+	ctx context.Context, tablets []wire.Location, rows keys.Range, ticket ids.Ticket, terms *late.Terms, allReadDrops bool,
+) ([]int, error) {
 	drop := func(c tablet.Contents) tablet.Contents {
 		if allReadDrops {
 			return c.Without(rows)
@@ -101,6 +104,9 @@ func (l *Lane) DropRows(ctx context.Context, tablets []wire.Location, rows keys.
 		return c.CutOut(rows)
 	}
 	return l.each(ctx, tablets, func(batch []*held) error {
+		if err := l.Late.Check(terms, 0); err != nil {
+			return err
+		}
 		if slices.ContainsFunc(batch, func(h *held) bool { return l.mustWaitToDrop(h, drop) }) {
 			return errs.New(errs.Busy, "a tablet has had many ranges dropped, and must catch up")
 		}
@@ -129,7 +135,13 @@ func (l *Lane) DropRows(ctx context.Context, tablets []wire.Location, rows keys.
 		l.mu.Unlock()
 		began := time.Now()
 		// Reads go on throughout. Nobody is told of the drop before they see it.
-		err := l.whilePaused(batch, pausing{commit: func(revisions []revision, _ *attempt) error { return l.publishEdited(revisions, edit) }})
+		err := l.whilePaused(batch, pausing{commit: func(revisions []revision, _ *attempt) error {
+			// Writes have stopped, so any that is made after the terms run out follows the drop.
+			if overdue := l.Late.Check(terms, 0); overdue != nil {
+				return cmp.Or(l.publishFlush(revisions), overdue)
+			}
+			return l.publishEdited(revisions, edit)
+		}})
 		if err != nil {
 			return err
 		}

@@ -47,6 +47,8 @@ type Terms struct {
 	Gateway ids.Incarnation `cbor:"4,keyasint,omitempty"`
 	// CalledOff has earlier attempts of the sender's, which must not be applied after this one.
 	CalledOff []Name `cbor:"5,keyasint,omitempty"`
+	// Stop, unless it is zero, is the receiver's Elapsed after which no part of the work may be applied. See Limit.
+	Stop time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // Name tells an attempt from all others.

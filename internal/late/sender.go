@@ -108,9 +108,10 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 			a.Gateway = gateway
 		}
 	}
-	// The reading was taken before it came, so this is never later than ends.
-	left := a.ends.Sub(h.at)
-	a.Life, a.Arrivals, a.Name = h.Life, h.Arrivals, Name{ID: rand.Uint64(), Until: h.Elapsed + left - left/drift}
+	a.Life, a.Arrivals, a.Name = h.Life, h.Arrivals, Name{ID: rand.Uint64(), Until: h.elapsedBy(a.ends)}
+	if len(callers) == 1 {
+		a.limit(callers[0])
+	}
 	return a, nil
 }
 

@@ -220,7 +220,7 @@ func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.O
 	case order.Verb == control.Alter:
 		return l.Alter(ctx, tablets, order.Table)
 	case order.Verb == control.DropRows:
-		return l.DropRows(ctx, tablets, order.Range, order.Ticket, order.AllReadDrops)
+		return l.DropRows(ctx, tablets, order.Range, order.Ticket, order.Terms, order.AllReadDrops)
 	case order.Verb == control.CallOff:
 		return l.CallOffDrops(ctx, tablets, order.Ticket)
 	case order.Verb == control.Release && order.Direct:

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -437,10 +438,6 @@ func TestBugADropThatWasGivenUpTakesItsClientsNextWrite(t *testing.T) {
 			st.expect("a", "new")
 		})
 	})
-	// Only the process that gave the drop up knows of it.
-	if testkit.KnownBug(t, 111) {
-		return
-	}
 	t.Run("from another process", func(t *testing.T) {
 		onStage(t, calm(), func(st *stage) {
 			other := st.through("other client", func(n rpc.Network) rpc.Network { return n })
@@ -452,6 +449,110 @@ func TestBugADropThatWasGivenUpTakesItsClientsNextWrite(t *testing.T) {
 			time.Sleep(2 * world.Lateness)
 			st.expect("a", "new")
 		})
+	})
+}
+
+// The order is let go within the drop's limit, so only calling it off, or waiting the limit out, spares the write.
+func TestACancelledDropTakesNobodysNextWrite(t *testing.T) {
+	for name, cutOff := range map[string]bool{"called off": false, "waited out": true} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				var gone atomic.Bool
+				other := st.through("other client", func(n rpc.Network) rpc.Network {
+					return rewriting{n, func(frame []byte) []byte { return map[bool][]byte{false: frame}[gone.Load()] }}
+				})
+				defer other.Close()
+				order := st.once(world.Late, step(st.master.Host, string(control.Do), st.owner.Host))
+				ctx, cancel := context.WithCancel(st.ctx)
+				go func() { st.await(order); gone.Store(cutOff); cancel() }()
+				began := time.Now()
+				st.requireUnknown(other.DropRows(ctx, notes, tern.Keys([]byte("a"))))
+				if took := time.Since(began); took > map[bool]time.Duration{false: time.Second, true: 11 * time.Second}[cutOff] {
+					t.Errorf("it took %v", took)
+				}
+				st.put("a", "new")
+				time.Sleep(2 * world.Lateness)
+				st.expect("a", "new")
+			})
+		})
+	}
+}
+
+// The deadline passes at each step of the drop in turn.
+func TestADropThatRunsOutAtAnyStepTakesNobodysNextWrite(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		other := st.through("other client", func(n rpc.Network) rpc.Network { return n })
+		defer other.Close()
+		for after := time.Duration(0); after < 80*time.Millisecond; after += 2 * time.Millisecond {
+			st.put("a", "old")
+			_ = other.DropRows(st.within(after), notes, tern.Keys([]byte("a")))
+			st.put("a", "new")
+			time.Sleep(2 * time.Second)
+			st.expect("a", "new")
+		}
+	})
+}
+
+// The order comes in time, but the flush that must come before the pause is held up.
+func TestADropThatRunsOutInsideAServerTakesNobodysNextWrite(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		other := st.through("other client", func(n rpc.Network) rpc.Network { return n })
+		defer other.Close()
+		large := make([]byte, 3<<20)
+		_, _ = rand.Read(large)
+		st.put("a", "old")
+		st.put("b", string(large))
+		mend := st.sever(hostsOf(st.owner), hostsOf(st.stores...))
+		st.requireUnknown(other.DropRows(st.within(200*time.Millisecond), notes, tern.Keys([]byte("a"))))
+		time.AfterFunc(100*time.Millisecond, mend)
+		st.put("a", "new")
+		time.Sleep(5 * time.Second)
+		st.expect("a", "new")
+	})
+}
+
+// Its limit passes several times while one of its tablets has no server. What was dropped at first is not dropped again.
+func TestADropOutlastsItsLimit(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		ctx := st.within(2 * serviceLimit)
+		st.must(st.admin.Move(ctx, notes, []byte("z"), st.receiver.Name))
+		st.put("a", "old")
+		st.put("z", "old")
+		mend := st.sever(hostsOf(st.receiver), hostsOf(st.master))
+		dropped := make(chan error, 1)
+		go func() { dropped <- st.admin.DropRows(ctx, notes, tern.All()) }()
+		time.Sleep(time.Second)
+		st.expect("a", "")
+		st.put("a", "new")
+		time.Sleep(25 * time.Second)
+		mend()
+		st.must(<-dropped)
+		st.expect("a", "new")
+		st.expect("z", "")
+	})
+}
+
+// The sender says nothing more once the master has begun, as if it had been killed.
+func TestBugAKilledSendersDropTakesAnotherClientsNextWrite(t *testing.T) {
+	if testkit.KnownBug(t, 111) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		var killed atomic.Bool
+		other := st.through("other client", func(n rpc.Network) rpc.Network {
+			return rewriting{n, func(frame []byte) []byte { return map[bool][]byte{false: frame}[killed.Load()] }}
+		})
+		defer other.Close()
+		order := st.once(world.Late, step(st.master.Host, string(control.Do), st.owner.Host))
+		ctx, kill := context.WithCancel(st.ctx)
+		ended := make(chan error)
+		go func() { ended <- other.DropRows(ctx, notes, tern.Keys([]byte("a"))) }()
+		st.await(order)
+		killed.Store(true)
+		kill()
+		st.put("a", "new")
+		<-ended
+		st.expect("a", "new")
 	})
 }
 

@@ -115,8 +115,11 @@ type DropRowsRequest struct {
 // DropRowsReply says what is left of a drop.
 type DropRowsReply struct {
 	// Overtaken has the keys that were not dropped, because a drop with a higher ticket
-	// reached their tablet first. A caller that is still waiting asks again with a new ticket.
+	// reached their tablet first, or the Stop of the terms came. A caller that is still waiting asks again with a new ticket.
 	Overtaken keys.Set `cbor:",omitempty"`
+	// Stalled says that the Stop came before any tablet had carried the drop out, and Slow that it cut work short.
+	Stalled bool `cbor:",omitempty"`
+	Slow    bool `cbor:",omitempty"`
 }
 
 // TabletRequest names the tablet that holds Key. Split cuts it at Key, Move

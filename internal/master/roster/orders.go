@@ -16,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/rpc"
 )
@@ -62,7 +63,7 @@ func (r *Roster) Order(ctx context.Context, rows []catalog.Row, order control.Or
 		}
 		order := order
 		calls.Go(func() error {
-			reply, err := Ask(ctx, r, owner, control.Do, order)
+			reply, err := r.send(ctx, owner, order)
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
@@ -91,6 +92,34 @@ func (r *Roster) Order(ctx context.Context, rows []catalog.Row, order control.Or
 	return left, failure
 }
 
+// send gives a drop of rows the terms that its client has asked for.
+func (r *Roster) send(ctx context.Context, owner ids.Incarnation, order control.Order) (_ *control.OrderReply, err error) {
+	if order.Verb == control.DropRows {
+		order.Terms, err = late.PassOn(ctx, func() (*late.Reading, error) {
+			m := r.Find(owner)
+			if m == nil {
+				return nil, fmt.Errorf("incarnation %d is not running", owner)
+			}
+			ctx, cancel := lead.Within(ctx, m.ctx)
+			defer cancel()
+			return late.Ask.Call(ctx, r.Pool, m.Addr, &rpc.None{})
+		})
+		if err != nil {
+			return nil, errs.New(errs.NotServing, "the order was not sent: %w", err)
+		}
+	}
+	return Ask(ctx, r, owner, control.Do, order)
+}
+
+// Stopped is the error of a drop of rows whose late.Limit has ended. None of its orders can still land.
+type Stopped struct {
+	Left       keys.Set // Not dropped, the overtaken keys included.
+	Progressed bool     // Some tablet has carried it out.
+	Working    bool     // It ended during the work, and not while the master waited to try again.
+}
+
+func (*Stopped) Error() string { return "the drop's time is up" }
+
 // OrderAll has an order carried out for every key of a range, whatever happens
 // to the tablets meanwhile. If it fails, it returns the keys that may be left.
 //
@@ -99,6 +128,10 @@ func (r *Roster) Order(ctx context.Context, rows []catalog.Row, order control.Or
 func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Range, order control.Order) (keys.Set, error) {
 	todo := keys.Set{within}
 	var overtaken []keys.Range
+	progressed := false
+	stopped := func(working bool) error {
+		return &Stopped{Left: keys.NewSet(append(overtaken, todo...)...), Progressed: progressed, Working: working}
+	}
 	for retry := new(backoff.Backoff); ; {
 		var left keys.Set
 		var failure error
@@ -109,6 +142,10 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 			ranges = todo
 		}
 		for _, order.Range = range ranges {
+			if late.Stopped(ctx) {
+				left = append(left, order.Range)
+				continue
+			}
 			rows, err := r.Catalog.Rows(ctx, table, order.Range, catalog.Skip{Bodies: true})
 			if err == nil && order.Verb == control.DropRows {
 				// The order names these rows' epochs, so any drop by a later master will void it.
@@ -125,7 +162,9 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 			if order.Verb == control.CallOff {
 				rows = slices.DeleteFunc(rows, func(row catalog.Row) bool { return row.Ticket >= order.Ticket })
 			}
+			ordered := len(rows)
 			rows, failure = r.Order(ctx, rows, order)
+			progressed = progressed || len(rows) < ordered
 			// Done twice, it would also drop what was written in between.
 			if order.Verb == control.DropRows && errs.Is(failure, errs.Unknown) || errs.KindOf(failure).Final() {
 				return todo, failure
@@ -137,8 +176,14 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 		if todo = keys.NewSet(left...); len(todo) == 0 {
 			return keys.NewSet(overtaken...), nil
 		}
+		if late.Stopped(ctx) {
+			return todo, stopped(true)
+		}
 		if err := retry.Wait(ctx); err != nil {
 			return todo, errors.Join(fmt.Errorf("gave up waiting for the tablets in %v: %w", todo[0], err), failure)
+		}
+		if late.Stopped(ctx) {
+			return todo, stopped(late.Overdue(failure))
 		}
 	}
 }

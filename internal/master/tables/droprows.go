@@ -2,12 +2,14 @@ package tables
 
 import (
 	"context"
+	"errors"
 
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/master/lead"
+	"github.com/terntables/tern/internal/master/roster"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/wire"
@@ -37,6 +39,9 @@ func (t *Manager) DropRows(ctx context.Context, request *wire.DropRowsRequest) (
 	}
 	order := control.Order{Verb: control.DropRows, Ticket: ticket, AllReadDrops: t.Version() >= registry.PackedRows}
 	overtaken, err := t.orderTable(ctx, request.Name, request.ID, request.Range, order)
+	if stopped, ok := errors.AsType[*roster.Stopped](err); ok {
+		return &wire.DropRowsReply{Overtaken: stopped.Left, Stalled: !stopped.Progressed, Slow: stopped.Working}, nil
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -90,7 +90,7 @@ var mutants = []mutant{
 	{
 		"call off a drop without a new epoch", "internal/lane/drop.go",
 		"r.next.Epoch++\n\t\t\tr.next.Ticket = max(r.next.Ticket, ticket)\n\t\t}", "r.next.Ticket = max(r.next.Ticket, ticket)\n\t\t}",
-		[]string{"TestBugADropThatWasGivenUpTakesItsClientsNextWrite"},
+		[]string{"TestACancelledDropTakesNobodysNextWrite"},
 	},
 	{
 		"apply an attempt that has been called off", "internal/late/guard.go",
