@@ -39,3 +39,6 @@ The first test fails without the first fix, in three runs of three. Three things
 This costs one more record for each row that is committed and then written under; not measured. If a dead server's own log is in doubt too, no tablet is assigned until that is settled.
 
 A further review found nothing. Both earlier versions replay a log that has such records (`accidents.TestUpgradeLetsAnOldServerReplayANewServersLog`), and no write was lost when every server and master was killed before the acceptance.
+
+The gap that was only read above has now been run: `sim.TestBugAnAcceptedLossOfHalfANewTableStopsAllTables`. A table's rows are made 512 in a call, and the second call is lost.
+The master then cannot put that table's rows back, and assigns no tablet of any table meanwhile.

@@ -19,3 +19,8 @@ A suspicion ends only when every machine is heard, and as many as the cluster ha
 ## Cost
 
 If a machine with a fast clock is removed for good, the suspicion lasts until the next leap or outage that is taken as proven. The cells written in between then expire late by its length. The record of the time has a new field.
+
+## Second review
+
+Ten faults were dealt in the simulation between the first clock's leap and the others'. No cell was lost to a restart, pause, cut or slow network of that machine, a failover (also while it was
+down or unheard), a restart of etcd or a power cut. But when a spare replaced it, every write was lost: `sim.TestBugALeapIsForgottenWhenItsMachineIsReplaced`. The suspicion counts machines, and does not know which one was ahead.

@@ -19,3 +19,8 @@ Once an entry is put off for the time, the later entries of that row in the call
 ## Cost
 
 Those later entries wait too. Nothing else changes unless the time is in doubt; not measured.
+
+## Second review
+
+In the simulation, a put with the server's time and a later delete of its row were sent while the time was in doubt: 40 MiB apart in one batch, behind an addition that locks the row, beside
+other callers' writes, and with 120,000 such puts. The row was gone each time.

@@ -27,3 +27,6 @@ A backup that begins after its table has been surveyed is now passed over, since
 and `collector.TestOnlyABackupThatBeganAfterItsTablesSurveyIsPassedOver`). Restores or copies of backups that overlap without a pause would still hold a survey up; that was not run.
 
 A further review ran chains of 25 backups, drops, restores and compactions against slow surveys, 18 times. No row was lost. With every clone passed over, all six runs failed.
+
+Overlapping copies of backups have now been run, and no file was deleted for 12 minutes: `sim.TestBugCopiesOfBackupsWithoutAPauseStarveCollector`. Four scripts that restored without a pause
+did not hold the collector up, in seven runs.

@@ -19,3 +19,8 @@ The tablets that need no compaction serve first. Each deep one is then compacted
 ## Cost
 
 After one failed compaction, a recovered tablet can serve with over 20 slices until the background compaction has caught up. Deep tablets of one batch no longer share a file. Neither was measured.
+
+## Second review
+
+A tablet of 27 slices with two lost files was moved, altered and drained, lost its server once and twice in a row, and went through a power cut, in the simulation. Its other keys and its neighbour
+were served each time. An order to split it did not end within a minute: a split fails if it cannot measure the pieces.

@@ -19,3 +19,8 @@ A drop does not wait for compaction while the last compaction of that tablet has
 ## Cost
 
 None is known.
+
+## Second review
+
+The drop worked after each of the faults of [B62](562-b62-deep-tablet-stopped-recovery.md)'s review. It hung once earlier drops had filled the tablet's 32 KiB of dropped ranges,
+which only a compaction clears: `sim.TestBugEarlierDropsBlockTheDropOfALostFilesKeys`.

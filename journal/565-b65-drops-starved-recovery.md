@@ -19,3 +19,8 @@ The search passes over a table that has been dropped, as the collector does. So 
 ## Cost
 
 One read of etcd for each table that is dropped during a search.
+
+## Second review
+
+A server was killed, in the simulation, while 200 tables were dropped and made again, altered or backed up, while others were made, and while its own tables were dropped. One was stopped, and `tern check` was run, during drops.
+All was served within 3 s, and the check found no problem.

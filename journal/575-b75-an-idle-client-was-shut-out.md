@@ -20,3 +20,8 @@ It moves on if its revision is from before the oldest timeline that they list. S
 ## Cost
 
 While nodes answer that they do not serve, each attempt makes one more call to each of those addresses.
+
+## Second review
+
+In the simulation, etcd restarted 260 times while a storage node was off, and while a storage node, a server or the leader was paused; and 600 times with an idle client. The client's first call was a read, a write or
+a listing of tables. Every node and client came back.

@@ -26,3 +26,6 @@ A slow catalog gets up to four more calls at a time from each node. If both conn
 ## Second review
 
 Both tests were run again. By reading, the second call is no different from the repeat that `Commit` has always made, and a pair of which one may have landed is never taken for refused. Nothing was changed.
+
+In the simulation, each of the first four swaps of the owner and of the receiver, and each of the catalog's first four answers, was held up for 8 s in a move, a merge and a drop. Where there was such a message, the tablet was moved twice
+more before it arrived. No request waited a second, and no increment was lost or repeated.

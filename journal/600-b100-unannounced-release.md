@@ -19,3 +19,7 @@ A server counts such releases in its report, which it sends at once, and the lea
 ## Cost
 
 A new field in the report, which older masters ignore. A move through the master now causes a search of the catalog. That was not measured.
+
+## Second review
+
+In the simulation a tablet was released unannounced: alone, after another, just after a failover, with a lost poll, with a lost answer from the catalog, and by a caller that hung up. It was served within a second each time.

@@ -19,3 +19,8 @@ That test, unchanged, then passed 153 runs of 153.
 ## Cost
 
 Such a flush begins one log write later; not measured.
+
+## Second review
+
+With slow log disks, a write of 9 MiB to one tablet never cost the server its log, in 70 runs. The same bytes in 32 tablets did, in most runs at a delay of 50 ms, since the wait goes by one tablet's buffer and not by the file:
+`sim.TestBugAFlushOfManyTabletsTakesItsLogsRoom`.
