@@ -49,8 +49,19 @@ the old server's threads the lowest priority, it reached 1,413. That fits a garb
 
 ## It came again (B104)
 
-At ca8b57a the test failed once in `.ci/run test`, beside the simulation: the server took 4,224 MiB, and an honest round waited 2.8 s. It is not fixed, and the test is unchanged.
+At ca8b57a the test failed once in `.ci/run test`, beside the simulation: the server took 4,224 MiB, and an honest round waited 2.8 s. The test is unchanged.
 
 Repeats of the test on a busy machine did not show it, at that commit or at 7b6468c: every peak was under 1,300 MiB. One trace of the garbage collector at each commit shows the same live heap, about 700 MB,
 and the same allocation, about 1 GB a second. The excess of 3 GB is 2.8 s of that, which again fits one collection that was held up. That has not been shown, and a regression has not been ruled out.
-A fix to try: refuse large requests and reads as busy while the heap is over the process's limit.
+
+**Cause.** The budgets bound what is live, and only Go's collector bounds the garbage. It slows those who allocate, but stops doing so when it seems to use half of the
+processors' time. It counts a quarter of all the cores as its own while it marks, and leaves idle cores out of the total. So on 32 cores one long collection is enough.
+We showed that in a small program with the server's limit, 700 MiB that take seconds to mark, 1 GB of allocation a second and `GOMAXPROCS=32`. The runtime reported its limiter on,
+and the heap passed 4,500 MiB within one collection. We could not make the server itself do it again on three cores: with starved threads, busy loops, or the server or its peers stopped for 2.8 s, it stayed under 1,250 MiB.
+
+**Fix.** `budget.Heap`: clients' large requests and answers measure the heap, once for each MiB. If it is 96 MiB over the limit, they wait for a whole collection, and
+a request is refused after 0.8 s. What that collection leaves is live, so the limit is raised to it until the heap has shrunk. With that, the small program peaked at 1,505 MiB.
+
+**Test.** `TestBugHeapRunsAwayFromAHeldUpCollector`, `TestBugLargeCallsOutrunTheCollector` and `TestBugLargeRequestsOutrunTheCollector`.
+
+**Cost.** Large calls stall for as long as such a collection does. Small calls and new connections still allocate meanwhile.

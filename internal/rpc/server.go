@@ -99,6 +99,7 @@ type port struct {
 	*Server
 	connections, clientRequests, nodeRequests, elements, answers *budget.Budget
 
+	heap    *budget.Heap
 	records sync.Map // From label to *record, of sessions that run.
 }
 
@@ -110,6 +111,7 @@ func newPort(s *Server) *port {
 		nodeRequests:   budget.New("large requests", maxRequestBytes),
 		elements:       budget.New("large requests", maxElements),
 		answers:        budget.New("unread answers", maxAnswerBytes),
+		heap:           budget.ProcessHeap,
 	}
 }
 

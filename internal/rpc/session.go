@@ -142,6 +142,9 @@ func (s *session) readCall(ctx context.Context) (call []byte, refusal, _ error) 
 			s.charged = s.port.requestsOf(s.method)
 			refusal = s.charged.Take(ctx, &s.caller, int64(h.size))
 		}
+		if refusal == nil && !s.method.ofNode {
+			refusal = s.port.heap.Admit(ctx, h.size)
+		}
 		if refusal != nil {
 			s.caller.Await(0)
 			_, err := s.reader.Discard(h.size)
@@ -228,6 +231,11 @@ func (s *session) releaseRoom() {
 }
 
 func (s *session) send(t frameType, parts ...[]byte) error {
+	size := sizeOf(parts)
+	counted := size > smallBytes && (s.method == nil || !s.method.ofNode)
+	if counted {
+		s.port.heap.Pace(size)
+	}
 	if err := s.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
 		return err
 	}
@@ -238,10 +246,9 @@ func (s *session) send(t frameType, parts ...[]byte) error {
 		s.limited = true
 		limitUnsent(s.Conn)
 	}
-	size := sizeOf(parts)
 	s.caller.Await(size)
 	defer s.caller.Arrived()
-	if size > smallBytes && (s.method == nil || !s.method.ofNode) {
+	if counted {
 		s.port.answers.Owe(&s.caller, int64(size))
 		defer s.port.answers.Release(&s.caller)
 	}

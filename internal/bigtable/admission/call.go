@@ -70,6 +70,9 @@ func (c *call) SendMsg(message any) error {
 	if err != nil {
 		return err
 	}
+	if len(*buffer) > smallBytes {
+		c.server.heap.Pace(len(*buffer))
+	}
 	if c.read != nil {
 		c.read.place.Await(len(*buffer))
 		defer c.read.place.Await(0)

@@ -46,6 +46,9 @@ func (c *call) RecvMsg(message any) error {
 	if err == nil && size > smallBytes {
 		err = c.server.requests.Take(c.Context(), &c.caller, int64(size))
 	}
+	if err == nil && size > smallBytes {
+		err = c.server.heap.Admit(c.Context(), size)
+	}
 	if err != nil {
 		return err
 	}

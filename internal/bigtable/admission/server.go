@@ -73,6 +73,7 @@ type Server struct {
 
 	connections, calls, reads, requests, fields, copies, answers *budget.Budget
 
+	heap       *budget.Heap
 	encrypted  bool
 	handshakes budget.Handshakes
 	slowReads  slowReads
@@ -87,6 +88,7 @@ func NewServer(config *tls.Config, clientFor ClientFor, timed *metrics.Calls, op
 	s := &Server{
 		clientFor:   clientFor,
 		timed:       timed,
+		heap:        budget.ProcessHeap,
 		connections: budget.New("connections", maxConnections),
 		calls:       budget.New("calls", maxCalls),
 		reads:       budget.New("reads", maxReads),

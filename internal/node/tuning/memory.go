@@ -8,6 +8,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/terntables/tern/internal/budget"
 	"github.com/terntables/tern/internal/server"
 )
 
@@ -72,7 +73,9 @@ func ForServer(bufferBytes, cacheBytes int64) (limit int64) {
 	if os.Getenv("GOGC") == "" {
 		go paceCollector()
 	}
-	return min(debug.SetMemoryLimit(-1), Memory()) // A negative limit changes nothing.
+	limit = min(debug.SetMemoryLimit(-1), Memory()) // A negative limit changes nothing.
+	budget.ProcessHeap.SetLimit(limit)
+	return limit
 }
 
 // ForStore sets the runtime up for a storage node.
