@@ -39,10 +39,12 @@ its connection, so its answer to a later HTTP/2 `PING` comes behind that, or nev
 `bigtable.TestBugADropThatWasGivenUpBeforeItReachedAGatewayTakesWhatWasMadeAfterItsRepeat` loses the row without this. It costs each drop or change of families a round trip to the caller, and the gateway
 follows the headers of all frames, both ways. Speed: not measured.
 
-Two cases are left, each with an expected failure.
+Writes of every kind now wait for a ping too (`bigtable.TestBugAWriteThatWasGivenUpBeforeItReachedAGatewayUndoesALaterOne`, `bigtable.TestNoKindOfWriteIsAppliedIfItWasGivenUpBeforeItReachedAGateway`).
+That adds a round trip to the caller to each; the calls of one connection share pings. While the gateway is short of room, a caller that leaves a ping unanswered for 1.25 s counts as stalled.
 
-- A proxy that speaks HTTP/2 answers the ping itself, whether or not its own caller has given up (`bigtable.TestBugADropHeldUpBeforeAGatewayTakesWhatWasMadeAfterItsRepeat`).
-- Writes do not wait for a ping, which would add a round trip to each (`bigtable.TestBugAWriteThatWasGivenUpBeforeItReachedAGatewayUndoesALaterOne`). That fix is left to try.
+**No fix is possible** for a caller that gives up behind something that goes on answering pings (`bigtable.TestBugADropHeldUpBeforeAGatewayTakesWhatWasMadeAfterItsRepeat`, an expected failure).
+In one history a proxy holds a request while its caller gives up, repeats it and writes the row. In another a second caller sends the same request after that write. The gateway gets the same
+bytes at the same times, and the same answers to its pings. It must refuse the first and apply the second. Likewise a caller whose cancellation is held up after it has answered a ping looks like one that waits.
 
 A third reviewer sent pings through a connection that was busy with large requests, answers and headers of several frames, and cancelled calls, with and without TLS and under the race detector
 (`admission.TestPingsGetThroughABusyConnectionAndSpoilNoCall`). Nothing broke. Only Go's gRPC was tried: a client that lets its answer to a ping overtake a cancellation in its own queue would not be protected.

@@ -162,6 +162,9 @@ func (s *dataServer) write(ctx context.Context, table string, b *rowcodec.Batch)
 	cells, entries := b.Cells()
 	ctx, cancel := writeContext(ctx)
 	defer cancel()
+	if err := admission.CallerWaits(ctx); err != nil {
+		return slices.Repeat([]error{err}, b.Len())
+	}
 	failures := s.client.Table(table).WriteWith(ctx, cells, entries, client.WriteOptions{Relayed: true})
 	if errors.Is(context.Cause(ctx), admission.ErrStoodStill) { // As a starved machine may, with nothing else amiss.
 		for i, err := range failures {
@@ -221,6 +224,9 @@ func (s *dataServer) CheckAndMutateRow(
 	}
 	ctx, cancel := writeContext(ctx)
 	defer cancel()
+	if err := admission.CallerWaits(ctx); err != nil {
+		return nil, err
+	}
 	matched, err := s.client.Table(table).CheckAndMutate(ctx, req.RowKey, predicate, then, otherwise)
 	return &bigtablepb.CheckAndMutateRowResponse{PredicateMatched: matched}, err
 }
@@ -238,6 +244,9 @@ func (s *dataServer) ReadModifyWriteRow(
 	}
 	ctx, cancel := writeContext(ctx)
 	defer cancel()
+	if err := admission.CallerWaits(ctx); err != nil {
+		return nil, err
+	}
 	cells, err := s.client.Table(table).Modify(ctx, req.RowKey, steps)
 	return &bigtablepb.ReadModifyWriteRowResponse{Row: translate.FromCells(req.RowKey, cells)}, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"reflect"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -171,11 +172,7 @@ func TestDropsAndScansShareAConnection(t *testing.T) {
 	}))
 }
 
-// A write does not wait for a ping.
 func TestBugAWriteThatWasGivenUpBeforeItReachedAGatewayUndoesALaterOne(t *testing.T) {
-	if testkit.KnownBug(t, 40) {
-		return
-	}
 	u := serveCluster(t)
 	table := u.create(t, "t")
 	givenUpAndThenDelivered(t, u, func(ctx context.Context, u *user) error {
@@ -186,6 +183,41 @@ func TestBugAWriteThatWasGivenUpBeforeItReachedAGatewayUndoesALaterOne(t *testin
 	}, func() { fill(t, table, "truck-7") })
 	if keysOf(t, table, google.InfiniteRange("")) == "" {
 		t.Error("the first delete has taken the row")
+	}
+}
+
+func TestNoKindOfWriteIsAppliedIfItWasGivenUpBeforeItReachedAGateway(t *testing.T) {
+	const name = "projects/p/instances/i/tables/"
+	u, key := serveCluster(t), []byte("truck-7")
+	deleteRow := []*pb.Mutation{{Mutation: &pb.Mutation_DeleteFromRow_{DeleteFromRow: &pb.Mutation_DeleteFromRow{}}}}
+	for kind, write := range map[string]func(context.Context, *user) error{
+		"batch": func(ctx context.Context, u *user) error {
+			stream, err := u.rawData.MutateRows(ctx, &pb.MutateRowsRequest{
+				TableName: name + "batch", Entries: []*pb.MutateRowsRequest_Entry{{RowKey: key, Mutations: deleteRow}},
+			})
+			if err != nil {
+				return err
+			}
+			return errorOf(stream.Recv())
+		},
+		"conditional": func(ctx context.Context, u *user) error {
+			return errorOf(u.rawData.CheckAndMutateRow(ctx, &pb.CheckAndMutateRowRequest{TableName: name + "conditional", RowKey: key, TrueMutations: deleteRow}))
+		},
+		"append": func(ctx context.Context, u *user) error {
+			return errorOf(u.rawData.ReadModifyWriteRow(ctx, &pb.ReadModifyWriteRowRequest{TableName: name + "append", RowKey: key, Rules: []*pb.ReadModifyWriteRule{
+				{FamilyName: "f", Rule: &pb.ReadModifyWriteRule_AppendValue{AppendValue: []byte("x")}},
+			}}))
+		},
+	} {
+		table := u.create(t, kind)
+		var want google.Row
+		givenUpAndThenDelivered(t, u, write, func() {
+			fill(t, table, string(key))
+			want = must(table.ReadRow(t.Context(), string(key)))(t)
+		})
+		if got := must(table.ReadRow(t.Context(), string(key)))(t); !reflect.DeepEqual(got, want) {
+			t.Errorf("the late %s has changed the row from %v to %v", kind, want, got)
+		}
 	}
 }
 

@@ -46,7 +46,8 @@ func connectionOf(stream grpc.ServerStream) *connection {
 func newCall(ctx context.Context, s *Server, stream grpc.ServerStream) *call {
 	from := connectionOf(stream)
 	method, _ := grpc.MethodFromServerStream(stream)
-	c := &call{ServerStream: stream, ctx: ctx, server: s, connection: from, method: method}
+	c := &call{ServerStream: stream, server: s, connection: from, method: method}
+	c.ctx = context.WithValue(ctx, callKey{}, c)
 	c.caller.Evict = from.caller.Evict
 	if method == bigtablepb.Bigtable_ReadRows_FullMethodName {
 		c.read = newRead(c)

@@ -19,13 +19,21 @@ const (
 	pingPatience = 30 * time.Second
 	pingBytes    = 8
 	pingMark     = 0x7465726e // The first half of our pings. The second counts them.
+	// aheadOfPingBytes is what a caller may have queued before its answer. One that takes longer than those has stalled.
+	aheadOfPingBytes = 8 << 20
 )
+
+type callKey struct{}
 
 // CallerWaits returns nil if the caller of a gateway's call, or a proxy that speaks for it, has not given the call up before now.
 func CallerWaits(ctx context.Context) error {
 	p, _ := peer.FromContext(ctx)
 	ctx, cancel := context.WithTimeout(ctx, pingPatience)
 	defer cancel()
+	if c, ok := ctx.Value(callKey{}).(*call); ok { // It holds room for its request meanwhile.
+		c.caller.Await(aheadOfPingBytes)
+		defer c.caller.Arrived()
+	}
 	select {
 	case <-p.Addr.(remote).connection.pinger.ping():
 	case <-ctx.Done():
