@@ -21,7 +21,7 @@ Cells whose own timestamps have expired are still written, since an old export m
 ## Cost
 
 A stream with a progress file and without timestamps syncs that file up to once for each chunk (not measured). The file has two new fields, `stamps` and `expired`, which earlier versions ignore.
-Two lines of a stream for one cell are now two versions, unless they are read within a millisecond.
+Two lines of a stream for one cell are now two versions. If they are read within a millisecond, the later timestamps are not whole milliseconds. Each cell without a timestamp costs a look-up in a map.
 
 ## Second review
 
@@ -30,8 +30,10 @@ Two lines of a stream for one cell are now two versions, unless they are read wi
 - An import of cells that had expired by their own timestamps counted them as imported, and exited with 0. It now exits with 1, also after a resume
   (`TestCommandsRefuseCellsThatHaveAlreadyExpired`, `TestARunThatResumesCountsTheExpiredCellsOfTheEarlierOne`).
 - While its writes waited, as for a recovery, an import stopped reading after a few lines. The rest gathered in the pipe and got one timestamp, so lines for one cell replaced each other.
-  It now reads on for 8 MiB or about 15,000 slow lines, and saves their stamps together (`TestAStreamIsReadOnWhileItsWritesWait`). Lines that gather beyond that, or while the import itself is paused, still share a timestamp.
+  It now reads on for 8 MiB or about 15,000 slow lines, and saves their stamps together (`TestAStreamIsReadOnWhileItsWritesWait`).
 
 A stream that was silent for longer than its family's age limit stored a readable cell. The same pipe, named as `/dev/stdin`, stopped with the error. It held.
 
-**Still open:** that last case, for which `TestBugLinesThatWaitInAPipeReplaceEachOther` is an expected failure. A pipe does not say when a line was made. Lines that carry their own timestamps are safe.
+Lines that gathered beyond that, or while the import itself was paused, still replaced each other. Now a line for a cell that already has its stamp is given a microsecond more than the line before (`versions`).
+Progress is saved only where no earlier line can affect a later one, so a resumed run writes the same versions. A pipe does not say when a line was made, so such lines have the time at which they were read.
+`TestBugLinesThatWaitInAPipeReplaceEachOther` and `TestLinesThatAreReadAtOnceAreVersionsInOrderAndResumeAsSuch` show it.

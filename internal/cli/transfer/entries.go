@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"time"
 
 	"github.com/terntables/tern"
@@ -23,9 +24,11 @@ type entries struct {
 	literal   bool
 	timestamp tern.Timestamp // For cells that have none.
 	now       tern.Timestamp // When the records were read.
+	stream    bool           // Whether to list the cells that are given timestamp.
 
 	writes    []write
 	mutations []tern.Mutation
+	unstamped []unstamped
 	cells     int64
 	odd       int64 // See Import.OddTimestamps.
 	expired   int64 // See Import.Expired.
@@ -46,6 +49,7 @@ type write struct {
 // add takes all of a record, or none of it.
 func (e *entries) add(parse parser, record []byte) error {
 	before, odd, expired := len(e.mutations), e.odd, e.expired
+	listed := len(e.unstamped)
 	e.puts, e.bytes = 0, 0
 	key, err := parse(e, record)
 	if err == nil {
@@ -62,7 +66,11 @@ func (e *entries) add(parse parser, record []byte) error {
 	}
 	if err != nil {
 		e.mutations, e.odd, e.expired = e.mutations[:before], odd, expired
+		e.unstamped = e.unstamped[:listed]
 		return err
+	}
+	for i := listed; i < len(e.unstamped); i++ {
+		e.unstamped[i].identify(key)
 	}
 	e.writes, e.cells = append(e.writes, write{key, len(e.mutations)}), e.cells+int64(e.puts)
 	return nil
@@ -96,15 +104,40 @@ func (e *entries) put(family, qualifier, timestamp, value []byte) (err error) {
 		}
 	}
 	e.puts, e.bytes = e.puts+1, e.bytes+c.Size()
-	if c.Kind == cell.Put {
-		e.mutations = append(e.mutations, tern.Put(f.Name, qualifier, ts, c.Value))
-		return nil
+	if c.Kind == cell.Add {
+		e.bytes += c.Size()
+	}
+	put := unstamped{at: len(e.mutations), family: f, qualifier: qualifier, value: c.Value}
+	if e.stream && len(timestamp) == 0 {
+		e.unstamped = append(e.unstamped, put)
+	}
+	e.mutations = put.appendTo(e.mutations, ts)
+	return nil
+}
+
+// unstamped is a cell less its timestamp.
+type unstamped struct {
+	at               int    // Of its first mutation.
+	column           uint64 // A hash of its row, family and qualifier.
+	family           *schema.Family
+	qualifier, value []byte
+}
+
+var columnSeed = maphash.MakeSeed()
+
+func (u *unstamped) identify(row []byte) {
+	parts := [...]uint64{maphash.Bytes(columnSeed, row), maphash.String(columnSeed, u.family.Name), maphash.Bytes(columnSeed, u.qualifier)}
+	u.column = maphash.Comparable(columnSeed, parts)
+}
+
+func (u *unstamped) appendTo(mutations []tern.Mutation, ts tern.Timestamp) []tern.Mutation {
+	name := u.family.Name
+	if u.family.Aggregate == schema.Plain {
+		return append(mutations, tern.Put(name, u.qualifier, ts, u.value))
 	}
 	// The delete makes it safe to repeat.
-	n := int64(binary.BigEndian.Uint64(c.Value))
-	e.mutations = append(e.mutations, tern.DeleteVersions(f.Name, qualifier, ts, ts+1), tern.Add(f.Name, qualifier, ts, n))
-	e.bytes += c.Size()
-	return nil
+	n := int64(binary.BigEndian.Uint64(u.value))
+	return append(mutations, tern.DeleteVersions(name, u.qualifier, ts, ts+1), tern.Add(name, u.qualifier, ts, n))
 }
 
 // unescape overwrites text.

@@ -102,7 +102,7 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	if err != nil {
 		return err
 	}
-	blank := entries{literal: im.Literal, timestamp: earlier.Timestamp}
+	blank := entries{literal: im.Literal, timestamp: earlier.Timestamp, stream: im.stampsAsItReads()}
 	for _, f := range table.Families {
 		blank.families = append(blank.families, schema.Family{Name: f.Name, Aggregate: f.Aggregate, Rule: f.Rule})
 	}
@@ -257,6 +257,8 @@ var (
 func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.BulkWriter, earlier checkpoint) error {
 	now, saved, passed := earlier, earlier, earlier.Bytes == 0
 	var lines int64 // Before the chunk in hand.
+	var recent versions
+	resumable := earlier // The latest point from which a run can go on without recent.
 	im.Cells.Store(earlier.Cells)
 	im.Expired.Store(earlier.Expired)
 	for tick := time.Tick(saveEvery); ; {
@@ -266,8 +268,11 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.B
 			err = ctx.Err()
 		case <-tick:
 			if err = writer.Flush(); err == nil {
-				now.Stamps = stampsBeyond(saved.Stamps, now.Bytes)
-				saved = now
+				if len(recent.latest) == 0 {
+					resumable = now
+				}
+				resumable.Stamps = stampsBeyond(saved.Stamps, resumable.Bytes)
+				saved = resumable
 				err = im.save(saved)
 			}
 		case c, more := <-read.chunks:
@@ -279,6 +284,9 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.B
 			<-c.parsed
 			read.room.Release(c.room)
 			if c.err != nil && passed {
+				if next := stampsBeyond(saved.Stamps, now.Bytes); len(next) > 0 && !recent.forget(next[0].Timestamp) {
+					now = resumable // An earlier run has gone further with this stamp.
+				}
 				now.Stamps = stampsBeyond(saved.Stamps, now.Bytes)
 				return im.stopAt(c, writer, now)
 			}
@@ -295,6 +303,10 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.B
 			lines = c.lines
 			im.report(c)
 			if passed {
+				if recent.forget(c.timestamp) {
+					resumable = now
+				}
+				recent.separate(&c.entries)
 				err = im.write(c, writer, &saved, read.stamps.take(c))
 				now.Expired = im.Expired.Add(c.expired)
 				now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(c.cells), im.BadLines.Load()

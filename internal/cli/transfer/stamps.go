@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/schema"
@@ -33,6 +34,7 @@ type stamper struct {
 	families schema.Families
 	earlier  []stamp        // Of lines that an earlier run may have written.
 	last     tern.Timestamp // So that a later line is never older, though the clock is set back.
+	rose     time.Time      // When last did.
 }
 
 func (s *stamper) earlierAt(bytes int64) (_ stamp, found bool) {
@@ -51,9 +53,45 @@ func (s *stamper) next(bytes int64, now tern.Timestamp) tern.Timestamp {
 	expires := func(f schema.Family) bool { return f.Rule.Expired(0, int64(old.Timestamp), int64(now)) }
 	if found && !slices.ContainsFunc(s.families, expires) {
 		chosen = old.Timestamp
+	} else if chosen < s.last && time.Since(s.rose) > maxStandstill {
+		chosen = s.last + 1000
 	}
-	s.last = max(s.last, chosen)
+	if chosen > s.last {
+		s.last, s.rose = chosen, time.Now()
+	}
 	return s.last
+}
+
+// maxStandstill is how long one stamp is used after the clock has been set back. It bounds what versions holds.
+const maxStandstill = 10 * time.Millisecond
+
+// versions keeps apart the lines of a stream that are for one cell and have one stamp, as those do that have waited in a
+// pipe. Each is a microsecond later than the one before. That depends on the stamps alone, and not on where chunks end.
+type versions struct {
+	latest  map[uint64]tern.Timestamp // By unstamped.column.
+	highest tern.Timestamp            // Of those.
+}
+
+// forget reports whether the lines so far can have no effect on those with this stamp or a later one.
+func (v *versions) forget(stamp tern.Timestamp) bool {
+	if stamp > v.highest {
+		clear(v.latest)
+	}
+	return len(v.latest) == 0
+}
+
+func (v *versions) separate(e *entries) {
+	if v.latest == nil {
+		v.latest = map[uint64]tern.Timestamp{}
+	}
+	for _, u := range e.unstamped {
+		ts := e.timestamp
+		if latest, found := v.latest[u.column]; found && latest >= ts {
+			ts = latest + 1
+			u.appendTo(e.mutations[:u.at], ts) // In place.
+		}
+		v.latest[u.column], v.highest = ts, max(v.highest, ts)
+	}
 }
 
 // unsavedStamps has the stamps of the last chunks that were read. They are saved together, since each save waits for a sync.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/terntables/tern"
@@ -73,7 +74,7 @@ func TestAnImportWritesNothingToALaterTable(t *testing.T) {
 	}
 }
 
-// Lines that are left in a pipe are read at once later. They then have one timestamp, and replace each other.
+// Lines that are left in a pipe are read at once later. They then have nearly the same timestamp.
 func TestAStreamIsReadOnWhileItsWritesWait(t *testing.T) {
 	r := newRig(t)
 	const lines = 300
@@ -124,9 +125,6 @@ func TestARunThatResumesCountsTheExpiredCellsOfTheEarlierOne(t *testing.T) {
 
 // The lines gather in a pipe, as they do while an import is paused or has read as far ahead as it may.
 func TestBugLinesThatWaitInAPipeReplaceEachOther(t *testing.T) {
-	if testkit.KnownBug(t, 6) {
-		return
-	}
 	r := newRig(t)
 	out, in, err := os.Pipe()
 	testkit.Check(t, err)
@@ -140,5 +138,37 @@ func TestBugLinesThatWaitInAPipeReplaceEachOther(t *testing.T) {
 	testkit.Check(t, (&Import{Job: r.job("t", CSV), Timestamp: tern.ServerTime, Stream: true}).Run(t.Context(), out))
 	if got := r.cells("t"); len(got) != 2 {
 		t.Errorf("two lines that were made 5 ms apart left %q", got)
+	}
+}
+
+// The second run gets the text in other pieces, and must write the same versions.
+func TestLinesThatAreReadAtOnceAreVersionsInOrderAndResumeAsSuch(t *testing.T) {
+	r := newRig(t)
+	const lines = 2500 // More than a millisecond has microseconds.
+	job, text := r.job("t", CSV), "key,f:a\n"
+	for i := range lines {
+		text += fmt.Sprintf("1,%d\n", i)
+	}
+	var progress []byte
+	in := io.MultiReader(strings.NewReader(text[:len(text)/2]), strings.NewReader(text[len(text)/2:]), after(func() {
+		r.awaitCells("t", lines)
+		time.Sleep(saveEvery + saveEvery/2)
+		progress, _ = os.ReadFile(job.ProgressFile) // As a kill would leave it.
+	}))
+	testkit.Check(t, (&Import{Job: job, Timestamp: tern.ServerTime, Stream: true}).Run(t.Context(), in))
+	row, err := r.client.Table("t").Get(t.Context(), []byte("1"))
+	testkit.Check(t, err)
+	for i, c := range row.Cells {
+		if want := fmt.Sprint(lines - 1 - i); string(c.Value) != want {
+			t.Fatalf("version %d is %q, and should be %q", i, c.Value, want)
+		}
+	}
+	want := r.cells("t")
+
+	testkit.Check(t, os.WriteFile(job.ProgressFile, progress, 0o600))
+	job.Resume = true
+	err = (&Import{Job: job, Timestamp: tern.ServerTime, Stream: true}).Run(t.Context(), iotest.OneByteReader(strings.NewReader(text)))
+	if got := r.cells("t"); err != nil || !slices.Equal(got, want) {
+		t.Errorf("the first run gave %d cells, and the second %d, %v", len(want), len(got), err)
 	}
 }
