@@ -28,3 +28,6 @@ A field in the saved records and one in a vote, and the key `attempt`. Earlier v
 ## Second review
 
 The order of saves, renames and generations was read for another way to overwrite a copy, and none was found. Its accidents passed again.
+
+On real processes, eight recoveries in a row began from the same old folder, and none was confirmed. Each was cut short, 0.5 to 7 s after its start, by a kill of the master or of every node. Four were then let finish, and given a new table.
+No row was lost. Each unconfirmed recovery leaves one more copy on the three nodes.

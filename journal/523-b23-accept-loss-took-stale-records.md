@@ -24,3 +24,6 @@ Every accepted loss takes 3 s, and one that lacks two of those three nodes waits
 ## Second review
 
 Its accident passed again. The timeline test that now waits `minorityWait` checks what it did before, and a new case checks the wait. Two stale copies that vote are believed: see [B107](607-b107-a-recovery-revived-revoked-tokens.md).
+
+On real processes, the saved records moved twice after the folder was copied, from three nodes to three others and to a third three. The groups then started 10 s apart, the oldest first.
+The master named the missing nodes each time, waited for them, and lost no row.

@@ -19,3 +19,8 @@ With no volume, `files.Client.CheckTimeline` fails with a retryable error, and t
 ## Cost
 
 In a new cluster, `tern table list` waits for the storage nodes, where it printed an empty list.
+
+## Second review
+
+On real processes, the replaced master was asked to list, describe, make, drop, read and write tables, and to list backups and tablets. It refused all of that. But it takes settings and tokens, and a client that knows both masters
+lost three of eight acknowledged changes: `accidents.TestBugReplacedMasterWithoutStoresTakesSettings`.

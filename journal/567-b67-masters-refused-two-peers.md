@@ -23,3 +23,5 @@ None.
 ## Second review
 
 It was read, and its accident passed again. Nothing was found.
+
+With five masters, of which one was removed, another that then lost its disk exited because `--peers` lists four: `accidents.TestBugMasterOnANewDiskRefusesFourPeers`.

@@ -20,3 +20,8 @@ A segment counts as deleted only once two present members of its volume have ans
 ## Cost
 
 After an accepted loss, a log whose first segment is missing waits for two members of that volume.
+
+## Second review
+
+Each of the three new members was made to run, be down or have an empty disk, in all 26 ways that leave a copy. With two empty and one down, the segment was forgotten: `wal.TestBugWipedMembersVouchForADeletedSegment`.
+A member's word counts even if its disk is new.
