@@ -29,9 +29,6 @@ func bucketProxyWithin(r *rig, limit time.Duration, try func(context.Context) er
 // docs/bucket.md says that a recovery goes on, and puts its files on the storage nodes.
 func TestBugBucketThatAnswers404StopsRecovery(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 60) {
-		return
-	}
 	r, store := newBucketRig(t, local.Options{Servers: 2})
 	r.write(100)
 	r.must(r.client.Flush(r.ctx, rigTable)) // Both servers have now used the bucket.
@@ -70,9 +67,6 @@ func TestBugAnyAnswer200CountsAsStored(t *testing.T) {
 // slower than 4 s for each MiB counts as away, and that a recovery then goes on.
 func TestBugBucketThatCrawlsStopsRecovery(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 60) {
-		return
-	}
 	r, store := newBucketRig(t, local.Options{Servers: 1})
 	r.write(10_000) // 10 MB, all in the log.
 	store.Set(func(w http.ResponseWriter, request *http.Request, pass func(http.ResponseWriter)) {

@@ -3,6 +3,7 @@ package lane
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/catalog"
@@ -15,6 +16,9 @@ import (
 // deepestServed is the most slices that a read of a recovered tablet should touch.
 // Only a log of many times its heirs' memory leaves more.
 const deepestServed = 20
+
+// bucketPatience is how long such a tablet waits for a compaction that may have to read from the bucket.
+const bucketPatience = 10 * time.Second
 
 // inheritance is the tablets that one heir has claimed from one log.
 type inheritance struct {
@@ -87,8 +91,14 @@ func (in *inheritance) save(piles []replay.Pile, last bool) error {
 // compactForReaders gives up at the first failure. The tablet may have a file that cannot be read,
 // and only while it serves can its other keys be read and that file's keys be dropped.
 func (in *inheritance) compactForReaders(h *held) {
+	ctx, cancel := in.ctx, func() {}
+	if h.data.Contents().BucketBytes() > 0 {
+		ctx, cancel = context.WithTimeout(ctx, bucketPatience)
+	}
+	defer cancel()
+	merge := func(r *revision, out *output) error { return mergeSlices(ctx, r, out) }
 	for alone := []*held{h}; len(tooDeepToServe(alone)) > 0; {
-		if in.tryRewrite(alone, in.mergeSlices) != nil {
+		if in.tryRewrite(alone, true, merge) != nil {
 			return // The background compaction tries again, and reports what fails.
 		}
 	}
@@ -110,19 +120,21 @@ func tooDeepToServe(batch []*held) []*held {
 	})
 }
 
-// rewrite is tryRewrite, again and again until the lane ends.
+// rewrite is tryRewrite, again and again until the lane ends. The log is on the storage nodes, and recovery need wait
+// for nothing else: a bucket can be slow in ways that never count as a failure. So that is tried only when the nodes have failed.
 func (in *inheritance) rewrite(batch []*held, edit func(*revision, *output) error) error {
+	onNodes := true
 	return backoff.Until(in.ctx, func() error {
-		err := in.tryRewrite(batch, edit)
+		err := in.tryRewrite(batch, onNodes, edit)
+		onNodes = !onNodes || in.Creator.Refusal() != nil || in.hasTiered()
 		in.note("recovering tablets", err)
 		return err
 	})
 }
 
 // tryRewrite commits revisions of locked tablets, which share a file.
-func (in *inheritance) tryRewrite(batch []*held, edit func(*revision, *output) error) error {
-	// The log is on the storage nodes, and recovery need wait for nothing else.
-	out := in.newOutput(storerpc.Urgent, in.Creator.Refusal() != nil || in.hasTiered())
+func (in *inheritance) tryRewrite(batch []*held, onNodes bool, edit func(*revision, *output) error) error {
+	out := in.newOutput(storerpc.Urgent, onNodes)
 	defer out.release()
 	revisions := make([]revision, len(batch))
 	for i, h := range batch {
@@ -157,7 +169,7 @@ func (in *inheritance) writePile(r *revision, pile *replay.Pile, out *output) er
 }
 
 // mergeSlices is a compaction that no limit slows, since readers are waiting.
-func (in *inheritance) mergeSlices(r *revision, out *output) error {
+func mergeSlices(ctx context.Context, r *revision, out *output) error {
 	view := r.data.View(tablet.Latest)
 	defer view.Close()
 	plan, _ := compaction.Pick(view.Contents(), r.data.Horizon())
@@ -165,7 +177,7 @@ func (in *inheritance) mergeSlices(r *revision, out *output) error {
 	if err != nil {
 		return err
 	}
-	done, err := view.Compact(in.ctx, plan.Job, file)
+	done, err := view.Compact(ctx, plan.Job, file)
 	r.takeMerged([]merged{{r.table, r.keys, done}})
 	return err
 }

@@ -24,12 +24,15 @@ const (
 
 var errSilent = errors.New("the store does not answer in time: check it, and the network to it")
 
+var errNoRoute = errors.New("the answer to a write is 404: check the store, and what is in front of it")
+
 // gate shuts when a request fails and no other has succeeded meanwhile. Requests then
 // fail at once, so that a store that hangs ties up no server's reads, and stops no
 // tablet for a flush that cannot end. Those refusals set off probes, one at a time,
 // and the first that succeeds opens the gate.
 type gate struct {
 	probe     func(context.Context) error
+	forWrites bool                    // A write finds nothing missing, so its 404 is a failure.
 	failure   atomic.Pointer[failure] // Nil while the gate is open.
 	successes atomic.Int64
 	probing   atomic.Bool
@@ -76,6 +79,9 @@ func (g *gate) send(ctx context.Context, bytes int64, request func(context.Conte
 	err := request(limited)
 	if err != nil && limited.Err() != nil && ctx.Err() == nil {
 		err = errSilent
+	}
+	if g.forWrites && minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = errNoRoute
 	}
 	switch code := minio.ToErrorResponse(err).Code; {
 	case err == nil || code == minio.NoSuchKey || code == minio.InvalidRange:

@@ -80,6 +80,7 @@ func Open(rawURL string) (*Bucket, error) {
 		return nil, errs.New(errs.Invalid, "bucket %s: %w", rawURL, err)
 	}
 	b.reads.probe = func(ctx context.Context) error { _, err := b.get(ctx, probeName, 0, 1); return err }
+	b.writes.forWrites = true
 	b.writes.probe = func(ctx context.Context) error { return b.put(ctx, probeName, []byte{'\n'}) }
 	return b, nil
 }
