@@ -7,6 +7,7 @@ import (
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/lsm/memtable"
 	"github.com/terntables/tern/internal/pushback"
 )
 
@@ -68,14 +69,31 @@ func (l *Lane) claimDisk(size int64) (claimed int64, _ error) {
 	case size > room:
 		full = errs.New(errs.Busy,
 			"the cluster's storage nodes have room for a write of about %d bytes, not %d: drop tables or rows, or add storage nodes", room, size)
-	case l.claimedDisk.Add(size) > room:
+	case l.claimedDisk.Add(size)+unflushedFileBytes(l.Env.Memtables.Size()) > room:
 		l.releaseDisk(size)
+		l.refusedDisk.Store(size)
+		l.flushDue.Raise()
 		return 0, errs.New(errs.Busy, "the storage nodes are nearly full, and %s must store other writes first", l.Owner.Name)
 	default:
 		return size, nil
 	}
 	full.RetryAfter = time.Second
 	return 0, full
+}
+
+// unflushedFileBytes bounds the files that memtables will make. Their log is no such bound: it has each
+// client's batch compressed as a whole, and a file compresses each block alone.
+func unflushedFileBytes(s memtable.Size) int64 { return min(s.Memory, s.Written) }
+
+// shortOfDisk reports whether memtables of some size take half the room that the storage nodes have
+// for writes, or the room that a refused write needs.
+func (l *Lane) shortOfDisk(s memtable.Size) bool {
+	room, unflushed, refused := l.Log.MaxWrite(), unflushedFileBytes(s), l.refusedDisk.Load()
+	if refused > room || refused+unflushed <= room {
+		l.refusedDisk.CompareAndSwap(refused, 0)
+		refused = 0
+	}
+	return !l.Vital && room > 0 && (unflushed > room/2 || refused > 0)
 }
 
 func (l *Lane) releaseDisk(claimed int64) {

@@ -154,7 +154,10 @@ func (l *Lane) flushInBackground() {
 	finished := make(chan memtable.Size, l.Workers)
 	var workers int
 	var leaving memtable.Size // What the running flushes will free.
-	shortOfMemory := func() bool { return l.charge(l.Env.Memtables.Size().Minus(leaving)) > l.flushAbove() }
+	shortOfMemory := func() bool {
+		staying := l.Env.Memtables.Size().Minus(leaving)
+		return l.charge(staying) > l.flushAbove() || l.shortOfDisk(staying)
+	}
 	check := time.NewTicker(flushCheck)
 	defer check.Stop()
 	for {

@@ -94,6 +94,7 @@ type Lane struct {
 
 	inFlight      *semaphore.Weighted // Bytes of writes between decoding and answering.
 	claimedDisk   atomic.Int64        // The same, of those that came while the storage nodes were short of room.
+	refusedDisk   atomic.Int64        // The size of a write that must wait until unflushed cells have left it room there.
 	memtableLimit atomic.Int64        // BufferBytes, or less while the process is short of memory.
 	packQueue     chan *held
 	flushDue      wake.Signal

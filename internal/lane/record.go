@@ -105,6 +105,7 @@ func (l *Lane) commit(rec *record) ids.Position {
 // append is commit once the timestamp has been chosen. That is zero if no put asks for one.
 func (l *Lane) append(rec *record, stamp int64, now clock.Instant) ids.Position {
 	l.logRows(rec)
+	l.padLog(rec)
 	logged := replay.Record{Table: rec.table, Now: stamp}
 	var header [replay.HeaderBytes]byte
 	pos := l.Log.AppendWith(rec.urgency, logged.AppendHeader(header[:0]), rec.encoded)
@@ -124,6 +125,26 @@ func (l *Lane) logRows(rec *record) {
 			logged := replay.Record{Table: ids.Catalog}
 			l.Log.AppendWith(wal.Unhurried, cells.Encode(logged.AppendHeader(nil), block.Fast))
 		}
+	}
+}
+
+const (
+	// minPaddingBytes is too little to be worth a record.
+	minPaddingBytes = 4 << 10
+	maxPaddingBytes = 1 << 20 // Of one record.
+)
+
+var padding [maxPaddingBytes]byte
+
+// padLog makes up for a record's compression while the storage nodes are short of room. They keep as much room
+// for flushes as the logs take, and only they see all servers' logs. But a file may be as large as the cells.
+func (l *Lane) padLog(rec *record) {
+	if l.Vital || l.Log.MaxWrite() == 0 {
+		return
+	}
+	var ofNoTable replay.Record
+	for left := rec.cells.Size() - len(rec.encoded); left >= minPaddingBytes; left -= maxPaddingBytes {
+		l.Log.AppendWith(wal.Unhurried, ofNoTable.AppendHeader(nil), padding[:min(left, maxPaddingBytes)])
 	}
 }
 

@@ -64,16 +64,47 @@ func (in *inheritance) save(piles []replay.Pile, last bool) error {
 		}
 	}
 	slices.SortFunc(batch, compareHeld)
-	batch = lock(batch)
-	defer unlock(batch)
-	err := in.rewrite(batch, func(r *revision, out *output) error {
+	edit := func(r *revision, out *output) error {
 		err := in.writePile(r, pileOf[r.held], out)
 		if last {
 			in.takeOver(&r.next)
 		}
 		return err
+	}
+	// The log is on the storage nodes, and recovery need wait for nothing else: a bucket can be
+	// slow in ways that never count as a failure. So that is tried only when the nodes have failed.
+	onNodes := true
+	left := [][]*held{batch}
+	return backoff.Until(in.ctx, func() (failure error) {
+		var failed []*held
+		for _, some := range left {
+			if err := in.trySave(some, onNodes, last, edit); err != nil {
+				failed, failure = append(failed, some...), err
+			}
+		}
+		in.note("recovering tablets", failure)
+		left = byTable(failed) // One table that has no room must not keep the others from serving.
+		onNodes = !onNodes || in.Creator.Refusal() != nil || in.hasTiered()
+		return failure
 	})
-	if err != nil || !last {
+}
+
+// byTable cuts tablets that are in the order of compareHeld where the table changes.
+func byTable(batch []*held) (groups [][]*held) {
+	for i, h := range batch {
+		if i == 0 || h.table != batch[i-1].table {
+			groups = append(groups, nil)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], h)
+	}
+	return groups
+}
+
+// trySave locks the tablets for one attempt only, so that a table whose saves keep failing can be dropped.
+func (in *inheritance) trySave(batch []*held, onNodes, last bool, edit func(*revision, *output) error) error {
+	batch = lock(batch)
+	defer unlock(batch)
+	if err := in.tryRewrite(batch, onNodes, edit); err != nil || !last {
 		return err
 	}
 	deep := tooDeepToServe(batch)
@@ -117,18 +148,6 @@ func (in *inheritance) serveAll(batch []*held) {
 func tooDeepToServe(batch []*held) []*held {
 	return slices.DeleteFunc(slices.Clone(batch), func(h *held) bool {
 		return h.gone || compaction.Depth(h.data.Contents()) <= deepestServed
-	})
-}
-
-// rewrite is tryRewrite, again and again until the lane ends. The log is on the storage nodes, and recovery need wait
-// for nothing else: a bucket can be slow in ways that never count as a failure. So that is tried only when the nodes have failed.
-func (in *inheritance) rewrite(batch []*held, edit func(*revision, *output) error) error {
-	onNodes := true
-	return backoff.Until(in.ctx, func() error {
-		err := in.tryRewrite(batch, onNodes, edit)
-		onNodes = !onNodes || in.Creator.Refusal() != nil || in.hasTiered()
-		in.note("recovering tablets", err)
-		return err
 	})
 }
 

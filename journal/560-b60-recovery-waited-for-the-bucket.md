@@ -1,0 +1,22 @@
+# B60: a recovery never ended while the bucket crawled or answered 404
+
+## How it showed
+
+A server died while the bucket took 64 KiB a second, or while a proxy answered 404 for it. Its tablets were not served for as long as that lasted, though none of their data was in the bucket.
+
+## Cause
+
+A recovery used the storage nodes only while the bucket counted as away. A crawling bucket passed its one-byte probes, and a 404 counted as a success.
+
+## Fix
+
+A recovery writes to the storage nodes. It tries the bucket only after they have failed, and then each in turn. The compaction of a very deep tablet, which may read from the bucket, is given up after 10 s,
+and the tablet serves as it is. A 404 in answer to a write is a failure, so flushes stop and `tern status` has the reason.
+
+## Test
+
+`TestBugBucketThatAnswers404StopsRecovery` and `TestBugBucketThatCrawlsStopsRecovery`. The limit of 10 s has no test of its own.
+
+## Cost
+
+In a cluster with a bucket, what a recovery replays stays on the storage nodes, in three copies, until it is next compacted.
