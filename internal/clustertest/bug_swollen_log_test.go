@@ -39,9 +39,6 @@ func swollenLogBlock(row string) []byte {
 // recovery still decodes every record of the open segment, on one core.
 func TestBugSwollenLogDelaysRecovery(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 64) {
-		return
-	}
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 	defer cancel()
 	r := startUnder(ctx, t, clustertest.Options{Servers: 1, BufferBytes: 256 << 20})

@@ -224,9 +224,9 @@ func (l *Lane) lockDueForFlush(shortOfMemory, alone bool) (batch []*held) {
 			}
 		}
 	}
-	if limit, length := l.logLimit(), l.Log.BytesAfter(l.flushedThrough()); length > limit*2/3 {
+	if limit, length := l.logLimit(), l.Log.WeightAfter(l.flushedThrough()); length > limit*2/3 {
 		slices.SortFunc(candidates, func(a, b flushCandidate) int { return cmp.Compare(a.oldest, b.oldest) })
-		recent := sort.Search(len(candidates), func(i int) bool { return l.Log.BytesAfter(candidates[i].oldest-1) <= limit*2/3 })
+		recent := sort.Search(len(candidates), func(i int) bool { return l.Log.WeightAfter(candidates[i].oldest-1) <= limit*2/3 })
 		if length > limit || alone && length > earlyLogLimit(limit, candidates, recent) {
 			take(func(c flushCandidate) bool { return recent > 0 && c.oldest <= candidates[recent-1].oldest })
 		}

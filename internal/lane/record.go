@@ -19,6 +19,10 @@ import (
 // cellOverheadBytes is about what a buffer adds to each cell.
 const cellOverheadBytes = 32
 
+// cellBytesPerLogByte is the most that a record's compression saves it of the limits on a segment and on the log.
+// A recovery decodes every record that is left, flushed or not, and each segment on one core.
+const cellBytesPerLogByte = 16
+
 // record is what goes into the log in one step, with its cells shared out among tablets.
 type record struct {
 	table   ids.Table
@@ -109,6 +113,9 @@ func (l *Lane) append(rec *record, stamp int64, now clock.Instant) ids.Position 
 	logged := replay.Record{Table: rec.table, Now: stamp}
 	var header [replay.HeaderBytes]byte
 	pos := l.Log.AppendWith(rec.urgency, logged.AppendHeader(header[:0]), rec.encoded)
+	if surplus := (rec.cells.Size()+rec.cells.Len()*cellOverheadBytes)/cellBytesPerLogByte - len(rec.encoded); surplus > 0 {
+		l.Log.Weigh(int64(surplus))
+	}
 	rec.apply(pos, min(l.Log.Durable(), pos-1), stamp, now)
 	return pos
 }

@@ -45,6 +45,7 @@ type link struct {
 	queuedBytes  int64     // Given to the replicas.
 	queuedAt     time.Time // Of the last record.
 	durableBytes int64     // Of whole records that have been acknowledged.
+	surplus      int64     // From Writer.Weigh.
 }
 
 // replica is one node's copy of a link. It has two streams to the node, so that a

@@ -69,7 +69,7 @@ func (w *Writer) due(open *link) bool {
 		limit = min(limit, max(view.MaxWrite/8, ShortBytes/2))
 	}
 	w.mu.Lock()
-	full := open.durableBytes >= limit
+	full := open.durableBytes >= limit || open.durableBytes > 0 && open.durableBytes+open.surplus >= w.config.SegmentBytes
 	good := open.count((*replica).responsive)
 	w.mu.Unlock()
 	volume, _ := view.Volume(open.record.File.Volume)
@@ -259,7 +259,7 @@ func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.open = []*link{next}; old != nil {
-		old.record, w.closed = *closed, append(w.closed, *closed)
+		old.record, w.closed = *closed, append(w.closed, closedSegment{*closed, old.surplus})
 		for _, r := range old.replicas {
 			r.retire()
 		}

@@ -21,12 +21,15 @@ const deleteTimeout = time.Second
 func (w *Writer) Trim(ctx context.Context, through ids.Position) error {
 	for {
 		w.mu.Lock()
-		count := 0
-		for count < min(len(w.closed), kv.MaxOps) && w.closed[count].Last <= through && !w.suspended(w.closed[count]) {
-			count++
+		var spent []Segment
+		for _, seg := range w.closed[:min(len(w.closed), kv.MaxOps)] {
+			if seg.Last > through || w.suspended(seg.Segment) {
+				break
+			}
+			spent = append(spent, seg.Segment)
 		}
-		spent := slices.Clone(w.closed[:count])
 		w.mu.Unlock()
+		count := len(spent)
 		if count == 0 {
 			return nil
 		}
@@ -34,7 +37,7 @@ func (w *Writer) Trim(ctx context.Context, through ids.Position) error {
 			return err
 		}
 		w.mu.Lock()
-		w.closed = slices.DeleteFunc(w.closed, func(s Segment) bool { return s.File.Seq <= spent[count-1].File.Seq })
+		w.closed = slices.DeleteFunc(w.closed, func(s closedSegment) bool { return s.File.Seq <= spent[count-1].File.Seq })
 		w.mu.Unlock()
 		if err := w.config.Files.BeforeDelete(ctx); err != nil { // The master sweeps them up.
 			return err

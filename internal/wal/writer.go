@@ -68,10 +68,16 @@ type Writer struct {
 	// open take every append, and each must have its quorum for anything to be
 	// acknowledged or confirmed. There is one, or during a roll two: see switchTo.
 	open   []*link
-	closed []Segment // Those not yet trimmed, in order.
+	closed []closedSegment // Those not yet trimmed, in order.
 	// refusedSince is when a segment first lost its quorum for want of room. It is zero
 	// if a record has become durable since.
 	refusedSince time.Time
+}
+
+// closedSegment is a segment with the surplus that it had as a link.
+type closedSegment struct {
+	Segment
+	surplus int64
 }
 
 // Open begins a log that has never been written. It waits, for as long as ctx lasts,
@@ -131,6 +137,14 @@ func (w *Writer) AppendWith(urgency Urgency, parts ...[]byte) ids.Position {
 		}
 	}
 	return position
+}
+
+// Weigh makes the latest record count for so many more bytes than it has, towards the length of
+// its segment and of the log. It is for a record that takes longer to replay than its size tells.
+func (w *Writer) Weigh(surplus int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.open[len(w.open)-1].surplus += surplus
 }
 
 // Durable returns the position up to which records are synced on two nodes.
@@ -201,25 +215,36 @@ func (w *Writer) acknowledge() {
 	w.durable.Add(uint64(count))
 	w.refusedSince = time.Time{}
 	w.moreDurable.Raise()
-	if w.open[0].durableBytes >= w.config.SegmentBytes {
+	if w.open[0].durableBytes+w.open[0].surplus >= w.config.SegmentBytes {
 		w.review.Raise()
 	}
 }
 
 // BytesAfter returns the size of the segments that hold records after position.
-func (w *Writer) BytesAfter(position ids.Position) (bytes int64) {
+func (w *Writer) BytesAfter(position ids.Position) int64 {
+	bytes, _ := w.after(position)
+	return bytes
+}
+
+// WeightAfter is BytesAfter, and what Weigh has added.
+func (w *Writer) WeightAfter(position ids.Position) int64 {
+	bytes, surplus := w.after(position)
+	return bytes + surplus
+}
+
+func (w *Writer) after(position ids.Position) (bytes, surplus int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, seg := range slices.Backward(w.closed) {
 		if seg.Last <= position {
 			break
 		}
-		bytes += seg.Bytes
+		bytes, surplus = bytes+seg.Bytes, surplus+seg.surplus
 	}
 	if w.Last() > position {
-		bytes += w.open[0].queuedBytes
+		bytes, surplus = bytes+w.open[0].queuedBytes, surplus+w.open[0].surplus
 	}
-	return bytes
+	return bytes, surplus
 }
 
 // OutOfRoom reports whether the storage nodes are full. The log goes on, in their
