@@ -19,7 +19,7 @@ a batch of rows in the catalog, or a compaction that is running. The error has t
 
 ## Cost
 
-A call without a deadline now fails if a recovery, one file of a flush, the merging that a flush waits for, or another change to its table takes over a minute. `--timeout` waits longer.
+A call without a deadline now fails if a recovery, one file of a flush, or another change to its table takes over a minute. `--timeout` waits longer.
 
 ## Second review
 
@@ -28,5 +28,6 @@ A server now answers with what it has done once 15 s have passed, and is ordered
 
 With every server paused, `split`, `merge`, `move`, `compact`, `flush`, `create`, `alter`, `drop`, `backup delete`, `tablets` and `export` each gave up after 60 to 64 s. It held.
 
-**Still open:** a flush or a backup that waits over a minute for the merging of a tablet with too many files ends with an error, though the merging gets on. `--timeout` avoids it.
-`TestBugABackupDoesNotOutlastTheMergingThatItWaitsFor` is an expected failure. To count a running merge as progress would bring back the endless wait where merges fail again and again.
+A flush or a backup that waited over a minute for the merging of a tablet with too many files was also ended, though the merging got on (`TestBugABackupDoesNotOutlastTheMergingThatItWaitsFor`).
+The server's reply now says `Advancing` if its merges have written anything since the last such order, unless that tablet's last merge failed. So merges that fail again and again, or hang,
+are no progress (`TestABackupGivesUpOnMergesThatKeepFailing`).

@@ -164,6 +164,8 @@ type Order struct {
 type OrderReply struct {
 	Done  []int
 	Error *errs.Error // Why some were not, if it is known.
+	// Advancing says that the others wait for work which has got further since the order was last given.
+	Advancing bool `cbor:",omitempty"`
 }
 
 // WritingReply covers the files numbered Open, and all from Next on.

@@ -52,6 +52,10 @@ type merging struct {
 	depth   atomic.Int64               // Of the contents, always up to date.
 	budget  atomic.Int64               // The size of a merge that would not take long; zero if unknown.
 	input   atomic.Int64               // The size of the merge that is running.
+
+	// These are for Lane.mergingAdvances.
+	failing     atomic.Bool  // Its last merge was not committed. Unlike failed, that is never forgiven.
+	lastWritten atomic.Int64 // What the lane's merges had written.
 }
 
 // changed follows every change to the contents.
@@ -253,8 +257,13 @@ type merged struct {
 
 // compact merges what the reserved tablets need merged, or else all that they
 // have. It holds no change lock while it works, so they may flush, split or leave.
-func (l *Lane) compact(batch []*held, everything bool) error {
+func (l *Lane) compact(batch []*held, everything bool) (err error) {
 	defer unreserve(batch)
+	defer func() {
+		for _, h := range batch {
+			h.merging.failing.Store(err != nil)
+		}
+	}()
 	out := l.newOutput(storerpc.Routine, batch[0].tiered())
 	defer out.release()
 	paced := l.pacer.Begin(func() bool { return !everything && l.mergingHasTime(batch) })

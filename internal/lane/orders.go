@@ -39,9 +39,22 @@ func (l *Lane) Rows(within []keys.Range) (rows []catalog.Row) {
 	return rows
 }
 
+// ErrMergingFirst is why a flush has to wait, if what it waits for has got further since the last such order.
+var ErrMergingFirst error = errs.New(errs.Busy, "a tablet has too many files, which are being merged")
+
+// mergingAdvances reports whether the lane's merges have written anything since it was last asked about the tablet.
+// That counts for nothing while the tablet's own merges fail.
+func (l *Lane) mergingAdvances(h *held) bool {
+	written := l.pacer.Written()
+	return h.merging.lastWritten.Swap(written) != written && !h.merging.failing.Load()
+}
+
 // Flush writes the tablets' buffers to files.
 func (l *Lane) Flush(ctx context.Context, tablets []wire.Location) ([]int, error) {
 	return l.each(ctx, tablets, func(batch []*held) error {
+		if slices.ContainsFunc(batch, func(h *held) bool { return l.tooDeepToFlush(h) && l.mergingAdvances(h) }) {
+			return ErrMergingFirst
+		}
 		if slices.ContainsFunc(batch, l.tooDeepToFlush) {
 			return errs.New(errs.Busy, "a tablet has too many files, and must wait for merging")
 		}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -196,7 +197,7 @@ func (s *server) obey(ctx context.Context, in *incarnation, order *control.Order
 		return nil, errs.New(errs.Invalid, "malformed order: it names no tablet")
 	}
 	done, err := s.carryOut(ctx, in, order)
-	return &control.OrderReply{Done: done, Error: errs.From(err)}, nil
+	return &control.OrderReply{Done: done, Error: errs.From(err), Advancing: errors.Is(err, lane.ErrMergingFirst)}, nil
 }
 
 func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.Order) ([]int, error) {

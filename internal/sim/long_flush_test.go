@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"testing"
@@ -9,7 +10,6 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/pushback"
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // A call without a deadline ends after a minute without progress. Each file that a flush has written is progress.
@@ -41,9 +41,6 @@ func TestABackupOutlastsAFlushOfMinutes(t *testing.T) {
 
 // A tablet that has too many files is flushed only once they have been merged, which is slow here, but gets on.
 func TestBugABackupDoesNotOutlastTheMergingThatItWaitsFor(t *testing.T) {
-	if testkit.KnownBug(t, 74) {
-		return
-	}
 	s := calm()
 	s.rate, s.tablets.Pushback, s.tablets.CompactionBytesPerS = 1, false, 2<<10
 	onStage(t, s, func(st *stage) {
@@ -65,5 +62,31 @@ func TestBugABackupDoesNotOutlastTheMergingThatItWaitsFor(t *testing.T) {
 		}
 		settings.CompactionBytesPerS = 0
 		st.must(st.admin.SetSettings(st.within(serviceLimit), settings))
+	})
+}
+
+// The opposite: merges that write and then fail, again and again, are no progress.
+func TestABackupGivesUpOnMergesThatKeepFailing(t *testing.T) {
+	s := calm()
+	s.rate, s.tablets.Pushback, s.tablets.CompactionBytesPerS = 1, false, 2<<10
+	onStage(t, s, func(st *stage) {
+		value := make([]byte, 128<<10)
+		for i := range pushback.MaxDepth + 4 {
+			_, _ = rand.Read(value)
+			st.must(st.admin.Table(notes).Put(st.within(serviceLimit), []byte("a"), "f", fmt.Append(nil, i), value))
+			st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		}
+		defer st.always(world.Lose, step(st.owner.Host, "store.put", nil))()
+		settings, err := st.admin.Settings(st.within(serviceLimit))
+		st.must(err)
+		settings.Pushback, settings.CompactionBytesPerS = true, 256<<10
+		st.must(st.admin.SetSettings(st.within(serviceLimit), settings))
+		time.Sleep(5 * time.Second)
+		ctx, cancel := context.WithCancel(st.ctx) // A deadline would take the place of the master's patience.
+		defer cancel()
+		defer time.AfterFunc(2*time.Minute, cancel).Stop()
+		if _, err := st.admin.CreateBackup(ctx, "nightly", notes, time.Time{}); err == nil || ctx.Err() != nil {
+			st.t.Errorf("the backup ended with %v", err)
+		}
 	})
 }

@@ -67,7 +67,7 @@ func (r *Roster) Order(ctx context.Context, rows []catalog.Row, order control.Or
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
-				if len(reply.Done) > 0 {
+				if len(reply.Done) > 0 || reply.Advancing {
 					lead.Progress(ctx)
 				}
 				for _, i := range reply.Done {
