@@ -7,8 +7,8 @@ and their number did not fall. Two callers, who repeated their drops with deadli
 
 ## Cause
 
-A tablet takes one drop at a time, and then rests for nine times as long as it stood still, up to a second. So it takes only one to three a second on a busy machine. The drops that wait are in no order:
-each asks again after a delay, and the first to arrive after the rest wins. A caller can lose every time. [The known issues](../README.md#known-issues) have a like case as B83.
+A tablet took one drop at a time, and then rested for nine times as long as it stood still, up to a second. So it took only one to three a second on a busy machine. The drops that waited were in no order:
+each asked again after a delay, and the first to arrive after the rest won. A caller could lose every time. [B83](583-b83-lesser-stops.md) has a like case.
 
 The check begins up to 2.7 drops a second in one table, repeats each until it succeeds, and lets up to 200 wait. That is about as many as succeeded, which would explain why the backlog stayed.
 
@@ -25,15 +25,16 @@ The two commits were not compared on real processes under the same faults.
 
 ## Fix
 
-None was tried. A queue at the master would make the drops fair, but callers with short deadlines would still fail, and a drop that waits for a dead server must not hold up those of other tablets.
-To clear a backlog, a tablet would have to commit all its waiting drops at once, which changes how tickets and epochs void a late drop.
+An order that comes during the rest waits at the server, and all that wait at a tablet are committed together. They name the same epoch, and the master has compared each ticket with that epoch's row.
+So the commit is as if they had landed in the order of their tickets with no write in between, and tickets and epochs void a late drop as before. Each drop's terms are checked once writes have stopped.
+If one has run out, none is committed, and the others are ordered again.
 
-To avoid it, send a table one drop at a time, with a long deadline. For many small ranges, delete the rows by writes.
+A queue at the master would have been fair, but no faster, so callers with short deadlines would still have failed.
 
 ## Test
 
-`sim.TestBugSomeOfManyDropsOfRowsNeverSucceed`, an expected failure.
+`sim.TestBugSomeOfManyDropsOfRowsNeverSucceed`. About 3,000 drops now succeed in its minute, by about 6,200 orders. Before, 76 did, by 91,000.
 
 ## Cost
 
-None, since nothing was changed.
+An order stays open at its server for up to a second, where it was refused and repeated. A tablet pauses no more often than before, but its dropped ranges can reach their limit sooner, and further drops then wait for compaction.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
@@ -34,8 +35,7 @@ const (
 
 // dropping is what a tablet remembers of its last drop. The change lock guards it.
 type dropping struct {
-	respiteEnds time.Time
-	unmerged    bool // No merge has been committed since.
+	unmerged bool // No merge has been committed since.
 }
 
 // A write that was given up before a drop must not bring a row back, and its sender calls it off only with its next write.
@@ -81,81 +81,198 @@ func (p *part) arrivalFor(cells *block.Block, terms *late.Terms) uint64 {
 	return p.arrived
 }
 
-// mustWaitToDrop takes a locked tablet.
-func (l *Lane) mustWaitToDrop(h *held, drop func(tablet.Contents) tablet.Contents) bool {
-	now := h.data.Contents()
-	then := drop(now)
+// waitingDrop is one order to drop rows, at one tablet. All that wait at a tablet are committed together, by whichever
+// first gets its change lock. They name the same epoch, and the master has compared each ticket with the row
+// of that epoch. So this is as if they had landed in the order of their tickets, with no write in between.
+type waitingDrop struct {
+	at           *held
+	epoch        uint64
+	rows         keys.Range
+	ticket       ids.Ticket
+	terms        *late.Terms
+	allReadDrops bool
+
+	err   error // Nil if it was carried out. Whoever takes it from the tablet sets this, and then closes ended.
+	ended chan struct{}
+}
+
+func (d *waitingDrop) apply(c tablet.Contents) tablet.Contents {
+	if d.allReadDrops {
+		return c.Without(d.rows)
+	}
+	return c.CutOut(d.rows)
+}
+
+func (d *waitingDrop) end(err error) {
+	d.err = err
+	close(d.ended)
+}
+
+var errDropsAhead = errs.New(errs.Busy, "a tablet has had many ranges dropped, and must catch up")
+
+// refuseDrop says why a locked tablet cannot go from one contents to another just now, if it cannot.
+func (l *Lane) refuseDrop(h *held, now, then tablet.Contents) error {
 	// A merge may need the drop first: to get room on full disks, or to be rid of a file that cannot be read.
 	canMerge := !l.Log.OutOfRoom() && !h.merging.failed.Load()
 	starvesMerging := canMerge && h.dropping.unmerged && compaction.Depth(then) > compaction.MaxDepth
 	tooMany := compaction.DropBytes(then) > max(compaction.DropBytes(now), maxDropBytes) || len(then.Slices) > max(len(now.Slices), maxCutSlices)
-	return starvesMerging || tooMany || time.Now().Before(h.dropping.respiteEnds)
+	if starvesMerging || tooMany {
+		return errDropsAhead
+	}
+	return nil
 }
 
 // DropRows deletes a range from the tablets without rewriting their slices. It records
 // the ticket in the same commit. The master has compared it with the rows of these epochs.
 func (l *Lane) DropRows(
 	ctx context.Context, tablets []wire.Location, rows keys.Range, ticket ids.Ticket, terms *late.Terms, allReadDrops bool,
-) ([]int, error) {
-	drop := func(c tablet.Contents) tablet.Contents {
-		if allReadDrops {
-			return c.Without(rows)
+) (done []int, failure error) {
+	drops := make([]*waitingDrop, len(tablets))
+	var respite time.Duration
+	l.mu.Lock()
+	for i := range tablets {
+		if h := l.find(&tablets[i]); h != nil {
+			drops[i] = &waitingDrop{
+				at: h, epoch: tablets[i].Epoch, rows: rows, ticket: ticket, terms: terms, allReadDrops: allReadDrops, ended: make(chan struct{}),
+			}
+			h.waitingDrops = append(h.waitingDrops, drops[i])
+			respite = max(respite, time.Until(h.respiteEnds))
 		}
-		return c.CutOut(rows)
 	}
-	return l.each(ctx, tablets, func(batch []*held) error {
-		if err := l.Late.Check(terms, 0); err != nil {
-			return err
+	l.mu.Unlock()
+	if failure = backoff.Sleep(ctx, respite); failure == nil {
+		_, failure = l.each(ctx, tablets, func(batch []*held) error { return l.commitDrops(ctx, batch) })
+	}
+	drops = l.withdraw(drops)
+	for i, d := range drops {
+		if d == nil {
+			continue
 		}
-		if slices.ContainsFunc(batch, func(h *held) bool { return l.mustWaitToDrop(h, drop) }) {
-			return errs.New(errs.Busy, "a tablet has had many ranges dropped, and must catch up")
+		if <-d.ended; d.err == nil {
+			done = append(done, i)
+		} else if !errs.Is(failure, errs.Unknown) {
+			failure = d.err
 		}
-		if err := l.quieten(batch, false); err != nil {
-			return err
+	}
+	if len(done) == len(tablets) {
+		return done, nil
+	}
+	return done, failure
+}
+
+// withdraw takes back the drops that still wait, and puts nil in their places.
+func (l *Lane) withdraw(drops []*waitingDrop) []*waitingDrop {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, d := range drops {
+		if d == nil {
+			continue
 		}
-		// The sizes tell the master which files to vacate. Finding them may mean waiting for
-		// storage, so it comes before the stop. Those that are not found are guessed.
-		measured := map[*held]tablet.Contents{}
-		for _, h := range batch {
-			contents := h.data.Contents()
-			measured[h], _ = l.Env.MeasurePart(ctx, contents, drop(contents))
+		if at := slices.Index(d.at.waitingDrops, d); at >= 0 {
+			d.at.waitingDrops, drops[i] = slices.Delete(d.at.waitingDrops, at, at+1), nil
 		}
-		edit := func(r *revision) {
-			r.next.Epoch++
-			r.next.Ticket = max(r.next.Ticket, ticket)
-			r.next.Contents = drop(r.next.Contents.WithDropTime(rows, r.data.Horizon()))
-			for i, s := range measured[r.held].Slices { // Flushes have only added others after these.
-				r.next.Contents.Slices[i].Bytes = s.Bytes
+	}
+	return drops
+}
+
+// takeDrops returns the drops that a locked tablet can carry out now. It ends those that it refuses.
+func (l *Lane) takeDrops(h *held) (taken []*waitingDrop) {
+	l.mu.Lock()
+	var waiting []*waitingDrop
+	if !time.Now().Before(h.respiteEnds) { // Otherwise they came during the last commit. The master orders them again.
+		h.waitingDrops = slices.DeleteFunc(h.waitingDrops, func(d *waitingDrop) bool {
+			due := d.epoch == h.row.Load().Epoch
+			if due {
+				waiting = append(waiting, d)
 			}
+			return due
+		})
+	}
+	l.mu.Unlock()
+	then := h.data.Contents()
+	for _, d := range waiting {
+		next := d.apply(then)
+		if err := cmp.Or(l.Late.Check(d.terms, 0), l.refuseDrop(h, then, next)); err != nil {
+			d.end(err)
+		} else {
+			taken, then = append(taken, d), next
 		}
-		l.mu.Lock()
-		for _, h := range batch {
-			h.noteDrop(rows, l.Late.Arrive())
+	}
+	return taken
+}
+
+// commitDrops carries out the drops that wait at locked tablets.
+func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
+	var all []*waitingDrop
+	drops := map[*held][]*waitingDrop{}
+	for _, h := range batch {
+		drops[h] = l.takeDrops(h)
+		all = append(all, drops[h]...)
+	}
+	defer func() {
+		for _, d := range all {
+			d.end(cmp.Or(d.err, err))
 		}
-		l.mu.Unlock()
-		began := time.Now()
-		// Reads go on throughout. Nobody is told of the drop before they see it.
-		err := l.whilePaused(batch, pausing{commit: func(revisions []revision, _ *attempt) error {
-			// Writes have stopped, so any that is made after the terms run out follows the drop.
-			if overdue := l.Late.Check(terms, 0); overdue != nil {
-				return cmp.Or(l.publishFlush(revisions), overdue)
-			}
-			return l.publishEdited(revisions, edit)
-		}})
-		if err != nil {
-			return err
+	}()
+	batch = slices.DeleteFunc(slices.Clone(batch), func(h *held) bool { return len(drops[h]) == 0 })
+	if err := l.quieten(batch, false); err != nil {
+		return err
+	}
+	// The sizes tell the master which files to vacate. Finding them may mean waiting for
+	// storage, so it comes before the stop. Those that are not found are guessed.
+	measured := map[*held]tablet.Contents{}
+	for _, h := range batch {
+		contents := h.data.Contents()
+		then := contents
+		for _, d := range drops[h] {
+			then = d.apply(then)
 		}
-		respite := min(servedPerStop*time.Since(began), longestRespite)
-		for _, h := range batch {
-			h.dropping = dropping{respiteEnds: time.Now().Add(respite), unmerged: true}
+		measured[h], _ = l.Env.MeasurePart(ctx, contents, then)
+	}
+	edit := func(r *revision) {
+		r.next.Epoch++
+		for _, d := range drops[r.held] {
+			r.next.Ticket = max(r.next.Ticket, d.ticket)
+			r.next.Contents = d.apply(r.next.Contents.WithDropTime(d.rows, r.data.Horizon()))
 		}
-		// The commit may have landed before the row was taken, and its answer been lost.
-		// No other order does harm if the master then gives it to the new owner.
-		if slices.ContainsFunc(batch, func(h *held) bool { return h.gone }) {
-			return errs.New(errs.Unknown, "%s lost a tablet while it was dropping rows", l.Owner.Name)
+		for i, s := range measured[r.held].Slices { // Flushes have only added others after these.
+			r.next.Contents.Slices[i].Bytes = s.Bytes
 		}
-		return nil
-	})
+	}
+	l.mu.Lock()
+	for _, d := range all {
+		d.at.noteDrop(d.rows, l.Late.Arrive())
+	}
+	l.mu.Unlock()
+	began := time.Now()
+	// Reads go on throughout. Nobody is told of the drop before they see it.
+	err = l.whilePaused(batch, pausing{commit: func(revisions []revision, _ *attempt) error {
+		// Writes have stopped, so any that is made after the terms run out follows the drop.
+		overdue := false
+		for _, d := range all {
+			d.err = l.Late.Check(d.terms, 0)
+			overdue = overdue || d.err != nil
+		}
+		if overdue {
+			return cmp.Or(l.publishFlush(revisions), error(errDropsAhead))
+		}
+		return l.publishEdited(revisions, edit)
+	}})
+	if err != nil {
+		return err
+	}
+	respiteEnds := time.Now().Add(min(servedPerStop*time.Since(began), longestRespite))
+	l.mu.Lock()
+	for _, h := range batch {
+		h.respiteEnds, h.dropping.unmerged = respiteEnds, true
+	}
+	l.mu.Unlock()
+	// The commit may have landed before the row was taken, and its answer been lost.
+	// No other order does harm if the master then gives it to the new owner.
+	if slices.ContainsFunc(batch, func(h *held) bool { return h.gone }) {
+		return errs.New(errs.Unknown, "%s lost a tablet while it was dropping rows", l.Owner.Name)
+	}
+	return nil
 }
 
 // CallOffDrops voids the orders that are on their way, by a new epoch. The ticket keeps a master from giving earlier drops new ones.

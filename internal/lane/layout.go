@@ -41,6 +41,9 @@ type held struct {
 	// has begun but recentDrops. Both are guarded by Lane.mu.
 	arrived     uint64
 	recentDrops []recentDrop // Oldest first.
+	// No drop is committed before respiteEnds, and those that come meanwhile wait. Both are guarded by Lane.mu.
+	respiteEnds  time.Time
+	waitingDrops []*waitingDrop
 
 	changing chan struct{}               // The change lock: held by sending.
 	row      atomic.Pointer[catalog.Row] // As last committed. Set under the change lock.

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,11 +73,46 @@ func TestBugAFreezeOfTheMastersCostsEveryServerARecovery(t *testing.T) {
 	})
 }
 
-// Drops of rows from one tablet do not queue, so those of a client that is nearer overtake another's without end.
-func TestBugADropOfRowsIsOvertakenWithoutEnd(t *testing.T) {
+// The master must not hold the rows of all of a table's tablets at once. Here each of 100 tablets of the catalog has one,
+// and they have one owner, who is sent what the master holds as one order.
+func TestBugAChangeReadsAllOfATablesRowsAtOnce(t *testing.T) {
 	if testkit.KnownBug(t, 83) {
 		return
 	}
+	s := calm()
+	s.rate = 1
+	onStage(t, s, func(st *stage) {
+		st.put("z", "value")
+		var cuts, seams [][]byte
+		table := st.rows(notes)[0]
+		for i := range 100 {
+			cuts = append(cuts, fmt.Appendf(nil, "a%03d", i))
+			seams = append(seams, wire.CatalogKey(table.Table, cuts[i]))
+		}
+		st.must(st.order(st.within(serviceLimit), control.Order{Verb: control.Split, Keys: cuts}, table.Location))
+		roots, err := st.registry.Roots(st.ctx)
+		st.must(err)
+		st.must(st.order(st.within(serviceLimit), control.Order{Verb: control.Split, Keys: seams}, roots[0].Location))
+		time.Sleep(time.Second)
+		var orders atomic.Int64
+		defer st.Intercept(func(s world.Step) world.Fate {
+			if step(st.master.Host, string(control.Do), st.owner.Host)(s) {
+				orders.Add(1)
+			}
+			return world.Proceed
+		})()
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		if orders.Load() < 4 {
+			st.t.Errorf("the rows of 101 tablets of the catalog went out in %d orders", orders.Load())
+		}
+		if rows := st.rows(notes); rows[len(rows)-1].Bytes == 0 {
+			st.t.Error("the last tablet was not flushed")
+		}
+	})
+}
+
+// The drops of a client that is nearer must not overtake another's without end.
+func TestBugADropOfRowsIsOvertakenWithoutEnd(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		far, err := st.connect(st.within(serviceLimit))
 		st.must(err)

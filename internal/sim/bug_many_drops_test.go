@@ -18,9 +18,6 @@ import (
 // that keep dropping, some fail again and again, though there are enough successes for each to have one.
 func TestBugSomeOfManyDropsOfRowsNeverSucceed(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 118) {
-		return
-	}
 	const callers, deadline, limit = 40, 10 * time.Second, time.Minute
 	onStage(t, calm(), func(st *stage) {
 		var orders, dropped, starved atomic.Int64

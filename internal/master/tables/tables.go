@@ -52,6 +52,7 @@ type Manager struct {
 	changing lead.Claims   // Tables, by name, that are being created, altered or dropped.
 	erasing  chan struct{} // Full while it is the turn of some table to lose its rows.
 	settling lead.Claims   // Tables, by name, whose change is being finished for a caller who has gone.
+	turns    turns
 
 	began              time.Time
 	tidyDue, settleDue wake.Signal

@@ -1,0 +1,87 @@
+package tables
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/ids"
+)
+
+const (
+	// longestTurn bounds the wait for a ticket that may never be used.
+	longestTurn = 5 * time.Second
+	// turnsFor is how long after a drop was overtaken the others wait. Its client asks again at once.
+	turnsFor = 2 * longestTurn
+	// headStart lets a drop that has arrived reach its tablets.
+	headStart = 200 * time.Millisecond
+	// maxTurns bounds the tickets that are remembered.
+	maxTurns = 4096
+)
+
+// turns keeps a distant client's drops of rows from being overtaken without end. A drop is refused where one with a
+// higher ticket has landed, and a nearer client can get a ticket and use it while the first is on its way. So
+// once that has happened in a table, its drops wait for those with lower tickets. It only delays: no promise rests on it.
+type turns struct {
+	mu      sync.Mutex
+	tickets []turn // Those of the last turnsFor+longestTurn, oldest first.
+}
+
+type turn struct {
+	table           string
+	ticket          ids.Ticket
+	issued, arrived time.Time
+	travel          time.Duration // Zero unless it was overtaken: then how long it took to arrive.
+}
+
+func (ts *turns) issued(table string, ticket ids.Ticket) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for len(ts.tickets) >= maxTurns || len(ts.tickets) > 0 && time.Since(ts.tickets[0].issued) > turnsFor+longestTurn {
+		ts.tickets = ts.tickets[1:]
+	}
+	ts.tickets = append(ts.tickets, turn{table: table, ticket: ticket, issued: time.Now()})
+}
+
+// with calls f with a ticket's turn, if that is remembered.
+func (ts *turns) with(ticket ids.Ticket, f func(*turn)) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if i := slices.IndexFunc(ts.tickets, func(t turn) bool { return t.ticket == ticket }); i >= 0 {
+		f(&ts.tickets[i])
+	}
+}
+
+func (ts *turns) arrived(ticket ids.Ticket) {
+	ts.with(ticket, func(t *turn) { t.arrived = time.Now() })
+}
+
+func (ts *turns) overtaken(ticket ids.Ticket) {
+	ts.with(ticket, func(t *turn) { t.travel = t.arrived.Sub(t.issued) })
+}
+
+// await returns when it is a ticket's turn, or ctx has ended.
+func (ts *turns) await(ctx context.Context, table string, ticket ids.Ticket) {
+	for retry := new(backoff.Backoff); ts.othersFirst(table, ticket); {
+		if retry.Wait(ctx) != nil {
+			return
+		}
+	}
+}
+
+// othersFirst reports whether a lower ticket is on its way, for less than twice as long as an overtaken one took, or has just come.
+func (ts *turns) othersFirst(table string, ticket ids.Ticket) bool {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	var patience time.Duration
+	for _, t := range ts.tickets {
+		if t.table == table && time.Since(t.arrived) < turnsFor {
+			patience = max(patience, min(2*t.travel, longestTurn))
+		}
+	}
+	return patience > 0 && slices.ContainsFunc(ts.tickets, func(t turn) bool {
+		return t.table == table && t.ticket < ticket && (t.arrived.IsZero() && time.Since(t.issued) < patience || time.Since(t.arrived) < headStart)
+	})
+}
