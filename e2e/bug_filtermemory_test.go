@@ -17,9 +17,6 @@ import (
 // The test makes four such reads at once. A server admits 256.
 func TestBugFilterMemory(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 84) {
-		return
-	}
 	const reads = 4
 	cluster, err := local.Start(t.Context(), local.Options{
 		Binary: binary(t), Dir: t.TempDir(), Servers: 1, ServerArgs: []string{"--buffer-bytes=64MiB", "--cache-bytes=64MiB"},

@@ -112,9 +112,6 @@ func TestBugRefusalsListEveryFamily(t *testing.T) {
 // Nothing makes a read wait for memory: each of up to 256 holds its own copies of a large cell.
 func TestBugReadsOfLargeCellsAreNotBounded(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 87) {
-		return
-	}
 	const cells, cellBytes = 4, 30 << 20
 	swellStrike(t, []public.Family{{Name: "f"}}, 200, func(server local.Node, client *public.Client) func(context.Context) {
 		for i := range cells {

@@ -146,9 +146,6 @@ func swellDoubling(n int) (parts []filter.Tree) {
 // The table has one cell, and the answer is empty. Every level of the filter holds its own lists of two million picks.
 func TestBugFilterSwellsPicks(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 84) {
-		return
-	}
 	nested := filter.Tree{Op: filter.BlockAll}
 	for range filter.MaxDepth - 1 {
 		nested = filter.Tree{Op: filter.Interleave, Parts: []filter.Tree{nested, {Op: filter.BlockAll}}}
@@ -159,9 +156,6 @@ func TestBugFilterSwellsPicks(t *testing.T) {
 // The table has one cell of 1 KiB. All the copies are made before any is sent.
 func TestBugFilterSwellsCopies(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 84) {
-		return
-	}
 	copies := filter.Tree{Op: filter.Chain, Parts: swellDoubling(17)}
 	labelled := filter.Tree{Op: filter.Interleave, Parts: []filter.Tree{{}, {Op: filter.Label, Text: []byte("l")}}}
 	copies.Parts = append(copies.Parts, labelled)

@@ -16,9 +16,6 @@ import (
 // rows of 256 MiB for them, so this is an eighth of what a token that may only read can ask for.
 func TestBugReadsWithAConditionTakeMemoryWithoutBound(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 87) {
-		return
-	}
 	const cells, cellBytes, readers = 64, 1 << 20, 128
 	cluster, err := local.Start(t.Context(), local.Options{
 		Binary: binary(t), Dir: t.TempDir(), Servers: 1, ServerArgs: []string{"--buffer-bytes=64MiB", "--cache-bytes=64MiB"},

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/bigtable/admission"
 	"github.com/terntables/tern/internal/bigtable/rowcodec"
 	"github.com/terntables/tern/internal/bigtable/translate"
@@ -66,6 +67,7 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 	}
 	w := s.pool.Writer(stream.SendMsg, maxRowBytesFor(ctx))
 	defer s.pool.PutWriter(w)
+	w.Charge(charge.Of(ctx))
 	if q.Filter != nil && featuresOf(ctx).LastScannedRowResponses {
 		w.ReportProgress(q.Ranges, q.Reverse)
 	}

@@ -130,6 +130,47 @@ func (b *Budget) Take(ctx context.Context, c *Caller, amount int64) error {
 	return b.take(ctx, c, rankOf(c), amount)
 }
 
+// Grow is Take for a caller that learns only bit by bit how much it needs. Such callers could fill the budget
+// between them, and none get enough to finish. So one at a time goes on top of it, and may then take any amount.
+// It must not overlap another Grow for the same caller.
+func (b *Budget) Grow(ctx context.Context, c *Caller, amount int64) error {
+	if b.outsize.holds(c) > 0 {
+		return nil
+	}
+	r, large := rankOf(c), b.holds(c)+amount > b.half()
+	if !large && b.tryTake(c, r, amount) {
+		return nil
+	}
+	if b.outsize.tryTake(c, r, 1) {
+		b.Owe(c, 0) // So that Release looks there.
+		return nil
+	}
+	if large {
+		amount = b.half() + 1
+	}
+	return b.Take(ctx, c, amount)
+}
+
+func (b *Budget) holds(c *Caller) int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.held[c].total()
+}
+
+func (b *Budget) tryTake(c *Caller, r rank, amount int64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.addIfFree(c, r, amount)
+}
+
+func (b *Budget) addIfFree(c *Caller, r rank, amount int64) bool {
+	free := b.wanted.total() == 0 && b.used.total()+amount <= b.limit && b.allows(r, amount)
+	if free {
+		b.add(c, r, amount)
+	}
+	return free
+}
+
 // Admit is Take for one more connection, which cannot be known yet and is not held
 // to the strangers' half. It waits until ctx ends.
 func (b *Budget) Admit(ctx context.Context, c *Caller) error {
@@ -143,8 +184,7 @@ func (b *Budget) Admit(ctx context.Context, c *Caller) error {
 
 func (b *Budget) take(ctx context.Context, c *Caller, r rank, amount int64) error {
 	b.mu.Lock()
-	if b.wanted.total() == 0 && b.used.total()+amount <= b.limit && b.allows(r, amount) {
-		b.add(c, r, amount)
+	if b.addIfFree(c, r, amount) {
 		b.mu.Unlock()
 		return nil
 	}

@@ -142,3 +142,40 @@ func TestARefusedCallerIsNotRemembered(t *testing.T) {
 		}
 	})
 }
+
+// Each of them needs most of the budget, and learns that bit by bit.
+func TestCallersThatGrowDoNotKeepEachOtherFromFinishing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, need, callers = 100, 80, 20
+		b := New("bytes", limit)
+		var held atomic.Int64
+		var running sync.WaitGroup
+		attempt := func() bool {
+			c, mine := new(Caller), int64(0)
+			c.Known.Store(true)
+			defer func() { held.Add(-mine); b.Release(c) }()
+			for ; mine < need; mine++ {
+				if b.Grow(t.Context(), c, 1) != nil {
+					return false
+				}
+				if all := held.Add(1); all > limit+need {
+					t.Errorf("%d are held", all)
+				}
+				time.Sleep(time.Millisecond)
+			}
+			return true
+		}
+		began := time.Now()
+		for range callers {
+			running.Go(func() {
+				for !attempt() {
+					if time.Since(began) > time.Minute {
+						t.Error("a caller never got enough")
+						return
+					}
+				}
+			})
+		}
+		running.Wait()
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -32,6 +33,7 @@ func (b *borrowed) UnmarshalBinary(data []byte) error {
 // receive gives the sink the answer to one call.
 func (s *scan) receive(l *leg) error {
 	s.short = nil
+	l.call.Charge(s.memory.Account)
 	for hopeless := s.judge(l.server); ; {
 		s.chunk = chunk{Parts: s.chunk.Parts[:0]}
 		began := time.Now()
@@ -39,6 +41,9 @@ func (s *scan) receive(l *leg) error {
 		err := l.watch.stop(l.call.RecvValue(&s.chunk))
 		if errors.Is(err, io.EOF) {
 			err = errs.New(errs.Unknown, "%s ended its answer early", l.server.Addr)
+		}
+		if rpc.IsNoRoom(err) { // To try again here would keep the room that others wait for.
+			s.fatal = err
 		}
 		if err != nil {
 			if time.Since(began) >= s.silence {
@@ -67,7 +72,13 @@ func (s *scan) decode(encoded []byte, to int) (*block.Block, error) {
 	if b == s.short {
 		b = &s.blocks[1]
 	}
-	err := b.Decode(encoded)
+	if err := b.Open(encoded); err != nil {
+		return nil, err
+	}
+	if s.fatal = s.memory.Fit(b.Size(), len(s.blocks)); s.fatal != nil {
+		return nil, s.fatal
+	}
+	err := b.Load()
 	if to < b.Len() {
 		s.short = b
 	}
@@ -118,6 +129,10 @@ func (s *scan) finish(l *leg, hopeless judge) error {
 	_, err := l.call.Recv()
 	_ = l.watch.stop(err)
 
+	if s.memory.Account != nil && s.memory.Large() {
+		s.blocks, s.short = [2]block.Block{}, nil
+		s.memory.Shed()
+	}
 	s.fatal = s.sink.Whole(rest)
 	return s.fatal
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/filter"
@@ -60,6 +61,7 @@ func (t *Table) Read(ctx context.Context, q Query, sink Sink) (wire.ReadStats, e
 	s := scans.Get().(*scan)
 	defer s.release()
 	s.scanState = scanState{table: t, query: q, sink: sink, rest: &keys.Range{}, silence: firstSilence}
+	s.memory.Account = charge.Of(ctx)
 	s.multiGet = q.Limit == 0 && len(q.Ranges) > 1 && !slices.ContainsFunc(q.Ranges, func(r keys.Range) bool { return !r.IsSingle() })
 	err := s.run(ctx)
 	return s.stats, err
@@ -93,6 +95,7 @@ type scanState struct {
 	stats   wire.ReadStats
 	fatal   error // Ends the scan whatever its kind.
 	large   bool
+	memory  charge.Buffer // For blocks. Only a gateway's scans have an account.
 }
 
 var scans = sync.Pool{New: func() any { return new(scan) }}

@@ -5,19 +5,27 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/cell"
 )
+
+// stepBytes is about what a filter takes, as a Tree and compiled, apart from its pattern.
+const stepBytes = 256
 
 // compiler turns the filters of one tree into steps.
 type compiler struct {
 	ctx          context.Context // Of the program.
-	labels       []string        // MaxBytes keeps their number within a uint16.
-	instructions int             // Of all the patterns so far.
+	account      *charge.Account
+	labels       []string // MaxBytes keeps their number within a uint16.
+	instructions int      // Of all the patterns so far.
 }
 
 func (c *compiler) compile(t *Tree) (step, error) {
 	err := t.checkArguments()
 	if err != nil {
+		return nil, err
+	}
+	if err := c.account.Add(stepBytes); err != nil {
 		return nil, err
 	}
 	parts := make([]step, len(t.Parts))

@@ -9,11 +9,16 @@ import (
 	"regexp/syntax"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/terntables/tern/internal/base/charge"
 )
 
 // maxInstructions bounds the compiled patterns of one tree to a few megabytes.
 // MaxBytes does not: `x{1000}` is a thousand instructions.
 const maxInstructions = 100_000
+
+// instructionBytes is about what an instruction takes, while it is compiled and in a match.
+const instructionBytes = 400
 
 const (
 	// Parsing cannot be interrupted, so what is slow to parse is charged before it begins. A
@@ -48,6 +53,10 @@ func compilePattern(ctx context.Context, pattern []byte, budget int) (matcher, i
 	if parsing > budget {
 		return nil, 0, errors.New(`it has too many Unicode classes, or ranges that end above \xff: patterns match single bytes`)
 	}
+	account := charge.Of(ctx)
+	if err := account.Add(int64(parsing+len(pattern)) * instructionBytes); err != nil {
+		return nil, 0, err
+	}
 	expr := goSyntax(pattern)
 	// Parsed on its own first, since `a)(b` would be sound between brackets.
 	parsed, err := syntax.Parse(expr, syntax.Perl)
@@ -60,6 +69,9 @@ func compilePattern(ctx context.Context, pattern []byte, budget int) (matcher, i
 	}
 	if literal, ok := asLiteral(parsed); ok {
 		return func(subject []byte) bool { return bytes.Equal(subject, literal) }, size, nil
+	}
+	if err := account.Add(int64(size) * instructionBytes); err != nil {
+		return nil, 0, err
 	}
 	re, err := regexp.Compile(`\A(?:` + expr + `)\z`)
 	if err != nil {

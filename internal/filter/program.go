@@ -3,9 +3,11 @@ package filter
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"runtime/debug"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/errs"
@@ -30,6 +32,8 @@ type Program struct {
 	wholeRows bool
 	held      block.Block // Part of one row, if wholeRows.
 
+	heldMemory, outMemory charge.Buffer
+
 	last  position
 	picks []pick
 	batch batch
@@ -42,7 +46,7 @@ type position struct {
 }
 
 // Compile checks t and returns a fresh program, or nil if t is nil. Its errors
-// are errs.Invalid.
+// are errs.Invalid, or the errs.Busy of the context's account, to which the program charges its memory.
 //
 // A small tree can ask for hours of work on one span. Within some milliseconds of the end of
 // ctx the program stops, and fails with the context's error.
@@ -51,16 +55,20 @@ func Compile(ctx context.Context, t *Tree) (_ *Program, err error) {
 		return nil, nil
 	}
 	defer confine(&err)
-	c := compiler{ctx: ctx}
+	c := compiler{ctx: ctx, account: charge.Of(ctx)}
 	var root step
 	err = t.checkLimits()
 	if err == nil {
 		root, err = c.compile(t)
 	}
-	if err != nil {
+	if errs.Is(err, errs.Busy) {
+		return nil, err
+	} else if err != nil {
 		return nil, errs.New(errs.Invalid, "bad filter: %w", err)
 	}
-	return &Program{root: root, labels: c.labels, wholeRows: t.contains(Condition), batch: batch{ctx: ctx}}, nil
+	p := &Program{root: root, labels: c.labels, wholeRows: t.contains(Condition), batch: batch{ctx: ctx, account: c.account}}
+	p.heldMemory.Account, p.outMemory.Account = c.account, c.account
+	return p, nil
 }
 
 // confine, deferred, makes a panic the error of one call. A program shares nothing and holds no lock.
@@ -119,8 +127,20 @@ func (p *Program) End(out *block.Block) (err error) {
 	return err
 }
 
+// growing is how many times its size a block may take while it is copied to a larger place.
+const growing = 3
+
+// footprint returns about how much memory the cells of a block take.
+func footprint(b *block.Block) int {
+	const placeBytes = 16 // For a key and a value that vary in length.
+	return b.Size() + b.Len()*placeBytes
+}
+
 func (p *Program) hold(b *block.Block, from, to int) error {
 	if from < to {
+		if err := p.heldMemory.Fit(footprint(&p.held)+footprint(b), growing); err != nil {
+			return err
+		}
 		p.held.AddSpan(block.Span{Block: b, From: from, To: to})
 	}
 	if p.held.Size() > cell.MaxRowBytes || p.held.Len() > maxPicks {
@@ -146,16 +166,23 @@ func (p *Program) run(s block.Span, out *block.Block) error {
 		p.picks = b.join(p.picks, b.sunk)
 		sortPicks(p.picks)
 	}
-	if b.overflowed || !p.emit(out) {
+	err := b.err
+	if err == nil {
+		err = p.emit(out)
+	}
+	if errors.Is(err, errOverflow) {
 		return errs.New(errs.Precondition, "the filter makes too many copies of the cells near row %s: interleave less",
 			keys.Quote(s.Block.Row(s.From)))
 	}
-	return nil
+	return err
 }
 
 // number returns a pick for each cell of s.
 func (p *Program) number(s block.Span) []pick {
-	picks, last := p.picks[:0], &p.last
+	picks, last := p.batch.grow(p.picks[:0], s.To-s.From), &p.last
+	if p.batch.err != nil {
+		return picks
+	}
 	key, family, qualifier := last.key, last.family, last.qualifier
 	var c cell.Cell
 	for i := s.From; i < s.To; i++ {
@@ -175,9 +202,13 @@ func (p *Program) number(s block.Span) []pick {
 	return picks
 }
 
-// emit copies the picked cells to out, and reports whether they fitted.
-func (p *Program) emit(out *block.Block) bool {
+// emit copies the picked cells to out.
+func (p *Program) emit(out *block.Block) error {
+	most := footprint(p.batch.cells) // That one turn can add.
 	for picks := p.picks; len(picks) > 0; {
+		if err := p.outMemory.Fit(footprint(out)+most, growing); err != nil {
+			return err
+		}
 		n, first := 1, picks[0]
 		if first.changed() {
 			c := *p.batch.cell(first)
@@ -192,9 +223,9 @@ func (p *Program) emit(out *block.Block) bool {
 			out.AddSpan(block.Span{Block: p.batch.cells, From: int(first.index), To: int(first.index) + n})
 		}
 		if out.Size() > block.MaxBytes {
-			return false
+			return errOverflow
 		}
 		picks = picks[n:]
 	}
-	return true
+	return nil
 }

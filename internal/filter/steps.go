@@ -3,9 +3,11 @@ package filter
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
 )
@@ -13,6 +15,13 @@ import (
 // maxPicks bounds the output of a step. Each interleave in a chain can double
 // it, so a small tree could otherwise ask for any amount of memory.
 const maxPicks = block.MaxCells / 2
+
+// maxHeldPicks bounds the lists of all the steps together, since each level of a tree has its own.
+const maxHeldPicks = 8 * maxPicks
+
+const pickBytes = 16
+
+var errOverflow = errors.New("too many picks")
 
 // picksPerCheck is how many picks the steps handle between two looks at the context.
 const picksPerCheck = 1 << 10
@@ -33,20 +42,23 @@ func sortPicks(picks []pick) {
 
 // batch is what the steps share while they filter one span.
 type batch struct {
-	cells      *block.Block
-	sunk       []pick
-	overflowed bool // Picks were dropped to stay within maxPicks.
-	scratch    cell.Cell
+	cells   *block.Block
+	sunk    []pick
+	err     error // Why picks were dropped: errOverflow, or the account's.
+	scratch cell.Cell
+
+	account   *charge.Account
+	heldPicks int // The capacity of all the lists.
 
 	ctx       context.Context
 	unchecked int // Picks handled since ctx was last seen not to have ended.
 }
 
-// stopped counts n picks that are about to be handled, and reports whether the context has ended.
+// stopped counts n picks that are about to be handled, and reports whether the program has failed, or its context has ended.
 // A step may then return any picks, since the program discards them.
 func (b *batch) stopped(n int) bool {
 	b.unchecked += n
-	return b.unchecked >= picksPerCheck && b.checkContext()
+	return b.err != nil || b.unchecked >= picksPerCheck && b.checkContext()
 }
 
 func (b *batch) checkContext() (ended bool) {
@@ -66,12 +78,36 @@ func (b *batch) cell(k pick) *cell.Cell {
 	return &b.scratch
 }
 
-// join is append, within maxPicks.
+// join is append, within the limits.
 func (b *batch) join(picks, more []pick) []pick {
-	if b.overflowed = b.overflowed || len(picks)+len(more) > maxPicks; b.overflowed {
+	if picks = b.grow(picks, len(more)); b.err != nil {
 		return picks[:0]
 	}
 	return append(picks, more...)
+}
+
+// grow makes room for n more picks, or sets b.err. No list is allocated anywhere else.
+func (b *batch) grow(picks []pick, n int) []pick {
+	wanted := len(picks) + n
+	if wanted <= cap(picks) || b.err != nil {
+		return picks
+	}
+	size := max(wanted, min(2*cap(picks), maxPicks))
+	if size > maxPicks || b.heldPicks+size-cap(picks) > maxHeldPicks {
+		b.err = errOverflow
+		return picks
+	}
+	if b.err = b.account.Add(int64(size) * pickBytes); b.err != nil {
+		return picks
+	}
+	b.heldPicks += size
+	defer b.drop(picks)
+	return append(make([]pick, 0, size), picks...)
+}
+
+func (b *batch) drop(picks []pick) {
+	b.heldPicks -= cap(picks)
+	b.account.Drop(int64(cap(picks)) * pickBytes)
 }
 
 // step is one filter. Its input and its output are in order of index. It takes
@@ -101,17 +137,17 @@ func chain(parts []step) step {
 func interleave(parts []step) step {
 	var input, branch []pick
 	return func(b *batch, in []pick) []pick {
-		input = append(input[:0], in...)
+		input = b.join(input[:0], in)
 		out := in[:0]
 		for _, part := range parts {
 			if b.stopped(1 + len(input)) {
 				return out[:0]
 			}
-			branch = part(b, append(branch[:0], input...))
+			branch = part(b, b.join(branch[:0], input))
 			out = b.join(out, branch)
 		}
 		sortPicks(out)
-		input, branch = reusable(input), reusable(branch)
+		input, branch = b.reusable(input), b.reusable(branch)
 		return out
 	}
 }
@@ -120,7 +156,7 @@ func interleave(parts []step) step {
 func condition(predicate, then, otherwise step) step {
 	var input, branch []pick
 	return func(b *batch, in []pick) []pick {
-		input = append(input[:0], in...)
+		input = b.join(input[:0], in)
 		out := in[:0]
 		for rest := input; len(rest) > 0; {
 			n := 1
@@ -131,21 +167,22 @@ func condition(predicate, then, otherwise step) step {
 				return out[:0]
 			}
 			chosen := otherwise
-			if branch = predicate(b, append(branch[:0], rest[:n]...)); len(branch) > 0 {
+			if branch = predicate(b, b.join(branch[:0], rest[:n])); len(branch) > 0 {
 				chosen = then
 			}
-			branch = chosen(b, append(branch[:0], rest[:n]...))
+			branch = chosen(b, b.join(branch[:0], rest[:n]))
 			out, rest = b.join(out, branch), rest[n:]
 		}
-		input, branch = reusable(input), reusable(branch)
+		input, branch = b.reusable(input), b.reusable(branch)
 		return out
 	}
 }
 
 // reusable lets go of a large buffer, since a tree may have thousands of them.
-func reusable(picks []pick) []pick {
+func (b *batch) reusable(picks []pick) []pick {
 	const worthKeeping = 4 << 10
 	if cap(picks) > worthKeeping {
+		b.drop(picks)
 		return nil
 	}
 	return picks

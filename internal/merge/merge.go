@@ -15,6 +15,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
 )
@@ -32,6 +33,9 @@ const (
 	gatherBytes = 64 << 10
 	// maxPooledBytes keeps a block that once held a huge value out of the pool.
 	maxPooledBytes = 1 << 20
+	// spanCopies is how often a span's cells may be copied from here on: when they are
+	// merged, gathered for an answer, compressed, encoded and sent.
+	spanCopies = 5
 )
 
 // Layer is one input. It has no two puts with the same column and timestamp, and
@@ -49,12 +53,15 @@ type Options struct {
 	Reverse bool // The layers yield their rows in descending order.
 	// KeepDeletes makes the result a layer that can stand above older ones.
 	KeepDeletes bool
+	// Account, if not nil, is charged for the copies that the merge and its reader make of large cells.
+	Account *charge.Account
 }
 
 // New merges layers, given oldest first. Closing the result closes them.
 func New(ctx context.Context, layers []Layer, o Options) block.Cursor {
 	m := mergers.Get().(*merger)
 	m.ctx, m.reverse, m.keepDeletes = ctx, o.Reverse, o.KeepDeletes
+	m.memory.Account = o.Account
 	m.sieve.Reset(o.Rules)
 	m.safeFrom, m.ranked = o.safeFrom()
 	m.sources = slices.Grow(m.sources, len(layers))[:len(layers)]
@@ -103,6 +110,8 @@ type merger struct {
 	sieve Sieve
 	out   block.Block // Gathers the cells that are not passed on.
 	large bool        // out has grown past maxPooledBytes.
+
+	memory charge.Buffer // For the copies of the largest span so far.
 }
 
 type source struct {
@@ -122,6 +131,7 @@ func (m *merger) close() {
 		m.sources[i].Cursor.Close()
 	}
 	clear(m.sources)
+	m.memory.Drop()
 	m.ctx, m.sources, m.ready, m.dry = nil, m.sources[:0], m.ready[:0], m.dry[:0]
 	if !m.large && m.out.Size() <= maxPooledBytes {
 		mergers.Put(m)
@@ -172,6 +182,9 @@ func (m *merger) refill() error {
 		}
 		if s.err != nil {
 			return s.err
+		}
+		if err := m.memory.Fit(s.span.Block.Size(), spanCopies); err != nil {
+			return err
 		}
 		s.summary = s.span.Block.Summary()
 		m.place(s)

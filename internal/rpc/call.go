@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/codec"
 	"github.com/terntables/tern/internal/errs"
 )
@@ -108,6 +109,9 @@ func (c *Call) writeCall(method string, request any) error {
 	return c.conn.writeFrame(frameCall, head, codec.Marshal(request))
 }
 
+// Charge makes Recv charge an account, which may be nil, before it reads a large message.
+func (c *Call) Charge(a *charge.Account) { c.conn.charged.Account = a }
+
 // Send sends the parts as one message.
 func (c *Call) Send(parts ...[]byte) error {
 	c.sent.Store(true)
@@ -184,6 +188,7 @@ func (c *Call) AllTaken() { c.sent.Store(false) }
 // Close ends the call. It must be called once, when no Send or Recv is running.
 // The connection is used again only if the call was read to its end.
 func (c *Call) Close() {
+	c.conn.charged.Drop()
 	if c.stop() && c.ended && !c.sent.Load() && !c.spent && !c.lone {
 		c.pool.put(c.addr, c.conn)
 	} else if c.ended {
@@ -207,6 +212,9 @@ func (c *conn) abandon() {
 }
 
 func (c *Call) broken(err error) error {
+	if IsNoRoom(err) {
+		return err
+	}
 	return errs.New(errs.Unknown, "no answer from %s: %w", c.addr, c.cause(err))
 }
 

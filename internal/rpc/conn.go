@@ -9,6 +9,7 @@ package rpc
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"io"
 	"math/bits"
@@ -17,6 +18,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/errs"
 )
 
@@ -69,6 +71,8 @@ type conn struct {
 	reader *bufio.Reader
 	in     *[]byte // Borrowed for the last payload, or nil.
 	large  []byte  // For the payloads of one call that are over keptBytes.
+	// charged is for large, at the caller's end. It is empty without Call.Charge.
+	charged charge.Buffer
 
 	// A frame whose payload a read deadline interrupted, and as much of it as had come.
 	unfinished *header
@@ -155,9 +159,22 @@ func (c *conn) readFrame() (frameType, []byte, error) {
 	} else if h, err = c.readHeader(); err != nil {
 		return 0, nil, err
 	}
+	if h.size > keptBytes {
+		if err := c.charged.Fit(h.size, 2); err != nil { // Twice, while it grows.
+			return 0, nil, noRoom{err}
+		}
+	}
 	payload, err := c.readPayload(h, func(int) {})
 	return h.kind, payload, err
 }
+
+// noRoom is the refusal of the caller's own account.
+type noRoom struct{ error }
+
+func (e noRoom) Unwrap() error { return e.error }
+
+// IsNoRoom reports whether a call was broken off by the account that Call.Charge was given.
+func IsNoRoom(err error) bool { return errors.As(err, new(noRoom)) }
 
 func (c *conn) readHeader() (header, error) {
 	b, err := c.reader.Peek(headerBytes)

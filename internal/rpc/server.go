@@ -29,6 +29,8 @@ const (
 	// maxAnswerBytes is how much may wait for clients to read it before those that
 	// have stalled are cut off.
 	maxAnswerBytes = 64 << 20
+	// maxChargedBytes bounds what handlers make of stored cells: see Charge.
+	maxChargedBytes = 256 << 20
 )
 
 // Server answers calls. The zero value is ready; register every method before Serve.
@@ -54,6 +56,7 @@ type method struct {
 	calls  *budget.Budget // Nil if any number may run.
 
 	waitsForNodes bool
+	charges       bool
 
 	supervised     bool
 	superviseAfter time.Duration
@@ -86,6 +89,14 @@ func (s *Server) Limit(n int64, what string, methods ...string) {
 	}
 }
 
+// Charge gives each call of some registered methods an account, in its context. The room
+// that the account takes is held until the answer has been sent.
+func (s *Server) Charge(methods ...string) {
+	for _, name := range methods {
+		s.methods[name].charges = true
+	}
+}
+
 // WaitForNodes marks registered methods of nodes whose handlers wait for calls to other nodes, or to this one.
 // Their requests hold room only while they are read. They could otherwise take all the room that those calls need.
 func (s *Server) WaitForNodes(methods ...string) {
@@ -97,7 +108,7 @@ func (s *Server) WaitForNodes(methods ...string) {
 // port is what the connections of one listener share.
 type port struct {
 	*Server
-	connections, clientRequests, nodeRequests, elements, answers *budget.Budget
+	connections, clientRequests, nodeRequests, elements, answers, memory *budget.Budget
 
 	heap    *budget.Heap
 	records sync.Map // From label to *record, of sessions that run.
@@ -111,6 +122,7 @@ func newPort(s *Server) *port {
 		nodeRequests:   budget.New("large requests", maxRequestBytes),
 		elements:       budget.New("large requests", maxElements),
 		answers:        budget.New("unread answers", maxAnswerBytes),
+		memory:         budget.New("calls that need much memory", maxChargedBytes),
 		heap:           budget.ProcessHeap,
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/budget"
 	"github.com/terntables/tern/internal/codec"
 	"github.com/terntables/tern/internal/errs"
@@ -43,6 +44,7 @@ type session struct {
 
 	method   *method        // Of the call under way. Nil if there is none, or it is unknown.
 	charged  *budget.Budget // Has the bytes of that call's request, unless they are few.
+	reserved bool           // That call holds some of port.memory.
 	lent     *[]byte        // What Peer.Buffer gave to that call's handler, or nil.
 	watching chan struct{}  // Closed when onHangUp has done with the reader. Usually nil.
 	early    bool           // Bytes of the next call had come when watching was set.
@@ -214,13 +216,32 @@ func (s *session) dispatch(ctx context.Context, call []byte) ([][]byte, error) {
 		ctx, finish = s.supervise(ctx, s.method.superviseAfter)
 		defer finish()
 	}
+	if s.method.charges {
+		ctx = s.withAccount(ctx)
+	}
 	return s.method.handle(ctx, request, &Peer{session: s})
 }
 
-// release lets go of the request.
+// withAccount returns a context whose account must not be used once the handler has returned.
+func (s *session) withAccount(ctx context.Context) context.Context {
+	return charge.To(ctx, &charge.Account{Reserve: func(bytes int64) error {
+		s.reserved = true
+		if err := s.port.memory.Grow(ctx, &s.caller, bytes); err != nil {
+			return err
+		}
+		s.port.heap.Pace(int(bytes))
+		return nil
+	}})
+}
+
+// release lets go of the request, and of what its handler was charged.
 func (s *session) release() {
 	s.releaseRoom()
 	s.shed()
+	if s.reserved {
+		s.port.memory.Release(&s.caller)
+		s.reserved = false
+	}
 }
 
 func (s *session) releaseRoom() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/answer"
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
@@ -22,7 +23,7 @@ import (
 )
 
 // maxReads bounds the reads under way, each of which holds a snapshot and a MiB or
-// two. Updates of single rows have as many again, since they queue for row locks.
+// two, beside what it is charged for. Updates of single rows have as many again, since they queue for row locks.
 const maxReads = 2 * files.MaxWaitingCalls
 
 // superviseAfter is how long a call that reads may run before its caller is watched. Nearly
@@ -39,6 +40,7 @@ func (s *server) handleData(calls *rpc.Server) {
 	calls.Limit(maxBackupReads, "reads of backups", string(wire.ReadBackup))
 	calls.Limit(maxReads, "reads", string(wire.Read))
 	calls.Limit(maxReads, "updates", string(wire.CheckAndMutate), string(wire.Modify))
+	calls.Charge(string(wire.Read), string(wire.ReadBackup), string(wire.CheckAndMutate), string(wire.Modify), string(wire.Write))
 	calls.Supervise(superviseAfter, string(wire.Read), string(wire.ReadBackup), string(wire.CheckAndMutate), string(wire.Modify))
 }
 
@@ -100,7 +102,7 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 	err := s.updateRow(ctx, request.Table, request.Row, request.Terms, func(row lane.Row) (_ []cell.Cell, err error) {
 		cells := row.Cells(ctx, nil)
 		defer cells.Close()
-		reply.Cells, err = update.Modify(cells, request.Row, request.Steps, row.Now())
+		reply.Cells, err = update.Modify(cells, request.Row, request.Steps, row.Now(), charge.Of(ctx))
 		return reply.Cells, err
 	})
 	for i := range reply.Cells {

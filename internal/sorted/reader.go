@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/errs"
 )
@@ -25,6 +26,8 @@ type reader struct {
 	once       bool // Add nothing to the cache.
 	hasGists   bool // Set by partitions, which comes before any other index is read.
 	hasFilters bool // Likewise.
+
+	memory charge.Buffer // For the largest block so far, as it is stored and decoded.
 
 	noWait   bool // Fail with errWouldWait, rather than go to the source.
 	window   []byte
@@ -140,6 +143,7 @@ func (r *reader) close() {
 		r.started = nil
 	}
 	r.dropWindow()
+	r.memory.Drop()
 }
 
 // readGuide is read for an index or the footer. Of a footer it may return less than want.
@@ -231,6 +235,10 @@ func (r *reader) filter(partition *entry) (filter, error) {
 // open opens the block of e in b, and loads its rows. It calls ahead to learn
 // what to ask for if it has to go to the source.
 func (r *reader) open(b *block.Block, e *entry, ahead func() extent) error {
+	const copies = 3 // Stored, decoded, and the decoder's scratch.
+	if err := r.memory.Fit(int(e.length()), copies); err != nil {
+		return err
+	}
 	encoded, borrowed, err := r.encodedBlock(e.extent, ahead)
 	if err != nil {
 		return err
@@ -241,6 +249,9 @@ func (r *reader) open(b *block.Block, e *entry, ahead func() extent) error {
 		err = b.Open(encoded)
 	}
 	if err == nil {
+		if err := r.memory.Fit(b.Size(), copies); err != nil {
+			return err
+		}
 		err = b.LoadRows()
 	}
 	if err == nil && (b.Len() == 0 || !bytes.Equal(b.Row(0), e.first) || !bytes.Equal(b.Row(b.Len()-1), e.last)) {

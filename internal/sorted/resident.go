@@ -141,7 +141,9 @@ func (r *Resident) MemoryBytes() int64 { return r.memory }
 
 // Scan is like Cache.Scan. It counts nothing in o.Stats, since it reads no file.
 func (r *Resident) Scan(rows keys.Range, o ScanOptions) block.Cursor {
-	return &cursor{reader: r.reader(), rows: rows, reverse: o.Reverse && !rows.IsSingle(), wanted: o.Wanted}
+	c := &cursor{reader: r.reader(), rows: rows, reverse: o.Reverse && !rows.IsSingle(), wanted: o.Wanted}
+	c.memory.Account = o.Account
+	return c
 }
 
 // Samples is like Cache.Samples.

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/keys"
@@ -36,6 +37,8 @@ type ScanOptions struct {
 	Once bool
 	// Wanted, if not nil, lets the scan leave out puts that lie outside it.
 	Wanted *cell.Bounds
+	// Account, if not nil, is charged for large blocks.
+	Account *charge.Account
 }
 
 // ReadStats counts what scans have needed, from the cache or from the source.
@@ -52,7 +55,7 @@ func (c *Cache) Scan(ctx context.Context, s Section, r keys.Range, o ScanOptions
 
 func (c *Cache) newCursor(ctx context.Context, s Section, r keys.Range, o ScanOptions) *cursor {
 	cur := &cursor{
-		reader:    reader{ctx: ctx, cache: c, section: s, bulk: o.Bulk, once: o.Bulk || o.Once},
+		reader:    reader{ctx: ctx, cache: c, section: s, bulk: o.Bulk, once: o.Bulk || o.Once, memory: charge.Buffer{Account: o.Account}},
 		rows:      r,
 		reverse:   o.Reverse && !r.IsSingle(),
 		stats:     o.Stats,
@@ -165,7 +168,7 @@ func (c *cursor) Ready() bool {
 }
 
 func (c *cursor) Close() {
-	if c.block != nil {
+	if c.block != nil && !c.memory.Large() {
 		c.block.Reset()
 		decodedBlocks.Put(c.block)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/ids"
@@ -134,19 +135,20 @@ func (v *View) Unflushed(ctx context.Context, row []byte) block.Cursor {
 // serve them, and leaves the cache alone. It does not keep their files in use.
 func (e *Env) Stored(ctx context.Context, c Contents, r keys.Range) block.Cursor {
 	v := &View{t: &Tablet{env: e}, edition: &edition{Contents: c}, horizon: e.horizon()}
-	return merge.New(ctx, v.layers(ctx, c.Slices, c.Era, r, ScanOptions{Bulk: true}), merge.Options{Rules: c.rules(c.Era, v.horizon)})
+	o := ScanOptions{Bulk: true, Account: charge.Of(ctx)}
+	return merge.New(ctx, v.layers(ctx, c.Slices, c.Era, r, o), merge.Options{Rules: c.rules(c.Era, v.horizon), Account: o.Account})
 }
 
 func (v *View) scan(ctx context.Context, r keys.Range, o ScanOptions, horizon int64) block.Cursor {
 	c := v.edition.Contents
-	o.Wanted = c.needed(o.Wanted)
+	o.Wanted, o.Account = c.needed(o.Wanted), charge.Of(ctx)
 	layers := v.layers(ctx, affecting(c.Slices, o.Wanted), c.Era, r, o)
 	stored := len(layers)
 	layers = appendBuffers(layers, v.buffers, r, o)
 	for i := stored; i < len(layers); i++ {
 		layers[i].Cursor = &countingCursor{Cursor: layers[i].Cursor, cells: &v.memtableCells}
 	}
-	return merge.New(ctx, layers, merge.Options{Rules: c.rules(c.Era, horizon), Reverse: o.Reverse})
+	return merge.New(ctx, layers, merge.Options{Rules: c.rules(c.Era, horizon), Reverse: o.Reverse, Account: o.Account})
 }
 
 // affecting returns the slices that may have wanted puts, or deletes that may hide some.
@@ -189,7 +191,7 @@ func (v *View) layers(ctx context.Context, list []Slice, era int, r keys.Range, 
 	layers := make([]merge.Layer, 0, len(list)+len(v.buffers))
 	if earlier > 0 {
 		inner := v.layers(ctx, list[:earlier], era-1, r, o)
-		judged := merge.New(ctx, inner, merge.Options{Rules: v.edition.rules(era-1, v.horizon), Reverse: o.Reverse})
+		judged := merge.New(ctx, inner, merge.Options{Rules: v.edition.rules(era-1, v.horizon), Reverse: o.Reverse, Account: o.Account})
 		layers = append(layers, merge.Layer{Cursor: judged, Versions: true})
 	}
 	drops := dropsWithin(v.edition.Drops, r)

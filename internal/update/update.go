@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/errs"
@@ -31,14 +32,14 @@ func Matches(row block.Cursor, predicate *filter.Program) (bool, error) {
 
 // Modify returns the puts that carry out the steps, one for each column, in
 // order. Each bears the time now, or that of the version it replaces if later.
-func Modify(row block.Cursor, key []byte, steps []wire.Step, now int64) ([]cell.Cell, error) {
+func Modify(row block.Cursor, key []byte, steps []wire.Step, now int64, account *charge.Account) ([]cell.Cell, error) {
 	columns := make([]cell.Cell, len(steps))
 	for i, step := range steps {
 		columns[i] = cell.Cell{Row: key, Family: step.Family, Qualifier: step.Qualifier, Timestamp: now, Kind: cell.Put}
 	}
 	slices.SortFunc(columns, compareColumns)
 	columns = slices.CompactFunc(columns, func(a, b cell.Cell) bool { return compareColumns(a, b) == 0 })
-	if err := readNewest(row, columns); err != nil {
+	if err := readNewest(row, columns, account); err != nil {
 		return nil, err
 	}
 	for _, step := range steps {
@@ -56,13 +57,21 @@ func compareColumns(a, b cell.Cell) int {
 }
 
 // readNewest gives those of the columns that exist their values, never nil.
-func readNewest(row block.Cursor, columns []cell.Cell) error {
+func readNewest(row block.Cursor, columns []cell.Cell, account *charge.Account) error {
+	const copies = 5 // As it is read, appended to, gathered for the log, encoded and answered.
+	size := 0
 	for c, err := range block.Cells(row) {
 		if err != nil {
 			return err
 		}
 		for ; len(columns) > 0 && compareColumns(columns[0], *c) <= 0; columns = columns[1:] {
 			if column := &columns[0]; compareColumns(*column, *c) == 0 {
+				if size += len(c.Value); size > cell.MaxRowBytes {
+					return errs.New(errs.Invalid, "the cells to change hold over %d bytes: change fewer at once", cell.MaxRowBytes)
+				}
+				if err := account.Add(copies * int64(len(c.Value))); err != nil {
+					return err
+				}
 				column.Value, column.Timestamp = append([]byte{}, c.Value...), max(column.Timestamp, c.Timestamp)
 			}
 		}

@@ -47,7 +47,7 @@ func extend(qualifier, suffix string) wire.Step {
 
 func TestStepsBuildOnTheNewestVersionsAndOnEachOther(t *testing.T) {
 	row := &cursor{[]cell.Cell{put("a", 1, "other"), put("c", 900, "new"), put("c", 1, "old"), put("d", 1, "\x00\x00\x00\x00\x00\x00\x00\x05")}, io.EOF}
-	got, err := Modify(row, key, []wire.Step{add("d", -7), extend("c", "1"), add("b", 1), extend("c", "2"), add("d", 3)}, 100)
+	got, err := Modify(row, key, []wire.Step{add("d", -7), extend("c", "1"), add("b", 1), extend("c", "2"), add("d", 3)}, 100, nil)
 	const one = "\x00\x00\x00\x00\x00\x00\x00\x01"
 	if want := []cell.Cell{put("b", 100, one), put("c", 900, "new12"), put("d", 100, one)}; err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
 		t.Errorf("got %v, %v; want %v", got, err, want)
@@ -56,7 +56,7 @@ func TestStepsBuildOnTheNewestVersionsAndOnEachOther(t *testing.T) {
 
 func TestOnlyACounterCanBeIncremented(t *testing.T) {
 	for _, value := range []string{"", "seven"} {
-		if _, err := Modify(&cursor{[]cell.Cell{put("a", 1, value)}, io.EOF}, key, []wire.Step{add("a", 1)}, 0); !errs.Is(err, errs.Invalid) {
+		if _, err := Modify(&cursor{[]cell.Cell{put("a", 1, value)}, io.EOF}, key, []wire.Step{add("a", 1)}, 0, nil); !errs.Is(err, errs.Invalid) {
 			t.Errorf("%q: got %v", value, err)
 		}
 	}
@@ -65,7 +65,7 @@ func TestOnlyACounterCanBeIncremented(t *testing.T) {
 func TestAppendingNothingMakesAnEmptyValueThatIsNoCounter(t *testing.T) {
 	for _, nothing := range [][]byte{nil, {}} {
 		steps := []wire.Step{{Family: family, Qualifier: []byte("a"), Append: nothing}, add("a", 1)}
-		if got, err := Modify(&cursor{end: io.EOF}, key, steps, 0); !errs.Is(err, errs.Invalid) {
+		if got, err := Modify(&cursor{end: io.EOF}, key, steps, 0, nil); !errs.Is(err, errs.Invalid) {
 			t.Errorf("got %v, %v", got, err)
 		}
 	}
@@ -78,10 +78,10 @@ func TestStepsInOneCallGiveWhatSeparateCallsGive(t *testing.T) {
 	for _, row := range rows {
 		for i := range n * n * n {
 			steps := []wire.Step{choices[i%n], choices[i/n%n], choices[i/n/n]}
-			got, err := Modify(&cursor{row, io.EOF}, key, steps, 100)
+			got, err := Modify(&cursor{row, io.EOF}, key, steps, 100, nil)
 			want, wantErr := row, error(nil)
 			for j := 0; j < len(steps) && wantErr == nil; j++ {
-				want, wantErr = Modify(&cursor{want, io.EOF}, key, steps[j:j+1], 100)
+				want, wantErr = Modify(&cursor{want, io.EOF}, key, steps[j:j+1], 100, nil)
 			}
 			if fmt.Sprint(got, err) != fmt.Sprint(want, wantErr) {
 				t.Errorf("sequence %d on %v: got %v, %v; want %v, %v", i, row, got, err, want, wantErr)
@@ -92,7 +92,7 @@ func TestStepsInOneCallGiveWhatSeparateCallsGive(t *testing.T) {
 
 func TestAFailedReadIsNotAnEmptyRow(t *testing.T) {
 	broken := fmt.Errorf("the connection: %w", io.EOF)
-	if _, err := Modify(&cursor{end: broken}, key, []wire.Step{add("a", 1)}, 0); !errors.Is(err, broken) {
+	if _, err := Modify(&cursor{end: broken}, key, []wire.Step{add("a", 1)}, 0, nil); !errors.Is(err, broken) {
 		t.Errorf("Modify gave %v", err)
 	}
 	if _, err := Matches(&cursor{end: broken}, nil); !errors.Is(err, broken) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/budget"
 	"github.com/terntables/tern/internal/errs"
 )
@@ -18,10 +19,11 @@ var errMadeWay = errs.New(errs.Busy, "the read was waiting for its tablet, and t
 // way, whoever it waits for. If that is not its caller, just the read is ended, and its
 // client asks again. A few are spared, or a crowd of slow scans would never get on.
 type read struct {
-	call   *call
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	place  budget.Caller
+	call    *call
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	place   budget.Caller
+	account charge.Account
 
 	mu            sync.Mutex // Guards the fields below.
 	table         string     // As the caller wrote it.
@@ -72,8 +74,20 @@ func (r *read) isOf(table string) {
 func newRead(c *call) *read {
 	r := &read{call: c}
 	r.ctx, r.cancel = context.WithCancelCause(c.ServerStream.Context())
+	r.account.Reserve = r.reserve
+	r.account.Release = func() { c.server.memory.Release(&c.caller) }
+	r.ctx = charge.To(r.ctx, &r.account)
 	r.place.Evict = r.makeWay
 	return r
+}
+
+// reserve takes room for large cells and rows. A long scan gives it back after each answer of a server, so that others have their turn.
+func (r *read) reserve(bytes int64) error {
+	if err := r.call.server.memory.Grow(r.ctx, &r.call.caller, bytes); err != nil {
+		return err
+	}
+	r.call.server.heap.Pace(int(bytes))
+	return nil
 }
 
 func (r *read) takePlace() error {
@@ -102,6 +116,7 @@ func (r *read) makeWay() {
 // end is given what the handler returned, and returns what the caller is to hear.
 func (r *read) end(err error) error {
 	r.call.server.reads.Release(&r.place)
+	r.call.server.memory.Release(&r.call.caller)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.ended = true; r.spared {

@@ -46,6 +46,8 @@ const (
 	// maxAnswerBytes is how much may wait to be read before those that have stalled
 	// are cut off.
 	maxAnswerBytes = 64 << 20
+	// maxChargedBytes bounds what reads hold of large cells and rows: see package charge.
+	maxChargedBytes = 128 << 20
 
 	// maxMessageBytes admits the largest write to one row, with its framing.
 	maxMessageBytes = cell.MaxRowBytes + 4<<20
@@ -71,7 +73,7 @@ type Server struct {
 	*grpc.Server
 	Host Host // May be nil. It is set before Serve.
 
-	connections, calls, reads, requests, fields, copies, answers *budget.Budget
+	connections, calls, reads, requests, fields, copies, answers, memory *budget.Budget
 
 	heap       *budget.Heap
 	encrypted  bool
@@ -94,6 +96,7 @@ func NewServer(config *tls.Config, clientFor ClientFor, timed *metrics.Calls, op
 		reads:       budget.New("reads", maxReads),
 		requests:    budget.New("large requests", maxRequestBytes),
 		fields:      budget.New("large requests", maxFields),
+		memory:      budget.New("reads of large rows", maxChargedBytes),
 		copies:      budget.New("large requests", maxCopiedBytes),
 		answers:     budget.New("unread answers", maxAnswerBytes),
 	}

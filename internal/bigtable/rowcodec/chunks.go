@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/keys"
@@ -35,6 +36,9 @@ func (w *Writer) start(send func(any) error, maxRowBytes int) {
 	w.rows = rowWriter{send: w.take, maxRowBytes: maxRowBytes, response: r}
 	w.send, w.unsent = send, w.unsent[:0]
 }
+
+// Charge makes w charge an account, which may be nil, for the large rows that it holds.
+func (w *Writer) Charge(a *charge.Account) { w.rows.charged.Account = a }
 
 // ReportProgress makes w tell of keys that were scanned and not returned. It says
 // nothing of keys before the scan's ranges, which a resuming client has passed.
@@ -73,6 +77,10 @@ func (w *Writer) Cells(s block.Span) error {
 func (w *Writer) Whole(rest *keys.Range) error {
 	if err := w.rows.Whole(rest); err != nil {
 		return err
+	}
+	if w.rows.charged.Account != nil && w.rows.charged.Large() {
+		w.rows.response = new(response)
+		w.rows.charged.Shed()
 	}
 	return w.sendIfOver(0)
 }

@@ -1,6 +1,10 @@
 package rowcodec
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/terntables/tern/internal/base/charge"
+)
 
 // maxPooledBytes keeps the memory of a rare large call out of a Pool.
 const maxPooledBytes = 4 << 20
@@ -38,7 +42,7 @@ func (p *Pool) Writer(send func(any) error, maxRowBytes int) *Writer {
 // PutWriter takes back one that is no longer used.
 func (p *Pool) PutWriter(w *Writer) {
 	if w.rows.memory() <= maxPooledBytes {
-		w.send = nil
+		w.send, w.rows.charged = nil, charge.Buffer{}
 		p.writers.Put(w)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/keys"
@@ -38,6 +39,7 @@ type tally struct{ rows, cells int64 }
 type rowWriter struct {
 	send        func(*bigtablepb.ReadRowsResponse) error // Done with its argument when it returns.
 	maxRowBytes int
+	charged     charge.Buffer // For the response.
 
 	progress, reverse bool // See Writer.ReportProgress.
 
@@ -177,6 +179,10 @@ func (w *rowWriter) addCell(c *cell.Cell) error {
 	label, value := c.Label()
 	for from := 0; from == 0 || from < len(value); from += responseBytes {
 		if err := w.makeRoom(); err != nil {
+			return err
+		}
+		// A whole row may be held, in a buffer that grows, and is then encoded.
+		if err := w.charged.Fit(len(w.bytes)+len(w.chunks)*int(unsafe.Sizeof(slot{})), 3); err != nil {
 			return err
 		}
 		s := w.addChunk()

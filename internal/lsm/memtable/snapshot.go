@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/keys"
@@ -127,12 +128,14 @@ func (s *Snapshot) AppendLayers(layers []merge.Layer, r keys.Range, o sorted.Sca
 	if !single {
 		scanned = &s.of.scanned
 	}
-	return append(layers, merge.Layer{Cursor: s.scanUnpacked(r, o.Reverse, scanned), Versions: true})
+	unpacked := s.scanUnpacked(r, o.Reverse, scanned)
+	unpacked.sc.memory.Account = o.Account
+	return append(layers, merge.Layer{Cursor: unpacked, Versions: true})
 }
 
 // scanUnpacked yields the unpacked cells of r as one layer: the deletes are there for older layers to feel,
 // and the puts that they or later puts hide are not. A long scan adds what it copies to scanned, unless that is nil.
-func (s *Snapshot) scanUnpacked(r keys.Range, reverse bool, scanned *atomic.Int64) block.Cursor {
+func (s *Snapshot) scanUnpacked(r keys.Range, reverse bool, scanned *atomic.Int64) *cursor {
 	sc := scanners.Get().(*scanner)
 	sc.reset(&s.order, reverse)
 	sc.limit, sc.batch, sc.batchCells = s.limit, nil, maxBatchCells
@@ -161,8 +164,11 @@ type cursor struct {
 }
 
 func (c *cursor) Next() (block.Span, error) {
-	if c.sc == nil || !c.sc.fill() {
+	if c.sc == nil {
 		return block.Span{}, io.EOF
+	}
+	if err := c.sc.fill(); err != nil {
+		return block.Span{}, err
 	}
 	c.cells += c.sc.out.Len()
 	if c.scanned != nil && c.cells > shortScanCells {
@@ -172,6 +178,9 @@ func (c *cursor) Next() (block.Span, error) {
 }
 
 func (c *cursor) Close() {
+	if c.sc != nil {
+		c.sc.memory.Drop()
+	}
 	if c.sc != nil && !c.sc.large {
 		c.sc.reset(nil, false)
 		c.sc.batch = nil
@@ -197,26 +206,30 @@ type scanner struct {
 	sieve merge.Sieve
 	out   block.Block
 	large bool // out has grown past maxPooledBytes.
+
+	memory charge.Buffer // For out.
 }
 
-// fill puts the next cells in out, and reports whether there were any.
-func (sc *scanner) fill() bool {
+// fill puts the next cells in out, or returns io.EOF if there are none.
+func (sc *scanner) fill() error {
 	sc.out.Reset()
 	for sc.out.Len() == 0 {
 		if len(sc.batch) == 0 {
 			if sc.batch = sc.read(sc.room[:sc.batchCells]); len(sc.batch) == 0 {
-				return false
+				return io.EOF
 			}
 			sc.batchCells = min(4*sc.batchCells, maxBatchCells)
 			sc.prefetch(sc.batch[:min(len(sc.batch), prefetchCells)])
 		}
-		sc.copyBatch()
+		if err := sc.copyBatch(); err != nil {
+			return err
+		}
 	}
 	sc.large = sc.large || sc.out.Size() > maxPooledBytes
-	return true
+	return nil
 }
 
-func (sc *scanner) copyBatch() {
+func (sc *scanner) copyBatch() error {
 	var c cell.Cell
 	i := 0
 	for ; i < len(sc.batch) && sc.out.Size() < spanBytes; i++ {
@@ -230,8 +243,12 @@ func (sc *scanner) copyBatch() {
 		sc.cell(e.address(), &c)
 		alone := i > 0 && i+1 < len(sc.batch) && !tied(e, &sc.batch[i-1]) && !tied(e, &sc.batch[i+1])
 		if alone || sc.sieve.Keep(&c, e.age()) {
+			if err := sc.memory.Fit(len(c.Value), 2); err != nil { // Twice, while it grows.
+				return err
+			}
 			sc.out.Add(&c)
 		}
 	}
 	sc.batch = sc.batch[i:]
+	return nil
 }

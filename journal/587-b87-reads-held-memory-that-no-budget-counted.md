@@ -1,0 +1,23 @@
+# B87: Reads with a condition, and reads of large cells, held memory that no budget counted
+
+## How it showed
+128 reads with a condition, of one row of 64 MiB, took a server to 2,563 MiB where 1,728 are promised. 200 reads of cells of 30 MiB took it to 3,458.
+
+## Cause
+A read was counted as one of 256, on the assumption that it holds a MiB or two. It holds several copies of its largest cell, and with a condition the whole row. So does a gateway.
+
+## Fix
+Each client's call has an account (`base/charge`). Whatever is about to fetch, decode or copy something large first charges it: the cursors of files and memtables, the merge, the filter,
+an append, and in a gateway the frame, the block and the row. Beyond 512 KiB an account takes room from a budget: 256 MiB on the native port, and 128 MiB at the gateway.
+
+A call learns its need bit by bit, so calls could fill the budget between them and none finish. `Budget.Grow` therefore lets one at a time go on top of it, without a limit.
+That is also how the largest row is read. The others wait for 0.8 s, and are refused as busy. A gateway's scan gives its room back after each answer of a server.
+
+## Test
+`TestBugReadsWithAConditionTakeMemoryWithoutBound`, `TestBugReadsOfLargeCellsAreNotBounded` and `TestBugGatewayReadsOfLargeCellsAreNotBounded` are slow.
+The seeds of `FuzzCallsAreChargedForWhatTheyHold` always run: it compares the live heap with the room that a call was given.
+`TestTheLargestRowIsReadWithACondition` and `TestCallersThatGrowDoNotKeepEachOtherFromFinishing` test the opposite.
+
+## Cost
+A stored cell of over 256 KiB is charged eight times its size. So a server reads about 32 cells of 1 MiB at once, and cells of over 16 MiB one at a time. Others wait, and a Bigtable
+client may see `ABORTED`. The cost in speed was not measured: a call makes three more small allocations.
