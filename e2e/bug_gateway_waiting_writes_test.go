@@ -20,9 +20,6 @@ import (
 // Writes that wait for a frozen server keep the gateway's budget of large requests, so nobody else's can get in.
 func TestBugWaitingWritesShutOutHealthyTablets(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 97) {
-		return
-	}
 	cluster, err := local.Start(t.Context(), local.Options{Binary: binary(t), Dir: t.TempDir()})
 	must(t, err)
 	t.Cleanup(cluster.Stop)

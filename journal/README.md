@@ -350,3 +350,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [616](616-b116-a-copy-shared-a-hung-masters-vote.md) B116: A copy of a hung master's folder shared its vote
 - [617](617-b117-etcds-log-is-not-bounded-in-bytes.md) B117: etcd's log is not bounded in bytes
 - [618](618-b118-some-of-many-drops-of-rows-never-succeed.md) B118: Some of many drops of rows never succeed
+- [572](572-b72-a-scan-never-passed-a-large-row.md) B72: A scan through the gateway never passed a large row
+- [573](573-b73-calls-that-share-a-link.md) B73: Calls that shared a link counted as stalled
+- [597](597-b97-waiting-writes-shut-out-others.md) B97: Writes that waited for one server shut out those to others
+- [598](598-b98-cancelled-scans-leaked-the-budget.md) B98: Scans that were stopped early leaked the gateway's budget
+- [599](599-b99-the-gateway-refused-at-the-first-pushback.md) B99: The gateway refused writes that only had to wait

@@ -146,7 +146,7 @@ func (s *adminServer) DropRowRange(ctx context.Context, req *adminpb.DropRowRang
 	ctx, cancel := client.Promptly(ctx, admission.CallerWaits)
 	defer cancel()
 	if deadline, ok := ctx.Deadline(); ok { // The caller's own deadline is earlier, by the time that its request took.
-		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-replyTime(deadline)))
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-admission.ReplyTime(deadline)))
 		defer cancel()
 	}
 	return &emptypb.Empty{}, s.client.DropRows(ctx, path.ID, *rows)

@@ -50,9 +50,6 @@ func cutOffDial(t *testing.T, u *user, bytesPerS int, dials *atomic.Int64) *user
 // 8 MiB/s is not cut off. This one reads at 100 MiB/s, which is a gigabit link.
 func TestBugScanNeverPassesALargeRow(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 72) {
-		return
-	}
 	u := serve(t, clustertest.Start(t, clustertest.Options{Servers: 1}).Seeds())
 	table := u.create(t, "t")
 	testkit.Check(t, table.Apply(t.Context(), "a-large", set("f", "q", 1000, string(make([]byte, 80<<20)))))
@@ -74,9 +71,6 @@ func TestBugScanNeverPassesALargeRow(t *testing.T) {
 // A program that leaves its scans early has done nothing wrong, and holds nothing. docs/limits.md: "With room to spare nobody is cut off".
 func TestBugCancelledScansLeakTheGatewaysBudget(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 98) {
-		return
-	}
 	u := serve(t, clustertest.Start(t, clustertest.Options{Servers: 1}).Seeds())
 	rows := make([]string, 10_000)
 	for i := range rows {
@@ -113,9 +107,6 @@ func TestBugCancelledScansLeakTheGatewaysBudget(t *testing.T) {
 // The calls of one connection share its speed, and each is judged as if it had the link to itself.
 func TestBugCallsThatShareALinkCountAsStalled(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 73) {
-		return
-	}
 	const readers, rowBytes = 64, 2 << 20
 	u := serve(t, clustertest.Start(t, clustertest.Options{Servers: 1}).Seeds())
 	table := u.create(t, "t")

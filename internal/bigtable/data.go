@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -23,14 +22,6 @@ import (
 	"github.com/terntables/tern/internal/errs"
 )
 
-const (
-	// maxWriteWait bounds how long a write waits for a tablet that is moving,
-	// recovering or pushing back, if its deadline does not do so first.
-	maxWriteWait = 30 * time.Second
-	// maxReplyTime is the most that is set aside for an answer to travel.
-	maxReplyTime = 500 * time.Millisecond
-)
-
 var dataCalls = []string{
 	"ReadRows", "SampleRowKeys", "MutateRow", "MutateRows", "CheckAndMutateRow", "ReadModifyWriteRow", "PingAndWarm",
 }
@@ -39,7 +30,9 @@ var dataCalls = []string{
 type dataServer struct {
 	bigtablepb.UnimplementedBigtableServer
 	client *client.Client
-	pool   *rowcodec.Pool // Shared by all callers.
+	// These are shared by all callers.
+	pool *rowcodec.Pool
+	slow *slowServers
 }
 
 // dataService describes dataCalls. The generated handler of MutateRows would decode
@@ -156,40 +149,6 @@ func (s *dataServer) mutateRows(stream grpc.ServerStream) error {
 	return req.SendResults(written, stream.SendMsg)
 }
 
-// write returns nil, or one slot for each entry of b.
-func (s *dataServer) write(ctx context.Context, table string, b *rowcodec.Batch) []error {
-	if b.Len() == 0 {
-		return nil
-	}
-	cells, entries := b.Cells()
-	ctx, cancel := writeContext(ctx)
-	defer cancel()
-	if err := admission.CallerWaits(ctx); err != nil {
-		return slices.Repeat([]error{err}, b.Len())
-	}
-	failures := s.client.Table(table).WriteWith(ctx, cells, entries, client.WriteOptions{Relayed: true})
-	if errors.Is(context.Cause(ctx), admission.ErrStoodStill) { // As a starved machine may, with nothing else amiss.
-		for i, err := range failures {
-			failures[i] = translate.AsUnavailable(err)
-		}
-	}
-	return failures
-}
-
-// writeContext ends a little before the caller gives up. The native client
-// retries refusals until its context ends; were that the caller's own deadline,
-// the caller would hear only DEADLINE_EXCEEDED, which says nothing of what
-// became of any entry.
-func writeContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	wait := maxWriteWait
-	if deadline, ok := ctx.Deadline(); ok {
-		wait = min(wait, time.Until(deadline)-replyTime(deadline))
-	}
-	return context.WithTimeout(ctx, wait)
-}
-
-func replyTime(deadline time.Time) time.Duration { return min(time.Until(deadline)/5, maxReplyTime) }
-
 // checkTable tells a table that is missing or closed to the caller, which fails a
 // call, from a missing family, which fails an entry.
 func (s *dataServer) checkTable(ctx context.Context, table string, written []error) error {
@@ -201,7 +160,7 @@ func (s *dataServer) checkTable(ctx context.Context, table string, written []err
 	} else if !all(errs.NotFound) {
 		return nil
 	}
-	ctx, cancel := writeContext(ctx)
+	ctx, cancel := context.WithTimeout(ctx, admission.Patience(ctx))
 	defer cancel()
 	if _, err := s.client.Describe(ctx, table); errs.Is(err, errs.NotFound) {
 		return err
@@ -224,11 +183,11 @@ func (s *dataServer) CheckAndMutateRow(
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := writeContext(ctx)
-	defer cancel()
-	if err := admission.CallerWaits(ctx); err != nil {
+	ctx, cancel, err := admission.WriteContext(ctx)
+	if err != nil {
 		return nil, err
 	}
+	defer cancel()
 	matched, err := s.client.Table(table).CheckAndMutate(ctx, req.RowKey, predicate, then, otherwise)
 	return &bigtablepb.CheckAndMutateRowResponse{PredicateMatched: matched}, err
 }
@@ -244,11 +203,11 @@ func (s *dataServer) ReadModifyWriteRow(
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := writeContext(ctx)
-	defer cancel()
-	if err := admission.CallerWaits(ctx); err != nil {
+	ctx, cancel, err := admission.WriteContext(ctx)
+	if err != nil {
 		return nil, err
 	}
+	defer cancel()
 	cells, err := s.client.Table(table).Modify(ctx, req.RowKey, steps)
 	return &bigtablepb.ReadModifyWriteRowResponse{Row: translate.FromCells(req.RowKey, cells)}, err
 }

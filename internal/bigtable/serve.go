@@ -61,8 +61,8 @@ func ServeTLS(
 		grpc.WaitForHandlers(true),
 	)
 	s.Host = host
-	pool := new(rowcodec.Pool)
-	s.RegisterService(dataService(), admission.PerCaller(func(c *client.Client) any { return &dataServer{client: c, pool: pool} }))
+	pool, slow := new(rowcodec.Pool), new(slowServers)
+	s.RegisterService(dataService(), admission.PerCaller(func(c *client.Client) any { return &dataServer{client: c, pool: pool, slow: slow} }))
 	s.RegisterService(only(adminpb.BigtableTableAdmin_ServiceDesc, adminCalls), admission.PerCaller(func(c *client.Client) any { return &adminServer{client: c} }))
 	healthy := health.NewServer()
 	for name := range s.GetServiceInfo() {

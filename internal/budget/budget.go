@@ -48,23 +48,56 @@ type Caller struct {
 	Evict func()
 	// Known says that the caller has been seen to take an answer.
 	Known atomic.Bool
+	// Link is the connection that it shares with other callers, or nil. It is set before Await.
+	Link *Link
 
-	due atomic.Pointer[time.Time] // When it will have stalled. Nil unless it is awaited.
+	wait atomic.Pointer[wait] // Nil unless it is awaited.
+}
+
+type wait struct {
+	due time.Time // When it will have stalled, unless it is waiting for its turn on the link.
+	// turn is the link's share by which it has had its turn. Zero if it does not wait for the link.
+	turn int64
 }
 
 // Await says that nothing will happen until the caller has sent or read so many bytes.
 func (c *Caller) Await(bytes int) {
-	c.due.Store(new(time.Now().Add(grace + time.Duration(bytes)*time.Second/slowestBytesPerS)))
+	w := &wait{due: time.Now().Add(grace + timeFor(bytes))}
+	if c.Link != nil && bytes > 0 {
+		w.turn = c.Link.join(bytes)
+	}
+	c.replace(w)
+}
+
+// Expect is Await for something else than the caller, which may take d and the time for so many bytes.
+func (c *Caller) Expect(d time.Duration, bytes int) {
+	c.replace(&wait{due: time.Now().Add(d + timeFor(bytes))})
 }
 
 // Arrived ends Await.
-func (c *Caller) Arrived() { c.due.Store(nil) }
+func (c *Caller) Arrived() { c.replace(nil) }
+
+func (c *Caller) replace(w *wait) {
+	if old := c.wait.Swap(w); old != nil && old.turn > 0 {
+		c.Link.leave()
+	}
+}
 
 // Stalled reports whether the caller is still overdue.
 func (c *Caller) Stalled() bool {
-	due := c.due.Load()
-	return due != nil && due.Before(time.Now())
+	_, stalled := c.stalledSince(time.Now())
+	return stalled
 }
+
+func (c *Caller) stalledSince(now time.Time) (time.Time, bool) {
+	w := c.wait.Load()
+	if w == nil || !w.due.Before(now) || w.turn > 0 && c.Link.excuses(w.turn, now) {
+		return time.Time{}, false
+	}
+	return w.due, true
+}
+
+func timeFor(bytes int) time.Duration { return time.Duration(bytes) * time.Second / slowestBytesPerS }
 
 // Budget is safe for concurrent use. It has no goroutine or timer unless it is short.
 type Budget struct {
@@ -120,14 +153,27 @@ func (b *Budget) half() int64 { return (b.limit + 1) / 2 }
 
 // Take adds to what c holds. If no room is made in time, the error is errs.Busy.
 func (b *Budget) Take(ctx context.Context, c *Caller, amount int64) error {
+	return b.TakeWithin(ctx, c, amount, maxWait)
+}
+
+// TakeWithin is Take for a caller that would rather wait for up to patience than be refused.
+func (b *Budget) TakeWithin(ctx context.Context, c *Caller, amount int64, patience time.Duration) error {
 	if amount > b.half() {
-		err := b.outsize.Take(ctx, c, 1)
+		err := b.outsize.TakeWithin(ctx, c, 1, patience)
 		if err == nil {
 			b.Owe(c, 0) // So that Release looks there.
 		}
 		return err
 	}
-	return b.take(ctx, c, rankOf(c), amount)
+	return b.take(ctx, c, rankOf(c), amount, patience)
+}
+
+// Wanted reports whether somebody is waiting for room.
+func (b *Budget) Wanted() bool {
+	b.mu.Lock()
+	wanted := b.wanted.total() > 0
+	b.mu.Unlock()
+	return wanted || b.outsize != nil && b.outsize.Wanted()
 }
 
 // Grow is Take for a caller that learns only bit by bit how much it needs. Such callers could fill the budget
@@ -174,7 +220,7 @@ func (b *Budget) addIfFree(c *Caller, r rank, amount int64) bool {
 // Admit is Take for one more connection, which cannot be known yet and is not held
 // to the strangers' half. It waits until ctx ends.
 func (b *Budget) Admit(ctx context.Context, c *Caller) error {
-	for b.take(ctx, c, known, 1) != nil {
+	for b.take(ctx, c, known, 1, maxWait) != nil {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -182,7 +228,7 @@ func (b *Budget) Admit(ctx context.Context, c *Caller) error {
 	return nil
 }
 
-func (b *Budget) take(ctx context.Context, c *Caller, r rank, amount int64) error {
+func (b *Budget) take(ctx context.Context, c *Caller, r rank, amount int64, patience time.Duration) error {
 	b.mu.Lock()
 	if b.addIfFree(c, r, amount) {
 		b.mu.Unlock()
@@ -199,7 +245,7 @@ func (b *Budget) take(ctx context.Context, c *Caller, r rank, amount int64) erro
 	b.scheduleSweep()
 	b.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	select {
 	case <-w.granted:
@@ -318,8 +364,8 @@ func (b *Budget) sweep() (evicted []*Caller) {
 	var all []stalled
 	now := time.Now()
 	for c, held := range b.held {
-		if due := c.due.Load(); due != nil && due.Before(now) && (held[stranger] > 0 || held[known] > 0 && ofAll > 0) {
-			all = append(all, stalled{c, rankOf(c), *due})
+		if since, overdue := c.stalledSince(now); overdue && (held[stranger] > 0 || held[known] > 0 && ofAll > 0) {
+			all = append(all, stalled{c, rankOf(c), since})
 		}
 	}
 	slices.SortFunc(all, func(a, b stalled) int { return cmp.Or(cmp.Compare(a.rank, b.rank), a.since.Compare(b.since)) })

@@ -179,3 +179,37 @@ func TestCallersThatGrowDoNotKeepEachOtherFromFinishing(t *testing.T) {
 		running.Wait()
 	})
 }
+
+// B73: a caller's turn on a busy link may take long. But it is not excused by a slow link, or once it has had its turn.
+func TestCallersThatShareALinkAreJudgedTogether(t *testing.T) {
+	const callers, bytes = 64, 2 << 20
+	for _, c := range []struct {
+		name      string
+		bytesPerS int
+		after     time.Duration
+		stalled   bool
+	}{
+		{"waiting for its turn", 10 << 20, 12 * time.Second, false},
+		{"on a slow link", 4 << 20, time.Second, true},
+		{"passed over", 100 << 20, 3 * time.Second, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var link Link
+			first := &Caller{Link: &link}
+			first.Await(bytes)
+			for range callers - 1 {
+				(&Caller{Link: &link}).Await(bytes)
+			}
+			for range c.after / (10 * time.Millisecond) {
+				link.Crossed(c.bytesPerS / 100)
+				time.Sleep(10 * time.Millisecond)
+			}
+			if first.Stalled() != c.stalled {
+				t.Errorf("%s: stalled is %v", c.name, !c.stalled)
+			}
+			if time.Sleep(grace); !first.Stalled() {
+				t.Errorf("%s: it is excused by a link that has stopped", c.name)
+			}
+		})
+	}
+}

@@ -32,6 +32,13 @@ func WithRetryListener(ctx context.Context, listen func(error)) context.Context 
 	return context.WithValue(ctx, listenerKey{}, listen)
 }
 
+type patientKey struct{}
+
+// WithPatience returns a context under which CheckAndMutate and Modify wait out pushback.
+func WithPatience(ctx context.Context) context.Context {
+	return context.WithValue(ctx, patientKey{}, true)
+}
+
 // wait returns nil when it is time to try again after err. Otherwise it returns
 // the error to give up with, which is of the same kind.
 func (c *Client) wait(ctx context.Context, r *retry, err error) error {
@@ -73,7 +80,7 @@ func (c *Client) retrying(ctx context.Context, try func() error) error {
 	var r retry
 	for {
 		err := try()
-		if err == nil || !errs.KindOf(err).Retryable() || pushedBack(err) {
+		if err == nil || !errs.KindOf(err).Retryable() || pushedBack(err) && ctx.Value(patientKey{}) == nil {
 			return err
 		}
 		if err := c.wait(ctx, &r, err); err != nil {

@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptPythonBatcherAborted(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 99) {
-		return
-	}
 	runScript(t, "python-batcher-aborted.sh")
 }

@@ -1,10 +1,13 @@
 package admission
 
 import (
+	"context"
 	"strconv"
 	"testing"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
 
 	"github.com/terntables/tern/internal/testkit"
 )
@@ -41,4 +44,25 @@ func TestBuffersHaveTheSizeAskedFor(t *testing.T) {
 		}
 		pool.Put(buffer)
 	}
+}
+
+// keepingStream never gives a buffer back.
+type keepingStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s keepingStream) Context() context.Context { return s.ctx }
+func (keepingStream) SendMsg(any) error          { return nil }
+
+// B98: gRPC loses the message that meets a reset. Those before it are still held, if the caller does not read.
+func TestOnlyTheMessageThatMeetsAResetIsWrittenOff(t *testing.T) {
+	from := &connection{calls: map[*call]struct{}{}}
+	ctx, reset := context.WithCancel(peer.NewContext(t.Context(), &peer.Peer{Addr: remote{connection: from}}))
+	c := newCall(ctx, NewServer(nil, nil, nil), keepingStream{ctx: ctx})
+	defer c.server.Stop()
+	testkit.Check(t, c.SendMsg(make([]byte, 1<<16)))
+	reset()
+	testkit.Check(t, c.SendMsg(make([]byte, 1<<20)))
+	testkit.Equal(t, "bytes that are unsent", c.unsent, 1<<16)
 }

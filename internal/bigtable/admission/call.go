@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc"
@@ -31,11 +32,15 @@ type call struct {
 	method     string
 	caller     budget.Caller
 
+	requestBytes int // Of the latest message that has been read.
+
 	mu      sync.Mutex // Guards the fields below.
 	unsent  int        // Bytes of the buffers that gRPC has been given and has not given back.
 	owes    bool       // They are many, and the budget of answers has them.
 	ended   bool       // The handler has returned,
 	refused bool       // with an error.
+
+	makeWay context.CancelCauseFunc // Nil unless it is yielding.
 }
 
 func connectionOf(stream grpc.ServerStream) *connection {
@@ -48,7 +53,7 @@ func newCall(ctx context.Context, s *Server, stream grpc.ServerStream) *call {
 	method, _ := grpc.MethodFromServerStream(stream)
 	c := &call{ServerStream: stream, server: s, connection: from, method: method}
 	c.ctx = context.WithValue(ctx, callKey{}, c)
-	c.caller.Evict = from.caller.Evict
+	c.caller.Evict, c.caller.Link = c.evict, &from.link
 	if method == bigtablepb.Bigtable_ReadRows_FullMethodName {
 		c.read = newRead(c)
 	}
@@ -67,37 +72,52 @@ func (c *call) Context() context.Context {
 
 // SendMsg takes a proto.Message or the bytes of one, and is done with it when it returns.
 func (c *call) SendMsg(message any) error {
-	buffer, err := c.encode(message)
+	a := &answer{call: c}
+	buffer, err := a.encode(message)
 	if err != nil {
 		return err
 	}
 	if len(*buffer) > smallBytes {
 		c.server.heap.Pace(len(*buffer))
 	}
+	c.mu.Lock()
+	unsent := c.unsent // gRPC takes a message only when those before it have nearly gone.
+	c.mu.Unlock()
 	if c.read != nil {
-		c.read.place.Await(len(*buffer))
+		c.read.place.Await(unsent)
 		defer c.read.place.Await(0)
 	}
-	c.caller.Await(len(*buffer))
-	err = c.ServerStream.SendMsg(mem.NewBuffer(buffer, c))
+	c.caller.Await(unsent)
+	err = c.ServerStream.SendMsg(mem.NewBuffer(buffer, a))
 	if c.method != grpc_health_v1.Health_Watch_FullMethodName { // Which does nothing but wait.
 		c.caller.Arrived()
+	}
+	if c.ServerStream.Context().Err() != nil {
+		// gRPC drops a message that it was given just as its stream was reset, and never gives the buffer back.
+		// Earlier messages stay counted: they are freed only when the connection can be written to again.
+		a.settle()
 	}
 	return err
 }
 
+// answer is one message's part of its call's unsent bytes.
+type answer struct {
+	call  *call
+	bytes atomic.Int64 // Zero once they have been settled.
+}
+
 // encode returns a buffer that gRPC will give back to Put.
-func (c *call) encode(message any) (*[]byte, error) {
+func (a *answer) encode(message any) (*[]byte, error) {
 	if encoded, ok := message.([]byte); ok {
-		buffer := c.Get(len(encoded))
+		buffer := a.Get(len(encoded))
 		*buffer = append((*buffer)[:0], encoded...)
 		return buffer, nil
 	}
 	m := message.(proto.Message)
-	buffer := c.Get(proto.Size(m))
+	buffer := a.Get(proto.Size(m))
 	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], m)
 	if err != nil {
-		c.Put(buffer)
+		a.Put(buffer)
 		return nil, status.Errorf(codes.Internal, "the answer cannot be encoded: %v", err)
 	}
 	*buffer = encoded
@@ -105,16 +125,23 @@ func (c *call) encode(message any) (*[]byte, error) {
 }
 
 // Get implements mem.BufferPool. The buffer may be longer than was asked for.
-func (c *call) Get(size int) *[]byte {
-	buffer := c.server.buffers.Get(max(size, toldBytes))
-	c.settle(cap(*buffer))
+func (a *answer) Get(size int) *[]byte {
+	buffer := a.call.server.buffers.Get(max(size, toldBytes))
+	a.bytes.Add(int64(cap(*buffer)))
+	a.call.settle(cap(*buffer))
 	return buffer
 }
 
 // Put implements mem.BufferPool.
-func (c *call) Put(buffer *[]byte) {
-	c.settle(-cap(*buffer))
-	c.server.buffers.Put(buffer)
+func (a *answer) Put(buffer *[]byte) {
+	a.settle()
+	a.call.server.buffers.Put(buffer)
+}
+
+func (a *answer) settle() {
+	if bytes := a.bytes.Swap(0); bytes > 0 {
+		a.call.settle(-int(bytes))
+	}
 }
 
 // end is told what the handler returned.
@@ -139,7 +166,11 @@ func (c *call) settle(change int) {
 	if c.owes = c.unsent > smallBytes && !gone; c.owes {
 		c.server.answers.Owe(&c.caller, int64(c.unsent))
 	}
+	if c.ended && !c.owes && c.read != nil {
+		c.server.reads.Release(&c.read.place)
+	}
 	if c.ended && (c.unsent == 0 || gone) {
+		c.caller.Arrived()
 		if !c.refused && !c.connection.caller.Known.Swap(true) {
 			c.server.handshakes.Trust(c.connection.Conn.RemoteAddr())
 		}

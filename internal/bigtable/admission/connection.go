@@ -54,6 +54,7 @@ type connection struct {
 	net.Conn
 	budget *budget.Budget
 	caller budget.Caller
+	link   budget.Link
 	closed atomic.Bool
 
 	pinger  *pinger // Set before gRPC has read anything.
@@ -71,6 +72,12 @@ type remote struct {
 }
 
 func (c *connection) RemoteAddr() net.Addr { return remote{c.Conn.RemoteAddr(), c} }
+
+func (c *connection) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.link.Crossed(n)
+	return n, err
+}
 
 func (c *connection) add(call *call) {
 	c.mu.Lock()

@@ -121,6 +121,7 @@ type backlog struct {
 
 func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	c.link.Crossed(n)
 	since := c.pulse.now().since
 	if b := c.behind(); b.more {
 		since = earlier(since, b.since)

@@ -12,7 +12,7 @@ import (
 
 var errMadeWay = errs.New(errs.Busy, "the read was waiting for its tablet, and the gateway needed its place: try again")
 
-// read is a call's place among the reads.
+// read is a call's place among the reads. It keeps that until its answer has nearly all been sent.
 //
 // Those that wait for the cluster, as for a recovery or a bucket, must not keep out
 // those that could be answered. So while places are short, a read that has stalled makes
@@ -105,6 +105,7 @@ func (r *read) makeWay() {
 	defer r.mu.Unlock()
 	switch {
 	case r.ended:
+		r.place.Await(0)
 	case r.spared || r.call.server.slowReads.spare(r.table):
 		r.spared = true
 		r.place.Await(0) // It is looked at again, since its caller may yet stall.
@@ -115,7 +116,6 @@ func (r *read) makeWay() {
 
 // end is given what the handler returned, and returns what the caller is to hear.
 func (r *read) end(err error) error {
-	r.call.server.reads.Release(&r.place)
 	r.call.server.memory.Release(&r.call.caller)
 	r.mu.Lock()
 	defer r.mu.Unlock()

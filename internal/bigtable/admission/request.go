@@ -44,7 +44,7 @@ func (c *call) RecvMsg(message any) error {
 	c.releaseRequest() // The message before.
 	size, err := c.readLength(t)
 	if err == nil && size > smallBytes {
-		err = c.server.requests.Take(c.Context(), &c.caller, int64(size))
+		err = c.take(c.server.requests, int64(size))
 	}
 	if err == nil && size > smallBytes {
 		err = c.server.heap.Admit(c.Context(), size)
@@ -57,6 +57,7 @@ func (c *call) RecvMsg(message any) error {
 		return err
 	}
 	defer whole.Free()
+	c.requestBytes = size
 	if err := c.admit(whole.ReadOnlyData(), message.(proto.Message)); err != nil {
 		return err
 	}
@@ -98,12 +99,12 @@ func (c *call) admit(encoded []byte, request proto.Message) error {
 		if n > maxFields {
 			return errs.New(errs.Invalid, "the request has over %d fields: send less at once", maxFields)
 		}
-		if err := c.server.fields.Take(c.Context(), &c.caller, int64(n)); err != nil {
+		if err := c.take(c.server.fields, int64(n)); err != nil {
 			return err
 		}
 	}
 	if copies > int64(max(len(encoded), smallBytes)) {
-		if err := c.server.copies.Take(c.Context(), &c.caller, copies); err != nil {
+		if err := c.take(c.server.copies, copies); err != nil {
 			return err
 		}
 	}

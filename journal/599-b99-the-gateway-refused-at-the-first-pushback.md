@@ -1,0 +1,22 @@
+# B99: The gateway refused writes that only had to wait
+
+## How it showed
+
+A tablet asked for 100 ms, and the write failed with `ABORTED` after 3 ms. On three cores, Python's default batcher lost 1,000 entries of 10,000 to `ABORTED` on a healthy cluster.
+
+## Cause
+
+The gateway did not wait out pushback, though its page said so. And a request waited only 0.8 s for room, while Python sends five of 20 MB at once, which go in one at a time. Python repeats no write that is `ABORTED`.
+
+## Fix
+
+All four kinds of write wait out pushback, and wait for room unread, for up to 30 s each or until just before their deadline. A write that must [make way](597-b97-waiting-writes-shut-out-others.md) gets `UNAVAILABLE`,
+which stock clients repeat if the write has its own timestamps.
+
+## Test
+
+`TestBugPushbackIsNotWaitedOut`, `TestWritesWaitOutPushback`, `TestLargeWritesWaitForRoom`, `TestBugScriptPythonBatcherAborted`.
+
+## Cost
+
+Under overload a Bigtable client's writes are slow where they used to be refused. One that waits for 30 s, or finds 1,024 waiting before it, is still `ABORTED`.
