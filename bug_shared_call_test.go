@@ -10,14 +10,10 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/testkit"
 )
 
-// docs/limits.md: a predicate may take hours, and "until then, other writes to that row wait". Writes to other rows must not.
+// A slow predicate holds its row, and other writes to that row wait. Writes to other rows must not.
 func TestBugSharedCallWaitsForAnotherRowsLock(t *testing.T) {
-	if testkit.KnownBug(t, 89) {
-		return
-	}
 	ctx, _, client := start(t)
 	must(t, client.AlterTable(ctx, "t", tern.AddAggregateFamily("sum", tern.Sum, tern.Rule{})))
 	table, locked := client.Table("t"), []byte("locked")

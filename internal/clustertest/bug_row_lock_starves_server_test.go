@@ -17,9 +17,6 @@ import (
 // of the room that all the server's writes need, and so the server takes no write to any table.
 func TestBugRowLockStarvesServer(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 89) {
-		return
-	}
 	r := startAlone(t, clustertest.Options{Servers: 1})
 	theirs, others := r.create("theirs"), r.create("others")
 	row := []byte("row")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/cell"
@@ -25,6 +26,7 @@ type rowID struct {
 type rowLock struct {
 	held  chan struct{} // Held by sending.
 	users int           // Those who hold it or wait. Guarded by Lane.mu.
+	since time.Time     // When its holder got it. Guarded by Lane.mu.
 }
 
 // Txn reads some rows and then writes them, with no other write to them between.
@@ -38,6 +40,7 @@ type Txn struct {
 	lane   *Lane
 	table  ids.Table
 	locks  []rowID
+	began  time.Time
 	opened map[*held]opened
 	seen   ids.Position // The views hold nothing later.
 	queued ids.Position // Of its own record, once it has one.
@@ -53,11 +56,14 @@ type opened struct {
 
 // NewTxn returns a transaction that must be closed.
 func (l *Lane) NewTxn(table ids.Table) *Txn {
-	return &Txn{lane: l, table: table, opened: map[*held]opened{}, doubt: l.timeDoubt()}
+	return &Txn{lane: l, table: table, began: time.Now(), opened: map[*held]opened{}, doubt: l.timeDoubt()}
 }
 
 // Lock takes the rows that the transaction may read and write, and a snapshot
 // of those that are served here. It is called once.
+//
+// A client's transaction holds room that writes to other rows need, and may share its call with them. So it
+// waits only until maxDelay after NewTxn, and not at all for a row whose holder has already had it so long.
 func (tx *Txn) Lock(ctx context.Context, rows ...[]byte) error {
 	l := tx.lane
 	if err := l.available(); err != nil {
@@ -85,11 +91,26 @@ func (tx *Txn) lockRow(ctx context.Context, id rowID) error {
 	l.mu.Lock()
 	lock := l.locked[id]
 	if lock == nil {
-		lock = &rowLock{held: make(chan struct{}, 1)}
+		lock = &rowLock{held: make(chan struct{}, 1), since: time.Now()}
 		l.locked[id] = lock
 	}
 	lock.users++
+	since := lock.since
 	l.mu.Unlock()
+	select {
+	case lock.held <- struct{}{}:
+		tx.locks = append(tx.locks, id)
+		return nil
+	default:
+	}
+	if tx.table != ids.Catalog {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, maxDelay-time.Since(tx.began))
+		defer cancel()
+		if time.Since(since) > maxDelay {
+			cancel()
+		}
+	}
 	select {
 	case lock.held <- struct{}{}:
 		tx.locks = append(tx.locks, id)
@@ -98,7 +119,7 @@ func (tx *Txn) lockRow(ctx context.Context, id rowID) error {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.leave(id)
-		return errs.New(errs.Busy, "the row is busy with other writes: %w", ctx.Err())
+		return errs.New(errs.Busy, "the row is busy with other writes")
 	}
 }
 
@@ -112,7 +133,11 @@ func (l *Lane) leave(id rowID) {
 // unlock needs Lane.mu.
 func (tx *Txn) unlock() {
 	for _, id := range tx.locks {
-		<-tx.lane.locked[id].held
+		lock := tx.lane.locked[id]
+		<-lock.held
+		if lock.users > 1 {
+			lock.since = time.Now()
+		}
 		tx.lane.leave(id)
 	}
 	tx.locks = nil

@@ -68,10 +68,11 @@ func (s *server) write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 }
 
 func (s *server) checkAndMutate(ctx context.Context, request *wire.CheckAndMutateRequest) (*wire.CheckAndMutateReply, error) {
-	predicate, err := filter.Compile(ctx, request.Predicate)
+	predicate, err := compilePredicate(ctx, request.Predicate)
 	if err != nil {
 		return nil, err
 	}
+	defer predicate.stop()
 	if n := max(len(request.Then), len(request.Else)); n == 0 || n > cell.MaxMutations {
 		return nil, errs.New(errs.Invalid, "a conditional write needs 1 to %d mutations, and has %d", cell.MaxMutations, n)
 	}
@@ -87,7 +88,7 @@ func (s *server) checkAndMutate(ctx context.Context, request *wire.CheckAndMutat
 		}
 		cells := row.Cells(ctx, request.Predicate.Bounds())
 		defer cells.Close()
-		if reply.Matched, err = update.Matches(cells, predicate); reply.Matched {
+		if reply.Matched, err = predicate.matches(cells, maxPredicateTime); reply.Matched {
 			return request.Then, err
 		}
 		return request.Else, err
