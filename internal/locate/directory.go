@@ -62,7 +62,22 @@ type Directory struct {
 
 // NewDirectory starts from the addresses of some masters or servers.
 func NewDirectory(pool *rpc.Pool, seeds []string) *Directory {
-	return &Directory{pool: pool, seeds: slices.Clone(seeds), clock: newClock(), servers: map[string]*Server{}}
+	d := &Directory{pool: pool, seeds: slices.Clone(seeds), clock: newClock(), servers: map[string]*Server{}}
+	if pool != nil {
+		pool.SetRelays(d.relays)
+	}
+	return d
+}
+
+// relays returns the nodes through which to reach a server that cannot be dialled. A gateway may know of no other but the leader.
+func (d *Directory) relays() []string {
+	addrs := d.candidates()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.latest != nil && d.latest.Leader != "" && !slices.Contains(addrs, d.latest.Leader) {
+		addrs = append(addrs, d.latest.Leader)
+	}
+	return addrs
 }
 
 // Reached reports whether any node has ever answered.

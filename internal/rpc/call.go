@@ -201,11 +201,7 @@ func (c *Call) Close() {
 // abandon closes a connection whose call has not ended. After a plain close the kernel would go on
 // sending a client's request for minutes, even once the process has exited.
 func (c *conn) abandon() {
-	socket := c.Conn
-	if layer, ok := socket.(interface{ NetConn() net.Conn }); ok { // As TLS is.
-		socket = layer.NetConn()
-	}
-	if tcp, ok := socket.(interface{ SetLinger(int) error }); ok && c.resets.Load() {
+	if tcp, ok := socketOf(c.Conn).(interface{ SetLinger(int) error }); ok && c.resets.Load() {
 		_ = tcp.SetLinger(0)
 	}
 	_ = c.Close()

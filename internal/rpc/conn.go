@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/errs"
@@ -79,6 +80,7 @@ type conn struct {
 	received   []byte
 
 	far      bool         // Set at the caller's end, if the node is on another host.
+	retires  time.Time    // Set there too, if it is relayed: it is not used again after that.
 	label    string       // Set there too, once it has been sent.
 	timeline uint64       // What the caller has said by InTimeline. Both ends keep it.
 	calls    int64        // The call frames that have been begun on it.

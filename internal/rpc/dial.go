@@ -115,7 +115,7 @@ func (p *Pool) leave(addr string, q *queue) {
 	}
 }
 
-func (p *Pool) dial(ctx context.Context, addr string) (*conn, error) {
+func (p *Pool) dialDirectly(ctx context.Context, addr string) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	c, err := p.network.Dial(ctx, addr)

@@ -10,10 +10,7 @@ import (
 // hungUp reports, without waiting, whether the peer of an idle connection has
 // closed it. Such a peer has nothing to say, so anything to read is bad news.
 func hungUp(c net.Conn) bool {
-	if layer, ok := c.(interface{ NetConn() net.Conn }); ok { // As TLS is.
-		c = layer.NetConn()
-	}
-	socket, ok := c.(syscall.Conn)
+	socket, ok := socketOf(c).(syscall.Conn)
 	if !ok {
 		return false
 	}

@@ -27,6 +27,9 @@ type Pool struct {
 	queues map[string]*queue     // By address, while any call is in one.
 	reaper *time.Timer           // Set while there are idle connections.
 	closed bool
+
+	relays  func() []string    // Nil unless SetRelays has been called.
+	detours map[string]*detour // By address.
 }
 
 type idleConn struct {
@@ -119,7 +122,7 @@ func (p *Pool) evict(over int) bool {
 func (p *Pool) put(addr string, c *conn) {
 	c.shed()
 	p.mu.Lock()
-	if p.closed {
+	if p.closed || !c.retires.IsZero() && time.Now().After(c.retires) {
 		p.mu.Unlock()
 		_ = c.Close()
 		return

@@ -54,13 +54,22 @@ func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	return n.Layer(ctx, socket, addr)
+}
+
+// Under implements rpc.Layered.
+func (n network) Under() rpc.Network { return n.Network }
+
+// Layer implements rpc.Layered.
+func (n network) Layer(ctx context.Context, socket net.Conn, addr string) (net.Conn, error) {
 	config := n.TLS.Clone()
 	if host, _, err := net.SplitHostPort(addr); err == nil && config.ServerName == "" {
 		config.ServerName = host
 	}
 	c := newConn(socket, tls.Client, config)
 	stop := context.AfterFunc(ctx, func() { _ = c.Close() })
-	if err = c.greet(n.Token); !stop() {
+	err := c.greet(n.Token)
+	if !stop() {
 		err = ctx.Err()
 	}
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -195,5 +196,56 @@ func BenchmarkCall(b *testing.B) {
 				b.ReportMetric(float64(cpu()-before)/1000/float64(b.N), "cpu-µs/op")
 			})
 		}
+	}
+}
+
+// missing is a network on which some addresses cannot be dialled.
+type missing struct {
+	rpc.TCP
+	addrs []string
+}
+
+func (n missing) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if slices.Contains(n.addrs, addr) {
+		return nil, syscall.EHOSTUNREACH
+	}
+	return n.TCP.Dial(ctx, addr)
+}
+
+func TestARelayLendsNoAuthorityAndLeadsOnlyWhereItMay(t *testing.T) {
+	f, payload := newFolder(t), make([]byte, 1<<20)
+	_, _ = rand.Read(payload)
+	target, _ := answer(t, f.Node(), payload)
+	forbidden, _ := answer(t, f.Node(), payload)
+	var relay rpc.Server
+	relay.HandleRelay(poolOf(t, Credentials{TLS: f.Node()}), func(addr string) bool { return addr == target })
+	anybody := func(context.Context, *tls.ConnectionState, string) (rpc.Guarded, error) { return open{}, nil }
+	l := Listen(must(net.Listen("tcp", testkit.Addr(t))), f.Node(), anybody)
+	var running sync.WaitGroup
+	running.Go(func() { relay.Serve(t.Context(), l) })
+	t.Cleanup(running.Wait)
+
+	try := func(token, addr string, limit time.Duration) (err error) {
+		pool := rpc.NewPool(Credentials{f.Anonymous(), token}.Over(missing{addrs: []string{target, forbidden}}))
+		defer pool.Close()
+		pool.SetRelays(func() []string { return []string{l.Addr().String()} })
+		for began := time.Now(); time.Since(began) < limit; time.Sleep(50 * time.Millisecond) {
+			if err = ask(t.Context(), pool, addr, payload); err == nil {
+				break
+			}
+		}
+		return err
+	}
+	var trying sync.WaitGroup
+	defer trying.Wait()
+	for token, addr := range map[string]string{"bad": target, "good": forbidden} {
+		trying.Go(func() {
+			if try(token, addr, 3*time.Second) == nil {
+				t.Errorf("the token %q was let through to %s", token, addr)
+			}
+		})
+	}
+	if err := try("good", target, time.Minute); err != nil {
+		t.Error(err)
 	}
 }

@@ -164,7 +164,7 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 	err := backoff.Steps(ctx,
 		func() (err error) { s.files, err = files.NewClient(ctx, s.Registry, s.Pool, s.Log); return err },
 		func() (err error) { s.catalog, err = catalog.NewClient(ctx, s.Registry, s.Pool); return err },
-		func() (err error) { s.late, err = guide.NewGuard(ctx, calls, s.Registry); return err },
+		func() (err error) { s.late, err = guide.NewGuard(ctx, calls, s.Registry, s.Pool); return err },
 		func() (err error) { s.watermark.published, err = s.Registry.MirrorWatermark(ctx); return err },
 		func() error {
 			return guide.Register(ctx, calls, s.Registry, s.catalog, s.Pool, guide.Timeline{Check: s.files.CheckTimeline, InDoubt: s.files.Unvouched})

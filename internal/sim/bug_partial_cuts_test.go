@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/files"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/rpc"
 )
 
 // partialCutRequire requires a note to be read and written within the limit on a recovery.
@@ -68,12 +68,42 @@ func partialCutKeepers(st *stage) (keepers []*node) {
 
 // The client reaches the other two servers, and those reach the owner.
 func TestBugAClientThatMissesOneServerNeverReachesItsRows(t *testing.T) {
-	if testkit.KnownBug(t, 76) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		st.put("a", "acknowledged")
 		defer st.sever(hostsOf(st.owner), st.clients)()
 		partialCutRequire(st, "a", "acknowledged")
+	})
+}
+
+// The server has the catalog too, so the client knows of no other. Later it is the relays that it cannot reach.
+func TestAClientGoesThroughAMasterAndReturnsToTheDirectWay(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		ctx := st.within(5 * serviceLimit)
+		st.must(st.admin.Move(ctx, notes, []byte("a"), st.cataloger.Name))
+		st.must(st.admin.Move(ctx, notes, []byte("z"), st.cataloger.Name))
+		client := st.through("new client", func(n rpc.Network) rpc.Network { return n })
+		defer client.Close()
+		own := st.clients[len(st.clients)-1:]
+		write := func(value string, limit time.Duration) {
+			began := time.Now()
+			st.must(client.Table(notes).Apply(ctx, []byte("a"), note(value)))
+			if took := time.Since(began); took > limit {
+				t.Errorf("writing %q took %v", value, took)
+			}
+			st.expect("a", value)
+		}
+		mend := st.sever(hostsOf(st.cataloger), own)
+		write("relayed", 20*time.Second)
+		for range 70 {
+			time.Sleep(time.Second)
+			write("still relayed", time.Second)
+		}
+		mend()
+		for range 100 {
+			time.Sleep(time.Second)
+			write("mended", time.Second)
+		}
+		defer st.sever(hostsOf(st.masters...), own)()
+		write("direct", time.Second)
 	})
 }

@@ -1,0 +1,199 @@
+package rpc
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/errs"
+)
+
+// Relay asks a node to connect to the server at an address. After one empty message, the connection carries no more
+// frames of its own: the node copies bytes both ways. TLS and the token go through it, so it lends no authority.
+const Relay = Stream[string]("relay")
+
+const (
+	// A client looks for a relay once its dials to an address have failed for relayAfter, and then tries one node
+	// each relayEvery. That is in the background, so a call to a dead server fails as soon as it ever did.
+	relayAfter = 2 * time.Second
+	relayEvery = time.Second
+	// relayLife is how long a relayed connection is used, and how often the direct way is tried meanwhile.
+	relayLife = 30 * time.Second
+	// maxRelays bounds the connections that a node relays. Each has two buffers of smallBytes.
+	maxRelays = 512
+)
+
+// Layered is a Network that puts a layer, as TLS is, on the connections of another.
+type Layered interface {
+	Network
+	// Under returns the other.
+	Under() Network
+	// Layer is the rest of Dial, given a connection that leads to addr. It closes that if it fails.
+	Layer(ctx context.Context, c net.Conn, addr string) (net.Conn, error)
+}
+
+// HandleRelay has s answer Relay for the addresses that are allowed. It dials as the pool does, but without its credentials.
+func (s *Server) HandleRelay(pool *Pool, allowed func(addr string) bool) {
+	network := pool.network
+	if layered, ok := network.(Layered); ok {
+		network = layered.Under()
+	}
+	Relay.Handle(s, func(ctx context.Context, addr *string, peer *Peer) error {
+		if !allowed(*addr) {
+			return errs.New(errs.NotServing, "no server is running at %.200q", *addr)
+		}
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		far, err := network.Dial(ctx, *addr)
+		if err != nil {
+			return errs.New(errs.Unreachable, "the relay cannot reach it either: %w", err)
+		}
+		if err := peer.Send(); err != nil {
+			_ = far.Close()
+			return err
+		}
+		peer.session.splice(far)
+		return nil
+	})
+	s.Limit(maxRelays, "relayed connections", string(Relay))
+}
+
+// splice copies both ways until either connection ends, and then closes both.
+func (s *session) splice(far net.Conn) {
+	_ = s.SetWriteDeadline(time.Time{}) // It fails only on a connection that is closed.
+	pass := func(to io.Writer, from io.Reader) {
+		_, _ = io.CopyBuffer(struct{ io.Writer }{to}, struct{ io.Reader }{from}, make([]byte, smallBytes))
+		_, _ = far.Close(), s.Close()
+	}
+	done := make(chan struct{})
+	go func() { defer close(done); pass(s.Conn, far) }()
+	pass(far, s.reader)
+	<-done
+}
+
+// detour is what a pool knows of an address that it has failed to dial. Pool.mu guards it.
+type detour struct {
+	via      string    // The relay, or empty.
+	due      time.Time // When to look for a relay or, if there is one, to try without it.
+	attempts int
+	looking  bool
+}
+
+// SetRelays lets the pool go through another node to an address that it cannot dial. nodes returns some, the best first.
+func (p *Pool) SetRelays(nodes func() []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.relays, p.detours = nodes, map[string]*detour{}
+}
+
+// dial goes through a relay if it knows one.
+func (p *Pool) dial(ctx context.Context, addr string) (c *conn, err error) {
+	var via string
+	p.mu.Lock()
+	if d := p.detours[addr]; d != nil {
+		via = d.via
+		p.lookIfDue(addr, d)
+	}
+	p.mu.Unlock()
+	if via == "" {
+		c, err = p.dialDirectly(ctx, addr)
+	} else {
+		c, err = p.dialVia(ctx, via, addr)
+	}
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	reached := err == nil || errs.Is(err, errs.Unauthenticated)
+	switch d := p.detours[addr]; {
+	case p.relays == nil:
+	case via == "" && reached:
+		delete(p.detours, addr)
+	case via == "" && d == nil:
+		maps.DeleteFunc(p.detours, func(_ string, old *detour) bool { return time.Since(old.due) > 2*relayLife })
+		p.detours[addr] = &detour{due: time.Now().Add(relayAfter)}
+	case via != "" && !reached && d != nil && d.via == via:
+		d.via, d.due = "", time.Now()
+	}
+	return c, err
+}
+
+// lookIfDue tries another way to an address, in the background. It needs p.mu.
+func (p *Pool) lookIfDue(addr string, d *detour) {
+	if d.looking || time.Now().Before(d.due) {
+		return
+	}
+	d.looking = true
+	relays, relayed, attempt := p.relays, d.via != "", d.attempts
+	go func() {
+		var c *conn
+		var via string
+		if relayed {
+			c, _ = p.dialDirectly(context.Background(), addr)
+		} else if nodes := slices.DeleteFunc(relays(), func(node string) bool { return node == addr }); len(nodes) > 0 {
+			via = nodes[attempt%len(nodes)]
+			c, _ = p.dialVia(context.Background(), via, addr)
+		}
+		if c != nil {
+			_ = c.Close()
+			for idle := p.pop(addr, time.Time{}); idle != nil; idle = p.pop(addr, time.Time{}) { // They go the other way.
+				_ = idle.Close()
+			}
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		switch {
+		case c == nil:
+			d.attempts++
+		case relayed:
+			delete(p.detours, addr)
+		default:
+			d.via, d.attempts = via, 0
+		}
+		d.looking, d.due = false, time.Now().Add(relayEvery)
+		if d.via != "" {
+			d.due = time.Now().Add(relayLife)
+		}
+	}()
+}
+
+func (p *Pool) dialVia(ctx context.Context, via, addr string) (*conn, error) {
+	outer, err := p.dialDirectly(ctx, via)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	call, err := p.begin(ctx, via, outer, string(Relay), &addr)
+	if err != nil {
+		return nil, err
+	}
+	_, err = call.Recv()
+	if !call.stop() || err != nil {
+		_ = outer.Close()
+		return nil, errs.New(errs.Unreachable, "no way through %s: %v", via, call.cause(err))
+	}
+	outer.shed()
+	socket := outer.Conn // A node never speaks first, so outer has read no further.
+	if layered, ok := p.network.(Layered); ok {
+		if socket, err = layered.Layer(ctx, socket, addr); err != nil {
+			return nil, err
+		}
+	}
+	c := newConn(socket)
+	c.far, c.retires = outer.far, time.Now().Add(relayLife)
+	return c, nil
+}
+
+// socketOf returns what lies beneath TLS, of which a relayed connection has two layers.
+func socketOf(c net.Conn) net.Conn {
+	for {
+		layer, ok := c.(interface{ NetConn() net.Conn })
+		if !ok {
+			return c
+		}
+		c = layer.NetConn()
+	}
+}
