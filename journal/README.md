@@ -337,6 +337,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [574](574-b74-administrative-commands-never-gave-up.md) B74: administrative commands waited for ever
 - [601](601-b101-a-new-bulk-writer-waited-for-another-server.md) B101: a new bulk writer's rows waited for another server
 - [576](576-b76-a-client-missed-one-server.md) B76: A client that could not reach one server never reached its rows
+- [602](602-b102-dead-addresses-were-asked-first.md) B102: A client asked servers' dead addresses first
 - [577](577-b77-up-failed-after-remove-master.md) B77: `tern up` never started after `remove-master`
 - [571](571-b71-a-first-start-could-not-be-repeated.md) B71: a first start that was cut short could not be repeated
 - [606](606-b106-commands-and-sentences-that-were-untrue.md) B106: commands and sentences in the documents that were not true

@@ -34,9 +34,6 @@ func (n deadAddressesNetwork) Dial(ctx context.Context, addr string) (net.Conn, 
 // Every running node answers at once, so asking where the catalog is should never take a second.
 func TestBugDeadAddressesAreNeverForgotten(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 102) {
-		return
-	}
 	const servers, restarts, questions = 10, 30, 10
 	listener, err := rpc.TCP{}.Listen("127.0.0.1:0")
 	if err != nil {

@@ -186,7 +186,9 @@ func (d *Directory) learn(locations []wire.Location) []*Server {
 		if addr != "" && d.servers[addr] == nil {
 			d.servers[addr] = &Server{Addr: addr, clock: d.clock}
 		}
-		servers[i] = d.servers[addr]
+		if servers[i] = d.servers[addr]; servers[i] != nil {
+			servers[i].silent = false
+		}
 	}
 	return servers
 }
@@ -194,14 +196,32 @@ func (d *Directory) learn(locations []wire.Location) []*Server {
 // candidates returns the nodes to ask: a few servers, so as to spare the
 // masters, and then the seeds. The order is random, so that a node which has
 // been cut off cannot give the same stale answer for ever.
+//
+// Servers come back at new addresses, and nothing says that the old ones are dead. So those that have been silent come last,
+// and one that had part of the catalog in the latest directory is second at worst.
 func (d *Directory) candidates() []string {
+	var addrs, silent, current []string
 	d.mu.Lock()
-	addrs := make([]string, 0, len(d.servers))
-	for addr := range d.servers {
-		addrs = append(addrs, addr)
+	for addr, server := range d.servers {
+		if server.silent {
+			silent = append(silent, addr)
+		} else {
+			addrs = append(addrs, addr)
+		}
+	}
+	for i := 0; d.latest != nil && i < len(d.latest.Catalog); i++ {
+		if server := d.servers[d.latest.Catalog[i].Owner.Addr]; server != nil && !server.silent {
+			current = append(current, server.Addr)
+		}
 	}
 	d.mu.Unlock()
-	addrs = shuffled(addrs)[:min(len(addrs), serversAsked)]
+	addrs = append(shuffled(addrs), shuffled(silent)...)
+	if len(current) > 0 {
+		if at := slices.Index(addrs, current[rand.IntN(len(current))]); at > 1 {
+			addrs[1], addrs[at] = addrs[at], addrs[1]
+		}
+	}
+	addrs = addrs[:min(len(addrs), serversAsked)]
 	for _, seed := range shuffled(slices.Clone(d.seeds)) {
 		if !slices.Contains(addrs, seed) {
 			addrs = append(addrs, seed)
@@ -231,6 +251,7 @@ func ask[Request, Reply any](
 	ctx context.Context, d *Directory, method rpc.Method[Request, Reply], request *Request,
 ) (*Reply, error) {
 	type result struct {
+		addr  string
 		reply *Reply
 		err   error
 	}
@@ -246,7 +267,7 @@ func ask[Request, Reply any](
 		if asked < len(addrs) {
 			go func(addr string) {
 				reply, err := call(ctx, d, addr, method, request)
-				results <- result{reply, err}
+				results <- result{addr, reply, err}
 			}(addrs[asked])
 			asked, hedge = asked+1, time.After(patience)
 		}
@@ -255,9 +276,7 @@ func ask[Request, Reply any](
 			patience *= 2
 		case r := <-results:
 			if kind := errs.KindOf(r.err); r.err == nil || kind.Final() && kind != errs.Unimplemented {
-				d.mu.Lock()
-				d.reached = true
-				d.mu.Unlock()
+				d.answered(addrs, r.addr)
 				return r.reply, r.err
 			}
 			failures = append(failures, r.err.Error())
@@ -279,6 +298,18 @@ func ask[Request, Reply any](
 		return nil, turnedAway{err}
 	}
 	return nil, err
+}
+
+// answered notes which node has answered a question. Those that were asked before it have not.
+func (d *Directory) answered(asked []string, by string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.reached = true
+	for _, addr := range asked[:slices.Index(asked, by)+1] {
+		if server := d.servers[addr]; server != nil {
+			server.silent = addr != by
+		}
+	}
 }
 
 func call[Request, Reply any](

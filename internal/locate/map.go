@@ -61,6 +61,8 @@ type Server struct {
 	Answers atomic.Int64
 	clock   clock
 	doubted atomic.Int64 // A moment. What was checked before it is in doubt.
+	// silent says that it left a question to a node that was asked later, and that no answer has named it since. Directory.mu guards it.
+	silent bool
 }
 
 // Doubt records that the server did not answer. All its tablets, in every

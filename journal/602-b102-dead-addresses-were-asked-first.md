@@ -1,0 +1,22 @@
+# B102: A client asked servers' dead addresses first
+
+## How it showed
+
+A client outlived thirty rolling restarts of ten servers, each of which came back at a new address. Most of its questions then took 1.5 s, though every running node answered at once.
+
+## Cause
+
+It asked four of all the servers that it had ever heard of, at random, before the addresses that it was given.
+
+## Fix
+
+A server that leaves a question to a later one is asked last, until an answer names it again. And the first or the second to be asked is one that had part of the catalog in the latest directory.
+No address is forgotten: after a long outage it may be the only one that still leads to the cluster.
+
+## Test
+
+`locate.TestBugDeadAddressesAreNeverForgotten`.
+
+## Cost
+
+Each dead address can still cost one question 0.1 s. A client whose directory is itself out of date can lose 1.5 s once. The catalog's servers get more of the questions that a first server leaves unanswered.
