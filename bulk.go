@@ -30,9 +30,6 @@ const (
 	// rowOverheadBytes and batchOverheadBytes are about what it takes to keep track of each.
 	rowOverheadBytes   = 96
 	batchOverheadBytes = 1 << 10
-	// Add spends at most maxLookUpTime on end in finding servers, and one part in lookUpShare of all time.
-	maxLookUpTime = 500 * time.Millisecond
-	lookUpShare   = 20
 	// maxResends bounds AtLeastOnce. Each resend waits for a live owner, so only
 	// a write that keeps losing its server runs out of them.
 	maxResends = 8
@@ -64,20 +61,19 @@ type BulkWriter struct {
 	seed    maphash.Seed
 
 	mu      sync.Mutex // Guards the fields below, and those of the batches.
-	room    sync.Cond  // Signalled when a batch is done, and when the writer is closed.
+	room    sync.Cond  // Signalled when a batch is done, when writes are placed, and when the writer is closed.
 	closed  bool
 	taken   int                             // Writes, ever.
-	bytes   int                             // Of all the batches.
+	bytes   int                             // Of all the batches, and of unplaced.
 	batches map[*bulkBatch]struct{}         // Those that are not done.
-	servers map[*locate.Server]*bulkBacklog // Those that have batches. Nil stands for rows whose server is not known.
+	servers map[*locate.Server]*bulkBacklog // Those that have batches. Nil stands for rows whose server was not found.
 	open    map[batchKey]*bulkBatch         // Those that take more writes.
 	// latest has, by the hash of its key, each row with unfinished writes, and the batch with
 	// the last of them. The row's next write joins that batch, or one that is sent when that is
 	// done. This keeps a row's writes in order wherever its tablet goes. A collision only costs a wait.
-	latest  rowIndex
-	buffers bufferPool
-	// lookUpsPaid is when the time that findServer has taken will be within its share.
-	lookUpsPaid time.Time
+	latest   rowIndex
+	buffers  bufferPool
+	unplaced unplaced
 
 	reporting chan struct{} // A lock that may be held while OnFailure blocks.
 	failed    int           // Guarded by reporting.
@@ -94,6 +90,8 @@ type bulkBacklog struct {
 type batchKey struct {
 	server *locate.Server // Where the rows were last known to be.
 	after  *bulkBatch     // The batch that must be done first, if any.
+	// failure, if it is not nil, is why the rows have no server. The batch only reports that.
+	failure error
 }
 
 // bulkBatch is some writes for one server. It has a goroutine, which sends it and ends.
@@ -132,12 +130,9 @@ func (w *BulkWriter) Add(row []byte, mutations ...Mutation) error {
 		return invalid("the write to row %s has no mutations", keys.Quote(row))
 	}
 	hash, server := maphash.Bytes(w.seed, row), w.table.inner.ServerOf(row)
-	if server == nil {
-		server = w.findServer(row)
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for !w.hasRoom(server) && !w.closed {
+	for !w.hasRoom(server, hash) && !w.closed {
 		w.room.Wait()
 		server = w.table.inner.ServerOf(row)
 	}
@@ -148,54 +143,49 @@ func (w *BulkWriter) Add(row []byte, mutations ...Mutation) error {
 		return classified(errs.New(errs.Unreachable, "the bulk writer has stopped: %w", err))
 	}
 
+	w.taken++
+	if server == nil || w.unplaced.rows[hash] > 0 {
+		w.hold(hash, row, mutations)
+	} else {
+		w.addTo(w.batchFor(hash, batchKey{server: server}), func(b *buffer) { b.Add(row, mutations...) })
+	}
+	return nil
+}
+
+// batchFor returns the batch for a row's next write. It needs w.mu.
+func (w *BulkWriter) batchFor(hash uint64, key batchKey) *bulkBatch {
 	slot := w.latest.claim(hash)
 	switch last := slot.batch; {
 	case last == nil || last.finished:
-		slot.batch = w.openBatch(batchKey{server: server})
+		slot.batch = w.openBatch(key)
 	case last.sealed:
-		slot.batch = w.openBatch(batchKey{server: server, after: last})
+		key.after = last
+		slot.batch = w.openBatch(key)
 	}
-	b := slot.batch
+	return slot.batch
+}
+
+// addTo accounts for the one write that add adds. It needs w.mu.
+func (w *BulkWriter) addTo(b *bulkBatch, add func(*buffer)) {
 	before := b.writes.Size()
-	b.writes.Add(row, mutations...)
+	add(b.writes)
 	b.backlog.writes++
-	w.taken++
 	w.charge(b, b.writes.Size()-before+rowOverheadBytes)
 	if b.bytes >= min(w.options.MaxBytes/minBulkBatches, maxBulkBatchBytes) {
 		w.seal(b)
 		b.urgent.Raise()
 	}
-	return nil
-}
-
-// findServer looks a row's server up, or returns nil. Rows of unknown servers share batches, and so wait for the slowest of
-// those servers. But a look-up holds up the caller, so all of them together get only a little of its time.
-func (w *BulkWriter) findServer(row []byte) *locate.Server {
-	w.mu.Lock()
-	began := time.Now()
-	if w.lookUpsPaid.Before(began) {
-		w.lookUpsPaid = began
-	}
-	left := maxLookUpTime - w.lookUpsPaid.Sub(began)/lookUpShare
-	w.mu.Unlock()
-	if left < maxLookUpTime/2 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(w.ctx, left)
-	defer cancel()
-	server := w.table.inner.FindServer(ctx, row)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.lookUpsPaid = w.lookUpsPaid.Add(time.Since(began) * lookUpShare)
-	return server
 }
 
 // hasRoom lets a server have as many bytes as are left free. So however many servers are
 // slow, some room remains for the rest.
-func (w *BulkWriter) hasRoom(server *locate.Server) bool {
+func (w *BulkWriter) hasRoom(server *locate.Server, row uint64) bool {
 	held := 0
 	if backlog := w.servers[server]; backlog != nil {
 		held = backlog.bytes
+	}
+	if server == nil || w.unplaced.rows[row] > 0 {
+		held += w.unplaced.bytes
 	}
 	return held < w.options.MaxBytes-w.bytes
 }
@@ -237,6 +227,9 @@ func (w *BulkWriter) seal(b *bulkBatch) {
 // [ErrRefused] only if every write that the writer has taken was refused.
 func (w *BulkWriter) Flush() error {
 	w.mu.Lock()
+	for u, added := &w.unplaced, w.taken; len(u.numbers) > 0 && u.numbers[0] <= added; {
+		w.room.Wait()
+	}
 	batches := slices.Collect(maps.Keys(w.batches))
 	w.mu.Unlock()
 	for _, b := range batches {
@@ -304,7 +297,11 @@ func (w *BulkWriter) run(b, after *bulkBatch) {
 	b.backlog.sent++
 	w.mu.Unlock()
 
-	w.send(&b.writes.Batch, width)
+	if b.key.failure != nil {
+		w.report(&b.writes.Batch, slices.Repeat([]error{b.key.failure}, b.writes.Len()))
+	} else {
+		w.send(&b.writes.Batch, width)
+	}
 	w.finish(b)
 }
 
@@ -330,10 +327,14 @@ func (w *BulkWriter) send(b *Batch, width int) {
 	if failures == nil {
 		return
 	}
-	writes := b.spans()
 	if w.options.AtLeastOnce {
-		w.resend(writes, b.made, failures)
+		w.resend(b.spans(), b.made, failures)
 	}
+	w.report(b, failures)
+}
+
+func (w *BulkWriter) report(b *Batch, failures []error) {
+	writes := b.spans()
 	w.reporting <- struct{}{}
 	defer func() { <-w.reporting }()
 	for i, err := range failures {

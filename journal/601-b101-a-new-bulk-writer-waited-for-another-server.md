@@ -10,17 +10,17 @@ Rows whose server was not yet known shared one batch, and each later write to su
 
 ## Fix
 
-`Add` looks an unknown server up before it chooses the batch. One look-up brings many tablets. So that a slow catalog or an unserved tablet does not stop the caller, look-ups get at most 0.5 s on end and a twentieth of the time.
-Beyond that, as in the first seconds on a table of a million tablets, rows of unknown servers still share a batch.
+A write whose server is not known, and each later write to its row, waits in one list (`unplaced`). One goroutine looks their servers up, and moves each write to its server's batch, in order.
+Rows that it cannot find stay, and fail when a write would have given up. `Add` itself never waits for the catalog.
+
+A first fix had `Add` look the server up, for at most 0.5 s. Beyond that, rows of unknown servers still shared a batch.
 
 ## Test
 
-`TestBugColdBulkWriterWaitsForAnotherServer`. `TestBugColdBulkWriterWaitsForAnotherServerIfTheCatalogIsSlow` shows the part that is left, as an expected failure.
+`TestBugColdBulkWriterWaitsForAnotherServer` and `TestBugColdBulkWriterWaitsForAnotherServerIfTheCatalogIsSlow`. The second counted calls, and now counts the writes that have been applied: those that wait for the catalog share a call.
+`TestRowsThatWaitForTheCatalogKeepTheirOrder` adds writes while the first are being placed.
 
 ## Cost
 
-`Add` can wait for up to 0.5 s for the catalog, and loses up to a twentieth of its time while tablets are unknown or unserved (not measured).
-
-## Second review
-
-The change was read for waits without end, and its test was run under the race detector. Nothing was found.
+Such a write is copied once more, and again in each round in which it is not found. While some rows have no server, a row whose tablet is merely unknown may wait for the next round, up to 0.5 s,
+or for a look-up that times out. Speed: not measured.

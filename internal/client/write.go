@@ -69,10 +69,25 @@ func (t *Table) ServerOf(row []byte) *locate.Server {
 	return tablet.Server
 }
 
-// FindServer is ServerOf with a look-up. It returns nil if that fails.
-func (t *Table) FindServer(ctx context.Context, row []byte) *locate.Server {
-	_, tablet, _ := t.find(ctx, locate.Place{Key: row})
-	return tablet.Server
+// FindServers sets servers[i] to the server of row(i), looking up those that are not known. Equal rows get the same.
+// If it leaves any nil, it returns a refusal that says why.
+func (t *Table) FindServers(ctx context.Context, servers []*locate.Server, row func(i int) []byte) error {
+	m, err := t.open(ctx)
+	if err != nil {
+		return err
+	}
+	return t.route(ctx, m, servers, row)
+}
+
+// Pacer paces one series of attempts that a caller makes by itself. The zero value is ready.
+type Pacer struct{ retry retry }
+
+// Wait returns nil when it is time to try again after a refusal, and otherwise the error to give up with.
+func (t *Table) Wait(ctx context.Context, p *Pacer, refusal error) error {
+	if errs.KindOf(refusal).Final() {
+		return refusal
+	}
+	return t.client.wait(ctx, &p.retry, refusal)
 }
 
 // write is one call of Write. It cuts its entries into a part for each server, and queues
@@ -309,20 +324,24 @@ func longer(a, b error) error {
 }
 
 // route sets w.servers. It returns an error if some entry has no server.
-func (w *write) route(ctx context.Context, m *locate.Map) (err error) {
+func (w *write) route(ctx context.Context, m *locate.Map) error {
 	row := func(i int) []byte { return w.cells.Row(w.pending[i].from) }
 	w.servers = slices.Grow(w.servers[:0], len(w.pending))[:len(w.pending)]
-	unsure := m.Route(w.servers, row)
+	return w.table.route(ctx, m, w.servers, row)
+}
+
+func (t *Table) route(ctx context.Context, m *locate.Map, servers []*locate.Server, row func(int) []byte) error {
+	unsure := m.Route(servers, row)
 	if len(unsure) == 0 {
 		return nil
 	}
-	err = m.FindAll(ctx, unsure, row)
+	err := m.FindAll(ctx, unsure, row)
 	if errs.Is(err, errs.NotFound) {
-		clear(w.servers)
-		return w.table.unlessDropped(m, err)
+		clear(servers)
+		return t.unlessDropped(m, err)
 	}
 	// All at once again, lest two entries of one row see different maps.
-	if m.Route(w.servers, row); !slices.Contains(w.servers, nil) {
+	if m.Route(servers, row); !slices.Contains(servers, nil) {
 		return nil
 	}
 	return cmp.Or(err, locate.ErrNoOwner)
