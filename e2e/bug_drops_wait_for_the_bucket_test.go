@@ -17,9 +17,6 @@ import (
 // docs/tiering.md, "While the bucket is down": drops of ranges go on.
 func TestBugDropsWaitForTheBucket(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 79) {
-		return
-	}
 	for name, fault := range map[string]s3test.Fault{"the bucket is up": nil, "the bucket is down": s3test.Drop} {
 		t.Run(name, func(t *testing.T) {
 			h := newHistory(t, local.Options{Servers: 1}, " --tier-after 1d")

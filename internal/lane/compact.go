@@ -53,9 +53,8 @@ type merging struct {
 	budget  atomic.Int64               // The size of a merge that would not take long; zero if unknown.
 	input   atomic.Int64               // The size of the merge that is running.
 
-	// These are for Lane.mergingAdvances.
 	failing     atomic.Bool  // Its last merge was not committed. Unlike failed, that is never forgiven.
-	lastWritten atomic.Int64 // What the lane's merges had written.
+	lastWritten atomic.Int64 // What the lane's merges had written when Lane.mergingAdvances last looked.
 }
 
 // changed follows every change to the contents.

@@ -28,6 +28,8 @@ const (
 	// maxDropBytes bounds the dropped ranges in a tablet's row. From compaction.MaxDropBytes
 	// on, the oldest slices are rewritten to be rid of some.
 	maxDropBytes = 2 * compaction.MaxDropBytes
+	// maxStuckDropBytes takes its place while they cannot be rewritten, or if that needs the bucket of a tiered table.
+	maxStuckDropBytes = 16 * maxDropBytes
 	// maxCutSlices is how many slices drops may cut a tablet into, while the cluster has
 	// servers of an earlier version. Each can add one for every layer.
 	maxCutSlices = 128
@@ -115,11 +117,24 @@ func (l *Lane) refuseDrop(h *held, now, then tablet.Contents) error {
 	// A merge may need the drop first: to get room on full disks, or to be rid of a file that cannot be read.
 	canMerge := !l.Log.OutOfRoom() && !h.merging.failed.Load()
 	starvesMerging := canMerge && h.dropping.unmerged && compaction.Depth(then) > compaction.MaxDepth
-	tooMany := compaction.DropBytes(then) > max(compaction.DropBytes(now), maxDropBytes) || len(then.Slices) > max(len(now.Slices), maxCutSlices)
-	if starvesMerging || tooMany {
+	if starvesMerging || len(then.Slices) > max(len(now.Slices), maxCutSlices) {
 		return errDropsAhead
 	}
-	return nil
+	stuck := !canMerge || h.merging.failing.Load() || h.tieringFails.Load()
+	limit := maxDropBytes
+	if stuck || now.Tiered() && now.BucketBytes() > 0 {
+		limit = maxStuckDropBytes
+	}
+	switch {
+	case compaction.DropBytes(then) <= max(compaction.DropBytes(now), limit):
+		return nil
+	case len(then.Slices) < len(now.Slices): // It may take the very slice that cannot be read.
+		return nil
+	case stuck:
+		return errs.New(errs.Precondition,
+			"a tablet has had too many ranges dropped while its files cannot be rewritten: tern status says why they cannot")
+	}
+	return errDropsAhead
 }
 
 // DropRows deletes a range from the tablets without rewriting their slices. It records

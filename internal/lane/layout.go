@@ -58,6 +58,8 @@ type held struct {
 	meter     split.Meter
 	misplaced atomic.Int64                      // The bytes that are due to move to or from the bucket.
 	throttle  atomic.Pointer[pushback.Throttle] // Nil unless merging is behind.
+
+	tieringFails atomic.Bool // Its latest step to or from the bucket has failed.
 }
 
 // gate lets requests through to a tablet.

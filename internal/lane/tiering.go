@@ -86,6 +86,7 @@ func (l *Lane) tierAll() (tablets int, failure error) {
 	for h := range l.all() {
 		if h.replaying || !h.tiered() {
 			h.misplaced.Store(0)
+			h.tieringFails.Store(false)
 			continue
 		}
 		tablets++
@@ -101,6 +102,7 @@ func (l *Lane) tierAll() (tablets int, failure error) {
 			return tablets, err
 		}
 		err := pass.visit(h)
+		h.tieringFails.Store(err != nil)
 		l.tieringTurn.Release(1)
 		if failure == nil {
 			failure = err

@@ -72,9 +72,6 @@ func TestBugAnUnreachableReceiverKeepsAStoppedServersTablet(t *testing.T) {
 
 // B63. A tablet keeps dropped ranges until a compaction has applied them, and a lost file lets none do that. Long keys stand in for a thousand drops.
 func TestBugEarlierDropsBlockTheDropOfALostFilesKeys(t *testing.T) {
-	if testkit.KnownBug(t, 63) {
-		return
-	}
 	s := calm()
 	s.tablets.Pushback = false
 	onStage(t, s, func(st *stage) {
