@@ -6,19 +6,29 @@ These were admitted in the documents. The [known issues](../README.md#known-issu
 
 **A drop of rows was overtaken without end.** A client whose requests took 0.9 s to arrive never got a drop through while a nearer client kept dropping other rows of the same tablet.
 
+**A row of over 4 GiB could not be exported.**
+
 ## Cause
 
 **Drops.** A tablet refuses a drop once one with a higher ticket has landed. The nearer client took a ticket and used it while the other's was on its way, every time.
+
+**Export** held each row whole.
 
 ## Fix
 
 **Drops.** For 10 s after a drop was overtaken, its table's drops wait at the master for lower tickets that are still on their way: for twice as long as the overtaken one took, and at most 5 s.
 That only delays. What may land is decided as before.
 
+**Export** reads cell by cell. A scan may take a row back until it has given all of it, so a row of over 16 MiB waits in a temporary file.
+
 ## Test
 
 `sim.TestBugADropOfRowsIsOvertakenWithoutEnd`.
 
+`transfer.TestBugExportHoldsARowWhole` has a row of 40 MiB; none of 4 GiB was tried. `TestARowThatIsTakenBackLeavesNothingInAnExport`.
+
 ## Cost
 
 In those 10 s, a ticket that is never used holds up the table's drops for up to 5 s. A client whose requests take longer than that can still be overtaken.
+
+An export copies each cell once more, and needs room in `TMPDIR` for its largest rows.

@@ -33,14 +33,6 @@ type Export struct {
 	Cells, Tablets, TabletsDone atomic.Int64
 }
 
-// passage is some rows of a piece of the table, as text.
-type passage struct {
-	piece int
-	text  []byte
-	cells int64
-	next  []byte // Where the piece goes on, or nil at its end.
-}
-
 func (ex *Export) fresh() checkpoint {
 	// Progress files have the bounds in Go's quoting.
 	job := fmt.Sprintf("export [%q, %q) of %s as %s", ex.Rows.Start, ex.Rows.End, ex.Table, ex.Format)
@@ -116,15 +108,15 @@ func (ex *Export) cutAtTablets(ctx context.Context, left []keys.Range) (pieces [
 func (ex *Export) run(ctx context.Context, out io.Writer, now checkpoint, left []*keys.Range, save func(checkpoint) error) (err error) {
 	ex.Cells.Store(now.Cells)
 	ex.Tablets.Store(int64(len(left)))
-	write := func(text []byte) error {
-		_, err := out.Write(text)
+	write := func(p passage) error {
+		n, err := p.writeTo(out)
 		if err == nil {
-			now.Bytes += int64(len(text))
+			now.Bytes += n
 		}
 		return err
 	}
 	if ex.Format == CSV && now.Bytes == 0 {
-		if err := write([]byte(cellHeader + "\n")); err != nil {
+		if err := write(passage{text: []byte(cellHeader + "\n")}); err != nil {
 			return err
 		}
 	}
@@ -140,7 +132,7 @@ func (ex *Export) run(ctx context.Context, out io.Writer, now checkpoint, left [
 		p, more := <-passages
 		if !more {
 			err = scanned
-		} else if err = write(p.text); err == nil {
+		} else if err = write(p); err == nil {
 			now.Cells = ex.Cells.Add(p.cells)
 			if left[p.piece] = (&keys.Range{Start: p.next, End: left[p.piece].End}); p.next == nil {
 				left[p.piece] = nil
@@ -180,13 +172,11 @@ func (ex *Export) scanAll(ctx context.Context, pieces []*keys.Range, passages ch
 }
 
 func (ex *Export) scan(ctx context.Context, piece int, rows keys.Range, passages chan<- passage) error {
-	appendRow := appendJSON
+	w := passageWriter{appendRow: appendJSON, passage: passage{piece: piece}}
 	if ex.Format == CSV {
-		appendRow = appendCSV
+		w.appendRow = appendCSV
 	}
-	p := passage{piece: piece}
-	send := func(next []byte) error {
-		p.next = next
+	w.send = func(p passage) error {
 		select {
 		case passages <- p:
 			return nil
@@ -194,15 +184,5 @@ func (ex *Export) scan(ctx context.Context, piece int, rows keys.Range, passages
 			return context.Cause(ctx)
 		}
 	}
-	for row, err := range ex.Client.Table(ex.Table).Scan(ctx, tern.Range(rows.Start, rows.End), tern.Once()) {
-		if err == nil && len(p.text) >= chunkBytes {
-			err = send(bytes.Clone(row.Key))
-			p = passage{piece: piece, text: make([]byte, 0, chunkBytes+chunkBytes/8)}
-		}
-		if err != nil {
-			return err
-		}
-		p.text, p.cells = appendRow(p.text, row), p.cells+int64(len(row.Cells))
-	}
-	return send(nil)
+	return w.writeAll(ex.Client.Table(ex.Table).ScanCells(ctx, tern.Range(rows.Start, rows.End), tern.Once()))
 }
