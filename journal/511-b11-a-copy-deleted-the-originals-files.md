@@ -42,3 +42,5 @@ One more request to the bucket in each round of collection. A file's name takes 
 - The original went on collecting after restarts of its only master, after power cuts, and after `recover-master` in its own folder with one confirmation. A real reboot was not tried.
 - The tests listed their garbage after the drop, and failed if it had been collected by then, as it had in 5 of 64 drops on a busy machine. They now list it first.
 - The client sent the command again if its answer was lost, and so gave that second confirmation itself. It now reports an unknown outcome (`client.TestBugALostAnswerConfirmsARecoveryTwice`, which failed before). Look at `tern status` before you repeat it.
+
+In the simulation, the answer to `confirm-recovery` was lost or late, or its master was killed or paused. The client never sent it again, and never called it refused. A person who repeats the command was not tried.

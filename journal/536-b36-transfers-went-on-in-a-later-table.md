@@ -26,3 +26,6 @@ An export to the standard output makes one more call.
 The change was read, and its tests were run under the race detector. Nothing was found.
 
 The change was read, for stale maps and for a table that is dropped and not made again. Nothing was found, and no new case was run.
+
+Later, another client dropped the table under an export, and left it so, made it again or restored an older backup under its name, with one and 40 tablets and one and four workers. Each export failed or had all of the first table,
+and no import wrote to the later one.

@@ -25,3 +25,6 @@ None.
 The change was read, also for mixed refused and unknown outcomes, and its test was run under the race detector. Nothing was found.
 
 The change was read, also for a `Flush` beside other writes. Nothing was found, and no new case was run.
+
+Later, 60 cases ran in the simulation: an answer to a bulk writer was lost, alone or with a kill, a cut, a drop of other rows or the drop of a family, with and without `AtLeastOnce` and a write that is refused.
+No applied write was called refused, by `OnFailure` or by `Close`, and no missing one went unreported.

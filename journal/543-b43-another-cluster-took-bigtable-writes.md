@@ -28,3 +28,5 @@ The status has one more field. An instance name of that form no longer works wit
 ## Second review
 
 The test was run again. By reading, every call that the gateway serves has its names checked before its handler acts, `MutateRows` too. No way was found to tell two clusters apart for a client that names neither.
+
+Later, all 50 calls of the data and table services were sent to another cluster's gateway with the first's instance name. The 23 that it serves were refused as another cluster's, and 27 are not implemented.

@@ -19,3 +19,8 @@ A `control.open` held its bytes of the server's 64 MiB for requests from nodes u
 ## Cost
 
 No budget counts these requests while they run. The master has each row in one open at a time, and the server must keep those rows anyway, but every open also has the plan of its log. That memory was not measured.
+
+## Second review
+
+The simulated case was run with only one of the 16 servers ever coming back: as it is, with a kill of the masters 15 s later, and with a second kill of that server then. All rows were served within a minute.
+No fault was dealt in the middle of the opens.

@@ -17,3 +17,5 @@ While all 512 connections are taken, a slow visitor may be cut off in the middle
 
 ## Second review
 The code was read for other waits in which a connection cannot be closed, and the test was run again. Nothing was found. A good token whose 512 connections keep asking and reading is not cut off; that was not tried.
+
+Later, 700 connections with a good token kept asking and reading, or dripped a body (by length, in chunks, or after `Expect`), or dripped a second request's headers. `/healthz` answered within 6 ms each time.

@@ -33,3 +33,5 @@ The new sentence in the guarantees weakened a promise, and was no correction. It
 ## Second review
 
 Its three tests were run again, and pass. The corrected sentences were not checked.
+
+Later, 32 commands were run with `--json` on a real cluster. The 31 that succeeded printed JSON. `alter` refused to drop a family in the call that protects its table, as the corrected sentence implies. The other sentences are still unchecked.

@@ -1,0 +1,22 @@
+# B122: pauses that fail follow one another without a rest
+
+## How it showed
+
+In the simulation, a server kept its lease while its other calls to etcd took 3 s, and one of its tablets was to move. A write waited 9 to 24 s, in five runs. Without the move it waited 15 ms.
+
+## Cause
+
+Every flush ends with a read of etcd. The limit of a pause doubles while attempts miss it, and so came to exceed that read's timeout. The last flush then failed within the limit.
+Only an attempt that misses the limit is followed by a second of rest, so the master's next order paused the tablet again at once.
+
+## Fix
+
+None yet. `whilePaused` could give the rest after every attempt that has stopped writes and failed.
+
+## Test
+
+`sim.TestBugPausesThatFailFollowWithoutARest` is an expected failure.
+
+## Cost
+
+None yet.
