@@ -19,9 +19,6 @@ import (
 // Each tablet gets at most 50 small rows a second. All settings are the defaults.
 func TestBugRaisedAgeStopsWrites(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 96) {
-		return
-	}
 	const (
 		tablets, devices, readings = 16, 3200, 2000
 		day                        = 24 * time.Hour

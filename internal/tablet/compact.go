@@ -23,8 +23,15 @@ type Job struct {
 	// Cuts are ascending timestamps. The puts between two of them become a slice of their
 	// own. Each slice takes a pass over the blocks of the inputs that have its times.
 	Cuts []int64
+	// Check, unless it is nil, judges an output that has been cut. If it refuses that, the job is done again without cuts.
+	Check CutCheck
 	// Thorough makes each pass count the versions in later passes too, and so read more.
 	Thorough bool
+}
+
+// CutCheck judges the contents that a job would leave.
+type CutCheck interface {
+	Accepts(before, after Contents) bool
 }
 
 // Inputs returns the slices that the job merges.
@@ -147,21 +154,34 @@ func (v *View) Compact(ctx context.Context, job Job, out Output) (Compacted, err
 		largest := slices.MaxFunc(inputs, func(a, b Slice) int { return cmp.Compare(a.Bytes, b.Bytes) })
 		section.partOf, backfill = largest.Suffix, 0
 	}
-	for _, p := range passes(job.Cuts, keepDeletes) {
-		o := ScanOptions{Bulk: true, Wanted: p.puts}
-		if p.puts != nil && !p.deletes && (job.Thorough || inputs[0].Era < era) {
-			o.Wanted = c.needed(p.puts) // An era's last judgement must be exact.
+	write := func(cuts []int64) error {
+		done.Outputs = nil
+		for _, p := range passes(cuts, keepDeletes) {
+			o := ScanOptions{Bulk: true, Wanted: p.puts}
+			if p.puts != nil && !p.deletes && (job.Thorough || inputs[0].Era < era) {
+				o.Wanted = c.needed(p.puts) // An era's last judgement must be exact.
+			}
+			cells := merge.New(ctx, v.layers(ctx, inputs, era, v.t.r, o), merge.Options{Rules: rules, KeepDeletes: p.deletes})
+			s, wrote, err := v.t.env.writeSection(p.filter(cells), rules, out, section)
+			if err != nil {
+				return err
+			}
+			s.Era, s.LastDrop, s.Retention = era, c.LastDrop, c.Retention()
+			s.Backfill, s.Rewrites = backfill, rewrites
+			if wrote {
+				done.Outputs = append(done.Outputs, s)
+			}
 		}
-		cells := merge.New(ctx, v.layers(ctx, inputs, era, v.t.r, o), merge.Options{Rules: rules, KeepDeletes: p.deletes})
-		s, wrote, err := v.t.env.writeSection(p.filter(cells), rules, out, section)
-		if err != nil {
-			return Compacted{}, err
+		return nil
+	}
+	err := write(job.Cuts)
+	if err == nil && job.Check != nil && len(done.Outputs) > 1 {
+		if after, _ := c.WithCompacted(v.t.r, done); !job.Check.Accepts(c, after) {
+			err = write(nil) // The first outputs stay in the file, as dead sections.
 		}
-		s.Era, s.LastDrop, s.Retention = era, c.LastDrop, c.Retention()
-		s.Backfill, s.Rewrites = backfill, rewrites
-		if wrote {
-			done.Outputs = append(done.Outputs, s)
-		}
+	}
+	if err != nil {
+		return Compacted{}, err
 	}
 	return done, nil
 }

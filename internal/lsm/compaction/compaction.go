@@ -72,7 +72,7 @@ func pickAny(c tablet.Contents, horizon, budget int64) (Plan, bool) {
 func Everything(c tablet.Contents, horizon int64) tablet.Job {
 	job := tablet.Job{To: len(c.Slices), Thorough: true}
 	if w, ok := windowsOf(c); ok {
-		job.Cuts = w.cuts(job, horizon)
+		job = w.cut(job, horizon)
 	}
 	return job
 }

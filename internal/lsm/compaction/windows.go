@@ -34,6 +34,8 @@ const (
 	// maxCrowdWindows is how many windows may hold rows of one time before they are merged with
 	// one another. More would leave too little of MaxDepth for the open window.
 	maxCrowdWindows = 6
+	// maxDepthAfterCuts leaves a few flushes of room before writes are refused.
+	maxDepthAfterCuts = MaxDepth + 2
 	// windowThrift is higher than tieredThrift, since a window is merged whole when it closes.
 	windowThrift = 0.35
 	// windowScore is below that of any plan that reads are waiting for.
@@ -120,7 +122,7 @@ func (w windows) pick(horizon, budget int64) (Plan, bool) {
 	}
 	plan, ok := reclaim(w.Contents, horizon, w.deleted())
 	if ok {
-		plan.Cuts = w.cuts(plan.Job, horizon)
+		plan.Job = w.cut(plan.Job, horizon)
 	}
 	return plan, ok
 }
@@ -288,8 +290,7 @@ func (w windows) splitBackfill(backfill []int, horizon int64) (tablet.Job, bool)
 	if !ok {
 		job = jobOf(backfill[:1])
 	}
-	job.Cuts = w.cuts(job, horizon)
-	return job, true
+	return w.cut(job, horizon), true
 }
 
 // measure returns the size of some slices, and when the last was written.
@@ -310,10 +311,23 @@ func (w windows) gather(inputs []int, horizon int64) (tablet.Job, bool) {
 		return job, true
 	}
 	job.Skip = slices.DeleteFunc(job.Skip, func(i int) bool { return slices.Contains(blockers, i) })
-	job.Cuts = w.cuts(job, horizon)
+	job = w.cut(job, horizon)
 	wanted, _ := w.measure(inputs)
 	extra, _ := w.measure(blockers)
 	return job, extra <= maxBlockersPerByte*wanted
+}
+
+// cut has a job divide its output into windows, if reads can then pass over them.
+func (w windows) cut(job tablet.Job, horizon int64) tablet.Job {
+	job.Cuts, job.Check = w.cuts(job, horizon), depthCheck{}
+	return job
+}
+
+// depthCheck refuses windows whose keys have wild times, which only writing them shows. They would stop the tablet's writers until they were merged again.
+type depthCheck struct{}
+
+func (depthCheck) Accepts(before, after tablet.Contents) bool {
+	return Depth(after) <= max(Depth(before), maxDepthAfterCuts)
 }
 
 // cuts returns the starts of the windows that a job's output may have, and one at least. What
@@ -342,10 +356,13 @@ func (w windows) recent() []int {
 		}
 	}
 	return indexesWhere(w.Slices, func(s *tablet.Slice) bool {
+		width, span := w.width, w.recentSpan
+		if s.Retention > 0 { // Otherwise all the windows of a short age limit would be recent once it is raised.
+			width, span = min(width, s.Retention/windowsPerRetention), min(span, s.Retention/recentPerRetention)
+		}
 		// Old windows are left out even if a wrong clock has put a cell of the future in each.
-		near := max(middle(s)-now, now-middle(s)) <= w.width
-		return !hasPuts(s) && s.Written >= now-w.recentSpan ||
-			near && s.MaxTimestamp >= now-w.recentSpan && s.MinTimestamp <= now+w.recentSpan
+		near := max(middle(s)-now, now-middle(s)) <= width
+		return !hasPuts(s) && s.Written >= now-span || near && s.MaxTimestamp >= now-span && s.MinTimestamp <= now+span
 	})
 }
 
