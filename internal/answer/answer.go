@@ -1,7 +1,7 @@
 // Package answer turns the cells of one tablet into the answer to a read.
 //
 // Most cells of a long scan are never decoded here: a stored block that the
-// answer needs much of goes out as it is, with a note of which cells count.
+// answer needs much of goes out as it is, with a note of which cells count, unless the others are private.
 package answer
 
 import (
@@ -79,7 +79,7 @@ func (a *answer) take(s block.Span) (next []byte, err error) {
 		end := a.seen.count(s, a.room())
 		a.cells += int64(end - s.From)
 		if end > s.From {
-			if err := a.feed(block.Span{Block: s.Block, From: s.From, To: end}); err != nil {
+			if err := a.feed(block.Span{Block: s.Block, From: s.From, To: end, Private: s.Private}); err != nil {
 				return nil, err
 			}
 		}

@@ -66,7 +66,7 @@ type packer struct {
 
 func (p *packer) add(s block.Span) error {
 	p.large = p.large || s.Block.Size() > keptBytes
-	if stored := s.Block.Encoded(); stored != nil {
+	if stored := s.Block.Encoded(); stored != nil && !s.Private {
 		if again := bytes.Equal(stored, p.short); again || p.worthPassing(s) {
 			return p.pass(s, again)
 		}

@@ -13,6 +13,8 @@ import (
 type Span struct {
 	Block    *Block
 	From, To int
+	// Private says that the block's other cells may have been deleted, so a client must not be sent them.
+	Private bool
 }
 
 // RowStart returns the first cell in s of the row that has cell i.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -34,6 +35,12 @@ func Rebound(r *http.Request, ownName string) bool {
 	if r.TLS != nil || local == nil || !local.IP.IsLoopback() {
 		return false
 	}
+	return Misnamed(r, ownName)
+}
+
+// Misnamed is Rebound for a request to any address.
+func Misnamed(r *http.Request, ownNames ...string) bool {
 	host := (&url.URL{Host: r.Host}).Hostname()
-	return !strings.EqualFold(host, "localhost") && !strings.EqualFold(host, ownName) && net.ParseIP(host) == nil
+	isHost := func(name string) bool { return strings.EqualFold(host, name) }
+	return r.TLS == nil && !isHost("localhost") && !slices.ContainsFunc(ownNames, isHost) && net.ParseIP(host) == nil
 }

@@ -6,17 +6,14 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/clustertest"
 	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wire"
 )
 
 // A reader that speaks the protocol itself can look at all of a block, and not only at the cells that it is told to use.
 func TestBugReadersAreSentDeletedCells(t *testing.T) {
-	if testkit.KnownBug(t, 93) {
-		return
-	}
 	r := start(t, clustertest.Options{Servers: 1})
 	table := r.create("t")
 	var b tern.Batch
@@ -47,6 +44,63 @@ func TestBugReadersAreSentDeletedCells(t *testing.T) {
 					t.Fatalf("the answer holds a cell of the deleted row %s", deleted)
 				}
 			}
+		}
+	}
+}
+
+// Every other way for a cell to die, with the dead row inside the range that is read and outside it.
+func TestBugReadersAreSentNoDeadCell(t *testing.T) {
+	r := start(t, clustertest.Options{Servers: 1})
+	r.adjust(func(s *tern.Settings) { s.Automatic = false })
+	dead, secret := key(500), []byte("the secret")
+	for name, kill := range map[string]func(name string, table *tern.Table){
+		"flushed": func(name string, table *tern.Table) {
+			r.must(table.Delete(r.ctx, dead))
+			r.must(r.client.Flush(r.ctx, name))
+		},
+		"buffered": func(_ string, table *tern.Table) { r.must(table.Delete(r.ctx, dead)) },
+		"dropped":  func(name string, _ *tern.Table) { r.must(r.client.DropRows(r.ctx, name, tern.Prefix(dead))) },
+		"sibling": func(name string, table *tern.Table) {
+			r.must(r.client.Split(r.ctx, name, dead))
+			r.must(table.Delete(r.ctx, dead))
+		},
+		"outranked": func(name string, table *tern.Table) {
+			r.must(table.Apply(r.ctx, dead, tern.Put("f", nil, 2000, nil)))
+			r.must(r.client.AlterTable(r.ctx, name, tern.SetRule("f", tern.Rule{MaxVersions: 1})))
+		},
+	} {
+		table := r.create(name)
+		var b tern.Batch
+		for i := range 1000 {
+			b.Put(key(i), "f", nil, 1000, bytes.Repeat(key(i), 10))
+		}
+		b.Put(dead, "f", nil, 1000, secret)
+		r.must(table.Write(r.ctx, &b))
+		r.must(r.client.Flush(r.ctx, name))
+		kill(name, table)
+
+		at := r.rows(r.catalog(), name)[0].Location
+		for _, ranges := range []keys.Set{{{}}, {{End: dead}}} {
+			call, err := wire.Read.Open(r.ctx, r.pool, at.Owner.Addr, &wire.ReadRequest{Table: at.Table, Ranges: ranges})
+			r.must(err)
+			for last := false; !last; {
+				var chunk wire.Chunk
+				r.must(call.RecvValue(&chunk))
+				last = chunk.Last
+				for _, part := range chunk.Parts {
+					var sent block.Block
+					if len(part.Block) > 0 {
+						r.must(sent.Decode(part.Block))
+					}
+					for i := range sent.Len() {
+						var c cell.Cell
+						if sent.Cell(i, &c); bytes.Equal(c.Value, secret) {
+							t.Errorf("%s: a read of %v was sent the dead cell", name, ranges)
+						}
+					}
+				}
+			}
+			call.Close()
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (l *Lane) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, er
 // Scan returns a cursor, to be closed before the snapshot is. Its reads are added to s.Stats.
 func (s *Snapshot) Scan(ctx context.Context, set keys.Set, o tablet.ScanOptions) block.Cursor {
 	o.Stats = &s.Stats
-	return s.view.Scan(ctx, set, o)
+	return s.view.ScanForClient(ctx, set, o)
 }
 
 // CountRead adds a finished read, which saw so many cells, to the lane's Load.

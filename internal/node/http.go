@@ -25,7 +25,7 @@ func (n *node) serveHTTP(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.HTTP, n.site = listener.Addr().String(), &pages.Site{Host: hostOf(n.addr), Certs: n.certs, Keyring: &n.keyring, Log: n.Log}
+	n.HTTP, n.site = listener.Addr().String(), &pages.Site{Host: hostOf(n.addr), Aliases: n.HTTPNames, Certs: n.certs, Keyring: &n.keyring, Log: n.Log}
 	n.metrics.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),

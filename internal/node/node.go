@@ -39,7 +39,8 @@ type Config struct {
 	// may be empty if Listen names a host.
 	Advertise string
 	HTTP      string
-	Pprof     bool // Serve profiles under /debug/pprof.
+	HTTPNames []string // Under which HTTP answers without TLS, beside the advertised one.
+	Pprof     bool     // Serve profiles under /debug/pprof.
 
 	// Certs is the machine's folder of certificates. Without one there is no TLS and
 	// no check of rights, and the node listens only on loopback unless it is Insecure.

@@ -29,9 +29,13 @@ var rights = map[string]access.Right{
 	"GET /api/rows":   access.Known,
 }
 
+// underAnyName has the pages that show no row or key, and that a monitor may ask for under a name of its own.
+var underAnyName = map[string]bool{"GET /metrics": true, "GET /pages": true}
+
 // Site is a mux with a guard before it, and can list what it has.
 type Site struct {
 	Host    string        // The name that the node advertises.
+	Aliases []string      // Other names under which it is visited.
 	Certs   *certs.Folder // Nil without TLS, and then anyone may see anything.
 	Keyring *guard.Keyring
 	Log     *slog.Logger
@@ -93,6 +97,8 @@ func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
 		return access.Caller{}, errs.New(errs.Denied, "another site may link to a node's pages, but not load them")
 	case certs.Rebound(r, s.Host):
 		return access.Caller{}, errs.New(errs.Denied, "without TLS, a node on loopback answers only to localhost, an IP address or its --advertise name")
+	case !underAnyName[pattern] && certs.Misnamed(r, append([]string{s.Host}, s.Aliases...)...):
+		return access.Caller{}, errs.New(errs.Denied, "without TLS, a node answers only to localhost, an IP address, its --advertise name or its --http-names")
 	case s.Certs == nil:
 		return access.Caller{}, nil
 	}

@@ -1,0 +1,74 @@
+package tablet
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/schema"
+)
+
+// ScanForClient is Scan, with block.Span.Private set. A scan shows only that the cells of a span are live. For the rest of its block,
+// package merge has seen that no cell is past its age limit. Anything else that can kill a cell makes the span private.
+func (v *View) ScanForClient(ctx context.Context, set keys.Set, o ScanOptions) block.Cursor {
+	return &privateCursor{Cursor: v.Scan(ctx, set, o), view: v}
+}
+
+type privateCursor struct {
+	block.Cursor
+	view *View
+
+	// around is the result of View.stretchAt for some recent block, and mostly serves for the next.
+	around        keys.Range
+	found, intact bool
+}
+
+func (c *privateCursor) Next() (block.Span, error) {
+	s, err := c.Cursor.Next()
+	if err != nil || s.To-s.From == s.Block.Len() || s.Block.Encoded() == nil {
+		return s, err
+	}
+	first, last := s.Block.Row(0), s.Block.Row(s.Block.Len()-1)
+	if !c.found || !c.around.Contains(first) {
+		c.around, c.intact = c.view.stretchAt(first)
+		c.found = true
+	}
+	s.Private = !c.intact || !c.around.Contains(last)
+	return s, nil
+}
+
+// stretchAt returns a range around a row, and whether its stored cells can have died only of age: no delete, drop or version
+// limit reaches them. It crosses no end of the tablet or of a slice, since a section may go on with rows that a drop or a split took away.
+func (v *View) stretchAt(row []byte) (around keys.Range, intact bool) {
+	c := &v.edition.Contents
+	ranked := func(f schema.Family) bool { return f.Rule.CountsVersions() }
+	if v.memtableDeletes || slices.ContainsFunc(c.Families, ranked) ||
+		slices.ContainsFunc(c.Retired, func(e Era) bool { return slices.ContainsFunc(e.Families, ranked) }) {
+		return keys.Range{}, false
+	}
+	// within narrows around to the row's side of both ends of r.
+	within := func(r keys.Range) bool {
+		switch {
+		case bytes.Compare(row, r.Start) < 0:
+			around = around.Intersect(keys.Range{End: r.Start})
+		case !keys.Below(row, r.End):
+			around = around.Intersect(keys.Range{Start: r.End})
+		default:
+			around = around.Intersect(r)
+			return true
+		}
+		return false
+	}
+	intact = within(v.t.r)
+	for i := range c.Drops {
+		intact = !within(c.Drops[i].Range) && intact
+	}
+	for i := range c.Slices {
+		if within(c.Slices[i].Range) && c.Slices[i].Deletes > 0 {
+			intact = false
+		}
+	}
+	return around, intact
+}

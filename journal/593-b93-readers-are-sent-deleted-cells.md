@@ -1,0 +1,26 @@
+# B93: readers were sent deleted cells, and a web site could read the console's rows
+
+## How it showed
+
+A client that speaks the protocol itself found a deleted row in the answer to a scan. And with `--insecure`, a web site that pointed its name at a master's address could read rows through its visitor's browser.
+
+## Cause
+
+A stored block went out whole, with a note of which cells count. And the `Host` of a request was checked only on loopback.
+
+## Fix
+
+Part of a stored block goes out with the rest only if nothing but age can have killed a cell of it: no delete, drop or version limit reaches its rows, and it lies inside the tablet and its slice.
+Age was already judged for the whole block. Otherwise the wanted cells are encoded again. To do that always would be simpler, but would make the server encode nearly every cell that a dashboard scans.
+A value that a put with the same timestamp has replaced is not looked for; security.md says so.
+
+Without TLS, all pages but `/metrics`, `/healthz` and `/pages` answer only under the node's own names, at any address. `--http-names` adds to those.
+
+## Test
+
+`TestBugReadersAreSentDeletedCells`, `TestBugReadersAreSentNoDeadCell` and `pages.TestBugAWebSiteReadsRowsUnderItsOwnName`.
+
+## Cost
+
+Scans take more of a server's time in tables with a version limit, in tablets with a delete in memory, and over the key range of a slice that has deletes. Not measured.
+Who visits an insecure console under an alias must now name it.
