@@ -345,6 +345,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [543](543-b43-another-cluster-took-bigtable-writes.md) B43: Another cluster at the address that a Bigtable client calls took its writes
 - [595](595-b95-one-still-connection-stopped-a-tablet.md) B95: One connection to the catalog that stood still stopped a tablet for 5 s
 - [568](568-b68-a-restarted-master-gave-up-its-vote.md) B68: A master that restarted gave up its vote
+- [592](592-b92-deleted-rows-stay.md) B92: deleted rows stayed on the disks, in logs and in files
 - [593](593-b93-readers-are-sent-deleted-cells.md) B93: readers were sent deleted cells, and a web site could read the console's rows
 - [596](596-b96-depth-jumps.md) B96: raising an age limit, or compacting keys with wild times, stopped all writes
 - [610](610-b110-a-moved-segment-was-taken-for-deleted.md) B110: After an accepted loss, a segment whose volume had moved was taken for deleted

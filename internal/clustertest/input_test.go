@@ -242,6 +242,7 @@ func (r *rig) samples() map[string]any {
 		string(control.Poll):        to(at, control.PollRequest{}),
 		string(control.Writing):     to(at, rpc.None{}),
 		string(control.Prepare):     to(at, at),
+		string(control.ExpireLog):   to(at, rpc.None{}),
 		string(control.InUse):       to(at, rpc.None{}),
 		string(control.Held):        to(at, []keys.Range{{}}),
 		string(control.Discard):     to(at, ids.Table(1<<40)),

@@ -35,6 +35,8 @@ const (
 	Do = rpc.Method[For[Order], OrderReply]("control.do")
 	// Discard makes a server forget a table whose catalog rows are gone.
 	Discard = rpc.Method[For[ids.Table], rpc.None]("control.discard")
+	// ExpireLog has a server rid the disks of all that its data log now has. It does not wait for that.
+	ExpireLog = rpc.Method[For[rpc.None], rpc.None]("control.expire-log")
 	// Writing asks which of a server's files may be on their way into the catalog.
 	Writing = rpc.Method[For[rpc.None], WritingReply]("control.writing")
 	// InUse asks which files a server may still read.

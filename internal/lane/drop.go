@@ -238,6 +238,7 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 	measured := map[*held]tablet.Contents{}
 	for _, h := range batch {
 		contents := h.data.Contents()
+		l.hurryLogExpiry(contents)
 		then := contents
 		for _, d := range drops[h] {
 			then = d.apply(then)

@@ -128,6 +128,9 @@ func (l *Lane) writeFrozen(r *revision, out *output) error {
 	if err != nil {
 		return err
 	}
+	if slice.Deletes > 0 {
+		l.hurryLogExpiry(r.next.Contents)
+	}
 	if wrote {
 		r.next.Contents = r.next.Contents.WithFlushed(slice)
 	}
@@ -206,7 +209,7 @@ type flushCandidate struct {
 // lockDueForFlush picks the tablets for one flush: those that hold back the
 // oldest part of a log that is too long; if memory is short the fullest, whose
 // files will be the largest; and any whose flush would otherwise grow too long, since a
-// split or a move has to wait for it. Those that have gone idle can wait
+// split or a move has to wait for it. Those that have gone idle, or that keep expired records in the log, can wait
 // until no other flush runs, which leaves the cores to requests.
 func (l *Lane) lockDueForFlush(shortOfMemory, alone bool) (batch []*held) {
 	var candidates []flushCandidate
@@ -245,7 +248,8 @@ func (l *Lane) lockDueForFlush(shortOfMemory, alone bool) (batch []*held) {
 		if slices.ContainsFunc(candidates, func(c flushCandidate) bool { return c.meter.Unwritten() >= idleFlush }) {
 			idle = idleFlush * 3 / 4
 		}
-		take(func(c flushCandidate) bool { return c.meter.Unwritten() >= idle })
+		overdue := l.Log.Overdue()
+		take(func(c flushCandidate) bool { return c.meter.Unwritten() >= idle || c.oldest <= overdue })
 	}
 	slices.SortFunc(batch, compareHeld)
 	return batch
@@ -299,7 +303,8 @@ func (l *Lane) flushedThrough() ids.Position {
 }
 
 func (l *Lane) trimInBackground() {
-	for backoff.Sleep(l.ctx, time.Second) == nil {
+	for expiry := new(logExpiry); backoff.Sleep(l.ctx, time.Second) == nil; {
+		expiry.review(l)
 		l.note("trimming the log", l.Log.Trim(l.ctx, l.flushedThrough()))
 	}
 }

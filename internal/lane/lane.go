@@ -37,6 +37,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -83,12 +84,13 @@ type Lane struct {
 
 	// mu is the commit lock. It orders writes, and is held to change the layout
 	// or a gate. It is never held across I/O.
-	mu      sync.Mutex
-	layout  atomic.Pointer[layout]
-	locked  map[rowID]*rowLock // The rows that transactions hold or wait for.
-	stamps  recentStamps
-	claims  map[rowID]bool // The tablets, by start key, on their way into the layout.
-	flushed ids.Position   // No tablet needs the log up to here.
+	mu          sync.Mutex
+	layout      atomic.Pointer[layout]
+	locked      map[rowID]*rowLock // The rows that transactions hold or wait for.
+	stamps      recentStamps
+	claims      map[rowID]bool // The tablets, by start key, on their way into the layout.
+	flushed     ids.Position   // No tablet needs the log up to here.
+	expireLogAt time.Time      // Unless it is zero, all that the log then has expires.
 
 	pauses laneHistory
 

@@ -34,6 +34,10 @@ func (s *server) handleControl(calls *rpc.Server) {
 	handle(s, calls, control.Discard, func(_ context.Context, in *incarnation, table *ids.Table) (*rpc.None, error) {
 		return nil, in.lanes[ids.DataLane].Discard(*table)
 	})
+	handle(s, calls, control.ExpireLog, func(_ context.Context, in *incarnation, _ *rpc.None) (*rpc.None, error) {
+		in.lanes[ids.DataLane].ExpireLog()
+		return nil, nil
+	})
 	handle(s, calls, control.Vacate, func(_ context.Context, in *incarnation, sparse *[]compaction.Sparse) (*rpc.None, error) {
 		for _, l := range in.lanes {
 			l.Vacate(*sparse)

@@ -146,9 +146,12 @@ func (v *View) Compact(ctx context.Context, job Job, out Output) (Compacted, err
 	keepDeletes := slices.ContainsFunc(inputs, func(s Slice) bool { return s.Deletes > 0 && overlaps(older, s.Range) })
 	done := Compacted{Inputs: inputs, r: v.t.r, era: era, horizon: rules.Horizon}
 	section := sectionOptions{merging: true, noFilters: c.NoBloomFilters}
-	backfill, rewrites := int64(0), 0
+	backfill, rewrites, deletedAt := int64(0), 0, int64(0)
 	for _, s := range inputs {
 		backfill, rewrites = max(backfill, s.Backfill), max(rewrites, s.Rewrites+1)
+		if s.Deletes > 0 {
+			deletedAt = max(deletedAt, s.LastDelete())
+		}
 	}
 	if len(job.Cuts) > 0 {
 		largest := slices.MaxFunc(inputs, func(a, b Slice) int { return cmp.Compare(a.Bytes, b.Bytes) })
@@ -168,6 +171,9 @@ func (v *View) Compact(ctx context.Context, job Job, out Output) (Compacted, err
 			}
 			s.Era, s.LastDrop, s.Retention = era, c.LastDrop, c.Retention()
 			s.Backfill, s.Rewrites = backfill, rewrites
+			if s.Deletes > 0 {
+				s.DeletedAt = deletedAt
+			}
 			if wrote {
 				done.Outputs = append(done.Outputs, s)
 			}

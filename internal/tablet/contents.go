@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -64,7 +65,12 @@ type Slice struct {
 	CutEnd   bool `cbor:"24,keyasint,omitempty"`
 	// DroppedAt is the horizon of the first drop that took rows from the slice, or zero. The section still has them.
 	DroppedAt int64 `cbor:"25,keyasint,omitempty"`
+	// DeletedAt is the Written of the flush that had the section's latest delete. See LastDelete.
+	DeletedAt int64 `cbor:"26,keyasint,omitempty"`
 }
+
+// LastDelete returns a horizon by which all the section's deletes had been made. A flush, or an earlier version, leaves DeletedAt zero.
+func (s *Slice) LastDelete() int64 { return cmp.Or(s.DeletedAt, s.Written) }
 
 // Contents is what a tablet has stored, and how to read it. It is kept in the
 // tablet's catalog row. A Contents is never modified: methods return a new one.

@@ -202,6 +202,13 @@ func (t *Tablet) Buffered() (size memtable.Size, oldest ids.Position) {
 	return size, oldest
 }
 
+// HasBufferedDeletes reports whether a delete has yet to be flushed.
+func (t *Tablet) HasBufferedDeletes() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.buffers, func(b claim) bool { return b.HasDeletes() })
+}
+
 // Install replaces the contents with those just committed to the catalog. If
 // they include a flush, its buffers are released in the same step.
 func (t *Tablet) Install(c Contents, flushed *Frozen) {

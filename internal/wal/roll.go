@@ -58,7 +58,7 @@ func (w *Writer) keepRolling(open *link) {
 	}
 }
 
-// due reports whether the segment is full, has no quorum, has fewer good copies than
+// due reports whether the segment is full or has an expired record, has no quorum, has fewer good copies than
 // another could, or counts on a node that is out of new writes or has left the volume.
 func (w *Writer) due(open *link) bool {
 	view, limit := w.config.Files.View(), w.config.SegmentBytes
@@ -70,6 +70,7 @@ func (w *Writer) due(open *link) bool {
 	}
 	w.mu.Lock()
 	full := open.durableBytes >= limit || open.durableBytes > 0 && open.durableBytes+open.surplus >= w.config.SegmentBytes
+	full = full || open.record.First <= w.expired
 	good := open.count((*replica).responsive)
 	w.mu.Unlock()
 	volume, _ := view.Volume(open.record.File.Volume)

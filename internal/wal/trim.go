@@ -17,6 +17,23 @@ import (
 // deleteTimeout is how long a node that seems healthy may hold up Trim.
 const deleteTimeout = time.Second
 
+// Expire says that the records up to a durable position should leave the disks. Their segments are closed, so that Trim can drop them.
+func (w *Writer) Expire(through ids.Position) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.expired = max(w.expired, through)
+}
+
+// Overdue returns the position through which Trim must go to drop the closed segments that have expired records, or zero.
+func (w *Writer) Overdue() (through ids.Position) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i := 0; i < len(w.closed) && w.closed[i].First <= w.expired; i++ {
+		through = w.closed[i].Last
+	}
+	return through
+}
+
 // Trim drops the closed segments that hold no record after through.
 func (w *Writer) Trim(ctx context.Context, through ids.Position) error {
 	for {

@@ -67,8 +67,9 @@ type Writer struct {
 	pending []stored.Record // Those after durable, in order.
 	// open take every append, and each must have its quorum for anything to be
 	// acknowledged or confirmed. There is one, or during a roll two: see switchTo.
-	open   []*link
-	closed []closedSegment // Those not yet trimmed, in order.
+	open    []*link
+	closed  []closedSegment // Those not yet trimmed, in order.
+	expired ids.Position    // See Expire.
 	// refusedSince is when a segment first lost its quorum for want of room. It is zero
 	// if a record has become durable since.
 	refusedSince time.Time

@@ -8,8 +8,5 @@ import (
 
 func TestBugScriptDeletedRowsStayInTheLog(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 92) {
-		return
-	}
 	runScript(t, "deleted-rows-stay-in-the-log.sh")
 }

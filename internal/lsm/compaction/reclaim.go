@@ -13,7 +13,7 @@ import (
 // that they are thought to be, the longer it is put off: see due.
 const (
 	minPatience = time.Minute
-	maxPatience = 7 * 24 * time.Hour // One delete may be of a huge row.
+	maxPatience = 7*24*time.Hour - time.Hour // One delete may be of a huge row. It may have waited an hour for its flush.
 	// A large share is worth a rewrite whenever it is found. It waits only
 	// largePatience, for a burst of deletes to end.
 	largeShare    = 1.0 / 3
@@ -157,7 +157,7 @@ func deleted(list []tablet.Slice) (g garbage) {
 		if s.Deletes > 0 {
 			width := max(1, puts/max(math.Sqrt(fewestRows*mostRows), 1))
 			dead += part * (2*float64(s.Deletes) + (width-1)*float64(s.RowDeletes))
-			g.to, g.share, first, last = i+1, dead/cells, min(first, s.Written), max(last, s.Written)
+			g.to, g.share, first, last = i+1, dead/cells, min(first, s.Written), max(last, s.LastDelete())
 		}
 		if s.Rows > 0 {
 			puts += part * float64(s.Cells-s.Deletes)

@@ -239,6 +239,13 @@ func (m *Memtable) Size() Size {
 	return m.size
 }
 
+// HasDeletes reports whether it has been given any, even one that is not yet durable.
+func (m *Memtable) HasDeletes() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.deletes
+}
+
 // Positions returns those of the first and the last Append.
 func (m *Memtable) Positions() (first, last ids.Position) {
 	m.mu.Lock()

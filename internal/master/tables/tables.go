@@ -395,7 +395,26 @@ func (t *Manager) Flush(ctx context.Context, request *wire.TableName) (*rpc.None
 // Compact has each tablet of a table merge its files into one.
 func (t *Manager) Compact(ctx context.Context, request *wire.TableName) (*rpc.None, error) {
 	_, err := t.orderTable(ctx, request.Name, request.ID, keys.Range{}, control.Order{Verb: control.Compact})
-	return nil, err
+	if err != nil {
+		return nil, err
+	}
+	return nil, lead.Halfway(t.expireLogs(ctx))
+}
+
+// expireLogs asks every server, since a deleted cell is in the log of whichever had its tablet when it was written.
+// The log of one that does not answer goes with its recovery, or else by age.
+func (t *Manager) expireLogs(ctx context.Context) error {
+	const patience = 2 * time.Second
+	servers, err := t.Registry.Servers(ctx)
+	if err != nil {
+		return err
+	}
+	return parallel.Try(ctx, lead.CallsAtOnce, servers, func(ctx context.Context, s registry.Server) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		_, _ = roster.Ask(ctx, t.roster, s.Incarnation, control.ExpireLog, rpc.None{})
+		return nil
+	})
 }
 
 // orderTable is OrderAll for a client. Since some of it may have been done, its
