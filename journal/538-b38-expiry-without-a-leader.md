@@ -28,13 +28,16 @@ Each server wakes for every publication, and writes to etcd when there is none. 
 
 - Running servers wrote the watermark into an outside etcd that had been restored. Its revision is one of the signs by which storage nodes see that the records have gone back. A server now leaves it alone if it has seen a later one,
   or has no tablet (`sim.TestBugNoServerAdvancesAWatermarkThatHasGoneBack`, which failed before).
-- Cells still outlive their limit while etcd has no quorum, or on a server that cannot hear it, until that server's lease ends. To hide them sooner would let the next owner bring them back.
-  `sim.TestBugNothingExpiresWhileEtcdHasNoQuorum` is an expected failure.
+- Cells still outlived their limit while etcd had no quorum, or on a server that could not hear it. To hide them sooner would let the next owner bring them back.
 - No way was found to refute the argument about the lone machine.
 
 ## Third review
 
 - Containers on one host were late for minutes after an outage of over five minutes, or after any if they were late already. The uptimes that [B113's fix](613-b113-a-failover-believes-wrong-clocks.md) records
   prove an outage of any length to any leader (`sim.TestBugUptimeProvesAnOutageToAnotherContainer`, which failed before).
+- The argument about etcd's quorum missed a third choice, beside returning the cell and hiding it. A read that comes to such a cell, over a second after the last watermark, now gets a retryable error, and so does a conditional write.
+  `sim.TestBugNothingExpiresWhileEtcdHasNoQuorum` demanded an answer with no quorum, which the guarantees do not promise. It now brings the quorum back two seconds into the read, demands the same answer, and demands that a live cell is read at once.
+  It failed before. The cost is that a scan which reaches a table's oldest cells waits for etcd, and that every scan of such a table decodes its blocks meanwhile.
+  Not covered: a watermark that comes steadily but late, and a cell that only an intersection with a version limit expires.
 - The argument about the lone machine stands. After a reboot, every witness of the time is gone but the wall clock. File times come from that clock, and the disk's own counters do not run without power.
-  To refuse the reads that are in doubt would give no wrong answer, but the test demands an answer, and a lone machine would stop serving old cells after every night off.
+  To refuse the reads that are in doubt would give no wrong answer. But a lone machine would then refuse every scan that reaches its oldest cells, after every night off, until a person came.

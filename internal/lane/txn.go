@@ -222,7 +222,7 @@ func (r Row) Families() schema.Families { return r.gate.families }
 // tablet.ScanOptions.
 func (r Row) Cells(ctx context.Context, wanted *cell.Bounds) block.Cursor {
 	r.h.meter.Read(r.key)
-	return r.view.Scan(ctx, keys.Set{keys.Single(r.key)}, tablet.ScanOptions{Wanted: wanted})
+	return r.view.ScanForClient(ctx, keys.Set{keys.Single(r.key)}, tablet.ScanOptions{Wanted: wanted})
 }
 
 // Now returns the server's time for the row.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/registry"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	watermarkStale = 750 * time.Millisecond
 	// One server is first to do that. The others wait up to so much longer, each for its own time, so that few ask etcd at once.
 	watermarkStandBy = 3 * time.Second
+	// watermarkOverdue is how long after its expiry a cell may still be returned.
+	watermarkOverdue = time.Second
 )
 
 // keepWatermarkMoving advances the GC watermark by elapsed time while no master does, so that cells go on expiring.
@@ -60,4 +63,34 @@ func (s *server) watermarkPatience(in *incarnation) time.Duration {
 		return watermarkStale
 	}
 	return watermarkStale + watermarkStale/3 + rand.N(watermarkStandBy)
+}
+
+// arrival is a publication, and when this server first saw it.
+type arrival struct {
+	registry.Watermark
+	at time.Time
+}
+
+func (w *watermark) noteArrivals(ctx context.Context) {
+	for ctx.Err() == nil {
+		published, changed := w.published.Get()
+		if last := w.heard.Load(); len(published) > 0 && (last == nil || last.Revision != published[0].Revision) {
+			w.heard.Store(&arrival{published[0], time.Now()})
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+}
+
+// overdueFor is tablet.Env.OverdueFor. Like keepWatermarkMoving, it goes by elapsed time, and not beyond the clock.
+func (s *server) overdueFor(ages []time.Duration) int64 {
+	heard := s.watermark.heard.Load()
+	if heard == nil || time.Since(heard.at) <= watermarkOverdue {
+		return 0
+	}
+	due := heard.Watermark
+	due.Micros = min(due.Micros+time.Since(heard.at).Microseconds(), s.Clock.Wall()) - watermarkOverdue.Microseconds()
+	return due.ForAges(ages)
 }

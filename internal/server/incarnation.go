@@ -105,6 +105,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 	}
 
 	running.Go(func() { s.keepWatermarkMoving(ctx, in) })
+	running.Go(func() { s.watermark.noteArrivals(ctx) })
 
 	defer s.Standing.begin(cluster, joined.Incarnation, lease.Held)()
 	s.current.Store(in)
@@ -130,7 +131,7 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 		LogBytes:    s.LogBytes,
 		Workers:     min(max(runtime.GOMAXPROCS(0)/4, 2), 8),
 	}
-	c.Env.WatermarkFor = s.watermark.forAges
+	c.Env.WatermarkFor, c.Env.OverdueFor = s.watermark.forAges, s.overdueFor
 	c.Env.Memtables.PackBytes = s.PackBytes
 	if id == ids.CatalogLane {
 		c.BufferBytes, c.LogBytes, c.Workers = catalogBufferBytes, catalogLogBytes, 2

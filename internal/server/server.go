@@ -205,6 +205,7 @@ func (s *server) handOver(ctx context.Context) {
 type watermark struct {
 	published *registry.Mirror[registry.Watermark]
 	told      atomic.Pointer[registry.Watermark] // The newest that came with tablets. It may be ahead of published.
+	heard     atomic.Pointer[arrival]            // The latest of published.
 }
 
 func (w *watermark) newest() (newest registry.Watermark) {

@@ -277,16 +277,19 @@ func TestBugCellsExpireOnTimeUnderAnotherContainersLead(t *testing.T) {
 	})
 }
 
-// What is left of B38. Servers hide a cell only by a watermark that etcd has, since no later owner may bring it back.
+// B38. Servers hide a cell only by a watermark that etcd has, since no later owner may bring it back. So a read of it must wait, and no other.
 func TestBugNothingExpiresWhileEtcdHasNoQuorum(t *testing.T) {
-	if testkit.KnownBug(t, 38) {
-		return
-	}
 	onClocks(t, calm(), func(v *versions) {
 		v.createFleeting()
 		v.putFleeting()
-		defer v.LoseQuorum()()
+		table, ahead := v.admin.Table(fleeting), tern.At(time.Now().Add(time.Minute))
+		v.must(table.Apply(v.within(serviceLimit), []byte("b"), tern.Put("f", nil, ahead, nil)))
+		regain := v.LoseQuorum()
 		time.Sleep(3500 * time.Millisecond)
+		if row, err := table.Get(v.within(100*time.Millisecond), []byte("b")); err != nil || len(row.Cells) != 1 {
+			t.Errorf("a read of a live cell gave %v, %v", row.Cells, err)
+		}
+		time.AfterFunc(2*time.Second, regain)
 		v.requireFleeting(0, "well after it has expired")
 	})
 }

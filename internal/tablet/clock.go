@@ -39,6 +39,16 @@ func (c *clock) cluster() int64 {
 	return c.env.horizon()
 }
 
+// overdue is Env.OverdueFor for this tablet.
+func (c *clock) overdue() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.ages) == 0 {
+		return 0
+	}
+	return c.env.OverdueFor(c.ages)
+}
+
 // advance returns the horizon.
 func (c *clock) advance() int64 {
 	c.mu.Lock()

@@ -20,6 +20,9 @@ type Env struct {
 	// WatermarkFor, unless it is nil, gives the horizon of a tablet with some age limits, which may be
 	// before the cluster's. It is set before the first tablet is opened.
 	WatermarkFor func(ages []time.Duration) int64
+	// OverdueFor, unless it is nil, gives the horizon that such a tablet would have by now if the watermark had gone on being
+	// published, or zero if it has. It is set before the first tablet is opened.
+	OverdueFor func(ages []time.Duration) int64
 
 	// Memtables counts those of all open tablets, frozen or not. One that the
 	// children of a split share is counted once.

@@ -10,10 +10,12 @@ import (
 	"github.com/terntables/tern/internal/schema"
 )
 
-// ScanForClient is Scan, with block.Span.Private set. A scan shows only that the cells of a span are live. For the rest of its block,
+// ScanForClient is Scan, but returns no cell whose expiry is overdue, and sets block.Span.Private.
+//
+// A scan shows only that the cells of a span are live. For the rest of its block,
 // package merge has seen that no cell is past its age limit. Anything else that can kill a cell makes the span private.
 func (v *View) ScanForClient(ctx context.Context, set keys.Set, o ScanOptions) block.Cursor {
-	return &privateCursor{Cursor: v.Scan(ctx, set, o), view: v}
+	return &privateCursor{Cursor: v.refuseOverdue(v.Scan(ctx, set, o)), view: v}
 }
 
 type privateCursor struct {
