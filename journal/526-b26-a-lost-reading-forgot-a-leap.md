@@ -10,7 +10,7 @@ The master took a clock that it did not hear for one that had gone back, and end
 
 ## Fix
 
-A suspicion ends only when every machine is heard, and as many as the cluster had while a clock was ahead. A machine that leaves while another joins can still pass for one whose clock has gone back.
+A suspicion ends only when every machine is heard, those whose clocks were ahead among them.
 
 ## Test
 
@@ -23,4 +23,6 @@ If a machine with a fast clock is removed for good, the suspicion lasts until th
 ## Second review
 
 Ten faults were dealt in the simulation between the first clock's leap and the others'. No cell was lost to a restart, pause, cut or slow network of that machine, a failover (also while it was
-down or unheard), a restart of etcd or a power cut. But when a spare replaced it, every write was lost: `sim.TestBugALeapIsForgottenWhenItsMachineIsReplaced`. The suspicion counts machines, and does not know which one was ahead.
+down or unheard), a restart of etcd or a power cut. But when a spare replaced it, every write was lost: `sim.TestBugALeapIsForgottenWhenItsMachineIsReplaced`. The suspicion counted machines, and did not know which one was ahead.
+
+The suspicion now names up to 16 hosts whose clocks were ahead, and ends only when each of them has been heard to go back. That replaces the count. A new machine at the same address still passes for the old one with its clock set.

@@ -30,3 +30,5 @@ A further review ran chains of 25 backups, drops, restores and compactions again
 
 Overlapping copies of backups have now been run, and no file was deleted for 12 minutes: `sim.TestBugCopiesOfBackupsWithoutAPauseStarveCollector`. Four scripts that restored without a pause
 did not hold the collector up, in seven runs.
+
+Copies and restores are now passed over too, if they began after their source backup had been surveyed, and that test passes.

@@ -24,3 +24,5 @@ Such tablets wait about 10 s longer than the others.
 
 In the simulation the masters were cut from an heir at each of its first 14 steps, in either direction and in both, and in the middle of a slow recovery. All was served within 13 s of the 42 cuts, and in time after the slow one. So it was after a move
 that an administrator asked for. But the tablet of a stopping server stayed unserved, since `handOver` opens it with no limit: `sim.TestBugAnUnreachableReceiverKeepsAStoppedServersTablet`.
+
+Every order to open tablets now ends once its server has stopped answering, and that test passes.

@@ -25,3 +25,5 @@ After an accepted loss, a log whose first segment is missing waits for two membe
 
 Each of the three new members was made to run, be down or have an empty disk, in all 26 ways that leave a copy. With two empty and one down, the segment was forgotten: `wal.TestBugWipedMembersVouchForADeletedSegment`.
 A member's word counts even if its disk is new.
+
+A member that is a stand-in no longer counts, and that test passes. If two are, the log waits for the third.

@@ -24,3 +24,5 @@ Such a flush begins one log write later; not measured.
 
 With slow log disks, a write of 9 MiB to one tablet never cost the server its log, in 70 runs. The same bytes in 32 tablets did, in most runs at a delay of 50 ms, since the wait goes by one tablet's buffer and not by the file:
 `sim.TestBugAFlushOfManyTabletsTakesItsLogsRoom`.
+
+The flush now compares the sum of its buffers so far with the room, and that test passes.

@@ -79,6 +79,7 @@ func (l *Lane) writeBuffers(out *output, batch []*held) (revisions []revision, _
 	l.flushes.Add(1)
 	defer l.flushes.Add(-1)
 	var newest ids.Position
+	var bytes int64
 	for _, h := range batch {
 		if h.gone {
 			continue
@@ -86,13 +87,13 @@ func (l *Lane) writeBuffers(out *output, batch []*held) (revisions []revision, _
 		frozen := h.data.Freeze()
 		r := h.revise() // After freezing, so that its clock covers what is frozen.
 		if r.flushed = frozen; frozen != nil {
-			if err := l.letLogGoFirst(&r); err != nil {
+			newest, bytes = max(newest, frozen.Last()), bytes+r.buffered()
+			if err := l.letLogGoFirst(bytes, newest); err != nil {
 				return nil, err
 			}
 			if err := l.writeFrozen(&r, out); err != nil {
 				return nil, err
 			}
-			newest = max(newest, frozen.Last())
 		}
 		revisions = append(revisions, r)
 	}
@@ -103,11 +104,11 @@ func (l *Lane) writeBuffers(out *output, batch []*held) (revisions []revision, _
 	return revisions, l.Log.Wait(l.ctx, newest)
 }
 
-// letLogGoFirst waits until the log has a buffer that is large for the room that is left. Its file could
-// otherwise take the room that the rest of its records need, and the flush waits for those.
-func (l *Lane) letLogGoFirst(r *revision) error {
-	if room := l.Log.MaxWrite(); room > 0 && r.buffered() > room/8 {
-		return l.Log.Wait(l.ctx, r.flushed.Last())
+// letLogGoFirst waits until the log has buffers that are together large for the room that is left. Their file could
+// otherwise take the room that the rest of their records need, and the flush waits for those.
+func (l *Lane) letLogGoFirst(bytes int64, newest ids.Position) error {
+	if room := l.Log.MaxWrite(); room > 0 && bytes > room/8 {
+		return l.Log.Wait(l.ctx, newest)
 	}
 	return nil
 }

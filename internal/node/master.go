@@ -21,6 +21,7 @@ import (
 	"github.com/terntables/tern/internal/master"
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/node/bootstrap"
+	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 )
@@ -210,7 +211,7 @@ func (m *masterNode) memberConfig(ctx context.Context, f *folder.Folder) (_ etcd
 		Founding: func() string { return m.foundingOrder(f) },
 		Resumed:  proposeTimeline, NeverLeads: *m.outdated != nil,
 	}
-	if err := checkPeers(m.Name, c.Peers, c.Join, member.HadData()); err != nil {
+	if err := checkPeers(m.Name, c.Peers, c.Join, func() bool { return member.HadData() || m.somePeerListens(ctx) }); err != nil {
 		return member, err
 	}
 	if member.ListenClient, err = m.probe(ctx, "etcd-listen", c.EtcdListen); err != nil {
@@ -342,15 +343,26 @@ func RecoverMaster(ctx context.Context, r Recovery) (name, backup string, err er
 	return name, backup, errors.Join(err, f.GiveToOwner())
 }
 
-// checkPeers lets a master that has run list an even number, as it must between the removal of one and the arrival of the next.
-func checkPeers(self string, peers map[string]string, join, hadData bool) error {
+// somePeerListens tells a master that has lost its disk from one of a new cluster, whose peers all refuse an even number too.
+func (m *masterNode) somePeerListens(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	addrs := slices.Collect(maps.Values(m.config.Peers))
+	return slices.Contains(parallel.Map(len(addrs), addrs, func(addr string) bool {
+		conn, err := rpc.TCP{}.Dial(ctx, addr)
+		return err == nil && conn.Close() == nil
+	}), true)
+}
+
+// checkPeers lets the masters of a cluster that exists be an even number, as they must between the removal of one and the arrival of the next.
+func checkPeers(self string, peers map[string]string, join bool, exists func() bool) error {
 	switch {
 	case join && len(peers) < 2:
 		return errors.New("--join needs --peers, with this master and at least one that is running")
 	case len(peers) == 0:
 		return nil
-	case len(peers)%2 == 0 && !join && !hadData:
-		return fmt.Errorf("--peers lists %d masters: they decide by majority, so run an odd number, such as 1 or 3", len(peers))
+	case len(peers)%2 == 0 && !join && !exists():
+		return fmt.Errorf("--peers lists %d masters: they decide by majority, so run an odd number, such as 1 or 3 (if this one has lost its disk, start the others first)", len(peers))
 	case peers[self] == "":
 		return fmt.Errorf("--peers does not list %s: list every master, this one too, by its --name", self)
 	}

@@ -43,8 +43,8 @@ type Time struct {
 type Suspicion struct {
 	From int64 // The first of those timestamps.
 	Lead int64 `json:",omitzero"` // The least Time.Lead since.
-	// Machines is the most that the cluster has had while a clock was ahead. Fewer cannot show that it has gone back.
-	Machines int `json:",omitzero"`
+	// Ahead has some of the hosts whose clocks were ahead and have not been heard to go back, with spaces between them.
+	Ahead string `json:",omitzero"`
 }
 
 // Time returns what was last published. Only the leader can count on its parts being of one write.

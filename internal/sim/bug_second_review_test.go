@@ -14,15 +14,11 @@ import (
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/sim/world"
 	"github.com/terntables/tern/internal/stored"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // B26. All machines have been frozen for a day, and NTP sets one clock first. That machine dies, and a spare
 // takes its place, before NTP sets the others. The writes in between are to get their whole age.
 func TestBugALeapIsForgottenWhenItsMachineIsReplaced(t *testing.T) {
-	if testkit.KnownBug(t, 26) {
-		return
-	}
 	onClocks(t, calm(), func(v *versions) {
 		first := v.ownerOf("a")
 		skew(day, first)
@@ -46,9 +42,6 @@ func TestBugALeapIsForgottenWhenItsMachineIsReplaced(t *testing.T) {
 
 // B59. A server that is stopping cannot reach its receiver, so the master passes a tablet on. Just then the masters lose that receiver too.
 func TestBugAnUnreachableReceiverKeepsAStoppedServersTablet(t *testing.T) {
-	if testkit.KnownBug(t, 59) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		defer st.sever(hostsOf(st.owner), hostsOf(st.receiver))()
 		cut := st.before(step(st.master.Host, string(control.Open), st.receiver.Host), func() func() {
@@ -111,9 +104,6 @@ func TestBugEarlierDropsBlockTheDropOfALostFilesKeys(t *testing.T) {
 
 // B53. Some copy of a backup is always under way, so there is no moment without one that has not been surveyed.
 func TestBugCopiesOfBackupsWithoutAPauseStarveCollector(t *testing.T) {
-	if testkit.KnownBug(t, 53) {
-		return
-	}
 	onArchive(t, tern.Rule{}, 2, func(a archive) {
 		a.must(a.admin.CreateTable(a.ctx, tern.Schema{Name: "small", Families: []tern.Family{{Name: "f"}}}))
 		_, err := a.admin.CreateBackup(a.ctx, "source", "small", time.Time{})
@@ -148,9 +138,6 @@ func TestBugCopiesOfBackupsWithoutAPauseStarveCollector(t *testing.T) {
 
 // B115. No one tablet's buffer is large for the room that is left, but the file that they share is. The flush wins the race in most trials.
 func TestBugAFlushOfManyTabletsTakesItsLogsRoom(t *testing.T) {
-	if testkit.KnownBug(t, 115) {
-		return
-	}
 	const tablets, trials = 32, 6
 	for trial := range trials {
 		t.Run(fmt.Sprint(trial), func(t *testing.T) {

@@ -7,15 +7,11 @@ import (
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/store/storetest"
-	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wal"
 )
 
 // B110. The segment's volume has moved. Two of its new members have empty disks, and the third, which has the file, is still starting.
 func TestBugWipedMembersVouchForADeletedSegment(t *testing.T) {
-	if testkit.KnownBug(t, 110) {
-		return
-	}
 	f := start(t, 6, 0)
 	f.write(10)
 	f.declareDead()

@@ -65,11 +65,15 @@ func (s *sealer) deleted(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	member := func(t testimony) bool {
-		return slices.ContainsFunc(volume.Nodes[:], func(n *files.Node) bool { return n.Name == t.node.Name })
+	place := func(t testimony) int {
+		return slices.IndexFunc(volume.Nodes[:], func(n *files.Node) bool { return n.Name == t.node.Name })
 	}
+	member := func(t testimony) bool { return place(t) >= 0 }
 	// If the volume has moved, the holders lack the file for that reason, and only its members can tell.
-	membersHeard := count(heard, func(t testimony) bool { return member(t) && t.err == nil }) >= registry.Quorum
+	// A member on a disk that has yet to be refilled cannot.
+	membersHeard := count(heard, func(t testimony) bool {
+		return member(t) && t.err == nil && !volume.Record().StandsIn(place(t), t.node.Disk)
+	}) >= registry.Quorum
 	for _, t := range heard {
 		if t.err != nil && (!t.unused && !t.absent || member(t) && !membersHeard) {
 			return false, t.err

@@ -49,9 +49,6 @@ func TestBugReplacedMasterWithoutStoresTakesSettings(t *testing.T) {
 func TestBugMasterOnANewDiskRefusesFourPeers(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	if testkit.KnownBug(t, 67) {
-		return
-	}
 	c := newCluster(t, setup{masters: 5})
 	c.crash("master5")
 	c.without("master5")

@@ -267,9 +267,7 @@ func (a *Assigner) bequeath(log ids.Log, rows []catalog.Row, unserved int, commo
 		a.Go(func() {
 			request := common
 			request.Rows, request.Plan, request.Heir = shares[i], plan, i
-			ctx, cancel := a.roster.WhileAnswering(a.Ctx, heir)
-			err := a.open(ctx, heir, request)
-			cancel()
+			err := a.open(a.Ctx, heir, request)
 			heir.Incoming.Add(-int64(len(shares[i])))
 			if err != nil {
 				a.Log.Warn("a server did not take tablets", "server", heir.Name, "error", err)
@@ -347,8 +345,10 @@ func newPlan(segments []wal.Segment, heirs []*roster.Member, shares [][]catalog.
 	return plan
 }
 
-// open gives tablets to a server, and waits until it serves them.
+// open gives tablets to a server, and waits until it serves them or no longer answers.
 func (a *Assigner) open(ctx context.Context, to *roster.Member, request control.OpenRequest) error {
+	ctx, cancel := a.roster.WhileAnswering(ctx, to)
+	defer cancel()
 	for left := request.Rows; len(left) > 0; left = left[len(request.Rows):] {
 		if request.Plan == nil { // An heir goes through the log only once.
 			request.Rows = left[:fitting(left[:min(len(left), maxOpen)])]

@@ -266,11 +266,12 @@ func clocksOf(readings []reading, j *judge) (clocks map[string]int64, machines i
 
 func votesOf(readings []reading, j *judge) votes {
 	clocks, machines := clocksOf(readings, j)
-	v := votes{heard: slices.Sorted(maps.Values(clocks)), machines: machines}
+	v := votes{heard: slices.Sorted(maps.Values(clocks)), machines: machines, byHost: map[string]int64{}}
 	v.own = readings[0].origin + j.At.Elapsed.Microseconds()
 	for _, r := range readings {
 		if r.heard {
-			v.latest = max(v.latest, r.origin+j.At.Elapsed.Microseconds())
+			wall, host := r.origin+j.At.Elapsed.Microseconds(), hostOf(r.addr)
+			v.latest, v.byHost[host] = max(v.latest, wall), max(v.byHost[host], wall)
 		}
 		if u, at := r.uptime, j.At.Elapsed.Microseconds(); u.boot != "" {
 			v.uptimes = append(v.uptimes, uptimeRange{u.boot, u.least + at, u.most + at})

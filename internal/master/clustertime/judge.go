@@ -31,11 +31,12 @@ const (
 
 // votes is what the machines' wall clocks said at one moment.
 type votes struct {
-	heard    []int64       // One for each machine that answered, in ascending order. Never empty.
-	machines int           // With those that did not.
-	latest   int64         // Of any one node, which may differ from its machine's vote.
-	own      int64         // The leader's.
-	uptimes  []uptimeRange // Of the nodes that answered, the leader first.
+	heard    []int64          // One for each machine that answered, in ascending order. Never empty.
+	machines int              // With those that did not.
+	latest   int64            // Of any one node, which may differ from its machine's vote.
+	byHost   map[string]int64 // The latest of each host that answered.
+	own      int64            // The leader's.
+	uptimes  []uptimeRange    // Of the nodes that answered, the leader first.
 }
 
 // near returns the votes that are at most so far from a time.

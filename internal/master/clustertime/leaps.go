@@ -7,7 +7,9 @@ package clustertime
 // Suspicion that covers the timestamp. See clock.Follower.Unknown.
 
 import (
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
@@ -23,6 +25,8 @@ const (
 	newsDelay = int64(time.Minute / time.Microsecond)
 	// maxLeaps bounds the record that every server follows. The cells of earlier leaps go by their timestamps.
 	maxLeaps = 16
+	// maxHostsAhead bounds Suspicion.Ahead. One that is left is enough to keep the suspicion.
+	maxHostsAhead = 16
 )
 
 // suspect begins a Suspicion when any clock is far ahead of the servers' timestamps, and ends it when the clocks have gone back.
@@ -40,21 +44,28 @@ func (j *judge) suspect(v votes) {
 	}
 	// A lone machine stamps cells with the lower bound, which is early by the whole outage.
 	behind := j.atLeast && !j.several && j.clocks < j.Proven-smallLeap
+	hosts := slices.DeleteFunc(strings.Fields(s.Ahead), func(host string) bool {
+		wall, heard := v.byHost[host]
+		return heard && wall-j.Proven-s.Lead <= suspectLeap
+	})
 	switch {
 	case s.From == 0 && ahead:
 		*s = registry.Suspicion{From: from, Lead: j.Lead}
 	case s.From == 0 && behind:
 		*s = registry.Suspicion{From: wholeMillisecond(j.now), Lead: j.Lead}
 	case s.From == 0:
-	case len(v.heard) >= max(v.machines, s.Machines) && latest-j.Proven-s.Lead <= suspectLeap && !ahead && !behind:
+	case len(v.heard) >= v.machines && len(hosts) == 0 && latest-j.Proven-s.Lead <= suspectLeap && !ahead && !behind:
 		*s = registry.Suspicion{}
 	default: // The timestamps may have gone back.
 		s.From, s.Lead = min(s.From, j.now+unpublished), min(s.Lead, j.Lead)
 	}
 	j.suspectSinceResuming(latest)
-	if ahead {
-		s.Machines = max(s.Machines, v.machines)
+	for _, host := range slices.Sorted(maps.Keys(v.byHost)) {
+		if v.byHost[host]-stamping > suspectLeap && len(hosts) < maxHostsAhead && !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
 	}
+	s.Ahead = strings.Join(hosts, " ")
 }
 
 // suspectSinceResuming takes the first leap after a reboot, however late, to mean that the clocks have been behind since they started.

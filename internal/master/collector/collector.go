@@ -313,7 +313,7 @@ func (c *Collector) clonedSince(ctx context.Context, surveyed map[ids.Table]bool
 	}
 }
 
-// laterBackups finds the backups that began after their table had been surveyed. They have no file that the
+// laterBackups finds the backups, copies and restores that began after their source had been surveyed. They have no file that the
 // survey has missed. Without this, a survey would never end while one backup follows another.
 type laterBackups struct {
 	listed   map[ids.Table]bool   // All that were in the last listing,
@@ -329,15 +329,27 @@ func (l *laterBackups) passOver(records []registry.Table, surveyed map[ids.Table
 		}
 	}
 	for _, r := range records {
-		if !r.IsBackup() || r.Backup.CopyOf != "" || l.listed[r.ID] {
+		if r.Backup == nil || l.listed[r.ID] {
 			continue
 		}
-		// The name has had that table all along, and a backup of an earlier one fails.
-		if source, ok := l.surveyed[r.Backup.Table]; ok && next.surveyed[r.Backup.Table] == source {
+		// The name has had that table all along, and a clone of an earlier one fails.
+		name := sourceOf(r)
+		if source, ok := l.surveyed[name]; ok && next.surveyed[name] == source {
 			surveyed[r.ID] = true
 		}
 	}
 	*l = next
+}
+
+// sourceOf returns the name of the table that a clone was made from.
+func sourceOf(clone registry.Table) string {
+	switch {
+	case !clone.IsBackup():
+		return schema.BackupTable(clone.Backup.Name)
+	case clone.Backup.CopyOf != "":
+		return schema.BackupTable(clone.Backup.CopyOf)
+	}
+	return clone.Backup.Table
 }
 
 // sparseFiles returns those that a few slices keep from being deleted. One that has held dead
