@@ -1,4 +1,4 @@
-# B122: pauses that fail follow one another without a rest
+# B122: pauses that fail followed one another without a rest
 
 ## How it showed
 
@@ -11,12 +11,12 @@ Only an attempt that misses the limit is followed by a second of rest, so the ma
 
 ## Fix
 
-None yet. `whilePaused` could give the rest after every attempt that has stopped writes and failed.
+Every attempt that fails after it has stopped writes for a quarter of a second is followed by the rest.
 
 ## Test
 
-`sim.TestBugPausesThatFailFollowWithoutARest` is an expected failure.
+`sim.TestBugPausesThatFailFollowWithoutARest`.
 
 ## Cost
 
-None yet.
+A change of a tablet that has failed slowly is tried again a second later.

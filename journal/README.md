@@ -362,4 +362,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [597](597-b97-waiting-writes-shut-out-others.md) B97: Writes that waited for one server shut out those to others
 - [598](598-b98-cancelled-scans-leaked-the-budget.md) B98: Scans that were stopped early leaked the gateway's budget
 - [599](599-b99-the-gateway-refused-at-the-first-pushback.md) B99: The gateway refused writes that only had to wait
-- [622](622-b122-failed-pauses-had-no-rest.md) B122: pauses that fail follow one another without a rest
+- [622](622-b122-failed-pauses-had-no-rest.md) B122: pauses that fail followed one another without a rest

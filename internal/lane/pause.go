@@ -68,6 +68,7 @@ func (l *Lane) whilePaused(batch []*held, p pausing) error {
 	// A paused tablet must not wait for a bucket. It has little to write.
 	out := l.newOutput(storerpc.Urgent, true)
 	defer out.release()
+	paused := time.Now()
 	revisions, inTime, err := a.flushPaused(out, p.resumed)
 	if !inTime {
 		if err == nil {
@@ -80,16 +81,18 @@ func (l *Lane) whilePaused(batch []*held, p pausing) error {
 		return errTooSlow
 	}
 	defer l.openGates(batch)
-	if err != nil {
-		return err
+	if err == nil {
+		err = p.commit(revisions, a)
 	}
-	err = p.commit(revisions, a)
 	switch {
 	case err == nil:
 		a.succeed()
 	case errors.Is(err, errTooSlow):
 		a.resumedAt = time.Now()
 		a.abandon("handover")
+	case time.Since(paused) >= pause.Shortest: // It has failed within a limit that has grown.
+		a.resumedAt = time.Now()
+		a.rest()
 	}
 	return err
 }
@@ -221,15 +224,22 @@ func (a *attempt) succeed() {
 	a.lane.pauses.History = pause.Succeeded(a.longestStep, time.Now())
 }
 
-// abandon records that a step was too slow.
-func (a *attempt) abandon(step string) {
-	l, now := a.lane, time.Now()
+// rest lets the tablets serve for a while before their next pause.
+func (a *attempt) rest() {
 	for _, h := range a.batch {
 		if h.missed == nil {
 			h.missed = new(missedPauses)
 		}
-		h.missed.history = h.missed.history.Missed(a.began, now)
 		h.missed.restEnds = a.resumedAt.Add(restAfterPause)
+	}
+}
+
+// abandon records that a step was too slow.
+func (a *attempt) abandon(step string) {
+	l, now := a.lane, time.Now()
+	a.rest()
+	for _, h := range a.batch {
+		h.missed.history = h.missed.history.Missed(a.began, now)
 	}
 	l.pauses.mu.Lock()
 	l.pauses.History = l.pauses.Missed(a.began, now)

@@ -5,15 +5,11 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // Every flush asks etcd, and here the owner gets its answers too late, though it keeps its lease. So no move can end.
 // docs/tablets.md lets each pause grow, but has the tablet serve for a second before the next.
 func TestBugPausesThatFailFollowWithoutARest(t *testing.T) {
-	if testkit.KnownBug(t, 122) {
-		return
-	}
 	const slow = 3 * time.Second
 	onStage(t, calm(), func(st *stage) {
 		longest := st.longestWaits(func() {
