@@ -276,6 +276,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [517](517-b17-masters-undid-committed-entries.md) B17: A master undid entries that Raft had committed
 - [518](518-b18-a-full-etcd.md) B18: One token could fill etcd, and a master could not start under the alarm
 - [553](553-b53-backups-starved-the-collector.md) B53: regular backups stopped all collection of garbage
+- [581](581-b81-a-lost-file-or-a-hole-left-no-way-back.md) B81: a lost file of the catalog, or a hole in a log, left no way back
 - [579](579-b79-drops-waited-for-the-bucket.md) B79: drops from a tiered table hung while the bucket was down
 - [583](583-b83-lesser-stops.md) B83: lesser stops
 - [564](564-b64-a-swollen-log-delayed-recovery.md) B64: a small log of rows that compress well took minutes to replay

@@ -61,6 +61,8 @@ type Skip struct {
 	Bodies bool `cbor:",omitempty"`
 	// Decoding says that the caller only passes the rows' contents on. They are left tablet.Unread.
 	Decoding bool `cbor:"-"`
+	// Damage says that the caller does not wait for rows of which no copy is sound. It gets errs.Corrupt.
+	Damage bool `cbor:"-"`
 }
 
 // Has reports whether a row is to be skipped.
@@ -310,6 +312,15 @@ func (c *Client) Scan(ctx context.Context, table ids.Table, r keys.Range, skip S
 
 // Rows is Scan into a slice, with many of the catalog's tablets searched at once.
 func (c *Client) Rows(ctx context.Context, table ids.Table, r keys.Range, skip Skip) ([]Row, error) {
+	rows, damage, err := c.SoundRows(ctx, table, r, skip)
+	if err := cmp.Or(err, damage); err != nil {
+		return nil, err
+	}
+	return rows, nil
+}
+
+// SoundRows is Rows, but leaves out the catalog's tablets that fail with errs.Corrupt, and returns one such failure.
+func (c *Client) SoundRows(ctx context.Context, table ids.Table, r keys.Range, skip Skip) (_ []Row, damage, _ error) {
 	parts := c.Parts(table, r)
 	found, failures := make([][]Row, len(parts)), make([]error, len(parts))
 	parallel.Each(callsAtOnce, parts, func(i int, part keys.Range) {
@@ -320,10 +331,14 @@ func (c *Client) Rows(ctx context.Context, table ids.Table, r keys.Range, skip S
 			found[i] = append(found[i], row)
 		}
 	})
-	if err := cmp.Or(failures...); err != nil {
-		return nil, err
+	for i, err := range failures {
+		if errs.Is(err, errs.Corrupt) {
+			found[i], damage = nil, err
+		} else if err != nil {
+			return nil, nil, err
+		}
 	}
-	return slices.Concat(found...), nil
+	return slices.Concat(found...), damage, nil
 }
 
 // RowAt returns the row of the tablet that holds key.
@@ -382,7 +397,10 @@ func (c *Client) list(ctx context.Context, request *ListRequest) (page *ListRepl
 	}
 	began := time.Now()
 	defer c.overdue.Delete(request)
-	err = backoff.Insist(ctx, func() error {
+	hopeful := func(err error) bool {
+		return !errs.KindOf(err).Final() && (!request.Skip.Damage || !errs.Is(err, errs.Corrupt))
+	}
+	err = backoff.While(ctx, hopeful, func() error {
 		err := c.withOwner(ctx, wire.CatalogKey(request.Table, request.Range.Start), func(ctx context.Context, addr string) (err error) {
 			page, err = List.Call(ctx, c.pool, addr, request)
 			return err

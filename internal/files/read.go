@@ -98,6 +98,11 @@ func (c *Client) SegmentReaders(ctx context.Context, seg registry.Segment) ([]io
 	if err != nil {
 		return nil, err
 	}
+	return c.ReadersOn(ctx, nodes, seg), nil
+}
+
+// ReadersOn is SegmentReaders for some of the segment's Keepers.
+func (c *Client) ReadersOn(ctx context.Context, nodes []*Node, seg registry.Segment) []io.ReaderAt {
 	name := stored.Segment(seg.File, seg.Lane)
 	readers := []io.ReaderAt{storerpc.ReaderFunc(func(p []byte, off int64) (int, error) {
 		if c.startRead(ctx, nodes, name, off, len(p)).Finish(p, func([]byte) error { return nil }) != nil {
@@ -108,7 +113,7 @@ func (c *Client) SegmentReaders(ctx context.Context, seg registry.Segment) ([]io
 	for _, n := range readOrder(nodes, seg.File) {
 		readers = append(readers, storerpc.Reader(ctx, c.pool, n.Node, name))
 	}
-	return readers, nil
+	return readers
 }
 
 // readOrder sends all reads of a file to the same copy while that is well, so

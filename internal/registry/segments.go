@@ -36,6 +36,10 @@ type Segment struct {
 	Closed bool
 	Last   ids.Position // First-1 if the segment is empty.
 	Bytes  int64        // Whatever a copy holds beyond this is not part of the log.
+
+	// GivenUp, unless it is zero, is the first record that a replay leaves out, with all after it
+	// in this segment. Only tern accept-loss sets it, once the log is sealed.
+	GivenUp ids.Position `json:",omitempty"`
 }
 
 func writerPrefix(id ids.Incarnation) string { return numbered(segmentsPrefix, id) + "/" }
@@ -119,6 +123,20 @@ func (r *Registry) CloseSegment(ctx context.Context, closed Segment, unheard ...
 		ops = append(ops, put(tail.key(), tail))
 	}
 	_, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: closed.key(), Revision: revision}}, ops...)
+	return err
+}
+
+// GiveUpRecords sets a closed segment's GivenUp, unless it is set to an earlier record.
+func (r *Registry) GiveUpRecords(ctx context.Context, s Segment, from ids.Position) error {
+	now, revision, err := get[Segment](ctx, r, s.key())
+	if err != nil || revision == 0 || now.GivenUp != 0 && now.GivenUp <= from {
+		return err
+	}
+	now.GivenUp = from
+	done, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: s.key(), Revision: revision}}, put(s.key(), now))
+	if err == nil && done == 0 {
+		err = errs.New(errs.Busy, "the record of segment %v has changed meanwhile", s.File)
+	}
 	return err
 }
 

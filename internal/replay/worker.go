@@ -99,7 +99,7 @@ func (w *Worker) cut(ctx context.Context, plan *Plan, segment, heir int) ([]piec
 	k := newKnife(plan, heir)
 	k.now, k.spare = w.Now(), w.takeSorter()
 	if err := w.Read(ctx, plan.Segments[segment], k.add); err != nil {
-		return nil, fmt.Errorf("replaying a dead server's log: %w", err)
+		return nil, fmt.Errorf("replaying a dead server's log (if no copy will return, tern accept-loss gives up what is missing): %w", err)
 	}
 	k.sort()
 	w.keepSorter(k.spare)

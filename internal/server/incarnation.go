@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -141,7 +142,7 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 	c.Replay = replay.NewWorker(ctx, replay.Config{
 		Lane: id, Pool: s.Pool, Log: s.Log,
 		Read: func(ctx context.Context, segment wal.Segment, each func(ids.Position, []byte) error) error {
-			return wal.Read(ctx, s.files, segment, each)
+			return s.readSegment(ctx, in, segment, each)
 		},
 		Now:       func() int64 { return s.time.Now().Micros },
 		PileBytes: c.BufferBytes / 2,
@@ -160,6 +161,30 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 		return nil, err
 	}
 	return lane.New(ctx, c), nil
+}
+
+// readSegment is wal.Read for a replay, whose plan may be older than the giving up of a hole.
+func (s *server) readSegment(ctx context.Context, in *incarnation, segment wal.Segment, each func(ids.Position, []byte) error) error {
+	next := segment.First
+	err := wal.Read(ctx, s.files, segment, func(position ids.Position, record []byte) error {
+		err := each(position, record)
+		if err == nil {
+			next++
+		}
+		return err
+	})
+	if err == nil {
+		return nil
+	}
+	now, _ := s.Registry.Segments(ctx, ids.Log{Writer: segment.File.Writer, Lane: segment.Lane}) // After an error the read is repeated.
+	if !slices.ContainsFunc(now, func(n wal.Segment) bool { return n.File == segment.File && n.GivenUp != 0 && n.GivenUp <= next }) {
+		return err
+	}
+	if segment.Lane == ids.CatalogLane { // The later segments have been given up too, and only a new plan says so.
+		in.lanes[ids.CatalogLane].Log.Close()
+		return err
+	}
+	return nil
 }
 
 // incarnation returns the present one, or errs.NotServing.

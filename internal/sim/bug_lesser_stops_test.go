@@ -20,9 +20,6 @@ import (
 // One file of the catalog has no sound copy left. What it held is gone, but after the commands that
 // give up lost data, the cluster must be of use again.
 func TestBugALostFileOfTheCatalogLeavesNoWayBack(t *testing.T) {
-	if testkit.KnownBug(t, 81) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		roots, err := st.registry.Roots(st.ctx)
 		st.must(err)

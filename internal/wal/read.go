@@ -2,6 +2,9 @@ package wal
 
 import (
 	"context"
+	"errors"
+	"io"
+	"slices"
 
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
@@ -23,7 +26,7 @@ func Segments(ctx context.Context, reg *registry.Registry, log ids.Log) ([]Segme
 }
 
 // Read calls each with every record of a closed segment, in order. A record is valid
-// only during the call. Read returns nil only if it has delivered them all.
+// only during the call. Read returns nil only if it has delivered them all, but for those that have been given up.
 func Read(ctx context.Context, fc *files.Client, seg Segment, each func(position ids.Position, record []byte) error) error {
 	if !seg.Closed {
 		return errs.New(errs.Precondition, "segment %v is still open: seal its log first", seg.File)
@@ -32,12 +35,45 @@ func Read(ctx context.Context, fc *files.Client, seg Segment, each func(position
 	if err != nil {
 		return err
 	}
+	return readCopies(seg, copies, each)
+}
+
+func readCopies(seg Segment, copies []io.ReaderAt, each func(ids.Position, []byte) error) error {
+	if seg.GivenUp == seg.First && seg.GivenUp != 0 {
+		return nil
+	}
 	name := stored.Segment(seg.File, seg.Lane)
 	end, err := stored.NewMerge(name.Log(), seg.First, seg.Bytes, copies...).Run(func(r stored.Record, end stored.End, _ int) error {
-		return each(end.Last, r.Payload())
+		if err := each(end.Last, r.Payload()); err != nil || end.Last+1 != seg.GivenUp {
+			return err
+		}
+		return errRestGivenUp
 	})
+	if errors.Is(err, errRestGivenUp) {
+		return nil
+	}
 	if err == nil && (end.Bytes != seg.Bytes || end.Last != seg.Last) {
 		err = errs.New(errs.Corrupt, "no copy of %v has record %d intact at offset %d", name, end.Last+1, end.Bytes)
 	}
 	return err
+}
+
+var errRestGivenUp = errors.New("the rest of the segment has been given up")
+
+// FindHole returns the first record of a closed segment that no copy has, or zero. It
+// fails if a copy that might have it cannot be read, unless its node has been declared lost.
+func FindHole(ctx context.Context, fc *files.Client, seg Segment) (ids.Position, error) {
+	nodes, err := fc.Keepers(ctx, seg)
+	if err != nil {
+		return 0, err
+	}
+	if nodes = slices.DeleteFunc(nodes, (*files.Node).Lost); len(nodes) < registry.Quorum {
+		return 0, errs.New(errs.Precondition, "the storage nodes of segment %v are lost, and have not been replaced: start new ones first", seg.File)
+	}
+	next := seg.First
+	err = readCopies(seg, fc.ReadersOn(ctx, nodes, seg), func(ids.Position, []byte) error { next++; return nil })
+	if errs.Is(err, errs.Corrupt) && next <= seg.Last {
+		return next, nil
+	}
+	return 0, err
 }

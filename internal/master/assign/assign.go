@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -155,8 +156,15 @@ func (a *Assigner) assign(lane ids.Lane) error {
 	a.opened[lane].forget()
 	byLog := map[ids.Incarnation][]catalog.Row{}
 	unserved := 0
+	var damaged error
 	for _, table := range tables {
-		rows, err := a.Catalog.Rows(a.Ctx, table.ID, keys.Range{}, catalog.Skip{Owners: census.Unsealed, Schema: table.Version, Decoding: true})
+		skip := catalog.Skip{Owners: census.Unsealed, Schema: table.Version, Decoding: true, Damage: true}
+		rows, damage, err := a.Catalog.SoundRows(a.Ctx, table.ID, keys.Range{}, skip)
+		if damage != nil && lane == ids.CatalogLane {
+			return damage
+		} else if damage != nil { // It must keep no other tablet from serving. The next search tries again.
+			damaged = fmt.Errorf("table %q: bring back a copy, or else drop the table: %w", table.Name, damage)
+		}
 		if a.Catalog.Dropped(a.Ctx, table, err) {
 			continue
 		}
@@ -177,6 +185,7 @@ func (a *Assigner) assign(lane ids.Lane) error {
 		}
 	}
 	if lane == ids.DataLane {
+		a.Note("reading the catalog", damaged)
 		a.orphans.Store(int64(unserved))
 		if err := a.roster.RowsStand(census); err != nil {
 			return err

@@ -185,7 +185,7 @@ func (r *Roster) InDoubt(id ids.Incarnation) error {
 	return err
 }
 
-// AcceptLoss closes the logs of a server that bury has failed to, which then goes on.
+// AcceptLoss closes the logs of a server that bury has failed to, which then goes on. If there are none, it gives up the holes in its sealed logs.
 func (r *Roster) AcceptLoss(ctx context.Context, request *wire.NodeName) (*rpc.None, error) {
 	dead, err := r.unburied()
 	if err != nil {
@@ -193,7 +193,7 @@ func (r *Roster) AcceptLoss(ctx context.Context, request *wire.NodeName) (*rpc.N
 	}
 	dead = slices.DeleteFunc(dead, func(in registry.Incarnation) bool { return in.Name != request.Name || r.InDoubt(in.ID) == nil })
 	if len(dead) == 0 {
-		return nil, errs.New(errs.NotFound, "no log of a server named %.128q is in doubt: tern check names those that are", request.Name)
+		return nil, r.giveUpHoles(ctx, request.Name)
 	}
 	for _, in := range dead {
 		if err := wal.SealAtALoss(ctx, r.Registry, r.Files, in.ID, r.prepareForLoss); err != nil {

@@ -47,7 +47,7 @@ func (r *Roster) prepareForLoss(ctx context.Context, log ids.Log) error {
 	if err != nil {
 		return err
 	}
-	rows, silent, err := r.heldRows(ctx, census)
+	rows, silent, err := r.heldRows(ctx, census, log)
 	if err != nil {
 		return err
 	}
@@ -106,15 +106,20 @@ func (r *Roster) restoreInTurn(run func(awaitTurn func())) {
 
 // heldRows returns the rows that running servers hold of the parts of the catalog that have no server, which cannot
 // change meanwhile, and the incarnations that did not say.
-func (r *Roster) heldRows(ctx context.Context, census Census) (_ []catalog.Row, silent []ids.Incarnation, _ error) {
+func (r *Roster) heldRows(ctx context.Context, census Census, log ids.Log) (_ []catalog.Row, silent []ids.Incarnation, _ error) {
+	replaying, err := r.rootsNeeding(ctx, log)
+	if err != nil {
+		return nil, nil, err
+	}
 	var unserved []keys.Range
 	for _, root := range r.Catalog.Roots() {
-		if r.Find(root.Owner.Incarnation) == nil || r.InDoubt(root.Owner.Incarnation) != nil {
+		stuck := slices.ContainsFunc(replaying, func(row catalog.Row) bool { return row.Range.Overlaps(root.Range) })
+		if stuck || r.Find(root.Owner.Incarnation) == nil || r.InDoubt(root.Owner.Incarnation) != nil {
 			unserved = append(unserved, root.Range)
 		}
 	}
 	held, said := make([][]catalog.Row, len(census.Unsealed)), make([]bool, len(census.Unsealed))
-	err := parallel.Times(ctx, lead.CallsAtOnce, len(held), func(ctx context.Context, i int) error {
+	err = parallel.Times(ctx, lead.CallsAtOnce, len(held), func(ctx context.Context, i int) error {
 		return backoff.Until(ctx, func() error {
 			rows, err := Ask(ctx, r, census.Unsealed[i], control.Held, unserved)
 			if err == nil {

@@ -53,6 +53,8 @@ type Manager struct {
 	erasing  chan struct{} // Full while it is the turn of some table to lose its rows.
 	settling lead.Claims   // Tables, by name, whose change is being finished for a caller who has gone.
 	turns    turns
+	// beginning has one claim, held from taking a table's ID until its record is written. So no lower ID that lacks a record will get rows.
+	beginning lead.Claims
 
 	began              time.Time
 	tidyDue, settleDue wake.Signal
@@ -216,6 +218,10 @@ func (t *Manager) reserve(ctx context.Context, name string) (err error) {
 
 // begin gives a table its ID, and a record under which its rows can be created.
 func (t *Manager) begin(ctx context.Context, table schema.Table) (_ registry.Table, err error) {
+	if err := t.beginning.Take(ctx, ""); err != nil {
+		return registry.Table{}, err
+	}
+	defer t.beginning.Release("")
 	if table.ID, err = t.AsLeader.NewTableID(ctx); err != nil {
 		return registry.Table{}, err
 	}
@@ -490,9 +496,47 @@ func (t *Manager) eraseRows(ctx context.Context, table ids.Table) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	rows := keys.Range{Start: wire.CatalogKey(table, nil), End: wire.CatalogKey(table+1, nil)}
-	_, err := t.roster.OrderAll(ctx, ids.Catalog, rows, control.Order{Verb: control.DropRows})
+	from, to, err := t.idsToErase(ctx, table)
+	if err != nil {
+		return err
+	}
+	rows := keys.Range{Start: wire.CatalogKey(from, nil), End: wire.CatalogKey(to, nil)}
+	_, err = t.roster.OrderAll(ctx, ids.Catalog, rows, control.Order{Verb: control.DropRows})
 	return err
+}
+
+// idsToErase returns the range of IDs whose rows go with a table's. If its rows are in a file that has no sound copy, that has
+// the unused IDs on both sides too. The file leaves the catalog only once all its keys are dropped, and fails every compaction until then.
+func (t *Manager) idsToErase(ctx context.Context, table ids.Table) (from, to ids.Table, _ error) {
+	probing, cancel := context.WithTimeout(ctx, settlePatience) // A drop needs none of the catalog's files.
+	defer cancel()
+	damaged := func(key []byte) bool {
+		_, err := t.Catalog.Rows(probing, table, keys.Single(key), catalog.Skip{Bodies: true, Damage: true})
+		return errs.Is(err, errs.Corrupt)
+	}
+	if !damaged(nil) && !damaged(bytes.Repeat([]byte{0xff}, 8)) {
+		return table, table + 1, nil
+	}
+	if held, err := t.Registry.DeletesHeld(ctx); held != "" || err != nil { // The records may lack tables that have rows.
+		return table, table + 1, err
+	}
+	if err := t.beginning.Take(ctx, ""); err != nil {
+		return 0, 0, err
+	}
+	defer t.beginning.Release("")
+	to, err := t.AsLeader.NewTableID(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	records, err := t.Registry.Tables(ctx)
+	for _, record := range records {
+		if record.ID < table {
+			from = max(from, record.ID+1)
+		} else if record.ID > table {
+			to = min(to, record.ID)
+		}
+	}
+	return from, to, err
 }
 
 // discard succeeds once every server has forgotten the table or has been fenced.

@@ -1,0 +1,26 @@
+# B81: a lost file of the catalog, or a hole in a log, left no way back
+
+## How it showed
+
+With every copy of one file of the catalog damaged, no tablet of any table got a server again, and no table could be made. With a hole in the middle of a dead server's log, none of its tablets was ever served.
+
+## Cause
+
+The search for tablets without a server waited for the rows of every table. A replay never skips a record, and `tern accept-loss` knew only the end of a log.
+
+## Fix
+
+- The search passes over the catalog's tablets in which a table's rows have no sound copy, and names the table in the status. Such a table can be dropped.
+  Its drop takes the unused IDs on both sides too, since the lost file leaves the catalog only when all its keys are gone. No garbage is collected until then.
+- `tern accept-loss SERVER` reads that server's sealed logs. Where every node that is not declared lost answers and lacks a record, it marks the rest of the segment as given up. A replay that is stuck there goes on.
+- The catalog's log ends at its first hole instead, because later commits would not fit its rows. As for the loss of its end, every server is fenced, and the rows that they held are put back.
+
+Nothing is given up until a person says so. The rows in a lost file of the catalog are not rebuilt from what running servers hold: without that file, older rows of tablets that have since been merged would return.
+
+## Test
+
+In the simulation: `TestBugALostFileOfTheCatalogLeavesNoWayBack`, `TestALostFileLeavesTheCatalogWithItsTables`, `TestBugAHoleInALogLeavesNoWayBack` and `TestBugAHoleInTheCatalogsLogLeavesNoWayBack`.
+
+## Cost
+
+A segment's record has the new field `GivenUp`. A server of an earlier version ignores it, and stays stuck at the hole. Tables get their IDs one at a time, and the drop of a table first reads two of its rows.
