@@ -364,3 +364,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [598](598-b98-cancelled-scans-leaked-the-budget.md) B98: Scans that were stopped early leaked the gateway's budget
 - [599](599-b99-the-gateway-refused-at-the-first-pushback.md) B99: The gateway refused writes that only had to wait
 - [622](622-b122-failed-pauses-had-no-rest.md) B122: pauses that fail followed one another without a rest
+- [605](605-b105-looser-tests.md) B105: tests were made looser
+- [622](622-b122-failed-pauses-had-no-rest.md) B122: pauses that fail follow one another without a rest

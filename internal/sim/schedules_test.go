@@ -95,7 +95,7 @@ func (tr *trial) strike(r *rand.Rand, happened *tally) {
 	time.Sleep(between(r, 0, 2*time.Second))
 	for range 3 + r.IntN(8) {
 		time.Sleep(between(r, 0, longestGap))
-		f, lasts := pick(r, kinds), between(r, time.Millisecond, pick(r, []time.Duration{100 * time.Millisecond, 3 * time.Second, 12 * time.Second}))
+		f, lasts := pick(r, kinds), between(r, time.Millisecond, pick(r, []time.Duration{100 * time.Millisecond, 3 * time.Second, longestFault}))
 		whom, end := f.begin(tr, fork(r))
 		tr.diary.add("FAULT: %s: %v, for %v", f.name, whom, lasts.Round(time.Millisecond))
 		happened.add("fault: "+f.name, 1)

@@ -70,8 +70,8 @@ func (a *arena) add(c *cell.Cell) address {
 func (a *arena) newChunk(cellBytes int) []byte {
 	size := int(a.bytes/8 + rand.Int64N(a.bytes*3/8+1))
 	size = min(max(size, a.nextChunk, minChunkBytes), maxChunkBytes)
-	size &^= 1<<(bits.Len(uint(size))-2) - 1 // A power of two, or half as much again.
-	if cellBytes > size {
+	size &^= 1<<(bits.Len(uint(size))-2) - 1                                  // A power of two, or half as much again.
+	if first := a.bytes == 0 && a.nextChunk == 0; first || cellBytes > size { // The first may be the only cell until the flush.
 		return slices.Grow([]byte(nil), cellBytes)
 	}
 	return chunkPool.get(size)

@@ -2,15 +2,10 @@ package memtable
 
 import (
 	"testing"
-
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // This is TestSmallBufferIsSmall as it was before its limit was doubled.
 func TestBugASmallBufferMissesItsOriginalLimit(t *testing.T) {
-	if testkit.KnownBug(t, 105) {
-		return
-	}
 	w := writer{Memtable: New(nil, new(Budget))}
 	w.write(put([]byte("row"), 1, make([]byte, 80)))
 	if w.Size().Memory > 512 {

@@ -62,8 +62,8 @@ type Memtable struct {
 	index
 	marks         []mark  // Where each record starts that is not known to be durable.
 	fewMarks      [2]mark // The memory of marks, while it is enough: that spares a cache miss.
-	unpackedCells int
-	tailCells     int // Followers included.
+	unpackedCells int32
+	tailCells     int32 // Followers included.
 	first, last   ids.Position
 	size          Size // As the budget has been told, unless released.
 	budget        *Budget
@@ -74,23 +74,23 @@ type Memtable struct {
 	tidying       bool // Somebody is sorting the tail or packing. Nobody else may replace runs.
 	merging       bool // Somebody is merging packed runs. Others may only append to packed.
 	released      bool
+	packsPoorly   bool    // See leastShrinkage.
 	jitter        float32 // See newJitter.
+	tailReads     int32   // Snapshots since the tail was last sorted, up to maxTailReads.
 
 	// packed is oldest first, and all of it is older than the cells in the arena. Each run is a layer:
 	// its deletes apply only to what is older. The slice is replaced, never changed in place.
-	packed      []*sorted.Resident
-	packsPoorly bool // See leastShrinkage.
-	tailReads   int  // Snapshots since the tail was last sorted.
+	packed []*sorted.Resident
 
 	// readers counts the open snapshots and cursors. It rises from zero only under mu. While
 	// it is zero and nobody is tidying, memory that has left the index can go back to the pools.
-	readers atomic.Int64
+	readers atomic.Int32
 
 	// These need no lock. The counts are since the last Pack.
+	pointReads  atomic.Int32 // Those of packedReads that were for one row.
 	families    schema.Families
 	reads       atomic.Int64
 	packedReads atomic.Int64 // Or since the last merge of packed runs.
-	pointReads  atomic.Int64 // Those of packedReads that were for one row.
 	scanned     atomic.Int64 // The bytes that long scans have copied from the unpacked cells.
 }
 
@@ -170,14 +170,16 @@ func (m *Memtable) Append(pos, durable ids.Position, from *block.Block, cells []
 			leader.ref += oneFollower
 			continue
 		}
-		if len(m.tail) == cap(m.tail) {
+		if m.tail == nil && len(cells) == 1 { // It may be the only cell until the flush.
+			m.tail = make([]entry, 0, 1)
+		} else if len(m.tail) == cap(m.tail) {
 			m.replaceTail(m.tail, len(m.tail)*3/2)
 		}
 		m.tail = append(m.tail, m.entry(c.Row, m.add(&c)))
 		leader, row = &m.tail[len(m.tail)-1], c.Row
 	}
-	m.unpackedCells += len(cells)
-	m.tailCells += len(cells)
+	m.unpackedCells += int32(len(cells))
+	m.tailCells += int32(len(cells))
 	grew := m.account(int64(written))
 	return Due{Tidy: m.tidyDue(), Pack: grew && m.dueForSize()}, m.hint()
 }
@@ -211,7 +213,11 @@ func (m *Memtable) tidyDue() bool {
 
 // unpackedBytes returns the memory of the unpacked cells. It counts capacities, not lengths.
 func (m *Memtable) unpackedBytes() int64 {
-	return m.bytes + m.runBytes + int64(cap(m.chunks)*sliceBytes+cap(m.tail)*entryBytes+cap(m.marks)*markBytes)
+	held := cap(m.chunks)*sliceBytes + cap(m.tail)*entryBytes
+	if unsafe.SliceData(m.marks) != &m.fewMarks[0] { // Those are part of the struct.
+		held += cap(m.marks) * markBytes
+	}
+	return m.bytes + m.runBytes + int64(held)
 }
 
 func (m *Memtable) measureRuns() {
@@ -258,7 +264,7 @@ func (m *Memtable) Positions() (first, last ids.Position) {
 func (m *Memtable) Snapshot(upTo ids.Position) Snapshot {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.tailReads++
+	m.tailReads = min(m.tailReads+1, maxTailReads)
 	m.readers.Add(1)
 	return Snapshot{index: m.index, packed: m.packed, of: m, limit: m.startOf(m.marksUpTo(upTo)), deletes: m.deletes}
 }
@@ -311,7 +317,7 @@ func (m *Memtable) BeforeRead() {
 // reindex is called with the lock held, and lets go of it while it works.
 func (m *Memtable) reindex(mergeBelow int) {
 	x, settled := m.index, m.startOf(0)
-	taken, cells := len(x.tail), m.tailCells
+	taken, cells := len(x.tail), int(m.tailCells)
 	m.tidying = true
 	m.mu.Unlock()
 
@@ -332,7 +338,7 @@ func (m *Memtable) reindex(mergeBelow int) {
 	if cells >= minTailCells {
 		// The next tail will likely be as long, and a writer may overshoot by a batch.
 		m.replaceTail(m.tail[taken:], min(taken, maxTailEntries)*9/8)
-		m.tailCells -= cells
+		m.tailCells -= int32(cells)
 	}
 	if rekeyed {
 		m.rekey(m.tail)

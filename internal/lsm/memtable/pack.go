@@ -136,14 +136,14 @@ func (m *Memtable) dropBefore(start address) {
 	m.tailCells = 0
 	for i := range m.tail {
 		m.tail[i].ref -= uint64(shift) << addressShift
-		m.tailCells += 1 + m.tail[i].followers()
+		m.tailCells += int32(1 + m.tail[i].followers())
 	}
 	m.unpackedCells = m.tailCells
 	for _, run := range m.runs {
 		for i := range run {
 			run[i].ref -= uint64(shift) << addressShift
 		}
-		m.unpackedCells += len(run)
+		m.unpackedCells += int32(len(run))
 	}
 	m.measureRuns()
 }

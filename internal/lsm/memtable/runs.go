@@ -38,7 +38,7 @@ func (m *Memtable) nextMerge() (from, to int) {
 		return len(m.packed) - n, len(m.packed)
 	}
 	// One run is rewritten alone once point reads have spent on decoding large blocks what that will cost.
-	repaidCells := m.pointReads.Load() * cellsPerRead
+	repaidCells := int64(m.pointReads.Load()) * cellsPerRead
 	for i, run := range slices.Backward(m.packed) {
 		if run.Layout != sorted.ForPointReads && run.Cells <= repaidCells && m.suitPointReads(m.packed[i:i+1]) {
 			return i, i + 1
@@ -54,7 +54,7 @@ func (m *Memtable) suitPointReads(runs []*sorted.Resident) bool {
 	for _, run := range runs {
 		bytes += run.CellBytes
 	}
-	return m.pointReads.Load() > m.packedReads.Load()/2 && m.budget.hasRoomFor(bytes)
+	return int64(m.pointReads.Load()) > m.packedReads.Load()/2 && m.budget.hasRoomFor(bytes)
 }
 
 // runsToMerge returns how many of the newest packed runs should be merged.
