@@ -31,7 +31,8 @@ type Time struct {
 	// Witnesses gives, for a few machines' hosts and boot IDs, a time that had surely come when they booted.
 	Witnesses map[string]int64 `json:",omitzero"`
 
-	// Resumed is the Suspicion that there would be if the clocks had been wrong ever since the last outage that had no witness. It is zero once a leap has been taken.
+	// Resumed is the Suspicion that there would be if the clocks had been wrong ever since the last outage that had no witness.
+	// It is zero once a leap has been taken.
 	Resumed Suspicion `json:",omitzero"`
 
 	Suspicion Suspicion   `json:",omitzero"`
