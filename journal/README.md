@@ -321,6 +321,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [546](546-b46-status-was-blind-to-lost-files.md) B46: With a file gone from every node, the status asked for nobody
 - [590](590-b90-the-console-served-a-revoked-token.md) B90: A master that had lost etcd showed rows to a revoked token
 - [586](586-b86-refusals-listed-every-family.md) B86: Refusals that listed every family took gigabytes
+- [609](609-b109-a-caller-with-a-token-queued-refusals.md) B109: A caller with a token made the gateway queue refusals without a bound on their bytes
 - [589](589-b89-one-locked-row-stopped-a-server.md) B89: One locked row stopped all writes on its server
 - [584](584-b84-small-filters-took-gigabytes.md) B84: A few small filters took gigabytes
 - [587](587-b87-reads-held-memory-that-no-budget-counted.md) B87: Reads with a condition, and reads of large cells, held memory that no budget counted

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/terntables/tern/internal/budget"
+	"github.com/terntables/tern/internal/wake"
 )
 
 // Serve is grpc.Server's, except that it makes room for each connection, until ctx ends.
@@ -19,13 +20,14 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	beating, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	go s.pulse.run(beating)
-	return s.Server.Serve(&listener{l, ctx, s.connections, &s.pulse, s.encrypted})
+	return s.Server.Serve(&listener{l, ctx, s.connections, s.unanswered, &s.pulse, s.encrypted})
 }
 
 type listener struct {
 	net.Listener
 	ctx         context.Context
 	connections *budget.Budget
+	unanswered  *budget.Budget
 	pulse       *pulse
 	encrypted   bool
 }
@@ -37,6 +39,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		c := &connection{Conn: accepted, budget: l.connections, pulse: l.pulse, calls: map[*call]struct{}{}}
+		c.unanswered, c.added = l.unanswered, wake.NewSignal()
 		c.caller.Evict = func() { _ = c.Close() }
 		if l.connections.Admit(l.ctx, &c.caller) == nil {
 			c.caller.Await(0)
@@ -56,6 +59,9 @@ type connection struct {
 	caller budget.Caller
 	link   budget.Link
 	closed atomic.Bool
+
+	unanswered *budget.Budget // See throttle.
+	added      wake.Signal    // Raised with each new call.
 
 	pinger  *pinger // Set before gRPC has read anything.
 	pulse   *pulse
@@ -84,6 +90,13 @@ func (c *connection) add(call *call) {
 	defer c.mu.Unlock()
 	c.calls[call] = struct{}{}
 	c.caller.Arrived()
+	c.added.Raise()
+}
+
+func (c *connection) running() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.calls)
 }
 
 func (c *connection) remove(call *call) {

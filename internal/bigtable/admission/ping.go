@@ -63,7 +63,7 @@ type pinger struct {
 
 // pinged returns what gRPC is to use in place of conn, which is c or leads to it.
 func (c *connection) pinged(conn net.Conn) net.Conn {
-	c.pinger = &pinger{Conn: conn, in: frames{skip: len(http2.ClientPreface)}}
+	c.pinger = &pinger{Conn: newThrottle(conn, c), in: frames{skip: len(http2.ClientPreface)}}
 	return c.pinger
 }
 
@@ -151,7 +151,11 @@ type frames struct {
 
 func (f *frames) between() bool { return f.have == 0 && f.skip == 0 && !f.continued }
 
-func (f *frames) follow(b []byte) {
+func (f *frames) follow(b []byte) { f.followWhile(b, func(http2.FrameHeader) bool { return true }) }
+
+// followWhile shows ok each header. It stops before the end of one that is refused, and returns how many bytes it has followed.
+func (f *frames) followWhile(b []byte, ok func(http2.FrameHeader) bool) int {
+	all := len(b)
 	for len(b) > 0 {
 		if f.skip > 0 {
 			n := min(f.skip, len(b))
@@ -163,8 +167,11 @@ func (f *frames) follow(b []byte) {
 			want = len(f.head)
 		}
 		n := copy(f.head[f.have:want], b)
+		if f.have+n == frameHeaderBytes && !ok(frameOf(f.head[:])) {
+			break
+		}
 		if f.have, b = f.have+n, b[n:]; f.have < want {
-			return
+			break
 		}
 		switch h := frameOf(f.head[:]); {
 		case f.have == len(f.head):
@@ -177,4 +184,5 @@ func (f *frames) follow(b []byte) {
 			f.continued = (h.Type == http2.FrameHeaders || h.Type == http2.FrameContinuation) && !h.Flags.Has(http2.FlagHeadersEndHeaders)
 		}
 	}
+	return all - len(b)
 }

@@ -73,7 +73,7 @@ type Server struct {
 	*grpc.Server
 	Host Host // May be nil. It is set before Serve.
 
-	connections, calls, reads, requests, fields, copies, answers, memory *budget.Budget
+	connections, calls, reads, requests, fields, copies, answers, memory, unanswered *budget.Budget
 
 	heap       *budget.Heap
 	encrypted  bool
@@ -97,6 +97,7 @@ func NewServer(config *tls.Config, clientFor ClientFor, timed *metrics.Calls, op
 		requests:    budget.New("large requests", maxRequestBytes),
 		fields:      budget.New("large requests", maxFields),
 		memory:      budget.New("reads of large rows", maxChargedBytes),
+		unanswered:  budget.New("unread refusals", maxUnanswered),
 		copies:      budget.New("large requests", maxCopiedBytes),
 		answers:     budget.New("unread answers", maxAnswerBytes),
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http/httptest"
 	"runtime"
@@ -197,13 +198,62 @@ func TestCallsAtOnceOnANewConnectionAreAllAnswered(t *testing.T) {
 
 // One call with a good token ends the metering, even if the token is then revoked.
 func TestBugCallerWithATokenQueuesRefusals(t *testing.T) {
-	if testkit.KnownBug(t, 109) {
-		return
-	}
 	conn, framer := serveTLS(t).stranger(t)
 	testkit.Check(t, sendCall(framer, 1, "authorization", "Bearer good"))
 	if sent, held := flood(conn, framer, 500, badCall); held > 8<<20 {
 		t.Errorf("the server took %d calls from one connection, and holds %d KiB", sent, held>>10)
+	}
+}
+
+// Nor does it help such a caller to cancel its calls, or to send settings.
+func TestACallerWithATokenWhoDoesNotReadIsNotReadFrom(t *testing.T) {
+	for name, send := range map[string]func(*http2.Framer, uint32) error{
+		"abandoned calls": func(f *http2.Framer, id uint32) error {
+			_ = badCall(f, id)
+			return f.WriteRSTStream(id, http2.ErrCodeCancel)
+		},
+		"settings": func(f *http2.Framer, _ uint32) error {
+			return f.WriteSettings(slices.Repeat([]http2.Setting{{ID: 99}}, 2000)...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			conn, framer := serveTLS(t).stranger(t)
+			testkit.Check(t, sendCall(framer, 1, "authorization", "Bearer good"))
+			if sent, _ := flood(conn, framer, 500, send); sent == 500 {
+				t.Error("the server took them all")
+			}
+		})
+	}
+}
+
+func TestCallersWhoLeaveTooManyRefusalsUnreadAreCutOff(t *testing.T) {
+	l, cut := serveTLS(t), make(chan struct{}, maxUnanswered)
+	for range 2 * maxUnanswered / maxUnansweredEach {
+		conn, framer := l.stranger(t)
+		testkit.Check(t, sendCall(framer, 1, "authorization", "Bearer good"))
+		go func() {
+			for id := uint32(3); badCall(framer, id) == nil; id += 2 {
+			}
+			_ = conn.Close()
+			cut <- struct{}{}
+		}()
+	}
+	select {
+	case <-cut:
+	case <-time.After(time.Minute):
+		t.Error("nobody was cut off")
+	}
+}
+
+// A cancelled call gets no answer, and must not count as unanswered for ever.
+func TestCancelledCallsDoNotStopAConnection(t *testing.T) {
+	conn, framer := serveTLS(t).stranger(t)
+	go func() { _, _ = io.Copy(io.Discard, conn) }()
+	testkit.Check(t, conn.SetWriteDeadline(time.Now().Add(time.Minute)))
+	testkit.Check(t, sendCall(framer, 1, "authorization", "Bearer good"))
+	for i := range uint32(10 * maxUnansweredEach) {
+		testkit.Check(t, sendCall(framer, 2*i+3, "authorization", "Bearer good"))
+		testkit.Check(t, framer.WriteRSTStream(2*i+3, http2.ErrCodeCancel))
 	}
 }
 
