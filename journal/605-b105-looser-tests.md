@@ -1,22 +1,39 @@
-# B105: tests were made looser
+# B105: fault tests had been made looser, and no random fault lasted over 12 s
 
 ## How it showed
 
-By reading the history. Among other changes, the limit on a memtable with one cell had gone from 512 bytes to 1,024. With the old limit the test failed, at 792.
+A review of the tests found that the schedules met none of the timers behind B50 to B59, and that a given triple of faults had become 19% rarer.
+The limit on a memtable with one cell had gone from 512 bytes to 1,024. With the old limit the test failed, at 792.
 
 ## Cause
+
+The schedules' faults all end soon, and service is required only afterwards. Their number grew with the square of the kinds of fault, and each schedule draws three.
 
 The memtable had come to count its own struct, of 384 bytes. It also counted its first marks twice, and began with room for two cells and four entries.
 
 ## Fix
 
-The struct has 352 bytes, the marks count once, and a memtable begins with room for just its first cell. That makes 512.
-The other parts are open: the share of triple faults, the runs under the race detector, and faults of over 12 s in the random schedules.
+`sim.TestLastingFaults` strikes up to one master, one server and one storage node of a cluster under load. Each is turned off, paused or frozen, loses its disk, or is cut off in one direction or both
+from any of the other nodes and etcd. While the faults last it requires:
+
+- that every tablet serves within 60 s, again a minute later, and again after a sound server has crashed;
+- that a table can be made, compacted and dropped, and garbage is collected;
+- that no sound node is fenced or declared lost, and nobody is told to accept a loss.
+
+Afterwards the usual checks run, and the status must ask for nobody. No cut has a client at one end.
+
+It found [B119](619-b119-a-deaf-node-kept-its-lease.md), [B120](620-b120-a-server-without-etcd-misdirected-clients.md) and [B121](621-b121-a-server-kept-a-catalog-it-could-not-change.md).
+
+The number of schedules in `sim.TestSchedules` now grows with the cube of the kinds of fault.
+
+The memtable's struct has 352 bytes, the marks count once, and it begins with room for just its first cell. That makes 512.
+
+Still open: the runs under the race detector, which skip the fixed scenarios.
 
 ## Test
 
-`memtable.TestBugASmallBufferMissesItsOriginalLimit`. `sim.TestBugNoScheduleHasALongFault` is an expected failure.
+`sim.TestLastingFaults`, `memtable.TestBugASmallBufferMissesItsOriginalLimit`. `sim.TestBugTheRaceDetectorSeesNoScenario` is an expected failure.
 
 ## Cost
 
-Two more small allocations in the life of a memtable. Not measured.
+Four schedules a core, of about a second each. `sim.TestSchedules` runs 23% more. Two more small allocations in the life of a memtable, not measured.

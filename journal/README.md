@@ -271,6 +271,10 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [556](556-b56-the-masters-missed-the-catalog.md) B56: if only the masters missed the catalog's server, no server was recovered
 - [557](557-b57-a-cut-off-server-blocked-all.md) B57: one cut-off server stopped garbage collection, balancing and drops of tables
 - [558](558-b58-a-server-missed-its-files.md) B58: a server that reached no copy of a file kept its tablet
+- [619](619-b119-a-deaf-node-kept-its-lease.md) B119: a node that could not hear etcd kept its lease
+- [620](620-b120-a-server-without-etcd-misdirected-clients.md) B120: a server that was cut off from etcd sent clients to the catalog's old server
+- [621](621-b121-a-server-kept-a-catalog-it-could-not-change.md) B121: a server that missed most storage nodes kept a catalog that it could not change
+- [605](605-b105-looser-tests.md) B105: fault tests had been made looser, and no random fault lasted over 12 s
 - [559](559-b59-unreachable-heir.md) B59: tablets that were dealt to an unreachable server stayed unserved
 - [600](600-b100-unannounced-release.md) B100: a tablet that was released unannounced had no owner for 10 s
 - [517](517-b17-masters-undid-committed-entries.md) B17: A master undid entries that Raft had committed
@@ -365,5 +369,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [598](598-b98-cancelled-scans-leaked-the-budget.md) B98: Scans that were stopped early leaked the gateway's budget
 - [599](599-b99-the-gateway-refused-at-the-first-pushback.md) B99: The gateway refused writes that only had to wait
 - [622](622-b122-failed-pauses-had-no-rest.md) B122: pauses that fail followed one another without a rest
-- [605](605-b105-looser-tests.md) B105: tests were made looser
 - [622](622-b122-failed-pauses-had-no-rest.md) B122: pauses that fail follow one another without a rest

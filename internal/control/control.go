@@ -95,7 +95,8 @@ type Report struct {
 	Notes   []string      // What a person should know.
 	// Releases counts the orders that left tablets with no owner. They may have come from a master that no longer leads.
 	Releases uint64 `cbor:",omitempty"`
-	// MissedStores has the addresses of the running nodes of one volume, if the server has had to read there and none of them answers.
+	// MissedStores has the addresses of running storage nodes that the server needs, and of which none answers: those of a
+	// volume that it has had to read, or those without which it cannot change a tablet of the catalog.
 	MissedStores []string `cbor:",omitempty"`
 
 	Weight  balance.Weight

@@ -33,6 +33,7 @@ type Client struct {
 	hedge    backoff.Hedge
 
 	timelineChecks timelineChecks
+	anchorFailed   atomic.Bool // And too few nodes have answered since.
 
 	bucketURL    *registry.Mirror[string]
 	openBucket   func() (*Bucket, error) // Once bucketURL has one.

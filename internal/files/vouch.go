@@ -88,7 +88,34 @@ func (c *Client) Anchor(ctx context.Context) error {
 		return err
 	}
 	defer c.AwaitSaved(ctx, stamp)
-	return c.askVouchers(ctx, RememberTimeout, func(ctx context.Context, n *Node) error { return n.Remember(rpc.Rare(ctx), stamp) })
+	err = c.askVouchers(ctx, RememberTimeout, func(ctx context.Context, n *Node) error { return n.Remember(rpc.Rare(ctx), stamp) })
+	if err != nil {
+		c.anchorFailed.Store(true)
+	}
+	return err
+}
+
+// SilentVouchers returns the addresses of running nodes that do not answer, if an Anchor has failed
+// and those that do answer are still too few for one. It is given the same as SilentVolume.
+func (c *Client) SilentVouchers(call func(addrs []string) (silent []bool)) (missed []string) {
+	if !c.anchorFailed.Load() {
+		return nil
+	}
+	nodes, needed := c.View().vouchers()
+	nodes = slices.DeleteFunc(nodes, func(n *Node) bool { return !n.Running() })
+	answering := map[string]bool{}
+	for i, silent := range call(addrsOf(nodes)) {
+		if silent {
+			missed = append(missed, nodes[i].Addr)
+		} else {
+			answering[nodes[i].Domain] = true
+		}
+	}
+	if len(answering) >= needed {
+		c.anchorFailed.Store(false)
+		return nil
+	}
+	return missed
 }
 
 // Remember has the node write a stamp to its disk. One of an earlier version cannot, and that is no error.

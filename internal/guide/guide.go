@@ -32,6 +32,8 @@ type Timeline struct {
 	Check func(context.Context) error
 	// InDoubt, if not nil, reports without waiting that they may not be.
 	InDoubt func() bool
+	// Stale, if not nil, reports that the node has not heard from etcd for a while. Clients are then to ask another for the directory.
+	Stale func() bool
 }
 
 // Register has s answer wire.GetDirectory, wire.CheckHistory and wire.Describe until ctx ends.
@@ -46,6 +48,9 @@ func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *c
 	}
 	inDoubt := func() bool { return timeline.InDoubt != nil && timeline.InDoubt() }
 	wire.GetDirectory.Handle(s, func(ctx context.Context, _ *rpc.None) (*wire.Directory, error) {
+		if timeline.Stale != nil && timeline.Stale() {
+			return nil, errs.New(errs.Busy, "this server cannot reach the masters")
+		}
 		seen := reg.Seen()
 		directory := &wire.Directory{
 			Catalog: veil(cat.Roots(), access.CallerOf(ctx).Sees), Timeline: seen.Timeline, Cluster: seen.Cluster, Revision: seen.Revision,

@@ -44,7 +44,10 @@ func (l *Lease) renew(ttl time.Duration) {
 		// Counted from the sending, the deadline is never later than etcd's.
 		deadline := time.Now().Add(ttl)
 		ctx, cancel := context.WithTimeout(l.ctx, interval)
-		err := l.store.Renew(ctx, l.id)
+		err := l.hearsEtcd(ctx, ttl)
+		if err == nil {
+			err = l.store.Renew(ctx, l.id)
+		}
 		cancel()
 		switch pause = interval; {
 		case err == nil:
@@ -57,12 +60,27 @@ func (l *Lease) renew(ttl time.Duration) {
 	}
 }
 
+// hearsEtcd requires an answer to a read, if no renewal has had one for long. A node whose requests arrive
+// and whose answers do not would otherwise keep a lease that it cannot use, and nobody would take its place.
+func (l *Lease) hearsEtcd(ctx context.Context, ttl time.Duration) error {
+	if time.Since(*l.deadline.Load()) < ttl {
+		return nil
+	}
+	if _, err := l.store.Get(kv.Unchecked(ctx), leaderKey); err != nil {
+		return errs.New(errs.Unreachable, "etcd does not answer: %w", err)
+	}
+	return nil
+}
+
 // Context ends once the lease is known to be gone for good.
 func (l *Lease) Context() context.Context { return l.ctx }
 
 // Held reports whether the last renewal is still good. It is false while etcd
 // is out of reach, and may then become true again.
 func (l *Lease) Held() bool { return l.ctx.Err() == nil && time.Now().Before(*l.deadline.Load()) }
+
+// Overdue reports whether the last renewal has run out, whether or not the lease has ended.
+func (l *Lease) Overdue() bool { return !time.Now().Before(*l.deadline.Load()) }
 
 // Release gives the lease up, so that nobody has to wait for it to run out.
 func (l *Lease) Release() {

@@ -16,7 +16,7 @@ import (
 const (
 	// unusedAfter is how long an incarnation waits for its first poll before it tells etcd that nobody need wait for it.
 	unusedAfter = 5 * time.Second
-	// probeStoresEvery is the pause between two looks for a volume that is out of reach.
+	// probeStoresEvery is the pause between two looks for storage nodes that are out of reach.
 	probeStoresEvery = time.Second
 )
 
@@ -55,7 +55,12 @@ func (a *admission) admit(ctx context.Context) error {
 
 // watchVolumes keeps s.missedStores up to date until ctx ends.
 func (s *server) watchVolumes(ctx context.Context) {
+	call := func(addrs []string) []bool { return control.Silent(ctx, s.Pool, addrs) }
 	for backoff.Sleep(ctx, probeStoresEvery) == nil {
-		s.missedStores.Store(new(s.files.SilentVolume(func(addrs []string) []bool { return control.Silent(ctx, s.Pool, addrs) })))
+		missed := s.files.SilentVolume(call)
+		if missed == nil {
+			missed = s.files.SilentVouchers(call)
+		}
+		s.missedStores.Store(&missed)
 	}
 }

@@ -63,6 +63,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 	if err != nil {
 		return fmt.Errorf("taking a lease: %w", err)
 	}
+	s.lease.Store(lease)
 	defer func() {
 		select {
 		case <-s.Abort:

@@ -94,7 +94,8 @@ type server struct {
 	version atomic.Int64              // See clusterVersion.
 	polled  atomic.Pointer[time.Time] // When a master last asked for a report.
 
-	missedStores atomic.Pointer[[]string] // For control.Report.
+	lease        atomic.Pointer[registry.Lease] // The latest; nil before the first.
+	missedStores atomic.Pointer[[]string]       // For control.Report.
 }
 
 // Run serves until ctx ends, then hands its tablets over and returns.
@@ -156,6 +157,12 @@ func Run(ctx context.Context, c Config) error {
 	}
 }
 
+// stale reports whether etcd has renewed no lease of this server for as long as one lasts.
+func (s *server) stale() bool {
+	lease := s.lease.Load()
+	return lease != nil && lease.Overdue()
+}
+
 // clusterVersion returns a version that the cluster has reached, or zero before the first poll.
 func (s *server) clusterVersion() registry.Version { return registry.Version(s.version.Load()) }
 
@@ -167,7 +174,7 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 		func() (err error) { s.late, err = guide.NewGuard(ctx, calls, s.Registry, s.Pool); return err },
 		func() (err error) { s.watermark.published, err = s.Registry.MirrorWatermark(ctx); return err },
 		func() error {
-			return guide.Register(ctx, calls, s.Registry, s.catalog, s.Pool, guide.Timeline{Check: s.files.CheckTimeline, InDoubt: s.files.Unvouched})
+			return guide.Register(ctx, calls, s.Registry, s.catalog, s.Pool, guide.Timeline{Check: s.files.CheckTimeline, InDoubt: s.files.Unvouched, Stale: s.stale})
 		},
 	)
 	var _ sorted.Starter = s.files // Without it, each cold block would need a goroutine.

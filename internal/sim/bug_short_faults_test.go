@@ -7,15 +7,18 @@ import (
 	"github.com/terntables/tern/internal/testkit"
 )
 
-// longestFault bounds each fault of a random schedule.
+// longestFault bounds each fault of TestSchedules. TestLastingFaults has longer ones.
 const longestFault = 12 * time.Second
 
-// What is left of B105. The guarantees speak of a server that is paused for 30 s, and only fixed scenarios have one.
-func TestBugNoScheduleHasALongFault(t *testing.T) {
+// scenariosUnderRace says whether onStage runs under the race detector.
+const scenariosUnderRace = false
+
+// What is left of B105.
+func TestBugTheRaceDetectorSeesNoScenario(t *testing.T) {
 	if testkit.KnownBug(t, 105) {
 		return
 	}
-	if longestFault < 30*time.Second {
-		t.Errorf("no fault lasts over %v", longestFault)
+	if !scenariosUnderRace {
+		t.Error("the fixed scenarios are skipped under the race detector")
 	}
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/sim/world"
 )
@@ -127,4 +130,80 @@ func TestStorageNodesThatNobodyReachesCostNoLeaderAndNoReader(t *testing.T) {
 			st.t.Errorf("%v were fenced, and %d leaders resigned", fenced, resigned)
 		}
 	})
+}
+
+// Its renewals arrive, and their answers do not.
+func TestBugANodeThatCannotHearEtcdKeepsItsLease(t *testing.T) {
+	for name, deaf := range map[string]func(*stage) *node{
+		"a server":   func(st *stage) *node { return st.owner },
+		"the leader": func(st *stage) *node { return st.master },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				st.put("a", "acknowledged")
+				defer st.Cut([]*world.Host{st.Etcd}, hostsOf(deaf(st)))()
+				if deaf(st) != st.owner {
+					st.owner.kill()
+				}
+				time.Sleep(lapse)
+				partialCutRequire(st, "a", "acknowledged")
+			})
+		})
+	}
+}
+
+// The client knows no other server, and asks servers before masters.
+func TestBugAServerWithoutEtcdMisdirectsClients(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "acknowledged")
+		client, err := st.connect(st.within(serviceLimit))
+		st.must(err)
+		defer st.sever([]*world.Host{st.Etcd}, hostsOf(st.cataloger))()
+		time.Sleep(longAbsence)
+		_, err = get(st.within(serviceLimit), client, "a")
+		st.must(err)
+	})
+}
+
+// It can write its log, but a change to a tablet of the catalog needs nodes in half of the failure domains.
+func TestBugAServerThatMissesMostStorageNodesKeepsTheCatalog(t *testing.T) {
+	s := calm()
+	s.Stores = 5
+	onStage(t, s, func(st *stage) {
+		st.must(st.orderCatalog(st.within(serviceLimit), rand.New(rand.NewPCG(st.seed, 0)), control.Order{Verb: control.Compact}))
+		roots, err := st.registry.Roots(st.ctx)
+		st.must(err)
+		root, err := catalog.Decode[catalog.Row](roots[0].Stored)
+		st.must(err)
+		volume, err := st.registry.Volume(st.ctx, slices.Collect(root.Contents.Files())[0].Volume)
+		st.must(err)
+		missed := slices.DeleteFunc(slices.Clone(st.stores), func(n *node) bool { return slices.Contains(volume.Stores[:2], n.Name) })
+		defer st.sever(hostsOf(st.cataloger), hostsOf(missed...))()
+		time.Sleep(longAbsence)
+		st.must(st.admin.DropTable(st.within(serviceLimit), notes))
+	})
+}
+
+// The leader cannot ask the others directly whether they are better off.
+func TestMastersThatMissEachOtherJudgeACatalogThatTheLeaderMisses(t *testing.T) {
+	s := calm()
+	s.Masters = 3
+	for name, allMissIt := range map[string]bool{"all miss it": true, "the others reach it": false} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, s, func(st *stage) {
+				st.put("a", "acknowledged")
+				before, blind := st.incarnations(), []*node{st.master}
+				if allMissIt {
+					blind = st.masters
+				}
+				defer st.sever(hostsOf(st.masters...), hostsOf(st.masters...))()
+				defer st.sever(hostsOf(blind...), hostsOf(st.cataloger))()
+				st.owner.kill()
+				partialCutRequire(st, "a", "acknowledged")
+				if fenced := st.fenced(before); slices.Contains(fenced, st.cataloger.Name) != allMissIt {
+					st.t.Errorf("%v were fenced, and %v had the catalog", fenced, st.cataloger)
+				}
+			})
+		})
+	}
 }

@@ -27,7 +27,7 @@ type stage struct {
 
 // onStage is simulateStage for a test that does nothing else.
 func onStage(t *testing.T, s setting, scenario func(*stage)) {
-	if racing() {
+	if racing() && !scenariosUnderRace {
 		t.Skip("the race detector has one thread here, and the schedules make better use of it")
 	}
 	t.Parallel()

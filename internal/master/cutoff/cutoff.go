@@ -73,7 +73,7 @@ func Watch(servers *roster.Roster, self string, wasBlind bool) (blind bool) {
 		// A master that cannot say may reach more, but gets only one turn if there is another cure.
 		better, unknown := askOtherMasters(servers, self)
 		stranded := last.strandedCatalogers(missedFor)
-		if better || unknown && (!wasBlind || len(stranded) == 0 && !last.missesStorage) {
+		if better || unknown && (len(stranded) == 0 || !wasBlind) {
 			return true
 		}
 		for _, id := range stranded {
@@ -201,12 +201,16 @@ func callAround(servers *roster.Roster, members []*roster.Member, last round) ro
 // missesStoresAlone reports whether most of some other servers reach one of the storage nodes that a member says it misses.
 func missesStoresAlone(ctx context.Context, servers *roster.Roster, m *roster.Member) bool {
 	stores := m.Report().MissedStores
-	others := slices.DeleteFunc(servers.Willing(), func(other *roster.Member) bool { return other == m })
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	others = others[:min(len(others), witnesses)]
+	others := someOf(slices.DeleteFunc(servers.Willing(), func(other *roster.Member) bool { return other == m }))
 	reached := parallel.Map(witnesses, others, func(other *roster.Member) bool {
 		silent, err := control.CallReach(ctx, servers.Pool, other.Addr, stores)
 		return err == nil && slices.Contains(*silent, false)
 	})
 	return 2*len(slices.DeleteFunc(reached, func(ok bool) bool { return !ok })) > len(others)
+}
+
+// someOf returns up to witnesses of the members, at random. It reorders them.
+func someOf(members []*roster.Member) []*roster.Member {
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	return members[:min(len(members), witnesses)]
 }

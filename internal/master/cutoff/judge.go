@@ -17,7 +17,7 @@ type round struct {
 	catalogers map[ids.Incarnation]bool
 	missed     map[sighting]bool // False for those that got through.
 
-	missStores    map[ids.Incarnation]bool // True for the servers that reach no node of a volume, though most others do.
+	missStores    map[ids.Incarnation]bool // True for the servers that miss storage nodes that they need, though most others do not.
 	missesStorage bool                     // The leader reaches too few nodes of a volume for a seal.
 }
 
@@ -40,7 +40,7 @@ func (r round) judge() map[ids.Incarnation]string {
 	maps.Copy(lost, r.missedByMost(lost))
 	for id, alone := range r.missStores {
 		if alone && lost[id] == "" {
-			lost[id] = "it cannot reach any copy of some files, which others can"
+			lost[id] = "it cannot reach storage nodes that it needs, and others can"
 		}
 	}
 	if 2*len(lost) > r.servers {

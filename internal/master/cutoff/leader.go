@@ -1,6 +1,7 @@
 package cutoff
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -87,12 +88,33 @@ func askOtherMasters(servers *roster.Roster, self string) (better, unknown bool)
 	n := needsOf(servers, servers.All())
 	masters = slices.DeleteFunc(masters, func(m registry.Leader) bool { return m.Name == self })
 	unmet := parallel.Map(len(masters)+1, masters, func(m registry.Leader) int {
-		silent, err := control.CallReach(ctx, servers.Pool, m.Addr, n.addrs())
-		if err != nil {
+		silent := askMaster(ctx, servers, m.Addr, n.addrs())
+		if silent == nil {
 			return -1
 		}
 		return n.unmet(*silent)
 	})
 	own := n.unmet(control.Silent(servers.Ctx, servers.Pool, n.addrs())) // Last, in case the nodes have only just come back.
 	return slices.ContainsFunc(unmet, func(u int) bool { return u >= 0 && u < own }), own > 0 && slices.Contains(unmet, -1)
+}
+
+// askMaster calls control.Reach on another master, both directly and through a few servers. It returns nil if no call is answered.
+func askMaster(ctx context.Context, servers *roster.Roster, master string, addrs []string) (silent *[]bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	relays := someOf(servers.Willing())
+	answers := parallel.Map(1+witnesses, append(relays, nil), func(via *roster.Member) (silent *[]bool) {
+		var err error
+		if via == nil {
+			silent, err = control.CallReach(ctx, servers.Pool, master, addrs)
+		} else {
+			silent, err = control.CallVia(ctx, servers.Pool, via.Addr, control.Reach, master, &addrs)
+		}
+		if err != nil {
+			return nil
+		}
+		cancel()
+		return silent
+	})
+	return cmp.Or(answers...)
 }
