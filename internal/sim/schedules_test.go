@@ -25,8 +25,8 @@ const faultsPerBudget = 22
 func TestSchedules(t *testing.T) {
 	first, given := someSeed()
 	count := budget()
-	if *runs == 0 { // So that a new kind of fault makes no other rarer, and no pair of others.
-		count = count * len(faults) * len(faults) / (faultsPerBudget * faultsPerBudget)
+	if *runs == 0 { // So that a new kind of fault makes no other rarer, and no pair or triple of others.
+		count = count * len(faults) * len(faults) * len(faults) / (faultsPerBudget * faultsPerBudget * faultsPerBudget)
 	}
 	if given && *runs == 0 {
 		count = 1
