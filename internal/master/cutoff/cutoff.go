@@ -115,7 +115,7 @@ func reroute(servers *roster.Roster, members []*roster.Member, r round, missedFo
 		via := m.Via()
 		switch {
 		case next[m.Incarnation] < reachRounds && via != nil:
-			m.Reroute(nil)
+			m.EndDetour()
 		case next[m.Incarnation] >= reachRounds && (via == nil || !relays(via)):
 			via = nil
 			if i := slices.IndexFunc(members, relays); i >= 0 {

@@ -218,7 +218,7 @@ func (r *Roster) followServers(servers *registry.Mirror[registry.Server]) {
 				m = &Member{Server: s}
 				m.ctx, m.leave = context.WithCancel(r.Ctx)
 				m.heard.Store(new(time.Now()))
-				m.Reroute(nil)
+				m.setRoute(nil)
 				fresh = append(fresh, m)
 			}
 			members = append(members, m)
