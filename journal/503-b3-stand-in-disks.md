@@ -44,3 +44,14 @@ from the first disks (`sim.TestNodesThatWereRefilledOnOtherFoldersAskForThem`). 
 Up to the return, every node sees just what it would see if three failed disks were replaced in turn. That must need no person, and the logs must be trimmed afterwards,
 so the records come to name files that only the new disks have. The return is then the loss of all three. Making the third change wait for some time or for a person
 was considered and not built: a slower rollout would pass, and one changed disk would no longer be a repair. To avoid it, put such nodes back one at a time, with `tern check --wait` between.
+
+## Folders that are known not to last
+
+The loss needs wrong folders that vanish. One under a missing mount stays on the root disk; a container's own goes with the container. A node can often tell that kind by the type of
+its file system. Its record now says whether its folder was on another type than tmpfs, ramfs and overlayfs. If so, it refuses to start on a new folder of those types, so a bad rollout stops at its first node
+(`accidents.TestBugAFolderThatGoesWithItsContainerReplacesADisk`, which uses tmpfs, and skips if the tests' own folder is of such a type). A cluster that has always run on such folders is not affected.
+The cost: to move a node to such a folder on purpose takes a new name. A node is protected from its first start with this version on.
+
+A folder that is mounted from a real disk and later deleted, such as an `emptyDir`, still looks like a new disk. For that case the expected failure cannot be made to pass. It asks for rows `a` and `z` to be read
+after all three copies of an acknowledged write to the same tablet are gone. The first disks are the same whether that write went to `b` or to `a`, so to serve `a` would in one of the two runs be a wrong answer.
+The write could be refused instead, but only by having the second of two replaced disks wait for a person.

@@ -40,6 +40,8 @@ type Store struct {
 	IntactSince Run `json:",omitzero"`
 	// Replaced are disks that the node ran on earlier, and that a seal or a volume may yet need.
 	Replaced []KnownDisk `json:",omitempty"`
+	// Lasting says that its folder is not known to go with its container or at a reboot. Earlier versions did not say.
+	Lasting bool `json:",omitzero"`
 	// Votes says that the node votes on timelines, which earlier versions did not.
 	Votes   bool    `json:",omitzero"`
 	Version Version `json:",omitzero"`

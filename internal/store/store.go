@@ -34,7 +34,7 @@ import (
 // files elsewhere.
 const leaseTTL = 5 * time.Second
 
-// Config is what a storage node needs. The last four may be left out.
+// Config is what a storage node needs. The last five may be left out.
 type Config struct {
 	Name     string
 	Domain   string // Nodes that may fail together share one.
@@ -49,6 +49,7 @@ type Config struct {
 	Ready      func() // Called once the node is serving and registered.
 	Capacity   int64  // The most bytes to hold. Zero is as many as the disk has room for.
 	RepairRate int64  // Bytes a second that repairs may copy to this node. Zero is the default.
+	Volatile   bool   // FS goes with its container or at a reboot: see disk.Volatile.
 	Metrics    prometheus.Registerer
 }
 
@@ -124,7 +125,7 @@ func (s *store) start(ctx context.Context) error {
 	var counted uint64
 	var cluster string
 	var before registry.Store
-	s.self = registry.Store{Name: s.Name, Domain: s.Domain, Addr: s.Addr, Votes: true, Version: registry.Latest}
+	s.self = registry.Store{Name: s.Name, Domain: s.Domain, Addr: s.Addr, Lasting: !s.Volatile, Votes: true, Version: registry.Latest}
 	err := s.insist(ctx, func() (err error) {
 		if cluster, err = s.Registry.ClusterID(ctx); err != nil {
 			return err
@@ -155,6 +156,11 @@ func (s *store) start(ctx context.Context) error {
 	}
 	if s.self.Disk, err = claimFolder(s.FS, cluster, s.Name); err != nil {
 		return err
+	}
+	// Once refilled, this folder would count as the node's disk. A rollout that did so to every node would lose all data with its containers.
+	if s.Volatile && before.Lasting && s.self.Disk != before.Disk {
+		return errs.New(errs.Precondition, "storage node %q last ran on a disk, and this folder is in memory or is a container's own: "+
+			"mount its disk, or a new one. If this folder is meant, start the node under a new --name with an empty folder", s.Name)
 	}
 	entries, err := s.FS.List()
 	if err != nil {

@@ -1,0 +1,36 @@
+package accidents
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/terntables/tern/internal/disk"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// B3. A rollout leaves out a storage node's volume, so its folder is the container's own. Once refilled, that would be the node's disk.
+func TestBugAFolderThatGoesWithItsContainerReplacesADisk(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	volatile, err := os.MkdirTemp("/dev/shm", "tern")
+	if err != nil {
+		t.Skip("there is no folder in memory:", err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(volatile) })
+	if !disk.Volatile(volatile) || disk.Volatile(os.TempDir()) {
+		t.Skip("this needs one folder in memory and one on a disk")
+	}
+	c := newCluster(t, setup{})
+	c.fill("t")
+	c.stop("store1")
+	c.unmount("store1")
+	testkit.Check(t, os.Symlink(volatile, c.dir("store1")))
+	c.launch("store1")
+	c.awaitExit("store1")
+	if said := c.log("store1"); !strings.Contains(said, "mount its disk") {
+		t.Errorf("the node has not said why it stops:\n%s", said)
+	}
+	c.remount("store1")
+	c.mustServe()
+}
