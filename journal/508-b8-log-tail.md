@@ -51,7 +51,17 @@ go on from there to the end of the sector or record (`stored.TestBugABitThatFlip
 
 A header whose last byte began a sector, and flipped to zero, passed for torn too. Now the payload's first byte must also be zero (`stored.TestBugAHeadersLastByteIsTakenForALostSector`).
 Lost sectors raise no false doubt, wherever they cut a header (`stored.TestLostSectorsAreNoDamageWhereverTheyCutAHeader`).
-**Still open:** damage of several bits to a last record that has a sector of zeros of its own. `stored.TestBugTwoFlippedBitsBesideZerosAreTakenForAHole` is an expected failure.
-The record's one checksum cannot tell that from a lost sector. That would take a checksum for each sector, and so a new format, which was not tried.
 
 A further reviewer read that change and ran its tests, and found no lost sector that it takes for damage.
+
+## Several wrong bits beside zeros
+
+A record's one checksum cannot tell several wrong bits from a lost sector, if the record has a sector of zeros of its own. But a later record's header says how much of the log was durable when
+that was appended. So once a record with 256 aligned zeros is durable, the writer appends an empty one, and acknowledges nothing from the first on until the second is durable too.
+Any two copies that acknowledge it then show a seal that it was not torn, whatever the damage. No format changes: every version's replay passes over the empty record, and every version's seal reads its header.
+
+`sim.TestBugTwoFlippedBitsBesideZerosAreTakenForAHole` lost the write before, with two bits and with nine. It replaces a test of that name in `stored`, which asked for the verdict from the one record's bytes.
+The cost is a second sync for such a write, and for those that share its first. It takes a value that has such zeros and does not compress. Speed was not measured.
+
+Not covered: several wrong bits in a record of the last second that ends in a zero byte, as one in 256 does, and is followed by more bytes. That still passes for a write that was saved in part.
+A second sync for those would be paid by most syncs of a busy log. Damage that itself zeroes a sector is a loss without a trace, as above.

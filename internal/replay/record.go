@@ -41,6 +41,9 @@ func (r *Record) AppendHeader(dst []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(append(dst, format), uint64(r.Table)), uint64(r.Now))
 }
 
+// Filler returns a record that has no cells, and is of no table.
+func Filler() []byte { return new(block.Block).Encode(new(Record).AppendHeader(nil), block.Fast) }
+
 // Parse returns a record that shares memory with stored.
 func Parse(stored []byte) (Record, error) {
 	if len(stored) == 0 || stored[0] != format {

@@ -157,6 +157,7 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 		Registry:     s.Registry,
 		SegmentBytes: min(c.LogBytes/segmentsInLog, maxSegmentBytes),
 		Logger:       s.Log,
+		Filler:       replay.Filler(),
 	})
 	if err != nil {
 		return nil, err

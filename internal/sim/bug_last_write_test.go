@@ -64,3 +64,24 @@ func TestBugTheLastWriteIsLostWithoutATrace(t *testing.T) {
 		st.loseLastWrite("acknowledged", func(data []byte, before int) []byte { return data[:min(before, len(data))] })
 	})
 }
+
+// No checksum tells several wrong bits from a lost sector, if the record has a sector of zeros of its own.
+func TestBugTwoFlippedBitsBesideZerosAreTakenForAHole(t *testing.T) {
+	value := make([]byte, 64<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	clear(value[30_000:31_100])
+	for name, flips := range map[string]map[int]byte{"in one byte": {100: 3}, "far apart": {100: 4, 50_000: 0xff}} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				st.loseLastWrite(string(value), func(data []byte, before int) []byte {
+					for at, bits := range flips {
+						if len(data) > before+len(value) {
+							data[before+len(value)-at] ^= bits
+						}
+					}
+					return data
+				})
+			})
+		})
+	}
+}

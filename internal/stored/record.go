@@ -1,6 +1,7 @@
 package stored
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"io"
@@ -50,6 +51,17 @@ func (r Record) Stamp(log ids.Log, position, durable ids.Position) {
 
 // Payload returns what was appended.
 func (r Record) Payload() []byte { return r[HeaderBytes:] }
+
+// HasZeros reports whether the record may have a whole sector of zeros, at some offset in a segment.
+func (r Record) HasZeros() bool {
+	var zeros [sectorBytes / 2]byte
+	for ; len(r) >= len(zeros); r = r[len(zeros):] {
+		if r[0] == 0 && bytes.Equal(r[:len(zeros)], zeros[:]) {
+			return true
+		}
+	}
+	return false
+}
 
 // headerSum depends on the writer, so that no other log's record passes for ours.
 func headerSum(b []byte, log ids.Log) uint32 {

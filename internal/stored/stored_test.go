@@ -230,14 +230,3 @@ func TestLostSectorsAreNoDamageWhereverTheyCutAHeader(t *testing.T) {
 		}
 	}
 }
-
-func TestBugTwoFlippedBitsBesideZerosAreTakenForAHole(t *testing.T) {
-	if testkit.KnownBug(t, 8) {
-		return
-	}
-	r := secondRecord([]byte("before"), make([]byte, 2*sectorBytes), []byte("after"))
-	r[HeaderBytes] ^= 3
-	if !tailIsDamaged(t, sectorBytes, r) {
-		t.Error("the record has lost no sector, and is taken for torn")
-	}
-}

@@ -39,6 +39,8 @@ type Config struct {
 	Registry     *registry.Registry
 	SegmentBytes int64 // A segment is closed once it is this long. Zero is the default.
 	Logger       *slog.Logger
+	// Filler is a payload that the log's readers pass over. Unless it is nil, it follows records that have zeros: see zeroed.
+	Filler []byte
 }
 
 // Writer appends to a log. It is safe for concurrent use.
@@ -54,7 +56,8 @@ type Writer struct {
 
 	asked atomic.Uint64 // Counts the calls of Confirm.
 
-	// These change only under mu. Invariant: durable <= last.
+	// These change only under mu. Invariant: settled <= durable <= last.
+	settled   atomic.Uint64 // Records up to this one may be acknowledged: see zeroed.
 	durable   atomic.Uint64
 	last      atomic.Uint64
 	hurried   atomic.Uint64 // The last record that is not Unhurried.
@@ -70,6 +73,7 @@ type Writer struct {
 	open    []*link
 	closed  []closedSegment // Those not yet trimmed, in order.
 	expired ids.Position    // See Expire.
+	zeroed  []zeroed        // Those not yet settled, in order.
 	// refusedSince is when a segment first lost its quorum for want of room. It is zero
 	// if a record has become durable since.
 	refusedSince time.Time
@@ -121,8 +125,18 @@ func (w *Writer) AppendWith(urgency Urgency, parts ...[]byte) ids.Position {
 	if size := len(record.Payload()); size > stored.MaxPayloadBytes {
 		w.giveUp(errs.New(errs.Unknown, "a record of %d bytes is too large for log %v", size, w.config.Log))
 	}
+	hasZeros := w.config.Filler != nil && record.HasZeros()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	position := w.enqueue(urgency, record)
+	if hasZeros {
+		w.zeroed = append(w.zeroed, zeroed{position: position})
+	}
+	return position
+}
+
+// enqueue needs w.mu.
+func (w *Writer) enqueue(urgency Urgency, record stored.Record) ids.Position {
 	if urgency != Unhurried {
 		w.hurried.Store(w.last.Load() + 1)
 	}
@@ -164,10 +178,10 @@ func (w *Writer) atLeisure() bool {
 // hasUrgent reports whether an urgent record is not yet durable.
 func (w *Writer) hasUrgent() bool { return w.urgent.Load() > w.durable.Load() }
 
-// Wait returns once Durable has reached position. After an error the record may or
+// Wait returns once the records up to position are durable, and may be acknowledged. After an error they may or
 // may not be in the log.
 func (w *Writer) Wait(ctx context.Context, position ids.Position) error {
-	return w.await(ctx, &w.durable, uint64(position), &w.moreDurable)
+	return w.await(ctx, &w.settled, uint64(position), &w.moreDurable)
 }
 
 // await waits for a counter to reach a goal.
@@ -214,6 +228,7 @@ func (w *Writer) acknowledge() {
 	}
 	w.pending = slices.Delete(w.pending, 0, count)
 	w.durable.Add(uint64(count))
+	w.settleRecords()
 	w.refusedSince = time.Time{}
 	w.moreDurable.Raise()
 	if w.open[0].durableBytes+w.open[0].surplus >= w.config.SegmentBytes {
