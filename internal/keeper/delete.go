@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/parallel"
@@ -16,6 +18,9 @@ import (
 )
 
 const deleteBatch = 16
+
+// ErrLeftOver says that some nodes have failed to delete their copies. The others have deleted theirs.
+var ErrLeftOver = errors.New("some copies are left over")
 
 // List returns, in order, the sorted files in a span of which a node within reach
 // has a copy, and their sizes. Those in the bucket come in any order.
@@ -72,14 +77,18 @@ func (k *Keeper) deleteFrom(ctx context.Context, names map[*files.Node][]stored.
 	s, failures := k.latest.Load(), make([]error, len(names))
 	parallel.Each(maxCalls, slices.Collect(maps.Keys(names)), func(i int, n *files.Node) {
 		for batch := range slices.Chunk(names[n], deleteBatch) {
-			if n.Running() && s.usage[n.Name] != nil && failures[i] == nil {
+			if n.Running() && s.usage[n.Name] != nil && !errs.Silent(failures[i]) {
 				ctx, cancel := k.whileRunning(ctx, n, callTimeout)
-				_, failures[i] = storerpc.Delete.Call(ctx, k.files.Pool(), n.Addr, &storerpc.DeleteRequest{To: n.To, Names: batch, SpareIn: spareIn})
+				_, err := storerpc.Delete.Call(ctx, k.files.Pool(), n.Addr, &storerpc.DeleteRequest{To: n.To, Names: batch, SpareIn: spareIn})
 				cancel()
+				failures[i] = cmp.Or(err, failures[i])
 			}
 		}
 	})
-	return errors.Join(failures...)
+	if err := errors.Join(failures...); err != nil {
+		return fmt.Errorf("%w: %w", ErrLeftOver, err)
+	}
+	return nil
 }
 
 // SweepSegments deletes the segment files that the registry does not list and never will.

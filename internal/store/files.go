@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -124,10 +125,16 @@ func (s *store) delete(ctx context.Context, r *storerpc.DeleteRequest) (*rpc.Non
 	defer s.changed.Raise()
 	var freed int64
 	defer func() { s.inventory.borrow(-freed) }()
+	var failure error
 	for _, name := range r.Names {
-		freed += s.inventory.remove(name) // First, or a check in progress would take this for damage.
+		listed := s.inventory.has(name)
+		bytes := s.inventory.remove(name) // First, or a check in progress would take this for damage.
+		freed += bytes
 		if err := s.FS.Remove(name.String()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, s.diskFailed(name, err)
+			if failure = s.diskFailed(name, err); listed && s.mayHave(name) {
+				s.inventory.put(name, bytes) // So it is deleted again, or counts if its volume returns.
+			}
+			continue
 		}
 		s.mu.Lock()
 		delete(s.segments, name)
@@ -135,7 +142,16 @@ func (s *store) delete(ctx context.Context, r *storerpc.DeleteRequest) (*rpc.Non
 		s.mu.Unlock()
 	}
 	if s.space().logRoom() < ampleBytes {
-		return nil, s.diskFailed("its folder", s.FS.SyncNames())
+		return nil, cmp.Or(failure, s.diskFailed("its folder", s.FS.SyncNames()))
 	}
-	return nil, nil
+	return nil, failure
+}
+
+// mayHave reports false only if the folder is known to lack a file.
+func (s *store) mayHave(name stored.Name) bool {
+	f, err := s.FS.Open(name.String())
+	if err == nil {
+		_ = f.Close()
+	}
+	return !errors.Is(err, fs.ErrNotExist)
 }

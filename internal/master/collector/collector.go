@@ -12,11 +12,12 @@
 //     that overlap the scan are waited for and scanned too, until there are no more.
 //  3. Ask the servers which of those an unfinished read still uses.
 //
-// Any failure ends the round: doubt is never absence. After the masters have been recovered from one
+// Any failure but that of a delete ends the round: doubt is never absence. After the masters have been recovered from one
 // folder, their records may lack files that are needed, so no round begins until a person says so.
 package collector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -138,12 +139,15 @@ func (c *Collector) collect(ctx context.Context) error {
 	}
 	var round wire.Collection
 	var rest time.Duration
+	var leftOver error
 	for _, span := range c.keeper.Spans(ctx) {
 		_ = backoff.Sleep(ctx, rest) // If ctx has ended, the next step says so.
 		began := time.Now()
 		err := c.collectSpan(ctx, span, &round)
 		if errors.Is(err, files.ErrMayBeCopy) { // The status says so. The spans of the bucket come last.
 			break
+		} else if errors.Is(err, keeper.ErrLeftOver) {
+			leftOver = err
 		} else if err != nil {
 			return err
 		}
@@ -151,7 +155,7 @@ func (c *Collector) collect(ctx context.Context) error {
 		round.Took, rest = round.Took+took, min(restPerWork*min(took, time.Duration(max(round.Tablets, round.Files))*workPerTablet), longestRest)
 	}
 	c.last.Store(&round)
-	return backoff.Sleep(ctx, rest)
+	return cmp.Or(backoff.Sleep(ctx, rest), leftOver)
 }
 
 func (c *Collector) collectSpan(ctx context.Context, span keeper.Span, round *wire.Collection) error {
@@ -186,14 +190,14 @@ func (c *Collector) collectSpan(ctx context.Context, span keeper.Span, round *wi
 	if err == nil && len(unused) > 0 {
 		err = c.keeper.Delete(ctx, unused)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, keeper.ErrLeftOver) {
 		return err
 	}
 	round.Tablets, round.Files, round.Deleted = needed.tablets, round.Files+len(sizes), round.Deleted+len(unused)
 	for _, size := range sizes {
 		round.Bytes += size
 	}
-	return c.forgetLogs(ctx, census, writing, needed)
+	return cmp.Or(c.forgetLogs(ctx, census, writing, needed), err)
 }
 
 // askWriters returns a reply for each of census.Unsealed, or nil if it gives none.
