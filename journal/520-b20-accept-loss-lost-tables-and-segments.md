@@ -16,20 +16,25 @@ Files were deleted, and changes were acknowledged, as soon as etcd had committed
 - Before a trim or the collector deletes files, it writes a [stamp](522-b22-a-folder-that-lacked-the-last-seconds-passed.md), and waits until two saved copies have that.
 - So do changes to tables, backups, tokens and the catalog's own tablets, and a new server's first segment. A node that such a change waits for skips its rest.
 
-The waits end after 12 s, and at once if no copy can be written. Otherwise full disks could stop the deletes that would make room. A change waits only 500 ms for the second copy.
-So the bug is left where none of the three nodes can save the records.
+The waits end after 12 s, and at once if no copy can be written. A change waits only 500 ms for the second copy, and is then acknowledged: if it is in no copy, it is the loss that a person accepts.
+A delete fails instead, on the storage nodes and in the bucket, and the collector tries again. So whatever the saved copies name is still there. A node of an earlier version cannot say what it has saved, and counts as one that has.
+
+A node may have missed the deletion of a trimmed segment, so that the log has a gap after it. Trims go in order, so what comes before a gap is dropped and what follows is adopted,
+unless two members of some volume may have lost data since the log began. The gap may then be a loss, and the log ends before it.
 
 ## Test
 
 `accidents.TestBugAcceptLossDropsTheLastSegment`, `wal.TestRollsThatTheRecordsLackAreAdopted`, `sim.TestSavedRecordsNeverNameADeletedSegment` and `sim.TestSavedRecordsHaveATableOnceItIsMade`.
 
 `accidents.TestBugAcceptLossJustAfterTheCatalogWasFlushed` put back the last copy from before the flush, however long before the deletion of the log that had been replaced.
-A power cut leaves that state now only if no node can save. So that scenario is the expected failure `TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed`.
-The test itself now makes the records large, so that the saves really lag, and puts nothing back.
+A power cut leaves that state now only if no node can save. The test itself now makes the records large, so that the saves really lag, and puts nothing back.
+`TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed` makes every save fail. It too used to put back an old copy after the nodes had saved a later one, which no node could have known of.
+It failed before deletes were held, as did `sim.TestBugFilesAreDeletedThoughNoCopyCanBeSaved`. `wal.TestBugALeftoverOfATrimHidesTheRestOfTheLog` lost 144 of 281 records.
 
 ## Cost
 
 One more write to etcd for each trim and each batch of the collector's deletes, and a save of the records on three nodes. A change of a table waits for that save. Speed was not measured.
+While two of the three saving nodes are away or cannot save, logs and garbage pile up in the whole cluster, until they are mended or replaced. The status says so.
 After an accepted loss, logs are sealed only when every storage node has answered, or has been away for 20 s. With two members of a volume away, they wait until those are declared lost.
 
 ## Second review
@@ -39,7 +44,6 @@ After an accepted loss, logs are sealed only when every storage node has answere
   `wal.TestBugASegmentOnLateNodesIsNotAdopted`. That also adopts and seals with one node away. `TestSegmentsAfterATrimmedStretchAreAdopted` held.
 - With slow saves a table was acknowledged before any copy had it. It now waits for one: `sim.TestBugATableIsMadeBeforeASlowSave`. With very large records, each change of a table costs three nodes an encoding of them.
 - A node that kept no copy, as just after its start, counted as one that had saved. It no longer does.
-- By reading: a segment is not adopted if the one before it is gone and an earlier one is still there. That needs a delete that no copy has recorded, or the loss of two disks.
 - The tests of `registry`, `files`, `wal`, `locate` and `client` passed under the race detector.
 - A third reviewer tried the wait for one copy. With one storage node frozen, off or stuck in a save, a new table, a write and a read took under 0.3 s together in the simulation: `sim.TestOneStorageNodeHoldsUpNoChangeOfATable`.
 - `TestBugAcceptLossJustAfterTheCatalogWasFlushed` also fails, in the same way, if only the waits for the copies are taken out.

@@ -5,8 +5,10 @@ package files
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
@@ -14,6 +16,7 @@ import (
 )
 
 // The copies guard against the loss of all masters' disks. Their own nodes' troubles must not stop the cluster, so the waits end.
+// A change is then acknowledged all the same, but nothing is deleted.
 const (
 	// savePatience is how long a change waits for a second copy. That is many times what a save takes, unless the cluster has hundreds of nodes.
 	savePatience = 500 * time.Millisecond
@@ -23,22 +26,23 @@ const (
 
 // AwaitSaved has the copies saved at once. It waits for one of them to have a stamp, and a little for a second.
 func (c *Client) AwaitSaved(ctx context.Context, stamp timeline.Position) {
-	c.awaitSaved(ctx, stamp, true)
+	_ = c.awaitSaved(ctx, stamp, true)
 }
 
 // BeforeDelete comes between the change to the records that frees files, and their deletion.
+// It fails unless two copies have that change: a recovery from the older ones would need those files.
 func (c *Client) BeforeDelete(ctx context.Context) error {
 	stamp, err := c.registry.Stamp(ctx)
 	if err == nil && stamp.Timeline != 0 {
-		c.awaitSaved(ctx, stamp, false)
+		err = c.awaitSaved(ctx, stamp, false)
 	}
 	return err
 }
 
-func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bool) {
+func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bool) error {
 	volume, ok := c.View().Volume(registry.SavingVolume)
 	if !ok {
-		return
+		return nil
 	}
 	calling, cancel := context.WithTimeout(rpc.Rare(c.ctx), saveLimit)
 	defer func() { time.AfterFunc(vouchLinger, cancel) }()
@@ -56,16 +60,30 @@ func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bo
 	if now {
 		impatient = time.After(savePatience)
 	}
-	for saved, wanted := 0, registry.Quorum; asked > 0 && saved < wanted; {
+	saved, unsaid, failure := 0, 0, errSaverAway
+	for wanted := registry.Quorum; asked > 0 && saved < wanted; {
 		select {
 		case err := <-answers:
-			if asked--; err == nil {
+			asked--
+			switch {
+			case err == nil:
 				saved++
+			case errs.Is(err, errs.Unimplemented): // An earlier version cannot say.
+				unsaid++
+			default:
+				failure = err
 			}
 		case <-impatient:
 			wanted = 1
 		case <-ctx.Done():
-			return
+			return ctx.Err()
 		}
 	}
+	if saved+unsaid >= registry.Quorum {
+		return nil
+	}
+	return errs.New(errs.Busy, "no file is deleted until two of the storage nodes %s, %s and %s have saved a copy of the masters' records: %s",
+		volume.Nodes[0].Name, volume.Nodes[1].Name, volume.Nodes[2].Name, failure.Error())
 }
+
+var errSaverAway = errors.New("not all of them answer")

@@ -47,6 +47,9 @@ func (k *Keeper) List(ctx context.Context, span Span) (listed []ids.File, sizes 
 // up in a later List. The files must be of one span.
 func (k *Keeper) Delete(ctx context.Context, doomed []ids.File) error {
 	if bucket, _ := k.files.Bucket(); len(doomed) > 0 && doomed[0].Volume.InBucket() {
+		if err := k.files.BeforeDelete(ctx); err != nil {
+			return err
+		}
 		return bucket.Delete(ctx, doomed)
 	}
 	s, view := k.latest.Load(), k.files.View()
@@ -77,11 +80,15 @@ func (k *Keeper) deleteFrom(ctx context.Context, names map[*files.Node][]stored.
 	s, failures := k.latest.Load(), make([]error, len(names))
 	parallel.Each(maxCalls, slices.Collect(maps.Keys(names)), func(i int, n *files.Node) {
 		for batch := range slices.Chunk(names[n], deleteBatch) {
-			if n.Running() && s.usage[n.Name] != nil && !errs.Silent(failures[i]) {
+			if n.Running() && s.usage[n.Name] != nil {
 				ctx, cancel := k.whileRunning(ctx, n, callTimeout)
 				_, err := storerpc.Delete.Call(ctx, k.files.Pool(), n.Addr, &storerpc.DeleteRequest{To: n.To, Names: batch, SpareIn: spareIn})
+				silent := ctx.Err() != nil || errs.Is(err, errs.Unreachable)
 				cancel()
 				failures[i] = cmp.Or(err, failures[i])
+				if silent {
+					return
+				}
 			}
 		}
 	})

@@ -91,6 +91,7 @@ type Follower struct {
 	told    atomic.Pointer[timeline.Position] // Nil, or the latest that Registry.Remember was given.
 	written atomic.Pointer[timeline.Position] // Nil, or the latest that has been written to the node's disk.
 	saver   atomic.Pointer[saver]             // Nil unless the node keeps a copy of the records.
+	saves   atomic.Bool                       // SaveRecords has been called.
 }
 
 // standing is what a check leaves a node knowing.

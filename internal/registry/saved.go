@@ -121,6 +121,9 @@ func DescribeSaved(encoded []byte) (generation uint64, unconfirmed bool, _ error
 // SaveRecords runs on every storage node until ctx ends. While the node is one of the three
 // that keep a copy of the records, it passes a new copy to save soon after each change.
 func (r *Registry) SaveRecords(ctx context.Context, node string, log *slog.Logger, save func([]byte) error) {
+	if r.follower != nil {
+		r.follower.saves.Store(true)
+	}
 	var volume *Mirror[Volume]
 	err := backoff.Until(ctx, func() (err error) {
 		volume, err = mirror[Volume](ctx, r, numbered(volumesPrefix, SavingVolume))

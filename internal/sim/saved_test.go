@@ -3,7 +3,9 @@ package sim
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -148,4 +150,47 @@ func TestOneStorageNodeHoldsUpNoChangeOfATable(t *testing.T) {
 			})
 		}
 	}
+}
+
+// B20. While no copy can be saved, a recovery would go by the old ones. So all that they name must stay, and go once they are saved again.
+func TestBugFilesAreDeletedThoughNoCopyCanBeSaved(t *testing.T) {
+	var failing atomic.Bool
+	s := oldRecordsSetting()
+	s.saveRecords = func(string, []byte) error {
+		if failing.Load() {
+			return errors.New("the disk takes no copy")
+		}
+		return nil
+	}
+	onStage(t, s, func(st *stage) {
+		var removed atomic.Int64
+		time.Sleep(5 * time.Second)
+		failing.Store(true)
+		st.lieInWait(0, func(step world.Step) bool {
+			if _, ok := stored.ParseName(step.On); ok && step.What == "remove" {
+				removed.Add(1)
+			}
+			return false
+		}, nil)
+		for range 2 {
+			oldRecordsWrite(st)
+			st.must(st.admin.Compact(st.within(serviceLimit), notes))
+			time.Sleep(20 * time.Second)
+		}
+		if n := removed.Load(); n > 0 {
+			t.Errorf("%d copies of files have been deleted", n)
+		}
+		st.eventually(serviceLimit, func(ctx context.Context) error {
+			status, err := st.admin.Status(ctx)
+			if err == nil && !strings.Contains(strings.Join(status.Notes, "\n"), "no file is deleted until") {
+				err = fmt.Errorf("the status does not say why nothing is deleted: %q", status.Notes)
+			}
+			return err
+		})
+		failing.Store(false)
+		time.Sleep(20 * time.Second)
+		if removed.Load() == 0 {
+			t.Error("nothing has been deleted since the copies were saved")
+		}
+	})
 }

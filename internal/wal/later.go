@@ -140,12 +140,42 @@ func adopt(ctx context.Context, reg *registry.Registry, fc *files.Client, found 
 	var closed *Segment
 	if len(segments) > 0 {
 		closed = &segments[len(segments)-1]
-		if fits, err := closeBefore(ctx, fc, closed, next.First); err != nil || !fits {
+		fits, err := closeBefore(ctx, fc, closed, next.First)
+		if err == nil && !fits && next.First > closed.First && log.Lane != ids.CatalogLane {
+			closed = nil
+			fits, err = forgetIfTrimmed(ctx, reg, fc, segments)
+		}
+		if err != nil || !fits {
 			return false, err
 		}
 	}
 	err = reg.AdoptSegment(ctx, head, closed, next)
 	return err == nil, err
+}
+
+// forgetIfTrimmed removes the segments that come before a gap in their log, if a trim has made that. Trims go in order, so these are
+// then leftovers. Two nodes had what is missing, so it was trimmed unless two of one volume may have lost data since the log began.
+func forgetIfTrimmed(ctx context.Context, reg *registry.Registry, fc *files.Client, segments []Segment) (trimmed bool, _ error) {
+	stores, err := reg.Stores(ctx)
+	if err != nil {
+		return false, err
+	}
+	intact := map[string]bool{}
+	for _, s := range stores {
+		intact[s.Name] = !s.Lost && s.IntactSince <= registry.Run(segments[0].File.Writer)
+	}
+	for _, volume := range fc.View().Volumes {
+		sound := slices.DeleteFunc(volume.Nodes[:], func(n *files.Node) bool { return !intact[n.Name] || n.OutOfReach() >= absentAfter })
+		if len(sound) < registry.Quorum {
+			return false, nil
+		}
+	}
+	for _, seg := range segments {
+		if err := reg.ForgetDeletedSegment(ctx, seg); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // first returns the position of the segment's first record, or zero if no copy has a sound header.

@@ -145,3 +145,38 @@ func TestBugAMovedSegmentIsTakenForDeleted(t *testing.T) {
 		t.Errorf("%d segments were forgotten, and the error is %v", forgotten, err)
 	}
 }
+
+// B20. A node has missed the deletion of a trimmed segment, and the records are older than that trim.
+func TestBugALeftoverOfATrimHidesTheRestOfTheLog(t *testing.T) {
+	f := start(t, 6, 16<<10)
+	for len(f.segments()) < 6 {
+		f.write(10)
+	}
+	f.write(1)
+	segments := f.segments()
+	f.declareDead()
+	f.writer.Close()
+	for _, n := range f.Nodes {
+		node := f.Client().View().Node(n.Name)
+		request := &storerpc.DeleteRequest{To: node.To}
+		for i, seg := range segments[:3] {
+			if i != 1 || n.Name != seg.Holders[0].Name {
+				request.Names = append(request.Names, stored.Segment(seg.File, seg.Lane))
+			}
+		}
+		_, err := storerpc.Delete.Call(f.ctx, f.Pool, node.Addr, request)
+		f.must(err)
+	}
+	f.endRecordsAt(segments[0])
+	for _, step := range []func(context.Context, *registry.Registry, *files.Client, ids.Incarnation) (int, error){wal.ForgetDeleted, wal.AdoptLater} {
+		f.eventually(func() error {
+			_, err := step(f.ctx, f.Registry, f.Client(), f.log.Writer)
+			return err
+		})
+	}
+	f.seal()
+	if first := f.segments()[0]; first.File != segments[3].File {
+		t.Errorf("the log begins with %v, not %v", first.File, segments[3].File)
+	}
+	f.checkLog()
+}

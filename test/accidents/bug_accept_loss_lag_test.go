@@ -1,20 +1,23 @@
 package accidents
 
 import (
-	"bytes"
-	"compress/gzip"
+	"context"
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/kv/etcd"
+	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/testkit"
 )
 
@@ -47,20 +50,8 @@ func TestBugAcceptLossDropsTheLastSegment(t *testing.T) {
 	c.mustServe()
 }
 
-// acceptLossLagRoot returns store1's copy of the records, and what that says of the catalog's first tablet.
-func acceptLossLagRoot(c *cluster) (saved []byte, root string) {
-	saved, _ = os.ReadFile(savedRecordsPath(c, "store1"))
-	unzipped, err := gzip.NewReader(bytes.NewReader(saved))
-	if err != nil {
-		return nil, ""
-	}
-	var records struct{ Values map[string]string }
-	_ = json.NewDecoder(unzipped).Decode(&records)
-	return saved, records.Values["/tern/catalog/"]
-}
-
-// acceptLossLagFill writes to the catalog until its log is trimmed. It returns the files that the log had before.
-func acceptLossLagFill(c *cluster) (logs []string) {
+// acceptLossLagFill writes to the catalog until its log is deleted or ctx ends. It returns the files that the log had before.
+func acceptLossLagFill(ctx context.Context, c *cluster) (logs []string) {
 	logs, err := filepath.Glob(filepath.Join(c.root, "store?", "data", "*.log1"))
 	c.must("listing the catalog's log", err)
 
@@ -72,8 +63,8 @@ func acceptLossLagFill(c *cluster) (logs []string) {
 		cuts = append(cuts, append(fmt.Append(nil, 100+i), noise...))
 	}
 	go func() { // In a real cluster, the flushes of tablets fill the catalog's log.
-		for i := 0; c.ctx.Err() == nil && len(missing(logs)) == 0; i++ {
-			_ = client.CreateTable(c.ctx, tern.Schema{Name: fmt.Sprint("filler", i), Families: []tern.Family{{Name: "f"}}}, cuts...)
+		for i := 0; ctx.Err() == nil && len(missing(logs)) == 0; i++ {
+			_ = client.CreateTable(ctx, tern.Schema{Name: fmt.Sprint("filler", i), Families: []tern.Family{{Name: "f"}}}, cuts...)
 		}
 	}()
 	return logs
@@ -105,7 +96,7 @@ func TestBugAcceptLossJustAfterTheCatalogWasFlushed(t *testing.T) {
 	c.fill("t")
 	acceptLossLagPad(c)
 	awaitSavedRecords(c)
-	logs := acceptLossLagFill(c)
+	logs := acceptLossLagFill(c.ctx, c)
 	for end := time.Now().Add(patience); len(missing(logs)) < len(logs); c.wait(2 * time.Millisecond) {
 		if time.Now().After(end) {
 			t.Fatal("the catalog has not been flushed")
@@ -117,31 +108,54 @@ func TestBugAcceptLossJustAfterTheCatalogWasFlushed(t *testing.T) {
 	c.mustServe()
 }
 
-// The same, but the copy is the last one from before that flush, as it is if no storage node has been able to save another.
+// The same, but no storage node has been able to save a copy since before that flush.
 func TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 20) {
-		return
-	}
 	t.Parallel()
 	c := newCluster(t, setup{})
 	c.snapshot("master1")
 	c.must("turning splits off", c.tern("settings", "--automatic=false"))
 	c.fill("t")
 	awaitSavedRecords(c)
-	lagging, root := acceptLossLagRoot(c)
-	logs := acceptLossLagFill(c)
-	lastCurrent := time.Now()
-	for end := time.Now().Add(patience); len(missing(logs)) < len(logs); {
-		if time.Now().After(end) {
-			t.Skip("the catalog has not been flushed")
-		}
-		if saved, now := acceptLossLagRoot(c); now == root {
-			lagging, lastCurrent = saved, time.Now()
-		}
-		c.wait(2 * time.Millisecond)
+	draft := func(store string) string { return filepath.Join(c.dir(store), ".records.json.gz.draft") }
+	for _, store := range threeStores { // A folder that is not empty is in the way of every save.
+		c.must("stopping the saves", c.within(patience, func() error { return os.MkdirAll(filepath.Join(draft(store), "in the way"), 0o700) }))
 	}
-	t.Logf("store1 still had this copy %v before the catalog's log was deleted", time.Since(lastCurrent))
-	acceptLossLagRecover(c, lagging)
+
+	records, err := etcd.Dial([]string{c.addr("master1", "--etcd-listen")}, nil)
+	c.must("dialling etcd", err)
+	defer records.Close()
+	var first []string // The keys of the catalog's segments.
+	c.must("listing the segments", c.within(patience, func() error {
+		entries, _, err := records.List(c.ctx, "/tern/segments/")
+		for _, e := range entries {
+			var segment registry.Segment
+			if json.Unmarshal(e.Value, &segment) == nil && segment.Lane == ids.CatalogLane {
+				first = append(first, e.Key)
+			}
+		}
+		return err
+	}))
+	filling, stop := context.WithCancel(c.ctx)
+	defer stop()
+	logs := acceptLossLagFill(filling, c)
+	c.must("flushing the catalog", c.within(patience, func() error {
+		entries, _, err := records.List(c.ctx, "/tern/segments/")
+		if err == nil && slices.ContainsFunc(entries, func(e kv.Entry) bool { return slices.Contains(first, e.Key) }) {
+			err = errors.New("its log has not been trimmed")
+		}
+		return err
+	}))
+	stop()
+	for end := time.Now().Add(5 * time.Second); len(missing(logs)) < len(logs) && time.Now().Before(end); {
+		c.wait(10 * time.Millisecond)
+	}
+
+	c.powerCut()
+	c.rollBack("master1")
+	for _, store := range threeStores {
+		c.must("mending the disk", os.RemoveAll(draft(store)))
+	}
+	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
 	c.mustServe()
 }
