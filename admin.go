@@ -276,6 +276,11 @@ func (c *Client) ConfirmTime(ctx context.Context, now time.Time) error {
 	return classifiedWrite(c.inner.ConfirmTime(ctx, now.UnixMicro()))
 }
 
+// ClaimBucket lets a cluster that may be a copy delete files from its bucket. Any other cluster that needs them loses them.
+func (c *Client) ClaimBucket(ctx context.Context) error {
+	return classifiedWrite(c.inner.ClaimBucket(ctx))
+}
+
 // ConfirmRecovery lets the masters delete files again after `tern recover-master`.
 func (c *Client) ConfirmRecovery(ctx context.Context) error {
 	return classifiedWrite(c.inner.ConfirmRecovery(ctx))

@@ -14,7 +14,7 @@ The two also give out the same incarnation IDs, and file names began at 1. So ea
 ## Fix
 
 - Each master records a digest of its place in etcd: the machine's ID and network cards, and the folder's path, inode and time of birth. With an outside etcd, its addresses stand for the folder.
-- A copy always begins a new timeline. A timeline owns the bucket only if one of its masters is in its recorded place, or after `tern confirm-recovery`.
+- A copy always begins a new timeline. A timeline owns the bucket only if one of its masters is in its recorded place, or after `tern confirm-recovery --claim-bucket`.
   Until then the cluster serves, leaves no mark, and deletes nothing there.
 - It leaves a notice instead, and the original then stops deleting too. The "copy" may be the cluster's new home, with acknowledged writes that the old machines know nothing of.
 - Earlier versions recorded no places. Their cluster is taken for the original if it has marked the bucket in this timeline, or a server has run since before it. Otherwise a person is asked,
@@ -43,4 +43,14 @@ One more request to the bucket in each round of collection. A file's name takes 
 - The tests listed their garbage after the drop, and failed if it had been collected by then, as it had in 5 of 64 drops on a busy machine. They now list it first.
 - The client sent the command again if its answer was lost, and so gave that second confirmation itself. It now reports an unknown outcome (`client.TestBugALostAnswerConfirmsARecoveryTwice`, which failed before). Look at `tern status` before you repeat it.
 
-In the simulation, the answer to `confirm-recovery` was lost or late, or its master was killed or paused. The client never sent it again, and never called it refused. A person who repeats the command was not tried.
+In the simulation, the answer to `confirm-recovery` was lost or late, or its master was killed or paused. The client never sent it again, and never called it refused.
+
+## A second confirmation, and exact clones
+
+A person or a script that repeated `tern confirm-recovery` in a copy still claimed the bucket. The claim is now a call of its own, which only `--claim-bucket` makes, and which is refused while deletes are held.
+`TestBugConfirmingARecoveredCopyDeletesTheOriginalsFiles` now confirms twice, and lost the original's files before.
+
+An exact clone is left. Take two runs in which the cluster stops, and the same machine IDs, network cards, paths, inodes and bytes start again. In one that is a reboot. In the other it is a clone,
+and the original's disks lie on a shelf. The original runs no code in either, so etcd, the storage nodes and the bucket are the same in both; the test even uses the same folders. The first run must delete
+files that were in use before the stop, once they are compacted or dropped, and the second must never delete them. A delay only moves the loss. The one rule that is safe in both keeps those files until a person
+claims them. It would hold a table's dropped and deleted rows in the bucket after every power cut, with no bound, so it was not built.

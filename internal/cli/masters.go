@@ -96,10 +96,15 @@ func (a *app) confirmRecoveryCommand() *cobra.Command {
 		Short: "Let the masters delete files again, after recover-master",
 		Long: `Say that the cluster is as it should be, after 'tern recover-master' or when 'tern status' asks for it. The masters then delete every
 file that their records do not name. If the folder was an old one, THIS CANNOT BE UNDONE.
-Never run it in a copy of a cluster that has a bucket: the copy would delete the original's files there.`,
+A cluster that may be a copy of another still deletes nothing from its bucket, until you give --claim-bucket.
+Never give that in a copy whose original is needed: the copy would delete the original's files there.`,
 		Example: "  tern confirm-recovery",
 	}
+	claim := cmd.Flags().Bool("claim-bucket", false, "say instead that no other cluster will ever need the files in the bucket")
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, _ []string) error {
-		return out.done(c.ConfirmRecovery(ctx), "Files that nothing needs are deleted again.")
+		if *claim {
+			return out.done(c.ClaimBucket(ctx), "Files in the bucket that this cluster does not need are deleted again.")
+		}
+		return out.done(c.ConfirmRecovery(ctx), "Files that nothing needs are deleted again, unless tern status gives another reason.")
 	})
 }

@@ -213,7 +213,12 @@ func (c *Client) ConfirmTime(ctx context.Context, micros int64) error {
 	return onlyError(toLeader(ctx, c, wire.ConfirmTime, &wire.ConfirmTimeRequest{Micros: micros}, idempotent))
 }
 
-// ConfirmRecovery lets the masters delete files again. It is never resent, since a second one claims the bucket.
+// ClaimBucket says that no other cluster needs the files in the bucket. It is never resent, since a second one could pass over another copy's notice.
+func (c *Client) ClaimBucket(ctx context.Context) error {
+	return onlyError(toLeader(ctx, c, wire.ClaimBucket, &rpc.None{}, once))
+}
+
+// ConfirmRecovery lets the masters delete files again. It is never resent, since a second one could confirm a later recovery.
 func (c *Client) ConfirmRecovery(ctx context.Context) error {
 	return onlyError(toLeader(ctx, c, wire.ConfirmRecovery, &rpc.None{}, once))
 }

@@ -131,10 +131,10 @@ func (c *Client) checkOwner(ctx context.Context, b *Bucket) error {
 			_ = b.objects.Put(ctx, noticeName, fmt.Appendf(nil, noticeFormat, uint64(home.Current)))
 		}
 		return fmt.Errorf("%w, since no master is known to be on the machine and in the folder where it last ran, so this may be a copy of a cluster. "+
-			"If it is, stop it. If no other cluster will ever need the files in %v, run tern confirm-recovery", ErrMayBeCopy, b.objects)
+			"If it is, stop it. If no other cluster will ever need the files in %v, run tern confirm-recovery --claim-bucket", ErrMayBeCopy, b.objects)
 	case home.Foreign(copied):
 		return fmt.Errorf("%w, since a copy of this cluster has been started with %v. If that one has replaced this one, stop this one. "+
-			"If it is stopped for good, run tern confirm-recovery", ErrMayBeCopy, b.objects)
+			"If it is stopped for good, run tern confirm-recovery --claim-bucket", ErrMayBeCopy, b.objects)
 	case copied != 0: // It is this cluster's own, or has been dealt with. A copy that still runs leaves it again.
 		_ = b.objects.Delete(ctx, []string{noticeName})
 	}

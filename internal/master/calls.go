@@ -32,6 +32,7 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.ForgetStore, self, (*leader).forgetStore)
 	handle(m, calls, wire.ForgetDisk, self, (*leader).forgetDisk)
 	handle(m, calls, wire.ConfirmRecovery, self, (*leader).confirmRecovery)
+	handle(m, calls, wire.ClaimBucket, self, (*leader).claimBucket)
 	handle(m, calls, wire.GetStatus, self, (*leader).status)
 
 	wire.HandleReadClock(calls, m.Clock)
@@ -75,7 +76,7 @@ func (m *master) handleCalls(calls *rpc.Server) {
 // other call is refused then, since the master cannot tell that from having been replaced: see files.Client.CheckTimeline.
 var worksWithoutStores = []string{
 	string(wire.GetStatus), string(wire.Check), string(wire.Drain), string(wire.ForgetStore), string(wire.ForgetDisk), string(wire.AcceptLoss),
-	string(wire.RemoveMaster), string(wire.ConfirmRecovery), string(wire.ConfirmTime),
+	string(wire.RemoveMaster), string(wire.ConfirmRecovery), string(wire.ClaimBucket), string(wire.ConfirmTime),
 	string(watch.GetOverview), string(watch.GetHeat), string(watch.GetEvents), string(watch.GetTablets),
 }
 
@@ -143,15 +144,22 @@ func (l *leader) forgetDisk(ctx context.Context, request *wire.NodeName) (*rpc.N
 	return nil, l.keeper.ForgetDisk(ctx, request.Name)
 }
 
+// confirmRecovery never claims the bucket: a copy of a cluster is asked for this too, and it may be given twice.
 func (l *leader) confirmRecovery(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
-	// While deletes are held, the status has not said that this may be a copy. So that question is asked afterwards.
+	return nil, lead.Halfway(l.AsLeader.ReleaseDeletes(ctx))
+}
+
+func (l *leader) claimBucket(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
 	held, err := l.Registry.DeletesHeld(ctx)
-	if err == nil && held == "" {
-		err = l.collector.ClaimBucket(ctx)
-	}
 	if err != nil {
+		return nil, err
+	}
+	if held != "" { // Until then the status does not say whether this may be a copy.
+		return nil, errs.New(errs.Precondition, "check the tables and run tern confirm-recovery without --claim-bucket first: %s", held)
+	}
+	if err := l.collector.ClaimBucket(ctx); err != nil {
 		return nil, lead.Halfway(err)
 	}
 	_, _ = l.Registry.NotePlace(ctx, l.master.Name, l.master.Place) // If this fails, keepPlaceNoted does it within a second.
-	return nil, lead.Halfway(l.AsLeader.ReleaseDeletes(ctx))
+	return nil, nil
 }

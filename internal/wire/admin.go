@@ -40,6 +40,7 @@ const (
 	GetStatus    = rpc.Method[rpc.None, Status]("status")
 
 	ConfirmRecovery = rpc.Method[rpc.None, rpc.None]("confirm-recovery")
+	ClaimBucket     = rpc.Method[rpc.None, rpc.None]("claim-bucket")
 )
 
 // CreateTableRequest makes a table with one more tablet than it has cuts.

@@ -107,7 +107,7 @@ func TestAMovedClusterAndItsOriginalBothWaitForAPerson(t *testing.T) {
 
 	swap()
 	c.mustServe()
-	c.must("confirming", c.tern("confirm-recovery"))
+	c.must("confirming", c.tern("confirm-recovery", "--claim-bucket"))
 	c.powerCut()
 	mustCollect(c, bucket)
 }
@@ -173,6 +173,7 @@ func TestBugConfirmingARecoveredCopyDeletesTheOriginalsFiles(t *testing.T) {
 	c.must("reading", c.within(patience, c.verifyTables))
 	mustSay(c, "until you have checked the tables", "status")
 	c.must("confirming", c.tern("confirm-recovery"))
+	c.must("confirming again, as a script that retries does", c.tern("confirm-recovery"))
 	for backup := range c.backups {
 		c.must("deleting a backup", c.tern("backup", "delete", backup))
 		delete(c.backups, backup)
@@ -183,6 +184,6 @@ func TestBugConfirmingARecoveredCopyDeletesTheOriginalsFiles(t *testing.T) {
 		t.Fatalf("the original's files have been deleted: %v", gone)
 	}
 	mustSay(c, "this may be a copy", "status")
-	c.must("confirming again", c.tern("confirm-recovery"))
+	c.must("claiming the bucket", c.tern("confirm-recovery", "--claim-bucket"))
 	mustCollect(c, bucket)
 }
