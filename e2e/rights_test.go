@@ -61,7 +61,8 @@ const (
 var allowed = map[string]string{
 	"label": bearers, "trace": bearers, "timeline": bearers, "elapsed": bearers, "call-off": bearers, "relay": bearers,
 	"directory": bearers, "history": bearers, "list-tables": bearers, "describe": users, "locate": users, "forward": users, "status": monitors,
-	"read": readers, "write": writers, "check-and-mutate": updaters, "modify": updaters,
+	"unflushed": users,
+	"read":      readers, "write": writers, "check-and-mutate": updaters, "modify": updaters,
 	"create-table": owners, "alter-table": owners, "drop-table": owners, "drop-rows": owners, "drop-ticket": owners,
 	"call-off-drops": owners,
 	"flush":          owners, "compact": owners, "split": owners, "move": owners, "merge": owners,

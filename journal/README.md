@@ -317,6 +317,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [510](510-b10-a-recovery-overwrote-the-saved-records.md) B10: A recovery overwrote the only saved records
 - [523](523-b23-accept-loss-took-stale-records.md) B23: An accepted loss did not wait for the nodes with the latest records
 - [603](603-b103-a-failed-delete.md) B103: a delete that failed on one node stopped collection, or made a repair endless
+- [608](608-b108-found-by-reading.md) B108: a huge volume, a slow check, and samples without unflushed rows
 - [607](607-b107-a-recovery-revived-revoked-tokens.md) B107: A recovery from a folder alone made revoked tokens good again
 - [567](567-b67-masters-refused-two-peers.md) B67: Masters refused the --peers that remove-master asked for
 - [528](528-b28-any-answer-200-counted-as-stored.md) B28: A flush to the bucket took any answer with status 200 for a stored object

@@ -102,7 +102,7 @@ func (s *dataServer) SampleRowKeys(req *bigtablepb.SampleRowKeysRequest, stream 
 	if err != nil {
 		return err
 	}
-	tablets, err := s.client.Table(table).Tablets(stream.Context())
+	tablets, err := s.client.Table(table).Sizes(stream.Context())
 	if err != nil {
 		return err
 	}

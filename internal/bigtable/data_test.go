@@ -248,6 +248,22 @@ func testSamples(t *testing.T, u *user, table *google.Table) {
 	}
 }
 
+// B108. A job that cuts up a new table by these offsets would take it for empty.
+func TestBugSamplesLeaveOutUnflushedRows(t *testing.T) {
+	t.Parallel()
+	u := serveCluster(t)
+	fill(t, u.create(t, "t", "c", "e"), "a", "d", "f")
+	samples := must(drain(u.rawData.SampleRowKeys(t.Context(), &pb.SampleRowKeysRequest{TableName: fullName("t")})))(t)
+	testkit.Equal(t, "samples", len(samples), 3)
+	offset := int64(0)
+	for _, s := range samples {
+		if s.OffsetBytes <= offset {
+			t.Errorf("offset %d follows %d", s.OffsetBytes, offset)
+		}
+		offset = s.OffsetBytes
+	}
+}
+
 func TestLargestCell(t *testing.T) {
 	t.Parallel()
 	u := serveCluster(t)

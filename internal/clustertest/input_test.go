@@ -232,6 +232,7 @@ func (r *rig) samples() map[string]any {
 		string(wire.DropRows):       wire.DropRowsRequest{Name: "target", Range: keys.Single(key(1))},
 		string(wire.Locate):         wire.LocateRequest{Table: at.Table, Key: key(1), Before: true, Ahead: 2},
 		string(wire.Forward):        at,
+		string(wire.Unflushed):      wire.UnflushedRequest{Table: at.Table},
 		string(wire.CheckHistory):   wire.Seen{Cluster: "c", Timeline: 1, Revision: 1},
 		string(wire.Write):          wire.WriteRequest{Table: at.Table, Cells: blocktest.Block([]cell.Cell{put}).Encode(nil, block.Fast), Entries: []int{1}},
 		string(wire.CheckAndMutate): wire.CheckAndMutateRequest{Table: at.Table, Row: key(1), Then: []cell.Cell{put}},

@@ -51,13 +51,15 @@ func (k *Keeper) list(ctx context.Context, n *files.Node, volume ids.Volume) lis
 	}
 	ctx, cancel := k.whileRunning(ctx, n, callTimeout)
 	defer cancel()
-	reply, err := storerpc.List.Call(ctx, k.files.Pool(), n.Addr, &storerpc.ListRequest{To: n.To, Volume: volume})
+	reply, err := storerpc.List.Call(ctx, k.files.Pool(), n.Addr, &storerpc.ListRequest{To: n.To, Volume: volume, InParts: true})
 	if err != nil {
 		return listing{err: err}
 	}
 	entries := make(map[stored.Name]storerpc.Entry, len(reply.Entries))
-	for _, e := range reply.Entries {
-		entries[e.Name] = e
+	for _, part := range append(reply.More, reply.Entries) {
+		for _, e := range part {
+			entries[e.Name] = e
+		}
 	}
 	return listing{entries: entries}
 }

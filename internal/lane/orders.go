@@ -49,6 +49,16 @@ func (l *Lane) mergingAdvances(h *held) bool {
 	return h.merging.lastWritten.Swap(written) != written && !h.merging.failing.Load()
 }
 
+// Unflushed answers wire.Unflushed.
+func (l *Lane) Unflushed(table ids.Table) (tablets []wire.Location) {
+	for _, h := range l.tablets(table) {
+		if bytes := h.buffered(); bytes > 0 {
+			tablets = append(tablets, wire.Location{Table: table, Range: h.keys, Bytes: 1 + int64(float64(bytes)*h.lastFlush.shrinkage())})
+		}
+	}
+	return tablets
+}
+
 // Flush writes the tablets' buffers to files.
 func (l *Lane) Flush(ctx context.Context, tablets []wire.Location) ([]int, error) {
 	return l.each(ctx, tablets, func(batch []*held) error {

@@ -36,6 +36,7 @@ func (s *server) handleData(calls *rpc.Server) {
 	wire.Modify.Handle(calls, s.modify)
 	wire.Read.Handle(calls, s.read)
 	wire.Forward.Handle(calls, s.gone.forward)
+	wire.Unflushed.Handle(calls, s.unflushed)
 	wire.ReadBackup.Handle(calls, s.readBackup)
 	calls.Limit(maxBackupReads, "reads of backups", string(wire.ReadBackup))
 	calls.Limit(maxReads, "reads", string(wire.Read))
@@ -199,4 +200,12 @@ func checkRead(request *wire.ReadRequest) error {
 		previous = r
 	}
 	return nil
+}
+
+func (s *server) unflushed(_ context.Context, request *wire.UnflushedRequest) (*[]wire.Location, error) {
+	in, err := s.incarnation()
+	if err != nil {
+		return nil, err
+	}
+	return new(in.lanes[ids.DataLane].Unflushed(request.Table)), nil
 }

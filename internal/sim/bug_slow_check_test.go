@@ -5,15 +5,11 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // The status sends a person to tern check when tablets are not served. The check knows which and why within
 // seconds, and must say so without first having every file read, which takes hours in a large cluster.
 func TestBugTheCheckKeepsUnservedTabletsToItself(t *testing.T) {
-	if testkit.KnownBug(t, 108) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		st.put("a", "flushed")
 		st.must(st.admin.Flush(st.within(serviceLimit), notes))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/errs"
@@ -76,6 +77,10 @@ func (s *store) list(_ context.Context, r *storerpc.ListRequest) (*storerpc.List
 		if !writing[e.Name] {
 			reply.Entries = append(reply.Entries, e)
 		}
+	}
+	if r.InParts && len(reply.Entries) > storerpc.PartEntries {
+		parts := slices.Collect(slices.Chunk(reply.Entries, storerpc.PartEntries))
+		reply.Entries, reply.More = parts[0], parts[1:]
 	}
 	return reply, nil
 }

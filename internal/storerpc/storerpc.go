@@ -157,7 +157,8 @@ type KeepTailReply struct {
 // ListRequest names a volume. Volume zero stands for the segments of them all.
 type ListRequest struct {
 	To
-	Volume ids.Volume
+	Volume  ids.Volume
+	InParts bool `cbor:",omitempty"` // The caller knows ListReply.More.
 }
 
 // Covers reports whether the request asks about a file.
@@ -175,7 +176,13 @@ type Entry struct {
 }
 
 // ListReply is in no order.
-type ListReply struct{ Entries []Entry }
+type ListReply struct {
+	Entries []Entry
+	More    [][]Entry `cbor:",omitempty"` // The rest, if they are over PartEntries and the request allows.
+}
+
+// PartEntries is well within the longest array that codec decodes.
+const PartEntries = 1 << 18
 
 // ReachRequest names the node to call.
 type ReachRequest struct {

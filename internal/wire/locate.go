@@ -30,7 +30,13 @@ const (
 	// once the tablet is served there, in its next epoch. It names nobody if it does not
 	// know, or if that takes longer than ForwardWithin.
 	Forward = rpc.Method[Location, Owner]("forward")
+	// Unflushed asks a server for those of its tablets of a table that have cells in memory. The Bytes of
+	// each are about what those would take in a file.
+	Unflushed = rpc.Method[UnflushedRequest, []Location]("unflushed")
 )
+
+// UnflushedRequest names the table.
+type UnflushedRequest struct{ Table ids.Table }
 
 // ForwardWithin is several times what a move usually pauses a tablet for.
 const ForwardWithin = 200 * time.Millisecond

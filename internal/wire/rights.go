@@ -43,6 +43,8 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Any, ID: request.(*LocateRequest).Table}
 	case string(Forward):
 		return Need{Right: access.Any, ID: request.(*Location).Table}
+	case string(Unflushed):
+		return Need{Right: access.Any, ID: request.(*UnflushedRequest).Table}
 	case string(Describe):
 		return Need{Right: access.Any, Table: request.(*TableName).Name}
 	case string(GetDirectory), string(CheckHistory), string(ListTables): // Their handlers leave out other tables.

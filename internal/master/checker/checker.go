@@ -37,6 +37,8 @@ const (
 	tabletsPerPatience = 20_000
 	// mostRootsAtOnce is how many tablets of the catalog are read together, given two cores for each.
 	mostRootsAtOnce = 4
+	// hurriedReading is how long files are read once tablets are known not to be served. Somebody is waiting to hear why.
+	hurriedReading = 30 * time.Second
 	// maxProblems bounds what a check reports.
 	maxProblems = 200
 	// verifiesPerServer is how many files in the bucket a check has each server read at once.
@@ -57,7 +59,8 @@ func Run(ctx context.Context, servers *roster.Roster, assigner *assign.Assigner,
 		}
 	}
 	c.checkTablets(ctx, tables)
-	if len(c.Problems) > 0 {
+	unserved := len(c.Problems) > 0
+	if unserved {
 		assigner.Reassign()
 		var s wire.Status
 		servers.NoteTroubles(&s)
@@ -66,10 +69,8 @@ func Run(ctx context.Context, servers *roster.Roster, assigner *assign.Assigner,
 	if why := clocks.Doubt(tables); why != "" {
 		c.problem("%s", why)
 	}
-	for _, span := range c.keeper.Spans(ctx) {
-		if err := c.checkFiles(ctx, span); err != nil {
-			return nil, err
-		}
+	if err := c.checkAllFiles(ctx, unserved); err != nil {
+		return nil, err
 	}
 	if n := len(c.Problems); n > maxProblems {
 		c.Problems = append(c.Problems[:maxProblems], fmt.Sprintf("and %d more", n-maxProblems))
@@ -190,6 +191,29 @@ func (c *check) whyUnserved(row *catalog.Row) string {
 		return fmt.Sprintf("%s has yet to replay the log of incarnation %d", owner.Name, row.Replay.Writer)
 	}
 	return owner.Name + " has them, but is not ready"
+}
+
+// checkAllFiles may take hours. If it is hurried, it stops after hurriedReading, and says so.
+func (c *check) checkAllFiles(ctx context.Context, hurried bool) error {
+	reading := ctx
+	if hurried {
+		var cancel context.CancelFunc
+		reading, cancel = context.WithTimeout(ctx, hurriedReading)
+		defer cancel()
+	}
+	for _, span := range c.keeper.Spans(ctx) {
+		problems, files := len(c.Problems), c.Files
+		err := c.checkFiles(reading, span)
+		if reading.Err() != nil && ctx.Err() == nil {
+			c.Problems, c.Files = c.Problems[:problems], files // A call that was cut short shows no fault.
+			c.problem("not all files have been read, so as not to keep this report waiting: check again when all tablets are served")
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkFiles has the files in a span of volumes read through.
