@@ -14,13 +14,9 @@ The catalog's rows went back, and nobody told the servers. A lane took every con
 - Once the catalog is served, the master puts back the rows that are later than the catalog's. Until then it assigns no tablet and deletes no file.
 - A lane that meets a conflict in a table that is not being dropped ends, and keeps its log.
 
-**What is left,** after the second review below. A server that is dead when the loss is accepted may have no trace of a lost commit in its log: it wrote no more to that tablet, or has trimmed that record, or is of an older version.
-The tablet then goes back to an earlier row. If that commit was a flush and the log was trimmed, those writes are lost, though their file may be on sound disks. None that is acknowledged after the acceptance is.
-A fix left to try is to log every tablet's row again before each trim.
-
 ## Test
 
-`sim.TestBugAnAcceptedLossOfTheCatalogsLogStrandsLiveTablets` and `sim.TestBugAnAcceptedLossOfTheCatalogsLogKeepsWhatServersHold`. `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersFlush` is an expected failure.
+`sim.TestBugAnAcceptedLossOfTheCatalogsLogStrandsLiveTablets` and `sim.TestBugAnAcceptedLossOfTheCatalogsLogKeepsWhatServersHold`.
 
 ## Cost
 
@@ -31,7 +27,7 @@ Such an acceptance makes every server join again, and every tablet is recovered;
 The first test fails without the first fix, in three runs of three. Three things broke, and each has a test that failed before its fix.
 
 - If the lost commits had made a table, that table had no rows, and the search for orphans failed on it for ever. All servers had been fenced, so no table was served. Such a table now gets one empty tablet, and then its servers' rows
-  (`sim.TestBugAnAcceptedLossOfTheCatalogsLogKeepsANewTable`). If only some of its first commits are lost, the catalog has a gap, and all waits until that table is dropped; that was read and not run.
+  (`sim.TestBugAnAcceptedLossOfTheCatalogsLogKeepsANewTable`).
 - The rows were only in the master's memory. They are now put in etcd before the fence, and any leader finishes the work (`sim.TestBugAnAcceptedLossOfTheCatalogsLogOutlivesItsMaster`).
 - A server now puts a tablet's row into its own log before the first write that rests on it, and the master reads the logs of dead servers (`sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersClaim`).
   That is an ordinary record of the catalog's table, which a replay by any version passes over.
@@ -40,5 +36,18 @@ This costs one more record for each row that is committed and then written under
 
 A further review found nothing. Both earlier versions replay a log that has such records (`accidents.TestUpgradeLetsAnOldServerReplayANewServersLog`), and no write was lost when every server and master was killed before the acceptance.
 
-The gap that was only read above has now been run: `sim.TestBugAnAcceptedLossOfHalfANewTableStopsAllTables`. A table's rows are made 512 in a call, and the second call is lost.
-The master then cannot put that table's rows back, and assigns no tablet of any table meanwhile.
+## A dead server's commits, and a partly lost table
+
+A dead server's log had no trace of a commit if it wrote no more to that tablet, or had trimmed that record. A lost flush then lost its writes (`sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersFlush`),
+and a lost compaction left the tablet with files that had been deleted (`sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersCompaction`).
+Now a lane logs every new row in the background, at once. Before a trim it logs again the rows that are only in those segments, and waits until they are durable.
+
+If only some of the commits that made a table were lost, the catalog had a gap, and no tablet of any table was assigned (`sim.TestBugAnAcceptedLossOfHalfANewTableStopsAllTables`).
+The master now finds the gaps, gives each an empty tablet, and then puts the servers' rows back. All three tests failed before.
+
+This costs a record for every commit, and one for every tablet each time that the log is trimmed past its row. A trim that would free less than twice what the last one added waits for up to a minute.
+An acceptance reads the heads of all the catalog's rows. None of that was measured.
+
+**What is left.** While the storage nodes are full, rows are logged only before a write, and the trim goes on without them. An append that is refused ends the lane, and a trim that waited
+for room would keep the very room that it waits for. `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsAFlushOnFullDisks` is an expected failure.
+A server may also die in the milliseconds between a commit and that record, or be of an earlier version.

@@ -363,6 +363,48 @@ func (c *Client) HoldsOnlyABackup(ctx context.Context, r keys.Range) (bool, erro
 	return slices.ContainsFunc(tables, func(t registry.Table) bool { return t.ID == first && t.IsBackup() }), err
 }
 
+// Gaps returns the ranges that no row covers in one of a table's Parts, which must not change meanwhile.
+// Unlike Scan, it does not try a call again.
+func (c *Client) Gaps(ctx context.Context, table ids.Table, part keys.Range) ([]keys.Range, error) {
+	for rest := part; ; {
+		var page *ListReply
+		err := c.withOwner(ctx, wire.CatalogKey(table, part.Start), func(ctx context.Context, addr string) (err error) {
+			page, err = List.Call(ctx, c.pool, addr, &ListRequest{Table: table, Range: rest, Skip: Skip{Bodies: true}})
+			return err
+		})
+		if errs.Is(err, errs.NotFound) || errs.Is(err, errs.Corrupt) {
+			return c.gapsBackwards(ctx, table, part)
+		}
+		if err != nil || keys.CompareEnds(page.End, part.End) >= 0 {
+			return nil, err
+		}
+		rest.Start = page.End
+	}
+}
+
+// gapsBackwards makes a call for each row, from the last to the first: only a look-up backwards can pass a gap.
+func (c *Client) gapsBackwards(ctx context.Context, table ids.Table, part keys.Range) (gaps []keys.Range, _ error) {
+	for end := part.End; ; {
+		var reply *wire.LocateReply
+		err := c.withOwner(ctx, wire.CatalogKey(table, part.Start), func(ctx context.Context, addr string) (err error) {
+			reply, err = wire.Locate.Call(ctx, c.pool, addr, &wire.LocateRequest{Table: table, Key: end, Before: true})
+			return err
+		})
+		if errs.Is(err, errs.NotFound) {
+			return append(gaps, keys.Range{Start: part.Start, End: end}), nil
+		} else if err != nil {
+			return nil, err
+		}
+		before := reply.Tablets[0].Range
+		if keys.CompareEnds(before.End, end) < 0 {
+			gaps = append(gaps, keys.Range{Start: before.End, End: end})
+		}
+		if end = before.Start; bytes.Compare(end, part.Start) <= 0 {
+			return gaps, nil
+		}
+	}
+}
+
 // Tables returns the catalog itself, and then the tables that are at some stages.
 func (c *Client) Tables(ctx context.Context, stages ...registry.Stage) ([]schema.Table, error) {
 	tables, err := c.registry.TablesAt(ctx, stages...)

@@ -66,7 +66,9 @@ func (in *inspector) segment(ctx context.Context) error {
 	merge := stored.NewMerge(log, stored.FirstPosition(in.file, log), in.size, in.file)
 	end, err := merge.Run(func(r stored.Record, end stored.End, _ int) error {
 		record, err := replay.Parse(r.Payload())
-		if err == nil {
+		if record.Table == 0 { // It is padding, or only there for its header.
+			cells = block.Block{}
+		} else if err == nil {
 			err = cells.Decode(record.Cells)
 		}
 		if err != nil {

@@ -81,10 +81,10 @@ func (l *Lane) tryPublish(revisions []revision) (lost []*held, _ error) {
 		}
 		// The row is a copy: a pointer into r would keep the flushed memtables alive.
 		r.row.Store(new(r.next))
-		r.rowLogged.Store(false)
 		r.data.Install(r.next.Contents, r.flushed)
 		r.merging.changed(r.next.Contents)
 	}
+	l.rowsDue.Raise()
 	l.roomMade.Raise()
 	l.compactDue.Raise()
 	return lost, nil

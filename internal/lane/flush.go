@@ -304,8 +304,10 @@ func (l *Lane) flushedThrough() ids.Position {
 }
 
 func (l *Lane) trimInBackground() {
+	var last renewal
 	for expiry := new(logExpiry); backoff.Sleep(l.ctx, time.Second) == nil; {
 		expiry.review(l)
-		l.note("trimming the log", l.Log.Trim(l.ctx, l.flushedThrough()))
+		l.rowsDue.Raise() // Some may have been left out for want of room.
+		l.note("trimming the log", l.trim(&last))
 	}
 }

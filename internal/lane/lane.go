@@ -101,6 +101,7 @@ type Lane struct {
 	packQueue     chan *held
 	flushDue      wake.Signal
 	compactDue    wake.Signal
+	rowsDue       wake.Signal
 	roomMade      wake.Broadcast // After every flush, and every packing of a memtable.
 
 	merges  atomic.Int32 // How many rounds of background compaction are running.
@@ -129,6 +130,7 @@ func New(ctx context.Context, c Config) *Lane {
 		packQueue:  make(chan *held, maxQueuedPacks),
 		flushDue:   wake.NewSignal(),
 		compactDue: wake.NewSignal(),
+		rowsDue:    wake.NewSignal(),
 		pacer:      pace.New(),
 
 		tieringTurn: semaphore.NewWeighted(1),
@@ -152,6 +154,7 @@ func (l *Lane) Run() {
 	running.Go(l.splitInBackground)
 	if !l.Vital {
 		running.Go(l.tierInBackground)
+		running.Go(l.logRowsInBackground)
 	}
 	running.Go(l.trimInBackground)
 	running.Go(l.measureInBackground)

@@ -33,8 +33,9 @@ type held struct {
 	// under Lane.mu, to a new pointer each time, so a request that finds the same
 	// gate twice knows that nothing has happened to the tablet in between.
 	gate atomic.Pointer[gate]
-	// rowLogged says that the lane's log has row. See logRows.
-	rowLogged atomic.Bool
+	// logged is the last of its rows that the lane's log was given, at loggedAt. Both are set under Lane.mu.
+	logged   atomic.Pointer[catalog.Row]
+	loggedAt ids.Position
 	// clock chooses the timestamps of its cells, under Lane.mu.
 	clock clock.Sequence
 	// arrived is from late.Guard.Arrive: since then no other server has had any of its keys, and no drop
@@ -212,6 +213,7 @@ func (l *Lane) rearrange(out, in []*held) {
 		}
 	}
 	l.layout.Store(&next)
+	l.rowsDue.Raise()
 	l.roomMade.Raise()
 	l.compactDue.Raise()
 }

@@ -1,14 +1,14 @@
 package lane
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/prefetch"
 	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/catalog"
-	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/lsm/memtable"
@@ -120,28 +120,14 @@ func (l *Lane) append(rec *record, stamp int64, now clock.Instant) ids.Position 
 	return pos
 }
 
-// logRows has a tablet's row go into the log before the first write that rests on it. If the end of the catalog's log is given up
-// once this server is dead, nothing else leads to such writes. A replay passes over these records, as it does any other table's.
-func (l *Lane) logRows(rec *record) {
-	for i := range rec.parts {
-		if h := rec.parts[i].held; !h.rowLogged.Load() && rec.table != ids.Catalog {
-			h.rowLogged.Store(true)
-			row := h.row.Load()
-			var cells block.Block
-			cells.Add(&cell.Cell{Row: row.Key(), Family: []byte(catalog.Family), Kind: cell.Put, Value: row.Encode()})
-			logged := replay.Record{Table: ids.Catalog}
-			l.Log.AppendWith(wal.Unhurried, cells.Encode(logged.AppendHeader(nil), block.Fast))
-		}
-	}
-}
-
 const (
 	// minPaddingBytes is too little to be worth a record.
 	minPaddingBytes = 4 << 10
 	maxPaddingBytes = 1 << 20 // Of one record.
 )
 
-var padding [maxPaddingBytes]byte
+// padding has no zeros, which would cost the write a second sync.
+var padding = sync.OnceValue(func() []byte { return bytes.Repeat([]byte{0xff}, maxPaddingBytes) })
 
 // padLog makes up for a record's compression while the storage nodes are short of room. They keep as much room
 // for flushes as the logs take, and only they see all servers' logs. But a file may be as large as the cells.
@@ -151,7 +137,7 @@ func (l *Lane) padLog(rec *record) {
 	}
 	var ofNoTable replay.Record
 	for left := rec.cells.Size() - len(rec.encoded); left >= minPaddingBytes; left -= maxPaddingBytes {
-		l.Log.AppendWith(wal.Unhurried, ofNoTable.AppendHeader(nil), padding[:min(left, maxPaddingBytes)])
+		l.Log.AppendWith(wal.Unhurried, ofNoTable.AppendHeader(nil), padding()[:min(left, maxPaddingBytes)])
 	}
 }
 

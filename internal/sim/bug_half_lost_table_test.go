@@ -12,15 +12,11 @@ import (
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wal"
 )
 
 // The rows of a table of 600 tablets are made by two calls, and the catalog's log is lost from the second on.
 func TestBugAnAcceptedLossOfHalfANewTableStopsAllTables(t *testing.T) {
-	if testkit.KnownBug(t, 24) {
-		return
-	}
 	s := calm()
 	s.Stores = 7
 	onStage(t, s, func(st *stage) {

@@ -17,13 +17,15 @@ import (
 // onLostCommits makes commits that only two storage nodes get, and loses those two and the catalog's server. Row "a" is then
 // written, by a server that does not know. The scenario is given the step by which a person accepts the loss.
 func onLostCommits(t *testing.T, commit func(*stage), scenario func(st *stage, accept func())) {
-	onLostCommitsIn(t, calm(), commit, scenario)
+	onLostCommitsIn(t, calm(), func(*stage) {}, commit, scenario)
 }
 
-func onLostCommitsIn(t *testing.T, s setting, commit func(*stage), scenario func(st *stage, accept func())) {
+// onLostCommitsIn also takes a step whose commits are not lost.
+func onLostCommitsIn(t *testing.T, s setting, before, commit func(*stage), scenario func(st *stage, accept func())) {
 	s.Stores = 7
 	onStage(t, s, func(st *stage) {
 		st.put("c", "before")
+		before(st)
 		roots, err := st.registry.Roots(st.ctx)
 		st.must(err)
 		segments, err := wal.Segments(st.ctx, st.registry, ids.Log{Writer: roots[0].Location.Owner.Incarnation, Lane: ids.CatalogLane})
@@ -48,7 +50,9 @@ func onLostCommitsIn(t *testing.T, s setting, commit func(*stage), scenario func
 		for _, n := range lost {
 			st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.ForgetStore(ctx, n.Name) })
 		}
-		st.put("a", "while in doubt")
+		if s.capacity == 0 { // Full disks take no write.
+			st.put("a", "while in doubt")
+		}
 		time.Sleep(10 * time.Second)
 		scenario(st, func() {
 			st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.AcceptLoss(ctx, st.cataloger.Name) })
@@ -129,11 +133,8 @@ func TestBugAnAcceptedLossOfTheCatalogsLogOutlivesItsMaster(t *testing.T) {
 	})
 }
 
-// What is left of B24. The lost commit is a flush, and its server has trimmed its log and died without another write to that tablet.
+// B24. The lost commit is a flush, and its server has trimmed its log and died without another write to that tablet.
 func TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersFlush(t *testing.T) {
-	if testkit.KnownBug(t, 24) {
-		return
-	}
 	flush := func(st *stage) {
 		st.put("z", "flushed")
 		oldRecordsWrite(st)
@@ -143,7 +144,59 @@ func TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersFlush(t *testing.T)
 		}
 		time.Sleep(1100 * time.Millisecond) // For the trim.
 	}
-	onLostCommitsIn(t, oldRecordsSetting(), flush, func(st *stage, accept func()) {
+	onLostCommitsIn(t, oldRecordsSetting(), func(*stage) {}, flush, func(st *stage, accept func()) {
+		st.owner.kill()()
+		accept()
+		st.expect("z", "flushed")
+	})
+}
+
+// B24. The lost commit is a compaction, whose inputs have been deleted. Its server has not written to the tablet since.
+func TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersCompaction(t *testing.T) {
+	flush := func(st *stage) {
+		for _, row := range []string{"y", "z"} {
+			st.put(row, "flushed")
+			st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		}
+		st.must(st.admin.Split(st.within(serviceLimit), notes, []byte("x")))
+	}
+	compact := func(st *stage) {
+		st.must(st.admin.Compact(st.within(serviceLimit), notes))
+		time.Sleep(1500 * time.Millisecond) // For the collector.
+	}
+	onLostCommitsIn(t, calm(), flush, compact, func(st *stage, accept func()) {
+		st.owner.kill()()
+		accept()
+		st.expect("y", "flushed")
+		st.expect("z", "flushed")
+	})
+}
+
+// What is left of B24. While the storage nodes are full, a server trims its log without logging its rows again.
+func TestBugAnAcceptedLossOfTheCatalogsLogForgetsAFlushOnFullDisks(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 24) {
+		return
+	}
+	s := oldRecordsSetting()
+	s.capacity = 24 << 20
+	fill := func(st *stage) {
+		st.createBulk()
+		st.put("z", "flushed")
+		oldRecordsWrite(st)
+		st.must(st.admin.Table(notes).Delete(st.within(serviceLimit), []byte("a")))
+		for i, refused := 0, 0; refused < 5; i++ {
+			if refused++; st.putBulk(st.within(2*time.Second), st.receiver, i, 128<<10) == nil {
+				refused = 0
+			}
+			time.Sleep(time.Duration(refused) * time.Second) // A trim may make room again.
+		}
+	}
+	flush := func(st *stage) {
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		time.Sleep(1100 * time.Millisecond) // For the trim.
+	}
+	onLostCommitsIn(t, s, fill, flush, func(st *stage, accept func()) {
 		st.owner.kill()()
 		accept()
 		st.expect("z", "flushed")

@@ -63,6 +63,19 @@ func (w *Writer) Trim(ctx context.Context, through ids.Position) error {
 	}
 }
 
+// Spent returns the end and the size of the segments that Trim would drop.
+func (w *Writer) Spent(through ids.Position) (last ids.Position, bytes int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, seg := range w.closed {
+		if seg.Last > through || w.suspended(seg.Segment) {
+			break
+		}
+		last, bytes = seg.Last, bytes+seg.Bytes
+	}
+	return last, bytes
+}
+
 // suspended reports whether a segment's volume is. What its own disks hold then stays as it is until they are back.
 func (w *Writer) suspended(seg Segment) bool {
 	volume, known := w.config.Files.View().Volume(seg.File.Volume)

@@ -24,6 +24,7 @@ import (
 	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/replay"
+	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/wal"
 )
 
@@ -218,23 +219,34 @@ func unlessDropped(err error) error {
 	return err
 }
 
-// coverTables gives one empty tablet to each table whose first commits were lost. Its servers' rows are later than that.
+// coverTables gives an empty tablet to each range of a table whose first commits were lost. Its servers' rows are later than that.
 func (r *Roster) coverTables() error {
 	tables, err := r.Registry.TablesAt(r.Ctx, registry.Ready)
 	if err != nil {
 		return err
 	}
 	for _, table := range tables {
-		first := r.Catalog.Parts(table.ID, keys.Range{})[0] // The others begin with a row that is in a file.
-		_, err := r.Catalog.RowAt(r.Ctx, table.ID, nil)
-		if errs.Is(err, errs.NotFound) && !r.Catalog.Dropped(r.Ctx, table, err) {
-			var outcomes []catalog.Outcome
-			if outcomes, err = r.Catalog.Commit(r.Ctx, []catalog.Change{catalog.Create(table, first)}); err == nil && outcomes[0] != catalog.Applied {
-				err = errs.New(errs.Busy, "the catalog has lost the rows of table %q, and takes no new one: upgrade its servers, or drop that table", table.Name)
+		for _, part := range r.Catalog.Parts(table.ID, keys.Range{}) {
+			if err := r.cover(table, part); err != nil {
+				return err
 			}
 		}
-		if unlessDropped(err) != nil {
+	}
+	return nil
+}
+
+func (r *Roster) cover(table schema.Table, part keys.Range) error {
+	gaps, err := r.Catalog.Gaps(r.Ctx, table.ID, part)
+	if err != nil {
+		return err
+	}
+	for _, gap := range gaps {
+		outcomes, err := r.Catalog.Commit(r.Ctx, []catalog.Change{catalog.Create(table, gap)})
+		if err != nil {
 			return err
+		}
+		if outcomes[0] != catalog.Applied { // If the table has just been dropped, the next try passes over it.
+			return errs.New(errs.Busy, "the catalog has lost rows of table %q, and takes no new one: upgrade its servers, or drop that table", table.Name)
 		}
 	}
 	return nil
