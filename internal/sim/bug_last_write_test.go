@@ -27,14 +27,19 @@ func TestAValueOfZerosIsNoLostTail(t *testing.T) {
 func (st *stage) loseLastWrite(value string, damage func(data []byte, before int) []byte) {
 	st.put("a", "old")
 	time.Sleep(5 * time.Second)
-	before := 0
-	logTailDamage(st.stores[0], func(data []byte) []byte { before = len(data); return data })
+	before := map[string]int{} // Other servers' logs have their tablets' rows.
+	st.stores[0].Disk().Damage(func(name string, data []byte) []byte { before[name] = len(data); return data })
 	hasten := st.always(world.Late, step(st.stores[1].Host, "sync", nil))
 	st.put("a", value)
 	boot := st.stores[2].powerOff(nil)
 	restore := st.blackout(nil)
 	hasten()
-	logTailDamage(st.stores[0], func(data []byte) []byte { return damage(data, before) })
+	st.stores[0].Disk().Damage(func(name string, data []byte) []byte {
+		if strings.HasSuffix(name, ".log0") && len(data) > before[name] {
+			return damage(data, before[name])
+		}
+		return data
+	})
 	restore()
 	logTailRequire(st, boot, "a", value)
 }
