@@ -2,6 +2,7 @@ package tern
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/schema"
@@ -50,7 +51,7 @@ type Schema struct {
 func schemaOf(t *schema.Table) Schema {
 	s := Schema{Name: t.Name, Families: make([]Family, len(t.Families)), Protected: t.Protected, NoBloomFilters: t.NoBloomFilters, TierAfter: t.TierAfter}
 	for i, f := range t.Families {
-		s.Families[i] = Family{Name: f.Name, Rule: f.Rule, Aggregate: f.Aggregate}
+		s.Families[i] = Family{Name: f.Name, Rule: ownRule(f.Rule), Aggregate: f.Aggregate}
 	}
 	return s
 }
@@ -318,4 +319,15 @@ func (c *Client) Settings(ctx context.Context) (*Settings, error) {
 // SetSettings replaces the cluster's settings. Servers follow within a second.
 func (c *Client) SetSettings(ctx context.Context, settings *Settings) error {
 	return classifiedWrite(c.inner.SetSettings(ctx, settings))
+}
+
+// ownRule returns a copy that the caller may change. Decoded families share their memory.
+func ownRule(r Rule) Rule {
+	r.Union, r.Intersection = slices.Clone(r.Union), slices.Clone(r.Intersection)
+	for _, parts := range [][]Rule{r.Union, r.Intersection} {
+		for i := range parts {
+			parts[i] = ownRule(parts[i])
+		}
+	}
+	return r
 }

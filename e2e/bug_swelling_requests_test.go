@@ -261,9 +261,6 @@ func TestBugAlterTableSwellsServer(t *testing.T) {
 // Each table is within the limit on families times tablets. Splits are not held to that limit either.
 func TestBugManyTablesWithLargeFamiliesSwellNodes(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 88) {
-		return
-	}
 	r, server := swellRig(t)
 	var names []string
 	for i := range 20 {

@@ -23,7 +23,12 @@ of the table's rows. Without that, `TestBugAlterTableSwellsServer` fails: its ch
 
 The limit for a new table broke `copy-in`: see B30.
 
-**Still open.** The limit is for each table, and splits are not held to it, since a table that may not split would fail in worse ways. Two tables of 2,001 tablets with
-121 KB of families took a node to 2,608 MiB: `TestBugManyTablesWithLargeFamiliesSwellNodes` is an expected failure. A cure would keep the families once, and not in each tablet's row. That was not tried.
+The limit is for each table, and splits are not held to it, since a table that may not split would fail in worse ways. Two tables of 2,001 tablets with
+121 KB of families took a node to 2,608 MiB, since each tablet decoded its own copy. Now equal lists of over 1 KiB share their memory, at the cost of a SHA-256 for each decoding,
+and a master makes new rows 16 MiB at a time. `TestBugEachTabletHasItsOwnCopyOfLargeFamilies` and `TestBugManyTablesWithLargeFamiliesSwellNodes` show that. On three cores a
+table of that kind takes 20 s to make, so the second test ends at its rig's deadline, before the last of its twenty tables.
+
+**Still open.** The stored rows still have a copy each. So the limit stays, and can refuse the rules that `copy-in` sets: `TestBugACopyThatHasSplitIsRefusedItsLargeRules` is an expected failure.
+And a master holds the encoded rows of all the tablets that it is assigning, as after a server's death. The cure is a row that names its families by version, which is a new stored format. That was not tried.
 
 With their limits taken out, `TestBugListTablesSwellsParent` and `TestBugCreateTableSwellsMaster` reached 3,084 and 3,466 MiB.

@@ -37,6 +37,8 @@ const (
 	// rowsPerCatalogTablet is how finely the catalog is cut for a new table. So many
 	// rows take its server some tens of milliseconds to search.
 	rowsPerCatalogTablet = 8192
+	// maxCreatedBytes bounds the new rows that are made for one commit.
+	maxCreatedBytes = 16 << 20
 	// A table may be altered to have families of usualFamilyBytes, however many tablets it has split into.
 	usualFamilyBytes = 16 << 10
 	// turnPatience bounds how long a drop waits for others, which may be stuck on
@@ -244,13 +246,18 @@ func (t *Manager) createRows(ctx context.Context, table schema.Table, cuts [][]b
 	slices.SortFunc(cuts, bytes.Compare)
 	bounds := slices.Concat([][]byte{nil}, slices.CompactFunc(cuts, bytes.Equal), [][]byte{nil})
 	create := func(ctx context.Context, from, to, step int) error {
-		var changes []catalog.Change
-		for i := from; i < min(to, len(bounds)-1); i += step {
-			changes = append(changes, catalog.Create(table, keys.Range{Start: bounds[i], End: bounds[i+1]}))
+		for i, end := from, min(to, len(bounds)-1); i < end; {
+			var changes []catalog.Change
+			for size := 0; i < end && size < maxCreatedBytes; i += step {
+				change := catalog.Create(table, keys.Range{Start: bounds[i], End: bounds[i+1]})
+				changes, size = append(changes, change), size+len(change.Edits[0].Stored)
+			}
+			if _, err := t.Catalog.Commit(ctx, changes); err != nil {
+				return err
+			}
+			lead.Progress(ctx)
 		}
-		_, err := t.Catalog.Commit(ctx, changes)
-		lead.Progress(ctx)
-		return err
+		return nil
 	}
 	// The catalog can be cut only at rows that exist, so those come first.
 	if err := create(ctx, rowsPerCatalogTablet, len(bounds), rowsPerCatalogTablet); err != nil {
