@@ -13,6 +13,8 @@ an append, and in a gateway the frame, the block and the row. Beyond 512 KiB an 
 A call learns its need bit by bit, so calls could fill the budget between them and none finish. `Budget.Grow` therefore lets one at a time go on top of it, without a limit.
 That is also how the largest row is read. The others wait for 0.8 s, and are refused as busy. A gateway's scan gives its room back after each answer of a server.
 
+The gateway also counts the fields of small requests that the generated code decodes (`TestBugSmallRequestsWithManyFieldsNeedNoRoom`). It had counted none under 256 KiB.
+
 ## Test
 `TestBugReadsWithAConditionTakeMemoryWithoutBound`, `TestBugReadsOfLargeCellsAreNotBounded` and `TestBugGatewayReadsOfLargeCellsAreNotBounded` are slow.
 The seeds of `FuzzCallsAreChargedForWhatTheyHold` always run: it compares the live heap with the room that a call was given.

@@ -94,13 +94,15 @@ func (c *call) admit(encoded []byte, request proto.Message) error {
 			return err
 		}
 	}
-	if len(encoded) > countedBytes {
+	if len(encoded) > c.uncountedBytes(request) {
 		n := countFields(encoded, request.ProtoReflect().Descriptor(), protowire.DefaultRecursionLimit)
 		if n > maxFields {
 			return errs.New(errs.Invalid, "the request has over %d fields: send less at once", maxFields)
 		}
-		if err := c.take(c.server.fields, int64(n)); err != nil {
-			return err
+		if n > fewFields {
+			if err := c.take(c.server.fields, int64(n)); err != nil {
+				return err
+			}
 		}
 	}
 	if copies > int64(max(len(encoded), smallBytes)) {
@@ -112,6 +114,17 @@ func (c *call) admit(encoded []byte, request proto.Message) error {
 		return c.read.takePlace()
 	}
 	return nil
+}
+
+// uncountedBytes returns the size up to which a request's fields need no room.
+func (c *call) uncountedBytes(request proto.Message) int {
+	if _, ok := request.(selfDecoding); ok { // It keeps little more than its cells.
+		return countedBytes
+	}
+	if c.read != nil { // They are few, and must not wait for writes.
+		return smallBytes
+	}
+	return 2 * fewFields // A field takes two bytes or more.
 }
 
 func (c *call) releaseRequest() {

@@ -37,11 +37,12 @@ const (
 	// until they are answered. Decoded, they take several times as much.
 	maxRequestBytes = 32 << 20
 	smallBytes      = 16 << 10
-	// maxFields does the same for the fields of requests over countedBytes, since a
+	// maxFields does the same for the fields of requests that have over fewFields, since a
 	// field of two bytes can be a hundred when decoded. No request may have more: the
-	// most mutations that one may have take a million. Counting them in an everyday
-	// batch would cost too much.
+	// most mutations that one may have take a million. Counting them in a batch
+	// of under countedBytes would cost too much.
 	maxFields    = 2 << 20
+	fewFields    = 512
 	countedBytes = 256 << 10
 	// maxAnswerBytes is how much may wait to be read before those that have stalled
 	// are cut off.

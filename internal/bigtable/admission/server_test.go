@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"github.com/terntables/tern/internal/budget"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/metrics"
 	"github.com/terntables/tern/internal/testkit"
@@ -27,10 +28,13 @@ func (pinged) PingAndWarm(context.Context, *pb.PingAndWarmRequest) (*pb.PingAndW
 }
 
 // serve returns a client of a server that answers nothing but pings.
-func serve(t *testing.T) pb.BigtableClient {
+func serve(t *testing.T, adjust ...func(*Server)) pb.BigtableClient {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	testkit.Check(t, err)
 	s := NewServer(nil, func(context.Context, string) (*client.Client, error) { return nil, nil }, metrics.NewCalls(nil, "gateway"))
+	for _, f := range adjust {
+		f(s)
+	}
 	pb.RegisterBigtableServer(s, pinged{})
 	go func() { _ = s.Serve(t.Context(), l) }()
 	conn, err := grpc.NewClient(l.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
@@ -48,6 +52,17 @@ func TestRequestsThatWouldSwellAreNotDecoded(t *testing.T) {
 	}
 	_, err = c.PingAndWarm(t.Context(), new(pb.PingAndWarmRequest), grpc.UseCompressor(gzip.Name))
 	testkit.Equal(t, "a compressed request", status.Code(err), codes.Unimplemented)
+}
+
+// B87: two bytes of such a request are fifty or more when decoded, and 2,048 calls may each have one.
+func TestBugSmallRequestsWithManyFieldsNeedNoRoom(t *testing.T) {
+	c := serve(t, func(s *Server) { s.fields.Owe(new(budget.Caller), maxFields) })
+	many := new(pb.PingAndWarmRequest) // A write would wait for half a minute.
+	many.ProtoReflect().SetUnknown(slices.Repeat([]byte{15 << 3, 0}, 4000))
+	_, err := c.PingAndWarm(t.Context(), many)
+	testkit.Equal(t, "many fields", status.Code(err), codes.Aborted)
+	_, err = c.PingAndWarm(t.Context(), &pb.PingAndWarmRequest{AppProfileId: strings.Repeat("x", 8000)})
+	testkit.Check(t, err)
 }
 
 func TestCallsGiveBackTheirPlaces(t *testing.T) {
