@@ -25,4 +25,6 @@ Such a flush begins one log write later; not measured.
 With slow log disks, a write of 9 MiB to one tablet never cost the server its log, in 70 runs. The same bytes in 32 tablets did, in most runs at a delay of 50 ms, since the wait goes by one tablet's buffer and not by the file:
 `sim.TestBugAFlushOfManyTabletsTakesItsLogsRoom`.
 
-The flush now compares the sum of its buffers so far with the room, and that test passes.
+The flush now compares the sum of its buffers so far with the room. That left 11 failures in 300 trials, from a second cause: a roll of the log stores its pending records twice, and a node that
+becomes full makes a roll due. So while room is short, a roll waits for many pending records unless their segment has lost its quorum, and a write that may meet a roll needs twice its room.
+With only the first of these, 1 trial in 480 failed, and with both none. On nearly full disks, a few more writes are refused.

@@ -69,7 +69,7 @@ func (l *Lane) claimDisk(size int64) (claimed int64, _ error) {
 	case size > room:
 		full = errs.New(errs.Busy,
 			"the cluster's storage nodes have room for a write of about %d bytes, not %d: drop tables or rows, or add storage nodes", room, size)
-	case l.claimedDisk.Add(size)+unflushedFileBytes(l.Env.Memtables.Size()) > room:
+	case l.needsDisk(size, l.claimedDisk.Add(size)) > room:
 		l.releaseDisk(size)
 		l.refusedDisk.Store(size)
 		l.flushDue.Raise()
@@ -79,6 +79,14 @@ func (l *Lane) claimDisk(size int64) (claimed int64, _ error) {
 	}
 	full.RetryAfter = time.Second
 	return 0, full
+}
+
+// needsDisk returns the room that writes in flight and memtables need. A write that meets a roll of the log is stored twice.
+func (l *Lane) needsDisk(size, claimed int64) int64 {
+	if claimed > size || l.Log.MayRoll() {
+		claimed += size
+	}
+	return claimed + unflushedFileBytes(l.Env.Memtables.Size())
 }
 
 // unflushedFileBytes bounds the files that memtables will make. Their log is no such bound: it has each

@@ -58,6 +58,14 @@ func (w *Writer) keepRolling(open *link) {
 	}
 }
 
+// MayRoll reports whether a record that is appended now may well go to two segments: see switchTo.
+func (w *Writer) MayRoll() bool {
+	w.mu.Lock()
+	open, busy := w.open[0], len(w.open) > 1 || len(w.pending) > 0
+	w.mu.Unlock()
+	return busy || w.due(open)
+}
+
 // due reports whether the segment is full or has an expired record, has no quorum, has fewer good copies than
 // another could, or counts on a node that is out of new writes or has left the volume.
 func (w *Writer) due(open *link) bool {
@@ -71,8 +79,13 @@ func (w *Writer) due(open *link) bool {
 	w.mu.Lock()
 	full := open.durableBytes >= limit || open.durableBytes > 0 && open.durableBytes+open.surplus >= w.config.SegmentBytes
 	full = full || open.record.First <= w.expired
+	// A roll stores the pending records twice. So while room is short and they are many, it waits, unless they cannot go on here.
+	waits := (view.Full || view.MaxWrite > 0) && open.queuedBytes-open.durableBytes > max(view.MaxWrite/8, ShortBytes/2)
 	good := open.count((*replica).responsive)
 	w.mu.Unlock()
+	if waits && good >= registry.Quorum {
+		return false
+	}
 	volume, _ := view.Volume(open.record.File.Volume)
 	excused := open.count(func(r *replica) bool { return r.node.Excused() || !slices.Contains(volume.Nodes[:], r.node) })
 	return full || open.count((*replica).live) < registry.Quorum ||
