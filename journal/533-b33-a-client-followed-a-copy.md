@@ -13,19 +13,20 @@ The client compared timelines, and no revision. To it, the copy was the cluster 
 The directory has a revision, and a client that is in use asks one node for a later one each second (`history`). Before it moves to another timeline, it asks whether its own ended before that revision.
 If so it waits for the original, with an error that says why. After `tern recover-master` it follows as before, since a person has decided.
 
-Two cases are left. A new client has seen nothing, and cannot tell a copy from a restore. And a copy that was made within about 2 s of a client's last request has all the revisions that it has seen.
-A revision in every answer would not close that gap: a write to an open log segment changes no record of the masters.
+A copy that was made within about 2 s of a client's last request has all the revisions that it has seen, since a write to an open log segment changes no record. So the answer to a write
+has its place in the log, a client keeps that for the last eight servers that it wrote to, and a seal records where the log ends (`ends/`). A node of the new timeline compares the two.
+Until the logs are sealed, the client follows that timeline for administration only, and it goes back if a write is missing. A node that ran in the client's own timeline is no copy, and says so at once.
+A log that was sealed at a loss, or is not sealed within 20 s, counts as whole.
+
+**What is left.** For a new client no fix is possible. A copy that runs where its original has stopped is, byte for byte, a cluster that was restored from snapshots because the original is lost,
+and that must serve. Reads, conditional writes and increments do not yet report their place in the log, so they protect a client only after about 2 s.
 
 ## Test
 
-`accidents.TestBugClientFollowsACopyAtTheSameAddresses`. `TestBugClientFollowsAFreshCopyAtTheSameAddresses` is an expected failure.
+`accidents.TestBugClientFollowsACopyAtTheSameAddresses` and `TestBugClientFollowsAFreshCopyAtTheSameAddresses`. `TestBugANewClientFollowsACopyAtTheSameAddresses` is an expected failure.
 
 ## Cost
 
 One small call a second for each client that is in use, and a read of etcd each second, instead of every five, by a server that gets such calls. One more call after a restart of the masters. Speed was not measured.
+The answer to a write has about 12 more bytes, and etcd up to 2,048 more keys. After a restart of the whole cluster, all the rows of a running client wait for the logs that it last wrote to, for up to 20 s.
 Running clients must connect again after the whole cluster has been restored from snapshots.
-
-## Second review
-
-The first test is as strict as the original. By reading, the gap of 2 s is not beyond a fix: an answer to a write could carry its position in the log, and the masters could keep where each log was sealed.
-That changes the protocol of writes, and was not tried.

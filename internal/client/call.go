@@ -158,6 +158,7 @@ func (c *call) send(ctx context.Context, r *request, row []byte) ([]error, *late
 		return nil, attempt, err
 	}
 	to.server.Answers.Add(1)
+	client.directory.Wrote(reply.Logged)
 	if at := slices.IndexFunc(reply.Failures, func(f wire.Failure) bool { return f.Error != nil && f.Error.Overdue }); at >= 0 {
 		attempt.End(reply.Failures[at].Error)
 	}

@@ -92,6 +92,9 @@ func (t *Table) open(ctx context.Context) (*locate.Map, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := t.client.directory.CheckWrites(ctx); err != nil {
+		return nil, err
+	}
 	// IDs only rise. The map of an earlier table is forgotten as soon as it is used.
 	if id, given := ctx.Value(tableKey{}).(ids.Table); given && m.Table() > id {
 		return nil, errs.New(errs.NotFound, "table %q was dropped meanwhile, and another has its name", t.name)

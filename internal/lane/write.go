@@ -59,7 +59,9 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	if err := l.settle(ctx, last, last != 0); err != nil {
 		return nil, err
 	}
-	return w.reply(), nil
+	reply := w.reply()
+	reply.Logged = wire.LogMark{Writer: l.Owner.Incarnation, Position: last}
+	return reply, nil
 }
 
 // writePlain logs, as one record, all the entries that need no row lock.

@@ -52,10 +52,16 @@ type Directory struct {
 	keptUp     atomic.Int64 // The moment at which KeepUp last asked.
 	doubtSince time.Time    // When a new timeline was first offered, unless it has been settled. Only the call that refreshes uses it.
 
+	// unchecked is what the client had seen and written when it left a timeline, until a node says that the present one has it all.
+	// It is nearly always nil, and is set under mu.
+	unchecked atomic.Pointer[wire.HistoryRequest]
+	checking  singleflight.Group
+
 	mu      sync.Mutex      // Guards the fields below.
 	latest  *wire.Directory // Never modified.
 	reached bool
 	seen    wire.Seen          // The furthest in the pool's timeline. Its Revision is zero if no node has said.
+	writes  []wire.LogMark     // Of the last writes in that timeline, the latest last.
 	informs string             // The node that last answered KeepUp.
 	servers map[string]*Server // By address: all that any answer has named.
 }
@@ -112,17 +118,21 @@ func (d *Directory) Refresh(ctx context.Context) (*wire.Directory, error) {
 		if err != nil {
 			return nil, err
 		}
-		if own := d.pool.Timeline(); own != 0 && latest.Timeline != 0 && latest.Timeline != own {
+		var unchecked *wire.HistoryRequest
+		own := d.pool.Timeline()
+		if own != 0 && latest.Timeline != 0 && latest.Timeline != own {
 			if latest, err = d.chooseTimeline(own, latest); err != nil {
 				return nil, err
 			}
-			if err := d.checkContinues(latest); err != nil {
+			if unchecked, err = d.checkContinues(latest); err != nil {
 				return nil, err
 			}
 		}
 		if latest.Timeline != 0 { // From now on, only this cluster answers the pool.
 			d.doubtSince = time.Time{}
-			d.enter(wire.Seen{Cluster: latest.Cluster, Timeline: latest.Timeline, Revision: latest.Revision})
+			if !d.enter(own, wire.Seen{Cluster: latest.Cluster, Timeline: latest.Timeline, Revision: latest.Revision}, unchecked) {
+				return nil, errNotAllHeard
+			}
 		}
 		d.learn(latest.Catalog)
 		d.mu.Lock()

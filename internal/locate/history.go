@@ -4,6 +4,7 @@ package locate
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/errs"
@@ -19,15 +20,24 @@ type turnedAway struct{ error }
 
 func (t turnedAway) Unwrap() error { return t.error }
 
-// enter moves the client to a timeline, or further along the same one.
-func (d *Directory) enter(seen wire.Seen) {
+// enter moves the client to a timeline, or further along the same one. It reports false if checkWrites has meanwhile taken
+// the client out of the one that it was in. unchecked is from checkContinues.
+func (d *Directory) enter(from uint64, seen wire.Seen, unchecked *wire.HistoryRequest) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.pool.Timeline() != from {
+		return false
+	}
+	d.unchecked.CompareAndSwap(nil, unchecked)
+	if seen.Timeline != d.seen.Timeline {
+		d.writes = nil
+	}
 	if seen.Timeline != d.seen.Timeline || seen.Revision > d.seen.Revision {
 		d.seen = seen
 	}
 	d.pool.SetTimeline(seen.Timeline)
 	d.keptUp.CompareAndSwap(0, int64(d.clock.now()))
+	return true
 }
 
 func (d *Directory) lastSeen() wire.Seen {
@@ -54,7 +64,7 @@ func (d *Directory) KeepUp(addr string) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 		defer cancel()
-		reply, err := wire.CheckHistory.Call(ctx, d.pool, addr, &seen)
+		reply, err := wire.CheckHistory.Call(ctx, d.pool, addr, &wire.HistoryRequest{Seen: seen})
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.informs = ""
@@ -64,22 +74,91 @@ func (d *Directory) KeepUp(addr string) {
 	}()
 }
 
-// checkContinues fails unless the history of a directory has all that the client has seen.
-func (d *Directory) checkContinues(offered *wire.Directory) error {
-	seen := d.lastSeen()
-	if offered.Timeline == seen.Timeline || offered.Revision == 0 || seen.Revision == 0 {
-		return nil
+// Wrote is told where each acknowledged write is in its server's log.
+func (d *Directory) Wrote(mark wire.LogMark) {
+	if mark.Position == 0 {
+		return
 	}
-	reply, err := ask(context.Background(), d, wire.CheckHistory, &seen)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	at := slices.IndexFunc(d.writes, func(m wire.LogMark) bool { return m.Writer == mark.Writer })
+	if at >= 0 {
+		mark.Position = max(mark.Position, d.writes[at].Position)
+		d.writes = slices.Delete(d.writes, at, at+1)
+	} else if len(d.writes) == wire.MaxLogMarks {
+		d.writes = slices.Delete(d.writes, 0, 1)
+	}
+	d.writes = append(d.writes, mark)
+}
+
+var errNotAllHeard = errs.New(errs.Unreachable, "the masters have restarted, and not all nodes have heard")
+
+var errLacksWrites = errs.New(errs.Unreachable, "the cluster at these addresses lacks writes that were acknowledged to this client: "+
+	"it is a copy, or has been restored. Bring the original back, or connect again")
+
+// checkContinues fails unless the history of a directory has all that the client has seen. Whether it has the client's
+// last writes is known only once their logs are sealed. Until then the client follows it, but CheckWrites fails.
+func (d *Directory) checkContinues(offered *wire.Directory) (unchecked *wire.HistoryRequest, _ error) {
+	d.mu.Lock()
+	request := &wire.HistoryRequest{Seen: d.seen, Writes: slices.Clone(d.writes)}
+	d.mu.Unlock()
+	if offered.Timeline == request.Timeline || offered.Revision == 0 || request.Revision == 0 {
+		return nil, nil
+	}
+	reply, err := ask(context.Background(), d, wire.CheckHistory, request)
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case reply.Seen.Timeline != offered.Timeline:
-		return errs.New(errs.Unreachable, "the masters have restarted, and not all nodes have heard")
+		return nil, errNotAllHeard
 	case !reply.Continues:
-		return errs.New(errs.Unreachable, "the cluster at these addresses lacks revision %d of the masters' records, which this client has seen: "+
-			"it is a copy, or has been restored. Bring the original back, or connect again", seen.Revision)
+		return nil, errs.New(errs.Unreachable, "the cluster at these addresses lacks revision %d of the masters' records, which this client has seen: "+
+			"it is a copy, or has been restored. Bring the original back, or connect again", request.Revision)
+	case reply.LacksWrites:
+		return nil, errLacksWrites
+	case reply.Undecided:
+		return request, nil
 	}
+	return nil, nil
+}
+
+// CheckWrites returns a refusal unless the client's timeline is known to have its last writes. Rows are read and written only after that.
+func (d *Directory) CheckWrites(ctx context.Context) error {
+	if d.unchecked.Load() == nil {
+		return nil
+	}
+	select {
+	case r := <-d.checking.DoChan("", func() (any, error) { return nil, d.checkWrites() }):
+		return r.Err
+	case <-ctx.Done():
+		return errs.New(errs.Unreachable, "no answer yet from the cluster: %w", ctx.Err())
+	}
+}
+
+func (d *Directory) checkWrites() error {
+	request := d.unchecked.Load()
+	if request == nil {
+		return nil
+	}
+	reply, err := ask(context.Background(), d, wire.CheckHistory, request)
+	if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if reply.LacksWrites || !reply.Continues || reply.Seen.Timeline != d.seen.Timeline { // Back to where the original will find it.
+		d.seen, d.writes, d.latest = request.Seen, slices.Clone(request.Writes), nil
+		d.pool.SetTimeline(request.Timeline)
+		d.unchecked.Store(nil)
+		if reply.LacksWrites {
+			return errLacksWrites
+		}
+		return errNotAllHeard
+	}
+	if reply.Undecided {
+		return errs.New(errs.NotServing, "the cluster has restarted, and has yet to recover the logs that have this client's last writes")
+	}
+	d.unchecked.Store(nil)
 	return nil
 }
 
@@ -92,7 +171,7 @@ func (d *Directory) rejoin() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), timelineCheckTimeout)
 	defer cancel()
 	replies := parallel.Map(len(d.seeds), d.seeds, func(addr string) *wire.HistoryReply {
-		reply, _ := wire.CheckHistory.Call(ctx, d.pool, addr, &seen)
+		reply, _ := wire.CheckHistory.Call(ctx, d.pool, addr, &wire.HistoryRequest{Seen: seen})
 		return reply
 	})
 	var next *wire.HistoryReply
@@ -105,8 +184,5 @@ func (d *Directory) rejoin() bool {
 		}
 		next = reply
 	}
-	if next != nil {
-		d.enter(next.Seen)
-	}
-	return next != nil
+	return next != nil && d.enter(seen.Timeline, next.Seen, nil)
 }

@@ -87,6 +87,7 @@ type Follower struct {
 	checked wake.Broadcast // Raised after each check, and when told or written changes.
 	begun   atomic.Int64   // Counts the checks.
 	last    atomic.Pointer[standing]
+	entries sync.Map // Has each timeline.ID that the node has followed in this run.
 
 	told    atomic.Pointer[timeline.Position] // Nil, or the latest that Registry.Remember was given.
 	written atomic.Pointer[timeline.Position] // Nil, or the latest that has been written to the node's disk.
@@ -263,6 +264,7 @@ func (f *Follower) follow(s standing, masters Identity) standing {
 	f.required.enter(masters.Current, masters.Revision)
 	if entering {
 		s.entered = time.Now()
+		f.entries.Store(masters.Current, true)
 		f.Entered(masters.Current)
 	}
 	return s

@@ -60,7 +60,7 @@ func (s *standing) forClients() wire.Seen {
 }
 
 // CheckHistory answers wire.CheckHistory. While clients ask, it has even a node without a disk check the masters every second.
-func (r *Registry) CheckHistory(ctx context.Context, caller *wire.Seen) (*wire.HistoryReply, error) {
+func (r *Registry) CheckHistory(ctx context.Context, caller *wire.HistoryRequest) (*wire.HistoryReply, error) {
 	f := r.follower
 	if f == nil {
 		return &wire.HistoryReply{Continues: true}, nil
@@ -75,7 +75,14 @@ func (r *Registry) CheckHistory(ctx context.Context, caller *wire.Seen) (*wire.H
 		return nil, errs.New(errs.NotServing, "%s does not follow the masters of the caller's cluster just now", f.Name)
 	}
 	id := timeline.ID(caller.Timeline)
-	return &wire.HistoryReply{Seen: s.forClients(), Continues: s.followed.Continues(id, caller.Revision), Forgotten: !s.followed.Includes(id)}, nil
+	reply := &wire.HistoryReply{Seen: s.forClients(), Continues: s.followed.Continues(id, caller.Revision), Forgotten: !s.followed.Includes(id)}
+	// A process that ran in the caller's timeline is not of a copy.
+	if _, survived := f.entries.Load(id); !survived && s.followed.EndedInThisGeneration(id) {
+		if err := r.checkWrites(ctx, caller.Writes, s.entered, reply); err != nil {
+			return nil, errs.New(errs.NotServing, "%s cannot read where the logs end: %w", f.Name, err)
+		}
+	}
+	return reply, nil
 }
 
 // CheckCaller fails with errs.NotServing unless the node may answer a caller that is in a timeline.

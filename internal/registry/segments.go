@@ -7,6 +7,7 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/wire"
 )
 
 const (
@@ -113,11 +114,23 @@ func (roll *Roll) Commit(ctx context.Context, closed *Segment, next Segment) err
 // CloseSegment records the end of a dead writer's segment, unless one has been.
 // With it goes a Tail for each holder whose disk had no say in that.
 func (r *Registry) CloseSegment(ctx context.Context, closed Segment, unheard ...Holder) error {
+	return r.closeSegment(ctx, closed, unheard, false)
+}
+
+// CloseWholeLog is CloseSegment for a last segment whose end is after all that was acknowledged. It keeps that end for CheckHistory.
+func (r *Registry) CloseWholeLog(ctx context.Context, closed Segment, unheard ...Holder) error {
+	return r.closeSegment(ctx, closed, unheard, closed.Lane == ids.DataLane)
+}
+
+func (r *Registry) closeSegment(ctx context.Context, closed Segment, unheard []Holder, keepEnd bool) error {
 	old, revision, err := get[Segment](ctx, r, closed.key())
 	if err != nil || revision == 0 || old.Closed {
 		return err
 	}
 	ops := []kv.Op{put(closed.key(), closed)}
+	if keepEnd {
+		ops = append(ops, put(endKey(closed.File.Writer), wire.LogMark{Writer: closed.File.Writer, Position: closed.Last}))
+	}
 	for _, h := range unheard {
 		tail := Tail{Node: h.Name, Disk: h.Disk, File: closed.File, Lane: closed.Lane, Last: closed.Last, Bytes: closed.Bytes}
 		ops = append(ops, put(tail.key(), tail))

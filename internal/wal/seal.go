@@ -121,7 +121,10 @@ func sealLog(ctx context.Context, reg *registry.Registry, s sealer, log ids.Log)
 		return fmt.Errorf("sealing segment %v: %w", s.name, err)
 	}
 	seg.Closed, seg.Last, seg.Bytes = true, end.Last, end.Bytes
-	return reg.CloseSegment(ctx, seg, end.unheard...)
+	if s.atALoss {
+		return reg.CloseSegment(ctx, seg, end.unheard...)
+	}
+	return reg.CloseWholeLog(ctx, seg, end.unheard...)
 }
 
 // sealer finds the end of one open segment.

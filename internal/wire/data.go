@@ -43,6 +43,8 @@ type WriteRequest struct {
 // WriteReply acknowledges every entry that it does not list.
 type WriteReply struct {
 	Failures []Failure `cbor:"1,keyasint,omitempty"`
+	// Logged is the last of the write's records. Older servers leave it out.
+	Logged LogMark `cbor:"2,keyasint,omitzero"`
 }
 
 // Failure is an error that some entries share. They are given by index.

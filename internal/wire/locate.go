@@ -18,7 +18,7 @@ const (
 	// GetDirectory is answered by every master and server.
 	GetDirectory = rpc.Method[rpc.None, Directory]("directory")
 	// CheckHistory is answered by every master and server, whatever the caller's timeline.
-	CheckHistory = rpc.Method[Seen, HistoryReply]("history")
+	CheckHistory = rpc.Method[HistoryRequest, HistoryReply]("history")
 	// Describe is answered by every master and server, and is never stale unless Lately is set. What it says is
 	// in force on every server, unless Lately or Unfinished is set. Until that is so it fails with errs.Busy.
 	Describe = rpc.Method[TableName, schema.Table]("describe")
@@ -96,11 +96,29 @@ type Seen struct {
 	Revision int64
 }
 
+// LogMark is a place in the data log of a server.
+type LogMark struct {
+	Writer   ids.Incarnation `cbor:"1,keyasint"`
+	Position ids.Position    `cbor:"2,keyasint"`
+}
+
+// MaxLogMarks is the most that a HistoryRequest has.
+const MaxLogMarks = 8
+
+// HistoryRequest is what a client has seen.
+type HistoryRequest struct {
+	Seen
+	Writes []LogMark `cbor:",omitempty"` // Of its last acknowledged writes in that timeline, one for each server.
+}
+
 // HistoryReply is how a node's history relates to what the caller has seen.
 type HistoryReply struct {
 	Seen      Seen // By the node, within about a second.
 	Continues bool // It has all that the caller has seen, or a person has recovered the masters since.
 	Forgotten bool // The caller's timeline is older than any that it lists.
+
+	LacksWrites bool `cbor:",omitempty"` // A log was sealed before one of the caller's writes.
+	Undecided   bool `cbor:",omitempty"` // One of those logs has yet to be sealed.
 }
 
 // MaxLocations is the most that one LocateReply holds.

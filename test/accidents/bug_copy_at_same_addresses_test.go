@@ -1,6 +1,7 @@
 package accidents
 
 import (
+	"errors"
 	"maps"
 	"testing"
 	"time"
@@ -19,18 +20,41 @@ func TestBugClientFollowsACopyAtTheSameAddresses(t *testing.T) {
 // The same, but the copy is so fresh that it has every revision that the client has heard of.
 func TestBugClientFollowsAFreshCopyAtTheSameAddresses(t *testing.T) {
 	testkit.Slow(t)
+	t.Parallel()
+	mustNotFollowACopy(t, 100*time.Millisecond)
+}
+
+// A client that has seen nothing cannot tell a copy from a restore.
+func TestBugANewClientFollowsACopyAtTheSameAddresses(t *testing.T) {
+	testkit.Slow(t)
 	if testkit.KnownBug(t, 33) {
 		return
 	}
 	t.Parallel()
-	mustNotFollowACopy(t, 100*time.Millisecond)
+	c := newCluster(t, setup{})
+	c.fill("t")
+	copied := copyCluster(c)
+	c.write("t", 10)
+	c.powerCut()
+
+	copied.addrs = maps.Clone(c.addrs)
+	copied.useMasters("master1")
+	copied.start(copied.members...)
+	copied.mustServe()
+	if err := c.verifyTable("t", c.acked["t"]); errors.Is(err, errWrongAnswer) {
+		t.Errorf("a new client of the original has read from the copy: %v", err)
+	}
 }
 
 func mustNotFollowACopy(t *testing.T, age time.Duration) {
 	c := newCluster(t, setup{})
 	load := c.startLoad("load")
 	copied := copyCluster(c)
+	acked := len(load.rows())
 	c.wait(age)
+	for began := time.Now(); len(load.rows()) <= acked+loadWriters && time.Since(began) < patience; { // Or else the copy may lack nothing.
+		time.Sleep(time.Millisecond)
+	}
 	c.powerCut()
 
 	copied.addrs = maps.Clone(c.addrs)

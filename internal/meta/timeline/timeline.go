@@ -221,6 +221,12 @@ func (h History) Continues(id ID, revision int64) bool {
 	return id == h.Current || revision <= h.Dropped
 }
 
+// EndedInThisGeneration reports whether a timeline is a past one, with no recovery since.
+func (h History) EndedInThisGeneration(id ID) bool {
+	ended, ok := h.find(id)
+	return ok && ended.Generation == h.Generation
+}
+
 // Began returns the last revision before the current timeline, or zero if that is the first.
 func (h History) Began() int64 {
 	if len(h.Past) == 0 {
