@@ -33,6 +33,8 @@ const (
 	Prepare = rpc.Method[For[wire.Location], rpc.None]("control.prepare")
 	// Do has a server act on some of its tablets.
 	Do = rpc.Method[For[Order], OrderReply]("control.do")
+	// Elapsed is late.Ask in a form that CallVia can send, for the terms of an Order.
+	Elapsed = rpc.Method[For[rpc.None], late.Reading]("control.elapsed")
 	// Discard makes a server forget a table whose catalog rows are gone.
 	Discard = rpc.Method[For[ids.Table], rpc.None]("control.discard")
 	// ExpireLog has a server rid the disks of all that its data log now has. It does not wait for that.

@@ -35,7 +35,7 @@ type Guard struct {
 // NewGuard answers Ask and CallOff. It asks runs whether a gateway's incarnation still holds its lease.
 func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
 	g := &Guard{life: rand.Uint64() | 1, began: time.Now(), runs: runs, calledOff: map[Name]struct{}{}}
-	Ask.Handle(calls, func(context.Context, *rpc.None) (*Reading, error) { return new(g.read()), nil })
+	Ask.Handle(calls, func(context.Context, *rpc.None) (*Reading, error) { return new(g.Read()), nil })
 	CallOff.Handle(calls, func(_ context.Context, t *Terms) (*rpc.None, error) {
 		if t.Life != g.life {
 			return nil, errs.New(errs.Precondition, "the attempt was sent to another process")
@@ -45,7 +45,8 @@ func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
 	return g
 }
 
-func (g *Guard) read() Reading {
+// Read returns the answer to Ask.
+func (g *Guard) Read() Reading {
 	return Reading{Life: g.life, Elapsed: time.Since(g.began), Arrivals: g.arrivals.Load()}
 }
 

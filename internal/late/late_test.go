@@ -16,7 +16,7 @@ func newGuard() *Guard { return NewGuard(new(rpc.Server), func(ids.Incarnation) 
 
 func attempt(ctx context.Context, t *testing.T, s *Sender, g *Guard) *Attempt {
 	t.Helper()
-	h, err := s.Read(func() (*Reading, error) { return new(g.read()), nil })
+	h, err := s.Read(func() (*Reading, error) { return new(g.Read()), nil })
 	testkit.Check(t, err)
 	a, err := s.Begin(h, 0, ctx)
 	testkit.Check(t, err)
@@ -55,7 +55,7 @@ func TestAnAttemptRunsOutByItsDeadlineHoweverLateTheReadingCame(t *testing.T) {
 			_, err := s.Read(func() (*Reading, error) {
 				time.Sleep(delay)
 				defer time.Sleep(delay)
-				return new(g.read()), nil
+				return new(g.Read()), nil
 			})
 			testkit.Check(t, err)
 			ctx, cancel := context.WithTimeout(t.Context(), window/2)

@@ -14,6 +14,7 @@ import (
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/lane"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/lsm/compaction"
 	"github.com/terntables/tern/internal/replay"
 	"github.com/terntables/tern/internal/rpc"
@@ -31,6 +32,9 @@ func (s *server) handleControl(calls *rpc.Server) {
 	handle(s, calls, control.Prepare, s.prepare)
 	handle(s, calls, control.Do, s.obey)
 	calls.WaitForNodes(string(control.Open), string(control.Do)) // Both commit to the catalog.
+	handle(s, calls, control.Elapsed, func(context.Context, *incarnation, *rpc.None) (*late.Reading, error) {
+		return new(s.late.Read()), nil
+	})
 	handle(s, calls, control.Discard, func(_ context.Context, in *incarnation, table *ids.Table) (*rpc.None, error) {
 		return nil, in.lanes[ids.DataLane].Discard(*table)
 	})

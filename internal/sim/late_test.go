@@ -511,21 +511,20 @@ func TestADropThatRunsOutInsideAServerTakesNobodysNextWrite(t *testing.T) {
 	})
 }
 
-// Its limit passes several times while one of its tablets has no server. What was dropped at first is not dropped again.
+// Its limit passes while the master misses the server of one of its tablets, and has yet to call that through another.
+// What was dropped at first is not dropped again.
 func TestADropOutlastsItsLimit(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		ctx := st.within(2 * serviceLimit)
 		st.must(st.admin.Move(ctx, notes, []byte("z"), st.receiver.Name))
 		st.put("a", "old")
 		st.put("z", "old")
-		mend := st.sever(hostsOf(st.receiver), hostsOf(st.master))
+		defer st.sever(hostsOf(st.receiver), hostsOf(st.master))()
 		dropped := make(chan error, 1)
 		go func() { dropped <- st.admin.DropRows(ctx, notes, tern.All()) }()
 		time.Sleep(time.Second)
 		st.expect("a", "")
 		st.put("a", "new")
-		time.Sleep(25 * time.Second)
-		mend()
 		st.must(<-dropped)
 		st.expect("a", "new")
 		st.expect("z", "")

@@ -95,15 +95,7 @@ func (r *Roster) Order(ctx context.Context, rows []catalog.Row, order control.Or
 // send gives a drop of rows the terms that its client has asked for.
 func (r *Roster) send(ctx context.Context, owner ids.Incarnation, order control.Order) (_ *control.OrderReply, err error) {
 	if order.Verb == control.DropRows {
-		order.Terms, err = late.PassOn(ctx, func() (*late.Reading, error) {
-			m := r.Find(owner)
-			if m == nil {
-				return nil, fmt.Errorf("incarnation %d is not running", owner)
-			}
-			ctx, cancel := lead.Within(ctx, m.ctx)
-			defer cancel()
-			return late.Ask.Call(ctx, r.Pool, m.Addr, &rpc.None{})
-		})
+		order.Terms, err = late.PassOn(ctx, func() (*late.Reading, error) { return Ask(ctx, r, owner, control.Elapsed, rpc.None{}) })
 		if err != nil {
 			return nil, errs.New(errs.NotServing, "the order was not sent: %w", err)
 		}
