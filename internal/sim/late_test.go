@@ -550,7 +550,7 @@ func TestBugAKilledSendersDropTakesAnotherClientsNextWrite(t *testing.T) {
 		killed.Store(true)
 		kill()
 		st.put("a", "new")
-		<-ended
+		st.requireUnknown(<-ended)
 		st.expect("a", "new")
 	})
 }
@@ -671,7 +671,7 @@ func TestBugAKilledSendersWriteUndoesAnotherClientsNext(t *testing.T) {
 		kill()
 		st.put("a", "new")
 		h.release()
-		<-ended
+		st.requireUnknown(<-ended)
 		st.expect("a", "new")
 	})
 }

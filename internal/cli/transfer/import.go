@@ -257,8 +257,7 @@ var (
 func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.BulkWriter, earlier checkpoint) error {
 	now, saved, passed := earlier, earlier, earlier.Bytes == 0
 	var lines int64 // Before the chunk in hand.
-	var recent versions
-	resumable := earlier // The latest point from which a run can go on without recent.
+	recent := versions{resumable: earlier}
 	im.Cells.Store(earlier.Cells)
 	im.Expired.Store(earlier.Expired)
 	for tick := time.Tick(saveEvery); ; {
@@ -268,11 +267,7 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.B
 			err = ctx.Err()
 		case <-tick:
 			if err = writer.Flush(); err == nil {
-				if len(recent.latest) == 0 {
-					resumable = now
-				}
-				resumable.Stamps = stampsBeyond(saved.Stamps, resumable.Bytes)
-				saved = resumable
+				saved = recent.toSave(now, saved.Stamps)
 				err = im.save(saved)
 			}
 		case c, more := <-read.chunks:
@@ -284,11 +279,7 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.B
 			<-c.parsed
 			read.room.Release(c.room)
 			if c.err != nil && passed {
-				if next := stampsBeyond(saved.Stamps, now.Bytes); len(next) > 0 && !recent.forget(next[0].Timestamp) {
-					now = resumable // An earlier run has gone further with this stamp.
-				}
-				now.Stamps = stampsBeyond(saved.Stamps, now.Bytes)
-				return im.stopAt(c, writer, now)
+				return im.stopAt(c, writer, recent.toSaveAtEnd(now, saved.Stamps))
 			}
 			if c.err != nil {
 				return c.err
@@ -303,10 +294,7 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.B
 			lines = c.lines
 			im.report(c)
 			if passed {
-				if recent.forget(c.timestamp) {
-					resumable = now
-				}
-				recent.separate(&c.entries)
+				recent.separate(&c.entries, now)
 				err = im.write(c, writer, &saved, read.stamps.take(c))
 				now.Expired = im.Expired.Add(c.expired)
 				now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(c.cells), im.BadLines.Load()

@@ -70,17 +70,35 @@ const maxStandstill = 10 * time.Millisecond
 type versions struct {
 	latest  map[uint64]tern.Timestamp // By unstamped.column.
 	highest tern.Timestamp            // Of those.
+	// resumable is the latest point from which a run can go on without latest.
+	resumable checkpoint
 }
 
-// forget reports whether the lines so far can have no effect on those with this stamp or a later one.
-func (v *versions) forget(stamp tern.Timestamp) bool {
-	if stamp > v.highest {
+// toSave returns the furthest point up to now from which a run would write the same versions, with its stamps.
+func (v *versions) toSave(now checkpoint, stamps []stamp) checkpoint {
+	if len(v.latest) > 0 {
+		now = v.resumable
+	}
+	now.Stamps = stampsBeyond(stamps, now.Bytes)
+	return now
+}
+
+// toSaveAtEnd is toSave when the input has broken off. The next line gets a new stamp, unless an earlier run has gone further.
+func (v *versions) toSaveAtEnd(now checkpoint, stamps []stamp) checkpoint {
+	if next := stampsBeyond(stamps, now.Bytes); len(next) == 0 || next[0].Timestamp > v.highest {
 		clear(v.latest)
 	}
-	return len(v.latest) == 0
+	return v.toSave(now, stamps)
 }
 
-func (v *versions) separate(e *entries) {
+// separate takes the entries of the chunk that begins at a point.
+func (v *versions) separate(e *entries, begins checkpoint) {
+	if e.timestamp > v.highest {
+		clear(v.latest)
+	}
+	if len(v.latest) == 0 {
+		v.resumable = begins
+	}
 	if v.latest == nil {
 		v.latest = map[uint64]tern.Timestamp{}
 	}

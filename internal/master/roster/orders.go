@@ -138,12 +138,7 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 				left = append(left, order.Range)
 				continue
 			}
-			rows, err := r.Catalog.Rows(ctx, table, order.Range, catalog.Skip{Bodies: true})
-			if err == nil && order.Verb == control.DropRows {
-				// The order names these rows' epochs, so any drop by a later master will void it.
-				// This covers the drops that come without a ticket, and servers too old to keep one.
-				err = backoff.Insist(ctx, func() error { return r.AsLeader.Confirm(ctx) })
-			}
+			rows, err := r.rowsFor(ctx, table, order)
 			if err != nil {
 				return todo, err
 			}
@@ -178,6 +173,17 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 			return todo, stopped(late.Overdue(failure))
 		}
 	}
+}
+
+// rowsFor returns the rows of the tablets in an order's range.
+func (r *Roster) rowsFor(ctx context.Context, table ids.Table, order control.Order) ([]catalog.Row, error) {
+	rows, err := r.Catalog.Rows(ctx, table, order.Range, catalog.Skip{Bodies: true})
+	if err == nil && order.Verb == control.DropRows {
+		// The order names these rows' epochs, so any drop by a later master will void it.
+		// This covers the drops that come without a ticket, and servers too old to keep one.
+		err = backoff.Insist(ctx, func() error { return r.AsLeader.Confirm(ctx) })
+	}
+	return rows, err
 }
 
 // setAsideOvertaken returns the rows that a drop may change, and adds its keys in the others to overtaken.
