@@ -28,3 +28,6 @@ With slow log disks, a write of 9 MiB to one tablet never cost the server its lo
 The flush now compares the sum of its buffers so far with the room. That left 11 failures in 300 trials, from a second cause: a roll of the log stores its pending records twice, and a node that
 becomes full makes a roll due. So while room is short, a roll waits for many pending records unless their segment has lost its quorum, and a write that may meet a roll needs twice its room.
 With only the first of these, 1 trial in 480 failed, and with both none. On nearly full disks, a few more writes are refused.
+
+`sim.TestBugAFlushOfManyTabletsTakesItsLogsRoom` still failed in 8 of 90 trials. Nodes that have become full report no limit on writes, which the flush took for ample room.
+It now waits for the log then too, and 150 trials passed.

@@ -105,9 +105,9 @@ func (l *Lane) writeBuffers(out *output, batch []*held) (revisions []revision, _
 }
 
 // letLogGoFirst waits until the log has buffers that are together large for the room that is left. Their file could
-// otherwise take the room that the rest of their records need, and the flush waits for those.
+// otherwise take the room that the rest of their records need, and the flush waits for those. Full nodes tell of no room at all.
 func (l *Lane) letLogGoFirst(bytes int64, newest ids.Position) error {
-	if room := l.Log.MaxWrite(); room > 0 && bytes > room/8 {
+	if room := l.Log.MaxWrite(); room > 0 && bytes > room/8 || l.Log.OutOfRoom() {
 		return l.Log.Wait(l.ctx, newest)
 	}
 	return nil
