@@ -158,7 +158,7 @@ func TestNodesWithAnOutsideEtcd(t *testing.T) {
 		args = append([]string{role, "--name", name, "--etcd", clients, "--listen", addr, "--http", httpAddr}, args...)
 		node := tern(t, args...)
 		if role == "master" {
-			tern(t, "init", "--masters", addr).succeeds()
+			tern(t, "init", "--without-stores", "--masters", addr).succeeds()
 		}
 		nodes = append(nodes, node.becomesHealthy(httpAddr))
 		return addr, httpAddr

@@ -18,19 +18,21 @@ A server stayed for good with the first cluster that answered.
 - A storage node that meets another cluster, which has never had a log, goes on to its other addresses instead of exiting. A vote that reached the stray is cast again.
 - No message about another cluster advises an empty folder.
 
-`tern init` still succeeds there, since a new cluster looks the same.
+`tern init` still succeeded there, since a new cluster whose storage nodes have yet to start looks the same. So it now waits until three with empty folders have voted, which any cluster needs.
+One is not enough: a machine that boots without its disk has an empty master and an empty storage node. `--without-stores` founds as before, and so does `tern up`, which looks at the folders itself.
+The real masters pass over a stray whose founding still waits, as they do over one that has finished.
 
 ## Test
 
-`accidents.TestBugInitOnAStrayMasterWhileStoresAreOff`.
+`accidents.TestBugInitOnAStrayMasterWhileStoresAreOff`, `TestBugInitSucceedsOnAStrayMaster`, `TestBugInitThatWaitsOnAStrayMasterStopsNobody` and `TestInitCanBeRepeatedWithoutStores`.
+Tests that found a cluster before its storage nodes start now give the flag.
 
 ## Cost
 
 A server with several addresses in `--etcd` starts again within its process every 2 s until the first storage node has joined.
+A script that runs `tern init` before it starts the storage nodes needs the flag. The history and the call have a new field, which earlier versions ignore.
 
 ## Second review
-
-`tern init` on the stray master is now the expected failure `accidents.TestBugInitSucceedsOnAStrayMaster`.
 
 The time to serve varies because a server takes whichever master answers first, and tries again 2 s after each time that this is the stray. In one run it met the stray three times more after the real masters led.
 In six runs on a busy machine the cluster served 6 to 15 s after the real masters had started.

@@ -22,11 +22,14 @@ func (a *app) initCommand() *cobra.Command {
 		Long: `Found a cluster on masters that have just been started with empty folders. Nothing else founds one.
 Name all the masters. With TLS, run it on one of the machines, with that machine's --certs.
 
-It is refused if a master has data, or if a running storage node belongs to a cluster. It
-never deletes anything: storage nodes take no orders from a cluster that is not their own.`,
+It is refused if a master has data, or if a running storage node belongs to a cluster. So that
+those can say so, it waits until three storage nodes with empty folders have reached the masters.
+If it gives up, the masters go on waiting for them. It never deletes anything: storage nodes
+take no orders from a cluster that is not their own.`,
 		Example: "  tern init --masters 10.0.0.1:7001,10.0.0.2:7001,10.0.0.3:7001 --certs /etc/tern/certs",
 	}
 	timeout := cmd.Flags().Duration("timeout", time.Minute, "give up after this long")
+	withoutStores := cmd.Flags().Bool("without-stores", false, "do not wait for storage nodes: you know that none has data")
 	return a.plainCommand(cmd, func(ctx context.Context, out *output, _ []string) error {
 		if a.cluster != "" {
 			return errors.New("a cluster that has a cluster.json has already been founded: name new masters with --masters")
@@ -43,7 +46,7 @@ never deletes anything: storage nodes take no orders from a cluster that is not 
 		defer pool.Close()
 		ctx, cancel := context.WithTimeout(ctx, *timeout)
 		defer cancel()
-		cluster, err := bootstrap.Init(ctx, pool, masters, nil)
+		cluster, err := bootstrap.Init(ctx, pool, masters, bootstrap.Options{WithoutStores: *withoutStores})
 		if err != nil {
 			return err
 		}

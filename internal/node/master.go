@@ -284,6 +284,9 @@ func mayCatchUp(ctx context.Context, others *registry.Registry, own folder.Label
 	switch {
 	case err != nil:
 		return err
+	case theirs.State != timeline.Confirmed && own.Cluster != "" && own.Cluster != theirs.Cluster:
+		return errs.New(errs.NotServing, "'tern init' has been run on other masters, for %w: give them back their folders. %s",
+			etcd.ErrAnotherCluster, theirs.Objection)
 	case theirs.State != timeline.Confirmed:
 		return errs.New(errs.NotServing, "the storage nodes have not confirmed that the other masters' records are up to date. %s", theirs.Objection)
 	case own.Cluster != "" && own.Cluster != theirs.Cluster:

@@ -41,6 +41,9 @@ var (
 	ErrStartAgain = errors.New("the masters' records have been replaced")
 	// ErrRefused tells a master that a storage node has objected to the timeline that it started in.
 	ErrRefused = errors.New("a master refuses to serve from these records")
+	// ErrNeedsStores says why a founding waits.
+	ErrNeedsStores = errors.New("a cluster is founded only when three storage nodes with empty folders have reached its masters: start them. " +
+		"If they have data, give the masters back their folders and their --peers. See 'tern init --help'")
 )
 
 // FollowerConfig describes a node to its Follower.
@@ -382,6 +385,9 @@ func (f *Follower) tally(ctx context.Context, s *standing, masters Identity) err
 	next, missing := masters.Tally(voters, votes, waited)
 	if next.State == timeline.Confirmed {
 		return errors.Join(errors.New("confirming the timeline"), f.confirm(ctx, masters, next, voters, votes))
+	}
+	if masters.NeedsStores {
+		return ErrNeedsStores
 	}
 	if len(missing) == 0 && masters.Cause == timeline.AcceptedLoss && len(masters.Past) == 0 {
 		return errNoCopy

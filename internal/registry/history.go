@@ -111,16 +111,26 @@ func (r *Registry) replaceHistory(ctx context.Context, old Identity, next timeli
 
 // Found gives empty records a cluster, whose first timeline is proposed. It may be repeated with
 // the same ID, and it replaces a founding that was refused. Otherwise it fails with errs.Exists.
-func (r *Registry) Found(ctx context.Context, id string) error {
+func (r *Registry) Found(ctx context.Context, id string) error { return r.found(ctx, id, false) }
+
+// FoundWithStores is Found, but the timeline is confirmed only when three storage nodes with empty folders have agreed.
+func (r *Registry) FoundWithStores(ctx context.Context, id string) error {
+	return r.found(ctx, id, true)
+}
+
+func (r *Registry) found(ctx context.Context, id string, needsStores bool) error {
 	old, err := r.Identity(ctx)
 	switch {
 	case errors.Is(err, errUnfounded):
+	case err == nil && old.Cluster == id && old.State == timeline.Proposed && old.NeedsStores && !needsStores:
 	case err != nil || old.Cluster == id:
 		return err
 	case !old.FoundingRefused():
 		return errs.New(errs.Exists, "the masters already have cluster %s", old.Cluster)
 	}
-	return r.replaceHistory(ctx, old, timeline.Found(newTimelineID()), put(clusterKey, cluster{ID: id, Format: Latest}))
+	first := timeline.Found(newTimelineID())
+	first.NeedsStores = needsStores
+	return r.replaceHistory(ctx, old, first, put(clusterKey, cluster{ID: id, Format: Latest}))
 }
 
 // Propose ends the current timeline and proposes another. A recovery also holds back all deletes.

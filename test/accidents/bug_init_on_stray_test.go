@@ -1,6 +1,8 @@
 package accidents
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +14,17 @@ import (
 func TestBugInitOnAStrayMasterWhileStoresAreOff(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
+	initOnAStray(t, "--without-stores")
+}
+
+// The same, but the founding still waits for storage nodes when the real masters start.
+func TestBugInitThatWaitsOnAStrayMasterStopsNobody(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	initOnAStray(t, "--timeout=5s")
+}
+
+func initOnAStray(t *testing.T, flag string) {
 	c := newCluster(t, setup{masters: 3})
 	c.fill("t")
 	c.powerCut()
@@ -19,7 +32,7 @@ func TestBugInitOnAStrayMasterWhileStoresAreOff(t *testing.T) {
 	c.flags["master1"] = nil
 	c.start("master1")
 	c.useMasters("master1")
-	t.Logf("tern init returned %v", c.tern("init"))
+	t.Logf("tern init returned %v", c.tern("init", flag))
 	c.start("server1")
 	c.wait(3 * time.Second)
 
@@ -36,9 +49,6 @@ func TestBugInitOnAStrayMasterWhileStoresAreOff(t *testing.T) {
 // That tern init should fail, since the master's addresses belong to a cluster that has data.
 func TestBugInitSucceedsOnAStrayMaster(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 34) {
-		return
-	}
 	t.Parallel()
 	c := newCluster(t, setup{masters: 3})
 	c.powerCut()
@@ -49,4 +59,20 @@ func TestBugInitSucceedsOnAStrayMaster(t *testing.T) {
 	if c.within(10*time.Second, func() error { return c.tern("init") }) == nil {
 		t.Error("tern init has founded a second cluster")
 	}
+}
+
+// An init that has given up for lack of storage nodes can be repeated without them.
+func TestInitCanBeRepeatedWithoutStores(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, "")
+	c.useMasters("master1")
+	c.start("master1")
+	c.must("waiting for storage nodes", c.within(patience, func() error {
+		err := c.tern("init", "--timeout=2s")
+		if err != nil && strings.Contains(err.Error(), "three storage nodes") {
+			return nil
+		}
+		return errors.Join(errors.New("tern init did not ask for storage nodes"), err)
+	}))
+	c.must("founding the cluster", c.within(patience, func() error { return c.tern("init", "--without-stores") }))
 }

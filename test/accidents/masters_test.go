@@ -304,7 +304,7 @@ func TestLoneMasterOlderThanItsStores(t *testing.T) {
 	c.members = slices.Concat([]string{"master1"}, threeStores, []string{"server1"})
 	c.useMasters("master1")
 	c.start("master1")
-	c.must("founding the cluster", c.within(patience, func() error { return c.tern("init") }))
+	c.must("founding the cluster", c.within(patience, func() error { return c.tern("init", "--without-stores") }))
 	c.snapshot("master1")
 	c.start(c.members...)
 	c.must("starting the cluster", c.within(patience, c.check))

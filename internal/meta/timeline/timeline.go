@@ -95,6 +95,8 @@ type History struct {
 	Cause      Cause  `json:",omitzero"`
 	Ordered    int64  `json:",omitzero"` // When a person ordered an AcceptedLoss, in Unix seconds.
 	Objection  string `json:",omitzero"` // Why Current was Refused.
+	// NeedsStores says that a Founding waits for the storage nodes of a new cluster. Silence may only mean that an old cluster's are off.
+	NeedsStores bool `json:",omitzero"`
 	// Unheard has the failure domains without whose consent Current was Confirmed. They may know better.
 	Unheard []string `json:",omitempty"`
 

@@ -62,6 +62,8 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 	}
 	enough := len(consenting) > len(domains)/2
 	switch {
+	case h.NeedsStores:
+		enough = len(slices.DeleteFunc(slices.Clone(votes), func(v Vote) bool { return v.Excused })) >= enoughToSkipWait
 	case len(domains) == 0:
 		enough = len(votes) >= enoughToSkipWait || waited >= ObjectionWait
 	case silent:
@@ -73,7 +75,7 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 	if !enough || !checked {
 		return h, missing
 	}
-	h.Unheard = nil
+	h.Unheard, h.NeedsStores = nil, false
 	for _, domain := range slices.Sorted(maps.Keys(domains)) {
 		if !consenting[domain] {
 			h.Unheard = append(h.Unheard, domain)

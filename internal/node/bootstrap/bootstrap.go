@@ -20,6 +20,8 @@ const initMethod = rpc.Method[request, reply]("master.init")
 
 type request struct {
 	Cluster string // The ID of the cluster to found. If it is empty, the master only reports.
+	// NeedsStores is false from earlier versions.
+	NeedsStores bool
 }
 
 type stage uint8
@@ -37,6 +39,8 @@ type reply struct {
 	Running bool   // Its etcd has a quorum.
 	Cluster string // If it has one, is founding one, or has had one refused.
 	Refusal string // Why a storage node has refused the founding of Cluster.
+	// NeedsStores says that the founding waits for storage nodes.
+	NeedsStores bool
 }
 
 // Master is one master's side. The exported fields are set before Register.
@@ -83,7 +87,7 @@ func (m *Master) answer(ctx context.Context, order *request) (*reply, error) {
 	m.mu.Unlock()
 	switch {
 	case reg != nil:
-		return r, found(ctx, reg, order.Cluster, r)
+		return r, found(ctx, reg, order, r)
 	case ordered != "":
 		r.Stage, r.Cluster = founding, ordered
 	case m.Began != "":
@@ -95,9 +99,13 @@ func (m *Master) answer(ctx context.Context, order *request) (*reply, error) {
 }
 
 // found founds a cluster, unless its ID is empty, and completes the reply.
-func found(ctx context.Context, reg *registry.Registry, cluster string, r *reply) error {
-	if cluster != "" {
-		if err := reg.Found(ctx, cluster); err != nil && !errs.Is(err, errs.Exists) {
+func found(ctx context.Context, reg *registry.Registry, order *request, r *reply) error {
+	if order.Cluster != "" {
+		begin := reg.Found
+		if order.NeedsStores {
+			begin = reg.FoundWithStores
+		}
+		if err := begin(ctx, order.Cluster); err != nil && !errs.Is(err, errs.Exists) {
 			return err
 		}
 	}
@@ -111,7 +119,7 @@ func found(ctx context.Context, reg *registry.Registry, cluster string, r *reply
 	case now.FoundingRefused():
 		r.Stage, r.Refusal = empty, now.Objection
 	case now.Cause == timeline.Founding && now.State == timeline.Proposed:
-		r.Stage = founding
+		r.Stage, r.NeedsStores = founding, now.NeedsStores
 	}
 	return nil
 }

@@ -10,19 +10,28 @@ import (
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 )
 
 // callTimeout outlasts one call to etcd, which a master may make before it answers.
 const callTimeout = 5 * time.Second
 
+// Options modify Init.
+type Options struct {
+	// WithoutStores founds the cluster even if no storage node runs. The caller must know that none has data.
+	WithoutStores bool
+	// Allow, if not nil, can stop a founding before it begins.
+	Allow func() error
+}
+
 // Init founds a cluster on the masters at some addresses, and returns its ID. It fails with errs.Exists if one
 // of them has a cluster or data, and with errs.Precondition if a storage node belongs to a cluster. It waits
-// until ctx ends for masters that do not answer. If allow is not nil, it can stop a founding before it begins.
-func Init(ctx context.Context, pool *rpc.Pool, addrs []string, allow func() error) (cluster string, _ error) {
+// until ctx ends for masters that do not answer, and for three storage nodes.
+func Init(ctx context.Context, pool *rpc.Pool, addrs []string, o Options) (cluster string, _ error) {
 	var masters []*reply
 	err := backoff.Insist(ctx, func() (err error) {
-		masters, err = askAll(ctx, pool, addrs, "")
+		masters, err = askAll(ctx, pool, addrs, new(request))
 		return err
 	})
 	if err != nil {
@@ -32,8 +41,8 @@ func Init(ctx context.Context, pool *rpc.Pool, addrs []string, allow func() erro
 		return "", err
 	}
 	begun := slices.ContainsFunc(masters, func(m *reply) bool { return m.Stage == founding })
-	if allow != nil && !begun {
-		if err := allow(); err != nil {
+	if o.Allow != nil && !begun {
+		if err := o.Allow(); err != nil {
 			return "", err
 		}
 	}
@@ -42,7 +51,7 @@ func Init(ctx context.Context, pool *rpc.Pool, addrs []string, allow func() erro
 		addrs = addrs[i : i+1]
 	}
 	return cluster, backoff.Insist(ctx, func() error {
-		masters, err := askAll(ctx, pool, addrs, cluster)
+		masters, err := askAll(ctx, pool, addrs, &request{Cluster: cluster, NeedsStores: !o.WithoutStores})
 		if err != nil {
 			return err
 		}
@@ -50,10 +59,10 @@ func Init(ctx context.Context, pool *rpc.Pool, addrs []string, allow func() erro
 	})
 }
 
-func askAll(ctx context.Context, pool *rpc.Pool, addrs []string, cluster string) (replies []*reply, _ error) {
+func askAll(ctx context.Context, pool *rpc.Pool, addrs []string, order *request) (replies []*reply, _ error) {
 	for _, addr := range addrs {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		r, err := initMethod.Call(ctx, pool, addr, &request{Cluster: cluster})
+		r, err := initMethod.Call(ctx, pool, addr, order)
 		cancel()
 		if err != nil {
 			return nil, fmt.Errorf("asking the master at %s: %w", addr, err)
@@ -100,6 +109,9 @@ func outcome(masters []*reply, cluster string) error {
 		case m.Cluster != cluster && m.Stage != empty:
 			return errs.New(errs.Exists, "%s already belongs to cluster %s, which was founded meanwhile", m.Name, m.Cluster)
 		}
+	}
+	if slices.ContainsFunc(masters, func(m *reply) bool { return m.NeedsStores }) {
+		return registry.ErrNeedsStores
 	}
 	return errors.New("the masters have not finished founding the cluster: check that they reach each other at the addresses in --peers")
 }
