@@ -112,13 +112,32 @@ func advanceTerm(from, to string) error {
 // otherwise elect a leader in such a term, and one that has hung meanwhile would take that leader's entries for its own.
 // The term comes from the clock, so that members which start in the same second agree on it. Any higher term is safe in Raft.
 func skipUsedTerms(log string, now time.Time) error {
-	const termsPerSecond = 16 // Many times as many as Raft can use.
-	fresh := uint64(max(now.Unix(), 0)) * termsPerSecond
 	return editState(log, func(state *raftpb.HardState, _ []*raftpb.Entry) {
-		if state.GetTerm() < fresh {
+		if fresh := freshTerm(state.GetTerm(), now); fresh > state.GetTerm() {
 			state.Term, state.Vote = new(fresh), new(uint64(0))
 		}
 	})
+}
+
+// freshTerm has the clock in its low bits, and an era above them. If the stored term comes from
+// a clock that was ahead, the next era begins, in which terms follow the clock again.
+func freshTerm(stored uint64, now time.Time) uint64 {
+	const (
+		termsPerSecond = 16      // Many times as many as Raft can use.
+		termsPerEra    = 1 << 40 // They last for 2,000 years.
+		// Ordinary skew must begin no era, since an old copy from before it would come out behind.
+		skewTerms = 60 * termsPerSecond
+		// A clock that reads less than this, in 2025, or more than that, in 3000, is certainly wrong.
+		earliest, latest = 1_735_689_600, 32_503_680_000
+	)
+	if now.Unix() < earliest || now.Unix() > latest {
+		return stored
+	}
+	fresh := stored/termsPerEra*termsPerEra + uint64(now.Unix())*termsPerSecond
+	if stored > fresh+skewTerms {
+		return fresh + termsPerEra
+	}
+	return max(fresh, stored)
 }
 
 // discard removes a folder, if it exists. A crash leaves all of it under its name, or none.

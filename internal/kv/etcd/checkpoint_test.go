@@ -236,20 +236,45 @@ func TestEtcdPanicsOnlyForWhatAPersonCannotCure(t *testing.T) {
 // same term again. The third took their entries for its own, and went on with other data than theirs.
 func TestBugOldMembersUseATermAgain(t *testing.T) {
 	t.Parallel()
-	oldMembersGoOn(t, time.Time{})
+	oldMembersGoOn(t, time.Time{}, time.Time{})
 }
 
 // The same, but the masters once started with clocks that were a day ahead.
 func TestBugOldMembersUseATermAgainAfterAClockWasAhead(t *testing.T) {
 	testkit.Slow(t)
+	oldMembersGoOn(t, time.Now().Add(24*time.Hour), time.Time{})
+}
+
+// The same, but the clocks were ahead only at a start that the copies have forgotten.
+func TestBugOldMembersHaveForgottenAClockThatWasAhead(t *testing.T) {
+	testkit.Slow(t)
 	if testkit.KnownBug(t, 114) {
 		return
 	}
-	oldMembersGoOn(t, time.Now().Add(24*time.Hour))
+	oldMembersGoOn(t, time.Time{}, time.Now().Add(24*time.Hour))
 }
 
-// oldMembersGoOn is given what the clocks read at a start before the copies were made.
-func oldMembersGoOn(t *testing.T, clockOnceRead time.Time) {
+// The tests above need the term of a later start to be later, whichever second each member starts in.
+func TestTermsFollowTheClockAfterItWasAhead(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for _, ahead := range []time.Duration{0, time.Hour, 200 * 365 * 24 * time.Hour} {
+		copied := freshTerm(2, now.Add(ahead)) + 1
+		forgotten := freshTerm(copied, now.Add(time.Second)) + 3
+		forgotten = freshTerm(forgotten, now.Add(2*time.Second)) + 3
+		if term := freshTerm(copied, now.Add(3*time.Second)); term <= forgotten {
+			t.Errorf("after a clock that was %v ahead, the copy takes term %d, and %d has been used", ahead, term, forgotten)
+		}
+	}
+	stored := freshTerm(2, now)
+	for _, wrong := range []time.Time{now.Add(-10 * time.Second), time.Unix(0, 0), now.AddDate(5000, 0, 0)} {
+		if term := freshTerm(stored, wrong); term != stored {
+			t.Errorf("a clock that reads %v takes term %d to %d", wrong, stored, term)
+		}
+	}
+}
+
+// oldMembersGoOn is given what the clocks read at a start before the copies were made, and at one after.
+func oldMembersGoOn(t *testing.T, clockOnceRead, clockLaterRead time.Time) {
 	c := newTrio(t)
 	c.write(0, 1)
 	c.stop(0, 1, 2)
@@ -257,6 +282,7 @@ func oldMembersGoOn(t *testing.T, clockOnceRead time.Time) {
 		must(t, skipUsedTerms(filepath.Join(c.configs[i].dataDir(), "wal"), clockOnceRead))
 		c.configs[i] = c.alone(i)
 		must(t, copyFolder(c.configs[i].Dir, c.configs[i].Dir+".copy"))
+		must(t, skipUsedTerms(filepath.Join(c.configs[i].dataDir(), "wal"), clockLaterRead))
 	}
 	c.start(0, 1, 2)
 	must(t, c.members[2].Confirm())
