@@ -14,18 +14,28 @@ whether anything answered at its own address.
 
 A member notes where its data began, in `etcd/place`. That is the digest of machine and folder by which a copy of a cluster is told (B11). It keeps its vote only there.
 
-The digest cannot tell a machine that was cloned whole, with its ID and the addresses of its network cards. And a copy that starts while the others have no quorum keeps the identity, as it always has.
+The digest cannot tell a machine that was cloned whole, with its ID and the addresses of its network cards. And a copy that starts while the others have no quorum keeps the identity.
+So each start from a member's own data is now a numbered run (`kv/etcd/runs.go`). The number is above the clock, the folder's last, and what the other members know. It goes with each of Raft's requests.
+The others keep the highest on their disks, and answer an earlier run as they would a removed member, which stops it. A run that keeps its vote first tells a majority, so every quorum of an earlier run has a member that refuses it.
+
+A copy that finds no quorum can tell only those that it meets. A member that was off meanwhile cannot tell the original from one that was merely cut off, and may form a quorum with it.
+But that copy has proposed a timeline, so this is the case of a master that has been replaced: the storage nodes do not vouch for it.
+
+Only requests are checked, and not the answers on a stream that another member has opened to the original. The original calls the others as soon as it can, and so is stopped.
+One that can be called and cannot call out would not be. Nor is one stopped that has never restarted since it joined, while nothing answers at its address: it is only refused. Members of earlier versions refuse nobody.
 
 ## Test
 
 `etcd.TestBugACopyOfAHungMemberSharesItsVote`. Without the fix it lost the write three times of three.
+`TestBugAnExactCloneOfAHungMemberSharesItsVote` and `TestBugACopyThatFindsNoQuorumSharesAHungMembersVote` did so without the runs.
+`TestOnlyEarlierRunsAreRefused` and `TestAMemberReturnsAfterARunWithAHigherNumber` look for false alarms.
 
 ## Cost
 
-One more file. A master whose folder was moved, or written by an earlier version, rejoins once, and has no vote for about a second.
+Two more files, and a sync of one on each master when another starts. A start asks the others once or twice, and waits up to 0.3 s longer for one that is frozen, or 3.3 s if it keeps its vote.
+A master whose disk and clock are both behind, and that starts before the others, exits once. A master whose folder was moved, or written by an earlier version, rejoins once, and has no vote for about a second.
 
 ## Second review
 
 No key was lost when a lone member's place changed, or when all three changed at once and were then restarted in turn. A new network card is such a change: that master rejoins once. A real reboot was not tried.
-Both limits above lose a committed write, three times of three. They are expected failures: `etcd.TestBugAnExactCloneOfAHungMemberSharesItsVote` and `etcd.TestBugACopyThatFindsNoQuorumSharesAHungMembersVote`.
-No fix was tried. To avoid them, make sure that a master is off for good before you start a copy of it.
+It found that an exact clone, and a copy that found no quorum, still lost a committed write. The runs were added for those.

@@ -44,7 +44,7 @@ type MasterConfig struct {
 // refusalLinger lets the other masters read a refusal before this one's stop takes their quorum away.
 const refusalLinger = 2 * time.Second
 
-var errEtcdStopped = errors.New("the embedded etcd member has stopped: unless this master has been removed, see above for why, and start it again")
+var errEtcdStopped = errors.New("the embedded etcd member has stopped: unless this master has been removed, or replaced by a copy of its folder, see above for why, and start it again")
 
 // masterNode is a master on its way to serving.
 type masterNode struct {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -140,6 +141,9 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 		cfg.ClusterState, cfg.InitialCluster = embed.ClusterStateFlagExisting, how.addedTo
 	}
 	fromOwnData := how.token == "" && !added
+	if fromOwnData {
+		cfg.AdvertisePeerUrls[0].Fragment = strconv.FormatUint(how.run, 10)
+	}
 	m.unconfirmed = fromOwnData && !how.keepsVote && c.Resumed != nil
 	err = m.start(ctx, c, cfg)
 	if err == nil && added && m.stalled(ctx) {
@@ -208,7 +212,7 @@ var (
 	errLeftOut = errors.New("the other members have a quorum without this one")
 
 	errStoppedEarly = errors.New("starting etcd: it stopped before it was ready. It does so when another master says that this one was removed, " +
-		"as one does on whose folder 'tern recover-master' was run")
+		"as one does on whose folder 'tern recover-master' was run, or that another process has been started from a copy of its folder")
 )
 
 // awaitReady waits for a quorum. With old data, the member may know the others by IDs that they no

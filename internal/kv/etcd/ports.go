@@ -34,6 +34,7 @@ type ports struct {
 	certs        *certs.Folder // Nil without TLS.
 	peerHost     string        // The name by which the other members call this one.
 	client, peer net.Listener
+	runs         *runs
 	// neverLeads closes the peer port to Raft's messages. The member then hears only from members whose
 	// ports are open, over connections that it makes itself, and two such members cannot elect each other.
 	neverLeads atomic.Bool
@@ -60,7 +61,7 @@ func (c MemberConfig) listen(ctx context.Context) (*ports, error) {
 	if err != nil {
 		return nil, errors.Join(err, client.Close())
 	}
-	p := &ports{certs: c.Certs, peerHost: peerHost, client: client, peer: peer}
+	p := &ports{certs: c.Certs, peerHost: peerHost, client: client, peer: peer, runs: c.loadRuns()}
 	p.neverLeads.Store(c.NeverLeads)
 	return p, nil
 }
@@ -121,6 +122,13 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 		}
 		if strings.HasPrefix(r.URL.Path, entryPath) {
 			serveEntry(w, r, e.Config().Dir)
+			return
+		}
+		if strings.HasPrefix(r.URL.Path, runPath) {
+			p.runs.serve(w, r, e.Server)
+			return
+		}
+		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && p.runs.refuse(w, r, e.Server, p.certs) {
 			return
 		}
 		if p.neverLeads.Load() && (r.URL.Path == rafthttp.RaftPrefix || strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix)) {

@@ -74,6 +74,7 @@ type startPlan struct {
 	token     string // If it founds a cluster.
 	addedTo   string // The members, in etcd's notation, if it has been added to them anew.
 	keepsVote bool   // It starts from its own data, among others that have a quorum without it.
+	run       uint64 // If it starts from its own data: see runs.go.
 }
 
 // prepare waits until the member can start in some way.
@@ -115,7 +116,8 @@ func (c MemberConfig) prepare(ctx context.Context) (startPlan, error) {
 		case damage() == nil && c.NeverLeads && time.Since(began) < neverLeadsFor && c.storedAlone():
 			why = errNoQuorum // It would elect itself, and its peers would take it for a quorum and wait for it.
 		case damage() == nil:
-			return startPlan{}, c.prepareOwnData()
+			members, _ := storedMembers(c.Dir) // damage has read them.
+			return startPlan{run: c.nextRun(ctx, members)}, c.prepareOwnData()
 		case len(c.Peers) == 1:
 			return startPlan{}, fmt.Errorf("%w; a lone master has nobody to catch up from, so it refuses to serve: "+
 				"bring back a sound copy of its newest folder", damage())
@@ -299,9 +301,9 @@ func (c MemberConfig) rejoin(ctx context.Context, others *Client) (startPlan, er
 	if err := c.checkRoom(); err != nil { // Before it gives up its vote.
 		return startPlan{}, err
 	}
-	why := c.keepVote(ctx, members)
+	run, why := c.keepVote(ctx, members)
 	if why == nil {
-		return startPlan{keepsVote: true}, nil
+		return startPlan{keepsVote: true, run: run}, nil
 	}
 	if c.hasData() {
 		cmp.Or(c.Log, slog.Default()).Info("putting etcd's data aside, and copying the other masters'", "why", why)

@@ -200,18 +200,12 @@ func TestBugACopyOfAHungMemberSharesItsVote(t *testing.T) { // Not parallel: a p
 // The same, but the machine is cloned whole, with its ID and the addresses of its network cards.
 func TestBugAnExactCloneOfAHungMemberSharesItsVote(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 116) {
-		return
-	}
 	copyAHungMember(t, func(*MemberConfig) {})
 }
 
 // The same, but the copy reaches no other member when it looks for a quorum.
 func TestBugACopyThatFindsNoQuorumSharesAHungMembersVote(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 116) {
-		return
-	}
 	copyAHungMember(t, func(copied *MemberConfig) {
 		copied.Place, copied.Peers = "another machine", map[string]string{copied.Name: copied.ListenPeer}
 	})

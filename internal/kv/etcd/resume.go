@@ -31,6 +31,7 @@ import (
 //   - Its log has all that this leader counts on it for, and no more than the leader's.
 //   - Its last request is in the leader's log too. Raft compares only terms, and old members may have used a term again.
 //   - Its folder is where it began. The original of a copy may only hang, and would wake with the same identity.
+//   - A majority refuses its earlier runs (runs.go), since a machine that was cloned whole has the same place.
 
 // A member's peer port serves these. Earlier versions do not.
 const (
@@ -133,38 +134,46 @@ func (c MemberConfig) notePlace() {
 }
 
 // keepVote prepares the member's own data for a start among members that have just committed a write. After an error it must rejoin.
-func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Member) error {
+func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Member) (run uint64, _ error) {
 	if c.mustRejoin || c.NeverLeads || !c.hasData() || c.hasAside() {
-		return fmt.Errorf("the last start from %s did not succeed", c.Dir)
+		return 0, fmt.Errorf("the last start from %s did not succeed", c.Dir)
 	}
 	if began, err := os.ReadFile(c.placeFile()); err != nil || string(began) != c.Place {
-		return fmt.Errorf("%s may be a copy of a folder that is still in use", c.Dir)
+		return 0, fmt.Errorf("%s may be a copy of a folder that is still in use", c.Dir)
 	}
 	if err := c.damage(); err != nil {
-		return err
+		return 0, err
 	}
 	id, err := c.sameMembers(members)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if _, err := c.askPeer(ctx, c.Peers[c.Name]); err == nil {
-		return fmt.Errorf("another process answers at %s", c.Peers[c.Name])
+		return 0, fmt.Errorf("another process answers at %s", c.Peers[c.Name])
+	}
+	var current []peer
+	for _, m := range members {
+		current = append(current, peer{ID: m.ID, PeerURLs: m.PeerURLs, IsLearner: m.IsLearner})
+	}
+	run = c.nextRun(ctx, current)
+	if _, majority := c.tellOthers(ctx, peerTimeout, current, run); !majority {
+		return 0, errors.New("most members have not heard that this run replaces the earlier ones")
 	}
 	first, entries, err := readLog(datadir.ToWALDir(c.Dir))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	last := first + uint64(len(entries))
 	leader, status := c.askLeader(ctx, members)
 	progress, known := status.Progress[hexID(id)]
 	if !known || last < progress.Match || last > status.Commit {
-		return fmt.Errorf("the log in %s is not known to be as the leader left it", c.Dir)
+		return 0, fmt.Errorf("the log in %s is not known to be as the leader left it", c.Dir)
 	}
 	if progress.Match > first && entries[progress.Match-first-1].GetTerm() != status.Term { // The leader would have it commit that entry unseen.
-		return fmt.Errorf("the log in %s has entries that the leader had replaced", c.Dir)
+		return 0, fmt.Errorf("the log in %s has entries that the leader had replaced", c.Dir)
 	}
 	if !c.sharesHistory(ctx, leader, entries) {
-		return fmt.Errorf("the last entry of the log in %s is not in the leader's", c.Dir)
+		return 0, fmt.Errorf("the last entry of the log in %s is not in the leader's", c.Dir)
 	}
 	var ahead error
 	err = editState(datadir.ToWALDir(c.Dir), func(state *raftpb.HardState, _ []*raftpb.Entry) {
@@ -175,9 +184,9 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 		state.Term, state.Vote = new(status.Term), new(leader.ID)
 	})
 	if err := errors.Join(err, ahead); err != nil {
-		return err
+		return 0, err
 	}
-	return discard(c.checkpointDir()) // The others' records are confirmed, so nothing may go back to it.
+	return run, discard(c.checkpointDir()) // The others' records are confirmed, so nothing may go back to it.
 }
 
 // sameMembers returns the ID of the member's data, if that is a voter's among the members, and lists just those.
