@@ -21,6 +21,7 @@ A server stayed for good with the first cluster that answered.
 `tern init` still succeeded there, since a new cluster whose storage nodes have yet to start looks the same. So it now waits until three with empty folders have voted, which any cluster needs.
 One is not enough: a machine that boots without its disk has an empty master and an empty storage node. `--without-stores` founds as before, and so does `tern up`, which looks at the folders itself.
 The real masters pass over a stray whose founding still waits, as they do over one that has finished.
+The test of that found that a storage node could send every vote to the stray: calls go to three masters in turn, and a check makes three. A vote is now tried three times in a row.
 
 ## Test
 

@@ -182,11 +182,15 @@ func (r *Registry) holdDeletes(ctx context.Context, in Identity, why string) err
 }
 
 func (r *Registry) vote(ctx context.Context, on Identity, v timeline.Vote) error {
-	revision, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{on.unchanged}, put(votesPrefix+v.Node, v))
-	if err == nil && revision == 0 {
-		err = errs.New(errs.Busy, "the vote has ended, or has reached a master of another cluster")
+	// Calls go to the masters in turn. With one attempt in each check, the vote could reach the same stray master every time.
+	const attempts = 3
+	for range attempts {
+		revision, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{on.unchanged}, put(votesPrefix+v.Node, v))
+		if err != nil || revision != 0 {
+			return err
+		}
 	}
-	return err
+	return errs.New(errs.Busy, "the vote has ended, or has reached a master of another cluster")
 }
 
 // votes returns the votes so far, and who should vote: the storage nodes that are in some volume.
