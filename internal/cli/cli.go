@@ -28,6 +28,9 @@ func Main(args []string) int {
 	root.SetArgs(args)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "tern:", explain(ctx, err)) // Package local looks for this prefix.
+		if node.NeedsAPerson(err) {
+			return 3 // RestartPreventExitStatus in deploy/tern@.service.
+		}
 		return 1
 	}
 	return 0

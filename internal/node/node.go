@@ -120,7 +120,7 @@ func runOnce(ctx context.Context, c Config, role func(context.Context, *node) er
 	if err == nil {
 		err = role(ctx, n)
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, registry.ErrStartAgain) || errors.Is(cause, errEtcdStopped) {
+	if cause := context.Cause(ctx); errors.Is(cause, registry.ErrStartAgain) || errors.Is(cause, errEtcdStopped) || errors.Is(cause, registry.ErrLeftBehind) {
 		return cause
 	}
 	return err
@@ -233,3 +233,6 @@ func (n *node) connect(ctx context.Context, c registry.FollowerConfig) (*registr
 	c.Several = len(n.Etcd) > 1
 	return n.await(ctx, n.follow(store, c))
 }
+
+// NeedsAPerson reports whether a node has ended for a reason after which no service manager may restart it.
+func NeedsAPerson(err error) bool { return errors.Is(err, registry.ErrLeftBehind) }

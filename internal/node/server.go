@@ -37,7 +37,7 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 		if err != nil {
 			return err
 		}
-		reg, err := n.connect(ctx, registry.FollowerConfig{Unused: func() bool { return !n.served.Load() }})
+		reg, err := n.connect(ctx, registry.FollowerConfig{GivesUp: true, Unused: func() bool { return !n.served.Load() }})
 		if err != nil {
 			return err
 		}

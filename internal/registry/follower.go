@@ -28,7 +28,7 @@ const (
 	checkPause = 5 * time.Millisecond
 	// proposeAgainAfter leaves the masters that caused a refusal time to roll back.
 	proposeAgainAfter = 10 * time.Second
-	// giveUpAfter is how long a node with no disk keeps to its history while every master that answers has accepted its loss.
+	// giveUpAfter is how long a node with no disk keeps to its history while every master that answers has gone on without it.
 	giveUpAfter = 10 * time.Second
 	// strayPatience is how long a storage node that starts asks its masters in turn, before it dials them all again.
 	strayPatience = 4 * time.Second
@@ -41,6 +41,8 @@ var (
 	ErrStartAgain = errors.New("the masters' records have been replaced")
 	// ErrRefused tells a master that a storage node has objected to the timeline that it started in.
 	ErrRefused = errors.New("a master refuses to serve from these records")
+	// ErrLeftBehind ends a server whose masters are a restore or a copy that lacks what it has seen. Only a person can tell which.
+	ErrLeftBehind = errors.New("this server has seen more than its masters have, and stops so as not to take its clients to a copy of the cluster")
 	// ErrNeedsStores says why a founding waits.
 	ErrNeedsStores = errors.New("a cluster is founded only when three storage nodes with empty folders have reached its masters: start them. " +
 		"If they have data, give the masters back their folders and their --peers. See 'tern init --help'")
@@ -63,6 +65,9 @@ type FollowerConfig struct {
 	Earlier func() [][]byte
 	// Unused, if not nil, reports that the node has never served, and so may move to another cluster.
 	Unused func() bool
+
+	// GivesUp lets a node with no disk end with ErrLeftBehind. Otherwise it waits for its own masters.
+	GivesUp bool
 
 	// Several says that the node was given more than one address of etcd, so one may be a stray master's.
 	Several bool
@@ -134,7 +139,7 @@ func NewFollower(store kv.Store, c FollowerConfig) *Follower {
 	return f
 }
 
-// Run follows the masters until ctx ends, or it returns ErrStartAgain.
+// Run follows the masters until ctx ends, or it returns ErrStartAgain or ErrLeftBehind.
 func (f *Follower) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -153,7 +158,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		before := *f.last.Load()
 		now := f.check(ctx, before)
-		if errors.Is(now.err, ErrStartAgain) {
+		if errors.Is(now.err, ErrStartAgain) || errors.Is(now.err, ErrLeftBehind) {
 			return now.err
 		}
 		f.last.Store(&now)
@@ -304,6 +309,8 @@ func (f *Follower) accept(ctx context.Context, s standing, masters Identity) err
 		// a snapshot. Its revision would soon pass this node's, so the timeline must end here, where the gap shows.
 		proposed := masters.Propose(newTimelineID(), timeline.Restart, int64(masters.Tick)).Stamped(int64(masters.Stamp), masters.Quiet)
 		_ = f.raw.replaceHistory(ctx, masters, proposed.EndingAt(int64(masters.Revision)))
+	case f.GivesUp && !s.followed.Includes(masters.Current) && time.Since(s.replacedSince) > giveUpAfter:
+		return fmt.Errorf("%w. If the whole cluster has been restored, start it again. %s", ErrLeftBehind, f.objection(s, masters))
 	case f.Remember == nil: // It must not take its clients to a copy of the cluster by itself.
 		return fmt.Errorf("%s; if they are as they should be, restart this node", f.objection(s, masters))
 	case f.Votes:
