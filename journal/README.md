@@ -356,6 +356,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [592](592-b92-deleted-rows-stay.md) B92: deleted rows stayed on the disks, in logs and in files
 - [593](593-b93-readers-are-sent-deleted-cells.md) B93: readers were sent deleted cells, and a web site could read the console's rows
 - [596](596-b96-depth-jumps.md) B96: raising an age limit, or compacting keys with wild times, stopped all writes
+- [570](570-b70-a-vote-that-nobody-counted.md) B70: A kill during an upgrade left a vote that nobody counted
 - [578](578-b78-a-server-never-joined-after-a-restore.md) B78: A server never joined after a full restore
 - [610](610-b110-a-moved-segment-was-taken-for-deleted.md) B110: After an accepted loss, a segment whose volume had moved was taken for deleted
 - [611](611-b111-a-drop-that-was-given-up-takes-a-later-write.md) B111: A drop that was given up takes its own client's later write

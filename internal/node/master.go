@@ -236,8 +236,9 @@ func (m *masterNode) memberConfig(ctx context.Context, f *folder.Folder) (_ etcd
 		m.Log.Error("stopping", "why", why)
 		os.Exit(1)
 	}
+	var counter registry.VoteCounter
 	member.Rejoining = func(ctx context.Context, others kv.Store) error {
-		err := mayCatchUp(ctx, registry.New(others), label, f.Path)
+		err := mayCatchUp(ctx, registry.New(others), label, f.Path, &counter)
 		if err == nil {
 			m.Log.Info("the other masters have a quorum: catching up from them")
 		}
@@ -279,8 +280,11 @@ func (m *masterNode) reportWaits(outdated error) func(why error) {
 
 // mayCatchUp returns nil if a master can give up its own data for that of the others, and lose nothing by it.
 // If the error is not final, it should ask again.
-func mayCatchUp(ctx context.Context, others *registry.Registry, own folder.Label, path string) error {
+func mayCatchUp(ctx context.Context, others *registry.Registry, own folder.Label, path string, counter *registry.VoteCounter) error {
 	theirs, err := others.Identity(ctx)
+	if err == nil && own.Cluster == theirs.Cluster && theirs.Holds(own.Seen()) {
+		_ = counter.Count(ctx, others, theirs) // The next call sees the result, or counts again.
+	}
 	switch {
 	case err != nil:
 		return err

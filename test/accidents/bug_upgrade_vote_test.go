@@ -10,9 +10,6 @@ import (
 // one, proposes a timeline, and is killed before the vote ends. Then every node runs. It needs TERN_OLD_BINARY, built from 54a231f.
 func TestBugVoteThatOnlyOldMastersCouldCount(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 70) {
-		return
-	}
 	t.Parallel()
 	old, current := oldBinary(t), currentBinary(t)
 	c := newCluster(t, setup{masters: 3, binary: old})
