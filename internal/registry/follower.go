@@ -343,7 +343,7 @@ func (f *Follower) consider(ctx context.Context, s *standing, masters Identity) 
 	case f.Remember != nil && masters.Cause != timeline.AcceptedLoss && !masters.Holds(s.seen):
 		objection = f.objection(*s, masters)
 		// The masters have served without this node since, so to stop them now would save nothing. It casts no vote.
-		if passed, err := f.raw.passedOver(ctx, f.Name, s.seen); err != nil || passed && f.Votes {
+		if passed, err := f.raw.passedOver(ctx, f.Name, s.seen); err != nil || f.Votes && (passed || masters.WentOnWithout(s.seen)) {
 			return errors.Join(errors.New(objection), err)
 		}
 	case masters.Cause == timeline.Founding && f.TurnedAway != nil:

@@ -26,9 +26,6 @@ func TestBugStrayStoreBlocksTheNextRestart(t *testing.T) {
 // The same, but store1 first reaches the new master as that restarts.
 func TestBugStrayStoreThatComesWithTheRestartBlocksIt(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 69) {
-		return
-	}
 	t.Parallel()
 	c := strayStore(t)
 	c.fill("u")

@@ -196,6 +196,13 @@ func (e Ended) hasStamp(seen Position) bool {
 	return e.Stamp == 0 || seen.Stamp <= e.Stamp && !e.Quiet.Excludes(seen)
 }
 
+// WentOnWithout reports whether a timeline that has since ended was confirmed after that of
+// a Position, and the records lack no stamp that the node has seen.
+func (h History) WentOnWithout(seen Position) bool {
+	ended, ok := h.find(seen.Timeline)
+	return ok && ended.ID != h.Past[len(h.Past)-1].ID && ended.Stamp != 0 && seen.Stamp != 0 && ended.hasStamp(seen)
+}
+
 // Lacks says in words what records that do not hold a Position are missing.
 func (h History) Lacks(seen Position, revision int64) string {
 	if ended, ok := h.find(seen.Timeline); ok {

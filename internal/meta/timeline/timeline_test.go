@@ -162,3 +162,19 @@ func TestAnOrderToAcceptALossLapses(t *testing.T) {
 		}
 	}
 }
+
+// B69: only a node that knows of no lost stamp, and that a confirmed timeline has already done without, gives up its veto.
+func TestWentOnWithout(t *testing.T) {
+	h := History{Current: 3, State: Proposed, Past: []Ended{{ID: 1, Last: 100, Stamp: 90}, {ID: 2, Last: 200, Stamp: 190}}}
+	for seen, want := range map[Position]bool{
+		{Timeline: 1, Revision: 110, Stamp: 90}:  true,
+		{Timeline: 1, Revision: 110, Stamp: 105}: false,
+		{Timeline: 1, Revision: 110}:             false,
+		{Timeline: 2, Revision: 210, Stamp: 190}: false,
+		{Timeline: 9, Revision: 110, Stamp: 90}:  false,
+	} {
+		if h.WentOnWithout(seen) != want {
+			t.Errorf("%+v: not %t", seen, want)
+		}
+	}
+}
