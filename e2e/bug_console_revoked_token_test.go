@@ -73,9 +73,6 @@ func TestBugConsoleServesRevokedToken(t *testing.T) {
 // Such a master still judges by its own copy who may see its metrics and profiles.
 func TestBugCutOffMasterShowsMetricsToRevokedToken(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 90) {
-		return
-	}
 	r := newRig(t, local.Options{Secure: true, Servers: 1})
 	admin, first := r.token("leaked", api.Grants{Admin: []string{"*"}}), r.node("master-1")
 	linked, cut := context.WithCancel(r.ctx)

@@ -9,13 +9,14 @@ The console judged the token by the master's own copy, and then read with the ma
 ## Fix
 The row browser reads with its visitor's token, as a gateway does, so the server that has the rows judges it. The other pages ask the leader with calls that only nodes may make. Each first
 makes a small call to the leader with the visitor's token.
+The master's own `/metrics` and profiles are shown to a token only if etcd has confirmed its copy of the tokens within 5 s. Servers and storage nodes go on honouring their copies while the masters are down, as promised.
 
 ## Test
-`TestBugConsoleServesRevokedToken`.
+`TestBugConsoleServesRevokedToken` and `TestBugCutOffMasterShowsMetricsToRevokedToken`.
 
 ## Cost
-One more call to the leader for each of the console's questions, with TLS, and connections for each token in use: not measured. Such a master still shows its own `/metrics` and profiles to a token whose revocation it has missed.
+One more call to the leader for each of the console's questions, with TLS, and connections for each token in use: not measured.
+While etcd has no quorum, a scraper that uses a token gets no metrics from the masters, and sees them as down. One that uses a machine's certificate does.
 
 ## Second review
-By reading, every page with rows, keys or names of tables is judged by a server or the leader. **Still open:** 10 s after its revocation, a token was shown the `/metrics` and the profiles of a master
-that had lost etcd. `TestBugCutOffMasterShowsMetricsToRevokedToken` is an expected failure. No fix was tried: such a master cannot tell that from a loss of etcd's quorum, when its metrics are needed most.
+By reading, every page with rows, keys or names of tables is judged by a server or the leader. But 10 s after its revocation, a token was shown the `/metrics` and the profiles of a master that had lost etcd. The limit of 5 s was added for that.

@@ -25,6 +25,8 @@ const (
 	// refreshEvery is how long a revoked token may go on working. A watch would be
 	// quicker as a rule, but can fall behind by any amount and not tell.
 	refreshEvery = time.Second
+	// staleAfter outlasts an election in etcd.
+	staleAfter = 5 * time.Second
 	// refreshGap bounds how often bad tokens can make a node ask etcd.
 	refreshGap = 20 * time.Millisecond
 	// maxDoubts bounds the callers who wait for that.
@@ -37,6 +39,7 @@ type Keyring struct {
 	registry    atomic.Pointer[registry.Registry]
 	tokens      atomic.Pointer[tokens]
 	names       atomic.Pointer[map[ids.Table]string]
+	checked     atomic.Pointer[time.Time] // When the last question that etcd answered was asked.
 	refreshing  singleflight.Group
 	doubts      atomic.Int32
 	whyStarting atomic.Pointer[func() string]
@@ -90,8 +93,24 @@ func (k *Keyring) refresh(ctx context.Context) error {
 	}
 }
 
-func (k *Keyring) load(ctx context.Context) error {
+// CheckFresh fails unless the copy of the tokens is recent, or can be made so.
+func (k *Keyring) CheckFresh(ctx context.Context) error {
+	if checked := k.checked.Load(); checked != nil && time.Since(*checked) < staleAfter {
+		return nil
+	}
+	if err := k.refresh(ctx); err != nil {
+		return errs.New(errs.Busy, "this node cannot tell whether the token has been revoked, since etcd does not answer: use a machine's certificate")
+	}
+	return nil
+}
+
+func (k *Keyring) load(ctx context.Context) (err error) {
 	defer time.Sleep(refreshGap)
+	defer func(asked time.Time) {
+		if err == nil {
+			k.checked.Store(&asked)
+		}
+	}(time.Now())
 	reg := k.registry.Load()
 	if why := k.whyStarting.Load(); reg == nil && why != nil {
 		return errs.New(errs.Busy, "%s", (*why)())

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/terntables/tern/internal/access"
 	"github.com/terntables/tern/internal/certs"
@@ -39,6 +40,8 @@ type Site struct {
 	Certs   *certs.Folder // Nil without TLS, and then anyone may see anything.
 	Keyring *guard.Keyring
 	Log     *slog.Logger
+	// FreshTokensOnly closes the pages for operators to all tokens while the Keyring is stale.
+	FreshTokensOnly atomic.Bool
 
 	mux      http.ServeMux
 	patterns sync.Map
@@ -109,6 +112,14 @@ func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
 	right, listed := rights[pattern]
 	if !listed {
 		right = access.Admin
+	}
+	if caller.Token != nil && right != access.Known && s.FreshTokensOnly.Load() {
+		if err := s.Keyring.CheckFresh(r.Context()); err != nil {
+			return caller, err
+		}
+		if caller, err = s.Keyring.Identify(r.Context(), r.TLS, Token(r)); err != nil { // The copy may just have changed.
+			return caller, err
+		}
 	}
 	return caller, caller.Check(right, access.All)
 }
