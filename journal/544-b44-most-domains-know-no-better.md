@@ -29,3 +29,17 @@ Garbage stays for up to `--lost-after` when the masters restart while a whole fa
 
 The test is the original. The argument was read for a third witness, and none was found: servers keep no state, clients may all be new, and a bucket is optional.
 Waiting for every domain would break the promise that a cluster returns from a power cut while one storage node stays off.
+
+## An attempt to refute it
+
+A third reader, who had not written the argument, attacked each of its steps. The conclusion stands, but one step claims too much.
+
+- **"That cluster must serve" is not true of the test's own case.** There the first machine went down 8 s before the snapshot, and the second's records show its lease gone. The sound cluster with those disks has had
+  two machines fail, and no promise makes it serve. A rule could refuse the consent of a domain that was down when the timeline ended, and would pass the test.
+- **That rule does not fix the bug.** Let the first machine fail at the moment of the snapshot. The two disks are then those of a plain power cut, after which one machine stays off, and that cluster must serve.
+  The other two machines may have gone on for a year. Nothing that they did is on a disk that runs, since every write went to the second, which has forgotten it, and the third, which is off.
+- **Nor can the second disk show that it was restored.** A snapshot of a block device keeps inodes, times and names. A counter outside the disk, such as a TPM's or the hypervisor's generation ID, would show it. Tern cannot count on one.
+- **A third copy of every write would not help,** since the first machine was off, and the promise is to go on writing without it.
+
+So no rule that serves after a power cut with one domain off can be right in every case. The narrower rule was not written. It would stop a sound cluster whose machines were switched off one after another, if the last
+then stayed off, and would leave the bug for any snapshot within a lease of the first failure.
