@@ -12,11 +12,13 @@ One objection refuses a timeline, even one that an earlier, confirmed timeline h
 ## Fix
 
 A node that objects too late holds back deletes, as before, and records its position under `passed-over/`. In a later vote on records that have that key, it abstains.
-Records from before that lack the key, so it still refuses those. A stray node that has never reached the masters before their restart cannot be told from one that knows better, and still refuses it.
+Records from before that lack the key, so it still refuses those. 
+A node that has never reached the masters before their restart abstains too, if a later timeline than its own has been confirmed and has ended, and the records have its last stamp (`History.WentOnWithout`).
+It then objects late, and so holds back deletes.
 
 ## Test
 
-`accidents.TestBugStrayStoreBlocksTheNextRestart`.
+`accidents.TestBugStrayStoreBlocksTheNextRestart`, `TestBugStrayStoreThatComesWithTheRestartBlocksIt` and `timeline.TestWentOnWithout`.
 
 ## Cost
 
@@ -24,5 +26,5 @@ A new key in etcd, which earlier versions ignore. Each restart waits 3 s for the
 
 ## Second review
 
-What is left is now the expected failure `accidents.TestBugStrayStoreThatComesWithTheRestartBlocksIt`. The node could abstain whenever a later timeline has been confirmed without it.
+What is left is a node with a stamp that the records lack: the expected failure `accidents.TestBugStrayStoreWithALostStampBlocksTheRestart`. That node could abstain too.
 But the third machine of [B44](544-b44-most-domains-know-no-better.md) looks the same, and its objection then ends wrong answers. So the cluster still waits.

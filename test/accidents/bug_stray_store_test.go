@@ -2,6 +2,9 @@ package accidents
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -29,6 +32,26 @@ func TestBugStrayStoreThatComesWithTheRestartBlocksIt(t *testing.T) {
 	t.Parallel()
 	c := strayStore(t)
 	c.fill("u")
+	c.powerCut()
+	c.members = append(c.members, "store1")
+	c.start("master2", "store1")
+	c.wait(5 * time.Second)
+	mustCreateATable(c)
+}
+
+// The same, but the master that had been replaced has written a stamp, as it does when a server that hung with it rolls its log.
+func TestBugStrayStoreWithALostStampBlocksTheRestart(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 69) {
+		return
+	}
+	t.Parallel()
+	c := strayStore(t)
+	seen, err := filepath.Glob(filepath.Join(c.dir("store1"), "data", "seen.*"))
+	testkit.Check(t, err)
+	fields := strings.Split(filepath.Base(seen[0]), ".")
+	fields[5] = fields[3] // The stamp is the last revision that it has seen.
+	testkit.Check(t, os.Rename(seen[0], filepath.Join(filepath.Dir(seen[0]), strings.Join(fields, "."))))
 	c.powerCut()
 	c.members = append(c.members, "store1")
 	c.start("master2", "store1")
