@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
@@ -152,6 +153,9 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
+	}
+	for _, id := range how.gone {
+		m.etcd.Server.CutPeer(types.ID(id))
 	}
 	m.server.Store(m.etcd.Server)
 	go m.handOverAfterFreezes(pulseEvery)

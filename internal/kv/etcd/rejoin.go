@@ -71,10 +71,11 @@ func (c MemberConfig) HadData() bool { return c.hasData() || c.hasAside() || exi
 
 // startPlan says how a member is to start. With neither of the first two, it is from its own data.
 type startPlan struct {
-	token     string // If it founds a cluster.
-	addedTo   string // The members, in etcd's notation, if it has been added to them anew.
-	keepsVote bool   // It starts from its own data, among others that have a quorum without it.
-	run       uint64 // If it starts from its own data: see runs.go.
+	token     string   // If it founds a cluster.
+	addedTo   string   // The members, in etcd's notation, if it has been added to them anew.
+	keepsVote bool     // It starts from its own data, among others that have a quorum without it.
+	run       uint64   // If it starts from its own data: see runs.go.
+	gone      []uint64 // If it keeps its vote: the members that were removed while it was off.
 }
 
 // prepare waits until the member can start in some way.
@@ -303,7 +304,7 @@ func (c MemberConfig) rejoin(ctx context.Context, others *Client) (startPlan, er
 	}
 	run, why := c.keepVote(ctx, members)
 	if why == nil {
-		return startPlan{keepsVote: true, run: run}, nil
+		return startPlan{keepsVote: true, run: run, gone: c.goneFrom(members)}, nil
 	}
 	if c.hasData() {
 		cmp.Or(c.Log, slog.Default()).Info("putting etcd's data aside, and copying the other masters'", "why", why)

@@ -144,7 +144,7 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 	if err := c.damage(); err != nil {
 		return 0, err
 	}
-	id, err := c.sameMembers(members)
+	id, err := c.voterAmong(members)
 	if err != nil {
 		return 0, err
 	}
@@ -189,8 +189,11 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 	return run, discard(c.checkpointDir()) // The others' records are confirmed, so nothing may go back to it.
 }
 
-// sameMembers returns the ID of the member's data, if that is a voter's among the members, and lists just those.
-func (c MemberConfig) sameMembers(members []*etcdserverpb.Member) (uint64, error) {
+// voterAmong returns the ID of the member's data, if that is a voter's among the members.
+//
+// The data may list other members, and until it has caught up the member counts a majority of those. That is safe
+// if none of them will help it: it is cut off from those that are gone, and all the rest must have the latest write.
+func (c MemberConfig) voterAmong(members []*etcdserverpb.Member) (uint64, error) {
 	id, err := storedID(c.Dir)
 	if err != nil {
 		return 0, err
@@ -203,8 +206,22 @@ func (c MemberConfig) sameMembers(members []*etcdserverpb.Member) (uint64, error
 		return !slices.ContainsFunc(stored, func(p peer) bool { return p.ID == m.ID })
 	})
 	votes := slices.ContainsFunc(members, func(m *etcdserverpb.Member) bool { return m.ID == id && c.isSelf(m) && !m.IsLearner })
-	if unknown || !votes || len(stored) != len(members) {
+	const mostThatNeedAll = 4 // With so many voters or fewer, all the others have what they committed without this one.
+	voters := slices.DeleteFunc(slices.Clone(members), func(m *etcdserverpb.Member) bool { return m.IsLearner })
+	changed := unknown || len(stored) != len(members)
+	if !votes || changed && len(voters) > mostThatNeedAll {
 		return 0, fmt.Errorf("the members have changed since %s was last used", c.Dir)
 	}
 	return id, nil
+}
+
+// goneFrom returns the IDs that the member's data lists, and that have been removed since.
+func (c MemberConfig) goneFrom(members []*etcdserverpb.Member) (gone []uint64) {
+	stored, _ := storedMembers(c.Dir) // keepVote has read them.
+	for _, p := range stored {
+		if !slices.ContainsFunc(members, func(m *etcdserverpb.Member) bool { return m.ID == p.ID }) {
+			gone = append(gone, p.ID)
+		}
+	}
+	return gone
 }
