@@ -10,12 +10,15 @@ etcd makes a snapshot every 10,000 entries and keeps 5,000 in memory, whatever t
 
 ## Fix
 
-None yet, and none was tried. Smaller counts would make more masters give up their vote when they return (B68). To avoid it, give the right to administer a table only to callers that you trust.
+Each member counts the bytes that are written. If 10,000 entries have more than 128 MiB, it adds 10,000 empty ones (`boundLog`), after which etcd has made a snapshot and dropped the large ones from memory.
+Smaller counts would make more masters give up their vote in ordinary times (B68), and etcd's own call to force a snapshot is not safe from another goroutine.
+
+The log can still have twice that, and what is written during the padding. etcd also keeps its last five files, of 64 MB each. A transaction whose condition fails is in the log, and is not counted.
 
 ## Test
 
-`etcd.TestBugTheLogIsNotBoundedInBytes` is expected to fail.
+`etcd.TestBugTheLogIsNotBoundedInBytes`.
 
 ## Cost
 
-None.
+One watch inside each member. Under such writes only, 10,000 more entries for each 128 MiB, and a master that is off meanwhile rejoins. Not measured.

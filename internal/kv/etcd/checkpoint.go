@@ -44,11 +44,17 @@ const (
 
 // padLog gives a new cluster's log enough entries for a snapshot, and changes no key. An old leader sends a
 // snapshot to a member whose log is longer than its own. That member ignores it, but Raft panics if there is none to send.
-func (m *Member) padLog(ctx context.Context) error {
+func (m *Member) padLog(ctx context.Context) error { return m.padLogTo(ctx, leastLogEntries) }
+
+// padLogTo adds empty changes to the log until it has reached an index. Members that do so at once share the work.
+func (m *Member) padLogTo(ctx context.Context, index uint64) error {
 	server := m.etcd.Server
 	return backoff.Until(ctx, func() error {
-		lacking := max(leastLogEntries-int(server.AppliedIndex()), 0)
+		lacking := int(index - min(index, server.AppliedIndex()))
 		return parallel.Times(ctx, leastLogEntries, lacking, func(ctx context.Context, _ int) error {
+			if server.AppliedIndex() >= index {
+				return nil
+			}
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
 			_, err := server.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte(noKey)})
@@ -245,15 +251,8 @@ func (m *Member) Stuck() <-chan struct{} { return m.stuck }
 func (m *Member) noticeStuck(ctx context.Context, report func()) {
 	const confirmedPatience = 3 // Failed reads in a row. One may only have spanned a pause of this process.
 	own, server := m.inProcess(), m.etcd.Server
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := m.untilStopping(ctx)
 	defer stop()
-	go func() { // The member's stop waits for this function.
-		select {
-		case <-server.StoppingNotify():
-			stop()
-		case <-ctx.Done():
-		}
-	}()
 	for failures := 0; !m.stopping(); {
 		committed := server.CommittedIndex()
 		if backoff.Sleep(ctx, stuckAfter/10) != nil {

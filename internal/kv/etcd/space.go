@@ -36,6 +36,7 @@ func (c MemberConfig) quota() int64 { return cmp.Or(c.smallQuota, defaultQuota) 
 // keepSpace keeps the database below its quota from now on. The member does not stop in the middle of a step.
 func (m *Member) keepSpace() {
 	server := m.etcd.Server
+	server.GoAttach(m.boundLog)
 	server.GoAttach(func() {
 		last := spaceReading{revision: server.KV().Rev()}
 		for failing := false; ; {
@@ -51,6 +52,59 @@ func (m *Member) keepSpace() {
 			failing = err != nil
 		}
 	})
+}
+
+// boundLog runs until the member stops. etcd keeps its log by the number of entries, whatever their size, and has no safe way
+// to ask for a snapshot. So when a few entries have taken many bytes, empty ones follow, until etcd has dropped the large ones.
+func (m *Member) boundLog() {
+	const leastLimit = 16 << 20 // For small quotas.
+	server, limit := m.etcd.Server, max(m.config.quota()/historyShare, leastLimit)
+	ctx, stop := m.untilStopping(context.Background())
+	defer stop()
+	for ctx.Err() == nil {
+		if m.awaitWritten(ctx, limit) {
+			_ = m.padLogTo(ctx, server.AppliedIndex()+server.Cfg.SnapshotCount+1) // It fails only if the member stops.
+		}
+	}
+}
+
+// awaitWritten returns true when so many bytes have been written since the call, and false if it has lost count or etcd has made a snapshot anyway.
+func (m *Member) awaitWritten(ctx context.Context, limit int64) bool {
+	server := m.etcd.Server
+	changes := server.Watchable().NewWatchStream()
+	defer changes.Close()
+	if _, err := changes.Watch(ctx, 0, []byte(noKey), []byte{}, 0); err != nil { // Every key.
+		_ = backoff.Sleep(ctx, spaceEvery)
+		return false
+	}
+	for end := server.AppliedIndex() + server.Cfg.SnapshotCount; limit > 0; {
+		select {
+		case batch := <-changes.Chan():
+			if batch.CompactRevision != 0 || server.AppliedIndex() > end {
+				return false
+			}
+			for _, event := range batch.Events {
+				limit -= int64(len(event.Kv.Key) + len(event.Kv.Value))
+			}
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// untilStopping returns a context that ends when the member begins to stop. The stop waits for goroutines from GoAttach.
+func (m *Member) untilStopping(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, stop := context.WithCancel(ctx)
+	stopping := m.etcd.Server.StoppingNotify()
+	go func() {
+		select {
+		case <-stopping:
+			stop()
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, stop
 }
 
 // spaceReading is what one round of makeSpace leaves for the next.

@@ -126,9 +126,6 @@ func TestHistoryThatACompactionHidIsCompactedToo(t *testing.T) {
 // B117: the database stays small, but the log keeps 10,000 entries of any size, which a start reads into memory.
 func TestBugTheLogIsNotBoundedInBytes(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 117) {
-		return
-	}
 	config := loneConfig(t)
 	config.smallQuota = 64 << 20
 	m, err := StartMember(t.Context(), config)
