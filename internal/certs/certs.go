@@ -48,6 +48,7 @@ type Folder struct {
 
 	mu   sync.Mutex // Held from when a change is seen until it is in use.
 	seen *[]byte    // What the file last held, fit or not.
+	fit  []byte     // What it held for current.
 }
 
 // Open fails unless the folder holds a certificate that its authority accepts now.
@@ -82,6 +83,7 @@ func (f *Folder) reload() (changed bool, _ error) {
 		return true, err
 	}
 	f.current.Store(&pair)
+	f.fit = data
 	return true, nil
 }
 
@@ -92,6 +94,14 @@ func (f *Folder) certificate() *tls.Certificate {
 		f.log.Info("using a new certificate", "expires", f.current.Load().Leaf.NotAfter)
 	}
 	return f.current.Load()
+}
+
+// Kept returns what the file held when it was last fit for use.
+func (f *Folder) Kept() []byte {
+	f.certificate()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.fit
 }
 
 // Expires returns when the certificate must have been replaced.

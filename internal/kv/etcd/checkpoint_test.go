@@ -17,6 +17,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/certs"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/testkit"
@@ -30,13 +31,15 @@ type trio struct {
 	members [3]*Member
 }
 
-func newTrio(t *testing.T) *trio {
+func newTrio(t *testing.T) *trio { return newTrioWith(t, nil) }
+
+func newTrioWith(t *testing.T, folder *certs.Folder) *trio {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	c, peers := &trio{t: t, ctx: ctx}, map[string]string{}
 	for i := range c.configs {
 		config := MemberConfig{Name: fmt.Sprint("m", i), Dir: t.TempDir() + "/etcd", ListenClient: testkit.Addr(t), ListenPeer: testkit.Addr(t)}
 		config.AdvertiseClient, config.Peers, config.Founding = config.ListenClient, peers, now
-		config.Log = slog.New(slog.DiscardHandler)
+		config.Log, config.Certs = slog.New(slog.DiscardHandler), folder
 		config.Rejoining = func(context.Context, kv.Store) error { return nil }
 		c.configs[i], peers[config.Name] = config, config.ListenPeer
 	}

@@ -200,6 +200,12 @@ func (m *Member) start(ctx context.Context, c MemberConfig, cfg *embed.Config) (
 		return err
 	}
 	m.ports.unconfirmed.Store(m.unconfirmed)
+	if c.Certs != nil {
+		var kept string
+		kept, m.ports.releasePair = keptPair(c.Certs)
+		pair := cmp.Or(kept, filepath.Join(c.Certs.Dir, certs.NodeFile)) // Which etcd reads whenever it connects to a peer.
+		cfg.PeerTLSInfo = transport.TLSInfo{CertFile: pair, KeyFile: pair, TrustedCAFile: filepath.Join(c.Certs.Dir, certs.AuthorityFile)}
+	}
 	if m.etcd, err = embed.StartEtcd(cfg); err != nil {
 		m.ports.close()
 		return err
@@ -292,8 +298,6 @@ func (c MemberConfig) embedded() *embed.Config {
 	cfg.ListenClientUrls, cfg.ListenPeerUrls = nil, nil // See ports.
 	cfg.AdvertiseClientUrls, cfg.AdvertisePeerUrls = urls(c.AdvertiseClient), urls(c.Peers[c.Name])
 	if c.Certs != nil {
-		pair := filepath.Join(c.Certs.Dir, certs.NodeFile) // Which etcd reads whenever it connects to a peer.
-		cfg.PeerTLSInfo = transport.TLSInfo{CertFile: pair, KeyFile: pair, TrustedCAFile: filepath.Join(c.Certs.Dir, certs.AuthorityFile)}
 		cfg.TlsMinVersion = "TLS1.3"
 	}
 	cfg.InitialCluster = strings.Join(peers, ",")

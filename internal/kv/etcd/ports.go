@@ -35,6 +35,7 @@ type ports struct {
 	peerHost     string        // The name by which the other members call this one.
 	client, peer net.Listener
 	runs         *runs
+	releasePair  func() // Frees the certificate with which the member calls its peers.
 	// neverLeads closes the peer port to Raft's messages. The member then hears only from members whose
 	// ports are open, over connections that it makes itself, and two such members cannot elect each other.
 	neverLeads atomic.Bool
@@ -61,7 +62,7 @@ func (c MemberConfig) listen(ctx context.Context) (*ports, error) {
 	if err != nil {
 		return nil, errors.Join(err, client.Close())
 	}
-	p := &ports{certs: c.Certs, peerHost: peerHost, client: client, peer: peer, runs: c.loadRuns()}
+	p := &ports{certs: c.Certs, peerHost: peerHost, client: client, peer: peer, runs: c.loadRuns(), releasePair: func() {}}
 	p.neverLeads.Store(c.NeverLeads)
 	return p, nil
 }
@@ -208,6 +209,7 @@ func (p *ports) close() {
 		_ = server.Close()
 	}
 	p.serving.Wait()
+	p.releasePair()
 }
 
 // timeoutListener gives each read and write the deadline that etcd's own peer listener does.
