@@ -32,3 +32,17 @@ That only delays. What may land is decided as before.
 In those 10 s, a ticket that is never used holds up the table's drops for up to 5 s. A client whose requests take longer than that can still be overtaken.
 
 An export copies each cell once more, and needs room in `TMPDIR` for its largest rows.
+
+## The masters
+
+**A master exited if its disk filled.** etcd cannot be closed after a failed write. The master now runs its program afresh in the same process, at most every 2 s, and goes on when there is room.
+So does one that finds its folder to be an old copy in that way. If the program's file has been replaced, it is the new one that runs. Test: `accidents.TestBugMasterExitsIfItsDiskFills`.
+
+**A bad new certificate stopped etcd's new connections,** since etcd read the file itself. On Linux it is now given a file in memory, which has the last good certificate. A renewal reaches it up to a second later.
+Tests: `etcd.TestBugABadNewCertificateStopsNoConnection` and `TestEtcdIsGivenARenewedCertificate`.
+
+**A node that is cut off while all masters are replaced is still stranded.** It could ask the storage nodes for the new addresses. That needs a new call, and was not tried.
+`accidents.TestBugNodeThatMissedTheReplacementOfAllMastersIsStranded` is an expected failure.
+
+**Leases still have no checksum.** etcd writes their records. A checksum would have to go into the lease's ID, and no ID tells such a lease from one that an earlier version took, so a sound folder could be refused. It was not tried.
+`etcd.TestBugALeaseHasNoChecksum` is an expected failure.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
@@ -114,6 +115,9 @@ func (m *masterNode) runWithOwnEtcd(ctx context.Context) error {
 
 	m.Log.Info("starting etcd", "clients", config.AdvertiseClient, "peers", config.Peers)
 	member, err := etcd.StartMember(ctx, config)
+	if err != nil && etcd.DiskIsFull(err.Error()) {
+		m.replaceProcess(ctx, fmt.Errorf("the disk of %s is full: %w", f.Path, err))
+	}
 	if err != nil {
 		return err
 	}
@@ -232,10 +236,7 @@ func (m *masterNode) memberConfig(ctx context.Context, f *folder.Folder) (_ etcd
 		member.Peers = map[string]string{m.Name: member.ListenPeer}
 	}
 	member.Waiting = m.reportWaits(*m.outdated)
-	member.Fatal = func(why error) { // etcd cannot be closed in that state.
-		m.Log.Error("stopping", "why", why)
-		os.Exit(1)
-	}
+	member.Fatal = func(why error) { m.replaceProcess(ctx, why) }
 	var counter registry.VoteCounter
 	member.Rejoining = func(ctx context.Context, others kv.Store) error {
 		err := mayCatchUp(ctx, registry.New(others), label, f.Path, &counter)
@@ -245,6 +246,19 @@ func (m *masterNode) memberConfig(ctx context.Context, f *folder.Folder) (_ etcd
 		return err
 	}
 	return member, nil
+}
+
+var processBegan = time.Now()
+
+// replaceProcess runs the program afresh in this process, and never returns. etcd cannot be closed once it has failed to write.
+func (m *masterNode) replaceProcess(ctx context.Context, why error) {
+	const leastLife = 2 * time.Second // Paces a master that cannot start.
+	m.Log.Error("starting the process again", "why", why)
+	_ = backoff.Sleep(ctx, leastLife-time.Since(processBegan))
+	if program, err := os.Executable(); err == nil && ctx.Err() == nil {
+		m.Log.Error("stopping", "why", syscall.Exec(program, os.Args, os.Environ()))
+	}
+	os.Exit(1)
 }
 
 // foundingOrder returns the cluster that the master is to found, once that is in its label.

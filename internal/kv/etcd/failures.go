@@ -76,10 +76,15 @@ func (h fatalHook) explain(message string, fields []zapcore.Field) error {
 		}
 	}
 	switch {
-	case strings.Contains(message, syscall.ENOSPC.Error()), strings.Contains(message, syscall.EDQUOT.Error()):
-		return fmt.Errorf("the disk of %s is full (%s): make room, and start this master again", h.config.Dir, message)
+	case DiskIsFull(message):
+		return fmt.Errorf("the disk of %s is full (%s): make room, and this master goes on", h.config.Dir, message)
 	case strings.HasPrefix(message, "tocommit("):
-		return fmt.Errorf("%s lacks records that etcd's leader had stored in it, so it is an old copy: start this master again, and it will catch up", h.config.Dir)
+		return fmt.Errorf("%s lacks records that etcd's leader had stored in it, so it is an old copy, and must catch up", h.config.Dir)
 	}
 	return nil
+}
+
+// DiskIsFull reports whether a message of etcd says so.
+func DiskIsFull(message string) bool {
+	return strings.Contains(message, syscall.ENOSPC.Error()) || strings.Contains(message, syscall.EDQUOT.Error())
 }

@@ -6,6 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/lease/leasepb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/testkit"
@@ -75,4 +79,32 @@ func TestDamageIsFoundBeforeAMemberStarts(t *testing.T) {
 		must(t, os.WriteFile(c.path, sound, 0o600))
 	}
 	must(t, inspect(dir))
+}
+
+// B83: one flipped bit makes a lease of 5 s last for 69 s, and nothing notices.
+func TestBugALeaseHasNoChecksum(t *testing.T) {
+	if testkit.KnownBug(t, 83) {
+		return
+	}
+	config := loneConfig(t)
+	m, err := StartMember(t.Context(), config)
+	must(t, err)
+	lease, err := m.inProcess().Grant(t.Context(), 5*time.Second)
+	m.Close()
+	must(t, err)
+	record := func(ttl int64) []byte {
+		encoded, err := proto.Marshal(&leasepb.Lease{ID: int64(lease), TTL: ttl})
+		must(t, err)
+		return encoded
+	}
+	db := filepath.Join(config.dataDir(), "snap", "db")
+	sound, err := os.ReadFile(db)
+	must(t, err)
+	if !bytes.Contains(sound, record(5)) {
+		t.Skip("etcd stores leases in another way")
+	}
+	must(t, os.WriteFile(db, bytes.ReplaceAll(sound, record(5), record(5|64)), 0o600))
+	if inspect(config.Dir) == nil {
+		t.Error("the damage is not found")
+	}
 }

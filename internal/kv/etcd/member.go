@@ -77,7 +77,7 @@ type MemberConfig struct {
 	Resumed func(ctx context.Context, own kv.Store) error
 	// Waiting, if set, is told again and again why the member has not started.
 	Waiting func(why error)
-	// Fatal, if set, is called in place of etcd's panic when a full disk or an old folder has stopped it. It must end the process.
+	// Fatal, if set, is called in place of etcd's panic when a full disk or an old folder has stopped it. It must end or replace the process.
 	Fatal func(why error)
 
 	mustRejoin bool  // A start from its own data has left it out of the quorum.

@@ -1,0 +1,74 @@
+package accidents
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// B83: a master's disk fills while it runs, and nothing restarts it. The test needs the right to mount one.
+func TestBugMasterExitsIfItsDiskFills(t *testing.T) {
+	testkit.Slow(t)
+	withOneAndThreeMasters(t, func(t *testing.T, masters []string) {
+		c := newCluster(t, setup{masters: len(masters)})
+		disk := t.TempDir()
+		if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", disk).CombinedOutput(); err != nil {
+			t.Skipf("cannot mount a small disk: %v: %s", err, out)
+		}
+		t.Cleanup(func() {
+			c.signal(syscall.SIGKILL, "master1")
+			<-c.processes["master1"].exited
+			testkit.Check(t, exec.Command("umount", disk).Run())
+		})
+		c.fill("t")
+		c.stop("master1")
+		c.copyDir(c.dir("master1"), filepath.Join(disk, "master1"))
+		c.flags["master1"] = append(c.flags["master1"], "--dir", filepath.Join(disk, "master1"))
+		c.mustServe()
+		c.must("starting master1", c.within(patience, func() error { return mastersBugHealthy(c, "master1") }))
+
+		filler := filepath.Join(disk, "filler")
+		_ = exec.Command("cp", "--sparse=never", "/dev/zero", filler).Run() // It fails once the disk is full.
+		for i := 0; !strings.Contains(c.log("master1"), "is full"); i++ {
+			_ = c.tern("table", "create", fmt.Sprint("grows", i), "f", "--timeout", "2s") // So that etcd's database must grow.
+			c.wait(10 * time.Millisecond)
+		}
+		c.wait(5 * time.Second)
+		testkit.Check(t, os.Remove(filler))
+		if !c.running("master1") {
+			t.Fatal("master1 has exited")
+		}
+		c.useMasters("master1")
+		c.must("serving through master1, with no restart", c.within(patience, c.verifyTables))
+	})
+}
+
+// The only server is frozen while its master is replaced by another, at new addresses. It knows only the old ones.
+func TestBugNodeThatMissedTheReplacementOfAllMastersIsStranded(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 83) {
+		return
+	}
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	c.signal(syscall.SIGSTOP, "server1")
+	c.flags["master2"] = []string{"--join", "--peers", c.peers("master1", "master2")}
+	c.members = append(c.members, "master2")
+	c.start("master2")
+	c.must("joining", c.within(patience, func() error { return mastersBugHealthy(c, "master2") }))
+	c.useMasters("master1", "master2")
+	c.must("removing master1", c.within(patience, func() error { return c.tern("remove-master", "master1") }))
+	c.without("master1")
+	c.crash("master1")
+	c.useMasters("master2")
+	c.signal(syscall.SIGCONT, "server1")
+	c.must("serving through the server that was frozen", c.within(30*time.Second, c.verifyTables))
+}
