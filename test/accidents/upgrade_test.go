@@ -151,6 +151,7 @@ func TestUpgradeEndsWithTheLastNode(t *testing.T) {
 func TestUpgradeWhileAnOldServerIsPaused(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{servers: 2, binary: oldBinary(t)})
+	c.must("starting server2", c.within(patience, func() error { return mastersBugHealthy(c, "server2") })) // The cluster can serve before it has joined.
 	c.signal(syscall.SIGSTOP, "server2")
 	c.binary = currentBinary(t)
 	c.crash("master1", "store1", "store2", "store3", "server1")
