@@ -1,7 +1,6 @@
 package accidents
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/kv/etcd"
 	"github.com/terntables/tern/internal/testkit"
 )
 
@@ -36,8 +37,11 @@ func TestBugMasterExitsIfItsDiskFills(t *testing.T) {
 
 		filler := filepath.Join(disk, "filler")
 		_ = exec.Command("cp", "--sparse=never", "/dev/zero", filler).Run() // It fails once the disk is full.
-		for i := 0; !strings.Contains(c.log("master1"), "is full"); i++ {
-			_ = c.tern("table", "create", fmt.Sprint("grows", i), "f", "--timeout", "2s") // So that etcd's database must grow.
+		store, err := etcd.Dial([]string{c.addr("master1", "--etcd-listen")}, nil)
+		testkit.Check(t, err)
+		defer store.Close()
+		for !strings.Contains(c.log("master1"), "is full") { // The database has 16 MB to spare.
+			_, _ = store.Txn(c.ctx, nil, kv.Op{Key: "/filler", Value: make([]byte, 1<<20)})
 			c.wait(10 * time.Millisecond)
 		}
 		c.wait(5 * time.Second)
@@ -69,6 +73,7 @@ func TestBugNodeThatMissedTheReplacementOfAllMastersIsStranded(t *testing.T) {
 	c.without("master1")
 	c.crash("master1")
 	c.useMasters("master2")
+	c.wait(8 * time.Second) // Its lease runs out.
 	c.signal(syscall.SIGCONT, "server1")
 	c.must("serving through the server that was frozen", c.within(30*time.Second, c.verifyTables))
 }
