@@ -17,9 +17,9 @@ have every entry that it may have forgotten. It takes the leader's term and vote
 counts on it for. Its last request must be in the leader's log too, since two old members may have used a term again, and Raft compares only terms.
 If it is then not ready within 3 s, it rejoins as before.
 
-With fewer than five voters, a change of members does not matter. Until it has caught up it counts a majority of the old members, but none would help it: it is cut off from those that were removed, and all the rest have that write.
+With fewer than five voters, a change of members does not matter. A leader that has joined meanwhile has only a snapshot to send, so the member may ask another about its last entry, and starts etcd again if its announcement has crossed that snapshot. Until it has caught up it counts a majority of the old members, but none would help it: it is cut off from those that were removed, and all the rest have that write.
 
-It also still rejoins, and has no vote for about a second, if its folder is damaged, if its log conflicts with the leader's or ends before the leader's last snapshot, if it has moved, if the members have changed while it was off and are five or more,
+It also still rejoins, and has no vote for about a second, if its folder is damaged, if its log conflicts with the leader's in more than eight uncommitted entries, or ends before every other member's last snapshot, if it has moved, if the members have changed while it was off and are five or more,
 or if the leader runs an earlier version. A second failure in that second still needs `recover-master`, which now takes the data that is aside unless the new data is a voter's.
 
 ## Test

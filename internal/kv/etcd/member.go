@@ -146,16 +146,13 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 		cfg.AdvertisePeerUrls[0].Fragment = strconv.FormatUint(how.run, 10)
 	}
 	m.unconfirmed = fromOwnData && !how.keepsVote && c.Resumed != nil
-	err = m.start(ctx, c, cfg)
-	if err == nil && added && m.stalled(ctx) {
+	err = m.start(ctx, c, cfg, how.gone)
+	if err == nil && m.stalled(ctx, how) {
 		m.stop(false)
-		err = m.start(ctx, c, cfg)
+		err = m.start(ctx, c, cfg, how.gone)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
-	}
-	for _, id := range how.gone {
-		m.etcd.Server.CutPeer(types.ID(id))
 	}
 	m.server.Store(m.etcd.Server)
 	go m.handOverAfterFreezes(pulseEvery)
@@ -194,8 +191,8 @@ func (m *Member) inProcess() kv.Store {
 	return c
 }
 
-// start runs etcd, and serves its two ports.
-func (m *Member) start(ctx context.Context, c MemberConfig, cfg *embed.Config) (err error) {
+// start runs etcd, cut off from the members that are gone, and serves its two ports.
+func (m *Member) start(ctx context.Context, c MemberConfig, cfg *embed.Config, gone []uint64) (err error) {
 	if m.ports, err = c.listen(ctx); err != nil {
 		return err
 	}
@@ -209,6 +206,9 @@ func (m *Member) start(ctx context.Context, c MemberConfig, cfg *embed.Config) (
 	if m.etcd, err = embed.StartEtcd(cfg); err != nil {
 		m.ports.close()
 		return err
+	}
+	for _, id := range gone {
+		m.etcd.Server.CutPeer(types.ID(id))
 	}
 	m.ports.serve(m.etcd)
 	return nil

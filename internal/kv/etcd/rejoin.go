@@ -71,11 +71,14 @@ func (c MemberConfig) HadData() bool { return c.hasData() || c.hasAside() || exi
 
 // startPlan says how a member is to start. With neither of the first two, it is from its own data.
 type startPlan struct {
-	token     string   // If it founds a cluster.
-	addedTo   string   // The members, in etcd's notation, if it has been added to them anew.
-	keepsVote bool     // It starts from its own data, among others that have a quorum without it.
-	run       uint64   // If it starts from its own data: see runs.go.
-	gone      []uint64 // If it keeps its vote: the members that were removed while it was off.
+	token     string // If it founds a cluster.
+	addedTo   string // The members, in etcd's notation, if it has been added to them anew.
+	keepsVote bool   // It starts from its own data, among others that have a quorum without it.
+	run       uint64 // If it starts from its own data: see runs.go.
+
+	// These are for a member that keeps its vote, if the members have changed while it was off.
+	gone       []uint64 // Those that were removed.
+	missedFrom uint64   // The first index that its log lacks.
 }
 
 // prepare waits until the member can start in some way.
@@ -302,9 +305,9 @@ func (c MemberConfig) rejoin(ctx context.Context, others *Client) (startPlan, er
 	if err := c.checkRoom(); err != nil { // Before it gives up its vote.
 		return startPlan{}, err
 	}
-	run, why := c.keepVote(ctx, members)
+	plan, why := c.keepVote(ctx, members)
 	if why == nil {
-		return startPlan{keepsVote: true, run: run, gone: c.goneFrom(members)}, nil
+		return plan, nil
 	}
 	if c.hasData() {
 		cmp.Or(c.Log, slog.Default()).Info("putting etcd's data aside, and copying the other masters'", "why", why)
@@ -394,9 +397,21 @@ func (c MemberConfig) becomeLearner(ctx context.Context, others *Client) ([]*etc
 // stalled reports whether a new member has been sent the data and is still not
 // ready. If its announcement of itself crosses the leader's snapshot, it never
 // hears the answer, and etcd tries again only after 6 s. A restart is quicker.
-func (m *Member) stalled(ctx context.Context) bool {
+func (m *Member) stalled(ctx context.Context, how startPlan) bool {
 	const empty = 1 // The revision of a store with no history.
-	for caughtUp := false; ; caughtUp = m.etcd.Server.KV().Rev() > empty {
+	server := m.etcd.Server
+	sent := func() bool { return server.KV().Rev() > empty }
+	if how.addedTo == "" {
+		if how.missedFrom == 0 {
+			return false
+		}
+		// It has missed a change of members. A leader that has joined since has only a snapshot to send.
+		sent = func() bool { return server.AppliedIndex() >= how.missedFrom }
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, applyWait)
+		defer cancel()
+	}
+	for caughtUp := false; ; caughtUp = sent() {
 		select {
 		case <-m.etcd.Server.ReadyNotify():
 			return false

@@ -182,12 +182,20 @@ func TestAnEntryOfTheSameTermWithOtherDataIsAnotherHistory(t *testing.T) {
 	_, entries, err := readLog(filepath.Join(c.configs[0].dataDir(), "wal"))
 	must(t, err)
 	other := &etcdserverpb.Member{PeerURLs: []string{c.configs[0].peerURL()}}
-	if !c.configs[1].sharesHistory(c.ctx, other, entries) {
+	if !c.configs[1].sharesHistory(c.ctx, other, entries, 0) {
 		t.Error("a log does not share its own history")
 	}
 	entries[len(entries)-1].Data = []byte("another request")
-	if c.configs[1].sharesHistory(c.ctx, other, entries) {
+	if c.configs[1].sharesHistory(c.ctx, other, entries, 0) {
 		t.Error("another request passes")
+	}
+	last := entries[len(entries)-1]
+	last.Term = new(last.GetTerm() - 1) // Its leader died before anyone else had it.
+	if !c.configs[1].sharesHistory(c.ctx, other, entries, last.GetIndex()-1) {
+		t.Error("an entry that Raft will replace makes another history")
+	}
+	if c.configs[1].sharesHistory(c.ctx, other, entries, last.GetIndex()) {
+		t.Error("a committed entry of another term passes")
 	}
 }
 

@@ -29,7 +29,7 @@ import (
 //   - The others have just committed a write without it. So a majority of them have every entry that it may have forgotten.
 //   - It takes their leader's term, and votes for that leader. So it casts no second vote in a term.
 //   - Its log has all that this leader counts on it for, and no more than the leader's.
-//   - Its last request is in the leader's log too. Raft compares only terms, and old members may have used a term again.
+//   - Its last request that Raft would keep is in the leader's log too. Raft compares only terms, and old members may have used a term again.
 //   - Its folder is where it began. The original of a copy may only hang, and would wake with the same identity.
 //   - A majority refuses its earlier runs (runs.go), since a machine that was cloned whole has the same place.
 
@@ -63,10 +63,13 @@ func serveEntry(w http.ResponseWriter, r *http.Request, dir string) {
 	_, _ = io.WriteString(w, entrySum(entries[index-first-1]))
 }
 
-// sharesHistory reports whether a member's log has the last of some entries that has data.
-func (c MemberConfig) sharesHistory(ctx context.Context, other *etcdserverpb.Member, entries []*raftpb.Entry) bool {
+// sharesHistory reports whether a member's log has the last of some entries that has data. It passes over a few entries
+// after the index committed if the other log has another term there, as when a leader has died: Raft replaces those.
+func (c MemberConfig) sharesHistory(ctx context.Context, other *etcdserverpb.Member, entries []*raftpb.Entry, committed uint64) bool {
+	const maxReplaced = 8 // The other member reads its log for each.
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
+	replaced := 0
 	for _, e := range slices.Backward(entries) {
 		if len(e.GetData()) == 0 {
 			continue
@@ -77,9 +80,27 @@ func (c MemberConfig) sharesHistory(ctx context.Context, other *etcdserverpb.Mem
 		}
 		theirs, _ := io.ReadAll(io.LimitReader(response.Body, maxMembersBytes))
 		_ = response.Body.Close()
-		return string(theirs) == entrySum(e)
+		otherTerm := response.StatusCode == http.StatusOK && !strings.HasPrefix(string(theirs), fmt.Sprint(e.GetTerm(), " "))
+		if replaced++; !otherTerm || e.GetIndex() <= committed || replaced > maxReplaced {
+			return string(theirs) == entrySum(e)
+		}
 	}
 	return false
+}
+
+// committedIndex returns the last entry that the member's data takes to be committed.
+func (c MemberConfig) committedIndex() (uint64, error) {
+	applied, err := inspectDatabase(datadir.ToBackendFileName(c.Dir))
+	if err != nil {
+		return 0, err
+	}
+	log, _, err := openLog(datadir.ToWALDir(c.Dir))
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = log.Close() }()
+	_, state, _, err := log.ReadAll()
+	return max(applied, state.GetCommit()), err
 }
 
 // raftStatus is a part of raft.Status, in that type's JSON. IDs are in hex.
@@ -134,46 +155,53 @@ func (c MemberConfig) notePlace() {
 }
 
 // keepVote prepares the member's own data for a start among members that have just committed a write. After an error it must rejoin.
-func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Member) (run uint64, _ error) {
+func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Member) (plan startPlan, _ error) {
 	if c.mustRejoin || c.NeverLeads || !c.hasData() || c.hasAside() {
-		return 0, fmt.Errorf("the last start from %s did not succeed", c.Dir)
+		return plan, fmt.Errorf("the last start from %s did not succeed", c.Dir)
 	}
 	if began, err := os.ReadFile(c.placeFile()); err != nil || string(began) != c.Place {
-		return 0, fmt.Errorf("%s may be a copy of a folder that is still in use", c.Dir)
+		return plan, fmt.Errorf("%s may be a copy of a folder that is still in use", c.Dir)
 	}
 	if err := c.damage(); err != nil {
-		return 0, err
+		return plan, err
 	}
-	id, err := c.voterAmong(members)
+	id, changed, err := c.voterAmong(members)
 	if err != nil {
-		return 0, err
+		return plan, err
 	}
 	if _, err := c.askPeer(ctx, c.Peers[c.Name]); err == nil {
-		return 0, fmt.Errorf("another process answers at %s", c.Peers[c.Name])
+		return plan, fmt.Errorf("another process answers at %s", c.Peers[c.Name])
 	}
 	var current []peer
 	for _, m := range members {
 		current = append(current, peer{ID: m.ID, PeerURLs: m.PeerURLs, IsLearner: m.IsLearner})
 	}
-	run = c.nextRun(ctx, current)
-	if _, majority := c.tellOthers(ctx, peerTimeout, current, run); !majority {
-		return 0, errors.New("most members have not heard that this run replaces the earlier ones")
+	plan.run = c.nextRun(ctx, current)
+	if _, majority := c.tellOthers(ctx, peerTimeout, current, plan.run); !majority {
+		return plan, errors.New("most members have not heard that this run replaces the earlier ones")
 	}
 	first, entries, err := readLog(datadir.ToWALDir(c.Dir))
 	if err != nil {
-		return 0, err
+		return plan, err
 	}
 	last := first + uint64(len(entries))
 	leader, status := c.askLeader(ctx, members)
 	progress, known := status.Progress[hexID(id)]
 	if !known || last < progress.Match || last > status.Commit {
-		return 0, fmt.Errorf("the log in %s is not known to be as the leader left it", c.Dir)
+		return plan, fmt.Errorf("the log in %s is not known to be as the leader left it", c.Dir)
 	}
 	if progress.Match > first && entries[progress.Match-first-1].GetTerm() != status.Term { // The leader would have it commit that entry unseen.
-		return 0, fmt.Errorf("the log in %s has entries that the leader had replaced", c.Dir)
+		return plan, fmt.Errorf("the log in %s has entries that the leader had replaced", c.Dir)
 	}
-	if !c.sharesHistory(ctx, leader, entries) {
-		return 0, fmt.Errorf("the last entry of the log in %s is not in the leader's", c.Dir)
+	committed, err := c.committedIndex()
+	if err != nil {
+		return plan, err
+	}
+	shares := func(m *etcdserverpb.Member) bool { // A leader that has joined lately lacks the entry. Any log that matches its own will do.
+		return m != leader && status.Progress[hexID(m.ID)].Match >= last && !c.isSelf(m) && c.sharesHistory(ctx, m, entries, committed)
+	}
+	if !c.sharesHistory(ctx, leader, entries, committed) && !slices.ContainsFunc(members, shares) {
+		return plan, fmt.Errorf("the last entry of the log in %s is not in the leader's", c.Dir)
 	}
 	var ahead error
 	err = editState(datadir.ToWALDir(c.Dir), func(state *raftpb.HardState, _ []*raftpb.Entry) {
@@ -184,23 +212,27 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 		state.Term, state.Vote = new(status.Term), new(leader.ID)
 	})
 	if err := errors.Join(err, ahead); err != nil {
-		return 0, err
+		return plan, err
 	}
-	return run, discard(c.checkpointDir()) // The others' records are confirmed, so nothing may go back to it.
+	plan.keepsVote = true
+	if changed {
+		plan.gone, plan.missedFrom = c.goneFrom(members), last+1
+	}
+	return plan, discard(c.checkpointDir()) // The others' records are confirmed, so nothing may go back to it.
 }
 
 // voterAmong returns the ID of the member's data, if that is a voter's among the members.
 //
 // The data may list other members, and until it has caught up the member counts a majority of those. That is safe
 // if none of them will help it: it is cut off from those that are gone, and all the rest must have the latest write.
-func (c MemberConfig) voterAmong(members []*etcdserverpb.Member) (uint64, error) {
+func (c MemberConfig) voterAmong(members []*etcdserverpb.Member) (id uint64, changed bool, _ error) {
 	id, err := storedID(c.Dir)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	stored, err := storedMembers(c.Dir)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	unknown := slices.ContainsFunc(members, func(m *etcdserverpb.Member) bool {
 		return !slices.ContainsFunc(stored, func(p peer) bool { return p.ID == m.ID })
@@ -208,11 +240,11 @@ func (c MemberConfig) voterAmong(members []*etcdserverpb.Member) (uint64, error)
 	votes := slices.ContainsFunc(members, func(m *etcdserverpb.Member) bool { return m.ID == id && c.isSelf(m) && !m.IsLearner })
 	const mostThatNeedAll = 4 // With so many voters or fewer, all the others have what they committed without this one.
 	voters := slices.DeleteFunc(slices.Clone(members), func(m *etcdserverpb.Member) bool { return m.IsLearner })
-	changed := unknown || len(stored) != len(members)
+	changed = unknown || len(stored) != len(members)
 	if !votes || changed && len(voters) > mostThatNeedAll {
-		return 0, fmt.Errorf("the members have changed since %s was last used", c.Dir)
+		return 0, false, fmt.Errorf("the members have changed since %s was last used", c.Dir)
 	}
-	return id, nil
+	return id, changed, nil
 }
 
 // goneFrom returns the IDs that the member's data lists, and that have been removed since.
