@@ -22,7 +22,7 @@ func TestBugReplacedMasterWithoutStoresTakesSettings(t *testing.T) {
 	c.members = []string{"master1"}
 	c.useMasters("master1")
 	c.start("master1")
-	c.must("founding the cluster", c.within(patience, func() error { return c.tern("init") }))
+	c.must("founding the cluster", c.within(patience, func() error { return c.tern("init", "--without-stores") }))
 	c.signal(syscall.SIGSTOP, "master1")
 	c.copyDir(c.dir("master1"), c.dir("master2"))
 
