@@ -8,11 +8,15 @@ These were admitted in the documents. The [known issues](../README.md#known-issu
 
 **A row of over 4 GiB could not be exported.**
 
+**Changes of a huge table loaded the master.**
+
 ## Cause
 
 **Drops.** A tablet refuses a drop once one with a higher ticket has landed. The nearer client took a ticket and used it while the other's was on its way, every time.
 
 **Export** held each row whole.
+
+**Changes:** an order to a table read the heads of all its rows at once.
 
 ## Fix
 
@@ -21,17 +25,23 @@ That only delays. What may land is decided as before.
 
 **Export** reads cell by cell. A scan may take a row back until it has given all of it, so a row of over 16 MiB waits in a temporary file.
 
+**Changes.** An order now takes the rows of 32 tablets of the catalog at a time. The search for unserved tablets still holds all that it finds, so making or restoring a huge table loads the master as before. That has no test.
+
 ## Test
 
 `sim.TestBugADropOfRowsIsOvertakenWithoutEnd`.
 
 `transfer.TestBugExportHoldsARowWhole` has a row of 40 MiB; none of 4 GiB was tried. `TestARowThatIsTakenBackLeavesNothingInAnExport`.
 
+`sim.TestBugAChangeReadsAllOfATablesRowsAtOnce`.
+
 ## Cost
 
 In those 10 s, a ticket that is never used holds up the table's drops for up to 5 s. A client whose requests take longer than that can still be overtaken.
 
 An export copies each cell once more, and needs room in `TMPDIR` for its largest rows.
+
+A huge table's portions wait for one another, and its flush makes more and smaller files. Neither was measured.
 
 ## The masters
 

@@ -73,9 +73,6 @@ func TestBugAFreezeOfTheMastersCostsEveryServerARecovery(t *testing.T) {
 // The master must not hold the rows of all of a table's tablets at once. Here each of 100 tablets of the catalog has one,
 // and they have one owner, who is sent what the master holds as one order.
 func TestBugAChangeReadsAllOfATablesRowsAtOnce(t *testing.T) {
-	if testkit.KnownBug(t, 83) {
-		return
-	}
 	s := calm()
 	s.rate = 1
 	onStage(t, s, func(st *stage) {

@@ -133,7 +133,7 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 		if order.Verb == control.DropRows {
 			ranges = todo
 		}
-		for _, order.Range = range ranges {
+		for _, order.Range = range r.inPortions(table, ranges, todo) {
 			if late.Stopped(ctx) {
 				left = append(left, order.Range)
 				continue
@@ -184,6 +184,19 @@ func (r *Roster) rowsFor(ctx context.Context, table ids.Table, order control.Ord
 		err = backoff.Insist(ctx, func() error { return r.AsLeader.Confirm(ctx) })
 	}
 	return rows, err
+}
+
+// inPortions cuts ranges so that each has the rows of few of the catalog's tablets: the master holds those all at once.
+// It leaves out the portions that have nothing to do.
+func (r *Roster) inPortions(table ids.Table, ranges, todo keys.Set) (portions []keys.Range) {
+	for _, whole := range ranges {
+		for parts := range slices.Chunk(r.Catalog.Parts(table, whole), lead.CallsAtOnce) {
+			if portion := (keys.Range{Start: parts[0].Start, End: parts[len(parts)-1].End}); len(todo.Intersect(portion)) > 0 {
+				portions = append(portions, portion)
+			}
+		}
+	}
+	return portions
 }
 
 // setAsideOvertaken returns the rows that a drop may change, and adds its keys in the others to overtaken.
