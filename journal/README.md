@@ -275,6 +275,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [620](620-b120-a-server-without-etcd-misdirected-clients.md) B120: a server that was cut off from etcd sent clients to the catalog's old server
 - [621](621-b121-a-server-kept-a-catalog-it-could-not-change.md) B121: a server that missed most storage nodes kept a catalog that it could not change
 - [605](605-b105-looser-tests.md) B105: fault tests had been made looser, and no random fault lasted over 12 s
+- [582](582-b82-recoveries-that-can-pass-a-minute.md) B82: recoveries that can pass 60 s
+- [604](604-b104-a-catalog-that-freezes-at-a-commit.md) B104: a catalog that freezes at the commit of a move stalls the tablet
 - [559](559-b59-unreachable-heir.md) B59: tablets that were dealt to an unreachable server stayed unserved
 - [600](600-b100-unannounced-release.md) B100: a tablet that was released unannounced had no owner for 10 s
 - [517](517-b17-masters-undid-committed-entries.md) B17: A master undid entries that Raft had committed

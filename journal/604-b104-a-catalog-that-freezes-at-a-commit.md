@@ -1,0 +1,23 @@
+# B104: a catalog that freezes at the commit of a move stalls the tablet
+
+## How it showed
+
+The catalog's server freezes for less than its lease, just as the receiver of a move sends its claim. The tablet serves nothing until it wakes.
+
+## Cause
+
+The frozen server may or may not have applied the claim, and neither the owner nor the receiver can tell which. If it has, a recovery reads only the receiver's log; if not, only the owner's.
+So a write that either acknowledges meanwhile could be lost in a crash.
+
+## Fix
+
+None yet. None is possible while the catalog row alone says which log to replay. Fencing the catalog's server after under a second would settle the claim, at the price of a recovery for every hiccup.
+Recording the handover in the owner's log would let the receiver serve before the commit, but changes the log's format and every recovery. Neither has been built.
+
+## Test
+
+`sim.TestBugACatalogThatFreezesAtTheCommitStallsATablet` is an expected failure.
+
+## Cost
+
+None.
