@@ -36,4 +36,4 @@ Still open: the runs under the race detector, which skip the fixed scenarios.
 
 ## Cost
 
-Four schedules a core, of about a second each. `sim.TestSchedules` runs 23% more. Two more small allocations in the life of a memtable, not measured.
+Sixteen schedules with fixed seeds, of about a second each. `-runs` takes random seeds. `sim.TestSchedules` runs 23% more. Two more small allocations in the life of a memtable, not measured.

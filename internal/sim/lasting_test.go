@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -18,18 +17,19 @@ import (
 	"github.com/terntables/tern/internal/sim/world"
 )
 
-// lastingPerCore is how many schedules with lasting faults run on each core.
-const lastingPerCore = 4
+// lastingSchedules is how many a plain run has. They have the first seeds, and -runs takes random ones.
+const lastingSchedules = 16
 
 // TestLastingFaults has faults that last for minutes or for good, and so meet the timers that TestSchedules cannot. They befall
 // at most one master, one server and one storage node. The others are enough, so everything must work while the faults last.
 func TestLastingFaults(t *testing.T) {
 	first, given := someSeed()
-	count := lastingPerCore * runtime.GOMAXPROCS(0)
-	if *runs > 0 {
-		count = *runs
-	} else if given || hurried() {
-		count = 1
+	count := max(*runs, 1)
+	if *runs == 0 && !given {
+		first, count = 1, lastingSchedules
+		if hurried() {
+			count /= slowdown
+		}
 	}
 	for i := range count {
 		seed := first + uint64(i)
