@@ -11,7 +11,7 @@ The masters have one voice in the vote on a server, so that one bad observer fen
 ## Fix
 
 After five rounds the leader asks the other masters, as for [B55](555-b55-a-leader-missed-the-storage-nodes.md). If none reaches more, it fences the owners of the catalog that it misses.
-It does so only if it reaches at least half of the servers, and one of them can take tablets. A master that cannot be asked, directly or through a server, gets one turn first.
+It does so only if it reaches at least half of the servers, and one of them can take tablets. A master that cannot be asked, directly or through a server, gets no turn first: it is likely to be cut off itself.
 
 ## Test
 

@@ -247,8 +247,6 @@ func (m *master) refuseSharedBucket(ctx context.Context) error {
 	return nil
 }
 
-func (m *master) wasBlind() bool { return !m.blindAt.IsZero() && time.Since(m.blindAt) < blindFor }
-
 // stand waits for its turn to lead, and leads. It returns why that has ended.
 func (m *master) stand(ctx context.Context) error {
 	lease, err := m.Registry.NewLease(ctx, m.LeaseTTL)
@@ -259,7 +257,7 @@ func (m *master) stand(ctx context.Context) error {
 	ctx, resign := context.WithCancelCause(lease.Context())
 	defer resign(nil)
 	var wait time.Duration
-	if m.wasBlind() {
+	if !m.blindAt.IsZero() && time.Since(m.blindAt) < blindFor {
 		wait = standAside
 	}
 	term, err := m.Registry.CampaignLate(ctx, lease, m.Name, m.Addr, wait)
@@ -301,7 +299,7 @@ func (m *master) stand(ctx context.Context) error {
 func (l *leader) start(servers *registry.Mirror[registry.Server], drains *registry.Mirror[string]) {
 	l.roster = roster.Start(l.Term, servers, drains)
 	l.Go(func() {
-		if blind := cutoff.Watch(l.roster, l.master.Name, l.master.wasBlind()); blind {
+		if blind := cutoff.Watch(l.roster, l.master.Name); blind {
 			l.resign(errBlind)
 		}
 	})

@@ -207,3 +207,15 @@ func TestMastersThatMissEachOtherJudgeACatalogThatTheLeaderMisses(t *testing.T) 
 		})
 	}
 }
+
+// It reaches only etcd, and nothing would be recovered during its term.
+func TestAMasterThatNobodyReachesIsNotGivenTheLead(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "acknowledged")
+		other := st.masters[1-slices.Index(st.masters, st.master)]
+		defer st.sever(hostsOf(other), append(st.allBut(other), hostsOf(st.stores...)...))()
+		defer st.sever(hostsOf(st.master), hostsOf(st.cataloger))()
+		st.owner.kill()
+		partialCutRequire(st, "a", "acknowledged")
+	})
+}

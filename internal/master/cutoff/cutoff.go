@@ -38,9 +38,9 @@ const (
 )
 
 // Watch fences the servers that are cut off. It returns true as soon as the leader, whose name is self,
-// seems to be the one, and otherwise false at the end of the term. wasBlind says that it has lately resigned for that.
+// seems to be the one, and otherwise false at the end of the term.
 // It goes by names, since a fenced server soon joins again, no better off than before.
-func Watch(servers *roster.Roster, self string, wasBlind bool) (blind bool) {
+func Watch(servers *roster.Roster, self string) (blind bool) {
 	var last round
 	var missedFor map[ids.Incarnation]int // For how many rounds in a row the leader has missed each server.
 	for suspicions, blindRounds := map[string]suspicion{}, 0; backoff.Sleep(servers.Ctx, reachEvery) == nil; {
@@ -70,10 +70,11 @@ func Watch(servers *roster.Roster, self string, wasBlind bool) (blind bool) {
 		if blindRounds == 0 || blindRounds%reachRounds != 0 {
 			continue
 		}
-		// A master that cannot say may reach more, but gets only one turn if there is another cure.
+		// A master that cannot be asked may be on the better side of a cut. But if this one reaches most servers, that one is
+		// likely to be cut off itself, and gets no turn while there is another cure.
 		better, unknown := askOtherMasters(servers, self)
 		stranded := last.strandedCatalogers(missedFor)
-		if better || unknown && (len(stranded) == 0 || !wasBlind) {
+		if better || unknown && len(stranded) == 0 && (2*len(missedFor) > len(members) || last.missesStorage) {
 			return true
 		}
 		for _, id := range stranded {
