@@ -26,3 +26,9 @@ The first time that every machine is frozen after such an outage, the cells writ
 A second reboot or a change of leader before the clocks were set replaced the first timestamp, so the writes before it expired at once. The earlier one is now kept, unless timestamps have leapt in between
 (`sim.TestBugASecondStartOnSlowClocksLosesNoWrite`, which failed before).
 The first fix held only for an hour after the boot. That limit is gone.
+
+## Third review
+
+Still open: the clocks boot at the time of their shutdown, and are set by a second reboot (`sim.TestBugARebootThatSetsASlowClockLosesWrites`, an expected failure).
+A quick reboot and then a day's outage, with right clocks throughout, leave the same disks, uptimes and clocks. There the cells have really expired, so every answer is wrong in one of the two cases.
+Never replacing `Time.Resumed` would keep the cells. But with no wrong clock at all, each long power cut would then make all cells since the first reboot expire late, and `tern confirm-time` would not cure that. So it was not done.

@@ -26,3 +26,9 @@ Ten faults were dealt in the simulation between the first clock's leap and the o
 down or unheard), a restart of etcd or a power cut. But when a spare replaced it, every write was lost: `sim.TestBugALeapIsForgottenWhenItsMachineIsReplaced`. The suspicion counted machines, and did not know which one was ahead.
 
 The suspicion now names up to 16 hosts whose clocks were ahead, and ends only when each of them has been heard to go back. That replaces the count. A new machine at the same address still passes for the old one with its clock set.
+
+## Third review
+
+Any proven leap ended the suspicion, even a smaller one than the suspected. After a power cut of four minutes between the first clock's leap and the others', every write was lost
+(`sim.TestBugASmallerLeapEndsTheSuspicionOfALargerOne`, which failed before). The suspicion now goes on if a clock that is heard is still ahead. One that is not heard does not keep it,
+or a machine that was removed for good would make cells expire late after every outage.

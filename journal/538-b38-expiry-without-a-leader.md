@@ -41,3 +41,14 @@ Each server wakes for every publication, and writes to etcd when there is none. 
   Not covered: a watermark that comes steadily but late, and a cell that only an intersection with a version limit expires.
 - The argument about the lone machine stands. After a reboot, every witness of the time is gone but the wall clock. File times come from that clock, and the disk's own counters do not run without power.
   To refuse the reads that are in doubt would give no wrong answer. But a lone machine would then refuse every scan that reaches its oldest cells, after every night off, until a person came.
+
+## Fourth review
+
+Both cases that were not covered are fixed, with tests that failed before.
+
+- The master's polls now say what it would publish, and a server whose watermark is a second behind that makes reads wait too (`sim.TestBugAWatermarkThatComesLateReturnsExpiredCells`).
+  The cost: while etcd's news keeps coming over a second late, a read that reaches cells which expire all the time keeps waiting. With no leader, a late watermark is not seen to be late.
+- The check counts versions (`sim.TestBugOldVersionsOutliveTheirAgeWhileEtcdHasNoQuorum`). It also passes over cells outside the filter's times, which had made reads wait for nothing.
+
+When the leader is killed or loses power, no read of expiring cells takes a second (`sim.TestAFailoverStallsNoReadOfExpiringCells`). If the catalog's server dies with it, such reads can wait for up to 3 s, by the constants.
+The changed `TestBugNothingExpiresWhileEtcdHasNoQuorum` no longer demands an answer without a quorum, which promise 5 does not. It still fails on an expired cell, and now also if a live one waits.

@@ -42,3 +42,8 @@ Two ways round the argument were looked at, and both fail.
   There the first cell must stay the newest.
 - Never follow a lone machine's clock, and stamp each cell just after the newest in its tablet. The order is then right in both cases. But after every night off the timestamps are wrong by that night,
   and a read of the last hour misses what was just written. That is a wrong answer with a right clock, where this bug needs a wrong one.
+
+## Fourth review
+
+By argument only. There is a third answer to the second write: refuse it, if a cell with a server's timestamp in the future would hide it. That is wrong in neither history. But it needs a read before each such write,
+refuses them for as long as the leap, and leaves the first cell's timestamp as wrong as it was. That was acknowledged when nothing could tell the histories apart, so the argument stands.

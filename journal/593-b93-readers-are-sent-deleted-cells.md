@@ -24,3 +24,12 @@ Without TLS, all pages but `/metrics`, `/healthz` and `/pages` answer only under
 
 Scans take more of a server's time in tables with a version limit, in tablets with a delete in memory, and over the key range of a slice that has deletes. Not measured.
 Who visits an insecure console under an alias must now name it.
+
+## Second review
+
+A browser is now refused `/metrics` and `/pages` too under a strange name. It is known by its `User-Agent` or `Accept-Language`, so monitors may still use any name (`pages.TestBugAWebSiteReadsMetricsUnderItsOwnName`, which failed before). No real browser was tried.
+
+Still open: the overwritten value (`TestBugReadersAreSentAnOverwrittenValue`, an expected failure). Memtables keep no range of timestamps, so any buffered write could hide a stored cell. The fix would be to encode
+every partial block again in a tablet that is being written, which is most of what dashboards scan. It was not tried.
+
+Reading found no way for `Span.Private` to change an answer: it only chooses between two encodings of the same cells.

@@ -25,3 +25,13 @@ The case "a failover" of `TestWhatTheClocksCanMove` demanded the bug: a leap on 
 
 After an outage in which every witness rebooted, cells expire late for 30 s. So they do at the first failover from an older master, unless the new leader is on its machine.
 `wire.ReadClock` returns the uptime too, and the record of the time has up to 16 more entries. Older nodes ignore both.
+
+## Second review
+
+Two new bugs were found by reading, shown by tests of the judge, and fixed. Both need a second failover before an outage is proven, when the record still has the older witnesses.
+
+- A new leader let their time pass as if no timestamp had ignored it. Cells stamped by slow clocks then expired at once (`TestBugAnOldWitnessExpiresWhatWasStampedBySlowClocks`). With a suspicion, it is now taken as a leap.
+- If timestamps had followed the outage and too few clocks answered, it was counted twice (`TestBugAnOldWitnessCountsAnOutageTwice`). It now comes off their lead.
+
+Clones, containers and suspended machines were only reasoned about: a witness proves no more than the median clock says, so it takes a wrong uptime and wrong clocks together to expire a cell early.
+The changed case "a failover" demands the same times as before. The old one did demand the bug, and its input is still covered, by the two cases of a short power cut.

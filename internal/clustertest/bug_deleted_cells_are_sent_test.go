@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/clustertest"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -101,6 +102,45 @@ func TestBugReadersAreSentNoDeadCell(t *testing.T) {
 				}
 			}
 			call.Close()
+		}
+	}
+}
+
+// What is left of B93. Nothing but the row's cell in a newer layer shows that the stored one is dead.
+func TestBugReadersAreSentAnOverwrittenValue(t *testing.T) {
+	if testkit.KnownBug(t, 93) {
+		return
+	}
+	r := start(t, clustertest.Options{Servers: 1})
+	table, secret := r.create("t"), []byte("the secret")
+	var b tern.Batch
+	for i := range 1000 {
+		b.Put(key(i), "f", nil, 1000, bytes.Repeat(key(i), 10))
+	}
+	b.Put(key(500), "f", nil, 1000, secret)
+	r.must(table.Write(r.ctx, &b))
+	r.must(r.client.Flush(r.ctx, "t"))
+	r.must(table.Apply(r.ctx, key(500), tern.Put("f", nil, 1000, nil)))
+
+	at := r.rows(r.catalog(), "t")[0].Location
+	call, err := wire.Read.Open(r.ctx, r.pool, at.Owner.Addr, &wire.ReadRequest{Table: at.Table, Ranges: keys.Set{{}}})
+	r.must(err)
+	defer call.Close()
+	for last := false; !last; {
+		var chunk wire.Chunk
+		r.must(call.RecvValue(&chunk))
+		last = chunk.Last
+		for _, part := range chunk.Parts {
+			var sent block.Block
+			if len(part.Block) > 0 {
+				r.must(sent.Decode(part.Block))
+			}
+			for i := range sent.Len() {
+				var c cell.Cell
+				if sent.Cell(i, &c); bytes.Equal(c.Value, secret) {
+					t.Fatal("the answer holds the value that was overwritten")
+				}
+			}
 		}
 	}
 }

@@ -87,10 +87,16 @@ func (w *watermark) noteArrivals(ctx context.Context) {
 // overdueFor is tablet.Env.OverdueFor. Like keepWatermarkMoving, it goes by elapsed time, and not beyond the clock.
 func (s *server) overdueFor(ages []time.Duration) int64 {
 	heard := s.watermark.heard.Load()
-	if heard == nil || time.Since(heard.at) <= watermarkOverdue {
+	if heard == nil {
 		return 0
 	}
 	due := heard.Watermark
 	due.Micros = min(due.Micros+time.Since(heard.at).Microseconds(), s.Clock.Wall()) - watermarkOverdue.Microseconds()
+	// Publications may keep coming, and all be late. The master's polls show that.
+	polled, ago := s.time.Watermark()
+	due.Micros = max(due.Micros, polled-max(watermarkOverdue-ago, 0).Microseconds())
+	if due.Micros <= heard.Micros {
+		return 0
+	}
 	return due.ForAges(ages)
 }

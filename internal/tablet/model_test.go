@@ -292,8 +292,15 @@ func (h *history) startCompaction(t *Tablet) {
 		job.Cuts = append(job.Cuts, h.timestamp())
 	}
 	slices.Sort(job.Cuts)
+	if h.pos%4 == 0 {
+		job.Check = refuseCuts{}
+	}
 	h.compactions = append(h.compactions, compaction{t.View(h.pos), job})
 }
+
+type refuseCuts struct{}
+
+func (refuseCuts) Accepts(_, _ Contents) bool { return false }
 
 // finishCompaction offers the result to whichever tablets now hold the range.
 func (h *history) finishCompaction() {

@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/terntables/tern/internal/block"
@@ -13,7 +14,7 @@ const overdueRetry = 250 * time.Millisecond
 
 // refuseOverdue makes a cursor fail at a cell that has passed its age limit since the watermark stopped moving. To return the cell
 // would be wrong. So would hiding it, since only a published watermark keeps the next owner from bringing it back.
-func (v *View) refuseOverdue(cells block.Cursor) block.Cursor {
+func (v *View) refuseOverdue(cells block.Cursor, wanted *cell.Bounds) block.Cursor {
 	if v.t.env.OverdueFor == nil {
 		return cells
 	}
@@ -21,13 +22,27 @@ func (v *View) refuseOverdue(cells block.Cursor) block.Cursor {
 	if horizon <= v.horizon {
 		return cells
 	}
-	return &overdueCursor{Cursor: cells, view: v, horizon: horizon}
+	return &overdueCursor{Cursor: cells, view: v, horizon: horizon, wanted: wanted}
 }
 
 type overdueCursor struct {
 	block.Cursor
 	view    *View
 	horizon int64
+	wanted  *cell.Bounds
+
+	row, family, qualifier []byte // Of the last cell,
+	rank                   int    // and how many live versions came before it.
+}
+
+// rankOf must be given every cell, in order.
+func (c *overdueCursor) rankOf(one *cell.Cell) int {
+	c.rank++
+	if !bytes.Equal(one.Row, c.row) || !bytes.Equal(one.Family, c.family) || !bytes.Equal(one.Qualifier, c.qualifier) {
+		c.row, c.family, c.qualifier = append(c.row[:0], one.Row...), append(c.family[:0], one.Family...), append(c.qualifier[:0], one.Qualifier...)
+		c.rank = 0
+	}
+	return c.rank
 }
 
 func (c *overdueCursor) Next() (block.Span, error) {
@@ -38,7 +53,11 @@ func (c *overdueCursor) Next() (block.Span, error) {
 	var one cell.Cell
 	for i := s.From; err == nil && i < s.To; i++ {
 		s.Block.Cell(i, &one)
-		if f := c.view.edition.Families.Find(one.Family); f != nil && f.Rule.Expired(0, one.Timestamp, c.horizon) {
+		rank := c.rankOf(&one)
+		if c.wanted != nil && c.wanted.Misses(one.Timestamp, one.Timestamp) {
+			continue
+		}
+		if f := c.view.edition.Families.Find(one.Family); f != nil && f.Rule.Expired(rank, one.Timestamp, c.horizon) {
 			refusal := errs.New(errs.Busy, "a cell is due to expire, and this server has not heard from etcd that it has")
 			refusal.RetryAfter = overdueRetry
 			err = refusal

@@ -15,7 +15,7 @@ import (
 // A scan shows only that the cells of a span are live. For the rest of its block,
 // package merge has seen that no cell is past its age limit. Anything else that can kill a cell makes the span private.
 func (v *View) ScanForClient(ctx context.Context, set keys.Set, o ScanOptions) block.Cursor {
-	return &privateCursor{Cursor: v.refuseOverdue(v.Scan(ctx, set, o)), view: v}
+	return &privateCursor{Cursor: v.refuseOverdue(v.Scan(ctx, set, o), o.Wanted), view: v}
 }
 
 type privateCursor struct {

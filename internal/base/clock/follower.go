@@ -23,6 +23,8 @@ type Sample struct {
 	// CoveredFrom, unless it is zero, says that the master has seen a clock far ahead. If that clock
 	// turns out to be right, the timestamps from this one on will be part of a Leap.
 	CoveredFrom int64 `cbor:",omitempty"`
+	// Watermark is the GC watermark that the master would publish now. It is not in etcd yet, so no cell may be hidden by it.
+	Watermark int64 `cbor:",omitempty"`
 	// After is a result of the receiver's Follower.Elapsed that the master had before it
 	// took the sample, or zero. It bounds the time that the sample has been on its way.
 	After time.Duration `cbor:",omitempty"`
@@ -123,6 +125,15 @@ func (f *Follower) Unknown() bool {
 	now := f.Now().Micros
 	covered := a.CoveredFrom != 0 && now-now%step >= a.CoveredFrom
 	return wall-now > LargeLeap.Microseconds() && !covered
+}
+
+// Watermark returns that of the latest Sample, or zero, and how long ago that came.
+func (f *Follower) Watermark() (micros int64, ago time.Duration) {
+	a := f.anchor.Load()
+	if a == nil {
+		return 0, 0
+	}
+	return a.Watermark, f.Elapsed() - a.elapsed
 }
 
 // Disputed is as in the latest Sample.

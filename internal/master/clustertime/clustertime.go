@@ -161,6 +161,7 @@ func (s *Service) Sample() clock.Sample {
 	defer s.mu.Unlock()
 	j := s.current()
 	sample := j.sample()
+	sample.Watermark = j.due()
 	if j.Suspicion.From == s.stored.From {
 		sample.CoveredFrom = s.stored.From
 	}

@@ -76,6 +76,7 @@ type judge struct {
 	// The rest is as of the last votes, and advances with Proven.
 	clocks  int64 // Their median.
 	own     int64 // The leader's.
+	latest  int64 // Of any one node.
 	now     int64 // The cluster time. Invariant: it is at least Proven.
 	atLeast bool  // It may be much later than now.
 	quorum  bool  // Most of the machines were heard.
@@ -100,6 +101,7 @@ func (j *judge) advance(to clock.Uptime) {
 	j.Proven += elapsed.Microseconds()
 	j.clocks += elapsed.Microseconds()
 	j.own += elapsed.Microseconds()
+	j.latest += elapsed.Microseconds()
 	j.now += elapsed.Microseconds()
 }
 
@@ -110,7 +112,7 @@ func (j *judge) weigh(v votes, after time.Duration) {
 		j.voted = true
 	}
 	expected := j.clocks
-	j.clocks, j.own = median(v.heard, j.Proven), v.own
+	j.clocks, j.own, j.latest = median(v.heard, j.Proven), v.own, v.latest
 	j.quorum = v.majority(len(v.heard))
 	j.several, j.second = v.machines > 1, len(v.heard) > 1
 	backers := len(v.near(j.clocks, maxOffset))
@@ -239,6 +241,7 @@ func (j *judge) confirm(v votes, given int64) bool {
 	if 2*len(right) < len(v.heard) {
 		return false
 	}
+	j.latest = v.latest
 	j.suspectSinceResuming(median(right, given)) // The clocks may have been set since they were last read.
 	j.adopt(median(right, given))
 	j.Resumed, j.resuming = registry.Suspicion{}, false
@@ -247,8 +250,11 @@ func (j *judge) confirm(v votes, given int64) bool {
 
 // raiseWatermark brings the watermark up to j.At.
 func (j *judge) raiseWatermark() {
-	j.Watermark = max(j.Watermark, min(j.Proven, j.clocks))
+	j.Watermark = max(j.Watermark, j.due())
 }
+
+// due returns the time by which cells may expire as of j.At.
+func (j *judge) due() int64 { return min(j.Proven, j.clocks) }
 
 // held reports whether the clocks are so far ahead that expiry is waiting for proof.
 func (j *judge) held() bool { return j.clocks-j.Proven > smallLeap }

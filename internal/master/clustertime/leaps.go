@@ -113,5 +113,7 @@ func (j *judge) noteLeap(to int64) {
 	}
 	j.Leaps = append(slices.Clip(j.Leaps), clock.Leap{From: s.From, To: ignoring + newsDelay, By: to - ignoring})
 	j.Leaps = j.Leaps[max(len(j.Leaps)-maxLeaps, 0):]
-	*s = registry.Suspicion{}
+	if s.Lead = 0; j.latest-to <= suspectLeap { // Otherwise a clock says that there is more to come.
+		*s = registry.Suspicion{}
+	}
 }

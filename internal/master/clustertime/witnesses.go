@@ -31,8 +31,14 @@ func (j *judge) witnessed(v votes) (micros int64) {
 
 // catchUp lets the time pass that the witnesses have measured since the last term. It takes a term's first votes:
 // no server has had a sample yet, so no timestamp has ignored that time.
+//
+// After an earlier Gap they may have measured that too, which timestamps have either followed or ignored.
+// If a Suspicion says that they ignored it, it is left for weigh to take as a leap.
 func (j *judge) catchUp(v votes) {
-	if witnessed := j.witnessed(v); j.Gap && witnessed != 0 {
+	if witnessed := j.witnessed(v); j.Gap && witnessed != 0 && (!j.earlierGap || j.Suspicion.From == 0) {
+		if j.earlierGap {
+			j.Lead = max(j.Lead-max(witnessed-j.Proven, 0), 0)
+		}
 		j.Proven = max(j.Proven, witnessed)
 		j.resuming = j.resuming && j.earlierGap
 	}

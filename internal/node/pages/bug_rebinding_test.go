@@ -31,3 +31,27 @@ func TestBugAWebSiteReadsRowsUnderItsOwnName(t *testing.T) {
 		}
 	}
 }
+
+// B93. A monitor may use any name, but a browser may not.
+func TestBugAWebSiteReadsMetricsUnderItsOwnName(t *testing.T) {
+	s := &Site{Host: "db1.example"}
+	s.HandleFunc("GET /metrics", s.List)
+	for _, c := range []struct {
+		host, header, value string
+		want                int
+	}{
+		{"evil.example", "User-Agent", "Mozilla/5.0", http.StatusForbidden},
+		{"evil.example", "Accept-Language", "", http.StatusForbidden},
+		{"db1.example", "User-Agent", "Mozilla/5.0", http.StatusOK},
+		{"service.example", "User-Agent", "Prometheus/3.0", http.StatusOK},
+	} {
+		conn, _ := net.Pipe()
+		ctx := context.WithValue(t.Context(), visitKey{}, &visit{Conn: conn, door: new(doorway)})
+		ctx = context.WithValue(ctx, http.LocalAddrContextKey, &net.TCPAddr{IP: net.ParseIP("10.0.0.1")})
+		request, response := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.host+"/metrics", nil), httptest.NewRecorder()
+		request.Header.Set(c.header, c.value)
+		if s.guarded().ServeHTTP(response, request); response.Code != c.want {
+			t.Errorf("%+v got %d", c, response.Code)
+		}
+	}
+}

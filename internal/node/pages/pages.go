@@ -100,7 +100,7 @@ func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
 		return access.Caller{}, errs.New(errs.Denied, "another site may link to a node's pages, but not load them")
 	case certs.Rebound(r, s.Host):
 		return access.Caller{}, errs.New(errs.Denied, "without TLS, a node on loopback answers only to localhost, an IP address or its --advertise name")
-	case !underAnyName[pattern] && certs.Misnamed(r, append([]string{s.Host}, s.Aliases...)...):
+	case (!underAnyName[pattern] || fromBrowser(r)) && certs.Misnamed(r, append([]string{s.Host}, s.Aliases...)...):
 		return access.Caller{}, errs.New(errs.Denied, "without TLS, a node answers only to localhost, an IP address, its --advertise name or its --http-names")
 	case s.Certs == nil:
 		return access.Caller{}, nil
@@ -131,6 +131,11 @@ func Token(r *http.Request) string {
 		secret = access.Bearer(r.Header.Get("Authorization"))
 	}
 	return strings.TrimSpace(secret)
+}
+
+// fromBrowser looks for two headers, since a script can replace the first. It cannot remove the second.
+func fromBrowser(r *http.Request) bool {
+	return strings.HasPrefix(r.UserAgent(), "Mozilla/") || r.Header["Accept-Language"] != nil
 }
 
 // embeddedElsewhere reports whether a browser asks on behalf of another site's page, and not to follow a link.
