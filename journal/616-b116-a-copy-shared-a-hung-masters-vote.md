@@ -23,6 +23,7 @@ But that copy has proposed a timeline, so this is the case of a master that has 
 
 Only requests are checked, and not the answers on a stream that another member has opened to the original. The original calls the others as soon as it can, and so is stopped.
 One that can be called and cannot call out would not be. Nor is one stopped that has never restarted since it joined, while nothing answers at its address: it is only refused. Members of earlier versions refuse nobody.
+A caller that names another peer address is no run of that member, so a recovered copy of the cluster stops none of the original's masters.
 
 ## Test
 

@@ -84,10 +84,11 @@ func (r *runs) serve(w http.ResponseWriter, request *http.Request, server *etcds
 func (r *runs) refuse(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer, folder *certs.Folder) bool {
 	id, _ := types.IDFromString(request.Header.Get("X-Server-From"))
 	sender := server.Cluster().Member(id)
-	if sender == nil {
+	from, number, _ := strings.Cut(request.Header.Get("X-PeerURLs"), "#")
+	// A copy of the cluster at other addresses has the same IDs, and may call here while it replays its log. It replaces nobody.
+	if sender == nil || hostPort(from) != hostPort(sender.PeerURLs[0]) {
 		return false
 	}
-	_, number, _ := strings.Cut(request.Header.Get("X-PeerURLs"), "#")
 	run, _ := strconv.ParseUint(number, 10, 64)
 	if run == r.note(id.String(), run) {
 		return false

@@ -33,10 +33,11 @@ func TestOnlyEarlierRunsAreRefused(t *testing.T) {
 	c.write(1, 1)
 	id := c.members[0].etcd.Server.MemberID()
 	c.stop(0)
+	caller := c.configs[0].peerURL()
 	answer := func(runs *runs, run string) int {
 		request, recorder := httptest.NewRequestWithContext(c.ctx, http.MethodGet, rafthttp.RaftStreamPrefix+"/message", nil), httptest.NewRecorder()
 		request.Header.Set("X-Server-From", id.String())
-		request.Header.Set("X-PeerURLs", c.configs[0].peerURL()+run)
+		request.Header.Set("X-PeerURLs", caller+run)
 		runs.refuse(recorder, request, c.members[1].etcd.Server, nil)
 		return recorder.Code
 	}
@@ -48,6 +49,12 @@ func TestOnlyEarlierRunsAreRefused(t *testing.T) {
 			t.Errorf("run %q is answered with %d, and not with %d", step.run, got, step.want)
 		}
 	}
+
+	caller = "http://elsewhere:1"
+	if answer(c.configs[1].loadRuns(), "#9") != http.StatusOK || c.configs[1].loadRuns().note(id.String(), 0) != 8 {
+		t.Error("a copy at another address counts as a run")
+	}
+	caller = c.configs[0].peerURL()
 
 	earlierVersion := &http.Server{Addr: c.configs[0].ListenPeer, Handler: http.NotFoundHandler(), ReadHeaderTimeout: peerTimeout}
 	go func() { _ = earlierVersion.ListenAndServe() }()
