@@ -22,6 +22,7 @@ A server stayed for good with the first cluster that answered.
 One is not enough: a machine that boots without its disk has an empty master and an empty storage node. `--without-stores` founds as before, and so does `tern up`, which looks at the folders itself.
 The real masters pass over a stray whose founding still waits, as they do over one that has finished.
 The test of that found that a storage node could send every vote to the stray: calls go to three masters in turn, and a check makes three. A vote is now tried three times in a row.
+It also found that a server could stay with such a stray for good. A node that starts now dials all its masters again after 4 s with a founding that was refused, and a server also with one that waits.
 
 ## Test
 

@@ -215,6 +215,8 @@ func (f *Follower) check(ctx context.Context, s standing) standing {
 		s.err = fmt.Errorf("check that they run, that 'tern init' has been run, and that --etcd has their --etcd-listen addresses: %w", err)
 	case err != nil:
 		s.err = err
+	case f.stuckWithAStray(s, masters):
+		s.err = fmt.Errorf("%w, or a stray master answers, on which 'tern init' has not succeeded. %s", ErrStartAgain, masters.Objection)
 	case masters.FoundingRefused():
 		s.err = fmt.Errorf("the masters have no cluster, and 'tern init' was refused, since %s", masters.Objection)
 	case masters.State == timeline.Refused:
@@ -234,6 +236,16 @@ func (f *Follower) check(ctx context.Context, s standing) standing {
 		}
 	}
 	return s
+}
+
+// stuckWithAStray reports whether a node that is starting should dial all its masters again, since the one that answers
+// has a founding that does not end. The client of etcd may have stopped using the others.
+func (f *Follower) stuckWithAStray(s standing, masters Identity) bool {
+	if !f.Several || s.followed.Current != 0 || time.Since(f.created) < strayPatience {
+		return false
+	}
+	waits := masters.NeedsStores && s.proposal == masters.Current && time.Since(s.proposedAt) > strayPatience
+	return masters.FoundingRefused() || waits && !f.Votes
 }
 
 // glance is the usual check. It reads three small keys, and reports whether the node's timeline goes on.
