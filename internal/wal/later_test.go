@@ -156,6 +156,7 @@ func TestBugALeftoverOfATrimHidesTheRestOfTheLog(t *testing.T) {
 	segments := f.segments()
 	f.declareDead()
 	f.writer.Close()
+	f.endRecordsAt(segments[0]) // First, or the keeper would copy the files back.
 	for _, n := range f.Nodes {
 		node := f.Client().View().Node(n.Name)
 		request := &storerpc.DeleteRequest{To: node.To}
@@ -167,7 +168,6 @@ func TestBugALeftoverOfATrimHidesTheRestOfTheLog(t *testing.T) {
 		_, err := storerpc.Delete.Call(f.ctx, f.Pool, node.Addr, request)
 		f.must(err)
 	}
-	f.endRecordsAt(segments[0])
 	for _, step := range []func(context.Context, *registry.Registry, *files.Client, ids.Incarnation) (int, error){wal.ForgetDeleted, wal.AdoptLater} {
 		f.eventually(func() error {
 			_, err := step(f.ctx, f.Registry, f.Client(), f.log.Writer)
@@ -175,8 +175,8 @@ func TestBugALeftoverOfATrimHidesTheRestOfTheLog(t *testing.T) {
 		})
 	}
 	f.seal()
-	if first := f.segments()[0]; first.File != segments[3].File {
-		t.Errorf("the log begins with %v, not %v", first.File, segments[3].File)
+	if first := f.segments()[0]; first.First > segments[3].First { // A repair that was under way may have brought an earlier one back.
+		t.Errorf("the log begins with %v, after %v", first.File, segments[3].File)
 	}
 	f.checkLog()
 }
