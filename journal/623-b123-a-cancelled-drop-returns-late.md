@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The promise check, with seed 81003, found calls of `DropRows` that had not returned 2 s after their contexts had ended, which breaks P21. Each came while the leader or a server was out of reach.
+The promise check, with seed 81003, found calls of `DropRows` that had not returned 2 s after their contexts had ended, which breaks P21. They came during cuts, power cuts and faults of the storage nodes.
 In the simulation, a drop that was cancelled while its leader was frozen returned 5 s late. One with a deadline returned in time.
 
 ## Cause

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/terntables/tern/internal/stored"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// The tablet serves its other keys, and so may be hot or grow. A split moves no data, but it measures each piece's share of every file.
+func TestBugATabletWithALostFileCannotSplit(t *testing.T) {
+	if testkit.KnownBug(t, 124) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		st.put("c1", "lost")
+		st.put("c9", "lost")
+		flushOnce(st, notes)
+		lost := st.rows(notes)[0].Contents.Slices[0].Section.File
+		for _, store := range st.stores {
+			store.Disk().Damage(func(name string, data []byte) []byte {
+				if parsed, ours := stored.ParseName(name); ours && parsed.File == lost {
+					return make([]byte, len(data))
+				}
+				return data
+			})
+		}
+		st.owner.kill() // So that no cache has the file.
+		st.awaitHeirs()
+		st.put("a", "sound")
+		st.must(st.admin.Split(st.within(serviceLimit), notes, []byte("b")))
+		st.expect("a", "sound")
+	})
+}
