@@ -10,7 +10,7 @@ A master asks the storage nodes to vouch for its records before it answers. With
 
 ## Fix
 
-With no volume, `files.Client.CheckTimeline` fails with a retryable error, and the directory names no timeline, so the client goes on to other masters. Only tokens, settings and the commands for repairs work then.
+With no volume, `files.Client.CheckTimeline` fails with a retryable error, and the directory names no timeline, so the client goes on to other masters. Only the commands for repairs work then.
 
 ## Test
 
@@ -18,9 +18,11 @@ With no volume, `files.Client.CheckTimeline` fails with a retryable error, and t
 
 ## Cost
 
-In a new cluster, `tern table list` waits for the storage nodes, where it printed an empty list.
+In a new cluster, `tern table list` waits for the storage nodes, where it printed an empty list. So do `tern token` and `tern settings`.
 
 ## Second review
 
-On real processes, the replaced master was asked to list, describe, make, drop, read and write tables, and to list backups and tablets. It refused all of that. But it takes settings and tokens, and a client that knows both masters
+On real processes, the replaced master was asked to list, describe, make, drop, read and write tables, and to list backups and tablets. It refused all of that. But it took settings and tokens, and a client that knows both masters
 lost three of eight acknowledged changes: `accidents.TestBugReplacedMasterWithoutStoresTakesSettings`.
+
+The exception for tokens and settings has been removed, and that test passes.

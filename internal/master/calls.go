@@ -2,11 +2,9 @@ package master
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/master/balancer"
 	"github.com/terntables/tern/internal/master/checker"
@@ -80,11 +78,6 @@ var worksWithoutStores = []string{
 	string(watch.GetOverview), string(watch.GetHeat), string(watch.GetEvents), string(watch.GetTablets),
 }
 
-// worksInANewCluster has the calls by which a person sets a cluster up before it has storage nodes.
-var worksInANewCluster = []string{
-	string(wire.CreateToken), string(wire.ListTokens), string(wire.RevokeToken), string(wire.GetSettings), string(wire.SetSettings),
-}
-
 // changesRecords has the calls whose success must not be undone in silence by masters that start from older folders.
 var changesRecords = []string{
 	string(wire.CreateTable), string(wire.AlterTable), string(wire.DropTable), string(wire.CreateToken), string(wire.RevokeToken),
@@ -104,11 +97,7 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 		ctx, cancel := lead.Within(ctx, l.Ctx)
 		defer cancel()
 		if !slices.Contains(worksWithoutStores, string(method)) {
-			err := m.files.CheckTimeline(ctx)
-			if errors.Is(err, files.ErrNoVolume) && slices.Contains(worksInANewCluster, string(method)) {
-				err = nil
-			}
-			if err != nil {
+			if err := m.files.CheckTimeline(ctx); err != nil {
 				return nil, err
 			}
 		}

@@ -15,9 +15,6 @@ import (
 func TestBugReplacedMasterWithoutStoresTakesSettings(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	if testkit.KnownBug(t, 35) {
-		return
-	}
 	c := newRig(t, "")
 	c.members = []string{"master1"}
 	c.useMasters("master1")
