@@ -45,7 +45,8 @@ type MasterConfig struct {
 // refusalLinger lets the other masters read a refusal before this one's stop takes their quorum away.
 const refusalLinger = 2 * time.Second
 
-var errEtcdStopped = errors.New("the embedded etcd member has stopped: unless this master has been removed, or replaced by a copy of its folder, see above for why, and start it again")
+var errEtcdStopped = errors.New("the embedded etcd member has stopped: unless this master has been removed, " +
+	"or replaced by a copy of its folder, see above for why, and start it again")
 
 // masterNode is a master on its way to serving.
 type masterNode struct {
@@ -383,7 +384,8 @@ func checkPeers(self string, peers map[string]string, join bool, exists func() b
 	case len(peers) == 0:
 		return nil
 	case len(peers)%2 == 0 && !join && !exists():
-		return fmt.Errorf("--peers lists %d masters: they decide by majority, so run an odd number, such as 1 or 3 (if this one has lost its disk, start the others first)", len(peers))
+		return fmt.Errorf("--peers lists %d masters: they decide by majority, so run an odd number, such as 1 or 3 "+
+			"(if this one has lost its disk, start the others first)", len(peers))
 	case peers[self] == "":
 		return fmt.Errorf("--peers does not list %s: list every master, this one too, by its --name", self)
 	}
