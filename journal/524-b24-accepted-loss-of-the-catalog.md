@@ -51,3 +51,4 @@ An acceptance reads the heads of all the catalog's rows. None of that was measur
 **What is left.** While the storage nodes are full, rows are logged only before a write, and the trim goes on without them. An append that is refused ends the lane, and a trim that waited
 for room would keep the very room that it waits for. `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsAFlushOnFullDisks` is an expected failure.
 A server may also die in the milliseconds between a commit and that record, or be of an earlier version.
+That expected failure showed the lost row in two runs of four. One passed, and in one the catalog's log was not in doubt, so that there was no loss to accept.
