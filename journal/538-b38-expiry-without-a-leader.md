@@ -50,5 +50,6 @@ Both cases that were not covered are fixed, with tests that failed before.
   The cost: while etcd's news keeps coming over a second late, a read that reaches cells which expire all the time keeps waiting. With no leader, a late watermark is not seen to be late.
 - The check counts versions (`sim.TestBugOldVersionsOutliveTheirAgeWhileEtcdHasNoQuorum`). It also passes over cells outside the filter's times, which had made reads wait for nothing.
 
-When the leader is killed or loses power, no read of expiring cells takes a second (`sim.TestAFailoverStallsNoReadOfExpiringCells`). If the catalog's server dies with it, such reads can wait for up to 3 s, by the constants.
+When the leader is killed or loses power, no read of expiring cells takes a second (`sim.TestAFailoverStallsNoReadOfExpiringCells`). If the catalog's server dies with it, such reads waited 0.5 to 2.1 s in nine simulated runs, and the constants allow 3 s.
+With each watch event held up for 0.7 s, they waited up to 3.4 s.
 The changed `TestBugNothingExpiresWhileEtcdHasNoQuorum` no longer demands an answer without a quorum, which promise 5 does not. It still fails on an expired cell, and now also if a live one waits.

@@ -21,3 +21,12 @@ That happens at an age of 25 to 50 minutes, and on every server after `tern comp
 
 A tablet that is written slowly is flushed at least every 50 minutes. `tern compact` flushes every tablet of the cluster, in the background, and so do the deletes of a short-lived table those of its server, at most every 10 s. Not measured.
 The catalog has a new optional field and the servers a new call. An older server refuses the call, and keeps its log until it is upgraded.
+
+## Second review
+
+The script fails if expired segments are not closed. With records that expire after 2 s, `sim.TestSchedules` and the tests of full disks passed, so the extra rolls and flushes met the usual faults.
+
+Still open: the catalog keeps a deleted row's key if that ended a slice (`sim.TestBugADeletedRowsKeyStaysInTheCatalog`, an expected failure). One fix was tried: `tern compact` also compacts the table's part of the catalog,
+and expires the catalog's log. That test then passed. But `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersCompaction` failed: the catalog's log was no longer in doubt, so the loss that it accepts never arose.
+The fix was taken out again, since that test would have to be rebuilt, and a key at which a tablet begins would stay in any case.
+The change to `clustertest/input_test.go` only adds a sample of the new call.

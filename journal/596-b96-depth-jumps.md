@@ -20,3 +20,7 @@ It cannot tell sooner: the bounds of a merged input do not say whether one key h
 ## Cost
 
 After a raise, a scan of the last 312th of the new limit touches all the old windows in that time. A compaction whose windows are refused writes twice, as it did before. The dead half of its file stays until the file is vacated.
+
+## Second review
+
+`e2e.TestBugRaisedAgeStopsWrites` fails with the change to the policy undone: writes were refused for 1.2 s. The tablet's model test now refuses the cuts of a quarter of its compactions, and found no wrong cell after the second writing.

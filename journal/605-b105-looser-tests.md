@@ -37,3 +37,8 @@ Still open: the runs under the race detector, which skip the fixed scenarios.
 ## Cost
 
 Sixteen schedules with fixed seeds, of about a second each. `-runs` takes random seeds. `sim.TestSchedules` runs 23% more. Two more small allocations in the life of a memtable, not measured.
+
+## Second review of the memtable
+
+Its test fails with the fix undone, at 792 bytes. The rest is from reading: the pools ignore the new small slices, and the one counter that can now overflow, of point reads, only chooses a layout.
+The named constant in `sim.TestSchedules` had the old value.
