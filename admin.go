@@ -157,7 +157,8 @@ func (c *Client) DropTable(ctx context.Context, table string) error {
 
 // DropRows deletes all the rows of a set, a range and a tablet at a time: after
 // an error, some may be gone. It suits a few large ranges; for single rows, use
-// [DeleteRow].
+// [DeleteRow]. If ctx is cancelled, it returns once the drop can take no later
+// write, which may take about a second.
 func (c *Client) DropRows(ctx context.Context, table string, rows RowSet) error {
 	ranges, err := rows.set()
 	if err != nil {

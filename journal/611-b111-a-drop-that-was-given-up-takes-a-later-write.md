@@ -17,10 +17,10 @@ commit a new epoch and the ticket T + 1, and delete nothing. The write is sent o
 - A master that reads the row later finds a higher ticket, and passes the tablet over. Only a caller that is still waiting asks again.
 - Every later drop has T + 1 or more, so none is kept out. A tablet that has such a ticket is left as it is, so the call can be repeated.
 
-**Other clients** know nothing of that. So a drop also has a limit (`late.Limit`): its deadline, or 10 s if that is sooner. The master takes a reading from each server, and gives its order terms that run
+**Other clients** know nothing of that. So a drop also has a limit (`late.Limit`): its deadline, or a second after its [last renewal](623-b123-a-cancelled-drop-returns-late.md) if that is sooner. The master takes a reading from each server, and gives its order terms that run
 out by then. The server checks them after it has stopped the tablet's writes, so a write that is made later comes after the drop. A call whose outcome is unknown sends `call-off-drops` at once, and
 returns when that has succeeded or the limit has passed. If the limit passes while the caller is waiting, the master lists what is left, and the client asks again for that. It doubles the limit
-each time that work was cut short. This needs the nodes' counts of elapsed time to keep pace; calling off before a write needs no clock.
+if work keeps being cut short. This needs the nodes' counts of elapsed time to keep pace; calling off before a write needs no clock.
 
 **What is left.** A sender that is killed cannot wait, and a Bigtable client that cancels does not wait for its gateway. Their drops can land until the limit. The argument is that of
 [B112](612-b112-a-cancelled-write-lands-over-another-clients.md). A master or server of 7b6468c or 54a231f has neither limits nor the call, and the write goes on without them.

@@ -1,4 +1,4 @@
-# B123: a drop of rows that is cancelled returns up to 10 s late
+# B123: a drop of rows that was cancelled returned up to 10 s late
 
 ## How it showed
 
@@ -7,17 +7,22 @@ In the simulation, a drop that was cancelled while its leader was frozen returne
 
 ## Cause
 
-It is the price of [B111](611-b111-a-drop-that-was-given-up-takes-a-later-write.md)'s fix. A drop of unknown outcome returns only once it has been called off or its orders have run out.
-With no deadline they run for 10 s, and calling off needs the leader and the tablets' servers.
+It was the price of [B111](611-b111-a-drop-that-was-given-up-takes-a-later-write.md)'s fix. A drop of unknown outcome returns only once it has been called off or its orders have run out.
+With no deadline they ran for 10 s, and calling off needs the leader and the tablets' servers.
 
 ## Fix
 
-None yet. B111 lost writes, so its fix stays. Orders that last about a second, and that the sender renews, would shorten the wait to that of a cancelled write.
+The limit is a second, and the sender renews it ten times a second for as long as it waits (`renew-terms`). The master renews its orders in turn (`control.renew`). So a slow or huge drop is still one call,
+and ends within a second of its sender's last word. A gateway renews only after its caller has answered a ping. The sender notes the new end before it sends a renewal, and waits that out.
+
+A short limit alone would have had to double for a slow drop, and the wait with it. Now it doubles only from the second attempt in a row whose renewals came too late, so that a drop still ends over a very slow link.
+There, and at a node where attempts have lately run out, a cancelled drop can take longer than a second to return, as a cancelled write can. It cannot both return sooner and spare later writes.
 
 ## Test
 
-`sim.TestBugADropOfRowsOutlastsItsContext` is an expected failure.
+`sim.TestBugADropOfRowsOutlastsItsContext`, `sim.TestADropThatHasBeenRenewedEndsWithinASecond`, `sim.TestASlowDropIsRenewedAndNotSentAgain` and `sim.TestADropEndsThoughItsRenewalsComeLate`.
+Two tests of B111 held an order for 8 s, which it no longer survives. They now hold it for half a second.
 
 ## Cost
 
-None yet.
+The protocol has two more calls. A drop that lasts makes ten small calls a second to the master, and the master as many to each server that has yet to answer. Speed: not measured.

@@ -85,9 +85,9 @@ func (c *Client) ListTables(ctx context.Context) ([]schema.Table, error) {
 	return *tables, nil
 }
 
-// dropLimit is how long the orders of a drop may be applied, unless that has proved too little. A drop
-// whose outcome is unknown waits that out, if it cannot be called off.
-const dropLimit = 10 * time.Second
+// dropLimit is how long the orders of a drop may be applied after their last renewal. A drop whose outcome is unknown waits
+// that out, if it cannot be called off. It doubles if renewals keep coming too late, but not for one pause of a node.
+const dropLimit, maxDoublings = time.Second, 10
 
 // DropRows deletes every row in a range. Where another drop overtakes it, or its time is up, it asks again with
 // a new ticket. A request that arrives after this has returned has nobody to do that for it.
@@ -97,9 +97,9 @@ func (c *Client) DropRows(ctx context.Context, name string, r keys.Range) error 
 		return err
 	}
 	_, bounded := ctx.Deadline()
-	limit, progressed := dropLimit, time.Now()
+	slow, progressed := 0, time.Now()
 	for todo, first := []keys.Range{r}, true; len(todo) > 0; first = false {
-		reply, err := c.dropOnce(ctx, table, todo[0], limit)
+		reply, err := c.dropOnce(ctx, table, todo[0], dropLimit<<min(max(slow-1, 0), maxDoublings))
 		if err != nil && (first || errs.Is(err, errs.NotFound)) { // If the table is gone, no partial drop can be seen.
 			return err
 		}
@@ -107,7 +107,9 @@ func (c *Client) DropRows(ctx context.Context, name string, r keys.Range) error 
 			return errs.New(errs.Unknown, "the drop may be incomplete: %w", err)
 		}
 		if reply.Slow {
-			limit *= 2
+			slow++
+		} else if slow > 0 {
+			slow--
 		}
 		if !reply.Stalled {
 			progressed = time.Now()

@@ -55,7 +55,9 @@ func sendChange[Request, Reply any](
 			return nil, nil, err
 		}
 		late.CarrierOf(request).Terms = &attempt.Terms
+		end := attempt.KeepRenewing(ctx, c.renewer(addr))
 		reply, err = watched(ctx, c, addr, method, request, hopeless)
+		end()
 		if attempt.End(err); !late.Overdue(err) {
 			break
 		}
@@ -65,6 +67,18 @@ func sendChange[Request, Reply any](
 		}
 	}
 	return reply, attempt, err
+}
+
+// renewer renews a gateway's attempt only while its own caller is known to wait.
+func (c *Client) renewer(addr string) late.Renewer {
+	return func(ctx context.Context, renewal *late.Terms) error {
+		if p := promptness(ctx); p != nil {
+			if err := p.callerWaits(ctx); err != nil {
+				return err
+			}
+		}
+		return onlyError(late.Renew.Call(ctx, c.pool, addr, renewal))
+	}
 }
 
 // sendOwnChange is sendChange for a request of one caller. Once it has returned, the request can no longer begin to be applied.

@@ -35,6 +35,8 @@ const (
 	Do = rpc.Method[For[Order], OrderReply]("control.do")
 	// Elapsed is late.Ask in a form that CallVia can send, for the terms of an Order.
 	Elapsed = rpc.Method[For[rpc.None], late.Reading]("control.elapsed")
+	// Renew is late.Renew in that form.
+	Renew = rpc.Method[For[late.Terms], rpc.None]("control.renew")
 	// Discard makes a server forget a table whose catalog rows are gone.
 	Discard = rpc.Method[For[ids.Table], rpc.None]("control.discard")
 	// ExpireLog has a server rid the disks of all that its data log now has. It does not wait for that.

@@ -142,6 +142,7 @@ func (l *Lane) refuseDrop(h *held, now, then tablet.Contents) error {
 func (l *Lane) DropRows(
 	ctx context.Context, tablets []wire.Location, rows keys.Range, ticket ids.Ticket, terms *late.Terms, allReadDrops bool,
 ) (done []int, failure error) {
+	defer l.Late.Follow(terms)()
 	drops := make([]*waitingDrop, len(tablets))
 	var respite time.Duration
 	l.mu.Lock()

@@ -30,11 +30,12 @@ type Guard struct {
 	mu        sync.Mutex // Guards the fields below.
 	calledOff map[Name]struct{}
 	swept     time.Duration
+	renewed   map[Name]time.Duration // The latest Stop of each request that is being followed.
 }
 
-// NewGuard answers Ask and CallOff. It asks runs whether a gateway's incarnation still holds its lease.
+// NewGuard answers Ask, CallOff and Renew. It asks runs whether a gateway's incarnation still holds its lease.
 func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
-	g := &Guard{life: rand.Uint64() | 1, began: time.Now(), runs: runs, calledOff: map[Name]struct{}{}}
+	g := &Guard{life: rand.Uint64() | 1, began: time.Now(), runs: runs, calledOff: map[Name]struct{}{}, renewed: map[Name]time.Duration{}}
 	Ask.Handle(calls, func(context.Context, *rpc.None) (*Reading, error) { return new(g.Read()), nil })
 	CallOff.Handle(calls, func(_ context.Context, t *Terms) (*rpc.None, error) {
 		if t.Life != g.life {
@@ -42,6 +43,7 @@ func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
 		}
 		return nil, g.callOff([]Name{t.Name}, maxCalledOff/2) // Any token may ask, so half the room is kept for writers.
 	})
+	Renew.Handle(calls, func(_ context.Context, t *Terms) (*rpc.None, error) { return nil, g.Renew(t) })
 	return g
 }
 
@@ -90,6 +92,7 @@ func (g *Guard) Check(t *Terms, arrived uint64) error {
 	}
 	g.mu.Lock()
 	_, calledOff := g.calledOff[t.Name]
+	until := max(t.Name.Until, g.renewed[t.Name])
 	g.mu.Unlock()
 	switch {
 	case t.Life != g.life:
@@ -98,7 +101,7 @@ func (g *Guard) Check(t *Terms, arrived uint64) error {
 		return overdue("may be older than the tablet's arrival on this server")
 	case calledOff:
 		return overdue("was called off by its sender")
-	case t.Name.Until <= time.Since(g.began): // Read after calledOff, which forgets by this clock.
+	case until <= time.Since(g.began): // Read after calledOff, which forgets by this clock.
 		return overdue("was held up too long")
 	case t.Gateway != 0 && !g.runs(t.Gateway):
 		return errs.New(errs.Busy, "the request came through a server that has lost its lease, and was not applied: try again")

@@ -4,14 +4,28 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/rpc"
 )
+
+// Renew is answered by any master or server. If the work of the request with that Life and Name is under way, it may go on until Stop.
+const Renew = rpc.Method[Terms, rpc.None]("renew-terms")
+
+// renewEvery leaves most of a Limit of a second to the two round trips of a renewal.
+const renewEvery = 100 * time.Millisecond
 
 // Limit bounds a change that its receiver passes on to other nodes, as a master does a drop of rows. Terms say only
 // until when such a change may begin. Under a Limit they also have a Stop, and the receiver's own orders run out by then.
+// The sender moves the Stop on for as long as it waits, and the receiver does the same for its orders.
 type Limit struct {
-	Length time.Duration // From the start of each attempt, unless its deadline comes first.
+	Length time.Duration // From the start of each attempt or renewal, unless the deadline comes first.
 	Ends   time.Time     // Of the latest attempt. Zero if none has had a Stop.
 }
+
+// Renewer sends one renewal. If that is lost, the next makes up for it.
+type Renewer func(context.Context, *Terms) error
 
 type limitKey struct{}
 
@@ -22,15 +36,44 @@ func WithLimit(ctx context.Context, l *Limit) context.Context {
 
 // limit gives the attempt a Stop, if its caller has a Limit.
 func (a *Attempt) limit(ctx context.Context) {
-	l, found := ctx.Value(limitKey{}).(*Limit)
-	if !found || a.Life == 0 {
-		return
+	if l, found := ctx.Value(limitKey{}).(*Limit); found && a.Life != 0 {
+		l.Ends = byDeadline(ctx, a.began.Add(l.Length+a.extra))
+		a.Stop = max(a.heard.elapsedBy(l.Ends), 1)
 	}
-	l.Ends = a.began.Add(l.Length + a.extra)
-	if deadline, ok := ctx.Deadline(); ok && deadline.Before(l.Ends) {
-		l.Ends = deadline
+}
+
+func byDeadline(ctx context.Context, t time.Time) time.Time {
+	if deadline, ok := ctx.Deadline(); ok && deadline.Before(t) {
+		return deadline
 	}
-	a.Stop = max(a.heard.elapsedBy(l.Ends), 1)
+	return t
+}
+
+// KeepRenewing moves the attempt's Stop on, if it has one, until ctx ends or end is called. Only then may its Limit be read.
+func (a *Attempt) KeepRenewing(ctx context.Context, renew Renewer) (end func()) {
+	if a.Stop == 0 {
+		return func() {}
+	}
+	l := ctx.Value(limitKey{}).(*Limit)
+	return keepRenewing(ctx, func(ctx context.Context) {
+		ends := byDeadline(ctx, time.Now().Add(l.Length)) // Before the permit, so that a pause after that counts.
+		if gateway, err := Permitted(ctx); err == nil && ends.After(l.Ends) {
+			l.Ends = ends
+			_ = renew(ctx, &Terms{Life: a.Life, Name: a.Name, Gateway: gateway, Stop: a.heard.elapsedBy(ends)})
+		}
+	})
+}
+
+func keepRenewing(ctx context.Context, renew func(context.Context)) (end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		for backoff.Sleep(ctx, renewEvery) == nil {
+			renew(ctx)
+		}
+	}()
+	return func() { cancel(); <-ended }
 }
 
 // elapsedBy returns an Elapsed that the node's clock will have reached by a time. The reading was taken before it came.
@@ -39,32 +82,70 @@ func (h *Heard) elapsedBy(t time.Time) time.Duration {
 	return h.Elapsed + left - left/drift
 }
 
+// Follow lets the sender of a request renew its terms, which may be nil, until end is called.
+func (g *Guard) Follow(t *Terms) (end func()) {
+	if t == nil {
+		return func() {}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.renewed[t.Name] = 0
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		delete(g.renewed, t.Name)
+	}
+}
+
+// Renew answers the call of that name.
+func (g *Guard) Renew(t *Terms) error {
+	if t.Life != g.life || t.Gateway != 0 && !g.runs(t.Gateway) {
+		return errs.New(errs.Precondition, "the attempt was sent to another process, or by a server that has lost its lease")
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if until, followed := g.renewed[t.Name]; followed {
+		g.renewed[t.Name] = max(until, t.Stop)
+	}
+	return nil
+}
+
 type stopKey struct{}
 
-// WithStop returns the context in which to do the work of a request that has been admitted.
-func (g *Guard) WithStop(ctx context.Context, t *Terms) context.Context {
+// WithStop returns the context in which to do the work of a request that has been admitted. Call end when that is done.
+func (g *Guard) WithStop(ctx context.Context, t *Terms) (_ context.Context, end func()) {
 	if t == nil || t.Stop == 0 {
-		return ctx
+		return ctx, func() {}
 	}
-	return context.WithValue(ctx, stopKey{}, g.began.Add(t.Stop))
+	return context.WithValue(ctx, stopKey{}, func() time.Time {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return g.began.Add(max(t.Stop, g.renewed[t.Name]))
+	}), g.Follow(t)
 }
 
-// Stopped reports whether the Stop of the work has passed.
+// Stopped reports whether the Stop of the work has passed. A renewal can still move it on.
 func Stopped(ctx context.Context) bool {
-	stop, found := ctx.Value(stopKey{}).(time.Time)
-	return found && !time.Now().Before(stop)
+	stop, found := ctx.Value(stopKey{}).(func() time.Time)
+	return found && !time.Now().Before(stop())
 }
 
-// PassOn returns terms that run out by the Stop of the work, for the node that ask calls. They are nil if there is
-// no Stop, or that node has no guard. Its errors are ask's.
-func PassOn(ctx context.Context, ask func() (*Reading, error)) (*Terms, error) {
-	stop, found := ctx.Value(stopKey{}).(time.Time)
+// PassOn returns terms that run out by the Stop of the work, for the node that ask calls, and renews them until end is called.
+// They are nil if there is no Stop, or that node has no guard. Its errors are ask's.
+func PassOn(ctx context.Context, ask func() (*Reading, error), renew Renewer) (_ *Terms, end func(), _ error) {
+	stop, found := ctx.Value(stopKey{}).(func() time.Time)
 	if !found {
-		return nil, nil
+		return nil, func() {}, nil
 	}
 	h, err := new(Sender).Read(ask)
 	if err != nil || h.Life == 0 {
-		return nil, err
+		return nil, func() {}, err
 	}
-	return &Terms{Life: h.Life, Name: Name{ID: rand.Uint64(), Until: h.elapsedBy(stop)}}, nil
+	terms := &Terms{Life: h.Life, Name: Name{ID: rand.Uint64(), Until: h.elapsedBy(stop())}}
+	sent := terms.Name.Until
+	return terms, keepRenewing(ctx, func(ctx context.Context) {
+		if until := h.elapsedBy(stop()); until > sent && renew(ctx, &Terms{Life: h.Life, Name: terms.Name, Stop: until}) == nil {
+			sent = until
+		}
+	}), nil
 }

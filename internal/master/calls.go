@@ -105,7 +105,9 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 			if err := m.late.Admit(carrier.Terms); err != nil {
 				return nil, err
 			}
-			ctx = m.late.WithStop(ctx, carrier.Terms)
+			var end func()
+			ctx, end = m.late.WithStop(ctx, carrier.Terms)
+			defer end()
 		}
 		if string(method) == string(wire.Check) { // It takes as long as its audit, and bounds its own waits.
 			return f(part(l), ctx, request)

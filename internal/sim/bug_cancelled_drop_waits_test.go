@@ -6,16 +6,15 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/late"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wire"
 )
 
 // The leader freezes as a drop is sent to it, and the caller's context ends. The limit is that of the promise check.
 func TestBugADropOfRowsOutlastsItsContext(t *testing.T) {
-	if testkit.KnownBug(t, 123) {
-		return
-	}
 	const after, limit = 100 * time.Millisecond, 2 * time.Second
 	for _, how := range []string{"deadline", "cancellation"} {
 		t.Run(how, func(t *testing.T) {
@@ -36,6 +35,75 @@ func TestBugADropOfRowsOutlastsItsContext(t *testing.T) {
 				if st.await(frozen); late > limit {
 					t.Errorf("the drop returned %v after its context had ended: %v", late, err)
 				}
+			})
+		})
+	}
+}
+
+// slowDrop makes a drop of the first row wait in its server, behind a flush.
+func (st *stage) slowDrop(by time.Duration) (end func()) {
+	st.put("a", "old")
+	hurry := st.slowSSTables(by)
+	flushed := make(chan error)
+	go func() { flushed <- st.admin.Flush(st.within(serviceLimit), notes) }()
+	time.Sleep(100 * time.Millisecond)
+	hurry()
+	return func() { st.must(<-flushed) }
+}
+
+func TestASlowDropIsRenewedAndNotSentAgain(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		defer st.slowDrop(4 * time.Second)()
+		began := time.Now()
+		counts := st.count(func() { st.must(st.admin.DropRows(st.within(serviceLimit), notes, tern.Keys([]byte("a")))) })
+		if took, orders := time.Since(began), counts["master > owner control.do"]; took < 3*time.Second || orders != 1 {
+			t.Errorf("it took %v and %d orders", took, orders)
+		}
+		st.expect("a", "")
+	})
+}
+
+// It has been renewed many times when its sender is cut off. Then it is cancelled, or its sender never says so.
+func TestADropThatHasBeenRenewedEndsWithinASecond(t *testing.T) {
+	for name, cancelled := range map[string]bool{"cancelled": true, "silent": false} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				other := st.through("other client", func(n rpc.Network) rpc.Network { return n })
+				defer other.Close()
+				defer st.slowDrop(4300 * time.Millisecond)()
+				ctx, cancel := context.WithCancel(st.ctx)
+				defer cancel()
+				ended := make(chan error, 1)
+				go func() { ended <- other.DropRows(ctx, notes, tern.Keys([]byte("a"))) }()
+				time.Sleep(3 * time.Second)
+				defer st.Cut(st.clients[len(st.clients)-1:], hostsOf(st.master))()
+				if cancelled {
+					cancel()
+				}
+				time.Sleep(time.Second + time.Millisecond)
+				if cancelled && len(ended) == 0 {
+					t.Error("it has not returned")
+				}
+				st.put("a", "new")
+				time.Sleep(2 * time.Second)
+				st.expect("a", "new")
+				cancel()
+				st.requireUnknown(<-ended)
+			})
+		})
+	}
+}
+
+// No renewal is in time, and each order takes longer than the first limit.
+func TestADropEndsThoughItsRenewalsComeLate(t *testing.T) {
+	for _, renewals := range []string{string(late.Renew), string(control.Renew)} {
+		t.Run(renewals, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				st.put("a", "old")
+				defer st.always(world.Late, func(s world.Step) bool { return s.What == renewals })()
+				defer st.slowMessages(st.master, 3*time.Second, string(control.Do))()
+				st.must(st.admin.DropRows(st.within(serviceLimit), notes, tern.Keys([]byte("a"))))
+				st.expect("a", "")
 			})
 		})
 	}

@@ -462,12 +462,12 @@ func TestACancelledDropTakesNobodysNextWrite(t *testing.T) {
 					return rewriting{n, func(frame []byte) []byte { return map[bool][]byte{false: frame}[gone.Load()] }}
 				})
 				defer other.Close()
-				order := st.once(world.Late, step(st.master.Host, string(control.Do), st.owner.Host))
+				order := st.once(world.Tardy, step(st.master.Host, string(control.Do), st.owner.Host))
 				ctx, cancel := context.WithCancel(st.ctx)
 				go func() { st.await(order); gone.Store(cutOff); cancel() }()
 				began := time.Now()
 				st.requireUnknown(other.DropRows(ctx, notes, tern.Keys([]byte("a"))))
-				if took := time.Since(began); took > map[bool]time.Duration{false: time.Second, true: 11 * time.Second}[cutOff] {
+				if took := time.Since(began); took > map[bool]time.Duration{false: 400 * time.Millisecond, true: 1200 * time.Millisecond}[cutOff] {
 					t.Errorf("it took %v", took)
 				}
 				st.put("a", "new")
@@ -542,7 +542,7 @@ func TestBugAKilledSendersDropTakesAnotherClientsNextWrite(t *testing.T) {
 			return rewriting{n, func(frame []byte) []byte { return map[bool][]byte{false: frame}[killed.Load()] }}
 		})
 		defer other.Close()
-		order := st.once(world.Late, step(st.master.Host, string(control.Do), st.owner.Host))
+		order := st.once(world.Tardy, step(st.master.Host, string(control.Do), st.owner.Host))
 		ctx, kill := context.WithCancel(st.ctx)
 		ended := make(chan error)
 		go func() { ended <- other.DropRows(ctx, notes, tern.Keys([]byte("a"))) }()

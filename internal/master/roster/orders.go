@@ -93,17 +93,23 @@ func (r *Roster) Order(ctx context.Context, rows []catalog.Row, order control.Or
 }
 
 // send gives a drop of rows the terms that its client has asked for.
-func (r *Roster) send(ctx context.Context, owner ids.Incarnation, order control.Order) (_ *control.OrderReply, err error) {
+func (r *Roster) send(ctx context.Context, owner ids.Incarnation, order control.Order) (*control.OrderReply, error) {
 	if order.Verb == control.DropRows {
-		order.Terms, err = late.PassOn(ctx, func() (*late.Reading, error) { return Ask(ctx, r, owner, control.Elapsed, rpc.None{}) })
+		terms, end, err := late.PassOn(ctx, func() (*late.Reading, error) { return Ask(ctx, r, owner, control.Elapsed, rpc.None{}) },
+			func(ctx context.Context, renewal *late.Terms) error {
+				_, err := Ask(ctx, r, owner, control.Renew, *renewal)
+				return err
+			})
 		if err != nil {
 			return nil, errs.New(errs.NotServing, "the order was not sent: %w", err)
 		}
+		defer end()
+		order.Terms = terms
 	}
 	return Ask(ctx, r, owner, control.Do, order)
 }
 
-// Stopped is the error of a drop of rows whose late.Limit has ended. None of its orders can still land.
+// Stopped is the error of a drop of rows whose late.Limit has ended, or was not renewed in time at some server. None of its orders can still land.
 type Stopped struct {
 	Left       keys.Set // Not dropped, the overtaken keys included.
 	Progressed bool     // Some tablet has carried it out.
@@ -120,7 +126,7 @@ func (*Stopped) Error() string { return "the drop's time is up" }
 func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Range, order control.Order) (keys.Set, error) {
 	todo := keys.Set{within}
 	var overtaken []keys.Range
-	progressed := false
+	progressed, overdue := false, false
 	stopped := func(working bool) error {
 		return &Stopped{Left: keys.NewSet(append(overtaken, todo...)...), Progressed: progressed, Working: working}
 	}
@@ -151,7 +157,7 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 			}
 			ordered := len(rows)
 			rows, failure = r.Order(ctx, rows, order)
-			progressed = progressed || len(rows) < ordered
+			progressed, overdue = progressed || len(rows) < ordered, overdue || order.Verb == control.DropRows && late.Overdue(failure)
 			// Done twice, it would also drop what was written in between.
 			if order.Verb == control.DropRows && errs.Is(failure, errs.Unknown) || errs.KindOf(failure).Final() {
 				return todo, failure
@@ -163,14 +169,14 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 		if todo = keys.NewSet(left...); len(todo) == 0 {
 			return keys.NewSet(overtaken...), nil
 		}
-		if late.Stopped(ctx) {
+		if overdue || late.Stopped(ctx) {
 			return todo, stopped(true)
 		}
 		if err := retry.Wait(ctx); err != nil {
 			return todo, errors.Join(fmt.Errorf("gave up waiting for the tablets in %v: %w", todo[0], err), failure)
 		}
 		if late.Stopped(ctx) {
-			return todo, stopped(late.Overdue(failure))
+			return todo, stopped(false)
 		}
 	}
 }

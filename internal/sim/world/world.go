@@ -90,6 +90,8 @@ const (
 	Lose Fate = "lose"
 	// Late makes it happen after Lateness, when whoever wanted it has given up.
 	Late Fate = "delay"
+	// Tardy makes it happen after half a second, before the terms of a change run out.
+	Tardy Fate = "short delay"
 )
 
 // Intercept has f decide the fate of every step, until stop is called. It is called
@@ -169,7 +171,9 @@ func (w *World) open(l link) bool { return w.cuts[l] == 0 && l.from.awake() && l
 func (w *World) delay(fate Fate, slowness time.Duration) time.Duration {
 	d := w.latency/2 + time.Duration(w.luck.Int64N(int64(w.latency+slowness)))
 	if fate == Late {
-		d += Lateness
+		return d + Lateness
+	} else if fate == Tardy {
+		return d + time.Second/2
 	}
 	return d
 }
