@@ -70,4 +70,4 @@ A second sync for those would be paid by most syncs of a busy log. Damage that i
 
 With seed 81004, the fault that halves one disk's logs lost acknowledged writes of the last 0.3 s. One server's last segment was sealed without the absent node, which later kept 334 records.
 That disk did show its loss elsewhere: an earlier segment of the same log was short, and another log's seal said that it had lost synced bytes. So a fix is left to try: once a disk is known to
-have lost synced bytes of any segment, count it as a loss in every seal. No test has that case yet. After the loss, [B33](533-b33-a-client-followed-a-copy.md)'s check kept the running clients from the whole cluster.
+have lost synced bytes of any segment, count it as a loss in every seal. `sim.TestBugADiskThatHasLostOneLogIsBelievedForAnother` is an expected failure. After the loss, [B33](533-b33-a-client-followed-a-copy.md)'s check kept the running clients from the whole cluster.
