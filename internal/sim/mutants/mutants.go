@@ -104,7 +104,7 @@ var mutants = []mutant{
 	},
 	{
 		"apply an attempt that has run out", "internal/late/guard.go",
-		"case until <= time.Since(g.began):", "case false:",
+		"case until <= time.Since(g.began):", "case until < 0 && false:",
 		[]string{"TestAChangeThatHasEndedAsUnknownUndoesNobodysNext"},
 	},
 	{
