@@ -375,6 +375,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [598](598-b98-cancelled-scans-leaked-the-budget.md) B98: Scans that were stopped early leaked the gateway's budget
 - [599](599-b99-the-gateway-refused-at-the-first-pushback.md) B99: The gateway refused writes that only had to wait
 - [622](622-b122-failed-pauses-had-no-rest.md) B122: pauses that fail followed one another without a rest
-- [622](622-b122-failed-pauses-had-no-rest.md) B122: pauses that fail follow one another without a rest
 - [623](623-b123-a-cancelled-drop-returns-late.md) B123: a drop of rows that was cancelled returned up to 10 s late
 - [624](624-b124-a-lost-file-stops-a-split.md) B124: a tablet with a lost file cannot split

@@ -154,7 +154,7 @@ var mutants = []mutant{
 	},
 	{
 		"expire cells by the machines' clocks", "internal/master/clustertime/judge.go",
-		"min(j.Proven, j.clocks))", "j.clocks)",
+		"return min(j.Proven, j.clocks) }", "return j.clocks }",
 		[]string{"TestALeapOfEveryClockDeletesNothing", "TestALoneMachineThatBootsFarAheadDeletesNothing"},
 	},
 	{
