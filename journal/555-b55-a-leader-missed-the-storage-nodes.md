@@ -27,3 +27,17 @@ call to fence those two, whoever makes it. It requires what it did before.
 ## Cost
 
 One call from the leader to each storage node every 2 s. A round takes 2 s longer while a storage node is silent. An election can take 1 s longer after such a resignation.
+
+## Second review
+
+Attacked in the simulation. Two faults were found and fixed, and each test failed first:
+
+- A leader that missed one node of a volume, while another's disk had failed, recovered nobody: two nodes answered, so no server was asked. Now a server tries any seal that fails
+  while the leader misses a running storage node (`sim.TestAServerIsRecoveredThoughTheLeaderMissesOneStorageNodeAndAnotherFails`).
+- A leader that missed two nodes took turns, for as long as the cut lasted, with a master that reached only etcd: ten resignations in five minutes. Now a master that cannot be asked
+  gets no turn while a server can seal (`sim.TestALeaderThatMissesStorageDoesNotTakeTurnsWithAMasterThatNobodyReaches`). A master of an earlier version cannot be asked either.
+
+The change to `sim.TestWithoutAFenceThereIsNoRecovery` is right: its premise is that only one node has the fence, and its demands are the same.
+
+Still open: while every master misses two nodes of a volume, it is not repaired and no garbage is collected. If they miss most failure domains, they answer no call about tables.
+A cure would relay the keeper's calls and the vouching through servers, and has not been tried. `sim.TestBugMastersThatMissTwoStorageNodesDoNoChores` and `sim.TestBugMastersThatMissTwoStorageNodesRepairNothing` are expected failures.

@@ -11,7 +11,7 @@ The masters have one voice in the vote on a server, so that one bad observer fen
 ## Fix
 
 After five rounds the leader asks the other masters, as for [B55](555-b55-a-leader-missed-the-storage-nodes.md). If none reaches more, it fences the owners of the catalog that it misses.
-It does so only if it reaches at least half of the servers, and one of them can take tablets. A master that cannot be asked, directly or through a server, gets no turn first: it is likely to be cut off itself.
+It does so only if it reaches at least half of the servers, directly or through another, and one of them can take tablets. A master that cannot be asked, directly or through a server, gets no turn first: it is likely to be cut off itself.
 
 ## Test
 
@@ -19,4 +19,16 @@ It does so only if it reaches at least half of the servers, and one of them can 
 
 ## Cost
 
-That server's tablets go through a recovery, though clients could reach it. If every master misses most servers, nothing is fenced, and a catalog on one of those still stops recoveries.
+That server's tablets go through a recovery, though clients could reach it. If no master has a way to most servers, nothing is fenced, and a catalog on one of those still stops recoveries.
+
+## Second review
+
+Attacked in the simulation. Three faults were found and fixed, and each test failed first:
+
+- A deposed leader that could not hear etcd, and missed the catalog's server, fenced it. That harm came with the fix. A leader now confirms its term before it fences a server that is cut off
+  (`sim.TestADeposedLeaderFencesNobody`).
+- If every master missed most servers, the catalog stayed where it was. Servers that the leader calls through another now count as reached (`sim.TestBugMastersThatMissMostServersRecoverNobody`).
+- Servers that the leader missed had no vote. With half of them silenced so, a catalog's server that was cut off from all others was never fenced. They are now asked through their relay,
+  which costs a second call to each in every round (`sim.TestServersThatTheLeaderMissesKeepTheirVotes`).
+
+Still open: masters that have no way to most servers, even through another. `sim.TestBugMastersThatMissEveryServerRecoverNobody` is an expected failure.

@@ -25,3 +25,9 @@ and for the opposite `sim.TestAServerTakesNoTabletWhileEtcdCallsItUnused`.
 ## Cost
 
 One more read of etcd for a drop, and for each span that is collected. Two writes to etcd for a server that waits for its first poll. A server of an earlier version sets no mark, so it still holds these up.
+
+## Second review
+
+Attacked in the simulation, and not broken. An old offer of a tablet that reaches an `unused` server after the table was dropped, or its files were deleted, opens nothing, since the claim fails
+(`sim.TestALateOfferToAnUnusedServerOpensNothingThatIsGone`). A relayed drop of rows that is broken off by a change of relay ends as unknown, and is not sent again
+(`sim.TestARelayedDropOfRowsIsNotRepeatedByAnotherWay`).

@@ -20,3 +20,8 @@ those nodes. If most reach one, for five rounds, the server is fenced, and gets 
 ## Cost
 
 All the server's tablets are recovered elsewhere, not only those with files on that volume. A file in the bucket is not covered.
+
+## Second review
+
+Attacked in the simulation, and not broken. For two minutes at most, reads met slow disks, slow or paused storage nodes, a slow server and a slow leader. Nobody was fenced, and no leader resigned.
+A server that is short of cores was not tried.

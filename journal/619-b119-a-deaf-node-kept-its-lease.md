@@ -19,3 +19,8 @@ Once its last answered renewal is two leases old, a node renews only after a rea
 ## Cost
 
 Such a node is replaced after about 15 s. After etcd has been away for over 10 s, a node's first renewal takes one more round trip.
+
+## Second review
+
+The read and the renewal shared one time limit of a second. So if etcd came back slow, with answers that took over half of that, a server kept its lease and never served again: a new fault,
+found in the simulation. Each call now has its own limit. `sim.TestServersResumeThoughEtcdComesBackSlow` failed before that.

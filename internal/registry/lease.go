@@ -41,10 +41,10 @@ func (r *Registry) NewLease(ctx context.Context, ttl time.Duration) (*Lease, err
 func (l *Lease) renew(ttl time.Duration) {
 	interval := ttl / renewalsPerTTL
 	for pause := interval; backoff.Sleep(l.ctx, pause) == nil; {
+		err := l.hearsEtcd(ttl, interval)
 		// Counted from the sending, the deadline is never later than etcd's.
 		deadline := time.Now().Add(ttl)
 		ctx, cancel := context.WithTimeout(l.ctx, interval)
-		err := l.hearsEtcd(ctx, ttl)
 		if err == nil {
 			err = l.store.Renew(ctx, l.id)
 		}
@@ -62,10 +62,12 @@ func (l *Lease) renew(ttl time.Duration) {
 
 // hearsEtcd requires an answer to a read, if no renewal has had one for long. A node whose requests arrive
 // and whose answers do not would otherwise keep a lease that it cannot use, and nobody would take its place.
-func (l *Lease) hearsEtcd(ctx context.Context, ttl time.Duration) error {
+func (l *Lease) hearsEtcd(ttl, patience time.Duration) error {
 	if time.Since(*l.deadline.Load()) < ttl {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(l.ctx, patience) // Not out of the renewal's time, which a slow etcd needs all of.
+	defer cancel()
 	if _, err := l.store.Get(kv.Unchecked(ctx), leaderKey); err != nil {
 		return errs.New(errs.Unreachable, "etcd does not answer: %w", err)
 	}

@@ -62,7 +62,7 @@ func Watch(servers *roster.Roster, self string) (blind bool) {
 				fence(servers, m, shunned[m.Name])
 			}
 		}
-		servers.MissesStorage.Store(last.missesStorage)
+		servers.MissesStorage.Store(last.missesANode)
 
 		if blindRounds++; !last.blind(verdicts) {
 			blindRounds = 0
@@ -73,8 +73,8 @@ func Watch(servers *roster.Roster, self string) (blind bool) {
 		// A master that cannot be asked may be on the better side of a cut. But if this one reaches most servers, that one is
 		// likely to be cut off itself, and gets no turn while there is another cure.
 		better, unknown := askOtherMasters(servers, self)
-		stranded := last.strandedCatalogers(missedFor)
-		if better || unknown && len(stranded) == 0 && (2*len(missedFor) > len(members) || last.missesStorage) {
+		stranded := last.strandedCatalogers(missedFor, relayed(members))
+		if better || unknown && len(stranded) == 0 && (2*len(missedFor) > len(members) || last.missesStorage && !aServerCanSeal(servers)) {
 			return true
 		}
 		for _, id := range stranded {
@@ -97,6 +97,10 @@ func awaited(servers *roster.Roster, m *roster.Member, missedFor int) bool {
 }
 
 func fence(servers *roster.Roster, m *roster.Member, why string) {
+	// A leader that is cut off may not have heard that another leads, which reaches the server.
+	if backoff.Insist(servers.Ctx, func() error { return servers.AsLeader.Confirm(servers.Ctx) }) != nil {
+		return
+	}
 	servers.Log.Warn("fencing a server that is cut off", "server", m.Name, "incarnation", m.Incarnation, "why", why)
 	servers.Evict(m, "it was cut off: "+why)
 }
@@ -108,7 +112,7 @@ func reroute(servers *roster.Roster, members []*roster.Member, r round, missedFo
 	for _, m := range members {
 		relays := func(via *roster.Member) bool {
 			missed, tried := r.missed[sighting{via.Incarnation, m.Incarnation}]
-			return tried && !missed
+			return tried && !missed && !r.missed[sighting{theMaster, via.Incarnation}]
 		}
 		if r.missed[sighting{theMaster, m.Incarnation}] {
 			next[m.Incarnation] = missedFor[m.Incarnation] + 1
@@ -129,6 +133,11 @@ func reroute(servers *roster.Roster, members []*roster.Member, r round, missedFo
 	return next
 }
 
+// relayed counts the members that the leader calls through another.
+func relayed(members []*roster.Member) int {
+	return len(slices.DeleteFunc(slices.Clone(members), func(m *roster.Member) bool { return m.Via() == nil }))
+}
+
 // catalogersOf returns the members that have a part of the catalog.
 func catalogersOf(servers *roster.Roster) (catalogers []*roster.Member) {
 	seen := map[*roster.Member]bool{}
@@ -140,7 +149,7 @@ func catalogersOf(servers *roster.Roster) (catalogers []*roster.Member) {
 	return catalogers
 }
 
-// callAround makes one round. A server's witnesses are the next that answer the leader.
+// callAround makes one round. A server's witnesses are the next that answer the leader, directly or through another.
 func callAround(servers *roster.Roster, members []*roster.Member, last round) round {
 	r := round{servers: len(members), catalogers: map[ids.Incarnation]bool{}, missed: map[sighting]bool{}, missStores: map[ids.Incarnation]bool{}}
 	catalogers := catalogersOf(servers)
@@ -155,7 +164,7 @@ func callAround(servers *roster.Roster, members []*roster.Member, last round) ro
 	}
 	for i, m := range members {
 		for step, found := 1, 0; step < len(members) && found < witnesses; step++ {
-			if witness := members[(i+step)%len(members)]; witness.Answering() {
+			if witness := members[(i+step)%len(members)]; witness.Answering() || witness.Via() != nil {
 				assign(witness, m)
 				found++
 			}
@@ -174,12 +183,12 @@ func callAround(servers *roster.Roster, members []*roster.Member, last round) ro
 	var calls sync.WaitGroup
 	for _, m := range members {
 		calls.Go(func() {
-			missed, err := control.CallReach(ctx, servers.Pool, m.Addr, addrs[m])
+			missed, silent := askWitness(ctx, servers, m, addrs[m])
 			mu.Lock()
 			defer mu.Unlock()
-			r.missed[sighting{theMaster, m.Incarnation}] = errs.Silent(err)
-			for i := 0; err == nil && i < min(len(*missed), len(toCall[m])); i++ {
-				r.missed[sighting{m.Incarnation, toCall[m][i].Incarnation}] = (*missed)[i]
+			r.missed[sighting{theMaster, m.Incarnation}] = silent
+			for i := range min(len(missed), len(toCall[m])) {
+				r.missed[sighting{m.Incarnation, toCall[m][i].Incarnation}] = missed[i]
 			}
 		})
 	}
@@ -194,9 +203,27 @@ func callAround(servers *roster.Roster, members []*roster.Member, last round) ro
 			r.missStores[m.Incarnation] = alone
 		})
 	}
-	calls.Go(func() { r.missesStorage = missesAVolume(servers) })
+	calls.Go(func() { r.missesANode, r.missesStorage = missesStorage(servers) })
 	calls.Wait()
 	return r
+}
+
+// askWitness returns which of some addresses a member misses, or nil if it does not say, and whether the leader misses the member.
+// Those that the leader misses keep their votes, or one bad observer among the few that are left would decide.
+func askWitness(ctx context.Context, servers *roster.Roster, m *roster.Member, addrs []string) (missed []bool, silent bool) {
+	var detour sync.WaitGroup
+	if via := m.Via(); via != nil {
+		detour.Go(func() {
+			if answer, err := control.CallVia(ctx, servers.Pool, via.Addr, control.Reach, m.Addr, &addrs); err == nil {
+				missed = *answer
+			}
+		})
+	}
+	answer, err := control.CallReach(ctx, servers.Pool, m.Addr, addrs)
+	if detour.Wait(); err == nil {
+		return *answer, false
+	}
+	return missed, errs.Silent(err)
 }
 
 // missesStoresAlone reports whether most of some other servers reach one of the storage nodes that a member says it misses.

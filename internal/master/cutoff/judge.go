@@ -18,6 +18,7 @@ type round struct {
 	missed     map[sighting]bool // False for those that got through.
 
 	missStores    map[ids.Incarnation]bool // True for the servers that miss storage nodes that they need, though most others do not.
+	missesANode   bool                     // The leader misses a running storage node.
 	missesStorage bool                     // The leader reaches too few nodes of a volume for a seal.
 }
 
@@ -102,9 +103,10 @@ func (r round) blind(cutOff map[ids.Incarnation]string) bool {
 	return 2*silent > r.servers || r.missesStorage
 }
 
-// strandedCatalogers returns the owners of the catalog that the leader has missed for reachRounds, unless it misses most servers.
-func (r round) strandedCatalogers(missedFor map[ids.Incarnation]int) (stranded []ids.Incarnation) {
-	if 2*len(missedFor) > r.servers {
+// strandedCatalogers returns the owners of the catalog that the leader has missed for reachRounds, unless it has
+// no way to most servers. It has one to those that are relayed.
+func (r round) strandedCatalogers(missedFor map[ids.Incarnation]int, relayed int) (stranded []ids.Incarnation) {
+	if 2*(len(missedFor)-relayed) > r.servers {
 		return nil
 	}
 	for id, rounds := range missedFor {

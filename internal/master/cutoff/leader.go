@@ -71,10 +71,22 @@ func (n needs) unmet(silent []bool) (count int) {
 	return count
 }
 
-// missesAVolume reports whether the leader reaches too few of some volume's running nodes to seal a log there.
-func missesAVolume(servers *roster.Roster) bool {
+// missesStorage reports whether the leader misses a running storage node, and whether it reaches too few of some volume's to seal a log there.
+func missesStorage(servers *roster.Roster) (aNode, aVolume bool) {
 	n := needs{volumes: runningNodes(servers.Files.View())}
-	return n.unmet(control.Silent(servers.Ctx, servers.Pool, n.addrs())) > 0
+	silent := control.Silent(servers.Ctx, servers.Pool, n.addrs())
+	return slices.Contains(silent, true), n.unmet(silent) > 0
+}
+
+// aServerCanSeal reports whether one of some servers reaches enough nodes of every volume.
+func aServerCanSeal(servers *roster.Roster) bool {
+	ctx, cancel := context.WithTimeout(servers.Ctx, control.ReachTimeout+time.Second)
+	defer cancel()
+	n := needs{volumes: runningNodes(servers.Files.View())}
+	return slices.Contains(parallel.Map(witnesses, someOf(servers.Willing()), func(m *roster.Member) bool {
+		silent, err := control.CallReach(ctx, servers.Pool, m.Addr, n.addrs())
+		return err == nil && n.unmet(*silent) == 0
+	}), true)
 }
 
 // askOtherMasters reports whether one of them reaches more of what a leader needs, and whether one could not say.

@@ -11,7 +11,6 @@ import (
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/control"
-	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
@@ -135,7 +134,7 @@ func (r *Roster) bury(in registry.Incarnation) {
 func (r *Roster) seal(dead ids.Incarnation) error {
 	err := wal.Seal(r.Ctx, r.Registry, r.Files, dead)
 	willing := r.Willing()
-	if !errs.Is(err, errs.Unreachable) || !r.MissesStorage.Load() || len(willing) == 0 {
+	if err == nil || !r.MissesStorage.Load() || len(willing) == 0 {
 		return err
 	}
 	m := willing[rand.IntN(len(willing))]

@@ -68,7 +68,7 @@ type Roster struct {
 	shunned  atomic.Pointer[map[string]string] // By name, how a server that has been fenced is still cut off.
 	unsealed sync.Map                          // By incarnation, the error that keeps a dead one from being sealed.
 	deaths   deaths
-	// MissesStorage says that the leader has lately reached too few nodes of some volume to seal a log there.
+	// MissesStorage says that the leader has lately missed a running storage node, which a seal may need.
 	MissesStorage atomic.Bool
 
 	restoring, restored atomic.Int64 // How many runs of restoreRows are under way, and how many have ended.
