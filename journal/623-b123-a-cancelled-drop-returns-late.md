@@ -16,13 +16,18 @@ The limit is a second, and the sender renews it ten times a second for as long a
 and ends within a second of its sender's last word. A gateway renews only after its caller has answered a ping. The sender notes the new end before it sends a renewal, and waits that out.
 
 A short limit alone would have had to double for a slow drop, and the wait with it. Now it doubles only from the second attempt in a row whose renewals came too late, so that a drop still ends over a very slow link.
-There, and at a node where attempts have lately run out, a cancelled drop can take longer than a second to return, as a cancelled write can. It cannot both return sooner and spare later writes.
+
+A cancelled write waits too (B112), and after one pause of its server it returned 2.9 s late, since attempts there then lasted 3 s. The first step is now to 1.75 s.
+
+**What is left.** After attempts at a node have run out twice, or if the write is very large, a cancelled call can still return over 2 s late. Over a link that takes 3 s, an attempt must last 3 s to land at all,
+and if the node then falls silent, the call cannot both return sooner and spare later writes.
 
 ## Test
 
 `sim.TestBugADropOfRowsOutlastsItsContext`, `sim.TestADropThatHasBeenRenewedEndsWithinASecond`, `sim.TestASlowDropIsRenewedAndNotSentAgain` and `sim.TestADropEndsThoughItsRenewalsComeLate`.
 Two tests of B111 held an order for 8 s, which it no longer survives. They now hold it for half a second.
+`sim.TestOnePauseOfAServerDoesNotMakeCancelledWritesWaitLonger` is for writes. `sim.TestBugACancelledWriteWaitsLongerAfterAttemptsHaveRunOut` is an expected failure.
 
 ## Cost
 
-The protocol has two more calls. A drop that lasts makes ten small calls a second to the master, and the master as many to each server that has yet to answer. Speed: not measured.
+The protocol has two more calls. A drop that lasts makes ten small calls a second to the master, and the master as many to each server that has yet to answer. Over a very slow link, a write may need one more attempt. Speed: not measured.

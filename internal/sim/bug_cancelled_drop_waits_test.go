@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -107,4 +108,33 @@ func TestADropEndsThoughItsRenewalsComeLate(t *testing.T) {
 			})
 		})
 	}
+}
+
+// cancelAfterPauses has a write's server pause for longer than an attempt lasts, so many times. Then it pauses again, and a write is cancelled.
+func cancelAfterPauses(t *testing.T, pauses int) {
+	onStage(t, calm(), func(st *stage) {
+		for i := range pauses {
+			st.put("a", "old")
+			time.AfterFunc(time.Duration(i+1)*1500*time.Millisecond, st.owner.Pause())
+			st.put("a", "old")
+		}
+		defer st.owner.Pause()()
+		ctx, cancel := context.WithCancel(st.ctx)
+		time.AfterFunc(100*time.Millisecond, cancel)
+		began := time.Now()
+		st.requireUnknown(st.admin.Table(notes).Apply(ctx, []byte("a"), note("new")))
+		if late := time.Since(began) - 100*time.Millisecond; late > 2*time.Second {
+			t.Errorf("the write returned %v after its context had ended", late)
+		}
+	})
+}
+
+func TestOnePauseOfAServerDoesNotMakeCancelledWritesWaitLonger(t *testing.T) { cancelAfterPauses(t, 1) }
+
+// To the client this is a slow link, over which no write would land if it did not give its attempts longer.
+func TestBugACancelledWriteWaitsLongerAfterAttemptsHaveRunOut(t *testing.T) {
+	if testkit.KnownBug(t, 123) {
+		return
+	}
+	cancelAfterPauses(t, 2)
 }
