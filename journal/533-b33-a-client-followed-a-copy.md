@@ -19,7 +19,7 @@ Until the logs are sealed, the client follows that timeline for administration o
 A log that was sealed at a loss, or is not sealed within 20 s, counts as whole.
 
 **What is left.** For a new client no fix is possible. A copy that runs where its original has stopped is, byte for byte, a cluster that was restored from snapshots because the original is lost,
-and that must serve. Reads, conditional writes and increments do not yet report their place in the log, so they protect a client only after about 2 s.
+and that must serve. A running client is protected only after about 2 s against a copy that lacks nothing of the last eight servers that it wrote to, or of the last eight that it read from.
 
 ## Test
 
@@ -30,3 +30,14 @@ and that must serve. Reads, conditional writes and increments do not yet report 
 One small call a second for each client that is in use, and a read of etcd each second, instead of every five, by a server that gets such calls. One more call after a restart of the masters. Speed was not measured.
 The answer to a write has about 12 more bytes, and etcd up to 2,048 more keys. After a restart of the whole cluster, all the rows of a running client wait for the logs that it last wrote to, for up to 20 s.
 Running clients must connect again after the whole cluster has been restored from snapshots.
+
+## Second review
+
+Conditional writes, increments and reads did not report their place in the log, and a fresh copy answered such a client with the old row (`sim.TestAClientRefusesACopyThatLacksWhatItHasSeen` failed for all three).
+They do now. That adds about 12 bytes to each answer, and readers too wait for the seals after a restart of the whole cluster. Speed: not measured.
+`locate.TestBugReadsOfIdleServersCrowdOutWhatAClientHasSeen` is an expected failure. To keep every server's mark would cure it, at two reads of etcd for each client and server after a restart.
+
+No false alarm came after one or two power cuts, with a storage node off, a rolled log, a replaced server or an accepted loss (`sim.TestAClientFollowsItsOwnClusterThroughEveryRestart`,
+`sim.TestAClientFollowsItsOwnClusterAfterAnAcceptedLoss`). By reading only: an earlier version records no end, so a rollback raises none. A log whose last write was lost without a trace (B8) does turn away the clients that saw it.
+
+`mustNotFollowACopy` now waits for a write after the copy. Without one the copy would lack nothing, so the test is as strict. The argument about new clients stands: such a client brings nothing but addresses and a token, and the copy has both.

@@ -52,6 +52,7 @@ func (s *scan) receive(l *leg) error {
 			return err
 		}
 		s.tablets = l.tablets
+		s.table.client.directory.Read(s.chunk.Logged)
 		for _, part := range s.chunk.Parts {
 			if err := s.give(part.Block.bytes, part.From, part.To); err != nil {
 				return err

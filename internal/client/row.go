@@ -20,7 +20,11 @@ func (t *Table) CheckAndMutate(
 	reply, err := toOwner(ctx, t, row, wire.CheckAndMutate, func(id ids.Table) *wire.CheckAndMutateRequest {
 		return &wire.CheckAndMutateRequest{Table: id, Row: row, Predicate: predicate, Then: then, Else: otherwise}
 	})
-	return err == nil && reply.Matched, err
+	if err != nil {
+		return false, err
+	}
+	t.client.directory.Wrote(reply.Logged)
+	return reply.Matched, nil
 }
 
 // Modify appends to or increments columns of a row, and returns their new cells.
@@ -31,6 +35,7 @@ func (t *Table) Modify(ctx context.Context, row []byte, steps []wire.Step) ([]ce
 	if err != nil {
 		return nil, err
 	}
+	t.client.directory.Wrote(reply.Logged)
 	return reply.Cells, nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/tablet"
 	"github.com/terntables/tern/internal/update"
+	"github.com/terntables/tern/internal/wire"
 )
 
 type rowID struct {
@@ -260,6 +261,11 @@ func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
 		return unsure
 	}
 	return err
+}
+
+// Logged returns the last record that a transaction which has committed wrote or can have read.
+func (tx *Txn) Logged() wire.LogMark {
+	return wire.LogMark{Writer: tx.lane.Owner.Incarnation, Position: max(tx.queued, tx.seen)}
 }
 
 // append queues the cells, if any, and gives up the locks. Its errors are refusals.

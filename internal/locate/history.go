@@ -30,7 +30,7 @@ func (d *Directory) enter(from uint64, seen wire.Seen, unchecked *wire.HistoryRe
 	}
 	d.unchecked.CompareAndSwap(nil, unchecked)
 	if seen.Timeline != d.seen.Timeline {
-		d.writes = nil
+		d.writes, d.reads = nil, nil
 	}
 	if seen.Timeline != d.seen.Timeline || seen.Revision > d.seen.Revision {
 		d.seen = seen
@@ -75,32 +75,38 @@ func (d *Directory) KeepUp(addr string) {
 }
 
 // Wrote is told where each acknowledged write is in its server's log.
-func (d *Directory) Wrote(mark wire.LogMark) {
+func (d *Directory) Wrote(mark wire.LogMark) { d.note(&d.writes, mark) }
+
+// Read is told how far a server's log went when it answered a read. Reads of idle servers must not crowd out the writes.
+func (d *Directory) Read(mark wire.LogMark) { d.note(&d.reads, mark) }
+
+func (d *Directory) note(list *[]wire.LogMark, mark wire.LogMark) {
 	if mark.Position == 0 {
 		return
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	at := slices.IndexFunc(d.writes, func(m wire.LogMark) bool { return m.Writer == mark.Writer })
+	marks := *list
+	at := slices.IndexFunc(marks, func(m wire.LogMark) bool { return m.Writer == mark.Writer })
 	if at >= 0 {
-		mark.Position = max(mark.Position, d.writes[at].Position)
-		d.writes = slices.Delete(d.writes, at, at+1)
-	} else if len(d.writes) == wire.MaxLogMarks {
-		d.writes = slices.Delete(d.writes, 0, 1)
+		mark.Position = max(mark.Position, marks[at].Position)
+		marks = slices.Delete(marks, at, at+1)
+	} else if len(marks) >= wire.MaxLogMarks/2 {
+		marks = slices.Delete(marks, 0, 1)
 	}
-	d.writes = append(d.writes, mark)
+	*list = append(marks, mark)
 }
 
 var errNotAllHeard = errs.New(errs.Unreachable, "the masters have restarted, and not all nodes have heard")
 
-var errLacksWrites = errs.New(errs.Unreachable, "the cluster at these addresses lacks writes that were acknowledged to this client: "+
+var errLacksWrites = errs.New(errs.Unreachable, "the cluster at these addresses lacks writes that this client has made or read: "+
 	"it is a copy, or has been restored. Bring the original back, or connect again")
 
 // checkContinues fails unless the history of a directory has all that the client has seen. Whether it has the client's
 // last writes is known only once their logs are sealed. Until then the client follows it, but CheckWrites fails.
 func (d *Directory) checkContinues(offered *wire.Directory) (unchecked *wire.HistoryRequest, _ error) {
 	d.mu.Lock()
-	request := &wire.HistoryRequest{Seen: d.seen, Writes: slices.Clone(d.writes)}
+	request := &wire.HistoryRequest{Seen: d.seen, Writes: slices.Concat(d.writes, d.reads)}
 	d.mu.Unlock()
 	if offered.Timeline == request.Timeline || offered.Revision == 0 || request.Revision == 0 {
 		return nil, nil
@@ -147,7 +153,7 @@ func (d *Directory) checkWrites() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if reply.LacksWrites || !reply.Continues || reply.Seen.Timeline != d.seen.Timeline { // Back to where the original will find it.
-		d.seen, d.writes, d.latest = request.Seen, slices.Clone(request.Writes), nil
+		d.seen, d.writes, d.reads, d.latest = request.Seen, slices.Clone(request.Writes), nil, nil
 		d.pool.SetTimeline(request.Timeline)
 		d.unchecked.Store(nil)
 		if reply.LacksWrites {

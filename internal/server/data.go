@@ -78,7 +78,7 @@ func (s *server) checkAndMutate(ctx context.Context, request *wire.CheckAndMutat
 		return nil, errs.New(errs.Invalid, "a conditional write needs 1 to %d mutations, and has %d", cell.MaxMutations, n)
 	}
 	ctx, reply := s.files.Rationed(ctx), new(wire.CheckAndMutateReply)
-	return reply, s.updateRow(ctx, request.Table, request.Row, request.Terms, func(row lane.Row) (_ []cell.Cell, err error) {
+	return reply, s.updateRow(ctx, request.Table, request.Row, request.Terms, &reply.Logged, func(row lane.Row) (_ []cell.Cell, err error) {
 		for _, branch := range [][]cell.Cell{request.Then, request.Else} {
 			for i := range branch {
 				branch[i].Row = request.Row
@@ -101,7 +101,7 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 		return nil, errs.New(errs.Invalid, "give 1 to %d increments or appends, not %d", cell.MaxMutations, n)
 	}
 	ctx, reply := s.files.Rationed(ctx), new(wire.ModifyReply)
-	err := s.updateRow(ctx, request.Table, request.Row, request.Terms, func(row lane.Row) (_ []cell.Cell, err error) {
+	err := s.updateRow(ctx, request.Table, request.Row, request.Terms, &reply.Logged, func(row lane.Row) (_ []cell.Cell, err error) {
 		cells := row.Cells(ctx, nil)
 		defer cells.Close()
 		reply.Cells, err = update.Modify(cells, request.Row, request.Steps, row.Now(), charge.Of(ctx))
@@ -113,8 +113,10 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 	return reply, err
 }
 
-// updateRow writes what decide makes of a row, with no other write in between.
-func (s *server) updateRow(ctx context.Context, table ids.Table, key []byte, terms *late.Terms, decide func(lane.Row) ([]cell.Cell, error)) error {
+// updateRow writes what decide makes of a row, with no other write in between. It sets logged to its place in the log.
+func (s *server) updateRow(
+	ctx context.Context, table ids.Table, key []byte, terms *late.Terms, logged *wire.LogMark, decide func(lane.Row) ([]cell.Cell, error),
+) error {
 	if err := schema.CheckRowKey(key); err != nil {
 		return err
 	}
@@ -137,7 +139,9 @@ func (s *server) updateRow(ctx context.Context, table ids.Table, key []byte, ter
 	}
 	cells, refusal := decide(row)
 	if refusal == nil {
-		return tx.Commit(ctx, cells)
+		err = tx.Commit(ctx, cells)
+		*logged = tx.Logged()
+		return err
 	}
 	if !errs.KindOf(refusal).Final() {
 		return errs.New(errs.Busy, "the row cannot be read just now: %w", refusal)
@@ -170,6 +174,7 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 		return err
 	}
 	defer snapshot.Close()
+	logged := wire.LogMark{Writer: l.Owner.Incarnation, Position: l.Log.Durable()}
 	options := tablet.ScanOptions{Reverse: request.Reverse, Once: request.Once, Wanted: request.Filter.Bounds()}
 	cells := snapshot.Scan(s.files.Rationed(ctx), request.Ranges, options)
 	defer cells.Close()
@@ -178,7 +183,7 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 		if err := snapshot.Confirm(ctx); err != nil {
 			return err
 		}
-		if !chunk.Last {
+		if chunk.Logged = logged; !chunk.Last {
 			return peer.Send(chunk.Pieces()...)
 		}
 		snapshot.CountRead(chunk.Stats.CellsSeen)

@@ -65,7 +65,10 @@ type CheckAndMutateRequest struct {
 }
 
 // CheckAndMutateReply says which list was applied.
-type CheckAndMutateReply struct{ Matched bool }
+type CheckAndMutateReply struct {
+	Matched bool
+	Logged  LogMark `cbor:",omitzero"` // The last record that it wrote or can have read. Older servers leave it out.
+}
 
 // ModifyRequest changes the newest values of some columns, in order and atomically.
 type ModifyRequest struct {
@@ -85,7 +88,10 @@ type Step struct {
 }
 
 // ModifyReply has the new cell of each column that changed, in order.
-type ModifyReply struct{ Cells []cell.Cell }
+type ModifyReply struct {
+	Cells  []cell.Cell
+	Logged LogMark `cbor:",omitzero"` // As in a CheckAndMutateReply.
+}
 
 // ReadRequest reads from one tablet: the one that holds the first key of Ranges
 // in the direction of the scan. What lies outside that tablet is left out.
@@ -111,6 +117,8 @@ type Chunk struct {
 	Rest *keys.Range `cbor:"3,keyasint,omitempty"`
 	// Stats, in the Last chunk, is what the answer cost.
 	Stats ReadStats `cbor:"4,keyasint,omitzero"`
+	// Logged is a durable record of the server's log, and the snapshot has no later one. Older servers leave it out.
+	Logged LogMark `cbor:"5,keyasint,omitzero"`
 }
 
 // Pieces returns the encoded chunk in pieces, among which are its blocks, uncopied.

@@ -103,12 +103,12 @@ type LogMark struct {
 }
 
 // MaxLogMarks is the most that a HistoryRequest has.
-const MaxLogMarks = 8
+const MaxLogMarks = 16
 
 // HistoryRequest is what a client has seen.
 type HistoryRequest struct {
 	Seen
-	Writes []LogMark `cbor:",omitempty"` // Of its last acknowledged writes in that timeline, one for each server.
+	Writes []LogMark `cbor:",omitempty"` // Of its last acknowledged writes in that timeline, and then of its last reads.
 }
 
 // HistoryReply is how a node's history relates to what the caller has seen.
