@@ -30,4 +30,4 @@ Two tests of B111 held an order for 8 s, which it no longer survives. They now h
 
 ## Cost
 
-The protocol has two more calls. A drop that lasts makes ten small calls a second to the master, and the master as many to each server that has yet to answer. Over a very slow link, a write may need one more attempt. Speed: not measured.
+The protocol has two more calls. A drop that lasts makes ten small calls a second to the master, and the master as many to each server that has yet to answer. Over a link that takes 1.75 to 3 s, a write may need one more attempt. Speed: not measured.

@@ -21,6 +21,7 @@ const (
 	// After an attempt has run out, those to its node get up to three times as long, for at least slowSpell.
 	slowSpell = 10 * time.Second
 	// The first time they get only firstExtra more. The node may just have paused, and a cancelled call waits its attempt out.
+	// The second time makes up for that.
 	firstExtra = window * 3 / 4
 	// A reading is used for readingLife. The node's clock may meanwhile be slower than ours by one part in drift.
 	readingLife = 30 * time.Second
@@ -153,7 +154,7 @@ func (a *Attempt) End(err error) {
 			s.reading = nil
 		}
 		if took := time.Since(a.began) + a.heard.took; took > window/2 {
-			s.extra, s.extraEnds = max(a.extra, 2*min(took, window+a.extra)), time.Now().Add(max(slowSpell, 2*took))
+			s.extra, s.extraEnds = max(a.extra, 2*min(took, max(window+a.extra, 3*window))), time.Now().Add(max(slowSpell, 2*took))
 			if a.extra == 0 {
 				s.extra = min(s.extra, firstExtra)
 			}
