@@ -514,7 +514,13 @@ func TestADropThatRunsOutInsideAServerTakesNobodysNextWrite(t *testing.T) {
 // Its limit passes while the master misses the server of one of its tablets, and has yet to call that through another.
 // What was dropped at first is not dropped again.
 func TestADropOutlastsItsLimit(t *testing.T) {
+	t.Run("renewed", func(t *testing.T) { dropOutlastsItsLimit(t, world.Proceed) })
+	t.Run("not renewed", func(t *testing.T) { dropOutlastsItsLimit(t, world.Lose) })
+}
+
+func dropOutlastsItsLimit(t *testing.T, renewals world.Fate) {
 	onStage(t, calm(), func(st *stage) {
+		defer st.always(renewals, step(nil, string(late.Renew), nil))()
 		ctx := st.within(2 * serviceLimit)
 		st.must(st.admin.Move(ctx, notes, []byte("z"), st.receiver.Name))
 		st.put("a", "old")
