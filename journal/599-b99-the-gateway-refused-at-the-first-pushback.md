@@ -20,3 +20,10 @@ which stock clients repeat if the write has its own timestamps.
 ## Cost
 
 Under overload a Bigtable client's writes are slow where they used to be refused. One that waits for 30 s, or finds 1,024 waiting before it, is still `ABORTED`.
+
+## Second review
+
+Attacked with tests in the fake clock, and four things broke. A read of 1,000 keys queued behind the waiting writes and was refused every time, and with 2,700 writes in flight
+a small read took 0.6 s. Reads now have a reserve (`Budget.TakeSoon`), which costs up to 256 more calls and 4 MiB more of requests. And a write was still `ABORTED` within about a second in three places:
+waiting for a place among the calls, waiting for the collector (B104), and making way before it was decoded. The first two now wait, and the third is `UNAVAILABLE`.
+`TestWritesThatWaitForRoomKeepNoReadOut`, `TestAWriteWaitsForASlowCollection` and `TestAWriteThatMakesWayBeforeItIsDecodedIsUnavailable` failed without that.

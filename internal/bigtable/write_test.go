@@ -23,16 +23,23 @@ import (
 
 // serveInMemory starts a gateway that runs by the fake clock, and returns a caller that never repeats a call.
 func serveInMemory(t *testing.T, cluster *wiretest.Cluster) pb.BigtableClient {
+	return dialInMemory(t, cluster)()
+}
+
+// dialInMemory is serveInMemory for several callers.
+func dialInMemory(t *testing.T, cluster *wiretest.Cluster) func() pb.BigtableClient {
 	l := bufconn.Listen(1 << 20)
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
 		_ = Serve(t.Context(), l, client.New(cluster.Pool, []string{wiretest.Master}), slog.New(slog.DiscardHandler), metrics.NewCalls(nil, "gateway"))
 	})
-	conn := must(grpc.NewClient("passthrough:///gateway", grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return l.DialContext(ctx) })))(t)
-	t.Cleanup(func() { _ = conn.Close() })
-	return pb.NewBigtableClient(conn)
+	return func() pb.BigtableClient {
+		conn := must(grpc.NewClient("passthrough:///gateway", grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return l.DialContext(ctx) })))(t)
+		t.Cleanup(func() { _ = conn.Close() })
+		return pb.NewBigtableClient(conn)
+	}
 }
 
 func putOf(row string, size int) *pb.MutateRowRequest {

@@ -106,6 +106,8 @@ type Budget struct {
 	// outsize lets in, one at a time and on top of the limit, those who want more
 	// than half of it. They would otherwise keep everyone out, or never get in.
 	outsize *Budget
+	// reserve is for TakeSoon, also on top of the limit. It may be nil.
+	reserve *Budget
 
 	mu       sync.Mutex // Guards the fields below.
 	held     map[*Caller]amounts
@@ -149,6 +151,13 @@ func New(what string, limit int64) *Budget {
 		outsize: &Budget{what: what, limit: 1, held: map[*Caller]amounts{}}}
 }
 
+// NewWithReserve returns a budget that also has TakeSoon.
+func NewWithReserve(what string, limit, reserve int64) *Budget {
+	b := New(what, limit)
+	b.reserve = New(what, reserve)
+	return b
+}
+
 func (b *Budget) half() int64 { return (b.limit + 1) / 2 }
 
 // Take adds to what c holds. If no room is made in time, the error is errs.Busy.
@@ -166,6 +175,21 @@ func (b *Budget) TakeWithin(ctx context.Context, c *Caller, amount int64, patien
 		return err
 	}
 	return b.take(ctx, c, rankOf(c), amount, patience)
+}
+
+// TakeSoon is Take for a caller that must not queue behind the patient. It uses the reserve instead, if the amount is small enough.
+func (b *Budget) TakeSoon(ctx context.Context, c *Caller, amount int64) error {
+	if amount > b.reserve.half() {
+		return b.Take(ctx, c, amount)
+	}
+	if b.tryTake(c, rankOf(c), amount) {
+		return nil
+	}
+	err := b.reserve.Take(ctx, c, amount)
+	if err == nil {
+		b.Owe(c, 0) // So that Release looks there.
+	}
+	return err
 }
 
 // Wanted reports whether somebody is waiting for room.
@@ -285,6 +309,9 @@ func (b *Budget) Release(c *Caller) {
 	b.mu.Unlock()
 	if found && b.outsize != nil {
 		b.outsize.Release(c)
+	}
+	if found && b.reserve != nil {
+		b.reserve.Release(c)
 	}
 }
 

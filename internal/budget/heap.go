@@ -46,6 +46,11 @@ func (h *Heap) SetLimit(bytes int64) { h.limit.Store(bytes) }
 
 // Admit is called before a request of so many bytes is read. If the collector does not catch up in time, the error is errs.Busy.
 func (h *Heap) Admit(ctx context.Context, bytes int) error {
+	return h.AdmitWithin(ctx, bytes, maxWait)
+}
+
+// AdmitWithin is Admit for a caller that would rather wait for up to patience than be refused.
+func (h *Heap) AdmitWithin(ctx context.Context, bytes int, patience time.Duration) error {
 	collected := h.behind(bytes)
 	if collected == nil {
 		return nil
@@ -54,7 +59,7 @@ func (h *Heap) Admit(ctx context.Context, bytes int) error {
 	case <-collected:
 		return nil
 	case <-ctx.Done():
-	case <-time.After(maxWait):
+	case <-time.After(patience):
 	}
 	return errs.New(errs.Busy, "the node is short of memory just now: try again")
 }

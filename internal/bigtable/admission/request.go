@@ -47,7 +47,7 @@ func (c *call) RecvMsg(message any) error {
 		err = c.take(c.server.requests, int64(size))
 	}
 	if err == nil && size > smallBytes {
-		err = c.server.heap.Admit(c.Context(), size)
+		err = c.awaitCollector(size)
 	}
 	if err != nil {
 		return err

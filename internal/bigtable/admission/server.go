@@ -44,6 +44,8 @@ const (
 	maxFields    = 2 << 20
 	fewFields    = 512
 	countedBytes = 256 << 10
+	// Writes queue for long. So reads have a reserve of calls, of bytes and of fields, which is this fraction of each limit.
+	readsShare = 8
 	// maxAnswerBytes is how much may wait to be read before those that have stalled
 	// are cut off.
 	maxAnswerBytes = 64 << 20
@@ -93,10 +95,10 @@ func NewServer(config *tls.Config, clientFor ClientFor, timed *metrics.Calls, op
 		timed:       timed,
 		heap:        budget.ProcessHeap,
 		connections: budget.New("connections", maxConnections),
-		calls:       budget.New("calls", maxCalls),
+		calls:       budget.NewWithReserve("calls", maxCalls, maxCalls/readsShare),
 		reads:       budget.New("reads", maxReads),
-		requests:    budget.New("large requests", maxRequestBytes),
-		fields:      budget.New("large requests", maxFields),
+		requests:    budget.NewWithReserve("large requests", maxRequestBytes, maxRequestBytes/readsShare),
+		fields:      budget.NewWithReserve("large requests", maxFields, maxFields/readsShare),
 		memory:      budget.New("reads of large rows", maxChargedBytes),
 		unanswered:  budget.New("unread refusals", maxUnanswered),
 		copies:      budget.New("large requests", maxCopiedBytes),
@@ -154,7 +156,7 @@ func (s *Server) limited(handle grpc.StreamHandler, registered any) grpc.StreamH
 		}
 		vouch(stream.Context())
 		c := newCall(ctx, s, stream)
-		if err = s.calls.Take(stream.Context(), &c.caller, 1); err == nil {
+		if err = c.take(s.calls, 1); err == nil {
 			err = handle(handlers, c)
 		}
 		if c.read != nil {

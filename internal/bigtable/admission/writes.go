@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/access"
+	"github.com/terntables/tern/internal/bigtable/translate"
 	"github.com/terntables/tern/internal/budget"
 	"github.com/terntables/tern/internal/client"
 )
@@ -85,12 +86,32 @@ func (c *call) evict() {
 	}
 }
 
-// take waits for room for the call's request.
+func (c *call) isWrite() bool {
+	right, listed := rights[c.method]
+	return listed && right != access.Read
+}
+
+// take waits for room for the call or its request.
 func (c *call) take(room *budget.Budget, amount int64) error {
-	if right, listed := rights[c.method]; !listed || right == access.Read {
+	switch {
+	case c.read != nil, !c.isWrite() && room == c.server.calls: // Only writes copy keys, for which there is no reserve.
+		return room.TakeSoon(c.Context(), &c.caller, amount)
+	case !c.isWrite():
 		return room.Take(c.Context(), &c.caller, amount)
 	}
 	ctx, stop := c.yielding(c.Context())
 	defer stop()
-	return room.TakeWithin(ctx, &c.caller, amount, Patience(ctx))
+	err := room.TakeWithin(ctx, &c.caller, amount, Patience(ctx))
+	if errors.Is(context.Cause(ctx), ErrMadeWay) {
+		return translate.AsUnavailable(err)
+	}
+	return err
+}
+
+// awaitCollector is called before a large request is read. A write that made way here would only leave its room to the next.
+func (c *call) awaitCollector(bytes int) error {
+	if c.isWrite() {
+		return c.server.heap.AdmitWithin(c.Context(), bytes, Patience(c.Context()))
+	}
+	return c.server.heap.Admit(c.Context(), bytes)
 }
