@@ -17,3 +17,9 @@ A predicate fails after 30 s of its own work. The error is final, or the client 
 
 ## Cost
 Writers of a row that is held for long lose their place in its queue, and a large write is sent more than once. A predicate that needs over 30 s cannot be used. Its caller may send one after another, and so still keep that one row.
+
+## Second review
+
+The refusal at once starved writers. If one caller's updates took a second each, nobody was waiting when it let go, so it always got the row again. Before the fix they had taken turns.
+Now up to 16 small writes wait their 0.4 s even then, which gives each about an even chance at every release. `TestSlowUpdatesOfARowDoNotStarveItsOtherWriters` failed without that.
+The price is that a call which is shared with such a write takes 0.4 s longer.

@@ -18,6 +18,12 @@ import (
 	"github.com/terntables/tern/internal/wire"
 )
 
+const (
+	// fewWaiters may wait for a row that is held for long, if their calls have no more than bulkyBytes.
+	fewWaiters = 16
+	bulkyBytes = 256 << 10
+)
+
 type rowID struct {
 	table ids.Table
 	row   string
@@ -42,6 +48,7 @@ type Txn struct {
 	table  ids.Table
 	locks  []rowID
 	began  time.Time
+	bulky  bool // Its call holds room for over bulkyBytes while it waits.
 	opened map[*held]opened
 	seen   ids.Position // The views hold nothing later.
 	queued ids.Position // Of its own record, once it has one.
@@ -64,7 +71,8 @@ func (l *Lane) NewTxn(table ids.Table) *Txn {
 // of those that are served here. It is called once.
 //
 // A client's transaction holds room that writes to other rows need, and may share its call with them. So it
-// waits only until maxDelay after NewTxn, and not at all for a row whose holder has already had it so long.
+// waits only until maxDelay after NewTxn. For a row whose holder has already had it so long, only a few small ones wait at all.
+// Some must, or a caller who sends one slow update after another would always get the row again.
 func (tx *Txn) Lock(ctx context.Context, rows ...[]byte) error {
 	l := tx.lane
 	if err := l.available(); err != nil {
@@ -96,7 +104,7 @@ func (tx *Txn) lockRow(ctx context.Context, id rowID) error {
 		l.locked[id] = lock
 	}
 	lock.users++
-	since := lock.since
+	since, crowded := lock.since, lock.users > 1+fewWaiters
 	l.mu.Unlock()
 	select {
 	case lock.held <- struct{}{}:
@@ -108,7 +116,7 @@ func (tx *Txn) lockRow(ctx context.Context, id rowID) error {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, maxDelay-time.Since(tx.began))
 		defer cancel()
-		if time.Since(since) > maxDelay {
+		if time.Since(since) > maxDelay && (tx.bulky || crowded) {
 			cancel()
 		}
 	}

@@ -44,7 +44,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 		txns := make([]*Txn, len(rows))
 		for i := range txns {
 			txns[i] = l.NewTxn(w.table)
-			txns[i].Terms = request.Terms
+			txns[i].Terms, txns[i].bulky = request.Terms, w.cells.Size() > bulkyBytes
 			defer txns[i].Close()
 		}
 		careful := ctx

@@ -1,0 +1,73 @@
+package lane
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/ids"
+)
+
+// holdRow takes a row, keeps it for some time, and lets it go.
+func holdRow(ctx context.Context, l *Lane, d time.Duration, bulky bool) error {
+	tx := &Txn{lane: l, table: ids.Catalog + 1, began: time.Now(), bulky: bulky}
+	if err := tx.lockRow(ctx, rowID{tx.table, "row"}); err != nil {
+		return err
+	}
+	_ = backoff.Sleep(ctx, d)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	tx.unlock()
+	return nil
+}
+
+// B89: one caller's updates take a second each, as on a row in a slow bucket. The others try again as a client does.
+func TestSlowUpdatesOfARowDoNotStarveItsOtherWriters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &Lane{locked: map[rowID]*rowLock{}}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		var slow, others sync.WaitGroup
+		slow.Go(func() {
+			for ctx.Err() == nil {
+				_ = holdRow(ctx, l, time.Second, false)
+				time.Sleep(time.Microsecond)
+			}
+		})
+		time.Sleep(time.Millisecond)
+		for range 8 {
+			others.Go(func() {
+				if err := backoff.Until(ctx, func() error { return holdRow(ctx, l, 0, false) }); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		others.Wait()
+		cancel()
+		slow.Wait()
+	})
+}
+
+// Those would keep writes to other rows waiting for room, or for a place among the updates.
+func TestNoLargeWriteAndNoCrowdWaitsForARowThatIsHeldForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &Lane{locked: map[rowID]*rowLock{}}
+		var running sync.WaitGroup
+		defer running.Wait()
+		running.Go(func() { _ = holdRow(t.Context(), l, time.Minute, false) })
+		time.Sleep(time.Second)
+		refusedAtOnce := func(bulky bool) {
+			if began := time.Now(); holdRow(t.Context(), l, 0, bulky) == nil || time.Since(began) > 0 {
+				t.Errorf("it ended after %v", time.Since(began))
+			}
+		}
+		refusedAtOnce(true)
+		for range fewWaiters {
+			running.Go(func() { _ = holdRow(t.Context(), l, 0, false) })
+		}
+		synctest.Wait()
+		refusedAtOnce(false)
+	})
+}
