@@ -216,9 +216,26 @@ func (b *Budget) Grow(ctx context.Context, c *Caller, amount int64) error {
 		return nil
 	}
 	if large {
-		amount = b.half() + 1
+		return b.Take(ctx, c, b.half()+1)
 	}
-	return b.Take(ctx, c, amount)
+	if b.holds(c) == 0 {
+		return b.Take(ctx, c, amount)
+	}
+	// All the others that hold room may be waiting too. So it takes what comes first, more room or its turn on top.
+	ctx, cancel := context.WithCancel(ctx)
+	onTop := make(chan error)
+	go func() {
+		err := b.Take(ctx, c, b.half()+1)
+		if err == nil {
+			cancel()
+		}
+		onTop <- err
+	}()
+	err := b.Take(ctx, c, amount)
+	if cancel(); <-onTop == nil {
+		return nil
+	}
+	return err
 }
 
 func (b *Budget) holds(c *Caller) int64 {

@@ -213,3 +213,27 @@ func TestCallersThatShareALinkAreJudgedTogether(t *testing.T) {
 		})
 	}
 }
+
+// B87: those who have filled the budget between them must not wait for each other while the place on top of it is free.
+func TestCallersThatWaitToGrowTakeTheirTurnsOnTop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, callers := New("things", 8), make([]Caller, 9)
+		for i := range callers {
+			callers[i].Known.Store(true)
+			if err := b.Grow(t.Context(), &callers[i], 1); err != nil {
+				t.Fatal(err)
+			}
+		}
+		var growing sync.WaitGroup
+		for i := range callers {
+			growing.Go(func() {
+				defer b.Release(&callers[i])
+				if err := b.Grow(t.Context(), &callers[i], 3); err != nil {
+					t.Error(err)
+				}
+				time.Sleep(10 * time.Millisecond)
+			})
+		}
+		growing.Wait()
+	})
+}
