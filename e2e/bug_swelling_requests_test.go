@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -259,22 +260,43 @@ func TestBugAlterTableSwellsServer(t *testing.T) {
 }
 
 // Each table is within the limit on families times tablets. Splits are not held to that limit either.
+// If each tablet had its own copy of the families, two tables would be too much.
 func TestBugManyTablesWithLargeFamiliesSwellNodes(t *testing.T) {
 	testkit.Slow(t)
 	r, server := swellRig(t)
-	var names []string
-	for i := range 20 {
-		names = append(names, fmt.Sprint("theirs-", i))
-	}
+	names := []string{"theirs-0", "theirs-1", "theirs-2", "theirs-3"}
 	master, pool := r.node("master-1"), r.poolOf(r.token("team", api.Grants{Admin: names}))
 	request := wire.CreateTableRequest{Families: swellFamilies(), Cuts: swellCuts(2000)}
 	for _, request.Name = range names {
-		_, err := wire.CreateTable.Call(r.ctx, pool, master.Addr, &request)
-		if peak := max(swellPeak(server.PID), swellPeak(master.PID)); peak > statedBytes {
-			t.Fatalf("by table %s a node had taken %d MiB; it may take %d MiB", request.Name, peak>>20, statedBytes>>20)
-		} else if err != nil {
-			t.Log(err)
-			break
+		ctx, cancel := context.WithTimeout(t.Context(), 2*patience) // A busy machine can need that for one.
+		defer cancel()
+		_, err := wire.CreateTable.Call(ctx, pool, master.Addr, &request)
+		if err == nil {
+			_, err = r.client.Table(request.Name).Get(ctx, []byte{0xff})
 		}
+		onServer, onMaster := swellPeak(server.PID), swellPeak(master.PID)
+		t.Logf("by table %s the server has taken %d MiB, and the master %d MiB", request.Name, onServer>>20, onMaster>>20)
+		if max(onServer, onMaster) > statedBytes {
+			t.Fatalf("a node may take %d MiB", statedBytes>>20)
+		}
+		r.must(err)
 	}
+}
+
+// The master sends each server up to 64 MiB of rows at once, for every table that it is assigning.
+func TestBugAssigningLargeRowsSwellsMaster(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 88) {
+		return
+	}
+	r := newRig(struct{ testing.TB }{t}, local.Options{Secure: true, Servers: 4, ServerArgs: []string{"--buffer-bytes=64MiB", "--cache-bytes=64MiB"}})
+	master, pool := r.node("master-1"), r.poolOf(r.token("team", api.Grants{Admin: []string{"*"}}))
+	request := wire.CreateTableRequest{Families: swellFamilies(), Cuts: swellCuts(2000)}
+	var tables atomic.Int64
+	swellWith(r, master, 4, len(codec.Marshal(&request)), func(ctx context.Context) error {
+		own := request
+		own.Name = fmt.Sprint("theirs-", tables.Add(1))
+		_, err := wire.CreateTable.Call(ctx, pool, master.Addr, &own)
+		return err
+	})
 }

@@ -23,3 +23,11 @@ The seeds of `FuzzCallsAreChargedForWhatTheyHold` always run: it compares the li
 ## Cost
 A stored cell of over 256 KiB is charged eight times its size. So a server reads about 32 cells of 1 MiB at once, and cells of over 16 MiB one at a time. Others wait, and a Bigtable
 client may see `ABORTED`. The cost in speed was not measured: a call makes three more small allocations.
+
+## Second review
+Attacked with 64 readers of cells of 1 to 7 MiB, on three cores. Callers that had filled the budget between them waited for each other until they were refused, while only newcomers got the turn on top.
+Now they queue for that turn too (`TestCallersThatWaitToGrowTakeTheirTurnsOnTop`). In one run of 4 s before and one after, the slowest native read took 4.5 s and 1.3 s, and the gateway refused 16 reads of 201 and none of 343.
+Twelve scans of such cells through one gateway still met `ABORTED` four times, after which stock clients resume.
+
+**Still open.** A slow filter keeps the turn on top for as long as its caller waits: `TestBugASlowFilterKeepsOthersFromLargeRows` is an expected failure.
+A limit on the turn's length would also end honest reads from slow storage or by slow callers, so it was not tried.

@@ -25,10 +25,12 @@ The limit for a new table broke `copy-in`: see B30.
 
 The limit is for each table, and splits are not held to it, since a table that may not split would fail in worse ways. Two tables of 2,001 tablets with
 121 KB of families took a node to 2,608 MiB, since each tablet decoded its own copy. Now equal lists of over 1 KiB share their memory, at the cost of a SHA-256 for each decoding,
-and a master makes new rows 16 MiB at a time. `TestBugEachTabletHasItsOwnCopyOfLargeFamilies` and `TestBugManyTablesWithLargeFamiliesSwellNodes` show that. On three cores a
-table of that kind takes 20 s to make, so the second test ends at its rig's deadline, before the last of its twenty tables.
+and a master makes new rows 16 MiB at a time. `TestBugEachTabletHasItsOwnCopyOfLargeFamilies` and `TestBugManyTablesWithLargeFamiliesSwellNodes` show that.
+The second test had twenty tables, but passed at its rig's deadline before they were made, and at any other error too. It now has four, twice what showed the bug, and each must be made and read.
+With `GOMAXPROCS=32` on three cores it took 84 s. The server had 1,244 MiB after the first table and 1,266 after the last, and the master 1,040.
 
 **Still open.** The stored rows still have a copy each. So the limit stays, and can refuse the rules that `copy-in` sets: `TestBugACopyThatHasSplitIsRefusedItsLargeRules` is an expected failure.
-And a master holds the encoded rows of all the tablets that it is assigning, as after a server's death. The cure is a row that names its families by version, which is a new stored format. That was not tried.
+And a master holds the encoded rows of all its calls to servers: four such tables made at once on four servers took it to 2,948 MiB (`TestBugAssigningLargeRowsSwellsMaster`, an expected failure).
+A limit on those calls would let one server that hangs hold up every recovery. The cure is a row that names its families by version, which is a new stored format. That was not tried.
 
 With their limits taken out, `TestBugListTablesSwellsParent` and `TestBugCreateTableSwellsMaster` reached 3,084 and 3,466 MiB.

@@ -23,3 +23,4 @@ Writers of a row that is held for long lose their place in its queue, and a larg
 The refusal at once starved writers. If one caller's updates took a second each, nobody was waiting when it let go, so it always got the row again. Before the fix they had taken turns.
 Now up to 16 small writes wait their 0.4 s even then, which gives each about an even chance at every release. `TestSlowUpdatesOfARowDoNotStarveItsOtherWriters` failed without that.
 The price is that a call which is shared with such a write takes 0.4 s longer.
+300 callers who incremented one row through a gateway got 49,818 answers, no error and that very sum. The slowest took 0.12 s.

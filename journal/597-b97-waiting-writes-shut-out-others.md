@@ -22,3 +22,8 @@ The same holds for a tablet that pushes back, since writes now [wait for that](5
 
 A write that makes way ends with `UNAVAILABLE`, and may have been applied. A batch is refused whole if one of its rows is on such a server. Neither happens while the gateway has room.
 A write that comes just after the fault can still wait about a second for room, and longer behind very large requests: one of 16 MiB gets 2.9 s.
+
+## Second review
+
+Attacked with real processes: 100 writers of 1 MiB through one gateway, while a server was stopped for 2.2 s again and again. Each write that failed was followed by a newer one through another gateway, and a read.
+Only nine of 3,443 failed, all with `UNAVAILABLE`, and none of those landed late. What broke is in [B99](599-b99-the-gateway-refused-at-the-first-pushback.md).

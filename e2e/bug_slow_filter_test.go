@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	api "github.com/terntables/tern"
+	"github.com/terntables/tern/internal/filter"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/local"
+	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/wire"
+)
+
+// One read at a time may take more memory than the budget has, and this one's filter needs hours.
+func TestBugASlowFilterKeepsOthersFromLargeRows(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 87) {
+		return
+	}
+	r := newRig(struct{ testing.TB }{t}, local.Options{Secure: true, Servers: 1})
+	table, value := r.client.Table(rigTable), bytes.Repeat([]byte("a"), 32<<20)
+	for _, row := range []string{"theirs", "ours"} {
+		r.must(table.Put(r.ctx, []byte(row), "f", nil, value))
+	}
+	_, err := table.Get(r.ctx, []byte("ours"))
+	r.must(err)
+
+	ctx, cancel := context.WithTimeout(r.ctx, 50*time.Second) // Well over what a predicate is allowed.
+	defer cancel()
+	pool, addr := r.poolOf(r.token("dashboard", api.Grants{Read: []string{rigTable}})), r.node("server-1").Addr
+	described, err := wire.Describe.Call(ctx, pool, addr, &wire.TableName{Name: rigTable})
+	r.must(err)
+	slow := &filter.Tree{Op: filter.ValueRegex, Text: []byte(strings.Repeat("(?:.*a){1000}", 15) + "b")}
+	// Our own client hangs up on a server that is silent, and so gives others a chance.
+	call, err := wire.Read.Open(ctx, pool, addr, &wire.ReadRequest{Table: described.ID, Ranges: keys.Set{keys.Single([]byte("theirs"))}, Filter: slow})
+	r.must(err)
+	defer call.Close()
+	time.Sleep(3 * time.Second)
+	within, stop := context.WithTimeout(ctx, 45*time.Second)
+	defer stop()
+	if _, err := table.Get(within, []byte("ours")); err != nil {
+		t.Errorf("another large row could not be read: %v", err)
+	}
+}
