@@ -37,3 +37,5 @@ A stream that was silent for longer than its family's age limit stored a readabl
 Lines that gathered beyond that, or while the import itself was paused, still replaced each other. Now a line for a cell that already has its stamp is given a microsecond more than the line before (`versions`).
 Progress is saved only where no earlier line can affect a later one, so a resumed run writes the same versions. A pipe does not say when a line was made, so such lines have the time at which they were read.
 `TestBugLinesThatWaitInAPipeReplaceEachOther` and `TestLinesThatAreReadAtOnceAreVersionsInOrderAndResumeAsSuch` show it.
+
+`TestBugLinesThatWaitInAPipeReplaceEachOther` fails on the code before that. A later review piped 300,000 lines for three cells into the program, killed it partway and resumed it. There were 300,000 versions, in order.

@@ -48,3 +48,6 @@ bytes at the same times, and the same answers to its pings. It must refuse the f
 
 A third reviewer sent pings through a connection that was busy with large requests, answers and headers of several frames, and cancelled calls, with and without TLS and under the race detector
 (`admission.TestPingsGetThroughABusyConnectionAndSpoilNoCall`). Nothing broke. Only Go's gRPC was tried: a client that lets its answer to a ping overtake a cancellation in its own queue would not be protected.
+
+A fourth review tried the writes' pings with Google's Python client: 48 threads sent batches of 6 MiB while eight others wrote single rows, and then single rows went behind a scan that was left unread. No call failed or hung.
+The argument about a proxy stands: it answers the pings itself, and nothing else that the gateway can send reaches the caller before the answer. A drop now also needs a ping for each [renewal](623-b123-a-cancelled-drop-returns-late.md).

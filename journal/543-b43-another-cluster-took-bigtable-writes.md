@@ -30,3 +30,5 @@ The status has one more field. An instance name of that form no longer works wit
 The test was run again. By reading, every call that the gateway serves has its names checked before its handler acts, `MutateRows` too. No way was found to tell two clusters apart for a client that names neither.
 
 Later, all 50 calls of the data and table services were sent to another cluster's gateway with the first's instance name. The 23 that it serves were refused as another cluster's, and 27 are not implemented.
+
+Another attempt to refute the argument, by reasoning only: a gateway could remember which hosts have called it, but a new client of the second cluster and a stray one of the first are both unknown to it. It stands.

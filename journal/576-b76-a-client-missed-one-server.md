@@ -22,3 +22,9 @@ A relayed connection is used for 30 s, and as often the client tries the direct 
 
 The protocol has one more call. A node relays at most 512 connections, with 32 KiB each, and any token can use those up. A relayed call takes one more hop, and ends as unknown if its relay dies.
 A firewall between clients and one server no longer keeps them from it. While a server is dead, each client that still calls it makes one more connection a second. Speed: not measured.
+
+## Second review
+
+The first test fails on the code before the fix. `sim.TestABusyClientFindsAnotherRelay` drops a server's packets to a client that has eight connections and short deadlines, and then kills its relay or cuts that off on either side.
+The client was served again each time, and no increment counted twice. By reading only: a relay dials nothing but the exact address of a server that holds a lease, and presents no credentials. The server sees the relay's host,
+which frees a caller from the limit on handshakes, but any good token does that for its own host too.

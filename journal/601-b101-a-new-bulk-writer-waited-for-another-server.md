@@ -24,3 +24,8 @@ A first fix had `Add` look the server up, for at most 0.5 s. Beyond that, rows o
 
 Such a write is copied once more, and again in each round in which it is not found. While some rows have no server, a row whose tablet is merely unknown may wait for the next round, up to 0.5 s,
 or for a look-up that times out. Speed: not measured.
+
+## Second review
+
+`TestABulkWriterThatFindsNoServerReportsEachWriteOnce` tries the way out, with a full writer: a catalog that is dead or hangs, a tablet with no owner, and a context that ends. Each write was applied or reported as refused, once,
+and nothing hung. The changed test is as strict: it still needs all 100 writes within the 10 s, and they must now have been applied and not only sent.

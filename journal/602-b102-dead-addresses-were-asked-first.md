@@ -20,3 +20,7 @@ No address is forgotten: after a long outage it may be the only one that still l
 ## Cost
 
 Each dead address can still cost one question 0.1 s. A client whose directory is itself out of date can lose 1.5 s once. The catalog's servers get more of the questions that a first server leaves unanswered.
+
+## Second review
+
+The test fails on the code before the fix. The rest was by reading only: a server that is wrongly taken for silent is only asked later, and the given addresses are still asked if four servers fail. Nothing was found.

@@ -52,3 +52,10 @@ By reading only: a gateway has one client for each token, and a token that may n
 A master of 7b6468c answers *unimplemented* before it looks at the rights. A recovery of the masters raises the generation, so earlier tickets stay valid.
 
 The search among drops in doubt agreed with a plain model in 100,000 random sequences of additions and settlements, with open ends and keys that are prefixes of others.
+
+**The limit** was reviewed later. The case "from another process" fails on the code before it. The limit made a cancelled drop return late, and is now a second ([B123](623-b123-a-cancelled-drop-returns-late.md)).
+The planted bug is caught by the test that it now names. The old one lets its order go only after the limit, so it could no longer catch it.
+
+**What is left is not impossible to fix.** Drops are rare, and a server has stopped the tablet's writes when it decides. So it can wait for a renewal that was sent after that: a sender that has died sends none.
+That was built, and passed `sim.TestBugAKilledSendersDropTakesAnotherClientsNextWrite`. But each pause then lasts until a renewal has come. Writes failed in `sim.TestABurstOfDropsHoldsUpNoReadOrWrite`,
+and over a slow link no drop ended (`sim.TestADropEndsThoughItsRenewalsComeLate`), so it was taken out. Not tried: to wait before the pause, and in it only if one of the rows has been written since the last renewal.

@@ -27,3 +27,11 @@ The tests of the other defences now garble `call-off`, which would otherwise sto
 ## Cost
 
 The protocol has one more call. A cancelled write takes one more round trip to return, or up to a second if its server is silent; longer if it is large, or attempts there have lately run out.
+
+## Second review
+
+The first test fails on the code before the fix. The tests that garble `call-off` are as strict as they were: a true one would stop the attempt before the defence that they are for. The planted bugs in those defences are still caught.
+In the table of rights, `call-off` is open to every token, as `elapsed` is. It needs the attempt's random name. After one pause of its server, a cancelled write returned 2.9 s late ([B123](623-b123-a-cancelled-drop-returns-late.md)).
+
+The argument about what is left shows a price, and not that no fix is possible. Nor need a row be held: the server could refuse a write whose row has been written since it was sent, and a live sender would send it again.
+But a distant writer of a busy row would then never get through, so holding is needed as the last resort, and either way the server must remember when each row was last written. This was reasoned only, and not built.
