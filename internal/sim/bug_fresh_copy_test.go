@@ -60,7 +60,7 @@ func TestAClientRefusesACopyThatLacksWhatItHasSeen(t *testing.T) {
 				st.restartEtcd(folder)
 				all(boot...)()
 				if value, err := get(st.within(serviceLimit), client, "a"); !errors.Is(err, tern.ErrRefused) {
-					st.must(fmt.Errorf("the copy has answered %q, %v", value, err))
+					st.must(fmt.Errorf("the copy has answered %q, %w", value, err))
 				}
 			})
 		})

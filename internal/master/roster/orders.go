@@ -157,7 +157,7 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 			}
 			ordered := len(rows)
 			rows, failure = r.Order(ctx, rows, order)
-			progressed, overdue = progressed || len(rows) < ordered, overdue || order.Verb == control.DropRows && late.Overdue(failure)
+			progressed, overdue = progressed || len(rows) < ordered, overdue || ranOut(order, failure)
 			// Done twice, it would also drop what was written in between.
 			if order.Verb == control.DropRows && errs.Is(failure, errs.Unknown) || errs.KindOf(failure).Final() {
 				return todo, failure
@@ -179,6 +179,11 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 			return todo, stopped(false)
 		}
 	}
+}
+
+// ranOut reports whether a server has refused a drop because it was not renewed in time. Only the client can give it longer.
+func ranOut(order control.Order, failure error) bool {
+	return order.Verb == control.DropRows && late.Overdue(failure)
 }
 
 // rowsFor returns the rows of the tablets in an order's range.

@@ -170,12 +170,14 @@ func (w *World) open(l link) bool { return w.cuts[l] == 0 && l.from.awake() && l
 // delay returns how long a step takes. It needs the lock.
 func (w *World) delay(fate Fate, slowness time.Duration) time.Duration {
 	d := w.latency/2 + time.Duration(w.luck.Int64N(int64(w.latency+slowness)))
-	if fate == Late {
+	switch fate {
+	case Late:
 		return d + Lateness
-	} else if fate == Tardy {
+	case Tardy:
 		return d + time.Second/2
+	default:
+		return d
 	}
-	return d
 }
 
 // Host is a machine. Its name is also its address.
