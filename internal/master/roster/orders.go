@@ -152,9 +152,6 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 			if order.Verb == control.DropRows {
 				rows, overtaken = setAsideOvertaken(rows, order, overtaken)
 			}
-			if order.Verb == control.CallOff {
-				rows = slices.DeleteFunc(rows, func(row catalog.Row) bool { return row.Ticket >= order.Ticket })
-			}
 			ordered := len(rows)
 			rows, failure = r.Order(ctx, rows, order)
 			progressed, overdue = progressed || len(rows) < ordered, overdue || ranOut(order, failure)
@@ -186,9 +183,12 @@ func ranOut(order control.Order, failure error) bool {
 	return order.Verb == control.DropRows && late.Overdue(failure)
 }
 
-// rowsFor returns the rows of the tablets in an order's range.
+// rowsFor returns the rows of the tablets in an order's range. A CallOff skips those that have its ticket.
 func (r *Roster) rowsFor(ctx context.Context, table ids.Table, order control.Order) ([]catalog.Row, error) {
 	rows, err := r.Catalog.Rows(ctx, table, order.Range, catalog.Skip{Bodies: true})
+	if order.Verb == control.CallOff {
+		rows = slices.DeleteFunc(rows, func(row catalog.Row) bool { return row.Ticket >= order.Ticket })
+	}
 	if err == nil && order.Verb == control.DropRows {
 		// The order names these rows' epochs, so any drop by a later master will void it.
 		// This covers the drops that come without a ticket, and servers too old to keep one.
