@@ -18,8 +18,8 @@ The seal knew one sign of a loss on a node that had restarted: a count that was 
 - A seal that goes on without a disk leaves a record of that, which outlives the log. The keeper deletes that node's copy only once the node has found nothing beyond the end.
   Otherwise the copy is renamed, and the status tells of it.
 
-What is left cannot be told from a write that was never synced: the last second is cut off or zeroed on one disk, while the other that has it is away. Those
-records are not served, but they are kept and reported if that disk returns. To close the gap, every write would have to wait for etcd, or every recovery for all three nodes.
+That left the last second, if it was cut off or zeroed on one disk while the other that has it was away. [A high-water mark](#a-high-water-mark) now shows that too, unless it is lost as well.
+Those records are then not served, but they are kept and reported if that disk returns.
 
 ## Test
 
@@ -39,8 +39,8 @@ keeps its zeros. With a sector of them, a record with a flipped bit passed for t
 Now a record of up to 1 MiB is damaged if one bit explains its checksum (`stored.TestAFlippedBitIsDamageWhateverZerosTheRecordHas`). By calculation, that is so by chance
 for one torn record in 500 of that size, and in 500,000 of 1 KiB. The recovery then waits for an absent node. Other damage to a record with such zeros still passes for a tear.
 
-**What is left** has an expected failure, `sim.TestBugTheLastWriteIsLostWithoutATrace`. Take two runs that end in a power cut, after which the third node is away. In one, the first and third have acknowledged a
-write, and the first disk drops it before the registry has heard. In the other, the write was never sent, and the third node is destroyed. The registry and the two disks are the same in both. The second
+**What is left** has an expected failure, `sim.TestBugAWholeDiskUndoesItsLastSyncs`. Take two runs that end in a power cut, after which the third node is away. In one, the first and third have acknowledged a
+write, and the first disk drops it, and its mark, before the registry has heard. In the other, the write was never sent, and the third node is destroyed. The registry and the two disks are the same in both. The second
 must recover without a person, so the first does too. Only a third synced witness of every write could tell them apart, and then no write would succeed with one node of three down, or without etcd.
 
 By reading: an idle log asks etcd nothing. The pause between reports grows with the storage nodes and not with the servers, so 600 busy servers beside 66 nodes write 600 times a second.
@@ -64,10 +64,26 @@ Any two copies that acknowledge it then show a seal that it was not torn, whatev
 The cost is a second sync for such a write, and for those that share its first. It takes a value that has such zeros and does not compress. Speed was not measured.
 
 Not covered: several wrong bits in a record of the last second that ends in a zero byte, as one in 256 does, and is followed by more bytes. That still passes for a write that was saved in part.
-A second sync for those would be paid by most syncs of a busy log. Damage that itself zeroes a sector is a loss without a trace, as above.
+A second sync for those would be paid by most syncs of a busy log. Nor is damage that itself zeroes a sector. The high-water mark has since covered both.
 
 ## Seen in the promise check
 
 With seed 81004, the fault that halves one disk's logs lost acknowledged writes of the last 0.3 s. One server's last segment was sealed without the absent node, which later kept 334 records.
-That disk did show its loss elsewhere: an earlier segment of the same log was short, and another log's seal said that it had lost synced bytes. So a fix is left to try: once a disk is known to
-have lost synced bytes of any segment, count it as a loss in every seal. `sim.TestBugADiskThatHasLostOneLogIsBelievedForAnother` is an expected failure. After the loss, [B33](533-b33-a-client-followed-a-copy.md)'s check kept the running clients from the whole cluster.
+That disk did show its loss elsewhere: an earlier segment of the same log was short, and another log's seal said that it had lost synced bytes.
+By all signs the segment was so new that the registry knew of no bytes in the half that was lost.
+
+## A high-water mark
+
+To count such a disk as a loss in every seal would not do: the harmed log may be the only one, or be sealed first. So the node keeps the evidence itself. Beside each segment is a file that says how
+much of it has been synced. The node syncs the segment, then the mark, and only then answers. So the mark covers all that it has acknowledged, and no power cut leaves it ahead of the segment. A fence reports it.
+A holder whose mark is beyond the end that a seal has found counts as a loss, and with another holder absent the seal waits. No mend changes a mark, so neither the order of the seals nor a restart matters.
+
+`sim.TestBugADiskThatHasLostOneLogIsBelievedForAnother` and `sim.TestBugTheLastWriteIsLostWithoutATrace` were expected failures, and pass unchanged. `wal.TestAMarkShowsALossOfWhichTheRegistryKnowsNothing` is new.
+`wal.TestALongerTailThatTurnsUpLateIsKeptAndReported` needs a loss that goes unnoticed, so it now takes the whole disk back and not only the log.
+
+**The cost is a second sync, in series, for every sync of a log.** It overwrites 12 bytes in place. A write waits for both. The effect on the fleet's rate was not measured. Each segment has one more file, which earlier versions leave alone.
+A segment that an earlier version wrote has no mark, and is judged as before. So is one whose mark is destroyed too, or goes back with it: that is what is left. The registry may then know that the same disk has lost bytes of
+another log, and that is still not held against it.
+
+After the loss, [B33](533-b33-a-client-followed-a-copy.md)'s check kept the running clients from the whole cluster. That was right, and stays: a log had been sealed before a place that had been acknowledged to them.
+A client does not know which of its rows that concerns, and to go on would have given it wrong answers.

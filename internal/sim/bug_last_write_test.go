@@ -60,13 +60,32 @@ func TestBugAFlippedBitIsTakenForATornTail(t *testing.T) {
 }
 
 // The first disk drops a write that it has synced, before the registry has heard of it. The two
-// disks that are left are then just as they would be if the write had never been sent.
+// logs that are left are then just as they would be if the write had never been sent.
 func TestBugTheLastWriteIsLostWithoutATrace(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.loseLastWrite("acknowledged", func(data []byte, before int) []byte { return data[:min(before, len(data))] })
+	})
+}
+
+// The first disk undoes all its last syncs, that of the high-water mark too. The two disks
+// that are left are then just as they would be if the write had never been sent.
+func TestBugAWholeDiskUndoesItsLastSyncs(t *testing.T) {
 	if testkit.KnownBug(t, 8) {
 		return
 	}
 	onStage(t, calm(), func(st *stage) {
-		st.loseLastWrite("acknowledged", func(data []byte, before int) []byte { return data[:min(before, len(data))] })
+		st.put("a", "old")
+		time.Sleep(5 * time.Second)
+		before := map[string][]byte{}
+		st.stores[0].Disk().Damage(func(name string, data []byte) []byte { before[name] = data; return data })
+		hasten := st.always(world.Late, step(st.stores[1].Host, "sync", nil))
+		st.put("a", "acknowledged")
+		boot := st.stores[2].powerOff(nil)
+		restore := st.blackout(nil)
+		hasten()
+		st.stores[0].Disk().Damage(func(name string, _ []byte) []byte { return before[name] })
+		restore()
+		logTailRequire(st, boot, "a", "acknowledged")
 	})
 }
 

@@ -7,15 +7,11 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // The first disk loses the last write of one log, of which the registry has not heard, and all of another
 // server's log, of which it has. So that disk is known to lose what it has synced.
 func TestBugADiskThatHasLostOneLogIsBelievedForAnother(t *testing.T) {
-	if testkit.KnownBug(t, 8) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("z"), st.receiver.Name))
 		st.put("z", "old")

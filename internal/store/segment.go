@@ -73,10 +73,15 @@ func (s *store) append(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.
 	}
 	defer func() { _ = f.Close() }()
 	s.inventory.extend(r.Name, 0)
+	markFile, err := s.FS.Edit(markName(r.Name))
+	if err != nil {
+		return s.diskFailed(r.Name, err)
+	}
+	defer func() { _ = markFile.Close() }()
 	if err := s.diskFailed(r.Name, s.FS.SyncNames()); err != nil {
 		return err
 	}
-	a := &appender{store: s, name: r.Name, segment: seg, file: f, peer: peer, more: wake.NewSignal()}
+	a := &appender{store: s, name: r.Name, segment: seg, file: f, mark: mark{file: markFile}, peer: peer, more: wake.NewSignal()}
 	if err := a.acknowledge(0); err != nil {
 		return err
 	}
@@ -100,6 +105,7 @@ type appender struct {
 	name    stored.Name
 	segment *segment
 	file    disk.File
+	mark    mark
 	peer    *rpc.Peer
 	written atomic.Int64
 	more    wake.Signal // Says that written has grown.
@@ -189,6 +195,9 @@ func (a *appender) syncAll() error {
 		if err := a.diskFailed(a.name, a.file.Sync()); err != nil {
 			return err
 		}
+		if err := a.diskFailed(a.name, a.mark.raise(written)); err != nil {
+			return err
+		}
 		a.syncs.Observe(time.Since(began).Seconds())
 		if err := a.acknowledge(written); err != nil {
 			return err
@@ -243,6 +252,7 @@ func (s *store) fence(_ context.Context, r *storerpc.FenceRequest) (*storerpc.Fe
 	}
 	unreadable := s.hung.Load() || s.sealing[r.Name].unreadable()
 	reply := &storerpc.FenceReply{Run: s.self.Run, IntactSince: s.self.IntactSince, Unreadable: unreadable, Missing: !s.inventory.has(r.Name)}
+	reply.Marked = s.marks[r.Name]
 	if seg := s.segments[r.Name]; seg != nil {
 		reply.Acknowledged = seg.acknowledged
 	}

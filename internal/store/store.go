@@ -80,6 +80,7 @@ type store struct {
 
 	mu       sync.Mutex                 // Guards the fields below, and the segments. Never held across I/O.
 	segments map[stored.Name]*segment   // Those written in this run, until they are deleted.
+	marks    map[stored.Name]int64      // The high-water marks of earlier runs.
 	sealing  map[stored.Name]*readWatch // The segments that a fence has named, until they are deleted.
 	arriving map[stored.Name]origin     // Sorted files that are being written.
 }
@@ -101,6 +102,7 @@ func Run(ctx context.Context, c Config) error {
 		changed:    wake.NewSignal(),
 		syncs:      metrics.NewDurations(c.Metrics, "tern_store_log_sync_seconds", "How long the disk took to sync a log."),
 		segments:   map[stored.Name]*segment{},
+		marks:      map[stored.Name]int64{},
 		sealing:    map[stored.Name]*readWatch{},
 		arriving:   map[stored.Name]origin{},
 	}
@@ -167,6 +169,9 @@ func (s *store) start(ctx context.Context) error {
 		return err
 	}
 	s.inventory = takeInventory(entries)
+	if err := s.learnMarks(ctx, entries); err != nil {
+		return err
+	}
 	if err := s.measure(); err != nil {
 		return err
 	}

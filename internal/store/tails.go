@@ -47,6 +47,7 @@ func (s *store) keepTail(_ context.Context, r *storerpc.KeepTailRequest) (*store
 			return nil, err
 		}
 		s.inventory.borrow(-s.inventory.remove(r.Name))
+		s.removeMark(r.Name)
 		reply.Kept = true
 	}
 	return reply, s.diskFailed(kept, s.FS.SyncNames())

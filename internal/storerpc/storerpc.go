@@ -120,6 +120,7 @@ type FenceReply struct {
 	IntactSince  registry.Run // As in registry.Store.
 	Unreadable   bool         // Its disk hangs, or reads of the segment have failed or waited for seconds.
 	Missing      bool         // It has no file for the segment, not even an empty one.
+	Marked       int64        `cbor:",omitempty"` // An earlier run had synced so many bytes, by its high-water mark.
 }
 
 // AsSynced is a Limit for an open segment: as much as this run of the node has synced.

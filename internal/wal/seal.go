@@ -54,8 +54,9 @@ const (
 //
 // A node that stays away counts as the one that has lost its data. The other two are
 // then believed only if neither disk shows any sign of a loss: of having gone back, of lacking
-// bytes that it had synced, or of damage to the record after the end. A loss without
-// any sign would be a second fault, so the third's copy is kept until it has been looked at.
+// bytes that it had synced, or of damage to the record after the end. Its high-water mark tells of all that it
+// has acknowledged. A loss without any sign takes the mark too. That would be a second
+// fault, so the third's copy is kept until it has been looked at.
 // A node whose disk cannot read its copy counts as one that stays away, once an attempt
 // with that disk has failed or has run for unreadableAfter. So does one that the other two cannot reach.
 func Seal(ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation) error {
@@ -155,6 +156,7 @@ type testimony struct {
 	unused       bool            // The writer went on without it, which the registry bears witness to.
 	witness      bool
 	acknowledged int64 // Zero unless it is a witness.
+	marked       int64 // As in storerpc.FenceReply.
 	wentBack     bool  // Its disk has been found empty or old since the segment began.
 	unreadable   bool  // As in storerpc.FenceReply.
 	missing      bool  // As in storerpc.FenceReply.
@@ -291,6 +293,7 @@ func (s *sealer) fence(ctx context.Context, t testimony) testimony {
 	reply, err := storerpc.Fence.Call(ctx, s.files.Pool(), t.node.Addr, &storerpc.FenceRequest{To: t.node.To, Name: s.name})
 	if t.err = err; err == nil && !t.unused {
 		t.wentBack = t.node.Disk != t.holder.Disk || reply.IntactSince > t.holder.Run
+		t.marked = reply.Marked
 		if t.witness = reply.Run == t.holder.Run; t.witness {
 			t.acknowledged = reply.Acknowledged
 		}
@@ -363,7 +366,7 @@ func countLosses(holders, sources []testimony, known registry.Progress, end stor
 		source := slices.IndexFunc(sources, func(s testimony) bool { return s.node == t.node })
 		switch {
 		case missing(t):
-		case max(t.acknowledged, known.Synced[i]) >= end.Next, known.CutShort[i] && count(holders, missing) > 0:
+		case max(t.acknowledged, t.marked, known.Synced[i]) >= end.Next, known.CutShort[i] && count(holders, missing) > 0:
 			harms += fmt.Sprintf(", and %q has lost bytes that it had synced", t.node.Name)
 		case !t.witness && source >= 0 && end.Damaged&(1<<source) != 0:
 			harms += fmt.Sprintf(", and it is damaged on %q", t.node.Name)

@@ -63,6 +63,72 @@ func TestSignsOfALossOutlastASealAndARestart(t *testing.T) {
 	}
 }
 
+// The registry has heard nothing of the segment, so only the first node's high-water mark shows its loss.
+func TestAMarkShowsALossOfWhichTheRegistryKnowsNothing(t *testing.T) {
+	for name, harm := range map[string]func(f *fixture, before int64){
+		"cut in two": func(f *fixture, _ int64) {
+			harmLogs(f.Nodes[0], func(data []byte) []byte { return data[:len(data)/2] })
+		},
+		"a record cut off": func(f *fixture, before int64) {
+			harmLogs(f.Nodes[0], func(data []byte) []byte { return data[:before] })
+		},
+		"a record zeroed": func(f *fixture, before int64) {
+			harmLogs(f.Nodes[0], func(data []byte) []byte { clear(data[before:]); return data })
+		},
+		"the file removed": func(f *fixture, _ int64) {
+			folder := f.Nodes[0].Disk.Mount()
+			entries, _ := folder.List()
+			for _, e := range entries {
+				if strings.Contains(e.Name, ".log") {
+					f.must(errors.Join(folder.Remove(e.Name), folder.SyncNames()))
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, 3, large)
+			f.write(10)
+			f.settle()
+			before := f.writer.BytesAfter(0)
+			f.etcd.down.Store(true)
+			f.Nodes[1].Freeze()
+			f.write(1)
+			f.cutPowerForGood(func() { harm(f, before) })
+			for range 2 {
+				f.wantKind(f.trySeal(), errs.Corrupt)
+				bootOn(f.Nodes[0], f.Nodes[0].Disk)
+			}
+			f.Nodes[2].Start()
+			f.eventually(f.trySeal)
+			f.checkLog()
+		})
+	}
+}
+
+func TestNoMarkOutlastsItsSegment(t *testing.T) {
+	f := start(t, 3, large)
+	f.write(10)
+	f.settle()
+	f.writer.Close()
+	f.declareDead()
+	f.must(f.trySeal())
+	// An earlier version, or a power cut, removes a segment and leaves its mark.
+	folder := f.Nodes[0].Disk.Mount()
+	f.must(errors.Join(folder.Remove(stored.Segment(f.segments()[0].File, f.log.Lane).String()), folder.SyncNames()))
+	f.must(wal.Forget(f.ctx, f.Registry, f.log.Writer))
+	bootOn(f.Nodes[0], f.Nodes[0].Disk)
+	f.eventually(func() error {
+		f.must(f.keeper.SweepSegments(f.ctx))
+		for _, n := range f.Nodes {
+			entries, _ := n.Disk.Mount().List()
+			if slices.ContainsFunc(entries, func(e disk.Entry) bool { return strings.Contains(e.Name, ".mark") }) {
+				return fmt.Errorf("%s has %v", n.Name, entries)
+			}
+		}
+		return nil
+	})
+}
+
 func TestWhatWitnessesHaveSaidOutlastsTheirRestart(t *testing.T) {
 	f := start(t, 3, large)
 	f.write(10)
@@ -115,18 +181,19 @@ func TestTornTailsAreNoDoubtThoughANodeStaysAway(t *testing.T) {
 	}
 }
 
-// The first node loses its last records without a trace, so the log is sealed without them.
+// The first disk undoes its last syncs, which leaves no trace, so the log is sealed without them.
 func TestALongerTailThatTurnsUpLateIsKeptAndReported(t *testing.T) {
 	for _, more := range []int{0, 1, 3} {
 		t.Run(fmt.Sprint(more), func(t *testing.T) {
 			f := start(t, 3, large)
 			f.write(10)
 			f.settle()
-			bytes := f.writer.BytesAfter(0)
+			before := map[string][]byte{}
+			f.Nodes[0].Disk.Damage(func(name string, data []byte) []byte { before[name] = data; return data })
 			f.etcd.down.Store(true)
 			f.Nodes[1].Freeze()
 			f.write(more)
-			f.cutPowerForGood(func() { harmLogs(f.Nodes[0], func(data []byte) []byte { return data[:bytes] }) })
+			f.cutPowerForGood(func() { f.Nodes[0].Disk.Damage(func(name string, _ []byte) []byte { return before[name] }) })
 			f.must(f.trySeal())
 			f.must(wal.Forget(f.ctx, f.Registry, f.log.Writer))
 			f.must(f.keeper.SweepSegments(f.ctx))
