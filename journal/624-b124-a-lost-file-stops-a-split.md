@@ -6,16 +6,16 @@ In the simulation, a tablet had a file with no sound copy, and served its other 
 
 ## Cause
 
-By reading: `lane.Split` measures each piece's share of the tablet's files, and fails if it cannot read one.
+`lane.Split` measures each piece's share of the tablet's files, and failed if it could not read one.
 
 ## Fix
 
-None yet. A drop of rows guesses the sizes that it cannot measure, and a split could too.
+A slice whose index is damaged or missing in every copy keeps the size that was guessed from its keys. While a copy is only out of reach, a split still fails and is tried again.
 
 ## Test
 
-`sim.TestBugATabletWithALostFileCannotSplit` is an expected failure.
+`sim.TestBugATabletWithALostFileCannotSplit` splits beside the lost file and within it. The lost rows still give errors.
 
 ## Cost
 
-None yet.
+The size of such a piece may be wrong.

@@ -2,16 +2,13 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/terntables/tern/internal/stored"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // The tablet serves its other keys, and so may be hot or grow. A split moves no data, but it measures each piece's share of every file.
 func TestBugATabletWithALostFileCannotSplit(t *testing.T) {
-	if testkit.KnownBug(t, 124) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		st.put("c1", "lost")
 		st.put("c9", "lost")
@@ -30,5 +27,11 @@ func TestBugATabletWithALostFileCannotSplit(t *testing.T) {
 		st.put("a", "sound")
 		st.must(st.admin.Split(st.within(serviceLimit), notes, []byte("b")))
 		st.expect("a", "sound")
+		st.must(st.admin.Split(st.within(serviceLimit), notes, []byte("c5")))
+		for _, row := range []string{"c1", "c9"} {
+			if got, err := get(st.within(5*time.Second), st.admin, row); err == nil {
+				t.Errorf("the file is lost, and yet row %q is %q", row, got)
+			}
+		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/lsm/memtable"
 	"github.com/terntables/tern/internal/sorted"
@@ -55,24 +56,32 @@ func (e *Env) InUse() []ids.File {
 
 // Measure returns c with the sizes of its slices taken from their indexes, in
 // place of the guesses that Restrict and Without make. Its files must be in use.
+// A slice whose index has no sound copy keeps its guess.
 func (e *Env) Measure(ctx context.Context, c Contents) (Contents, error) {
 	c.Slices = slices.Clone(c.Slices)
 	for i := range c.Slices {
-		s := &c.Slices[i]
-		n, err := e.cache.BytesIn(ctx, s.Section, s.Range)
-		if err != nil {
+		if n, err := e.measureSlice(ctx, c, &c.Slices[i]); err == nil {
+			c.Slices[i].Bytes = n
+		} else if !errs.Is(err, errs.Corrupt) {
 			return Contents{}, err
 		}
-		for _, hidden := range s.dropped(c.Drops) {
-			dead, err := e.cache.BytesWithin(ctx, s.Section, hidden)
-			if err != nil {
-				return Contents{}, err
-			}
-			n -= dead
-		}
-		s.Bytes = max(n, 0)
 	}
 	return c, nil
+}
+
+func (e *Env) measureSlice(ctx context.Context, c Contents, s *Slice) (int64, error) {
+	n, err := e.cache.BytesIn(ctx, s.Section, s.Range)
+	if err != nil {
+		return 0, err
+	}
+	for _, hidden := range s.dropped(c.Drops) {
+		dead, err := e.cache.BytesWithin(ctx, s.Section, hidden)
+		if err != nil {
+			return 0, err
+		}
+		n -= dead
+	}
+	return max(n, 0), nil
 }
 
 // edition is a Contents whose files are in use. Views count their references
