@@ -28,11 +28,11 @@ The number of schedules in `sim.TestSchedules` now grows with the cube of the ki
 
 The memtable's struct has 352 bytes, the marks count once, and it begins with room for just its first cell. That makes 512.
 
-Still open: the runs under the race detector, which skip the fixed scenarios.
+The race detector runs one in sixteen of the fixed scenarios, chosen by name, and all with `-all-scenarios`. Its runs stay smaller than plain ones, since it has one thread here.
 
 ## Test
 
-`sim.TestLastingFaults`, `memtable.TestBugASmallBufferMissesItsOriginalLimit`. `sim.TestBugTheRaceDetectorSeesNoScenario` is an expected failure.
+`sim.TestLastingFaults`, `memtable.TestBugASmallBufferMissesItsOriginalLimit`.
 
 ## Cost
 
@@ -42,3 +42,12 @@ Sixteen schedules with fixed seeds, of about a second each. `-runs` takes random
 
 Its test fails with the fix undone, at 792 bytes. The rest is from reading: the pools ignore the new small slices, and the one counter that can now overflow, of point reads, only chooses a layout.
 The named constant in `sim.TestSchedules` had the old value.
+
+## Second review
+
+400 fresh seeds of `sim.TestLastingFaults` had three failures, each a real fault: one of [B55](555-b55-a-leader-missed-the-storage-nodes.md) and two of [B56](556-b56-the-masters-missed-the-catalog.md).
+With those fixed, their seeds and 350 more passed. The sixteen fixed seeds passed twelve times over.
+
+The test that stood for the race detector's scenarios only checked a constant, and is gone. The detector now runs a share of them, in about 90 s of one core. No test guards that share.
+
+Every test in `detours_test.go` was seen to fail with its part of the fix taken out, or its condition turned round.

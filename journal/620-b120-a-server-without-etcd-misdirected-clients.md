@@ -19,3 +19,7 @@ A server whose last renewal has run out refuses the question as busy, and the cl
 ## Cost
 
 While etcd is away for longer than a lease, only the masters give the directory. The servers serve nothing then anyway.
+
+## Second review
+
+Its test fails without the fix. Otherwise this fix was read, and met only the schedules with lasting faults. Clients of an earlier version were not tried.

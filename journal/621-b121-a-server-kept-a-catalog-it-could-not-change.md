@@ -19,3 +19,7 @@ After such a wait has failed, the server reports the running nodes that it misse
 ## Cost
 
 That part of the catalog takes no writes for about 35 s before the server is fenced.
+
+## Second review
+
+Its test fails without the fix. It met the schedules with lasting faults, and the slow nodes of [B58](558-b58-a-server-missed-its-files.md), and was not broken.

@@ -17,6 +17,9 @@ import (
 	"github.com/terntables/tern/internal/clustertest"
 )
 
+// longestFault bounds each fault of TestSchedules. TestLastingFaults has longer ones.
+const longestFault = 12 * time.Second
+
 // faultsPerBudget is how many kinds of fault share one budget of schedules.
 const faultsPerBudget = 22
 
