@@ -37,3 +37,6 @@ Two more paths at the peer port, `/tern/raft-status` and `/tern/raft-entry/`. Th
 
 Forgotten votes and entries were argued through for three and five members, and no fault was found: every later majority has a member with the write that the others have just committed.
 But a copy of a master that only hangs kept its identity, and a committed write was lost: see [B116](616-b116-a-copy-shared-a-hung-masters-vote.md).
+
+A third reviewer broke the rule for a changed list. A copy of a lone master's folder, made while a second was joining, lists no other voter. It kept its vote, and if it heard no leader at once, it elected itself and denied a committed write:
+`etcd.TestBugAMemberThatWasAloneKeepsItsVoteAndLeadsAlone`. Such a member now rejoins. Copies from before the second began to join were already refused, since no other log has their last entry.

@@ -34,6 +34,13 @@ type trio struct {
 func newTrio(t *testing.T) *trio { return newTrioWith(t, nil) }
 
 func newTrioWith(t *testing.T, folder *certs.Folder) *trio {
+	c := planTrio(t, folder)
+	c.start(0, 1, 2)
+	return c
+}
+
+// planTrio starts no member.
+func planTrio(t *testing.T, folder *certs.Folder) *trio {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	c, peers := &trio{t: t, ctx: ctx}, map[string]string{}
 	for i := range c.configs {
@@ -47,7 +54,6 @@ func newTrioWith(t *testing.T, folder *certs.Folder) *trio {
 		cancel()
 		c.stop(0, 1, 2)
 	})
-	c.start(0, 1, 2)
 	return c
 }
 

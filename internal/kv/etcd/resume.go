@@ -225,6 +225,7 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 //
 // The data may list other members, and until it has caught up the member counts a majority of those. That is safe
 // if none of them will help it: it is cut off from those that are gone, and all the rest must have the latest write.
+// And it must need their help, so the data must list another voter.
 func (c MemberConfig) voterAmong(members []*etcdserverpb.Member) (id uint64, changed bool, _ error) {
 	id, err := storedID(c.Dir)
 	if err != nil {
@@ -241,7 +242,8 @@ func (c MemberConfig) voterAmong(members []*etcdserverpb.Member) (id uint64, cha
 	const mostThatNeedAll = 4 // With so many voters or fewer, all the others have what they committed without this one.
 	voters := slices.DeleteFunc(slices.Clone(members), func(m *etcdserverpb.Member) bool { return m.IsLearner })
 	changed = unknown || len(stored) != len(members)
-	if !votes || changed && len(voters) > mostThatNeedAll {
+	alone := !slices.ContainsFunc(stored, func(p peer) bool { return p.ID != id && !p.IsLearner })
+	if !votes || alone || changed && len(voters) > mostThatNeedAll {
 		return 0, false, fmt.Errorf("the members have changed since %s was last used", c.Dir)
 	}
 	return id, changed, nil

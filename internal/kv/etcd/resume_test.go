@@ -1,0 +1,63 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/kv"
+)
+
+// B68: a lone member is copied while the first of two others joins it. It later returns on that copy, by whose list it is a majority.
+func TestBugAMemberThatWasAloneKeepsItsVoteAndLeadsAlone(t *testing.T) { // Not parallel: a process has only one raftStatus.
+	c := planTrio(t, nil)
+	first := c.configs[0]
+	c.configs[0] = c.alone(0)
+	c.start(0)
+	for i := 1; i < 3; i++ {
+		c.configs[i].Founding, c.configs[i].Join = nil, true
+	}
+	c.configs[1].Waiting = func(why error) {
+		if errors.Is(why, errNoQuorum) && !exists(first.Dir+".copy") { // It has the data, and has yet to ask for its vote.
+			c.write(0, 1)
+			c.members[0].etcd.Server.Backend().ForceCommit()
+			must(t, copyFolder(first.Dir, first.Dir+".copy"))
+		}
+	}
+	c.start(1)
+	c.start(2)
+	c.stop(0)
+	c.lead(1) // After an election, no leader knows how much the first has.
+	c.lead(2)
+	c.write(2, 1)
+	_, err := c.members[2].inProcess().Txn(c.ctx, nil, kv.Op{Key: "acknowledged", Value: []byte("v")})
+	must(t, err)
+
+	must(t, errors.Join(os.RemoveAll(first.Dir), os.Rename(first.Dir+".copy", first.Dir)))
+	for _, other := range c.members[1:] { // As if the network failed just when it has asked them.
+		other.etcd.Server.CutPeer(c.members[0].etcd.Server.MemberID())
+		defer other.etcd.Server.MendPeer(c.members[0].etcd.Server.MemberID()) // Or else etcd panics when it stops.
+	}
+	c.configs[0] = first
+	c.start(0)
+	must(t, backoff.Until(c.ctx, func() error {
+		e, err := c.members[0].inProcess().Get(c.ctx, "acknowledged")
+		if err == nil && e.Revision == 0 {
+			t.Error("it denies a committed write")
+		}
+		return err
+	}))
+}
+
+// lead makes a member the leader.
+func (c *trio) lead(i int) {
+	server := c.members[i].etcd.Server
+	must(c.t, backoff.Until(c.ctx, func() error {
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		return server.MoveLeader(ctx, uint64(server.Leader()), uint64(server.MemberID()))
+	}))
+}
