@@ -21,14 +21,15 @@ The others keep the highest on their disks, and answer an earlier run as they wo
 A copy that finds no quorum can tell only those that it meets. A member that was off meanwhile cannot tell the original from one that was merely cut off, and may form a quorum with it.
 But that copy has proposed a timeline, so this is the case of a master that has been replaced: the storage nodes do not vouch for it.
 
-Only requests are checked, and not the answers on a stream that another member has opened to the original. The original calls the others as soon as it can, and so is stopped.
-One that can be called and cannot call out would not be. Nor is one stopped that has never restarted since it joined, while nothing answers at its address: it is only refused. Members of earlier versions refuse nobody.
+A member also sends on the streams that others open to it. So before it accepts one, it asks the caller for its own highest run (`withhold`). If that is a later one, or there is no answer, it can send only by requests, which are checked.
+A stream that is already open is not checked again: it does not outlast 5 s of silence, or the move of the address to the copy.
+An original that cannot call out is thus not heard, but not stopped. Nor is one stopped that has never restarted since it joined, while nothing answers at its address: it is only refused. Members of earlier versions refuse nobody.
 A caller that names another peer address is no run of that member, so a recovered copy of the cluster stops none of the original's masters.
 
 ## Test
 
 `etcd.TestBugACopyOfAHungMemberSharesItsVote`. Without the fix it lost the write three times of three.
-`TestBugAnExactCloneOfAHungMemberSharesItsVote` and `TestBugACopyThatFindsNoQuorumSharesAHungMembersVote` did so without the runs.
+`TestBugAnExactCloneOfAHungMemberSharesItsVote` and `TestBugACopyThatFindsNoQuorumSharesAHungMembersVote` did so without the runs. `TestBugAnOriginalThatCannotCallOutSharesItsVote` failed three times of three without `withhold`.
 `TestOnlyEarlierRunsAreRefused` and `TestAMemberReturnsAfterARunWithAHigherNumber` look for false alarms.
 
 ## Cost
@@ -36,7 +37,12 @@ A caller that names another peer address is no run of that member, so a recovere
 Two more files, and a sync of one on each master when another starts. A start asks the others once or twice, and waits up to 0.3 s longer for one that is frozen, or 3.3 s if it keeps its vote.
 A master whose disk and clock are both behind, and that starts before the others, exits once. A master whose folder was moved, or written by an earlier version, rejoins once, and has no vote for about a second.
 
+Each stream costs one call back when it opens. A master that can be called but cannot call out gets no new stream, and so counts as down.
+
 ## Second review
 
 No key was lost when a lone member's place changed, or when all three changed at once and were then restarted in turn. A new network card is such a change: that master rejoins once. A real reboot was not tried.
 It found that an exact clone, and a copy that found no quorum, still lost a committed write. The runs were added for those.
+
+A third reviewer showed that an original which cannot call out still helped commit a write, and added `withhold`. No master exited by itself in six runs of 140 s, with 310 random kills and pauses of one to three masters.
+Three runs had `withhold`. In four, each restart took this version or 7b6468c at random. A power cut that drops unsynced data was only read for: the file is synced before a run is used or acknowledged.

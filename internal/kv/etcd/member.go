@@ -146,10 +146,10 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 		cfg.AdvertisePeerUrls[0].Fragment = strconv.FormatUint(how.run, 10)
 	}
 	m.unconfirmed = fromOwnData && !how.keepsVote && c.Resumed != nil
-	err = m.start(ctx, c, cfg, how.gone)
+	err = m.start(ctx, c, cfg, how)
 	if err == nil && m.stalled(ctx, how) {
 		m.stop(false)
-		err = m.start(ctx, c, cfg, how.gone)
+		err = m.start(ctx, c, cfg, how)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
@@ -192,11 +192,12 @@ func (m *Member) inProcess() kv.Store {
 }
 
 // start runs etcd, cut off from the members that are gone, and serves its two ports.
-func (m *Member) start(ctx context.Context, c MemberConfig, cfg *embed.Config, gone []uint64) (err error) {
+func (m *Member) start(ctx context.Context, c MemberConfig, cfg *embed.Config, how startPlan) (err error) {
 	if m.ports, err = c.listen(ctx); err != nil {
 		return err
 	}
 	m.ports.unconfirmed.Store(m.unconfirmed)
+	m.ports.runs.own = how.run
 	if c.Certs != nil {
 		var kept string
 		kept, m.ports.releasePair = keptPair(c.Certs)
@@ -207,7 +208,7 @@ func (m *Member) start(ctx context.Context, c MemberConfig, cfg *embed.Config, g
 		m.ports.close()
 		return err
 	}
-	for _, id := range gone {
+	for _, id := range how.gone {
 		m.etcd.Server.CutPeer(types.ID(id))
 	}
 	m.ports.serve(m.etcd)

@@ -137,6 +137,9 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			return
 		}
 		if strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) {
+			if p.runs.withhold(w, r, e.Server, p.certs) {
+				return
+			}
 			defer cutOnRemoval(w, r, e.Server)()
 		}
 		if p.unconfirmed.Load() && strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) {

@@ -18,6 +18,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/terntables/tern/internal/atomicfile"
@@ -33,6 +34,7 @@ import (
 // One that finds no quorum cannot. It proposes a timeline, and the storage nodes then shut the earlier run's quorum out.
 //
 // etcd lets us add nothing to Raft's requests, but sends the member's own peer URL with each. The number is that URL's fragment.
+// A member also sends on the streams that others open to it, so it accepts one only if the caller knows of no later run.
 // A member that founds a cluster, is new to one, or is of an earlier version sends none, and counts as run 0.
 
 // runPath is followed by a member's ID and the number of a run, which is noted. The answer is the highest that is known.
@@ -44,6 +46,7 @@ const thisMember = "self"
 // runs has the highest run of each member. A run that cannot be written to the file is known until this process ends.
 type runs struct {
 	path    string
+	own     uint64 // This process's run.
 	mu      sync.Mutex
 	highest map[string]uint64 // By ID, in hex.
 }
@@ -82,21 +85,14 @@ func (r *runs) serve(w http.ResponseWriter, request *http.Request, server *etcds
 
 // refuse answers a request of Raft, and returns true, if it comes from a run that another has replaced.
 func (r *runs) refuse(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer, folder *certs.Folder) bool {
-	id, _ := types.IDFromString(request.Header.Get("X-Server-From"))
-	sender := server.Cluster().Member(id)
-	from, number, _ := strings.Cut(request.Header.Get("X-PeerURLs"), "#")
-	// A copy of the cluster at other addresses has the same IDs, and may call here while it replays its log. It replaces nobody.
-	if sender == nil || hostPort(from) != hostPort(sender.PeerURLs[0]) {
-		return false
-	}
-	run, _ := strconv.ParseUint(number, 10, 64)
-	if run == r.note(id.String(), run) {
+	sender, run := senderOf(request, server)
+	if sender == nil || run == r.note(sender.ID.String(), run) {
 		return false
 	}
 	if run == 0 {
 		ctx, cancel := context.WithTimeout(request.Context(), peerTimeout)
 		defer cancel()
-		_, err := tellRun(ctx, folder, sender.PeerURLs[0], uint64(id), 0)
+		_, err := tellRun(ctx, folder, sender.PeerURLs[0], uint64(sender.ID), 0)
 		if errors.Is(err, errNoRuns) { // The member has gone back to an earlier version.
 			return false
 		}
@@ -111,6 +107,36 @@ func (r *runs) refuse(w http.ResponseWriter, request *http.Request, server *etcd
 	}
 	http.Error(w, "a later run has replaced this one", code)
 	return true
+}
+
+// withhold answers a request for a stream, and returns true, unless the caller knows of no later run of this member.
+// One that can be called but cannot call out would otherwise never learn of such a run.
+func (r *runs) withhold(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer, folder *certs.Folder) bool {
+	caller, _ := senderOf(request, server)
+	if caller == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), peerTimeout)
+	defer cancel()
+	known, err := tellRun(ctx, folder, caller.PeerURLs[0], uint64(server.MemberID()), 0)
+	if errors.Is(err, errNoRuns) || err == nil && known <= r.own {
+		return false
+	}
+	http.Error(w, "a later run may have replaced this one", http.StatusServiceUnavailable)
+	return true
+}
+
+// senderOf returns the member from which a request of Raft comes, or nil, and its run.
+func senderOf(request *http.Request, server *etcdserver.EtcdServer) (_ *membership.Member, run uint64) {
+	id, _ := types.IDFromString(request.Header.Get("X-Server-From"))
+	sender := server.Cluster().Member(id)
+	from, number, _ := strings.Cut(request.Header.Get("X-PeerURLs"), "#")
+	// A copy of the cluster at other addresses has the same IDs, and may call here while it replays its log. It replaces nobody.
+	if sender == nil || hostPort(from) != hostPort(sender.PeerURLs[0]) {
+		return nil, 0
+	}
+	run, _ = strconv.ParseUint(number, 10, 64)
+	return sender, run
 }
 
 var errNoRuns = errors.New("it is of a version that does not number its runs")

@@ -1,14 +1,24 @@
 package etcd
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 // A member's disk and clock may both be behind a run that the others know of.
@@ -65,4 +75,78 @@ func TestOnlyEarlierRunsAreRefused(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// B116: a member hangs, and a copy of its folder runs for a while. The original then has its address back, but cannot call out.
+// It was sent entries in the others' requests, answered on the streams that they had opened, and so helped commit a write.
+func TestBugAnOriginalThatCannotCallOutSharesItsVote(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := planTrio(t, nil)
+	var reached atomic.Pointer[string] // The process that has the first member's address.
+	var muted atomic.Pointer[string]   // The ID whose first run cannot call out.
+	first := c.configs[0].ListenPeer
+	reached.Store(&first)
+	var proxies [3]*httptest.Server
+	for i, config := range c.configs {
+		proxy := &httputil.ReverseProxy{FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
+			to := config.ListenPeer
+			if i == 0 {
+				to = *reached.Load()
+			}
+			id, from := muted.Load(), r.In.Header.Get("X-Server-From")
+			firstRun := !strings.Contains(r.In.Header.Get("X-PeerURLs"), "#")
+			if id != nil && (from == *id && firstRun || strings.HasPrefix(r.In.URL.Path, runPath+*id) && *reached.Load() == first) {
+				to = ""
+			}
+			r.SetURL(&url.URL{Scheme: "http", Host: to})
+		}}
+		proxies[i] = httptest.NewServer(proxy)
+		t.Cleanup(func() { proxies[i].CloseClientConnections(); _ = proxies[i].Config.Close() })
+		config.Peers[config.Name] = hostPort(proxies[i].URL)
+	}
+	route := func(to string) {
+		reached.Store(&to)
+		for _, proxy := range proxies {
+			proxy.CloseClientConnections()
+		}
+	}
+	c.start(0, 1, 2)
+	c.lead(1)
+	c.write(0, 1)
+	original, own := c.members[0], c.configs[0]
+	defer original.closing.Do(func() { original.stop(false) })
+
+	muted.Store(new(original.etcd.Server.MemberID().String()))
+	route("")
+	copied := &c.configs[0]
+	copied.Dir, copied.ListenPeer, copied.ListenClient = own.Dir+".copy", testkit.Addr(t), testkit.Addr(t)
+	copied.Peers = map[string]string{own.Name: own.Peers[own.Name]} // It looks for no quorum, and so keeps its identity.
+	original.etcd.Server.Backend().ForceCommit() // So that the database does not change while it is copied.
+	must(t, copyFolder(own.Dir, copied.Dir))
+	route(copied.ListenPeer)
+	c.start(0)
+	c.write(0, 1)
+	c.stop(0)
+	c.lead(2) // After an election, no leader knows how much the copy has.
+	c.lead(1)
+	c.write(2, 1)
+
+	route(own.ListenPeer)
+	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
+	defer cancel()
+	c.write(2, 1)
+	last := c.members[1].etcd.Server.CommittedIndex()
+	_ = backoff.Until(ctx, func() error {
+		if original.etcd.Server.AppliedIndex() < last {
+			return io.EOF
+		}
+		return nil
+	})
+	c.stop(2)
+	ctx, cancel = context.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	if _, err := c.members[1].inProcess().Txn(ctx, nil, kv.Op{Key: "acknowledged", Value: []byte("v")}); err == nil {
+		t.Error("the original has helped commit a write that neither its copy nor the third member has")
+	}
 }
