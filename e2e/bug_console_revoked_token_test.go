@@ -80,21 +80,25 @@ func TestBugCutOffMasterShowsMetricsToRevokedToken(t *testing.T) {
 	standby := local.Node{Name: "standby", HTTP: testkit.Addr(t)}
 	tern(t, "master", "--name", standby.Name, "--listen", testkit.Addr(t), "--http", standby.HTTP, "--pprof",
 		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
-	shows := func(page string) bool {
+	scraper := r.token("scraper", api.Grants{Monitor: true})
+	shows := func(token, page string) bool {
 		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+standby.HTTP+page, nil)
 		r.must(err)
-		request.Header.Set("Authorization", "Bearer "+admin.Token)
+		request.Header.Set("Authorization", "Bearer "+token)
 		response, err := new(http.Transport{TLSClientConfig: admin.TLS, DisableKeepAlives: true}).RoundTrip(request)
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}
-	eventually(t, "the standby shows its metrics", func() bool { return shows("/metrics") })
+	eventually(t, "the standby shows its metrics", func() bool { return shows(admin.Token, "/metrics") && shows(scraper.Token, "/metrics") })
 
 	cut()
 	r.must(r.client.RevokeToken(r.ctx, "leaked"))
 	time.Sleep(10 * time.Second) // Two leases.
 	for _, page := range []string{"/metrics", "/debug/pprof/"} {
-		if shows(page) {
+		if shows(admin.Token, page) {
 			t.Errorf("10 s after it was revoked, the token is shown %s", page)
 		}
+	}
+	if !shows(scraper.Token, "/metrics") {
+		t.Error("a scraper's sound token has stopped working, so this master looks down")
 	}
 }

@@ -9,14 +9,17 @@ The console judged the token by the master's own copy, and then read with the ma
 ## Fix
 The row browser reads with its visitor's token, as a gateway does, so the server that has the rows judges it. The other pages ask the leader with calls that only nodes may make. Each first
 makes a small call to the leader with the visitor's token.
-The master's own `/metrics` and profiles are shown to a token only if etcd has confirmed its copy of the tokens within 5 s. Servers and storage nodes go on honouring their copies while the masters are down, as promised.
+The master's own `/metrics` and profiles are shown to a token only if etcd has confirmed its copy of the tokens within 5 s, but for the metrics to a token with `--monitor`. Servers and storage nodes go on honouring their copies while the masters are down, as promised.
 
 ## Test
 `TestBugConsoleServesRevokedToken` and `TestBugCutOffMasterShowsMetricsToRevokedToken`.
 
 ## Cost
 One more call to the leader for each of the console's questions, with TLS, and connections for each token in use: not measured.
-While etcd has no quorum, a scraper that uses a token gets no metrics from the masters, and sees them as down. One that uses a machine's certificate does.
+While etcd has no quorum, an admin's token without `--monitor` gets no metrics from the masters, and no token gets profiles. A machine's certificate does.
 
 ## Second review
 By reading, every page with rows, keys or names of tables is judged by a server or the leader. But 10 s after its revocation, a token was shown the `/metrics` and the profiles of a master that had lost etcd. The limit of 5 s was added for that.
+
+That limit broke the promise that tokens work while the masters are down (P70). Prometheus lost the master that was left, so `TernNodeDown` would name it too. The same test now shows that, and a token with `--monitor` keeps the metrics.
+A master that has lost etcd cannot tell whether such a token was revoked since, so it honours its copy, as a storage node does. Metrics name no table and no key.

@@ -40,7 +40,7 @@ type Site struct {
 	Certs   *certs.Folder // Nil without TLS, and then anyone may see anything.
 	Keyring *guard.Keyring
 	Log     *slog.Logger
-	// FreshTokensOnly closes the pages for operators to all tokens while the Keyring is stale.
+	// FreshTokensOnly closes the pages for operators to all tokens while the Keyring is stale, but for a monitor's metrics.
 	FreshTokensOnly atomic.Bool
 
 	mux      http.ServeMux
@@ -113,7 +113,9 @@ func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
 	if !listed {
 		right = access.Admin
 	}
-	if caller.Token != nil && right != access.Known && s.FreshTokensOnly.Load() {
+	// A scraper must still see the masters that are left when most are down.
+	scrapes := right == access.Monitor && caller.Token != nil && caller.Token.Monitor
+	if caller.Token != nil && right != access.Known && !scrapes && s.FreshTokensOnly.Load() {
 		if err := s.Keyring.CheckFresh(r.Context()); err != nil {
 			return caller, err
 		}
