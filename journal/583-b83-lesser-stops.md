@@ -56,3 +56,8 @@ Tests: `etcd.TestBugABadNewCertificateStopsNoConnection` and `TestEtcdIsGivenARe
 
 **Leases still have no checksum.** etcd writes their records. A checksum would have to go into the lease's ID, and no ID tells such a lease from one that an earlier version took, so a sound folder could be refused. It was not tried.
 `etcd.TestBugALeaseHasNoChecksum` is an expected failure.
+
+## Second review
+
+A master that started afresh no longer died with `tern up`, since only its first thread had that signal: `node.TestBugAProcessThatStartsAfreshOutlivesItsParent`. The signal is now passed on.
+On real processes, a master whose certificate file was cut short formed a quorum with one that restarted. The stranded node and the leases' checksum were not tried.

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
@@ -257,7 +256,7 @@ func (m *masterNode) replaceProcess(ctx context.Context, why error) {
 	m.Log.Error("starting the process again", "why", why)
 	_ = backoff.Sleep(ctx, leastLife-time.Since(processBegan))
 	if program, err := os.Executable(); err == nil && ctx.Err() == nil {
-		m.Log.Error("stopping", "why", syscall.Exec(program, os.Args, os.Environ()))
+		m.Log.Error("stopping", "why", execAgain(program))
 	}
 	os.Exit(1)
 }
