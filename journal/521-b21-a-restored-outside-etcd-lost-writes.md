@@ -42,5 +42,7 @@ Tests: `sim.TestBugOutsideEtcdRestoredAtOnceWithASmallBump`, `registry.TestLater
 
 Cost: the value has about 3 KB. It is written at each roll, sent with each stamp, and read at each check. The history keeps it for eight timelines. A lost race costs two more reads. Speed was not measured.
 
+Another reviewer had twelve nodes race for 53,060 stamps, with random delays, while the timeline ended 83 times. Each stamp followed its change and was held, and none was refused as lost.
+
 Still open: after a small bump, 512 stamps are written before any storage node that has the lost one reaches etcd (`registry.TestBugManyStampsHideALostOne`, an expected failure). And two marks are equal once in 65,535 times.
 A list without an end would grow with every roll. To refuse stamps while it is full would stop all logs whenever the storage nodes miss etcd.

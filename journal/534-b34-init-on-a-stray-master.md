@@ -38,3 +38,7 @@ A script that runs `tern init` before it starts the storage nodes needs the flag
 
 The time to serve varies because a server takes whichever master answers first, and tries again 2 s after each time that this is the stray. In one run it met the stray three times more after the real masters led.
 In six runs on a busy machine the cluster served 6 to 15 s after the real masters had started.
+
+The steps of docs/operations.md were followed with TLS on nine processes, without systemd. With two storage nodes `tern init` gave up with its reason, also after all masters were killed. With the third it succeeded, and a token was made at once.
+The other scripts that call it were read, and start three storage nodes first. The tests that were given `--without-stores` found a cluster before any storage node by design, and check what they did before.
+The wait for `server2` in `TestUpgradeWhileAnOldServerIsPaused` only makes sure of its premise.

@@ -26,3 +26,5 @@ On real processes, the replaced master was asked to list, describe, make, drop, 
 lost three of eight acknowledged changes: `accidents.TestBugReplacedMasterWithoutStoresTakesSettings`.
 
 The exception for tokens and settings has been removed, and that test passes.
+
+A token could be made straight after `tern init`, as docs/operations.md has it, on real processes with TLS.

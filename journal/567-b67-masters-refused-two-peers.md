@@ -27,3 +27,5 @@ It was read, and its accident passed again. Nothing was found.
 With five masters, of which one was removed, another that then lost its disk exited because `--peers` lists four: `accidents.TestBugMasterOnANewDiskRefusesFourPeers`.
 
 A master with no data now accepts an even number if one of its peers is listening, and that test passes. The masters of a new cluster all exit before they listen.
+
+That rule was read, and not attacked with a new test. Anything that accepts connections at a peer's address lets an even number through.

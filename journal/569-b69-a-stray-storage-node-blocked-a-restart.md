@@ -28,3 +28,5 @@ A new key in etcd, which earlier versions ignore. Each restart waits 3 s for the
 
 What is left is a node with a stamp that the records lack: the expected failure `accidents.TestBugStrayStoreWithALostStampBlocksTheRestart`. That node could abstain too.
 But the third machine of [B44](544-b44-most-domains-know-no-better.md) looks the same, and its objection then ends wrong answers. So the cluster still waits.
+
+`WentOnWithout` was read by a third reviewer, who found nothing. It was not attacked with a new test.

@@ -19,3 +19,7 @@ A master that waits to catch up counts the votes through the others' etcd, by th
 ## Cost
 
 Four more reads of etcd in each of its attempts, while a vote is open.
+
+## Second review
+
+It was read, and nothing was found. It was not attacked with a new test.

@@ -20,3 +20,7 @@ After 10 s in which it has found only a confirmed timeline that it does not know
 ## Cost
 
 If the right masters return after those 10 s, the server has to be started by hand. A service manager that restarts it whatever its status lets it join a copy, as any server that starts does.
+
+## Second review
+
+No server exited in six runs of 140 s of random kills and pauses of one to three masters, four of them with 7b6468c among the masters. The rest was only read.

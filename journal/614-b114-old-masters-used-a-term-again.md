@@ -36,6 +36,8 @@ The changed test is as strict as it was: it fails three times of three if a read
 `TestAnOldLeaderSurvivesAMemberWithALongerLog` failed once under the race detector, with no snapshot sent. It needs the old members' leader to have the later term, which since this fix depends on the second
 in which each member starts. That is the likely cause; the failure did not come again in 20 runs. Its setup now gives the old members that term, as that of `TestAMemberThatCannotAppendIsNoPartOfAQuorum` does.
 
+The eras were read by a third reviewer, who found nothing beyond what is left below. No wrong clock was tried again.
+
 ## What is left
 
 If the start with the wrong clock is one that the old disks have forgotten, the member that hung has the later term. It wakes, wins an election, and answers from its own records:

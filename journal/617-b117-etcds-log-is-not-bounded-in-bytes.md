@@ -22,3 +22,7 @@ The log can still have twice that, and what is written during the padding. etcd 
 ## Cost
 
 One watch inside each member. Under such writes only, 10,000 more entries for each 128 MiB, and a master that is off meanwhile rejoins. Not measured.
+
+## Second review
+
+It was read, and nothing was found. It was not attacked with a new test.
