@@ -42,3 +42,6 @@ In six runs on a busy machine the cluster served 6 to 15 s after the real master
 The steps of docs/operations.md were followed with TLS on nine processes, without systemd. With two storage nodes `tern init` gave up with its reason, also after all masters were killed. With the third it succeeded, and a token was made at once.
 The other scripts that call it were read, and start three storage nodes first. The tests that were given `--without-stores` found a cluster before any storage node by design, and check what they did before.
 The wait for `server2` in `TestUpgradeWhileAnOldServerIsPaused` only makes sure of its premise.
+
+`TestBugInitThatWaitsOnAStrayMasterStopsNobody` once failed on an overloaded machine, when `tern table create` timed out in etcd. Its only such command is in the setup that most accidents share, before any fault.
+It passed 40 runs of 40, eight at a time on three cores, where CI gives each slow test three. The setup was left as it is.

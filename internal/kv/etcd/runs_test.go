@@ -122,7 +122,7 @@ func TestBugAnOriginalThatCannotCallOutSharesItsVote(t *testing.T) {
 	copied := &c.configs[0]
 	copied.Dir, copied.ListenPeer, copied.ListenClient = own.Dir+".copy", testkit.Addr(t), testkit.Addr(t)
 	copied.Peers = map[string]string{own.Name: own.Peers[own.Name]} // It looks for no quorum, and so keeps its identity.
-	original.etcd.Server.Backend().ForceCommit() // So that the database does not change while it is copied.
+	original.etcd.Server.Backend().ForceCommit()                    // So that the database does not change while it is copied.
 	must(t, copyFolder(own.Dir, copied.Dir))
 	route(copied.ListenPeer)
 	c.start(0)
