@@ -4,11 +4,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"path"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern/internal/local"
+	"github.com/terntables/tern/internal/s3/s3test"
 	"github.com/terntables/tern/internal/testkit"
 )
 
@@ -81,4 +85,49 @@ func TestBugBucketThatCrawlsStopsRecovery(t *testing.T) {
 	if err := bucketProxyWithin(r, 90*time.Second, r.readAll); err != nil {
 		t.Fatalf("no row was ever in the bucket, and 90 s after the crash they cannot be read: %v; the status says %q", err, r.status().Notes)
 	}
+}
+
+// B60. Tablets have grown deep while a file in the bucket could not be read. Their server dies, and each request to the bucket then takes 2 s, which
+// does not count as a failure. An heir compacts such tablets before it serves them, and must not wait for the bucket for each in turn.
+func TestBugDeepTabletsWaitForASlowBucketInTurn(t *testing.T) {
+	testkit.Slow(t)
+	r, store := newBucketRig(t, local.Options{Servers: 1})
+	settings, err := r.client.Settings(r.ctx)
+	r.must(err)
+	settings.Automatic, settings.Pushback = false, false
+	r.must(r.client.SetSettings(r.ctx, settings))
+	for _, from := range []int{50, 100, 150} {
+		for i := range 10 {
+			r.must(r.client.Split(r.ctx, rigTable, rowKey(from+i)))
+		}
+	}
+	r.write(200)
+	flush := func() {
+		r.await("the rows are written again", func() error { return r.writeRows(r.ctx, 0, 200) })
+		r.must(r.client.Flush(r.ctx, rigTable))
+	}
+	flush()
+	first := slices.Collect(maps.Keys(store.Files(".sorted")))
+	store.Set(func(w http.ResponseWriter, request *http.Request, pass func(http.ResponseWriter)) {
+		if slices.ContainsFunc(first, func(name string) bool { return path.Base(name) == path.Base(request.URL.Path) }) {
+			http.NotFound(w, request)
+		} else {
+			pass(w)
+		}
+	})
+	r.kill("server-1") // So that no cache has those files. Every compaction now fails.
+	r.restart("server-1")
+	for range 24 {
+		flush()
+	}
+	r.kill("server-1")
+	store.Set(s3test.Slow(2 * time.Second))
+	r.restart("server-1")
+	began := time.Now()
+	if err := bucketProxyWithin(r, time.Minute, func(ctx context.Context) error { return r.writeRows(ctx, 0, 200) }); err != nil {
+		t.Fatalf("a minute after the crash its tablets take no write: %v", err)
+	}
+	t.Logf("all took writes after %v", time.Since(began))
+	store.Set(nil)
+	r.verify()
 }

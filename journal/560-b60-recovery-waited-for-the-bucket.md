@@ -15,8 +15,13 @@ and the tablet serves as it is. A 404 in answer to a write is a failure, so flus
 
 ## Test
 
-`TestBugBucketThatAnswers404StopsRecovery` and `TestBugBucketThatCrawlsStopsRecovery`. The limit of 10 s has no test of its own.
+`TestBugBucketThatAnswers404StopsRecovery` and `TestBugBucketThatCrawlsStopsRecovery`.
 
 ## Cost
 
 In a cluster with a bucket, what a recovery replays stays on the storage nodes, in three copies, until it is next compacted.
+
+## Second review
+
+The limit of 10 s was for each deep tablet, and they wait in turn. With 35 of them, and a bucket that took 2 s for each request, some took no write for over a minute: `e2e.TestBugDeepTabletsWaitForASlowBucketInTurn`.
+The tablets that a server inherits together now share one limit. So with many deep tablets, some serve uncompacted though the bucket is sound.

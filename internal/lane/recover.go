@@ -3,6 +3,7 @@ package lane
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
@@ -17,7 +18,7 @@ import (
 // Only a log of many times its heirs' memory leaves more.
 const deepestServed = 20
 
-// bucketPatience is how long such a tablet waits for a compaction that may have to read from the bucket.
+// bucketPatience is how long such tablets wait, all together, for compactions that may have to read from the bucket.
 const bucketPatience = 10 * time.Second
 
 // inheritance is the tablets that one heir has claimed from one log.
@@ -25,12 +26,15 @@ type inheritance struct {
 	*Lane
 	tablets  map[int]*held // By bequest.
 	takeOver func(*catalog.Row)
+	// bucketDeadline is bucketPatience after it is first called.
+	bucketDeadline func() time.Time
 }
 
 // replayFor replays a dead server's log into slices, and serves each tablet as soon
 // as it has its last.
 func (l *Lane) replayFor(claimed []*held, plan *replay.Plan, duty *replay.Duty, takeOver func(*catalog.Row)) error {
 	in := inheritance{Lane: l, tablets: map[int]*held{}, takeOver: takeOver}
+	in.bucketDeadline = sync.OnceValue(func() time.Time { return time.Now().Add(bucketPatience) })
 	byStart := map[rowID]*held{}
 	for _, h := range claimed {
 		byStart[rowID{h.table, string(h.keys.Start)}] = h
@@ -124,7 +128,7 @@ func (in *inheritance) trySave(batch []*held, onNodes, last bool, edit func(*rev
 func (in *inheritance) compactForReaders(h *held) {
 	ctx, cancel := in.ctx, func() {}
 	if h.data.Contents().BucketBytes() > 0 {
-		ctx, cancel = context.WithTimeout(ctx, bucketPatience)
+		ctx, cancel = context.WithDeadline(ctx, in.bucketDeadline())
 	}
 	defer cancel()
 	merge := func(r *revision, out *output) error { return mergeSlices(ctx, r, out) }
