@@ -114,11 +114,12 @@ func (a *app) acceptLossCommand() *cobra.Command {
 		Short: "Give up a dead server's last writes, when two disks have gone for good",
 		Long: `Serve a dead server's tablets again, when 'tern check' says that where its log ends is in doubt
 and the storage nodes that it names will never return. Run 'tern forget-store' on those first.
-It also gives up the records in the middle of that log of which every copy is damaged or gone.
+If every copy of a record in the middle of that log is damaged or gone, it gives up that record
+and the sound ones after it: the rest of its segment (up to 32 MiB), or of the catalog's log.
 ACKNOWLEDGED WRITES THAT ONLY THEY HAD ARE LOST, and this cannot be undone.`,
 		Example: "  tern accept-loss server-2",
 	}
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
-		return out.done(c.AcceptLoss(ctx, args[0]), "The log of %s now has only what its remaining copies do.", args[0])
+		return out.done(c.AcceptLoss(ctx, args[0]), "What the log of %s lacked has been given up.", args[0])
 	})
 }

@@ -350,7 +350,8 @@ func newPlan(segments []wal.Segment, heirs []*roster.Member, shares [][]catalog.
 			flushed = min(flushed, row.Replay.After)
 		}
 	}
-	plan.Segments = slices.DeleteFunc(segments, func(s wal.Segment) bool { return s.Last <= flushed })
+	// An heir of an earlier version would read a segment that has been given up, and so put the catalog's later commits after its hole.
+	plan.Segments = slices.DeleteFunc(segments, func(s wal.Segment) bool { return s.Last <= flushed || s.GivenUp == s.First })
 	return plan
 }
 
