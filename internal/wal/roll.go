@@ -81,12 +81,12 @@ func (w *Writer) due(open *link) bool {
 	full = full || open.record.First <= w.expired
 	// A roll stores the pending records twice. So while room is short and they are many, it waits, unless they cannot go on here.
 	waits := (view.Full || view.MaxWrite > 0) && open.queuedBytes-open.durableBytes > max(view.MaxWrite/8, ShortBytes/2)
-	good := open.count((*replica).responsive)
+	good, file := open.count((*replica).responsive), open.record.File // MayRoll's caller may meet the roll that closes the record.
 	w.mu.Unlock()
 	if waits && good >= registry.Quorum {
 		return false
 	}
-	volume, _ := view.Volume(open.record.File.Volume)
+	volume, _ := view.Volume(file.Volume)
 	excused := open.count(func(r *replica) bool { return r.node.Excused() || !slices.Contains(volume.Nodes[:], r.node) })
 	return full || open.count((*replica).live) < registry.Quorum ||
 		good < registry.Copies && view.MostHealthy() > max(good, registry.Quorum-1) ||
