@@ -26,3 +26,8 @@ Two tests count the work. Without the fix, `TestBugAChangeToOneRootReadsThemAll`
 
 A mirror of 1,700 records lags up to 26 ms more. A backup's rows are written to, and read from, fewer servers. A restored table begins with the backup's large tablets of the catalog, which then split by size.
 Backups that an earlier version made keep their cuts until they are deleted.
+
+## Second review
+
+`TestBugBackupsDrownEtcd` is stricter with 30 backups than with 2, and its limits are unchanged. On three cores that also compiled it took 46 s, and the table was served 12 s after the power cut, of 60 allowed.
+Sharing those cores with two other clusters, it took 60 s and 15 s; with the linter and other tests, 82 s and 14 s. The rest of the fix was only read.

@@ -32,3 +32,5 @@ Overlapping copies of backups have now been run, and no file was deleted for 12 
 did not hold the collector up, in seven runs.
 
 Copies and restores are now passed over too, if they began after their source backup had been surveyed, and that test passes.
+
+After that change, a table's only file was passed through 15 rounds of backup, copy and restore, each source deleted at once, against surveys of three speeds. It was kept (`sim.TestFilesThatPassFromCloneToCloneAreKept`). With every clone passed over, that test fails.

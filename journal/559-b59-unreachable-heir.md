@@ -26,3 +26,5 @@ In the simulation the masters were cut from an heir at each of its first 14 step
 that an administrator asked for. But the tablet of a stopping server stayed unserved, since `handOver` opens it with no limit: `sim.TestBugAnUnreachableReceiverKeepsAStoppedServersTablet`.
 
 Every order to open tablets now ends once its server has stopped answering, and that test passes.
+
+The last of these changes was only read, and its test was run again. Nothing was found.

@@ -27,3 +27,10 @@ A recovery takes the locks for one attempt at a time. After a failure it saves e
 On nearly full disks the log is as large as the uncompressed writes, so it is flushed more often and writers are refused sooner. Earlier versions pass over the padding, as over any table that they do not replay.
 
 What was logged while room was ample is not padded. If that shrinks in the log by far more than in files, and many servers hold gigabytes of it as the disks fill, it can still outgrow the reserve. Its table can then be dropped, or storage added.
+
+## Second review
+
+Sixteen writers kept a padded log busy on small disks, and its heirs replayed it. Every row had its last value (`sim.TestABusyLogRollsOnSmallDisks`). That 7b6468c passes over the padding was only read in its source.
+
+**Still open:** a log from times of ample room can outgrow its reserve, and its tablets are then not recovered. `sim.TestBugALogFromAmpleTimesOutgrowsItsReserve` is an expected failure.
+Padding always would close that, but every log would then be as large as its uncompressed writes.

@@ -24,3 +24,5 @@ None is known.
 
 The drop worked after each of the faults of [B62](562-b62-deep-tablet-stopped-recovery.md)'s review. It hung once earlier drops had filled the tablet's 32 KiB of dropped ranges,
 which only a compaction clears: `sim.TestBugEarlierDropsBlockTheDropOfALostFilesKeys`. Such a drop is now taken at any size, since it removes a whole slice ([B79](579-b79-drops-waited-for-the-bucket.md)).
+
+The last of these changes was only read, and its test was run again. Nothing was found.

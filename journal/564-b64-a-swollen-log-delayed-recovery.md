@@ -20,3 +20,7 @@ So a segment has about 512 MiB of cells at the most, and a small tablet that kee
 ## Cost
 
 Writes that compress by more than 16 to 1 roll the log and flush old tablets more often. A log that an earlier version wrote is replayed as slowly as before.
+
+## Second review
+
+The fix was only read, and its tests were run again. Nothing was found.

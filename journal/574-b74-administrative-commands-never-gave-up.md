@@ -31,3 +31,5 @@ With every server paused, `split`, `merge`, `move`, `compact`, `flush`, `create`
 A flush or a backup that waited over a minute for the merging of a tablet with too many files was also ended, though the merging got on (`TestBugABackupDoesNotOutlastTheMergingThatItWaitsFor`).
 The server's reply now says `Advancing` if its merges have written anything since the last such order, unless that tablet's last merge failed. So merges that fail again and again, or hang,
 are no progress (`TestABackupGivesUpOnMergesThatKeepFailing`).
+
+The last of these changes was only read, and its test was run again. Nothing was found.

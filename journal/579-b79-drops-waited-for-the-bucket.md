@@ -20,3 +20,7 @@ A drop that removes a whole slice is taken at any size, since that is the cure f
 ## Cost
 
 Such a tablet's row can grow by 512 KiB. Compaction still brings that back to 16 KiB, and once a fault is over, an untiered tablet's drops wait for it.
+
+## Second review
+
+The fix was only read, and its tests were run again. Nothing was found.

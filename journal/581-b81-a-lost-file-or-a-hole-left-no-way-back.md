@@ -24,3 +24,12 @@ In the simulation: `TestBugALostFileOfTheCatalogLeavesNoWayBack`, `TestALostFile
 ## Cost
 
 A segment's record has the new field `GivenUp`. A server of an earlier version ignores it, and stays stuck at the hole. Tables get their IDs one at a time, and the drop of a table first reads two of its rows.
+
+## Second review
+
+In the simulation the leader was killed at each of its first 24 writes to etcd from the start of `tern accept-loss` for the catalog's log, and the command was repeated. No row was lost (`TestTheCatalogsLogIsEndedThoughTheLeaderDies`).
+The drop of a lost table took no row of eight tables that were made meanwhile (`TestTheDropOfALostTableSparesThoseThatAreBeingMade`).
+
+Reading found that heirs share the segments of a log. So one of an earlier version could replay the catalog's later segments, while a newer one stopped at the hole.
+A plan now leaves out the segments that were given up whole (`assign.TestBugAnOlderHeirIsGivenASegmentThatWasGivenUp`, which failed before). That was not run with an old program.
+The command's help said that only the damaged records go. It now says that sound ones after them go too.

@@ -61,3 +61,6 @@ Tests: `etcd.TestBugABadNewCertificateStopsNoConnection` and `TestEtcdIsGivenARe
 
 A master that started afresh no longer died with `tern up`, since only its first thread had that signal: `node.TestBugAProcessThatStartsAfreshOutlivesItsParent`. The signal is now passed on.
 On real processes, a master whose certificate file was cut short formed a quorum with one that restarted. The stranded node and the leases' checksum were not tried.
+
+A client whose requests take 6 s is still overtaken without end: `sim.TestBugADropOfRowsFromVeryFarIsOvertakenWithoutEnd` is an expected failure. A longer wait would let one unused ticket hold up a table's drops for as long.
+The changes to export and to huge tables were only read, and nothing was found.

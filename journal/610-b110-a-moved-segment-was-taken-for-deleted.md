@@ -27,3 +27,5 @@ Each of the three new members was made to run, be down or have an empty disk, in
 A member's word counts even if its disk is new.
 
 A member that is a stand-in no longer counts, and that test passes. If two are, the log waits for the third.
+
+The last of these changes was only read, and its test was run again. Nothing was found.

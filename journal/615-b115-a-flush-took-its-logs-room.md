@@ -31,3 +31,7 @@ With only the first of these, 1 trial in 480 failed, and with both none. On near
 
 `sim.TestBugAFlushOfManyTabletsTakesItsLogsRoom` still failed in 8 of 90 trials. Nodes that have become full report no limit on writes, which the flush took for ample room.
 It now waits for the log then too, and 150 trials passed.
+
+Can a roll now wait for ever? With sixteen writers on disks of 24 MiB, segments grew to 9 MiB, where they had 3.5 without the wait. Writers are then refused, and the log rolls.
+No server gave up its log, and without the wait some did in five runs of five (`sim.TestABusyLogRollsOnSmallDisks`).
+`MayRoll` read the open segment's record without the lock under which a roll closes it. That was found by reading, has no test, and is mended.

@@ -38,3 +38,11 @@ A queue at the master would have been fair, but no faster, so callers with short
 ## Cost
 
 An order stays open at its server for up to a second, where it was refused and repeated. A tablet pauses no more often than before, but its dropped ranges can reach their limit sooner, and further drops then wait for compaction.
+
+## Second review
+
+Twelve callers whose drops ran out within half a second shared a tablet with three patient ones. No drop took another client's next write, and every patient one succeeded (`sim.TestDropsThatRunOutHarmNoneThatWaitWithThem`).
+
+**Still open.** If the hasty callers write their rows themselves, they first call off their drops. Each call-off begins an epoch and raises the ticket, which voids the others' orders. Patient drops then took up to 29 s, or failed after 30 s,
+as they did before this fix. `sim.TestBugCallOffsStarveOtherDrops` is an expected failure. Committing the drops that are in time without those that have run out was tried, and did not help.
+Call-offs could wait for lower tickets as drops do, but writes wait for call-offs.

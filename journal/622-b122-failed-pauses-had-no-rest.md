@@ -20,3 +20,7 @@ Every attempt that fails after it has stopped writes for a quarter of a second i
 ## Cost
 
 A change of a tablet that has failed slowly is tried again a second later.
+
+## Second review
+
+The fix was only read, and its tests were run again. Nothing was found.

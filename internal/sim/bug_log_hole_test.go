@@ -74,36 +74,41 @@ func holeInALog(t *testing.T, nodeGone bool) {
 	})
 }
 
+// holeInTheCatalogsLog kills the catalog's server, whose first segment has no copy. The notes a, d and z have been written.
+func (st *stage) holeInTheCatalogsLog() {
+	roots, err := st.registry.Roots(st.ctx)
+	st.must(err)
+	st.must(st.order(st.within(serviceLimit), control.Order{Verb: control.Flush}, roots[0].Location))
+	writer := roots[0].Location.Owner.Incarnation
+	roll := func() { // The rows of a table with long keys fill a segment.
+		for n := len(st.segmentsOf(writer, ids.CatalogLane)); len(st.segmentsOf(writer, ids.CatalogLane)) == n; {
+			var cuts [][]byte
+			for range 100 {
+				cuts = append(cuts, []byte(noise(2000)))
+			}
+			name := fmt.Sprint("filler", time.Now().UnixMilli())
+			st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: name, Families: []tern.Family{{Name: "f"}}}, cuts...))
+		}
+	}
+	st.put("a", "flushed")
+	st.must(st.admin.Flush(st.within(serviceLimit), notes))
+	st.must(st.admin.Split(st.within(serviceLimit), notes, []byte("c")))
+	roll()
+	st.put("d", "flushed later")
+	st.must(st.admin.Flush(st.within(serviceLimit), notes))
+	st.put("z", "logged")
+	time.Sleep(3 * time.Second)
+	st.zeroEverywhere(st.segmentsOf(writer, ids.CatalogLane)[0].File, 0)
+	st.cataloger.kill()()
+	time.Sleep(serviceLimit)
+}
+
 // The hole has the commits of a flush and a split. The running servers' rows take their place.
 func TestBugAHoleInTheCatalogsLogLeavesNoWayBack(t *testing.T) {
 	s := calm()
 	s.rate = 1
 	onStage(t, s, func(st *stage) {
-		roots, err := st.registry.Roots(st.ctx)
-		st.must(err)
-		st.must(st.order(st.within(serviceLimit), control.Order{Verb: control.Flush}, roots[0].Location))
-		writer := roots[0].Location.Owner.Incarnation
-		roll := func() { // The rows of a table with long keys fill a segment.
-			for n := len(st.segmentsOf(writer, ids.CatalogLane)); len(st.segmentsOf(writer, ids.CatalogLane)) == n; {
-				var cuts [][]byte
-				for range 100 {
-					cuts = append(cuts, []byte(noise(2000)))
-				}
-				name := fmt.Sprint("filler", time.Now().UnixMilli())
-				st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: name, Families: []tern.Family{{Name: "f"}}}, cuts...))
-			}
-		}
-		st.put("a", "flushed")
-		st.must(st.admin.Flush(st.within(serviceLimit), notes))
-		st.must(st.admin.Split(st.within(serviceLimit), notes, []byte("c")))
-		roll()
-		st.put("d", "flushed later")
-		st.must(st.admin.Flush(st.within(serviceLimit), notes))
-		st.put("z", "logged")
-		time.Sleep(3 * time.Second)
-		st.zeroEverywhere(st.segmentsOf(writer, ids.CatalogLane)[0].File, 0)
-		st.cataloger.kill()()
-		time.Sleep(serviceLimit)
+		st.holeInTheCatalogsLog()
 		st.must(st.admin.AcceptLoss(st.within(serviceLimit), st.cataloger.Name))
 		st.expect("a", "flushed")
 		st.expect("d", "flushed later")

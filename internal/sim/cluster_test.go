@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,8 @@ type cluster struct {
 	clients                  []*world.Host
 
 	remembered sync.Map // From a storage node's name to the last timeline.Position that it has synced.
+
+	shrunk atomic.Int64 // Unless it is zero, the capacity of the storage nodes that start from now on.
 }
 
 // program is what a node runs.
@@ -113,7 +116,7 @@ func (c *cluster) runStore(ctx context.Context, p clustertest.Parts, on *world.P
 		}
 		return store.Run(ctx, store.Config{
 			Name: p.Name, Domain: p.Name, Addr: p.Name, Listener: p.Listener, FS: folder, Registry: p.Registry, Pool: p.Pool, Log: p.Log,
-			Clock: p.Clock, Capacity: s.capacity,
+			Clock: p.Clock, Capacity: cmp.Or(c.shrunk.Load(), s.capacity),
 		})
 	})
 	if err != nil {
