@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"context"
+	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -108,4 +112,56 @@ func TestBugTwoFlippedBitsBesideZerosAreTakenForAHole(t *testing.T) {
 			})
 		})
 	}
+}
+
+// withZeros returns a value that does not compress, and so is logged with its sector of zeros.
+func withZeros(seed byte) string {
+	value := make([]byte, 64<<10)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(value)
+	clear(value[30_000:31_100])
+	return string(value)
+}
+
+// Each is the log's last record, and every other one ends a segment.
+func TestLoneRecordsWithZerosAreAcknowledgedAcrossRollsAndKills(t *testing.T) {
+	onStage(t, oldRecordsSetting(), func(st *stage) {
+		for i := range 12 {
+			victim := append(st.stores[:3:3], st.owner)[i%4]
+			trap := st.lieInWait(i/4, step(st.stores[0].Host, "sync", nil), func(world.Step) (world.Fate, func()) {
+				go func() { victim.kill()() }()
+				return world.Proceed, func() {}
+			})
+			st.eventually(serviceLimit, func(ctx context.Context) error { return put(ctx, st.admin, fmt.Sprint("a", i), withZeros(byte(i))) })
+			trap.end()
+			time.Sleep(3 * time.Second)
+		}
+		st.blackout(nil)()
+		for i := range 12 {
+			st.expect(fmt.Sprint("a", i), withZeros(byte(i)))
+		}
+	})
+}
+
+// Until a later record shows it durable, such a write could still be lost to damage. So no reader may see it.
+func TestBugAReadSeesARecordWithZerosBeforeItIsSafe(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "old")
+		time.Sleep(5 * time.Second)
+		var synced sync.Map
+		defer st.always(world.Late, func(s world.Step) bool {
+			if s.What != "sync" || !strings.HasSuffix(s.On, ".log0") {
+				return false
+			}
+			_, again := synced.LoadOrStore(s.Host, true)
+			return again
+		})()
+		var acknowledged atomic.Bool
+		ctx := st.within(serviceLimit)
+		go func() { acknowledged.Store(put(ctx, st.admin, "a", withZeros(0)) == nil) }()
+		time.Sleep(200 * time.Millisecond)
+		st.expect("a", "old")
+		if acknowledged.Load() {
+			t.Error("the write has been acknowledged after one sync")
+		}
+	})
 }

@@ -154,7 +154,8 @@ func (m *Merge) DamagedTails() (copies uint8) {
 		if inSector := (from + int64(size)) % sectorBytes; next != nil && !followed && inSector > 0 && inSector < crc32.Size {
 			size++ // Nor are a few zeros at a header's end a lost sector, if that sector has other bytes.
 		}
-		if b := w.get(from, size); len(b) > 0 && (!torn(b, from, followed) || sound && oneBitOff(b, from, h.payloadSum)) {
+		b := w.get(from, size)
+		if len(b) > 0 && (!torn(b, from, followed) || sound && (oneBitOff(b, from, h.payloadSum) || endsInOwnZeros(b, from, h.payloadSum))) {
 			copies |= 1 << i
 		}
 	}
@@ -189,15 +190,29 @@ func oneBitOff(payload []byte, at int64, sum uint32) bool {
 	inHole := true
 	for i, b := range slices.Backward(payload) {
 		inHole = b == 0 && (inHole || (at+int64(i)+1)%sectorBytes == 0)
-		for range 8 {
-			carry := remainder >> 31
-			remainder = (remainder^carry*crc32.Castagnoli)<<1 | carry
-		}
+		remainder = undivide(remainder, 1)
 		if !inHole && remainder <= math.MaxUint8 && bits.OnesCount32(remainder) == 1 {
 			return true
 		}
 	}
 	return false
+}
+
+// endsInOwnZeros reports whether a payload that begins at an offset looks torn only for a few zeros at its
+// end, and would not have its checksum with any other bytes in their place.
+func endsInOwnZeros(payload []byte, at int64, sum uint32) bool {
+	rest := bytes.TrimRight(payload, "\x00")
+	zeros := len(payload) - len(rest)
+	return zeros < crc32.Size && !torn(rest, at, false) && undivide(sum^crc32.Checksum(payload, castagnoli), zeros)>>(8*zeros) != 0
+}
+
+// undivide takes a checksum's remainder back by so many bytes.
+func undivide(remainder uint32, count int) uint32 {
+	for range 8 * count {
+		carry := remainder >> 31
+		remainder = (remainder^carry*crc32.Castagnoli)<<1 | carry
+	}
+	return remainder
 }
 
 // window buffers one copy.

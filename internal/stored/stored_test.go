@@ -230,3 +230,23 @@ func TestLostSectorsAreNoDamageWhereverTheyCutAHeader(t *testing.T) {
 		}
 	}
 }
+
+// One record in 256 ends in a zero byte. So does one whose end was not saved, but there the checksum is wrong by that end alone.
+func TestBugDamageBeforeALastZeroByteIsTakenForATear(t *testing.T) {
+	for zeros := 1; zeros <= 3; zeros++ {
+		for at := 2*sectorBytes - 140; at < 2*sectorBytes-100; at++ { // Its end passes that of a sector.
+			damaged := secondRecord(bytes.Repeat([]byte("x"), 100-zeros), make([]byte, zeros))
+			damaged[HeaderBytes+10] ^= 0x13
+			torn := secondRecord(bytes.Repeat([]byte("x"), 100))
+			clear(torn[len(torn)-zeros:])
+			for _, after := range []string{"", "\x00", "more"} {
+				if !tailIsDamaged(t, at, append(damaged, after...)) {
+					t.Fatalf("a record at %d with %d zeros of its own, before %q, is taken for torn", at, zeros, after)
+				}
+				if after != "" && tailIsDamaged(t, at, append(torn, after...)) {
+					t.Fatalf("a record at %d that has lost %d bytes, before %q, is taken for damaged", at, zeros, after)
+				}
+			}
+		}
+	}
+}

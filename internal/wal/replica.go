@@ -183,7 +183,7 @@ func (r *replica) send(call *rpc.Call) {
 // Many single rows in one call are as large as a batch, but say that they cannot.
 func (r *replica) gather(message [][]byte) {
 	w, size := r.writer, sizeOf(message)
-	worthwhile := w.Last()-w.Durable() > 1 && (size >= batchBytes*len(message) || w.atLeisure()) && size < enoughBytes
+	worthwhile := w.Last()-w.synced() > 1 && (size >= batchBytes*len(message) || w.atLeisure()) && size < enoughBytes
 	for i := 0; worthwhile && i < gatherTimes && !w.hasUrgent() && backoff.Sleep(r.ctx, gatherTime) == nil; i++ {
 		w.mu.Lock()
 		worthwhile = (w.atLeisure() || time.Since(r.link.queuedAt) < lull) && sizeOf(r.queue) < enoughBytes/2

@@ -97,9 +97,9 @@ func (w *Writer) due(open *link) bool {
 // volume has. The fault is then likely this machine's, and its server's lease would
 // keep the tablets from one that could serve them.
 func (w *Writer) giveUpIfCutOff() {
-	for since, durable := time.Now(), w.Durable(); backoff.Sleep(w.ctx, stallAfter/2) == nil; {
-		if w.responsive() || w.Durable() > durable || !w.config.Files.View().Writable() {
-			since, durable = time.Now(), w.Durable()
+	for since, durable := time.Now(), w.synced(); backoff.Sleep(w.ctx, stallAfter/2) == nil; {
+		if w.responsive() || w.synced() > durable || !w.config.Files.View().Writable() {
+			since, durable = time.Now(), w.synced()
 		} else if time.Since(since) >= cutOffAfter {
 			w.giveUp(errs.New(errs.Unknown, "log %v is cut off from storage nodes that are running", w.config.Log))
 		}
@@ -243,10 +243,10 @@ func (w *Writer) newLink(volume files.Volume) *link {
 func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 	var closed *Segment
 	w.mu.Lock()
-	w.open, next.record.First = append(w.open, next), w.Durable()+1
+	w.open, next.record.First = append(w.open, next), w.synced()+1
 	if old != nil {
 		closed = new(old.record)
-		closed.Closed, closed.Last, closed.Bytes = true, w.Durable(), old.durableBytes
+		closed.Closed, closed.Last, closed.Bytes = true, w.synced(), old.durableBytes
 	}
 	for _, record := range w.pending {
 		next.enqueue(record)

@@ -145,7 +145,7 @@ func (w *Writer) enqueue(urgency Urgency, record stored.Record) ids.Position {
 	}
 	position := ids.Position(w.last.Add(1))
 	if w.ctx.Err() == nil {
-		record.Stamp(w.config.Log, position, w.Durable())
+		record.Stamp(w.config.Log, position, w.synced())
 		w.pending = append(w.pending, record)
 		for _, l := range w.open {
 			l.enqueue(record)
@@ -162,8 +162,11 @@ func (w *Writer) Weigh(surplus int64) {
 	w.open[len(w.open)-1].surplus += surplus
 }
 
-// Durable returns the position up to which records are synced on two nodes.
-func (w *Writer) Durable() ids.Position { return ids.Position(w.durable.Load()) }
+// Durable returns the position up to which records may be acknowledged, and so read.
+func (w *Writer) Durable() ids.Position { return ids.Position(w.settled.Load()) }
+
+// synced returns the position up to which records are synced on two nodes.
+func (w *Writer) synced() ids.Position { return ids.Position(w.durable.Load()) }
 
 // Last returns the position of the latest Append.
 func (w *Writer) Last() ids.Position { return ids.Position(w.last.Load()) }
@@ -270,6 +273,9 @@ func (w *Writer) OutOfRoom() bool { return w.config.Files.View().Full }
 // MaxWrite returns about how many more bytes the storage nodes could take and flush, or
 // zero if they have ample room. A writer that is given more may have to give up.
 func (w *Writer) MaxWrite() int64 { return w.config.Files.View().MaxWrite }
+
+// Spare returns about how many bytes the log could still take while it is OutOfRoom.
+func (w *Writer) Spare() int64 { return w.config.Files.View().Spare }
 
 // Done is closed once the writer has given up for good: it was fenced, cut off
 // from the storage nodes, refused room for its records, or closed.

@@ -19,7 +19,7 @@ type zeroed struct {
 
 // settleRecords follows each rise of durable. It needs w.mu.
 func (w *Writer) settleRecords() {
-	durable := w.Durable()
+	durable := w.synced()
 	w.zeroed = slices.DeleteFunc(w.zeroed, func(z zeroed) bool { return z.proof != 0 && z.proof <= durable })
 	var proof ids.Position
 	for i := range w.zeroed {
