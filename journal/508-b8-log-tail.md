@@ -82,8 +82,22 @@ A holder whose mark is beyond the end that a seal has found counts as a loss, an
 `wal.TestALongerTailThatTurnsUpLateIsKeptAndReported` needs a loss that goes unnoticed, so it now takes the whole disk back and not only the log.
 
 **The cost is a second sync, in series, for every sync of a log.** It overwrites 12 bytes in place. A write waits for both. The effect on the fleet's rate was not measured. Each segment has one more file, which earlier versions leave alone.
-A segment that an earlier version wrote has no mark, and is judged as before. So is one whose mark is destroyed too, or goes back with it: that is what is left. The registry may then know that the same disk has lost bytes of
-another log, and that is still not held against it.
+A segment that an earlier version wrote has no mark, and is judged as before. So is one whose mark is destroyed too, or goes back with it: that is what is left.
 
 After the loss, [B33](533-b33-a-client-followed-a-copy.md)'s check kept the running clients from the whole cluster. That was right, and stays: a log had been sealed before a place that had been acknowledged to them.
 A client does not know which of its rows that concerns, and to go on would have given it wrong answers.
+
+## Second review of the zeros, and of what is left
+
+- Where there is no mark, several wrong bits still passed for a tear in a record that ends in a zero byte. That needs no second sync. If only a record's last one to three bytes were lost, other bytes in their
+  place give it its checksum, and undoing the division shows whether any do. If none do it is damaged (`stored.TestBugDamageBeforeALastZeroByteIsTakenForATear`, which failed before, and checks true tears too).
+- Readers saw a record with zeros before it could be acknowledged. They now see it only then (`sim.TestBugAReadSeesARecordWithZerosBeforeItIsSafe`, which failed before).
+- Lone records with zeros were acknowledged and kept across rolls, kills of each storage node and of the server, and a power cut (`sim.TestLoneRecordsWithZerosAreAcknowledgedAcrossRollsAndKills`).
+  That the replay of 7b6468c passes over the empty record was only read.
+- Ordinary writes do not need that record. Of 930 encoded batches of 1 to 10,000 cells, none had such zeros: 8-byte counters, random numbers, numbers that are nearly all zero, zero-filled values of 8 bytes to 1 MiB, and values half of zeros.
+- The test that was replaced asked for a verdict that one record's bytes cannot give. The new one requires the same write to survive, with the same two bits and with more, so it is as strict.
+- A disk that undoes a log and its mark may still be shown up by another log, of which the registry has heard more. So a seal that goes on without one disk now also reads, on each restarted node, the last synced bytes
+  of the other open segments of the same run, and a cut in any counts as a loss. A seal that finds a cut records it for those segments before it mends its own
+  (`wal.TestBugADiskThatUndoesOneLogIsBelievedForAnother`, whose two cases failed before). A cut goes unnoticed if a seal with two witnesses has mended it first.
+  Such a seal lists all segments, and reads a key and 512 bytes for each that is open on those nodes; not measured. After such a cut, all logs that the disk shares with an absent node wait for that node.
+- For a disk that shows no loss anywhere, the argument that there is no fix stands. The client is a third witness, but it may die in the same power cut. The second node's memory is one too, and the power cut erases it.

@@ -8,8 +8,10 @@ import (
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/stored"
 	"github.com/terntables/tern/internal/storerpc"
 )
 
@@ -66,15 +68,16 @@ func (s *sealer) findCuts(ctx context.Context, holders []testimony) (registry.Pr
 	var found registry.Progress
 	failures := make([]error, len(holders))
 	parallel.Each(len(holders), holders, func(i int, t testimony) {
-		n := min(known.Synced[i], probeBytes)
-		if n == 0 || t.err != nil || t.witness || t.wentBack {
+		if t.err != nil || t.witness || t.wentBack {
 			return
 		}
-		failures[i] = storerpc.Fetch(ctx, s.files.Pool(), t.node.Node, s.name, known.Synced[i]-n, int(n), func(data []byte) {
-			found.CutShort[i] = int64(len(data)) < n || !slices.ContainsFunc(data, func(b byte) bool { return b != 0 })
-		})
-		if errs.Is(failures[i], errs.NotFound) {
-			found.CutShort[i], failures[i] = true, nil
+		found.CutShort[i], failures[i] = s.lacks(ctx, t.node, s.segment, known.Synced[i])
+		switch {
+		case failures[i] != nil:
+		case found.CutShort[i]:
+			failures[i] = s.spreadCut(ctx, t)
+		case !known.CutShort[i] && count(holders, testimony.mayHaveMore) > 0:
+			found.CutShort[i], failures[i] = s.cutElsewhere(ctx, t)
 		}
 	})
 	known, err = s.registry.AddProgress(ctx, s.segment, found) // This also learns what a rival found before it mended.
@@ -82,6 +85,63 @@ func (s *sealer) findCuts(ctx context.Context, holders []testimony) (registry.Pr
 		err = errs.New(errs.Unreachable, "cannot tell whether a copy has been cut short: %w", failure)
 	}
 	return known, err
+}
+
+// lacks reports whether a node's copy lacks the last of the bytes that it had synced.
+func (s *sealer) lacks(ctx context.Context, node *files.Node, seg Segment, synced int64) (cut bool, _ error) {
+	n := min(synced, probeBytes)
+	if n == 0 {
+		return false, nil
+	}
+	err := storerpc.Fetch(ctx, s.files.Pool(), node.Node, stored.Segment(seg.File, seg.Lane), synced-n, int(n), func(data []byte) {
+		cut = int64(len(data)) < n || !slices.ContainsFunc(data, func(b byte) bool { return b != 0 })
+	})
+	if errs.Is(err, errs.NotFound) {
+		return true, nil
+	}
+	return cut, err
+}
+
+// openBeside returns the other open segments that a holder was given in the same run. A disk that has
+// lost synced bytes of one of them may have lost those of any, of which the registry had yet to hear.
+func (s *sealer) openBeside(ctx context.Context, holder registry.Holder) ([]Segment, error) {
+	all, err := s.registry.AllSegments(ctx)
+	return slices.DeleteFunc(all, func(seg Segment) bool {
+		return seg.Closed || seg.File == s.segment.File || !slices.Contains(seg.Holders[:], holder)
+	}), err
+}
+
+// spreadCut tells the seals of those segments of a loss, since a mend is about to hide it from them.
+func (s *sealer) spreadCut(ctx context.Context, t testimony) error {
+	others, err := s.openBeside(ctx, t.holder)
+	for _, seg := range others {
+		var cut registry.Progress
+		cut.CutShort[slices.Index(seg.Holders[:], t.holder)] = true
+		_, failure := s.registry.AddProgress(ctx, seg, cut)
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+// cutElsewhere reports whether a holder has lost synced bytes of one of those segments. One that it cannot read shows nothing.
+func (s *sealer) cutElsewhere(ctx context.Context, t testimony) (bool, error) {
+	others, err := s.openBeside(ctx, t.holder)
+	if err != nil {
+		return false, err
+	}
+	for _, seg := range others {
+		known, err := s.registry.AddProgress(ctx, seg, registry.Progress{})
+		if err != nil {
+			return false, err
+		}
+		if cut, _ := s.lacks(ctx, t.node, seg, known.Synced[slices.Index(seg.Holders[:], t.holder)]); cut {
+			// It may have been closed and deleted meanwhile.
+			if now, err := s.openBeside(ctx, t.holder); err != nil || slices.Contains(now, seg) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, ctx.Err()
 }
 
 // keepTestimony records what the witnesses have acknowledged, so that their restarts end no doubt.

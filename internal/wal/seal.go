@@ -54,7 +54,7 @@ const (
 //
 // A node that stays away counts as the one that has lost its data. The other two are
 // then believed only if neither disk shows any sign of a loss: of having gone back, of lacking
-// bytes that it had synced, or of damage to the record after the end. Its high-water mark tells of all that it
+// bytes that it had synced of any open segment, or of damage to the record after the end. Its high-water mark tells of all that it
 // has acknowledged. A loss without any sign takes the mark too. That would be a second
 // fault, so the third's copy is kept until it has been looked at.
 // A node whose disk cannot read its copy counts as one that stays away, once an attempt
@@ -162,6 +162,9 @@ type testimony struct {
 	missing      bool  // As in storerpc.FenceReply.
 	absent       bool  // It did not answer, and is no longer to be waited for.
 }
+
+// mayHaveMore reports whether the holder's copy, as it was, has no say in the end.
+func (t testimony) mayHaveMore() bool { return t.wentBack || t.absent }
 
 var (
 	errSilent     = errors.New("no answer yet")
@@ -361,12 +364,11 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (ending, error
 // It also says what is wrong with their copies. One that was cut short is known to have lost only what the others
 // had, so it counts only while some other disk is missing.
 func countLosses(holders, sources []testimony, known registry.Progress, end stored.End) (losses int, harms string) {
-	missing := func(t testimony) bool { return t.wentBack || t.absent }
 	for i, t := range holders {
 		source := slices.IndexFunc(sources, func(s testimony) bool { return s.node == t.node })
 		switch {
-		case missing(t):
-		case max(t.acknowledged, t.marked, known.Synced[i]) >= end.Next, known.CutShort[i] && count(holders, missing) > 0:
+		case t.mayHaveMore():
+		case max(t.acknowledged, t.marked, known.Synced[i]) >= end.Next, known.CutShort[i] && count(holders, testimony.mayHaveMore) > 0:
 			harms += fmt.Sprintf(", and %q has lost bytes that it had synced", t.node.Name)
 		case !t.witness && source >= 0 && end.Damaged&(1<<source) != 0:
 			harms += fmt.Sprintf(", and it is damaged on %q", t.node.Name)

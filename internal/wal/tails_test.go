@@ -3,12 +3,14 @@ package wal_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/store/storetest"
 	"github.com/terntables/tern/internal/stored"
@@ -278,4 +280,42 @@ func TestNothingIsTrimmedFromASuspendedVolume(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The first disk undoes this log's last record and its mark, and loses all of another log. That one may be sealed, and its copy mended, first.
+func TestBugADiskThatUndoesOneLogIsBelievedForAnother(t *testing.T) {
+	for name, mended := range map[string]bool{"the other is open": false, "the other has been mended": true} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, 3, large)
+			other, client := *f, f.Client()
+			other.log = ids.Log{Writer: f.Join()}
+			var err error
+			other.writer, err = wal.Open(f.ctx, wal.Config{
+				Log: other.log, Files: client, Creator: client.NewCreator(other.log.Writer), Registry: f.Registry, Logger: slog.New(slog.DiscardHandler),
+			})
+			f.must(err)
+			t.Cleanup(other.writer.Close)
+			for _, log := range []*fixture{f, &other} {
+				log.write(10)
+				log.awaitProgress()
+			}
+			other.writer.Close()
+			before := map[string][]byte{}
+			f.Nodes[0].Disk.Damage(func(name string, data []byte) []byte { before[name] = data; return data })
+			delete(before, stored.Segment(other.segments()[0].File, other.log.Lane).String())
+			f.etcd.down.Store(true)
+			f.Nodes[1].Freeze()
+			f.write(1)
+			f.cutPowerForGood(func() { f.Nodes[0].Disk.Damage(func(name string, _ []byte) []byte { return before[name] }) })
+			if mended {
+				other.declareDead()
+				other.wantKind(other.trySeal(), errs.Corrupt)
+				other.eventually(func() error { return wal.SealAtALoss(f.ctx, f.Registry, f.Client(), other.log.Writer, nil) })
+			}
+			f.wantKind(f.trySeal(), errs.Corrupt)
+			f.Nodes[2].Start()
+			f.eventually(f.trySeal)
+			f.checkLog()
+		})
+	}
 }
