@@ -34,7 +34,7 @@ It failed before deletes were held, as did `sim.TestBugFilesAreDeletedThoughNoCo
 ## Cost
 
 One more write to etcd for each trim and each batch of the collector's deletes, and a save of the records on three nodes. A change of a table waits for that save. Speed was not measured.
-While two of the three saving nodes are away or cannot save, logs and garbage pile up in the whole cluster, until they are mended or replaced. The status says so.
+While two of the three saving nodes are away or cannot save, logs and garbage pile up in the whole cluster, until they are mended, replaced or declared lost. The status says so.
 After an accepted loss, logs are sealed only when every storage node has answered, or has been away for 20 s. With two members of a volume away, they wait until those are declared lost.
 
 ## Second review
@@ -47,3 +47,15 @@ After an accepted loss, logs are sealed only when every storage node has answere
 - The tests of `registry`, `files`, `wal`, `locate` and `client` passed under the race detector.
 - A third reviewer tried the wait for one copy. With one storage node frozen, off or stuck in a save, a new table, a write and a read took under 0.3 s together in the simulation: `sim.TestOneStorageNodeHoldsUpNoChangeOfATable`.
 - `TestBugAcceptLossJustAfterTheCatalogWasFlushed` also fails, in the same way, if only the waits for the copies are taken out.
+
+A further reviewer attacked the held deletes and the gaps, and found two new bugs. Each test failed before its fix.
+
+- Deletes stopped for good, in the whole cluster, once two saving nodes were lost and the others were too full to take their places: dropping a table freed nothing (`sim.TestBugLostSaversKeepFullDisksFull`).
+  So they did after the loss of all three, whose volume is never given new members (`sim.TestBugLostSaversStopAllDeletes`). A delete now does not wait for nodes that are declared lost, as a recovery does not.
+  With all three lost, no copy of the records is kept until one returns.
+- A segment that stopped short at a record damaged in all copies passed for a trim's leftover. It and the sound ones before it were dropped, and the log was sealed with nobody told.
+  Damage now ends the search, and the seal waits for a person (`wal.TestBugDamageIsTakenForATrim`). Not covered: damage to the very first header of a segment that the records lack, in all its copies.
+- `TestBugALeftoverOfATrimHidesTheRestOfTheLog` had been loosened after it failed by chance. In the failed runs the files that it had deleted were on the disks again: it deleted segments that were still
+  on record, which no trim does, and the keeper repaired them. It now stops the keeper and has its first check back, and passed 360 runs on busy cores.
+- `TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed` still requires every table to be served, and no longer skips itself.
+- By reading only: a node of an earlier version saves as late as it ever did, so until two of the three are upgraded the old window stays. If other programs fill two saving nodes' disks to the last byte, only a person can free room.

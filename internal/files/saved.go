@@ -30,7 +30,7 @@ func (c *Client) AwaitSaved(ctx context.Context, stamp timeline.Position) {
 }
 
 // BeforeDelete comes between the change to the records that frees files, and their deletion.
-// It fails unless two copies have that change: a recovery from the older ones would need those files.
+// It fails unless two copies, or all that are not lost, have that change: a recovery from the older ones would need those files.
 func (c *Client) BeforeDelete(ctx context.Context) error {
 	stamp, err := c.registry.Stamp(ctx)
 	if err == nil && stamp.Timeline != 0 {
@@ -46,8 +46,11 @@ func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bo
 	}
 	calling, cancel := context.WithTimeout(rpc.Rare(c.ctx), saveLimit)
 	defer func() { time.AfterFunc(vouchLinger, cancel) }()
-	answers, asked := make(chan error, len(volume.Nodes)), 0
+	answers, asked, left := make(chan error, len(volume.Nodes)), 0, 0
 	for _, n := range volume.Nodes {
+		if !n.Lost() {
+			left++
+		}
 		if n.Answering() {
 			asked++
 			go func() {
@@ -79,7 +82,8 @@ func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bo
 			return ctx.Err()
 		}
 	}
-	if saved+unsaid >= registry.Quorum {
+	// No recovery waits for a node that is lost. And none may be able to take its place, for want of the very room that deletes would make.
+	if saved+unsaid >= min(registry.Quorum, left) {
 		return nil
 	}
 	return errs.New(errs.Busy, "no file is deleted until two of the storage nodes %s, %s and %s have saved a copy of the masters' records: %s",

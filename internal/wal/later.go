@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/parallel"
@@ -140,8 +141,8 @@ func adopt(ctx context.Context, reg *registry.Registry, fc *files.Client, found 
 	var closed *Segment
 	if len(segments) > 0 {
 		closed = &segments[len(segments)-1]
-		fits, err := closeBefore(ctx, fc, closed, next.First)
-		if err == nil && !fits && next.First > closed.First && log.Lane != ids.CatalogLane {
+		fits, damaged, err := closeBefore(ctx, fc, closed, next.First)
+		if err == nil && !fits && !damaged && next.First > closed.First && log.Lane != ids.CatalogLane {
 			closed = nil
 			fits, err = forgetIfTrimmed(ctx, reg, fc, segments)
 		}
@@ -195,27 +196,29 @@ func (f foundSegment) first(ctx context.Context, fc *files.Client) (position ids
 
 var errFarEnough = errors.New("the next segment has the rest")
 
-// closeBefore ends an open segment just before a position. It reports false if its copies do not go so far.
-func closeBefore(ctx context.Context, fc *files.Client, seg *Segment, next ids.Position) (fits bool, _ error) {
+// closeBefore ends an open segment just before a position. It reports false if its copies do not go so far,
+// and then whether they stop at damage, which no trim explains.
+func closeBefore(ctx context.Context, fc *files.Client, seg *Segment, next ids.Position) (fits, damaged bool, _ error) {
 	seg.Closed, seg.Last, seg.Bytes = true, seg.First-1, 0
 	if next <= seg.First {
-		return next == seg.First, nil
+		return next == seg.First, false, nil
 	}
 	copies, err := fc.SegmentReaders(ctx, *seg)
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	log := ids.Log{Writer: seg.File.Writer, Lane: seg.Lane}
 	// The first reader takes only whole ranges, and the length is not known.
-	end, err := stored.NewMerge(log, seg.First, stored.NoLimit, copies[1:]...).Run(func(_ stored.Record, end stored.End, _ int) error {
+	merge := stored.NewMerge(log, seg.First, stored.NoLimit, copies[1:]...)
+	end, err := merge.Run(func(_ stored.Record, end stored.End, _ int) error {
 		if end.Last+1 == next {
 			return errFarEnough
 		}
 		return nil
 	})
 	if !errors.Is(err, errFarEnough) {
-		return false, err
+		return false, err == nil && (merge.DamagedTails() != 0 || errs.Is(merge.CheckTail(), errs.Corrupt)), err
 	}
 	seg.Last, seg.Bytes = end.Last, end.Bytes
-	return true, nil
+	return true, false, nil
 }

@@ -89,6 +89,7 @@ func TestBugASegmentOnLateNodesIsNotAdopted(t *testing.T) {
 // All that the records have has been trimmed, and so have some later segments.
 func TestSegmentsAfterATrimmedStretchAreAdopted(t *testing.T) {
 	f := start(t, 6, 16<<10)
+	f.StopKeeper() // A repair that began before the trim would bring a file back.
 	for len(f.segments()) < 6 {
 		f.write(10)
 	}
@@ -149,6 +150,7 @@ func TestBugAMovedSegmentIsTakenForDeleted(t *testing.T) {
 // B20. A node has missed the deletion of a trimmed segment, and the records are older than that trim.
 func TestBugALeftoverOfATrimHidesTheRestOfTheLog(t *testing.T) {
 	f := start(t, 6, 16<<10)
+	f.StopKeeper() // These segments were never trimmed from the records, so it would copy their files back.
 	for len(f.segments()) < 6 {
 		f.write(10)
 	}
@@ -156,7 +158,7 @@ func TestBugALeftoverOfATrimHidesTheRestOfTheLog(t *testing.T) {
 	segments := f.segments()
 	f.declareDead()
 	f.writer.Close()
-	f.endRecordsAt(segments[0]) // First, or the keeper would copy the files back.
+	f.endRecordsAt(segments[0])
 	for _, n := range f.Nodes {
 		node := f.Client().View().Node(n.Name)
 		request := &storerpc.DeleteRequest{To: node.To}
@@ -175,8 +177,40 @@ func TestBugALeftoverOfATrimHidesTheRestOfTheLog(t *testing.T) {
 		})
 	}
 	f.seal()
-	if first := f.segments()[0]; first.First > segments[3].First { // A repair that was under way may have brought an earlier one back.
-		t.Errorf("the log begins with %v, after %v", first.File, segments[3].File)
+	if first := f.segments()[0]; first.File != segments[3].File {
+		t.Errorf("the log begins with %v, not %v", first.File, segments[3].File)
 	}
 	f.checkLog()
+}
+
+// B20. Nothing has been trimmed. A segment stops short of the next only because a record is damaged in all its copies.
+func TestBugDamageIsTakenForATrim(t *testing.T) {
+	f := start(t, 3, 16<<10)
+	f.StopKeeper()
+	for len(f.segments()) < 4 {
+		f.write(10)
+	}
+	f.write(1)
+	segments := f.segments()
+	f.declareDead()
+	f.writer.Close()
+	f.endRecordsAt(segments[1])
+	for _, n := range f.Nodes {
+		n.Disk.Damage(func(name string, data []byte) []byte {
+			if at := int(segments[1].Bytes / 2); name == stored.Segment(segments[1].File, segments[1].Lane).String() && at < len(data) {
+				data[at] ^= 0x10
+			}
+			return data
+		})
+	}
+	f.eventually(func() error {
+		_, err := wal.AdoptLater(f.ctx, f.Registry, f.Client(), f.log.Writer)
+		return err
+	})
+	if first := f.segments()[0]; first.File != segments[0].File {
+		t.Errorf("the log begins with %v: the sound segment %v has been dropped", first.File, segments[0].File)
+	}
+	if f.trySeal() == nil {
+		t.Error("the log has been sealed, and nobody is told of the loss")
+	}
 }

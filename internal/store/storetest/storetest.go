@@ -29,6 +29,8 @@ var quiet = slog.New(slog.DiscardHandler)
 // Cluster is some storage nodes, each in a domain of its own. All that it starts
 // stops when the test ends.
 type Cluster struct {
+	StopKeeper func() // Set by Keep.
+
 	Registry *registry.Registry
 	Pool     *rpc.Pool
 	Nodes    []*Node
@@ -81,8 +83,10 @@ func (c *Cluster) Keep() *keeper.Keeper {
 	c.Term = term
 	k := keeper.New(term, c.Client(), keeper.DefaultLostAfter, func(string) bool { return false }, quiet)
 	var running sync.WaitGroup
-	running.Go(func() { k.Run(c.t.Context()) })
-	c.t.Cleanup(running.Wait)
+	ctx, cancel := context.WithCancel(c.t.Context())
+	running.Go(func() { k.Run(ctx) })
+	c.StopKeeper = func() { cancel(); running.Wait() }
+	c.t.Cleanup(c.StopKeeper)
 	return k
 }
 
