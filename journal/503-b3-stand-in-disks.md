@@ -55,3 +55,7 @@ The cost: to move a node to such a folder on purpose takes a new name. A node is
 A folder that is mounted from a real disk and later deleted, such as an `emptyDir`, still looks like a new disk. For that case the expected failure cannot be made to pass. It asks for rows `a` and `z` to be read
 after all three copies of an acknowledged write to the same tablet are gone. The first disks are the same whether that write went to `b` or to `a`, so to serve `a` would in one of the two runs be a wrong answer.
 The write could be refused instead, but only by having the second of two replaced disks wait for a person.
+
+A further reviewer ran that test, and otherwise only read. The refusal needs a node that last ran on a disk, a volatile folder and a new disk's identity, all three. So a cluster that has always been
+in a container or in memory, as `tern up` may be, never meets it. The argument above stands: no record that outlives the wrong folders says which rows were written to them.
+A folder under a missing mount is still taken for a new disk, which is safe as long as it is kept.

@@ -54,3 +54,6 @@ An exact clone is left. Take two runs in which the cluster stops, and the same m
 and the original's disks lie on a shelf. The original runs no code in either, so etcd, the storage nodes and the bucket are the same in both; the test even uses the same folders. The first run must delete
 files that were in use before the stop, once they are compacted or dropped, and the second must never delete them. A delay only moves the loss. The one rule that is safe in both keeps those files until a person
 claims them. It would hold a table's dropped and deleted rows in the bucket after every power cut, with no bound, so it was not built.
+
+A further reviewer ran the two accidents that use `--claim-bucket`, and otherwise only read. Both require all that they did, and one now confirms twice. The argument stands for a clone that is exact.
+More marks of identity, such as a disk's serial number, would only make fewer clones exact. It shows that the choice is between this loss and garbage after every power cut, not that no choice exists.

@@ -21,3 +21,7 @@ The collector finishes its round, and then reports the copies that are left over
 ## Cost
 
 A node that cannot delete is asked for all its garbage in each round, and not only for the first 16 files.
+
+## Second review
+
+Only read, and its tests run. Nothing was found. A round still ends early while the masters' records cannot be saved ([B20](520-b20-accept-loss-lost-tables-and-segments.md)), when nothing could be deleted anyway.

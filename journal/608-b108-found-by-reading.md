@@ -22,3 +22,7 @@ A volume's listing was one array, and the codec refuses a longer one. The check 
 ## Cost
 
 A large cluster with an unserved tablet cannot have all its files checked. `SampleRowKeys` makes one more call for each server. `store.list` has two new fields, which earlier versions ignore.
+
+## Second review
+
+Only read, and the check's test run. The tables of rights and of mangled input gained a line for the new call, and lost none. A hurried check drops what it has found in the span that it was reading, and says that it has not read all.
