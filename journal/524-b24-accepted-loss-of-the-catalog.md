@@ -48,7 +48,17 @@ The master now finds the gaps, gives each an empty tablet, and then puts the ser
 This costs a record for every commit, and one for every tablet each time that the log is trimmed past its row. A trim that would free less than twice what the last one added waits for up to a minute.
 An acceptance reads the heads of all the catalog's rows. None of that was measured.
 
-**What is left.** While the storage nodes are full, rows are logged only before a write, and the trim goes on without them. An append that is refused ends the lane, and a trim that waited
-for room would keep the very room that it waits for. `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsAFlushOnFullDisks` is an expected failure.
-A server may also die in the milliseconds between a commit and that record, or be of an earlier version.
-That expected failure showed the lost row in two runs of four. One passed, and in one the catalog's log was not in doubt, so that there was no loss to accept.
+## Second review of that
+
+- On full storage nodes, rows were not logged again before a trim. Full nodes now say how much of their reserve logs may take, and a server's rows take up to a sixteenth of that at a time. Earlier versions ignore the number, and say zero themselves.
+  `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsAFlushOnFullDisks` now has smaller disks, and adds nodes so that the loss can be accepted. It takes under a second, and lost the row in 15 runs of 15 before.
+  The cost is a few more writes to etcd by full nodes; not measured.
+- If the loss was a hole in a sealed log, and an heir was stuck at that hole, none of the above was done: the search for the log's tablets skipped those with a running owner. No server was fenced, and no row was put back.
+  That lost the row in one run of some 40 of the test above, and left a moved tablet unserved (`sim.TestBugAHoleThatAnHeirIsStuckAtStrandsAMovedTablet`, which failed before).
+- By reading only: an old row in a log cannot undo a later drop or compaction, since it is put back only if no row of its keys has as high a version, and the latest is put back last.
+- The step that `onLostCommitsIn` gained is empty in the older tests, and only the test on full disks skips its write. `loseLastWrite` still harms the log that has the write.
+
+**What is left.** A server may die between a commit and the record of its row. For a flush its log still has the writes, and files that it wrote itself are kept until an heir has the tablet. But a compaction's inputs
+from an earlier owner are deleted, and if no heir has logged the row when the catalog's log is lost, the tablet is left with those: `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsALastCompaction` is an expected failure, in five runs of five.
+The collector could delete nothing while any tablet lacks a server. That was not built, since on full disks a recovery waits for the room that deletes make.
+Nor is a row logged if even the reserves have no room, or by a server of an earlier version.

@@ -21,6 +21,8 @@ type View struct {
 	// MaxWrite is about how many bytes of clients' writes the roomiest volume could still
 	// log and flush on two nodes. Zero is no limit.
 	MaxWrite int64
+	// Spare is, while Full is set, about how many bytes logs could still take in the reserves of two nodes of a volume.
+	Spare int64
 
 	meanFill int
 	standIns map[*Node]bool
@@ -88,13 +90,18 @@ func (v *View) weighRoom() {
 	v.Full = v.Full && !slices.ContainsFunc(v.Volumes, func(v Volume) bool { return v.count(roomy) >= registry.Quorum })
 
 	for _, volume := range v.Volumes {
-		var limits [registry.Copies]int64
+		var limits, spare [registry.Copies]int64
 		for i, n := range volume.Nodes {
 			if roomy(n) && !volume.Suspended() {
 				limits[i] = cmp.Or(n.Condition().MaxWrite, math.MaxInt64)
 			}
+			if v.Full && n.Away() == 0 && !volume.Suspended() {
+				spare[i] = n.Condition().MaxWrite
+			}
 		}
 		slices.Sort(limits[:])
+		slices.Sort(spare[:])
+		v.Spare = max(v.Spare, spare[registry.Copies-registry.Quorum])
 		v.MaxWrite = max(v.MaxWrite, limits[registry.Copies-registry.Quorum])
 	}
 	if v.MaxWrite == math.MaxInt64 {

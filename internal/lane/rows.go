@@ -103,7 +103,7 @@ func (l *Lane) logRowAfter(h *held, position ids.Position, room int64) (at ids.P
 // roomForRows keeps the rows from ending a log that is short of room, and so from stopping the trims that make some.
 func (l *Lane) roomForRows() int64 {
 	if l.Log.OutOfRoom() {
-		return 0
+		return l.Log.Spare() / 16 // All servers share that.
 	}
 	if room := l.Log.MaxWrite(); room > 0 {
 		return room / 4

@@ -63,7 +63,7 @@ type Condition struct {
 	Full    bool   // What room is left is for getting out of being full.
 	Failure string // Unless empty, why a write or a sync has lately failed.
 	// MaxWrite is about how many bytes of clients' writes the node could still log and flush.
-	// It is zero if the node has ample room, or is Full.
+	// It is zero if the node has ample room. One that is Full says what logs may take of its reserve; earlier versions then said zero.
 	MaxWrite int64 `json:",omitzero"`
 }
 

@@ -2,10 +2,13 @@ package sim
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/clustertest"
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/ids"
@@ -172,21 +175,17 @@ func TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersCompaction(t *testi
 	})
 }
 
-// What is left of B24. While the storage nodes are full, a server trims its log without logging its rows again.
+// B24. While the storage nodes were full, a server trimmed its log without logging its rows again.
 func TestBugAnAcceptedLossOfTheCatalogsLogForgetsAFlushOnFullDisks(t *testing.T) {
-	testkit.Slow(t)
-	if testkit.KnownBug(t, 24) {
-		return
-	}
 	s := oldRecordsSetting()
-	s.capacity = 24 << 20
+	s.capacity = 9 << 20 // All but one of those are its reserve.
 	fill := func(st *stage) {
 		st.createBulk()
 		st.put("z", "flushed")
 		oldRecordsWrite(st)
 		st.must(st.admin.Table(notes).Delete(st.within(serviceLimit), []byte("a")))
 		for i, refused := 0, 0; refused < 5; i++ {
-			if refused++; st.putBulk(st.within(2*time.Second), st.receiver, i, 128<<10) == nil {
+			if refused++; st.putBulk(st.within(2*time.Second), st.receiver, i, 32<<10) == nil {
 				refused = 0
 			}
 			time.Sleep(time.Duration(refused) * time.Second) // A trim may make room again.
@@ -198,7 +197,75 @@ func TestBugAnAcceptedLossOfTheCatalogsLogForgetsAFlushOnFullDisks(t *testing.T)
 	}
 	onLostCommitsIn(t, s, fill, flush, func(st *stage, accept func()) {
 		st.owner.kill()()
+		// The lost nodes' volumes need others with room.
+		st.stores = append(st.stores, st.addNodes("spare", 3, func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
+			return st.runStore(ctx, p, on, calm())
+		})...)
 		accept()
 		st.expect("z", "flushed")
+	})
+}
+
+// loseCommitsToAHole runs a step whose commits are then destroyed in a closed segment, and kills the catalog's server.
+func (st *stage) loseCommitsToAHole(commit func()) {
+	roots, err := st.registry.Roots(st.ctx)
+	st.must(err)
+	st.must(st.order(st.within(serviceLimit), control.Order{Verb: control.Flush}, roots[0].Location))
+	commit()
+	writer := roots[0].Location.Owner.Incarnation
+	for i := 0; len(st.segmentsOf(writer, ids.CatalogLane)) == 1; i++ { // The rows of a table with long keys fill a segment.
+		var cuts [][]byte
+		for range 100 {
+			cuts = append(cuts, []byte(noise(2000)))
+		}
+		schema := tern.Schema{Name: fmt.Sprint("filler", i), Families: []tern.Family{{Name: "f"}}}
+		st.must(st.admin.CreateTable(st.within(serviceLimit), schema, cuts...))
+	}
+	time.Sleep(3 * time.Second)
+	st.zeroEverywhere(st.segmentsOf(writer, ids.CatalogLane)[0].File, 0)
+	st.cataloger.kill()()
+	time.Sleep(10 * time.Second)
+}
+
+// B24. An heir already has the catalog's tablet when the loss is accepted, and is stuck at the hole.
+func TestBugAHoleThatAnHeirIsStuckAtStrandsAMovedTablet(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.loseCommitsToAHole(func() {
+			moveNotes(st)
+			st.put("a", "moved")
+		})
+		st.must(st.admin.AcceptLoss(st.within(serviceLimit), st.cataloger.Name))
+		time.Sleep(10 * time.Second)
+		for _, n := range st.servers {
+			n.kill()()
+		}
+		st.expect("a", "moved")
+	})
+}
+
+// What is left of B24. A server dies as its compaction is committed, and the inputs are deleted before any heir has the row.
+func TestBugAnAcceptedLossOfTheCatalogsLogForgetsALastCompaction(t *testing.T) {
+	if testkit.KnownBug(t, 24) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		for _, row := range []string{"y", "z"} {
+			st.put(row, "flushed")
+			st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		}
+		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("z"), st.receiver.Name)) // A dead owner's own files would be kept.
+		var allowHeirs func()
+		st.loseCommitsToAHole(func() {
+			allowHeirs = st.always(world.Lose, step(nil, string(control.Open), nil))
+			last := st.rows(notes)[1].Location
+			killed := st.before(func(s world.Step) bool { return s.What == "sync" && strings.HasSuffix(s.On, ".log1") }, st.receiver.kill)
+			_ = st.order(st.within(time.Second), control.Order{Verb: control.Compact}, last)
+			st.await(killed)
+			time.Sleep(lapse + 10*time.Second) // For the seal and the collector.
+		})
+		allowHeirs()
+		time.Sleep(10 * time.Second)
+		st.must(st.admin.AcceptLoss(st.within(serviceLimit), st.cataloger.Name))
+		st.expect("y", "flushed")
 	})
 }

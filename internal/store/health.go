@@ -156,8 +156,8 @@ func (s *store) condition(told registry.Condition) registry.Condition {
 	if max(c.Fill-told.Fill, told.Fill-c.Fill) < fillStep {
 		c.Fill = told.Fill
 	}
-	if !c.Full {
-		c.MaxWrite = now.maxWrite(told.MaxWrite)
+	if c.MaxWrite = now.maxWrite(told.MaxWrite); c.Full && c.MaxWrite == 0 {
+		c.MaxWrite = ampleBytes // Earlier versions say zero whenever they are full.
 	}
 	if err := s.failing(); err != nil {
 		if c.Failure = told.Failure; c.Failure == "" {

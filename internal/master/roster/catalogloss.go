@@ -41,7 +41,11 @@ func (r *Roster) prepareForLoss(ctx context.Context, log ids.Log) error {
 	if log.Lane != ids.CatalogLane {
 		return nil
 	}
-	if owns, err := r.ownsTablets(ctx, log); err != nil || !owns {
+	roots, err := r.Catalog.Rows(ctx, ids.Catalog, keys.Range{}, catalog.Skip{})
+	needs := func(row catalog.Row) bool {
+		return row.Owner.Incarnation == log.Writer || row.Replay.Writer == log.Writer
+	}
+	if err != nil || !slices.ContainsFunc(roots, needs) { // An heir may own a tablet already, and be stuck in its replay.
 		return err
 	}
 	census, err := r.TakeCensus(ctx)
