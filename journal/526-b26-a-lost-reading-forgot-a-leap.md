@@ -32,3 +32,11 @@ The suspicion now names up to 16 hosts whose clocks were ahead, and ends only wh
 Any proven leap ended the suspicion, even a smaller one than the suspected. After a power cut of four minutes between the first clock's leap and the others', every write was lost
 (`sim.TestBugASmallerLeapEndsTheSuspicionOfALargerOne`, which failed before). The suspicion now goes on if a clock that is heard is still ahead. One that is not heard does not keep it,
 or a machine that was removed for good would make cells expire late after every outage.
+
+## Fourth review
+
+That last choice lost every write if the machine did not come back from the outage (`sim.TestBugALeapEndsTheSuspicionOfAClockThatIsNotHeard`, which failed before).
+A host in `Suspicion.Ahead` now keeps the suspicion through a leap, unless this term has heard its clock and the leap accounts for it, or a person confirms the time (`sim.TestAMachineThatIsGoneDelaysNoExpiry`).
+
+The cost is the lesser bug: after such a machine has gone for good, outages of over 2.5 minutes do not count towards the age of the cells since, until `tern confirm-time`. The status does not ask for that.
+It is listed under B38 (`sim.TestBugAFastClockThatIsGoneDelaysExpiryAfterAnOutage`, an expected failure). No node can tell it from the case above.

@@ -53,3 +53,17 @@ Both cases that were not covered are fixed, with tests that failed before.
 When the leader is killed or loses power, no read of expiring cells takes a second (`sim.TestAFailoverStallsNoReadOfExpiringCells`). If the catalog's server dies with it, such reads waited 0.5 to 2.1 s in nine simulated runs, and the constants allow 3 s.
 With each watch event held up for 0.7 s, they waited up to 3.4 s.
 The changed `TestBugNothingExpiresWhileEtcdHasNoQuorum` no longer demands an answer without a quorum, which promise 5 does not. It still fails on an expired cell, and now also if a live one waits.
+
+## Fifth review
+
+The waits were attacked in the simulation, and not on real processes or under load. Three did harm that the fix had brought. Each has a test that failed before.
+
+- A leader told the servers of a leap, and died before it published it. Reads of live cells then waited for as long as no master led, which broke P42. A poll now counts for 4 s (`sim.TestBugALeapThatWasNeverPublishedStopsReads`).
+- With no leader and without the catalog's first server, reads of expiring cells stalled again and again. The server that stands in now goes on at almost the same pace (`sim.TestBugReadsKeepStallingWithoutTheCatalogsServer`).
+- A read waited for cells beyond its limit of rows, or in other columns (`sim.TestBugAReadOfRecentCellsWaitsForOldOnes`). That test also shows that a scan of recent cells by key or by time does not wait, however late the watermark.
+
+A frozen leader, or none, stalls no read for a second (`sim.TestNoReadOfExpiringCellsWaitsForAMaster`).
+A read still waits for an overdue cell that only another filter, such as `Newest`, would drop. And one that would return such a cell waits while etcd has no quorum or its news is over a second late.
+That is kept, since promise 5 allows a wait and no wrong answer.
+
+Still open, and not tried: with no leader, a watermark that comes late is not noticed (`sim.TestBugALateWatermarkGoesUnnoticedWithoutALeader`, an expected failure).

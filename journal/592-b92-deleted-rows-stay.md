@@ -30,3 +30,10 @@ Still open: the catalog keeps a deleted row's key if that ended a slice (`sim.Te
 and expires the catalog's log. That test then passed. But `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersCompaction` failed: the catalog's log was no longer in doubt, so the loss that it accepts never arose.
 The fix was taken out again, since that test would have to be rebuilt, and a key at which a tablet begins would stay in any case.
 The change to `clustertest/input_test.go` only adds a sample of the new call.
+
+## Third review
+
+That fix is back, but runs in the background, 5 s after the call, and once for a series of calls. `sim.TestBugADeletedRowsKeyStaysInTheCatalog` now passes. The test of the accepted loss is unchanged, since its fault comes within those 5 s.
+It costs a compaction of the catalog's tablets that list the table, and a new segment of their log. If the master loses the lead meanwhile, it is not done until the next `tern compact`.
+
+Still open: a key at which a tablet begins (`sim.TestBugADeletedRowsKeyStaysAsATabletsStart`, an expected failure). Only a merge removes that. And without `tern compact`, the catalog's files have no bound.

@@ -12,7 +12,7 @@ A stored block went out whole, with a note of which cells count. And the `Host` 
 
 Part of a stored block goes out with the rest only if nothing but age can have killed a cell of it: no delete, drop or version limit reaches its rows, and it lies inside the tablet and its slice.
 Age was already judged for the whole block. Otherwise the wanted cells are encoded again. To do that always would be simpler, but would make the server encode nearly every cell that a dashboard scans.
-A value that a put with the same timestamp has replaced is not looked for; security.md says so.
+Nor may a put with the same timestamp have replaced one: see the third review.
 
 Without TLS, all pages but `/metrics`, `/healthz` and `/pages` answer only under the node's own names, at any address. `--http-names` adds to those.
 
@@ -29,7 +29,12 @@ Who visits an insecure console under an alias must now name it.
 
 A browser is now refused `/metrics` and `/pages` too under a strange name. It is known by its `User-Agent` or `Accept-Language`, so monitors may still use any name (`pages.TestBugAWebSiteReadsMetricsUnderItsOwnName`, which failed before). No real browser was tried.
 
-Still open: the overwritten value (`TestBugReadersAreSentAnOverwrittenValue`, an expected failure). Memtables keep no range of timestamps, so any buffered write could hide a stored cell. The fix would be to encode
-every partial block again in a tablet that is being written, which is most of what dashboards scan. It was not tried.
+That left the overwritten value open (`TestBugReadersAreSentAnOverwrittenValue`).
 
 Reading found no way for `Span.Private` to change an answer: it only chooses between two encodings of the same cells.
+
+## Third review
+
+A memtable now keeps its earliest timestamp. Part of a block is encoded again if its times reach that, or meet those of a second slice over its rows.
+`TestBugReadersAreSentAnOverwrittenValue` and the case "overwritten" of `TestBugReadersAreSentNoDeadCell` failed before.
+The cost falls on scans without a filter, for the blocks of which they want only a part, where flushes overlap in time. It was not measured. The check of `/metrics` was only read.

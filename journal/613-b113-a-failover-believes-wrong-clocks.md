@@ -35,3 +35,7 @@ Two new bugs were found by reading, shown by tests of the judge, and fixed. Both
 
 Clones, containers and suspended machines were only reasoned about: a witness proves no more than the median clock says, so it takes a wrong uptime and wrong clocks together to expire a cell early.
 The changed case "a failover" demands the same times as before. The old one did demand the bug, and its input is still covered, by the two cases of a short power cut.
+
+## Third review
+
+The change to `catchUp` was read, and no fault found. The tests of B26's fourth review run through it, but none was written against it.

@@ -9,7 +9,6 @@ import (
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/clustertest"
 	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -65,6 +64,12 @@ func TestBugReadersAreSentNoDeadCell(t *testing.T) {
 			r.must(r.client.Split(r.ctx, name, dead))
 			r.must(table.Delete(r.ctx, dead))
 		},
+		"overwritten": func(name string, table *tern.Table) {
+			for _, row := range [][]byte{key(0), dead, key(999)} { // So that the new slice has no end within the block.
+				r.must(table.Apply(r.ctx, row, tern.Put("f", nil, 1000, nil)))
+			}
+			r.must(r.client.Flush(r.ctx, name))
+		},
 		"outranked": func(name string, table *tern.Table) {
 			r.must(table.Apply(r.ctx, dead, tern.Put("f", nil, 2000, nil)))
 			r.must(r.client.AlterTable(r.ctx, name, tern.SetRule("f", tern.Rule{MaxVersions: 1})))
@@ -106,11 +111,8 @@ func TestBugReadersAreSentNoDeadCell(t *testing.T) {
 	}
 }
 
-// What is left of B93. Nothing but the row's cell in a newer layer shows that the stored one is dead.
+// B93. Nothing but the row's cell in a newer layer shows that the stored one is dead.
 func TestBugReadersAreSentAnOverwrittenValue(t *testing.T) {
-	if testkit.KnownBug(t, 93) {
-		return
-	}
 	r := start(t, clustertest.Options{Servers: 1})
 	table, secret := r.create("t"), []byte("the secret")
 	var b tern.Batch

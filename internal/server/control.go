@@ -228,6 +228,9 @@ func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.O
 	case order.Verb == control.Flush:
 		return l.FlushSome(ctx, tablets)
 	case order.Verb == control.Compact:
+		if tablets[0].Table == ids.Catalog { // control.ExpireLog is for the other lane.
+			defer l.ExpireLog()
+		}
 		return l.Compact(ctx, tablets)
 	case order.Verb == control.Alter:
 		return l.Alter(ctx, tablets, order.Table)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/registry"
 )
@@ -16,6 +17,8 @@ const (
 	watermarkStandBy = 3 * time.Second
 	// watermarkOverdue is how long after its expiry a cell may still be returned.
 	watermarkOverdue = time.Second
+	// pollStale is how long the last poll counts. Its master may have died before it published a leap, which no server can make up.
+	pollStale = 2 * control.LongestHold
 )
 
 // keepWatermarkMoving advances the GC watermark by elapsed time while no master does, so that cells go on expiring.
@@ -39,7 +42,7 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 				return
 			case <-changed:
 				stale = false
-			case <-time.After(s.watermarkPatience(in)):
+			case <-time.After(s.watermarkPatience(in, len(published) > 0 && published[0].Revision == mine)):
 				// Its revision tells the storage nodes whether the records have gone back. So it is left alone if they have,
 				// or if no master has vouched for them by giving this server a tablet.
 				if len(published) == 0 || published[0].Revision < latest || in.load().Tablets == 0 {
@@ -58,9 +61,14 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 	}
 }
 
-func (s *server) watermarkPatience(in *incarnation) time.Duration {
+// watermarkPatience is short for the catalog's first server, and for one that made the last publication in its place.
+// Those two must not take turns, since each change of hands loses the time that the news took.
+func (s *server) watermarkPatience(in *incarnation, madeLast bool) time.Duration {
 	if roots := s.catalog.Roots(); len(roots) > 0 && roots[0].Owner == in.owner {
 		return watermarkStale
+	}
+	if madeLast {
+		return watermarkStale + watermarkStale/10
 	}
 	return watermarkStale + watermarkStale/3 + rand.N(watermarkStandBy)
 }
@@ -93,8 +101,9 @@ func (s *server) overdueFor(ages []time.Duration) int64 {
 	due := heard.Watermark
 	due.Micros = min(due.Micros+time.Since(heard.at).Microseconds(), s.Clock.Wall()) - watermarkOverdue.Microseconds()
 	// Publications may keep coming, and all be late. The master's polls show that.
-	polled, ago := s.time.Watermark()
-	due.Micros = max(due.Micros, polled-max(watermarkOverdue-ago, 0).Microseconds())
+	if polled, ago := s.time.Watermark(); ago <= pollStale {
+		due.Micros = max(due.Micros, polled-max(watermarkOverdue-ago, 0).Microseconds())
+	}
 	if due.Micros <= heard.Micros {
 		return 0
 	}

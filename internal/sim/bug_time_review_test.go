@@ -129,15 +129,24 @@ func TestBugARebootThatSetsASlowClockLosesWrites(t *testing.T) {
 	})
 }
 
-// What is left of B92. The row is the last of its slice, so the catalog has had its key.
+// B92. The row is the last of its slice, so the catalog has had its key.
 func TestBugADeletedRowsKeyStaysInTheCatalog(t *testing.T) {
+	requireDeletedKeyToGo(t, func(v *versions, _ []byte) error { return v.admin.Flush(v.within(serviceLimit), versionsTable) })
+}
+
+// What is left of B92. A tablet begins at the row.
+func TestBugADeletedRowsKeyStaysAsATabletsStart(t *testing.T) {
 	if testkit.KnownBug(t, 92) {
 		return
 	}
+	requireDeletedKeyToGo(t, func(v *versions, key []byte) error { return v.admin.Split(v.within(serviceLimit), versionsTable, key) })
+}
+
+func requireDeletedKeyToGo(t *testing.T, beforeDelete func(v *versions, key []byte) error) {
 	onClocks(t, calm(), func(v *versions) {
 		table, key := v.admin.Table(versionsTable), []byte("zZq8#kP2!vX9$mW4&")
 		v.must(table.Put(v.within(serviceLimit), key, "f", nil, nil))
-		v.must(v.admin.Flush(v.within(serviceLimit), versionsTable))
+		v.must(beforeDelete(v, key))
 		v.must(table.Delete(v.within(serviceLimit), key))
 		v.eventually(serviceLimit, func(ctx context.Context) error { return v.admin.Compact(ctx, versionsTable) })
 		time.Sleep(2 * time.Minute)

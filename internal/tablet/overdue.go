@@ -30,6 +30,7 @@ type overdueCursor struct {
 	view    *View
 	horizon int64
 	wanted  *cell.Bounds
+	stopped bool // The next cell is overdue.
 
 	row, family, qualifier []byte // Of the last cell,
 	rank                   int    // and how many live versions came before it.
@@ -45,7 +46,13 @@ func (c *overdueCursor) rankOf(one *cell.Cell) int {
 	return c.rank
 }
 
+// Next first yields what comes before an overdue cell, since the reader may want no more.
 func (c *overdueCursor) Next() (block.Span, error) {
+	if c.stopped {
+		refusal := errs.New(errs.Busy, "a cell is due to expire, and this server has not heard from etcd that it has")
+		refusal.RetryAfter = overdueRetry
+		return block.Span{}, refusal
+	}
 	s, err := c.Cursor.Next()
 	if err == nil {
 		err = s.Block.Load()
@@ -53,15 +60,20 @@ func (c *overdueCursor) Next() (block.Span, error) {
 	var one cell.Cell
 	for i := s.From; err == nil && i < s.To; i++ {
 		s.Block.Cell(i, &one)
-		rank := c.rankOf(&one)
-		if c.wanted != nil && c.wanted.Misses(one.Timestamp, one.Timestamp) {
-			continue
-		}
-		if f := c.view.edition.Families.Find(one.Family); f != nil && f.Rule.Expired(rank, one.Timestamp, c.horizon) {
-			refusal := errs.New(errs.Busy, "a cell is due to expire, and this server has not heard from etcd that it has")
-			refusal.RetryAfter = overdueRetry
-			err = refusal
+		if c.stopped = c.overdue(&one); c.stopped && i == s.From {
+			return c.Next()
+		} else if c.stopped {
+			s.To, s.Private = i, true
 		}
 	}
 	return s, err
+}
+
+// overdue must be given every cell, in order.
+func (c *overdueCursor) overdue(one *cell.Cell) bool {
+	rank, f := c.rankOf(one), c.view.edition.Families.Find(one.Family)
+	if f == nil || !f.Rule.Expired(rank, one.Timestamp, c.horizon) {
+		return false
+	}
+	return c.wanted == nil || !c.wanted.Misses(one.Timestamp, one.Timestamp) && c.wanted.Columns.Contains(cell.ColumnKey(one.Family, one.Qualifier))
 }

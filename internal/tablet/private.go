@@ -29,7 +29,7 @@ type privateCursor struct {
 
 func (c *privateCursor) Next() (block.Span, error) {
 	s, err := c.Cursor.Next()
-	if err != nil || s.To-s.From == s.Block.Len() || s.Block.Encoded() == nil {
+	if err != nil || s.Private || s.To-s.From == s.Block.Len() || s.Block.Encoded() == nil {
 		return s, err
 	}
 	first, last := s.Block.Row(0), s.Block.Row(s.Block.Len()-1)
@@ -37,8 +37,27 @@ func (c *privateCursor) Next() (block.Span, error) {
 		c.around, c.intact = c.view.stretchAt(first)
 		c.found = true
 	}
-	s.Private = !c.intact || !c.around.Contains(last)
+	s.Private = !c.intact || !c.around.Contains(last) || c.view.mayOverwrite(first, last, s.Block.Summary())
 	return s, nil
+}
+
+// mayOverwrite reports whether a put with the same timestamp may have replaced a cell of a block with these rows:
+// a memtable may have such times, or a second slice beside the block's own.
+func (v *View) mayOverwrite(first, last []byte, times block.Summary) bool {
+	for i := range v.buffers {
+		if v.buffers[i].MayReachBackTo(times.MaxTimestamp) {
+			return true
+		}
+	}
+	found := 0
+	for i := range v.edition.Slices {
+		s := &v.edition.Slices[i]
+		if s.MinTimestamp <= times.MaxTimestamp && times.MinTimestamp <= s.MaxTimestamp &&
+			bytes.Compare(s.Range.Start, last) <= 0 && keys.Below(first, s.Range.End) {
+			found++
+		}
+	}
+	return found > 1
 }
 
 // stretchAt returns a range around a row, and whether its stored cells can have died only of age: no delete, drop or version

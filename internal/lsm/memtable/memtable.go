@@ -15,6 +15,7 @@ package memtable
 
 import (
 	"bytes"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -75,8 +76,9 @@ type Memtable struct {
 	merging       bool // Somebody is merging packed runs. Others may only append to packed.
 	released      bool
 	packsPoorly   bool    // See leastShrinkage.
+	tailReads     int16   // Snapshots since the tail was last sorted, up to maxTailReads.
 	jitter        float32 // See newJitter.
-	tailReads     int32   // Snapshots since the tail was last sorted, up to maxTailReads.
+	oldest        uint32  // The earliest timestamp that it has been given: see seconds.
 
 	// packed is oldest first, and all of it is older than the cells in the arena. Each run is a layer:
 	// its deletes apply only to what is older. The slice is replaced, never changed in place.
@@ -103,6 +105,9 @@ type index struct {
 	hasPrefix bool      // Some tail has been sorted.
 }
 
+// seconds shortens a timestamp, and never reverses the order of two. A server has thousands of memtables.
+func seconds(micros int64) uint32 { return uint32(min(max(micros/1e6, 0), math.MaxUint32)) }
+
 type mark struct {
 	pos   ids.Position
 	start address
@@ -112,7 +117,7 @@ type mark struct {
 // the families' version limits to forget cells early, so no rule may change while it is in use.
 func New(families schema.Families, budget *Budget) *Memtable {
 	budget.memtables.Add(1)
-	return &Memtable{families: families, budget: budget, jitter: newJitter()}
+	return &Memtable{families: families, budget: budget, jitter: newJitter(), oldest: math.MaxUint32}
 }
 
 // Release takes the memtable out of its budget. Its snapshots stay valid.
@@ -166,6 +171,7 @@ func (m *Memtable) Append(pos, durable ids.Position, from *block.Block, cells []
 		from.Cell(int(i), &c)
 		written += c.Size() + CellOverheadBytes
 		m.deletes = m.deletes || c.Kind != cell.Put
+		m.oldest = min(m.oldest, seconds(c.Timestamp))
 		if bytes.Equal(c.Row, row) && leader != nil && leader.followers() < maxFollowers && m.follow(leader.address(), &c) {
 			leader.ref += oneFollower
 			continue
@@ -266,7 +272,7 @@ func (m *Memtable) Snapshot(upTo ids.Position) Snapshot {
 	defer m.mu.Unlock()
 	m.tailReads = min(m.tailReads+1, maxTailReads)
 	m.readers.Add(1)
-	return Snapshot{index: m.index, packed: m.packed, of: m, limit: m.startOf(m.marksUpTo(upTo)), deletes: m.deletes}
+	return Snapshot{index: m.index, packed: m.packed, of: m, limit: m.startOf(m.marksUpTo(upTo)), oldest: m.oldest, deletes: m.deletes}
 }
 
 func (m *Memtable) marksUpTo(pos ids.Position) int {

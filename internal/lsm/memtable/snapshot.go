@@ -36,6 +36,7 @@ type Snapshot struct {
 	limit   address // Unpacked cells from here on are not seen.
 	packed  []*sorted.Resident
 	of      *Memtable // Only for counting reads and readers. Nil once closed, and in Pack's own snapshot.
+	oldest  uint32
 	deletes bool
 }
 
@@ -50,6 +51,9 @@ func (s *Snapshot) Close() {
 // HasDeletes reports whether the memtable held a delete, even one that the
 // snapshot does not see.
 func (s Snapshot) HasDeletes() bool { return s.deletes }
+
+// MayReachBackTo reports whether some cell may have this timestamp, or an earlier one.
+func (s *Snapshot) MayReachBackTo(micros int64) bool { return s.oldest <= seconds(micros) }
 
 // ExpectScans lets the snapshot make ready for n scans.
 func (s *Snapshot) ExpectScans(n int) {

@@ -73,6 +73,9 @@ type judge struct {
 	agreeingFor time.Duration // How long the machines have agreed on one leap that needs agreeFor.
 	setBacks    int           // How often the watermark has been set back.
 
+	// origins has, for each host that this term has heard, its last clock less the leader's uptime.
+	origins map[string]int64
+
 	// The rest is as of the last votes, and advances with Proven.
 	clocks  int64 // Their median.
 	own     int64 // The leader's.
@@ -113,6 +116,7 @@ func (j *judge) weigh(v votes, after time.Duration) {
 	}
 	expected := j.clocks
 	j.clocks, j.own, j.latest = median(v.heard, j.Proven), v.own, v.latest
+	j.noteOrigins(v)
 	j.quorum = v.majority(len(v.heard))
 	j.several, j.second = v.machines > 1, len(v.heard) > 1
 	backers := len(v.near(j.clocks, maxOffset))
@@ -241,7 +245,7 @@ func (j *judge) confirm(v votes, given int64) bool {
 	if 2*len(right) < len(v.heard) {
 		return false
 	}
-	j.latest = v.latest
+	j.latest, j.Suspicion.Ahead = v.latest, ""   // A person outweighs the clocks that are not heard.
 	j.suspectSinceResuming(median(right, given)) // The clocks may have been set since they were last read.
 	j.adopt(median(right, given))
 	j.Resumed, j.resuming = registry.Suspicion{}, false

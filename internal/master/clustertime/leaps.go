@@ -113,7 +113,25 @@ func (j *judge) noteLeap(to int64) {
 	}
 	j.Leaps = append(slices.Clip(j.Leaps), clock.Leap{From: s.From, To: ignoring + newsDelay, By: to - ignoring})
 	j.Leaps = j.Leaps[max(len(j.Leaps)-maxLeaps, 0):]
-	if s.Lead = 0; j.latest-to <= suspectLeap { // Otherwise a clock says that there is more to come.
+	if s.Lead = 0; !j.moreToCome(to) {
 		*s = registry.Suspicion{}
+	}
+}
+
+// moreToCome reports whether some clock is far ahead even of a time. One that was ahead in an
+// earlier term and has not been heard since may be, since nobody knows how far it has gone on.
+func (j *judge) moreToCome(micros int64) bool {
+	return j.latest-micros > suspectLeap || slices.ContainsFunc(strings.Fields(j.Suspicion.Ahead), func(host string) bool {
+		origin, heard := j.origins[host]
+		return !heard || origin+j.At.Elapsed.Microseconds()-micros > suspectLeap
+	})
+}
+
+func (j *judge) noteOrigins(v votes) {
+	if j.origins == nil {
+		j.origins = map[string]int64{}
+	}
+	for host, wall := range v.byHost {
+		j.origins[host] = wall - j.At.Elapsed.Microseconds()
 	}
 }

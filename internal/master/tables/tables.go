@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/access"
@@ -55,6 +56,9 @@ type Manager struct {
 	erasing  chan struct{} // Full while it is the turn of some table to lose its rows.
 	settling lead.Claims   // Tables, by name, whose change is being finished for a caller who has gone.
 	turns    turns
+	// compacted has the IDs of the tables that compactCatalog has yet to begin on.
+	compacted  sync.Map
+	catalogDue wake.Signal
 	// beginning has one claim, held from taking a table's ID until its record is written. So no lower ID that lacks a record will get rows.
 	beginning lead.Claims
 
@@ -67,6 +71,8 @@ func Start(term *lead.Term, servers *roster.Roster, assigner *assign.Assigner) *
 	t := &Manager{Term: term, roster: servers, assigner: assigner, erasing: make(chan struct{}, 1), began: time.Now()}
 	t.tidyDue = t.keepAt("finishing with a table", t.tidyTables)
 	t.settleDue = t.keepAt("looking for unfinished changes to tables", t.settleTables)
+	t.catalogDue = wake.NewSignal()
+	t.Go(t.compactCatalog)
 	return t
 }
 
@@ -411,7 +417,38 @@ func (t *Manager) Compact(ctx context.Context, request *wire.TableName) (*rpc.No
 	if err != nil {
 		return nil, err
 	}
+	if table, err := t.meant(ctx, request.Name, request.ID); err == nil {
+		t.compacted.Store(table.ID, true)
+		t.catalogDue.Raise()
+	} else if !errs.Is(err, errs.NotFound) {
+		return nil, lead.Halfway(err)
+	}
 	return nil, lead.Halfway(t.expireLogs(ctx))
+}
+
+// compactCatalog rids the catalog of the old rows of the tables that were compacted, which have the keys at the ends of old slices.
+// No caller waits for that, since the catalog's tablets serve all tables. It begins after a pause, so a series of calls shares one.
+func (t *Manager) compactCatalog() {
+	const pause, patience = 5 * time.Second, time.Minute
+	for {
+		select {
+		case <-t.Ctx.Done():
+			return
+		case <-t.catalogDue:
+		}
+		if backoff.Sleep(t.Ctx, pause) != nil {
+			return
+		}
+		for id := range t.compacted.Range {
+			t.compacted.Delete(id)
+			ctx, cancel := context.WithTimeout(t.Ctx, patience)
+			_, err := t.roster.OrderAll(ctx, ids.Catalog, keys.Prefix(wire.CatalogKey(id.(ids.Table), nil)), control.Order{Verb: control.Compact})
+			cancel()
+			if err != nil && t.Ctx.Err() == nil {
+				t.Log.Warn("the catalog was not compacted, and may keep deleted keys: run tern compact again", "table", id, "error", err)
+			}
+		}
+	}
 }
 
 // expireLogs asks every server, since a deleted cell is in the log of whichever had its tablet when it was written.
