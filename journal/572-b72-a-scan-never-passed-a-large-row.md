@@ -19,3 +19,7 @@ The caller is given time for all the bytes of its call that are unsent.
 ## Cost
 
 A caller that never reads keeps a large row for the time that it takes at 8 MiB/s, as it already did if the row was its last.
+
+## Second review
+
+By reading, and by repeats of `TestThousandsThatNeverReadNeitherFillMemoryNorStarveOthers`, whose peak stayed under 1,260 MiB. No new attack was written.

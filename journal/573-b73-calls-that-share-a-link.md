@@ -20,3 +20,7 @@ So a caller cannot keep an answer for ever by reading others. Answers may now st
 ## Cost
 
 A caller that keeps its connection busy can hold room for longer. Reads wait for a place while 192 answers of over 16 KiB are unsent. One more lock for each read or write of a socket (not measured).
+
+## Second review
+
+By reading, and by repeats of `TestThousandsThatNeverReadNeitherFillMemoryNorStarveOthers`, whose peak stayed under 1,260 MiB. No new attack was written.

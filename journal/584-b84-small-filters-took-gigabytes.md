@@ -15,3 +15,7 @@ All its lists together may have 16 million picks, which is 256 MiB. A filter tha
 
 ## Cost
 A row of two million cells can no longer pass a filter whose interleaves and conditions nest more than three deep. Filters that need much memory wait for each other.
+
+## Second review
+
+Its three `TestBug` tests fail at b563722, with 3,461 to 4,804 MiB, and pass now with `GOMAXPROCS=32`. The code was read, and no new filter was tried.

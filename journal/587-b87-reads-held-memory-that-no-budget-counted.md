@@ -31,3 +31,5 @@ Twelve scans of such cells through one gateway still met `ABORTED` four times, a
 
 **Still open.** A slow filter keeps the turn on top for as long as its caller waits: `TestBugASlowFilterKeepsOthersFromLargeRows` is an expected failure.
 A limit on the turn's length would also end honest reads from slow storage or by slow callers, so it was not tried.
+
+The two tests of the native port fail at b563722, with 3,347 and 3,458 MiB. With `GOMAXPROCS=32` on three cores, the tests of large cells now peak at 1,028 MiB, and 1,230 at the gateway.

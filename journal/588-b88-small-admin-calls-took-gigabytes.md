@@ -34,3 +34,5 @@ And a master holds the encoded rows of all its calls to servers: four such table
 A limit on those calls would let one server that hangs hold up every recovery. The cure is a row that names its families by version, which is a new stored format. That was not tried.
 
 With their limits taken out, `TestBugListTablesSwellsParent` and `TestBugCreateTableSwellsMaster` reached 3,084 and 3,466 MiB.
+
+At b563722 the test of sharing fails, and so does that of many tables, with 2,649 MiB at the second table.

@@ -24,3 +24,5 @@ The refusal at once starved writers. If one caller's updates took a second each,
 Now up to 16 small writes wait their 0.4 s even then, which gives each about an even chance at every release. `TestSlowUpdatesOfARowDoNotStarveItsOtherWriters` failed without that.
 The price is that a call which is shared with such a write takes 0.4 s longer.
 300 callers who incremented one row through a gateway got 49,818 answers, no error and that very sum. The slowest took 0.12 s.
+
+The first two tests fail at b563722, and the predicate's test does not end without its timer.

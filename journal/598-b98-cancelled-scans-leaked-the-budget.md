@@ -20,3 +20,7 @@ To write off all of a cancelled call would let a caller that never reads its soc
 ## Cost
 
 One small allocation for each message (not measured).
+
+## Second review
+
+By reading, and by repeats of `TestThousandsThatNeverReadNeitherFillMemoryNorStarveOthers`, whose peak stayed under 1,260 MiB. No new attack was written.

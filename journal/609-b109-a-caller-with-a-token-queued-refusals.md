@@ -17,3 +17,8 @@ and are cut off when that is overdrawn. Calls that were withheld keep their age,
 ## Cost
 A burst of calls on one connection is read 16 at a time, as their handlers begin. Sixteen cancellations with no answer between them hold the next call up for 20 ms.
 A connection has about 0.4 s before it can be cut off, so many that flood at once can hold 3 MiB each for that long.
+
+## Second review
+
+Without the budget, `TestCallersWhoLeaveTooManyRefusalsUnreadAreCutOff` fails. Bursts of 900 writes on a connection get through (`TestWritesThatWaitForRoomKeepNoReadOut`).
+That a withheld write cannot outrun its cancellation was checked by reading only: the answer to the ping that it waits for (B40) comes behind both.
