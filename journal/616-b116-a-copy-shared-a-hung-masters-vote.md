@@ -46,3 +46,6 @@ It found that an exact clone, and a copy that found no quorum, still lost a comm
 
 A third reviewer showed that an original which cannot call out still helped commit a write, and added `withhold`. No master exited by itself in six runs of 140 s, with 310 random kills and pauses of one to three masters.
 Three runs had `withhold`. In four, each restart took this version or 7b6468c at random. A power cut that drops unsynced data was only read for: the file is synced before a run is used or acknowledged.
+
+A fourth reviewer saw that a member which rejoins forgets the runs that it was told of. Of five, it and one that was never told would make a quorum with the earlier run, if the later one is off.
+It now asks the others first, which waits up to 1 s for a frozen one. `TestBugAMemberThatRejoinsForgetsTheOthersRuns` shows the forgetting, and failed without that; the lost write with five members was only argued.

@@ -198,6 +198,9 @@ func (m *Member) start(ctx context.Context, c MemberConfig, cfg *embed.Config, h
 	}
 	m.ports.unconfirmed.Store(m.unconfirmed)
 	m.ports.runs.own = how.run
+	for id, run := range how.othersRuns {
+		m.ports.runs.note(id, run)
+	}
 	if c.Certs != nil {
 		var kept string
 		kept, m.ports.releasePair = keptPair(c.Certs)

@@ -76,6 +76,8 @@ type startPlan struct {
 	keepsVote bool   // It starts from its own data, among others that have a quorum without it.
 	run       uint64 // If it starts from its own data: see runs.go.
 
+	othersRuns map[string]uint64 // If it has been added anew: the highest that the others know of, by ID.
+
 	// These are for a member that keeps its vote, if the members have changed while it was off.
 	gone       []uint64 // Those that were removed.
 	missedFrom uint64   // The first index that its log lacks.
@@ -312,6 +314,7 @@ func (c MemberConfig) rejoin(ctx context.Context, others *Client) (startPlan, er
 	if c.hasData() {
 		cmp.Or(c.Log, slog.Default()).Info("putting etcd's data aside, and copying the other masters'", "why", why)
 	}
+	othersRuns := c.askRuns(ctx, members) // Before it gives up its vote.
 	if err := c.putAside(); err != nil {
 		return startPlan{}, errs.New(errs.Precondition, "putting etcd's data aside: %w", err)
 	}
@@ -330,7 +333,7 @@ func (c MemberConfig) rejoin(ctx context.Context, others *Client) (startPlan, er
 		}
 		named = append(named, name+"="+m.PeerURLs[0])
 	}
-	return startPlan{addedTo: strings.Join(named, ",")}, err
+	return startPlan{addedTo: strings.Join(named, ","), othersRuns: othersRuns}, err
 }
 
 // putAside leaves the member no data. What is aside shows that it has had some, and so

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -179,6 +180,28 @@ func (c MemberConfig) tellOthers(ctx context.Context, patience time.Duration, me
 		}
 	})
 	return highest, told > voters/2
+}
+
+// askRuns returns the highest run of each other member that the rest know of. A member that rejoins
+// may have been one of the majority that a run told, and has lost what it noted then.
+func (c MemberConfig) askRuns(ctx context.Context, members []*etcdserverpb.Member) map[string]uint64 {
+	ctx, cancel := context.WithTimeout(ctx, time.Second) // One may be frozen. Those that count have just committed a write.
+	defer cancel()
+	others := slices.DeleteFunc(slices.Clone(members), c.isSelf)
+	var mu sync.Mutex
+	highest := map[string]uint64{}
+	parallel.Each(len(others), others, func(_ int, asked *etcdserverpb.Member) {
+		for _, m := range others {
+			if asked.IsLearner || asked == m {
+				continue
+			}
+			run, _ := tellRun(ctx, c.Certs, asked.PeerURLs[0], m.ID, 0)
+			mu.Lock()
+			highest[hexID(m.ID)] = max(highest[hexID(m.ID)], run)
+			mu.Unlock()
+		}
+	})
+	return highest
 }
 
 // nextRun returns a number above all that the member's disk, the clock and the members that answer know of.

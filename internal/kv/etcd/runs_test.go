@@ -9,11 +9,14 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/terntables/tern/internal/backoff"
@@ -148,5 +151,35 @@ func TestBugAnOriginalThatCannotCallOutSharesItsVote(t *testing.T) {
 	defer cancel()
 	if _, err := c.members[1].inProcess().Txn(ctx, nil, kv.Op{Key: "acknowledged", Value: []byte("v")}); err == nil {
 		t.Error("the original has helped commit a write that neither its copy nor the third member has")
+	}
+}
+
+// B116: a run tells a majority, and one of those then rejoins while that run is off. Of five, it and one that
+// was never told would make a quorum with the earlier run. Here a learner stands for the member that is off.
+func TestBugAMemberThatRejoinsForgetsTheOthersRuns(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	var off uint64
+	must(t, backoff.Until(c.ctx, func() error {
+		_, err := c.members[1].etcd.Server.AddMember(c.ctx, *membership.NewMemberAsLearner("", types.MustNewURLs([]string{"http://127.0.0.1:1"}), "", nil))
+		for _, m := range c.members[1].etcd.Server.Cluster().Members() {
+			if m.IsLearner {
+				off = uint64(m.ID)
+				return nil
+			}
+		}
+		return err
+	}))
+	for i, config := range c.configs {
+		c.write(i, 1)
+		_, err := tellRun(c.ctx, nil, config.peerURL(), off, 7)
+		must(t, err)
+	}
+	c.stop(0)
+	must(t, os.RemoveAll(c.configs[0].Dir))
+	c.configs[0].Founding = nil
+	c.start(0)
+	if known := c.configs[0].loadRuns().note(hexID(off), 0); known != 7 {
+		t.Errorf("it knows of run %d, and not of run 7", known)
 	}
 }
