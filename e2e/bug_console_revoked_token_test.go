@@ -102,3 +102,38 @@ func TestBugCutOffMasterShowsMetricsToRevokedToken(t *testing.T) {
 		t.Error("a scraper's sound token has stopped working, so this master looks down")
 	}
 }
+
+// B90: tokens are to go on working while etcd is down. A master cannot tell that from being cut off, and refuses an admin's.
+func TestBugCutOffMasterRefusesASoundAdminToken(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 90) {
+		return
+	}
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	admin, first := r.token("sound", api.Grants{Admin: []string{"*"}}), r.node("master-1")
+	linked, cut := context.WithCancel(r.ctx)
+	defer cut()
+	standby := local.Node{Name: "standby", HTTP: testkit.Addr(t)}
+	tern(t, "master", "--name", standby.Name, "--listen", testkit.Addr(t), "--http", standby.HTTP, "--pprof",
+		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
+	status := func(page string) int {
+		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+standby.HTTP+page, nil)
+		r.must(err)
+		request.Header.Set("Authorization", "Bearer "+admin.Token)
+		response, err := new(http.Transport{TLSClientConfig: admin.TLS, DisableKeepAlives: true}).RoundTrip(request)
+		if err != nil {
+			return 0
+		}
+		_ = response.Body.Close()
+		return response.StatusCode
+	}
+	eventually(t, "the standby shows its metrics", func() bool { return status("/metrics") == http.StatusOK })
+
+	cut()
+	time.Sleep(10 * time.Second) // Two leases.
+	for _, page := range []string{"/metrics", "/debug/pprof/"} {
+		if got := status(page); got != http.StatusOK {
+			t.Errorf("a sound token is answered with %d at %s", got, page)
+		}
+	}
+}

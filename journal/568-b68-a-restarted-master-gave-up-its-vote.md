@@ -40,3 +40,6 @@ But a copy of a master that only hangs kept its identity, and a committed write 
 
 A third reviewer broke the rule for a changed list. A copy of a lone master's folder, made while a second was joining, lists no other voter. It kept its vote, and if it heard no leader at once, it elected itself and denied a committed write:
 `etcd.TestBugAMemberThatWasAloneKeepsItsVoteAndLeadsAlone`. Such a member now rejoins. Copies from before the second began to join were already refused, since no other log has their last entry.
+
+A fourth tried a copy made just after the second member got its vote, whose database has that change while its log does not say that it is committed. That member did not lead alone: it waited, and then rejoined.
+`TestAnEntryOfTheSameTermWithOtherDataIsAnotherHistory` is as strict as at b563722. Its two checks are kept, with the most lenient value of the new argument, and two are added.

@@ -25,7 +25,7 @@ That only delays. What may land is decided as before.
 
 **Export** reads cell by cell. A scan may take a row back until it has given all of it, so a row of over 16 MiB waits in a temporary file.
 
-**Changes.** An order now takes the rows of 32 tablets of the catalog at a time. The search for unserved tablets still holds all that it finds, so making or restoring a huge table loads the master as before. That has no test.
+**Changes.** An order now takes the rows of 32 tablets of the catalog at a time. The search for unserved tablets still holds all that it finds, so making or restoring a huge table loads the master as before. `sim.TestBugTheMasterHoldsAllUnservedRowsAtOnce` is an expected failure. It counts the rounds in which the rows are dealt out, and not memory.
 
 ## Test
 
@@ -64,3 +64,5 @@ On real processes, a master whose certificate file was cut short formed a quorum
 
 A client whose requests take 6 s is still overtaken without end: `sim.TestBugADropOfRowsFromVeryFarIsOvertakenWithoutEnd` is an expected failure. A longer wait would let one unused ticket hold up a table's drops for as long.
 The changes to export and to huge tables were only read, and nothing was found.
+
+A later reviewer saw the tests of the stranded node and of the leases fail for the reasons given, and added the one for unserved rows. The passing on of the signal was only read, and its test run.

@@ -23,3 +23,6 @@ By reading, every page with rows, keys or names of tables is judged by a server 
 
 That limit broke the promise that tokens work while the masters are down (P70). Prometheus lost the master that was left, so `TernNodeDown` would name it too. The same test now shows that, and a token with `--monitor` keeps the metrics.
 A master that has lost etcd cannot tell whether such a token was revoked since, so it honours its copy, as a storage node does. Metrics name no table and no key.
+
+**Still open:** a sound admin's token gets 503 there, which is short of P70: `TestBugCutOffMasterRefusesASoundAdminToken`, an expected failure. Such a master cannot tell a sound token from one that was revoked since, so it refuses both or neither.
+That a revoked `--monitor` token still sees the metrics of a cut-off master or storage node breaks no promise: docs/security.md already said at 7b6468c that a node which cannot reach etcd keeps its old copy.

@@ -1,0 +1,55 @@
+package etcd
+
+import (
+	"context"
+	"io"
+	"log"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// B116: one member is down, and of the other two only one can open connections to the other. Raft needs no more, but withhold does.
+func TestBugTwoMembersWithAOneWayLinkHaveNoQuorum(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 116) {
+		return
+	}
+	t.Parallel()
+	c := planTrio(t, nil)
+	var blocked atomic.Bool // Calls to the first member fail.
+	var proxies [2]*httptest.Server
+	for i, config := range c.configs[:2] {
+		proxy := &httputil.ReverseProxy{FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
+			if i > 0 || !blocked.Load() {
+				r.SetURL(&url.URL{Scheme: "http", Host: config.ListenPeer})
+			}
+		}}
+		proxies[i] = httptest.NewServer(proxy)
+		t.Cleanup(func() { proxies[i].CloseClientConnections(); _ = proxies[i].Config.Close() })
+		config.Peers[config.Name] = hostPort(proxies[i].URL)
+	}
+	c.start(0, 1, 2)
+	c.lead(2)
+	c.write(0, 1)
+	blocked.Store(true)
+	c.stop(2)
+	for _, proxy := range proxies {
+		proxy.CloseClientConnections()
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, 15*time.Second)
+	defer cancel()
+	must(t, backoff.Until(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_, err := c.members[0].inProcess().Txn(ctx, nil, kv.Op{Key: "k", Value: []byte("v")})
+		return err
+	}))
+}
