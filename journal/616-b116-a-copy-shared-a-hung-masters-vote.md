@@ -52,4 +52,9 @@ It now asks the others first, which waits up to 1 s for a frozen one. `TestBugAM
 
 **Still open:** `withhold` needs connections in both directions, where Raft needs one. With the third member down, two of which only one can call the other elect nobody: `TestBugTwoMembersWithAOneWayLinkHaveNoQuorum`,
 an expected failure, which passed three times of three without `withhold`. By the same rule, a master that can call out but cannot be called counts as down. `withhold` stays, since the old bug lost a write.
-The caller could send what it knows instead of being asked. etcd's requests have no room for that, so it would need a call of its own; that was not tried. Slow peers and peers that are still starting were only read for.
+The caller could send what it knows instead of being asked. etcd's requests have no room for that, so it would need a call of its own; that was not tried.
+
+With each request between peers delayed by 0.4 s, the leader killed and all streams broken, the next write took 1.1 to 2.2 s, and 0.4 to 1.0 s without `withhold` (six runs each). Peers that are still starting were only read for.
+
+Power cuts were tried with three members on ext4 images, each replaced by a copy of its device taken while it was mounted. In 90 cuts of one to three members, no `runs` file and no key was lost, and no member stopped or was stuck.
+In 198 more, the members could still commit an election after their copies were taken. That makes old folders: the third member was stuck 14 times, said so, and rejoined when restarted.
