@@ -41,3 +41,6 @@ No false alarm came after one or two power cuts, with a storage node off, a roll
 `sim.TestAClientFollowsItsOwnClusterAfterAnAcceptedLoss`). By reading only: an earlier version records no end, so a rollback raises none. A log whose last write was lost without a trace (B8) does turn away the clients that saw it.
 
 `mustNotFollowACopy` now waits for a write after the copy. Without one the copy would lack nothing, so the test is as strict. The argument about new clients stands: such a client brings nothing but addresses and a token, and the copy has both.
+
+The marks of reads were then attacked in turn. A reader of a row that others are writing met no false alarm after a power cut, also if that followed a move, a pause of the server, a stall of its log, or a frozen or killed storage node
+(`sim.TestAReaderFollowsItsOwnClusterAfterAPowerCutUnderLoad`). It fails if a mark is 1,000 records too high, but does not tell the last record from the last durable one.

@@ -36,3 +36,5 @@ A limit on those calls would let one server that hangs hold up every recovery. T
 With their limits taken out, `TestBugListTablesSwellsParent` and `TestBugCreateTableSwellsMaster` reached 3,084 and 3,466 MiB.
 
 At b563722 the test of sharing fails, and so does that of many tables, with 2,649 MiB at the second table.
+
+The test of many tables is as strict with four as with twenty, at which it stopped at the first error. Run again by another reviewer against the program of b563722, it failed at the second table, with 2,591 MiB of 1,728.

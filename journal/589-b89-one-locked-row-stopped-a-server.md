@@ -26,3 +26,6 @@ The price is that a call which is shared with such a write takes 0.4 s longer.
 300 callers who incremented one row through a gateway got 49,818 answers, no error and that very sum. The slowest took 0.12 s.
 
 The first two tests fail at b563722, and the predicate's test does not end without its timer.
+
+**Still open.** A write whose call has over 256 KiB starves behind such updates: `lane.TestBugSlowUpdatesOfARowStarveItsLargeWrites` is an expected failure, in which none of eight got the row in five minutes.
+To let it wait would hold the room that writes to other rows need, which was the bug. A place in the queue that outlives its call would cure it, and was not tried.

@@ -27,3 +27,6 @@ Attacked with tests in the fake clock, and four things broke. A read of 1,000 ke
 a small read took 0.6 s. Reads now have a reserve (`Budget.TakeSoon`), which costs up to 256 more calls and 4 MiB more of requests. And a write was still `ABORTED` within about a second in three places:
 waiting for a place among the calls, waiting for the collector (B104), and making way before it was decoded. The first two now wait, and the third is `UNAVAILABLE`.
 `TestWritesThatWaitForRoomKeepNoReadOut`, `TestAWriteWaitsForASlowCollection` and `TestAWriteThatMakesWayBeforeItIsDecodedIsUnavailable` failed without that.
+
+The reserve and the queue of `Budget.Grow` (B87) were then attacked together: callers that take room in every way and give up at random left nothing held or queued, and none hung (`budget.TestNoMixOfCallersLeaksRoom`).
+The wait of writes for a place among the calls was only read.

@@ -31,3 +31,14 @@ Two tests of B111 held an order for 8 s, which it no longer survives. They now h
 ## Cost
 
 The protocol has two more calls. A drop that lasts makes ten small calls a second to the master, and the master as many to each server that has yet to answer. Over a link that takes 1.75 to 3 s, a write may need one more attempt. Speed: not measured.
+
+## Second review
+
+Attacked in the simulation, and nothing broke. A renewal that comes after the caller's next write revives nothing, since it names a time that its sender has waited out
+(`sim.TestADropThatWasRenewedAndGivenUpTakesNoLaterWrite`, which fails if a renewal counts from its arrival). A drop of 4 s ends with pings of up to 0.9 s, and stops a second after they go unanswered
+(`sim.TestASlowDropThroughAGatewayEndsHoweverFarItsCallerIs`, `sim.TestASlowDropThroughAGatewayEndsASecondAfterItsCallerFallsSilent`). Those two play the gateway's part.
+A real one renews for a stock client in `bigtable.TestAGatewayRenewsASlowDrop`. The longer attempts of writes were only read.
+
+**The changed tests.** With its order held for half a second, `sim.TestBugAKilledSendersDropTakesAnotherClientsNextWrite` still shows its bug, and the case "called off" of `sim.TestACancelledDropTakesNobodysNextWrite`
+still fails without `outlastDrop`. Its case "waited out" had become looser: it passes without `outlastDrop`, since every attempt is waited out for a second anyway. The first test above puts that back, and fails without it.
+`sim.TestADropOutlastsItsLimit` is as strict: its case "not renewed" fails if the master asks for the whole range again.

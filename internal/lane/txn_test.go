@@ -9,6 +9,7 @@ import (
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 // holdRow takes a row, keeps it for some time, and lets it go.
@@ -25,7 +26,17 @@ func holdRow(ctx context.Context, l *Lane, d time.Duration, bulky bool) error {
 }
 
 // B89: one caller's updates take a second each, as on a row in a slow bucket. The others try again as a client does.
-func TestSlowUpdatesOfARowDoNotStarveItsOtherWriters(t *testing.T) {
+func TestSlowUpdatesOfARowDoNotStarveItsOtherWriters(t *testing.T) { writeAmongSlowUpdates(t, false) }
+
+// A large write waits only if it comes in the first 0.4 s of an update, and then gives up before that ends.
+func TestBugSlowUpdatesOfARowStarveItsLargeWrites(t *testing.T) {
+	if testkit.KnownBug(t, 89) {
+		return
+	}
+	writeAmongSlowUpdates(t, true)
+}
+
+func writeAmongSlowUpdates(t *testing.T, bulky bool) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &Lane{locked: map[rowID]*rowLock{}}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
@@ -39,7 +50,7 @@ func TestSlowUpdatesOfARowDoNotStarveItsOtherWriters(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		for range 8 {
 			others.Go(func() {
-				if err := backoff.Until(ctx, func() error { return holdRow(ctx, l, 0, false) }); err != nil {
+				if err := backoff.Until(ctx, func() error { return holdRow(ctx, l, 0, bulky) }); err != nil {
 					t.Error(err)
 				}
 			})
