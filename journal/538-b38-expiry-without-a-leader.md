@@ -67,3 +67,8 @@ A read still waits for an overdue cell that only another filter, such as `Newest
 That is kept, since promise 5 allows a wait and no wrong answer.
 
 Still open, and not tried: with no leader, a watermark that comes late is not noticed (`sim.TestBugALateWatermarkGoesUnnoticedWithoutALeader`, an expected failure).
+
+## Sixth review
+
+Scans were refused in the middle of rows and answers, in both directions, with and without a limit and a filter (`sim.TestScansThatMeetOverdueCellsSkipAndRepeatNothing`).
+In 66 runs none skipped or repeated a row, or ended early. The fifth review's unmarked tests passed 40 times each. The limit on a poll's age was otherwise only read.

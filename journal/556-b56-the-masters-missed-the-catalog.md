@@ -32,3 +32,8 @@ Attacked in the simulation. Three faults were found and fixed, and each test fai
   which costs a second call to each in every round (`sim.TestServersThatTheLeaderMissesKeepTheirVotes`).
 
 Still open: masters that have no way to most servers, even through another. `sim.TestBugMastersThatMissEveryServerRecoverNobody` is an expected failure.
+
+## Third review
+
+The masters missed one to three of five servers. Then each server in turn was killed, paused for 2 or 30 s, or restarted while a storage node was off. In those 60 simulated cases, which were not kept,
+the row was served within 60 s and no other server was fenced. The leader's check of its term, and the seal by a server, were only read.

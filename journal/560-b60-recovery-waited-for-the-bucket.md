@@ -25,3 +25,9 @@ In a cluster with a bucket, what a recovery replays stays on the storage nodes, 
 
 The limit of 10 s was for each deep tablet, and they wait in turn. With 35 of them, and a bucket that took 2 s for each request, some took no write for over a minute: `e2e.TestBugDeepTabletsWaitForASlowBucketInTurn`.
 The tablets that a server inherits together now share one limit. So with many deep tablets, some serve uncompacted though the bucket is sound.
+
+## Third review
+
+Still open, and no fix was tried: after one failed save on the storage nodes, the bucket's turn has no limit but that of each request, which allows 256 KiB a second.
+With 25 MB in one tablet, no row could be read a minute after the nodes were sound again (`e2e.TestBugARecoveryThatFailedOnceWaitsForABucketThatCrawls`, an expected failure).
+The limit that deep tablets share was only read.

@@ -37,3 +37,7 @@ That fix is back, but runs in the background, 5 s after the call, and once for a
 It costs a compaction of the catalog's tablets that list the table, and a new segment of their log. If the master loses the lead meanwhile, it is not done until the next `tern compact`.
 
 Still open: a key at which a tablet begins (`sim.TestBugADeletedRowsKeyStaysAsATabletsStart`, an expected failure). Only a merge removes that. And without `tern compact`, the catalog's files have no bound.
+
+## Fourth review
+
+The test of the accepted loss kills the catalog's server after a sleep of 1.5 s and two reads. The clock is fake, so a busy machine cannot use up the rest of the 5 s. It passed 140 times in a row.

@@ -28,7 +28,7 @@ The number of schedules in `sim.TestSchedules` now grows with the cube of the ki
 
 The memtable's struct has 352 bytes, the marks count once, and it begins with room for just its first cell. That makes 512.
 
-The race detector runs one in sixteen of the fixed scenarios, chosen by name, and all with `-all-scenarios`. Its runs stay smaller than plain ones, since it has one thread here.
+The race detector runs one in sixteen of the fixed scenarios, chosen by name, and with `-all-scenarios` all but those on clocks. Its runs stay smaller than plain ones, since it has one thread here.
 
 ## Test
 
@@ -51,3 +51,12 @@ With those fixed, their seeds and 350 more passed. The sixteen fixed seeds passe
 The test that stood for the race detector's scenarios only checked a constant, and is gone. The detector now runs a share of them, in about 90 s of one core. No test guards that share.
 
 Every test in `detours_test.go` was seen to fail with its part of the fix taken out, or its condition turned round.
+
+## Third review
+
+The tests were read against the list of those made looser. Without the race detector their counts and limits are back. Two checks were dropped when behaviour changed on purpose, and stay so:
+that a leader cannot set the watermark back, and that a folder refuses a second cluster.
+
+Still open, under the race detector: `onStage` runs one scenario in sixteen, and `onClocks` none, even with `-all-scenarios` (`sim.TestBugTheRaceDetectorLeavesOutMostScenarios`, an expected failure, which shows only with `-race`).
+The largest tests of `clustertest` have a quarter of their size and four times the patience, and an idle tablet may have half a goroutine, not a fifth.
+Nor has this review shown a cure for the `e2e` tests that ran out of time on busy cores ([337](337-more-tests-that-failed-by-chance.md)).
