@@ -37,11 +37,11 @@ returns late may keep a file of up to a segment's size for each log, until a per
 A value of zeros raises no false doubt, since records are compressed and end in a checksum (`sim.TestAValueOfZerosIsNoLostTail`). But a value that does not compress
 keeps its zeros. With a sector of them, a record with a flipped bit passed for torn, and an acknowledged write was lost (`sim.TestBugAFlippedBitIsTakenForATornTail`).
 Now a record of up to 1 MiB is damaged if one bit explains its checksum (`stored.TestAFlippedBitIsDamageWhateverZerosTheRecordHas`). By calculation, that is so by chance
-for one torn record in 500 of that size, and in 500,000 of 1 KiB. The recovery then waits for an absent node. Other damage to a record with such zeros still passes for a tear.
+for one torn record in 500 of that size, and in 500,000 of 1 KiB. The recovery then waits for an absent node. Other damage to a record with such zeros is dealt with [below](#several-wrong-bits-beside-zeros).
 
 **What is left** has an expected failure, `sim.TestBugAWholeDiskUndoesItsLastSyncs`. Take two runs that end in a power cut, after which the third node is away. In one, the first and third have acknowledged a
 write, and the first disk drops it, and its mark, before the registry has heard. In the other, the write was never sent, and the third node is destroyed. The registry and the two disks are the same in both. The second
-must recover without a person, so the first does too. Only a third synced witness of every write could tell them apart, and then no write would succeed with one node of three down, or without etcd.
+must recover without a person, so the first does too. If the disk shows a loss in another log, the seal waits: see [below](#second-review-of-the-zeros-and-of-what-is-left). Otherwise only a third synced witness of every write could tell them apart, and then no write would succeed with one node of three down, or without etcd.
 
 By reading: an idle log asks etcd nothing. The pause between reports grows with the storage nodes and not with the servers, so 600 busy servers beside 66 nodes write 600 times a second.
 The three mutants of `store` and `wal` are still caught. Upgrades from 7b6468c pass: all at once, machine by machine and with the servers first. Sixty simulated power cuts, with values of up to 700 kB in flight and one node away, stopped no recovery. No power was cut to a real file system.
@@ -63,8 +63,8 @@ Any two copies that acknowledge it then show a seal that it was not torn, whatev
 `sim.TestBugTwoFlippedBitsBesideZerosAreTakenForAHole` lost the write before, with two bits and with nine. It replaces a test of that name in `stored`, which asked for the verdict from the one record's bytes.
 The cost is a second sync for such a write, and for those that share its first. It takes a value that has such zeros and does not compress. Speed was not measured.
 
-Not covered: several wrong bits in a record of the last second that ends in a zero byte, as one in 256 does, and is followed by more bytes. That still passes for a write that was saved in part.
-A second sync for those would be paid by most syncs of a busy log. Nor is damage that itself zeroes a sector. The high-water mark has since covered both.
+That did not cover several wrong bits in a record of the last second that ends in a zero byte, as one in 256 does, and is followed by more bytes. That passed for a write that was saved in part.
+A second sync for those would be paid by most syncs of a busy log. Nor did it cover damage that itself zeroes a sector. The high-water mark has since covered both.
 
 ## Seen in the promise check
 
@@ -74,7 +74,7 @@ By all signs the segment was so new that the registry knew of no bytes in the ha
 
 ## A high-water mark
 
-To count such a disk as a loss in every seal would not do: the harmed log may be the only one, or be sealed first. So the node keeps the evidence itself. Beside each segment is a file that says how
+To count such a disk as a loss in every seal, as is now done too, is not enough: the harmed log may be the only one, or be sealed first. So the node keeps the evidence itself. Beside each segment is a file that says how
 much of it has been synced. The node syncs the segment, then the mark, and only then answers. So the mark covers all that it has acknowledged, and no power cut leaves it ahead of the segment. A fence reports it.
 A holder whose mark is beyond the end that a seal has found counts as a loss, and with another holder absent the seal waits. No mend changes a mark, so neither the order of the seals nor a restart matters.
 
@@ -103,3 +103,21 @@ A client does not know which of its rows that concerns, and to go on would have 
   (`wal.TestBugADiskThatUndoesOneLogIsBelievedForAnother`, whose two cases failed before). A cut goes unnoticed if a seal with two witnesses has mended it first.
   Such a seal lists all segments, and reads a key and 512 bytes for each that is open on those nodes; not measured. After such a cut, all logs that the disk shares with an absent node wait for that node.
 - For a disk that shows no loss anywhere, the argument that there is no fix stands. The client is a third witness, but it may die in the same power cut. The second node's memory is one too, and the power cut erases it.
+
+## Second review of the mark
+
+Nothing was broken.
+
+- A mark that is emptied, cut, zeroed or has wrong bits raises no doubt (`wal.TestADamagedMarkIsNoDoubt`). One sound slot shows a loss that it covers (`wal.TestOneSoundSlotOfAMarkShowsALoss`).
+  Both slots are in one block of 4 KiB, so a disk that tears such a block loses the mark, and the segment is judged without one.
+- Three busy logs lost power, one node stayed away, and the others lost power again between the seals. Each seal succeeded at once (`wal.TestPowerCutsAmidBusyLogsAndTheirSealsAreNoDoubt`).
+  That tries the marks, and the search for cuts in other logs.
+- A write whose mark finds no room is not acknowledged, and succeeds once there is room (`wal.TestAWriteWaitsForRoomForItsMark`).
+- In one run with real processes, a storage node went back to 7b6468c with marks in its folder, and was upgraded again. The cluster served, recovered its server each time, and passed `tern check`.
+- By reading only: no mend shortens a copy, and a node removes a mark without a segment only if the registry has no such segment.
+
+Two tests were changed with the mark.
+
+- `wal.TestALongerTailThatTurnsUpLateIsKeptAndReported` is as strict. Its checks are the same. Its old fault is now noticed, which `TestAMarkShowsALossOfWhichTheRegistryKnowsNothing` requires.
+- `sim.TestSharesOfWideBatchesShareSyncsAndLoneWritersDoNotWait` is as strict about the log's syncs, and about the 3 ms of a lone write. With the writer's gathering taken out it fails, with 239 syncs of each kind.
+  **It is not as strict about all of a disk's syncs**: it allows 60 where it allowed 30, and the old limit is not met. The old test was not wrong. That is the cost of the mark.

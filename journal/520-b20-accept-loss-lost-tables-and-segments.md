@@ -59,3 +59,15 @@ A further reviewer attacked the held deletes and the gaps, and found two new bug
   on record, which no trim does, and the keeper repaired them. It now stops the keeper and has its first check back, and passed 360 runs on busy cores.
 - `TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed` still requires every table to be served, and no longer skips itself.
 - By reading only: a node of an earlier version saves as late as it ever did, so until two of the three are upgraded the old window stays. If other programs fill two saving nodes' disks to the last byte, only a person can free room.
+
+## What is left
+
+Two cases lose data, and each has an expected failure. No fix was tried for either.
+
+- No delete waits for a saving node of an earlier version. With three of 7b6468c whose saves failed, a table was gone after the recovery (`accidents.TestBugAcceptLossWhileTheSavingNodesAreOfAnEarlierVersion`).
+  This is the likelier one, since it takes no damage. To hold the deletes would stop all trims until two of those nodes are upgraded.
+- A later segment whose first header is damaged in all copies passes for one that never had a record. The log was sealed without its five acknowledged records, and nobody was told
+  (`wal.TestBugALaterSegmentWithADamagedFirstHeaderIsDropped`). Its high-water marks could show that it had some.
+
+A further reviewer checked the two tests that now stop the keeper. They delete files of segments that are on record, or check which segment comes first, so a repair only spoils their setting. Neither has lost a check.
+That deletes no longer wait for lost nodes was only read.

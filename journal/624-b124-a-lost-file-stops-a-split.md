@@ -19,3 +19,7 @@ A slice whose index is damaged or missing in every copy keeps the size that was 
 ## Cost
 
 The size of such a piece may be wrong.
+
+## Second review
+
+A tablet was split three times within a lost file, and asked to compact. When the file came back, all its rows were served (`sim.TestALostFileThatReturnsAfterSplitsHasAllItsRows`).

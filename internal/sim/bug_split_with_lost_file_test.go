@@ -35,3 +35,39 @@ func TestBugATabletWithALostFileCannotSplit(t *testing.T) {
 		}
 	})
 }
+
+// A size that was only guessed must not cost a piece its share of the file.
+func TestALostFileThatReturnsAfterSplitsHasAllItsRows(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		rows := []string{"c1", "c5", "c9"}
+		for _, row := range rows {
+			st.put(row, "found")
+		}
+		flushOnce(st, notes)
+		lost := st.rows(notes)[0].Contents.Slices[0].Section.File
+		invert := func() {
+			for _, store := range st.stores {
+				store.Disk().Damage(func(name string, data []byte) []byte {
+					if parsed, ours := stored.ParseName(name); ours && parsed.File == lost {
+						for i := range data {
+							data[i] ^= 0xff
+						}
+					}
+					return data
+				})
+			}
+		}
+		invert()
+		st.owner.kill()
+		st.awaitHeirs()
+		for _, key := range []string{"c5", "c5\x00", "c9"} {
+			st.must(st.admin.Split(st.within(serviceLimit), notes, []byte(key)))
+		}
+		_ = st.admin.Compact(st.within(5*time.Second), notes)
+		time.Sleep(time.Minute) // For the collector.
+		invert()
+		for _, row := range rows {
+			st.expect(row, "found")
+		}
+	})
+}

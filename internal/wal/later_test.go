@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/store/storetest"
 	"github.com/terntables/tern/internal/stored"
 	"github.com/terntables/tern/internal/storerpc"
+	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wal"
 )
 
@@ -212,5 +213,34 @@ func TestBugDamageIsTakenForATrim(t *testing.T) {
 	}
 	if f.trySeal() == nil {
 		t.Error("the log has been sealed, and nobody is told of the loss")
+	}
+}
+
+// What is left of B20. The records lack the last segment, and its first header is damaged in all copies. So it passes for one that never had a record.
+func TestBugALaterSegmentWithADamagedFirstHeaderIsDropped(t *testing.T) {
+	if testkit.KnownBug(t, 20) {
+		return
+	}
+	f := start(t, 3, 16<<10)
+	f.StopKeeper()
+	for len(f.segments()) < 2 {
+		f.write(1)
+	}
+	f.write(5)
+	segments := f.segments()
+	last := segments[len(segments)-1]
+	f.declareDead()
+	f.writer.Close()
+	f.endRecordsAt(segments[len(segments)-2])
+	for _, n := range f.Nodes {
+		n.Disk.Damage(func(name string, data []byte) []byte {
+			if name == stored.Segment(last.File, last.Lane).String() && len(data) > 0 {
+				data[stored.HeaderBytes/2] ^= 0x10
+			}
+			return data
+		})
+	}
+	if _, err := wal.AdoptLater(f.ctx, f.Registry, f.Client(), f.log.Writer); err == nil && f.trySeal() == nil {
+		f.checkLog()
 	}
 }

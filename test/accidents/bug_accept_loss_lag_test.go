@@ -112,7 +112,28 @@ func TestBugAcceptLossJustAfterTheCatalogWasFlushed(t *testing.T) {
 func TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	c := newCluster(t, setup{})
+	acceptLossWithNoCopy(newCluster(t, setup{}))
+}
+
+// What is left of B20. A storage node of an earlier version cannot say what it has saved, so no delete waits for it.
+func TestBugAcceptLossWhileTheSavingNodesAreOfAnEarlierVersion(t *testing.T) {
+	testkit.Slow(t)
+	old := oldBinary(t)
+	if testkit.KnownBug(t, 20) {
+		return
+	}
+	c := newCluster(t, setup{binary: old})
+	c.binary = currentBinary(t)
+	for _, node := range c.members {
+		if !slices.Contains(threeStores, node) {
+			c.restart(node)
+		}
+	}
+	c.mustServe()
+	acceptLossWithNoCopy(c)
+}
+
+func acceptLossWithNoCopy(c *cluster) {
 	c.snapshot("master1")
 	c.must("turning splits off", c.tern("settings", "--automatic=false"))
 	c.fill("t")

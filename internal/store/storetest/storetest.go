@@ -50,6 +50,8 @@ type Node struct {
 	Capacity int64        // For the node's next start.
 	Addr     string       // The same. If it is empty, the node takes a new one.
 
+	Wrap func(disk.FS) disk.FS // Unless nil, it comes between the node and its disk from the next start.
+
 	cluster *Cluster
 	stop    func() // Nil while the node is down.
 	gate    gate
@@ -124,6 +126,9 @@ func (n *Node) Start() {
 	config := store.Config{
 		Name: n.Name, Domain: n.Name, Addr: listener.Addr().String(), Listener: gatedListener{listener, &n.gate},
 		FS: n.Disk.Mount(), Registry: c.Registry, Pool: c.Pool, Log: quiet, Capacity: n.Capacity, Ready: func() { close(ready) },
+	}
+	if n.Wrap != nil {
+		config.FS = n.Wrap(config.FS)
 	}
 	go func() { stopped <- store.Run(ctx, config) }()
 	select {
