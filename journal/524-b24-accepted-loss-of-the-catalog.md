@@ -53,6 +53,7 @@ An acceptance reads the heads of all the catalog's rows. None of that was measur
 - On full storage nodes, rows were not logged again before a trim. Full nodes now say how much of their reserve logs may take, and a server's rows take up to a sixteenth of that at a time. Earlier versions ignore the number, and say zero themselves.
   `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsAFlushOnFullDisks` now has smaller disks, and adds nodes so that the loss can be accepted. It takes under a second, and lost the row in 15 runs of 15 before.
   The cost is a few more writes to etcd by full nodes; not measured.
+  A further reviewer found that test as strict: it failed in 3 runs of 3 when rows were given no room, and passed 15 with the fix. With its former sizes and no added nodes it passed too, in 2 runs.
 - If the loss was a hole in a sealed log, and an heir was stuck at that hole, none of the above was done: the search for the log's tablets skipped those with a running owner. No server was fenced, and no row was put back.
   That lost the row in one run of some 40 of the test above, and left a moved tablet unserved (`sim.TestBugAHoleThatAnHeirIsStuckAtStrandsAMovedTablet`, which failed before).
 - By reading only: an old row in a log cannot undo a later drop or compaction, since it is put back only if no row of its keys has as high a version, and the latest is put back last.
