@@ -40,3 +40,8 @@ A host in `Suspicion.Ahead` now keeps the suspicion through a leap, unless this 
 
 The cost is the lesser bug: after such a machine has gone for good, outages of over 2.5 minutes do not count towards the age of the cells since, until `tern confirm-time`. The status does not ask for that.
 It is listed under B38 (`sim.TestBugAFastClockThatIsGoneDelaysExpiryAfterAnOutage`, an expected failure). No node can tell it from the case above.
+
+## Fifth review
+
+Eight simulated cases, which were not kept, found no fault. Before the other clocks were set came a second outage, a restart of the masters, a smaller leap, or the machine's return, and no write was lost.
+The masters and a server were also killed at four moments of a leap of all clocks. Once they were back, cells expired through an outage as they should.

@@ -71,4 +71,4 @@ Still open, and not tried: with no leader, a watermark that comes late is not no
 ## Sixth review
 
 Scans were refused in the middle of rows and answers, in both directions, with and without a limit and a filter (`sim.TestScansThatMeetOverdueCellsSkipAndRepeatNothing`).
-In 66 runs none skipped or repeated a row, or ended early. The fifth review's unmarked tests passed 40 times each. The limit on a poll's age was otherwise only read.
+In 246 runs none skipped or repeated a row, or ended early. The test fails if the cursor ends where it should refuse. The fifth review's unmarked tests passed 40 times each. The limit on a poll's age was otherwise only read.

@@ -33,3 +33,5 @@ The drop of a lost table took no row of eight tables that were made meanwhile (`
 Reading found that heirs share the segments of a log. So one of an earlier version could replay the catalog's later segments, while a newer one stopped at the hole.
 A plan now leaves out the segments that were given up whole (`assign.TestBugAnOlderHeirIsGivenASegmentThatWasGivenUp`, which failed before). That was not run with an old program.
 The command's help said that only the damaged records go. It now says that sound ones after them go too.
+
+The plan's leaving out of segments that were given up was only read. It cannot catch a sound segment, since none begins at position zero.

@@ -38,3 +38,7 @@ Reading found no way for `Span.Private` to change an answer: it only chooses bet
 A memtable now keeps its earliest timestamp. Part of a block is encoded again if its times reach that, or meet those of a second slice over its rows.
 `TestBugReadersAreSentAnOverwrittenValue` and the case "overwritten" of `TestBugReadersAreSentNoDeadCell` failed before.
 The cost falls on scans without a filter, for the blocks of which they want only a part, where flushes overlap in time. It was not measured. The check of `/metrics` was only read.
+
+## Fourth review
+
+Six more ways to overwrite the value, around splits, merges, flushes and a compaction, sent it to no reader. Those cases were not kept.

@@ -12,7 +12,7 @@ import (
 )
 
 // B38. Scans are refused in the middle of rows, blocks and answers, since the watermark is late.
-// Each must still give every row once, whole, in order, and with no cell that had expired a second before it began.
+// Each must still give every row once, whole, in order, and with no cell that had expired two seconds before it began.
 func TestScansThatMeetOverdueCellsSkipAndRepeatNothing(t *testing.T) {
 	const rows, age = 120, 10 * time.Minute
 	key := func(i int) []byte { return fmt.Appendf(nil, "%03d", i) }
