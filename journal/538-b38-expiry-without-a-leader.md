@@ -72,3 +72,6 @@ Still open, and not tried: with no leader, a watermark that comes late is not no
 
 Scans were refused in the middle of rows and answers, in both directions, with and without a limit and a filter (`sim.TestScansThatMeetOverdueCellsSkipAndRepeatNothing`).
 In 246 runs none skipped or repeated a row, or ended early. The test fails if the cursor ends where it should refuse. The fifth review's unmarked tests passed 40 times each. The limit on a poll's age was otherwise only read.
+
+The promise check, with seed 82002, saw two scans return cells over 3 s late just after etcd had regained its quorum, with no leader. By the times and the code, an advance of the watermark had
+waited for the quorum, and `overdueFor` counted its age from its arrival. That is not proven, and no fix has been tried.

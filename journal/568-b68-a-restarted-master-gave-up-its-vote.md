@@ -43,3 +43,5 @@ A third reviewer broke the rule for a changed list. A copy of a lone master's fo
 
 A fourth tried a copy made just after the second member got its vote, whose database has that change while its log does not say that it is committed. That member did not lead alone: it waited, and then rejoined.
 `TestAnEntryOfTheSameTermWithOtherDataIsAnotherHistory` is as strict as at b563722. Its two checks are kept, with the most lenient value of the new argument, and two are added.
+
+The promise check met what is left with seed 82001: `etcd.Recover` keeps the file `place`, so a recovered copy counts as moved until its first rejoin. `Recover` could remove that file; this has not been tried.
