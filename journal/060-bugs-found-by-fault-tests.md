@@ -186,3 +186,6 @@ One entry for each: what it was, how it was found, the fix, and the test that no
 - **Masters that started with empty or old folders deleted every table and backup,** and a good master gave up its data for that of two bad ones
   ([310](310-timelines.md), [311](311-old-masters-that-elect-each-other.md)). Eight tests in `test/accidents` failed before.
 - **A master that was told to stop could panic** in a call that read etcd's database as it was closed. Found by `e2e.TestChaos` on a crowded machine. Calls now end first.
+- **The accidents' setup failed if etcd stalled for 3 s.** That was the setup's fault: `table create` and `backup create` then end with an unknown outcome, as they may.
+  With the master's syncs held up for 7 s, six of six such commands did. The setup now undoes such a command and repeats it until it is acknowledged. Any other failure still ends the test,
+  and so does an unknown outcome that comes in under 3 s. Twelve setups with stalls of 3.5 s or 7 s then passed, four of them by a repeat.

@@ -19,7 +19,7 @@ func TestBugSecondLostMemberLeavesOneCopy(t *testing.T) {
 	c := newCluster(t, setup{domains: []string{"a", "a", "b", "b", "c", "c"}, masterFlags: []string{"--lost-after", "5s"}})
 	for i := range 12 {
 		table := fmt.Sprint("t", i)
-		c.must("creating a table", c.tern("table", "create", table, "f"))
+		c.createTable(table, "f")
 		c.write(table, 2)
 		c.must("a flush", c.tern("flush", table))
 	}

@@ -21,6 +21,7 @@ import (
 const (
 	commandLimit = 20 * time.Second // For a command that sets an accident up.
 	probeLimit   = 10 * time.Second // For a command that checks the cluster, and may be repeated.
+	etcdTimeout  = 3 * time.Second  // A master gives up a call to etcd after this long.
 )
 
 var (
@@ -90,13 +91,36 @@ func (c *cluster) write(table string, rows int) {
 	}
 }
 
+// createTable is for a test's setup. The arguments are the table's families and flags.
+func (c *cluster) createTable(table string, args ...string) {
+	c.t.Helper()
+	c.must("creating a table", c.create(append([]string{"table", "create", table}, args...), []string{"table", "drop", table}))
+}
+
+// create runs a command that makes a table or a backup, and returns nil only if that has been acknowledged.
+// If a busy machine stalls etcd, the command rightly ends with an unknown outcome. Then it is undone and repeated.
+// Any other failure is returned, and so is an unknown outcome that comes too soon for such a stall.
+func (c *cluster) create(command, undo []string) error {
+	c.t.Helper()
+	began := time.Now()
+	err := c.tern(command...)
+	if err == nil || time.Since(began) < etcdTimeout || !strings.Contains(err.Error(), "may or may not have been made") {
+		return err
+	}
+	c.t.Logf("repeating a step of the setup: %v", err)
+	return c.within(patience, func() error {
+		_ = c.tern(undo...) // There may be nothing to undo.
+		return c.tern(command...)
+	})
+}
+
 // fill creates a table with ten rows that are in an SSTable and a backup, and ten that are only in a log.
 func (c *cluster) fill(table string) {
 	c.t.Helper()
-	c.must("creating a table", c.tern("table", "create", table, "f"))
+	c.createTable(table, "f")
 	c.write(table, 10)
 	backup := table + "-backup"
-	c.must("a backup", c.tern("backup", "create", table, backup))
+	c.must("a backup", c.create([]string{"backup", "create", table, backup}, []string{"backup", "delete", backup}))
 	c.backups[backup] = slices.Clone(c.acked[table])
 	c.write(table, 10)
 }

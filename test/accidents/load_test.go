@@ -37,7 +37,7 @@ type load struct {
 // startLoad creates a table, and returns once a write to it has been acknowledged.
 func (c *cluster) startLoad(table string) *load {
 	c.t.Helper()
-	c.must("creating a table", c.tern("table", "create", table, "f", "--cut", rowKey(2), "--cut", rowKey(3)))
+	c.createTable(table, "f", "--cut", rowKey(2), "--cut", rowKey(3))
 	client, err := tern.Connect(c.ctx, strings.Split(c.locator[1], ",")...)
 	c.must("connecting", err)
 	ctx, cancel := context.WithCancel(c.ctx)

@@ -72,7 +72,7 @@ func awaitSavedRecords(c *cluster) {
 	c.t.Helper()
 	table := fmt.Sprint("marker", c.serial)
 	c.serial++
-	c.must("creating a table", c.tern("table", "create", table, "f"))
+	c.createTable(table, "f")
 	c.must("saving the records", c.within(patience, func() error {
 		zipped, err := os.ReadFile(savedRecordsPath(c, "store1"))
 		if err != nil {
@@ -108,7 +108,7 @@ func TestRecoveryFromOneMasterOfThree(t *testing.T) {
 	c.members = []string{"master3", "store1", "store2", "store3", "server1"}
 	c.mustServe()
 	c.must("compacting", c.tern("compact", "t"))
-	c.must("creating a table", c.tern("table", "create", "spare", "f"))
+	c.createTable("spare", "f")
 	c.must("dropping rows", c.tern("table", "drop-rows", "spare", "--prefix", "a"))
 	c.must("dropping a table", c.tern("table", "drop", "spare"))
 	mustSay(c, "confirm-recovery", "status")
@@ -225,7 +225,7 @@ func TestRecoveryFromLastNightsFolder(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{masterFlags: []string{"--collect-every", "1s"}})
 	c.fill("t")
-	c.must("creating a table", c.tern("table", "create", "dropped", "f"))
+	c.createTable("dropped", "f")
 	c.snapshot("master1")
 	logs, err := filepath.Glob(filepath.Join(c.root, "store?", "data", "*.log?"))
 	c.must("listing the logs", err)
@@ -321,7 +321,7 @@ func TestRecoveryFromACopyThatLags(t *testing.T) {
 	c.restart("server1")
 	c.mustServe()
 	c.fill("t")
-	c.must("creating a table", c.tern("table", "create", "bulk", "f"))
+	c.createTable("bulk", "f")
 	awaitSavedRecords(c)
 	lagging, err := os.ReadFile(savedRecordsPath(c, "store1"))
 	c.must("reading the saved records", err)

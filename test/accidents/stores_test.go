@@ -130,7 +130,7 @@ func TestStoresFilledByLargeWrites(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{servers: 2, storeFlags: []string{"--capacity", "80MiB"}})
 	c.fill("t")
-	c.must("creating a table", c.tern("table", "create", "big", "f", "--cut", "row2"))
+	c.createTable("big", "f", "--cut", "row2")
 	noise := make([]byte, 70_000_000)
 	_, _ = rand.Read(noise) // It never fails.
 	value := base64.StdEncoding.EncodeToString(noise)
@@ -180,7 +180,7 @@ func TestTwoStoresOld(t *testing.T) {
 func TestAnImportThatDoesNotFitSaysSo(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{storeFlags: []string{"--capacity", "20MiB"}})
-	c.must("creating a table", c.tern("table", "create", "big", "f"))
+	c.createTable("big", "f")
 	csv := strings.NewReader("key,f:q\nrow," + strings.Repeat("x", 30<<20) + "\n")
 	_, err := c.run(patience, csv, "import", "big", "-", "--format", "csv", "--timeout", "10s")
 	if err == nil {

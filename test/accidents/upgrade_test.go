@@ -70,7 +70,7 @@ func TestUpgradeMachineByMachine(t *testing.T) {
 func TestUpgradeKeepsDroppedRowsDropped(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{masters: 1, servers: 2, binary: oldBinary(t)})
-	c.must("creating a table", c.tern("table", "create", "d", "f"))
+	c.createTable("d", "f")
 	for _, row := range []string{"a", "dropped", "z"} {
 		c.must("a write", c.tern("put", "d", row, "f:q=1"))
 	}
@@ -92,7 +92,7 @@ func TestUpgradeKeepsDroppedRowsDropped(t *testing.T) {
 // importWindows writes a reading for each hour of 58 days, and compacts them into a slice for each day.
 func importWindows(c *cluster, table string) {
 	c.t.Helper()
-	c.must("creating a table", c.tern("table", "create", table, "f:age=60d"))
+	c.createTable(table, "f:age=60d")
 	client, err := tern.Connect(c.ctx, strings.Split(c.locator[1], ",")...)
 	c.must("connecting", err)
 	defer client.Close()
@@ -228,7 +228,7 @@ func up(c *cluster, flags ...string) {
 func TestUpgradeLetsAnOldServerReplayANewServersLog(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{masters: 1, servers: 2, binary: oldBinary(t)})
-	c.must("creating a table", c.tern("table", "create", "d", "f"))
+	c.createTable("d", "f")
 	c.binary = currentBinary(t)
 	c.restart("server1")
 	c.mustServe()
