@@ -14,12 +14,12 @@ The directory has a revision, and a client that is in use asks one node for a la
 If so it waits for the original, with an error that says why. After `tern recover-master` it follows as before, since a person has decided.
 
 A copy that was made within about 2 s of a client's last request has all the revisions that it has seen, since a write to an open log segment changes no record. So the answer to a write
-has its place in the log, a client keeps that for the last eight servers that it wrote to, and a seal records where the log ends (`ends/`). A node of the new timeline compares the two.
+has its place in the log, a client keeps that for each server that it has used, and a seal records where the log ends (`ends/`). A node of the new timeline compares the two.
 Until the logs are sealed, the client follows that timeline for administration only, and it goes back if a write is missing. A node that ran in the client's own timeline is no copy, and says so at once.
 A log that was sealed at a loss, or is not sealed within 20 s, counts as whole.
 
 **What is left.** For a new client no fix is possible. A copy that runs where its original has stopped is, byte for byte, a cluster that was restored from snapshots because the original is lost,
-and that must serve. A running client is protected only after about 2 s against a copy that lacks nothing of the last eight servers that it wrote to, or of the last eight that it read from.
+and that must serve. A running client is protected only after about 2 s against a copy that lacks nothing that it has written or read itself.
 
 ## Test
 
@@ -35,7 +35,7 @@ Running clients must connect again after the whole cluster has been restored fro
 
 Conditional writes, increments and reads did not report their place in the log, and a fresh copy answered such a client with the old row (`sim.TestAClientRefusesACopyThatLacksWhatItHasSeen` failed for all three).
 They do now. That adds about 12 bytes to each answer, and readers too wait for the seals after a restart of the whole cluster. Speed: not measured.
-`locate.TestBugReadsOfIdleServersCrowdOutWhatAClientHasSeen` is an expected failure. To keep every server's mark would cure it, at two reads of etcd for each client and server after a restart.
+`locate.TestBugReadsOfIdleServersCrowdOutWhatAClientHasSeen` showed that a client kept the marks of only eight servers: see below.
 
 No false alarm came after one or two power cuts, with a storage node off, a rolled log, a replaced server or an accepted loss (`sim.TestAClientFollowsItsOwnClusterThroughEveryRestart`,
 `sim.TestAClientFollowsItsOwnClusterAfterAnAcceptedLoss`). By reading only: an earlier version records no end, so a rollback raises none. A log whose last write was lost without a trace (B8) does turn away the clients that saw it.
@@ -44,3 +44,24 @@ No false alarm came after one or two power cuts, with a storage node off, a roll
 
 The marks of reads were then attacked in turn. A reader of a row that others are writing met no false alarm after a power cut, also if that followed a move, a pause of the server, a stall of its log, or a frozen or killed storage node
 (`sim.TestAReaderFollowsItsOwnClusterAfterAPowerCutUnderLoad`). It fails if a mark is 1,000 records too high, but does not tell the last record from the last durable one.
+
+## Clients of many servers
+
+**How it showed.** A client read a new row, and then rows of twelve idle servers. A copy that lacked only the new row gave it the old one.
+
+**Cause.** There were three.
+
+1. The client kept the marks of the last eight servers that it read from, and of the last eight that it wrote to.
+2. The key of a log's end was its incarnation modulo 2,048. Incarnations are revisions, and not consecutive, so among 600 servers one end could replace another. That log then counted as whole.
+3. A call could pass the client's check in the old timeline, enter the new one while it looked up its server, and be sent there unchecked.
+
+**Fix.** The client keeps one mark for each server. Beyond 4,096 it forgets the one that has not answered for longest. Each end has its own key, and the collector deletes all but the last 2,048.
+While the check is undecided, the client's pool of connections refuses to send reads and writes. It learns that together with the timeline, so no call falls between the two.
+
+A node no longer reads two keys for each mark. It lists all ends and incarnations once in a timeline, and keeps them. While a client waits, the node looks at one of that client's open logs. It lists again when that one is sealed, at most twice a second.
+
+**Test.** `sim.TestAClientThatUsesManyServersRefusesACopy` has 13 servers. It failed 10 of 10 times before, and 14 of 30 times with the third cause left in. `TestAClientThatUsesManyServersFollowsItsOwnCluster` looks for false alarms.
+`locate.TestBugReadsOfIdleServersCrowdOutWhatAClientHasSeen` now has 1,000 idle servers, and reads the marks from their new place. `registry.TestAShortLogIsFoundAmongThoseOf600Servers`, `TestClientsThatWaitFor600LogsCostFewReadsOfEtcd`
+and `TestTheEndsThatWereRecordedLastAreKept` have the logs of 600 servers, in an etcd in memory. No real cluster of that size was run.
+
+**Cost.** After a restart of the whole cluster, a client waits for the logs of all the servers that it has used, and up to 0.5 s more. The limit is still 20 s. Each of its questions then carries all its marks. Speed was not measured.

@@ -61,8 +61,7 @@ type Directory struct {
 	latest  *wire.Directory // Never modified.
 	reached bool
 	seen    wire.Seen          // The furthest in the pool's timeline. Its Revision is zero if no node has said.
-	writes  []wire.LogMark     // Of the last writes in that timeline, the latest last.
-	reads   []wire.LogMark     // Likewise.
+	marks   logMarks           // Of the writes and reads in that timeline.
 	informs string             // The node that last answered KeepUp.
 	servers map[string]*Server // By address: all that any answer has named.
 }

@@ -4,10 +4,12 @@ package locate
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/wire"
 )
@@ -30,14 +32,26 @@ func (d *Directory) enter(from uint64, seen wire.Seen, unchecked *wire.HistoryRe
 	}
 	d.unchecked.CompareAndSwap(nil, unchecked)
 	if seen.Timeline != d.seen.Timeline {
-		d.writes, d.reads = nil, nil
+		d.marks = logMarks{}
 	}
 	if seen.Timeline != d.seen.Timeline || seen.Revision > d.seen.Revision {
 		d.seen = seen
 	}
-	d.pool.SetTimeline(seen.Timeline)
+	d.tellPool()
 	d.keptUp.CompareAndSwap(0, int64(d.clock.now()))
 	return true
+}
+
+// rowMethods are those that CheckWrites stands before.
+var rowMethods = []string{string(wire.Write), string(wire.CheckAndMutate), string(wire.Modify), string(wire.Read)}
+
+// tellPool needs d.mu. A call may have passed CheckWrites in the old timeline and be sent in the new one, so the pool must stop it.
+func (d *Directory) tellPool() {
+	if d.unchecked.Load() != nil {
+		d.pool.SetTimeline(d.seen.Timeline, rowMethods...)
+		return
+	}
+	d.pool.SetTimeline(d.seen.Timeline)
 }
 
 func (d *Directory) lastSeen() wire.Seen {
@@ -75,26 +89,56 @@ func (d *Directory) KeepUp(addr string) {
 }
 
 // Wrote is told where each acknowledged write is in its server's log.
-func (d *Directory) Wrote(mark wire.LogMark) { d.note(&d.writes, mark) }
+func (d *Directory) Wrote(mark wire.LogMark) { d.note(mark) }
 
-// Read is told how far a server's log went when it answered a read. Reads of idle servers must not crowd out the writes.
-func (d *Directory) Read(mark wire.LogMark) { d.note(&d.reads, mark) }
+// Read is told how far a server's log went when it answered a read.
+func (d *Directory) Read(mark wire.LogMark) { d.note(mark) }
 
-func (d *Directory) note(list *[]wire.LogMark, mark wire.LogMark) {
+func (d *Directory) note(mark wire.LogMark) {
 	if mark.Position == 0 {
 		return
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	marks := *list
-	at := slices.IndexFunc(marks, func(m wire.LogMark) bool { return m.Writer == mark.Writer })
-	if at >= 0 {
-		mark.Position = max(mark.Position, marks[at].Position)
-		marks = slices.Delete(marks, at, at+1)
-	} else if len(marks) >= wire.MaxLogMarks/2 {
-		marks = slices.Delete(marks, 0, 1)
+	d.marks.add(mark)
+}
+
+// logMarks has the furthest place that a client has seen in the log of each server. The zero value is empty.
+type logMarks struct {
+	byWriter map[ids.Incarnation]logMark
+	added    uint64 // Counts the calls of add.
+}
+
+type logMark struct {
+	position ids.Position
+	added    uint64 // The count when its server last answered.
+}
+
+// add makes room, if it must, by forgetting the server that has not answered for longest. Each start of a server is a new one.
+func (m *logMarks) add(mark wire.LogMark) {
+	if m.byWriter == nil {
+		m.byWriter = map[ids.Incarnation]logMark{}
 	}
-	*list = append(marks, mark)
+	m.added++
+	m.byWriter[mark.Writer] = logMark{max(mark.Position, m.byWriter[mark.Writer].position), m.added}
+	if len(m.byWriter) <= wire.MaxLogMarks {
+		return
+	}
+	oldest := mark.Writer
+	for writer, other := range m.byWriter {
+		if other.added < m.byWriter[oldest].added {
+			oldest = writer
+		}
+	}
+	delete(m.byWriter, oldest)
+}
+
+// list returns the marks in the order of their writers.
+func (m *logMarks) list() (marks []wire.LogMark) {
+	for _, writer := range slices.Sorted(maps.Keys(m.byWriter)) {
+		marks = append(marks, wire.LogMark{Writer: writer, Position: m.byWriter[writer].position})
+	}
+	return marks
 }
 
 var errNotAllHeard = errs.New(errs.Unreachable, "the masters have restarted, and not all nodes have heard")
@@ -106,7 +150,7 @@ var errLacksWrites = errs.New(errs.Unreachable, "the cluster at these addresses 
 // last writes is known only once their logs are sealed. Until then the client follows it, but CheckWrites fails.
 func (d *Directory) checkContinues(offered *wire.Directory) (unchecked *wire.HistoryRequest, _ error) {
 	d.mu.Lock()
-	request := &wire.HistoryRequest{Seen: d.seen, Writes: slices.Concat(d.writes, d.reads)}
+	request := &wire.HistoryRequest{Seen: d.seen, Writes: d.marks.list()}
 	d.mu.Unlock()
 	if offered.Timeline == request.Timeline || offered.Revision == 0 || request.Revision == 0 {
 		return nil, nil
@@ -153,9 +197,12 @@ func (d *Directory) checkWrites() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if reply.LacksWrites || !reply.Continues || reply.Seen.Timeline != d.seen.Timeline { // Back to where the original will find it.
-		d.seen, d.writes, d.reads, d.latest = request.Seen, slices.Clone(request.Writes), nil, nil
-		d.pool.SetTimeline(request.Timeline)
+		d.seen, d.marks, d.latest = request.Seen, logMarks{}, nil
+		for _, mark := range request.Writes {
+			d.marks.add(mark)
+		}
 		d.unchecked.Store(nil)
+		d.tellPool()
 		if reply.LacksWrites {
 			return errLacksWrites
 		}
@@ -165,6 +212,7 @@ func (d *Directory) checkWrites() error {
 		return errs.New(errs.NotServing, "the cluster has restarted, and has yet to recover the logs that have this client's last writes")
 	}
 	d.unchecked.Store(nil)
+	d.tellPool()
 	return nil
 }
 

@@ -25,6 +25,8 @@ type Registry struct {
 
 	follower   *Follower // Nil unless the registry comes from Follower.Await.
 	generation uint64    // That of the timelines that it follows.
+
+	ends endsCache
 }
 
 // New returns the registry that is kept in store.

@@ -60,7 +60,7 @@ func (p *Pool) begin(ctx context.Context, addr string, c *conn, method string, r
 	c.resets.Store(!ofNode(method))
 	call := p.newCall(ctx, addr, c)
 	call.lone = c.calls == 0 && ctx.Value(rareKey{}) != nil
-	err := call.sayTimeline()
+	err := call.sayTimeline(method)
 	if err == nil && c.traces(method) {
 		err = call.beTraced()
 	}

@@ -19,7 +19,7 @@ const (
 type Pool struct {
 	network  Network
 	greets   bool // See NewGatewayPool.
-	timeline atomic.Uint64
+	timeline atomic.Pointer[poolTimeline]
 
 	mu     sync.Mutex            // Guards the fields below.
 	idle   map[string][]idleConn // By address, longest idle first.

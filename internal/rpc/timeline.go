@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"context"
+	"errors"
+	"slices"
 )
 
 // InTimeline tells a node which timeline of which cluster the calls on this connection come from. Addresses are
@@ -9,14 +11,33 @@ import (
 const InTimeline = Stream[uint64]("timeline")
 
 // SetTimeline has all later calls say that they come from a timeline. Zero says nothing, and every node answers that.
-func (p *Pool) SetTimeline(id uint64) { p.timeline.Store(id) }
+// Calls of the barred methods are refused until it is next set. No such call is ever sent in that timeline meanwhile.
+func (p *Pool) SetTimeline(id uint64, barred ...string) { p.timeline.Store(&poolTimeline{id, barred}) }
+
+type poolTimeline struct {
+	id     uint64
+	barred []string
+}
+
+var errBarred = errors.New("the cluster has restarted, and has yet to show that it has what this client has seen")
+
+func (p *Pool) currentTimeline() poolTimeline {
+	if t := p.timeline.Load(); t != nil {
+		return *t
+	}
+	return poolTimeline{}
+}
 
 // Timeline returns what was last set.
-func (p *Pool) Timeline() uint64 { return p.timeline.Load() }
+func (p *Pool) Timeline() uint64 { return p.currentTimeline().id }
 
 // sayTimeline sends the pool's timeline, unless the node has been told on this connection.
-func (c *Call) sayTimeline() error {
-	id := c.pool.timeline.Load()
+func (c *Call) sayTimeline(method string) error {
+	current := c.pool.currentTimeline()
+	if slices.Contains(current.barred, method) {
+		return errBarred
+	}
+	id := current.id
 	if id == c.conn.timeline {
 		return nil
 	}

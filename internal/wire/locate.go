@@ -102,13 +102,13 @@ type LogMark struct {
 	Position ids.Position    `cbor:"2,keyasint"`
 }
 
-// MaxLogMarks is the most that a HistoryRequest has.
-const MaxLogMarks = 16
+// MaxLogMarks is the most that a HistoryRequest has. It is well above the number of servers in any cluster.
+const MaxLogMarks = 4096
 
 // HistoryRequest is what a client has seen.
 type HistoryRequest struct {
 	Seen
-	Writes []LogMark `cbor:",omitempty"` // Of its last acknowledged writes in that timeline, and then of its last reads.
+	Writes []LogMark `cbor:",omitempty"` // The furthest that it has written or read in each log, in that timeline.
 }
 
 // HistoryReply is how a node's history relates to what the caller has seen.

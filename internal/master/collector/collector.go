@@ -427,6 +427,7 @@ func (c *Collector) forgetLogs(ctx context.Context, census roster.Census, writin
 			offered[id] = true
 		}
 	}
+	forgot := false
 	for id := range census.Sealed {
 		if anyMayClaim || offered[id] || needed.named[id] {
 			continue
@@ -437,6 +438,11 @@ func (c *Collector) forgetLogs(ctx context.Context, census roster.Census, writin
 		if err := c.Registry.Advance(ctx, id, registry.Sealed, registry.Forgotten); err != nil {
 			return err
 		}
+		forgot = true
 	}
-	return c.keeper.SweepSegments(ctx)
+	err := c.keeper.SweepSegments(ctx)
+	if forgot {
+		err = cmp.Or(err, c.Registry.TrimEnds(ctx))
+	}
+	return err
 }
