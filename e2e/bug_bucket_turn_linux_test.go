@@ -12,12 +12,27 @@ import (
 	"github.com/terntables/tern/internal/testkit"
 )
 
-// What is left of B60. The storage nodes fail one save of a recovery, and are sound again when the bucket has its turn.
+// B60. The storage nodes fail one save of a recovery, and are sound again when the bucket has its turn.
 func TestBugARecoveryThatFailedOnceWaitsForABucketThatCrawls(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 60) {
-		return
+	r, mendNodes := recoverIntoSlowBucket(t, 25_000) // 25 MB.
+	mendNodes()
+	if err := bucketProxyWithin(r, time.Minute, r.readAll); err != nil {
+		t.Fatalf("the storage nodes have been sound for a minute, and the rows cannot be read: %v; the status says %q", err, r.status().Notes)
 	}
+}
+
+// The upload takes about 18 s. The storage nodes are tried again meanwhile, and their failure must not end it.
+func TestARecoveryEndsInASlowBucketIfTheStorageNodesNeverMend(t *testing.T) {
+	testkit.Slow(t)
+	r, _ := recoverIntoSlowBucket(t, 5_000)
+	if err := bucketProxyWithin(r, time.Minute, r.readAll); err != nil {
+		t.Fatalf("the rows cannot be read: %v; the status says %q", err, r.status().Notes)
+	}
+}
+
+// recoverIntoSlowBucket returns once the storage nodes have failed a save of so many rows, and its upload has begun.
+func recoverIntoSlowBucket(t *testing.T, rows int) (_ *rig, mendNodes func()) {
 	r, store := newBucketRig(t, local.Options{Servers: 1})
 	settings, err := r.client.Settings(r.ctx)
 	r.must(err)
@@ -26,7 +41,7 @@ func TestBugARecoveryThatFailedOnceWaitsForABucketThatCrawls(t *testing.T) {
 	for range 4 { // Leaves one tablet, so there is one save.
 		r.await("two tablets merge", func() error { return r.client.Merge(r.ctx, rigTable, rowKey(0)) })
 	}
-	r.write(25_000) // 25 MB, all in the log.
+	r.write(rows) // All in the log.
 	r.kill("server-1")
 	limitFiles := func(bytes uint64) {
 		for _, n := range r.WithRole(local.Store) {
@@ -52,8 +67,5 @@ func TestBugARecoveryThatFailedOnceWaitsForABucketThatCrawls(t *testing.T) {
 	case <-time.After(30 * time.Second):
 		t.Fatal("the bucket was not tried")
 	}
-	limitFiles(unix.RLIM_INFINITY)
-	if err := bucketProxyWithin(r, time.Minute, r.readAll); err != nil {
-		t.Fatalf("the storage nodes have been sound for a minute, and the rows cannot be read: %v; the status says %q", err, r.status().Notes)
-	}
+	return r, func() { limitFiles(unix.RLIM_INFINITY) }
 }

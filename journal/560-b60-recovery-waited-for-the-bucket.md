@@ -28,6 +28,11 @@ The tablets that a server inherits together now share one limit. So with many de
 
 ## Third review
 
-Still open, and no fix was tried: after one failed save on the storage nodes, the bucket's turn has no limit but that of each request, which allows 256 KiB a second.
-With 25 MB in one tablet, no row could be read a minute after the nodes were sound again (`e2e.TestBugARecoveryThatFailedOnceWaitsForABucketThatCrawls`, an expected failure).
+After one failed save on the storage nodes, the bucket's turn had no limit but that of each request, which allows 256 KiB a second.
+With 25 MB in one tablet, no row could be read a minute after the nodes were sound again (`e2e.TestBugARecoveryThatFailedOnceWaitsForABucketThatCrawls`).
 The limit that deep tablets share was only read.
+
+**Fix.** From 10 s into the bucket's turn, the storage nodes are tried again every 10 s while the upload goes on. The file that is finished first goes into the catalog, and the collector deletes the other.
+A limit on the bucket's turn would not do: if the nodes never mend, a slow upload is the only way to recover. `TestARecoveryEndsInASlowBucketIfTheStorageNodesNeverMend` shows that it still ends.
+
+**Cost.** Meanwhile a save has two files open, and encodes its cells twice.

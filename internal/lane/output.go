@@ -11,6 +11,7 @@ import (
 // output is a file that several tablets share. It is made when the first needs it.
 type output struct {
 	lane     *Lane
+	ctx      context.Context // Its end fails the file. It is the lane's, unless the caller sets another before open.
 	priority storerpc.Priority
 	onNodes  bool // Even if the cluster has a bucket.
 	file     *files.Writer
@@ -21,7 +22,7 @@ func (l *Lane) newOutput(priority storerpc.Priority, onNodes bool) *output {
 	if l.Vital {
 		priority = storerpc.Vital
 	}
-	return &output{lane: l, priority: priority, onNodes: onNodes}
+	return &output{lane: l, ctx: l.ctx, priority: priority, onNodes: onNodes}
 }
 
 // open returns the file.
@@ -29,9 +30,9 @@ func (o *output) open() (_ *files.Writer, err error) {
 	switch l := o.lane; {
 	case o.file != nil:
 	case o.onNodes:
-		o.file, err = l.Creator.CreateOnNodes(l.ctx, o.priority)
+		o.file, err = l.Creator.CreateOnNodes(o.ctx, o.priority)
 	default:
-		o.file, err = l.Creator.Create(l.ctx, o.priority)
+		o.file, err = l.Creator.Create(o.ctx, o.priority)
 	}
 	return o.file, err
 }

@@ -19,6 +19,7 @@ import (
 const deepestServed = 20
 
 // bucketPatience is how long such tablets wait, all together, for compactions that may have to read from the bucket.
+// It is also how long a save waits for the bucket alone, before it tries the storage nodes as well.
 const bucketPatience = 10 * time.Second
 
 // inheritance is the tablets that one heir has claimed from one log.
@@ -65,10 +66,11 @@ func (in *inheritance) save(piles []replay.Pile, last bool) error {
 	for i := range piles {
 		if h := in.tablets[piles[i].Bequest]; h != nil {
 			batch, pileOf[h] = append(batch, h), &piles[i]
+			h.clock.Resume(piles[i].Clock) // Nothing else sets it while the tablet is replayed.
 		}
 	}
 	slices.SortFunc(batch, compareHeld)
-	edit := func(r *revision, out *output) error {
+	edit := func(r *revision, out *output) error { // It changes only r and out, since two attempts may run at once.
 		err := in.writePile(r, pileOf[r.held], out)
 		if last {
 			in.takeOver(&r.next)
@@ -80,9 +82,14 @@ func (in *inheritance) save(piles []replay.Pile, last bool) error {
 	onNodes := true
 	left := [][]*held{batch}
 	return backoff.Until(in.ctx, func() (failure error) {
+		rewrite := func(some []*held) error { return in.tryRewrite(some, edit) }
+		if !onNodes && !in.Vital && in.Creator.HasBucket() {
+			nodesAt := time.Now().Add(bucketPatience) // One for all the tables, which take turns.
+			rewrite = func(some []*held) error { return in.tryBucket(some, nodesAt, edit) }
+		}
 		var failed []*held
 		for _, some := range left {
-			if err := in.trySave(some, onNodes, last, edit); err != nil {
+			if err := in.trySave(some, last, rewrite); err != nil {
 				failed, failure = append(failed, some...), err
 			}
 		}
@@ -105,10 +112,10 @@ func byTable(batch []*held) (groups [][]*held) {
 }
 
 // trySave locks the tablets for one attempt only, so that a table whose saves keep failing can be dropped.
-func (in *inheritance) trySave(batch []*held, onNodes, last bool, edit func(*revision, *output) error) error {
+func (in *inheritance) trySave(batch []*held, last bool, rewrite func([]*held) error) error {
 	batch = lock(batch)
 	defer unlock(batch)
-	if err := in.tryRewrite(batch, onNodes, edit); err != nil || !last {
+	if err := rewrite(batch); err != nil || !last {
 		return err
 	}
 	deep := tooDeepToServe(batch)
@@ -133,7 +140,7 @@ func (in *inheritance) compactForReaders(h *held) {
 	defer cancel()
 	merge := func(r *revision, out *output) error { return mergeSlices(ctx, r, out) }
 	for alone := []*held{h}; len(tooDeepToServe(alone)) > 0; {
-		if in.tryRewrite(alone, true, merge) != nil {
+		if in.tryRewrite(alone, merge) != nil {
 			return // The background compaction tries again, and reports what fails.
 		}
 	}
@@ -155,27 +162,88 @@ func tooDeepToServe(batch []*held) []*held {
 	})
 }
 
-// tryRewrite commits revisions of locked tablets, which share a file.
-func (in *inheritance) tryRewrite(batch []*held, onNodes bool, edit func(*revision, *output) error) error {
+// tryRewrite commits revisions of locked tablets, which share a file on the storage nodes.
+func (in *inheritance) tryRewrite(batch []*held, edit func(*revision, *output) error) error {
+	written, err := in.write(in.ctx, batch, true, edit)
+	if err != nil {
+		return err
+	}
+	defer written.out.release()
+	return in.publish(written.revisions)
+}
+
+// tryBucket is tryRewrite with the file in the bucket. That may crawl for longer than the storage nodes need to mend.
+// So from nodesAt on they are tried too, now and then, and the file that is finished first counts. The upload goes
+// on meanwhile, since the nodes may never mend.
+func (in *inheritance) tryBucket(batch []*held, nodesAt time.Time, edit func(*revision, *output) error) error {
+	uploading, stopUpload := context.WithCancel(in.ctx)
+	defer stopUpload()
+	trying, stopTrying := context.WithCancel(in.ctx)
+	defer stopTrying()
+	var onNodes *rewritten
+	var other sync.WaitGroup
+	other.Go(func() {
+		for wait := time.Until(nodesAt); ; wait = bucketPatience {
+			select {
+			case <-trying.Done():
+				return
+			case <-time.After(wait):
+			}
+			if written, err := in.write(trying, batch, true, edit); err == nil {
+				onNodes = written
+				stopUpload()
+				return
+			}
+		}
+	})
+	written, err := in.write(uploading, batch, false, edit)
+	if uploading.Err() == nil {
+		stopTrying()
+	}
+	other.Wait()
+	if onNodes != nil {
+		defer onNodes.out.release()
+	}
+	switch {
+	case err == nil:
+		defer written.out.release()
+		return in.publish(written.revisions)
+	case onNodes != nil:
+		return in.publish(onNodes.revisions)
+	}
+	return err
+}
+
+// rewritten is revisions whose file is durable, and has yet to be released.
+type rewritten struct {
+	revisions []revision
+	out       *output
+}
+
+func (in *inheritance) write(ctx context.Context, batch []*held, onNodes bool, edit func(*revision, *output) error) (_ *rewritten, err error) {
 	out := in.newOutput(storerpc.Urgent, onNodes)
-	defer out.release()
+	out.ctx = ctx
+	defer func() {
+		if err != nil {
+			out.release()
+		}
+	}()
 	revisions := make([]revision, len(batch))
 	for i, h := range batch {
 		revisions[i] = h.revise()
 		if err := edit(&revisions[i], out); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if err := out.finish(); err != nil {
-		return err
+		return nil, err
 	}
-	return in.publish(revisions)
+	return &rewritten{revisions, out}, nil
 }
 
 func (in *inheritance) writePile(r *revision, pile *replay.Pile, out *output) error {
 	r.next.Replay.After = max(r.next.Replay.After, pile.Through)
 	r.next.Clock = max(r.next.Clock, pile.Clock)
-	r.clock.Resume(r.next.Clock) // Nothing else sets it while the tablet is replayed.
 	layers := pile.Layers()
 	if len(layers) == 0 {
 		return nil
