@@ -27,5 +27,12 @@ The price is that a call which is shared with such a write takes 0.4 s longer.
 
 The first two tests fail at b563722, and the predicate's test does not end without its timer.
 
-**Still open.** A write whose call has over 256 KiB starves behind such updates: `lane.TestBugSlowUpdatesOfARowStarveItsLargeWrites` is an expected failure, in which none of eight got the row in five minutes.
-To let it wait would hold the room that writes to other rows need, which was the bug. A place in the queue that outlives its call would cure it, and was not tried.
+## Large writes
+
+A write whose call had over 256 KiB starved behind such updates, since it never waited at the moment of a release. In `lane.TestBugSlowUpdatesOfARowStarveItsLargeWrites` none of eight got the row in five minutes.
+To let them all wait would hold the room that writes to other rows need, which was the bug.
+
+**Fix.** On each server, one such write in every 4 s waits its 0.4 s. The first that asks is still refused at once.
+
+**Cost.** While large writes try for a row that is held for long, they hold room for up to a tenth of the time (`TestLargeWritesWaitForAStuckRowATenthOfTheTimeAtMost`). Other writes can then wait 0.4 s for it.
+The turn is a chance, and no place in a queue. It succeeds only if the row is released within those 0.4 s, so behind updates of many seconds each, a large write can still reach its deadline first.

@@ -87,6 +87,7 @@ type Lane struct {
 	mu          sync.Mutex
 	layout      atomic.Pointer[layout]
 	locked      map[rowID]*rowLock // The rows that transactions hold or wait for.
+	bulkyTurn   time.Time          // When takeBulkyTurn last gave a turn, or began a series.
 	stamps      recentStamps
 	claims      map[rowID]bool // The tablets, by start key, on their way into the layout.
 	flushed     ids.Position   // No tablet needs the log up to here.

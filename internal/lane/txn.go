@@ -22,6 +22,10 @@ const (
 	// fewWaiters may wait for a row that is held for long, if their calls have no more than bulkyBytes.
 	fewWaiters = 16
 	bulkyBytes = 256 << 10
+	// bulkyTurnEvery is how often one larger call may wait too. It then holds its room for a tenth of the time at most.
+	bulkyTurnEvery = 10 * maxDelay
+	// bulkyTurnLapses is how long a turn is kept for a caller that tries again.
+	bulkyTurnLapses = time.Minute
 )
 
 type rowID struct {
@@ -71,7 +75,7 @@ func (l *Lane) NewTxn(table ids.Table) *Txn {
 // of those that are served here. It is called once.
 //
 // A client's transaction holds room that writes to other rows need, and may share its call with them. So it
-// waits only until maxDelay after NewTxn. For a row whose holder has already had it so long, only a few small ones wait at all.
+// waits only until maxDelay after NewTxn. For a row whose holder has already had it so long, only a few small ones wait at all, and now and then a large one.
 // Some must, or a caller who sends one slow update after another would always get the row again.
 func (tx *Txn) Lock(ctx context.Context, rows ...[]byte) error {
 	l := tx.lane
@@ -116,7 +120,7 @@ func (tx *Txn) lockRow(ctx context.Context, id rowID) error {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, maxDelay-time.Since(tx.began))
 		defer cancel()
-		if time.Since(since) > maxDelay && (tx.bulky || crowded) {
+		if time.Since(since) > maxDelay && (crowded || tx.bulky && !l.takeBulkyTurn()) {
 			cancel()
 		}
 	}
@@ -130,6 +134,18 @@ func (tx *Txn) lockRow(ctx context.Context, id rowID) error {
 		l.leave(id)
 		return errs.New(errs.Busy, "the row is busy with other writes")
 	}
+}
+
+// takeBulkyTurn reports whether a large call may wait for a row that is held for long. The first to ask only begins the series of turns.
+func (l *Lane) takeBulkyTurn() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	idle := time.Since(l.bulkyTurn)
+	if idle < bulkyTurnEvery {
+		return false
+	}
+	l.bulkyTurn = time.Now()
+	return idle < bulkyTurnLapses
 }
 
 // leave needs l.mu.

@@ -3,13 +3,13 @@ package lane
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // holdRow takes a row, keeps it for some time, and lets it go.
@@ -28,12 +28,34 @@ func holdRow(ctx context.Context, l *Lane, d time.Duration, bulky bool) error {
 // B89: one caller's updates take a second each, as on a row in a slow bucket. The others try again as a client does.
 func TestSlowUpdatesOfARowDoNotStarveItsOtherWriters(t *testing.T) { writeAmongSlowUpdates(t, false) }
 
-// A large write waits only if it comes in the first 0.4 s of an update, and then gives up before that ends.
-func TestBugSlowUpdatesOfARowStarveItsLargeWrites(t *testing.T) {
-	if testkit.KnownBug(t, 89) {
-		return
-	}
-	writeAmongSlowUpdates(t, true)
+// A large write that waited only in the first 0.4 s of an update would always give up before that ends.
+func TestBugSlowUpdatesOfARowStarveItsLargeWrites(t *testing.T) { writeAmongSlowUpdates(t, true) }
+
+// While they wait, they hold room that writes to other rows need.
+func TestLargeWritesWaitForAStuckRowATenthOfTheTimeAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &Lane{locked: map[rowID]*rowLock{}}
+		var running sync.WaitGroup
+		running.Go(func() { _ = holdRow(t.Context(), l, 2*time.Minute, false) })
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var waited atomic.Int64
+		for range 8 {
+			running.Go(func() {
+				_ = backoff.Until(ctx, func() error {
+					began := time.Now()
+					err := holdRow(ctx, l, 0, true)
+					waited.Add(int64(time.Since(began)))
+					return err
+				})
+			})
+		}
+		running.Wait()
+		if total := time.Duration(waited.Load()); total > 6*time.Second {
+			t.Errorf("in one minute they waited for %v", total)
+		}
+	})
 }
 
 func writeAmongSlowUpdates(t *testing.T, bulky bool) {
