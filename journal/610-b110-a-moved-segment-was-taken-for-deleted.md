@@ -28,4 +28,6 @@ A member's word counts even if its disk is new.
 
 A member that is a stand-in no longer counts, and that test passes. If two are, the log waits for the third.
 
-The last of these changes was only read, and its test was run again. Nothing was found.
+A further reviewer started all three members on empty folders, as a late mount does. None failed to answer, so the rule was never applied, and the segment was forgotten:
+`wal.TestBugMembersOnEmptyFoldersVouchForADeletedSegment`. The rule now holds whoever answers. The log then waits until two members have their disks or are refilled, or a person gives the disks up.
+Nobody else has attacked this last change.

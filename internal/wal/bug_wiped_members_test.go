@@ -13,10 +13,33 @@ import (
 // B110. The segment's volume has moved. Two of its new members have empty disks, and the third, which has the file, is still starting.
 func TestBugWipedMembersVouchForADeletedSegment(t *testing.T) {
 	f := start(t, 6, 0)
+	members := killMembersOfMovedSegment(f)
+	for _, n := range members[1:] {
+		n.Disk = disk.NewMemory()
+		n.Start()
+	}
+	if forgotten, err := wal.ForgetDeleted(f.ctx, f.Registry, f.Client(), f.log.Writer); forgotten > 0 {
+		t.Errorf("%d segments were forgotten, and the error is %v", forgotten, err)
+	}
+}
+
+// B110. All three new members answer, since they have started before their disks were mounted.
+func TestBugMembersOnEmptyFoldersVouchForADeletedSegment(t *testing.T) {
+	f := start(t, 6, 0)
+	for _, n := range killMembersOfMovedSegment(f) {
+		n.Disk = disk.NewMemory()
+		n.Start()
+	}
+	if forgotten, err := wal.ForgetDeleted(f.ctx, f.Registry, f.Client(), f.log.Writer); forgotten > 0 || err == nil {
+		t.Errorf("%d segments were forgotten, and the error is %v", forgotten, err)
+	}
+}
+
+// killMembersOfMovedSegment makes a segment whose recorded holders are not the nodes that have it, and kills those that do.
+func killMembersOfMovedSegment(f *fixture) (members []*storetest.Node) {
 	f.write(10)
 	f.declareDead()
 	seg := f.segments()[0]
-	var members []*storetest.Node
 	var former []registry.Holder
 	for _, n := range f.Nodes {
 		record, err := f.Registry.Store(f.ctx, n.Name)
@@ -32,11 +55,5 @@ func TestBugWipedMembersVouchForADeletedSegment(t *testing.T) {
 	for _, n := range members {
 		n.Kill()
 	}
-	for _, n := range members[1:] {
-		n.Disk = disk.NewMemory()
-		n.Start()
-	}
-	if forgotten, err := wal.ForgetDeleted(f.ctx, f.Registry, f.Client(), f.log.Writer); forgotten > 0 {
-		t.Errorf("%d segments were forgotten, and the error is %v", forgotten, err)
-	}
+	return members
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/parallel"
@@ -79,5 +80,11 @@ func (s *sealer) deleted(ctx context.Context) (bool, error) {
 			return false, t.err
 		}
 	}
-	return count(heard, func(t testimony) bool { return t.missing && !t.unused && !t.wentBack }) >= registry.Quorum, nil
+	if count(heard, func(t testimony) bool { return t.missing && !t.unused && !t.wentBack }) < registry.Quorum {
+		return false, nil
+	}
+	if !membersHeard {
+		return false, errs.New(errs.Unreachable, "most members of its volume are not on the disks that held their files: tern status names them")
+	}
+	return true, nil
 }
