@@ -296,7 +296,7 @@ func (m *masterNode) reportWaits(outdated error) func(why error) {
 // If the error is not final, it should ask again.
 func mayCatchUp(ctx context.Context, others *registry.Registry, own folder.Label, path string, counter *registry.VoteCounter) error {
 	theirs, err := others.Identity(ctx)
-	if err == nil && own.Cluster == theirs.Cluster && theirs.Holds(own.Seen()) {
+	if err == nil && (own.Cluster == "" || own.Cluster == theirs.Cluster) && theirs.Holds(own.Seen()) {
 		_ = counter.Count(ctx, others, theirs) // The next call sees the result, or counts again.
 	}
 	switch {

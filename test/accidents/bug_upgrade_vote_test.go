@@ -11,6 +11,19 @@ import (
 func TestBugVoteThatOnlyOldMastersCouldCount(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
+	killTheOnlyVoteCounter(t).mustServe()
+}
+
+// The same, but that master comes back on a new disk.
+func TestBugVoteThatAMasterOnANewDiskDoesNotCount(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := killTheOnlyVoteCounter(t)
+	c.wipe("master3")
+	c.mustServe()
+}
+
+func killTheOnlyVoteCounter(t *testing.T) *cluster {
 	old, current := oldBinary(t), currentBinary(t)
 	c := newCluster(t, setup{masters: 3, binary: old})
 	c.fill("t")
@@ -30,5 +43,5 @@ func TestBugVoteThatOnlyOldMastersCouldCount(t *testing.T) {
 	c.must("starting master2", c.within(patience, func() error { return mastersBugHealthy(c, "master2") }))
 	c.crash("master3")
 	c.binary = current
-	c.mustServe()
+	return c
 }
