@@ -25,4 +25,8 @@ One watch inside each member. Under such writes only, 10,000 more entries for ea
 
 ## Second review
 
-It was read, and nothing was found. It was not attacked with a new test.
+Three members with a limit of 16 MiB took 600 writes of 256 KiB, while each was restarted in turn, eight times in all. No key was lost, no log had over 17 MiB at a stop, and no write took over 44 ms.
+Eight writers without a pause left a log of under 1 MiB, 3 s after they ended. To create a table that exists is refused before the log.
+
+Each start began to count anew, though. A lone member that was restarted after every 14 MiB had 112 MiB after eight runs: `etcd.TestBugRestartsLetTheLogOutgrowItsBound`.
+The count now begins with what the log has, so a start reads the log once more (not measured). Nobody else has attacked that change.

@@ -142,7 +142,10 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 		cfg.ClusterState, cfg.InitialCluster = embed.ClusterStateFlagExisting, how.addedTo
 	}
 	fromOwnData := how.token == "" && !added
+	var logged int64
 	if fromOwnData {
+		_, entries, _ := readLog(filepath.Join(c.dataDir(), "wal")) // prepare has found it sound.
+		logged = bytesOf(entries)
 		cfg.AdvertisePeerUrls[0].Fragment = strconv.FormatUint(how.run, 10)
 	}
 	m.unconfirmed = fromOwnData && !how.keepsVote && c.Resumed != nil
@@ -160,7 +163,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 		err = m.awaitReady(ctx, fromOwnData)
 	}
 	if err == nil {
-		m.keepSpace()
+		m.keepSpace(logged)
 	}
 	if err == nil && how.token != "" {
 		err = m.padLog(ctx)

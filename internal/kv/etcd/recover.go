@@ -110,7 +110,7 @@ func runAlone(ctx context.Context, c MemberConfig, cfg *embed.Config, change fun
 	if err := m.awaitReady(ctx, false); err != nil {
 		return err
 	}
-	m.keepSpace()
+	m.keepSpace(0)
 	if err := m.awaitSpace(ctx); err != nil {
 		return err
 	}

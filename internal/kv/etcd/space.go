@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/terntables/tern/internal/backoff"
 )
@@ -34,9 +35,10 @@ const (
 func (c MemberConfig) quota() int64 { return cmp.Or(c.smallQuota, defaultQuota) }
 
 // keepSpace keeps the database below its quota from now on. The member does not stop in the middle of a step.
-func (m *Member) keepSpace() {
+// logged is what its log had at the start, since the last snapshot.
+func (m *Member) keepSpace(logged int64) {
 	server := m.etcd.Server
-	server.GoAttach(m.boundLog)
+	server.GoAttach(func() { m.boundLog(logged) })
 	server.GoAttach(func() {
 		last := spaceReading{revision: server.KV().Rev()}
 		for failing := false; ; {
@@ -56,16 +58,23 @@ func (m *Member) keepSpace() {
 
 // boundLog runs until the member stops. etcd keeps its log by the number of entries, whatever their size, and has no safe way
 // to ask for a snapshot. So when a few entries have taken many bytes, empty ones follow, until etcd has dropped the large ones.
-func (m *Member) boundLog() {
+func (m *Member) boundLog(logged int64) {
 	const leastLimit = 16 << 20 // For small quotas.
 	server, limit := m.etcd.Server, max(m.config.quota()/historyShare, leastLimit)
 	ctx, stop := m.untilStopping(context.Background())
 	defer stop()
-	for ctx.Err() == nil {
-		if m.awaitWritten(ctx, limit) {
+	for ; ctx.Err() == nil; logged = 0 {
+		if m.awaitWritten(ctx, limit-logged) {
 			_ = m.padLogTo(ctx, server.AppliedIndex()+server.Cfg.SnapshotCount+1) // It fails only if the member stops.
 		}
 	}
+}
+
+func bytesOf(entries []*raftpb.Entry) (bytes int64) {
+	for _, e := range entries {
+		bytes += int64(len(e.GetData()))
+	}
+	return bytes
 }
 
 // awaitWritten returns true when so many bytes have been written since the call, and false if it has lost count or etcd has made a snapshot anyway.

@@ -146,3 +146,31 @@ func TestBugTheLogIsNotBoundedInBytes(t *testing.T) {
 		t.Errorf("the log has %d MiB since its last snapshot, and the quota is %d MiB", size>>20, config.smallQuota>>20)
 	}
 }
+
+// B117: each start began to count anew, so the log of a member that restarts often still had no bound.
+func TestBugRestartsLetTheLogOutgrowItsBound(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	const bound = 16 << 20
+	config := loneConfig(t)
+	config.smallQuota = 64 << 20
+	writeMostOfIt := func() *Member {
+		m, err := StartMember(ctx, config)
+		must(t, err)
+		t.Cleanup(m.Close)
+		for range 40 {
+			must(t, backoff.Until(ctx, func() error { return putLarge(ctx, m.inProcess()) }))
+		}
+		return m
+	}
+	writeMostOfIt().Close()
+	writeMostOfIt()
+	must(t, backoff.Until(ctx, func() error {
+		_, entries, err := readLog(config.dataDir() + "/wal")
+		if size := bytesOf(entries); err == nil && size > bound {
+			err = fmt.Errorf("the log has %d MiB since its last snapshot", size>>20)
+		}
+		return err
+	}))
+}
