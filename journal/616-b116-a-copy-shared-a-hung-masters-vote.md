@@ -50,6 +50,10 @@ Three runs had `withhold`. In four, each restart took this version or 7b6468c at
 A fourth reviewer saw that a member which rejoins forgets the runs that it was told of. Of five, it and one that was never told would make a quorum with the earlier run, if the later one is off.
 It now asks the others first, which waits up to 1 s for a frozen one. `TestBugAMemberThatRejoinsForgetsTheOthersRuns` shows the forgetting, and failed without that; the lost write with five members was only argued.
 
+A fifth reviewer gave all three members new disks in turn, also when only two had been told. The run was still known. But a member that kept its vote did not ask, and so forgot a run
+whose note it had lost, as it does if that could not be written: `TestBugAMemberThatKeepsItsVoteForgetsTheOthersRuns`. It now asks too, and waits up to 1 s more for a frozen one. Nobody else has attacked that change.
+The question is not repeated: what the others do not answer within that second is not learned.
+
 **Still open:** `withhold` needs connections in both directions, where Raft needs one. With the third member down, two of which only one can call the other elect nobody: `TestBugTwoMembersWithAOneWayLinkHaveNoQuorum`,
 an expected failure, which passed three times of three without `withhold`. By the same rule, a master that can call out but cannot be called counts as down. `withhold` stays, since the old bug lost a write.
 The caller could send what it knows instead of being asked. etcd's requests have no room for that, so it would need a call of its own; that was not tried.

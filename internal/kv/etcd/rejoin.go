@@ -76,7 +76,7 @@ type startPlan struct {
 	keepsVote bool   // It starts from its own data, among others that have a quorum without it.
 	run       uint64 // If it starts from its own data: see runs.go.
 
-	othersRuns map[string]uint64 // If it has been added anew: the highest that the others know of, by ID.
+	othersRuns map[string]uint64 // If the others have a quorum: the highest that the others know of, by ID.
 
 	// These are for a member that keeps its vote, if the members have changed while it was off.
 	gone       []uint64 // Those that were removed.
@@ -307,14 +307,15 @@ func (c MemberConfig) rejoin(ctx context.Context, others *Client) (startPlan, er
 	if err := c.checkRoom(); err != nil { // Before it gives up its vote.
 		return startPlan{}, err
 	}
+	othersRuns := c.askRuns(ctx, members) // Before it gives up its vote.
 	plan, why := c.keepVote(ctx, members)
 	if why == nil {
+		plan.othersRuns = othersRuns
 		return plan, nil
 	}
 	if c.hasData() {
 		cmp.Or(c.Log, slog.Default()).Info("putting etcd's data aside, and copying the other masters'", "why", why)
 	}
-	othersRuns := c.askRuns(ctx, members) // Before it gives up its vote.
 	if err := c.putAside(); err != nil {
 		return startPlan{}, errs.New(errs.Precondition, "putting etcd's data aside: %w", err)
 	}

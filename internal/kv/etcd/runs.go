@@ -182,8 +182,8 @@ func (c MemberConfig) tellOthers(ctx context.Context, patience time.Duration, me
 	return highest, told > voters/2
 }
 
-// askRuns returns the highest run of each other member that the rest know of. A member that rejoins
-// may have been one of the majority that a run told, and has lost what it noted then.
+// askRuns returns the highest run of each other member that the rest know of. A member that returns
+// may have been one of the majority that a run told, and have lost what it noted then.
 func (c MemberConfig) askRuns(ctx context.Context, members []*etcdserverpb.Member) map[string]uint64 {
 	ctx, cancel := context.WithTimeout(ctx, time.Second) // One may be frozen. Those that count have just committed a write.
 	defer cancel()

@@ -2,6 +2,8 @@ package etcd
 
 import (
 	"context"
+	"encoding/json"
+	"expvar"
 	"fmt"
 	"io"
 	"log"
@@ -10,6 +12,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -158,8 +161,37 @@ func TestBugAnOriginalThatCannotCallOutSharesItsVote(t *testing.T) {
 // was never told would make a quorum with the earlier run. Here a learner stands for the member that is off.
 func TestBugAMemberThatRejoinsForgetsTheOthersRuns(t *testing.T) {
 	t.Parallel()
-	c := newTrio(t)
-	var off uint64
+	c, off := newTrioThatKnowsARun(t)
+	c.stop(0)
+	must(t, os.RemoveAll(c.configs[0].Dir))
+	c.configs[0].Founding = nil
+	c.start(0)
+	if known := c.configs[0].loadRuns().note(hexID(off), 0); known != 7 {
+		t.Errorf("it knows of run %d, and not of run 7", known)
+	}
+}
+
+// B116: the same, but the member keeps its vote. Its log is whole, and its note of the run could not be written, or has been lost.
+func TestBugAMemberThatKeepsItsVoteForgetsTheOthersRuns(t *testing.T) { // Not parallel: a process has only one raftStatus.
+	c, off := newTrioThatKnowsARun(t)
+	var last raftStatus
+	must(t, json.Unmarshal([]byte(expvar.Get("raft.status").String()), &last))
+	leader := slices.IndexFunc(c.members[:], func(m *Member) bool { return m.etcd.Server.MemberID().String() == last.ID })
+	follower := (leader + 1) % len(c.members)
+	c.lead(leader)
+	c.write(follower, 1)
+	c.stop(follower)
+	c.write(leader, 1)
+	must(t, os.Remove(c.configs[follower].loadRuns().path))
+	c.start(follower)
+	if known := c.configs[follower].loadRuns().note(hexID(off), 0); known != 7 {
+		t.Errorf("it knows of run %d, and not of run 7", known)
+	}
+}
+
+// newTrioThatKnowsARun adds a member that is off, and tells the three of its run 7.
+func newTrioThatKnowsARun(t *testing.T) (c *trio, off uint64) {
+	c = newTrio(t)
 	must(t, backoff.Until(c.ctx, func() error {
 		_, err := c.members[1].etcd.Server.AddMember(c.ctx, *membership.NewMemberAsLearner("", types.MustNewURLs([]string{"http://127.0.0.1:1"}), "", nil))
 		for _, m := range c.members[1].etcd.Server.Cluster().Members() {
@@ -175,11 +207,5 @@ func TestBugAMemberThatRejoinsForgetsTheOthersRuns(t *testing.T) {
 		_, err := tellRun(c.ctx, nil, config.peerURL(), off, 7)
 		must(t, err)
 	}
-	c.stop(0)
-	must(t, os.RemoveAll(c.configs[0].Dir))
-	c.configs[0].Founding = nil
-	c.start(0)
-	if known := c.configs[0].loadRuns().note(hexID(off), 0); known != 7 {
-		t.Errorf("it knows of run %d, and not of run 7", known)
-	}
+	return c, off
 }
