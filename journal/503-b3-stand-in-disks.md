@@ -59,3 +59,7 @@ The write could be refused instead, but only by having the second of two replace
 A further reviewer ran that test, and otherwise only read. The refusal needs a node that last ran on a disk, a volatile folder and a new disk's identity, all three. So a cluster that has always been
 in a container or in memory, as `tern up` may be, never meets it. The argument above stands: no record that outlives the wrong folders says which rows were written to them.
 A folder under a missing mount is still taken for a new disk, which is safe as long as it is kept.
+
+Another ran attacks, and found nothing. With real processes, a node on tmpfs was refused three times in a row, and the cluster served once its disk was back: with all three nodes so at once, under a master of 7b6468c,
+and after `recover-master --accept-loss`. In 120 simulated runs, each of three or four nodes had two disks, with eight changes between them 0 to 30 s apart, amid writes, flushes, compactions and kills of servers.
+No read was wrong. Every acknowledged row was read in the end, in two runs only after one or two disks were changed back.

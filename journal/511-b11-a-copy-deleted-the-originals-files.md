@@ -57,3 +57,6 @@ claims them. It would hold a table's dropped and deleted rows in the bucket afte
 
 A further reviewer ran the two accidents that use `--claim-bucket`, and otherwise only read. Both require all that they did, and one now confirms twice. The argument stands for a clone that is exact.
 More marks of identity, such as a disk's serial number, would only make fewer clones exact. It shows that the choice is between this loss and garbage after every power cut, not that no choice exists.
+
+Another ran five more copies with real processes: one recovered from the saved records, at once or after it had run; one whose three masters got new disks in turn; a copy of a copy; and one that was given `--claim-bucket`
+while deletes were held, which was refused. Each was confirmed three times, restarted and compacted, and its backup was deleted. None deleted a file of the original, and each collected once it was claimed.

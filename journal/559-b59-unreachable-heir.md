@@ -27,4 +27,5 @@ that an administrator asked for. But the tablet of a stopping server stayed unse
 
 Every order to open tablets now ends once its server has stopped answering, and that test passes.
 
-The last of these changes was only read, and its test was run again. Nothing was found.
+A further reviewer cut the masters from the receiver at each of its first 16 steps, after a stop and after a kill of the owner, under load. Its claims were held for 0, 10 or 11.5 s, so that some
+landed as the tablets were dealt again. In all 96 runs every table was served within 12 s of the cut, and the clients' record was right.

@@ -25,4 +25,5 @@ None is known.
 The drop worked after each of the faults of [B62](562-b62-deep-tablet-stopped-recovery.md)'s review. It hung once earlier drops had filled the tablet's 32 KiB of dropped ranges,
 which only a compaction clears: `sim.TestBugEarlierDropsBlockTheDropOfALostFilesKeys`. Such a drop is now taken at any size, since it removes a whole slice ([B79](579-b79-drops-waited-for-the-bucket.md)).
 
-The last of these changes was only read, and its test was run again. Nothing was found.
+A further reviewer dropped ranges until the tablet refused more, at 512 KiB, beside the lost file's keys or among them. The drop of those keys then worked, also after a kill, a move or a split.
+The other rows were right after a power cut and after a compaction, and later drops worked. Nothing was found.

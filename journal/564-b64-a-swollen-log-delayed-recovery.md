@@ -23,4 +23,5 @@ Writes that compress by more than 16 to 1 roll the log and flush old tablets mor
 
 ## Second review
 
-The fix was only read, and its tests were run again. Nothing was found.
+Three writers sent one server rows for 30 s: 135 million empty cells, 11 million with keys of 4,000 bytes, or 0.9 million with 100,000 zeros each. It was then killed, with no flush.
+Another table was back after 2.4, 0.7 and 0.3 s, and the written table had all its rows. That was one run each, in one process on three busy cores.

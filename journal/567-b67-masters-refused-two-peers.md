@@ -28,4 +28,4 @@ With five masters, of which one was removed, another that then lost its disk exi
 
 A master with no data now accepts an even number if one of its peers is listening, and that test passes. The masters of a new cluster all exit before they listen.
 
-That rule was read, and not attacked with a new test. Anything that accepts connections at a peer's address lets an even number through.
+Two, and four, masters of a new cluster were started together eight times each. All exited every time, so none took another for a running cluster. Anything that accepts connections at a peer's address lets an even number through.

@@ -23,4 +23,6 @@ A change of a tablet that has failed slowly is tried again a second later.
 
 ## Second review
 
-The fix was only read, and its tests were run again. Nothing was found.
+In 75 simulated runs, a move, a split, a merge, a drop or a server's stop met slow or lost calls to etcd, lost writes to the catalog, lost orders to open, or failing syncs of files, each taking 0.2, 1.1 or 3 s.
+No answer was wrong. With two exceptions, no write waited over 1 s longer than one such call. A drop whose write to the catalog was lost kept writes waiting until the fault ended, as docs/tablets.md says.
+A stopping server whose flushes all failed left its tablets unserved until then too. In ten of the 15 stops, the server exited with a write unanswered.
