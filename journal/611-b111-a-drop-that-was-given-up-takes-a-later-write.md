@@ -22,15 +22,19 @@ out by then. The server checks them after it has stopped the tablet's writes, so
 returns when that has succeeded or the limit has passed. If the limit passes while the caller is waiting, the master lists what is left, and the client asks again for that. It doubles the limit
 if work keeps being cut short. This needs the nodes' counts of elapsed time to keep pace; calling off before a write needs no clock.
 
-**What is left.** A sender that is killed cannot wait, and a Bigtable client that cancels does not wait for its gateway. Their drops can land until the limit. The argument is that of
-[B112](612-b112-a-cancelled-write-lands-over-another-clients.md). A master or server of 7b6468c or 54a231f has neither limits nor the call, and the write goes on without them.
+**A sender that is killed** cannot wait, and a Bigtable client that cancels does not wait for its gateway. So terms and renewals say when the caller was last known to be waiting (*wanted*), and the master passes that on.
+A gateway gives the time before its last answered ping. A server commits a drop only if it was wanted after the tablet's last write. If that is not known yet, the drop waits for a renewal, before the pause.
+Meanwhile writes to its own rows are refused, or it could wait for ever. A sender that has died sends no renewal, so its drop runs out.
+
+A client, master or server of 7b6468c or 54a231f has none of this, and writes and drops go on without it.
 
 ## Test
 
 `sim.TestBugADropThatWasGivenUpTakesItsClientsNextWrite`, `sim.TestACancelledDropSparesItsClientsNextWritesWhateverFollows` and `sim.TestManyWritersCallOffADropAtOnce`. A planted bug leaves out the new epoch.
 For other clients: the first test's last case, `sim.TestACancelledDropTakesNobodysNextWrite`, `sim.TestADropThatRunsOutAtAnyStepTakesNobodysNextWrite`,
 `sim.TestADropThatRunsOutInsideAServerTakesNobodysNextWrite` and `sim.TestADropOutlastsItsLimit`.
-`sim.TestBugAKilledSendersDropTakesAnotherClientsNextWrite` is an expected failure. No test has older nodes.
+For a sender that dies: `sim.TestBugAKilledSendersDropTakesAnotherClientsNextWrite`, `sim.TestADropWhoseSenderDiesAtAnyStepTakesNobodysNextWrite`, `sim.TestADropWhoseBigtableCallerHasGoneTakesNobodysNextWrite` and a planted bug.
+`sim.TestADistantDropOfBusyRowsEnds` is for progress. The earlier tests now take *wanted* out of their drops, which it would otherwise stop first. No test has older nodes.
 
 ## Cost
 
@@ -39,6 +43,9 @@ So do the other entries of its batch, and a batch also waits for the tablets bet
 
 Each order of a drop costs one more round trip. A drop that is cancelled, or loses its master or a server, returns up to its limit later. One that outlasts its limit sends each range that is left in a call
 of its own. Through a gateway, a drop ends up to 0.5 s before its deadline.
+
+A drop from a tablet that is being written, and every drop through a gateway, waits for a renewal. The first comes after 25 ms, and later ones every 0.1 s at each of two hops. Writes to its rows wait as long, with the writes that share
+their calls, and so do other changes of the tablet. If the sender has died, that lasts until the limit. In the simulation a drop of busy rows took 0.18 s, 0.78 s over a link of 0.3 s, and 14 s over one of 1.5 s.
 
 ## Second review
 
@@ -56,6 +63,6 @@ The search among drops in doubt agreed with a plain model in 100,000 random sequ
 **The limit** was reviewed later. The case "from another process" fails on the code before it. The limit made a cancelled drop return late, and is now a second ([B123](623-b123-a-cancelled-drop-returns-late.md)).
 The planted bug is caught by the test that it now names. The old one lets its order go only after the limit, so it could no longer catch it.
 
-**What is left is not impossible to fix.** Drops are rare, and a server has stopped the tablet's writes when it decides. So it can wait for a renewal that was sent after that: a sender that has died sends none.
+**A first attempt for senders that die.** Drops are rare, and a server has stopped the tablet's writes when it decides. So it can wait for a renewal that was sent after that: a sender that has died sends none.
 That was built, and passed `sim.TestBugAKilledSendersDropTakesAnotherClientsNextWrite`. But each pause then lasts until a renewal has come. Writes failed in `sim.TestABurstOfDropsHoldsUpNoReadOrWrite`,
-and over a slow link no drop ended (`sim.TestADropEndsThoughItsRenewalsComeLate`), so it was taken out. Not tried: to wait before the pause, and in it only if one of the rows has been written since the last renewal.
+and over a slow link no drop ended (`sim.TestADropEndsThoughItsRenewalsComeLate`), so it was taken out. The fix above waits before the pause, and holds up only the drop's own rows.

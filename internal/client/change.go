@@ -54,6 +54,9 @@ func sendChange[Request, Reply any](
 		if attempt, err = begin(sender, heard); err != nil {
 			return nil, nil, err
 		}
+		if promptness(ctx) != nil { // Only a renewal shows that a gateway's caller still waits.
+			attempt.Wanted = late.LongAgo
+		}
 		late.CarrierOf(request).Terms = &attempt.Terms
 		end := attempt.KeepRenewing(ctx, c.renewer(addr))
 		reply, err = watched(ctx, c, addr, method, request, hopeless)

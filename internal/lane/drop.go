@@ -93,6 +93,7 @@ type waitingDrop struct {
 	ticket       ids.Ticket
 	terms        *late.Terms
 	allReadDrops bool
+	written      time.Duration // That of its tablet, when its rows were withheld.
 
 	err   error // Nil if it was carried out. Whoever takes it from the tablet sets this, and then closes ended.
 	ended chan struct{}
@@ -217,6 +218,71 @@ func (l *Lane) takeDrops(h *held) (taken []*waitingDrop) {
 	return taken
 }
 
+// A sender that is killed cannot call its drop off, and somebody else may then write the rows. So a drop is committed only
+// if its caller was still waiting after the tablet's last write. If that is not known yet, the drop waits for a renewal.
+// Meanwhile its rows take no writes, or it could wait for ever. The tablet's other rows do.
+type withheld struct {
+	rows         keys.Set
+	firstRefusal time.Time
+}
+
+// senderPoll is how often a drop looks for its renewal.
+const senderPoll = 5 * time.Millisecond
+
+var errBeingDropped = errs.New(errs.Busy, "a row is about to be dropped: try again")
+
+// refuses needs Lane.mu.
+func (w *withheld) refuses(cells *block.Block, indexes []int32) bool {
+	found := slices.ContainsFunc(indexes, func(i int32) bool {
+		return slices.ContainsFunc(w.rows, func(r keys.Range) bool { return r.Contains(cells.Row(int(i))) })
+	})
+	if found && w.firstRefusal.IsZero() {
+		w.firstRefusal = time.Now()
+	}
+	return found
+}
+
+// withhold refuses writes to the rows of the drops, whose tablets are locked, until release is called.
+func (l *Lane) withhold(drops map[*held][]*waitingDrop) (release func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for h, waiting := range drops {
+		if h.written == 0 {
+			h.written = l.Late.Elapsed()
+		}
+		var rows []keys.Range
+		for _, d := range waiting {
+			rows, d.written = append(rows, d.rows), h.written
+		}
+		h.withheld = &withheld{rows: keys.NewSet(rows...)}
+	}
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for h := range drops {
+			h.withheld = nil
+		}
+	}
+}
+
+// awaitSenders returns when each drop is known to be wanted, or has run out and been given that as its error.
+func (l *Lane) awaitSenders(ctx context.Context, drops []*waitingDrop) error {
+	for _, d := range drops {
+		for !l.Late.WantedSince(d.terms, d.written) && l.Late.Check(d.terms, 0) == nil {
+			if backoff.Sleep(ctx, senderPoll) != nil {
+				return errDropsAhead
+			}
+		}
+	}
+	for _, d := range drops {
+		d.err = l.Late.Check(d.terms, 0)
+		if d.err == nil && !l.Late.WantedSince(d.terms, d.written) { // It had run out, and an old renewal has come since.
+			d.err = errDropsAhead
+		}
+	}
+	return nil
+}
+
 // commitDrops carries out the drops that wait at locked tablets.
 func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 	var all []*waitingDrop
@@ -246,6 +312,23 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 		}
 		measured[h], _ = l.Env.MeasurePart(ctx, contents, then)
 	}
+	release := l.withhold(drops)
+	defer release()
+	if err := l.awaitSenders(ctx, all); err != nil {
+		return err
+	}
+	for _, h := range batch {
+		before := len(drops[h])
+		drops[h] = slices.DeleteFunc(drops[h], func(d *waitingDrop) bool { return d.err != nil })
+		if len(drops[h]) < before {
+			delete(measured, h)
+		}
+	}
+	batch = slices.DeleteFunc(batch, func(h *held) bool { return len(drops[h]) == 0 })
+	wanted := slices.DeleteFunc(slices.Clone(all), func(d *waitingDrop) bool { return d.err != nil })
+	if len(wanted) == 0 {
+		return nil
+	}
 	edit := func(r *revision) {
 		r.next.Epoch++
 		for _, d := range drops[r.held] {
@@ -257,7 +340,7 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 		}
 	}
 	l.mu.Lock()
-	for _, d := range all {
+	for _, d := range wanted {
 		d.at.noteDrop(d.rows, l.Late.Arrive())
 	}
 	l.mu.Unlock()
@@ -266,7 +349,7 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 	err = l.whilePaused(batch, pausing{commit: func(revisions []revision, _ *attempt) error {
 		// Writes have stopped, so any that is made after the terms run out follows the drop.
 		overdue := false
-		for _, d := range all {
+		for _, d := range wanted {
 			d.err = l.Late.Check(d.terms, 0)
 			overdue = overdue || d.err != nil
 		}
@@ -278,10 +361,13 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 	if err != nil {
 		return err
 	}
-	respiteEnds := time.Now().Add(min(servedPerStop*time.Since(began), longestRespite))
 	l.mu.Lock()
 	for _, h := range batch {
-		h.respiteEnds, h.dropping.unmerged = respiteEnds, true
+		stood := time.Since(began)
+		if first := h.withheld.firstRefusal; !first.IsZero() {
+			stood = max(stood, time.Since(first))
+		}
+		h.respiteEnds, h.dropping.unmerged = time.Now().Add(min(servedPerStop*stood, longestRespite)), true
 	}
 	l.mu.Unlock()
 	// The commit may have landed before the row was taken, and its answer been lost.

@@ -45,6 +45,10 @@ type held struct {
 	// No drop is committed before respiteEnds, and those that come meanwhile wait. Both are guarded by Lane.mu.
 	respiteEnds  time.Time
 	waitingDrops []*waitingDrop
+	// written is a late.Guard.Elapsed after which none of its rows has been written, or zero if that is not known.
+	// Writes to the rows of withheld are refused. Both are guarded by Lane.mu.
+	written  time.Duration
+	withheld *withheld
 
 	changing chan struct{}               // The change lock: held by sending.
 	row      atomic.Pointer[catalog.Row] // As last committed. Set under the change lock.

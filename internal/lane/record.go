@@ -87,6 +87,11 @@ func (rec *record) gatesStand() bool {
 
 // checkTerms refuses a record that its sender may have given up. The caller holds l.mu until it has committed it.
 func (l *Lane) checkTerms(rec *record, terms *late.Terms) error {
+	for i := range rec.parts {
+		if p := &rec.parts[i]; p.withheld != nil && p.withheld.refuses(rec.cells, p.cells) {
+			return errBeingDropped
+		}
+	}
 	if terms == nil {
 		return nil
 	}
@@ -117,6 +122,10 @@ func (l *Lane) append(rec *record, stamp int64, now clock.Instant) ids.Position 
 		l.Log.Weigh(int64(surplus))
 	}
 	rec.apply(pos, min(l.Log.Durable(), pos-1), stamp, now)
+	elapsed := l.Late.Elapsed()
+	for i := range rec.parts {
+		rec.parts[i].written = elapsed
+	}
 	return pos
 }
 

@@ -30,12 +30,15 @@ type Guard struct {
 	mu        sync.Mutex // Guards the fields below.
 	calledOff map[Name]struct{}
 	swept     time.Duration
-	renewed   map[Name]time.Duration // The latest Stop of each request that is being followed.
+	renewed   map[Name]renewal // Of each request that is being followed.
 }
+
+// renewal has the latest Stop and Wanted.
+type renewal struct{ stop, wanted time.Duration }
 
 // NewGuard answers Ask, CallOff and Renew. It asks runs whether a gateway's incarnation still holds its lease.
 func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
-	g := &Guard{life: rand.Uint64() | 1, began: time.Now(), runs: runs, calledOff: map[Name]struct{}{}, renewed: map[Name]time.Duration{}}
+	g := &Guard{life: rand.Uint64() | 1, began: time.Now(), runs: runs, calledOff: map[Name]struct{}{}, renewed: map[Name]renewal{}}
 	Ask.Handle(calls, func(context.Context, *rpc.None) (*Reading, error) { return new(g.Read()), nil })
 	CallOff.Handle(calls, func(_ context.Context, t *Terms) (*rpc.None, error) {
 		if t.Life != g.life {
@@ -51,6 +54,9 @@ func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
 func (g *Guard) Read() Reading {
 	return Reading{Life: g.life, Elapsed: time.Since(g.began), Arrivals: g.arrivals.Load()}
 }
+
+// Elapsed is the clock that terms refer to.
+func (g *Guard) Elapsed() time.Duration { return time.Since(g.began) }
 
 // Arrive counts the arrival of tablets, before they serve. Check must be given the result for every write to them.
 func (g *Guard) Arrive() uint64 { return g.arrivals.Add(1) }
@@ -92,7 +98,7 @@ func (g *Guard) Check(t *Terms, arrived uint64) error {
 	}
 	g.mu.Lock()
 	_, calledOff := g.calledOff[t.Name]
-	until := max(t.Name.Until, g.renewed[t.Name])
+	until := max(t.Name.Until, g.renewed[t.Name].stop)
 	g.mu.Unlock()
 	switch {
 	case t.Life != g.life:

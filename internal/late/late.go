@@ -49,6 +49,9 @@ type Terms struct {
 	CalledOff []Name `cbor:"5,keyasint,omitempty"`
 	// Stop, unless it is zero, is the receiver's Elapsed after which no part of the work may be applied. See Limit.
 	Stop time.Duration `cbor:"6,keyasint,omitempty"`
+	// Wanted, unless it is zero, is an Elapsed of the receiver's at or after which the change's caller was still waiting.
+	// A sender that is killed calls nothing off, so the change must not undo a write that was made later than this.
+	Wanted time.Duration `cbor:"7,keyasint,omitempty"`
 }
 
 // Name tells an attempt from all others.

@@ -14,7 +14,8 @@ import (
 const Renew = rpc.Method[Terms, rpc.None]("renew-terms")
 
 // renewEvery leaves most of a Limit of a second to the two round trips of a renewal.
-const renewEvery = 100 * time.Millisecond
+// The first few come sooner, since a drop from a tablet that is being written waits for one.
+const renewEvery, firstRenewal = 100 * time.Millisecond, 25 * time.Millisecond
 
 // Limit bounds a change that its receiver passes on to other nodes, as a master does a drop of rows. Terms say only
 // until when such a change may begin. Under a Limit they also have a Stop, and the receiver's own orders run out by then.
@@ -56,11 +57,16 @@ func (a *Attempt) KeepRenewing(ctx context.Context, renew Renewer) (end func()) 
 	}
 	l := ctx.Value(limitKey{}).(*Limit)
 	return keepRenewing(ctx, func(ctx context.Context) {
-		ends := byDeadline(ctx, time.Now().Add(l.Length)) // Before the permit, so that a pause after that counts.
-		if gateway, err := Permitted(ctx); err == nil && ends.After(l.Ends) {
-			l.Ends = ends
-			_ = renew(ctx, &Terms{Life: a.Life, Name: a.Name, Gateway: gateway, Stop: a.heard.elapsedBy(ends)})
+		now := time.Now() // Before the permit, so that a pause after that counts.
+		gateway, err := Permitted(ctx)
+		if err != nil || ctx.Err() != nil {
+			return
 		}
+		ends := byDeadline(ctx, now.Add(l.Length))
+		if ends.After(l.Ends) {
+			l.Ends = ends
+		}
+		_ = renew(ctx, &Terms{Life: a.Life, Name: a.Name, Gateway: gateway, Stop: a.heard.elapsedBy(ends), Wanted: a.heard.wantedAt(now)})
 	})
 }
 
@@ -69,7 +75,7 @@ func keepRenewing(ctx context.Context, renew func(context.Context)) (end func())
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		for backoff.Sleep(ctx, renewEvery) == nil {
+		for pause := firstRenewal; backoff.Sleep(ctx, pause) == nil; pause = min(2*pause, renewEvery) {
 			renew(ctx)
 		}
 	}()
@@ -79,8 +85,13 @@ func keepRenewing(ctx context.Context, renew func(context.Context)) (end func())
 // elapsedBy returns an Elapsed that the node's clock will have reached by a time. The reading was taken before it came.
 func (h *Heard) elapsedBy(t time.Time) time.Duration {
 	left := t.Sub(h.at)
-	return h.Elapsed + left - left/drift
+	return h.Elapsed + left - left.Abs()/drift
 }
+
+// LongAgo is the Wanted of an attempt whose caller may have given up at any time.
+const LongAgo time.Duration = 1
+
+func (h *Heard) wantedAt(t time.Time) time.Duration { return max(h.elapsedBy(t), LongAgo) }
 
 // Follow lets the sender of a request renew its terms, which may be nil, until end is called.
 func (g *Guard) Follow(t *Terms) (end func()) {
@@ -89,7 +100,7 @@ func (g *Guard) Follow(t *Terms) (end func()) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.renewed[t.Name] = 0
+	g.renewed[t.Name] = renewal{}
 	return func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
@@ -104,36 +115,63 @@ func (g *Guard) Renew(t *Terms) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if until, followed := g.renewed[t.Name]; followed {
-		g.renewed[t.Name] = max(until, t.Stop)
+	if r, followed := g.renewed[t.Name]; followed {
+		g.renewed[t.Name] = renewal{max(r.stop, t.Stop), max(r.wanted, t.Wanted)}
 	}
 	return nil
 }
 
-type stopKey struct{}
+// WantedSince reports whether the caller of a request has been waiting at some Elapsed or later. Older senders do not say, and count as waiting.
+func (g *Guard) WantedSince(t *Terms, elapsed time.Duration) bool {
+	if t == nil || t.Wanted == 0 {
+		return true
+	}
+	return g.latest(t).wanted >= elapsed
+}
+
+func (g *Guard) latest(t *Terms) renewal {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	r := g.renewed[t.Name]
+	return renewal{max(t.Stop, r.stop), max(t.Wanted, r.wanted)}
+}
+
+// work is a request that has a Stop, at its receiver.
+type work struct {
+	guard *Guard
+	terms *Terms
+}
+
+type workKey struct{}
+
+// passedOn returns the work's latest Stop and Wanted by the clock of another node.
+func (w work) passedOn(h *Heard) renewal {
+	r := w.guard.latest(w.terms)
+	r.stop = h.elapsedBy(w.guard.began.Add(r.stop))
+	if r.wanted > LongAgo {
+		r.wanted = h.wantedAt(w.guard.began.Add(r.wanted))
+	}
+	return r
+}
 
 // WithStop returns the context in which to do the work of a request that has been admitted. Call end when that is done.
 func (g *Guard) WithStop(ctx context.Context, t *Terms) (_ context.Context, end func()) {
 	if t == nil || t.Stop == 0 {
 		return ctx, func() {}
 	}
-	return context.WithValue(ctx, stopKey{}, func() time.Time {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		return g.began.Add(max(t.Stop, g.renewed[t.Name]))
-	}), g.Follow(t)
+	return context.WithValue(ctx, workKey{}, work{g, t}), g.Follow(t)
 }
 
 // Stopped reports whether the Stop of the work has passed. A renewal can still move it on.
 func Stopped(ctx context.Context) bool {
-	stop, found := ctx.Value(stopKey{}).(func() time.Time)
-	return found && !time.Now().Before(stop())
+	w, found := ctx.Value(workKey{}).(work)
+	return found && w.guard.latest(w.terms).stop <= w.guard.Elapsed()
 }
 
 // PassOn returns terms that run out by the Stop of the work, for the node that ask calls, and renews them until end is called.
 // They are nil if there is no Stop, or that node has no guard. Its errors are ask's.
 func PassOn(ctx context.Context, ask func() (*Reading, error), renew Renewer) (_ *Terms, end func(), _ error) {
-	stop, found := ctx.Value(stopKey{}).(func() time.Time)
+	w, found := ctx.Value(workKey{}).(work)
 	if !found {
 		return nil, func() {}, nil
 	}
@@ -141,11 +179,11 @@ func PassOn(ctx context.Context, ask func() (*Reading, error), renew Renewer) (_
 	if err != nil || h.Life == 0 {
 		return nil, func() {}, err
 	}
-	terms := &Terms{Life: h.Life, Name: Name{ID: rand.Uint64(), Until: h.elapsedBy(stop())}}
-	sent := terms.Name.Until
+	sent := w.passedOn(h)
+	terms := &Terms{Life: h.Life, Name: Name{ID: rand.Uint64(), Until: sent.stop}, Wanted: sent.wanted}
 	return terms, keepRenewing(ctx, func(ctx context.Context) {
-		if until := h.elapsedBy(stop()); until > sent && renew(ctx, &Terms{Life: h.Life, Name: terms.Name, Stop: until}) == nil {
-			sent = until
+		if r := w.passedOn(h); r != sent && renew(ctx, &Terms{Life: h.Life, Name: terms.Name, Stop: r.stop, Wanted: r.wanted}) == nil {
+			sent = r
 		}
 	}), nil
 }

@@ -112,6 +112,7 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 		}
 	}
 	a.Life, a.Arrivals, a.Name = h.Life, h.Arrivals, Name{ID: rand.Uint64(), Until: h.elapsedBy(a.ends)}
+	a.Wanted = h.wantedAt(a.began)
 	if len(callers) == 1 {
 		a.limit(callers[0])
 	}

@@ -539,9 +539,6 @@ func dropOutlastsItsLimit(t *testing.T, renewals world.Fate) {
 
 // The sender says nothing more once the master has begun, as if it had been killed.
 func TestBugAKilledSendersDropTakesAnotherClientsNextWrite(t *testing.T) {
-	if testkit.KnownBug(t, 111) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		var killed atomic.Bool
 		other := st.through("other client", func(n rpc.Network) rpc.Network {
