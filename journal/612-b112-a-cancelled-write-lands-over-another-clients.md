@@ -14,24 +14,37 @@ Each gateway is a client of its own. One that misses a pause (under 0.1 s, or wi
 A call that is cancelled sends `call-off` to its node, and returns when that is answered or the attempt has run out. The node checks terms under the commit lock, so after its
 answer the attempt is either in the log already or never will be. A write that leaves a shared call does the same. The others in that call are refused, and sent again.
 
-**What is left.** A sender that is killed can neither call off nor wait, and a Bigtable client that cancels does not wait for its gateway to do so. The server sees the same
-bytes at the same moment whether the sender of a delayed request is alive or dead, so it would have to ask, and hold the row until the answer came: the answer can be delayed too.
-Asking only when the row has been written since the request was sent needs a look-up for every row. That moment is known only to within a round trip and 30 ms of drift, so nearly every
-write to a row that two clients share would ask. Each would hold the row for a round trip to its client, or for a second if that had died. This design was not built.
+**A sender that is killed** can neither call off nor wait, and a Bigtable client that cancels does not wait for its gateway to do so. So each attempt says when it was sent, by the server's clock and never too late (*wanted*), and by whom.
+The server remembers by when each recent write had been made (`late.History`). Under the commit lock it refuses an attempt if another sender has written one of its rows since. A sender that lives sends it again, and one that has died does not.
+
+That alone would keep a distant writer out of a busy row. So the refusal gives the write a *place* (`late.Queue`), which is kept for about a round trip. Other senders' later writes to those rows wait for it, and the next attempt gets through.
+Places overlap, so many clients of one row share their round trips. If only some entries of a call were refused, the same request is sent again with a list of those.
+
+The history has about the last 300,000 rows, 49,000 calls or shared rows, or 15 s, whichever is least. An older attempt is refused as if its rows had been written, and its place then gets it through.
+
+A gateway that has not yet acted on a cancellation is a sender that lives: that is [B40](540-b40-a-drop-held-up-in-a-gateway.md). Clients and servers of 7b6468c or 54a231f work as before. The writes of older clients are protected, but are never refused.
 
 ## Test
 
 `sim.TestBugACancelledWriteUndoesAnotherClientsNext`, `sim.TestACancelledChangeReturnsOnceItCannotLand` and `sim.TestACancelledWriteInASharedCallUndoesNobodysNext`.
-The tests of the other defences now garble `call-off`, which would otherwise stop their attempts first. `sim.TestBugAKilledSendersWriteUndoesAnotherClientsNext` is an expected failure.
+The tests of the other defences now garble `call-off`, which would otherwise stop their attempts first. They also take *wanted* out of the held attempt.
+
+For a sender that dies: `sim.TestBugAKilledSendersWriteUndoesAnotherClientsNext`, `sim.TestAKilledSendersChangeUndoesNobodysNext`, `late.TestAHistoryRefusesWhatAModelDoes` and a planted bug.
+For progress: `sim.TestADistantWriterGetsIntoABusyRow`, `sim.TestAKilledSendersPlaceLapses`, `sim.TestManyClientsOfOneRowShareRoundTrips`, `sim.TestClientsThatShareASumAddToItOnceEach` and
+`late.TestAFloodOfOtherRowsLetsNoLateWriteInAndKeepsNoLiveOneOut`.
 
 ## Cost
 
 The protocol has one more call. A cancelled write takes one more round trip to return, or up to a second if its server is silent; longer if it is large, or attempts there have lately run out.
+
+Terms have two more fields, errors one, and `write` one. Noting a row under the commit lock took 22 ns in `late.BenchmarkHistory`, and a history has up to 6 MiB. One made of maps took 22 MB, and failed `e2e.TestAServersLiveHeapIsWhatItAccountsFor`.
+A call is sent twice if another client or gateway writes one of its rows at the same time. In the simulation, 16 clients of one row on links of 50 ms took 165 ms for each append. A distant writer holds up the other writers of its rows
+for its round trip, and one that has died for 0.1 s and twice its request's delay. A place is kept for 10 s at most, so a writer that is further away than that does not get into a busy row, or a very busy server.
 
 ## Second review
 
 The first test fails on the code before the fix. The tests that garble `call-off` are as strict as they were: a true one would stop the attempt before the defence that they are for. The planted bugs in those defences are still caught.
 In the table of rights, `call-off` is open to every token, as `elapsed` is. It needs the attempt's random name. After one pause of its server, a cancelled write returned 2.9 s late ([B123](623-b123-a-cancelled-drop-returns-late.md)).
 
-The argument about what is left shows a price, and not that no fix is possible. Nor need a row be held: the server could refuse a write whose row has been written since it was sent, and a live sender would send it again.
-But a distant writer of a busy row would then never get through, so holding is needed as the last resort, and either way the server must remember when each row was last written. This was reasoned only, and not built.
+The fix for senders that die was at first thought too dear. But a row need not be held as a rule: the server could refuse a write whose row has been written since it was sent, and a live sender would send it again.
+But a distant writer of a busy row would then never get through, so holding is needed as the last resort, and either way the server must remember when each row was last written. That has since been built.

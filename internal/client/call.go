@@ -119,7 +119,7 @@ func (r *request) encode(parts []*part) (row []byte) {
 	r.message.Unhurried = !slices.ContainsFunc(parts, func(p *part) bool { return p.width < wideServers })
 	// A server would take many single writes for a batch, and keep them waiting. That would make the next call larger still.
 	r.message.Urgent = len(parts) > 1 && !slices.ContainsFunc(parts, func(p *part) bool { return p.write.entries > 1 || p.write.options.Batched })
-	r.entries = 0
+	r.entries, r.message.Only = 0, nil
 	for _, p := range parts {
 		p.offset = r.entries
 		r.entries += len(p.entries)
@@ -150,10 +150,37 @@ func (r *request) copyCells(parts []*part) *block.Block {
 	return &r.cells
 }
 
-// send makes one call. If the server falls silent, it watches who has one of the rows.
+// send makes the call, and sends again at once the entries whose refusal has given them a place.
+// If it returns both failures and an error, the error is that of some entries, and is among the failures.
 func (c *call) send(ctx context.Context, r *request, row []byte) ([]error, *late.Attempt, error) {
+	failures, attempt, err := c.sendOnce(ctx, r, row, c.begin)
+	for resumes := 0; err == nil && resumes < resumesAtOnce; resumes++ {
+		var only []int
+		for i, failure := range failures {
+			if late.PlaceOf(failure) != 0 {
+				only = append(only, i)
+			}
+		}
+		if len(only) == 0 {
+			break
+		}
+		var again []error
+		r.message.Only = only
+		again, attempt, err = c.sendOnce(ctx, r, row, resuming(c.begin, attempt, late.PlaceOf(failures[only[0]])))
+		for _, i := range only {
+			failures[i] = err
+			if again != nil {
+				failures[i] = again[i]
+			}
+		}
+	}
+	return failures, attempt, err
+}
+
+// sendOnce makes one call. If the server falls silent, it watches who has one of the rows.
+func (c *call) sendOnce(ctx context.Context, r *request, row []byte, begin begin) ([]error, *late.Attempt, error) {
 	client, to := c.queue.client, c.queue.to
-	reply, attempt, err := sendChange(ctx, client, to.server.Addr, wire.Write, &r.message, client.judgeWrite(to.tablets, to.server, row), c.begin)
+	reply, attempt, err := sendChange(ctx, client, to.server.Addr, wire.Write, &r.message, client.judgeWrite(to.tablets, to.server, row), begin)
 	if err != nil {
 		return nil, attempt, err
 	}
@@ -163,7 +190,10 @@ func (c *call) send(ctx context.Context, r *request, row []byte) ([]error, *late
 		attempt.End(reply.Failures[at].Error)
 	}
 	failures, err := failuresOf(reply, r.entries)
-	return failures, nil, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return failures, attempt, nil
 }
 
 // begin makes an attempt, unless some part has been abandoned. The cells of that one must not be sent again.

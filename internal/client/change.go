@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"time"
 
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
 )
@@ -10,6 +12,9 @@ import (
 // attemptsAtOnce is how often a change is sent without a pause while it is refused only for its terms.
 // The first after a tablet has moved is, as a rule.
 const attemptsAtOnce = 2
+
+// resumesAtOnce is how often a write is sent again to take the place that its refusal has given it. Once is enough, unless the place has lapsed.
+const resumesAtOnce = 3
 
 type promptKey struct{}
 
@@ -45,7 +50,7 @@ func sendChange[Request, Reply any](
 		found, _ = c.senders.LoadOrStore(addr, new(late.Sender))
 	}
 	sender := found.(*late.Sender)
-	for range attemptsAtOnce {
+	for overdue, resumes := 0, 0; overdue < attemptsAtOnce; {
 		var heard *late.Heard
 		heard, err = sender.Read(func() (*late.Reading, error) { return watched(ctx, c, addr, late.Ask, &rpc.None{}, hopeless) })
 		if err != nil {
@@ -61,15 +66,33 @@ func sendChange[Request, Reply any](
 		end := attempt.KeepRenewing(ctx, c.renewer(addr))
 		reply, err = watched(ctx, c, addr, method, request, hopeless)
 		end()
-		if attempt.End(err); !late.Overdue(err) {
+		attempt.End(err)
+		if place := late.PlaceOf(err); place != 0 && resumes < resumesAtOnce {
+			begin = resuming(begin, attempt, place)
+			resumes++
+			continue
+		}
+		if !late.Overdue(err) {
 			break
 		}
+		overdue++
 		if p := promptness(ctx); p != nil && attempt.RanOut() {
 			p.giveUp()
 			break
 		}
 	}
 	return reply, attempt, err
+}
+
+// resuming makes attempts that take the place that an earlier one was given.
+func resuming(begin begin, earlier *late.Attempt, place time.Duration) begin {
+	return func(s *late.Sender, h *late.Heard) (*late.Attempt, error) {
+		attempt, err := begin(s, h)
+		if err == nil && !attempt.Resume(earlier, place) {
+			return nil, errs.New(errs.Busy, "not sent, because the server has restarted")
+		}
+		return attempt, err
+	}
 }
 
 // renewer renews a gateway's attempt only while its own caller is known to wait.

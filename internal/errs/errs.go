@@ -56,6 +56,7 @@ type Error struct {
 	Message    string        `cbor:"2,keyasint"`
 	RetryAfter time.Duration `cbor:"3,keyasint,omitempty"` // Advice that goes with Busy.
 	Overdue    bool          `cbor:"4,keyasint,omitempty"` // Goes with Busy too: see package late.
+	Place      time.Duration `cbor:"5,keyasint,omitempty"` // And so does this: see late.Queue.
 
 	cause error // Stays on the node where the error arose.
 }
@@ -76,7 +77,7 @@ func From(err error) *Error {
 	}
 	out := &Error{Message: err.Error(), cause: err}
 	if e, ok := errors.AsType[*Error](err); ok {
-		out.Kind, out.RetryAfter, out.Overdue = e.Kind, e.RetryAfter, e.Overdue
+		out.Kind, out.RetryAfter, out.Overdue, out.Place = e.Kind, e.RetryAfter, e.Overdue, e.Place
 	}
 	return out
 }

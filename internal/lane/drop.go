@@ -361,7 +361,19 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 	if err != nil {
 		return err
 	}
+	l.beginRespite(batch, began)
+	// The commit may have landed before the row was taken, and its answer been lost.
+	// No other order does harm if the master then gives it to the new owner.
+	if slices.ContainsFunc(batch, func(h *held) bool { return h.gone }) {
+		return errs.New(errs.Unknown, "%s lost a tablet while it was dropping rows", l.Owner.Name)
+	}
+	return nil
+}
+
+// beginRespite follows a drop whose pause began at a time. The wait of writes to withheld rows counts too.
+func (l *Lane) beginRespite(batch []*held, began time.Time) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, h := range batch {
 		stood := time.Since(began)
 		if first := h.withheld.firstRefusal; !first.IsZero() {
@@ -369,13 +381,6 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 		}
 		h.respiteEnds, h.dropping.unmerged = time.Now().Add(min(servedPerStop*stood, longestRespite)), true
 	}
-	l.mu.Unlock()
-	// The commit may have landed before the row was taken, and its answer been lost.
-	// No other order does harm if the master then gives it to the new owner.
-	if slices.ContainsFunc(batch, func(h *held) bool { return h.gone }) {
-		return errs.New(errs.Unknown, "%s lost a tablet while it was dropping rows", l.Owner.Name)
-	}
-	return nil
 }
 
 // CallOffDrops voids the orders that are on their way, by a new epoch. The ticket keeps a master from giving earlier drops new ones.

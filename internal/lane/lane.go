@@ -89,11 +89,13 @@ type Lane struct {
 	locked      map[rowID]*rowLock // The rows that transactions hold or wait for.
 	bulkyTurn   time.Time          // When takeBulkyTurn last gave a turn, or began a series.
 	stamps      recentStamps
+	history     late.History
 	claims      map[rowID]bool // The tablets, by start key, on their way into the layout.
 	flushed     ids.Position   // No tablet needs the log up to here.
 	expireLogAt time.Time      // Unless it is zero, all that the log then has expires.
 
 	pauses laneHistory
+	queue  late.Queue
 
 	inFlight      *semaphore.Weighted // Bytes of writes between decoding and answering.
 	claimedDisk   atomic.Int64        // The same, of those that came while the storage nodes were short of room.

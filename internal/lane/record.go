@@ -29,6 +29,7 @@ type record struct {
 	cells   *block.Block
 	encoded []byte
 	parts   []part
+	rows    []late.Row
 
 	urgency wal.Urgency
 
@@ -51,7 +52,10 @@ func (rec *record) reset(table ids.Table, ts tablets) {
 	for i := range rec.parts {
 		rec.parts[i] = part{cells: rec.parts[i].cells[:0]}
 	}
-	*rec = record{table: table, urgency: rec.urgency, tablets: ts, parts: rec.parts[:0], partOf: slices.Grow(rec.partOf[:0], len(ts))[:len(ts)]}
+	*rec = record{
+		table: table, urgency: rec.urgency, tablets: ts, parts: rec.parts[:0], rows: rec.rows[:0],
+		partOf: slices.Grow(rec.partOf[:0], len(ts))[:len(ts)],
+	}
 	clear(rec.partOf)
 }
 
@@ -86,20 +90,22 @@ func (rec *record) gatesStand() bool {
 }
 
 // checkTerms refuses a record that its sender may have given up. The caller holds l.mu until it has committed it.
-func (l *Lane) checkTerms(rec *record, terms *late.Terms) error {
+func (l *Lane) checkTerms(rec *record, terms *late.Terms, turn *late.Turn) error {
 	for i := range rec.parts {
 		if p := &rec.parts[i]; p.withheld != nil && p.withheld.refuses(rec.cells, p.cells) {
 			return errBeingDropped
 		}
 	}
-	if terms == nil {
-		return nil
+	if terms != nil {
+		var arrived uint64
+		for i := range rec.parts {
+			arrived = max(arrived, rec.parts[i].arrivalFor(rec.cells, terms))
+		}
+		if err := l.Late.Check(terms, arrived); err != nil {
+			return err
+		}
 	}
-	var arrived uint64
-	for i := range rec.parts {
-		arrived = max(arrived, rec.parts[i].arrivalFor(rec.cells, terms))
-	}
-	return l.Late.Check(terms, arrived)
+	return l.history.Add(turn, rec.rows)
 }
 
 // commit appends a record to the log and applies it. The caller holds l.mu, and

@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/tablet"
 	"github.com/terntables/tern/internal/wal"
@@ -25,6 +26,7 @@ type write struct {
 	encoded []byte
 	cells   block.Block
 	entries []entry
+	rows    []late.Row // Of each entry.
 	// careful has the rows whose entries need a row lock: because a transaction
 	// has the row, or because one of them must read before it writes.
 	careful map[string]bool
@@ -41,6 +43,7 @@ type entry struct {
 	from, to int // Its cells.
 	tablet   int // In the tablets that classify was given.
 	err      error
+	leftOut  bool // It is not in the request's Only.
 }
 
 var writes = sync.Pool{New: func() any { return &write{careful: map[string]bool{}} }}
@@ -75,8 +78,21 @@ func (w *write) load(request *wire.WriteRequest) error {
 	for ; at < n; at++ {
 		w.entries = append(w.entries, entry{from: at, to: at + 1})
 	}
+	w.rows = w.rows[:0]
+	for i := range w.entries {
+		e := &w.entries[i]
+		w.rows, e.leftOut = append(w.rows, late.RowOf(w.table, w.cells.Row(e.from))), len(request.Only) > 0
+	}
+	for _, i := range request.Only {
+		if i < 0 || i >= len(w.entries) {
+			return errs.New(errs.Invalid, "malformed write: it asks for an entry that it does not have")
+		}
+		w.entries[i].leftOut = false
+	}
 	return nil
 }
+
+var errLeftOut = errs.New(errs.Invalid, "the entry was not asked for")
 
 func urgencyOf(request *wire.WriteRequest) wal.Urgency {
 	switch {
@@ -125,7 +141,7 @@ func (w *write) classify(routes *router, notServing func() error) {
 	whole = whole && len(w.careful) == 0 && len(w.encoded) <= w.cells.Size()+(w.cells.Len()+1)*cellOverheadBytes
 	w.some.Reset()
 	w.stamped = w.stamped[:0]
-	for _, e := range w.entries {
+	for i, e := range w.entries {
 		from := e.from
 		if !whole {
 			if e.err != nil || w.careful[string(w.cells.Row(e.from))] {
@@ -136,6 +152,7 @@ func (w *write) classify(routes *router, notServing func() error) {
 		}
 		p := w.record.partAt(e.tablet)
 		p.add(from, from+e.to-e.from)
+		w.record.rows = append(w.record.rows, w.rows[i])
 		if p.stamped {
 			w.addStamped(e)
 		}
@@ -154,6 +171,9 @@ func (w *write) route(routes *router) {
 		e := &w.entries[i]
 		row := w.cells.Row(e.from)
 		e.tablet, e.err = -1, schema.CheckRowKey(row)
+		if e.leftOut {
+			e.err = errLeftOut
+		}
 		if e.err == nil {
 			e.tablet = routes.index(row)
 		}

@@ -46,7 +46,8 @@ type rowLock struct {
 // its own record is queued. So updates of one hot row share an fsync. The price
 // is that nothing it has read may be told to anyone before Commit succeeds.
 type Txn struct {
-	Terms *late.Terms // Of the request that it serves. Nil if that has none.
+	terms *late.Terms // Of the request that it serves. Nil if that has none.
+	turn  *late.Turn  // Nil unless it serves a client.
 
 	lane   *Lane
 	table  ids.Table
@@ -69,6 +70,25 @@ type opened struct {
 // NewTxn returns a transaction that must be closed.
 func (l *Lane) NewTxn(table ids.Table) *Txn {
 	return &Txn{lane: l, table: table, began: time.Now(), opened: map[*held]opened{}, doubt: l.timeDoubt()}
+}
+
+// Update returns a client's transaction on one row, which it has locked. Call end when the request is answered.
+func (l *Lane) Update(ctx context.Context, table ids.Table, row []byte, terms *late.Terms) (_ *Txn, end func(), _ error) {
+	turn, err := l.queue.Await(ctx, l.Late, terms, []late.Row{late.RowOf(table, row)}, maxDelay)
+	if err != nil {
+		return nil, nil, err
+	}
+	tx := l.NewTxn(table)
+	tx.terms, tx.turn = terms, turn
+	end = func() {
+		tx.Close()
+		turn.Leave()
+	}
+	if err := tx.Lock(ctx, row); err != nil {
+		end()
+		return nil, nil, err
+	}
+	return tx, end, nil
 }
 
 // Lock takes the rows that the transaction may read and write, and a snapshot
@@ -278,6 +298,7 @@ func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
 		defer release()
 	}
 	pos, err := tx.append(ctx, cells)
+	tx.turn.Pass()
 	if err != nil && !errs.KindOf(err).Final() {
 		return err
 	}
@@ -312,7 +333,7 @@ func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (pos ids.Position,
 		err = l.notServing()
 	}
 	if err == nil && len(cells) > 0 {
-		err = l.checkTerms(&rec, tx.Terms)
+		err = l.checkTerms(&rec, tx.terms, tx.turn)
 	}
 	if err == nil && len(cells) > 0 {
 		pos = l.commit(&rec)
@@ -350,6 +371,7 @@ func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) (record, error) {
 			rec.cells.Add(&prepared[i])
 			rec.parts[at].bytes += prepared[i].Size() + cellOverheadBytes
 		}
+		rec.rows = append(rec.rows, late.RowOf(tx.table, row.key))
 		cells = cells[n:]
 	}
 	if size := rec.cells.Size(); size > block.MaxBytes { // No heir could read it.

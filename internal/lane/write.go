@@ -34,9 +34,14 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	if err := w.load(request); err != nil {
 		return nil, err
 	}
+	turn, err := l.queue.Await(ctx, l.Late, request.Terms, w.rows, maxDelay)
+	if err != nil {
+		return nil, err
+	}
+	defer turn.Leave()
 	w.doubt = l.timeDoubt()
 
-	last, err := l.writePlain(ctx, w, request.Terms)
+	last, err := l.writePlain(ctx, w, request.Terms, turn)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +49,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 		txns := make([]*Txn, len(rows))
 		for i := range txns {
 			txns[i] = l.NewTxn(w.table)
-			txns[i].Terms, txns[i].bulky = request.Terms, w.cells.Size() > bulkyBytes
+			txns[i].terms, txns[i].turn, txns[i].bulky = request.Terms, turn, w.cells.Size() > bulkyBytes
 			defer txns[i].Close()
 		}
 		careful := ctx
@@ -55,6 +60,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 		}
 		last = max(last, l.writeCarefulRows(careful, txns, w, rows))
 	}
+	turn.Pass()
 	// Even a refusal may rest on a schema that has been replaced along with this server.
 	if err := l.settle(ctx, last, last != 0); err != nil {
 		return nil, err
@@ -65,7 +71,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 }
 
 // writePlain logs, as one record, all the entries that need no row lock.
-func (l *Lane) writePlain(ctx context.Context, w *write, terms *late.Terms) (ids.Position, error) {
+func (l *Lane) writePlain(ctx context.Context, w *write, terms *late.Terms, turn *late.Turn) (ids.Position, error) {
 	for paced := false; ; {
 		w.classify(l.layout.Load().of(w.table), l.notServing)
 		if len(w.record.parts) == 0 {
@@ -84,7 +90,7 @@ func (l *Lane) writePlain(ctx context.Context, w *write, terms *late.Terms) (ids
 			l.mu.Unlock()
 			continue
 		}
-		if err := l.checkTerms(&w.record, terms); err != nil {
+		if err := l.checkTerms(&w.record, terms, turn); err != nil {
 			l.mu.Unlock()
 			return 0, err
 		}

@@ -4,7 +4,7 @@
 // attempt carries Terms, and the receiver's Guard checks them at the moment at which the change takes its place
 // in the order of writes. An attempt that fails them is refused. A sender that is still waiting makes another.
 //
-// Two things stop an attempt.
+// Three things stop an attempt.
 //
 //   - Its sender calls it off, in every later attempt that it sends to that node, and the attempt is void for any tablet
 //     that has come to the node since it was made. So it never lands after its sender's next write to the row,
@@ -12,6 +12,8 @@
 //   - It runs out, by the receiver's own clock, before its call returns. That protects the writes of other processes,
 //     for as long as that clock keeps pace with the sender's. Their times of day play no part. A call that is
 //     cancelled returns sooner only if the receiver has answered CallOff.
+//   - Another sender has written one of its rows since its caller was last known to be waiting. That protects the writes
+//     that follow a sender's death. See turn.go.
 //
 // journal/502-b2-abandoned-writes-landed-late.md has the argument.
 package late
@@ -52,6 +54,10 @@ type Terms struct {
 	// Wanted, unless it is zero, is an Elapsed of the receiver's at or after which the change's caller was still waiting.
 	// A sender that is killed calls nothing off, so the change must not undo a write that was made later than this.
 	Wanted time.Duration `cbor:"7,keyasint,omitempty"`
+	// Sender is random, and the same in all of a client's attempts at one address. Those need no Wanted to keep their order.
+	Sender uint64 `cbor:"8,keyasint,omitempty"`
+	// Place, unless it is zero, is from the refusal of an earlier attempt of the same request. See Queue.
+	Place time.Duration `cbor:"9,keyasint,omitempty"`
 }
 
 // Name tells an attempt from all others.

@@ -31,6 +31,7 @@ const (
 // Sender is one client's side of its attempts at one address. The zero value is ready.
 type Sender struct {
 	mu      sync.Mutex
+	id      uint64
 	reading *Heard // Nil if the node must be asked.
 	// abandoned has each attempt that may still land, with the Life that it names. It leaves when the node
 	// has acknowledged a later one, or has been seen to pass its Until.
@@ -90,6 +91,10 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 	a := &Attempt{sender: s, heard: h, began: time.Now()} // Before the permits, so that a pause after them counts.
 	a.ends = a.began.Add(window + time.Duration(bytes)*time.Second/slowBytes)
 	s.mu.Lock()
+	if s.id == 0 {
+		s.id = rand.Uint64() | 1
+	}
+	a.Sender = s.id
 	if a.began.Before(s.extraEnds) {
 		a.extra, a.ends = s.extra, a.ends.Add(s.extra)
 	}

@@ -127,12 +127,11 @@ func (s *server) updateRow(
 	if err := s.late.Admit(terms); err != nil {
 		return err
 	}
-	tx := l.NewTxn(table)
-	tx.Terms = terms
-	defer tx.Close()
-	if err := tx.Lock(ctx, key); err != nil {
+	tx, end, err := l.Update(ctx, table, key, terms)
+	if err != nil {
 		return err
 	}
+	defer end()
 	row, err := tx.Row(key)
 	if err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/late"
-	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/sim/world"
 	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wire"
@@ -69,7 +68,7 @@ func TestADropThatHasBeenRenewedEndsWithinASecond(t *testing.T) {
 	for name, cancelled := range map[string]bool{"cancelled": true, "silent": false} {
 		t.Run(name, func(t *testing.T) {
 			onStage(t, calm(), func(st *stage) {
-				other := st.through("other client", func(n rpc.Network) rpc.Network { return n })
+				other := st.waitingClient()
 				defer other.Close()
 				defer st.slowDrop(4300 * time.Millisecond)()
 				ctx, cancel := context.WithCancel(st.ctx)

@@ -23,7 +23,6 @@ import (
 	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // holder is a proxy that keeps the first frame with a mark in it until it is told to pass it on, whatever its sender does meanwhile.
@@ -33,6 +32,8 @@ type holder struct {
 	resets bool // It tells the sender that the connection has broken.
 	// callOffs is what becomes of the sender's calls of late.CallOff. By default they arrive.
 	callOffs fate
+	// wanted leaves late.Terms.Wanted in the held frame. By default it is taken out, as it would stop the attempt before the other defences.
+	wanted bool
 
 	struck  atomic.Bool
 	held    chan struct{}
@@ -78,6 +79,9 @@ func (c *heldConn) Write(data []byte) (int, error) {
 	}
 	c.holding.Store(true)
 	frame := bytes.Clone(data)
+	if !h.wanted {
+		frame = withoutWanted(frame)
+	}
 	h.release = func() {
 		_, _ = c.Conn.Write(frame)
 		time.Sleep(2 * time.Second)
@@ -328,6 +332,22 @@ func withRequests(n rpc.Network, change func(request map[any]any)) rpc.Network {
 	}}
 }
 
+func withoutWanted(frame []byte) []byte {
+	return rewritten(frame, func(request map[any]any) bool {
+		terms, found := request[termsKey].(map[any]any)
+		if methodOf(frame) == string(late.Renew) {
+			terms, found = request, true
+		}
+		delete(terms, uint64(7))
+		return found
+	})
+}
+
+// waitingClient returns one that does not say when its callers were waiting. Only call-offs and limits stop its late drops.
+func (st *stage) waitingClient() *tern.Client {
+	return st.through("other client", func(n rpc.Network) rpc.Network { return rewriting{n, withoutWanted} })
+}
+
 const nameAt = 19
 
 func methodOf(frame []byte) string {
@@ -440,7 +460,7 @@ func TestBugADropThatWasGivenUpTakesItsClientsNextWrite(t *testing.T) {
 	})
 	t.Run("from another process", func(t *testing.T) {
 		onStage(t, calm(), func(st *stage) {
-			other := st.through("other client", func(n rpc.Network) rpc.Network { return n })
+			other := st.waitingClient()
 			defer other.Close()
 			order := st.once(world.Late, step(st.master.Host, string(control.Do), st.owner.Host))
 			st.requireUnknown(other.DropRows(st.within(2*time.Second), notes, tern.Keys([]byte("a"))))
@@ -459,7 +479,7 @@ func TestACancelledDropTakesNobodysNextWrite(t *testing.T) {
 			onStage(t, calm(), func(st *stage) {
 				var gone atomic.Bool
 				other := st.through("other client", func(n rpc.Network) rpc.Network {
-					return rewriting{n, func(frame []byte) []byte { return map[bool][]byte{false: frame}[gone.Load()] }}
+					return rewriting{n, func(frame []byte) []byte { return map[bool][]byte{false: withoutWanted(frame)}[gone.Load()] }}
 				})
 				defer other.Close()
 				order := st.once(world.Tardy, step(st.master.Host, string(control.Do), st.owner.Host))
@@ -481,7 +501,7 @@ func TestACancelledDropTakesNobodysNextWrite(t *testing.T) {
 // The deadline passes at each step of the drop in turn.
 func TestADropThatRunsOutAtAnyStepTakesNobodysNextWrite(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
-		other := st.through("other client", func(n rpc.Network) rpc.Network { return n })
+		other := st.waitingClient()
 		defer other.Close()
 		for after := time.Duration(0); after < 80*time.Millisecond; after += 2 * time.Millisecond {
 			st.put("a", "old")
@@ -496,7 +516,7 @@ func TestADropThatRunsOutAtAnyStepTakesNobodysNextWrite(t *testing.T) {
 // The order comes in time, but the flush that must come before the pause is held up.
 func TestADropThatRunsOutInsideAServerTakesNobodysNextWrite(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
-		other := st.through("other client", func(n rpc.Network) rpc.Network { return n })
+		other := st.waitingClient()
 		defer other.Close()
 		large := make([]byte, 3<<20)
 		_, _ = rand.Read(large)
@@ -660,13 +680,10 @@ func TestACancelledWriteInASharedCallUndoesNobodysNext(t *testing.T) {
 // The sender says nothing more once its request is on its way, as if it had been killed. A gateway's caller that
 // cancels does not wait for the gateway either.
 func TestBugAKilledSendersWriteUndoesAnotherClientsNext(t *testing.T) {
-	if testkit.KnownBug(t, 112) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		client, h := st.behindHolder("held")
 		defer client.Close()
-		h.callOffs = lost
+		h.callOffs, h.wanted = lost, true
 		ctx, kill := context.WithCancel(st.within(serviceLimit))
 		ended := make(chan error)
 		go func() { ended <- lateChanges["put"](ctx, client.Table(notes)) }()

@@ -38,6 +38,9 @@ type WriteRequest struct {
 	Unhurried bool `cbor:"4,keyasint,omitempty"`
 	// Urgent keeps the write from waiting to share a sync, as a large one otherwise may.
 	Urgent bool `cbor:"5,keyasint,omitempty"`
+	// Only, unless it is empty, has the indexes of the entries to apply. The others are refused.
+	// It is sent only to a process that has just refused those entries and given them a place.
+	Only []int `cbor:"6,keyasint,omitempty"`
 }
 
 // WriteReply acknowledges every entry that it does not list.

@@ -93,6 +93,16 @@ var mutants = []mutant{
 		[]string{"TestACancelledDropTakesNobodysNextWrite"},
 	},
 	{
+		"drop rows that were written after the sender had died", "internal/late/limit.go",
+		"return g.latest(t).wanted >= elapsed", "return true",
+		[]string{"TestBugAKilledSendersDropTakesAnotherClientsNextWrite"},
+	},
+	{
+		"write a row that was written after the sender had died", "internal/late/history.go",
+		"if t.wanted != 0 && ", "if false && ",
+		[]string{"TestBugAKilledSendersWriteUndoesAnotherClientsNext"},
+	},
+	{
 		"apply an attempt that has been called off", "internal/late/guard.go",
 		"case calledOff:", "case calledOff && false:",
 		[]string{"TestACancelledWriteNeverUndoesItsClientsNext"},

@@ -1,0 +1,118 @@
+package late
+
+import (
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+type server struct {
+	t       *testing.T
+	guard   *Guard
+	queue   Queue
+	history History
+}
+
+func newServer(t *testing.T) *server { return &server{t: t, guard: &Guard{began: time.Now()}} }
+
+// write returns the place that it was given, or zero if it was applied.
+func (s *server) write(terms Terms, rows ...Row) time.Duration {
+	time.Sleep(time.Microsecond)
+	turn, err := s.queue.Await(s.t.Context(), s.guard, &terms, rows, time.Minute)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	defer turn.Leave()
+	return PlaceOf(s.history.Add(turn, rows))
+}
+
+// The model remembers every write. A history may refuse more only for what it has forgotten.
+func TestAHistoryRefusesWhatAModelDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		type write struct {
+			sender uint64
+			row    Row
+			made   time.Duration
+		}
+		var all []write
+		s, random := newServer(t), rand.New(rand.NewPCG(1, 2))
+		for range 5000 {
+			time.Sleep(time.Duration(random.IntN(4000)) * time.Millisecond)
+			w, age := write{sender: random.Uint64N(3), row: Row(random.IntN(8)) << 20}, time.Duration(random.IntN(40_000))*time.Millisecond
+			wanted, late := max(s.guard.Elapsed()-age, LongAgo), false
+			for _, earlier := range all {
+				late = late || earlier.row == w.row && earlier.sender != w.sender && earlier.made > wanted
+			}
+			refused := s.write(Terms{Sender: w.sender, Wanted: wanted}, w.row) != 0
+			if late && !refused || refused && !late && age < (generations-1)*generationLife-time.Second {
+				t.Fatalf("a write that is %v old: late is %v, and refused is %v", age, late, refused)
+			}
+			if !refused {
+				w.made = s.guard.Elapsed()
+				all = append(all, w)
+			}
+			time.Sleep(minHold)
+		}
+		if time.Sleep(time.Second); s.queue.rows != 0 || len(s.queue.byRow)+len(s.queue.byTime) != 0 {
+			t.Error("places are left")
+		}
+	})
+}
+
+func TestAFloodOfOtherRowsLetsNoLateWriteInAndKeepsNoLiveOneOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, rows, next := newServer(t), make([]Row, 1000), rand.New(rand.NewPCG(1, 2))
+		flood := func() {
+			for range generations * manySlots / len(rows) {
+				for i := range rows {
+					rows[i] = Row(next.Uint64())
+				}
+				s.write(Terms{Sender: 1}, rows...)
+			}
+		}
+		s.write(Terms{Sender: 1}, 0)
+		flood()
+		place := s.write(Terms{Sender: 2, Wanted: LongAgo}, 0)
+		if place == 0 {
+			t.Fatal("the late write was applied")
+		}
+		flood()
+		if s.write(Terms{Sender: 2, Wanted: place, Place: place}, 0) != 0 {
+			t.Error("it was refused again")
+		}
+	})
+}
+
+// A call may have more rows than a generation, and a generation may end because its rows have had too many writers.
+func TestAHistoryRemembersRowsAcrossGenerations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, rows, random := newServer(t), make([]Row, manySlots), rand.New(rand.NewPCG(1, 2))
+		for i := range rows {
+			rows[i] = Row(random.Uint64())
+		}
+		s.write(Terms{Sender: 1}, rows...)
+		between := s.guard.Elapsed()
+		for _, row := range rows[:maxWriters+100] {
+			s.write(Terms{Sender: 2}, row)
+		}
+		for i, row := range rows {
+			other := Row(random.Uint64())
+			if !s.history.writtenSince(LongAgo, 2, []Row{row}) || s.history.writtenSince(LongAgo, 2, []Row{other}) ||
+				s.history.writtenSince(between, 3, []Row{row}) != (i < maxWriters+100) {
+				t.Fatalf("it is wrong about row %d", i)
+			}
+		}
+	})
+}
+
+func BenchmarkHistory(b *testing.B) {
+	var h History
+	rows, turn := make([]Row, 1000), &Turn{sender: 1, made: 1}
+	for b.Loop() {
+		for i := range rows {
+			rows[i] = Row(rand.Uint64())
+		}
+		_ = h.Add(turn, rows)
+	}
+}
