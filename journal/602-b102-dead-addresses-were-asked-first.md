@@ -23,4 +23,10 @@ Each dead address can still cost one question 0.1 s. A client whose directory is
 
 ## Second review
 
-The test fails on the code before the fix. The rest was by reading only: a server that is wrongly taken for silent is only asked later, and the given addresses are still asked if four servers fail. Nothing was found.
+The test fails on the code before the fix. The rest was by reading only: a server that is wrongly taken for silent is only asked later, and the given addresses are still asked if four servers fail.
+
+**A further reviewer broke it.** With four or more servers that had not been found silent, a silent one was never asked, and only a question that is answered marks any server.
+So if those and the given addresses all went away, a client never found a server that had been slow once, though it still ran. Before the fix it would have.
+
+The fourth place now goes to a silent server, if there is one (`locate.TestBugAServerThatWasSilentOnceIsNeverAskedAgain`, which failed before). That costs a question only after three servers have failed to answer it.
+Nobody else has reviewed this change.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -71,4 +72,42 @@ func TestBugDeadAddressesAreNeverForgotten(t *testing.T) {
 	if slow > 0 {
 		t.Errorf("%d of %d questions took over a second, and up to %v, though every running node answers at once", slow, questions, longest.Round(time.Millisecond))
 	}
+}
+
+// A server was slow once. Then the seed and all the other servers go for good, so only that one still leads to the cluster.
+func TestBugAServerThatWasSilentOnceIsNeverAskedAgain(t *testing.T) {
+	listener, err := rpc.TCP{}.Listen("127.0.0.1:0")
+	testkit.Check(t, err)
+	var node rpc.Server
+	wire.GetDirectory.Handle(&node, func(context.Context, *rpc.None) (*wire.Directory, error) { return new(wire.Directory), nil })
+	go node.Serve(t.Context(), listener)
+	survivor := listener.Addr().String()
+	pool := rpc.NewPool(oneAddressNetwork{addr: survivor})
+	defer pool.Close()
+	d := NewDirectory(pool, []string{"seed:1"})
+	known := []wire.Location{{Owner: wire.Owner{Addr: survivor}}}
+	for i := range 2 * serversAsked {
+		known = append(known, wire.Location{Owner: wire.Owner{Addr: fmt.Sprint("gone:", i)}})
+	}
+	d.learn(known)
+	d.answered([]string{survivor, "gone:0"}, "gone:0")
+	for range 200 { // Even a choice at random would miss it only once in 10^50 runs.
+		if _, err = d.Refresh(t.Context()); err == nil {
+			return
+		}
+	}
+	t.Errorf("the one server that runs is never asked: %v", err)
+}
+
+// oneAddressNetwork refuses connections to all addresses but one.
+type oneAddressNetwork struct {
+	rpc.TCP
+	addr string
+}
+
+func (n oneAddressNetwork) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if addr != n.addr {
+		return nil, syscall.ECONNREFUSED
+	}
+	return n.TCP.Dial(ctx, addr)
 }

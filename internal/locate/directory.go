@@ -208,7 +208,8 @@ func (d *Directory) learn(locations []wire.Location) []*Server {
 // been cut off cannot give the same stale answer for ever.
 //
 // Servers come back at new addresses, and nothing says that the old ones are dead. So those that have been silent come last,
-// and one that had part of the catalog in the latest directory is second at worst.
+// and one that had part of the catalog in the latest directory is second at worst. A silent one always has the last of the
+// servers' places, since it may be the only node that is left.
 func (d *Directory) candidates() []string {
 	var addrs, silent, current []string
 	d.mu.Lock()
@@ -230,6 +231,9 @@ func (d *Directory) candidates() []string {
 		if at := slices.Index(addrs, current[rand.IntN(len(current))]); at > 1 {
 			addrs[1], addrs[at] = addrs[at], addrs[1]
 		}
+	}
+	if len(silent) > 0 && len(addrs)-len(silent) >= serversAsked {
+		addrs[serversAsked-1] = silent[0]
 	}
 	addrs = addrs[:min(len(addrs), serversAsked)]
 	for _, seed := range shuffled(slices.Clone(d.seeds)) {
