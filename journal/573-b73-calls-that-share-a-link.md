@@ -23,4 +23,13 @@ A caller that keeps its connection busy can hold room for longer. Reads wait for
 
 ## Second review
 
-By reading, and by repeats of `TestThousandsThatNeverReadNeitherFillMemoryNorStarveOthers`, whose peak stayed under 1,260 MiB. No new attack was written.
+By reading, and by repeats of `TestThousandsThatNeverReadNeitherFillMemoryNorStarveOthers`, whose peak stayed under 1,260 MiB.
+
+A further reviewer ran 64 reads of 2 MiB at 16 MiB/s, and 300 scans of 600 KiB at 30 MiB/s. So too 64 uploads of 2 MiB and 6 of 20 MiB, at 16 MiB/s. Those held.
+
+**Many small uploads broke it.** 600 writes of 200 KiB shared a connection of 16 MiB/s, and the gateway hung up 5 and 4 times in two runs. With 100 KiB each it hung up twice.
+Each call may send 64 KiB before it is let in. Those bytes counted towards the shares of the calls that had been let in, which so seemed to have had their turn.
+
+A piece of a request is now also excused until 64 MiB have crossed, which is all that one connection's calls can send unasked. The connection must still move 8 MiB/s.
+`admission.TestBugUploadsThatWaitForRoomMakeOthersCountAsStalled` lost all 600 writes before, and `budget.TestACallerIsExcusedOnlyForTheBytesAheadOfIt` is the opposite case. The first case then passed with no hang-up.
+The cost is that a caller who keeps its connection that busy can hold a request's room for up to 8 s for each MiB. Nobody else has reviewed this change.

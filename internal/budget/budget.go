@@ -58,13 +58,18 @@ type wait struct {
 	due time.Time // When it will have stalled, unless it is waiting for its turn on the link.
 	// turn is the link's share by which it has had its turn. Zero if it does not wait for the link.
 	turn int64
+	// total is how many bytes must have crossed the link by then too.
+	total int64
 }
 
 // Await says that nothing will happen until the caller has sent or read so many bytes.
-func (c *Caller) Await(bytes int) {
+func (c *Caller) Await(bytes int) { c.AwaitBehind(bytes, 0) }
+
+// AwaitBehind is Await on a link that may first have to carry so many bytes for callers that are not awaited.
+func (c *Caller) AwaitBehind(bytes, ahead int) {
 	w := &wait{due: time.Now().Add(grace + timeFor(bytes))}
 	if c.Link != nil && bytes > 0 {
-		w.turn = c.Link.join(bytes)
+		w.turn, w.total = c.Link.join(bytes, ahead)
 	}
 	c.replace(w)
 }
@@ -91,7 +96,7 @@ func (c *Caller) Stalled() bool {
 
 func (c *Caller) stalledSince(now time.Time) (time.Time, bool) {
 	w := c.wait.Load()
-	if w == nil || !w.due.Before(now) || w.turn > 0 && c.Link.excuses(w.turn, now) {
+	if w == nil || !w.due.Before(now) || w.turn > 0 && c.Link.excuses(w.turn, w.total, now) {
 		return time.Time{}, false
 	}
 	return w.due, true

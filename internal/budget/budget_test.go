@@ -214,6 +214,27 @@ func TestCallersThatShareALinkAreJudgedTogether(t *testing.T) {
 	}
 }
 
+// B73: the bytes that may be ahead of a caller excuse it only until they have crossed, and only on a link that is fast enough.
+func TestACallerIsExcusedOnlyForTheBytesAheadOfIt(t *testing.T) {
+	for _, c := range []struct {
+		bytesPerS int
+		after     time.Duration
+		stalled   bool
+	}{{16 << 20, 3 * time.Second, false}, {16 << 20, 5 * time.Second, true}, {4 << 20, time.Second, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			caller := &Caller{Link: new(Link)}
+			caller.AwaitBehind(1<<20, 64<<20)
+			for range c.after / (10 * time.Millisecond) {
+				caller.Link.Crossed(c.bytesPerS / 100)
+				time.Sleep(10 * time.Millisecond)
+			}
+			if caller.Stalled() != c.stalled {
+				t.Errorf("after %v at %d bytes a second, stalled is %v", c.after, c.bytesPerS, !c.stalled)
+			}
+		})
+	}
+}
+
 // B87: those who have filled the budget between them must not wait for each other while the place on top of it is free.
 func TestCallersThatWaitToGrowTakeTheirTurnsOnTop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -13,7 +13,8 @@ const turnSlack = 64 << 10
 type Link struct {
 	mu      sync.Mutex // Guards the fields below.
 	callers int64      // Those that are awaited for some bytes.
-	share   int64      // All bytes that have crossed, each divided among the callers of that moment.
+	total   int64      // All bytes that have crossed.
+	share   int64      // The same, each divided among the callers of that moment.
 	paid    time.Time  // The bytes that have crossed are enough until then. It is never over grace ahead.
 }
 
@@ -22,16 +23,17 @@ func (l *Link) Crossed(bytes int) {
 	now := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.total += int64(bytes)
 	l.share += int64(bytes) / max(l.callers, 1)
 	l.paid = now.Add(min(max(l.paid.Sub(now), 0)+timeFor(bytes), grace))
 }
 
-// join returns the share by which a caller has had its turn. That is above zero.
-func (l *Link) join(bytes int) (turn int64) {
+// join returns the share and the total by which a caller has had its turn. The share is above zero.
+func (l *Link) join(bytes, ahead int) (turn, total int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.callers++
-	return l.share + 2*int64(bytes) + turnSlack
+	return l.share + 2*int64(bytes) + turnSlack, l.total + int64(ahead)
 }
 
 func (l *Link) leave() {
@@ -40,8 +42,8 @@ func (l *Link) leave() {
 	l.callers--
 }
 
-func (l *Link) excuses(turn int64, now time.Time) bool {
+func (l *Link) excuses(turn, total int64, now time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.share < turn && l.paid.After(now)
+	return (l.share < turn || l.total < total) && l.paid.After(now)
 }
