@@ -104,6 +104,13 @@ A client does not know which of its rows that concerns, and to go on would have 
   Such a seal lists all segments, and reads a key and 512 bytes for each that is open on those nodes; not measured. After such a cut, all logs that the disk shares with an absent node wait for that node.
 - For a disk that shows no loss anywhere, the argument that there is no fix stands. The client is a third witness, but it may die in the same power cut. The second node's memory is one too, and the power cut erases it.
 
+A further reviewer attacked the first two of those changes, and broke neither.
+
+- 11,858 random tears of a last record raised no doubt. Of 29,975 records with one to three wrong bytes, which ended in zero to three zero bytes, 11 passed for torn. All 11 ended in three zeros,
+  as one record in 16 million does, and there the checksum has only 8 bits left to tell by. Four zeros leave none, but a value's own do not count, since a record ends in a checksum.
+- While a record with zeros waited for its second sync, no scan, conditional write or append showed it. Nor did a read after an attempt to flush, back up, split or move its tablet.
+- With about a third of all records treated as if they had zeros, 150 random schedules of faults passed.
+
 ## Second review of the mark
 
 Nothing was broken.

@@ -29,4 +29,8 @@ A new key in etcd, which earlier versions ignore. Each restart waits 3 s for the
 What is left is a node with a stamp that the records lack: the expected failure `accidents.TestBugStrayStoreWithALostStampBlocksTheRestart`. That node could abstain too.
 But the third machine of [B44](544-b44-most-domains-know-no-better.md) looks the same, and its objection then ends wrong answers. So the cluster still waits.
 
-`WentOnWithout` was read by a third reviewer, who found nothing. It was not attacked with a new test.
+`WentOnWithout` was read by a third reviewer, who found nothing.
+
+A fourth ran it on real processes. The master and a second storage node went back to older folders while the third node was off, so the stray node's vote would have decided.
+No answer was wrong, whether or not it had been passed over before, or once the third node returned. With the newest folders back, every row was served.
+Five power cuts, each 0.3 to 4 s into a restart in which the stray node took part, stopped nothing either. Each case was run once.

@@ -22,4 +22,7 @@ A caller that never reads keeps a large row for the time that it takes at 8 MiB/
 
 ## Second review
 
-By reading, and by repeats of `TestThousandsThatNeverReadNeitherFillMemoryNorStarveOthers`, whose peak stayed under 1,260 MiB. No new attack was written.
+By reading, and by repeats of `TestThousandsThatNeverReadNeitherFillMemoryNorStarveOthers`, whose peak stayed under 1,260 MiB.
+
+A further reviewer scanned past a row of 70 MiB at 12 MiB/s. So too at 100 MiB/s, while 16 or 32 other scans of rows of 8 to 200 KiB kept the same connection busy.
+Four scans of two rows of 20 MiB shared 30 MiB/s. Each was run once, and the gateway never hung up.

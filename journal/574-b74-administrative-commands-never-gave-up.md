@@ -33,3 +33,10 @@ The server's reply now says `Advancing` if its merges have written anything sinc
 are no progress (`TestABackupGivesUpOnMergesThatKeepFailing`).
 
 The last of these changes was only read, and its test was run again. Nothing was found.
+
+A further reviewer ran `compact`, `flush`, `backup create`, `drop-rows`, `split`, `merge`, `move` and `drop` in the simulation, each under 14 faults. Among those were lost and late calls, a lost file,
+two storage nodes off or paused, no catalog, servers that kept crashing, and full disks. All but one ended by themselves.
+
+**What is left** is `compact` while every disk hangs: it was still waiting after five minutes, where the seven others gave up after one (`sim.TestBugACompactionThatHangsCountsAsProgress`, an expected failure).
+The master counts an order to compact as progress for every 10 s that it runs, and each attempt takes longer than that to fail. No fix was tried. The server would have to report
+how far a compaction has got, also one that writes nothing. A mistake there would end sound compactions, while this bug only makes a person wait. `--timeout` bounds the call.

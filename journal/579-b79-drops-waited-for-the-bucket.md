@@ -24,3 +24,7 @@ Such a tablet's row can grow by 512 KiB. Compaction still brings that back to 16
 ## Second review
 
 The fix was only read, and its tests were run again. Nothing was found.
+
+A further reviewer made a tablet's compactions fail in the simulation, and dropped ranges of 8 KB until it took no more, which was after 65. Then came one of these: a kill of its server, a power cut,
+five splits, a move, a merge with a tablet in the same state, a backup and its restore, or a drop across two tablets. No dropped row returned and no other row was lost, then or after a further power cut.
+Once the fault had ended, drops were taken again. No bucket was used. While no server could write any file, the power cut and the backup did not get through. So the fault ended with the cut, and for the backup it struck one server.

@@ -35,3 +35,9 @@ A plan now leaves out the segments that were given up whole (`assign.TestBugAnOl
 The command's help said that only the damaged records go. It now says that sound ones after them go too.
 
 The plan's leaving out of segments that were given up was only read. It cannot catch a sound segment, since none begins at position zero.
+
+A further reviewer ran 64 cases in the simulation. Each of four segments of a data log was zeroed from its start, or from 1%, 50% or 90% on. So were all later ones too, or the leader was killed
+during or just after `tern accept-loss`, or all servers just after it. Every row of the other segments was served, also after a power cut. In six cases the command found no hole, and every row was served.
+
+It was also run on real processes, with a server of 7b6468c as the only heir. That server recovered a data log of which one whole segment had been given up. At a hole within a segment it served nothing, as the cost above says.
+After a hole in the catalog's log it served no table, and where a whole segment was gone the status said to upgrade it. It gave no wrong answer, and once it was upgraded all four cases served every row that was written outside the hole.

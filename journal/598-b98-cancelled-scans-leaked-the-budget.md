@@ -23,4 +23,7 @@ One small allocation for each message (not measured).
 
 ## Second review
 
-By reading, and by repeats of `TestThousandsThatNeverReadNeitherFillMemoryNorStarveOthers`, whose peak stayed under 1,260 MiB. No new attack was written.
+By reading, and by repeats of `TestThousandsThatNeverReadNeitherFillMemoryNorStarveOthers`, whose peak stayed under 1,260 MiB.
+
+A further reviewer ended 128,000 scans early, 16 at a time on one connection, against a stand-in for the cluster that sent messages of 1 byte to 256 KiB. They ended by a cancellation
+after some messages, by one before any was read, by one at a random moment, and by a deadline. Afterwards no call was left in the gateway's books, and it had never hung up.

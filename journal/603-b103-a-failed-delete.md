@@ -25,3 +25,6 @@ A node that cannot delete is asked for all its garbage in each round, and not on
 ## Second review
 
 Only read, and its tests run. Nothing was found. A round still ends early while the masters' records cannot be saved ([B20](520-b20-accept-loss-lost-tables-and-segments.md)), when nothing could be deleted anyway.
+
+A further reviewer ran 30 simulations under load, with compactions, drains that were called off, and a killed server. Two thirds of the unlinks on two nodes failed or came 8 s late, or half of all requests to delete were lost.
+Each time every answer was right, `tern check` passed, a last drain ended, and the dead server's logs went.

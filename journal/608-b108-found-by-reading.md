@@ -26,3 +26,6 @@ A large cluster with an unserved tablet cannot have all its files checked. `Samp
 ## Second review
 
 Only read, and the check's test run. The tables of rights and of mangled input gained a line for the new call, and lost none. A hurried check drops what it has found in the span that it was reading, and says that it has not read all.
+
+A further reviewer cut listings into parts of two entries, and ran 150 random schedules of faults. All passed. With tablets or the catalog unserved, and reads of files or listings held up,
+six checks answered within 36 s, and none led to a needless repair. 6,122 calls of `SampleRowKeys` amid writes, splits, flushes and merges all had their keys and offsets in order.

@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/pushback"
 	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 // A call without a deadline ends after a minute without progress. Each file that a flush has written is progress.
@@ -87,6 +88,32 @@ func TestABackupGivesUpOnMergesThatKeepFailing(t *testing.T) {
 		defer time.AfterFunc(2*time.Minute, cancel).Stop()
 		if _, err := st.admin.CreateBackup(ctx, "nightly", notes, time.Time{}); err == nil || ctx.Err() != nil {
 			st.t.Errorf("the backup ended with %v", err)
+		}
+	})
+}
+
+// An order to compact counts as progress for as long as it runs, even if its server can write nothing.
+func TestBugACompactionThatHangsCountsAsProgress(t *testing.T) {
+	if testkit.KnownBug(t, 74) {
+		return
+	}
+	s := calm()
+	s.rate = 1
+	onStage(t, s, func(st *stage) {
+		st.put("a", "not flushed")
+		mended := make(chan struct{})
+		defer close(mended)
+		defer st.Intercept(func(s world.Step) world.Fate {
+			if s.What == "sync" { // Every disk hangs.
+				<-mended
+			}
+			return world.Proceed
+		})()
+		ctx, cancel := context.WithCancel(st.ctx) // A deadline would take the place of the master's patience.
+		defer cancel()
+		defer time.AfterFunc(3*time.Minute, cancel).Stop()
+		if err := st.admin.Compact(ctx, notes); ctx.Err() != nil {
+			st.t.Errorf("after three minutes without progress, the call was still waiting: %v", err)
 		}
 	})
 }
