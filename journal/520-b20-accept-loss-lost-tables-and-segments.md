@@ -17,7 +17,7 @@ Files were deleted, and changes were acknowledged, as soon as etcd had committed
 - So do changes to tables, backups, tokens and the catalog's own tablets, and a new server's first segment. A node that such a change waits for skips its rest.
 
 The waits end after 12 s, and at once if no copy can be written. A change waits only 500 ms for the second copy, and is then acknowledged: if it is in no copy, it is the loss that a person accepts.
-A delete fails instead, on the storage nodes and in the bucket, and the collector tries again. So whatever the saved copies name is still there. A node of an earlier version cannot say what it has saved, and counts as one that has.
+A delete fails instead, on the storage nodes and in the bucket, and the collector tries again. So whatever the saved copies name is still there.
 
 A node may have missed the deletion of a trimmed segment, so that the log has a gap after it. Trims go in order, so what comes before a gap is dropped and what follows is adopted,
 unless two members of some volume may have lost data since the log began. The gap may then be a loss, and the log ends before it.
@@ -60,14 +60,30 @@ A further reviewer attacked the held deletes and the gaps, and found two new bug
 - `TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed` still requires every table to be served, and no longer skips itself.
 - By reading only: a node of an earlier version saves as late as it ever did, so until two of the three are upgraded the old window stays. If other programs fill two saving nodes' disks to the last byte, only a person can free room.
 
-## What is left
-
-Two cases lose data, and each has an expected failure. No fix was tried for either.
-
-- No delete waits for a saving node of an earlier version. With three of 7b6468c whose saves failed, a table was gone after the recovery (`accidents.TestBugAcceptLossWhileTheSavingNodesAreOfAnEarlierVersion`).
-  This is the likelier one, since it takes no damage. To hold the deletes would stop all trims until two of those nodes are upgraded.
-- A later segment whose first header is damaged in all copies passes for one that never had a record. The log was sealed without its five acknowledged records, and nobody was told
-  (`wal.TestBugALaterSegmentWithADamagedFirstHeaderIsDropped`). Its high-water marks could show that it had some.
-
 A further reviewer checked the two tests that now stop the keeper. They delete files of segments that are on record, or check which segment comes first, so a repair only spoils their setting. Neither has lost a check.
 That deletes no longer wait for lost nodes was only read.
+
+## Saving nodes of an earlier version, and a damaged first header
+
+**How it showed.** No delete waited for a saving node of an earlier version. With three of 7b6468c whose saves failed, a table was gone after the recovery.
+And a later segment whose first header was damaged in all copies was passed over. The log was sealed without its five acknowledged records, and nobody was told.
+
+**Cause.** A node that could not answer `store.await-saved` counted as one that had saved. A segment without a sound first header counted as one that never had a record.
+
+**Fix.**
+
+- Only a node's word counts. No call of 7b6468c returns its copy or tells its age, so the deletes wait until two of the three are upgraded, and the status names one to upgrade.
+  Nodes of 54a231f keep no copy that could be out of date, and are not waited for.
+- A segment without a first header is judged as a seal would judge it, by the high-water marks and the damage. If two copies may have had its first record, it is recorded as beginning where the log ends.
+  The seal then refuses, and `tern accept-loss` gives it up with the segments after it. While one of its nodes is away and not declared lost, the search waits, since that copy may be sound.
+- The marks also keep a segment that was zeroed or cut short in all copies from passing for a trim's leftover. A failure in one log no longer stops the search in the server's other log.
+- `tern accept-loss` itself failed for ever if later records proved damage in an open segment, since no storage node would end a log there. The master now reads the copies, and tells the node how far to go.
+
+**Test.** `accidents.TestBugAcceptLossWhileTheSavingNodesAreOfAnEarlierVersion`, which CI now runs with 7b6468c, and skips with 54a231f. `accidents.TestUpgradeOfTwoSavingNodesLetsDeletesGoOn` runs with both.
+In `wal`: `TestBugALaterSegmentWithADamagedFirstHeaderIsDropped`, `TestBugALaterSegmentWithoutAFirstHeaderPutsTheLogInDoubt`, `TestBugALaterSegmentWaitsForItsOnlySoundCopy` and
+`TestBugALossInTheMiddleOfAnOpenSegmentCannotBeAccepted`. `TestALaterSegmentThatWasNeverSyncedIsPassedOver` checks that a power cut raises no false alarm.
+
+**Cost.** In an upgrade from 7b6468c, upgraded masters and servers delete no file until two of the three saving nodes are upgraded. Meanwhile the disks fill, and the status calls for a person.
+Masters and servers that still run an earlier version delete as they always did.
+
+**Second review.** None yet.

@@ -30,6 +30,8 @@ type Node struct {
 	Domain string
 	Run    registry.Run
 
+	savesNothing bool // Its program is from before the saved copies of the masters' records.
+
 	client   *Client
 	standing atomic.Pointer[standing]
 	suspect  atomic.Bool // While it is set, a goroutine is probing the node.
@@ -62,7 +64,7 @@ func (n *Node) update(condition *registry.Condition, lost bool) {
 }
 
 func newNode(c *Client, s registry.Store) *Node {
-	return &Node{Node: storerpc.NodeOf(s), Domain: s.Domain, Run: s.Run, client: c}
+	return &Node{Node: storerpc.NodeOf(s), Domain: s.Domain, Run: s.Run, client: c, savesNothing: s.Version < registry.PackedRows}
 }
 
 // Running reports whether the node's lease holds.

@@ -6,6 +6,7 @@ package files
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/terntables/tern/internal/errs"
@@ -31,6 +32,7 @@ func (c *Client) AwaitSaved(ctx context.Context, stamp timeline.Position) {
 
 // BeforeDelete comes between the change to the records that frees files, and their deletion.
 // It fails unless two copies, or all that are not lost, have that change: a recovery from the older ones would need those files.
+// A node of an earlier version that keeps a copy cannot say how late that is, and so counts as one that lacks the change.
 func (c *Client) BeforeDelete(ctx context.Context) error {
 	stamp, err := c.registry.Stamp(ctx)
 	if err == nil && stamp.Timeline != 0 {
@@ -48,6 +50,9 @@ func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bo
 	defer func() { time.AfterFunc(vouchLinger, cancel) }()
 	answers, asked, left := make(chan error, len(volume.Nodes)), 0, 0
 	for _, n := range volume.Nodes {
+		if n.savesNothing {
+			continue
+		}
 		if !n.Lost() {
 			left++
 		}
@@ -55,6 +60,9 @@ func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bo
 			asked++
 			go func() {
 				_, err := storerpc.AwaitSaved.Call(calling, c.pool, n.Addr, &storerpc.AwaitSavedRequest{To: n.To, Stamp: stamp, Now: now})
+				if errs.Is(err, errs.Unimplemented) {
+					err = fmt.Errorf("%s is of an earlier version, and cannot say what it has saved: upgrade it next", n.Name)
+				}
 				answers <- err
 			}()
 		}
@@ -63,17 +71,14 @@ func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bo
 	if now {
 		impatient = time.After(savePatience)
 	}
-	saved, unsaid, failure := 0, 0, errSaverAway
+	saved, failure := 0, errSaverAway
 	for wanted := registry.Quorum; asked > 0 && saved < wanted; {
 		select {
 		case err := <-answers:
 			asked--
-			switch {
-			case err == nil:
+			if err == nil {
 				saved++
-			case errs.Is(err, errs.Unimplemented): // An earlier version cannot say.
-				unsaid++
-			default:
+			} else {
 				failure = err
 			}
 		case <-impatient:
@@ -83,7 +88,7 @@ func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bo
 		}
 	}
 	// No recovery waits for a node that is lost. And none may be able to take its place, for want of the very room that deletes would make.
-	if saved+unsaid >= min(registry.Quorum, left) {
+	if saved >= min(registry.Quorum, left) {
 		return nil
 	}
 	return errs.New(errs.Busy, "no file is deleted until two of the storage nodes %s, %s and %s have saved a copy of the masters' records: %s",

@@ -146,11 +146,12 @@ func (r *Registry) setSaver(s *saver) {
 	}
 }
 
-// AwaitSaved returns once this storage node's copy of the records has a stamp, or could not be saved. A node that keeps none fails at once.
+// AwaitSaved returns once this storage node's copy of the records has a stamp, or could not be saved. A node that keeps none now fails at once.
+// One that has no place for a copy succeeds, since no recovery could go by an old one of its.
 // If now is set, the node does not rest before that save.
 func (r *Registry) AwaitSaved(ctx context.Context, stamp timeline.Position, now bool) error {
-	if r.follower == nil || !r.follower.saves.Load() {
-		return errs.New(errs.Unimplemented, "this storage node was started without a place for a copy of the records")
+	if r.follower == nil || r.follower.Saved == nil && !r.follower.saves.Load() {
+		return nil
 	}
 	for s := r.follower.saver.Load(); s != nil; s = r.follower.saver.Load() {
 		moved := s.moved.Next()

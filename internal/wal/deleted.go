@@ -46,19 +46,10 @@ func ForgetDeleted(ctx context.Context, reg *registry.Registry, fc *files.Client
 // deleted reports whether the segment's file is on no node within reach, and has left two disks that are
 // intact. Two of its three holders had it, so it was deleted from at least one of those.
 func (s *sealer) deleted(ctx context.Context) (bool, error) {
-	nodes, err := s.files.Keepers(ctx, s.segment)
+	heard, err := s.fenceAll(ctx)
 	if err != nil {
 		return false, err
 	}
-	heard := make([]testimony, len(nodes))
-	for i, node := range nodes {
-		heard[i].node = node
-		if i < registry.Copies {
-			heard[i].holder = s.segment.Holders[i]
-		}
-		heard[i].unused = heard[i].holder.Run == 0
-	}
-	heard = parallel.Map(len(heard), heard, func(t testimony) testimony { return s.fence(ctx, t) })
 	if count(heard, func(t testimony) bool { return t.err == nil && !t.missing }) > 0 {
 		return false, nil
 	}
@@ -87,4 +78,21 @@ func (s *sealer) deleted(ctx context.Context) (bool, error) {
 		return false, errs.New(errs.Unreachable, "most members of its volume are not on the disks that held their files: tern status names them")
 	}
 	return true, nil
+}
+
+// fenceAll returns what each of the segment's keepers says, its holders first.
+func (s *sealer) fenceAll(ctx context.Context) ([]testimony, error) {
+	nodes, err := s.files.Keepers(ctx, s.segment)
+	if err != nil {
+		return nil, err
+	}
+	heard := make([]testimony, len(nodes))
+	for i, node := range nodes {
+		heard[i].node = node
+		if i < registry.Copies {
+			heard[i].holder = s.segment.Holders[i]
+		}
+		heard[i].unused = heard[i].holder.Run == 0
+	}
+	return parallel.Map(len(heard), heard, func(t testimony) testimony { return s.fence(ctx, t) }), nil
 }

@@ -32,19 +32,24 @@ func AdoptLater(ctx context.Context, reg *registry.Registry, fc *files.Client, i
 	if err != nil {
 		return 0, err
 	}
+	var failures [ids.Lanes]error // A person who gives up the end of one log must not lose the other's.
 	for _, seg := range found {
+		lane := seg.name.Log().Lane
+		if int(lane) >= len(failures) || failures[lane] != nil {
+			continue
+		}
 		done, err := adopt(ctx, reg, fc, seg)
 		if err != nil {
-			return adopted, fmt.Errorf("adopting segment %v: %w", seg.name, err)
+			failures[lane] = fmt.Errorf("adopting segment %v: %w", seg.name, err)
 		}
 		if done {
 			adopted++
 		}
 	}
-	return adopted, nil
+	return adopted, errors.Join(failures[:]...)
 }
 
-// foundSegment is a file, and the nodes that have bytes of it.
+// foundSegment is a file, and the nodes that have bytes of it, if any.
 type foundSegment struct {
 	name  stored.Name
 	nodes []*files.Node
@@ -76,14 +81,16 @@ func findSegments(ctx context.Context, fc *files.Client, writer ids.Incarnation)
 			failures[i] = nil
 		}
 		for _, e := range entries[i] {
-			if e.Name.File.Writer != writer || e.Bytes == 0 {
+			if e.Name.File.Writer != writer {
 				continue
 			}
 			at := slices.IndexFunc(found, func(f foundSegment) bool { return f.name == e.Name })
 			if at < 0 {
 				at, found = len(found), append(found, foundSegment{name: e.Name})
 			}
-			found[at].nodes = append(found[at].nodes, n)
+			if e.Bytes > 0 {
+				found[at].nodes = append(found[at].nodes, n)
+			}
 		}
 	}
 	slices.SortFunc(found, func(a, b foundSegment) int { return cmp.Compare(a.name.File.Seq, b.name.File.Seq) })
@@ -131,12 +138,15 @@ func adopt(ctx context.Context, reg *registry.Registry, fc *files.Client, found 
 		return false, nil
 	}
 	next := Segment{File: found.name.File, Lane: log.Lane}
-	if next.First, err = found.first(ctx, fc); err != nil || next.First == 0 {
+	if next.First, err = found.first(ctx, fc); err != nil {
 		return false, err
 	}
 	for i, n := range volume.Nodes {
 		// No run has the writer's ID. So a node that has started since is no witness, and a disk that has gone back since counts as lost.
 		next.Holders[i] = registry.Holder{Name: n.Name, Disk: n.Disk, Run: min(n.Run, registry.Run(log.Writer))}
+	}
+	if next.First == 0 {
+		return adoptInDoubt(ctx, reg, fc, head, segments, next)
 	}
 	var closed *Segment
 	if len(segments) > 0 {
@@ -152,6 +162,77 @@ func adopt(ctx context.Context, reg *registry.Registry, fc *files.Client, found 
 	}
 	err = reg.AdoptSegment(ctx, head, closed, next)
 	return err == nil, err
+}
+
+// adoptInDoubt is adopt for a segment of which no copy has a sound first header. Usually it never had a record, and is passed over.
+// If its first record may have been acknowledged, it is recorded as beginning where the log ends, so that Seal refuses to guess.
+func adoptInDoubt(ctx context.Context, reg *registry.Registry, fc *files.Client, head uint64, segments []Segment, next Segment) (adopted bool, _ error) {
+	next.First = 1
+	own, err := examine(ctx, fc, next)
+	if err != nil {
+		return false, err
+	}
+	switch first, err := own.present.first(ctx, fc); {
+	case err != nil:
+		return false, err
+	case first != 0:
+		return false, errs.New(errs.Busy, "a sound copy has just turned up")
+	case !own.lost:
+		return false, nil
+	case own.awaited != nil: // Its copy may be sound, and would not fit the position that is chosen here.
+		return false, errs.New(errs.Unreachable, "its first record is damaged: bring back storage node %q, or run tern forget-store on it", own.awaited.Name)
+	}
+	var closed *Segment
+	if len(segments) > 0 {
+		closed = &segments[len(segments)-1]
+		before, err := examine(ctx, fc, *closed)
+		if err != nil || before.lost { // Then the log is in doubt from there on.
+			return false, err
+		}
+		closed.Closed, closed.Last, closed.Bytes = true, before.Last, before.Bytes
+		next.First = before.Last + 1
+	}
+	err = reg.AdoptSegment(ctx, head, closed, next)
+	return err == nil, err
+}
+
+// examination is where the copies of an open segment stop.
+type examination struct {
+	stored.End
+	present foundSegment
+	lost    bool        // Some copy is harmed there, and two may have had the next record. Seal would refuse that end.
+	awaited *files.Node // Nil, or a holder that is away and has not been declared lost.
+}
+
+// examine judges a segment as Seal does, but changes no copy of it.
+func examine(ctx context.Context, fc *files.Client, seg Segment) (e examination, _ error) {
+	s := sealer{files: fc, segment: seg, name: stored.Segment(seg.File, seg.Lane)}
+	heard, err := s.fenceAll(ctx)
+	if err != nil {
+		return e, err
+	}
+	e.present.name = s.name
+	var sources []testimony
+	for _, t := range heard {
+		switch {
+		case t.err == nil:
+			sources = append(sources, t)
+			if !t.missing {
+				e.present.nodes = append(e.present.nodes, t.node)
+			}
+		case t.unused:
+		case !t.absent:
+			return e, t.err
+		case !t.node.Lost():
+			e.awaited = t.node
+		}
+	}
+	if e.End, err = s.readCopies(ctx, sources); err != nil {
+		return e, err
+	}
+	losses, harms := countLosses(heard[:registry.Copies], sources, registry.Progress{}, e.End)
+	e.lost = losses >= registry.Quorum && harms != ""
+	return e, nil
 }
 
 // forgetIfTrimmed removes the segments that come before a gap in their log, if a trim has made that. Trims go in order, so these are
@@ -189,7 +270,9 @@ func (f foundSegment) first(ctx context.Context, fc *files.Client) (position ids
 		if sound {
 			return position, nil
 		}
-		failures = errors.Join(failures, err)
+		if !errs.Is(err, errs.NotFound) { // A node may list a file that it was deleting.
+			failures = errors.Join(failures, err)
+		}
 	}
 	return 0, failures
 }
@@ -199,6 +282,7 @@ var errFarEnough = errors.New("the next segment has the rest")
 // closeBefore ends an open segment just before a position. It reports false if its copies do not go so far,
 // and then whether they stop at damage, which no trim explains.
 func closeBefore(ctx context.Context, fc *files.Client, seg *Segment, next ids.Position) (fits, damaged bool, _ error) {
+	open := *seg
 	seg.Closed, seg.Last, seg.Bytes = true, seg.First-1, 0
 	if next <= seg.First {
 		return next == seg.First, false, nil
@@ -216,9 +300,15 @@ func closeBefore(ctx context.Context, fc *files.Client, seg *Segment, next ids.P
 		}
 		return nil
 	})
-	if !errors.Is(err, errFarEnough) {
-		return false, err == nil && (merge.DamagedTails() != 0 || errs.Is(merge.CheckTail(), errs.Corrupt)), err
+	switch {
+	case errors.Is(err, errFarEnough):
+		seg.Last, seg.Bytes = end.Last, end.Bytes
+		return true, false, nil
+	case err != nil:
+		return false, false, err
+	case merge.DamagedTails() != 0 || errs.Is(merge.CheckTail(), errs.Corrupt):
+		return false, true, nil
 	}
-	seg.Last, seg.Bytes = end.Last, end.Bytes
-	return true, false, nil
+	e, err := examine(ctx, fc, open) // Only the high-water marks show that copies were cut short.
+	return false, e.lost, err
 }

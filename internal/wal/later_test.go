@@ -1,12 +1,16 @@
 package wal_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/registry"
@@ -216,11 +220,8 @@ func TestBugDamageIsTakenForATrim(t *testing.T) {
 	}
 }
 
-// What is left of B20. The records lack the last segment, and its first header is damaged in all copies. So it passes for one that never had a record.
+// B20. The records lack the last segment, and its first header is damaged in all copies. So it looks like one that never had a record.
 func TestBugALaterSegmentWithADamagedFirstHeaderIsDropped(t *testing.T) {
-	if testkit.KnownBug(t, 20) {
-		return
-	}
 	f := start(t, 3, 16<<10)
 	f.StopKeeper()
 	for len(f.segments()) < 2 {
@@ -242,5 +243,162 @@ func TestBugALaterSegmentWithADamagedFirstHeaderIsDropped(t *testing.T) {
 	}
 	if _, err := wal.AdoptLater(f.ctx, f.Registry, f.Client(), f.log.Writer); err == nil && f.trySeal() == nil {
 		f.checkLog()
+	}
+}
+
+// harm changes a segment's file on some nodes.
+func harm(nodes []*storetest.Node, seg wal.Segment, change func([]byte) []byte) {
+	for _, n := range nodes {
+		n.Disk.Damage(func(name string, data []byte) []byte {
+			if name == stored.Segment(seg.File, seg.Lane).String() && len(data) > 0 {
+				return change(data)
+			}
+			return data
+		})
+	}
+}
+
+func flipInHeader(data []byte) []byte {
+	data[stored.HeaderBytes/2] ^= 0x10
+	return data
+}
+
+// startWithLaterSegments returns a dead writer's segments, of which the records have only the first two.
+func startWithLaterSegments(t *testing.T, count int) (*fixture, []wal.Segment) {
+	f := start(t, 3, 16<<10)
+	f.StopKeeper()
+	for len(f.segments()) < count {
+		f.write(1)
+	}
+	f.write(5)
+	segments := f.segments()
+	f.declareDead()
+	f.writer.Close()
+	f.endRecordsAt(segments[1])
+	return f, segments
+}
+
+func (f *fixture) tryAdopt() error {
+	_, err := wal.AdoptLater(f.ctx, f.Registry, f.Client(), f.log.Writer)
+	return err
+}
+
+// B20. The seal waits for a person, who can give up the harmed segment and keep all that came before it.
+func TestBugALaterSegmentWithoutAFirstHeaderPutsTheLogInDoubt(t *testing.T) {
+	for name, change := range map[string]func([]byte) []byte{
+		"flipped": flipInHeader,
+		"zeroed":  func(data []byte) []byte { return make([]byte, len(data)) },
+		"emptied": func([]byte) []byte { return nil },
+	} {
+		for _, count := range []int{3, 4} {
+			t.Run(fmt.Sprintf("%s, the third of %d", name, count), func(t *testing.T) {
+				f, segments := startWithLaterSegments(t, count)
+				for _, n := range f.Nodes {
+					n.Kill()
+					harm([]*storetest.Node{n}, segments[2], change)
+					n.Start()
+				}
+				for range 2 { // A burial repeats its steps under a new leader.
+					f.eventually(f.tryAdopt)
+					err := f.trySeal()
+					if err == nil && f.segments()[0].File == segments[0].File { // After a slow roll, the segment before has all its records too.
+						f.checkLog()
+						return
+					}
+					f.wantKind(err, errs.Corrupt)
+				}
+				f.eventually(func() error { return wal.SealAtALoss(f.ctx, f.Registry, f.Client(), f.log.Writer, nil) })
+				f.eventually(f.tryAdopt)
+				f.seal()
+				var last ids.Position
+				for _, seg := range f.segments() {
+					f.must(wal.Read(f.ctx, f.Client(), seg, func(position ids.Position, record []byte) error {
+						if last++; position != last || !bytes.Equal(record, payload(last)) {
+							t.Fatalf("record %d came back wrong, as record %d", last, position)
+						}
+						return nil
+					}))
+				}
+				if last < segments[1].Last {
+					t.Errorf("the log ends at %d, though its sound segments go to %d", last, segments[1].Last)
+				}
+			})
+		}
+	}
+}
+
+// B20. The only sound copy is on a node that stays away. The search waits for it, and then nothing is lost.
+func TestBugALaterSegmentWaitsForItsOnlySoundCopy(t *testing.T) {
+	testkit.Slow(t)
+	f, segments := startWithLaterSegments(t, 3)
+	name, client := stored.Segment(segments[2].File, segments[2].Lane).String(), f.Client()
+	size := func(n *storetest.Node) (bytes int) {
+		n.Disk.Damage(func(file string, data []byte) []byte {
+			if file == name {
+				bytes = len(data)
+			}
+			return data
+		})
+		return bytes
+	}
+	for _, n := range f.Nodes {
+		n.Kill()
+	}
+	nodes := slices.SortedFunc(slices.Values(f.Nodes), func(a, b *storetest.Node) int { return size(b) - size(a) })
+	harm(nodes[1:], segments[2], flipInHeader)
+	nodes[1].Start()
+	nodes[2].Start()
+	for client.View().Node(nodes[0].Name).Away() < 20*time.Second {
+		f.must(backoff.Sleep(f.ctx, 100*time.Millisecond))
+	}
+	if _, err := wal.AdoptLater(f.ctx, f.Registry, client, f.log.Writer); err == nil {
+		t.Fatal("the search has ended without the only sound copy")
+	}
+	nodes[0].Start()
+	f.eventually(f.tryAdopt)
+	f.seal()
+	f.checkLog()
+}
+
+// A power cut leaves a new segment empty, or with a first record that was never synced. That is no loss.
+func TestALaterSegmentThatWasNeverSyncedIsPassedOver(t *testing.T) {
+	for name, left := range map[string][]byte{"empty": nil, "cut short": {1, 0, 1}, "zeros": make([]byte, 700)} {
+		t.Run(name, func(t *testing.T) {
+			f, segments := startWithLaterSegments(t, 2)
+			next := segments[len(segments)-1].File
+			next.Seq += 100
+			for _, n := range f.Nodes {
+				n.Kill()
+				file, err := n.Disk.Mount().Edit(stored.Segment(next, f.log.Lane).String())
+				f.must(err)
+				_, err = file.WriteAt(left, 0)
+				f.must(errors.Join(err, file.Sync(), file.Close(), n.Disk.Mount().SyncNames()))
+				n.Start()
+			}
+			f.eventually(f.tryAdopt)
+			f.seal()
+			f.checkLog()
+		})
+	}
+}
+
+// B20. The nodes refused to end a log at damage that later records prove, even when a person had accepted the loss.
+func TestBugALossInTheMiddleOfAnOpenSegmentCannotBeAccepted(t *testing.T) {
+	f := start(t, 3, 0)
+	f.write(5)
+	f.settle()
+	sound := f.writer.BytesAfter(0)
+	f.write(5)
+	f.settle()
+	f.declareDead()
+	f.writer.Close()
+	harm(f.Nodes, f.segments()[0], func(data []byte) []byte {
+		flipInHeader(data[sound:])
+		return data
+	})
+	f.wantKind(f.trySeal(), errs.Corrupt)
+	f.eventually(func() error { return wal.SealAtALoss(f.ctx, f.Registry, f.Client(), f.log.Writer, nil) })
+	if last := f.segments()[0]; !last.Closed || last.Last != 5 || last.Bytes != sound {
+		t.Errorf("the log ends with %+v, and not after 5 records of %d bytes", last, sound)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -331,7 +332,7 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (ending, error
 			return ending{}, err
 		}
 	}
-	found, first, err := s.mendAny(ctx, fenced, fenced, limit, func(end stored.End) error {
+	accept := func(end stored.End) error {
 		if end.Next > limit || s.atALoss {
 			return nil
 		}
@@ -340,7 +341,13 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (ending, error
 			return s.stillSound(ctx, holders)
 		}
 		return errs.New(errs.Corrupt, "record %d may have been acknowledged, but no copy within reach has it intact%s%s", end.Last+1, doubts(holders), harms)
-	})
+	}
+	found, first, err := s.mendAny(ctx, fenced, fenced, limit, accept)
+	if s.atALoss && errs.Is(err, errs.Corrupt) { // A node refuses to stop at damage in the middle of a log, unless it is told how far to go.
+		if found, err = s.readCopies(ctx, fenced); err == nil {
+			found, first, err = s.mendAny(ctx, fenced, fenced, found.Bytes, accept)
+		}
+	}
 	if err != nil {
 		return ending{}, errors.Join(err, s.keepTestimony(ctx, holders))
 	}
@@ -357,6 +364,18 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (ending, error
 		}
 		return errs.New(errs.Corrupt, "a second copy has only %d of %d bytes", second.Bytes, end.Bytes)
 	})
+	return end, err
+}
+
+// readCopies returns where the copies of some nodes stop, and changes none of them.
+func (s *sealer) readCopies(ctx context.Context, sources []testimony) (stored.End, error) {
+	var copies []io.ReaderAt
+	for _, t := range sources {
+		copies = append(copies, storerpc.Reader(ctx, s.files.Pool(), t.node.Node, s.name))
+	}
+	merge := stored.NewMerge(s.name.Log(), s.segment.First, stored.NoLimit, copies...)
+	end, err := merge.Run(func(stored.Record, stored.End, int) error { return nil })
+	end.Damaged = merge.DamagedTails()
 	return end, err
 }
 

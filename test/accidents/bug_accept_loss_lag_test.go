@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -115,14 +116,13 @@ func TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed(t *testing.T) {
 	acceptLossWithNoCopy(newCluster(t, setup{}))
 }
 
-// What is left of B20. A storage node of an earlier version cannot say what it has saved, so no delete waits for it.
+// B20. A storage node of an earlier version cannot say what it has saved, so no delete may count on its copy.
 func TestBugAcceptLossWhileTheSavingNodesAreOfAnEarlierVersion(t *testing.T) {
 	testkit.Slow(t)
-	old := oldBinary(t)
-	if testkit.KnownBug(t, 20) {
-		return
+	c := newCluster(t, setup{binary: oldBinary(t)})
+	if !savesRecords(c.binary) {
+		t.Skip("the storage nodes of that version save no copy of the records")
 	}
-	c := newCluster(t, setup{binary: old})
 	c.binary = currentBinary(t)
 	for _, node := range c.members {
 		if !slices.Contains(threeStores, node) {
@@ -131,6 +131,43 @@ func TestBugAcceptLossWhileTheSavingNodesAreOfAnEarlierVersion(t *testing.T) {
 	}
 	c.mustServe()
 	acceptLossWithNoCopy(c)
+}
+
+// savesRecords reports whether a program's storage nodes keep a copy of the masters' records. That came with recover-master.
+func savesRecords(binary string) bool {
+	return exec.Command(binary, "recover-master", "--help").Run() == nil
+}
+
+// B20. Deletes wait for old storage nodes only if those keep a copy. The status then says so, and upgrading two of them ends the wait.
+func TestUpgradeOfTwoSavingNodesLetsDeletesGoOn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{binary: oldBinary(t)})
+	held := savesRecords(c.binary)
+	c.binary = currentBinary(t)
+	c.restart("master1")
+	c.restart("store1")
+	c.restart("server1")
+	c.mustServe()
+	c.fill("t")
+	c.must("flushing", c.within(patience, func() error { return c.tern("compact", "t") }))
+	before, err := filepath.Glob(filepath.Join(c.dir("store3"), "data", "*.sorted"))
+	c.must("listing the files", err)
+	c.write("t", 10)
+	c.must("compacting", c.within(patience, func() error { return c.tern("compact", "t") }))
+	if held {
+		mustSay(c, "upgrade it next", "status")
+		if gone := missing(before); len(gone) > 0 {
+			t.Errorf("deleted on the word of one saving node: %q", gone)
+		}
+		c.restart("store2")
+	}
+	c.must("deleting", c.within(patience, func() error {
+		if len(missing(before)) == 0 {
+			return errors.New("no file has been deleted")
+		}
+		return nil
+	}))
+	c.mustServe()
 }
 
 func acceptLossWithNoCopy(c *cluster) {
