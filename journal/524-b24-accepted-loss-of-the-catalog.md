@@ -59,7 +59,20 @@ An acceptance reads the heads of all the catalog's rows. None of that was measur
 - By reading only: an old row in a log cannot undo a later drop or compaction, since it is put back only if no row of its keys has as high a version, and the latest is put back last.
 - The step that `onLostCommitsIn` gained is empty in the older tests, and only the test on full disks skips its write. `loseLastWrite` still harms the log that has the write.
 
-**What is left.** A server may die between a commit and the record of its row. For a flush its log still has the writes, and files that it wrote itself are kept until an heir has the tablet. But a compaction's inputs
-from an earlier owner are deleted, and if no heir has logged the row when the catalog's log is lost, the tablet is left with those: `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsALastCompaction` is an expected failure, in five runs of five.
-The collector could delete nothing while any tablet lacks a server. That was not built, since on full disks a recovery waits for the room that deletes make.
-Nor is a row logged if even the reserves have no room, or by a server of an earlier version.
+## Rows that no server's log has
+
+**How it showed.** A server died between the commit of a compaction and the record of its row. The collector deleted the inputs, which an earlier owner had written, before any heir had the tablet.
+After the loss of the catalog's log the tablet was left with those inputs. A flush was lost too, if not even the reserves had room for its row when the log was trimmed.
+
+**Cause.** Files and segments were deleted on the strength of a commit that only the catalog's log had.
+
+**Fix.** Before it deletes files, the collector asks each tablet's owner to make its rows durable in its own log, with the new call `control.LogRows`. If a tablet has no running owner, or an owner
+fails, is claiming tablets, has no room or is of an earlier version, the collector has the catalog flushed instead. A server does the same before a trim for which it could not log every row.
+A flushed commit does not depend on the catalog's log. Deletes need not wait for a recovery, and full disks do not stop them, since the catalog may use the last of the reserves.
+
+**Test.** `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsALastCompaction` and `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsAFlushThatNoLogHadRoomFor`.
+
+**Cost.** One more call to each server in a round of collection that deletes files, and a flush of the catalog in the cases above; not measured. While that flush fails, those files and segments stay, and the status says why.
+If other programs have filled the disks to the last byte, a person must then free some room. A server that still runs an earlier version logs no rows, and trims as it always did.
+
+**Second review.** None yet.

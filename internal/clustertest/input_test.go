@@ -245,6 +245,7 @@ func (r *rig) samples() map[string]any {
 		string(control.Prepare):     to(at, at),
 		string(control.ExpireLog):   to(at, rpc.None{}),
 		string(control.InUse):       to(at, rpc.None{}),
+		string(control.LogRows):     to(at, rpc.None{}),
 		string(control.Held):        to(at, []keys.Range{{}}),
 		string(control.Discard):     to(at, ids.Table(1<<40)),
 		string(control.Do):          to(at, control.Order{Verb: control.Split, Tablets: []wire.Location{at}, Keys: cuts(3, 1)}),

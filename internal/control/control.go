@@ -45,6 +45,8 @@ const (
 	Writing = rpc.Method[For[rpc.None], WritingReply]("control.writing")
 	// InUse asks which files a server may still read.
 	InUse = rpc.Method[For[rpc.None], []ids.File]("control.in-use")
+	// LogRows succeeds once a server's own log has the rows of all its tablets, but for those of the catalog.
+	LogRows = rpc.Method[For[rpc.None], rpc.None]("control.log-rows")
 	// Held returns the rows, as last committed, of those of a server's tablets whose catalog keys are in some ranges.
 	Held = rpc.Method[For[[]keys.Range], []catalog.Row]("control.held")
 	// Verify has a server read a file in the bucket through. It says errs.Corrupt if the

@@ -71,6 +71,9 @@ type Config struct {
 	Replay  *replay.Worker
 	Logger  *slog.Logger
 
+	// FlushCatalog returns once every commit that was made before the call is in the catalog's files.
+	FlushCatalog func(context.Context) error
+
 	BufferBytes int64 // Writes wait while the memtables hold more: see charge.
 	LogBytes    int64 // Tablets are flushed so that recovery need replay no more.
 	Workers     int   // How many flushes, compactions and packings of memtables run at once, of each.

@@ -5,12 +5,15 @@ package lane
 // tablet, which the master puts back: see roster.loggedRows. A replay passes over these records, as it does any other table's.
 
 import (
+	"context"
+	"fmt"
 	"math"
 	"time"
 
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/replay"
 	"github.com/terntables/tern/internal/wal"
@@ -57,36 +60,54 @@ func (l *Lane) logRowsInBackground() {
 		room := l.roomForRows()
 		for h := range l.all() {
 			if room > 0 && h.row.Load() != h.logged.Load() {
-				_, appended := l.logRowAfter(h, 0, room)
+				_, appended, _ := l.logRowAfter(h, 0, room)
 				room -= appended
 			}
 		}
 	}
 }
 
+// LogRows returns once the log has, durably, every row that the lane had learned of or was claiming, or a later one. It fails if it cannot promise that.
+func (l *Lane) LogRows(ctx context.Context) error {
+	l.mu.Lock()
+	claiming := len(l.claims) > 0
+	l.mu.Unlock()
+	if claiming {
+		return errs.New(errs.Busy, "tablets are being claimed")
+	}
+	logged, _, leftOut := l.logRowsAfter(0)
+	if leftOut {
+		return errs.New(errs.Busy, "the log has no room for the tablets' rows")
+	}
+	return l.Log.Wait(ctx, logged)
+}
+
 // logRowsAfter appends the rows that the log does not have after a position. It returns the latest
-// position of any tablet's row, and how many bytes it has appended.
-func (l *Lane) logRowsAfter(position ids.Position) (last ids.Position, appended int64) {
+// position of any tablet's row, how many bytes it has appended, and whether some row did not fit.
+func (l *Lane) logRowsAfter(position ids.Position) (last ids.Position, appended int64, leftOut bool) {
 	room := l.roomForRows()
 	for again := true; again; { // A tablet that is replaced meanwhile has passed its files on.
 		current := l.layout.Load()
 		for h := range l.all() {
-			at, bytes := l.logRowAfter(h, position, room-appended)
-			last, appended = max(last, at), appended+bytes
+			at, bytes, tooLarge := l.logRowAfter(h, position, room-appended)
+			last, appended, leftOut = max(last, at), appended+bytes, leftOut || tooLarge
 		}
 		again = l.layout.Load() != current
 	}
-	return last, appended
+	return last, appended, leftOut
 }
 
 // logRowAfter leaves out a row that has more bytes than there is room for.
-func (l *Lane) logRowAfter(h *held, position ids.Position, room int64) (at ids.Position, appended int64) {
+func (l *Lane) logRowAfter(h *held, position ids.Position, room int64) (at ids.Position, appended int64, leftOut bool) {
 	var row *catalog.Row
 	var record []byte
 	for {
 		l.mu.Lock()
 		now := h.row.Load()
-		done := h.gone || now == h.logged.Load() && h.loggedAt > position || int64(len(record)) > room
+		done := h.gone || now == h.logged.Load() && h.loggedAt > position
+		if !done && int64(len(record)) > room {
+			done, leftOut = true, true
+		}
 		if !done && now == row {
 			l.appendRow(h, row, record)
 			done, appended = true, int64(len(record))
@@ -94,7 +115,7 @@ func (l *Lane) logRowAfter(h *held, position ids.Position, room int64) (at ids.P
 		at = h.loggedAt
 		l.mu.Unlock()
 		if done {
-			return at, appended
+			return at, appended, leftOut
 		}
 		row, record = now, rowRecord(now) // Writes do not wait for this.
 	}
@@ -117,7 +138,7 @@ type renewal struct {
 	bytes int64
 }
 
-// trim drops the segments that no tablet needs, once the rest of the log has every row.
+// trim drops the segments that no tablet needs, once the rest of the log has every row, or else the catalog's files have.
 func (l *Lane) trim(last *renewal) error {
 	through := l.flushedThrough()
 	if l.Vital { // Its rows are in etcd.
@@ -130,9 +151,14 @@ func (l *Lane) trim(last *renewal) error {
 	if bytes < 2*last.bytes && time.Since(last.at) < renewRest {
 		return nil
 	}
-	logged, appended := l.logRowsAfter(through)
+	logged, appended, leftOut := l.logRowsAfter(through)
 	if err := l.Log.Wait(l.ctx, logged); err != nil {
 		return err
+	}
+	if leftOut {
+		if err := l.FlushCatalog(l.ctx); err != nil {
+			return fmt.Errorf("the log has no room for the tablets' rows, and the catalog could not be flushed: %w", err)
+		}
 	}
 	*last = renewal{time.Now(), appended}
 	return l.Log.Trim(l.ctx, through)

@@ -6,10 +6,12 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/terntables/tern/internal/block"
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
@@ -209,4 +211,26 @@ func judge(ctx context.Context, tx *lane.Txn, change *catalog.Change) (_ catalog
 		stored = append(stored, row)
 	}
 	return change.Judge(stored)
+}
+
+// flushCatalogTimeout keeps a frozen server of the catalog from holding up a trim after its tablets have left it.
+const flushCatalogTimeout = 10 * time.Second
+
+// flushCatalog is lane.Config.FlushCatalog.
+func (s *server) flushCatalog(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, flushCatalogTimeout)
+	defer cancel()
+	for _, root := range s.catalog.Roots() {
+		order := control.Order{Verb: control.Flush, Tablets: []wire.Location{root}}
+		reply, err := control.Do.Call(ctx, s.Pool, root.Owner.Addr, &control.For[control.Order]{Incarnation: root.Owner.Incarnation, Request: order})
+		switch {
+		case err != nil:
+			return err
+		case reply.Error != nil:
+			return reply.Error
+		case len(reply.Done) == 0:
+			return errs.New(errs.NotServing, "%s no longer has that tablet of the catalog", root.Owner.Name)
+		}
+	}
+	return nil
 }

@@ -60,6 +60,9 @@ func (s *server) handleControl(calls *rpc.Server) {
 	handle(s, calls, control.Held, func(_ context.Context, in *incarnation, within *[]keys.Range) (*[]catalog.Row, error) {
 		return new(in.lanes[ids.DataLane].Rows(*within)), nil
 	})
+	handle(s, calls, control.LogRows, func(ctx context.Context, in *incarnation, _ *rpc.None) (*rpc.None, error) {
+		return nil, in.lanes[ids.DataLane].LogRows(ctx)
+	})
 	handle(s, calls, control.Writing, writing)
 	handle(s, calls, control.InUse, func(_ context.Context, in *incarnation, _ *rpc.None) (*[]ids.File, error) {
 		return new(append(in.lanes[ids.DataLane].Env.InUse(), in.lanes[ids.CatalogLane].Env.InUse()...)), nil

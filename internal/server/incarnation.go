@@ -135,6 +135,7 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 	}
 	c.Env.WatermarkFor, c.Env.OverdueFor = s.watermark.forAges, s.overdueFor
 	c.Env.Memtables.PackBytes = s.PackBytes
+	c.FlushCatalog = s.flushCatalog
 	if id == ids.CatalogLane {
 		c.BufferBytes, c.LogBytes, c.Workers = catalogBufferBytes, catalogLogBytes, 2
 		c.Vital = true

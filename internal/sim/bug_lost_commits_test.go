@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,8 +16,8 @@ import (
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wal"
 )
 
@@ -175,27 +179,29 @@ func TestBugAnAcceptedLossOfTheCatalogsLogForgetsADeadServersCompaction(t *testi
 	})
 }
 
+// fillAfterNotes writes row "z" into a segment that is then closed, and fills the storage nodes.
+func fillAfterNotes(st *stage) {
+	st.createBulk()
+	st.put("z", "flushed")
+	oldRecordsWrite(st)
+	st.must(st.admin.Table(notes).Delete(st.within(serviceLimit), []byte("a")))
+	for i, refused := 0, 0; refused < 5; i++ {
+		if refused++; st.putBulk(st.within(2*time.Second), st.receiver, i, 32<<10) == nil {
+			refused = 0
+		}
+		time.Sleep(time.Duration(refused) * time.Second) // A trim may make room again.
+	}
+}
+
 // B24. While the storage nodes were full, a server trimmed its log without logging its rows again.
 func TestBugAnAcceptedLossOfTheCatalogsLogForgetsAFlushOnFullDisks(t *testing.T) {
 	s := oldRecordsSetting()
 	s.capacity = 9 << 20 // All but one of those are its reserve.
-	fill := func(st *stage) {
-		st.createBulk()
-		st.put("z", "flushed")
-		oldRecordsWrite(st)
-		st.must(st.admin.Table(notes).Delete(st.within(serviceLimit), []byte("a")))
-		for i, refused := 0, 0; refused < 5; i++ {
-			if refused++; st.putBulk(st.within(2*time.Second), st.receiver, i, 32<<10) == nil {
-				refused = 0
-			}
-			time.Sleep(time.Duration(refused) * time.Second) // A trim may make room again.
-		}
-	}
 	flush := func(st *stage) {
 		st.must(st.admin.Flush(st.within(serviceLimit), notes))
 		time.Sleep(1100 * time.Millisecond) // For the trim.
 	}
-	onLostCommitsIn(t, s, fill, flush, func(st *stage, accept func()) {
+	onLostCommitsIn(t, s, fillAfterNotes, flush, func(st *stage, accept func()) {
 		st.owner.kill()()
 		// The lost nodes' volumes need others with room.
 		st.stores = append(st.stores, st.addNodes("spare", 3, func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
@@ -243,11 +249,8 @@ func TestBugAHoleThatAnHeirIsStuckAtStrandsAMovedTablet(t *testing.T) {
 	})
 }
 
-// What is left of B24. A server dies as its compaction is committed, and the inputs are deleted before any heir has the row.
+// B24. A server dies as its compaction is committed, and the inputs are deleted before any heir has the row.
 func TestBugAnAcceptedLossOfTheCatalogsLogForgetsALastCompaction(t *testing.T) {
-	if testkit.KnownBug(t, 24) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		for _, row := range []string{"y", "z"} {
 			st.put(row, "flushed")
@@ -267,5 +270,48 @@ func TestBugAnAcceptedLossOfTheCatalogsLogForgetsALastCompaction(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		st.must(st.admin.AcceptLoss(st.within(serviceLimit), st.cataloger.Name))
 		st.expect("y", "flushed")
+	})
+}
+
+// withoutSpare is a storage node's way to etcd, on which it says nothing of its reserve once it is full.
+type withoutSpare struct{ kv.Store }
+
+var maxWriteField = regexp.MustCompile(`,"MaxWrite":\d+`)
+
+func (w withoutSpare) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.Op) (kv.Revision, error) {
+	ops = slices.Clone(ops)
+	for i, op := range ops {
+		if bytes.Contains(op.Value, []byte(`"Full":true`)) {
+			ops[i].Value = maxWriteField.ReplaceAll(op.Value, nil)
+		}
+	}
+	return w.Store.Txn(ctx, conditions, ops...)
+}
+
+// B24. Not even the reserves had room for the row of a flush, and its server trimmed its log all the same.
+func TestBugAnAcceptedLossOfTheCatalogsLogForgetsAFlushThatNoLogHadRoomFor(t *testing.T) {
+	s := oldRecordsSetting()
+	s.capacity, s.noSpare = 9<<20, true
+	onStage(t, s, func(st *stage) {
+		st.put("z", "flushed")
+		roots, err := st.registry.Roots(st.ctx)
+		st.must(err)
+		first := st.segmentsOf(st.rows(notes)[1].Owner.Incarnation, ids.DataLane)[0]
+		fillAfterNotes(st)
+		st.must(st.order(st.within(serviceLimit), control.Order{Verb: control.Flush}, roots[0].Location))
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		st.eventually(serviceLimit, func(context.Context) error {
+			if st.segmentsOf(first.File.Writer, ids.DataLane)[0].File == first.File {
+				return errors.New("the log has not been trimmed")
+			}
+			return nil
+		})
+		segments := st.segmentsOf(roots[0].Location.Owner.Incarnation, ids.CatalogLane)
+		restart := []func(){st.owner.kill(), st.cataloger.kill()}
+		st.zeroEverywhere(segments[len(segments)-1].File, 0)
+		all(restart...)()
+		time.Sleep(lapse + 10*time.Second)
+		st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.AcceptLoss(ctx, st.cataloger.Name) })
+		st.expect("z", "flushed")
 	})
 }

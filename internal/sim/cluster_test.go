@@ -62,13 +62,13 @@ func startCluster(t *testing.T, d *diary, s setting) *cluster {
 		time.Sleep(time.Hour) // A goroutine that is left after this fails the test.
 	})
 	c.masters = c.addNodes(s.machine+"master", cmp.Or(o.Masters, 2), func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
-		return following(ctx, p, on, registry.FollowerConfig{Tallies: true}, o.RunMaster)
+		return following(ctx, p, on.Etcd(), registry.FollowerConfig{Tallies: true}, o.RunMaster)
 	})
 	c.stores = c.addNodes(s.machine+"store", cmp.Or(o.Stores, 3), func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
 		return c.runStore(ctx, p, on, s)
 	})
 	c.servers = c.addNodes(s.machine+"server", cmp.Or(o.Servers, 3), func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
-		return following(ctx, p, on, registry.FollowerConfig{}, o.RunServer)
+		return following(ctx, p, on.Etcd(), registry.FollowerConfig{}, o.RunServer)
 	})
 	return c
 }
@@ -76,11 +76,11 @@ func startCluster(t *testing.T, d *diary, s setting) *cluster {
 // following runs a role once the masters have a history that it can follow, as package node does.
 // A node that is to stop, or to start again, is left to its supervisor.
 func following(
-	ctx context.Context, p clustertest.Parts, on *world.Process, c registry.FollowerConfig, role func(context.Context, clustertest.Parts) error,
+	ctx context.Context, p clustertest.Parts, etcd kv.Store, c registry.FollowerConfig, role func(context.Context, clustertest.Parts) error,
 ) (err error) {
 	c.Name, c.Log = p.Name, p.Log
 	c.Entered = func(id timeline.ID) { p.Pool.SetTimeline(uint64(id)) }
-	follower := registry.NewFollower(on.Etcd(), c)
+	follower := registry.NewFollower(etcd, c)
 	life, end := context.WithCancel(context.WithoutCancel(ctx)) // A server that is told to stop still has work to do.
 	defer end()
 	ctx, stop := context.WithCancel(ctx)
@@ -110,7 +110,11 @@ func (c *cluster) runStore(ctx context.Context, p clustertest.Parts, on *world.P
 		}
 		return err
 	}
-	err = following(ctx, p, on, remembered, func(ctx context.Context, p clustertest.Parts) error {
+	etcd := on.Etcd()
+	if s.noSpare {
+		etcd = withoutSpare{etcd}
+	}
+	err = following(ctx, p, etcd, remembered, func(ctx context.Context, p clustertest.Parts) error {
 		if s.saveRecords != nil {
 			go p.Registry.SaveRecords(ctx, p.Name, p.Log, func(saved []byte) error { return s.saveRecords(p.Name, saved) })
 		}

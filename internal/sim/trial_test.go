@@ -108,6 +108,7 @@ type setting struct {
 	machine string // If it is "HOST:", every node's address has that host.
 
 	capacity int64 // Of each storage node. Zero is no limit.
+	noSpare  bool  // Full storage nodes say that logs may take nothing of their reserves.
 	// saveRecords, if not nil, is given each copy of the masters' records that a storage node would write to its disk.
 	saveRecords func(node string, saved []byte) error
 }

@@ -11,6 +11,7 @@
 //     backup or a restore may have taken it to rows that were not scanned, so those
 //     that overlap the scan are waited for and scanned too, until there are no more.
 //  3. Ask the servers which of those an unfinished read still uses.
+//  4. See that the commits which freed the rest are not only in the catalog's log, which a person may give up.
 //
 // Any failure but that of a delete ends the round: doubt is never absence. After the masters have been recovered from one
 // folder, their records may lack files that are needed, so no round begins until a person says so.
@@ -20,6 +21,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -56,6 +59,10 @@ const (
 	// longestClone is how long a survey waits for a backup or a restore. One of 120,000 tablets has taken 16 s.
 	longestClone    = 10 * time.Minute
 	cloneCheckEvery = time.Second
+	// logRowsTimeout is many times what a server needs to sync its log.
+	logRowsTimeout = 2 * time.Second
+	// flushTimeout ends a round that cannot have the catalog flushed, so that the status says why.
+	flushTimeout = 30 * time.Second
 )
 
 // Collector is safe for concurrent use.
@@ -187,6 +194,9 @@ func (c *Collector) collectSpan(ctx context.Context, span keeper.Span, round *wi
 	})
 
 	unused, err := c.unused(ctx, candidates, c.sparseFiles(span, sizes, needed))
+	if err == nil && len(unused) > 0 {
+		err = c.secureRows(ctx, needed)
+	}
 	if err == nil && len(unused) > 0 {
 		err = c.keeper.Delete(ctx, unused)
 	}
@@ -410,6 +420,27 @@ func (c *Collector) unused(ctx context.Context, candidates []ids.File, sparse ma
 		return nil
 	})
 	return slices.DeleteFunc(candidates, func(f ids.File) bool { return used[f].Load() }), err
+}
+
+// secureRows returns once the rows of a survey would outlive a loss of the catalog's log. Usually their owners have them in their own
+// logs. If a tablet has no running owner, or its owner cannot say so, the catalog is flushed.
+func (c *Collector) secureRows(ctx context.Context, needed survey) error {
+	err := parallel.Try(ctx, lead.CallsAtOnce, slices.Sorted(maps.Keys(needed.owners)), func(ctx context.Context, id ids.Incarnation) error {
+		ctx, cancel := context.WithTimeout(ctx, logRowsTimeout)
+		defer cancel()
+		_, err := roster.Ask(ctx, c.roster, id, control.LogRows, rpc.None{})
+		return err
+	})
+	if err == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	// Full disks do not stop this, since the catalog may use the last of their reserves.
+	if _, err := c.roster.OrderAll(ctx, ids.Catalog, keys.Range{}, control.Order{Verb: control.Flush}); err != nil {
+		return fmt.Errorf("no file is deleted until the catalog has been flushed: %w", err)
+	}
+	return nil
 }
 
 // forgetLogs drops the logs of the sealed incarnations that no row names, and that no late claim can put into one.
