@@ -46,3 +46,6 @@ Twelve callers whose drops ran out within half a second shared a tablet with thr
 **Still open.** If the hasty callers write their rows themselves, they first call off their drops. Each call-off begins an epoch and raises the ticket, which voids the others' orders. Patient drops then took up to 29 s, or failed after 30 s,
 as they did before this fix. `sim.TestBugCallOffsStarveOtherDrops` is an expected failure. Committing the drops that are in time without those that have run out was tried, and did not help.
 Call-offs could wait for lower tickets as drops do, but writes wait for call-offs.
+
+A call-off was then made to commit the drops that wait at its tablet first, without a rest. In ten runs of the test, the patient drops that failed fell from 56 to 27, but every run still failed.
+With the drops that were in time committed by themselves as well, 30 failed. Neither change was kept. A likely cause is that the epoch changes again before an order that names it has arrived; that was not checked.

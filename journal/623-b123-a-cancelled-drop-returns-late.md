@@ -20,7 +20,8 @@ A short limit alone would have had to double for a slow drop, and the wait with 
 A cancelled write waits too (B112), and after one pause of its server it returned 2.9 s late, since attempts there then lasted 3 s. The first step is now to 1.75 s.
 
 **What is left.** After attempts at a node have run out twice, or if the write is very large, a cancelled call can still return over 2 s late. Over a link that takes 3 s, an attempt must last 3 s to land at all,
-and if the node then falls silent, the call cannot both return sooner and spare later writes.
+and if the node then falls silent, the call cannot both return sooner and be sure that its write lands no later.
+Since the fix of B112, a server of this version would keep such a write off later writes. But it could still appear after a read had missed it, so the call waits as before.
 
 ## Test
 
