@@ -66,7 +66,7 @@ A frozen leader, or none, stalls no read for a second (`sim.TestNoReadOfExpiring
 A read still waits for an overdue cell that only another filter, such as `Newest`, would drop. And one that would return such a cell waits while etcd has no quorum or its news is over a second late.
 That is kept, since promise 5 allows a wait and no wrong answer.
 
-Still open, and not tried: with no leader, a watermark that comes late is not noticed (`sim.TestBugALateWatermarkGoesUnnoticedWithoutALeader`, an expected failure).
+With no leader, a watermark that came late was not noticed. That is fixed below.
 
 ## Sixth review
 
@@ -74,4 +74,30 @@ Scans were refused in the middle of rows and answers, in both directions, with a
 In 246 runs none skipped or repeated a row, or ended early. The test fails if the cursor ends where it should refuse. The fifth review's unmarked tests passed 40 times each. The limit on a poll's age was otherwise only read.
 
 The promise check, with seed 82002, saw two scans return cells over 3 s late just after etcd had regained its quorum, with no leader. By the times and the code, an advance of the watermark had
-waited for the quorum, and `overdueFor` counted its age from its arrival. That is not proven, and no fix has been tried.
+waited for the quorum, and `overdueFor` counted its age from its arrival. The next section reproduces and fixes that.
+
+## A late watermark with no leader
+
+**How it showed.** As above. In the simulation, cells were returned up to 3.5 s late after etcd had regained its quorum. They were also late if the clock of the server that stood in was slow.
+
+**Cause.** A server took each publication for fresh when it arrived, and a poll counted for only 4 s. A server that took over also went on from the late value, so the delay stayed until a master led.
+
+**Fix.** A server goes on from its last poll by elapsed time, and not beyond its clock. Reads wait by that time. The server also publishes it, and the sooner the later the watermark is, so that they do not wait for long.
+That would be too early if the poll told of a leap that was never published, or a master has since set the time back. So the poll and the record of the time name a *course*, which changes whenever the watermark
+departs from elapsed time by a second. A server reads the record before it makes up any delay, and disowns a poll of another course. A new leader keeps the course if a witness shows that its time lies on it.
+
+**Test.** These failed before: `sim.TestBugALateWatermarkGoesUnnoticedWithoutALeader`, `sim.TestBugAnAdvanceThatWaitedForTheQuorumPassesForFresh`, `sim.TestBugASlowClockHoldsTheWatermarkBackWithoutALeader`
+and `sim.TestBugALeaderThatPolledNobodyHidesALateWatermark`. `sim.TestNoServerUndoesASetBackThatItWasNotPolledAbout` fails if the course is not compared.
+
+**Cost.** One new field in polls and two in the record. An advance that makes up over 0.1 s first reads two keys from etcd. With no leader, a read of overdue cells now waits for as long as etcd's news is over a second late.
+A server still counts from the arrival if its last poll was an older master's, or if the course changed and the leader died before it polled that server. It then has no time that it may trust.
+
+## The two cases that are left
+
+**A fast clock that is gone.** A fix was tried. The suspicion recorded how far ahead that clock was, and an outage of under half of that counted towards the cells' age. It passed the marked test and B26's tests of smaller leaps.
+But it deleted a live cell in `sim.TestACellOutlivesARebootThatSetsTheClocksAfterAFastOneHasGone`, three times in three, so it was dropped. That test differs from the marked one in one thing:
+the four minutes are a step of the clocks during a quick reboot, and not time without power. Disks, uptimes and clocks are the same in both, so no code can pass both.
+To make the read wait would pass neither. Of a late cell and a lost one, we keep the late one.
+
+**The lone machine.** The argument stands for what a machine knows by itself. Two outside witnesses were considered. A client's clock is often the same clock, and Bigtable's requests do not carry it.
+The kernel's flag that NTP has set the clock says nothing where there is no NTP, and where there is, it would let one wrong source delete every cell, which P37 forbids.

@@ -47,3 +47,8 @@ Two ways round the argument were looked at, and both fail.
 
 By argument only. There is a third answer to the second write: refuse it, if a cell with a server's timestamp in the future would hide it. That is wrong in neither history. But it needs a read before each such write,
 refuses them for as long as the leap, and leaves the first cell's timestamp as wrong as it was. That was acknowledged when nothing could tell the histories apart, so the argument stands.
+
+## Fifth review
+
+By argument only, and it stands. The first write must be stamped before anything tells the two histories apart, and a read may return that timestamp at once, so it cannot be changed later.
+The two witnesses that [B38](538-b38-expiry-without-a-leader.md) considers do not help: a right clock and a wrong one both boot with no word from NTP, and a client on that machine shares its clock.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/registry"
@@ -17,7 +18,9 @@ const (
 	watermarkStandBy = 3 * time.Second
 	// watermarkOverdue is how long after its expiry a cell may still be returned.
 	watermarkOverdue = time.Second
-	// pollStale is how long the last poll counts. Its master may have died before it published a leap, which no server can make up.
+	// watermarkSlip is how much time the publications may lose on their way before a server makes it up.
+	watermarkSlip = 100 * time.Millisecond
+	// pollStale is how long the last poll counts whatever etcd says. Its master may have died before it published a leap, which no server can make up.
 	pollStale = 2 * control.LongestHold
 )
 
@@ -36,29 +39,77 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 		if len(published) > 0 {
 			latest = max(latest, published[0].Revision)
 		}
-		for stale := true; stale; {
+		late := s.latenessWithoutLeader(published)
+		for stale := true; stale; late = 0 {
 			select {
 			case <-ctx.Done():
 				return
 			case <-changed:
 				stale = false
-			case <-time.After(s.watermarkPatience(in, len(published) > 0 && published[0].Revision == mine)):
+			case <-time.After(s.watermarkPatience(in, len(published) > 0 && published[0].Revision == mine) - late):
 				// Its revision tells the storage nodes whether the records have gone back. So it is left alone if they have,
 				// or if no master has vouched for them by giving this server a tablet.
 				if len(published) == 0 || published[0].Revision < latest || in.load().Tablets == 0 {
 					continue
 				}
+				call, cancel := context.WithTimeout(ctx, watermarkStandBy)
+				micros, at = s.makeUpLateness(call, micros, at)
 				// As under a master, it stands still while the clock is behind it.
 				if now := min(micros+time.Since(at).Microseconds(), s.Clock.Wall()); now > published[0].Micros {
-					call, cancel := context.WithTimeout(ctx, watermarkStandBy)
 					if made, _ := s.Registry.AdvanceWatermark(call, published[0], now); made != 0 { // Otherwise it is tried again.
 						mine = made
 					}
-					cancel()
 				}
+				cancel()
 			}
 		}
 	}
+}
+
+// polledTime is what the last poll said of the time.
+type polledTime struct {
+	clock.Sample
+	ago time.Duration
+	// due is what its master would publish by now, but not beyond the clock. It is zero if that master is too old, or etcd has another course.
+	due int64
+}
+
+func (s *server) lastPoll() (poll polledTime) {
+	poll.Sample, poll.ago = s.time.Latest()
+	if poll.Course != 0 && poll.Watermark != s.watermark.disowned.Load() {
+		poll.due = min(poll.Watermark+poll.ago.Microseconds(), s.Clock.Wall())
+	}
+	return poll
+}
+
+// latenessWithoutLeader returns how late a publication is, once the polls have stopped. It shortens this server's patience,
+// since its reads would otherwise wait for as long as another server keeps publishing late.
+func (s *server) latenessWithoutLeader(published []registry.Watermark) time.Duration {
+	poll := s.lastPoll()
+	if len(published) == 0 || poll.ago < pollStale-watermarkOverdue {
+		return 0
+	}
+	return time.Duration(min(max(poll.due-published[0].Micros, 0), pollStale.Microseconds())) * time.Microsecond
+}
+
+// makeUpLateness takes a time that had surely come by some moment, and returns a later one if the last poll proves it. It does so only
+// if etcd has that poll's course: otherwise a leap was never published, or a master has since thought better of the time.
+// A master that publishes after this look makes the advance fail.
+func (s *server) makeUpLateness(ctx context.Context, micros int64, at time.Time) (int64, time.Time) {
+	poll := s.lastPoll()
+	now := time.Now()
+	if poll.due <= micros+(now.Sub(at)+watermarkSlip).Microseconds() {
+		return micros, at
+	}
+	record, err := s.Registry.Time(ctx)
+	if err != nil {
+		return micros, at
+	}
+	if record.Course != poll.Course {
+		s.watermark.disowned.Store(poll.Watermark)
+		return micros, at
+	}
+	return poll.due, now
 }
 
 // watermarkPatience is short for the catalog's first server, and for one that made the last publication in its place.
@@ -100,10 +151,12 @@ func (s *server) overdueFor(ages []time.Duration) int64 {
 	}
 	due := heard.Watermark
 	due.Micros = min(due.Micros+time.Since(heard.at).Microseconds(), s.Clock.Wall()) - watermarkOverdue.Microseconds()
-	// Publications may keep coming, and all be late. The master's polls show that.
-	if polled, ago := s.time.Watermark(); ago <= pollStale {
-		due.Micros = max(due.Micros, polled-max(watermarkOverdue-ago, 0).Microseconds())
+	// Publications may keep coming, and all be late. The master's polls show that, and the last does so after the master has gone.
+	poll := s.lastPoll()
+	if poll.ago <= pollStale {
+		due.Micros = max(due.Micros, poll.Watermark-max(watermarkOverdue-poll.ago, 0).Microseconds())
 	}
+	due.Micros = max(due.Micros, poll.due-watermarkOverdue.Microseconds())
 	if due.Micros <= heard.Micros {
 		return 0
 	}

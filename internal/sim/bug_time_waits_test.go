@@ -86,11 +86,8 @@ func TestBugAFastClockThatIsGoneDelaysExpiryAfterAnOutage(t *testing.T) {
 	})
 }
 
-// What is left of B38. Only a master's polls show that the publications are late.
+// B38. Only the last poll of a master that has gone shows that the publications are late.
 func TestBugALateWatermarkGoesUnnoticedWithoutALeader(t *testing.T) {
-	if testkit.KnownBug(t, 38) {
-		return
-	}
 	onClocks(t, calm(), func(v *versions) {
 		v.createFleeting()
 		v.putFleeting()

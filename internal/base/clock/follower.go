@@ -25,6 +25,8 @@ type Sample struct {
 	CoveredFrom int64 `cbor:",omitempty"`
 	// Watermark is the GC watermark that the master would publish now. It is not in etcd yet, so no cell may be hidden by it.
 	Watermark int64 `cbor:",omitempty"`
+	// Course names the stretch of time in which Watermark has kept pace with elapsed time. See registry.Time.Course.
+	Course int64 `cbor:",omitempty"`
 	// After is a result of the receiver's Follower.Elapsed that the master had before it
 	// took the sample, or zero. It bounds the time that the sample has been on its way.
 	After time.Duration `cbor:",omitempty"`
@@ -127,13 +129,13 @@ func (f *Follower) Unknown() bool {
 	return wall-now > LargeLeap.Microseconds() && !covered
 }
 
-// Watermark returns that of the latest Sample, or zero, and how long ago that came.
-func (f *Follower) Watermark() (micros int64, ago time.Duration) {
+// Latest returns the latest Sample, or zero, and how long ago that came.
+func (f *Follower) Latest() (s Sample, ago time.Duration) {
 	a := f.anchor.Load()
 	if a == nil {
-		return 0, 0
+		return Sample{}, 0
 	}
-	return a.Watermark, f.Elapsed() - a.elapsed
+	return a.Sample, f.Elapsed() - a.elapsed
 }
 
 // Disputed is as in the latest Sample.

@@ -8,6 +8,7 @@ package clustertime
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strings"
@@ -55,7 +56,8 @@ type Service struct {
 	weighed  clock.Uptime       // When those were.
 	stored   registry.Suspicion // The latest that etcd is known to have.
 
-	storedSetBacks int // How many of judge.setBacks etcd is known to have.
+	storedSetBacks int   // How many of judge.setBacks etcd is known to have.
+	courseOrigin   int64 // The watermark that was due less the uptime, when judge.Course began.
 }
 
 // reading is what a node's wall clock said.
@@ -126,6 +128,7 @@ func Start(term *lead.Term, name, addr string, machine clock.Machine, servers *r
 	first, cancel := context.WithTimeout(s.Ctx, firstReadTimeout)
 	defer cancel()
 	pause := s.compareClocks(first)
+	s.keepCourse(last)
 	s.Go(func() {
 		for backoff.Sleep(s.Ctx, pause) == nil {
 			pause = s.compareClocks(s.Ctx)
@@ -140,6 +143,24 @@ func Start(term *lead.Term, name, addr string, machine clock.Machine, servers *r
 	return s, nil
 }
 
+// keepCourse goes on with the last leader's Course if a witness shows where that has got to, and else ends it.
+// A server that this leader does not live to poll can then still tell that a watermark is late.
+func (s *Service) keepCourse(last registry.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	j := s.judge
+	var moved []int64 // How much further than elapsed time Proven has gone.
+	for boot, booted := range j.Witnesses {
+		if before, known := last.Witnesses[boot]; known {
+			moved = append(moved, booted-before)
+		}
+	}
+	j.Course = 0
+	if len(moved) > 0 && !j.Gap && !last.Gap {
+		j.Course, s.courseOrigin = last.Course, j.Proven-slices.Min(moved)+last.CourseLead-j.At.Elapsed.Microseconds()
+	}
+}
+
 // uptime names the machine too, since virtual machines that were cloned share a boot ID.
 func (s *Service) uptime() clock.Uptime {
 	u := s.machine.Uptime()
@@ -151,8 +172,13 @@ func bootAt(addr, boot string) string { return hostOf(addr) + " " + boot }
 
 // current returns the judge as of now. It needs s.mu.
 func (s *Service) current() *judge {
-	s.judge.advance(s.uptime())
-	return s.judge
+	j := s.judge
+	j.advance(s.uptime())
+	if origin := j.due() - j.At.Elapsed.Microseconds(); j.Course == 0 || abs(origin-s.courseOrigin) > maxOffset/2 {
+		j.Course, s.courseOrigin = rand.Int64(), origin
+	}
+	j.CourseLead = s.courseOrigin + j.At.Elapsed.Microseconds() - j.Proven
+	return j
 }
 
 // Sample returns the cluster time, for a server.
@@ -161,7 +187,7 @@ func (s *Service) Sample() clock.Sample {
 	defer s.mu.Unlock()
 	j := s.current()
 	sample := j.sample()
-	sample.Watermark = j.due()
+	sample.Watermark, sample.Course = j.due(), j.Course
 	if j.Suspicion.From == s.stored.From {
 		sample.CoveredFrom = s.stored.From
 	}
