@@ -32,3 +32,13 @@ The first fix held only for an hour after the boot. That limit is gone.
 Still open: the clocks boot at the time of their shutdown, and are set by a second reboot (`sim.TestBugARebootThatSetsASlowClockLosesWrites`, an expected failure).
 A quick reboot and then a day's outage, with right clocks throughout, leave the same disks, uptimes and clocks. There the cells have really expired, so every answer is wrong in one of the two cases.
 Never replacing `Time.Resumed` would keep the cells. But with no wrong clock at all, each long power cut would then make all cells since the first reboot expire late, and `tern confirm-time` would not cure that. So it was not done.
+
+## Fourth review
+
+The argument holds only for clocks that boot no earlier than they stopped. A clock that starts from a time saved now and then comes back from a power cut *earlier* than the last published time, which no right clock does.
+If that was by under five minutes, nothing was noted, and a second reboot that set the clocks lost the writes in between (`sim.TestBugARebootThatSetsAClockKnownToBeSlowLosesWrites`, which failed before on one machine and on many).
+
+The master now records it (`Time.Slow`), and `Time.Resumed` then outlasts later outages until a leap is taken. The cost falls only on clusters whose clocks have gone back by over 2 s in an outage:
+if the next leap is a real outage, the cells since `Time.Resumed` expire late by its length. With right clocks nothing changes (`sim.TestAQuickRebootDelaysNoExpiryAfterAnOutage`). Older masters drop the field.
+
+That test is also the proof for what is left. Its nodes see a quick reboot, a write and a leap during a second reboot, as the marked test's do, and there the cell must expire.

@@ -39,6 +39,8 @@ type Time struct {
 	// Resumed is the Suspicion that there would be if the clocks had been wrong ever since the last outage that had no witness.
 	// It is zero once a leap has been taken.
 	Resumed Suspicion `json:",omitzero"`
+	// Slow says that the clocks came back from an outage with an earlier time than they had before it. Resumed then outlasts later outages.
+	Slow bool `json:",omitzero"`
 
 	Suspicion Suspicion   `json:",omitzero"`
 	Leaps     clock.Leaps `json:"-"` // They are stored with Watermark, so that no server has one without the other.

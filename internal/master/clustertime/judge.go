@@ -67,6 +67,7 @@ type judge struct {
 
 	inherited   bool          // The watermark is from a version that believed any clock, and has not been judged.
 	resuming    bool          // A Gap has begun, and the clocks have not yet said what time it is.
+	bootedSlow  bool          // While resuming, the clocks were earlier than the last timestamps.
 	earlierGap  bool          // The last term ended in a Gap.
 	voted       bool          // This term has weighed votes.
 	heldFor     time.Duration // How long the clocks have been a large leap ahead.
@@ -123,6 +124,7 @@ func (j *judge) weigh(v votes, after time.Duration) {
 	agreed := backers >= 2 && v.majority(backers)
 	steady := v.near(j.Proven, maxOffset)
 	leap := j.clocks - j.Proven
+	j.bootedSlow = j.bootedSlow || j.resuming && j.quorum && leap < j.Lead-maxOffset
 
 	if leap > smallLeap {
 		j.heldFor += after

@@ -74,14 +74,15 @@ func (j *judge) suspectSinceResuming(latest int64) {
 	r, s := &j.Resumed, &j.Suspicion
 	if j.resuming && j.quorum && !j.unknown() && latest-j.now <= suspectLeap {
 		// Unless timestamps have leapt since an earlier start, the clocks may have been behind since that.
-		if r.From == 0 || j.Lead-r.Lead > suspectLeap {
-			*r = registry.Suspicion{From: wholeMillisecond(j.now), Lead: j.Lead}
+		// If they surely were, the leap may be this reboot's setting them.
+		if r.From == 0 || j.Lead-r.Lead > suspectLeap && !j.Slow {
+			*r, j.Slow = registry.Suspicion{From: wholeMillisecond(j.now), Lead: j.Lead}, false
 		}
-		j.resuming = false
+		j.resuming, j.Slow = false, j.Slow || j.bootedSlow
 	}
 	r.Lead = min(r.Lead, j.Lead)
 	switch {
-	case r.From == 0 || j.resuming:
+	case r.From == 0 || j.resuming && !j.Slow:
 	case latest-j.Proven-r.Lead <= suspectLeap:
 	case s.From == 0:
 		*s = *r
