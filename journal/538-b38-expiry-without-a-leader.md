@@ -83,16 +83,19 @@ waited for the quorum, and `overdueFor` counted its age from its arrival. The ne
 **Cause.** A server took each publication for fresh when it arrived, and a poll counted for only 4 s. A server that took over also went on from the late value, so the delay stayed until a master led.
 
 **Fix.** A server goes on from its last poll by elapsed time, and not beyond its clock. Reads wait by that time. The server also publishes it, and the sooner the later the watermark is, so that they do not wait for long.
-That would be too early if the poll told of a leap that was never published, or a master has since set the time back. So the poll and the record of the time name a *course*, which changes whenever the watermark
-departs from elapsed time by a second. A server reads the record before it makes up any delay, and disowns a poll of another course. A new leader keeps the course if a witness shows that its time lies on it.
+That would be too early if the poll told of a leap that was never published, or a master has since set the time back. So the poll and the record of the time both say how far the watermark has departed from
+a *course*, a clock that goes by elapsed time alone. A server reads the record before it makes up any delay, and takes off what the watermark has gone back since its poll. A new leader keeps the course by the witnesses' uptimes.
 
 **Test.** These failed before: `sim.TestBugALateWatermarkGoesUnnoticedWithoutALeader`, `sim.TestBugAnAdvanceThatWaitedForTheQuorumPassesForFresh`, `sim.TestBugASlowClockHoldsTheWatermarkBackWithoutALeader`
-and `sim.TestBugALeaderThatPolledNobodyHidesALateWatermark`. `sim.TestNoServerUndoesASetBackThatItWasNotPolledAbout` fails if the course is not compared.
+and `sim.TestBugALeaderThatPolledNobodyHidesALateWatermark`. `sim.TestNoServerUndoesASetBackThatItWasNotPolledAbout` fails if the server takes nothing off.
 
-**Cost.** One new field in polls and two in the record. An advance that makes up over 0.1 s first reads two keys from etcd. With no leader, a read of overdue cells now waits for as long as etcd's news is over a second late.
-A server still counts from the arrival if its last poll was an older master's, or if the course changed and the leader died before it polled that server. It then has no time that it may trust.
+**Cost.** Two new fields in polls and three in the record. An advance that makes up over 0.1 s first reads two keys from etcd. With no leader, a read of overdue cells now waits for as long as etcd's news is over a second late.
+A server still counts from the arrival during an upgrade from an older master. So it does if a leader began a new course, as after an outage with no witness, and died before it polled that server.
+It then has no time that it may trust but the watermark.
+And if such a leader had moved the time forward, the server misses that much of a delay (`sim.TestBugAnUnheardStepForwardHidesALateWatermark`, an expected failure). To add the step would expire cells early
+if the witnesses' uptimes had stood still and the server's clock were fast, so it was not done.
 
-## The two cases that are left
+## The other two cases
 
 **A fast clock that is gone.** A fix was tried. The suspicion recorded how far ahead that clock was, and an outage of under half of that counted towards the cells' age. It passed the marked test and B26's tests of smaller leaps.
 But it deleted a live cell in `sim.TestACellOutlivesARebootThatSetsTheClocksAfterAFastOneHasGone`, three times in three, so it was dropped. That test differs from the marked one in one thing:

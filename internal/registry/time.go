@@ -30,11 +30,11 @@ type Time struct {
 	Lead int64 `json:",omitzero"`
 	// Witnesses gives, for a few machines' hosts and boot IDs, a time that had surely come when they booted.
 	Witnesses map[string]int64 `json:",omitzero"`
-	// Course changes whenever the watermark departs from elapsed time, or may have. While it is that of a server's
-	// last poll, the poll's watermark plus elapsed time is what a leader would publish. Older leaders drop it.
-	Course int64 `json:",omitzero"`
-	// CourseLead is how far ahead of Proven the watermark would be, had it gone by elapsed time since the Course began.
-	CourseLead int64 `json:",omitzero"`
+	// Course names a clock that goes by elapsed time alone, and which leaders hand on if a witness lets them. Older leaders drop it.
+	// By it a server can tell how far the watermark has been moved since its last poll, other than by the passing of time.
+	Course     int64 `json:",omitzero"`
+	CourseLead int64 `json:",omitzero"` // How far that clock is ahead of Proven.
+	Departure  int64 `json:",omitzero"` // How far the watermark that is due is ahead of that clock.
 
 	// Resumed is the Suspicion that there would be if the clocks had been wrong ever since the last outage that had no witness.
 	// It is zero once a leap has been taken.

@@ -70,14 +70,25 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 type polledTime struct {
 	clock.Sample
 	ago time.Duration
-	// due is what its master would publish by now, but not beyond the clock. It is zero if that master is too old, or etcd has another course.
+	// due is what a master would publish by now, but not beyond the clock. It is zero if the poll does not show that.
 	due int64
+}
+
+// correction is what the record of the time has said of one poll.
+type correction struct {
+	poll      clock.Sample
+	course    int64
+	departure int64
 }
 
 func (s *server) lastPoll() (poll polledTime) {
 	poll.Sample, poll.ago = s.time.Latest()
-	if poll.Course != 0 && poll.Watermark != s.watermark.disowned.Load() {
-		poll.due = min(poll.Watermark+poll.ago.Microseconds(), s.Clock.Wall())
+	due, known := poll.Watermark+poll.ago.Microseconds(), poll.Course != 0
+	if c := s.watermark.corrected.Load(); c != nil && c.poll == poll.Sample {
+		due, known = due+min(c.departure-poll.Departure, 0), known && c.course == poll.Course
+	}
+	if known {
+		poll.due = min(due, s.Clock.Wall())
 	}
 	return poll
 }
@@ -92,24 +103,24 @@ func (s *server) latenessWithoutLeader(published []registry.Watermark) time.Dura
 	return time.Duration(min(max(poll.due-published[0].Micros, 0), pollStale.Microseconds())) * time.Microsecond
 }
 
-// makeUpLateness takes a time that had surely come by some moment, and returns a later one if the last poll proves it. It does so only
-// if etcd has that poll's course: otherwise a leap was never published, or a master has since thought better of the time.
+// makeUpLateness takes a time that had surely come by some moment, and returns a later one if the last poll proves it.
+// It asks etcd first, since the poll may tell of a leap that was never published, or a master may since have set the time back.
 // A master that publishes after this look makes the advance fail.
 func (s *server) makeUpLateness(ctx context.Context, micros int64, at time.Time) (int64, time.Time) {
-	poll := s.lastPoll()
-	now := time.Now()
-	if poll.due <= micros+(now.Sub(at)+watermarkSlip).Microseconds() {
+	later := func(poll polledTime) bool { return poll.due > micros+(time.Since(at)+watermarkSlip).Microseconds() }
+	asked := s.lastPoll()
+	if !later(asked) {
 		return micros, at
 	}
 	record, err := s.Registry.Time(ctx)
 	if err != nil {
 		return micros, at
 	}
-	if record.Course != poll.Course {
-		s.watermark.disowned.Store(poll.Watermark)
-		return micros, at
+	s.watermark.corrected.Store(&correction{asked.Sample, record.Course, record.Departure})
+	if poll := s.lastPoll(); poll.Sample == asked.Sample && later(poll) {
+		return poll.due, time.Now()
 	}
-	return poll.due, now
+	return micros, at
 }
 
 // watermarkPatience is short for the catalog's first server, and for one that made the last publication in its place.

@@ -213,7 +213,7 @@ type watermark struct {
 	published *registry.Mirror[registry.Watermark]
 	told      atomic.Pointer[registry.Watermark] // The newest that came with tablets. It may be ahead of published.
 	heard     atomic.Pointer[arrival]            // The latest of published.
-	disowned  atomic.Int64                       // The watermark of a poll whose course was found not to be etcd's.
+	corrected atomic.Pointer[correction]
 }
 
 func (w *watermark) newest() (newest registry.Watermark) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 // requireTimelyReadings reads cells that expire all the time. No read may return one that is overdue, or lack one that is live.
@@ -76,6 +77,11 @@ func TestBugASlowClockHoldsTheWatermarkBackWithoutALeader(t *testing.T) {
 
 // B38. The time was an hour ahead. The servers' clocks still are, and no poll tells them that the watermark has been set back.
 func TestNoServerUndoesASetBackThatItWasNotPolledAbout(t *testing.T) {
+	t.Run("by the same leader", func(t *testing.T) { afterAnUnheardSetBack(t, false) })
+	t.Run("by the next", func(t *testing.T) { afterAnUnheardSetBack(t, true) })
+}
+
+func afterAnUnheardSetBack(t *testing.T, failover bool) {
 	onClocks(t, calm(), func(v *versions) {
 		skew(time.Hour, v.servers...)
 		setClocks := skew(time.Hour, slices.Concat(v.masters, v.stores)...)
@@ -83,7 +89,10 @@ func TestNoServerUndoesASetBackThatItWasNotPolledAbout(t *testing.T) {
 		v.requireBackup(false)
 		defer v.Cut(hostsOf(v.masters...), hostsOf(v.servers...))()
 		setClocks()
-		v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now()))
+		if failover {
+			(&stage{trial: v.trial}).killMasters()()
+		}
+		v.eventually(serviceLimit, func(ctx context.Context) error { return v.admin.ConfirmTime(ctx, time.Now()) })
 		defer (&stage{trial: v.trial}).killMasters()()
 		time.Sleep(20 * time.Second)
 		watermark, err := v.registry.Watermark(v.ctx)
@@ -110,7 +119,22 @@ func TestACellOutlivesARebootThatSetsTheClocksAfterAFastOneHasGone(t *testing.T)
 }
 
 // B38. The last leader published the time, and died before any server had heard from it.
+// It may also have found the clocks set back.
 func TestBugALeaderThatPolledNobodyHidesALateWatermark(t *testing.T) {
+	for _, step := range []time.Duration{0, -1500 * time.Millisecond} {
+		t.Run(step.String(), func(t *testing.T) { afterALeaderThatPolledNobody(t, step) })
+	}
+}
+
+// What is left of B38. That leader had followed the clocks forward, which the servers do not take from its record.
+func TestBugAnUnheardStepForwardHidesALateWatermark(t *testing.T) {
+	if testkit.KnownBug(t, 38) {
+		return
+	}
+	afterALeaderThatPolledNobody(t, 1500*time.Millisecond)
+}
+
+func afterALeaderThatPolledNobody(t *testing.T, step time.Duration) {
 	onClocks(t, calm(), func(v *versions) {
 		v.createFleeting()
 		v.putFleeting()
@@ -119,6 +143,7 @@ func TestBugALeaderThatPolledNobodyHidesALateWatermark(t *testing.T) {
 		before, err := v.registry.Time(v.ctx)
 		v.must(err)
 		defer v.Cut(hostsOf(v.masters...), hostsOf(v.servers...))()
+		skew(step, v.nodes()...)
 		restart()
 		v.eventually(serviceLimit, func(ctx context.Context) error {
 			if now, err := v.registry.Time(ctx); err != nil || now.At == before.At {
@@ -133,7 +158,7 @@ func TestBugALeaderThatPolledNobodyHidesALateWatermark(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		for range 5 {
 			v.putFleeting()
-			time.Sleep(3500 * time.Millisecond)
+			time.Sleep(3500*time.Millisecond + max(-step, 0)) // The watermark goes by the clocks, and the timestamps do not go back.
 			v.requireFleeting(0, "well after it has expired")
 		}
 	})

@@ -25,8 +25,9 @@ type Sample struct {
 	CoveredFrom int64 `cbor:",omitempty"`
 	// Watermark is the GC watermark that the master would publish now. It is not in etcd yet, so no cell may be hidden by it.
 	Watermark int64 `cbor:",omitempty"`
-	// Course names the stretch of time in which Watermark has kept pace with elapsed time. See registry.Time.Course.
-	Course int64 `cbor:",omitempty"`
+	// Course and Departure are as in registry.Time.
+	Course    int64 `cbor:",omitempty"`
+	Departure int64 `cbor:",omitempty"`
 	// After is a result of the receiver's Follower.Elapsed that the master had before it
 	// took the sample, or zero. It bounds the time that the sample has been on its way.
 	After time.Duration `cbor:",omitempty"`

@@ -57,7 +57,7 @@ type Service struct {
 	stored   registry.Suspicion // The latest that etcd is known to have.
 
 	storedSetBacks int   // How many of judge.setBacks etcd is known to have.
-	courseOrigin   int64 // The watermark that was due less the uptime, when judge.Course began.
+	courseOrigin   int64 // The clock of judge.Course less the uptime.
 }
 
 // reading is what a node's wall clock said.
@@ -143,21 +143,21 @@ func Start(term *lead.Term, name, addr string, machine clock.Machine, servers *r
 	return s, nil
 }
 
-// keepCourse goes on with the last leader's Course if a witness shows where that has got to, and else ends it.
+// keepCourse goes on with the last leader's Course if a witness shows where that has got to, and else begins one.
 // A server that this leader does not live to poll can then still tell that a watermark is late.
 func (s *Service) keepCourse(last registry.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	j := s.judge
-	var moved []int64 // How much further than elapsed time Proven has gone.
-	for boot, booted := range j.Witnesses {
-		if before, known := last.Witnesses[boot]; known {
-			moved = append(moved, booted-before)
+	var origins []int64
+	for _, r := range s.readings {
+		if booted, known := last.Witnesses[r.uptime.boot]; known {
+			origins = append(origins, booted+r.uptime.most+last.CourseLead)
 		}
 	}
-	j.Course = 0
-	if len(moved) > 0 && !j.Gap && !last.Gap {
-		j.Course, s.courseOrigin = last.Course, j.Proven-slices.Min(moved)+last.CourseLead-j.At.Elapsed.Microseconds()
+	if j := s.judge; len(origins) == 0 || last.Course == 0 || last.Gap { // In a Gap, witnesses need not keep step with Proven.
+		j.Course, s.courseOrigin = rand.Int64(), j.Proven-j.At.Elapsed.Microseconds()
+	} else {
+		s.courseOrigin = slices.Max(origins) // An error this way only makes cells expire late.
 	}
 }
 
@@ -174,10 +174,8 @@ func bootAt(addr, boot string) string { return hostOf(addr) + " " + boot }
 func (s *Service) current() *judge {
 	j := s.judge
 	j.advance(s.uptime())
-	if origin := j.due() - j.At.Elapsed.Microseconds(); j.Course == 0 || abs(origin-s.courseOrigin) > maxOffset/2 {
-		j.Course, s.courseOrigin = rand.Int64(), origin
-	}
-	j.CourseLead = s.courseOrigin + j.At.Elapsed.Microseconds() - j.Proven
+	course := s.courseOrigin + j.At.Elapsed.Microseconds()
+	j.CourseLead, j.Departure = course-j.Proven, j.due()-course
 	return j
 }
 
@@ -187,7 +185,7 @@ func (s *Service) Sample() clock.Sample {
 	defer s.mu.Unlock()
 	j := s.current()
 	sample := j.sample()
-	sample.Watermark, sample.Course = j.due(), j.Course
+	sample.Watermark, sample.Course, sample.Departure = j.due(), j.Course, j.Departure
 	if j.Suspicion.From == s.stored.From {
 		sample.CoveredFrom = s.stored.From
 	}
