@@ -104,3 +104,8 @@ To make the read wait would pass neither. Of a late cell and a lost one, we keep
 
 **The lone machine.** The argument stands for what a machine knows by itself. Two outside witnesses were considered. A client's clock is often the same clock, and Bigtable's requests do not carry it.
 The kernel's flag that NTP has set the clock says nothing where there is no NTP, and where there is, it would let one wrong source delete every cell, which P37 forbids.
+
+## The promise check after that fix
+
+Seed 82002 was run again with storms alone, `RATE=0` and three cores that other tests shared: 13 storms and a power cut in 369 s. P35 and P74 held. P21 did not: one `Apply` had not returned 2 s after its context ended.
+The fix changes no code in the client, and the cause was not established.
