@@ -108,4 +108,4 @@ The kernel's flag that NTP has set the clock says nothing where there is no NTP,
 ## The promise check after that fix
 
 Seed 82002 was run again with storms alone, `RATE=0` and three cores that other tests shared: 13 storms and a power cut in 369 s. P35 and P74 held. P21 did not: one `Apply` had not returned 2 s after its context ended.
-The fix changes no code in the client, and the cause was not established.
+The stacks show calls in `late.Attempt.Outlast`, which waits for an attempt to run out if it cannot be called off. This fix does not touch that, and it was not followed further.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -146,10 +147,11 @@ func afterALeaderThatPolledNobody(t *testing.T, step time.Duration) {
 		skew(step, v.nodes()...)
 		restart()
 		v.eventually(serviceLimit, func(ctx context.Context) error {
-			if now, err := v.registry.Time(ctx); err != nil || now.At == before.At {
-				return fmt.Errorf("no master has published the time: %v", err)
+			now, err := v.registry.Time(ctx)
+			if err == nil && now.At == before.At {
+				return errors.New("no master has published the time")
 			}
-			return nil
+			return err
 		})
 		defer (&stage{trial: v.trial}).killMasters()()
 		for _, n := range v.servers {
