@@ -22,11 +22,14 @@ With fewer than five voters, a change of members does not matter. A leader that 
 It also still rejoins, and has no vote for about a second, if its folder is damaged, if its log conflicts with the leader's in more than eight uncommitted entries, or ends before every other member's last snapshot, if it has moved, if the members have changed while it was off and are five or more,
 or if the leader runs an earlier version. A second failure in that second still needs `recover-master`, which now takes the data that is aside unless the new data is a voter's.
 
+`recover-master` removes the file `place`, so the folder is at home where it next starts. The original of such a copy has none of the members that join later, and they refuse its earlier run (B116).
+A folder that has merely moved still rejoins. The runs alone might do for that, but members of earlier versions refuse none, so the check of the place stays.
+
 ## Test
 
 `accidents.TestBugRestartedMasterHasGivenUpItsVote`, `TestBugRecoverMasterFailsOnAFolderThatWasCatchingUp` and `TestOnlyAnOldMasterGivesUpItsVote`.
 A sound master no longer reaches the state that the second is about, so `etcd.TestRecoveryTakesTheDataThatIsAside` makes it by hand.
-`accidents.TestBugMasterThatMissedAChangeOfMembersGivesUpItsVote` covers a change of members. `TestBugMasterInANewPlaceGivesUpItsVote` is expected to fail, and shows what is left. Before changes of members were covered, in 8 runs of two minutes of random kills and pauses,
+`accidents.TestBugMasterThatMissedAChangeOfMembersGivesUpItsVote` covers a change of members, and `etcd.TestBugARecoveredCopyGivesUpItsVote` a recovered copy. `TestBugMasterInANewPlaceGivesUpItsVote` is expected to fail, and shows what is left. Before changes of members were covered, in 8 runs of two minutes of random kills and pauses,
 3 of 192 returns to a quorum still gave up the vote.
 
 ## Cost
@@ -44,4 +47,4 @@ A third reviewer broke the rule for a changed list. A copy of a lone master's fo
 A fourth tried a copy made just after the second member got its vote, whose database has that change while its log does not say that it is committed. That member did not lead alone: it waited, and then rejoined.
 `TestAnEntryOfTheSameTermWithOtherDataIsAnotherHistory` is as strict as at b563722. Its two checks are kept, with the most lenient value of the new argument, and two are added.
 
-The promise check met what is left with seed 82001: `etcd.Recover` keeps the file `place`, so a recovered copy counts as moved until its first rejoin. `Recover` could remove that file; this has not been tried.
+The promise check met what is left with seed 82001: `etcd.Recover` kept the file `place`, so a recovered copy counted as moved until its first rejoin. See "Fix".

@@ -61,3 +61,29 @@ func (c *trio) lead(i int) {
 		return server.MoveLeader(ctx, uint64(server.Leader()), uint64(server.MemberID()))
 	}))
 }
+
+// B68: a copy that had been through Recover counted as moved, however long it had served.
+func TestBugARecoveredCopyGivesUpItsVote(t *testing.T) { // Not parallel: a process has only one raftStatus.
+	c := planTrio(t, nil)
+	first := c.configs[0]
+	c.configs[0] = c.alone(0)
+	c.start(0)
+	c.stop(0)
+	_, err := Recover(c.ctx, first.Name, first.Dir, false, func(kv.Store) error { return nil })
+	must(t, err)
+	first.Place, c.configs[0].Place = "another machine", "another machine"
+	c.start(0)
+	for i := 1; i < 3; i++ {
+		c.configs[i].Founding, c.configs[i].Join = nil, true
+		c.start(i)
+	}
+	c.lead(2)
+	c.write(0, 1)
+	before := c.members[0].etcd.Server.MemberID()
+	c.stop(0)
+	c.configs[0] = first
+	c.start(0)
+	if c.members[0].etcd.Server.MemberID() != before {
+		t.Error("it has given up its vote, and rejoined")
+	}
+}
