@@ -44,5 +44,18 @@ Cost: the value has about 3 KB. It is written at each roll, sent with each stamp
 
 Another reviewer had twelve nodes race for 53,060 stamps, with random delays, while the timeline ended 83 times. Each stamp followed its change and was held, and none was refused as lost.
 
-Still open: after a small bump, 512 stamps are written before any storage node that has the lost one reaches etcd (`registry.TestBugManyStampsHideALostOne`, an expected failure). And two marks are equal once in 65,535 times.
-A list without an end would grow with every roll. To refuse stamps while it is full would stop all logs whenever the storage nodes miss etcd.
+## Many stamps
+
+After a small bump, 512 rolls still hid the loss if no storage node that had the lost stamp reached etcd meanwhile. A list of all stamps would grow with every roll.
+
+The stamp's value now also lists the last stamp of each writer. A mark has 32 random bits for its writer, above its own 16. A writer adds a stamp only to records in which its previous one is its last.
+If they lack that, or its write had no answer, the process goes on as a new writer. So records with a writer's stamp have all its earlier ones, and no number of rolls hides a loss.
+A process has as many writers as it has made stamps at once. The list of recent stamps stays, for a machine whose memory goes back together with the records.
+
+Tests: `registry.TestBugManyStampsHideALostOne`, which was an expected failure, and `TestAWriterDoesNotHideItsOwnLostStamp`. `TestStampsOfWritersThatAreNoLongerListedAreHeld` looks for false alarms.
+
+Cost: about 12 bytes for each writer, so up to 6 KB more in the stamp's value, and in each of eight timelines of the history. A longer number in the `seen` file. No more calls. Speed was not measured.
+
+Still open: the list has 512 writers. After a small bump, more than that many write a stamp before any storage node that has the lost one reaches etcd (`registry.TestBugManyWritersHideALostStamp`, an expected failure).
+That takes as many starts of a process, failed writes or stamps at once. A list without an end would grow with every start, and every node reads it again and again.
+To drop a writer only when every storage node has passed it would close this. It needs a record of each node's position in etcd, and was not tried.

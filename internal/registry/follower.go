@@ -100,6 +100,7 @@ type Follower struct {
 	told    atomic.Pointer[timeline.Position] // Nil, or the latest that Registry.Remember was given.
 	written atomic.Pointer[timeline.Position] // Nil, or the latest that has been written to the node's disk.
 	saver   atomic.Pointer[saver]             // Nil unless the node keeps a copy of the records.
+	writers writers                           // Of stamps.
 	saves   atomic.Bool                       // SaveRecords has been called.
 }
 

@@ -7,8 +7,8 @@ package registry
 import (
 	"context"
 	"errors"
-	"math"
-	"math/rand/v2"
+	"slices"
+	"sync"
 
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/kv"
@@ -31,6 +31,47 @@ func quietOf(stamp kv.Entry) timeline.Quiet {
 		return timeline.Quiet{}
 	}
 	return record.With(int64(stamp.Revision), record.Mark)
+}
+
+// writer is the last of a series of stamps, each of which was added to records that had the one before. It is zero before the first.
+type writer struct {
+	revision kv.Revision
+	mark     timeline.Mark
+}
+
+func (w writer) nextMark() timeline.Mark {
+	if w.revision == 0 {
+		return timeline.NewMark()
+	}
+	return w.mark.Next()
+}
+
+// writers has those of a process that no call is using. There are several, so that no call waits for another.
+type writers struct {
+	mu   sync.Mutex
+	idle []writer
+}
+
+// take returns a writer that may add to the records as of a revision. It forgets those whose last stamp they lack.
+func (ws *writers) take(records timeline.Quiet, at kv.Revision) writer {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	for i, w := range slices.Backward(ws.idle) {
+		if w.revision > at { // Another call has just used it.
+			continue
+		}
+		ws.idle = slices.Delete(ws.idle, i, i+1)
+		if records.IsWritersLast(int64(w.revision), w.mark) {
+			return w
+		}
+	}
+	return writer{}
+}
+
+func (ws *writers) release(w writer) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.idle = append(ws.idle, w)
 }
 
 // Stamp returns a Position that comes after every change that was made before the call. It is zero if the registry has no Follower.
@@ -66,7 +107,7 @@ func (r *Registry) stampAfter(ctx context.Context, s *standing) (kv.Entry, error
 	if len(found) > 0 {
 		last = found[0]
 	}
-	next := stampRecord{Quiet: quietOf(last), Mark: 1 + rand.N[timeline.Mark](math.MaxUint16)}
+	next := stampRecord{Quiet: quietOf(last)}
 	if int64(last.Revision) < s.seen.Stamp || next.Excludes(s.seen) {
 		// An outside etcd has been restored with a higher revision. A new stamp would hide that from the storage nodes.
 		r.follower.recheck.Raise()
@@ -78,8 +119,15 @@ func (r *Registry) stampAfter(ctx context.Context, s *standing) (kv.Entry, error
 	}
 	// The first condition puts the stamp inside the timeline. Another change may land just after its timeline has ended.
 	// The second keeps the list whole.
+	previous := r.follower.writers.take(next.Quiet, now)
+	next.Mark = previous.nextMark()
 	op := put(stampKey, next)
 	revision, err := r.kv.Txn(ctx, []kv.Unchanged{in.unchanged, {Key: stampKey, Revision: last.Revision}}, op)
+	if err == nil && revision != 0 { // After an error the writer cannot know its last stamp, and ends.
+		r.follower.writers.release(writer{revision, next.Mark})
+	} else if err == nil && previous.revision != 0 {
+		r.follower.writers.release(previous)
+	}
 	if err != nil || revision != 0 {
 		return kv.Entry{Key: stampKey, Value: op.Value, Revision: revision}, err
 	}

@@ -69,16 +69,62 @@ func TestLaterStampsDoNotHideALostOne(t *testing.T) {
 	}
 }
 
-// What is left of B21: no storage node that knows better reaches etcd until the list of stamps has moved on.
+// B21: no storage node that knows better reaches etcd until the list of stamps has moved on.
 func TestBugManyStampsHideALostOne(t *testing.T) {
-	if testkit.KnownBug(t, 21) {
-		return
-	}
 	restored, lost := stamper(t), mustStamp(t, stamper(t))
 	raiseRevision(t, restored, 10)
 	for range timeline.RecentStamps {
 		mustStamp(t, restored)
 	}
+	if holds(t, restored, lost) {
+		t.Error("the records pass for having the lost stamp")
+	}
+}
+
+// The process that wrote the lost stamp goes on. It has seen nothing of that stamp but the answer to its write.
+func TestAWriterDoesNotHideItsOwnLostStamp(t *testing.T) {
+	r := stamper(t)
+	kept := mustStamp(t, r)
+	snapshot, err := r.kv.Get(t.Context(), stampKey)
+	testkit.Check(t, err)
+	lost := mustStamp(t, r)
+	restored := stampRecord{Quiet: quietOf(snapshot), Mark: timeline.NewMark()} // With another node's first stamp since.
+	_, err = r.kv.Txn(t.Context(), nil, put(stampKey, restored))
+	testkit.Check(t, err)
+	for range 2 * timeline.RecentStamps {
+		mustStamp(t, r)
+	}
+	if holds(t, r, lost) || !holds(t, r, kept) {
+		t.Errorf("the records have the lost stamp: %t; the one before it: %t", holds(t, r, lost), holds(t, r, kept))
+	}
+}
+
+// stampAfterRestarts returns the stamps of so many processes, which write one each.
+func stampAfterRestarts(t *testing.T, r *Registry, processes int) (stamps []timeline.Position) {
+	for range processes {
+		r.follower.writers.idle = nil
+		stamps = append(stamps, mustStamp(t, r))
+	}
+	return stamps
+}
+
+func TestStampsOfWritersThatAreNoLongerListedAreHeld(t *testing.T) {
+	r := stamper(t)
+	for _, stamp := range append([]timeline.Position{mustStamp(t, r)}, stampAfterRestarts(t, r, timeline.RecentWriters+10)...) {
+		if !holds(t, r, stamp) {
+			t.Fatalf("sound records lack stamp %d", stamp.Stamp)
+		}
+	}
+}
+
+// What is left of B21: no storage node that knows better reaches etcd until the list of writers has moved on.
+func TestBugManyWritersHideALostStamp(t *testing.T) {
+	if testkit.KnownBug(t, 21) {
+		return
+	}
+	restored, lost := stamper(t), mustStamp(t, stamper(t))
+	raiseRevision(t, restored, 10)
+	stampAfterRestarts(t, restored, timeline.RecentWriters+1)
 	if holds(t, restored, lost) {
 		t.Error("the records pass for having the lost stamp")
 	}

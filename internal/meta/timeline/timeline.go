@@ -138,7 +138,8 @@ func (h History) Stamped(stamp int64, quiet Quiet) History {
 		h.Past = slices.Clone(h.Past)
 		h.Past[last].Stamp, h.Past[last].Quiet = max(stamp, 1), quiet
 		if last >= listedTimelines {
-			h.Past[last-listedTimelines].Quiet.Recent = ""
+			old := &h.Past[last-listedTimelines].Quiet
+			old.Recent, old.Writers = "", ""
 		}
 	}
 	return h
