@@ -38,11 +38,21 @@ in which each member starts. That is the likely cause; the failure did not come 
 
 The eras were read by a third reviewer, who found nothing beyond what is left below. No wrong clock was tried again.
 
-## What is left
+## A wrong clock that the old disks have forgotten
 
-If the start with the wrong clock is one that the old disks have forgotten, the member that hung has the later term. It wakes, wins an election, and answers from its own records:
-`etcd.TestBugOldMembersHaveForgottenAClockThatWasAhead` is an expected failure. With eras, that includes a clock which was so far behind that it began one. And a clock that was under a minute ahead lets a term be used again within that minute.
-Nodes that follow the new timeline do not use that member, since it lacks the key that their calls require.
+The member that hung then had the later term. It woke, won an election, and answered from its own records. No choice of term cures that: the old disks cannot know how high the forgotten one was.
 
-No choice of term cures this: the old disks cannot know how high the forgotten one was. Members would have to compare their logs before they exchange Raft's messages.
-That was not written, since etcd shows its log only by a read of the files, and old masters must still form a quorum with a newer one (B17).
+So members now look for the fork itself (`kv/etcd/forks.go`). One that has started without a quorum of others commits a key with the number of its run before it serves. That is its claim: the run, a revision and a term.
+A member that serves, has applied that revision or a later term, and lacks the key is on the other side of a fork. One that is only behind has applied neither.
+The claimant tells the others until each has answered, and a member that serves compares claims once before it takes a run's requests. Two that have forked refuse each other.
+One that lacks the claims of most voters starts again, and so gives up its records only if the storage nodes have confirmed the others'.
+
+Tests: `etcd.TestBugOldMembersHaveForgottenAClockThatWasAhead`, which was an expected failure, and `TestBugAMemberThatWasCutOffLeadsAcrossAFork`. `TestAMemberThatIsOnlyBehindHasNotForked` looks for false alarms.
+That test found a fault in the first version: the key had no checksum, so each member took its database for damaged at its next start.
+
+Cost: a key for each master's name, outside Tern's prefix, and the path `/tern/claim` at the peer port. Such a start makes one more write, and waits up to 0.3 s for a frozen member.
+The first request of each run waits for one call back, for up to 1 s. Not measured. Members of earlier versions neither make nor judge claims.
+
+Limits, which no test shows: two members are not kept apart if the call back fails, until the claimant's next try a second later. A member that is starting, or whose database was too full for the key, has no claim.
+And one that is behind in a term that was used again is found only if it has reached the claim's revision when they compare.
+This part has had no second review.

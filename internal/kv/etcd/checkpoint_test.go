@@ -257,9 +257,6 @@ func TestBugOldMembersUseATermAgainAfterAClockWasAhead(t *testing.T) {
 // The same, but the clocks were ahead only at a start that the copies have forgotten.
 func TestBugOldMembersHaveForgottenAClockThatWasAhead(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 114) {
-		return
-	}
 	oldMembersGoOn(t, time.Time{}, time.Now().Add(24*time.Hour))
 }
 

@@ -170,8 +170,9 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	}
 	starting, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
+	reportStuck := sync.OnceFunc(func() { abandon(errLeftOut); close(m.stuck) })
 	if err == nil {
-		m.etcd.Server.GoAttach(func() { m.noticeStuck(ctx, func() { abandon(errLeftOut); close(m.stuck) }) }) // It reads the database.
+		m.etcd.Server.GoAttach(func() { m.noticeStuck(ctx, reportStuck) }) // It reads the database.
 	}
 	if err == nil && m.unconfirmed {
 		err = c.Resumed(starting, m.inProcess())
@@ -183,6 +184,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 		m.Close()
 		return nil, cmp.Or(context.Cause(starting), err)
 	}
+	m.ports.beginClaims(starting, m.etcd.Server, c.Name, fromOwnData && !how.keepsVote, reportStuck)
 	m.admitted.Store(true)
 	return m, discard(c.asideDir())
 }

@@ -35,6 +35,7 @@ type ports struct {
 	peerHost     string        // The name by which the other members call this one.
 	client, peer net.Listener
 	runs         *runs
+	forks        forks
 	releasePair  func() // Frees the certificate with which the member calls its peers.
 	// neverLeads closes the peer port to Raft's messages. The member then hears only from members whose
 	// ports are open, over connections that it makes itself, and two such members cannot elect each other.
@@ -130,6 +131,13 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			return
 		}
 		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && p.runs.refuse(w, r, e.Server, p.certs) {
+			return
+		}
+		if r.URL.Path == claimPath {
+			p.serveClaim(w, r, e.Server)
+			return
+		}
+		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && p.refuseForked(w, r, e.Server) {
 			return
 		}
 		if p.neverLeads.Load() && (r.URL.Path == rafthttp.RaftPrefix || strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix)) {
