@@ -65,3 +65,9 @@ A node no longer reads two keys for each mark. It lists all ends and incarnation
 and `TestTheEndsThatWereRecordedLastAreKept` have the logs of 600 servers, in an etcd in memory. No real cluster of that size was run.
 
 **Cost.** After a restart of the whole cluster, a client waits for the logs of all the servers that it has used, and up to 0.5 s more. The limit is still 20 s. Each of its questions then carries all its marks. Speed was not measured.
+
+**Second review.** It held. A client of 13 servers wrote, incremented, scanned and used bulk writers through 120 restarts in the simulation: one or two power cuts, the masters alone, the masters with most servers,
+and a server that stayed off. It refused nothing, and could read every server again within 2 s. With real processes, an import by this version and one by 7b6468c ran through four kills of every node, one of them an upgrade from 7b6468c. Both wrote all 550 rows.
+The stale entries of a node's list and the trimming of `ends/` were only read.
+
+With the third cause put back, the simulation's test failed only 2 of 20 times. `locate.TestNoRowIsSentInATimelineThatIsNotChecked` now shows that cause without a race.

@@ -29,4 +29,4 @@ The test fails on the code before the fix. The rest was by reading only: a serve
 So if those and the given addresses all went away, a client never found a server that had been slow once, though it still ran. Before the fix it would have.
 
 The fourth place now goes to a silent server, if there is one (`locate.TestBugAServerThatWasSilentOnceIsNeverAskedAgain`, which failed before). That costs a question only after three servers have failed to answer it.
-Nobody else has reviewed this change.
+Another reviewer read this change, saw its test fail without it, and found nothing.
