@@ -36,3 +36,12 @@ To let them all wait would hold the room that writes to other rows need, which w
 
 **Cost.** While large writes try for a row that is held for long, they hold room for up to a tenth of the time (`TestLargeWritesWaitForAStuckRowATenthOfTheTimeAtMost`). Other writes can then wait 0.4 s for it.
 The turn is a chance, and no place in a queue. It succeeds only if the row is released within those 0.4 s, so behind updates of many seconds each, a large write can still reach its deadline first.
+
+**Second review.** The test of the fix fails without it. But the bug is **still open** for slower updates. One writer with a deadline of a minute tried 200 times behind each kind, on a fake clock. So many missed it:
+
+| each update takes | 1 s | 2 s | 3 s | 5 s | 10 s | 25 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| a large write | 0 | 1 | 29 | 18 | 101 | 200 |
+| a small write | 0 | 0 | 0 | 0 | 0 | 51 |
+
+`lane.TestBugVerySlowUpdatesOfARowStarveItsLargeWrites` is an expected failure. The refused writes are not applied. A cure needs a place in the row's queue that outlives its call, and was not tried.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 // holdRow takes a row, keeps it for some time, and lets it go.
@@ -26,10 +27,22 @@ func holdRow(ctx context.Context, l *Lane, d time.Duration, bulky bool) error {
 }
 
 // B89: one caller's updates take a second each, as on a row in a slow bucket. The others try again as a client does.
-func TestSlowUpdatesOfARowDoNotStarveItsOtherWriters(t *testing.T) { writeAmongSlowUpdates(t, false) }
+func TestSlowUpdatesOfARowDoNotStarveItsOtherWriters(t *testing.T) {
+	writeAmongSlowUpdates(t, time.Second, false)
+}
 
 // A large write that waited only in the first 0.4 s of an update would always give up before that ends.
-func TestBugSlowUpdatesOfARowStarveItsLargeWrites(t *testing.T) { writeAmongSlowUpdates(t, true) }
+func TestBugSlowUpdatesOfARowStarveItsLargeWrites(t *testing.T) {
+	writeAmongSlowUpdates(t, time.Second, true)
+}
+
+// A turn is only a chance. A predicate may take 30 s, and nearly every turn then ends before the row is released.
+func TestBugVerySlowUpdatesOfARowStarveItsLargeWrites(t *testing.T) {
+	if testkit.KnownBug(t, 89) {
+		return
+	}
+	writeAmongSlowUpdates(t, 25*time.Second, true)
+}
 
 // While they wait, they hold room that writes to other rows need.
 func TestLargeWritesWaitForAStuckRowATenthOfTheTimeAtMost(t *testing.T) {
@@ -58,14 +71,14 @@ func TestLargeWritesWaitForAStuckRowATenthOfTheTimeAtMost(t *testing.T) {
 	})
 }
 
-func writeAmongSlowUpdates(t *testing.T, bulky bool) {
+func writeAmongSlowUpdates(t *testing.T, each time.Duration, bulky bool) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &Lane{locked: map[rowID]*rowLock{}}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		var slow, others sync.WaitGroup
 		slow.Go(func() {
 			for ctx.Err() == nil {
-				_ = holdRow(ctx, l, time.Second, false)
+				_ = holdRow(ctx, l, each, false)
 				time.Sleep(time.Microsecond)
 			}
 		})
