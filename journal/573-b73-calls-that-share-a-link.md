@@ -32,4 +32,11 @@ Each call may send 64 KiB before it is let in. Those bytes counted towards the s
 
 A piece of a request is now also excused until 64 MiB have crossed, which is all that one connection's calls can send unasked. The connection must still move 8 MiB/s.
 `admission.TestBugUploadsThatWaitForRoomMakeOthersCountAsStalled` lost all 600 writes before, and `budget.TestACallerIsExcusedOnlyForTheBytesAheadOfIt` is the opposite case. The first case then passed with no hang-up.
-The cost is that a caller who keeps its connection that busy can hold a request's room for up to 8 s for each MiB. Nobody else has reviewed this change.
+The cost is that a caller who keeps its connection that busy can hold a request's room for up to 8 s for each MiB.
+
+**Still open.** A third reviewer turned that cost into a stop. One caller sends 160 KiB/s of a write of 16 MiB, and 9 MiB/s of frames that mean nothing. A write of 100 KiB on a new connection is then refused after 30 s
+(`admission.TestBugAnUploaderThatTricklesOnABusyLinkKeepsOthersOut`, an expected failure). Without those frames the caller is cut off, and the write gets in after 20 ms.
+Without the 64 MiB the same attack works too, if the caller also leaves 49 small calls unfinished, since they shrink each share.
+
+No repair was made. Such a caller could as well send real small calls, and would then look like an honest one whose large upload shares a busy link. A limit on a request's whole time would hang up on both.
+The fix stays, since the old bug hit honest clients and this one needs ill will, and a token where tokens are used.
