@@ -37,6 +37,19 @@ The last of these changes was only read, and its test was run again. Nothing was
 A further reviewer ran `compact`, `flush`, `backup create`, `drop-rows`, `split`, `merge`, `move` and `drop` in the simulation, each under 14 faults. Among those were lost and late calls, a lost file,
 two storage nodes off or paused, no catalog, servers that kept crashing, and full disks. All but one ended by themselves.
 
-**What is left** is `compact` while every disk hangs: it was still waiting after five minutes, where the seven others gave up after one (`sim.TestBugACompactionThatHangsCountsAsProgress`, an expected failure).
-The master counts an order to compact as progress for every 10 s that it runs, and each attempt takes longer than that to fail. No fix was tried. The server would have to report
-how far a compaction has got, also one that writes nothing. A mistake there would end sound compactions, while this bug only makes a person wait. `--timeout` bounds the call.
+## A compaction whose attempts all fail
+
+**How it showed.** `compact` was still waiting after five minutes while every disk hung, where the seven others gave up after one.
+
+**Cause.** The master counts an order to compact as progress for every 10 s that it runs, and each attempt took 15 s to fail.
+
+**Fix.** The master also gives up once three or more such attempts in a row have failed with no tablet done, and a minute has passed since the first of them failed (`lead.Attempts`). It never ends an attempt that is running for this reason.
+
+**Test.** `sim.TestBugACompactionThatHangsCountsAsProgress` failed before, and passed 75 of 75 times. The call now ends after 75 s. `TestACallEndsOnlyAfterAMinuteWithoutProgressOrAtItsDeadline` has four more cases.
+In the simulation, a compaction of over four minutes whose server was killed twice succeeded 10 of 10 times. The call gave up within 75 s when reads or writes of files were lost or late,
+and when all storage nodes were paused or their disks hung in the middle of the compaction.
+
+**Cost.** A sound compaction without a deadline now fails if three long attempts in a row are spoiled, as by three crashes of its server. It can be run again.
+The master still trusts an attempt that is running. It waited on when a test blocked the server's own calls so that no deadline could end them. None of the faults above did that.
+
+This change has had no second review.

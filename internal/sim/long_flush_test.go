@@ -10,7 +10,6 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/pushback"
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // A call without a deadline ends after a minute without progress. Each file that a flush has written is progress.
@@ -92,11 +91,8 @@ func TestABackupGivesUpOnMergesThatKeepFailing(t *testing.T) {
 	})
 }
 
-// An order to compact counts as progress for as long as it runs, even if its server can write nothing.
+// B74: an order to compact counts as progress while it runs. A series of them that all fail must not.
 func TestBugACompactionThatHangsCountsAsProgress(t *testing.T) {
-	if testkit.KnownBug(t, 74) {
-		return
-	}
 	s := calm()
 	s.rate = 1
 	onStage(t, s, func(st *stage) {

@@ -13,6 +13,8 @@ const (
 	Patience = time.Minute
 	// busyEvery is how often long work counts as progress. An order that is refused at once never does.
 	busyEvery = Patience / 6
+	// fewFailures is how many long attempts must fail in a row. A crash or a move can spoil one that was sound.
+	fewFailures = 3
 )
 
 var errStalled = errors.New("no progress")
@@ -62,4 +64,27 @@ func Busy(ctx context.Context) (done func()) {
 		}
 	}()
 	return done
+}
+
+// Attempts follows a series of attempts that are Busy, so that those which all fail do not pass for progress. The zero value is ready.
+type Attempts struct {
+	failures int       // Of the long attempts, since any attempt last succeeded.
+	first    time.Time // When the first of those failed.
+}
+
+// Ended ends the call under Patiently, if there is one, once long attempts have kept failing for Patience.
+func (a *Attempts) Ended(ctx context.Context, began time.Time, failed bool) {
+	if !failed {
+		a.failures = 0
+		return
+	}
+	if time.Since(began) < busyEvery {
+		return
+	}
+	if a.failures++; a.failures == 1 {
+		a.first = time.Now()
+	}
+	if timer, found := ctx.Value(progressKey{}).(*time.Timer); found && a.failures >= fewFailures && time.Since(a.first) >= Patience {
+		timer.Reset(0)
+	}
 }

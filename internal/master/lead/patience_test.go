@@ -10,6 +10,22 @@ import (
 	"github.com/terntables/tern/internal/errs"
 )
 
+// attempts makes one attempt for each outcome, of which x is a failure.
+func attempts(each time.Duration, outcomes string) func(context.Context) {
+	return func(ctx context.Context) {
+		var series Attempts
+		for _, outcome := range outcomes {
+			began, done := time.Now(), Busy(ctx)
+			_ = backoff.Sleep(ctx, each)
+			done()
+			if outcome != 'x' {
+				Progress(ctx)
+			}
+			series.Ended(ctx, began, outcome == 'x')
+		}
+	}
+}
+
 func TestACallEndsOnlyAfterAMinuteWithoutProgressOrAtItsDeadline(t *testing.T) {
 	for name, c := range map[string]struct {
 		deadline time.Duration
@@ -28,6 +44,10 @@ func TestACallEndsOnlyAfterAMinuteWithoutProgressOrAtItsDeadline(t *testing.T) {
 			defer Busy(ctx)()
 			_ = backoff.Sleep(ctx, time.Hour+time.Second)
 		}},
+		"attempts that hang and fail":      {want: 15*time.Second + Patience, work: attempts(15*time.Second, "xxxxx")},
+		"two sound attempts that are lost": {want: 3*time.Hour + Patience, work: attempts(time.Hour, "xx.")},
+		"failures between successes":       {want: 6*time.Hour + Patience, work: attempts(time.Hour, "xx.xx.")},
+		"failures within a deadline":       {deadline: time.Hour, want: time.Hour, work: attempts(time.Minute, "xxxxx")},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, began := t.Context(), time.Now()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -127,6 +128,7 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 	todo := keys.Set{within}
 	var overtaken []keys.Range
 	progressed, overdue := false, false
+	var attempts lead.Attempts
 	stopped := func(working bool) error {
 		return &Stopped{Left: keys.NewSet(append(overtaken, todo...)...), Progressed: progressed, Working: working}
 	}
@@ -153,7 +155,7 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 				rows, overtaken = setAsideOvertaken(rows, order, overtaken)
 			}
 			ordered := len(rows)
-			rows, failure = r.Order(ctx, rows, order)
+			rows, failure = r.attempt(ctx, rows, order, &attempts)
 			progressed, overdue = progressed || len(rows) < ordered, overdue || ranOut(order, failure)
 			// Done twice, it would also drop what was written in between.
 			if order.Verb == control.DropRows && errs.Is(failure, errs.Unknown) || errs.KindOf(failure).Final() {
@@ -176,6 +178,16 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 			return todo, stopped(false)
 		}
 	}
+}
+
+// attempt is Order as one of a series. Only a compaction counts as progress while it runs, so only its failures need counting.
+func (r *Roster) attempt(ctx context.Context, rows []catalog.Row, order control.Order, series *lead.Attempts) (left []catalog.Row, failure error) {
+	began := time.Now()
+	left, failure = r.Order(ctx, rows, order)
+	if order.Verb == control.Compact {
+		series.Ended(ctx, began, failure != nil && len(left) == len(rows))
+	}
+	return left, failure
 }
 
 // ranOut reports whether a server has refused a drop because it was not renewed in time. Only the client can give it longer.
