@@ -57,5 +57,11 @@ Tests: `registry.TestBugManyStampsHideALostOne`, which was an expected failure, 
 Cost: about 12 bytes for each writer, so up to 6 KB more in the stamp's value, and in each of eight timelines of the history. A longer number in the `seen` file. No more calls. Speed was not measured.
 
 Still open: the list has 512 writers. After a small bump, more than that many write a stamp before any storage node that has the lost one reaches etcd (`registry.TestBugManyWritersHideALostStamp`, an expected failure).
-That takes as many starts of a process, failed writes or stamps at once. A list without an end would grow with every start, and every node reads it again and again.
+That takes as many servers, starts of a process, failed writes or stamps at once. A list without an end would grow with every start, and every node reads it again and again.
 To drop a writer only when every storage node has passed it would close this. It needs a record of each node's position in etcd, and was not tried.
+
+### Second review of the writers
+
+Three servers, and then 600, raced for about 10,800 stamps on records in memory, while one write in eight was lost, unanswered, late or sent twice. Every stamp was held, before and after the timeline's end, and the value had 8 KB.
+After a small bump, 2,400 stamps by 400 running servers did not hide a lost one. Those of 600 did, with no start of a process, and the README now says so.
+Both tests of the fix fail without the look at the writers. 7b6468c writes no stamp, so no earlier version shortens the list.

@@ -24,4 +24,5 @@ Four more reads of etcd in each of its attempts, while a vote is open.
 
 With real processes, the cluster served again when the storage nodes started 8 s after that master, when one of them stayed off, and when that master was killed six more times, 0.1 to 0.85 s after each start.
 It did not when that master came back on a new disk, since an empty folder names no cluster: `accidents.TestBugVoteThatAMasterOnANewDiskDoesNotCount`.
-Such a master has seen nothing that the others could lack, and now counts too. Nobody else has attacked that change.
+Such a master has seen nothing that the others could lack, and now counts too.
+Another reviewer read that change and found no fault. Its test fails without it. The accidents with wiped, empty and old masters, and with another cluster's folder, passed.

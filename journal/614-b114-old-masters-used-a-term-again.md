@@ -51,8 +51,26 @@ Tests: `etcd.TestBugOldMembersHaveForgottenAClockThatWasAhead`, which was an exp
 That test found a fault in the first version: the key had no checksum, so each member took its database for damaged at its next start.
 
 Cost: a key for each master's name, outside Tern's prefix, and the path `/tern/claim` at the peer port. Such a start makes one more write, and waits up to 0.3 s for a frozen member.
-The first request of each run waits for one call back, for up to 1 s. Not measured. Members of earlier versions neither make nor judge claims.
+The first request of each run waits for one call back, for up to 3 s. Not measured. Members of earlier versions neither make nor judge claims.
 
-Limits, which no test shows: two members are not kept apart if the call back fails, until the claimant's next try a second later. A member that is starting, or whose database was too full for the key, has no claim.
-And one that is behind in a term that was used again is found only if it has reached the claim's revision when they compare.
-This part has had no second review.
+### Second review of the claims
+
+Real processes under load went through 132 kills of all masters, with 528 more kills and pauses during the starts that followed: with three masters, with five, and with one of three at 7b6468c.
+About half ran before the repairs below. No member found a fork or was stuck, and no row was lost. Nor was a fork found after a snapshot, a new disk, a recovery with two joins, or a start with a full database.
+Both tests of the fix fail without claims. Two faults were found and repaired:
+
+- A leader that hangs may pass a claim on after a later run of that member has made its own. The late one replaced it, and a member that compared claims afterwards refused a sound peer for the rest of that run:
+  `TestBugALateClaimMakesASoundMemberSeemForked`, which hands the leader such a request. A claim is now written on the condition that its key is unchanged, which costs one read.
+- A comparison that failed passed for agreement, and the third member denied a committed key: `TestBugAForkPassesIfTheComparisonFails`. The request is now refused, and the next one asks again.
+  The call has 3 s, like that of `withhold`, which already gives no stream to a member that cannot be called back (B116). `TestAMemberThatIsSlowToCompareHasNotForked` looks for false alarms.
+
+Nobody else has attacked these two changes.
+
+## What is left
+
+A claim shows nothing to a member that has not come as far. If the old members use the term of the one that hangs again, and restart once more after they have passed its revision, it takes their entries for its own:
+`TestBugOldMembersUseATermAgainAndClaimLater` is an expected failure. That takes a forgotten start with clocks that were ahead, and a restore at the moment which those clocks showed.
+To close it, members would have to keep all earlier claims. That was not tried.
+
+A start also leaves no claim if the database is too full for the key, or the member is of an earlier version. If none of the three has one, the fork goes unseen as before.
+Nodes that follow the new timeline do not use the member that hung, since it lacks the key that their calls require.

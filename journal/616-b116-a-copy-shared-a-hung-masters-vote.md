@@ -51,11 +51,12 @@ A fourth reviewer saw that a member which rejoins forgets the runs that it was t
 It now asks the others first, which waits up to 1 s for a frozen one. `TestBugAMemberThatRejoinsForgetsTheOthersRuns` shows the forgetting, and failed without that; the lost write with five members was only argued.
 
 A fifth reviewer gave all three members new disks in turn, also when only two had been told. The run was still known. But a member that kept its vote did not ask, and so forgot a run
-whose note it had lost, as it does if that could not be written: `TestBugAMemberThatKeepsItsVoteForgetsTheOthersRuns`. It now asks too, and waits up to 1 s more for a frozen one. Nobody else has attacked that change.
+whose note it had lost, as it does if that could not be written: `TestBugAMemberThatKeepsItsVoteForgetsTheOthersRuns`. It now asks too, and waits up to 1 s more for a frozen one.
+A sixth reviewer saw that test fail without the change, and pass five times under the race detector. The kills and pauses of [B114](614-b114-old-masters-used-a-term-again.md)'s review stopped no cluster for good.
 The question is not repeated: what the others do not answer within that second is not learned.
 
 **Still open:** `withhold` needs connections in both directions, where Raft needs one. With the third member down, two of which only one can call the other elect nobody: `TestBugTwoMembersWithAOneWayLinkHaveNoQuorum`,
-an expected failure, which passed three times of three without `withhold`. By the same rule, a master that can call out but cannot be called counts as down. `withhold` stays, since the old bug lost a write.
+an expected failure, which passed three times of three without `withhold`. By the same rule, a master that can call out but cannot be called counts as down. The comparison of claims (B114) now needs both directions too. `withhold` stays, since the old bug lost a write.
 The caller could send what it knows instead of being asked. etcd's requests have no room for that, so it would need a call of its own; that was not tried.
 
 With each request between peers delayed by 0.4 s, the leader killed and all streams broken, the next write took 1.1 to 2.2 s, and 0.4 to 1.0 s without `withhold` (six runs each). Peers that are still starting were only read for.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/certs"
+	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/parallel"
 )
 
@@ -56,19 +57,19 @@ type memberRun struct {
 type forks struct {
 	mu       sync.Mutex
 	own      claim
-	report   func()                    // Has the member start again. Nil until it serves.
-	lacked   map[types.ID]uint64       // The runs whose claims it lacks.
-	verdicts map[memberRun]func() bool // Whether each has forked from this one.
+	report   func()                             // Has the member start again. Nil until it serves.
+	lacked   map[types.ID]uint64                // The runs whose claims it lacks.
+	verdicts map[memberRun]func() (bool, error) // Whether each has forked from this one.
 }
 
 // beginClaims makes the member's claim, if it is to have one, and has it judge the others' from now on.
 // It must follow MemberConfig.Resumed, or else the write could make old records seem to reach a revision that they have lost.
-func (p *ports) beginClaims(ctx context.Context, server *etcdserver.EtcdServer, name string, claims bool, report func()) {
+func (p *ports) beginClaims(ctx context.Context, server *etcdserver.EtcdServer, store kv.Store, name string, claims bool, report func()) {
 	const attempts = 3 // A member whose database is full must start all the same.
 	members := server.Cluster().Members()
 	var own claim
 	for i := 0; claims && len(members) > 1 && own.Run == 0 && i < attempts; i++ {
-		own = commitClaim(ctx, server, name, p.runs.own)
+		own = commitClaim(ctx, server, store, name, p.runs.own)
 	}
 	p.forks.mu.Lock()
 	p.forks.own, p.forks.report, p.forks.verdicts = own, report, nil
@@ -102,28 +103,34 @@ func (p *ports) keepComparing(ctx context.Context, server *etcdserver.EtcdServer
 	}
 }
 
-// claimValue has the checksum without which a member of any version takes its database for damaged.
+// claimValue is a claim as it is stored.
 func claimValue(name string, run uint64) string {
 	return withSum(claimPrefix+name, fmt.Append(nil, run))
 }
 
-func commitClaim(ctx context.Context, server *etcdserver.EtcdServer, name string, run uint64) claim {
+// commitClaim writes on a condition, since a leader that has hung may pass the request on after a later run has made its claim.
+func commitClaim(ctx context.Context, server *etcdserver.EtcdServer, store kv.Store, name string, run uint64) claim {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	put, err := server.Put(ctx, &etcdserverpb.PutRequest{Key: []byte(claimPrefix + name), Value: []byte(claimValue(name, run))})
+	key := claimPrefix + name
+	last, err := store.Get(ctx, key)
 	if err != nil {
+		return claim{}
+	}
+	revision, err := store.Txn(ctx, []kv.Unchanged{{Key: key, Revision: last.Revision}}, kv.Op{Key: key, Value: fmt.Append(nil, run)})
+	if err != nil || revision == 0 {
 		return claim{}
 	}
 	select {
 	case <-server.ApplyWaitCommit(): // The server notes an entry's term only after it has answered.
-		return claim{ID: server.MemberID(), Run: run, Term: server.Term(), Revision: put.Header.Revision}
+		return claim{ID: server.MemberID(), Run: run, Term: server.Term(), Revision: int64(revision)}
 	case <-ctx.Done():
 		return claim{}
 	}
 }
 
-// refuseForked answers a request of Raft, and returns true, if its sender has forked from this member.
-// It asks each run once. One that cannot be called back passes, since Raft needs no connection in that direction.
+// refuseForked answers a request of Raft, and returns true, if its sender may have forked from this member.
+// It asks each run until that has answered once. One that cannot be called back gets no stream anyway: see runs.withhold.
 func (p *ports) refuseForked(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer) bool {
 	sender, run := senderOf(request, server)
 	if sender == nil {
@@ -132,26 +139,36 @@ func (p *ports) refuseForked(w http.ResponseWriter, request *http.Request, serve
 	f, key := &p.forks, memberRun{sender.ID, run}
 	f.mu.Lock()
 	if f.verdicts == nil {
-		f.verdicts = map[memberRun]func() bool{}
+		f.verdicts = map[memberRun]func() (bool, error){}
 	}
 	if f.verdicts[key] == nil {
-		f.verdicts[key] = sync.OnceValue(func() bool {
-			forked, _ := p.compare(context.WithoutCancel(request.Context()), server, sender)
-			return forked
+		f.verdicts[key] = sync.OnceValues(func() (bool, error) {
+			forked, err := p.compare(context.WithoutCancel(request.Context()), server, sender)
+			if err != nil {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				delete(f.verdicts, key)
+			}
+			return forked, err
 		})
 	}
-	forked, serves, lacked := f.verdicts[key], f.report != nil, run != 0 && f.lacked[sender.ID] == run
+	verdict, serves, lacked := f.verdicts[key], f.report != nil, run != 0 && f.lacked[sender.ID] == run
 	f.mu.Unlock()
-	if !serves || !lacked && !forked() {
+	if !serves {
 		return false
 	}
-	http.Error(w, "these two members have committed different entries", http.StatusServiceUnavailable)
+	if !lacked {
+		if forked, err := verdict(); !forked && err == nil {
+			return false
+		}
+	}
+	http.Error(w, "these two members may have committed different entries", http.StatusServiceUnavailable)
 	return true
 }
 
 // compare reports whether this member or another lacks the other's claim.
 func (p *ports) compare(ctx context.Context, server *etcdserver.EtcdServer, other *membership.Member) (forked bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	own, _ := json.Marshal(p.forks.claim()) // Numbers cannot fail.
 	response, err := certs.Get(ctx, p.certs.Node(), hostPort(other.PeerURLs[0]), claimPath+"?claim="+url.QueryEscape(string(own)))
@@ -166,7 +183,8 @@ func (p *ports) compare(ctx context.Context, server *etcdserver.EtcdServer, othe
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxMembersBytes)).Decode(&theirs); err != nil {
 		return false, err
 	}
-	return p.judge(ctx, server, theirs.Own) || theirs.Lacks, nil
+	forked = p.judge(ctx, server, theirs.Own) || theirs.Lacks
+	return forked, ctx.Err()
 }
 
 func (f *forks) claim() claim {

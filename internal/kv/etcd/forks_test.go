@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -10,9 +11,12 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/kv"
@@ -20,12 +24,17 @@ import (
 )
 
 // trioWithALooseCable has a third member that can be cut off from the others, in both directions.
-func trioWithALooseCable(t *testing.T) (_ *trio, cut func(bool)) {
+// Once the cable is mended, each comparison of claims is delayed.
+func trioWithALooseCable(t *testing.T, delay time.Duration) (_ *trio, cut func(bool)) {
 	c := planTrio(t, nil)
 	var cutOff atomic.Uint64 // Its ID.
+	var mended atomic.Bool
 	var proxies [3]*httptest.Server
 	for i, config := range c.configs {
 		proxy := &httputil.ReverseProxy{FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
+			if mended.Load() && r.In.URL.Path == claimPath {
+				_ = backoff.Sleep(r.In.Context(), delay)
+			}
 			if id := cutOff.Load(); id == 0 || i != 2 && r.In.Header.Get("X-Server-From") != hexID(id) {
 				r.SetURL(&url.URL{Scheme: "http", Host: config.ListenPeer})
 			}
@@ -36,6 +45,7 @@ func trioWithALooseCable(t *testing.T) (_ *trio, cut func(bool)) {
 	}
 	c.start(0, 1, 2)
 	return c, func(off bool) {
+		mended.Store(!off)
 		cutOff.Store(0)
 		if off {
 			cutOff.Store(uint64(c.members[2].etcd.Server.MemberID()))
@@ -47,8 +57,8 @@ func trioWithALooseCable(t *testing.T) (_ *trio, cut func(bool)) {
 }
 
 // restartTwoWithoutTheThird returns when the third is back, and the others have committed "missed" meanwhile.
-func restartTwoWithoutTheThird(t *testing.T, onOldDisks bool) *trio {
-	c, cut := trioWithALooseCable(t)
+func restartTwoWithoutTheThird(t *testing.T, onOldDisks bool, delay time.Duration) *trio {
+	c, cut := trioWithALooseCable(t, delay)
 	c.stop(0, 1, 2)
 	for _, config := range c.configs {
 		must(t, copyFolder(config.Dir, config.Dir+".copy"))
@@ -77,14 +87,8 @@ func restartTwoWithoutTheThird(t *testing.T, onOldDisks bool) *trio {
 func TestBugAMemberThatWasCutOffLeadsAcrossAFork(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	c := restartTwoWithoutTheThird(t, true)
-	ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
-	defer cancel()
-	for ctx.Err() == nil {
-		if e, err := c.members[2].inProcess().Get(ctx, "missed"); err == nil && e.Revision == 0 {
-			t.Fatal("the third member denies a key that the others have committed")
-		}
-	}
+	c := restartTwoWithoutTheThird(t, true, 0)
+	c.thirdMustNotDeny("missed")
 	select {
 	case <-c.members[2].Stuck():
 	case <-c.ctx.Done():
@@ -99,11 +103,105 @@ func TestBugAMemberThatWasCutOffLeadsAcrossAFork(t *testing.T) {
 
 func TestAMemberThatIsOnlyBehindHasNotForked(t *testing.T) {
 	t.Parallel()
-	c := restartTwoWithoutTheThird(t, false)
+	c := restartTwoWithoutTheThird(t, false, 0)
 	c.write(2, 1)
 	c.stop(0) // The other two must still take each other's requests.
 	c.write(2, 1)
 	c.mustNotBeStuck(2)
+}
+
+// B114: a comparison that had no answer in time passed for agreement.
+func TestBugAForkPassesIfTheComparisonFails(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := restartTwoWithoutTheThird(t, true, time.Hour)
+	c.thirdMustNotDeny("missed")
+	if c.members[0].etcd.Server.Term() >= c.members[2].etcd.Server.Term() {
+		t.Error("the others have heard the third member, and held an election with it")
+	}
+}
+
+func TestAMemberThatIsSlowToCompareHasNotForked(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := restartTwoWithoutTheThird(t, false, peerTimeout/2)
+	c.write(2, 1)
+	c.mustNotBeStuck(0, 1, 2)
+}
+
+// B114: a leader hangs with a member's claim unread, and passes it on when it wakes. That member has started again meanwhile.
+// The late claim replaced the new one, and each member that compared claims afterwards refused a sound member for good.
+func TestBugALateClaimMakesASoundMemberSeemForked(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	restart := func() { c.stop(0, 1, 2); c.start(0, 1) }
+	restart()
+	_, entries, err := readLog(filepath.Join(c.configs[0].dataDir(), "wal"))
+	must(t, err)
+	late := slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return !bytes.Contains(e.GetData(), []byte(claimPrefix+"m0")) })
+	if len(late) == 0 {
+		t.Fatal("the first member has made no claim")
+	}
+	restart()
+	c.lead(1)
+	first, leader := c.members[0].etcd.Server, c.members[1].etcd.Server
+	must(t, leader.Process(c.ctx, &raftpb.Message{
+		Type: raftpb.MsgProp.Enum(), From: new(uint64(first.MemberID())), To: new(uint64(leader.MemberID())), Entries: late,
+	}))
+	c.write(1, 1)
+	if forked, _ := c.members[1].ports.compare(c.ctx, leader, leader.Cluster().Member(first.MemberID())); forked {
+		t.Error("two members with one history refuse each other")
+	}
+}
+
+// What is left of B114: a claim shows nothing to a member that has not come as far, and Raft nothing if a term was used again.
+func TestBugOldMembersUseATermAgainAndClaimLater(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 114) {
+		return
+	}
+	c, cut := trioWithALooseCable(t, 0)
+	ahead := time.Now().Add(50 * time.Second)
+	startTwoInTheSameTerm := func() {
+		for _, config := range c.configs[:2] {
+			must(t, skipUsedTerms(filepath.Join(config.dataDir(), "wal"), ahead))
+		}
+		c.start(0, 1)
+		for i := 0; c.members[0].etcd.Server.Term() < freshTerm(0, ahead)+8; i++ { // However many rounds the election took.
+			c.lead(i % 2)
+			c.write(i%2, 1)
+			c.write(0, 1)
+		}
+	}
+	c.stop(0, 1)
+	for _, config := range c.configs[:2] {
+		must(t, copyFolder(config.Dir, config.Dir+".copy"))
+	}
+	startTwoInTheSameTerm()
+	c.write(2, 50)
+	cut(true)
+	c.stop(0, 1)
+	for _, config := range c.configs[:2] {
+		must(t, errors.Join(os.RemoveAll(config.Dir), os.Rename(config.Dir+".copy", config.Dir)))
+	}
+	startTwoInTheSameTerm() // The right time has reached what the clocks read then.
+	_, err := c.members[0].inProcess().Txn(c.ctx, nil, kv.Op{Key: "missed", Value: []byte("v")})
+	must(t, err)
+	c.write(0, 100)
+	c.stop(0, 1)
+	c.start(0, 1)
+	cut(false)
+	c.thirdMustNotDeny("missed")
+}
+
+func (c *trio) thirdMustNotDeny(key string) {
+	ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+	defer cancel()
+	for ctx.Err() == nil {
+		if e, err := c.members[2].inProcess().Get(ctx, key); err == nil && e.Revision == 0 {
+			c.t.Fatal("the third member denies a key that the others have committed")
+		}
+	}
 }
 
 func (c *trio) mustNotBeStuck(which ...int) {

@@ -184,7 +184,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 		m.Close()
 		return nil, cmp.Or(context.Cause(starting), err)
 	}
-	m.ports.beginClaims(starting, m.etcd.Server, c.Name, fromOwnData && !how.keepsVote, reportStuck)
+	m.ports.beginClaims(starting, m.etcd.Server, m.inProcess(), c.Name, fromOwnData && !how.keepsVote, reportStuck)
 	m.admitted.Store(true)
 	return m, discard(c.asideDir())
 }
