@@ -66,3 +66,6 @@ The planted bug is caught by the test that it now names. The old one lets its or
 **A first attempt for senders that die.** Drops are rare, and a server has stopped the tablet's writes when it decides. So it can wait for a renewal that was sent after that: a sender that has died sends none.
 That was built, and passed `sim.TestBugAKilledSendersDropTakesAnotherClientsNextWrite`. But each pause then lasts until a renewal has come. Writes failed in `sim.TestABurstOfDropsHoldsUpNoReadOrWrite`,
 and over a slow link no drop ended (`sim.TestADropEndsThoughItsRenewalsComeLate`), so it was taken out. The fix above waits before the pause, and holds up only the drop's own rows.
+
+**That fix** was attacked later. A sender died at ten moments of a drop, and a write of its row followed, alone or beside a split, a move, a flush or another drop. In these 50 simulated runs the write was never taken.
+It waited for up to 1.25 s, and the other change for up to 1.1 s. Writes to another row of the tablet waited for 0.22 s at most. The planted bug is caught.

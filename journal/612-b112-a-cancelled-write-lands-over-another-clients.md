@@ -18,7 +18,7 @@ answer the attempt is either in the log already or never will be. A write that l
 The server remembers by when each recent write had been made (`late.History`). Under the commit lock it refuses an attempt if another sender has written one of its rows since. A sender that lives sends it again, and one that has died does not.
 
 That alone would keep a distant writer out of a busy row. So the refusal gives the write a *place* (`late.Queue`), which is kept for about a round trip. Other senders' later writes to those rows wait for it, and the next attempt gets through.
-Places overlap, so many clients of one row share their round trips. If only some entries of a call were refused, the same request is sent again with a list of those.
+Places overlap, so many clients of one row share their round trips. If only some entries of a call were refused, the same request is sent again with the others marked as left out.
 
 The history has about the last 300,000 rows, 49,000 calls or shared rows, or 15 s, whichever is least. An older attempt is refused as if its rows had been written, and its place then gets it through.
 
@@ -37,9 +37,9 @@ For progress: `sim.TestADistantWriterGetsIntoABusyRow`, `sim.TestAKilledSendersP
 
 The protocol has one more call. A cancelled write takes one more round trip to return, or up to a second if its server is silent; longer if it is large, or attempts there have lately run out.
 
-Terms have two more fields, errors one, and `write` one. Noting a row under the commit lock took 22 ns in `late.BenchmarkHistory`, and a history has up to 6 MiB. One made of maps took 22 MB, and failed `e2e.TestAServersLiveHeapIsWhatItAccountsFor`.
+Terms have two more fields and errors one, and `write` can mark entries. Noting a row under the commit lock took 22 ns in `late.BenchmarkHistory`, and a history has up to 6 MiB. One made of maps took 22 MB, and failed `e2e.TestAServersLiveHeapIsWhatItAccountsFor`.
 A call is sent twice if another client or gateway writes one of its rows at the same time. In the simulation, 16 clients of one row on links of 50 ms took 165 ms for each append. A distant writer holds up the other writers of its rows
-for its round trip, and one that has died for 0.1 s and twice its request's delay. A place is kept for 10 s at most, so a writer that is further away than that does not get into a busy row, or a very busy server.
+for its round trip, and one that has died for 0.1 s and twice its request's delay. Very distant writers of one row can keep each other out ([B125](625-b125-distant-writers-keep-each-other-out.md)).
 
 ## Second review
 
@@ -48,3 +48,17 @@ In the table of rights, `call-off` is open to every token, as `elapsed` is. It n
 
 The fix for senders that die was at first thought too dear. But a row need not be held as a rule: the server could refuse a write whose row has been written since it was sent, and a live sender would send it again.
 But a distant writer of a busy row would then never get through, so holding is needed as the last resort, and either way the server must remember when each row was last written. That has since been built.
+
+**The fix for senders that die** was attacked later. Three faults were found, and two are fixed.
+
+- The entries to send again were listed in a new field. A server that had been put back to an earlier version meanwhile would ignore it, and apply the others twice. They are now marked in a way that 7b6468c and 54a231f refuse as malformed
+  (by reading; `client.TestAnOlderServerAppliesNoEntryOfAResumedWriteTwice` has a stand-in).
+- A write that took 25 s to arrive never got through while another client wrote any other row: the history had forgotten, and the place lapsed after 10 s. A place now lasts up to 10 min, but yields after 10 s to a write that wants one of its rows
+  (`sim.TestAVerySlowWriterGetsIntoARowThatNobodyElseWrites`, `late.TestASlowWritersPlaceYieldsToAnotherSender`).
+- [B125](625-b125-distant-writers-keep-each-other-out.md) is open.
+
+In 70 simulated runs, five clients sent adds, appends and ordered puts to six rows, with delays and cancellations, through splits, moves, drops and fenced servers. Nothing was lost, applied twice or reordered.
+The tests that take *wanted* out still catch the five planted bugs of the other defences.
+
+Real processes, with one server, shared four cores of a busy machine for one run of 6 s each. With the check, 32 clients made 30,173 increments of one row, and 59,552 without it. Six clients wrote 1,487 batches of shared rows against 3,130,
+and 394 batches of 50,000 rows of their own against 450. No call failed or took over 0.9 s, and the sums were exact. So they were with nodes of 7b6468c.

@@ -377,3 +377,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [622](622-b122-failed-pauses-had-no-rest.md) B122: pauses that fail followed one another without a rest
 - [623](623-b123-a-cancelled-drop-returns-late.md) B123: a drop of rows that was cancelled returned up to 10 s late
 - [624](624-b124-a-lost-file-stops-a-split.md) B124: a tablet with a lost file cannot split
+- [625](625-b125-distant-writers-keep-each-other-out.md) B125: distant writers keep each other out of a row

@@ -119,7 +119,7 @@ func (r *request) encode(parts []*part) (row []byte) {
 	r.message.Unhurried = !slices.ContainsFunc(parts, func(p *part) bool { return p.width < wideServers })
 	// A server would take many single writes for a batch, and keep them waiting. That would make the next call larger still.
 	r.message.Urgent = len(parts) > 1 && !slices.ContainsFunc(parts, func(p *part) bool { return p.write.entries > 1 || p.write.options.Batched })
-	r.entries, r.message.Only = 0, nil
+	r.entries = 0
 	for _, p := range parts {
 		p.offset = r.entries
 		r.entries += len(p.entries)
@@ -133,6 +133,20 @@ func (r *request) encode(parts []*part) (row []byte) {
 		}
 	}
 	return bytes.Clone(cells.Row(0))
+}
+
+// keepOnly marks all the other entries of the message as left out.
+func (r *request) keepOnly(indexes []int) {
+	if len(r.message.Entries) == 0 {
+		r.message.Entries = slices.Repeat([]int{1}, r.entries)
+	}
+	sizes := r.message.Entries
+	for i, size := range sizes {
+		sizes[i] = min(size, -size)
+	}
+	for _, i := range indexes {
+		sizes[i] = -sizes[i]
+	}
 }
 
 func (r *request) copyCells(parts []*part) *block.Block {
@@ -165,7 +179,7 @@ func (c *call) send(ctx context.Context, r *request, row []byte) ([]error, *late
 			break
 		}
 		var again []error
-		r.message.Only = only
+		r.keepOnly(only)
 		again, attempt, err = c.sendOnce(ctx, r, row, resuming(c.begin, attempt, late.PlaceOf(failures[only[0]])))
 		for _, i := range only {
 			failures[i] = err

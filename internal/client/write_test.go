@@ -269,3 +269,21 @@ func TestBugALostAnswerConfirmsARecoveryTwice(t *testing.T) {
 		}
 	})
 }
+
+// B112. These servers know nothing of places, like one that has been put back to an earlier version since it gave one.
+func TestAnOlderServerAppliesNoEntryOfAResumedWriteTwice(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *wiretest.Cluster, table *client.Table) {
+		var refused atomic.Bool
+		c.Refuse = func(_ string, row []byte) error {
+			if string(row) == "b" && !refused.Swap(true) {
+				return &errs.Error{Kind: errs.Busy, Place: time.Second}
+			}
+			return nil
+		}
+		failures := table.Write(t.Context(), puts("a", "once", "b", "resumed"), nil)
+		wantValues(t, c, "a", "once")
+		if wantValues(t, c, "b"); len(failures) != 2 || failures[0] != nil || !errs.KindOf(failures[1]).Refused() {
+			t.Errorf("got %v", failures)
+		}
+	})
+}

@@ -43,7 +43,7 @@ type entry struct {
 	from, to int // Its cells.
 	tablet   int // In the tablets that classify was given.
 	err      error
-	leftOut  bool // It is not in the request's Only.
+	leftOut  bool // See wire.WriteRequest.Entries.
 }
 
 var writes = sync.Pool{New: func() any { return &write{careful: map[string]bool{}} }}
@@ -66,10 +66,11 @@ func (w *write) load(request *wire.WriteRequest) error {
 	w.record.urgency = urgencyOf(request)
 	at, n := 0, w.cells.Len()
 	for _, size := range request.Entries {
-		if size < 1 || size > n-at {
+		leftOut := size < 0
+		if size = max(size, -size); size < 1 || size > n-at {
 			return errs.New(errs.Invalid, "malformed write: an entry is empty, or runs past the last cell")
 		}
-		w.entries = append(w.entries, entry{from: at, to: at + size})
+		w.entries = append(w.entries, entry{from: at, to: at + size, leftOut: leftOut})
 		at += size
 	}
 	if len(request.Entries) > 0 && at < n {
@@ -80,14 +81,7 @@ func (w *write) load(request *wire.WriteRequest) error {
 	}
 	w.rows = w.rows[:0]
 	for i := range w.entries {
-		e := &w.entries[i]
-		w.rows, e.leftOut = append(w.rows, late.RowOf(w.table, w.cells.Row(e.from))), len(request.Only) > 0
-	}
-	for _, i := range request.Only {
-		if i < 0 || i >= len(w.entries) {
-			return errs.New(errs.Invalid, "malformed write: it asks for an entry that it does not have")
-		}
-		w.entries[i].leftOut = false
+		w.rows = append(w.rows, late.RowOf(w.table, w.cells.Row(w.entries[i].from)))
 	}
 	return nil
 }

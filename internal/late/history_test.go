@@ -116,3 +116,26 @@ func BenchmarkHistory(b *testing.B) {
 		_ = h.Add(turn, rows)
 	}
 }
+
+// The sender of a very slow write may have died. Others wait for its place for maxFirm, and then it cannot land over them.
+func TestASlowWritersPlaceYieldsToAnotherSender(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newServer(t)
+		time.Sleep(time.Minute)
+		s.write(Terms{Sender: 1}, 0, 1)
+		slow := Terms{Sender: 2, Wanted: LongAgo, Name: Name{Until: time.Hour}}
+		slow.Place = s.write(slow, 0, 1)
+		slow.Wanted = slow.Place
+		time.Sleep(maxFirm - time.Second)
+		if _, err := s.queue.Await(t.Context(), s.guard, &Terms{Sender: 1}, []Row{1}, time.Second); err == nil {
+			t.Error("the place was not kept")
+		}
+		began := time.Now()
+		if s.write(Terms{Sender: 1}, 1); time.Since(began) > time.Millisecond {
+			t.Errorf("the other sender waited for %v", time.Since(began))
+		}
+		if s.write(slow, 0, 1) == 0 {
+			t.Error("the slow write landed over a later one")
+		}
+	})
+}

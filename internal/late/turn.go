@@ -18,7 +18,9 @@ import (
 
 const (
 	// A place is kept for minHold and twice the time that the request seems to have been on its way, but no longer than an attempt lasts.
-	minHold, maxHold = 100 * time.Millisecond, 10 * time.Second
+	minHold, maxHold = 100 * time.Millisecond, 10 * time.Minute
+	// maxFirm is how long others wait for a place that has not been taken. After that, the first to want one of its rows ends it.
+	maxFirm = 10 * time.Second
 	// maxQueuedRows bounds a Queue. A write for which it has no room is refused all the same.
 	maxQueuedRows = 1 << 18
 )
@@ -37,6 +39,7 @@ type place struct {
 	sender uint64
 	rows   []Row
 	lapse  *time.Timer   // Nil while its request is at the server.
+	yields time.Duration // When maxFirm has passed, if it has a lapse.
 	left   chan struct{} // Closed when it has left the queue.
 }
 
@@ -103,6 +106,11 @@ func (q *Queue) join(t *Turn, terms *Terms) (ahead []*place) {
 			}
 		}
 	}
+	for _, p := range ahead {
+		if p.lapse != nil && t.came >= p.yields && p.lapse.Stop() {
+			q.remove(p)
+		}
+	}
 	return ahead
 }
 
@@ -165,7 +173,7 @@ func (t *Turn) Leave() {
 	q, p := t.queue, t.next
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	t.next = nil
+	t.next, p.yields = nil, t.guard.Elapsed()+maxFirm
 	p.lapse = time.AfterFunc(t.hold, func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()

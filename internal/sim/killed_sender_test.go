@@ -16,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -270,4 +271,48 @@ func TestADistantDropOfBusyRowsEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// B112. The server has forgotten what was written when the request left, as with a large row on a slow link.
+func TestAVerySlowWriterGetsIntoARowThatNobodyElseWrites(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		far := st.distantClient("distant client", 25*time.Second)
+		defer far.Close()
+		defer st.inBackground(func(ctx context.Context) {
+			for ctx.Err() == nil {
+				st.put("b", "near")
+				time.Sleep(time.Second)
+			}
+		})()
+		st.must(put(st.within(4*time.Minute), far, "a", "far"))
+		st.expect("a", "far")
+	})
+}
+
+// B125. Each waits for the others' places, runs out of time, and loses its own.
+func TestBugDistantWritersKeepEachOtherOutOfARow(t *testing.T) {
+	if testkit.KnownBug(t, 125) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		var all sync.WaitGroup
+		var failed atomic.Int64
+		for i := range 8 {
+			far := st.distantClient(fmt.Sprint("distant client ", i), time.Duration(10+i)*200*time.Millisecond)
+			defer far.Close()
+			for j := range 8 {
+				all.Go(func() {
+					time.Sleep(time.Duration(j) * 250 * time.Millisecond)
+					for range 3 {
+						if put(st.within(20*time.Second), far, "a", "far") != nil {
+							failed.Add(1)
+						}
+					}
+				})
+			}
+		}
+		if all.Wait(); failed.Load() > 0 {
+			t.Errorf("%d of 192 writes did not get through in 20 s", failed.Load())
+		}
+	})
 }

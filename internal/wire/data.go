@@ -33,14 +33,13 @@ type WriteRequest struct {
 	// accepted, these very bytes go into the log.
 	Cells []byte `cbor:"2,keyasint"`
 	// Entries has the number of cells in each entry. Empty means one each.
+	// It is negated for an entry that is to be refused, when the others come again to take their place. A server that is
+	// too old for that refuses the whole request. It would ignore a new field, and apply those entries a second time.
 	Entries []int `cbor:"3,keyasint,omitempty"`
 	// Unhurried lets the write wait a few milliseconds to share a sync.
 	Unhurried bool `cbor:"4,keyasint,omitempty"`
 	// Urgent keeps the write from waiting to share a sync, as a large one otherwise may.
 	Urgent bool `cbor:"5,keyasint,omitempty"`
-	// Only, unless it is empty, has the indexes of the entries to apply. The others are refused.
-	// It is sent only to a process that has just refused those entries and given them a place.
-	Only []int `cbor:"6,keyasint,omitempty"`
 }
 
 // WriteReply acknowledges every entry that it does not list.
