@@ -49,4 +49,4 @@ A fourth tried a copy made just after the second member got its vote, whose data
 
 The promise check met what is left with seed 82001: `etcd.Recover` kept the file `place`, so a recovered copy counted as moved until its first rejoin. See "Fix".
 A fifth reviewer read that change and found no fault. `TestBugARecoveredCopyGivesUpItsVote` fails without it, and passed five times under the race detector. The accidents of recovery passed.
-In 132 kills of all masters, with 528 more kills and pauses during their starts, a master put its data aside 33 times. Each cluster served again by itself.
+In 132 kills of all masters, with 528 more kills and pauses during their starts, a master put its data aside 34 times. Each cluster served again by itself.
