@@ -378,3 +378,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [623](623-b123-a-cancelled-drop-returns-late.md) B123: a drop of rows that was cancelled returned up to 10 s late
 - [624](624-b124-a-lost-file-stops-a-split.md) B124: a tablet with a lost file cannot split
 - [625](625-b125-distant-writers-keep-each-other-out.md) B125: distant writers keep each other out of a row
+- [626](626-b126-a-removed-master-panics.md) B126: a master that has been removed can panic as it stops
