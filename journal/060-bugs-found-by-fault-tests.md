@@ -187,5 +187,5 @@ One entry for each: what it was, how it was found, the fix, and the test that no
   ([310](310-timelines.md), [311](311-old-masters-that-elect-each-other.md)). Eight tests in `test/accidents` failed before.
 - **A master that was told to stop could panic** in a call that read etcd's database as it was closed. Found by `e2e.TestChaos` on a crowded machine. Calls now end first.
 - **The accidents' setup failed if etcd stalled for 3 s.** That was the setup's fault: `table create` and `backup create` then end with an unknown outcome, as they may.
-  With the master's syncs held up for 7 s, six of six such commands did. The setup now undoes such a command and repeats it until it is acknowledged. Any other failure still ends the test,
-  and so does an unknown outcome that comes in under 3 s. Twelve setups with stalls of 3.5 s or 7 s then passed, four of them by a repeat.
+  With the master's syncs held up for 7 s, six of six such commands did. The setup now undoes such a command and repeats it until it is acknowledged. Any other failure of the first attempt still ends the test,
+  and so does an unknown outcome that comes in under 3 s. The repeats go on for up to 60 s, whatever their errors. A second reader found no check of data loosened. Twelve setups with stalls of 3.5 s or 7 s then passed, four of them by a repeat.

@@ -86,4 +86,9 @@ In `wal`: `TestBugALaterSegmentWithADamagedFirstHeaderIsDropped`, `TestBugALater
 **Cost.** In an upgrade from 7b6468c, upgraded masters and servers delete no file until two of the three saving nodes are upgraded. Meanwhile the disks fill, and the status calls for a person.
 Masters and servers that still run an earlier version delete as they always did.
 
-**Second review.** None yet.
+**Second review.** Nothing was found.
+
+- In 920 rounds, the power of three or five storage nodes was cut while a log rolled every 4 KiB, in half of them during trims. The records were then put back to an earlier segment.
+  Every log was sealed without a person, and ended no earlier than its last acknowledged record.
+- Without the fix, `TestBugALaterSegmentWithADamagedFirstHeaderIsDropped`, `TestBugALaterSegmentWithoutAFirstHeaderPutsTheLogInDoubt` and `TestBugALossInTheMiddleOfAnOpenSegmentCannotBeAccepted` fail.
+- The skip hides nothing: 54a231f has no `recover-master`, and CI runs that test with 7b6468c, which has. `TestUpgradeOfTwoSavingNodesLetsDeletesGoOn` passed with both.

@@ -75,4 +75,24 @@ A flushed commit does not depend on the catalog's log. Deletes need not wait for
 **Cost.** One more call to each server in a round of collection that deletes files, and a flush of the catalog in the cases above; not measured. While that flush fails, those files and segments stay, and the status says why.
 If other programs have filled the disks to the last byte, a person must then free some room. A server that still runs an earlier version logs no rows, and trims as it always did.
 
+**Second review.** Two more ways led to the same loss. Both are repaired in the next section.
+
+- With the reserves closed to logs and a server killed, dropping a table still freed the disks: `sim.TestADropFreesDisksThatHaveNoRoomForRows`.
+- With one server of 7b6468c or of 54a231f among upgraded nodes, a tablet moved both ways, and the inputs of a compaction were deleted. That was run once with each, on real processes.
+
+## Rows of tablets that have left their server
+
+**How it showed.** A tablet was released, or handed over to a server that died as its claim was committed. The former owner trimmed its log, and the catalog's log was lost. An acknowledged row was then missing.
+Also, a dead server's log was deleted while its heirs' rows were not yet durable in their logs. After the loss, its tablets were not served.
+
+**Cause.** A trim looked only at the tablets that its server still had. The collector secured the rows before it deleted files, but not before it deleted logs.
+
+**Fix.** A lane remembers the tablets that have left it. After a handover's pause it calls `control.LogRows` on the receiver, and forgets them if that succeeds within a second.
+While it remembers any, it has the catalog flushed before a trim, and before it answers `control.LogRows` itself. The collector secures the rows before it deletes a log too.
+
+**Test.** `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsATabletThatLeft` and `sim.TestBugAnAcceptedLossOfTheCatalogsLogForgetsARecovery`. Both failed in every run before.
+
+**Cost.** A move ends one sync of the receiver's log later, and at most a second later. Its pause is no longer. A release, or a move to a receiver that is busy, dead or of an earlier version, costs a flush of the catalog.
+None of that was measured.
+
 **Second review.** None yet.

@@ -36,3 +36,6 @@ The limit that deep tablets share was only read.
 A limit on the bucket's turn would not do: if the nodes never mend, a slow upload is the only way to recover. `TestARecoveryEndsInASlowBucketIfTheStorageNodesNeverMend` shows that it still ends.
 
 **Cost.** Meanwhile a save has two files open, and encodes its cells twice.
+
+**Second review.** Nothing was found. Without the fix, the first test fails after its minute. Both tests passed once with the race detector in every process, which reported nothing.
+By reading: the two attempts share only the replayed blocks, which neither changes, and only one of them is ever committed.

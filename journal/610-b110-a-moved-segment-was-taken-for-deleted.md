@@ -30,4 +30,6 @@ A member that is a stand-in no longer counts, and that test passes. If two are, 
 
 A further reviewer started all three members on empty folders, as a late mount does. None failed to answer, so the rule was never applied, and the segment was forgotten:
 `wal.TestBugMembersOnEmptyFoldersVouchForADeletedSegment`. The rule now holds whoever answers. The log then waits until two members have their disks or are refilled, or a person gives the disks up.
-Nobody else has attacked this last change.
+
+Another reviewer saw that test fail without the change, and looked for waits that never end. A moved segment was really deleted, and none to three of its members had new disks.
+With up to two the segment was forgotten without a person, in under 0.2 s. With three it was after `tern forget-disk`. Each case ran three times.

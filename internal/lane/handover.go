@@ -2,17 +2,24 @@ package lane
 
 import (
 	"context"
+	"time"
 
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/wire"
 )
 
+// receiverLogTimeout is how long a handover waits, after its pause, for the receiver to log the rows.
+// If it has not by then, the catalog is flushed before the next trim.
+const receiverLogTimeout = time.Second
+
 // Receiver is the server that tablets are handed over to.
 type Receiver struct {
 	// Prepare has it call Lane.PrepareToOpen, and Open has it call Lane.Open.
 	Prepare func(context.Context) error
 	Open    func(context.Context, []catalog.Row) error
+	// LogRows has it call Lane.LogRows.
+	LogRows func(context.Context) error
 	// Resumed is called as soon as the pause is over, with the indexes of the tablets that the receiver
 	// probably serves. Each of those has, or soon will have, a higher epoch. It may be called again, or never.
 	Resumed func(moved []int)
@@ -36,6 +43,7 @@ type Receiver struct {
 func (l *Lane) HandOver(tablets []wire.Location, to Receiver, optional bool) (moved []int, _ error) {
 	batch, indexes := l.lockAll(tablets[:l.oneFlush(tablets)])
 	defer unlock(batch)
+	answered := false
 	err := l.whilePaused(batch, pausing{
 		optional: optional,
 		rehearse: to.Prepare,
@@ -44,6 +52,7 @@ func (l *Lane) HandOver(tablets []wire.Location, to Receiver, optional bool) (mo
 			l.shutGates(batch) // Invariant 1.
 			offer := func(ctx context.Context) error { return to.Open(ctx, offeredRows(revisions)) }
 			if a.withinLimit(offer) == nil {
+				answered = true
 				to.Resumed(indexes)
 			}
 			return l.settleOffer(revisions)
@@ -52,6 +61,13 @@ func (l *Lane) HandOver(tablets []wire.Location, to Receiver, optional bool) (mo
 	for i, h := range batch {
 		if h.gone {
 			moved = append(moved, indexes[i])
+		}
+	}
+	if answered && len(moved) > 0 && !l.Vital {
+		ctx, cancel := context.WithTimeout(l.ctx, receiverLogTimeout)
+		defer cancel()
+		if to.LogRows(ctx) == nil {
+			l.forgetDeparted(batch)
 		}
 	}
 	return moved, err
@@ -84,7 +100,9 @@ func (l *Lane) settleOffer(revisions []revision) error {
 		l.giveUp(err) // The receiver's claim could still land.
 		return errs.New(errs.Unknown, "%s does not know who has the tablets: %w", l.Owner.Name, err)
 	}
-	l.replace(claimed, nil)
+	l.mu.Lock()
+	l.depart(claimed)
+	l.mu.Unlock()
 	if len(claimed) < len(revisions) {
 		return errTooSlow
 	}

@@ -94,6 +94,7 @@ type Lane struct {
 	stamps      recentStamps
 	history     late.History
 	claims      map[rowID]bool // The tablets, by start key, on their way into the layout.
+	departed    map[*held]bool // The tablets that have left, and whose rows perhaps only the catalog's log has.
 	flushed     ids.Position   // No tablet needs the log up to here.
 	expireLogAt time.Time      // Unless it is zero, all that the log then has expires.
 
@@ -132,6 +133,7 @@ func New(ctx context.Context, c Config) *Lane {
 		ctx:        ctx,
 		locked:     map[rowID]*rowLock{},
 		claims:     map[rowID]bool{},
+		departed:   map[*held]bool{},
 		inFlight:   semaphore.NewWeighted(maxInFlightBytes),
 		packQueue:  make(chan *held, maxQueuedPacks),
 		flushDue:   wake.NewSignal(),

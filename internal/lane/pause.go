@@ -285,6 +285,6 @@ func (l *Lane) openGates(batch []*held) {
 		}
 	}
 	if len(released) > 0 {
-		l.rearrange(released, nil)
+		l.depart(released)
 	}
 }

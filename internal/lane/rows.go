@@ -7,7 +7,9 @@ package lane
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/block"
@@ -67,7 +69,8 @@ func (l *Lane) logRowsInBackground() {
 	}
 }
 
-// LogRows returns once the log has, durably, every row that the lane had learned of or was claiming, or a later one. It fails if it cannot promise that.
+// LogRows returns once the log has, durably, every row that the lane had learned of or was claiming, or a later one.
+// The rows of tablets that have left are then in another log, or in the catalog's files. It fails if it cannot promise that.
 func (l *Lane) LogRows(ctx context.Context) error {
 	l.mu.Lock()
 	claiming := len(l.claims) > 0
@@ -79,7 +82,45 @@ func (l *Lane) LogRows(ctx context.Context) error {
 	if leftOut {
 		return errs.New(errs.Busy, "the log has no room for the tablets' rows")
 	}
-	return l.Log.Wait(ctx, logged)
+	if err := l.Log.Wait(ctx, logged); err != nil {
+		return err
+	}
+	return l.secureUnlogged(ctx, false)
+}
+
+// depart takes tablets that were released or handed over out of the layout. It needs what rearrange does.
+// This log no longer renews their rows, and no other may have them yet.
+func (l *Lane) depart(batch []*held) {
+	if !l.Vital {
+		for _, h := range batch {
+			l.departed[h] = true
+		}
+	}
+	l.rearrange(batch, nil)
+}
+
+// forgetDeparted is for tablets whose rows are in their receiver's log, or in the catalog's files.
+func (l *Lane) forgetDeparted(batch []*held) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, h := range batch {
+		delete(l.departed, h)
+	}
+}
+
+// secureUnlogged comes after logRowsAfter. It has the catalog flushed if some row was left out, or is that of a departed tablet.
+func (l *Lane) secureUnlogged(ctx context.Context, leftOut bool) error {
+	l.mu.Lock()
+	departed := slices.Collect(maps.Keys(l.departed))
+	l.mu.Unlock()
+	if !leftOut && len(departed) == 0 {
+		return nil
+	}
+	if err := l.FlushCatalog(ctx); err != nil {
+		return fmt.Errorf("some tablets' rows are in no server's log, and the catalog could not be flushed: %w", err)
+	}
+	l.forgetDeparted(departed)
+	return nil
 }
 
 // logRowsAfter appends the rows that the log does not have after a position. It returns the latest
@@ -155,10 +196,8 @@ func (l *Lane) trim(last *renewal) error {
 	if err := l.Log.Wait(l.ctx, logged); err != nil {
 		return err
 	}
-	if leftOut {
-		if err := l.FlushCatalog(l.ctx); err != nil {
-			return fmt.Errorf("the log has no room for the tablets' rows, and the catalog could not be flushed: %w", err)
-		}
+	if err := l.secureUnlogged(l.ctx, leftOut); err != nil {
+		return err
 	}
 	*last = renewal{time.Now(), appended}
 	return l.Log.Trim(l.ctx, through)

@@ -29,6 +29,10 @@ func (s *server) handOverTo(in *incarnation, l *lane.Lane, order *control.Order)
 			_, err := control.Open.Call(ctx, s.Pool, to.Addr, &control.For[control.OpenRequest]{Incarnation: to.Incarnation, Request: request})
 			return err
 		},
+		LogRows: func(ctx context.Context) error {
+			_, err := control.LogRows.Call(ctx, s.Pool, to.Addr, &control.For[rpc.None]{Incarnation: to.Incarnation})
+			return err
+		},
 		Resumed: end,
 	}, order.Optional)
 }

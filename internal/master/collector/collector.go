@@ -463,6 +463,11 @@ func (c *Collector) forgetLogs(ctx context.Context, census roster.Census, writin
 		if anyMayClaim || offered[id] || needed.named[id] {
 			continue
 		}
+		if !forgot { // The commits that took the tablets off this log must outlive it.
+			if err := c.secureRows(ctx, needed); err != nil {
+				return err
+			}
+		}
 		if err := wal.Forget(ctx, c.Registry, id); err != nil {
 			return err
 		}
