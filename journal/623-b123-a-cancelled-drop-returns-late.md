@@ -43,3 +43,19 @@ A real one renews for a stock client in `bigtable.TestAGatewayRenewsASlowDrop`. 
 **The changed tests.** With its order held for half a second, `sim.TestBugAKilledSendersDropTakesAnotherClientsNextWrite` still shows its bug, and the case "called off" of `sim.TestACancelledDropTakesNobodysNextWrite`
 still fails without `outlastDrop`. Its case "waited out" had become looser: it passes without `outlastDrop`, since every attempt is waited out for a second anyway. The first test above puts that back, and fails without it.
 `sim.TestADropOutlastsItsLimit` is as strict: its case "not renewed" fails if the master asks for the whole range again.
+
+## Refusals with time to spare
+
+**How it showed.** The promise check, with seed 82002 and storms alone, saw an `Apply` that was cancelled after 0.3 s return after 2.92 s, which breaks P21. It was waiting out an attempt at a server that had lost power.
+That server's link had been lossy some seconds before.
+
+**Cause.** This is the second step of the longer attempts, but taken with no need. The attempt lasted 2.6 to 2.9 s, a length that only follows a refusal after 0.8 to 1 s of an attempt that had at least 1.75 s.
+Any refusal for its terms after half a second counted as having run out, though a tablet's arrival or the caller's deadline also brings one. The record does not show which it was.
+
+**Fix.** An attempt that already has extra time earns more only if it has used all of that, and half a second besides. One that ran out always has.
+
+**Test.** `late.TestBugRefusalsWithTimeToSpareMakeAttemptsLonger`. Before the fix its next attempt lasted 2.9 s.
+
+Seed 82002 was then run again with storms alone, `RATE=0` and three cores. In 342 s and 14 faults no promise broke. The seed does not fix the timing, so that run may only have missed the case.
+
+**Cost.** None is known. What is left, above, is still open. This change has had no second review.

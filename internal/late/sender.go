@@ -159,7 +159,7 @@ func (a *Attempt) End(err error) {
 		if s.reading == a.heard {
 			s.reading = nil
 		}
-		if took := time.Since(a.began) + a.heard.took; took > window/2 {
+		if took := time.Since(a.began) + a.heard.took; took > window/2+a.extra { // Otherwise it did not lack time.
 			s.extra, s.extraEnds = max(a.extra, 2*min(took, max(window+a.extra, 3*window))), time.Now().Add(max(slowSpell, 2*took))
 			if a.extra == 0 {
 				s.extra = min(s.extra, firstExtra)
