@@ -42,3 +42,11 @@ The master now records it (`Time.Slow`), and `Time.Resumed` then outlasts later 
 if the next leap is a real outage, the cells since `Time.Resumed` expire late by its length. With right clocks nothing changes (`sim.TestAQuickRebootDelaysNoExpiryAfterAnOutage`). Older masters drop the field.
 
 That test is also the proof for what is left. Its nodes see a quick reboot, a write and a leap during a second reboot, as the marked test's do, and there the cell must expire.
+
+## Fifth review
+
+`Time.Slow` raised no false alarm in the simulation. A throwaway test cut the power five times in each of 82 runs on one machine and 82 on many, for between no time and a day.
+In between, masters were killed. On many machines, nodes were also frozen, cut off and powered off, and each clock was off by up to 0.9 s.
+The new test fails without the fix. Records of older versions were only read: they lack the field, which then counts as false. No real process was run.
+
+The cost was not in the known issues. It is now, with `sim.TestBugClocksThatOnceBootedEarlierDelayExpiryAfterAnOutage`, an expected failure that passes without `Time.Slow`. The fix stays, since a lost cell is worse than a late one.

@@ -108,4 +108,15 @@ The kernel's flag that NTP has set the clock says nothing where there is no NTP,
 ## The promise check after that fix
 
 Seed 82002 was run again with storms alone, `RATE=0` and three cores that other tests shared: 13 storms and a power cut in 369 s. P35 and P74 held. P21 did not: one `Apply` had not returned 2 s after its context ended.
-The stacks show calls in `late.Attempt.Outlast`, which waits for an attempt to run out if it cannot be called off. This fix does not touch that, and it was not followed further.
+The stacks show calls in `late.Attempt.Outlast`, which waits for an attempt to run out if it cannot be called off. This fix does not touch that. It was [B123](623-b123-a-cancelled-drop-returns-late.md#refusals-with-time-to-spare).
+
+## Seventh review
+
+`keepCourse` and `makeUpLateness` were attacked for early expiry in the simulation, and nothing broke. Three random faults at a time killed, froze or cut off masters, froze servers, delayed watches, cut storage nodes' power and took etcd's quorum.
+
+- One server's clock stepped both ways by up to a day, and one master's stood still. In 82 runs the watermark in etcd was never 0.1 s ahead.
+- The time was set back by an hour or a day, unheard by servers whose clocks stayed ahead. In a third of the runs every witness rebooted first. None of 82 runs undid it.
+- Timestamps ignored a leap, which the leader told the servers of and did not publish. No server published it in 150 runs. This one is kept, as `sim.TestNoServerPublishesALeapThatItWasOnlyPolledAbout`.
+
+If the server takes nothing off its poll, the second attack fails in 3 runs of 6, and the third in 6 of 10. The fix's four tests fail if the server ignores its last poll.
+No test that was tried fails if the server ignores a change of course. That check was only read, as were mixed versions, uptimes that stand still, and the question of which reads newly wait.
