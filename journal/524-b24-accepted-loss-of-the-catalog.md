@@ -95,4 +95,12 @@ While it remembers any, it has the catalog flushed before a trim, and before it 
 **Cost.** A move ends one sync of the receiver's log later, and at most a second later. Its pause is no longer. A release, or a move to a receiver that is busy, dead or of an earlier version, costs a flush of the catalog.
 None of that was measured.
 
-**Second review.** None yet.
+**Second review.** Nothing was found. In 60 simulated runs, six tablets under writes moved at random among three servers, all at once, about 50 to 220 times a run.
+In some runs `control.LogRows` was lost or late, tablets were released, the servers' orders to flush the catalog were lost for 6 s, or a server was killed.
+
+- No write took over 0.17 s, or 1.1 s with the kill.
+- Half of the runs ended with a flush. 70 s later, no server's data log had more than one segment.
+- The other half ended with an accepted loss of the catalog's log, and every row had its last value. That shows little: six such runs also passed with `Lane.departed` kept empty.
+  Both cases of `TestBugAnAcceptedLossOfTheCatalogsLogForgetsATabletThatLeft` failed then. With the fix, both tests passed 20 times.
+
+By reading: a tablet leaves the layout and enters `departed` under one lock, and a flush clears only those that had left before it began. The race detector and real processes were not used.

@@ -64,7 +64,16 @@ Both tests of the fix fail without claims. Two faults were found and repaired:
 - A comparison that failed passed for agreement, and the third member denied a committed key: `TestBugAForkPassesIfTheComparisonFails`. The request is now refused, and the next one asks again.
   The call has 3 s, like that of `withhold`, which already gives no stream to a member that cannot be called back (B116). `TestAMemberThatIsSlowToCompareHasNotForked` looks for false alarms.
 
-Nobody else has attacked these two changes.
+### Second review of those two repairs
+
+Nothing was found. Two of three members started without the third, their streams were broken, and a proxy spoiled the calls to `/tern/claim`. Each case ran four times, with real etcd members in one process.
+
+- For 5 s every call had an error, a broken connection, half an answer or none. A write succeeded within 0.6 s of the end of that, and within 1.7 s where the calls had hung.
+- With three calls in four broken, or all answered with 404 as by an earlier version, a write succeeded within 0.6 s. With each delayed by 2.5 s, it did within 3.4 s.
+- The third member then joined, and made a quorum with the second alone. Neither asked to start again.
+
+In three earlier runs of each case the test had not confirmed the two starts. Three times a member then asked to start again, after calls that failed or hung for 5 s.
+An unconfirmed member does so after any 5 s without a quorum. The repairs' three tests passed twice. The condition on the claim was otherwise only read. TLS, earlier binaries and the race detector were not used.
 
 ## What is left
 
