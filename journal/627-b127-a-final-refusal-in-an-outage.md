@@ -7,16 +7,18 @@ In the promise check with seed 84002, all storage nodes ran on empty folders for
 ## Cause
 
 Before a write, a client calls off its own drops of that row whose outcome is unknown (B111). The master ends a call with no deadline after a minute without progress, with `errs.Precondition`, so that no client retries it (B74).
-`Table.callOffDrops` makes that the write's own error.
+`Table.callOffDrops` made that the write's own error.
 
 ## Fix
 
-None yet.
+`callOffDrops` turns that error into `errs.Unreachable`, which callers see as `ErrUnavailable`. The master has no other reason to answer a call-off with `errs.Precondition`.
+That alone made the client try again, and the write ended after two minutes. So the error is marked `errWaitedOut`, and `Client.wait` does not retry it.
 
 ## Test
 
-`sim.TestBugAWriteAfterADropInDoubtIsRefusedForGoodInAnOutage` is an expected failure. It met the same error in 10 runs of 10.
+`sim.TestBugAWriteAfterADropInDoubtIsRefusedForGoodInAnOutage` met the same error in 10 runs of 10 without the fix, and passes 50 of 50 with it. It also checks that the write ends after a minute.
+The promise check with seed 84002 has not been run again.
 
 ## Cost
 
-None yet.
+None. The change is in the client alone.

@@ -131,6 +131,8 @@ func (t *Table) callOffDrops(ctx context.Context, m *locate.Map, n int, row func
 		_, err := toLeader(ctx, c, wire.CallOffDrops, &wire.DropRowsRequest{Name: t.name, ID: m.Table(), Range: within, Ticket: d.ticket}, repeatable)
 		if errs.Is(err, errs.NotFound) { // The write finds out for itself.
 			within = keys.Range{}
+		} else if errs.Is(err, errs.Precondition) { // The master has given up waiting, which says nothing against the write.
+			return errs.New(errs.Unreachable, "%w: %v", errWaitedOut, err)
 		} else if err != nil && !errs.Is(err, errs.Unimplemented) { // In a rolling upgrade some nodes cannot.
 			return err
 		}

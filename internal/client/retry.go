@@ -39,11 +39,17 @@ func WithPatience(ctx context.Context) context.Context {
 	return context.WithValue(ctx, patientKey{}, true)
 }
 
+// errWaitedOut marks a refusal that the caller may retry, but the client does not: the master has used up the call's patience.
+var errWaitedOut = errors.New("not sent")
+
 // wait returns nil when it is time to try again after err. Otherwise it returns
 // the error to give up with, which is of the same kind.
 func (c *Client) wait(ctx context.Context, r *retry, err error) error {
 	if listen, ok := ctx.Value(listenerKey{}).(func(error)); ok {
 		listen(err)
+	}
+	if errors.Is(err, errWaitedOut) {
+		return err
 	}
 	if r.since.IsZero() {
 		r.since = time.Now()

@@ -4,16 +4,13 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // B127. The write has no deadline, and must first call off a drop in a tablet that nobody serves.
 func TestBugAWriteAfterADropInDoubtIsRefusedForGoodInAnOutage(t *testing.T) {
-	if testkit.KnownBug(t, 127) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		client, h := st.behindHolder("drop-rows")
 		defer client.Close()
@@ -30,8 +27,12 @@ func TestBugAWriteAfterADropInDoubtIsRefusedForGoodInAnOutage(t *testing.T) {
 		}
 		cancel()
 		st.requireUnknown(<-dropped)
+		began := time.Now()
 		if err := table.Apply(context.WithoutCancel(ctx), []byte("a"), note("new")); !errors.Is(err, tern.ErrUnavailable) {
 			st.t.Errorf("the error is not retryable: %v", err)
+		}
+		if took := time.Since(began); took > 70*time.Second {
+			st.t.Errorf("the write gave up after %v, not after a minute", took)
 		}
 	})
 }
