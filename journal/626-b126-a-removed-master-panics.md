@@ -11,12 +11,14 @@ etcd closes its database without waiting for the calls that read it. `Member.sto
 
 ## Fix
 
-None yet.
+etcd waits for the goroutines from `GoAttach` before it closes its database. `ports.serve` attaches one that ends the clients' calls, and waits for their handlers, once the member begins to stop for any reason.
+Answers that are ready, such as the one to the member's own removal, still have a second to leave.
 
 ## Test
 
-`etcd.TestBugAMemberThatStopsByItselfPanicsInACall` is an expected failure. It met the same panic in 20 runs of 20.
+`etcd.TestBugAMemberThatStopsByItselfPanicsInACall` met the same panic in 20 runs of 20 without the fix, and passes 50 of 50 with it.
+The promise check with seed 84001 has not been run again.
 
 ## Cost
 
-None yet.
+A member that stops by itself closes its database a second later if a client has a call open, such as a watch. That wait used to follow the close.

@@ -7,14 +7,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/terntables/tern/internal/kv"
-	"github.com/terntables/tern/internal/testkit"
 )
 
-// B126: a member that has been removed stops by itself, without Member.Close, and closes its database under the calls that have passed its gate.
+// B126: a member that has been removed stops by itself, without Member.Close, and must not close its database under the calls that have passed its gate.
 func TestBugAMemberThatStopsByItselfPanicsInACall(t *testing.T) {
-	if testkit.KnownBug(t, 126) {
-		return
-	}
 	config := loneConfig(t)
 	member, err := StartMember(t.Context(), config)
 	must(t, err)

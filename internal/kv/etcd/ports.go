@@ -89,6 +89,17 @@ func (p *ports) serve(e *embed.Etcd) {
 	}, cfg.GRPCAdditionalServerOptions...)
 	p.grpc = v3rpc.Server(e.Server, nil, nil, options...)
 	p.serving.Go(func() { p.serveClients(client, e.Server) })
+	// A member that has been removed stops by itself. It closes its database, which calls read, only after this has returned.
+	e.Server.GoAttach(func() {
+		<-e.Server.StoppingNotify()
+		p.endCalls()
+	})
+}
+
+// endCalls returns once no client's call runs. Answers that are ready, such as the one to this member's removal, have a moment to leave.
+func (p *ports) endCalls() {
+	defer time.AfterFunc(time.Second, p.grpc.Stop).Stop()
+	p.grpc.GracefulStop()
 }
 
 // serveClients takes no connection before the member is ready, so that clients keep to the members that are.
@@ -208,12 +219,10 @@ func probeHandler(e *embed.Etcd) http.Handler {
 func (p *ports) close() {
 	_ = p.client.Close()
 	_ = p.peer.Close()
-	// Answers that are ready, such as the one to this member's removal, have a moment to leave.
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	if p.grpc != nil {
-		context.AfterFunc(ctx, p.grpc.Stop)
-		p.grpc.GracefulStop()
+		p.endCalls()
 	}
 	for _, server := range p.http {
 		_ = server.Shutdown(ctx)
