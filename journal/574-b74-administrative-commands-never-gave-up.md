@@ -52,4 +52,8 @@ and when all storage nodes were paused or their disks hung in the middle of the 
 **Cost.** A sound compaction without a deadline now fails if three long attempts in a row are spoiled, as by three crashes of its server. It can be run again.
 The master still trusts an attempt that is running. It waited on when a test blocked the server's own calls so that no deadline could end them. None of the faults above did that.
 
-This change has had no second review.
+**Second review.** In the simulation, one run each, compactions of 9 to 44 minutes succeeded beside moves of their tablet, beside splits, and behind slow merging.
+
+One fault was found and fixed. An attempt could spend over 10 s flushing busy tablets, and then be refused for a later tablet that waited for merging. It counted as failed though the server said that the merging got on,
+and the call gave up after two minutes. Such an answer now counts as a success of the series. `sim.TestACompactionOutlastsTheMergingThatItWaitsFor` failed 3 of 3 times before, and passed 50 of 50 after.
+It watches the call for four minutes, and not to its end. This last change has had no second review.

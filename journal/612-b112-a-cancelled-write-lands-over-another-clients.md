@@ -62,3 +62,7 @@ The tests that take *wanted* out still catch the five planted bugs of the other 
 
 Real processes, with one server, shared four cores of a busy machine for one run of 6 s each. With the check, 32 clients made 30,173 increments of one row, and 59,552 without it. Six clients wrote 1,487 batches of shared rows against 3,130,
 and 394 batches of 50,000 rows of their own against 450. No call failed or took over 0.9 s, and the sums were exact. So they were with nodes of 7b6468c.
+
+**Those two repairs** were attacked in turn, and nothing broke. A server refuses sizes that are zero, the lowest integer, or negated and too large or too few, and applies no entry that is left out (`clustertest.TestMalformedRequestsAreRefused`).
+The client's `keepOnly` was only read. For places that yield, eight senders with delays of up to 30 s, who gave up at random, wrote six rows through a `late.Queue` and a `late.History`, under the race detector.
+In 200 runs, 47,854 writes were applied and 4,010 came back to a place that had ended. None landed over a later write, and no place was left behind. That test was not kept.

@@ -58,4 +58,7 @@ Any refusal for its terms after half a second counted as having run out, though 
 
 Seed 82002 was then run again with storms alone, `RATE=0` and three cores. In 342 s and 14 faults no promise broke. The seed does not fix the timing, so that run may only have missed the case.
 
-**Cost.** None is known. What is left, above, is still open. This change has had no second review.
+**Cost.** None is known. What is left, above, is still open.
+
+**Second review.** Nothing broke. In the simulation, a client made 12 writes over each of 12 links whose requests took 0.45 to 15 s, once with this change and once without. All got through, and the slowest on each link took as long either way.
+So did a drop of rows on the nine links of up to 3.5 s, except that it took 7.1 s against 5.3 s on one, and 1 s against 2.1 s on another. The delays were steady: lossy links were not tried.

@@ -172,6 +172,10 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 		"too few entries":      {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{1}}},
 		"too many entries":     {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{1, math.MaxInt}}},
 		"negative entry":       {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{-1, 3}}},
+		"lowest entry":         {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{math.MinInt, 2}}},
+		"huge left-out entry":  {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{1, -math.MaxInt}}},
+		"empty entry":          {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{-1, 0, 1}}},
+		"too few, left out":    {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{-1}}},
 		"write to the catalog": {string(wire.Write), wire.WriteRequest{Table: ids.Catalog, Cells: cells}},
 		"unknown kind":         {string(wire.CheckAndMutate), wire.CheckAndMutateRequest{Table: at.Table, Row: key(1), Else: []cell.Cell{put(nil), {Family: []byte("f"), Kind: 9}}}},
 		"no steps":             {string(wire.Modify), wire.ModifyRequest{Table: at.Table, Row: key(1)}},
@@ -192,6 +196,12 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 	reply, err := wire.Write.Call(r.ctx, r.pool, at.Owner.Addr, &wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{2}})
 	if err != nil || len(reply.Failures) != 1 {
 		t.Errorf("an entry of two rows got %v, %v", reply, err)
+	}
+	for _, sizes := range [][]int{{-2}, {-1, -1}} {
+		reply, err := wire.Write.Call(r.ctx, r.pool, at.Owner.Addr, &wire.WriteRequest{Table: at.Table, Cells: cells, Entries: sizes})
+		if err != nil || len(reply.Failures) != 1 || len(reply.Failures[0].Entries) != len(sizes) {
+			t.Errorf("the left-out entries %v got %v, %v", sizes, reply, err)
+		}
 	}
 	if n := r.count(table); n != 0 {
 		t.Errorf("%d rows were written", n)

@@ -113,3 +113,61 @@ func TestBugACompactionThatHangsCountsAsProgress(t *testing.T) {
 		}
 	})
 }
+
+// B74: each attempt flushes a busy tablet slowly, and is then refused for a later one that waits for merging, which gets on.
+func TestACompactionOutlastsTheMergingThatItWaitsFor(t *testing.T) {
+	s := calm()
+	s.rate, s.tablets.Pushback, s.tablets.CompactionBytesPerS = 1, false, 2<<10
+	onStage(t, s, func(st *stage) {
+		var cuts [][]byte
+		for i := range 2000 { // Each server needs two flushes for its share.
+			cuts = append(cuts, fmt.Appendf(nil, "%04d", i))
+		}
+		st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: "wide", Families: []tern.Family{{Name: "f"}}}, cuts...))
+		table := st.admin.Table("wide")
+		rows := st.rows("wide")
+		owner := rows[len(rows)-1].Owner
+		var first []byte
+		for _, r := range rows[1:] {
+			if r.Owner == owner {
+				first = r.Range.Start
+				break
+			}
+		}
+		value := make([]byte, 128<<10)
+		for i := range pushback.MaxDepth + 4 {
+			_, _ = rand.Read(value)
+			st.must(table.Put(st.within(serviceLimit), []byte("z"), "f", fmt.Append(nil, i), value))
+			st.must(st.admin.Flush(st.within(serviceLimit), "wide"))
+		}
+		st.must(table.Put(st.within(serviceLimit), []byte("z"), "f", nil, nil))
+		settings, err := st.admin.Settings(st.within(serviceLimit))
+		st.must(err)
+		settings.Pushback = true
+		st.must(st.admin.SetSettings(st.within(serviceLimit), settings))
+		time.Sleep(5 * time.Second)
+		stop := st.inBackground(func(ctx context.Context) {
+			for ctx.Err() == nil {
+				_ = table.Put(ctx, first, "f", nil, nil)
+				time.Sleep(time.Second)
+			}
+		})
+		fast := st.Intercept(func(s world.Step) world.Fate {
+			if s.What == "store.put" {
+				time.Sleep(6 * time.Second)
+			}
+			return world.Proceed
+		})
+		ctx, cancel := context.WithCancel(st.ctx)
+		defer cancel()
+		defer time.AfterFunc(4*time.Minute, cancel).Stop()
+		began := time.Now()
+		if err := st.admin.Compact(ctx, "wide"); err != nil && ctx.Err() == nil {
+			st.t.Errorf("the compaction ended after %v with %v", time.Since(began), err)
+		}
+		fast()
+		stop()
+		settings.CompactionBytesPerS = 0
+		st.must(st.admin.SetSettings(st.within(serviceLimit), settings))
+	})
+}

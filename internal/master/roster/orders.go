@@ -44,6 +44,12 @@ func Ask[Request, Reply any](ctx context.Context, r *Roster, id ids.Incarnation,
 // order, and returns the rows for which it is not known to have been carried out.
 // Its error is of the unknown kind if any server may have done more than it said.
 func (r *Roster) Order(ctx context.Context, rows []catalog.Row, order control.Order) (left []catalog.Row, failure error) {
+	left, _, failure = r.order(ctx, rows, order)
+	return left, failure
+}
+
+// order also reports whether some server has got further, with a tablet or with what one waits for.
+func (r *Roster) order(ctx context.Context, rows []catalog.Row, order control.Order) (left []catalog.Row, advanced bool, failure error) {
 	byOwner := map[ids.Incarnation][]int{}
 	for i, row := range rows {
 		byOwner[row.Owner.Incarnation] = append(byOwner[row.Owner.Incarnation], i)
@@ -69,6 +75,7 @@ func (r *Roster) Order(ctx context.Context, rows []catalog.Row, order control.Or
 			defer mu.Unlock()
 			if err == nil {
 				if len(reply.Done) > 0 || reply.Advancing {
+					advanced = true
 					lead.Progress(ctx)
 				}
 				for _, i := range reply.Done {
@@ -90,7 +97,7 @@ func (r *Roster) Order(ctx context.Context, rows []catalog.Row, order control.Or
 			left = append(left, row)
 		}
 	}
-	return left, failure
+	return left, advanced, failure
 }
 
 // send gives a drop of rows the terms that its client has asked for.
@@ -183,9 +190,9 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 // attempt is Order as one of a series. Only a compaction counts as progress while it runs, so only its failures need counting.
 func (r *Roster) attempt(ctx context.Context, rows []catalog.Row, order control.Order, series *lead.Attempts) (left []catalog.Row, failure error) {
 	began := time.Now()
-	left, failure = r.Order(ctx, rows, order)
+	left, advanced, failure := r.order(ctx, rows, order)
 	if order.Verb == control.Compact {
-		series.Ended(ctx, began, failure != nil && len(left) == len(rows))
+		series.Ended(ctx, began, failure != nil && !advanced)
 	}
 	return left, failure
 }
