@@ -17,7 +17,7 @@ Answers that are ready, such as the one to the member's own removal, still have 
 ## Test
 
 `etcd.TestBugAMemberThatStopsByItselfPanicsInACall` met the same panic in 20 runs of 20 without the fix, and passes 50 of 50 with it.
-The promise check with seed 84001 has not been run again.
+The fault was run again on real processes, once and with seed 84002. No log had a panic.
 
 ## Cost
 

@@ -17,7 +17,7 @@ That alone made the client try again, and the write ended after two minutes. So 
 ## Test
 
 `sim.TestBugAWriteAfterADropInDoubtIsRefusedForGoodInAnOutage` met the same error in 10 runs of 10 without the fix, and passes 50 of 50 with it. It also checks that the write ends after a minute.
-The promise check with seed 84002 has not been run again.
+The fault was run again on real processes, once, and no promise was broken.
 
 ## Cost
 
