@@ -22,3 +22,16 @@ The fault was run again on real processes, once and with seed 84002. No log had 
 ## Cost
 
 A member that stops by itself closes its database a second later if a client has a call open, such as a watch. That wait used to follow the close.
+
+## Second review
+
+No deadlock was found. A member was stopped in four ways: by `Close`, by itself, by both at once, and by its removal from a cluster of three. Each was tried once when idle, once with a connection that sent nothing, and once under load.
+The load was puts, reads, leases, compactions, a watch, a call without its request, and a snapshot that nobody read. It was run ten more times in each way under the race detector, with no hang, panic or race. That test was not kept.
+
+- An ordinary `Close` took at most 0.2 s, idle or under load.
+- A removed member under load stopped after 1 s and was closed after 2 s. Without the fix those were 0 s and 1 s, so its exit can take a second longer.
+- A connection that sends nothing holds up `Close` for the 10 s that a handshake may take, with or without the fix. It now holds up `Stopped` as well, so a removed master learns that much later that its etcd has gone.
+- Without the fix, and under the race detector, the removal under load hung for 25 s in 14 runs of 15. A stack showed it waiting to close the database. With the fix it never hung.
+- In six of those ten removals, the member answered the call that removed it with "server stopped".
+
+The fix's own test passed 50 of 50 times, and 50 of 50 with `-race`. TLS, and calls made inside the process, were not tried.

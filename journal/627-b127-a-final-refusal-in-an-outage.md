@@ -22,3 +22,11 @@ The fault was run again on real processes, once, and no promise was broken.
 ## Cost
 
 None. The change is in the client alone.
+
+## Second review
+
+Nothing broke. In the simulation, the test's outage was run once each with a `BulkWriter`, a batch of 100 rows, `Increment` and `CheckAndMutate`. Each ended after 60 s with `ErrUnavailable`, and neither `ErrPrecondition` nor `ErrUnknown`.
+A write with a deadline of 150 s waited until then. After the outage, a row that had been refused was empty, and a new write got through and outlived the late drop.
+
+The rest was only read. The master's handler has no other source of `errs.Precondition`. The gateway gives `errs.Unreachable` the same status as other refusals that may be retried. Neither it nor `tern import` was run.
+The fix's own test passed 50 of 50 times, and 10 of 10 with `-race -all-scenarios`.
