@@ -53,4 +53,6 @@ In 132 kills of all masters, with 528 more kills and pauses during their starts,
 
 The promise check met another way with seed 85001 ([the run](../e2e/promises/runs.md#9-after-the-third-series-of-fixes)). If the others lose their leader after they have committed the write, `keepVote` finds no leader, and takes that for an unsafe log.
 The master then puts sound data aside before its removal is committed, and never takes it back. It has no vote until the others have a quorum again, and in that run one of them lost its folder first.
-No fix was tried, and no test shows this way. One to try: keep the data and begin again when nobody leads.
+Now `rejoin` has the others commit another write before it puts data aside. If they cannot, or cannot list the members within 3 s, it begins again, and so starts from its own data if they have no quorum.
+That costs one more write for each rejoin. `etcd.TestBugAMemberThatReturnsAsTheQuorumEndsGivesUpItsVote` stops a member at two moments, and without the change neither start ends.
+If the quorum ends between that second write and the member's promotion, its vote is still gone.

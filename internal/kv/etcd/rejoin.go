@@ -291,6 +291,9 @@ func (c *Client) commits(ctx context.Context) bool {
 	}) == nil
 }
 
+// errQuorumLost makes prepare begin again, with the member's data as it was.
+var errQuorumLost = errors.New("the other masters have just lost their quorum")
+
 // rejoin makes the member a learner with no data, unless it can keep its vote. If it is cut short, the next
 // start finds no data but some aside, and does it again.
 func (c MemberConfig) rejoin(ctx context.Context, others *Client) (startPlan, error) {
@@ -298,8 +301,10 @@ func (c MemberConfig) rejoin(ctx context.Context, others *Client) (startPlan, er
 		return startPlan{}, err
 	}
 	var members []*etcdserverpb.Member
-	if err := backoff.Until(ctx, func() (err error) { members, err = others.members(ctx); return err }); err != nil {
-		return startPlan{}, err
+	listing, cancel := context.WithTimeout(ctx, electionWait)
+	defer cancel()
+	if backoff.Until(listing, func() (err error) { members, err = others.members(listing); return err }) != nil {
+		return startPlan{}, errQuorumLost
 	}
 	if err := c.mayBeAmong(members); err != nil {
 		return startPlan{}, err
@@ -314,6 +319,9 @@ func (c MemberConfig) rejoin(ctx context.Context, others *Client) (startPlan, er
 		return plan, nil
 	}
 	if c.hasData() {
+		if !others.commits(ctx) { // That may be why it could not keep its vote, which they now need.
+			return startPlan{}, errQuorumLost
+		}
 		cmp.Or(c.Log, slog.Default()).Info("putting etcd's data aside, and copying the other masters'", "why", why)
 	}
 	if err := c.putAside(); err != nil {

@@ -3,7 +3,10 @@ package etcd
 import (
 	"context"
 	"errors"
+	"net"
+	"net/http"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -85,5 +88,50 @@ func TestBugARecoveredCopyGivesUpItsVote(t *testing.T) { // Not parallel: a proc
 	c.start(0)
 	if c.members[0].etcd.Server.MemberID() != before {
 		t.Error("it has given up its vote, and rejoined")
+	}
+}
+
+// B68: the others commit a write as a member returns, and then one of them stops. The member must give the other a quorum.
+func TestBugAMemberThatReturnsAsTheQuorumEndsGivesUpItsVote(t *testing.T) { // Not parallel: a process has only one raftStatus.
+	for name, when := range map[string]func(c *trio, fail func()){
+		"before it has the list of members": func(_ *trio, fail func()) { fail() },
+		"while it checks its folder": func(c *trio, fail func()) { // It then asks whether another process has its address.
+			listener, err := net.Listen("tcp", c.configs[0].ListenPeer)
+			must(c.t, err)
+			go func() {
+				_ = http.Serve(listener, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+					if r.URL.Path == "/members" {
+						_ = listener.Close()
+						fail()
+					}
+					panic(http.ErrAbortHandler)
+				}))
+			}()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTrio(t)
+			c.write(0, 1)
+			before := c.members[0].etcd.Server.MemberID()
+			c.stop(0)
+			failed := make(chan struct{})
+			var once sync.Once
+			c.configs[0].Rejoining = func(context.Context, kv.Store) error {
+				once.Do(func() { when(c, sync.OnceFunc(func() { c.stop(2); close(failed) })) })
+				return nil
+			}
+			returned, err := StartMember(c.ctx, c.configs[0])
+			must(t, err)
+			c.members[0] = returned
+			select {
+			case <-failed:
+			case <-c.ctx.Done():
+				t.Fatal("the third member has not stopped")
+			}
+			c.write(0, 1)
+			if c.members[0].etcd.Server.MemberID() != before {
+				t.Error("it has given up its vote, and rejoined")
+			}
+		})
 	}
 }
