@@ -56,3 +56,16 @@ The master then puts sound data aside before its removal is committed, and never
 Now `rejoin` has the others commit another write before it puts data aside. If they cannot, or cannot list the members within 3 s, it begins again, and so starts from its own data if they have no quorum.
 That costs one more write for each rejoin. `etcd.TestBugAMemberThatReturnsAsTheQuorumEndsGivesUpItsVote` stops a member at two moments, and without the change neither start ends.
 If the quorum ends between that second write and the member's promotion, its vote is still gone.
+
+A sixth reviewer tried to break that change, found no fault, and changed no code. Trials that are not in the repository stopped a second member before the returning one had the list of members, and again just before `keepVote`:
+
+- With a damaged folder, another member's or an empty one, it had not started after 10 s. It rejoined once the quorum was back.
+- With an old copy or a moved folder, it started from its own data, as one that finds no quorum does: with a checkpoint, and through `Resumed`. It then had the write that it had missed.
+- With a copy from before its last rejoin, it was told that it had been removed, and the start failed. That also happens if the quorum ends before the start. By the code, it used to wait here. The next start rejoined, once the quorum was back.
+- With the alarm of a full database just raised by hand, the second write passed and the member rejoined. No database was really filled.
+
+No start went through `rejoin` more than twice. With real processes, a new master returned to two of 54a231f or of 7b6468c, and one of those was frozen at that moment, twice for each version. Three times it kept its data, and the two served.
+Once it had already put its data aside, and the cluster served after the frozen one woke. Five members were not tried.
+The new test passed 10 times on busy cores, and 10 times under the race detector. All of `internal/kv/etcd` passed once each way, and `.ci/run accidents` passed once.
+
+By the code, one case is left. If `keepVote` finds no leader and the others elect one within 3 s, the second write passes, and sound data is still put aside. The vote is then gone until the promotion.
