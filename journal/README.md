@@ -381,3 +381,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [626](626-b126-a-removed-master-panics.md) B126: a master that has been removed can panic as it stops
 - [627](627-b127-a-final-refusal-in-an-outage.md) B127: a valid write can be refused for good in an outage
 - [628](628-b128-a-compaction-never-gets-its-turn.md) B128: a compaction never gets its turn at a tablet that keeps merging
+- [629](629-b129-a-stopping-receiver-delays-a-move.md) B129: a receiver that stops keeps a tablet from moving for a second

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/terntables/tern/internal/catalog"
@@ -51,11 +52,16 @@ func (l *Lane) HandOver(tablets []wire.Location, to Receiver, optional bool) (mo
 		commit: func(revisions []revision, a *attempt) error {
 			l.shutGates(batch) // Invariant 1.
 			offer := func(ctx context.Context) error { return to.Open(ctx, offeredRows(revisions)) }
-			if a.withinLimit(offer) == nil {
+			refusal := a.withinLimit(offer)
+			if refusal == nil {
 				answered = true
 				to.Resumed(indexes)
 			}
-			return l.settleOffer(revisions)
+			err := l.settleOffer(revisions)
+			if errors.Is(err, errTooSlow) && errs.Is(refusal, errs.NotServing) {
+				return refusal // The receiver is stopping. Nothing was slow, so the tablets rest only if the pause was long.
+			}
+			return err
 		},
 	})
 	for i, h := range batch {

@@ -49,7 +49,7 @@ var mutants = []mutant{
 	},
 	{
 		"serve again when the receiver does not answer, without asking the catalog", "internal/lane/handover.go",
-		"if a.withinLimit(offer) == nil {", "if a.withinLimit(offer) != nil {\nreturn errTooSlow\n} else {",
+		"if refusal == nil {", "if refusal != nil {\nreturn errTooSlow\n} else {",
 		[]string{"TestAClaimThatComesAfterTheOwnerHasGivenUpChangesNothing", offered},
 	},
 	{
