@@ -3,7 +3,7 @@
 ## How it showed
 
 In the promise check with seed 84001, the leader was paused, removed and woken. Its etcd stopped, and the process died of a nil pointer in bbolt, under `Member.meetsRequirement`. That breaks P46.
-The verdict missed it, since that fault lets the master end in any way. It was found in the master's log. Nothing was lost, and the process was about to exit anyway.
+The verdict missed it, since that fault lets the master end in any way. It was found in the master's log. The check now reads every log for panics (`TestCrashes` in e2e/promises). Nothing was lost, and the process was about to exit anyway.
 
 ## Cause
 

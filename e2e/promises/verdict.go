@@ -177,7 +177,13 @@ var concluding sync.Mutex
 // conclude prints the verdicts and exits: with 1 for a broken promise, or with 2 if only a limit of seconds was passed.
 func conclude() {
 	concluding.Lock()
+	exit(verdict())
+}
+
+// verdict leaves the ledger locked, so that nothing is reported after it.
+func verdict() int {
 	judgeRows()
+	judgeLogs()
 	ledger.Lock()
 	out, status := ledger.report, 0
 	for _, what := range slices.Sorted(maps.Keys(ledger.counts)) {
@@ -200,7 +206,7 @@ func conclude() {
 		fmt.Fprintf(out, "P%-3d %-13s %-36s %s\n", promise, verdict, promises[promise], where)
 	}
 	fmt.Fprintf(out, "VERDICT: seed %d, %.0f s, %d faults, %d promises broken %v\n", *seed, now().Seconds(), len(ledger.blows), len(all), all)
-	exit(status)
+	return status
 }
 
 // mostOf names the faults after which a promise was broken most often.
