@@ -92,8 +92,7 @@ and `sim.TestBugALeaderThatPolledNobodyHidesALateWatermark`. `sim.TestNoServerUn
 **Cost.** Two new fields in polls and three in the record. An advance that makes up over 0.1 s first reads two keys from etcd. With no leader, a read of overdue cells now waits for as long as etcd's news is over a second late.
 A server still counts from the arrival during an upgrade from an older master. So it does if a leader began a new course, as after an outage with no witness, and died before it polled that server.
 It then has no time that it may trust but the watermark.
-And if such a leader had moved the time forward, the server misses that much of a delay (`sim.TestBugAnUnheardStepForwardHidesALateWatermark`, an expected failure). To add the step would expire cells early
-if the witnesses' uptimes had stood still and the server's clock were fast, so it was not done.
+And if such a leader had moved the time forward, the server missed that much of a delay. That is fixed [below](#a-step-forward-that-no-server-heard).
 
 ## The other two cases
 
@@ -120,3 +119,23 @@ The stacks show calls in `late.Attempt.Outlast`, which waits for an attempt to r
 
 If the server takes nothing off its poll, the second attack fails in 3 runs of 6, and the third in 6 of 10. The fix's four tests fail if the server ignores its last poll.
 No test that was tried fails if the server ignores a change of course. That check was only read, as were mixed versions, uptimes that stand still, and the question of which reads newly wait.
+
+## A step forward that no server heard
+
+**How it showed.** A leader moved the time forward by 1.5 s, published it, and died before it polled any server. With etcd's news 4 s late, cells were then returned 1.5 s after they had expired.
+After a confirmed step of a minute, the simulation also showed new cells expiring early, since they were stamped by the late watermark.
+
+**Cause.** A server went on from its last poll, and took only steps back from the record.
+
+**Fix.** After 3 s with no poll, a server whose clock or watermark is ahead of that poll reads the record twice a second. If that shows a step forward or a new course, the server amends its poll to the later of two times.
+One is the time in the record, as of the moment when it was read. The other is what at least half of the witnesses that answer prove by their uptimes, and do not deny by their clocks. On the same course neither counts beyond the step.
+Timestamps follow the amended poll. `tern confirm-time` now records the witnesses at once.
+
+To add the step to the poll was tried too. It put the watermark 1.4 s ahead in 15 runs of 15 of `sim.TestNoServerTakesAStepThatTheWitnessesDoNotProve`, where uptimes stand still and the servers' clocks are fast.
+
+**Test.** `sim.TestBugAnUnheardStepForwardHidesALateWatermark` and `sim.TestBugNoServerHearsAStepForwardInTime` failed before. The second also fails if no witness is asked.
+The test against early expiry also fails if the witnesses' clocks are ignored, or if one witness is believed. All of this is in the simulation, and none was run on real processes.
+
+**Cost.** With no leader, a server whose clock is over 0.1 s off reads two keys from etcd twice a second. After an unheard step it also lists the servers, and asks up to 16 nodes for their uptimes. Not measured. No format changes.
+
+**Not covered.** If no witness answers, the server misses the time between the publication and its first reading of the record. If the leader died before the clocks had proved an outage, the time stays as late as it left it.

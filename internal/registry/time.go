@@ -3,6 +3,7 @@ package registry
 import (
 	"bytes"
 	"context"
+	"net"
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
@@ -45,6 +46,21 @@ type Time struct {
 	Suspicion Suspicion   `json:",omitzero"`
 	Leaps     clock.Leaps `json:"-"` // They are stored with Watermark, so that no server has one without the other.
 }
+
+// HostOf returns the host in a node's address. Nodes on one host share a clock.
+func HostOf(addr string) string {
+	host, _, err := net.SplitHostPort(addr)
+	if err != nil {
+		return addr
+	}
+	if host == "localhost" || host == "::1" {
+		return "127.0.0.1"
+	}
+	return host
+}
+
+// BootAt names a boot of the host in an address, as in Time.Witnesses.
+func BootAt(addr, boot string) string { return HostOf(addr) + " " + boot }
 
 // Suspicion says that some clock has been far ahead of the servers' timestamps, which are too early if it is right,
 // or that the clocks have offered no time after an outage. It is zero if neither is so.

@@ -82,7 +82,7 @@ type correction struct {
 }
 
 func (s *server) lastPoll() (poll polledTime) {
-	poll.Sample, poll.ago = s.time.Latest()
+	poll.Sample, poll.ago = s.amendedPoll()
 	due, known := poll.Watermark+poll.ago.Microseconds(), poll.Course != 0
 	if c := s.watermark.corrected.Load(); c != nil && c.poll == poll.Sample {
 		due, known = due+min(c.departure-poll.Departure, 0), known && c.course == poll.Course
@@ -97,7 +97,7 @@ func (s *server) lastPoll() (poll polledTime) {
 // since its reads would otherwise wait for as long as another server keeps publishing late.
 func (s *server) latenessWithoutLeader(published []registry.Watermark) time.Duration {
 	poll := s.lastPoll()
-	if len(published) == 0 || poll.ago < pollStale-watermarkOverdue {
+	if len(published) == 0 || poll.ago < pollsStopped {
 		return 0
 	}
 	return time.Duration(min(max(poll.due-published[0].Micros, 0), pollStale.Microseconds())) * time.Microsecond

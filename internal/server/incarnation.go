@@ -108,6 +108,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 
 	running.Go(func() { s.keepWatermarkMoving(ctx, in) })
 	running.Go(func() { s.watermark.noteArrivals(ctx) })
+	running.Go(func() { s.followUnheardSteps(ctx) })
 
 	defer s.Standing.begin(cluster, joined.Incarnation, lease.Held)()
 	s.current.Store(in)

@@ -214,6 +214,7 @@ type watermark struct {
 	told      atomic.Pointer[registry.Watermark] // The newest that came with tablets. It may be ahead of published.
 	heard     atomic.Pointer[arrival]            // The latest of published.
 	corrected atomic.Pointer[correction]
+	amended   atomic.Pointer[amendment]
 }
 
 func (w *watermark) newest() (newest registry.Watermark) {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // requireTimelyReadings reads cells that expire all the time. No read may return one that is overdue, or lack one that is live.
@@ -127,11 +126,8 @@ func TestBugALeaderThatPolledNobodyHidesALateWatermark(t *testing.T) {
 	}
 }
 
-// What is left of B38. That leader had followed the clocks forward, which the servers do not take from its record.
+// B38. That leader had followed the clocks forward, which only its record tells the servers.
 func TestBugAnUnheardStepForwardHidesALateWatermark(t *testing.T) {
-	if testkit.KnownBug(t, 38) {
-		return
-	}
 	afterALeaderThatPolledNobody(t, 1500*time.Millisecond)
 }
 

@@ -49,7 +49,10 @@ type anchor struct {
 	Sample
 	elapsed time.Duration
 	uptime  Uptime
+	raised  int64 // See Raise.
 }
+
+func (a *anchor) least() int64 { return max(a.Micros, a.raised) }
 
 // NewFollower returns a Follower that goes by the wall clock until its first sample.
 // A master sends one before it gives the server any tablet.
@@ -79,6 +82,17 @@ func (f *Follower) Observe(s Sample) {
 	f.anchor.Store(next)
 }
 
+// Raise says that the time was at least micros when a sample arrived. It does nothing unless that sample is the latest.
+func (f *Follower) Raise(s Sample, micros int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if last := f.anchor.Load(); last != nil && last.Sample == s && micros > last.least() {
+		next := *last
+		next.raised = micros
+		f.anchor.Store(&next)
+	}
+}
+
 func (f *Follower) agreesWith(micros int64) bool {
 	offset := f.machine.Wall() - micros
 	return max(offset, -offset) <= MaxOffset.Microseconds()
@@ -86,7 +100,7 @@ func (f *Follower) agreesWith(micros int64) bool {
 
 func (a *anchor) at(u Uptime) int64 {
 	since, _ := u.Since(a.uptime)
-	return a.Micros + since.Microseconds()
+	return a.least() + since.Microseconds()
 }
 
 // Instant is a reading of a Follower.
@@ -103,7 +117,7 @@ func (f *Follower) Now() Instant {
 	if a == nil {
 		return now
 	}
-	least := a.Micros + (now.Elapsed - a.elapsed).Microseconds()
+	least := a.least() + (now.Elapsed - a.elapsed).Microseconds()
 	if now.Micros > least+MaxOffset.Microseconds() {
 		least = a.at(f.machine.Uptime()) // Unlike Elapsed, it counts the time that a machine was suspended.
 	}

@@ -9,7 +9,6 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -77,7 +76,7 @@ type reading struct {
 func machinesOf(readings []reading) func(reading) string {
 	same := map[string]string{} // Leads from a host to an earlier one on its machine.
 	find := func(r reading) string {
-		host := hostOf(r.addr)
+		host := registry.HostOf(r.addr)
 		for same[host] != "" {
 			host = same[host]
 		}
@@ -92,18 +91,6 @@ func machinesOf(readings []reading) func(reading) string {
 		}
 	}
 	return find
-}
-
-// hostOf returns the host in a node's address. Nodes on one host share a clock.
-func hostOf(addr string) string {
-	host, _, err := net.SplitHostPort(addr)
-	if err != nil {
-		return addr
-	}
-	if host == "localhost" || host == "::1" {
-		return "127.0.0.1"
-	}
-	return host
 }
 
 // Start returns once it knows the time, and keeps it for the rest of the term. The name,
@@ -164,11 +151,9 @@ func (s *Service) keepCourse(last registry.Time) {
 // uptime names the machine too, since virtual machines that were cloned share a boot ID.
 func (s *Service) uptime() clock.Uptime {
 	u := s.machine.Uptime()
-	u.Boot = bootAt(s.addr, u.Boot)
+	u.Boot = registry.BootAt(s.addr, u.Boot)
 	return u
 }
-
-func bootAt(addr, boot string) string { return hostOf(addr) + " " + boot }
 
 // current returns the judge as of now. It needs s.mu.
 func (s *Service) current() *judge {
@@ -236,7 +221,7 @@ func (s *Service) read(ctx context.Context, r reading) reading {
 	if r.addr == s.addr {
 		uptime := s.machine.Uptime()
 		r.heard, r.boot, r.origin = true, uptime.Boot, s.machine.Wall()-uptime.Elapsed.Microseconds()
-		r.uptime = uptimeRange{boot: bootAt(r.addr, r.boot)}
+		r.uptime = uptimeRange{boot: registry.BootAt(r.addr, r.boot)}
 		return r
 	}
 	if !r.running {
@@ -250,7 +235,7 @@ func (s *Service) read(ctx context.Context, r reading) reading {
 	if err == nil && answered-asked <= readTimeout {
 		r.heard, r.boot, r.origin = true, reply.Boot, reply.Wall-answered.Microseconds()
 		if reply.Uptime > 0 {
-			r.uptime = uptimeRange{bootAt(r.addr, r.boot), (reply.Uptime - answered).Microseconds(), (reply.Uptime - asked).Microseconds()}
+			r.uptime = uptimeRange{registry.BootAt(r.addr, r.boot), (reply.Uptime - answered).Microseconds(), (reply.Uptime - asked).Microseconds()}
 		}
 	}
 	return r
@@ -295,7 +280,7 @@ func votesOf(readings []reading, j *judge) votes {
 	v.own = readings[0].origin + j.At.Elapsed.Microseconds()
 	for _, r := range readings {
 		if r.heard {
-			wall, host := r.origin+j.At.Elapsed.Microseconds(), hostOf(r.addr)
+			wall, host := r.origin+j.At.Elapsed.Microseconds(), registry.HostOf(r.addr)
 			v.latest, v.byHost[host] = max(v.latest, wall), max(v.byHost[host], wall)
 		}
 		if u, at := r.uptime, j.At.Elapsed.Microseconds(); u.boot != "" {

@@ -251,6 +251,7 @@ func (j *judge) confirm(v votes, given int64) bool {
 	j.suspectSinceResuming(median(right, given)) // The clocks may have been set since they were last read.
 	j.adopt(median(right, given))
 	j.Resumed, j.resuming = registry.Suspicion{}, false
+	j.recordWitnesses(v)
 	return true
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/metrics"
+	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/wire"
 )
@@ -105,7 +106,7 @@ func (s *Service) Measure(report metrics.Report) {
 	report("tern_cluster_time_in_doubt", "1 while cells do not expire by the machines' clocks.", metrics.Flag(doubt(&j) != ""))
 	worst := map[string]int64{}
 	for _, r := range readings {
-		machine := hostOf(r.addr)
+		machine := registry.HostOf(r.addr)
 		if r.heard && abs(r.offset(&j)) >= abs(worst[machine]) {
 			worst[machine] = r.offset(&j)
 		}

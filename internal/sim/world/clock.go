@@ -28,6 +28,9 @@ func (h *Host) Uptime() clock.Uptime {
 	return clock.Uptime{Boot: fmt.Sprint(machine, " ", kernel.boots), Elapsed: time.Since(kernel.booted)}
 }
 
+// SkewUptime moves the host's uptime by d. It goes back for a virtual machine whose uptime has stood still.
+func (h *Host) SkewUptime(d time.Duration) { h.world.change(func() { h.booted = h.booted.Add(-d) }) }
+
 // RunOn makes the host a container, with an address of its own and the uptime of another host.
 func (h *Host) RunOn(kernel *Host) { h.world.change(func() { h.kernel = kernel }) }
 
