@@ -20,7 +20,8 @@ These were admitted in the documents. The [known issues](../README.md#known-issu
 
 ## Fix
 
-**Drops.** For 10 s after a drop was overtaken, its table's drops wait at the master for lower tickets that are still on their way: for twice as long as the overtaken one took, and at most 5 s.
+**Drops.** For 10 s after a drop was overtaken, its table's drops wait at the master for lower tickets that are still on their way: for twice as long as the overtaken one took, and at first at most 5 s.
+Each time that proves too short, the bound doubles, and so do the 10 s. One long pause of a client therefore does not raise it.
 That only delays. What may land is decided as before.
 
 **Export** reads cell by cell. A scan may take a row back until it has given all of it, so a row of over 16 MiB waits in a temporary file.
@@ -29,7 +30,8 @@ That only delays. What may land is decided as before.
 
 ## Test
 
-`sim.TestBugADropOfRowsIsOvertakenWithoutEnd`.
+`sim.TestBugADropOfRowsIsOvertakenWithoutEnd`, `sim.TestBugADropOfRowsFromVeryFarIsOvertakenWithoutEnd` and `tables.TestAClientGetsItsTurnHoweverFarItIs`.
+For the opposite, `tables.TestOneLongPauseDoesNotLengthenTheWaitForUnusedTickets`.
 
 `transfer.TestBugExportHoldsARowWhole` has a row of 40 MiB; none of 4 GiB was tried. `TestARowThatIsTakenBackLeavesNothingInAnExport`.
 
@@ -37,7 +39,8 @@ That only delays. What may land is decided as before.
 
 ## Cost
 
-In those 10 s, a ticket that is never used holds up the table's drops for up to 5 s. A client whose requests take longer than that can still be overtaken.
+In those 10 s, a ticket that is never used holds up the table's drops for up to 5 s. While a client that is slower than that drops rows of the table, the other drops wait for it,
+and an unused ticket holds them up for up to twice its delay. The master remembers 4,096 tickets, so it does not notice a drop that more than that many overtake.
 
 An export copies each cell once more, and needs room in `TMPDIR` for its largest rows.
 
@@ -62,7 +65,7 @@ Tests: `etcd.TestBugABadNewCertificateStopsNoConnection` and `TestEtcdIsGivenARe
 A master that started afresh no longer died with `tern up`, since only its first thread had that signal: `node.TestBugAProcessThatStartsAfreshOutlivesItsParent`. The signal is now passed on.
 On real processes, a master whose certificate file was cut short formed a quorum with one that restarted. The stranded node and the leases' checksum were not tried.
 
-A client whose requests take 6 s is still overtaken without end: `sim.TestBugADropOfRowsFromVeryFarIsOvertakenWithoutEnd` is an expected failure. A longer wait would let one unused ticket hold up a table's drops for as long.
+A client whose requests took 6 s was still overtaken without end. The bound has since been made to double, which this review did not cover.
 The changes to export and to huge tables were only read, and nothing was found.
 
 A later reviewer saw the tests of the stranded node and of the leases fail for the reasons given, and added the one for unserved rows. The passing on of the signal was only read, and its test run.

@@ -153,11 +153,8 @@ func (st *stage) dropAmongTheHasty(writer *tern.Client, patience, span time.Dura
 	all.Wait()
 }
 
-// B83. The master waits at most 5 s for a ticket that is on its way.
+// B83. The master waited at most 5 s for a ticket that was on its way.
 func TestBugADropOfRowsFromVeryFarIsOvertakenWithoutEnd(t *testing.T) {
-	if testkit.KnownBug(t, 83) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		far, err := st.connect(st.within(serviceLimit))
 		st.must(err)

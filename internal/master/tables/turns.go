@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	// longestTurn bounds the wait for a ticket that may never be used.
-	longestTurn = 5 * time.Second
-	// turnsFor is how long after a drop was overtaken the others wait. Its client asks again at once.
-	turnsFor = 2 * longestTurn
+	// firstTurn bounds the wait for a ticket that may never be used. The bound doubles each time that it proves too short,
+	// so it grows for a client that is always slow, but not for one long pause.
+	firstTurn = 5 * time.Second
 	// headStart lets a drop that has arrived reach its tablets.
 	headStart = 200 * time.Millisecond
 	// maxTurns bounds the tickets that are remembered.
@@ -26,23 +25,43 @@ const (
 // once that has happened in a table, its drops wait for those with lower tickets. It only delays: no promise rests on it.
 type turns struct {
 	mu      sync.Mutex
-	tickets []turn // Those of the last turnsFor+longestTurn, oldest first.
+	tickets []turn // Oldest first.
 }
 
 type turn struct {
 	table           string
 	ticket          ids.Ticket
 	issued, arrived time.Time
-	travel          time.Duration // Zero unless it was overtaken: then how long it took to arrive.
+	bound           time.Duration // On its patience.
+	patience        time.Duration // Zero unless it was overtaken: then how long its table's drops wait for a lower ticket.
+}
+
+func (t turn) travel() time.Duration { return t.arrived.Sub(t.issued) }
+
+// inForce reports whether its patience still counts. An overtaken client asks again at once.
+func (t turn) inForce() bool {
+	return t.patience > 0 && time.Since(t.arrived) < 2*max(t.patience, firstTurn)
+}
+
+// spent reports whether its client has had ample time to take its next ticket.
+func (t turn) spent() bool {
+	return !t.arrived.IsZero() && time.Since(t.arrived) > max(3*firstTurn, 4*t.travel())
 }
 
 func (ts *turns) issued(table string, ticket ids.Ticket) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	for len(ts.tickets) >= maxTurns || len(ts.tickets) > 0 && time.Since(ts.tickets[0].issued) > turnsFor+longestTurn {
+	ts.tickets = slices.DeleteFunc(ts.tickets, turn.spent)
+	if len(ts.tickets) >= maxTurns {
 		ts.tickets = ts.tickets[1:]
 	}
-	ts.tickets = append(ts.tickets, turn{table: table, ticket: ticket, issued: time.Now()})
+	bound := firstTurn
+	for _, t := range ts.tickets {
+		if t.table == table {
+			bound = max(bound, 2*t.patience)
+		}
+	}
+	ts.tickets = append(ts.tickets, turn{table: table, ticket: ticket, issued: time.Now(), bound: bound})
 }
 
 // with calls f with a ticket's turn, if that is remembered.
@@ -59,7 +78,7 @@ func (ts *turns) arrived(ticket ids.Ticket) {
 }
 
 func (ts *turns) overtaken(ticket ids.Ticket) {
-	ts.with(ticket, func(t *turn) { t.travel = t.arrived.Sub(t.issued) })
+	ts.with(ticket, func(t *turn) { t.patience = min(2*t.travel(), t.bound) })
 }
 
 // await returns when it is a ticket's turn, or ctx has ended.
@@ -77,8 +96,8 @@ func (ts *turns) othersFirst(table string, ticket ids.Ticket) bool {
 	defer ts.mu.Unlock()
 	var patience time.Duration
 	for _, t := range ts.tickets {
-		if t.table == table && time.Since(t.arrived) < turnsFor {
-			patience = max(patience, min(2*t.travel, longestTurn))
+		if t.table == table && t.inForce() {
+			patience = max(patience, t.patience)
 		}
 	}
 	return patience > 0 && slices.ContainsFunc(ts.tickets, func(t turn) bool {
