@@ -27,6 +27,7 @@ That only delays. What may land is decided as before.
 **Export** reads cell by cell. A scan may take a row back until it has given all of it, so a row of over 16 MiB waits in a temporary file.
 
 **Changes.** An order now takes the rows of 32 tablets of the catalog at a time. The search for unserved tablets still holds all that it finds, so making or restoring a huge table loads the master as before. `sim.TestBugTheMasterHoldsAllUnservedRowsAtOnce` is an expected failure. It counts the rounds in which the rows are dealt out, and not memory.
+Portions were not tried there: a dead server's log would be read once for each, which would lengthen its recovery.
 
 ## Test
 
@@ -57,13 +58,16 @@ Tests: `etcd.TestBugABadNewCertificateStopsNoConnection` and `TestEtcdIsGivenARe
 **A node that is cut off while all masters are replaced is still stranded.** It could ask the storage nodes for the new addresses. That needs a new call, and was not tried.
 `accidents.TestBugNodeThatMissedTheReplacementOfAllMastersIsStranded` is an expected failure.
 
-**Leases still have no checksum.** etcd writes their records. A checksum would have to go into the lease's ID, and no ID tells such a lease from one that an earlier version took, so a sound folder could be refused. It was not tried.
-`etcd.TestBugALeaseHasNoChecksum` is an expected failure.
+**Leases had no checksum,** so a flipped bit in a master's database could make a dead node's lease last for years. etcd writes their records, so the checksum of the length is in the lease's ID, which the master now chooses.
+These IDs are negative, and those that etcd chose for earlier versions never are, so an old folder is not refused. Before it starts, a master also checks that each record has its own ID, and that each key's lease is there.
+Tests: `etcd.TestBugALeaseHasNoChecksum` and `TestSoundLeasesAreAcceptedAndDamagedOnesFound`. The first now takes its lease through the member's port, as nodes do, and demands what it did before.
+A member was also killed 40 times while 32,522 leases were granted, revoked or left to expire, and its folder was never taken for damaged. That test was not kept.
+The cost: such damage now keeps a master from starting on that data, as any other damage to its database does. The length of a lease that a master of an earlier version granted is not checked.
 
 ## Second review
 
 A master that started afresh no longer died with `tern up`, since only its first thread had that signal: `node.TestBugAProcessThatStartsAfreshOutlivesItsParent`. The signal is now passed on.
-On real processes, a master whose certificate file was cut short formed a quorum with one that restarted. The stranded node and the leases' checksum were not tried.
+On real processes, a master whose certificate file was cut short formed a quorum with one that restarted. The stranded node was not tried, and the leases' checksum came after this review.
 
 A client whose requests took 6 s was still overtaken without end. The bound has since been made to double, which this review did not cover.
 The changes to export and to huge tables were only read, and nothing was found.

@@ -125,11 +125,14 @@ func inspectDatabase(path string) (applied uint64, _ error) {
 		if index := meta.Get(schema.MetaConsistentIndexKeyName); index != nil {
 			applied = binary.BigEndian.Uint64(index)
 		}
-		h := history{live: map[string]bool{}, compacted: 1}
+		h := history{live: map[string]int64{}, compacted: 1}
 		if at := meta.Get(schema.ScheduledCompactKeyName); at != nil {
 			h.compacted = mvcc.BytesToRev(at).Main
 		}
-		return keys.ForEach(h.add)
+		if err := keys.ForEach(h.add); err != nil {
+			return err
+		}
+		return inspectLeases(tx, h.live)
 	})
 	return applied, err
 }
@@ -177,7 +180,7 @@ func storedID(dir string) (uint64, error) {
 // it is compacted, none may be missing.
 type history struct {
 	compacted, latest int64
-	live              map[string]bool
+	live              map[string]int64 // The lease of each key, or zero.
 }
 
 func (h *history) add(at, stored []byte) error {
@@ -191,13 +194,13 @@ func (h *history) add(at, stored []byte) error {
 	}
 	h.latest = revision
 	if mvcc.IsTombstone(at) {
-		if !h.live[key] && revision > h.compacted {
+		if _, live := h.live[key]; !live && revision > h.compacted {
 			return fmt.Errorf("revision %d deletes %q, which was not there", revision, key)
 		}
 		delete(h.live, key)
 		return nil
 	}
-	if h.live[key] = true; pair.ModRevision != revision {
+	if h.live[key] = pair.Lease; pair.ModRevision != revision {
 		return fmt.Errorf("revision %d calls itself %d", revision, pair.ModRevision)
 	}
 	_, err := withoutSum(key, pair.Value)

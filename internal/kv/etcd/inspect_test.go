@@ -81,15 +81,15 @@ func TestDamageIsFoundBeforeAMemberStarts(t *testing.T) {
 	must(t, inspect(dir))
 }
 
-// B83: one flipped bit makes a lease of 5 s last for 69 s, and nothing notices.
+// B83: one flipped bit made a lease of 5 s last for 69 s, and nothing noticed.
 func TestBugALeaseHasNoChecksum(t *testing.T) {
-	if testkit.KnownBug(t, 83) {
-		return
-	}
 	config := loneConfig(t)
 	m, err := StartMember(t.Context(), config)
 	must(t, err)
-	lease, err := m.inProcess().Grant(t.Context(), 5*time.Second)
+	store, err := Dial([]string{config.ListenClient}, nil) // As every node that takes a lease does.
+	must(t, err)
+	lease, err := store.Grant(t.Context(), 5*time.Second)
+	store.Close()
 	m.Close()
 	must(t, err)
 	record := func(ttl int64) []byte {

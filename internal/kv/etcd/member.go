@@ -135,7 +135,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	core := reprieve{zapcore.NewCore(encoder, zapcore.AddSync(lines), m.logLevel), m.leads}
 	logger := zap.New(core, zap.WithPanicHook(fatalHook{c, zapcore.WriteThenPanic}), zap.WithFatalHook(fatalHook{c, zapcore.WriteThenFatal}))
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger.Named("etcd"))
-	cfg.GRPCAdditionalServerOptions = append(append(survivingRemoval(), m.checkingRequirements()...), grpc.InTapHandle(m.gate))
+	cfg.GRPCAdditionalServerOptions = append(append(survivingRemoval(), m.checkingRequirements()...), choosingLeaseIDs(), grpc.InTapHandle(m.gate))
 	cfg.InitialClusterToken = cmp.Or(how.token, cfg.InitialClusterToken)
 	added := how.addedTo != ""
 	if added {
