@@ -56,12 +56,35 @@ Tests: `registry.TestBugManyStampsHideALostOne`, which was an expected failure, 
 
 Cost: about 12 bytes for each writer, so up to 6 KB more in the stamp's value, and in each of eight timelines of the history. A longer number in the `seen` file. No more calls. Speed was not measured.
 
-Still open: the list has 512 writers. After a small bump, more than that many write a stamp before any storage node that has the lost one reaches etcd (`registry.TestBugManyWritersHideALostStamp`, an expected failure).
+That left a gap, which [pages](#many-writers) have closed: the list has 512 writers. After a small bump, more than that many write a stamp before any storage node that has the lost one reaches etcd (`registry.TestBugManyWritersHideALostStamp`).
 That takes as many servers, starts of a process, failed writes or stamps at once. A list without an end would grow with every start, and every node reads it again and again.
-To drop a writer only when every storage node has passed it would close this. It needs a record of each node's position in etcd, and was not tried.
 
 ### Second review of the writers
 
 Three servers, and then 600, raced for about 10,800 stamps on records in memory, while one write in eight was lost, unanswered, late or sent twice. Every stamp was held, before and after the timeline's end, and the value had 8 KB.
-After a small bump, 2,400 stamps by 400 running servers did not hide a lost one. Those of 600 did, with no start of a process, and the README now says so.
+After a small bump, 2,400 stamps by 400 running servers did not hide a lost one. Those of 600 did, with no start of a process.
 Both tests of the fix fail without the look at the writers. 7b6468c writes no stamp, so no earlier version shortens the list.
+
+## Many writers
+
+The cause was that the records forgot a stamp while a storage node could still ask about it. To keep every writer until all nodes have passed it would let one absent node grow the list for ever.
+
+So the list keeps its size. Before it would forget a stamp, the same transaction files a copy of it as the next page, under `stamp-pages/`.
+Each storage node pins the page that is being filled, under `stamp-pins/`, and takes no stamp from beyond the next one. Whoever files a page deletes those that no pin needs.
+A node whose stamp is too old for the list looks in its two pages. If its stamp is later than both, the records have lost its pin, and it objects too.
+That last rule holds only if the node's record says that it pins, so an upgraded node raises no alarm.
+
+Two more ways to hide a loss are closed. A node that missed etcd took a stamp whose list had forgotten its own, and so lost the evidence: it now looks at the records first.
+And the history keeps the lists of only eight timelines, so a storage node now asks the current list and the pages whichever timeline it was in.
+
+Tests: `registry.TestBugManyWritersHideALostStamp`, whose helper now reads the records as a storage node does, and `sim.TestBugOutsideEtcdRestoredUnderManyServers`, which loses an acknowledged write without the fix.
+Also `registry.TestPagesShowALostStampToANodeThatWasAway`, `TestRestartsDoNotHideALostStamp` and `TestANodeTakesNoStampThatIsTooFarAhead`.
+Against false alarms and growth: `sim.TestManyWritersRaiseNoAlarm`, `registry.TestNodesThatWereAwayRaiseNoAlarmAndKeepFewPages` and `TestAnEarlierVersionsStampRaisesNoAlarm`.
+
+With the list cut to two writers, so that pages turn all the time, the whole simulation passed once. So did 20 accidents on real processes: old folders, recoveries, stray nodes, and four upgrades from 08f3583 with the same short list.
+
+Cost: no more calls until 512 writers have made stamps. Then, for each 512 more, one page as large as the stamp's value, two lists and a delete, and a read and a write by each storage node.
+With 600 servers, that can be every 512 rolls. etcd keeps four pages, and at most two more for each storage node that is away or gone for good.
+A node that has not reached etcd during the stamps of about 500 writers refuses more until it has. Speed was not measured.
+
+Limits: a server of 08f3583 drops the count of pages, so the gap stays until the upgrade is over. A node that joined after the snapshot has no pin in it, and only the others can object.

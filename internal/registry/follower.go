@@ -112,6 +112,7 @@ type standing struct {
 	entered  time.Time // When it began to follow that one.
 	cluster  string
 	seen     timeline.Position
+	pinned   pinned
 
 	err error // Why the check did not find the node's timeline confirmed.
 	// barred says that the masters have answered, and have no timeline for the node. It outlasts checks that get no answer.
@@ -205,10 +206,10 @@ func (f *Follower) check(ctx context.Context, s standing) standing {
 			return s
 		}
 		if holds {
-			return f.follow(s, latest)
+			return f.follow(ctx, s, latest)
 		}
 	}
-	masters, err := f.raw.Identity(ctx)
+	masters, err := f.identity(ctx, s.seen)
 	replacedSince := cmp.Or(s.replacedSince, time.Now())
 	s.barred, s.refused, s.undecided, s.replacedSince = true, nil, false, time.Time{}
 	switch {
@@ -233,10 +234,17 @@ func (f *Follower) check(ctx context.Context, s standing) standing {
 		s.replacedSince = replacedSince
 		if s.err = f.accept(ctx, s, masters); s.err == nil {
 			masters.Tick = 0 // The member that gave it may have been another cluster's. The next glance has it.
-			return f.follow(s, masters)
+			return f.follow(ctx, s, masters)
 		}
 	}
 	return s
+}
+
+func (f *Follower) identity(ctx context.Context, seen timeline.Position) (Identity, error) {
+	if f.Votes {
+		return f.raw.identityFor(ctx, f.Name, seen)
+	}
+	return f.raw.Identity(ctx)
 }
 
 // stuckWithAStray reports whether a node that is starting should dial all its masters again, since the one that answers
@@ -268,11 +276,14 @@ func (f *Follower) glance(ctx context.Context, s standing) (latest Identity, hol
 	latest.Stamp, latest.Quiet = stamp.Revision, quietOf(stamp)
 	found, revision, err := f.raw.kv.List(kv.Unchecked(ctx), confirmedKey(s.seen.Timeline))
 	latest.Revision = revision
-	return latest, len(found) == 1 && latest.Holds(s.seen), err
+	return latest, len(found) == 1 && latest.Holds(s.seen) && (!f.Votes || !latest.Quiet.Forgets(s.seen)), err
 }
 
 // follow moves the node to a timeline that it has accepted, or further along the same one.
-func (f *Follower) follow(s standing, masters Identity) standing {
+func (f *Follower) follow(ctx context.Context, s standing, masters Identity) standing {
+	if s.err = f.pin(ctx, &s, masters); s.err != nil {
+		return s
+	}
 	entering := s.followed.Current != masters.Current
 	s.followed, s.cluster, s.barred, s.err = masters, masters.Cluster, false, nil
 	s.replacedSince = time.Time{}
@@ -356,7 +367,7 @@ func (f *Follower) consider(ctx context.Context, s *standing, masters Identity) 
 	case f.Remember != nil && masters.Cause != timeline.AcceptedLoss && !masters.Holds(s.seen):
 		objection = f.objection(*s, masters)
 		// The masters have served without this node since, so to stop them now would save nothing. It casts no vote.
-		if passed, err := f.raw.passedOver(ctx, f.Name, s.seen); err != nil || f.Votes && (passed || masters.WentOnWithout(s.seen)) {
+		if passed, err := f.raw.passedOver(ctx, f.Name, s.seen); err != nil || f.Votes && (passed || masters.WentOnWithout(s.seen) && !masters.hasLost(s.seen)) {
 			return errors.Join(errors.New(objection), err)
 		}
 	case masters.Cause == timeline.Founding && f.TurnedAway != nil:

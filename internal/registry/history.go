@@ -45,11 +45,15 @@ type Identity struct {
 	Quiet    timeline.Quiet
 
 	unchanged kv.Unchanged // The condition that History is still as it was read.
+
+	lost timeline.Position // Zero, or one whose stamp identityFor has found the records to lack.
 }
+
+func (i Identity) hasLost(seen timeline.Position) bool { return seen.Mark != 0 && seen == i.lost }
 
 // Holds reports whether the records hold all that a node has seen.
 func (i Identity) Holds(seen timeline.Position) bool {
-	if seen.Timeline == i.Current && (seen.Stamp > int64(i.Stamp) || i.Quiet.Excludes(seen)) {
+	if i.hasLost(seen) || seen.Timeline == i.Current && (seen.Stamp > int64(i.Stamp) || i.Quiet.Excludes(seen)) {
 		return false
 	}
 	return i.History.Holds(seen, int64(i.Revision), int64(i.Tick))

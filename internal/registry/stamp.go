@@ -121,12 +121,21 @@ func (r *Registry) stampAfter(ctx context.Context, s *standing) (kv.Entry, error
 	// The second keeps the list whole.
 	previous := r.follower.writers.take(next.Quiet, now)
 	next.Mark = previous.nextMark()
+	var page []kv.Op
+	turned, file := next.Turned(int64(last.Revision))
+	if file {
+		page = append(page, put(numbered(pagesPrefix, next.Page), stampPage{in.Generation, int64(last.Revision), quietOf(last)}))
+	}
+	next.Quiet = turned
 	op := put(stampKey, next)
-	revision, err := r.kv.Txn(ctx, []kv.Unchanged{in.unchanged, {Key: stampKey, Revision: last.Revision}}, op)
+	revision, err := r.kv.Txn(ctx, []kv.Unchanged{in.unchanged, {Key: stampKey, Revision: last.Revision}}, append(page, op)...)
 	if err == nil && revision != 0 { // After an error the writer cannot know its last stamp, and ends.
 		r.follower.writers.release(writer{revision, next.Mark})
 	} else if err == nil && previous.revision != 0 {
 		r.follower.writers.release(previous)
+	}
+	if file && err == nil && revision != 0 {
+		_ = r.dropPages(ctx, in, next.Page, revision)
 	}
 	if err != nil || revision != 0 {
 		return kv.Entry{Key: stampKey, Value: op.Value, Revision: revision}, err
@@ -143,7 +152,8 @@ func (r *Registry) stampAfter(ctx context.Context, s *standing) (kv.Entry, error
 	return other, nil
 }
 
-// Remember returns once this storage node's disk has a result of Stamp, or a later Position. It does not need the masters.
+// Remember returns once this storage node's disk has a result of Stamp, or a later Position.
+// It needs the masters only if the node has not reached them during hundreds of stamps.
 func (r *Registry) Remember(ctx context.Context, p timeline.Position) error {
 	f := r.follower
 	if f == nil {
@@ -152,6 +162,11 @@ func (r *Registry) Remember(ctx context.Context, p timeline.Position) error {
 	if !f.last.Load().followed.Includes(p.Timeline) {
 		if s, err := f.checkNow(ctx); !s.followed.Includes(p.Timeline) {
 			return errors.Join(errs.New(errs.NotServing, "%s does not follow the caller's timeline", f.Name), err)
+		}
+	}
+	if f.behind(p) {
+		if _, err := f.checkNow(ctx); f.behind(p) {
+			return errors.Join(errs.New(errs.NotServing, "%s has yet to check the masters' records", f.Name), err)
 		}
 	}
 	if seen := f.withTold(f.last.Load().seen); seen.Timeline == p.Timeline && p.Quiet.Excludes(seen) {
@@ -169,6 +184,13 @@ func (r *Registry) Remember(ctx context.Context, p timeline.Position) error {
 		return written != nil && !p.After(*written) && (written.Timeline != p.Timeline || written.Stamp >= p.Stamp)
 	})
 	return err
+}
+
+// behind reports whether a stamp is too far ahead for the node to take it unchecked: it could replace one that the records have lost.
+func (f *Follower) behind(p timeline.Position) bool {
+	s := f.last.Load()
+	seen := f.withTold(s.seen)
+	return seen.Timeline == p.Timeline && seen.Stamp < p.Stamp && (p.Quiet.Forgets(seen) || !s.pinned.allows(p.Timeline, p.Quiet))
 }
 
 // withTold returns what the node has seen, together with what it has been told of the same timeline.

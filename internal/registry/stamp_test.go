@@ -43,10 +43,11 @@ func mustStamp(t *testing.T, r *Registry) timeline.Position {
 
 // holds asks both before and after a restart of the masters.
 func holds(t *testing.T, r *Registry, seen timeline.Position) bool {
-	now, err := r.Identity(t.Context())
+	now, err := r.identityFor(t.Context(), "store", seen)
 	testkit.Check(t, err)
-	ended := now.Propose(2, timeline.Restart, 0).Stamped(int64(now.Stamp), now.Quiet).EndingAt(int64(now.Revision))
-	if now.Holds(seen) != ended.Holds(seen, int64(now.Revision), 0) {
+	ended := now
+	ended.History = now.Propose(2, timeline.Restart, 0).Stamped(int64(now.Stamp), now.Quiet).EndingAt(int64(now.Revision))
+	if now.Holds(seen) != ended.Holds(seen) {
 		t.Errorf("a restart changes the verdict on stamp %d", seen.Stamp)
 	}
 	return now.Holds(seen)
@@ -117,11 +118,8 @@ func TestStampsOfWritersThatAreNoLongerListedAreHeld(t *testing.T) {
 	}
 }
 
-// What is left of B21: no storage node that knows better reaches etcd until the list of writers has moved on.
+// B21: no storage node that knows better reaches etcd until the list of writers has moved on.
 func TestBugManyWritersHideALostStamp(t *testing.T) {
-	if testkit.KnownBug(t, 21) {
-		return
-	}
 	restored, lost := stamper(t), mustStamp(t, stamper(t))
 	raiseRevision(t, restored, 10)
 	stampAfterRestarts(t, restored, timeline.RecentWriters+1)

@@ -42,6 +42,8 @@ type Store struct {
 	Replaced []KnownDisk `json:",omitempty"`
 	// Lasting says that its folder is not known to go with its container or at a reboot. Earlier versions did not say.
 	Lasting bool `json:",omitzero"`
+	// Pins says that the node pins a page of stamps, which earlier versions did not.
+	Pins bool `json:",omitzero"`
 	// Votes says that the node votes on timelines, which earlier versions did not.
 	Votes   bool    `json:",omitzero"`
 	Version Version `json:",omitzero"`

@@ -5,12 +5,15 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/kv/memkv"
+	"github.com/terntables/tern/internal/meta/timeline"
+	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/sim/world"
 )
 
@@ -127,26 +130,82 @@ func TestBugOutsideEtcdRestoredWhileNoMasterLeads(t *testing.T) {
 
 // The same, but the servers run through the restore, and one rolls its log before the storage nodes reach etcd again.
 func TestBugOutsideEtcdRestoredUnderRunningServers(t *testing.T) {
-	oldRecordsRestoreUnderServers(t, 30*time.Second, nil)
+	oldRecordsRestoreUnderServers(t, 30*time.Second, nil, 0)
 }
 
 // The same, but that server has yet to hear of anything that the snapshot lacks.
 func TestBugOutsideEtcdRestoredAtOnceUnderRunningServers(t *testing.T) {
-	oldRecordsRestoreUnderServers(t, 0, nil)
+	oldRecordsRestoreUnderServers(t, 0, nil, 0)
 }
 
 // The same, but the restore raises the revision by less than it once rose between two stamps.
 func TestBugOutsideEtcdRestoredAtOnceWithASmallBump(t *testing.T) {
-	oldRecordsRestoreUnderServers(t, 0, func(st *stage) {
-		for range 2000 {
-			_, err := st.Store().Txn(st.ctx, nil, kv.Op{Key: "/another-user", Value: []byte("x")})
-			st.must(err)
+	oldRecordsRestoreUnderServers(t, 0, oldRecordsLongQuiet, 0)
+}
+
+// The same, and 600 more servers open logs before a storage node reaches etcd.
+func TestBugOutsideEtcdRestoredUnderManyServers(t *testing.T) {
+	oldRecordsRestoreUnderServers(t, 0, oldRecordsLongQuiet, 600)
+}
+
+func oldRecordsLongQuiet(st *stage) {
+	for range 2000 {
+		_, err := st.Store().Txn(st.ctx, nil, kv.Op{Key: "/another-user", Value: []byte("x")})
+		st.must(err)
+	}
+	st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: "stamped", Families: []tern.Family{{Name: "f"}}}))
+}
+
+// oldRecordsStamps has so many new processes write a stamp each.
+func oldRecordsStamps(st *stage, records kv.Store, processes int) {
+	for range processes {
+		ctx, cancel := context.WithTimeout(st.ctx, serviceLimit)
+		f := registry.NewFollower(records, registry.FollowerConfig{Name: "another", Log: slog.New(slog.DiscardHandler), Entered: func(timeline.ID) {}})
+		go func() { _ = f.Run(ctx) }()
+		r, err := f.Await(ctx)
+		if err == nil {
+			_, err = r.Stamp(ctx)
 		}
-		st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: "stamped", Families: []tern.Family{{Name: "f"}}}))
+		cancel()
+		st.must(err)
+	}
+}
+
+// Each fault lasts until the records' list of writers has moved on, and the first until it has done so thrice. No node may object.
+func TestManyWritersRaiseNoAlarm(t *testing.T) {
+	onStage(t, oldRecordsSetting(), func(st *stage) {
+		for i, fault := range []func() (end func()){
+			func() func() { return st.stores[0].powerOff(nil) },
+			st.stores[1].freeze,
+			func() func() { return st.sever(hostsOf(st.stores...), []*world.Host{st.Etcd}) },
+			func() func() { return all(st.stores[2].kill(), func() { st.blackout(nil)() }) },
+		} {
+			end := fault()
+			oldRecordsStamps(st, st.Store(), 600+1000*max(1-i, 0))
+			time.Sleep(30 * time.Second)
+			end()
+			time.Sleep(30 * time.Second)
+			st.expect("a", []string{"", "acknowledged"}[min(i, 1)])
+			st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: fmt.Sprint("after-", i), Families: []tern.Family{{Name: "f"}}}))
+			st.put("a", "acknowledged")
+			now, err := st.registry.Identity(st.ctx)
+			st.must(err)
+			time.Sleep(5 * time.Second)
+			held, err := st.registry.DeletesHeld(st.ctx)
+			if st.must(err); held != "" || now.State != timeline.Confirmed {
+				st.must(fmt.Errorf("after fault %d the timeline is %s: %s%s", i, now.State, now.Objection, held))
+			}
+			for _, n := range st.stores {
+				if seen, _ := st.remembered.Load(n.Name); seen.(timeline.Position).Stamp < int64(now.Stamp) {
+					st.must(fmt.Errorf("after fault %d, %v has not the stamp %d: %v", i, n, now.Stamp, seen))
+				}
+			}
+		}
+		st.expect("a", "acknowledged")
 	})
 }
 
-func oldRecordsRestoreUnderServers(t *testing.T, pause time.Duration, before func(*stage)) {
+func oldRecordsRestoreUnderServers(t *testing.T, pause time.Duration, before func(*stage), moreServers int) {
 	onStage(t, oldRecordsSetting(), func(st *stage) {
 		if before != nil {
 			before(st)
@@ -164,6 +223,7 @@ func oldRecordsRestoreUnderServers(t *testing.T, pause time.Duration, before fun
 		restart = append(restart, st.sever(hostsOf(st.stores...), []*world.Host{st.Etcd}))
 		oldRecordsBump(st, old)()
 		st.RestartEtcd(old, func(restored kv.Store) { old = restored.(*memkv.Store) })
+		oldRecordsStamps(st, old, moreServers)
 		for range 4 {
 			_ = put(st.within(time.Second), st.admin, "z", string(oldRecordsNoise()))
 		}

@@ -127,7 +127,7 @@ func (s *store) start(ctx context.Context) error {
 	var counted uint64
 	var cluster string
 	var before registry.Store
-	s.self = registry.Store{Name: s.Name, Domain: s.Domain, Addr: s.Addr, Lasting: !s.Volatile, Votes: true, Version: registry.Latest}
+	s.self = registry.Store{Name: s.Name, Domain: s.Domain, Addr: s.Addr, Lasting: !s.Volatile, Votes: true, Pins: true, Version: registry.Latest}
 	err := s.insist(ctx, func() (err error) {
 		if cluster, err = s.Registry.ClusterID(ctx); err != nil {
 			return err

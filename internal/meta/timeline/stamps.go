@@ -47,6 +47,9 @@ type Quiet struct {
 	// Writers has the last stamp, with its whole Mark, of all that have written one after the revision Unlisted.
 	Writers  string `json:",omitzero"`
 	Unlisted int64  `json:",omitzero"`
+	// Page counts the copies of the list that have been filed, and Filed is the revision of the last. Earlier versions drop both.
+	Page  uint64 `json:",omitzero"`
+	Filed int64  `json:",omitzero"`
 }
 
 type listedStamp struct {
@@ -102,6 +105,21 @@ func (q Quiet) With(revision int64, mark Mark) Quiet {
 	q.Recent, q.Writers = encodeStamps(stamps[max(len(stamps)-RecentStamps, 0):]), encodeStamps(writers)
 	return q
 }
+
+// Turned returns q, whose last stamp has a revision, ready for another. It reports whether q must be filed with that
+// stamp, as the page q.Page, since the list could otherwise forget a stamp that is on no page.
+func (q Quiet) Turned(revision int64) (_ Quiet, file bool) {
+	if q.Filed < q.Unlisted || q.Filed > revision { // An earlier version or a recovery has broken the series.
+		q.Filed = revision
+	}
+	if writers := decodeStamps(q.Writers); len(writers) >= RecentWriters && writers[0].revision > q.Filed {
+		q.Page, q.Filed, file = q.Page+1, revision, true
+	}
+	return q, file
+}
+
+// Forgets reports whether a node's stamp is too old for the list.
+func (q Quiet) Forgets(seen Position) bool { return seen.Mark != 0 && seen.Stamp <= q.Unlisted }
 
 // LastMark returns that of the latest stamp.
 func (q Quiet) LastMark() Mark {

@@ -1,0 +1,195 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/kv/memkv"
+	"github.com/terntables/tern/internal/meta/timeline"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// manyStamps begins a test that writes thousands of stamps, one after another.
+func manyStamps(t *testing.T) {
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("it has one goroutine, and the race detector makes it ten times as long")
+	}
+	t.Parallel()
+}
+
+func recordsOf(r *Registry) *memkv.Store { return r.follower.raw.kv.(*memkv.Store) }
+
+// joined returns a node's registry after its first look at some records.
+func joined(t *testing.T, records kv.Store, c FollowerConfig) *Registry {
+	c.Log, c.Entered = slog.Default(), func(timeline.ID) {}
+	f := NewFollower(records, c)
+	f.last.Store(new(f.check(t.Context(), *f.last.Load())))
+	return &Registry{kv: followingStore{f}, follower: f}
+}
+
+// storeOn starts a storage node whose disk has a Position.
+func storeOn(t *testing.T, records kv.Store, name string, seen timeline.Position) *Registry {
+	return joined(t, records, FollowerConfig{
+		Name: name, Votes: true, Cluster: "CLUSTER", Seen: seen, Remember: func(string, timeline.Position) error { return nil },
+	})
+}
+
+// newStore returns what a new storage node has seen after its start.
+func newStore(t *testing.T, r *Registry, name string) timeline.Position {
+	node := storeOn(t, recordsOf(r), name, timeline.Position{})
+	testkit.Check(t, node.follower.Waiting())
+	_, err := r.kv.Txn(t.Context(), nil, put(storesPrefix+name, Store{Name: name, Pins: true}))
+	testkit.Check(t, err)
+	return node.follower.last.Load().seen
+}
+
+// turnPages has new processes write stamps until so many more pages are filed, and returns the last stamp.
+func turnPages(t *testing.T, r *Registry, pages int) (last timeline.Position) {
+	last = stampAfterRestarts(t, r, 1)[0]
+	for want := last.Quiet.Page + uint64(pages); last.Quiet.Page < want; {
+		last = stampAfterRestarts(t, r, 1)[0]
+	}
+	last.Quiet = timeline.Quiet{}
+	return last
+}
+
+// B21: a storage node is away from before a restore until the list of writers has moved on several times.
+func TestPagesShowALostStampToANodeThatWasAway(t *testing.T) {
+	manyStamps(t)
+	r := stamper(t)
+	turnPages(t, r, 2)
+	kept := newStore(t, r, "store")
+	snapshot := recordsOf(r).Clone()
+	lost := map[string]timeline.Position{"on the pinned page": stampAfterRestarts(t, r, 1)[0], "on the next": turnPages(t, r, 1), "beyond": turnPages(t, r, 1)}
+
+	restored := joined(t, snapshot, FollowerConfig{Name: "server"})
+	turnPages(t, restored, 4)
+	for where, seen := range lost {
+		seen.Quiet = timeline.Quiet{}
+		records := snapshot.Clone()
+		for range 2 { // It ends the timeline, and then refuses the next.
+			if storeOn(t, records, "store", seen).follower.Waiting() == nil {
+				t.Errorf("a node with a lost stamp %s follows the records", where)
+			}
+		}
+		now, err := New(records).Identity(t.Context())
+		if testkit.Check(t, err); now.State != timeline.Refused {
+			t.Errorf("with a lost stamp %s, the timeline is %s", where, now.State)
+		}
+	}
+	testkit.Check(t, storeOn(t, snapshot, "store", kept).follower.Waiting())
+}
+
+// B21: the history keeps the lists of only eight timelines.
+func TestRestartsDoNotHideALostStamp(t *testing.T) {
+	restored, lost := stamper(t), mustStamp(t, stamper(t))
+	stampAfterRestarts(t, restored, 2)
+	raw := restored.follower.raw
+	for range 10 {
+		testkit.Check(t, raw.Propose(t.Context(), timeline.Restart))
+		now, err := raw.Identity(t.Context())
+		testkit.Check(t, err)
+		next := now.History
+		next.State = timeline.Confirmed
+		testkit.Check(t, raw.replaceHistory(t.Context(), now, next))
+	}
+	if lost.Quiet = (timeline.Quiet{}); storeOn(t, raw.kv, "store", lost).follower.Waiting() == nil {
+		t.Error("a node with a lost stamp follows the records")
+	}
+}
+
+// Nodes go away with every kind of stamp that they can have. Only two pages are kept for each, and none objects.
+func TestNodesThatWereAwayRaiseNoAlarmAndKeepFewPages(t *testing.T) {
+	manyStamps(t)
+	r, away := stamper(t), map[string]timeline.Position{}
+	away["without a pin"] = newStore(t, r, "without a pin")
+	away["with a slow disk"] = turnPages(t, r, 3)
+	turnPages(t, r, 1)
+	newStore(t, r, "with a slow disk")
+	away["pinned"] = newStore(t, r, "pinned")
+	newStore(t, r, "told")
+	away["told"] = turnPages(t, r, 1)
+	away["of an earlier version"] = turnPages(t, r, 1)
+	turnPages(t, r, 4)
+
+	requirePages := func(want ...uint64) {
+		t.Helper()
+		entries, _, err := r.kv.List(t.Context(), pagesPrefix)
+		testkit.Check(t, err)
+		var keys, wanted []string
+		for _, e := range entries {
+			keys = append(keys, e.Key)
+		}
+		for _, n := range want {
+			wanted = append(wanted, numbered(pagesPrefix, n))
+		}
+		if fmt.Sprint(keys) != fmt.Sprint(wanted) {
+			t.Errorf("the pages are %v, and should be %v", keys, want)
+		}
+	}
+	requirePages(0, 1, 4, 5, 8, 9)
+	for name, seen := range away {
+		if err := storeOn(t, recordsOf(r), name, seen).follower.Waiting(); err != nil {
+			t.Errorf("the node %s: %v", name, err)
+		}
+	}
+	turnPages(t, r, 1)
+	requirePages(0, 1, 9, 10)
+}
+
+// A server of an earlier version writes a stamp without the count of pages, which then begins again.
+func TestAnEarlierVersionsStampRaisesNoAlarm(t *testing.T) {
+	manyStamps(t)
+	r, away := stamper(t), map[string]timeline.Position{}
+	turnPages(t, r, 1)
+	newStore(t, r, "before")
+	away["before"] = turnPages(t, r, 1)
+	last, err := r.kv.Get(t.Context(), stampKey)
+	testkit.Check(t, err)
+	old := stampRecord{Quiet: quietOf(last), Mark: timeline.NewMark()}
+	old.Page, old.Filed = 0, 0
+	_, err = r.kv.Txn(t.Context(), nil, put(stampKey, old))
+	testkit.Check(t, err)
+	away["after"] = newStore(t, r, "after")
+	for range 3 {
+		turnPages(t, r, 1)
+		for name, seen := range away {
+			if err := storeOn(t, recordsOf(r).Clone(), name, seen).follower.Waiting(); err != nil {
+				t.Errorf("the node that left %s: %v", name, err)
+			}
+		}
+	}
+}
+
+// A node that cannot reach the masters is handed stamps. One that it cannot judge would replace the one that it has.
+func TestANodeTakesNoStampThatIsTooFarAhead(t *testing.T) {
+	manyStamps(t)
+	r := stamper(t)
+	node := storeOn(t, recordsOf(r), "store", newStore(t, r, "store"))
+	takes := func(stamp timeline.Position) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond) // Neither its checks nor its disk run.
+		defer cancel()
+		_ = node.Remember(ctx, stamp)
+		return node.follower.withTold(node.follower.last.Load().seen).Stamp == stamp.Stamp
+	}
+	look := func() { node.follower.last.Store(new(node.follower.check(t.Context(), *node.follower.last.Load()))) }
+	stamp := stampAfterRestarts(t, r, timeline.RecentWriters+1)[timeline.RecentWriters]
+	if takes(stamp) {
+		t.Error("the node has taken a stamp whose list has forgotten its own")
+	}
+	look() // It pins page 1.
+	for stamp.Quiet.Page < 3 {
+		if stamp = stampAfterRestarts(t, r, 200)[199]; takes(stamp) != (stamp.Quiet.Page < 3) {
+			t.Errorf("the node has taken a stamp of page %d: %t", stamp.Quiet.Page, takes(stamp))
+		}
+	}
+	if look(); !takes(mustStamp(t, r)) {
+		t.Error("the node takes no stamp after it has reached the masters")
+	}
+}
