@@ -15,7 +15,7 @@ A server began to stop between a handover's rehearsal and its offer, and refused
 ## Test
 
 `sim.TestBugAStoppingReceiverKeepsATabletFromMovingForASecond` failed 10 times of 10 without the fix, and passed 200 times with it.
-The first test is unchanged, and did not fail in that way in 800 runs. In one of them a batch got no answer from a server that was stopping, and ended as unknown after a second. The cause of that is not known.
+The first test is unchanged, and did not fail in that way in 800 runs. In one of them a batch got no answer from a server that was stopping, and ended as unknown after a second. That is [B130](630-b130-a-write-met-a-closing-connection.md).
 
 ## Cost
 

@@ -43,6 +43,9 @@ type Server struct {
 	CheckCaller func(ctx context.Context, timeline uint64, method string) error
 	// Next, if not nil, returns the server of the methods that this one lacks, or the refusal to give them for now.
 	Next func() (*Server, error)
+	// Emptied, if not nil, is asked once Serve's context has ended. If it reports that no call can change anything here any more,
+	// each connection gets a goodbye before it is closed. A call that is on its way is then refused, and its outcome is not unknown.
+	Emptied func() bool
 
 	methods map[string]*method
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/base/charge"
@@ -42,6 +43,8 @@ type session struct {
 	evicted bool
 	closing bool // Only the goodbye is left to send, and an eviction must not break it off.
 
+	dismissed atomic.Bool // The node is stopping, and has interrupted the reading. See Server.Emptied.
+
 	method   *method        // Of the call under way. Nil if there is none, or it is unknown.
 	charged  *budget.Budget // Has the bytes of that call's request, unless they are few.
 	reserved bool           // That call holds some of port.memory.
@@ -68,9 +71,28 @@ func (s *session) evict() {
 func (s *session) run(ctx context.Context) {
 	defer s.port.connections.Release(&s.caller)
 	defer func() { s.port.records.Delete(s.record.label) }()
-	defer closeWith(ctx, s)()
+	served := make(chan struct{})
+	defer closeWith(ctx, closerFunc(func() error { return s.close(served) }))()
+	defer close(served)
 	for s.serveCall(ctx) == nil {
 	}
+}
+
+type closerFunc func() error
+
+func (f closerFunc) Close() error { return f() }
+
+// close closes the connection. A node that has been emptied first gives the session goodbyeTimeout to finish, which closes served.
+func (s *session) close(served <-chan struct{}) error {
+	if s.port.Emptied != nil && s.port.Emptied() {
+		s.dismissed.Store(true)
+		_ = s.SetReadDeadline(time.Now()) // It fails only on a connection that is closed.
+		select {
+		case <-served:
+		case <-time.After(goodbyeTimeout):
+		}
+	}
+	return s.Close()
 }
 
 // serveCall returns an error if the connection is fit for no more.
@@ -85,6 +107,9 @@ func (s *session) serveCall(ctx context.Context) error {
 	began := time.Now()
 	if err = refusal; err == nil {
 		reply, err = s.dispatch(ctx, call)
+	}
+	if s.port.Emptied != nil && ctx.Err() != nil && !s.answersWhileStopping(err) {
+		return ctx.Err()
 	}
 	if s.method != nil && s.method.server.Observe != nil {
 		s.method.server.Observe(s.method.name, time.Since(began), err)
@@ -110,6 +135,16 @@ func (s *session) serveCall(ctx context.Context) error {
 		s.caller.Known.Store(true)
 	}
 	return nil
+}
+
+// answersWhileStopping reports whether the end of a call is sent though the stop may have cancelled its handler.
+// Only clients get one, and no error that would keep them from trying elsewhere. Other calls are broken off, as in a crash.
+// So are streams, which must not seem complete, but for those that go ahead of a call.
+func (s *session) answersWhileStopping(err error) bool {
+	if m := s.method; m != nil && (m.ofNode || m.stream && m.name != string(InTimeline) && m.name != string(Label)) {
+		return false
+	}
+	return err == nil || errs.KindOf(err).Retryable()
 }
 
 // readCall returns the payload of the next call; or skips it, and says why.
@@ -252,6 +287,9 @@ func (s *session) releaseRoom() {
 }
 
 func (s *session) send(t frameType, parts ...[]byte) error {
+	if t == frameData && s.dismissed.Load() {
+		return net.ErrClosed
+	}
 	size := sizeOf(parts)
 	counted := size > smallBytes && (s.method == nil || !s.method.ofNode)
 	if counted {
@@ -290,7 +328,9 @@ func (s *session) sayGoodbye(why error) {
 	s.closing = true
 	evicted := s.evicted
 	s.mu.Unlock()
-	if evicted {
+	if s.dismissed.Load() {
+		why = errs.New(errs.Unreachable, "not sent, because the node has stopped")
+	} else if evicted {
 		why = errs.New(errs.Busy, "the node is short of room, and has closed a connection that kept it waiting: try again")
 	} else if !errs.Is(why, errs.Corrupt) && !errs.Is(why, errs.Unauthenticated) {
 		return

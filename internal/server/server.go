@@ -42,8 +42,8 @@ const (
 	masterSilence    = 4 * time.Second
 )
 
-// farewell is how long it then goes on saying that its tablets have left. To a
-// caller that has not heard, a closed connection would mean an unknown outcome.
+// farewell is how long it then goes on saying that its tablets have left, and where to.
+// A caller that has not heard by then is refused by a goodbye, and asks the catalog.
 const farewell = 500 * time.Millisecond
 
 // Config describes a table server.
@@ -91,6 +91,7 @@ type server struct {
 
 	current atomic.Pointer[incarnation] // Nil between two.
 	leaving atomic.Bool
+	emptied atomic.Bool               // It is leaving, has no tablet, and its farewell is over.
 	version atomic.Int64              // See clusterVersion.
 	polled  atomic.Pointer[time.Time] // When a master last asked for a report.
 
@@ -125,7 +126,7 @@ func Run(ctx context.Context, c Config) error {
 		}
 	})
 
-	calls := rpc.Server{CheckCaller: c.Registry.CheckCaller}
+	calls := rpc.Server{CheckCaller: c.Registry.CheckCaller, Emptied: s.emptied.Load}
 	if err := s.connect(life, &calls); err != nil {
 		_ = c.Listener.Close()
 		if life.Err() != nil {
@@ -195,7 +196,7 @@ func (s *server) handOver(ctx context.Context) {
 		// Opens first: one that ends between the two looks has added its tablets.
 		left := int(in.opening.Load()) + in.load().Tablets
 		if left == 0 {
-			_ = backoff.Sleep(ctx, farewell)
+			s.emptied.Store(backoff.Sleep(ctx, farewell) == nil)
 			return
 		}
 		if backoff.Sleep(ctx, 10*time.Millisecond) != nil {

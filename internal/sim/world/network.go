@@ -296,15 +296,16 @@ func (c *conn) Close() error {
 func (c *conn) LocalAddr() net.Addr  { return address(c.process.host.Name) }
 func (c *conn) RemoteAddr() net.Addr { return address(c.peer.process.host.Name) }
 
-// SetReadDeadline applies to the reads that begin after it.
+// SetReadDeadline also applies to a read that is waiting.
 func (c *conn) SetReadDeadline(deadline time.Time) error {
 	w := c.process.host.world
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	c.readDeadline = deadline
+	c.wake.Raise()
 	return nil
 }
 
-// Package rpc interrupts a read by closing the connection, and no write waits.
+// Package rpc interrupts a read by SetReadDeadline or by closing the connection, and no write waits.
 func (*conn) SetDeadline(time.Time) error      { return nil }
 func (*conn) SetWriteDeadline(time.Time) error { return nil }
