@@ -61,5 +61,5 @@ It watches the call for four minutes, and not to its end.
 **Review of that change.** No server was made to say `Advancing` without end. In the simulation, one run each, a tablet with too many files was compacted while another table was written and flushed.
 The call succeeded after 9 minutes. It gave up after 83 s when the server's writes of files were lost, and when every disk hung. The change's own test passed 20 of 20 times, and once, in 138 s, with `-race -all-scenarios`.
 
-An older fault showed, and is not fixed (B128). If the tablet itself is written and flushed so often that one background merge follows another, the order to compact never gets to reserve it (`reserveAll`).
-The master counts the running attempt as progress, so a call without a deadline was still waiting after 25 minutes, with or without this change. Merging was limited to 16 KiB/s. Give `compact` a deadline, or pause the writers.
+An older fault showed, and has since been fixed (B128). If the tablet itself is written and flushed so often that one background merge follows another, the order to compact never gets to reserve it (`reserveAll`).
+The master counts the running attempt as progress, so a call without a deadline was still waiting after 25 minutes, with or without this change. Merging was limited to 16 KiB/s.

@@ -42,8 +42,10 @@ const (
 type merging struct {
 	// planning is held while need is found. A plan for older contents could otherwise replace a newer one.
 	planning sync.Mutex
+	// turn is held, by sending, by whoever may compact the tablet. An order waits at it and background
+	// merges do not, so it passes straight from a merge that ends to an order that waits.
+	turn chan struct{}
 
-	running atomic.Bool // Whoever sets it may compact the tablet.
 	failed  atomic.Bool // Its merge has lately, so it comes last and goes alone.
 	stale   atomic.Bool // The contents have changed since need was found.
 	need    atomic.Pointer[need]
@@ -55,6 +57,17 @@ type merging struct {
 
 	failing     atomic.Bool  // Its last merge was not committed. Unlike failed, that is never forgiven.
 	lastWritten atomic.Int64 // What the lane's merges had written when Lane.mergingAdvances last looked.
+}
+
+func (m *merging) running() bool { return len(m.turn) > 0 }
+
+func (m *merging) tryReserve() bool {
+	select {
+	case m.turn <- struct{}{}:
+		return true
+	default:
+		return false
+	}
 }
 
 // changed follows every change to the contents.
@@ -179,7 +192,7 @@ func (l *Lane) reserveNeediest(evenMild bool) (batch []*held) {
 	var candidates, failed []candidate
 	for h := range l.all() {
 		switch n := h.currentNeed(); {
-		case n.bytes == 0 || h.merging.running.Load() || !evenMild && n.depth < pressingDepth:
+		case n.bytes == 0 || h.merging.running() || !evenMild && n.depth < pressingDepth:
 		case h.merging.failed.Load():
 			failed = append(failed, candidate{h, n})
 		default:
@@ -194,7 +207,7 @@ func (l *Lane) reserveNeediest(evenMild bool) (batch []*held) {
 	for _, c := range candidates {
 		fits := len(batch) == 0 || bytes+c.bytes <= min(mergeBytes, c.merging.budget.Load()/4) && len(batch) < mergeTablets
 		samePlace := len(batch) == 0 || c.tiered() == batch[0].tiered()
-		if fits && samePlace && c.merging.running.CompareAndSwap(false, true) {
+		if fits && samePlace && c.merging.tryReserve() {
 			c.merging.input.Store(c.bytes)
 			batch, bytes = append(batch, c.held), bytes+c.bytes
 		}
@@ -226,13 +239,15 @@ func (l *Lane) Compact(ctx context.Context, tablets []wire.Location) (done []int
 	return slices.DeleteFunc(flushed, func(i int) bool { return l.find(&tablets[i]) == nil }), nil
 }
 
-// reserveAll waits until the tablets have no other compaction. If it fails, it has reserved none.
+// reserveAll waits at each tablet for the merge that is running, and for earlier orders. If it fails, it has reserved none.
 func reserveAll(ctx context.Context, batch []*held) error {
 	for i, h := range batch {
-		for retry := new(backoff.Backoff); !h.merging.running.CompareAndSwap(false, true); {
-			if err := retry.Wait(ctx); err != nil {
+		if !h.merging.tryReserve() {
+			select {
+			case h.merging.turn <- struct{}{}:
+			case <-ctx.Done():
 				unreserve(batch[:i])
-				return err
+				return ctx.Err()
 			}
 		}
 		h.merging.input.Store(h.row.Load().Bytes)
@@ -243,7 +258,7 @@ func reserveAll(ctx context.Context, batch []*held) error {
 func unreserve(batch []*held) {
 	for _, h := range batch {
 		h.merging.stale.Store(true)
-		h.merging.running.Store(false)
+		<-h.merging.turn
 	}
 }
 
@@ -353,7 +368,7 @@ func (l *Lane) backlog(elapsed time.Duration) (backlog pushback.Backlog, tablets
 		if h.merging.budget.Swap(budget) != budget && h.currentNeed().overdue() {
 			h.merging.stale.Store(true)
 		}
-		if h.merging.running.Load() {
+		if h.merging.running() {
 			due += h.merging.input.Load()
 		} else if n := h.currentNeed(); n.overdue() {
 			due += n.bytes

@@ -85,6 +85,7 @@ func newHeld(row *catalog.Row, data *tablet.Tablet) *held {
 	h := &held{table: row.Table, keys: row.Range, data: data, changing: make(chan struct{}, 1)}
 	h.row.Store(row)
 	h.clock.Resume(row.Clock)
+	h.merging.turn = make(chan struct{}, 1)
 	h.merging.changed(row.Contents)
 	return h
 }

@@ -116,6 +116,6 @@ func (l *Lane) Examine(at *wire.Location) (*wire.Condition, error) {
 	size, _ := h.data.Buffered()
 	return &wire.Condition{
 		Load: h.meter.Load(), BufferBytes: size.Memory, Depth: int(h.merging.depth.Load()), DebtBytes: need.bytes,
-		Merging: h.merging.running.Load(), Throttled: h.throttle.Load() != nil,
+		Merging: h.merging.running(), Throttled: h.throttle.Load() != nil,
 	}, nil
 }

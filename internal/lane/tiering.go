@@ -220,6 +220,7 @@ func (l *Lane) compactWhole(ctx context.Context, batch []*held) error {
 		}
 		defer l.tieringTurn.Release(1)
 	}
+	defer l.compactDue.Raise() // Background merges have passed these tablets over meanwhile.
 	if err := reserveAll(ctx, batch); err != nil {
 		return err
 	}

@@ -5,22 +5,21 @@ import (
 	"crypto/rand"
 	"testing"
 	"time"
-
-	"github.com/terntables/tern/internal/testkit"
 )
 
-// B128: one background merge of the tablet follows another, so a compaction never gets to reserve it.
+// B128: one background merge of the tablet follows another, and a compaction must still get its turn.
 func TestBugACompactionNeverGetsItsTurnAtATabletThatKeepsMerging(t *testing.T) {
-	if testkit.KnownBug(t, 128) {
-		return
-	}
 	s := calm()
 	s.rate, s.tablets.CompactionBytesPerS = 1, 16<<10
 	onStage(t, s, func(st *stage) {
 		stop := st.inBackground(func(ctx context.Context) {
 			for value := make([]byte, 64<<10); ctx.Err() == nil; time.Sleep(2 * time.Second) {
 				_, _ = rand.Read(value)
-				_ = st.admin.Table(notes).Put(ctx, []byte("a"), "f", nil, value)
+				began := time.Now()
+				err := st.admin.Table(notes).Put(ctx, []byte("a"), "f", nil, value)
+				if took := time.Since(began); took > time.Second { // It may be pushed back: it brings twice what can be merged.
+					st.t.Errorf("a write took %v: %v", took, err)
+				}
 				_ = st.admin.Flush(ctx, notes)
 			}
 		})
@@ -28,9 +27,11 @@ func TestBugACompactionNeverGetsItsTurnAtATabletThatKeepsMerging(t *testing.T) {
 		ctx, cancel := context.WithCancel(st.ctx) // A deadline would take the place of the master's patience.
 		defer cancel()
 		defer time.AfterFunc(10*time.Minute, cancel).Stop()
-		if err := st.admin.Compact(ctx, notes); ctx.Err() != nil {
-			st.t.Errorf("after ten minutes the call was still waiting: %v", err)
+		began := time.Now()
+		if err := st.admin.Compact(ctx, notes); err != nil {
+			st.t.Errorf("the compaction has not succeeded after %v: %v", time.Since(began), err)
 		}
+		st.t.Logf("the call took %v", time.Since(began))
 		stop()
 		settings, err := st.admin.Settings(st.within(serviceLimit))
 		st.must(err)
