@@ -68,4 +68,7 @@ No start went through `rejoin` more than twice. With real processes, a new maste
 Once it had already put its data aside, and the cluster served after the frozen one woke. Five members were not tried.
 The new test passed 10 times on busy cores, and 10 times under the race detector. All of `internal/kv/etcd` passed once each way, and `.ci/run accidents` passed once.
 
-By the code, one case is left. If `keepVote` finds no leader and the others elect one within 3 s, the second write passes, and sound data is still put aside. The vote is then gone until the promotion.
+That left a case. If `keepVote` found no leader and the others elected one within 3 s, the second write passed, and sound data was still put aside.
+`etcd.TestBugAMemberThatReturnsDuringAnElectionGivesUpItsVote` showed it four times of four. Now `rejoin` begins again after that write, and gives up the vote only when it has found no leader three times.
+It cannot look for ever, since a leader of an earlier version never says that it leads. A return to such a leader costs two more rounds, each with a write and a reading of the master's folder.
+All members are now asked at once who leads, so that a frozen one of five does not use up the time. That has no test. This change has had no second review.

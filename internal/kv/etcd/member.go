@@ -80,8 +80,9 @@ type MemberConfig struct {
 	// Fatal, if set, is called in place of etcd's panic when a full disk or an old folder has stopped it. It must end or replace the process.
 	Fatal func(why error)
 
-	mustRejoin bool  // A start from its own data has left it out of the quorum.
-	smallQuota int64 // For tests.
+	mustRejoin   bool  // A start from its own data has left it out of the quorum.
+	leaderMisses int   // How often this rejoin has found no leader.
+	smallQuota   int64 // For tests.
 }
 
 func (c MemberConfig) waits(why error) {

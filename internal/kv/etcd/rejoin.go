@@ -44,6 +44,8 @@ const (
 	// electionWait is how long the others have to choose a leader. This member
 	// may have been the last one.
 	electionWait = 3 * time.Second
+	// leaderAttempts is how often a member looks for the leader before it gives up its vote. One of an earlier version is never found.
+	leaderAttempts = 3
 	// applyWait is how long a peer on a busy machine has to apply a change of members.
 	applyWait = 5 * time.Second
 	// announceWait is many times what one round of Raft takes.
@@ -321,6 +323,9 @@ func (c MemberConfig) rejoin(ctx context.Context, others *Client) (startPlan, er
 	if c.hasData() {
 		if !others.commits(ctx) { // That may be why it could not keep its vote, which they now need.
 			return startPlan{}, errQuorumLost
+		}
+		if c.leaderMisses++; errors.Is(why, errNoLeader) && c.leaderMisses < leaderAttempts { // They have one now.
+			return c.rejoin(ctx, others)
 		}
 		cmp.Or(c.Log, slog.Default()).Info("putting etcd's data aside, and copying the other masters'", "why", why)
 	}

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/terntables/tern/internal/atomicfile"
 	"github.com/terntables/tern/internal/certs"
+	"github.com/terntables/tern/internal/parallel"
 )
 
 // A member that rejoins has no vote until it has caught up, and if another fails meanwhile, the cluster stops. So it
@@ -122,26 +124,29 @@ func serveStatus(w http.ResponseWriter) {
 
 func hexID(id uint64) string { return strconv.FormatUint(id, 16) }
 
-// askLeader returns the leader and its status, or nil.
-func (c MemberConfig) askLeader(ctx context.Context, members []*etcdserverpb.Member) (*etcdserverpb.Member, raftStatus) {
+var errNoLeader = errors.New("no other master says that it leads")
+
+// askLeader returns the leader and its status, or nil. It asks all at once, since one may be frozen.
+func (c MemberConfig) askLeader(ctx context.Context, members []*etcdserverpb.Member) (leader *etcdserverpb.Member, its raftStatus) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	for _, m := range members {
+	var found sync.Once
+	parallel.Each(len(members), members, func(_ int, m *etcdserverpb.Member) {
 		if c.isSelf(m) {
-			continue
+			return
 		}
 		response, err := certs.Get(ctx, c.Certs.Node(), hostPort(m.PeerURLs[0]), statusPath)
 		if err != nil {
-			continue
+			return
 		}
 		var status raftStatus
 		err = json.NewDecoder(io.LimitReader(response.Body, maxMembersBytes)).Decode(&status)
 		_ = response.Body.Close()
 		if err == nil && status.ID == hexID(m.ID) && len(status.Progress) > 0 {
-			return m, status
+			found.Do(func() { leader, its = m, status; cancel() })
 		}
-	}
-	return nil, raftStatus{}
+	})
+	return leader, its
 }
 
 func (c MemberConfig) placeFile() string { return filepath.Join(c.Dir, "place") }
@@ -186,6 +191,9 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 	}
 	last := first + uint64(len(entries))
 	leader, status := c.askLeader(ctx, members)
+	if leader == nil {
+		return plan, errNoLeader
+	}
 	progress, known := status.Progress[hexID(id)]
 	if !known || last < progress.Match || last > status.Commit {
 		return plan, fmt.Errorf("the log in %s is not known to be as the leader left it", c.Dir)

@@ -95,19 +95,7 @@ func TestBugARecoveredCopyGivesUpItsVote(t *testing.T) { // Not parallel: a proc
 func TestBugAMemberThatReturnsAsTheQuorumEndsGivesUpItsVote(t *testing.T) { // Not parallel: a process has only one raftStatus.
 	for name, when := range map[string]func(c *trio, fail func()){
 		"before it has the list of members": func(_ *trio, fail func()) { fail() },
-		"while it checks its folder": func(c *trio, fail func()) { // It then asks whether another process has its address.
-			listener, err := net.Listen("tcp", c.configs[0].ListenPeer)
-			must(c.t, err)
-			go func() {
-				_ = http.Serve(listener, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-					if r.URL.Path == "/members" {
-						_ = listener.Close()
-						fail()
-					}
-					panic(http.ErrAbortHandler)
-				}))
-			}()
-		},
+		"while it checks its folder":        (*trio).whileTheFirstChecksItsFolder,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTrio(t)
@@ -134,4 +122,55 @@ func TestBugAMemberThatReturnsAsTheQuorumEndsGivesUpItsVote(t *testing.T) { // N
 			}
 		})
 	}
+}
+
+// B68: the others commit a write as a member returns, have no leader when it asks for one, and then elect one.
+func TestBugAMemberThatReturnsDuringAnElectionGivesUpItsVote(t *testing.T) { // Not parallel: a process has only one raftStatus.
+	c := planTrio(t, nil)
+	c.start(0, 1)
+	c.start(2) // The raftStatus is now this member's.
+	c.lead(2)
+	c.write(0, 1)
+	before := c.members[0].etcd.Server.MemberID()
+	c.stop(0)
+	second, third := c.members[1].etcd.Server, c.members[2].etcd.Server
+	resumed := make(chan struct{})
+	loseLeader := sync.OnceFunc(func() {
+		third.PauseSending()
+		for (second.Leader() != 0 || third.Leader() != 0) && c.ctx.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.AfterFunc(500*time.Millisecond, func() { third.ResumeSending(); close(resumed) })
+	})
+	var once sync.Once
+	c.configs[0].Rejoining = func(context.Context, kv.Store) error {
+		c.lead(2)
+		once.Do(func() { c.whileTheFirstChecksItsFolder(loseLeader) })
+		return nil
+	}
+	c.start(0)
+	select {
+	case <-resumed:
+	case <-c.ctx.Done():
+		t.Fatal("the others have not lost their leader")
+	}
+	c.write(0, 1)
+	if c.members[0].etcd.Server.MemberID() != before {
+		t.Error("it has given up its vote, and rejoined")
+	}
+}
+
+// whileTheFirstChecksItsFolder calls a function when that member asks whether another process has its address.
+func (c *trio) whileTheFirstChecksItsFolder(do func()) {
+	listener, err := net.Listen("tcp", c.configs[0].ListenPeer)
+	must(c.t, err)
+	go func() {
+		_ = http.Serve(listener, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/members" {
+				_ = listener.Close()
+				do()
+			}
+			panic(http.ErrAbortHandler)
+		}))
+	}()
 }
