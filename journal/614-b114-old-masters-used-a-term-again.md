@@ -75,11 +75,31 @@ Nothing was found. Two of three members started without the third, their streams
 In three earlier runs of each case the test had not confirmed the two starts. Three times a member then asked to start again, after calls that failed or hung for 5 s.
 An unconfirmed member does so after any 5 s without a quorum. The repairs' three tests passed twice. The condition on the claim was otherwise only read. TLS, earlier binaries and the race detector were not used.
 
+## A later claim, and a start with none
+
+A claim showed nothing to a member that had not come as far. If the old members used the term of the one that hung again, and restarted once more after they had passed its revision, it took their entries for its own.
+Now each claim also writes a key that is never changed or deleted. Two members that serve compare a sum of those keys, up to the lower of their revisions. With one history the sums are equal, however far one is behind.
+If they differ, both count the other as forked. A member that does not serve yet neither judges nor is judged, as before.
+
+A member also served without a claim after three failed attempts, as when its database was full for a moment. Now it tries until it succeeds, stops, or has to start again, and serves only in the first case.
+
+Tests: `TestBugOldMembersUseATermAgainAndClaimLater`, which was an expected failure, and `TestBugAStartWithAFullDatabaseLeavesNoClaim`. Each failed three times of three without the change, the second because the members had no claim.
+`TestAMemberThatHasMissedSeveralClaimsHasNotForked` looks for false alarms. So did a trial with real processes under load, which is not in the repository:
+155 kills of all masters or all but one, which hung or ran on, with 465 more kills and pauses during the starts that followed. It had three masters, five, and three with one at 08f3583 or at 7b6468c.
+No member of this version found a fork or was stuck, and no row was lost. The kills were of processes, and no power was cut.
+
+Cost: a key of some tens of bytes for each master at each start without a quorum, for good. Each comparison reads them all. Not measured.
+A master whose database stays full does not start, but the proposal of a timeline already waited for the same. This change has had no second review.
+
 ## What is left
 
-A claim shows nothing to a member that has not come as far. If the old members use the term of the one that hangs again, and restart once more after they have passed its revision, it takes their entries for its own:
-`TestBugOldMembersUseATermAgainAndClaimLater` is an expected failure. That takes a forgotten start with clocks that were ahead, and a restore at the moment which those clocks showed.
-To close it, members would have to keep all earlier claims. That was not tried.
+Members of an earlier version compare no sums, and those before 08f3583 no claims either. `TestBugOldMembersOfAnEarlierVersionUseATermAgain` is an expected failure: its proxy answers each comparison as 7b6468c does.
 
-A start also leaves no claim if the database is too full for the key, or the member is of an earlier version. If none of the three has one, the fork goes unseen as before.
-Nodes that follow the new timeline do not use the member that hung, since it lacks the key that their calls require.
+One attempt failed. The member that had hung read the others' keys through their client port when they would not compare, refused them, and asked to start again.
+It denied the committed key in 12 runs of 12, in five of them before it had asked to start again. The others still take its calls, and etcd offers no way to hold back the calls that a member makes as it wakes.
+Real members of an earlier version also leave no such keys. The attempt was not kept. If the member that hangs is the one of an earlier version, nothing can make it start again.
+
+By the code, one more case is left, which has no test. The member may hang so few writes after the copies were made that it has seen no claim since, and has not reached the revision of their first one.
+If their clocks then make them use its term again, nothing shows the fork.
+
+In all these cases, nodes that follow the new timeline do not use the member that hung, since it lacks the key that their calls require.

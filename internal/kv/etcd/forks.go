@@ -1,8 +1,11 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +16,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
@@ -28,11 +32,14 @@ import (
 // So a member that has started without a quorum of others commits the number of its run before it serves. That is its claim.
 // Another that serves, has come as far, and lacks the claim is on the other side of a fork. Two members compare claims before
 // one takes the other's requests, and refuse each other if they have forked. One that lacks a majority's claims starts again.
+//
+// A claim shows nothing to a member that has not come as far. So each also leaves a key that is never changed or deleted,
+// and two members that serve compare those keys up to the lower of their revisions. With one history, they have the same.
 
 const (
-	// claimPath takes the caller's claim in its query, and answers with a comparison. Earlier versions do not serve it.
+	// claimPath takes the caller's claim and past in its query, and answers with a comparison. Earlier versions do not serve it.
 	claimPath = "/tern/claim"
-	// claimPrefix is followed by a member's name. The value is its run.
+	// claimPrefix is followed by a member's name. The value is its run. The key that stays has a slash and the run after that.
 	claimPrefix = noKey + "claim/"
 )
 
@@ -43,9 +50,19 @@ type claim struct {
 	Revision  int64
 }
 
+// past sums up the claims that a member's run has up to a revision. It is zero if the member does not serve, or is of an earlier version.
+type past struct {
+	ID       types.ID
+	Run      uint64
+	Revision int64
+	Sum      string
+}
+
 type comparison struct {
-	Lacks bool // The member that answers lacks the caller's claim.
-	Own   claim
+	Lacks   bool // The member that answers lacks the caller's claim.
+	Differs bool // It has come as far as the caller's past, and has another.
+	Own     claim
+	Past    past
 }
 
 type memberRun struct {
@@ -58,18 +75,25 @@ type forks struct {
 	mu       sync.Mutex
 	own      claim
 	report   func()                             // Has the member start again. Nil until it serves.
-	lacked   map[types.ID]uint64                // The runs whose claims it lacks.
+	lacked   map[types.ID]uint64                // The runs whose claims it lacks, or that have another past.
 	verdicts map[memberRun]func() (bool, error) // Whether each has forked from this one.
 }
 
 // beginClaims makes the member's claim, if it is to have one, and has it judge the others' from now on.
 // It must follow MemberConfig.Resumed, or else the write could make old records seem to reach a revision that they have lost.
-func (p *ports) beginClaims(ctx context.Context, server *etcdserver.EtcdServer, store kv.Store, name string, claims bool, report func()) {
-	const attempts = 3 // A member whose database is full must start all the same.
+// It tries until ctx ends, and the member must then not serve. A database that stays full would have held up Resumed as well.
+func (p *ports) beginClaims(ctx context.Context, server *etcdserver.EtcdServer, store kv.Store, c MemberConfig, claims bool, report func()) {
 	members := server.Cluster().Members()
 	var own claim
-	for i := 0; claims && len(members) > 1 && own.Run == 0 && i < attempts; i++ {
-		own = commitClaim(ctx, server, store, name, p.runs.own)
+	if claims && len(members) > 1 {
+		if backoff.Until(ctx, func() (err error) {
+			if own, err = commitClaim(ctx, server, store, c.Name, p.runs.own); err != nil {
+				c.waits(fmt.Errorf("etcd has yet to take a note of this start: %w", err))
+			}
+			return err
+		}) != nil {
+			return
+		}
 	}
 	p.forks.mu.Lock()
 	p.forks.own, p.forks.report, p.forks.verdicts = own, report, nil
@@ -109,23 +133,24 @@ func claimValue(name string, run uint64) string {
 }
 
 // commitClaim writes on a condition, since a leader that has hung may pass the request on after a later run has made its claim.
-func commitClaim(ctx context.Context, server *etcdserver.EtcdServer, store kv.Store, name string, run uint64) claim {
+func commitClaim(ctx context.Context, server *etcdserver.EtcdServer, store kv.Store, name string, run uint64) (claim, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	key := claimPrefix + name
 	last, err := store.Get(ctx, key)
 	if err != nil {
-		return claim{}
+		return claim{}, err
 	}
-	revision, err := store.Txn(ctx, []kv.Unchanged{{Key: key, Revision: last.Revision}}, kv.Op{Key: key, Value: fmt.Append(nil, run)})
+	revision, err := store.Txn(ctx, []kv.Unchanged{{Key: key, Revision: last.Revision}},
+		kv.Op{Key: key, Value: fmt.Append(nil, run)}, kv.Op{Key: fmt.Sprint(key, "/", run), Value: []byte{}})
 	if err != nil || revision == 0 {
-		return claim{}
+		return claim{}, cmp.Or(err, errors.New("an earlier attempt has come between"))
 	}
 	select {
 	case <-server.ApplyWaitCommit(): // The server notes an entry's term only after it has answered.
-		return claim{ID: server.MemberID(), Run: run, Term: server.Term(), Revision: int64(revision)}
+		return claim{ID: server.MemberID(), Run: run, Term: server.Term(), Revision: int64(revision)}, nil
 	case <-ctx.Done():
-		return claim{}
+		return claim{}, ctx.Err()
 	}
 }
 
@@ -166,25 +191,43 @@ func (p *ports) refuseForked(w http.ResponseWriter, request *http.Request, serve
 	return true
 }
 
-// compare reports whether this member or another lacks the other's claim.
+// compare reports whether this member or another lacks the other's claim, or has another past. The member must serve.
 func (p *ports) compare(ctx context.Context, server *etcdserver.EtcdServer, other *membership.Member) (forked bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	own, _ := json.Marshal(p.forks.claim()) // Numbers cannot fail.
-	response, err := certs.Get(ctx, p.certs.Node(), hostPort(other.PeerURLs[0]), claimPath+"?claim="+url.QueryEscape(string(own)))
+	kept, err := readClaims(ctx, server)
 	if err != nil {
 		return false, err
 	}
-	defer func() { _ = response.Body.Close() }()
-	var theirs comparison
-	if response.StatusCode == http.StatusNotFound {
-		return false, nil
-	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxMembersBytes)).Decode(&theirs); err != nil {
+	theirs, err := p.exchange(ctx, other, p.pastOf(server, kept, kept.Header.Revision))
+	if err != nil {
 		return false, err
 	}
 	forked = p.judge(ctx, server, theirs.Own) || theirs.Lacks
-	return forked, ctx.Err()
+	if !theirs.Differs && !p.differs(server, kept, theirs.Past) {
+		return forked, ctx.Err()
+	}
+	p.noteFork(server, theirs.Past.ID, theirs.Past.Run)
+	if !theirs.Differs { // It is behind, and can judge only a past that ends at its own revision.
+		_, err = p.exchange(ctx, other, p.pastOf(server, kept, theirs.Past.Revision))
+	}
+	return true, err
+}
+
+// exchange returns nothing from a member that makes no comparisons.
+func (p *ports) exchange(ctx context.Context, other *membership.Member, own past) (theirs comparison, _ error) {
+	claimed, _ := json.Marshal(p.forks.claim()) // Numbers and strings cannot fail.
+	summed, _ := json.Marshal(own)
+	query := url.Values{"claim": {string(claimed)}, "past": {string(summed)}}
+	response, err := certs.Get(ctx, p.certs.Node(), hostPort(other.PeerURLs[0]), claimPath+"?"+query.Encode())
+	if err != nil {
+		return theirs, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusNotFound {
+		err = json.NewDecoder(io.LimitReader(response.Body, maxMembersBytes)).Decode(&theirs)
+	}
+	return theirs, err
 }
 
 func (f *forks) claim() claim {
@@ -193,27 +236,50 @@ func (f *forks) claim() claim {
 	return f.own
 }
 
-func (p *ports) serveClaim(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer) {
-	var theirs claim
-	_ = json.Unmarshal([]byte(request.URL.Query().Get("claim")), &theirs) // What cannot be read is no claim.
-	_ = json.NewEncoder(w).Encode(comparison{Lacks: p.judge(request.Context(), server, theirs), Own: p.forks.claim()})
+func (f *forks) serves() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.report != nil
 }
 
-// judge reports whether the member serves and lacks a claim, and has it start again if it lacks those of most voters.
+func (p *ports) serveClaim(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer) {
+	var claimed claim
+	var summed past
+	_ = json.Unmarshal([]byte(request.URL.Query().Get("claim")), &claimed) // What cannot be read is no claim.
+	_ = json.Unmarshal([]byte(request.URL.Query().Get("past")), &summed)
+	answer := comparison{Lacks: p.judge(request.Context(), server, claimed), Own: p.forks.claim()}
+	if p.forks.serves() {
+		kept, err := readClaims(request.Context(), server)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		answer.Past, answer.Differs = p.pastOf(server, kept, kept.Header.Revision), p.differs(server, kept, summed)
+		if answer.Differs {
+			p.noteFork(server, summed.ID, summed.Run)
+		}
+	}
+	_ = json.NewEncoder(w).Encode(answer)
+}
+
+// judge reports whether the member serves and lacks a claim.
 func (p *ports) judge(ctx context.Context, server *etcdserver.EtcdServer, c claim) bool {
-	f := &p.forks
-	f.mu.Lock()
-	report := f.report
-	f.mu.Unlock()
-	if report == nil || !lacks(ctx, server, c) {
+	if !p.forks.serves() || !lacks(ctx, server, c) {
 		return false
 	}
+	p.noteFork(server, c.ID, c.Run)
+	return true
+}
+
+// noteFork has a member that serves start again if it has forked from most voters.
+func (p *ports) noteFork(server *etcdserver.EtcdServer, id types.ID, run uint64) {
+	f := &p.forks
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.lacked == nil {
 		f.lacked = map[types.ID]uint64{}
 	}
-	f.lacked[c.ID] = max(f.lacked[c.ID], c.Run)
+	f.lacked[id] = max(f.lacked[id], run)
 	voters, forked := slices.DeleteFunc(server.Cluster().Members(), func(m *membership.Member) bool { return m.IsLearner }), 0
 	for _, m := range voters {
 		if run := f.lacked[m.ID]; run != 0 && run >= p.runs.note(m.ID.String(), 0) { // A later run may have rolled back.
@@ -221,9 +287,8 @@ func (p *ports) judge(ctx context.Context, server *etcdserver.EtcdServer, c clai
 		}
 	}
 	if forked > len(voters)/2 {
-		report()
+		f.report()
 	}
-	return true
 }
 
 // lacks reports whether a member has applied entries that Raft puts after a claim, and not the claim.
@@ -232,17 +297,46 @@ func lacks(ctx context.Context, server *etcdserver.EtcdServer, c claim) bool {
 	if claimant == nil {
 		return false
 	}
-	result := make(chan bool, 1)
-	server.GoAttach(func() { // It reads the database.
-		term := server.Term() // That of the last entry that was applied, so it is read first.
-		got, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(claimPrefix + claimant.Name), Serializable: true})
-		result <- err == nil && (term > c.Term || got.Header.Revision >= c.Revision) &&
-			(len(got.Kvs) == 0 || string(got.Kvs[0].Value) != claimValue(claimant.Name, c.Run))
+	term := server.Term() // That of the last entry that was applied, so it is read first.
+	got, err := readOwn(ctx, server, claimPrefix+claimant.Name, "")
+	return err == nil && (term > c.Term || got.Header.Revision >= c.Revision) &&
+		(len(got.Kvs) == 0 || string(got.Kvs[0].Value) != claimValue(claimant.Name, c.Run))
+}
+
+// pastOf sums up the keys of claims that were made up to a revision, which must be no later than that at which they were read.
+func (p *ports) pastOf(server *etcdserver.EtcdServer, kept *etcdserverpb.RangeResponse, revision int64) past {
+	sum := sha256.New()
+	for _, pair := range kept.Kvs {
+		if pair.CreateRevision <= revision { // That never changes, even if a claim is written twice.
+			_, _ = fmt.Fprintf(sum, "%q %d\n", pair.Key, pair.CreateRevision)
+		}
+	}
+	return past{ID: server.MemberID(), Run: p.runs.own, Revision: revision, Sum: fmt.Sprintf("%x", sum.Sum(nil))}
+}
+
+// differs reports whether the claims that were read reach as far as another member's past, and are others.
+func (p *ports) differs(server *etcdserver.EtcdServer, kept *etcdserverpb.RangeResponse, theirs past) bool {
+	return server.Cluster().Member(theirs.ID) != nil && theirs.Revision <= kept.Header.Revision &&
+		theirs.Sum != p.pastOf(server, kept, theirs.Revision).Sum
+}
+
+func readClaims(ctx context.Context, server *etcdserver.EtcdServer) (*etcdserverpb.RangeResponse, error) {
+	return readOwn(ctx, server, claimPrefix, clientv3.GetPrefixRangeEnd(claimPrefix))
+}
+
+// readOwn reads a key, or all up to an end, at one revision of the member's own database.
+func readOwn(ctx context.Context, server *etcdserver.EtcdServer, key, end string) (*etcdserverpb.RangeResponse, error) {
+	var got *etcdserverpb.RangeResponse
+	done := make(chan error, 1)
+	server.GoAttach(func() { // The member does not close its database meanwhile.
+		var err error
+		got, err = server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(key), RangeEnd: []byte(end), Serializable: true})
+		done <- err
 	})
 	select {
-	case lacking := <-result:
-		return lacking
+	case err := <-done:
+		return got, err
 	case <-server.StoppingNotify():
-		return false
+		return nil, errors.New("this member is stopping")
 	}
 }

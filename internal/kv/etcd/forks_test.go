@@ -23,6 +23,9 @@ import (
 	"github.com/terntables/tern/internal/testkit"
 )
 
+// notServed, as a delay, has the members answer comparisons as 7b6468c does.
+const notServed time.Duration = -1
+
 // trioWithALooseCable has a third member that can be cut off from the others, in both directions.
 // Once the cable is mended, each comparison of claims is delayed.
 func trioWithALooseCable(t *testing.T, delay time.Duration) (_ *trio, cut func(bool)) {
@@ -34,6 +37,9 @@ func trioWithALooseCable(t *testing.T, delay time.Duration) (_ *trio, cut func(b
 		proxy := &httputil.ReverseProxy{FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
 			if mended.Load() && r.In.URL.Path == claimPath {
 				_ = backoff.Sleep(r.In.Context(), delay)
+				if delay == notServed {
+					r.Out.URL.Path = "/unknown"
+				}
 			}
 			if id := cutOff.Load(); id == 0 || i != 2 && r.In.Header.Get("X-Server-From") != hexID(id) {
 				r.SetURL(&url.URL{Scheme: "http", Host: config.ListenPeer})
@@ -57,7 +63,7 @@ func trioWithALooseCable(t *testing.T, delay time.Duration) (_ *trio, cut func(b
 }
 
 // restartTwoWithoutTheThird returns when the third is back, and the others have committed "missed" meanwhile.
-func restartTwoWithoutTheThird(t *testing.T, onOldDisks bool, delay time.Duration) *trio {
+func restartTwoWithoutTheThird(t *testing.T, onOldDisks bool, delay time.Duration, before ...func(*trio)) *trio {
 	c, cut := trioWithALooseCable(t, delay)
 	c.stop(0, 1, 2)
 	for _, config := range c.configs {
@@ -72,6 +78,9 @@ func restartTwoWithoutTheThird(t *testing.T, onOldDisks bool, delay time.Duratio
 	for i := 0; onOldDisks && i < 2; i++ {
 		dir := c.configs[i].Dir
 		must(t, errors.Join(os.RemoveAll(dir), os.Rename(dir+".copy", dir)))
+	}
+	for _, do := range before {
+		do(c)
 	}
 	c.start(0, 1)
 	must(t, backoff.Until(c.ctx, func() error {
@@ -154,13 +163,69 @@ func TestBugALateClaimMakesASoundMemberSeemForked(t *testing.T) {
 	}
 }
 
-// What is left of B114: a claim shows nothing to a member that has not come as far, and Raft nothing if a term was used again.
+// B114: the last claim shows nothing to a member that has not come as far, and Raft nothing if a term was used again.
 func TestBugOldMembersUseATermAgainAndClaimLater(t *testing.T) {
+	testkit.Slow(t)
+	c := useATermAgainAndClaimLater(t, 0)
+	c.thirdMustNotDeny("missed")
+	select {
+	case <-c.members[2].Stuck():
+	case <-c.ctx.Done():
+		t.Fatal("it does not start again")
+	}
+	c.write(0, 1)
+	c.mustNotBeStuck(0, 1)
+}
+
+// What is left of B114: members of an earlier version compare nothing, and take the requests of one that has forked.
+func TestBugOldMembersOfAnEarlierVersionUseATermAgain(t *testing.T) {
 	testkit.Slow(t)
 	if testkit.KnownBug(t, 114) {
 		return
 	}
+	useATermAgainAndClaimLater(t, notServed).thirdMustNotDeny("missed")
+}
+
+// B114: a member served without a claim if its database was full for a moment.
+func TestBugAStartWithAFullDatabaseLeavesNoClaim(t *testing.T) {
+	testkit.Slow(t)
+	c := restartTwoWithoutTheThird(t, true, 0, func(c *trio) {
+		const quota = 1 << 20
+		for i := range 2 {
+			c.configs[i].smallQuota = quota
+			c.configs[i].Resumed = func(ctx context.Context, own kv.Store) error {
+				_, _ = own.(*Client).etcd().Put(ctx, "large", string(make([]byte, quota))) // It is refused, and raises the alarm for a second or two.
+				return nil
+			}
+		}
+	})
+	for i, m := range c.members[:2] {
+		if m.ports.forks.claim().Run == 0 {
+			t.Errorf("member %d serves without a claim", i)
+		}
+	}
+	c.thirdMustNotDeny("missed")
+}
+
+func TestAMemberThatHasMissedSeveralClaimsHasNotForked(t *testing.T) {
+	testkit.Slow(t)
 	c, cut := trioWithALooseCable(t, 0)
+	restartTwo := func() { c.stop(0, 1); c.start(0, 1); c.write(0, 5) }
+	restartTwo()
+	c.write(2, 1)
+	cut(true)
+	restartTwo()
+	restartTwo()
+	cut(false)
+	c.write(2, 1)
+	c.stop(0) // The other two must still take each other's requests.
+	c.write(2, 1)
+	c.mustNotBeStuck(2)
+}
+
+// useATermAgainAndClaimLater returns when the third member is back.
+func useATermAgainAndClaimLater(t *testing.T, delay time.Duration) *trio {
+	c, cut := trioWithALooseCable(t, delay)
 	ahead := time.Now().Add(50 * time.Second)
 	startTwoInTheSameTerm := func() {
 		for _, config := range c.configs[:2] {
@@ -191,7 +256,7 @@ func TestBugOldMembersUseATermAgainAndClaimLater(t *testing.T) {
 	c.stop(0, 1)
 	c.start(0, 1)
 	cut(false)
-	c.thirdMustNotDeny("missed")
+	return c
 }
 
 func (c *trio) thirdMustNotDeny(key string) {

@@ -185,8 +185,10 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 		m.Close()
 		return nil, cmp.Or(context.Cause(starting), err)
 	}
-	m.ports.beginClaims(starting, m.etcd.Server, m.inProcess(), c.Name, fromOwnData && !how.keepsVote, reportStuck)
-	m.admitted.Store(true)
+	claiming, stop := m.untilStopping(starting)
+	defer stop()
+	m.ports.beginClaims(claiming, m.etcd.Server, m.inProcess(), c, fromOwnData && !how.keepsVote, reportStuck)
+	m.admitted.Store(claiming.Err() == nil) // If not, the caller hears from Stuck, Stopped or its own context.
 	return m, discard(c.asideDir())
 }
 
