@@ -72,7 +72,7 @@ The cause was that the records forgot a stamp while a storage node could still a
 So the list keeps its size. Before it would forget a stamp, the same transaction files a copy of it as the next page, under `stamp-pages/`.
 Each storage node pins the page that is being filled, under `stamp-pins/`, and takes no stamp from beyond the next one. Whoever files a page deletes those that no pin needs.
 A node whose stamp is too old for the list looks in its two pages. If its stamp is later than both, the records have lost its pin, and it objects too.
-That last rule holds only if the node's record says that it pins, so an upgraded node raises no alarm.
+That last rule does not hold if the node's record is of an earlier version, so an upgraded node raises no alarm. It does for a node that joined after the snapshot, and has no record.
 
 Two more ways to hide a loss are closed. A node that missed etcd took a stamp whose list had forgotten its own, and so lost the evidence: it now looks at the records first.
 And the history keeps the lists of only eight timelines, so a storage node now asks the current list and the pages whichever timeline it was in.
@@ -87,4 +87,5 @@ Cost: no more calls until 512 writers have made stamps. Then, for each 512 more,
 With 600 servers, that can be every 512 rolls. etcd keeps four pages, and at most two more for each storage node that is away or gone for good.
 A node that has not reached etcd during the stamps of about 500 writers refuses more until it has. Speed was not measured.
 
-Limits: a server of 08f3583 drops the count of pages, so the gap stays until the upgrade is over. A node that joined after the snapshot has no pin in it, and only the others can object.
+Limits: a server of 08f3583 drops the count of pages, so the gap stays until the upgrade is over.
+A storage node of that version could raise a false alarm after its upgrade, if it had stopped at its last start before it wrote its record, and was then away for 1,000 writers. That was reasoned, and not seen.

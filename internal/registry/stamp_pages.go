@@ -114,9 +114,9 @@ func (r *Registry) pagesExclude(ctx context.Context, i Identity, node string, se
 			return page.Stamps.Excludes(seen), nil
 		}
 	}
-	// The node took so late a stamp only after it had moved its pin, and the records lack that.
+	// The node took so late a stamp only after it had moved its pin, and the records lack that. They may lack the node itself.
 	store, err := r.Store(ctx, node)
-	return store.Pins, err
+	return store.Pins || store.Name == "", err
 }
 
 // dropPages deletes the pages that no storage node needs, when so many have been filed as of a revision. What it leaves goes the next time.

@@ -83,6 +83,9 @@ func TestPagesShowALostStampToANodeThatWasAway(t *testing.T) {
 			t.Errorf("with a lost stamp %s, the timeline is %s", where, now.State)
 		}
 	}
+	if storeOn(t, snapshot.Clone(), "joined since", lost["beyond"]).follower.Waiting() == nil {
+		t.Error("a node that joined after the snapshot follows the records")
+	}
 	testkit.Check(t, storeOn(t, snapshot, "store", kept).follower.Waiting())
 }
 
@@ -116,6 +119,8 @@ func TestNodesThatWereAwayRaiseNoAlarmAndKeepFewPages(t *testing.T) {
 	newStore(t, r, "told")
 	away["told"] = turnPages(t, r, 1)
 	away["of an earlier version"] = turnPages(t, r, 1)
+	_, err := r.kv.Txn(t.Context(), nil, put(storesPrefix+"of an earlier version", Store{Name: "of an earlier version"}))
+	testkit.Check(t, err)
 	turnPages(t, r, 4)
 
 	requirePages := func(want ...uint64) {
