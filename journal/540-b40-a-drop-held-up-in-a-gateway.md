@@ -51,3 +51,16 @@ A third reviewer sent pings through a connection that was busy with large reques
 
 A fourth review tried the writes' pings with Google's Python client: 48 threads sent batches of 6 MiB while eight others wrote single rows, and then single rows went behind a scan that was left unread. No call failed or hung.
 The argument about a proxy stands: it answers the pings itself, and nothing else that the gateway can send reaches the caller before the answer. A drop now also needs a ping for each [renewal](623-b123-a-cancelled-drop-returns-late.md).
+
+## A write that waits in the gateway
+
+**How it showed.** A review of the argument, on 2 January 2027, found that its last sentence claims too much. A caller answered the ping, and its write waited for its tablet. The caller was then cut off, cancelled the call
+and wrote the row through another gateway. When the tablet could be reached, the first write undid the second.
+
+**Cause.** One ping covered all the attempts at a write, for up to 30 s. But such a caller does not look like one that waits: it answers no further ping.
+
+**Fix.** Once a write's server has been found, each attempt needs an answer that is under 0.1 s old, or else a new ping (`client.WithCaller`).
+
+**Test.** `bigtable.TestBugAWriteThatWaitedInAGatewayOutlivesAnUnheardCancellation` failed 5 of 5 times before, for a plain and a conditional write. It also requires that a write whose caller waits is applied.
+
+**Cost.** A write that has been delayed takes up to one more round trip to its caller for each attempt. Speed was not measured.

@@ -56,6 +56,9 @@ func toOwner[Request, Reply any](
 		if err := t.callOffDrops(ctx, m, 1, func(int) []byte { return row }); err != nil {
 			return err
 		}
+		if err := checkCaller(ctx); err != nil {
+			return err
+		}
 		server := tablet.Server
 		reply, err = sendOwnChange(ctx, c, server.Addr, method, *request(m.Table()), c.judgeWrite(m, server, row))
 		if err != nil && ctx.Err() == nil {

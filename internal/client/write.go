@@ -288,6 +288,11 @@ func (w *write) attempt() (refusal error) {
 	if m == nil {
 		return err
 	}
+	if slices.ContainsFunc(w.servers, func(s *locate.Server) bool { return s != nil }) {
+		if err := checkCaller(w.ctx); err != nil {
+			return err
+		}
+	}
 	w.cut(m)
 	w.enqueue()
 	return err

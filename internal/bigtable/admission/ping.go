@@ -19,6 +19,8 @@ const (
 	pingPatience = 30 * time.Second
 	pingBytes    = 8
 	pingMark     = 0x7465726e // The first half of our pings. The second counts them.
+	// answerLife is how long an answer to a ping lets a write be sent. A write that meets no delay needs only one.
+	answerLife = 100 * time.Millisecond
 	// aheadOfPingBytes is what a caller may have queued before its answer. One that takes longer than those has stalled.
 	aheadOfPingBytes = 8 << 20
 )
@@ -27,13 +29,32 @@ type callKey struct{}
 
 // CallerWaits returns nil if the caller of a gateway's call, or a proxy that speaks for it, has not given the call up before now.
 func CallerWaits(ctx context.Context) error {
-	p, _ := peer.FromContext(ctx)
-	ctx, cancel := context.WithTimeout(ctx, pingPatience)
-	defer cancel()
 	if c, ok := ctx.Value(callKey{}).(*call); ok { // It holds room for its request meanwhile.
 		c.caller.Await(aheadOfPingBytes)
 		defer c.caller.Arrived()
 	}
+	return pingCaller(ctx)
+}
+
+// callerStillWaits returns the check for each attempt at a write whose caller has just answered a ping. It is for one goroutine.
+func callerStillWaits() func(context.Context) error {
+	answered := time.Now()
+	return func(ctx context.Context) error {
+		if time.Since(answered) < answerLife {
+			return nil
+		}
+		if err := pingCaller(ctx); err != nil {
+			return err
+		}
+		answered = time.Now()
+		return nil
+	}
+}
+
+func pingCaller(ctx context.Context) error {
+	p, _ := peer.FromContext(ctx)
+	ctx, cancel := context.WithTimeout(ctx, pingPatience)
+	defer cancel()
 	select {
 	case <-p.Addr.(remote).connection.pinger.ping():
 	case <-ctx.Done():

@@ -49,7 +49,7 @@ func WriteContext(ctx context.Context) (_ context.Context, end func(), _ error) 
 		return nil, nil, err
 	}
 	ctx, stop := c.yielding(ctx)
-	return client.WithPatience(ctx), func() { stop(); release() }, nil
+	return client.WithCaller(client.WithPatience(ctx), callerStillWaits()), func() { stop(); release() }, nil
 }
 
 // Crowds reports whether a call holds room for a large request, while others wait for such room.
