@@ -104,6 +104,29 @@ To make the read wait would pass neither. Of a late cell and a lost one, we keep
 **The lone machine.** The argument stands for what a machine knows by itself. Two outside witnesses were considered. A client's clock is often the same clock, and Bigtable's requests do not carry it.
 The kernel's flag that NTP has set the clock says nothing where there is no NTP, and where there is, it would let one wrong source delete every cell, which P37 forbids.
 
+## The 30 s after a power cut
+
+**How it showed.** A review of those arguments, on 2 January 2027, found that neither covers a cluster of several machines. After a power cut it returned expired cells for 30 s, while its clocks proved the outage.
+
+**Cause.** Servers were told only of the time that was proven. But that doubt ends by itself, so a read can wait for it.
+
+**Fix.** While most machines agree on the length of an outage, the master's polls say so (`clock.Sample.Pending`). A read waits if it would return a cell that has expired by that time. No server publishes it, so nothing expires sooner.
+
+**Test.** `sim.TestBugCellsOutliveAnOutageWhileItIsBeingProven` failed 5 of 5 times before. It also requires that a live cell is read at once. `sim.TestAReadThatWaitsForAnOutageGetsItsCellIfThereWasNone` is the opposite case.
+In 100 runs of a throwaway test, in which storage nodes and servers started up to 16 s after the masters, no read returned the expired cell. No real process was run: on one host they count as one machine.
+
+**Cost.** Such a read waits for up to 30 s from the moment at which most clocks are heard. A new field in polls, which older servers ignore.
+
+**What cannot be fixed.** Assume that a machine knows only its disk, its uptime and its wall clock, and that reads must be answered after an ordinary power cut with no person.
+
+| case | a history in which the cell has expired | one in which it is live |
+| --- | --- | --- |
+| One machine, or no agreement | It is off for a day, and its clock is right. | It is off for a second, and boots a day ahead. |
+| A fast clock that is gone | That clock was wrong, and power is cut for four minutes. | That clock was right, and a quick reboot moves the others four minutes towards it. |
+
+In each row every node sees the same in both, for ever, so no wait ends the doubt. To refuse the read until a person comes gives no wrong answer. But in the first row that would follow every night off.
+In the second it would refuse the live cells that B26's fix keeps, which `sim.TestACellOutlivesARebootThatSetsTheClocksAfterAFastOneHasGone` must read. Those two cases were reviewed by argument only.
+
 ## The promise check after that fix
 
 Seed 82002 was run again with storms alone, `RATE=0` and three cores that other tests shared: 13 storms and a power cut in 369 s. P35 and P74 held. P21 did not: one `Apply` had not returned 2 s after its context ended.

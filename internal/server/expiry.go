@@ -163,9 +163,10 @@ func (s *server) overdueFor(ages []time.Duration) int64 {
 	due := heard.Watermark
 	due.Micros = min(due.Micros+time.Since(heard.at).Microseconds(), s.Clock.Wall()) - watermarkOverdue.Microseconds()
 	// Publications may keep coming, and all be late. The master's polls show that, and the last does so after the master has gone.
+	// They also tell of an outage that is about to be proven.
 	poll := s.lastPoll()
 	if poll.ago <= pollStale {
-		due.Micros = max(due.Micros, poll.Watermark-max(watermarkOverdue-poll.ago, 0).Microseconds())
+		due.Micros = max(due.Micros, max(poll.Watermark, poll.Pending)-max(watermarkOverdue-poll.ago, 0).Microseconds())
 	}
 	due.Micros = max(due.Micros, poll.due-watermarkOverdue.Microseconds())
 	if due.Micros <= heard.Micros {

@@ -25,6 +25,8 @@ type Sample struct {
 	CoveredFrom int64 `cbor:",omitempty"`
 	// Watermark is the GC watermark that the master would publish now. It is not in etcd yet, so no cell may be hidden by it.
 	Watermark int64 `cbor:",omitempty"`
+	// Pending, unless it is zero, is the time on which most machines agree after an outage. It becomes the watermark if they go on agreeing.
+	Pending int64 `cbor:",omitempty"`
 	// Course and Departure are as in registry.Time.
 	Course    int64 `cbor:",omitempty"`
 	Departure int64 `cbor:",omitempty"`

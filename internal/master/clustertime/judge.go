@@ -85,6 +85,7 @@ type judge struct {
 	atLeast bool  // It may be much later than now.
 	quorum  bool  // Most of the machines were heard.
 	second  bool  // Another machine than the leader's was heard.
+	agreed  bool  // Most of the machines, and at least two, are near clocks.
 	several bool  // There is more than one machine, so the clocks may yet prove a leap with no person.
 }
 
@@ -122,6 +123,7 @@ func (j *judge) weigh(v votes, after time.Duration) {
 	j.several, j.second = v.machines > 1, len(v.heard) > 1
 	backers := len(v.near(j.clocks, maxOffset))
 	agreed := backers >= 2 && v.majority(backers)
+	j.agreed = agreed
 	steady := v.near(j.Proven, maxOffset)
 	leap := j.clocks - j.Proven
 	j.bootedSlow = j.bootedSlow || j.resuming && j.quorum && leap < j.Lead-maxOffset
@@ -197,6 +199,9 @@ func (j *judge) sample() clock.Sample {
 	// A server that agrees may be on the leader's machine. So once others are heard, it is for them to back a large leap.
 	if j.atLeast && j.plausible(j.own) && (!j.second || j.own-j.now <= suspectLeap) {
 		s.Suggested = j.own
+	}
+	if j.Gap && j.agreed && j.clocks-j.Proven > maxOffset { // This lasts for agreeFor at most.
+		s.Pending = j.clocks
 	}
 	return s
 }
