@@ -50,3 +50,19 @@ In between, masters were killed. On many machines, nodes were also frozen, cut o
 The new test fails without the fix. Records of older versions were only read: they lack the field, which then counts as false. No real process was run.
 
 The cost was not in the known issues. It is now, with `sim.TestBugClocksThatOnceBootedEarlierDelayExpiryAfterAnOutage`, an expected failure that passes without `Time.Slow`. The fix stays, since a lost cell is worse than a late one.
+
+## A long boot hid a slow clock
+
+**How it showed.** A review of the argument, on 2 January 2027, found evidence that was not used. Clocks started 10 s before the last publication, and a master led 30 s later. A second reboot set them, and the writes in between expired.
+
+**Cause.** `Time.Slow` compared the last publication with the clocks at the start of the term. By then a clock that began at a saved time has gone on for the whole boot.
+
+**Fix.** The clocks less the uptime of the last leader's machine say when that machine booted. If that is 2 s to 5 minutes before its last publication, the clocks are slow (`judge.bootedTooSoon`).
+
+**Test.** `sim.TestBugALongBootHidesAClockThatStartedFromASavedTime` failed 5 of 5 times before, on one machine and on many. `clustertime.TestWhichUptimesShowThatAClockBootedSlow` has the cases that must raise no alarm. No real machine was rebooted.
+
+**Cost.** More slow clocks are noticed, and so pay the cost in the fourth review. So does a cluster whose leader's address moves, in an outage with no witness, to a machine that booted under 5 minutes before that outage.
+
+**What cannot be fixed.** Assume that a machine knows only its disk, its uptime and its wall clock, and that cells must expire on time after ordinary power cuts.
+In one history it is off for a day, boots with the time of its stop, takes a write, and gets the right time in a quick reboot. In the other it reboots at once, takes the write, and is off for a day.
+The disk, the uptimes and the clocks are the same in both. The cell is seconds old in the first, and a day old in the second. To keep it, or to refuse its reads, would be wrong after any two power cuts with right clocks.

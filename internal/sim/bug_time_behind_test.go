@@ -44,3 +44,31 @@ func TestAQuickRebootDelaysNoExpiryAfterAnOutage(t *testing.T) {
 		v.requireExpiryThroughAnOutage()
 	})
 }
+
+// B25. The clocks start from a time that was saved a little before the power cut, and have passed the last publication when a master leads.
+func TestBugALongBootHidesAClockThatStartedFromASavedTime(t *testing.T) {
+	for name, s := range map[string]setting{"one machine": onOneMachine(), "many": calm()} {
+		t.Run(name, func(t *testing.T) {
+			onClocks(t, s, func(v *versions) {
+				const behind = 10 * time.Second
+				restore := v.blackout(nil)
+				skew(-behind, v.nodes()...)
+				time.Sleep(30 * time.Second) // A simulated machine's uptime counts from here, so this is its boot.
+				restore()
+				clear(v.acknowledged)
+				v.ahead = []string{"a", "z"}
+				v.awaitWrite()
+				v.writeFor(5 * time.Second)
+				restore = v.blackout(nil)
+				skew(day+behind, v.nodes()...)
+				restore()
+				v.awaitWrite()
+				time.Sleep(40 * time.Second)
+				v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(day)))
+				time.Sleep(5 * time.Second)
+				v.requireBackup(false) // So the watermark has followed.
+				v.requireVersions()
+			})
+		})
+	}
+}

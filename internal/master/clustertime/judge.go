@@ -68,6 +68,8 @@ type judge struct {
 	inherited   bool          // The watermark is from a version that believed any clock, and has not been judged.
 	resuming    bool          // A Gap has begun, and the clocks have not yet said what time it is.
 	bootedSlow  bool          // While resuming, the clocks were earlier than the last timestamps.
+	lastBoot    string        // Of the last leader's machine, as in uptimeRange.
+	lastNow     int64         // The cluster time when that leader last published.
 	earlierGap  bool          // The last term ended in a Gap.
 	voted       bool          // This term has weighed votes.
 	heldFor     time.Duration // How long the clocks have been a large leap ahead.
@@ -91,7 +93,7 @@ type judge struct {
 
 // resume returns a judge that continues from what was last published.
 func resume(last registry.Time, at clock.Uptime) *judge {
-	j := &judge{Time: last, inherited: last.Proven == 0, earlierGap: last.Gap}
+	j := &judge{Time: last, inherited: last.Proven == 0, earlierGap: last.Gap, lastBoot: last.At.Boot, lastNow: last.Proven + last.Lead}
 	j.advance(at)
 	j.Proven = max(j.Proven, j.Watermark)
 	return j
@@ -126,7 +128,7 @@ func (j *judge) weigh(v votes, after time.Duration) {
 	j.agreed = agreed
 	steady := v.near(j.Proven, maxOffset)
 	leap := j.clocks - j.Proven
-	j.bootedSlow = j.bootedSlow || j.resuming && j.quorum && leap < j.Lead-maxOffset
+	j.bootedSlow = j.bootedSlow || j.resuming && j.quorum && (leap < j.Lead-maxOffset || j.bootedTooSoon(v))
 
 	if leap > smallLeap {
 		j.heldFor += after

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // A new leader has not measured the time since the last one published. But a machine that has not rebooted since then has,
@@ -42,6 +43,18 @@ func (j *judge) catchUp(v votes) {
 		j.Proven = max(j.Proven, witnessed)
 		j.resuming = j.resuming && j.earlierGap
 	}
+}
+
+// bootedTooSoon reports whether, by the clocks, the last leader's machine booted again before that leader last published.
+// Clocks that start from a saved time do that, though they may have passed that publication by the time a master leads.
+func (j *judge) bootedTooSoon(v votes) bool {
+	lastHost, _, _ := strings.Cut(j.lastBoot, " ")
+	return slices.ContainsFunc(v.uptimes, func(u uptimeRange) bool {
+		host, _, _ := strings.Cut(u.boot, " ")
+		early := j.lastNow - (j.clocks - u.least)
+		// One that has been up for much longer is another machine, which has taken the address over.
+		return host == lastHost && u.boot != j.lastBoot && maxOffset < early && early <= smallLeap
+	})
 }
 
 // recordWitnesses replaces the map, which a publication may be reading.

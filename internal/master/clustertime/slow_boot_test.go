@@ -1,0 +1,31 @@
+package clustertime
+
+import (
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/registry"
+)
+
+// B25. By its clock, a minute has passed since the last publication.
+func TestWhichUptimesShowThatAClockBootedSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		boot   string
+		uptime time.Duration
+		slow   bool
+	}{
+		"a reboot":                        {"host second", 40 * time.Second, false},
+		"an instant reboot, a second off": {"host second", 61 * time.Second, false},
+		"a boot before the publication":   {"host second", 70 * time.Second, true},
+		"an old machine at that address":  {"host second", day, false},
+		"a machine at another address":    {"other second", 70 * time.Second, false},
+	} {
+		last := registry.Time{Watermark: start, Proven: start, At: clock.Uptime{Boot: "host first"}}
+		j, now := resume(last, clock.Uptime{Boot: c.boot, Elapsed: c.uptime}), start+time.Minute.Microseconds()
+		j.weigh(votes{heard: []int64{now}, machines: 1, latest: now, own: now, uptimes: []uptimeRange{{c.boot, c.uptime.Microseconds(), c.uptime.Microseconds()}}}, 0)
+		if j.Slow != c.slow {
+			t.Errorf("after %s, Slow is %v", name, j.Slow)
+		}
+	}
+}
