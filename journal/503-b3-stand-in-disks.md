@@ -63,3 +63,16 @@ A folder under a missing mount is still taken for a new disk, which is safe as l
 Another ran attacks, and found nothing. With real processes, a node on tmpfs was refused three times in a row, and the cluster served once its disk was back: with all three nodes so at once, under a master of 7b6468c,
 and after `recover-master --accept-loss`. In 120 simulated runs, each of three or four nodes had two disks, with eight changes between them 0 to 30 s apart, amid writes, flushes, compactions and kills of servers.
 No read was wrong. Every acknowledged row was read in the end, in two runs only after one or two disks were changed back.
+
+## Two attempts, on 2 January 2027
+
+Both made a changed disk wait for a person, since a change of disks is no ordinary kill or power cut. Both were run in the simulation, and dropped.
+
+- **No refill makes a stand-in a member.** The rollout then stops at its second node. But so does every cluster at its second replaced disk, however long after the first.
+  `sim.TestTwoStandInsTakeNothingUntilTheyAreRefilled` and `sim.TestThreeStandInsWaitUntilAPersonGivesADiskUp` failed, since they require that a refill ends a suspension.
+- **Only the change of a volume's last first disk suspends it.** The status asked for that disk. But the open logs went on acknowledging on the two wrong folders, which are a quorum.
+  After the return, the logs were in doubt and neither earlier row could be read, in 8 of 8 runs. So the third change is too late to stop at.
+
+**The argument, precisely.** Assume that nothing marks a folder as one that will be thrown away, and that disks which fail one after another, with a repair in between, are replaced with no person.
+In one history three disks fail in turn, and a write is acknowledged on their replacements. In the other the nodes move to wrong folders in turn. Every node sees the same up to that write, so it is acknowledged in both.
+All its copies are then destroyed. Nor can the earlier rows be served: the first disks are the same whichever row it changed. Giving up the second assumption is the first attempt above.

@@ -128,3 +128,18 @@ Two tests were changed with the mark.
 - `wal.TestALongerTailThatTurnsUpLateIsKeptAndReported` is as strict. Its checks are the same. Its old fault is now noticed, which `TestAMarkShowsALossOfWhichTheRegistryKnowsNothing` requires.
 - `sim.TestSharesOfWideBatchesShareSyncsAndLoneWritersDoNotWait` is as strict about the log's syncs, and about the 3 ms of a lone write. With the writer's gathering taken out it fails, with 239 syncs of each kind.
   **It is not as strict about all of a disk's syncs**: it allows 60 where it allowed 30, and the old limit is not met. The old test was not wrong. That is the cost of the mark.
+
+## An attempt at a third witness, on 2 January 2027
+
+The argument claims too much where it says that no write would succeed with one node down. The registry can be the third witness for just those writes that lack a third copy.
+
+**Tried.** A prototype acknowledged a record once three nodes had synced it, or two had and the registry had their progress, which it sent after 10 ms. Rolls were left as they were.
+`sim.TestBugAWholeDiskUndoesItsLastSyncs` then passed 20 of 20 times, and eight tests of stalls, syncs and power cuts passed once each.
+
+**Why it failed.** Writes then need etcd whenever one storage node is slow. One storage node was frozen while etcd had no quorum for 3 s, as when a machine pauses that has a storage node and etcd's leader.
+A write took 3.01 s in each of five runs, against 10 to 20 ms without the change. That breaks the limit of one second for one ordinary pause. By design, every sync of a log with a lagging copy is also a write to etcd,
+where there is now one a second; that load was not measured. It was dropped.
+
+**The argument, precisely.** Assume that a write is acknowledged while only two storage nodes and its server can be reached, and that a cluster returns from a power cut with any one node gone.
+In one history the write is on the first and third nodes, the first disk undoes it, and the third is away. In the other it was never sent, and the third is destroyed. All that runs is the same in both.
+So one of the two assumptions has to go, and the prototype gave up the first.

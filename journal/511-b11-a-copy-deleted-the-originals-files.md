@@ -60,3 +60,9 @@ More marks of identity, such as a disk's serial number, would only make fewer cl
 
 Another ran five more copies with real processes: one recovered from the saved records, at once or after it had run; one whose three masters got new disks in turn; a copy of a copy; and one that was given `--claim-bucket`
 while deletes were held, which was refused. Each was confirmed three times, restarted and compacted, and its backup was deleted. None deleted a file of the original, and each collected once it was claimed.
+
+## Review of 2 January 2027
+
+By argument only, and it stands. Assume that a clone has all that a process can read of its machine, that the original is silent, and that deleted rows leave the bucket with no person.
+The two histories are those above. Holding the files after each power cut would not even be enough: a virtual machine can be cloned with its memory, and the clone then sees no restart at all.
+So the only rule that is safe with every clone deletes nothing. A lease in the bucket does not help, since a silent original renews none.

@@ -71,3 +71,12 @@ and a server that stayed off. It refused nothing, and could read every server ag
 The stale entries of a node's list and the trimming of `ends/` were only read.
 
 With the third cause put back, the simulation's test failed only 2 of 20 times. `locate.TestNoRowIsSentInATimelineThatIsNotChecked` now shows that cause without a race.
+
+## Review of 2 January 2027
+
+Assume that a new client brings only addresses and a token, and that a copy has both and is meant to serve. In one history the client is the copy's, and in the other the original's.
+It sends the same bytes in both. The marked test has both clients: it requires that the copy serves the first, and that it does not serve the second. So it cannot pass.
+
+"Byte for byte" claims too much, though. [B11](511-b11-a-copy-deleted-the-originals-files.md)'s record of places tells a copy in other folders from its original, so such a copy could serve nobody until a person confirmed it.
+A prototype held back a master whose place had changed. With real processes, restarts still passed, and the copy served nobody. So the marked test and `accidents.TestCopyTakesAServersAddress` failed,
+since both require that a copy serves. It was dropped: it stops every move or restore until a person comes, helps only until then, and misses a snapshot of a block device.

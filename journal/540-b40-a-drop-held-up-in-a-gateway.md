@@ -64,3 +64,14 @@ and wrote the row through another gateway. When the tablet could be reached, the
 **Test.** `bigtable.TestBugAWriteThatWaitedInAGatewayOutlivesAnUnheardCancellation` failed 5 of 5 times before, for a plain and a conditional write. It also requires that a write whose caller waits is applied.
 
 **Cost.** A write that has been delayed takes up to one more round trip to its caller for each attempt. Speed was not measured.
+
+**Tried and failed: the last attempt.** An attempt that has passed its ping can still wait for a silent server, or be on its way, while its caller gives up unheard
+(`bigtable.TestBugAWriteThatWaitsForASilentServerOutlivesAnUnheardCancellation`, an expected failure). A prototype dated the attempt's *wanted* by its last ping, so that the server refused it if another sender
+had written the row since. It pinged again before it resent. That test then passed 3 of 3 times. But writes share calls, so one caller that was cut off held up the others.
+With 16 writers of one row at two gateways, and 20 more that were cut off in turn, the longest write went from under 50 ms to 4.5 s, and 7 or 8 writes failed in each of three runs.
+By reading, it also misses a later write through the same gateway, which is the same sender. It was dropped. This case is not shown to be impossible: it needs a sender for each caller, and calls that callers do not share.
+
+**What cannot be fixed** is the proxy. Assume that the proxy answers pings and adds nothing to a request, and that a stock client's call must succeed at its first attempt.
+The two histories in the second review then give the gateway the same bytes at the same times. The marked test is in fact the second of them, since its caller goes on waiting: it shows that the gateway applies those bytes.
+Two other kinds of evidence were looked for, by reading only. Google's Go client returns a cookie from a refusal in its next attempt, which would pass through a proxy. But it does so only for calls that it repeats, and those leave out
+drops and conditional writes. A mutation may have a `start_time`, but that is optional and by the client's clock, and a drop has none.

@@ -52,3 +52,13 @@ refuses them for as long as the leap, and leaves the first cell's timestamp as w
 
 By argument only, and it stands. The first write must be stamped before anything tells the two histories apart, and a read may return that timestamp at once, so it cannot be changed later.
 The two witnesses that [B38](538-b38-expiry-without-a-leader.md) considers do not help: a right clock and a wrong one both boot with no word from NTP, and a client on that machine shares its clock.
+
+## An attempt, on 2 January 2027
+
+The fourth review's refusal was built, and run in the simulation. In a tablet whose timestamps were ahead, a put with a client's timestamp first read its column, and was refused if a cell in the future would hide it.
+With the clock set back before the second write, that write was refused in 5 of 5 runs. With the clock still wrong, and a client whose clock was right, it was acknowledged and hidden in 5 of 5.
+So it mends only one order of events, and leaves the wrong timestamp. In return each such put to that tablet needs a read, and that column refuses them, for as long as the leap: up to 180 days. It was dropped.
+
+**The argument, precisely.** Assume that a machine knows only its disk, its uptime and its wall clock, and that it takes writes after a night off with no person. In one history it boots a day ahead, stamps a cell,
+and a client then writes that column with the right time. In the other it has been off for a day, stamps a cell, and a client fills in yesterday's version. The requests, the disk and the clocks are the same in both.
+The client's cell should be the newest in the first, and must be accepted as the older in the second.

@@ -32,3 +32,9 @@ The test was run again. By reading, every call that the gateway serves has its n
 Later, all 50 calls of the data and table services were sent to another cluster's gateway with the first's instance name. The 23 that it serves were refused as another cluster's, and 27 are not implemented.
 
 Another attempt to refute the argument, by reasoning only: a gateway could remember which hosts have called it, but a new client of the second cluster and a stray one of the first are both unknown to it. It stands.
+
+## Review of 2 January 2027
+
+By argument only, and it stands. Assume plain connections, and that a program written for Bigtable runs with the instance name that it has. Two clusters are started in the same way, each with a table of one name.
+In one history the second cluster's own client calls it, and in the other the first's client does. The bytes are the same. A cluster could bind itself to the first name that it is called by,
+but both clients may give the same name, as they do in the marked test.

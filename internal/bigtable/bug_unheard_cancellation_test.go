@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/terntables/tern/internal/clustertest"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/testkit"
 )
@@ -79,5 +80,34 @@ func TestBugAWriteThatWaitedInAGatewayOutlivesAnUnheardCancellation(t *testing.T
 				t.Errorf("the write whose caller waited has left %v", got)
 			}
 		})
+	}
+}
+
+// What is left of that. The write has passed its last ping, and waits for a server that is silent.
+func TestBugAWriteThatWaitsForASilentServerOutlivesAnUnheardCancellation(t *testing.T) {
+	if testkit.KnownBug(t, 40) {
+		return
+	}
+	const key = "truck-7"
+	seeds := clustertest.Start(t, clustertest.Options{}).Seeds()
+	table := serve(t, seeds).create(t, "t")
+	fill(t, table, key)
+	inner := &holdingNetwork{method: string(late.Ask), held: make(chan struct{}), release: make(chan struct{})}
+	outer := &holdingNetwork{method: "no call has this", thenMute: true}
+	cutOff := dial(t, serveOver(t, inner, seeds).conn.Target(), grpc.WithContextDialer(outer.Dial))
+
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { <-inner.held; outer.struck.Store(true); cancel() }()
+	wantCode(t, "the call that was given up", errorOf(cutOff.rawData.MutateRow(ctx, &pb.MutateRowRequest{
+		TableName: fullName("t"), RowKey: []byte(key),
+		Mutations: []*pb.Mutation{{Mutation: &pb.Mutation_DeleteFromRow_{DeleteFromRow: &pb.Mutation_DeleteFromRow{}}}},
+	})), codes.Canceled)
+	fill(t, table, key)
+	close(inner.release)
+	for range 100 {
+		time.Sleep(50 * time.Millisecond)
+		if len(must(table.ReadRow(t.Context(), key))(t)) == 0 {
+			t.Fatal("the delete that was given up has taken the row")
+		}
 	}
 }
