@@ -28,15 +28,20 @@ The number of schedules in `sim.TestSchedules` now grows with the cube of the ki
 
 The memtable's struct has 352 bytes, the marks count once, and it begins with room for just its first cell. That makes 512.
 
-The race detector runs one in sixteen of the fixed scenarios, chosen by name, and with `-all-scenarios` all but those on clocks. Its runs stay smaller than plain ones, since it has one thread here.
+The race detector runs every fixed scenario that is not marked as slow, and all sixteen lasting schedules. It has one thread here, so `.ci/run race` gives each test a process,
+on a quarter of the cores and at the lowest priority. At first it ran only one scenario in sixteen; that share and `-all-scenarios` are gone.
+Four tests of `clustertest` have their full size under the detector again: the increments, the row of a million cells, the 2,000 tablets, and the idle tablets, with a fifth of a goroutine each.
 
 ## Test
 
-`sim.TestLastingFaults`, `memtable.TestBugASmallBufferMissesItsOriginalLimit`.
+`sim.TestLastingFaults`, `memtable.TestBugASmallBufferMissesItsOriginalLimit`, and with `-race` `sim.TestBugTheRaceDetectorLeavesOutMostScenarios`.
 
 ## Cost
 
 Sixteen schedules with fixed seeds, of about a second each. `-runs` takes random seeds. `sim.TestSchedules` runs 23% more. Two more small allocations in the life of a memtable, not measured.
+
+Under the detector the simulation takes about 3,300 CPU-seconds, and its longest tests 215 each. Adding up the measured times in CI's order gives 520 s for eight processes,
+beside other tests that take 760 s. The four tests of `clustertest` take 120 CPU-seconds together. The whole step was not timed.
 
 ## Second review of the memtable
 
@@ -57,6 +62,44 @@ Every test in `detours_test.go` was seen to fail with its part of the fix taken 
 The tests were read against the list of those made looser. Without the race detector their counts and limits are back. Two checks were dropped when behaviour changed on purpose, and stay so:
 that a leader cannot set the watermark back, and that a folder refuses a second cluster.
 
-Still open, under the race detector: `onStage` runs one scenario in sixteen, and `onClocks` none, even with `-all-scenarios` (`sim.TestBugTheRaceDetectorLeavesOutMostScenarios`, an expected failure, which shows only with `-race`).
-The largest tests of `clustertest` have a quarter of their size and four times the patience, and an idle tablet may have half a goroutine, not a fifth.
+Open at that review, under the race detector: `onStage` ran one scenario in sixteen, and `onClocks` none, even with `-all-scenarios`.
+The largest tests of `clustertest` had a quarter of their size and four times the patience, and an idle tablet could have half a goroutine, not a fifth.
 Nor has this review shown a cure for the `e2e` tests that ran out of time on busy cores ([337](337-more-tests-that-failed-by-chance.md)).
+
+## What is still looser under the race detector
+
+The trials at full size shared four cores with other tests.
+
+| what | under the detector | why it stays |
+| --- | --- | --- |
+| `sim.TestEveryStep` | none of the fixed blows at each message of a split, move and merge | Tried. The 1,000 blows took 2.5 CPU-seconds each, in one process. Stopped after 40. |
+| the simulation's random trials | a budget of 8, not 64 for each core | `sim.TestSchedules` takes 120 CPU-seconds as it is. More was not tried. |
+| `clustertest.TestAClusterAgreesWithAMap` | 300 steps, not 1,200 | Tried. It had not ended after 150 s. |
+| every test of `clustertest` | ends a hang after 8 minutes, not 2 | Not tried. One test needs 100 CPU-seconds, and has run out of time before. |
+| `bigtable.TestWideRowIsStreamedAndStartedAgainAfterAFailure` | a tenth of the cells | Tried. It had not ended after 90 s. |
+| `bigtable.TestLargestCell` | a tenth of the bytes, and no cell that is too large | Tried. Alone it passed in 28 s. It was not tried beside the package's other clusters, which share its process and have leases by the real clock. |
+| `bigtable.TestSameAnswersAsGooglesEmulator` | 100 steps, not 1,000 | Not tried. |
+| `archive.TestACopyHoldsWhatTheBackupDoes` | cells of 100 KiB, not 5 MiB | Tried. It passed in 95 s, where the whole package takes 17. |
+| four tests of memory in `e2e` | skipped | The detector multiplies memory, and slows their writes. |
+| the tests of `registry` that write thousands of stamps | skipped | They have one goroutine. Not tried. |
+| tests that call `testkit.Slow` | skipped | They take minutes without it. |
+
+`sim.TestBugTheRaceDetectorRunsFewerTrials` and `clustertest.TestBugTheRaceDetectorHasFewerStepsAndMorePatience` are the expected failures. They only compare those packages' limits with the plain ones.
+
+## The skips that were added since 7b6468c
+
+One test ran in no step of CI: `accidents.TestBugOneTablesAdminFillsEtcd` ([B18](518-b18-a-full-etcd.md)) waited for a variable that nothing set. It is now a slow test of step `bugs`.
+It passed in 210 s, but on busy cores made only 3,185 changes, too few to reach the old quota. Its twin in `e2e` makes up to 9,000, and did run.
+Step `bugs` also hid skipped subtests, and now prints them.
+
+| skipped without | runs in step |
+| --- | --- |
+| `TERN_SLOW` | `bugs`, which finds every call of `testkit.Slow` |
+| an old build whose storage nodes save the records | `accidents`, with 7b6468c. It skips in `bugs`, which has 54a231f |
+| `strace` | `race`, which installs it |
+| Linux, or `/proc` | `test` and `bugs` |
+| root, the right to mount, or `/dev/shm` beside a disk | `test` and `bugs`, on a machine that has them. Elsewhere they still skip |
+| a change or a drop cut short at the right moment | `bugs`. Neither skipped when tried |
+| the limit on patterns, etcd's format of leases, a fuzzer's filter that compiles | `test`. None skipped when tried |
+| a run without `-short` | `accidents` |
+| a run without the detector | `test` |

@@ -73,7 +73,7 @@ func TestAnIdleTabletCostsUnder8KiBAndNoGoroutine(t *testing.T) {
 	if ranInOwnProcess(t) {
 		return
 	}
-	const tablets, limit = 1000 / min(shrink, 4), 8 << 10
+	const tablets, limit = 1000, 8 << 10
 	r := startUnder(t.Context(), t, clustertest.Options{Servers: 1})
 	var at [][]byte
 	for device := 1; device < tablets; device++ {
@@ -91,7 +91,7 @@ func TestAnIdleTabletCostsUnder8KiBAndNoGoroutine(t *testing.T) {
 	if n := len(rows[0].Contents.Slices); n != compaction.MaxDepth || r.count(table) != n*2*tablets {
 		t.Fatalf("a tablet has %d slices, or rows are missing", n)
 	}
-	if more := runtime.NumGoroutine() - goroutines; more > min(tablets/2, 200) { // Connections have some.
+	if more := runtime.NumGoroutine() - goroutines; more > tablets/5 { // Connections have some.
 		t.Errorf("%d idle tablets have %d goroutines", tablets, more)
 	}
 

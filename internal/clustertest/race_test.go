@@ -2,5 +2,5 @@
 
 package clustertest_test
 
-// shrink divides the largest tests, and multiplies their patience, for the race detector slows them twentyfold.
+// shrink divides the steps of the model test, and multiplies every test's patience, for the race detector slows them twentyfold.
 const shrink = 4

@@ -16,7 +16,7 @@ import (
 func TestIncrementsAndPlainWritesToOneRowAreSerial(t *testing.T) {
 	r := start(t, tiny)
 	table, row := r.create("t"), key(1)
-	const workers, each = 4, 160 / shrink
+	const workers, each = 4, 160
 	var sums sync.Map
 	var running sync.WaitGroup
 	var left atomic.Int32
@@ -156,7 +156,7 @@ func TestCellsExpireByAgeAndStayExpired(t *testing.T) {
 func TestARowOfAMillionCells(t *testing.T) {
 	r := start(t, clustertest.Options{BufferBytes: 16 << 20})
 	table := r.create("t")
-	const cells, atOnce = 1_000_000 / shrink, 50_000
+	const cells, atOnce = 1_000_000, 50_000
 	for from := 0; from < cells; from += atOnce {
 		puts := make([]tern.Mutation, atOnce)
 		for i := range puts {

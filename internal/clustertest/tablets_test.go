@@ -17,9 +17,9 @@ import (
 func TestTwoThousandTabletsOnOneServer(t *testing.T) {
 	r := start(t, clustertest.Options{Servers: 1})
 	load := r.newLedger("t", 2000)
-	load.write(6000 / shrink)
+	load.write(6000)
 	r.must(r.client.Flush(r.ctx, "t"))
-	load.write(6000 / shrink)
+	load.write(6000)
 	r.KillServer(0)
 	r.StartServer()
 	load.verify()

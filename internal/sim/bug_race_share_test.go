@@ -6,11 +6,8 @@ import (
 	"github.com/terntables/tern/internal/testkit"
 )
 
-// What is left of B105. It shows only with -race.
+// B105. It showed only with -race.
 func TestBugTheRaceDetectorLeavesOutMostScenarios(t *testing.T) {
-	if testkit.KnownBug(t, 105) {
-		return
-	}
 	for name, run := range map[string]func(t *testing.T, ran *bool){
 		"on the stage": func(t *testing.T, ran *bool) { onStage(t, calm(), func(*stage) { *ran = true }) },
 		"on clocks":    func(t *testing.T, ran *bool) { onClocks(t, calm(), func(*versions) { *ran = true }) },
@@ -22,5 +19,15 @@ func TestBugTheRaceDetectorLeavesOutMostScenarios(t *testing.T) {
 				t.Errorf("a scenario %s was not run", name)
 			}
 		})
+	}
+}
+
+// What is left of B105 in this package. It shows only with -race or -short.
+func TestBugTheRaceDetectorRunsFewerTrials(t *testing.T) {
+	if testkit.KnownBug(t, 105) {
+		return
+	}
+	if budget() < runsPerCore {
+		t.Errorf("the budget is %d trials, and a plain run has %d for each core", budget(), runsPerCore)
 	}
 }

@@ -21,9 +21,6 @@ const (
 
 // onClocks runs a scenario on a table of versions that has a backup, which expires in half an hour.
 func onClocks(t *testing.T, s setting, scenario func(*versions)) {
-	if racing() {
-		t.Skip("the race detector has one thread here, and the schedules make better use of it")
-	}
 	t.Parallel()
 	simulate(t, s, func(tr *trial) {
 		v := tr.newVersions()

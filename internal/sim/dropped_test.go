@@ -25,9 +25,6 @@ func (a archive) holds(value []byte) (found bool) {
 
 // The drop takes one row in a hundred, which is far too little to make the file worth vacating for its space.
 func TestDroppedRowsLeaveTheDisksInFourWeeks(t *testing.T) {
-	if racing() {
-		t.Skip("this takes over a minute on the race detector's one thread")
-	}
 	t.Parallel()
 	for name, c := range map[string]struct{ tablets, splitAt, from int }{
 		"one tablet":                {1, 0, 700},

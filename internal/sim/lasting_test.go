@@ -27,7 +27,7 @@ func TestLastingFaults(t *testing.T) {
 	count := max(*runs, 1)
 	if *runs == 0 && !given {
 		first, count = 1, lastingSchedules
-		if hurried() {
+		if testing.Short() {
 			count /= slowdown
 		}
 	}

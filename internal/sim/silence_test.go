@@ -26,9 +26,6 @@ const (
 // onColdArchive runs a scenario in which every tablet has several files, nothing is
 // cached, and logs roll several times a second.
 func onColdArchive(t *testing.T, stores int, scenario func(archive)) {
-	if racing() {
-		t.Skip("this counts waits, and the race detector has one thread here")
-	}
 	t.Parallel()
 	s := calm()
 	s.Stores, s.CacheBytes, s.LogBytes, s.latency = stores, 1, 256<<10, 200*time.Microsecond

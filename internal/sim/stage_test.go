@@ -3,9 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
-	"hash/crc32"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -29,20 +27,8 @@ type stage struct {
 
 // onStage is simulateStage for a test that does nothing else.
 func onStage(t *testing.T, s setting, scenario func(*stage)) {
-	if racing() && !racesToo(t) {
-		t.Skip("the race detector has one thread here, and runs a share of the scenarios: -all-scenarios has it run this one")
-	}
 	t.Parallel()
 	simulateStage(t, s, scenario)
-}
-
-// raceOneIn is the share of the scenarios that the race detector runs. All of them would take it a quarter of an hour.
-const raceOneIn = 16
-
-// racesToo reports whether a test is in that share. That goes by its name, so it is always the same.
-func racesToo(t *testing.T) bool {
-	test, _, _ := strings.Cut(t.Name(), "/")
-	return *allScenarios || crc32.ChecksumIEEE([]byte(test))%raceOneIn == 0
 }
 
 // simulateStage runs a scenario with two masters, three servers and three storage nodes.

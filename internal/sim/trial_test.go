@@ -31,8 +31,6 @@ import (
 var (
 	runs  = flag.Int("runs", 0, "how many schedules to run, and how many blows to deal; by default it depends on the cores")
 	trace = flag.Bool("trace", false, "put every message, etcd call and disk call into the diary, and print it even if all is well")
-
-	allScenarios = flag.Bool("all-scenarios", false, "have the race detector run every scenario on the stage, and not only its share")
 )
 
 // These are on the fake clock, and are the limits of `tern bench chaos`.
