@@ -162,3 +162,17 @@ The test against early expiry also fails if the witnesses' clocks are ignored, o
 **Cost.** With no leader, a server whose clock is over 0.1 s off reads two keys from etcd twice a second. After an unheard step it also lists the servers, and asks up to 16 nodes for their uptimes. Not measured. No format changes.
 
 **Not covered.** If no witness answers, the server misses the time between the publication and its first reading of the record. If the leader died before the clocks had proved an outage, the time stays as late as it left it.
+
+## A slow clock with no leader
+
+**How it showed.** A test of the fix above left one server's clock a minute behind. With no leader and with etcd's news 4 s late, that server returned cells 1.5 s after they had expired. It needed no step for that.
+
+**Cause.** A server takes nothing to be overdue beyond its own clock, since all the clocks may have been set back.
+
+**Fix.** After 3 s with no poll, a server whose clock is behind that poll reads the clocks of up to five storage nodes twice a second. It may then go as far as most of those that answer. They prove no time: they only stop holding back what elapsed time has proved.
+
+**Test.** `sim.TestBugASlowClockHidesALateWatermarkWithoutALeader` failed before. `sim.TestTheWatermarkStandsStillWhenTheClocksGoBackWithoutALeader` fails if no clock holds the server back.
+
+**Cost.** Up to ten small calls a second from each such server, while no master leads. If the servers' clocks are then set back and most storage nodes' are not, the watermark goes on. Before, one server's clock had to stay ahead for that.
+
+**Not covered.** Between two and three seconds after its last poll, such a server has not asked yet. By the constants it can then return a cell up to 2 s late.

@@ -55,7 +55,7 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 				call, cancel := context.WithTimeout(ctx, watermarkStandBy)
 				micros, at = s.makeUpLateness(call, micros, at)
 				// As under a master, it stands still while the clock is behind it.
-				if now := min(micros+time.Since(at).Microseconds(), s.Clock.Wall()); now > published[0].Micros {
+				if now := min(micros+time.Since(at).Microseconds(), s.ceiling()); now > published[0].Micros {
 					if made, _ := s.Registry.AdvanceWatermark(call, published[0], now); made != 0 { // Otherwise it is tried again.
 						mine = made
 					}
@@ -88,7 +88,7 @@ func (s *server) lastPoll() (poll polledTime) {
 		due, known = due+min(c.departure-poll.Departure, 0), known && c.course == poll.Course
 	}
 	if known {
-		poll.due = min(due, s.Clock.Wall())
+		poll.due = min(due, s.ceiling())
 	}
 	return poll
 }
@@ -161,7 +161,7 @@ func (s *server) overdueFor(ages []time.Duration) int64 {
 		return 0
 	}
 	due := heard.Watermark
-	due.Micros = min(due.Micros+time.Since(heard.at).Microseconds(), s.Clock.Wall()) - watermarkOverdue.Microseconds()
+	due.Micros = min(due.Micros+time.Since(heard.at).Microseconds(), s.ceiling()) - watermarkOverdue.Microseconds()
 	// Publications may keep coming, and all be late. The master's polls show that, and the last does so after the master has gone.
 	// They also tell of an outage that is about to be proven.
 	poll := s.lastPoll()

@@ -109,6 +109,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 	running.Go(func() { s.keepWatermarkMoving(ctx, in) })
 	running.Go(func() { s.watermark.noteArrivals(ctx) })
 	running.Go(func() { s.followUnheardSteps(ctx) })
+	running.Go(func() { s.checkSlowClock(ctx) })
 
 	defer s.Standing.begin(cluster, joined.Incarnation, lease.Held)()
 	s.current.Store(in)

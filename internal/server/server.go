@@ -216,6 +216,7 @@ type watermark struct {
 	heard     atomic.Pointer[arrival]            // The latest of published.
 	corrected atomic.Pointer[correction]
 	amended   atomic.Pointer[amendment]
+	stores    atomic.Pointer[storesTime]
 }
 
 func (w *watermark) newest() (newest registry.Watermark) {

@@ -98,8 +98,7 @@ func (s *server) amendPoll(ctx context.Context) {
 func (s *server) askWitnesses(ctx context.Context, witnesses map[string]int64) (proven int64, ago time.Duration, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
-	var origins []int64 // Times less s.time.Elapsed.
-	for _, origin := range parallel.Map(maxWitnessCalls, s.nodesOn(ctx, witnesses), func(addr string) int64 {
+	origin, ok := lowerMedian(parallel.Map(maxWitnessCalls, s.nodesOn(ctx, witnesses), func(addr string) int64 {
 		reply, err := wire.ReadClock.Call(ctx, s.Pool, addr, &wire.ReadClockRequest{Boot: true})
 		if err != nil {
 			return 0
@@ -109,28 +108,15 @@ func (s *server) askWitnesses(ctx context.Context, witnesses map[string]int64) (
 			return 0
 		}
 		return min(booted+reply.Uptime.Microseconds(), reply.Wall) - s.time.Elapsed().Microseconds()
-	}) {
-		if origin != 0 {
-			origins = append(origins, origin)
-		}
-	}
-	if len(origins) == 0 {
-		return 0, 0, false
-	}
-	slices.Sort(origins)
-	proven = origins[(len(origins)-1)/2] + s.time.Elapsed().Microseconds()
+	}))
+	proven = origin + s.time.Elapsed().Microseconds()
 	_, ago = s.time.Latest()
-	return proven, ago, true
+	return proven, ago, ok
 }
 
 // nodesOn returns the addresses of some storage nodes and servers on the witnesses' hosts.
 func (s *server) nodesOn(ctx context.Context, witnesses map[string]int64) []string {
-	var addrs []string
-	for _, store := range s.files.View().Nodes {
-		if store.Running() {
-			addrs = append(addrs, store.Addr)
-		}
-	}
+	addrs := s.runningStores()
 	servers, _ := s.Registry.Servers(ctx) // The storage nodes may do without them.
 	for _, server := range servers {
 		addrs = append(addrs, server.Addr)

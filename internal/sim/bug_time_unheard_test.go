@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // leadUnheard has a new leader publish the time and die, with no word to any server. It calls between while no master runs,
@@ -152,19 +150,44 @@ func TestNoServerTakesAStepThatTheWitnessesDoNotProve(t *testing.T) {
 	}
 }
 
-// What is left of B38. A server does not go beyond its own clock, since all the clocks may have been set back.
+// B38. A server does not go beyond the clocks, since they may have been set back. But its own is not the only one.
 func TestBugASlowClockHidesALateWatermarkWithoutALeader(t *testing.T) {
-	if testkit.KnownBug(t, 38) {
-		return
+	for _, since := range []string{"before the last poll", "after it"} {
+		t.Run(since, func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				v.createFleeting()
+				v.putFleeting()
+				owner := v.named((&stage{trial: v.trial}).rows(fleeting)[0].Owner.Name)
+				if since == "after it" {
+					time.AfterFunc(10*time.Second, func() { skew(-time.Minute, owner) })
+				} else {
+					skew(-time.Minute, owner)
+				}
+				time.Sleep(5 * time.Second)
+				defer (&stage{trial: v.trial}).killMasters()()
+				defer v.lagServers()()
+				time.Sleep(20 * time.Second)
+				v.requireTimelyExpiry()
+			})
+		})
 	}
+}
+
+// B38. With no leader, every clock but one storage node's is set back. Nothing more may expire, and no read may wait.
+func TestTheWatermarkStandsStillWhenTheClocksGoBackWithoutALeader(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		v.createFleeting()
-		v.putFleeting()
-		skew(-time.Minute, v.named((&stage{trial: v.trial}).rows(fleeting)[0].Owner.Name))
-		time.Sleep(5 * time.Second)
 		defer (&stage{trial: v.trial}).killMasters()()
-		defer v.lagServers()()
-		time.Sleep(20 * time.Second)
-		v.requireTimelyExpiry()
+		time.Sleep(10 * time.Second)
+		v.putFleeting()
+		defer skew(-time.Minute, slices.Concat(v.servers, v.stores[1:])...)()
+		for range 20 {
+			time.Sleep(500 * time.Millisecond)
+			began := time.Now()
+			v.requireFleeting(1, "with the clocks set back")
+			if took := time.Since(began); took > time.Second {
+				v.must(fmt.Errorf("a read took %v", took))
+			}
+		}
 	})
 }
