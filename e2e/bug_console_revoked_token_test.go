@@ -103,12 +103,22 @@ func TestBugCutOffMasterShowsMetricsToRevokedToken(t *testing.T) {
 	}
 }
 
-// B90: tokens are to go on working while etcd is down. A master cannot tell that from being cut off, and refuses an admin's.
+// B90. The master has lost etcd, but the leader can judge the token.
 func TestBugCutOffMasterRefusesASoundAdminToken(t *testing.T) {
+	testkit.Slow(t)
+	soundTokenAtCutOffMaster(t, func(*rig) {})
+}
+
+// What is left of B90: tokens are to go on working while etcd is down. A master cannot tell that from being cut off from all.
+func TestBugMasterWithNoLeaderRefusesASoundAdminToken(t *testing.T) {
 	testkit.Slow(t)
 	if testkit.KnownBug(t, 90) {
 		return
 	}
+	soundTokenAtCutOffMaster(t, func(r *rig) { r.kill("master-1") })
+}
+
+func soundTokenAtCutOffMaster(t *testing.T, also func(*rig)) {
 	r := newRig(t, local.Options{Secure: true, Servers: 1})
 	admin, first := r.token("sound", api.Grants{Admin: []string{"*"}}), r.node("master-1")
 	linked, cut := context.WithCancel(r.ctx)
@@ -128,8 +138,10 @@ func TestBugCutOffMasterRefusesASoundAdminToken(t *testing.T) {
 		return response.StatusCode
 	}
 	eventually(t, "the standby shows its metrics", func() bool { return status("/metrics") == http.StatusOK })
+	eventually(t, "the standby has started, and so knows the leader", func() bool { return status("/healthz") == http.StatusOK })
 
 	cut()
+	also(r)
 	time.Sleep(10 * time.Second) // Two leases.
 	for _, page := range []string{"/metrics", "/debug/pprof/"} {
 		if got := status(page); got != http.StatusOK {

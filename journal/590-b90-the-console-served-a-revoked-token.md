@@ -24,5 +24,17 @@ By reading, every page with rows, keys or names of tables is judged by a server 
 That limit broke the promise that tokens work while the masters are down (P70). Prometheus lost the master that was left, so `TernNodeDown` would name it too. The same test now shows that, and a token with `--monitor` keeps the metrics.
 A master that has lost etcd cannot tell whether such a token was revoked since, so it honours its copy, as a storage node does. Metrics name no table and no key.
 
-**Still open:** a sound admin's token gets 503 there, which is short of P70: `TestBugCutOffMasterRefusesASoundAdminToken`, an expected failure. Such a master cannot tell a sound token from one that was revoked since, so it refuses both or neither.
+A sound admin's token got 503 there, which is short of P70. See below.
 That a revoked `--monitor` token still sees the metrics of a cut-off master or storage node breaks no promise: docs/security.md already said at 7b6468c that a node which cannot reach etcd keeps its old copy.
+
+## A sound token at a master that has lost etcd
+
+**Fix.** Such a master now asks the leader to list the tokens, with the visitor's token. Only an admin may, and the leader must read etcd to answer. If that succeeds within 2 s, the page is shown.
+
+**Test.** `TestBugCutOffMasterRefusesASoundAdminToken` failed before. It now waits until the standby has started. One that is cut off sooner has never heard of a leader, and still refuses: that failed 5 runs of 18 on busy cores.
+`TestBugCutOffMasterShowsMetricsToRevokedToken` is unchanged, and fails if the leader's answer is ignored.
+
+**Cost.** One call to the leader for each such request, after the wait for etcd. A refusal can take 2 s longer.
+
+**Still open.** With no leader in reach, the token still gets 503: `TestBugMasterWithNoLeaderRefusesASoundAdminToken`, an expected failure. A master that hears nobody cannot tell
+whether the others are down, or are up and have revoked the token. So it refuses a sound token and a revoked one alike, or neither.

@@ -49,9 +49,9 @@ func (n *node) serveHTTP(ctx context.Context) error {
 // mountConsole has it act with its visitor's token, as a gateway does. Nobody fences a master
 // that has lost etcd, so its own copy of the tokens may be of any age.
 func (n *node) mountConsole() {
-	n.site.FreshTokensOnly.Store(true)
 	own := client.New(n.newPool(), []string{n.addr}) // A client sets its pool's timeline, and only the follower may set the node's.
 	d := &deputies{node: n}
+	n.site.Vouch.Store(new(d.askLeader))
 	n.atClose(func() { d.dismiss(func(string) bool { return true }) })
 	console.Mount(n.site, own, func(r *http.Request) (*client.Client, error) {
 		if n.certs == nil || pages.Token(r) == "" { // The site has let it in by its certificate.

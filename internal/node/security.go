@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -103,6 +104,20 @@ func (d *deputies) clientFor(ctx context.Context, secret string) (*client.Client
 		found, _ = d.byToken.LoadOrStore(secret, &deputy{client.New(pool, []string{n.addr}), pool})
 	}
 	return found.(*deputy).Client, nil
+}
+
+// vouchTimeout is how long a visitor waits for askLeader.
+const vouchTimeout = 2 * time.Second
+
+// askLeader fails unless the leading master takes a token for an admin's. The call reads etcd, so a leader that is cut off too cannot answer.
+func (d *deputies) askLeader(ctx context.Context, secret string) error {
+	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
+	defer cancel()
+	visitor, err := d.clientFor(ctx, secret)
+	if err == nil {
+		_, err = visitor.ListTokens(ctx)
+	}
+	return err
 }
 
 func (d *deputies) dismiss(gone func(secret string) bool) {

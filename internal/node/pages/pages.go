@@ -3,6 +3,7 @@
 package pages
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -40,8 +41,8 @@ type Site struct {
 	Certs   *certs.Folder // Nil without TLS, and then anyone may see anything.
 	Keyring *guard.Keyring
 	Log     *slog.Logger
-	// FreshTokensOnly closes the pages for operators to all tokens while the Keyring is stale, but for a monitor's metrics.
-	FreshTokensOnly atomic.Bool
+	// Vouch, once it is set, must accept a token for the operators' pages while the Keyring is stale, but for a monitor's metrics.
+	Vouch atomic.Pointer[func(ctx context.Context, secret string) error]
 
 	mux      http.ServeMux
 	patterns sync.Map
@@ -115,8 +116,8 @@ func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
 	}
 	// A scraper must still see the masters that are left when most are down.
 	scrapes := right == access.Monitor && caller.Token != nil && caller.Token.Monitor
-	if caller.Token != nil && right != access.Known && !scrapes && s.FreshTokensOnly.Load() {
-		if err := s.Keyring.CheckFresh(r.Context()); err != nil {
+	if vouch := s.Vouch.Load(); caller.Token != nil && right != access.Known && !scrapes && vouch != nil {
+		if err := s.Keyring.CheckFresh(r.Context()); err != nil && (*vouch)(r.Context(), Token(r)) != nil {
 			return caller, err
 		}
 		if caller, err = s.Keyring.Identify(r.Context(), r.TLS, Token(r)); err != nil { // The copy may just have changed.
