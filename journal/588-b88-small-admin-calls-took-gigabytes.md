@@ -29,7 +29,7 @@ and a master makes new rows 16 MiB at a time. `TestBugEachTabletHasItsOwnCopyOfL
 The second test had twenty tables, but passed at its rig's deadline before they were made, and at any other error too. It now has four, twice what showed the bug, and each must be made and read.
 With `GOMAXPROCS=32` on three cores it took 84 s. The server had 1,244 MiB after the first table and 1,266 after the last, and the master 1,040.
 
-**Still open.** The stored rows still have a copy each. So the limit stays, and can refuse the rules that `copy-in` sets: `TestBugACopyThatHasSplitIsRefusedItsLargeRules` is an expected failure.
+**Still open.** The stored rows still have a copy each. So the limit stays.
 And a master holds the encoded rows of all its calls to servers: four such tables made at once on four servers took it to 2,948 MiB (`TestBugAssigningLargeRowsSwellsMaster`, an expected failure).
 A limit on those calls would let one server that hangs hold up every recovery. The cure is a row that names its families by version, which is a new stored format. That was not tried.
 
@@ -38,3 +38,16 @@ With their limits taken out, `TestBugListTablesSwellsParent` and `TestBugCreateT
 At b563722 the test of sharing fails, and so does that of many tables, with 2,649 MiB at the second table.
 
 The test of many tables is as strict with four as with twenty, at which it stopped at the first error. Run again by another reviewer against the program of b563722, it failed at the second table, with 2,591 MiB of 1,728.
+
+## The rules of a copy that has split
+
+**How it showed.** `copy-in --keep-rules` failed at its last step, if large rules met a draft that had split into thousands of tablets.
+
+**Cause.** It restored the table without rules and then altered it, and the limit refuses that change.
+
+**Fix.** The request to restore carries the rules, so the table's rows are written once, with them. A restore has never been held to the limit, and only the cluster's admins may ask for one.
+An older master ignores the new field. `copy-in` sees that, and alters the table as before.
+
+**Test.** `TestBugACopyThatHasSplitIsRefusedItsLargeRules` failed before. It now also checks the rules.
+
+**Cost.** One new field in the request. The master assigns such a table with its large rows, which is the part that is still open. A table that an older master has restored can still be refused its rules.

@@ -3,6 +3,8 @@ package archive_test
 import (
 	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,13 +13,10 @@ import (
 	"github.com/terntables/tern/internal/testkit"
 )
 
-// The limit on a table's families times its tablets also refuses the rules that copy-in gives its table at the end.
+// B88. The limit on a table's families times its tablets must not refuse the rules that copy-in gives its table at the end.
 // Here the copy is interrupted, and its draft is made anew with many tablets, as if it had split while it was loaded.
 func TestBugACopyThatHasSplitIsRefusedItsLargeRules(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 88) {
-		return
-	}
 	r := newRig(t)
 	var rule tern.Rule
 	for i := range 63 {
@@ -52,4 +51,9 @@ func TestBugACopyThatHasSplitIsRefusedItsLargeRules(t *testing.T) {
 	r.must(r.CreateTable(r.ctx, draft, cuts...))
 
 	r.must(r.CopyIn(r.ctx, "again", &tern.Copy{Place: copied}, options))
+	again, err := r.DescribeTable(r.ctx, "again")
+	r.must(err)
+	if len(again.Families) != 100 || slices.ContainsFunc(again.Families, func(f tern.Family) bool { return !reflect.DeepEqual(f.Rule, rule) }) {
+		t.Error("the table lacks its rules")
+	}
 }

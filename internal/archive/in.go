@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -55,13 +56,13 @@ func (j *Job) In(ctx context.Context, c *client.Client, table string, keepRules 
 
 	found, err := c.Describe(ctx, table)
 	if errs.Is(err, errs.NotFound) {
-		err = a.load(ctx, table)
+		found, err = a.loadAndRestore(ctx, table, keepRules)
 	} else if err == nil {
 		if _, err = c.Backup(ctx, draft); errs.Is(err, errs.NotFound) || found.Backup == nil || found.Backup.Name != draft {
 			return errs.New(errs.Exists, "table %q already exists: drop it first, or choose another name", table)
 		}
 	}
-	if err == nil && keepRules {
+	if err == nil && keepRules && !a.hasRules(found) { // An older master has restored it, or a run without the rules.
 		_, err = c.AlterTable(ctx, &wire.AlterTableRequest{Name: table, Changes: a.changes(schema.Update)})
 	}
 	if err == nil {
@@ -92,8 +93,28 @@ func (a *arrival) changes(op schema.Op) (changes []schema.Change) {
 	return changes
 }
 
-func (a *arrival) load(ctx context.Context, table string) error {
-	// Half, so that the table can still be given its rules once the draft has split.
+// hasRules reports whether a table's families have the copy's rules.
+func (a *arrival) hasRules(table *schema.Table) bool {
+	return slices.EqualFunc(table.Families, a.Families, func(has, want schema.Family) bool {
+		return has.Name == want.Name && bytes.Equal(codec.Marshal(has.Rule), codec.Marshal(want.Rule))
+	})
+}
+
+// loadAndRestore has the table born with its rules. One that has split into many tablets may not be given large rules later.
+func (a *arrival) loadAndRestore(ctx context.Context, table string, keepRules bool) (*schema.Table, error) {
+	if err := a.load(ctx); err != nil {
+		return nil, err
+	}
+	request := &wire.RestoreTableRequest{Name: table, Backup: a.draft}
+	if keepRules {
+		request.Changes = a.changes(schema.Update)
+	}
+	return a.client.RestoreTable(ctx, request)
+}
+
+// load fills the draft, and makes a backup of it.
+func (a *arrival) load(ctx context.Context) error {
+	// Half, so that an older master can still give the table its rules once the draft has split.
 	mostCuts := min(wire.MaxCuts, wire.MaxDefinitionBytes/2/len(codec.Marshal(a.Families)))
 	for _, request := range []*wire.CreateTableRequest{
 		{Name: a.draft, Families: a.changes(schema.Create), Cuts: fewEnough(a.Cuts, mostCuts, maxCutBytes)},
@@ -115,11 +136,8 @@ func (a *arrival) load(ctx context.Context, table string) error {
 	if now, err := a.client.Describe(ctx, a.draft); err != nil || now.ID != a.draftID {
 		return cmp.Or[error](err, errs.New(errs.Precondition, "%s was dropped and made again meanwhile", a.draft))
 	}
-	if _, err := a.client.CreateBackup(ctx, &wire.CreateBackupRequest{Name: a.draft, Table: a.draft}); unless(errs.Exists, err) != nil {
-		return err
-	}
-	_, err = a.client.RestoreTable(ctx, &wire.RestoreTableRequest{Name: table, Backup: a.draft})
-	return err
+	_, err = a.client.CreateBackup(ctx, &wire.CreateBackupRequest{Name: a.draft, Table: a.draft})
+	return unless(errs.Exists, err)
 }
 
 // fewEnough returns every nth cut, so that they are within both limits. A table can split into more tablets than it

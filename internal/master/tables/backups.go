@@ -194,6 +194,11 @@ func (t *Manager) RestoreTable(ctx context.Context, request *wire.RestoreTableRe
 	if table.Name, table.Protected = request.Name, request.Protected; !request.KeepRules {
 		table = table.WithoutRules()
 	}
+	if len(request.Changes) > 0 {
+		if table, err = table.Alter(request.Changes); err != nil {
+			return nil, err
+		}
+	}
 	if err := t.reserve(ctx, table.Name); err != nil {
 		return nil, err
 	}
