@@ -62,3 +62,11 @@ Seed 82002 was then run again with storms alone, `RATE=0` and three cores. In 34
 
 **Second review.** Nothing broke. In the simulation, a client made 12 writes over each of 12 links whose requests took 0.45 to 15 s, once with this change and once without. All got through, and the slowest on each link took as long either way.
 So did a drop of rows on the nine links of up to 3.5 s, except that it took 7.1 s against 5.3 s on one, and 1 s against 2.1 s on another. The delays were steady: lossy links were not tried.
+
+## One stall can lengthen attempts twice
+
+The promise check, with seed 88001 at 08f3583, saw a small write that was cancelled after 0.3 s return after 15.0 s, in a power cut. That breaks P21.
+Attempts grow from 1 s to 1.75, 7 and 15 s, and a length is kept for 10 s, or for twice the time that the refused attempt took. Packets to one server had been held 30 s before.
+
+The same faults were dealt again, with a client that logs each step. After one hold of 8 s, two clients took the first two steps within 0.4 s. Their second refusals came at once,
+but `Sender.End` adds the time that the reading took, and the call for that had been held for 7.5 s. The third step was not seen in that run. No fix has been tried.
