@@ -87,5 +87,22 @@ Cost: no more calls until 512 writers have made stamps. Then, for each 512 more,
 With 600 servers, that can be every 512 rolls. etcd keeps four pages, and at most two more for each storage node that is away or gone for good.
 A node that has not reached etcd during the stamps of about 500 writers refuses more until it has. Speed was not measured.
 
-Limits: a server of 08f3583 drops the count of pages, so the gap stays until the upgrade is over.
-A storage node of that version could raise a false alarm after its upgrade, if it had stopped at its last start before it wrote its record, and was then away for 1,000 writers. That was reasoned, and not seen.
+Limits: a server of 08f3583 drops the count of pages, so the gap stays until the upgrade is over. Its code cannot be changed: `registry.TestBugManyWritersOfAnEarlierVersionHideALostStamp` is an expected failure.
+A storage node of that version could raise a false alarm after its upgrade, if it had stopped at its last start before it wrote its record, and was then away for 1,000 writers. `registry.TestBugAnUpgradedNodeWithoutARecordObjects`, an expected failure, shows it for a new node.
+The records cannot tell that node from one that joined after a snapshot. A mark on its disk could, and was not tried.
+
+### Second review of the pages
+
+A random model had four storage nodes, lists of four writers, and 250 runs of 400 steps for each of four settings. Nodes were cut off, restarted, upgraded and downgraded, their disks lagged, their writes were lost or unanswered, and the masters restarted or were recovered.
+
+It found a false alarm, which stops the cluster. A server of 08f3583 that loses the race for a stamp hands on the winner's, without the count of pages. A storage node that missed etcd took such stamps beyond its pin, and later objected to sound records.
+It now refuses a stamp without a count once every listed writer is later than its pin: `registry.TestAStampThatAnEarlierVersionHandsOnRaisesNoAlarm`, which fails without that.
+
+The model then raised no alarm, and noticed a restore in all 6,288 cases. It still failed in 4 of 1,000 runs if a node's write of its pin could land a page or more late.
+That was three false alarms, all after an earlier version's stamp, and one missed restore. With the real list, etcd would have to apply a write hundreds of stamps after its caller gave it up.
+
+The refusal of stamps costs more than was said. In the simulation, storage nodes were cut off from etcd while 1,800 writers made stamps. With one of three cut off, all 60 writes succeeded. With two, 11 timed out after 5 s, and with three, 26.
+Without those writers none did. Writes went on within a second of the cut's end, and no node objected. `sim.TestBugStoresThatMissEtcdDuringManyWritersStopWrites` is an expected failure.
+The refusal stays, since it keeps the evidence of a loss. A node could keep its old stamp beside the new one. That changes its disk's format, and was not tried.
+
+The simulations of recoveries, saved records, backups and restores passed with lists of four writers. The changed helper `holds` demands what it did, and asks as a storage node does.

@@ -67,9 +67,16 @@ The cost: such damage now keeps a master from starting on that data, as any othe
 ## Second review
 
 A master that started afresh no longer died with `tern up`, since only its first thread had that signal: `node.TestBugAProcessThatStartsAfreshOutlivesItsParent`. The signal is now passed on.
-On real processes, a master whose certificate file was cut short formed a quorum with one that restarted. The stranded node was not tried, and the leases' checksum came after this review.
+On real processes, a master whose certificate file was cut short formed a quorum with one that restarted. The stranded node was not tried.
 
-A client whose requests took 6 s was still overtaken without end. The bound has since been made to double, which this review did not cover.
+A client whose requests took 6 s was still overtaken without end. The bound has since been made to double.
 The changes to export and to huge tables were only read, and nothing was found.
 
 A later reviewer saw the tests of the stranded node and of the leases fail for the reasons given, and added the one for unserved rows. The passing on of the signal was only read, and its test run.
+
+Another reviewer tried the leases' checksum. Three members granted, revoked and expired 16,259 leases, with and without a checksum, while they compacted. None of 1,829 copies of their databases was taken for damaged.
+Nor was the folder of a member that had been 17,514 entries behind, or one that was recovered twice. Four upgrades from 08f3583 passed on real processes. Both tests fail if etcd chooses the IDs, and no code looks at the sign of one.
+
+That reviewer also measured the growing wait, in 200 s of the simulation in which a distant and a near client kept dropping rows. Each of the distant one's requests was held for 6 s, one after another.
+Before, none of its drops succeeded, and the near client's took at most 6 s. Now all 10 succeeded, and the near client's took up to 30 s: with a deadline of 60 s none failed, with 7 s, 14 of 94, and with 1 s, 110 of 186, where 30 of 300 had.
+With requests held for 25 s, the distant drop still did not land in 200 s. The wait has no bound but the slow client's delay: `tables.TestBugASlowClientHoldsUpOtherDrops` is an expected failure. The fix stays, since both clients now make progress.

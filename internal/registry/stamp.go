@@ -190,7 +190,8 @@ func (r *Registry) Remember(ctx context.Context, p timeline.Position) error {
 func (f *Follower) behind(p timeline.Position) bool {
 	s := f.last.Load()
 	seen := f.withTold(s.seen)
-	return seen.Timeline == p.Timeline && seen.Stamp < p.Stamp && (p.Quiet.Forgets(seen) || !s.pinned.allows(p.Timeline, p.Quiet))
+	return seen.Timeline == p.Timeline && seen.Stamp < p.Stamp &&
+		(p.Quiet.Forgets(seen) || !s.pinned.allows(p.Timeline, p.Quiet) || p.Quiet.UncountedSince(s.pinned.stamp))
 }
 
 // withTold returns what the node has seen, together with what it has been told of the same timeline.

@@ -34,8 +34,9 @@ type pin struct {
 
 // pinned is what a storage node knows to be in the records.
 type pinned struct {
-	in   timeline.ID
-	page uint64
+	in    timeline.ID
+	page  uint64
+	stamp int64 // The latest that the node has found on that page.
 }
 
 // allows reports whether the node may take a stamp of a timeline.
@@ -60,6 +61,7 @@ func (f *Follower) pin(ctx context.Context, s *standing, masters Identity) error
 	}
 	want := masters.Quiet.Page
 	if !f.Votes || s.pinned.page == want {
+		s.pinned.stamp = int64(masters.Stamp)
 		return nil
 	}
 	key := pinsPrefix + f.Name
@@ -72,7 +74,7 @@ func (f *Follower) pin(ctx context.Context, s *standing, masters Identity) error
 		}
 	}
 	if err == nil {
-		s.pinned.page = want
+		s.pinned.page, s.pinned.stamp = want, int64(masters.Stamp)
 	} else if !s.pinned.allows(masters.Current, masters.Quiet) {
 		return err
 	}

@@ -198,3 +198,57 @@ func TestANodeTakesNoStampThatIsTooFarAhead(t *testing.T) {
 		t.Error("the node takes no stamp after it has reached the masters")
 	}
 }
+
+// B21: a server of an earlier version loses the race for a stamp, and hands on the winner's without the count of pages.
+func TestAStampThatAnEarlierVersionHandsOnRaisesNoAlarm(t *testing.T) {
+	manyStamps(t)
+	r := stamper(t)
+	node := storeOn(t, recordsOf(r), "store", newStore(t, r, "store"))
+	takes := func(stamp timeline.Position) bool {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel() // Neither its checks nor its disk run.
+		stamp.Quiet.Page, stamp.Quiet.Filed = 0, 0
+		_ = node.Remember(ctx, stamp)
+		return node.follower.withTold(node.follower.last.Load().seen).Stamp == stamp.Stamp
+	}
+	for range 6 {
+		takes(stampAfterRestarts(t, r, 200)[199])
+	}
+	turnPages(t, r, 2)
+	node.follower.last.Store(new(node.follower.check(t.Context(), *node.follower.last.Load())))
+	testkit.Check(t, node.follower.Waiting())
+	if !takes(stampAfterRestarts(t, r, 400)[399]) {
+		t.Error("the node takes no such stamp after it has reached the masters")
+	}
+}
+
+// What is left of B21: servers of an earlier version file no pages.
+func TestBugManyWritersOfAnEarlierVersionHideALostStamp(t *testing.T) {
+	if testkit.KnownBug(t, 21) {
+		return
+	}
+	restored, lost := stamper(t), mustStamp(t, stamper(t))
+	raiseRevision(t, restored, 10)
+	for range timeline.RecentWriters + 1 {
+		last, err := restored.kv.Get(t.Context(), stampKey)
+		testkit.Check(t, err)
+		_, err = restored.kv.Txn(t.Context(), nil, put(stampKey, stampRecord{Quiet: quietOf(last), Mark: timeline.NewMark()}))
+		testkit.Check(t, err)
+	}
+	if holds(t, restored, lost) {
+		t.Error("the records pass for having the lost stamp")
+	}
+}
+
+// Also left of B21: a new storage node of an earlier version has pinned nothing, and has stopped before it wrote its record.
+// It then looks like one that joined after a snapshot.
+func TestBugAnUpgradedNodeWithoutARecordObjects(t *testing.T) {
+	manyStamps(t)
+	if testkit.KnownBug(t, 21) {
+		return
+	}
+	r := stamper(t)
+	seen := turnPages(t, r, 2)
+	turnPages(t, r, 2)
+	testkit.Check(t, storeOn(t, recordsOf(r), "store", seen).follower.Waiting())
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 func oldRecordsSetting() setting {
@@ -202,6 +203,21 @@ func TestManyWritersRaiseNoAlarm(t *testing.T) {
 			}
 		}
 		st.expect("a", "acknowledged")
+	})
+}
+
+// What the fix of B21 costs. Two storage nodes miss etcd while 600 servers open logs, and then take no stamp, so no log can roll.
+func TestBugStoresThatMissEtcdDuringManyWritersStopWrites(t *testing.T) {
+	if testkit.KnownBug(t, 21) {
+		return
+	}
+	onStage(t, oldRecordsSetting(), func(st *stage) {
+		defer st.sever(hostsOf(st.stores[:2]...), []*world.Host{st.Etcd})()
+		oldRecordsStamps(st, st.Store(), 600)
+		for range 60 {
+			time.Sleep(time.Second / 2)
+			st.must(put(st.within(5*time.Second), st.admin, "z", string(oldRecordsNoise())))
+		}
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 // contest has a distant client drop rows of a table, and a near one just before each of those drops arrives.
@@ -71,6 +72,22 @@ func TestOneLongPauseDoesNotLengthenTheWaitForUnusedTickets(t *testing.T) {
 		c.attempt(time.Hour)
 		if held := c.holdUp(t, "t"); held < firstTurn || held > firstTurn+time.Second {
 			t.Errorf("a drop waited %v", held)
+		}
+	})
+}
+
+// What the growing wait costs (B83).
+func TestBugASlowClientHoldsUpOtherDrops(t *testing.T) {
+	if testkit.KnownBug(t, 83) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var c contest
+		for range 10 {
+			c.attempt(time.Minute)
+			if held := c.holdUp(t, "t"); held > firstTurn+time.Second {
+				t.Fatalf("a drop waited %v", held)
+			}
 		}
 	})
 }

@@ -118,6 +118,16 @@ func (q Quiet) Turned(revision int64) (_ Quiet, file bool) {
 	return q, file
 }
 
+// UncountedSince reports whether q has no count of pages, and more than one may have been filed since the stamp of a revision.
+// An earlier version drops the count also from another's stamp that it only hands on.
+func (q Quiet) UncountedSince(revision int64) bool {
+	if q.Filed != 0 {
+		return false
+	}
+	writers := decodeStamps(q.Writers)
+	return len(writers) >= RecentWriters && writers[0].revision > revision
+}
+
 // Forgets reports whether a node's stamp is too old for the list.
 func (q Quiet) Forgets(seen Position) bool { return seen.Mark != 0 && seen.Stamp <= q.Unlisted }
 
