@@ -19,7 +19,7 @@ A short limit alone would have had to double for a slow drop, and the wait with 
 
 A cancelled write waits too (B112), and after one pause of its server it returned 2.9 s late, since attempts there then lasted 3 s. The first step is now to 1.75 s.
 
-**What is left.** After attempts at a node have run out twice, or if the write is very large, a cancelled call can still return over 2 s late. Over a link that takes 3 s, an attempt must last 3 s to land at all,
+**What is left.** After attempts have run out twice (narrowed [below](#stalls-that-are-over)), or if the write is very large, a cancelled call can still return over 2 s late. Over a link that takes 3 s, an attempt must last 3 s to land at all,
 and if the node then falls silent, the call cannot both return sooner and be sure that its write lands no later.
 Since the fix of B112, a server of this version would keep such a write off later writes. But it could still appear after a read had missed it, so the call waits as before.
 
@@ -27,7 +27,7 @@ Since the fix of B112, a server of this version would keep such a write off late
 
 `sim.TestBugADropOfRowsOutlastsItsContext`, `sim.TestADropThatHasBeenRenewedEndsWithinASecond`, `sim.TestASlowDropIsRenewedAndNotSentAgain` and `sim.TestADropEndsThoughItsRenewalsComeLate`.
 Two tests of B111 held an order for 8 s, which it no longer survives. They now hold it for half a second.
-`sim.TestOnePauseOfAServerDoesNotMakeCancelledWritesWaitLonger` is for writes. `sim.TestBugACancelledWriteWaitsLongerAfterAttemptsHaveRunOut` is an expected failure.
+`sim.TestOnePauseOfAServerDoesNotMakeCancelledWritesWaitLonger` is for writes. `sim.TestBugACancelledWriteWaitsLongerWhileAttemptsRunOut` is an expected failure.
 
 ## Cost
 
@@ -69,4 +69,29 @@ The promise check, with seed 88001 at 08f3583, saw a small write that was cancel
 Attempts grow from 1 s to 1.75, 7 and 15 s, and a length is kept for 10 s, or for twice the time that the refused attempt took. Packets to one server had been held 30 s before.
 
 The same faults were dealt again, with a client that logs each step. After one hold of 8 s, two clients took the first two steps within 0.4 s. Their second refusals came at once,
-but `Sender.End` adds the time that the reading took, and the call for that had been held for 7.5 s. The third step was not seen in that run. No fix has been tried.
+but `Sender.End` adds the time that the reading took, and the call for that had been held for 7.5 s. The third step was not seen in that run. The fix is below. A held reading still lengthens the attempts of the changes that used it.
+
+## Stalls that are over
+
+**How it showed.** In the run with seed 88001, above. The write's attempt had the third step of extra time, and the record does not show which faults had earned that.
+
+**Cause.** Extra time belonged to the node. Once one change had run out a few times, for whatever reason, every attempt there was long for 10 s or more, however promptly the node answered meanwhile.
+
+**Fix.** Time beyond the first step now belongs to the change that ran out (`late.WithNeed`), which keeps it through all its attempts. Another change shares it only if it may be slow too: its reading took over 0.5 s, or its call has over 64 KiB.
+Any answer within 0.5 s ends that as well. Only the length of attempts has changed. Each is still waited out or called off, so none can undo a later write.
+
+**Test.** `sim.TestBugAStallThatIsOverMakesCancelledWritesWait` returned 14.7 s late before the fix, and `sim.TestBugACancelledWriteWaitsLongerAfterAttemptsHaveRunOut`, which was the expected failure, 6.9 s late.
+`late.TestBugOneChangeThatRunsOutMakesAllAttemptsLong` has each rule. Shrinking alone starves a slow change among prompt ones: `sim.TestASlowChangeGetsThroughAmongPromptOnes` fails if a change does not keep its own time.
+`late.TestBugRefusalsWithTimeToSpareMakeAttemptsLonger` now makes its attempts for one change, as the client does. Its limits are the same.
+
+Seed 88001 was run again with seven of its faults and a power cut, `RATE=0`, and three cores that other tests shared. In 195 s P21 and P75 held, but the faults came in another order, so that run may only have missed the case.
+P50 broke: a scan of a whole table did not end within 15 s while the disks were full. The cause of that was not found. An earlier run of the whole seed was stopped before its verdict.
+
+**Cost.** A change that needs over 1.75 s at a node that is otherwise prompt no longer gains from those before it. It is sent at least twice, and more often if it needs over 7 s, so its deadline must allow for that.
+Each change makes two more small allocations. No format or protocol has changed. Speed: not measured.
+
+**What is left.** A change that has itself run out twice, or once just after another has, gets up to 7 s, then 15 s, then 31 s, with no limit, and so do writes that share its call. If it is cancelled while its node is silent, it waits for the rest of that.
+The expected failure returns 6.4 s late. A limit would shut out any link that is slower than it.
+
+Two ways to end the wait sooner were rejected without being built. A reset may come from a proxy that still holds the request. An answer from another process at the node's address does not show that the first has ended,
+since the address may have moved to another machine.

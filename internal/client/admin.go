@@ -269,6 +269,7 @@ func toLeader[Request, Reply any](
 			return nil, err
 		}
 	}
+	ctx = late.WithNeed(ctx)
 	directory, doubtful := c.directory.Get, false
 	err = c.retrying(ctx, func() error {
 		d, err := directory(ctx)

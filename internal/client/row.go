@@ -6,6 +6,7 @@ import (
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/filter"
 	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/locate"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
@@ -48,6 +49,7 @@ func toOwner[Request, Reply any](
 	}
 	c, at := t.client, locate.Place{Key: row}
 	row = append([]byte(nil), row...) // The watch may outlast the call.
+	ctx = late.WithNeed(ctx)
 	err = c.retrying(ctx, func() error {
 		m, tablet, err := t.find(ctx, at)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/locate"
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/wake"
@@ -50,7 +51,7 @@ type WriteOptions struct {
 func (t *Table) WriteWith(ctx context.Context, cells *block.Block, entries []int, options WriteOptions) []error {
 	w := writes.Get().(*write)
 	defer w.release()
-	w.table, w.ctx, w.cells, w.options, w.wake = t, ctx, cells, options, wake.NewSignal()
+	w.table, w.ctx, w.cells, w.options, w.wake = t, late.WithNeed(ctx), cells, options, wake.NewSignal()
 	if w.made = Now(); options.Relayed {
 		w.made = unknownMoment()
 	}

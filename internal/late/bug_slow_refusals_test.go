@@ -10,12 +10,12 @@ import (
 // They have not run out, and a cancelled call must wait out the next.
 func TestBugRefusalsWithTimeToSpareMakeAttemptsLonger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, s := newGuard(), new(Sender)
+		g, s, change := newGuard(), new(Sender), WithNeed(t.Context())
 		refuseAfter := func(d time.Duration) (next time.Duration) {
-			a := attempt(t.Context(), t, s, g)
+			a := attempt(change, t, s, g)
 			time.Sleep(d)
 			a.End(g.Check(&a.Terms, a.Arrivals+1))
-			return time.Until(attempt(t.Context(), t, s, g).ends)
+			return time.Until(attempt(change, t, s, g).ends)
 		}
 		for range 3 {
 			if next := refuseAfter(950 * time.Millisecond); next > 2*time.Second {

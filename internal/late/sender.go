@@ -19,7 +19,11 @@ const (
 	window    = time.Second
 	slowBytes = 16 << 20
 	// After an attempt has run out, those to its node get up to three times as long, for at least slowSpell.
+	// An answer within prompt shows that the node had only stalled, and takes that back to firstExtra. See WithNeed.
 	slowSpell = 10 * time.Second
+	prompt    = window / 2
+	// A request of up to smallBytes is taken to travel as fast as a reading.
+	smallBytes = 64 << 10
 	// The first time they get only firstExtra more. The node may just have paused, and a cancelled call waits its attempt out.
 	// The second time makes up for that.
 	firstExtra = window * 3 / 4
@@ -72,6 +76,31 @@ func (s *Sender) Read(ask func() (*Reading, error)) (*Heard, error) {
 	return h, nil
 }
 
+// need is a context that remembers the most extra time that attempts of its change have earned.
+type need struct {
+	context.Context
+	extra atomic.Int64
+}
+
+type needKey struct{}
+
+// WithNeed returns the context for all the attempts at one change. They keep the extra time that they earn, so a
+// change that is slow by itself gets through though its node answers others promptly.
+func WithNeed(ctx context.Context) context.Context { return &need{Context: ctx} }
+
+func (n *need) Value(key any) any {
+	if key == (needKey{}) {
+		return n
+	}
+	return n.Context.Value(key)
+}
+
+func (n *need) raise(extra time.Duration) {
+	for had := n.extra.Load(); had < int64(extra) && !n.extra.CompareAndSwap(had, int64(extra)); {
+		had = n.extra.Load()
+	}
+}
+
 // Attempt is one sending of a request.
 type Attempt struct {
 	Terms
@@ -80,7 +109,8 @@ type Attempt struct {
 	heard       *Heard
 	began, ends time.Time // By ends, the receiver's clock has passed Until.
 	extra       time.Duration
-	settles     []Name // All that had been abandoned when it began.
+	needs       []*need // Of its callers.
+	settles     []Name  // All that had been abandoned when it began.
 
 	stopped atomic.Pointer[chan struct{}] // Nil until Outlast calls it off. Closed when it can no longer land.
 }
@@ -89,15 +119,25 @@ type Attempt struct {
 // They must all still be waiting, and h must have been read before that was seen. Its errors are refusals.
 func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attempt, error) {
 	a := &Attempt{sender: s, heard: h, began: time.Now()} // Before the permits, so that a pause after them counts.
-	a.ends = a.began.Add(window + time.Duration(bytes)*time.Second/slowBytes)
+	a.needs = make([]*need, 0, len(callers))
+	for _, ctx := range callers {
+		if n, ok := ctx.Value(needKey{}).(*need); ok {
+			a.needs, a.extra = append(a.needs, n), max(a.extra, time.Duration(n.extra.Load()))
+		}
+	}
 	s.mu.Lock()
 	if s.id == 0 {
 		s.id = rand.Uint64() | 1
 	}
 	a.Sender = s.id
 	if a.began.Before(s.extraEnds) {
-		a.extra, a.ends = s.extra, a.ends.Add(s.extra)
+		shared := s.extra
+		if h.took <= prompt && bytes <= smallBytes { // The link is quick, so others ran out by their size or inside the node.
+			shared = min(shared, firstExtra)
+		}
+		a.extra = max(a.extra, shared)
 	}
+	a.ends = a.began.Add(window + a.extra + time.Duration(bytes)*time.Second/slowBytes)
 	for name, life := range s.abandoned {
 		if a.settles = append(a.settles, name); life == h.Life {
 			a.CalledOff = append(a.CalledOff, name)
@@ -141,7 +181,7 @@ func (a *Attempt) Abandon() {
 
 // End is told how the call ended, or an Overdue refusal of some part of it.
 func (a *Attempt) End(err error) {
-	if err == nil && len(a.settles) == 0 {
+	if err == nil && len(a.settles) == 0 && a.extra == 0 {
 		return
 	} else if err != nil && !errs.KindOf(err).Refused() {
 		a.Abandon()
@@ -150,6 +190,12 @@ func (a *Attempt) End(err error) {
 	s := a.sender
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.extra > firstExtra && time.Since(a.began) <= prompt && !errs.Is(err, errs.Unreachable) {
+		s.extra = firstExtra
+		if s.reading != nil && s.reading.took > prompt { // It may be behind by that much.
+			s.reading = nil
+		}
+	}
 	switch {
 	case err == nil:
 		for _, name := range a.settles {
@@ -163,6 +209,9 @@ func (a *Attempt) End(err error) {
 			s.extra, s.extraEnds = max(a.extra, 2*min(took, max(window+a.extra, 3*window))), time.Now().Add(max(slowSpell, 2*took))
 			if a.extra == 0 {
 				s.extra = min(s.extra, firstExtra)
+			}
+			for _, n := range a.needs {
+				n.raise(s.extra)
 			}
 		}
 	}

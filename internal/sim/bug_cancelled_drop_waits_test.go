@@ -1,13 +1,19 @@
 package sim
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/control"
 	"github.com/terntables/tern/internal/late"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/sim/world"
 	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wire"
@@ -130,10 +136,116 @@ func cancelAfterPauses(t *testing.T, pauses int) {
 
 func TestOnePauseOfAServerDoesNotMakeCancelledWritesWaitLonger(t *testing.T) { cancelAfterPauses(t, 1) }
 
-// To the client this is a slow link, over which no write would land if it did not give its attempts longer.
-func TestBugACancelledWriteWaitsLongerAfterAttemptsHaveRunOut(t *testing.T) {
+func TestBugACancelledWriteWaitsLongerAfterAttemptsHaveRunOut(t *testing.T) { cancelAfterPauses(t, 2) }
+
+// One write's attempts run out three times, which makes them last 15 s. Then the server is well again, until it loses power.
+func TestBugAStallThatIsOverMakesCancelledWritesWait(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		client := st.stalledClient("stalled", 1500*time.Millisecond, 3*time.Second, 8*time.Second)
+		defer client.Close()
+		st.must(client.Table(notes).Apply(st.within(serviceLimit), []byte("a"), note("stalled")))
+		defer st.owner.Pause()()
+		st.requireReturnsSoon(client, "new", 300*time.Millisecond)
+	})
+}
+
+// To the client this is a slow link, over which the write would never land if its attempts did not get longer.
+func TestBugACancelledWriteWaitsLongerWhileAttemptsRunOut(t *testing.T) {
 	if testkit.KnownBug(t, 123) {
 		return
 	}
-	cancelAfterPauses(t, 2)
+	onStage(t, calm(), func(st *stage) {
+		client := st.through("slow client", func(n rpc.Network) rpc.Network { return overtaken{n, []byte("slow"), 3 * time.Second} })
+		defer client.Close()
+		st.must(client.Table(notes).Apply(st.within(serviceLimit), []byte("a"), note("old")))
+		resume := make(chan func(), 1)
+		time.AfterFunc(6500*time.Millisecond, func() { resume <- st.owner.Pause() }) // The third attempt is on its way.
+		defer func() { (<-resume)() }()
+		st.requireReturnsSoon(client, "slow", 6600*time.Millisecond)
+	})
+}
+
+// stalledClient returns one whose first frames with a mark in them are held up.
+func (st *stage) stalledClient(mark string, delays ...time.Duration) *tern.Client {
+	var sent atomic.Int64
+	return st.through("stalled client", func(n rpc.Network) rpc.Network {
+		return rewriting{n, func(frame []byte) []byte {
+			if bytes.Contains(frame, []byte(mark)) {
+				if i := int(sent.Add(1)) - 1; i < len(delays) {
+					time.Sleep(delays[i])
+				}
+			}
+			return frame
+		}}
+	})
+}
+
+// requireReturnsSoon makes a write that will get no answer, and cancels it.
+func (st *stage) requireReturnsSoon(client *tern.Client, value string, after time.Duration) {
+	ctx, cancel := context.WithCancel(st.ctx)
+	time.AfterFunc(after, cancel)
+	began := time.Now()
+	st.requireUnknown(client.Table(notes).Apply(ctx, []byte("a"), note(value)))
+	if late := time.Since(began) - after; late > 2*time.Second {
+		st.t.Errorf("the write returned %v after its context had ended", late)
+	}
+}
+
+// Every attempt of one change is held up on its way, while the same client's other writes to that server are answered at once.
+func TestASlowChangeGetsThroughAmongPromptOnes(t *testing.T) {
+	for name, change := range lateChanges {
+		for _, delay := range []time.Duration{2 * time.Second, 9 * time.Second} {
+			t.Run(fmt.Sprint(name, " ", delay), func(t *testing.T) {
+				onStage(t, calm(), func(st *stage) {
+					client := st.through("slow client", func(n rpc.Network) rpc.Network { return overtaken{n, []byte("held"), delay} })
+					defer client.Close()
+					table := client.Table(notes)
+					st.must(table.Apply(st.within(serviceLimit), []byte("a0"), note("prompt")))
+					// Each refusal is followed by a new reading, and a prompt write ends before that comes.
+					defer st.Intercept(func(s world.Step) world.Fate {
+						if s.Host == st.clients[len(st.clients)-1] && s.What == string(late.Ask) {
+							time.Sleep(rand.N(100 * time.Millisecond))
+						}
+						return world.Proceed
+					})()
+					defer st.inBackground(func(ctx context.Context) {
+						for ctx.Err() == nil {
+							_ = table.Apply(ctx, []byte("a0"), note("prompt"))
+							time.Sleep(20 * time.Millisecond)
+						}
+					})()
+					st.must(change(st.within(5*delay), table))
+				})
+			})
+		}
+	}
+}
+
+// overtaken is a network that delays the frames with a mark in them, and lets the others pass those.
+type overtaken struct {
+	rpc.Network
+	mark  []byte
+	delay time.Duration
+}
+
+func (n overtaken) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	c, err := n.Network.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return overtakenConn{c, n}, nil
+}
+
+type overtakenConn struct {
+	net.Conn
+	by overtaken
+}
+
+func (c overtakenConn) Write(frame []byte) (int, error) {
+	if !bytes.Contains(frame, c.by.mark) {
+		return c.Conn.Write(frame)
+	}
+	held := bytes.Clone(frame)
+	time.AfterFunc(c.by.delay, func() { _, _ = c.Conn.Write(held) })
+	return len(frame), nil
 }
