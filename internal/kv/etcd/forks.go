@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -35,10 +36,19 @@ import (
 //
 // A claim shows nothing to a member that has not come as far. So each also leaves a key that is never changed or deleted,
 // and two members that serve compare those keys up to the lower of their revisions. With one history, they have the same.
+//
+// A member may also have hung before it came as far as the first claim after the fork. Raft then sees the fork, unless a
+// term was used again. So a member that is behind a claim first compares the end of its log with the claimant's.
 
 const (
 	// claimPath takes the caller's claim and past in its query, and answers with a comparison. Earlier versions do not serve it.
 	claimPath = "/tern/claim"
+	// entriesPath takes an index in its query, and answers with a few of loggedEntry from there on. Earlier versions do not serve it.
+	entriesPath = "/tern/entries"
+	// mostEntries is many times what a start adds to the log before its claim.
+	mostEntries = 64
+	// mostLogParts is more than any cluster has members, each of which is behind at one index.
+	mostLogParts = 16
 	// claimPrefix is followed by a member's name. The value is its run. The key that stays has a slash and the run after that.
 	claimPrefix = noKey + "claim/"
 )
@@ -48,6 +58,12 @@ type claim struct {
 	ID        types.ID
 	Run, Term uint64
 	Revision  int64
+	Index     uint64 // Of its entry, or a later one. Earlier versions give none.
+}
+
+type loggedEntry struct {
+	Index, Term uint64
+	Sum         string
 }
 
 // past sums up the claims that a member's run has up to a revision. It is zero if the member does not serve, or is of an earlier version.
@@ -65,6 +81,12 @@ type comparison struct {
 	Past    past
 }
 
+// logPart has some of a member's log from an index on, or nothing if that cannot be read.
+type logPart struct {
+	read    chan struct{} // Closed once entries is set.
+	entries []loggedEntry
+}
+
 type memberRun struct {
 	id  types.ID
 	run uint64
@@ -77,6 +99,7 @@ type forks struct {
 	report   func()                             // Has the member start again. Nil until it serves.
 	lacked   map[types.ID]uint64                // The runs whose claims it lacks, or that have another past.
 	verdicts map[memberRun]func() (bool, error) // Whether each has forked from this one.
+	logParts map[uint64]*logPart                // By first index. A reading that outlasts one comparison serves the next.
 }
 
 // beginClaims makes the member's claim, if it is to have one, and has it judge the others' from now on.
@@ -148,7 +171,7 @@ func commitClaim(ctx context.Context, server *etcdserver.EtcdServer, store kv.St
 	}
 	select {
 	case <-server.ApplyWaitCommit(): // The server notes an entry's term only after it has answered.
-		return claim{ID: server.MemberID(), Run: run, Term: server.Term(), Revision: int64(revision)}, nil
+		return claim{ID: server.MemberID(), Run: run, Term: server.Term(), Revision: int64(revision), Index: server.CommittedIndex()}, nil
 	case <-ctx.Done():
 		return claim{}, ctx.Err()
 	}
@@ -203,7 +226,11 @@ func (p *ports) compare(ctx context.Context, server *etcdserver.EtcdServer, othe
 	if err != nil {
 		return false, err
 	}
-	forked = p.judge(ctx, server, theirs.Own) || theirs.Lacks
+	lacks, err := p.judge(ctx, server, theirs.Own)
+	if err != nil {
+		return false, err
+	}
+	forked = lacks || theirs.Lacks
 	if !theirs.Differs && !p.differs(server, kept, theirs.Past) {
 		return forked, ctx.Err()
 	}
@@ -247,7 +274,12 @@ func (p *ports) serveClaim(w http.ResponseWriter, request *http.Request, server 
 	var summed past
 	_ = json.Unmarshal([]byte(request.URL.Query().Get("claim")), &claimed) // What cannot be read is no claim.
 	_ = json.Unmarshal([]byte(request.URL.Query().Get("past")), &summed)
-	answer := comparison{Lacks: p.judge(request.Context(), server, claimed), Own: p.forks.claim()}
+	lacks, err := p.judge(request.Context(), server, claimed)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	answer := comparison{Lacks: lacks, Own: p.forks.claim()}
 	if p.forks.serves() {
 		kept, err := readClaims(request.Context(), server)
 		if err != nil {
@@ -263,12 +295,15 @@ func (p *ports) serveClaim(w http.ResponseWriter, request *http.Request, server 
 }
 
 // judge reports whether the member serves and lacks a claim.
-func (p *ports) judge(ctx context.Context, server *etcdserver.EtcdServer, c claim) bool {
-	if !p.forks.serves() || !lacks(ctx, server, c) {
-		return false
+func (p *ports) judge(ctx context.Context, server *etcdserver.EtcdServer, c claim) (bool, error) {
+	if !p.forks.serves() {
+		return false, nil
 	}
-	p.noteFork(server, c.ID, c.Run)
-	return true
+	lacks, err := p.lacks(ctx, server, c)
+	if lacks {
+		p.noteFork(server, c.ID, c.Run)
+	}
+	return lacks, err
 }
 
 // noteFork has a member that serves start again if it has forked from most voters.
@@ -291,16 +326,87 @@ func (p *ports) noteFork(server *etcdserver.EtcdServer, id types.ID, run uint64)
 	}
 }
 
-// lacks reports whether a member has applied entries that Raft puts after a claim, and not the claim.
-func lacks(ctx context.Context, server *etcdserver.EtcdServer, c claim) bool {
+// lacks reports whether a member has applied entries that Raft puts after a claim, and not the claim, or has others before it.
+func (p *ports) lacks(ctx context.Context, server *etcdserver.EtcdServer, c claim) (bool, error) {
 	claimant := server.Cluster().Member(c.ID)
 	if claimant == nil {
-		return false
+		return false, nil
 	}
-	term := server.Term() // That of the last entry that was applied, so it is read first.
+	term, applied := server.Term(), server.AppliedIndex() // Those of the last entry that was applied, so they are read first.
 	got, err := readOwn(ctx, server, claimPrefix+claimant.Name, "")
-	return err == nil && (term > c.Term || got.Header.Revision >= c.Revision) &&
-		(len(got.Kvs) == 0 || string(got.Kvs[0].Value) != claimValue(claimant.Name, c.Run))
+	switch {
+	case err != nil || len(got.Kvs) > 0 && string(got.Kvs[0].Value) == claimValue(claimant.Name, c.Run):
+		return false, err
+	case term > c.Term || got.Header.Revision >= c.Revision:
+		return true, nil
+	case c.Index == 0:
+		return false, nil
+	case applied >= c.Index:
+		return true, nil
+	}
+	return p.usedTermAgain(ctx, server, claimant, applied)
+}
+
+// usedTermAgain reports whether this member and another have different entries with the same index and term,
+// from an index on. With one history that cannot be, even if the entries were never committed.
+func (p *ports) usedTermAgain(ctx context.Context, server *etcdserver.EtcdServer, other *membership.Member, from uint64) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	own := p.forks.logFrom(server, from)
+	response, err := certs.Get(ctx, p.certs.Node(), hostPort(other.PeerURLs[0]), fmt.Sprint(entriesPath, "?from=", from))
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	var theirs []loggedEntry
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxMembersBytes)).Decode(&theirs); err != nil {
+		return false, err
+	}
+	select {
+	case <-own.read:
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+	return slices.ContainsFunc(own.entries, func(a loggedEntry) bool {
+		return slices.ContainsFunc(theirs, func(b loggedEntry) bool { return a.Index == b.Index && a.Term == b.Term && a.Sum != b.Sum })
+	}), nil
+}
+
+func (f *forks) serveEntries(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer) {
+	from, _ := strconv.ParseUint(request.URL.Query().Get("from"), 10, 64)
+	part := f.logFrom(server, from)
+	select {
+	case <-part.read:
+		_ = json.NewEncoder(w).Encode(part.entries)
+	case <-request.Context().Done():
+	}
+}
+
+// logFrom begins to read the member's log from an index on, unless it has lately done so.
+func (f *forks) logFrom(server *etcdserver.EtcdServer, from uint64) *logPart {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if part := f.logParts[from]; part != nil {
+		return part
+	}
+	if f.logParts == nil || len(f.logParts) >= mostLogParts {
+		f.logParts = map[uint64]*logPart{}
+	}
+	part := &logPart{read: make(chan struct{})}
+	f.logParts[from] = part
+	go func() {
+		defer close(part.read)
+		if from == 0 || from+2*server.Cfg.SnapshotCount < server.AppliedIndex() { // One that is so far behind is sent a snapshot.
+			return
+		}
+		readingLog <- struct{}{}
+		defer func() { <-readingLog }()
+		entries, err := readLogAfter(server.Cfg.WALDir(), from-1)
+		for i := 0; err == nil && i < min(len(entries), mostEntries); i++ {
+			part.entries = append(part.entries, loggedEntry{Index: entries[i].GetIndex(), Term: entries[i].GetTerm(), Sum: entrySum(entries[i])})
+		}
+	}()
+	return part
 }
 
 // pastOf sums up the keys of claims that were made up to a revision, which must be no later than that at which they were read.

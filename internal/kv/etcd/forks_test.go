@@ -16,7 +16,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/kv"
@@ -275,6 +278,142 @@ func (c *trio) mustNotBeStuck(which ...int) {
 		case <-c.members[i].Stuck():
 			c.t.Errorf("member %d starts again", i)
 		default:
+		}
+	}
+}
+
+// B114: the third member hung one write after the copies were made. It had not reached the revision of the old members'
+// first claim, and they used its term again. It kept that write, and took their later entries.
+func TestBugAMemberHangsJustAfterTheCopiesWereMade(t *testing.T) {
+	testkit.Slow(t)
+	for name, how := range map[string]hang{
+		"its log ends before their claims":  {},
+		"its log reaches past their claims": {emptyEntries: 100},
+		"they have made a snapshot":         {snapshot: true},
+		"the logs are slow to read":         {slowLogs: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := hangJustAfterTheCopies(t, how)
+			c.thirdMustStartAgainAndNotFind("forgotten")
+			c.write(0, 1)
+			c.mustNotBeStuck(0, 1)
+		})
+	}
+}
+
+func TestAMemberThatIsBehindAndSlowToReadItsLogHasNotForked(t *testing.T) {
+	testkit.Slow(t)
+	c, cut := trioWithALooseCable(t, 0)
+	cut(true)
+	c.stop(0, 1)
+	c.start(0, 1)
+	must(t, c.members[1].Confirm())
+	c.write(1, 1)
+	c.stop(0) // The other two need each other.
+	holdUpLogs()
+	cut(false)
+	c.write(2, 1)
+	c.mustNotBeStuck(1, 2)
+}
+
+// holdUpLogs lets no member of this process read its log for longer than a comparison may take.
+func holdUpLogs() {
+	readingLog <- struct{}{}
+	time.AfterFunc(peerTimeout+time.Second, func() { <-readingLog })
+}
+
+type hang struct {
+	emptyEntries uint64 // The third member has so many after its last write.
+	snapshot     bool   // The others make one soon after their claims.
+	slowLogs     bool
+}
+
+// hangJustAfterTheCopies returns when the third member is back. Only it has "forgotten".
+func hangJustAfterTheCopies(t *testing.T, how hang) *trio {
+	c, cut := trioWithALooseCable(t, 0)
+	put := func(ctx context.Context, store kv.Store, key string) error {
+		return backoff.Until(ctx, func() error { _, err := store.Txn(ctx, nil, kv.Op{Key: key, Value: []byte("v")}); return err })
+	}
+	c.stop(0, 1, 2)
+	for i, config := range c.configs { // As long as the clock is behind the stored term, each start goes on from that.
+		must(t, skipUsedTerms(filepath.Join(config.dataDir(), "wal"), time.Now().Add(55*time.Second)))
+		c.configs[i].Resumed = func(ctx context.Context, own kv.Store) error { return put(ctx, own, "timeline") }
+	}
+	c.start(0, 1, 2)
+	for _, m := range c.members {
+		must(t, m.Confirm())
+	}
+	if first := c.members[0]; how.snapshot {
+		must(t, first.padLogTo(c.ctx, first.etcd.Server.Cfg.SnapshotCount-30))
+	}
+	c.lead(0)
+	c.write(1, 1)
+	for i, config := range c.configs[:2] {
+		tx := c.members[i].etcd.Server.Backend().BatchTx()
+		tx.LockOutsideApply() // The database does not change meanwhile.
+		err := copyFolder(config.Dir, config.Dir+".copy")
+		tx.Unlock()
+		must(t, err)
+	}
+	c.lead(1)
+	third := c.members[2]
+	must(t, put(c.ctx, third.inProcess(), "forgotten"))
+	must(t, third.padLogTo(c.ctx, third.etcd.Server.AppliedIndex()+how.emptyEntries))
+	cut(true)
+	used := third.etcd.Server.Term()
+	for again := true; again; again = c.members[0].etcd.Server.Term() != used { // The election may take two rounds.
+		must(t, c.ctx.Err())
+		c.stop(0, 1)
+		for _, config := range c.configs[:2] {
+			must(t, errors.Join(os.RemoveAll(config.Dir), copyFolder(config.Dir+".copy", config.Dir)))
+			must(t, editState(filepath.Join(config.dataDir(), "wal"), func(state *raftpb.HardState, _ []*raftpb.Entry) {
+				state.Term = new(used - 1) // As it is already, unless a busy machine has caused another election.
+			}))
+		}
+		c.start(0, 1)
+	}
+	c.write(0, 50)
+	if how.slowLogs {
+		holdUpLogs()
+	}
+	cut(false)
+	return c
+}
+
+func (c *trio) thirdMustStartAgainAndNotFind(key string) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-c.members[2].Stuck():
+			time.AfterFunc(2*time.Second, cancel) // It may be slow to stop.
+		case <-ctx.Done():
+		}
+	}()
+	for ctx.Err() == nil {
+		if e, err := c.members[2].inProcess().Get(ctx, key); err == nil && e.Revision != 0 {
+			c.t.Fatal("the third member has a key that the others lack, and answers as one of their quorum")
+		}
+	}
+	if c.ctx.Err() != nil {
+		c.t.Fatal("it does not start again")
+	}
+}
+
+func TestALogIsReadAfterAnyIndex(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "wal")
+	log, err := wal.Create(zap.NewNop(), dir, nil)
+	must(t, err)
+	const last = 5
+	for i := range uint64(last) {
+		must(t, log.Save(&raftpb.HardState{}, []*raftpb.Entry{{Index: new(i + 1), Term: new(uint64(7))}}))
+	}
+	must(t, log.SaveSnapshot(&walpb.Snapshot{Index: new(uint64(3)), Term: new(uint64(7)), ConfState: &raftpb.ConfState{}}))
+	must(t, log.Close())
+	for index := range uint64(last) {
+		if entries, err := readLogAfter(dir, index); err != nil || uint64(len(entries)) != last-index || entries[0].GetIndex() != index+1 {
+			t.Errorf("after index %d it has %v (%v)", index, entries, err)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
@@ -101,6 +102,24 @@ func readLog(dir string) (first uint64, _ []*raftpb.Entry, _ error) {
 	defer func() { _ = log.Close() }()
 	_, _, entries, err := log.ReadAll()
 	return first, entries, err
+}
+
+// readLogAfter returns the entries after an index. Unlike readLog, it reads no file from before that.
+func readLogAfter(dir string, index uint64) ([]*raftpb.Entry, error) {
+	log, err := wal.OpenForRead(zap.NewNop(), dir, &walpb.Snapshot{Index: &index, Term: new(uint64(0))})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = log.Close() }()
+	_, _, entries, err := log.ReadAll()
+	switch {
+	case errors.Is(err, wal.ErrSnapshotNotFound): // None is needed.
+		return entries, nil
+	case errors.Is(err, wal.ErrSnapshotMismatch) && index > 0: // There is one at that index, and etcd wants its term.
+		entries, err = readLogAfter(dir, index-1)
+		return entries[min(1, len(entries)):], err
+	}
+	return entries, err
 }
 
 // inspectDatabase returns the index of the last entry of the log that it has applied.

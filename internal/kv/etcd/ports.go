@@ -137,6 +137,10 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			serveEntry(w, r, e.Config().Dir)
 			return
 		}
+		if r.URL.Path == entriesPath {
+			p.forks.serveEntries(w, r, e.Server)
+			return
+		}
 		if strings.HasPrefix(r.URL.Path, runPath) {
 			p.runs.serve(w, r, e.Server)
 			return
