@@ -51,6 +51,8 @@ const (
 	mostLogParts = 16
 	// claimPrefix is followed by a member's name. The value is its run. The key that stays has a slash and the run after that.
 	claimPrefix = noKey + "claim/"
+	// mostClaims is how many keys stay. Each comparison reads them all, and a crash loop must not make that outlast peerTimeout.
+	mostClaims = 10_000
 )
 
 // claim says that a member's run was committed at a revision, and in a term or before it. It is zero if there is none.
@@ -164,8 +166,15 @@ func commitClaim(ctx context.Context, server *etcdserver.EtcdServer, store kv.St
 	if err != nil {
 		return claim{}, err
 	}
-	revision, err := store.Txn(ctx, []kv.Unchanged{{Key: key, Revision: last.Revision}},
-		kv.Op{Key: key, Value: fmt.Append(nil, run)}, kv.Op{Key: fmt.Sprint(key, "/", run), Value: []byte{}})
+	kept, err := readClaims(ctx, server)
+	if err != nil {
+		return claim{}, err
+	}
+	ops := []kv.Op{{Key: key, Value: fmt.Append(nil, run)}}
+	if len(kept.Kvs) < mostClaims {
+		ops = append(ops, kv.Op{Key: fmt.Sprint(key, "/", run), Value: []byte{}})
+	}
+	revision, err := store.Txn(ctx, []kv.Unchanged{{Key: key, Revision: last.Revision}}, ops...)
 	if err != nil || revision == 0 {
 		return claim{}, cmp.Or(err, errors.New("an earlier attempt has come between"))
 	}

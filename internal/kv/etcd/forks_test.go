@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net/http/httptest"
@@ -224,6 +225,29 @@ func TestAMemberThatHasMissedSeveralClaimsHasNotForked(t *testing.T) {
 	c.stop(0) // The other two must still take each other's requests.
 	c.write(2, 1)
 	c.mustNotBeStuck(2)
+}
+
+// B114: a crash loop added keys without end, and with some 400,000 a comparison took nearly all of its time.
+func TestBugClaimsGrowWithoutBound(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := newTrio(t)
+	const each = 100
+	for i := range mostClaims / each {
+		var ops []kv.Op
+		for j := range each {
+			ops = append(ops, kv.Op{Key: fmt.Sprint(claimPrefix, "m0/", i*each+j), Value: []byte{}})
+		}
+		must(t, backoff.Until(c.ctx, func() error { _, err := c.members[0].inProcess().Txn(c.ctx, nil, ops...); return err }))
+	}
+	c.stop(0, 1, 2)
+	c.start(0, 1)
+	c.write(0, 1)
+	kept, err := readClaims(c.ctx, c.members[0].etcd.Server)
+	must(t, err)
+	if want := mostClaims + 2; len(kept.Kvs) != want { // Each member has a key for its last claim.
+		t.Errorf("there are %d keys, and not %d", len(kept.Kvs), want)
+	}
 }
 
 // useATermAgainAndClaimLater returns when the third member is back.
