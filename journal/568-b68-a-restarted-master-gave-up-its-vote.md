@@ -71,4 +71,7 @@ The new test passed 10 times on busy cores, and 10 times under the race detector
 That left a case. If `keepVote` found no leader and the others elected one within 3 s, the second write passed, and sound data was still put aside.
 `etcd.TestBugAMemberThatReturnsDuringAnElectionGivesUpItsVote` showed it four times of four. Now `rejoin` begins again after that write, and gives up the vote only when it has found no leader three times.
 It cannot look for ever, since a leader of an earlier version never says that it leads. A return to such a leader costs two more rounds, each with a write and a reading of the master's folder.
-All members are now asked at once who leads, so that a frozen one of five does not use up the time. That has no test. This change has had no second review.
+All members are now asked at once who leads, so that a frozen one of five does not use up the time. That has no test.
+
+A second review found nothing. Between two addresses that took connections and never answered, `askLeader` found the leader within 2 ms. With only such an address it gave up after 3 s.
+The power cuts in [B114](614-b114-old-masters-used-a-term-again.md)'s review ran with this change, with three masters and five, and with one of 08f3583 or 7b6468c. The masters always came back by themselves.

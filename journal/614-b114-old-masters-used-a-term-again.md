@@ -89,17 +89,44 @@ Tests: `TestBugOldMembersUseATermAgainAndClaimLater`, which was an expected fail
 No member of this version found a fork or was stuck, and no row was lost. The kills were of processes, and no power was cut.
 
 Cost: a key of some tens of bytes for each master at each start without a quorum, for good. Each comparison reads them all. Not measured.
-A master whose database stays full does not start, but the proposal of a timeline already waited for the same. This change has had no second review.
+A master whose database stays full does not start, but the proposal of a timeline already waited for the same.
+
+### Second review of the sums
+
+No false alarm was found. Real processes under load went through 223 power cuts of all masters or all but one, many of them during a start. Each shut the masters' ext4 down without flushing it.
+In 56 rounds the remaining master hung, and 15 began with the alarm of a full database, raised by hand. There were three masters, five, and three with one at 08f3583 or at 7b6468c.
+No member of this version found a fork or was stuck, and no row was lost. That program had the comparison of logs that is described below, and made 314 of those.
+
+With etcd members in one process, two or three whose databases were over their quota made room by themselves, and served within 6 s. One whose quorum ended just before its claim served 0.7 s later if the quorum returned at once.
+If not, it asked to start again after 5.5 s, and had not served. These trials are not in the repository.
+
+One fault was found and repaired. A crash loop added keys without end. On busy cores a comparison took 0.07 s with 10,000 keys, 0.7 s with 100,000, and 2.6 s with 400,000. After 3 s it fails, and the members refuse each other.
+Now a start leaves no lasting key once there are 10,000: `TestBugClaimsGrowWithoutBound`, which failed three times of three without the limit. Later claims are not in the sums, but are still compared as below.
+With that comparison and no lasting keys at all, `TestBugOldMembersUseATermAgainAndClaimLater` passed three times of three. The limit has had no second review.
+
+## A hang just after the copies were made
+
+The third member may hang after one election and one write that the copies lack. It has then not reached the revision of the old members' first claim, so neither that nor the sums show anything.
+If their clocks were behind, they used its term again. It kept its write, skipped their first entries, applied the rest, and answered from that mixture.
+
+A claim now has its index in Raft's log too. A member that has applied that index and lacks the claim has forked, whatever its revision. One that is behind it reads up to 64 entries of its log from the last that it applied,
+and asks the claimant for the same. Two entries with the same index and term and other data prove a fork: Raft never makes such a pair in one history.
+
+A comparison that is not ready within 3 s fails, and the request is refused. The reading goes on, and the next comparison uses it, so a slow disk only delays the members.
+A log that no longer has the entries shows no fork. That is for a member that is far behind, which is sent a snapshot in any case.
+
+Test: `TestBugAMemberHangsJustAfterTheCopiesWereMade`, with a short log, a long one, a snapshot, and logs that are slow to read. Without the change, 11 of 12 cases gave the wrong answer.
+`TestAMemberThatIsBehindAndSlowToReadItsLogHasNotForked` and `TestAMemberThatIsOnlyBehindHasNotForked` look for false alarms.
+
+Cost: the path `/tern/entries` at the peer port. A member that serves and has missed a claim waits for both logs to be read, from the file that has its last entry.
+For a full file of 64 MB that took 0.6 s on busy cores. This change has had no second review.
 
 ## What is left
 
-Members of an earlier version compare no sums, and those before 08f3583 no claims either. `TestBugOldMembersOfAnEarlierVersionUseATermAgain` is an expected failure: its proxy answers each comparison as 7b6468c does.
+Members of an earlier version compare no sums or logs, and those before 08f3583 no claims either. `TestBugOldMembersOfAnEarlierVersionUseATermAgain` is an expected failure: its proxy answers each comparison as 7b6468c does.
 
 One attempt failed. The member that had hung read the others' keys through their client port when they would not compare, refused them, and asked to start again.
 It denied the committed key in 12 runs of 12, in five of them before it had asked to start again. The others still take its calls, and etcd offers no way to hold back the calls that a member makes as it wakes.
 Real members of an earlier version also leave no such keys. The attempt was not kept. If the member that hangs is the one of an earlier version, nothing can make it start again.
-
-By the code, one more case is left, which has no test. The member may hang so few writes after the copies were made that it has seen no claim since, and has not reached the revision of their first one.
-If their clocks then make them use its term again, nothing shows the fork.
 
 In all these cases, nodes that follow the new timeline do not use the member that hung, since it lacks the key that their calls require.
