@@ -143,3 +143,36 @@ where there is now one a second; that load was not measured. It was dropped.
 **The argument, precisely.** Assume that a write is acknowledged while only two storage nodes and its server can be reached, and that a cluster returns from a power cut with any one node gone.
 In one history the write is on the first and third nodes, the first disk undoes it, and the third is away. In the other it was never sent, and the third is destroyed. All that runs is the same in both.
 So one of the two assumptions has to go, and the prototype gave up the first.
+
+## A third witness that may fail
+
+**Tried again, and failed.** The prototype above was rebuilt. `wal.TestOneSoundSlotOfAMarkShowsALoss` failed, and `wal.TestAMarkShowsALossOfWhichTheRegistryKnowsNothing` hung until the run's time was up.
+Both write while a node is frozen and etcd is down. Its run of the simulation was stopped after 1,070 cases, none of which had failed.
+
+**Fix.** So the wait has an end. A record that two nodes have synced waits for the third. After 10 ms, or at once if that node is down, the writer records its progress in etcd, and then acknowledges.
+The seal already counts a disk that lacks such bytes as a loss, so no format and no recovery changes. If etcd fails or takes 250 ms, two copies are enough until the next regular report is due, as before.
+That also takes the load off an etcd that is slow. A log calls at most once in 1.5 ms for each storage node of the cluster.
+
+**Test.** `sim.TestBugAWholeDiskUndoesItsLastSyncs` was an expected failure, and passes with the same steps. `sim.TestWritesGoOnWhileACopyAndEtcdAreBothLate` is the case that ended the prototype.
+The tests of `wal`, `clustertest` and the simulation pass unchanged, as do ten of `e2e` in which nodes fail. The slow tests and the accidents were not run with it.
+
+**Cost.** A write waits for the slowest of three copies, or for etcd. These are single runs of 5 s with real processes on three cores: three masters, three logs, and 1,000 single rows a second.
+
+| | storage nodes | median, ms | p99, ms | writes to etcd a second, for each log |
+| --- | --- | --- | --- | --- |
+| without a witness | 3 | 2.0 | 6.1 | 1 |
+| without a witness | 3, one killed | 1.8 | 7.9 | 1 |
+| with it | 3 | 2.7 | 7.5 | 1 |
+| with it | 3, one killed | 18.9 | 36.2 | 101 to 107 |
+| with it | 5, one killed | 2.2 | 5.3 | 1 |
+| a prototype, at the pace for 400 nodes | 3, one killed | 307 | 619 | not counted |
+
+Where another volume has three sound nodes, a log moves there, so one dead node costs etcd nothing for long. If a third of all nodes are down, every busy log calls.
+By calculation 600 logs then write 1,000 times a second beside 400 nodes, and their writes wait as in the last row. Beside 66 nodes they would try 6,000 times, until the limit of 250 ms held them back.
+That etcd took 3,185 such reports a second from 600 callers. With 400 nodes, a node that is slow but not given up can add up to 600 ms to its logs' writes, and so to wide batches. Nothing was measured on a fleet.
+
+**What is left** is a write that has neither witness: the third copy lags, and etcd fails the writer too (`sim.TestBugAWholeDiskUndoesSyncsThatEtcdMissed`, an expected failure).
+By reading, so is one whose report meets a roll: etcd takes none for a segment that it does not list yet. For the first, the argument above stands.
+A witness on a fourth storage node would need no etcd, but a cluster of three has none. It needs a new call and a new file, and was not tried.
+
+This change has had no second review.

@@ -71,25 +71,55 @@ func TestBugTheLastWriteIsLostWithoutATrace(t *testing.T) {
 	})
 }
 
-// The first disk undoes all its last syncs, that of the high-water mark too. The two disks
-// that are left are then just as they would be if the write had never been sent.
+// undoLastSyncs makes a write that the second node lacks, and cuts all power. The first disk
+// undoes all its last syncs, that of the high-water mark too. The third boots late.
+func (st *stage) undoLastSyncs(write func()) {
+	st.put("a", "old")
+	time.Sleep(5 * time.Second)
+	before := map[string][]byte{}
+	st.stores[0].Disk().Damage(func(name string, data []byte) []byte { before[name] = data; return data })
+	hasten := st.always(world.Late, step(st.stores[1].Host, "sync", nil))
+	write()
+	boot := st.stores[2].powerOff(nil)
+	restore := st.blackout(nil)
+	hasten()
+	st.stores[0].Disk().Damage(func(name string, _ []byte) []byte { return before[name] })
+	restore()
+	logTailRequire(st, boot, "a", "acknowledged")
+}
+
+// The two disks that are left are just as they would be if the write had never been sent. Only the registry knows better.
 func TestBugAWholeDiskUndoesItsLastSyncs(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.undoLastSyncs(func() { st.put("a", "acknowledged") })
+	})
+}
+
+// Here not even the registry does.
+func TestBugAWholeDiskUndoesSyncsThatEtcdMissed(t *testing.T) {
 	if testkit.KnownBug(t, 8) {
 		return
 	}
 	onStage(t, calm(), func(st *stage) {
+		st.undoLastSyncs(func() {
+			defer st.always(world.Lose, func(s world.Step) bool { return s.Host == st.owner.Host && s.To == st.Etcd })()
+			st.put("a", "acknowledged")
+		})
+	})
+}
+
+// As when a machine pauses that has a storage node and etcd's leader. No write can then have a third witness.
+func TestWritesGoOnWhileACopyAndEtcdAreBothLate(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
 		st.put("a", "old")
-		time.Sleep(5 * time.Second)
-		before := map[string][]byte{}
-		st.stores[0].Disk().Damage(func(name string, data []byte) []byte { before[name] = data; return data })
-		hasten := st.always(world.Late, step(st.stores[1].Host, "sync", nil))
-		st.put("a", "acknowledged")
-		boot := st.stores[2].powerOff(nil)
-		restore := st.blackout(nil)
-		hasten()
-		st.stores[0].Disk().Damage(func(name string, _ []byte) []byte { return before[name] })
-		restore()
-		logTailRequire(st, boot, "a", "acknowledged")
+		defer st.always(world.Late, func(s world.Step) bool { return s.To == st.Etcd || s.Host == st.stores[1].Host && s.What == "sync" })()
+		for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(50 * time.Millisecond) {
+			sent := time.Now()
+			st.put("a", "new")
+			if took := time.Since(sent); took > 500*time.Millisecond {
+				t.Errorf("a write took %v", took)
+			}
+		}
 	})
 }
 

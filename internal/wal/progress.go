@@ -31,11 +31,10 @@ const (
 
 // tellProgress does not depend on the nodes' own way to the registry, and no write waits for it.
 func (w *Writer) tellProgress() {
-	pause := func() time.Duration {
-		return max(progressEvery, progressPerStore*time.Duration(len(w.config.Files.View().Nodes)))
-	}
-	for told := (registry.Progress{}); backoff.Sleep(w.ctx, pause()) == nil; {
-		seg, now := w.progress()
+	for told := (registry.Progress{}); backoff.Sleep(w.ctx, w.progressPause()) == nil; {
+		w.mu.Lock()
+		seg, now := w.open[0].progress()
+		w.mu.Unlock()
 		if now == told || now.Synced == [registry.Copies]int64{} {
 			continue
 		}
@@ -47,15 +46,17 @@ func (w *Writer) tellProgress() {
 	}
 }
 
-func (w *Writer) progress() (Segment, registry.Progress) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	open := w.open[0]
-	now := registry.Progress{Seq: open.record.File.Seq}
-	for _, r := range open.replicas {
-		now.Synced[slices.IndexFunc(open.record.Holders[:], func(h registry.Holder) bool { return h.Name == r.node.Name })] = r.synced
+func (w *Writer) progressPause() time.Duration {
+	return max(progressEvery, progressPerStore*time.Duration(len(w.config.Files.View().Nodes)))
+}
+
+// progress needs Writer.mu.
+func (l *link) progress() (Segment, registry.Progress) {
+	now := registry.Progress{Seq: l.record.File.Seq}
+	for _, r := range l.replicas {
+		now.Synced[slices.IndexFunc(l.record.Holders[:], func(h registry.Holder) bool { return h.Name == r.node.Name })] = r.synced
 	}
-	return open.record, now
+	return l.record, now
 }
 
 // findCuts returns the segment's progress, having added which of the disks that are to be believed lack bytes

@@ -45,6 +45,7 @@ type link struct {
 	queuedBytes  int64     // Given to the replicas.
 	queuedAt     time.Time // Of the last record.
 	durableBytes int64     // Of whole records that have been acknowledged.
+	toldBytes    int64     // The registry knows that two copies have these.
 	surplus      int64     // From Writer.Weigh.
 }
 

@@ -53,6 +53,7 @@ type Writer struct {
 	giveUp  context.CancelCauseFunc
 	running sync.WaitGroup
 	review  wake.Signal // Asks the roller to look at the open segment.
+	lagging wake.Signal // Says that two copies have records that lack a third witness.
 
 	asked atomic.Uint64 // Counts the calls of Confirm.
 
@@ -77,6 +78,8 @@ type Writer struct {
 	// refusedSince is when a segment first lost its quorum for want of room. It is zero
 	// if a record has become durable since.
 	refusedSince time.Time
+	// unwitnessed is set for a while after the registry has failed as a witness. Two copies are then enough.
+	unwitnessed bool
 }
 
 // closedSegment is a segment with the surplus that it had as a link.
@@ -91,7 +94,7 @@ func Open(ctx context.Context, config Config) (*Writer, error) {
 	if config.SegmentBytes <= 0 {
 		config.SegmentBytes = defaultSegmentBytes
 	}
-	w := &Writer{config: config, review: wake.NewSignal()}
+	w := &Writer{config: config, review: wake.NewSignal(), lagging: wake.NewSignal()}
 	w.ctx, w.giveUp = context.WithCancelCause(context.WithoutCancel(ctx))
 	detach := context.AfterFunc(ctx, func() { w.giveUp(ctx.Err()) })
 	first := w.roll(nil)
@@ -102,6 +105,7 @@ func Open(ctx context.Context, config Config) (*Writer, error) {
 	w.running.Go(func() { w.keepRolling(first) })
 	w.running.Go(w.giveUpIfCutOff)
 	w.running.Go(w.tellProgress)
+	w.running.Go(w.callWitness)
 	return w, nil
 }
 
@@ -216,7 +220,7 @@ func (w *Writer) least(value func(*link) int64) int64 {
 // acknowledge makes durable the pending records that two copies have synced.
 func (w *Writer) acknowledge() {
 	synced := w.least(func(open *link) int64 {
-		return open.quorum(func(r *replica) int64 { return r.synced }) - open.durableBytes
+		return w.witnessed(open) - open.durableBytes
 	})
 	count, bytes := 0, int64(0)
 	for count < len(w.pending) && bytes+int64(len(w.pending[count])) <= synced {

@@ -23,7 +23,7 @@ var mutants = []mutant{
 	},
 	{
 		"acknowledge after one copy", "internal/wal/writer.go",
-		"open.quorum(func(r *replica) int64 { return r.synced })",
+		"w.witnessed(open)",
 		"slices.MaxFunc(open.replicas, func(a, b *replica) int { return int(a.synced - b.synced) }).synced",
 		[]string{twoSyncs},
 	},
