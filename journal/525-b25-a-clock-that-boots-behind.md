@@ -66,3 +66,8 @@ The cost was not in the known issues. It is now, with `sim.TestBugClocksThatOnce
 **What cannot be fixed.** Assume that a machine knows only its disk, its uptime and its wall clock, and that cells must expire on time after ordinary power cuts.
 In one history it is off for a day, boots with the time of its stop, takes a write, and gets the right time in a quick reboot. In the other it reboots at once, takes the write, and is off for a day.
 The disk, the uptimes and the clocks are the same in both. The cell is seconds old in the first, and a day old in the second. To keep it, or to refuse its reads, would be wrong after any two power cuts with right clocks.
+
+## Sixth review
+
+`judge.bootedTooSoon` raised no false alarm in the simulation. A throwaway test cut the power four times in each of 30 runs on one machine and 30 on many, for between no time and four minutes.
+On many machines each clock was off by up to 0.9 s. In some runs the servers shared a storage node's kernel, all machines were suspended for up to a minute, or the masters were killed. No real machine was rebooted.

@@ -162,6 +162,7 @@ The test against early expiry also fails if the witnesses' clocks are ignored, o
 **Cost.** With no leader, a server whose clock is over 0.1 s off reads two keys from etcd twice a second. After an unheard step it also lists the servers, and asks up to 16 nodes for their uptimes. Not measured. No format changes.
 
 **Not covered.** If no witness answers, the server misses the time between the publication and its first reading of the record. If the leader died before the clocks had proved an outage, the time stays as late as it left it.
+Reads now wait in both cases: see the [eighth review](#eighth-review).
 
 ## A slow clock with no leader
 
@@ -175,4 +176,30 @@ The test against early expiry also fails if the witnesses' clocks are ignored, o
 
 **Cost.** Up to ten small calls a second from each such server, while no master leads. If the servers' clocks are then set back and most storage nodes' are not, the watermark goes on. Before, one server's clock had to stay ahead for that.
 
-**Not covered.** Between two and three seconds after its last poll, such a server has not asked yet. By the constants it can then return a cell up to 2 s late.
+**Not covered.** Between two and three seconds after its last poll, such a server has not asked yet. By the constants it can then return a cell up to 2 s late. That is fixed below.
+
+## Eighth review
+
+The last three fixes were attacked in the simulation on 2 January 2027. No attack hid or deleted a live cell. These defects were found and fixed, and each test failed before.
+
+| defect | fix | test |
+| --- | --- | --- |
+| A server that woke from a suspension and amended its poll counted the suspension twice. Its timestamps were ahead by that much until a prompt poll came. | No uptime is added to what was raised. | `clock.TestBugARaiseCountsASuspensionTwice` |
+| After a failover during a leap, reads of live cells that were stamped during the leap waited for its proof. | No read waits for a cell that the suspicion covers. | `sim.TestBugLiveCellsWaitForTheProofOfALeap`, which failed 7 times in 9 |
+| The leader died during the 30 s after a power cut. Expired cells were returned from 4 s later. | `Pending` counts until the next poll, and not beyond the clocks. | `sim.TestBugCellsOutliveAnOutageWhoseLeaderDiesBeforeTheProof` |
+| The clocks agreed only after that leader had died. | If the record shows an unproven outage of several machines, reads wait by the storage nodes' clocks. | `sim.TestBugCellsOutliveAnOutageThatNoLeaderSawAgreed` |
+| No witness could date an unheard step, and cells were returned late. | Reads wait by those clocks too. | `sim.TestBugAnUnheardStepWithNoWitnessHidesALateWatermark` |
+| A server with a slow clock returned cells late just after its last poll. | For its first 4 s a poll goes on by elapsed time, whatever the clock says. | `sim.TestBugASlowClockHidesALateWatermarkJustAfterTheLastPoll` |
+
+The third fix at first broke `sim.TestBugALeapThatWasNeverPublishedStopsReads`, where a new leader takes a leap for an outage. So the third and fourth apply only to a server that has had no proven time since it started.
+
+**Cost.** Nothing expires sooner, and no format changes. In the third to fifth cases, a scan that reaches cells which have expired by the clocks can wait for as long as no master leads. If most clocks are then wrongly ahead, so does a read of live cells,
+until they are set (`sim.TestAReadWaitsForNoLeaderOnceTheClocksDenyTheOutage`). Such a server reads up to five storage nodes' clocks twice a second.
+
+**What held.** An unheard step that was taken back left no early watermark (`sim.TestNoServerKeepsAnUnheardStepThatWasTakenBack`). Two throwaway tests passed 30 times each.
+In one, the servers' clocks were corrected by an hour with no leader, and most storage nodes' were not: cells expired at their age. In the other, the clocks fell out three times during the proof, and a read was answered within 35 s of their last agreement.
+While they disagree, expired cells are returned, as the known issues say.
+
+**Still open.** A leader publishes a step, and then neither it nor etcd can reach a server. That server returns the cells which the step has expired (`sim.TestBugAStepThatNobodyCanTellOfHidesNoCell`, an expected failure).
+To wait by the clocks whenever the record cannot be read was tried. The test still failed 15 times in 15, since the read of the record takes 3 s to fail.
+Until then the server sees only that its clock has leapt, as a wrong clock does, and a wrong clock must not stop reads.

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
@@ -154,6 +155,26 @@ func (w *watermark) noteArrivals(ctx context.Context) {
 	}
 }
 
+// unproven returns a time that has probably come, or zero. Reads wait by it, and nothing expires by it.
+func (s *server) unproven(heard int64, ages []time.Duration) int64 {
+	poll, ago := s.time.Latest()
+	micros, covered := int64(0), poll.CoveredFrom
+	if poll.Pending != 0 && (ago <= pollStale || !s.time.HasHadProof()) {
+		micros = poll.Pending + ago.Microseconds()
+	}
+	if c := s.watermark.clocks.Load(); c != nil && ago >= pollsStopped && time.Since(c.at) < storesTimeStale {
+		micros, covered = max(micros, c.micros+time.Since(c.at).Microseconds()), c.covered
+	}
+	if micros != 0 && (poll.Pending == 0 || ago > pollStale) {
+		micros = min(micros, s.ceiling())
+	}
+	// If that time is proven, the cells whose timestamps ignored it are kept, as in clock.Leaps.
+	if covered != 0 && len(ages) > 0 && micros-heard > clock.LargeLeap.Microseconds()/2 {
+		micros = min(micros, covered+(slices.Min(ages)+watermarkOverdue).Microseconds())
+	}
+	return micros
+}
+
 // overdueFor is tablet.Env.OverdueFor. Like keepWatermarkMoving, it goes by elapsed time, and not beyond the clock.
 func (s *server) overdueFor(ages []time.Duration) int64 {
 	heard := s.watermark.heard.Load()
@@ -163,12 +184,11 @@ func (s *server) overdueFor(ages []time.Duration) int64 {
 	due := heard.Watermark
 	due.Micros = min(due.Micros+time.Since(heard.at).Microseconds(), s.ceiling()) - watermarkOverdue.Microseconds()
 	// Publications may keep coming, and all be late. The master's polls show that, and the last does so after the master has gone.
-	// They also tell of an outage that is about to be proven.
 	poll := s.lastPoll()
 	if poll.ago <= pollStale {
-		due.Micros = max(due.Micros, max(poll.Watermark, poll.Pending)-max(watermarkOverdue-poll.ago, 0).Microseconds())
+		due.Micros = max(due.Micros, poll.Watermark+(poll.ago-watermarkOverdue).Microseconds())
 	}
-	due.Micros = max(due.Micros, poll.due-watermarkOverdue.Microseconds())
+	due.Micros = max(due.Micros, max(poll.due, s.unproven(heard.Micros, ages))-watermarkOverdue.Microseconds())
 	if due.Micros <= heard.Micros {
 		return 0
 	}

@@ -217,6 +217,7 @@ type watermark struct {
 	corrected atomic.Pointer[correction]
 	amended   atomic.Pointer[amendment]
 	stores    atomic.Pointer[storesTime]
+	clocks    atomic.Pointer[clocksTime]
 }
 
 func (w *watermark) newest() (newest registry.Watermark) {

@@ -62,6 +62,9 @@ func (s *server) amendPoll(ctx context.Context) {
 	defer cancel()
 	poll, _ := s.time.Latest()
 	record, err := s.Registry.Time(ctx)
+	if err == nil && record.Gap && record.Agreed && !s.time.HasHadProof() { // A cluster of several machines has yet to prove an outage.
+		defer s.waitByClocks(ctx, record)
+	}
 	step := record.Departure - poll.Departure
 	if err != nil || record.Course == 0 || record.Course == poll.Course && step <= watermarkSlip.Microseconds() {
 		return
@@ -90,7 +93,24 @@ func (s *server) amendPoll(ctx context.Context) {
 		amend(proven+lead, ago)
 	case ok: // No step bounds it.
 		amend(min(proven+lead, s.Clock.Wall()), ago)
+	default:
+		s.waitByClocks(ctx, record)
 	}
+}
+
+// clocksTime is what the clocks have said of a time that is not proven.
+type clocksTime struct {
+	storesTime
+	covered int64 // As clock.Sample.CoveredFrom.
+}
+
+// waitByClocks makes reads wait for cells that have expired by the clocks, when some time has passed that nothing measures.
+func (s *server) waitByClocks(ctx context.Context, record registry.Time) {
+	clocks := s.readStoresTime(ctx)
+	if clocks == nil {
+		clocks = &storesTime{s.Clock.Wall(), time.Now()}
+	}
+	s.watermark.clocks.Store(&clocksTime{*clocks, record.Suspicion.From})
 }
 
 // askWitnesses returns a time that had come when the last poll was so old. At least half of the witnesses

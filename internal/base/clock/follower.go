@@ -44,6 +44,7 @@ type Follower struct {
 	mu     sync.Mutex             // Guards known, and is held to replace anchor.
 	known  bool                   // Some sample has been more than a lower bound.
 	anchor atomic.Pointer[anchor] // Nil before the first sample.
+	proven atomic.Bool            // See HasHadProof.
 }
 
 // anchor is a sample, and when it arrived. The cluster time was then at least Micros.
@@ -73,13 +74,16 @@ func (f *Follower) Observe(s Sample) {
 	defer f.mu.Unlock()
 	next := &anchor{Sample: s, elapsed: f.Elapsed(), uptime: f.machine.Uptime()}
 	f.known = f.known || !s.AtLeast
+	if !s.AtLeast && s.Micros-s.Watermark <= MaxOffset.Microseconds() {
+		f.proven.Store(true)
+	}
 	next.Unknown = s.Unknown && !f.known
 	if !f.known && s.Suggested != 0 && f.agreesWith(s.Suggested) {
 		next.Micros = max(s.Micros, s.Suggested)
 	}
 	prompt := s.After > 0 && next.elapsed-s.After <= maxDelay
 	if last := f.anchor.Load(); last != nil && (s.AtLeast || !prompt) {
-		next.Micros = max(next.Micros, last.at(next.uptime))
+		next.Micros = max(next.Micros, last.at(next.uptime, next.elapsed))
 	}
 	f.anchor.Store(next)
 }
@@ -100,9 +104,14 @@ func (f *Follower) agreesWith(micros int64) bool {
 	return max(offset, -offset) <= MaxOffset.Microseconds()
 }
 
-func (a *anchor) at(u Uptime) int64 {
+// at adds no uptime to what was raised, which may include a suspension already.
+func (a *anchor) at(u Uptime, elapsed time.Duration) int64 {
 	since, _ := u.Since(a.uptime)
-	return a.least() + since.Microseconds()
+	micros := a.Micros + since.Microseconds()
+	if a.raised != 0 {
+		micros = max(micros, a.raised+(elapsed-a.elapsed).Microseconds())
+	}
+	return micros
 }
 
 // Instant is a reading of a Follower.
@@ -121,7 +130,7 @@ func (f *Follower) Now() Instant {
 	}
 	least := a.least() + (now.Elapsed - a.elapsed).Microseconds()
 	if now.Micros > least+MaxOffset.Microseconds() {
-		least = a.at(f.machine.Uptime()) // Unlike Elapsed, it counts the time that a machine was suspended.
+		least = a.at(f.machine.Uptime(), now.Elapsed) // Unlike Elapsed, it counts the time that a machine was suspended.
 	}
 	if now.Micros < least || now.Micros > least+MaxOffset.Microseconds() {
 		now.Micros = least
@@ -154,6 +163,9 @@ func (f *Follower) Latest() (s Sample, ago time.Duration) {
 	}
 	return a.Sample, f.Elapsed() - a.elapsed
 }
+
+// HasHadProof reports whether any Sample's time was proven. If so, this process has run through whatever a master now takes for an outage.
+func (f *Follower) HasHadProof() bool { return f.proven.Load() }
 
 // Disputed is as in the latest Sample.
 func (f *Follower) Disputed() bool {
