@@ -203,3 +203,5 @@ While they disagree, expired cells are returned, as the known issues say.
 **Still open.** A leader publishes a step, and then neither it nor etcd can reach a server. That server returns the cells which the step has expired (`sim.TestBugAStepThatNobodyCanTellOfHidesNoCell`, an expected failure).
 To wait by the clocks whenever the record cannot be read was tried. The test still failed 15 times in 15, since the read of the record takes 3 s to fail.
 Until then the server sees only that its clock has leapt, as a wrong clock does, and a wrong clock must not stop reads.
+
+The upgrade tests from 7b6468c pass on real processes, on three cores. A first run on one busy core failed after four minutes, and its messages were not kept. No attack on the time was run with mixed versions.
