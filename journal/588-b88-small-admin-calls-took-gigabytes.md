@@ -51,3 +51,6 @@ An older master ignores the new field. `copy-in` sees that, and alters the table
 **Test.** `TestBugACopyThatHasSplitIsRefusedItsLargeRules` failed before. It now also checks the rules.
 
 **Cost.** One new field in the request. The master assigns such a table with its large rows, which is the part that is still open. A table that an older master has restored can still be refused its rules.
+
+**Second review.** Nothing broke. The new client copied a table with six kinds of rule into real clusters of this version, of 08f3583 and of 7b6468c. Each copy had the rules, and the same cells as its source:
+at once, after some had expired, when copied in after that, after a compaction, and with the rules lifted. A copy without rules kept every cell. 54a231f was not tried. The test fails if the master ignores the new field.

@@ -38,3 +38,7 @@ That a revoked `--monitor` token still sees the metrics of a cut-off master or s
 
 **Still open.** With no leader in reach, the token still gets 503: `TestBugMasterWithNoLeaderRefusesASoundAdminToken`, an expected failure. A master that hears nobody cannot tell
 whether the others are down, or are up and have revoked the token. So it refuses a sound token and a revoked one alike, or neither.
+
+**Second review.** Nothing broke. With real processes, a master that had lost etcd showed its pages to a sound admin's token alone. It refused a visitor without a token, a false token, a reader's and a table admin's.
+It refused one that it had just served, 2 s after that was revoked, and one whose name had been given to a new token. With the leader paused it refused all. A sound token waited about 3 s for a page.
+The test with its wait for `/healthz` passed 3 times, and fails at both pages without the fix. The wait leaves out only a master that never learnt of a leader, which is the case that is still open.

@@ -29,3 +29,8 @@ The test's client writes twice as fast as merging may go. Over 6 minutes, in 4 r
 | after | 76 | 100 | 100 s |
 
 Each tablet has one more channel.
+
+## Second review
+
+Nothing broke. In 50 simulated runs of 40 s, three callers compacted one table, some with short deadlines, while it was written, flushed, split, merged, moved, cleared in part, dropped and made again.
+After each run, three more compactions at once all succeeded. The test passed 60 times with random seeds, and failed 3 times of 3 without the fix.

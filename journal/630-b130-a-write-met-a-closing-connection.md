@@ -31,3 +31,19 @@ The simulated network had to change: a read deadline now also ends a read that i
 ## Cost
 
 A server's exit takes up to 0.25 s longer if a handler is slow to end, or a caller does not read. The protocol has nothing new. Speed: not measured.
+
+## Second review
+
+Nothing broke. Real processes were stopped 20 times in each run, and paused for 0.45 s near the end, so that calls piled up and raced with the exit.
+Meanwhile 120 clients, half of them built from 7b6468c, made increments and checked each result. None was applied twice, or applied though refused.
+
+| unknown outcomes in a run | 08f3583 | with the fix |
+| --- | --- | --- |
+| TLS | 104 | 0 |
+| no TLS | 83 | 11, 1 and 1 |
+
+The 11 were resets. That fits connections that the server had yet to accept, but was not traced. In the last run 40,632 increments also went through the three gateways, with no wrong result.
+In the simulation, 50 runs of increments and conditional writes, with three stops and delayed messages, had no wrong result either.
+
+`sim.TestNothingWaitsLongForARestartedServer` passed 1,185 times of 1,185 with random seeds. The new scenario passed 60 times, and 10 with `-race`, and failed 3 times of 3 without the fix. The tests of `rpc` passed 300 times with `-race`.
+By reading, only a table server's own port says goodbye, and a server that is leaving opens no tablet.
