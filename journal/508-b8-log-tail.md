@@ -154,7 +154,7 @@ The seal already counts a disk that lacks such bytes as a loss, so no format and
 That also takes the load off an etcd that is slow. A log calls at most once in 1.5 ms for each storage node of the cluster.
 
 **Test.** `sim.TestBugAWholeDiskUndoesItsLastSyncs` was an expected failure, and passes with the same steps. `sim.TestWritesGoOnWhileACopyAndEtcdAreBothLate` is the case that ended the prototype.
-The tests of `wal`, `clustertest` and the simulation pass unchanged, as do ten of `e2e` in which nodes fail. The slow tests and the accidents were not run with it.
+The tests of `wal`, `clustertest` and the simulation pass unchanged, as do ten of `e2e` in which nodes fail. So do the slow tests of the simulation and eight of upgrades from 7b6468c. The other slow tests and accidents were not run with it.
 
 **Cost.** A write waits for the slowest of three copies, or for etcd. These are single runs of 5 s with real processes on three cores: three masters, three logs, and 1,000 single rows a second.
 
