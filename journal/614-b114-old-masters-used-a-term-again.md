@@ -100,6 +100,8 @@ No member of this version found a fork or was stuck, and no row was lost. That p
 With etcd members in one process, two or three whose databases were over their quota made room by themselves, and served within 6 s. One whose quorum ended just before its claim served 0.7 s later if the quorum returned at once.
 If not, it asked to start again after 5.5 s, and had not served. These trials are not in the repository.
 
+In 51 tests of `test/accidents`, with old folders, recoveries, replaced masters and upgrades from 54a231f, no member found a fork. The three tests of the sums passed eight times on busy cores, and twice under the race detector.
+
 One fault was found and repaired. A crash loop added keys without end. On busy cores a comparison took 0.07 s with 10,000 keys, 0.7 s with 100,000, and 2.6 s with 400,000. After 3 s it fails, and the members refuse each other.
 Now a start leaves no lasting key once there are 10,000: `TestBugClaimsGrowWithoutBound`, which failed three times of three without the limit. Later claims are not in the sums, but are still compared as below.
 With that comparison and no lasting keys at all, `TestBugOldMembersUseATermAgainAndClaimLater` passed three times of three. The limit has had no second review.
@@ -112,10 +114,14 @@ If their clocks were behind, they used its term again. It kept its write, skippe
 A claim now has its index in Raft's log too. A member that has applied that index and lacks the claim has forked, whatever its revision. One that is behind it reads up to 64 entries of its log from the last that it applied,
 and asks the claimant for the same. Two entries with the same index and term and other data prove a fork: Raft never makes such a pair in one history.
 
+So does an entry at or before the claim's index that has a later term than the claim. A member has one if it hung during an election, and it could then win the next and answer from its own records.
+For that rule the claim's term must be no earlier than the one in which its index was committed, so the claimant makes one more read before it notes the term.
+
 A comparison that is not ready within 3 s fails, and the request is refused. The reading goes on, and the next comparison uses it, so a slow disk only delays the members.
 A log that no longer has the entries shows no fork. That is for a member that is far behind, which is sent a snapshot in any case.
 
 Test: `TestBugAMemberHangsJustAfterTheCopiesWereMade`, with a short log, a long one, a snapshot, and logs that are slow to read. Without the change, 11 of 12 cases gave the wrong answer.
+A fifth case has the election. Without its rule it failed three times of three, once with the wrong answer. The final code went through 186 more power cuts as above, with no false alarm.
 `TestAMemberThatIsBehindAndSlowToReadItsLogHasNotForked` and `TestAMemberThatIsOnlyBehindHasNotForked` look for false alarms.
 
 Cost: the path `/tern/entries` at the peer port. A member that serves and has missed a claim waits for both logs to be read, from the file that has its last entry.

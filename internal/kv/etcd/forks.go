@@ -60,7 +60,7 @@ type claim struct {
 	ID        types.ID
 	Run, Term uint64
 	Revision  int64
-	Index     uint64 // Of its entry, or a later one. Earlier versions give none.
+	Index     uint64 // Of its entry, or a later one that was also committed by that term. Earlier versions give none.
 }
 
 type loggedEntry struct {
@@ -178,9 +178,13 @@ func commitClaim(ctx context.Context, server *etcdserver.EtcdServer, store kv.St
 	if err != nil || revision == 0 {
 		return claim{}, cmp.Or(err, errors.New("an earlier attempt has come between"))
 	}
+	index := server.CommittedIndex()
+	if _, err := store.Get(ctx, key); err != nil { // The member then has an entry of the term in which that index was committed, or a later one.
+		return claim{}, err
+	}
 	select {
 	case <-server.ApplyWaitCommit(): // The server notes an entry's term only after it has answered.
-		return claim{ID: server.MemberID(), Run: run, Term: server.Term(), Revision: int64(revision), Index: server.CommittedIndex()}, nil
+		return claim{ID: server.MemberID(), Run: run, Term: server.Term(), Revision: int64(revision), Index: index}, nil
 	case <-ctx.Done():
 		return claim{}, ctx.Err()
 	}
@@ -353,12 +357,12 @@ func (p *ports) lacks(ctx context.Context, server *etcdserver.EtcdServer, c clai
 	case applied >= c.Index:
 		return true, nil
 	}
-	return p.usedTermAgain(ctx, server, claimant, applied)
+	return p.logsConflict(ctx, server, claimant, c, applied)
 }
 
-// usedTermAgain reports whether this member and another have different entries with the same index and term,
-// from an index on. With one history that cannot be, even if the entries were never committed.
-func (p *ports) usedTermAgain(ctx context.Context, server *etcdserver.EtcdServer, other *membership.Member, from uint64) (bool, error) {
+// logsConflict looks at this member's log from an index on. With one history no entry, committed or not, has other data than
+// the claimant's with the same index and term. Nor does one before a claim have a later term, since that term's leader had the claim.
+func (p *ports) logsConflict(ctx context.Context, server *etcdserver.EtcdServer, other *membership.Member, c claim, from uint64) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	own := p.forks.logFrom(server, from)
@@ -377,7 +381,8 @@ func (p *ports) usedTermAgain(ctx context.Context, server *etcdserver.EtcdServer
 		return false, ctx.Err()
 	}
 	return slices.ContainsFunc(own.entries, func(a loggedEntry) bool {
-		return slices.ContainsFunc(theirs, func(b loggedEntry) bool { return a.Index == b.Index && a.Term == b.Term && a.Sum != b.Sum })
+		return a.Index <= c.Index && a.Term > c.Term ||
+			slices.ContainsFunc(theirs, func(b loggedEntry) bool { return a.Index == b.Index && a.Term == b.Term && a.Sum != b.Sum })
 	}), nil
 }
 

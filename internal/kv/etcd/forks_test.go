@@ -315,6 +315,7 @@ func TestBugAMemberHangsJustAfterTheCopiesWereMade(t *testing.T) {
 		"its log reaches past their claims": {emptyEntries: 100},
 		"they have made a snapshot":         {snapshot: true},
 		"the logs are slow to read":         {slowLogs: true},
+		"it has just met a new leader":      {laterTerm: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -322,6 +323,9 @@ func TestBugAMemberHangsJustAfterTheCopiesWereMade(t *testing.T) {
 			c.thirdMustStartAgainAndNotFind("forgotten")
 			c.write(0, 1)
 			c.mustNotBeStuck(0, 1)
+			if how.laterTerm && c.members[0].etcd.Server.Term() > c.members[2].etcd.Server.Term()+termsLater { // Who wins is a matter of chance.
+				t.Error("the others have heard the third member, and held an election with it")
+			}
 		})
 	}
 }
@@ -347,10 +351,14 @@ func holdUpLogs() {
 	time.AfterFunc(peerTimeout+time.Second, func() { <-readingLog })
 }
 
+// termsLater is more elections than a busy machine causes.
+const termsLater = 100
+
 type hang struct {
 	emptyEntries uint64 // The third member has so many after its last write.
 	snapshot     bool   // The others make one soon after their claims.
 	slowLogs     bool
+	laterTerm    bool // The third member has the first entry of a later term, which is not committed.
 }
 
 // hangJustAfterTheCopies returns when the third member is back. Only it has "forgotten".
@@ -386,6 +394,14 @@ func hangJustAfterTheCopies(t *testing.T, how hang) *trio {
 	must(t, third.padLogTo(c.ctx, third.etcd.Server.AppliedIndex()+how.emptyEntries))
 	cut(true)
 	used := third.etcd.Server.Term()
+	if server := third.etcd.Server; how.laterTerm {
+		last, later := server.CommittedIndex(), used+termsLater
+		must(t, server.Process(c.ctx, &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: new(uint64(c.members[0].etcd.Server.MemberID())), To: new(uint64(server.MemberID())),
+			Term: &later, Index: &last, LogTerm: new(used), Commit: &last, Entries: []*raftpb.Entry{{Index: new(last + 1), Term: &later}},
+		}))
+		used += 2 // No term is used again.
+	}
 	for again := true; again; again = c.members[0].etcd.Server.Term() != used { // The election may take two rounds.
 		must(t, c.ctx.Err())
 		c.stop(0, 1)
