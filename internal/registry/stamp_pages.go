@@ -68,10 +68,7 @@ func (f *Follower) pin(ctx context.Context, s *standing, masters Identity) error
 	page, revision, err := f.raw.pinOf(ctx, f.Name, masters.Generation)
 	if err == nil && page != want {
 		s.pinned.page = min(page, want) // The write may land unanswered.
-		conditions := []kv.Unchanged{masters.unchanged, {Key: key, Revision: revision}}
-		if revision, err = f.raw.kv.Txn(kv.Unchecked(ctx), conditions, put(key, pin{masters.Generation, want})); err == nil && revision == 0 {
-			err = errs.New(errs.Busy, "the masters' records have just changed")
-		}
+		err = f.raw.movePin(kv.Unchecked(ctx), masters, kv.Unchanged{Key: key, Revision: revision})
 	}
 	if err == nil {
 		s.pinned.page, s.pinned.stamp = want, int64(masters.Stamp)
@@ -79,6 +76,30 @@ func (f *Follower) pin(ctx context.Context, s *standing, masters Identity) error
 		return err
 	}
 	return nil
+}
+
+// movePin pins the page that the masters were filling. The write may land late, or in records that have been restored
+// meanwhile. So it requires that the page before has been filed, and this one has not.
+func (r *Registry) movePin(ctx context.Context, masters Identity, old kv.Unchanged) error {
+	want := masters.Quiet
+	conditions := []kv.Unchanged{masters.unchanged, old}
+	for n := max(want.Page, 1) - 1; n <= want.Page; n++ {
+		page, err := r.kv.Get(ctx, numbered(pagesPrefix, n))
+		if err != nil {
+			return err
+		}
+		conditions = append(conditions, kv.Unchanged{Key: numbered(pagesPrefix, n), Revision: page.Revision})
+	}
+	stamp, err := r.kv.Get(ctx, stampKey) // It shows whether those were read in time.
+	if err != nil {
+		return err
+	}
+	if now := quietOf(stamp); now.Page == want.Page && now.Filed == want.Filed {
+		if revision, err := r.kv.Txn(ctx, conditions, put(old.Key, pin{masters.Generation, want.Page})); err != nil || revision != 0 {
+			return err
+		}
+	}
+	return errs.New(errs.Busy, "the masters' records have just changed")
 }
 
 // identityFor is Identity, with which Holds can also judge what a storage node has seen long ago.

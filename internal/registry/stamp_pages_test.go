@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -251,4 +252,58 @@ func TestBugAnUpgradedNodeWithoutARecordObjects(t *testing.T) {
 	seen := turnPages(t, r, 2)
 	turnPages(t, r, 2)
 	testkit.Check(t, storeOn(t, recordsOf(r), "store", seen).follower.Waiting())
+}
+
+// latePins holds back the next write of a pin, and tells its caller that it had no answer.
+type latePins struct {
+	kv.Store
+	land func(kv.Store)
+}
+
+func (l *latePins) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.Op) (kv.Revision, error) {
+	if l.land != nil || !strings.HasPrefix(ops[0].Key, pinsPrefix) {
+		return l.Store.Txn(ctx, conditions, ops...)
+	}
+	l.land = func(records kv.Store) { _, _ = records.Txn(ctx, conditions, ops...) }
+	return 0, context.DeadlineExceeded
+}
+
+// B21: an earlier version sets the count of pages back. A node's write of that lands when the count is where it was.
+func TestALatePinRaisesNoAlarm(t *testing.T) {
+	manyStamps(t)
+	r := stamper(t)
+	turnPages(t, r, 1)
+	seen := newStore(t, r, "store")
+	records := &latePins{Store: recordsOf(r)}
+	node := storeOn(t, records, "store", seen).follower
+	last, err := r.kv.Get(t.Context(), stampKey)
+	testkit.Check(t, err)
+	old := stampRecord{Quiet: quietOf(last), Mark: timeline.NewMark()}
+	old.Page, old.Filed = 0, 0
+	_, err = r.kv.Txn(t.Context(), nil, put(stampKey, old))
+	testkit.Check(t, err)
+	node.last.Store(new(node.check(t.Context(), *node.last.Load())))
+	turnPages(t, r, 1)
+	node.last.Store(new(node.check(t.Context(), *node.last.Load())))
+	records.land(recordsOf(r))
+	told := turnPages(t, r, 1) // Its pin allows that.
+	turnPages(t, r, 2)
+	testkit.Check(t, storeOn(t, recordsOf(r), "store", told).follower.Waiting())
+}
+
+// B21: a node has looked at the records before a restore, and its pin lands after it.
+func TestALatePinDoesNotHideALostStamp(t *testing.T) {
+	manyStamps(t)
+	r := stamper(t)
+	newStore(t, r, "store")
+	snapshot, lost := recordsOf(r).Clone(), mustStamp(t, r)
+	lost.Quiet = timeline.Quiet{}
+	turnPages(t, r, 2)
+	records := &latePins{Store: recordsOf(r)}
+	storeOn(t, records, "store", lost)
+	records.land(snapshot)
+	turnPages(t, joined(t, snapshot, FollowerConfig{Name: "server"}), 2)
+	if storeOn(t, snapshot, "store", lost).follower.Waiting() == nil {
+		t.Error("a node with a lost stamp follows the records")
+	}
 }
