@@ -57,6 +57,8 @@ type FollowerConfig struct {
 	// Cluster and Seen are what the node's disk remembers, if anything.
 	Cluster string
 	Seen    timeline.Position
+	// Unpinned says that an earlier version wrote Seen, and so pinned no page of stamps for it.
+	Unpinned bool
 	// Remember writes them to that disk. It is nil for a node that has none. It may fail or hang.
 	Remember func(cluster string, seen timeline.Position) error
 	// Saved, if not nil, returns the last copy that the node has from Registry.SaveRecords, or nil.
@@ -242,7 +244,7 @@ func (f *Follower) check(ctx context.Context, s standing) standing {
 
 func (f *Follower) identity(ctx context.Context, seen timeline.Position) (Identity, error) {
 	if f.Votes {
-		return f.raw.identityFor(ctx, f.Name, seen)
+		return f.raw.identityFor(ctx, f.Name, seen, f.Unpinned && seen == f.Seen)
 	}
 	return f.raw.Identity(ctx)
 }

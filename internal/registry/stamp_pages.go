@@ -103,14 +103,14 @@ func (r *Registry) movePin(ctx context.Context, masters Identity, old kv.Unchang
 }
 
 // identityFor is Identity, with which Holds can also judge what a storage node has seen long ago.
-func (r *Registry) identityFor(ctx context.Context, node string, seen timeline.Position) (Identity, error) {
+func (r *Registry) identityFor(ctx context.Context, node string, seen timeline.Position, unpinned bool) (Identity, error) {
 	i, err := r.Identity(ctx)
 	if err != nil || seen.Mark == 0 || seen.Generation != i.Generation {
 		return i, err
 	}
 	lost := i.Quiet.Excludes(seen) // The history keeps the lists of only a few timelines.
 	if !lost && i.Quiet.Forgets(seen) {
-		lost, err = r.pagesExclude(kv.Unchecked(ctx), i, node, seen)
+		lost, err = r.pagesExclude(kv.Unchecked(ctx), i, node, seen, unpinned)
 	}
 	if lost {
 		i.lost = seen
@@ -119,7 +119,7 @@ func (r *Registry) identityFor(ctx context.Context, node string, seen timeline.P
 }
 
 // pagesExclude reports whether the pages that are kept for a storage node show that the records never had its stamp.
-func (r *Registry) pagesExclude(ctx context.Context, i Identity, node string, seen timeline.Position) (bool, error) {
+func (r *Registry) pagesExclude(ctx context.Context, i Identity, node string, seen timeline.Position, unpinned bool) (bool, error) {
 	first, _, err := r.pinOf(ctx, node, i.Generation)
 	if err != nil {
 		return false, err
@@ -139,7 +139,7 @@ func (r *Registry) pagesExclude(ctx context.Context, i Identity, node string, se
 	}
 	// The node took so late a stamp only after it had moved its pin, and the records lack that. They may lack the node itself.
 	store, err := r.Store(ctx, node)
-	return store.Pins || store.Name == "", err
+	return !unpinned && (store.Pins || store.Name == ""), err
 }
 
 // dropPages deletes the pages that no storage node needs, when so many have been filed as of a revision. What it leaves goes the next time.

@@ -241,17 +241,16 @@ func TestBugManyWritersOfAnEarlierVersionHideALostStamp(t *testing.T) {
 	}
 }
 
-// Also left of B21: a new storage node of an earlier version has pinned nothing, and has stopped before it wrote its record.
+// B21: a new storage node of an earlier version has pinned nothing, and has stopped before it wrote its record.
 // It then looks like one that joined after a snapshot.
 func TestBugAnUpgradedNodeWithoutARecordObjects(t *testing.T) {
 	manyStamps(t)
-	if testkit.KnownBug(t, 21) {
-		return
-	}
 	r := stamper(t)
 	seen := turnPages(t, r, 2)
 	turnPages(t, r, 2)
-	testkit.Check(t, storeOn(t, recordsOf(r), "store", seen).follower.Waiting())
+	testkit.Check(t, joined(t, recordsOf(r), FollowerConfig{
+		Name: "store", Votes: true, Cluster: "CLUSTER", Seen: seen, Unpinned: true, Remember: func(string, timeline.Position) error { return nil },
+	}).follower.Waiting())
 }
 
 // latePins holds back the next write of a pin, and tells its caller that it had no answer.

@@ -43,7 +43,7 @@ func mustStamp(t *testing.T, r *Registry) timeline.Position {
 
 // holds asks both before and after a restart of the masters.
 func holds(t *testing.T, r *Registry, seen timeline.Position) bool {
-	now, err := r.identityFor(t.Context(), "store", seen)
+	now, err := r.identityFor(t.Context(), "store", seen, false)
 	testkit.Check(t, err)
 	ended := now
 	ended.History = now.Propose(2, timeline.Restart, 0).Stamped(int64(now.Stamp), now.Quiet).EndingAt(int64(now.Revision))

@@ -15,8 +15,11 @@ import (
 // Earlier versions neither write nor read the stamp and its mark at the end.
 const seenFormat = "seen.%d.%x.%d.%d.%d.%d"
 
+// pinnedSuffix ends the name unless an earlier version wrote it, which pinned no page of stamps.
+const pinnedSuffix = ".pinned"
+
 func seenName(p timeline.Position) string {
-	return fmt.Sprintf(seenFormat, p.Generation, uint64(p.Timeline), p.Revision, p.Tick, p.Stamp, p.Mark)
+	return fmt.Sprintf(seenFormat, p.Generation, uint64(p.Timeline), p.Revision, p.Tick, p.Stamp, p.Mark) + pinnedSuffix
 }
 
 // FollowerConfig returns what a storage node's folder remembers of the masters, and the way to add to that.
@@ -31,7 +34,7 @@ func FollowerConfig(folder disk.FS) (registry.FollowerConfig, error) {
 		var p timeline.Position
 		fields, _ := fmt.Sscanf(e.Name, seenFormat, &p.Generation, &p.Timeline, &p.Revision, &p.Tick, &p.Stamp, &p.Mark)
 		if fields >= 4 && p.After(c.Seen) {
-			c.Seen, current = p, e.Name
+			c.Seen, c.Unpinned, current = p, !strings.HasSuffix(e.Name, pinnedSuffix), e.Name
 		}
 	}
 	if c.Cluster == "" { // The node stopped before it took part in that cluster.
