@@ -120,11 +120,21 @@ func (c *Client) SilentVouchers(call func(addrs []string) (silent []bool)) (miss
 
 // Remember has the node write a stamp to its disk. One of an earlier version cannot, and that is no error.
 func (n *Node) Remember(ctx context.Context, stamp timeline.Position) error {
-	_, err := storerpc.Remember.Call(ctx, n.client.pool, n.Addr, &storerpc.RememberRequest{To: n.To, Stamp: stamp})
-	if errs.Is(err, errs.Unimplemented) {
-		return nil
+	const checks = 4 // For a node that misses etcd. After those it must ask the masters itself.
+	request := storerpc.RememberRequest{To: n.To, Stamp: stamp}
+	for attempt := 0; ; attempt++ {
+		request.Checks = attempt <= checks
+		reply, err := storerpc.Remember.Call(ctx, n.client.pool, n.Addr, &request)
+		if errs.Is(err, errs.Unimplemented) {
+			return nil
+		}
+		if err != nil || reply.Ask.Timeline == 0 {
+			return err
+		}
+		if attempt < checks && n.client.registry.CheckFor(ctx, n.Name, reply.Ask, stamp) == nil {
+			request.Checked = reply.Ask
+		}
 	}
-	return err
 }
 
 // askVouchers fails with errs.NotServing unless a call succeeds on nodes in half of the failure domains.

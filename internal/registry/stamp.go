@@ -124,7 +124,7 @@ func (r *Registry) stampAfter(ctx context.Context, s *standing) (kv.Entry, error
 	var page []kv.Op
 	turned, file := next.Turned(int64(last.Revision))
 	if file {
-		page = append(page, put(numbered(pagesPrefix, next.Page), stampPage{in.Generation, int64(last.Revision), quietOf(last)}))
+		page = append(page, put(numbered(pagesPrefix, next.Page), stampPage{in.Generation, int64(last.Revision), quietOf(last)}), put(turnedKey, struct{}{}))
 	}
 	next.Quiet = turned
 	op := put(stampKey, next)
@@ -155,6 +155,25 @@ func (r *Registry) stampAfter(ctx context.Context, s *standing) (kv.Entry, error
 // Remember returns once this storage node's disk has a result of Stamp, or a later Position.
 // It needs the masters only if the node has not reached them during hundreds of stamps.
 func (r *Registry) Remember(ctx context.Context, p timeline.Position) error {
+	return r.remember(ctx, p, false)
+}
+
+// RememberOrAsk is Remember for a caller that can ask the masters in the node's place. If the node is behind, it takes no
+// stamp, and returns what it has seen. The caller passes that to CheckFor, and then calls again with it as checked.
+func (r *Registry) RememberOrAsk(ctx context.Context, p, checked timeline.Position) (ask timeline.Position, _ error) {
+	f := r.follower
+	if f == nil || !f.behind(p) {
+		return ask, r.Remember(ctx, p)
+	}
+	f.recheck.Raise()
+	seen := f.withTold(f.last.Load().seen)
+	if checked.Timeline != p.Timeline || p.Quiet.Forgets(seen) && (seen.Stamp != checked.Stamp || seen.Mark != checked.Mark) {
+		return seen, nil
+	}
+	return ask, r.remember(ctx, p, true)
+}
+
+func (r *Registry) remember(ctx context.Context, p timeline.Position, checked bool) error {
 	f := r.follower
 	if f == nil {
 		return nil
@@ -164,7 +183,7 @@ func (r *Registry) Remember(ctx context.Context, p timeline.Position) error {
 			return errors.Join(errs.New(errs.NotServing, "%s does not follow the caller's timeline", f.Name), err)
 		}
 	}
-	if f.behind(p) {
+	if !checked && f.behind(p) {
 		if _, err := f.checkNow(ctx); f.behind(p) {
 			return errors.Join(errs.New(errs.NotServing, "%s has yet to check the masters' records", f.Name), err)
 		}

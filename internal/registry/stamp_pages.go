@@ -18,6 +18,8 @@ const (
 	pagesPrefix = root + "stamp-pages/"
 	// Followed by the name of a storage node. The value is a pin. A node that has none pins page 0.
 	pinsPrefix = root + "stamp-pins/"
+	// This key is written with each page, and outlasts it. Only its revision is used.
+	turnedKey = clusterKey + "/turned"
 )
 
 // stampPage is the list of stamps as it was at a revision.
@@ -78,19 +80,38 @@ func (f *Follower) pin(ctx context.Context, s *standing, masters Identity) error
 	return nil
 }
 
+// CheckFor does what a storage node would, if it could reach the masters, before it replaces what it has seen with a stamp:
+// it makes sure that the records hold both, and moves the node's pin.
+func (r *Registry) CheckFor(ctx context.Context, node string, seen, stamp timeline.Position) error {
+	r, ctx = r.follower.raw, kv.Unchecked(ctx)
+	masters, err := r.identityFor(ctx, node, seen, false)
+	if err != nil {
+		return err
+	}
+	page, revision, err := r.pinOf(ctx, node, masters.Generation)
+	switch {
+	case err != nil:
+		return err
+	case masters.State != timeline.Confirmed || masters.Current != stamp.Timeline || !masters.Holds(seen) || !masters.Holds(stamp):
+		return errs.New(errs.NotServing, "the masters' records do not continue what %s has seen", node)
+	case masters.Quiet.Page < max(page, stamp.Quiet.Page): // The node counts on its pin, so no other may move it back.
+		return errs.New(errs.Busy, "the count of pages of stamps has gone back")
+	case masters.Quiet.Page == page:
+		return nil
+	}
+	return r.movePin(ctx, masters, kv.Unchanged{Key: pinsPrefix + node, Revision: revision})
+}
+
 // movePin pins the page that the masters were filling. The write may land late, or in records that have been restored
-// meanwhile. So it requires that the page before has been filed, and this one has not.
+// meanwhile. So it requires that the last page to be filed is still the same.
 func (r *Registry) movePin(ctx context.Context, masters Identity, old kv.Unchanged) error {
 	want := masters.Quiet
-	conditions := []kv.Unchanged{masters.unchanged, old}
-	for n := max(want.Page, 1) - 1; n <= want.Page; n++ {
-		page, err := r.kv.Get(ctx, numbered(pagesPrefix, n))
-		if err != nil {
-			return err
-		}
-		conditions = append(conditions, kv.Unchanged{Key: numbered(pagesPrefix, n), Revision: page.Revision})
+	turned, err := r.kv.Get(ctx, turnedKey)
+	if err != nil {
+		return err
 	}
-	stamp, err := r.kv.Get(ctx, stampKey) // It shows whether those were read in time.
+	conditions := []kv.Unchanged{masters.unchanged, old, {Key: turnedKey, Revision: turned.Revision}}
+	stamp, err := r.kv.Get(ctx, stampKey) // It shows whether that was read in time.
 	if err != nil {
 		return err
 	}

@@ -253,6 +253,21 @@ func TestBugAnUpgradedNodeWithoutARecordObjects(t *testing.T) {
 	}).follower.Waiting())
 }
 
+// Also left of B21: a server of an earlier version cannot ask the masters for a node that is behind.
+func TestBugAnEarlierVersionChecksForNoNode(t *testing.T) {
+	if testkit.KnownBug(t, 21) {
+		return
+	}
+	r := stamper(t)
+	node := storeOn(t, recordsOf(r), "store", newStore(t, r, "store"))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // Neither its checks nor its disk run.
+	stamp := stampAfterRestarts(t, r, timeline.RecentWriters+2)[timeline.RecentWriters+1]
+	if err := node.Remember(ctx, stamp); node.follower.told.Load() == nil {
+		t.Error(err)
+	}
+}
+
 // latePins holds back the next write of a pin, and tells its caller that it had no answer.
 type latePins struct {
 	kv.Store
@@ -304,5 +319,65 @@ func TestALatePinDoesNotHideALostStamp(t *testing.T) {
 	turnPages(t, joined(t, snapshot, FollowerConfig{Name: "server"}), 2)
 	if storeOn(t, snapshot, "store", lost).follower.Waiting() == nil {
 		t.Error("a node with a lost stamp follows the records")
+	}
+}
+
+// B21: a pin lands when its pages have been filed and deleted again. The records are restored to that moment.
+func TestAPinDoesNotLandOnDeletedPages(t *testing.T) {
+	manyStamps(t)
+	r := stamper(t)
+	seen := newStore(t, r, "store")
+	turnPages(t, r, 2)
+	records := &latePins{Store: recordsOf(r)}
+	storeOn(t, records, "store", seen)
+	turnPages(t, r, 4)
+	records.land(recordsOf(r))
+	snapshot := recordsOf(r).Clone()
+	newStore(t, r, "store")
+	lost := turnPages(t, r, 0)
+	turnPages(t, joined(t, snapshot, FollowerConfig{Name: "server"}), 2)
+	if storeOn(t, snapshot, "store", lost).follower.Waiting() == nil {
+		t.Error("a node with a lost stamp follows the records")
+	}
+}
+
+// B21: a server asks the masters for a node that misses them. The node goes on taking stamps, and none replaces one that was lost.
+func TestAServerChecksForANodeThatIsBehind(t *testing.T) {
+	manyStamps(t)
+	r := stamper(t)
+	node := storeOn(t, recordsOf(r), "store", newStore(t, r, "store"))
+	seen := func() timeline.Position { return node.follower.withTold(node.follower.last.Load().seen) }
+	hands := func(server *Registry) bool {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel() // Neither its checks nor its disk run.
+		stamp := mustStamp(t, server)
+		if ask, _ := node.RememberOrAsk(ctx, stamp, timeline.Position{}); ask.Timeline != 0 && server.CheckFor(t.Context(), "store", ask, stamp) == nil {
+			_, _ = node.RememberOrAsk(ctx, stamp, ask)
+		}
+		return seen().Stamp == stamp.Stamp
+	}
+	var snapshot *memkv.Store
+	for range 2 {
+		turnPages(t, r, 2)
+		if snapshot = recordsOf(r).Clone(); !hands(r) {
+			t.Fatal("the node takes no stamp")
+		}
+	}
+	earlier := seen()
+	later := recordsOf(r).Clone()
+	if !hands(r) {
+		t.Fatal("the node takes no second stamp")
+	}
+	turnPages(t, r, 3)
+	testkit.Check(t, storeOn(t, recordsOf(r), "store", seen()).follower.Waiting())
+	stamp := mustStamp(t, r)
+	if ask, _ := node.RememberOrAsk(t.Context(), stamp, earlier); ask != seen() {
+		t.Error("the node relies on a check of an earlier stamp than its own")
+	}
+	for when, records := range map[string]*memkv.Store{"before": snapshot, "after": later} {
+		restored := joined(t, records, FollowerConfig{Name: "server"})
+		if turnPages(t, restored, 3); hands(restored) || storeOn(t, records, "store", seen()).follower.Waiting() == nil {
+			t.Errorf("records from %s the pin was moved pass for having a later stamp", when)
+		}
 	}
 }

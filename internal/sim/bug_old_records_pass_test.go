@@ -15,7 +15,6 @@ import (
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 func oldRecordsSetting() setting {
@@ -206,11 +205,8 @@ func TestManyWritersRaiseNoAlarm(t *testing.T) {
 	})
 }
 
-// What the fix of B21 costs. Two storage nodes miss etcd while 600 servers open logs, and then take no stamp, so no log can roll.
+// B21: two storage nodes miss etcd while 600 servers open logs. They then took no stamp, so no log could roll.
 func TestBugStoresThatMissEtcdDuringManyWritersStopWrites(t *testing.T) {
-	if testkit.KnownBug(t, 21) {
-		return
-	}
 	onStage(t, oldRecordsSetting(), func(st *stage) {
 		defer st.sever(hostsOf(st.stores[:2]...), []*world.Host{st.Etcd})()
 		oldRecordsStamps(st, st.Store(), 600)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 func TestFolderHasOneOwner(t *testing.T) {
@@ -35,5 +36,22 @@ func TestUnmarkedDataIsRefused(t *testing.T) {
 	}
 	if _, err := claimFolder(folder, "cluster", "node"); !errs.Is(err, errs.Precondition) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+// B21: an earlier version pinned no page for the stamp that it wrote.
+func TestFolderSaysWhetherItsStampWasPinned(t *testing.T) {
+	folder := disk.NewMemory().Mount()
+	_, err := claimFolder(folder, "cluster", "node")
+	testkit.Check(t, err)
+	testkit.Check(t, touch(folder, "seen.1.a.9.7.8.65537", nil))
+	old, err := FollowerConfig(folder)
+	if testkit.Check(t, err); !old.Unpinned || old.Seen.Mark != 65537 {
+		t.Fatalf("an earlier version's folder has %+v", old)
+	}
+	testkit.Check(t, old.Remember("cluster", old.Seen))
+	now, err := FollowerConfig(folder)
+	if testkit.Check(t, err); now.Unpinned || now.Seen != old.Seen {
+		t.Fatalf("this version's folder has %+v", now)
 	}
 }

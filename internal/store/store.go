@@ -276,8 +276,12 @@ func (s *store) vouch(_ context.Context, request *storerpc.VouchRequest) (*rpc.N
 	return nil, s.Registry.Vouch(request.Timeline)
 }
 
-func (s *store) remember(ctx context.Context, request *storerpc.RememberRequest) (*rpc.None, error) {
-	return nil, s.Registry.Remember(ctx, request.Stamp)
+func (s *store) remember(ctx context.Context, request *storerpc.RememberRequest) (*storerpc.RememberReply, error) {
+	if !request.Checks {
+		return &storerpc.RememberReply{}, s.Registry.Remember(ctx, request.Stamp)
+	}
+	ask, err := s.Registry.RememberOrAsk(ctx, request.Stamp, request.Checked)
+	return &storerpc.RememberReply{Ask: ask}, err
 }
 
 func (s *store) awaitSaved(ctx context.Context, request *storerpc.AwaitSavedRequest) (*rpc.None, error) {

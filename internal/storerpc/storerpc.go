@@ -56,7 +56,7 @@ const (
 	// Vouch succeeds if the node follows a timeline, and has heard of no later one.
 	Vouch = rpc.Method[VouchRequest, rpc.None]("store.vouch")
 	// Remember succeeds once the node would object to masters whose records lack a stamp, even after a power cut.
-	Remember = rpc.Method[RememberRequest, rpc.None]("store.remember")
+	Remember = rpc.Method[RememberRequest, RememberReply]("store.remember")
 	// AwaitSaved succeeds once the node's copy of the masters' records has a stamp.
 	AwaitSaved = rpc.Method[AwaitSavedRequest, rpc.None]("store.await-saved")
 )
@@ -204,6 +204,14 @@ type VouchRequest struct {
 type RememberRequest struct {
 	To
 	Stamp timeline.Position
+	// Checks says that the caller can ask the masters in the node's place. Checked is the Ask for which it has done so.
+	Checks  bool              `json:",omitzero"`
+	Checked timeline.Position `json:",omitzero"`
+}
+
+// RememberReply is zero if the node has the stamp.
+type RememberReply struct {
+	Ask timeline.Position `json:",omitzero"` // As from registry.Registry.RememberOrAsk. Only a caller that Checks gets one.
 }
 
 // AwaitSavedRequest has one too.
