@@ -88,8 +88,7 @@ With 600 servers, that can be every 512 rolls. etcd keeps four pages, and at mos
 A node that has not reached etcd during the stamps of about 500 writers refuses more until it has. Speed was not measured.
 
 Limits: a server of 08f3583 drops the count of pages, so the gap stays until the upgrade is over. Its code cannot be changed: `registry.TestBugManyWritersOfAnEarlierVersionHideALostStamp` is an expected failure.
-A storage node of that version could raise a false alarm after its upgrade, if it had stopped at its last start before it wrote its record, and was then away for 1,000 writers. `registry.TestBugAnUpgradedNodeWithoutARecordObjects`, an expected failure, shows it for a new node.
-The records cannot tell that node from one that joined after a snapshot. A mark on its disk could, and was not tried.
+A storage node of that version could raise a false alarm after its upgrade, if it had stopped at its last start before it wrote its record, and was then away for 1,000 writers. That has [since been fixed](#what-the-pages-brought).
 
 ### Second review of the pages
 
@@ -102,7 +101,31 @@ The model then raised no alarm, and noticed a restore in all 6,288 cases. It sti
 That was three false alarms, all after an earlier version's stamp, and one missed restore. With the real list, etcd would have to apply a write hundreds of stamps after its caller gave it up.
 
 The refusal of stamps costs more than was said. In the simulation, storage nodes were cut off from etcd while 1,800 writers made stamps. With one of three cut off, all 60 writes succeeded. With two, 11 timed out after 5 s, and with three, 26.
-Without those writers none did. Writes went on within a second of the cut's end, and no node objected. `sim.TestBugStoresThatMissEtcdDuringManyWritersStopWrites` is an expected failure.
-The refusal stays, since it keeps the evidence of a loss. A node could keep its old stamp beside the new one. That changes its disk's format, and was not tried.
+Without those writers none did. Writes went on within a second of the cut's end, and no node objected.
 
 The simulations of recoveries, saved records, backups and restores passed with lists of four writers. The changed helper `holds` demands what it did, and asks as a storage node does.
+
+## What the pages brought
+
+Another reviewer attacked the refusal of stamps without a count. A second random model had one node, lists of four writers, and 1,000 runs of 200 steps in which pins were lost or unanswered.
+With stamps of an earlier version it raised no alarm, and without them it noticed all 17,471 restores. The repair's test fails without it.
+
+**Late pins.** A real etcd does apply a write that late. A proxy held a client's bytes until its call had timed out and 1,100 other writes were made. The write landed after them, four times out of four.
+A late pin points at the wrong pages. After an earlier version has set the count back, that is a false alarm, which stops the cluster. Otherwise it can hide a loss: the model missed 88 of 17,521 restores.
+
+A write of a pin now requires that no page has been filed since the node looked. To require the pages' own keys left 2 misses, since a page can be filed and deleted again. So each filing also writes `cluster/turned`.
+The model then missed none of 17,505, and raised no alarm. Tests: `registry.TestALatePinRaisesNoAlarm`, `TestALatePinDoesNotHideALostStamp` and `TestAPinDoesNotLandOnDeletedPages`.
+
+**Writes that waited.** A node that is behind now answers `store.remember` with what it has seen. The server makes sure that the records hold that and the new stamp, moves the node's pin, and calls again.
+The check counts for that one stamp. If four checks do not help, the node must reach etcd itself, as before.
+With one, two or three storage nodes cut off from etcd during 1,800 writers, all 60 writes succeeded, each within 41 ms of simulated time. No node objected after 1,200 more writers and a power cut.
+The model, with such checks arriving late, raised no alarm and noticed all 14,918 restores. Tests: `sim.TestBugStoresThatMissEtcdDuringManyWritersStopWrites` and `registry.TestAServerChecksForANodeThatIsBehind`.
+
+A server of an earlier version makes no such check, so its writes can still wait during an upgrade: `registry.TestBugAnEarlierVersionChecksForNoNode` is an expected failure.
+
+**The upgrade's false alarm.** The name of the `seen` file now ends in `.pinned`. A node whose file lacks that does not object to a missing pin.
+Tests: `registry.TestBugAnUpgradedNodeWithoutARecordObjects`, whose node now says what its disk would, and `store.TestFolderSaysWhetherItsStampWasPinned`.
+
+Cost: one more key with each page, and two more reads with each pin. For a node that is behind, each roll costs its server one more call and a few reads of etcd, and once a page a pin. Speed was not measured.
+Four tests of upgrades from 08f3583 passed on real processes. So did two of them and seven with stray nodes on a build that lists two writers, in which servers made 18 such checks.
+These three fixes have had no second review.
