@@ -65,13 +65,50 @@ and wrote the row through another gateway. When the tablet could be reached, the
 
 **Cost.** A write that has been delayed takes up to one more round trip to its caller for each attempt. Speed was not measured.
 
+**Second review.** Google's Python and Java clients each ran 16 threads of increments on one row for 12 s, through gateways that could not reach the cluster for the first 2 s. That was with the fix in the last section, which pings more.
+None of 5,948 and 4,139 calls failed, and the counters were exact. Go's client ran in the tests below. A batch of 1,500 entries from callers 0.3 s and 1 s away had no entry refused.
+By reading, a failed ping fails only entries that are unsent or were refused. The review broke the fix in one way: a write that was held up on its way to the server was refused, resent without a ping, and undid the later write.
+
 **Tried and failed: the last attempt.** An attempt that has passed its ping can still wait for a silent server, or be on its way, while its caller gives up unheard
-(`bigtable.TestBugAWriteThatWaitsForASilentServerOutlivesAnUnheardCancellation`, an expected failure). A prototype dated the attempt's *wanted* by its last ping, so that the server refused it if another sender
+(`bigtable.TestBugAWriteThatWaitsForASilentServerOutlivesAnUnheardCancellation`). A prototype dated the attempt's *wanted* by its last ping, so that the server refused it if another sender
 had written the row since. It pinged again before it resent. That test then passed 3 of 3 times. But writes share calls, so one caller that was cut off held up the others.
 With 16 writers of one row at two gateways, and 20 more that were cut off in turn, the longest write went from under 50 ms to 4.5 s, and 7 or 8 writes failed in each of three runs.
-By reading, it also misses a later write through the same gateway, which is the same sender. It was dropped. This case is not shown to be impossible: it needs a sender for each caller, and calls that callers do not share.
+By reading, it also misses a later write through the same gateway, which is the same sender. It was dropped. The last section has the fix.
 
 **What cannot be fixed** is the proxy. Assume that the proxy answers pings and adds nothing to a request, and that a stock client's call must succeed at its first attempt.
 The two histories in the second review then give the gateway the same bytes at the same times. The marked test is in fact the second of them, since its caller goes on waiting: it shows that the gateway applies those bytes.
 Two other kinds of evidence were looked for, by reading only. Google's Go client returns a cookie from a refusal in its next attempt, which would pass through a proxy. But it does so only for calls that it repeats, and those leave out
 drops and conditional writes. A mutation may have a `start_time`, but that is optional and by the client's clock, and a drop has none.
+
+## A write that has passed its last ping
+
+**How it showed.** A write waited for a silent server, or was held up for under a second on its way there. Its caller gave up unheard and wrote the row again, through the same gateway or another. The first write undid the second.
+
+**Cause.** A server refuses a write if another sender has written its row since it was last *wanted*. But a gateway was one sender for all its callers, said that a write was wanted whenever it sent it, and resent a refused one at once.
+
+**Fix.** Each call of a gateway's is a sender of its own, and is wanted as of the last ping that all its callers answered (`client/caller.go`). That ping must be later than the reading of the server, and than any refusal. Otherwise there is another.
+Callers still share calls. One that takes over 0.1 s to answer such a ping goes alone from then on, and the others are sent again. One that does not answer waits outside the queue. Within a call, writes are in the order in which they came.
+Servers need no change. Those that ignore *wanted* give no such protection.
+
+Two simpler ways were built and measured. Doing this only for delayed attempts cost little, but a quick write that was held up on its way still undid the later one. Sharing no calls was correct, but 500 writers of one row made 5,560 writes a second, not 32,215.
+
+**Test.** `bigtable.TestBugAWriteThatWaitsForASilentServerOutlivesAnUnheardCancellation` and all four cases of `bigtable.TestBugWritesOnTheirWayFromAGatewayOutliveAnUnheardCancellation` failed 3 of 3 times before.
+`client.TestASharedCallHasAGatewaysWritesInTheOrderInWhichTheyCame` fails without the ordering. `bigtable.TestABusyRowServesNearAndDistantCallersWhileOthersAreCutOff` and
+`client.TestCallersThatAreSlowOrCutOffDoNotHoldUpThoseWhoShareTheirCall` guard the other writers.
+
+**Cost.** A write to a row that has just been written takes another ping and another call, and later writes to the row wait for it. These are single runs of 3 or 4 s, with callers, gateways and the cluster in one process on three cores. No write failed in any.
+
+| writers | rows a second, before | after | longest write, before | after |
+| --- | --- | --- | --- | --- |
+| 64, each of its own rows | 21,683 | 20,917 | 15 ms | 21 ms |
+| 2,000, each of its own rows | 22,606 | 19,973 | 540 ms | 522 ms |
+| 1 of one row | 2,028 | 1,170 | 6 ms | 3 ms |
+| 16 of one row | 17,476 | 7,805 | 11 ms | 14 ms |
+| 500 of one row, at two gateways | 38,821 | 27,304 | 33 ms | 45 ms |
+| 500 that increment one row | 17,262 | 3,900 | 118 ms | 327 ms |
+| 16 of one row, beside one that is 0.3 s away | 15,105 | 5,035 | 64 ms | 748 ms |
+| 16 of one row at two gateways, beside 20 connections that are cut off in turn | 7,793 | 1,918 | 13 ms | 423 ms |
+| 48 with batches of 20,000 new rows | 1,270,005 | 990,395 | 1.1 s | 1.7 s |
+| 16 with batches that overlap, beside four that are 0.7 s away | 840,103 | 204,527 | 69 ms | 2.8 s |
+
+In the last, the longest batch of a distant caller went from 2.1 s to 6.3 s. This fix has had no second review.

@@ -1,17 +1,23 @@
 package bigtable
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
 	"reflect"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/terntables/tern/internal/clustertest"
 	"github.com/terntables/tern/internal/late"
@@ -83,11 +89,9 @@ func TestBugAWriteThatWaitedInAGatewayOutlivesAnUnheardCancellation(t *testing.T
 	}
 }
 
-// What is left of that. The write has passed its last ping, and waits for a server that is silent.
+// The write has passed its last ping, and waits for a server that is silent.
 func TestBugAWriteThatWaitsForASilentServerOutlivesAnUnheardCancellation(t *testing.T) {
-	if testkit.KnownBug(t, 40) {
-		return
-	}
+	t.Parallel()
 	const key = "truck-7"
 	seeds := clustertest.Start(t, clustertest.Options{}).Seeds()
 	table := serve(t, seeds).create(t, "t")
@@ -109,5 +113,153 @@ func TestBugAWriteThatWaitsForASilentServerOutlivesAnUnheardCancellation(t *test
 		if len(must(table.ReadRow(t.Context(), key))(t)) == 0 {
 			t.Fatal("the delete that was given up has taken the row")
 		}
+	}
+}
+
+// hookedNetwork calls before ahead of each write to a connection.
+type hookedNetwork struct {
+	rpc.TCP
+	before func([]byte)
+}
+
+func (n hookedNetwork) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	c, err := n.TCP.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return hookedConn{c, n.before}, nil
+}
+
+type hookedConn struct {
+	net.Conn
+	before func([]byte)
+}
+
+func (c hookedConn) Write(p []byte) (int, error) {
+	c.before(p)
+	return c.Conn.Write(p)
+}
+
+// The writes have left the gateway, some in shared calls, and are held up for less than an attempt lasts.
+func TestBugWritesOnTheirWayFromAGatewayOutliveAnUnheardCancellation(t *testing.T) {
+	const rows, mark = 24, "held-up"
+	seeds := clustertest.Start(t, clustertest.Options{}).Seeds()
+	other := serve(t, seeds)
+	deleteRow := []*pb.Mutation{
+		{Mutation: &pb.Mutation_DeleteFromColumn_{DeleteFromColumn: &pb.Mutation_DeleteFromColumn{FamilyName: "f", ColumnQualifier: []byte(mark)}}},
+		{Mutation: &pb.Mutation_DeleteFromRow_{DeleteFromRow: &pb.Mutation_DeleteFromRow{}}},
+	}
+	for _, name := range []string{"plain-same", "plain-other", "conditional-same", "conditional-other"} {
+		t.Run(name, func(t *testing.T) {
+			held, release := make(chan struct{}), make(chan struct{})
+			hold, letGo := sync.OnceFunc(func() { close(held) }), sync.OnceFunc(func() { close(release) })
+			gateway := serveOver(t, hookedNetwork{before: func(p []byte) {
+				if bytes.Contains(p, []byte(mark)) {
+					hold()
+					<-release
+				}
+			}}, seeds)
+			table := other.create(t, name)
+			if fill(t, gateway.data.Open(name), "first"); strings.HasSuffix(name, "same") {
+				table = gateway.data.Open(name)
+			}
+			outer := &holdingNetwork{method: "no call has this", thenMute: true}
+			cutOff := dial(t, gateway.conn.Target(), grpc.WithContextDialer(outer.Dial))
+
+			ctx, cancel := context.WithCancel(t.Context())
+			var calls sync.WaitGroup
+			var keys []string
+			for i := range rows {
+				keys = append(keys, fmt.Sprint("truck-", i))
+				key := []byte(keys[i])
+				calls.Go(func() {
+					if strings.HasPrefix(name, "plain") {
+						_, _ = cutOff.rawData.MutateRow(ctx, &pb.MutateRowRequest{TableName: fullName(name), RowKey: key, Mutations: deleteRow})
+					} else {
+						_, _ = cutOff.rawData.CheckAndMutateRow(ctx, &pb.CheckAndMutateRowRequest{TableName: fullName(name), RowKey: key, TrueMutations: deleteRow})
+					}
+				})
+			}
+			<-held
+			time.Sleep(50 * time.Millisecond)
+			outer.struck.Store(true)
+			cancel()
+			calls.Wait()
+			time.AfterFunc(500*time.Millisecond, letGo) // The later writes may share a call with one that is held up.
+			fill(t, table, keys...)
+			letGo()
+			time.Sleep(400 * time.Millisecond)
+			for _, key := range keys {
+				if len(must(table.ReadRow(t.Context(), key))(t)) == 0 {
+					t.Errorf("a delete that was given up has taken %s", key)
+				}
+			}
+		})
+	}
+}
+
+// Each write to a busy row is refused and sent again. None may be applied twice, or be kept out by the others.
+func TestABusyRowServesNearAndDistantCallersWhileOthersAreCutOff(t *testing.T) {
+	u, key := serveCluster(t), []byte("busy")
+	u.create(t, "t")
+	var increments atomic.Int64
+	increment := func(ctx context.Context, u *user, by int64) (int64, error) {
+		reply, err := u.rawData.ReadModifyWriteRow(ctx, &pb.ReadModifyWriteRowRequest{TableName: fullName("t"), RowKey: key, Rules: []*pb.ReadModifyWriteRule{
+			{FamilyName: "f", ColumnQualifier: []byte("n"), Rule: &pb.ReadModifyWriteRule_IncrementAmount{IncrementAmount: by}},
+		}})
+		if err != nil {
+			return 0, err
+		}
+		increments.Add(by)
+		return int64(binary.BigEndian.Uint64(reply.Row.Families[0].Columns[0].Cells[0].Value)), nil
+	}
+	write := func(ctx context.Context, u *user, plain bool) error {
+		if !plain {
+			return errorOf(increment(ctx, u, 1))
+		}
+		return errorOf(u.rawData.MutateRow(ctx, &pb.MutateRowRequest{TableName: fullName("t"), RowKey: key, Mutations: []*pb.Mutation{
+			{Mutation: &pb.Mutation_SetCell_{SetCell: &pb.Mutation_SetCell{FamilyName: "f", ColumnQualifier: []byte("q"), TimestampMicros: 1000}}},
+		}}))
+	}
+	mustWrite := func(u *user, plain bool) {
+		err := write(t.Context(), u, plain)
+		if status.Code(err) == codes.Aborted && strings.Contains(err.Error(), "stood still") { // On a starved machine.
+			return
+		} else if err != nil {
+			t.Error(err)
+		}
+	}
+
+	busy, stop := context.WithCancel(t.Context())
+	var near, distant sync.WaitGroup
+	for i := range 16 {
+		near.Go(func() {
+			for busy.Err() == nil {
+				mustWrite(u, i%4 != 0)
+			}
+		})
+	}
+	for i := range 2 {
+		slow := dial(t, u.conn.Target(), grpc.WithContextDialer(hookedNetwork{before: func([]byte) { time.Sleep(150 * time.Millisecond) }}.Dial))
+		distant.Go(func() { mustWrite(slow, i == 0) })
+	}
+	for range 5 {
+		network := &holdingNetwork{method: "no call has this", thenMute: true}
+		cutOff := dial(t, u.conn.Target(), grpc.WithContextDialer(network.Dial))
+		for range 4 {
+			near.Go(func() {
+				for busy.Err() == nil {
+					_ = write(busy, cutOff, true)
+				}
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		network.struck.Store(true)
+	}
+	distant.Wait()
+	stop()
+	near.Wait()
+	if got := must(increment(t.Context(), u, 0))(t); got != increments.Load() {
+		t.Errorf("the counter is %d after %d increments", got, increments.Load())
 	}
 }

@@ -45,9 +45,13 @@ func (c *call) run() {
 	}
 	r := requests.Get().(*request)
 	row := r.encode(c.parts)
+	var behalf behalf
+	for _, p := range c.parts {
+		behalf.add(p.write.caller)
+	}
 	c.mu.Unlock()
 
-	failures, attempt, err := c.send(ctx, r, row)
+	failures, attempt, err := c.send(ctx, r, row, behalf.of(c.begin))
 	if c.bytes <= maxPartBytes {
 		requests.Put(r)
 	}
@@ -166,8 +170,8 @@ func (r *request) copyCells(parts []*part) *block.Block {
 
 // send makes the call, and sends again at once the entries whose refusal has given them a place.
 // If it returns both failures and an error, the error is that of some entries, and is among the failures.
-func (c *call) send(ctx context.Context, r *request, row []byte) ([]error, *late.Attempt, error) {
-	failures, attempt, err := c.sendOnce(ctx, r, row, c.begin)
+func (c *call) send(ctx context.Context, r *request, row []byte, begin begin) ([]error, *late.Attempt, error) {
+	failures, attempt, err := c.sendOnce(ctx, r, row, begin)
 	for resumes := 0; err == nil && resumes < resumesAtOnce; resumes++ {
 		var only []int
 		for i, failure := range failures {
@@ -180,7 +184,7 @@ func (c *call) send(ctx context.Context, r *request, row []byte) ([]error, *late
 		}
 		var again []error
 		r.keepOnly(only)
-		again, attempt, err = c.sendOnce(ctx, r, row, resuming(c.begin, attempt, late.PlaceOf(failures[only[0]])))
+		again, attempt, err = c.sendOnce(ctx, r, row, resuming(begin, attempt, late.PlaceOf(failures[only[0]])))
 		for _, i := range only {
 			failures[i] = err
 			if again != nil {

@@ -37,22 +37,6 @@ func promptness(ctx context.Context) *prompt {
 	return p
 }
 
-type callerKey struct{}
-
-// WithCaller returns a context for a gateway's write, which is sent each time only if callerWaits has just succeeded. Otherwise
-// a write that has waited for its tablet could land long after its caller has given up unheard. The errors of callerWaits are refusals.
-func WithCaller(ctx context.Context, callerWaits func(context.Context) error) context.Context {
-	return context.WithValue(ctx, callerKey{}, callerWaits)
-}
-
-// checkCaller returns nil unless ctx is from WithCaller.
-func checkCaller(ctx context.Context) error {
-	if callerWaits, ok := ctx.Value(callerKey{}).(func(context.Context) error); ok {
-		return callerWaits(ctx)
-	}
-	return nil
-}
-
 // begin makes the terms of an attempt, or refuses to.
 type begin func(*late.Sender, *late.Heard) (*late.Attempt, error)
 
@@ -127,8 +111,10 @@ func (c *Client) renewer(addr string) late.Renewer {
 func sendOwnChange[Request, Reply any](
 	ctx context.Context, c *Client, addr string, method rpc.Method[Request, Reply], request Request, hopeless judge,
 ) (*Reply, error) {
+	var behalf behalf
+	behalf.add(callerOf(ctx))
 	reply, attempt, err := sendChange(ctx, c, addr, method, &request, hopeless,
-		func(s *late.Sender, h *late.Heard) (*late.Attempt, error) { return s.Begin(h, 0, ctx) })
+		behalf.of(func(s *late.Sender, h *late.Heard) (*late.Attempt, error) { return s.Begin(h, 0, ctx) }))
 	c.outlast(ctx, addr, attempt, err)
 	return reply, err
 }

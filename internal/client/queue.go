@@ -141,6 +141,9 @@ func (q *queue) take() *call {
 		if len(c.parts) > 0 && (c.parts[0].bytes >= fullBytes || p.bytes >= fullBytes || c.bytes >= maxSharedBytes) {
 			return false
 		}
+		if len(c.parts) > 0 && (c.parts[0].write.caller.isAlone() || p.write.caller.isAlone()) {
+			return false
+		}
 		if several && p.bytes < fullBytes && !stamped.addAll(p.stamped) {
 			return false
 		}
@@ -149,6 +152,8 @@ func (q *queue) take() *call {
 		p.call = c
 		return true
 	})
+	// A write that was given up unheard may have been queued behind a later one, and must not undo it.
+	slices.SortStableFunc(c.parts, func(a, b *part) int { return a.write.caller.firstAsked().Compare(b.write.caller.firstAsked()) })
 	q.waitingBytes -= c.bytes
 	q.calls++
 	q.callBytes += c.bytes

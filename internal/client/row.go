@@ -58,7 +58,7 @@ func toOwner[Request, Reply any](
 		if err := t.callOffDrops(ctx, m, 1, func(int) []byte { return row }); err != nil {
 			return err
 		}
-		if err := checkCaller(ctx); err != nil {
+		if err := callerOf(ctx).check(); err != nil {
 			return err
 		}
 		server := tablet.Server

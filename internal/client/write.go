@@ -55,6 +55,7 @@ func (t *Table) WriteWith(ctx context.Context, cells *block.Block, entries []int
 	if w.made = Now(); options.Relayed {
 		w.made = unknownMoment()
 	}
+	w.caller = callerOf(ctx)
 	w.admit(entries)
 	w.run()
 	return w.failures
@@ -100,6 +101,7 @@ func (t *Table) Wait(ctx context.Context, p *Pacer, refusal error) error {
 type write struct {
 	table   *Table
 	ctx     context.Context
+	caller  *caller // Nil unless it is a gateway's.
 	cells   *block.Block
 	options WriteOptions
 	entries int
@@ -131,7 +133,7 @@ type entry struct {
 var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Server]*part{}} }}
 
 func (w *write) release() {
-	w.table, w.ctx, w.cells, w.wake = nil, nil, nil, nil
+	w.table, w.ctx, w.caller, w.cells, w.wake = nil, nil, nil, nil, nil
 	w.refusal, w.retry, w.failures = nil, retry{}, nil
 	w.options = WriteOptions{}
 	if cap(w.pending) <= cell.MaxMutations {
@@ -290,7 +292,7 @@ func (w *write) attempt() (refusal error) {
 		return err
 	}
 	if slices.ContainsFunc(w.servers, func(s *locate.Server) bool { return s != nil }) {
-		if err := checkCaller(w.ctx); err != nil {
+		if err := w.caller.check(); err != nil {
 			return err
 		}
 	}

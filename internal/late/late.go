@@ -55,6 +55,7 @@ type Terms struct {
 	// A sender that is killed calls nothing off, so the change must not undo a write that was made later than this.
 	Wanted time.Duration `cbor:"7,keyasint,omitempty"`
 	// Sender is random, and the same in all of a client's attempts at one address. Those need no Wanted to keep their order.
+	// A gateway has one for each caller, or for each call that callers share.
 	Sender uint64 `cbor:"8,keyasint,omitempty"`
 	// Place, unless it is zero, is from the refusal of an earlier attempt of the same request. See Queue.
 	Place time.Duration `cbor:"9,keyasint,omitempty"`

@@ -189,6 +189,14 @@ func PlaceOf(err error) time.Duration {
 	return errs.From(err).Place
 }
 
+// At returns when the reading came.
+func (h *Heard) At() time.Time { return h.at }
+
+// OnBehalf makes the attempt that of another sender, which was last known to be waiting at a time. That must not be before its reading came.
+func (a *Attempt) OnBehalf(sender uint64, wanted time.Time) {
+	a.Sender, a.Wanted = sender, a.heard.wantedAt(wanted)
+}
+
 // Resume makes the attempt take the place that an earlier one of the same request was given. It reports false if that was by another process.
 func (a *Attempt) Resume(earlier *Attempt, place time.Duration) bool {
 	if a.Life != earlier.Life {

@@ -19,8 +19,6 @@ const (
 	pingPatience = 30 * time.Second
 	pingBytes    = 8
 	pingMark     = 0x7465726e // The first half of our pings. The second counts them.
-	// answerLife is how long an answer to a ping lets a write be sent. A write that meets no delay needs only one.
-	answerLife = 100 * time.Millisecond
 	// aheadOfPingBytes is what a caller may have queued before its answer. One that takes longer than those has stalled.
 	aheadOfPingBytes = 8 << 20
 )
@@ -34,21 +32,6 @@ func CallerWaits(ctx context.Context) error {
 		defer c.caller.Arrived()
 	}
 	return pingCaller(ctx)
-}
-
-// callerStillWaits returns the check for each attempt at a write whose caller has just answered a ping. It is for one goroutine.
-func callerStillWaits() func(context.Context) error {
-	answered := time.Now()
-	return func(ctx context.Context) error {
-		if time.Since(answered) < answerLife {
-			return nil
-		}
-		if err := pingCaller(ctx); err != nil {
-			return err
-		}
-		answered = time.Now()
-		return nil
-	}
 }
 
 func pingCaller(ctx context.Context) error {

@@ -44,12 +44,13 @@ func ReplyTime(deadline time.Time) time.Duration { return min(time.Until(deadlin
 func WriteContext(ctx context.Context) (_ context.Context, end func(), _ error) {
 	c := ctx.Value(callKey{}).(*call)
 	ctx, release := context.WithTimeout(ctx, Patience(ctx))
+	asked := time.Now()
 	if err := CallerWaits(ctx); err != nil {
 		release()
 		return nil, nil, err
 	}
 	ctx, stop := c.yielding(ctx)
-	return client.WithCaller(client.WithPatience(ctx), callerStillWaits()), func() { stop(); release() }, nil
+	return client.WithCaller(client.WithPatience(ctx), asked, pingCaller), func() { stop(); release() }, nil
 }
 
 // Crowds reports whether a call holds room for a large request, while others wait for such room.
