@@ -95,3 +95,18 @@ The expected failure returns 6.4 s late. A limit would shut out any link that is
 
 Two ways to end the wait sooner were rejected without being built. A reset may come from a proxy that still holds the request. An answer from another process at the node's address does not show that the first has ended,
 since the address may have moved to another machine.
+
+### Second review of that fix
+
+**It broke slow changes with near deadlines.** A change that took 2 s on its way, with a deadline of 3 s, never got through, however often it was tried. Before, it learnt from those that had run out.
+`sim.TestBugSlowChangesWithNearDeadlinesNeverGetThrough` failed in all six cases with the fix, and passed with the sender as it was before.
+
+**Repair.** The sender remembers how long the last attempt that ran out took, and what it earned. A change gets that time if its deadline is nearer than three such attempts, or more after a longer delay.
+A first repair allowed for three only. Then none of 16 appends of 150 kB at 6 kB/s landed within 100 s, against 10 before. `late.TestBugASlowChangeLearnsNothingFromThoseBeforeIt` has delays of up to 25 s.
+
+**Cost.** For 10 s or more after a stall, a cancelled call with so near a deadline can again wait long, though never past that deadline. Calls with no deadline keep the gain.
+
+**What else ran.** Puts, appends and bulk writers ran in the simulation over two thin links, a distant one and one that held packets at random, with deadlines of 4 to 200 s. Of 16 calls in each of 96 cases,
+as many landed with the repair as with the old sender, except on the random link: there six cases differed, by up to four either way.
+The 50 tests of late attempts, killed senders, drops, gateways' renewals and full disks passed three times each, and the new one 50 times. No new attack on gateways' drops was written, and no real processes ran.
+`late.TestBugRefusalsWithTimeToSpareMakeAttemptsLonger` is as strict as before: it fails if its fix is taken out.

@@ -52,3 +52,32 @@ func TestBugOneChangeThatRunsOutMakesAllAttemptsLong(t *testing.T) {
 		})
 	}
 }
+
+// B123. Changes that all take as long, and have deadlines, must go on getting through, though the node answers others promptly.
+func TestBugASlowChangeLearnsNothingFromThoseBeforeIt(t *testing.T) {
+	for _, delay := range []time.Duration{2 * time.Second, 5 * time.Second, 10 * time.Second, 25 * time.Second} {
+		for _, limit := range []time.Duration{3 * delay / 2, 5 * delay / 2, 7 * delay / 2, 9 * delay / 2} {
+			synctest.Test(t, func(t *testing.T) {
+				g, s := newGuard(), new(Sender)
+				lands := func(ctx context.Context) bool {
+					for ctx = WithNeed(ctx); ; {
+						a := attempt(ctx, t, s, g)
+						if time.Sleep(delay); ctx.Err() != nil {
+							return false
+						} else if !a.RanOut() {
+							return true
+						}
+						a.End(g.Check(&a.Terms, 0))
+					}
+				}
+				lands(t.Context())
+				attempt(t.Context(), t, s, g).End(nil)
+				ctx, cancel := context.WithTimeout(t.Context(), limit)
+				defer cancel()
+				if !lands(ctx) {
+					t.Errorf("a change that takes %v did not land within %v", delay, limit)
+				}
+			})
+		}
+	}
+}

@@ -3,6 +3,7 @@ package late
 import (
 	"context"
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,8 @@ type Sender struct {
 
 	extra     time.Duration // What attempts get besides the window, until extraEnds.
 	extraEnds time.Time
+	// Of the last attempt that ran out: how long it took, and the extra time that it earned. No prompt answer takes those back.
+	took, earned time.Duration
 }
 
 // Heard is a reading, and when it came.
@@ -120,7 +123,11 @@ type Attempt struct {
 func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attempt, error) {
 	a := &Attempt{sender: s, heard: h, began: time.Now()} // Before the permits, so that a pause after them counts.
 	a.needs = make([]*need, 0, len(callers))
+	var deadline time.Time // The first of them, if any has one.
 	for _, ctx := range callers {
+		if d, ok := ctx.Deadline(); ok && (deadline.IsZero() || d.Before(deadline)) {
+			deadline = d
+		}
 		if n, ok := ctx.Value(needKey{}).(*need); ok {
 			a.needs, a.extra = append(a.needs, n), max(a.extra, time.Duration(n.extra.Load()))
 		}
@@ -135,9 +142,16 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 		if h.took <= prompt && bytes <= smallBytes { // The link is quick, so others ran out by their size or inside the node.
 			shared = min(shared, firstExtra)
 		}
+		// A change that is as slow would be sent once for each doubling, and its deadline may leave no time for that.
+		if sends := max(3, bits.Len(uint(s.earned/window))); !deadline.IsZero() && deadline.Sub(a.began) < time.Duration(sends)*s.took {
+			shared = s.earned
+		}
 		a.extra = max(a.extra, shared)
 	}
 	a.ends = a.began.Add(window + a.extra + time.Duration(bytes)*time.Second/slowBytes)
+	if !deadline.IsZero() && deadline.Before(a.ends) {
+		a.ends = deadline
+	}
 	for name, life := range s.abandoned {
 		if a.settles = append(a.settles, name); life == h.Life {
 			a.CalledOff = append(a.CalledOff, name)
@@ -145,9 +159,6 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 	}
 	s.mu.Unlock()
 	for _, ctx := range callers {
-		if deadline, ok := ctx.Deadline(); ok && deadline.Before(a.ends) {
-			a.ends = deadline
-		}
 		gateway, err := Permitted(ctx)
 		if err != nil {
 			return nil, err
@@ -210,6 +221,7 @@ func (a *Attempt) End(err error) {
 			if a.extra == 0 {
 				s.extra = min(s.extra, firstExtra)
 			}
+			s.took, s.earned = took, s.extra
 			for _, n := range a.needs {
 				n.raise(s.extra)
 			}

@@ -249,3 +249,26 @@ func (c overtakenConn) Write(frame []byte) (int, error) {
 	time.AfterFunc(c.by.delay, func() { _, _ = c.Conn.Write(held) })
 	return len(frame), nil
 }
+
+// Each change takes so long on its way that its deadline leaves no time to send it again. So it must learn from those before it.
+func TestBugSlowChangesWithNearDeadlinesNeverGetThrough(t *testing.T) {
+	for name, change := range lateChanges {
+		for _, delay := range []time.Duration{2 * time.Second, 5 * time.Second} {
+			t.Run(fmt.Sprint(name, " ", delay), func(t *testing.T) {
+				onStage(t, calm(), func(st *stage) {
+					client := st.through("slow client", func(n rpc.Network) rpc.Network { return overtaken{n, []byte("held"), delay} })
+					defer client.Close()
+					table := client.Table(notes)
+					var err error
+					for range 4 {
+						st.must(table.Apply(st.within(serviceLimit), []byte("a0"), note("prompt")))
+						if err = change(st.within(delay*3/2), table); err == nil {
+							break
+						}
+					}
+					st.must(err)
+				})
+			})
+		}
+	}
+}
