@@ -103,3 +103,9 @@ Step `bugs` also hid skipped subtests, and now prints them.
 | the limit on patterns, etcd's format of leases, a fuzzer's filter that compiles | `test`. None skipped when tried |
 | a run without `-short` | `accidents` |
 | a run without the detector | `test` |
+
+## Review of running every scenario
+
+No limit became looser, and no test stopped running. The limit on idle goroutines is 200 as before without the detector, now for 1,000 tablets with it too.
+The step `race` was run with stand-in programs, for `sim` and for `clustertest`. It failed when one test failed, failed late, exited as the detector does or was killed, and when the build or the listing failed.
+The 16 tests that the simulation had then gained since 08f3583 passed under the detector on shared cores. `TestManyWritersRaiseNoAlarm` took 41 s, and no other over 11 s. The whole step was not run in this review.

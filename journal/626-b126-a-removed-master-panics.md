@@ -35,3 +35,6 @@ The load was puts, reads, leases, compactions, a watch, a call without its reque
 - In six of those ten removals, the member answered the call that removed it with "server stopped".
 
 The fix's own test passed 50 of 50 times, and 50 of 50 with `-race`. TLS, and calls made inside the process, were not tried.
+
+The check's reading of logs was tried on the output of real crashes: a nil pointer, panics with no text and with two lines, one among busy loggers, a stack overflow, a fatal unlock, SIGABRT and SIGSEGV. It found each,
+and nothing in the 13 logs of a run without a crash. It misses a panic that follows half a line, and one that an HTTP server recovers from.
