@@ -383,3 +383,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [628](628-b128-a-compaction-never-gets-its-turn.md) B128: a compaction never gets its turn at a tablet that keeps merging
 - [629](629-b129-a-stopping-receiver-delays-a-move.md) B129: a receiver that stops keeps a tablet from moving for a second
 - [630](630-b130-a-write-met-a-closing-connection.md) B130: a write met a stopping server's closing connection
+- [631](631-b131-a-move-on-full-disks-stops-reads.md) B131: a tablet that moves while others fill the disks cannot be read
