@@ -175,4 +175,26 @@ That etcd took 3,185 such reports a second from 600 callers. With 400 nodes, a n
 By reading, so is one whose report meets a roll: etcd takes none for a segment that it does not list yet. For the first, the argument above stands.
 A witness on a fourth storage node would need no etcd, but a cluster of three has none. It needs a new call and a new file, and was not tried.
 
-This change has had no second review.
+## Second review of the third witness
+
+**Writes stalled in large clusters.** The simulation was given records of more storage nodes, and one of the three real ones was paused. At the pace for 400 nodes a write waited up to 676 ms.
+At that for 1,000 it waited 1.5 s, also during a split, and 3.0 s during a merge, which took 15.6 s. The pause between a log's calls is now 250 ms at most.
+The longest write through a split, a move, a merge or a drop then took 323 ms at either size. `sim.TestAPausedNodeStallsNoWriteInALargeCluster` fails without that, and passed 50 times with it.
+
+**Cost.** The figures above for 400 nodes no longer hold. While a third of them are down, 600 busy logs call 2,400 times a second, by calculation, and a lone writer makes four writes a second.
+
+**The load on etcd.** Callers made the two reads and the transaction of a report, with its limit of 250 ms and a rest after a failure. Three real members ran in their process, with seven watchers.
+These are single runs of 20 s. No renewal of a 5 s lease failed, so no further bound was added. Rolls and recoveries were not run under this load: the last column stands for one of their steps.
+
+| callers | pause, ms | cores | reports made a second | longest renewal, ms | longest other transaction, ms |
+| --- | --- | --- | --- | --- | --- |
+| 600 | 99 | 4 | 5,157 | 37 | 66 |
+| 600 | 99 | 1 | 680 | 151 | 201 |
+| 1,500 | 250 | 1 | 264 | 111 | 110 |
+
+On one core, many reports ran out of time. Their writes would go without a witness, which is the case that is left.
+
+**What held.** Forty simulated power cuts came at random moments under load, while one node's syncs lagged, and one node stayed away after each. None lost an increment or stopped the recovery.
+So did 24 random schedules, and the tests of `wal` with the race detector. Reading found no missed wake-up, and no record that is acknowledged on fewer than two copies of each open segment.
+
+**The changed tests.** `sim.TestBugAWholeDiskUndoesItsLastSyncs` has the same steps as before, and fails if the writer asks for no witness. The planted bug "acknowledge after one copy" makes the same code as before, and is still caught.

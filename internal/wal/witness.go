@@ -17,8 +17,10 @@ const (
 	thirdCopyWait = 10 * time.Millisecond
 	// witnessTimeout is how long the registry has. If it fails, it is left alone for a progressPause.
 	witnessTimeout = 250 * time.Millisecond
-	// A log calls at most every witnessPerStore for each storage node: 600 servers beside 400 nodes do so 1,000 times a second.
-	witnessPerStore = progressPerStore / 10
+	// A log calls at most every witnessPerStore for each storage node, up to longestWitnessPause: 600 servers beside 400 nodes
+	// do so 2,400 times a second. Writes wait out that pause, some of them twice, and must not stall for a second.
+	witnessPerStore     = progressPerStore / 10
+	longestWitnessPause = 250 * time.Millisecond
 )
 
 func (l *link) onTwo() int64 { return l.quorum(func(r *replica) int64 { return r.synced }) }
@@ -46,7 +48,7 @@ func (w *Writer) callWitness() {
 		case <-w.ctx.Done():
 			return
 		}
-		wait := witnessPerStore*time.Duration(len(w.config.Files.View().Nodes)) - time.Since(called)
+		wait := min(witnessPerStore*time.Duration(len(w.config.Files.View().Nodes)), longestWitnessPause) - time.Since(called)
 		w.mu.Lock()
 		goal := w.Last()
 		if w.least(func(l *link) int64 { return int64(l.count((*replica).responsive)) }) == registry.Copies {
