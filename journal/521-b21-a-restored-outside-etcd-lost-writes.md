@@ -128,4 +128,22 @@ Tests: `registry.TestBugAnUpgradedNodeWithoutARecordObjects`, whose node now say
 
 Cost: one more key with each page, and two more reads with each pin. For a node that is behind, each roll costs its server one more call and a few reads of etcd, and once a page a pin. Speed was not measured.
 Four tests of upgrades from 08f3583 passed on real processes. So did two of them and seven with stray nodes on a build that lists two writers, in which servers made 18 such checks.
-These three fixes have had no second review.
+
+### Second review of those three fixes
+
+A third random model had one node, lists of four writers, and 1,000 runs of 250 steps for each of three settings. Many servers handed on stamps at once, and some stopped halfway.
+Stamps, restores and an earlier version's stamps came between any two steps of a check, and between its calls to etcd. Without a restore it raised no alarm.
+
+**A late check hid a loss,** in 6 of 453 restores. A server had the node's answer from before the restore, and the node had since taken a stamp that was lost. The server then moved the pin past that stamp's page.
+A check now pins the page of the server's own stamp, and fails if the list has forgotten that stamp. The model then missed none of 435. Test: `registry.TestALateCheckDoesNotHideALostStamp`.
+Cost: if about 500 writers come between a stamp and its check, the node must reach etcd itself, or the roll begins again.
+
+**Left open.** A restore can come after a change, and before its stamp has reached a storage node. If the snapshot lacks no stamp that a node has, the change is acknowledged and no node objects.
+The node that made the change must run through the restore. `registry.TestBugARestoreBetweenAChangeAndItsStamp` is an expected failure. A lost write was not shown on a whole cluster.
+Tried: a node refuses a stamp that its latest list excludes. The model then missed 109 of 146 such restores, against 177 of 214. Nor can that help if the stamp is made after the restore. It was not kept.
+Also, once an earlier version has set the count of pages back below a node's pin, no server checks for that node. So the writes of upgraded servers can wait too.
+
+In the simulation, 600 writers made 4,800 stamps in about 10 s, while none, two or three storage nodes missed etcd. All 40 writes succeeded each time, within 41 ms, and no node objected after a power cut.
+Upgrades from 54a231f, 7b6468c and 08f3583 passed on real processes, but for tests that are written for another of those versions. Storage nodes also went back to 7b6468c and to 08f3583, and forward again, before a power cut.
+7b6468c leaves a second `seen` file behind, and the later one counts. The mark is written by one rename. No kill was aimed at that.
+The tests of each fix fail without it. `holds` demands what it did, and the test that sets `Unpinned` fails if that is ignored.

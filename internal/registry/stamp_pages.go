@@ -70,7 +70,7 @@ func (f *Follower) pin(ctx context.Context, s *standing, masters Identity) error
 	page, revision, err := f.raw.pinOf(ctx, f.Name, masters.Generation)
 	if err == nil && page != want {
 		s.pinned.page = min(page, want) // The write may land unanswered.
-		err = f.raw.movePin(kv.Unchecked(ctx), masters, kv.Unchanged{Key: key, Revision: revision})
+		err = f.raw.movePin(kv.Unchecked(ctx), masters, kv.Unchanged{Key: key, Revision: revision}, want)
 	}
 	if err == nil {
 		s.pinned.page, s.pinned.stamp = want, int64(masters.Stamp)
@@ -96,15 +96,18 @@ func (r *Registry) CheckFor(ctx context.Context, node string, seen, stamp timeli
 		return errs.New(errs.NotServing, "the masters' records do not continue what %s has seen", node)
 	case masters.Quiet.Page < max(page, stamp.Quiet.Page): // The node counts on its pin, so no other may move it back.
 		return errs.New(errs.Busy, "the count of pages of stamps has gone back")
-	case masters.Quiet.Page == page:
+	case masters.Quiet.Forgets(stamp):
+		return errs.New(errs.Busy, "the stamp is too old to be checked")
+	case stamp.Quiet.Page <= page:
 		return nil
 	}
-	return r.movePin(ctx, masters, kv.Unchanged{Key: pinsPrefix + node, Revision: revision})
+	// No further than the stamp, which the records hold. The node may have taken a lost one since it answered.
+	return r.movePin(ctx, masters, kv.Unchanged{Key: pinsPrefix + node, Revision: revision}, stamp.Quiet.Page)
 }
 
-// movePin pins the page that the masters were filling. The write may land late, or in records that have been restored
+// movePin pins the page that the masters were filling, or the one before. The write may land late, or in records that have been restored
 // meanwhile. So it requires that the last page to be filed is still the same.
-func (r *Registry) movePin(ctx context.Context, masters Identity, old kv.Unchanged) error {
+func (r *Registry) movePin(ctx context.Context, masters Identity, old kv.Unchanged, page uint64) error {
 	want := masters.Quiet
 	turned, err := r.kv.Get(ctx, turnedKey)
 	if err != nil {
@@ -116,7 +119,7 @@ func (r *Registry) movePin(ctx context.Context, masters Identity, old kv.Unchang
 		return err
 	}
 	if now := quietOf(stamp); now.Page == want.Page && now.Filed == want.Filed {
-		if revision, err := r.kv.Txn(ctx, conditions, put(old.Key, pin{masters.Generation, want.Page})); err != nil || revision != 0 {
+		if revision, err := r.kv.Txn(ctx, conditions, put(old.Key, pin{masters.Generation, page})); err != nil || revision != 0 {
 			return err
 		}
 	}

@@ -381,3 +381,42 @@ func TestAServerChecksForANodeThatIsBehind(t *testing.T) {
 		}
 	}
 }
+
+// B21: a server has a node's answer from before a restore, and checks after it. The node has taken a lost stamp meanwhile.
+func TestALateCheckDoesNotHideALostStamp(t *testing.T) {
+	manyStamps(t)
+	r := stamper(t)
+	ask := newStore(t, r, "store")
+	turnPages(t, r, 1)
+	stampAfterRestarts(t, r, timeline.RecentWriters-10)
+	kept, snapshot, lost := mustStamp(t, r), recordsOf(r).Clone(), stampAfterRestarts(t, r, 1)[0]
+	seen := lost
+	seen.Quiet = timeline.Quiet{}
+	restored := joined(t, snapshot, FollowerConfig{Name: "server"})
+	turnPages(t, restored, 1)
+	testkit.Check(t, restored.CheckFor(t.Context(), "store", ask, kept))
+	turnPages(t, restored, 2)
+	if restored.CheckFor(t.Context(), "store", ask, lost) == nil {
+		t.Error("a lost stamp passes, since the list has forgotten it")
+	}
+	if storeOn(t, snapshot, "store", seen).follower.Waiting() == nil {
+		t.Error("a node with a lost stamp follows the records")
+	}
+}
+
+// Also left of B21: the records are restored after a change, and before its stamp. The snapshot lacks no earlier stamp.
+func TestBugARestoreBetweenAChangeAndItsStamp(t *testing.T) {
+	if testkit.KnownBug(t, 21) {
+		return
+	}
+	r := stamper(t)
+	seen, snapshot := newStore(t, r, "store"), recordsOf(r).Clone()
+	_, err := r.kv.Txn(t.Context(), nil, put(root+"change", struct{}{}))
+	testkit.Check(t, err)
+	raiseRevision(t, joined(t, snapshot, FollowerConfig{Name: "another"}), 10000)
+	r.follower.raw.kv, r.follower.required.store = snapshot, snapshot
+	stamp, err := r.Stamp(t.Context())
+	if stamp.Quiet = (timeline.Quiet{}); err == nil && holds(t, r, seen) && holds(t, r, stamp) {
+		t.Error("records without the change pass for having its stamp")
+	}
+}
