@@ -104,7 +104,7 @@ In 51 tests of `test/accidents`, with old folders, recoveries, replaced masters 
 
 One fault was found and repaired. A crash loop added keys without end. On busy cores a comparison took 0.07 s with 10,000 keys, 0.7 s with 100,000, and 2.6 s with 400,000. After 3 s it fails, and the members refuse each other.
 Now a start leaves no lasting key once there are 10,000: `TestBugClaimsGrowWithoutBound`, which failed three times of three without the limit. Later claims are not in the sums, but are still compared as below.
-With that comparison and no lasting keys at all, `TestBugOldMembersUseATermAgainAndClaimLater` passed three times of three. The limit has had no second review.
+With that comparison and no lasting keys at all, `TestBugOldMembersUseATermAgainAndClaimLater` passed three times of three.
 
 ## A hang just after the copies were made
 
@@ -125,7 +125,19 @@ A fifth case has the election. Without its rule it failed three times of three, 
 `TestAMemberThatIsBehindAndSlowToReadItsLogHasNotForked` and `TestAMemberThatIsOnlyBehindHasNotForked` look for false alarms.
 
 Cost: the path `/tern/entries` at the peer port. A member that serves and has missed a claim waits for both logs to be read, from the file that has its last entry.
-For a full file of 64 MB that took 0.6 s on busy cores. This change has had no second review.
+For a full file of 64 MB that took 0.6 s on busy cores.
+
+### Second review of the logs and the limit
+
+No false alarm was found, with three etcd members in one process. In 112 rounds one was cut off, mostly as the leader, with up to 89 writes that it could not commit. The others restarted, and made more claims while their leader changed.
+In eight rounds it came back to a snapshot. Each member's log was compared with the last four claims, before and after it caught up: 13,344 comparisons in all.
+Nor was a fork found in six runs in which one member missed the claims that reached or passed the limit of 10,000, or in two after a recovery and two joins. These trials are not in the repository.
+
+`/tern/entries` gives indexes, terms and SHA-256 sums, and no records. It has the peer port's guards. Its readings had no limit: see [B132](632-b132-readings-of-a-log-piled-up.md).
+The new tests passed five times on busy cores, and six times under the race detector. Without the limit, the rule of the later term, or the claim's index, a test failed in each case.
+
+etcd does not note the applied index of a snapshot. A member that got one after more than 5,000 entries refused writes with "too many requests" until the next entry came through another member.
+That held up two earlier runs of the trial, which wrote only through that member. It has nothing to do with claims. A node's calls go to the members in turn, so its next write should end that; this was not tried in a whole cluster.
 
 ## What is left
 

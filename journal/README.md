@@ -384,3 +384,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [629](629-b129-a-stopping-receiver-delays-a-move.md) B129: a receiver that stops keeps a tablet from moving for a second
 - [630](630-b130-a-write-met-a-closing-connection.md) B130: a write met a stopping server's closing connection
 - [631](631-b131-a-move-on-full-disks-stops-reads.md) B131: a tablet that moves while others fill the disks cannot be read
+- [632](632-b132-readings-of-a-log-piled-up.md) B132: Readings of a master's log piled up

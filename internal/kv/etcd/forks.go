@@ -102,6 +102,7 @@ type forks struct {
 	lacked   map[types.ID]uint64                // The runs whose claims it lacks, or that have another past.
 	verdicts map[memberRun]func() (bool, error) // Whether each has forked from this one.
 	logParts map[uint64]*logPart                // By first index. A reading that outlasts one comparison serves the next.
+	readings int                                // Those that have not ended.
 }
 
 // beginClaims makes the member's claim, if it is to have one, and has it judge the others' from now on.
@@ -365,7 +366,10 @@ func (p *ports) lacks(ctx context.Context, server *etcdserver.EtcdServer, c clai
 func (p *ports) logsConflict(ctx context.Context, server *etcdserver.EtcdServer, other *membership.Member, c claim, from uint64) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	own := p.forks.logFrom(server, from)
+	own, err := p.forks.logFrom(server, from)
+	if err != nil {
+		return false, err
+	}
 	response, err := certs.Get(ctx, p.certs.Node(), hostPort(other.PeerURLs[0]), fmt.Sprint(entriesPath, "?from=", from))
 	if err != nil {
 		return false, err
@@ -388,7 +392,11 @@ func (p *ports) logsConflict(ctx context.Context, server *etcdserver.EtcdServer,
 
 func (f *forks) serveEntries(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer) {
 	from, _ := strconv.ParseUint(request.URL.Query().Get("from"), 10, 64)
-	part := f.logFrom(server, from)
+	part, err := f.logFrom(server, from)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	select {
 	case <-part.read:
 		_ = json.NewEncoder(w).Encode(part.entries)
@@ -397,19 +405,28 @@ func (f *forks) serveEntries(w http.ResponseWriter, request *http.Request, serve
 }
 
 // logFrom begins to read the member's log from an index on, unless it has lately done so.
-func (f *forks) logFrom(server *etcdserver.EtcdServer, from uint64) *logPart {
+func (f *forks) logFrom(server *etcdserver.EtcdServer, from uint64) (*logPart, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if part := f.logParts[from]; part != nil {
-		return part
+		return part, nil
 	}
+	if f.readings >= mostLogParts { // A reading outlives its request, so callers could otherwise queue any number.
+		return nil, errors.New("too many readings of the log are waiting")
+	}
+	f.readings++
 	if f.logParts == nil || len(f.logParts) >= mostLogParts {
 		f.logParts = map[uint64]*logPart{}
 	}
 	part := &logPart{read: make(chan struct{})}
 	f.logParts[from] = part
 	go func() {
-		defer close(part.read)
+		defer func() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.readings--
+			close(part.read)
+		}()
 		if from == 0 || from+2*server.Cfg.SnapshotCount < server.AppliedIndex() { // One that is so far behind is sent a snapshot.
 			return
 		}
@@ -420,7 +437,7 @@ func (f *forks) logFrom(server *etcdserver.EtcdServer, from uint64) *logPart {
 			part.entries = append(part.entries, loggedEntry{Index: entries[i].GetIndex(), Term: entries[i].GetTerm(), Sum: entrySum(entries[i])})
 		}
 	}()
-	return part
+	return part, nil
 }
 
 // pastOf sums up the keys of claims that were made up to a revision, which must be no later than that at which they were read.

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -343,6 +344,30 @@ func TestAMemberThatIsBehindAndSlowToReadItsLogHasNotForked(t *testing.T) {
 	cut(false)
 	c.write(2, 1)
 	c.mustNotBeStuck(1, 2)
+}
+
+// B132: each request for another index left a reading of the log behind, and comparisons then waited for all of those.
+func TestBugReadingsOfTheLogPileUp(t *testing.T) { // Not parallel: it holds up every log of this process.
+	c := newTrio(t)
+	member, other := c.members[0], c.members[1].etcd.Server
+	gone, cancel := context.WithCancel(c.ctx)
+	cancel()
+	const requests = 2000
+	readingLog <- struct{}{}
+	before := runtime.NumGoroutine()
+	for i := range requests {
+		request := httptest.NewRequestWithContext(gone, "GET", fmt.Sprint(entriesPath, "?from=", 100+i), nil)
+		member.ports.forks.serveEntries(httptest.NewRecorder(), request, member.etcd.Server)
+	}
+	left := runtime.NumGoroutine() - before
+	<-readingLog
+	if left > requests/2 {
+		t.Fatalf("%d requests have left %d goroutines", requests, left)
+	}
+	must(t, backoff.Until(c.ctx, func() error { // It answers again.
+		_, err := c.members[1].ports.logsConflict(c.ctx, other, other.Cluster().Member(member.etcd.Server.MemberID()), claim{}, 1)
+		return err
+	}))
 }
 
 // holdUpLogs lets no member of this process read its log for longer than a comparison may take.
