@@ -205,3 +205,21 @@ To wait by the clocks whenever the record cannot be read was tried. The test sti
 Until then the server sees only that its clock has leapt, as a wrong clock does, and a wrong clock must not stop reads.
 
 The upgrade tests from 7b6468c pass on real processes, on three cores. A first run on one busy core failed after four minutes, and its messages were not kept. No attack on the time was run with mixed versions.
+
+## Ninth review
+
+The six fixes above were attacked in the simulation on 2 January 2027. Each of their tests failed 3 times in 3 without them. With them, the new simulation tests passed 30 times, and 3 times with `-race`.
+
+**How it showed.** After a power cut, with no leader, a server whose clock was slow returned expired cells. That happened from 4 s after the last poll, and also if no leader had seen the clocks agree.
+
+**Cause.** Reads wait by an unproven time only as far as the server's clock. It asked the storage nodes whether that was slow only if it was behind the watermark, which is itself late by the outage.
+
+**Fix.** It also asks if its clock is behind the unproven time. And their answer, like its own clock, makes it read the record of the time.
+
+**Test.** `sim.TestBugASlowClockHidesAnOutageWhoseLeaderDies` and `sim.TestBugASlowClockHidesAnOutageThatNoLeaderSawAgreed`. Both cases failed before, and both tests passed 50 times after.
+
+**Cost.** In those cases a server's own right clock no longer ends the wait while most storage nodes' clocks are wrongly ahead. No format changes. This fix has had no second review.
+
+**What held.** A throwaway test ran 120 times on one machine, and 120 times on many whose clocks were off by up to 0.9 s. Each run had three power cuts of up to six minutes, kills or pauses of servers.
+Each was followed by the death of all masters, a failover, or the loss of etcd's quorum. No read of a live cell or of a table without an age limit took over a second, or missed its cell, and no read still waited at the end.
+Without the quorum, only the first 3.5 s were checked, since servers then suspend. A table with two age limits returned no expired cell after outages of four and six minutes. No power cut was tried with mixed versions.

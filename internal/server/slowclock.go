@@ -34,12 +34,17 @@ func (s *server) ceiling() int64 {
 	return wall
 }
 
-// checkSlowClock reads some storage nodes' clocks while no leader polls, and this server's is behind the last poll.
+// checkSlowClock reads some storage nodes' clocks while no leader polls, and this server's is behind the last poll or an unproven time.
 // They tell whether the clocks have been set back, or this one is slow and would hide that the watermark is late.
 func (s *server) checkSlowClock(ctx context.Context) {
 	for ctx.Err() == nil {
 		poll, ago := s.amendedPoll()
-		behind := poll.Watermark + ago.Microseconds() - s.Clock.Wall()
+		sent, _ := s.time.Latest() // An amendment has no Pending.
+		expected := max(poll.Watermark, sent.Pending) + ago.Microseconds()
+		if c := s.watermark.clocks.Load(); c != nil && time.Since(c.at) < storesTimeStale {
+			expected = max(expected, c.micros+time.Since(c.at).Microseconds())
+		}
+		behind := expected - s.Clock.Wall()
 		if ago >= pollsStopped && poll.Course != 0 && behind > watermarkSlip.Microseconds() {
 			s.watermark.stores.Store(s.readStoresTime(ctx))
 		}

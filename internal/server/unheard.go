@@ -44,7 +44,7 @@ func (s *server) amendedPoll() (clock.Sample, time.Duration) {
 func (s *server) followUnheardSteps(ctx context.Context) {
 	for ctx.Err() == nil {
 		poll := s.lastPoll()
-		ahead := max(s.Clock.Wall(), s.watermark.micros()) - poll.due
+		ahead := max(s.ceiling(), s.watermark.micros()) - poll.due
 		if poll.ago >= pollsStopped && poll.Course != 0 && ahead > watermarkSlip.Microseconds() {
 			s.amendPoll(ctx)
 		}

@@ -53,6 +53,21 @@ func TestBugCellsOutliveAnOutageWhoseLeaderDiesBeforeTheProof(t *testing.T) {
 	}
 }
 
+// B38. The same, on a server whose clock is behind the time that is to be proven, but not behind the watermark.
+func TestBugASlowClockHidesAnOutageWhoseLeaderDies(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		v.outliveFleeting(2*time.Minute, func() {})
+		st := &stage{trial: v.trial}
+		skew(-90*time.Second, v.named(st.rows(fleeting)[0].Owner.Name))
+		v.requireNoExpiredCell(3 * time.Second)
+		defer st.killMasters()()
+		v.requireNoExpiredCell(10 * time.Second)
+		if row, err := v.admin.Table(fleeting).Get(v.within(time.Second), []byte("b")); err != nil || len(row.Cells) != 1 {
+			t.Errorf("a read of a live cell gave %v, %v", row.Cells, err)
+		}
+	})
+}
+
 // B38. The opposite case: the clocks were wrong, and are set while no master leads.
 func TestAReadWaitsForNoLeaderOnceTheClocksDenyTheOutage(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
@@ -201,4 +216,26 @@ func TestBugLiveCellsWaitForTheProofOfALeap(t *testing.T) {
 		}
 		v.requireFleeting(0, "after the proof")
 	})
+}
+
+// B38. No leader has seen the clocks agree after an outage, and one server's stays slow.
+func TestBugASlowClockHidesAnOutageThatNoLeaderSawAgreed(t *testing.T) {
+	for _, slow := range []time.Duration{330 * time.Second, 10 * time.Minute} {
+		t.Run(slow.String(), func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				var setClocks []func()
+				v.outliveFleeting(6*time.Minute, func() {
+					for i, n := range v.nodes() {
+						setClocks = append(setClocks, skew(time.Duration(i)*5*time.Second, n))
+					}
+				})
+				st := &stage{trial: v.trial}
+				skew(-slow, v.named(st.rows(fleeting)[0].Owner.Name))
+				defer st.killMasters()()
+				all(setClocks...)()
+				time.Sleep(10 * time.Second)
+				v.requireNoExpiredCell(5 * time.Second)
+			})
+		})
+	}
 }
