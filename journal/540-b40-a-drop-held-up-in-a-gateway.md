@@ -111,4 +111,18 @@ Two simpler ways were built and measured. Doing this only for delayed attempts c
 | 48 with batches of 20,000 new rows | 1,270,005 | 990,395 | 1.1 s | 1.7 s |
 | 16 with batches that overlap, beside four that are 0.7 s away | 840,103 | 204,527 | 69 ms | 2.8 s |
 
-In the last, the longest batch of a distant caller went from 2.1 s to 6.3 s. This fix has had no second review.
+In the last, the longest batch of a distant caller went from 2.1 s to 6.3 s.
+
+**Second review.** Google's Go client wrote one row through two gateways, in single runs of 4 s on three cores. Counters were exact in every run in which no call failed. The review found four things.
+
+- **The fix let many increments stop their row.** With 2,000 callers, 1,671 of 2,718 calls failed at their deadline of 20 s. Before the fix all 5,509 succeeded. Calls that waited for places filled the server's room for 256 updates,
+  so the owners of the places could not come back. A gateway now has at most 16 updates of a row under way (`client/updates.go`), and pings those that wait. The same load then made 18,006 increments, the longest in 0.6 s, and 6,000 callers had no failure.
+  `bigtable.TestBugManyCallersThatIncrementOneRowKeepEachOtherOut` fails without this. It cost 64 callers about a fifth of their rate. Sixteen gateways or more could still fill that room; this was not tried.
+- **`UpdateBackup` had no ping.** One that was given up undid a later one, so the backup would have been deleted early. It now goes as a drop does
+  (`bigtable.TestBugAnExpiryThatWasGivenUpBeforeItReachedAGatewayUndoesALaterOne`, which fails without that).
+- **Distant callers hold up near ones** for longer than the limit of a second. That is open, as part of [B125](625-b125-distant-writers-keep-each-other-out.md). The fix stays, since the old bug lost writes.
+- **A drop of a table or a family still outlives an unheard cancellation,** and takes what was written since (`bigtable.TestBugADropOfATableOrAFamilyOutlivesAnUnheardCancellation`, an expected failure). It did so when it was held on its way
+  to the master for a moment, and when it waited 1.5 s for the master's reading. No fix was tried. It spared a table or a family that had been made anew. A drop of rows, held at each of its four calls, took no later write, and a change of a rule undid no later one.
+
+A new gateway before real servers of 7b6468c served these loads without a failure. But those servers ignore *wanted*, and all four cases of the test of writes on their way lost rows.
+By reading, a server keeps no table of senders, and its history of rows has a fixed size.

@@ -5,6 +5,9 @@
 In the simulation, eight clients wrote one row, eight writes at a time each, and their requests took 2 to 3.4 s to arrive. In five runs, 114 to 127 of 192 writes did not get through in 20 s. Without the check of
 [B112](612-b112-a-cancelled-write-lands-over-another-clients.md) all did. With delays from 0.8 s, 198 of 2,137 failed. With delays from 0.5 s none failed, but a near writer waited for up to 5 s.
 
+Since the fix of [B40](540-b40-a-drop-held-up-in-a-gateway.md#a-write-that-has-passed-its-last-ping), each caller of a gateway is such a client. Beside 16 callers that were 0.3 s away, a near write of their row took up to 4.2 s, where it had taken 9 ms.
+At 0.15 s it took 1.3 s. No write failed.
+
 ## Cause
 
 The fix of B112 gives a refused write a place, for which later writes wait. A write waits for 0.4 s at most, and its attempt may run out meanwhile. It then loses its own place, and begins again at the back.
@@ -21,7 +24,7 @@ None. B112 lost writes, so its fix stays. These were tried on the same load, wit
 
 ## Test
 
-`sim.TestBugDistantWritersKeepEachOtherOutOfARow` is an expected failure.
+`sim.TestBugDistantWritersKeepEachOtherOutOfARow` and `bigtable.TestBugDistantCallersOfAGatewayHoldUpANearWriterOfTheirRow` are expected failures.
 
 ## Cost
 

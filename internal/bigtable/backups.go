@@ -82,6 +82,8 @@ func (s *adminServer) UpdateBackup(ctx context.Context, req *adminpb.UpdateBacku
 	if err := cmp.Or(err, translate.CheckMask(req.Backup, req.UpdateMask.GetPaths(), "expire_time")); err != nil {
 		return nil, err
 	}
+	ctx, cancel := client.Promptly(ctx, admission.CallerWaits)
+	defer cancel()
 	b, err := s.client.Backup(ctx, id)
 	if err != nil {
 		return nil, err

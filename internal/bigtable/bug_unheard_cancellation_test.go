@@ -8,21 +8,30 @@ import (
 	"fmt"
 	"net"
 	"reflect"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	google "cloud.google.com/go/bigtable"
+	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/fieldmaskpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/terntables/tern/internal/clustertest"
 	"github.com/terntables/tern/internal/late"
+	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/wire"
 )
 
 // shutNetwork makes no connection until open is closed.
@@ -261,5 +270,120 @@ func TestABusyRowServesNearAndDistantCallersWhileOthersAreCutOff(t *testing.T) {
 	near.Wait()
 	if got := must(increment(t.Context(), u, 0))(t); got != increments.Load() {
 		t.Errorf("the counter is %d after %d increments", got, increments.Load())
+	}
+}
+
+// Those that waited for places filled the server's room for updates, and kept out the owners of the places.
+func TestBugManyCallersThatIncrementOneRowKeepEachOtherOut(t *testing.T) {
+	const each = 2
+	callers := 1500
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		callers = 150 // With the detector, a busy machine has no time for more before their deadline.
+	}
+	u := serveCluster(t)
+	table, increment := u.create(t, "t"), google.NewReadModifyWrite()
+	increment.Increment("f", "n", 1)
+	var done atomic.Uint64
+	testkit.Check(t, parallel.Times(t.Context(), callers, callers, func(ctx context.Context, _ int) error {
+		for range each {
+			_, err := table.ApplyReadModifyWrite(ctx, "busy", increment)
+			if err == nil {
+				done.Add(1)
+			} else if !strings.Contains(err.Error(), "stood still") { // On a starved machine.
+				return err
+			}
+		}
+		return nil
+	}))
+	if got := binary.BigEndian.Uint64(must(table.ReadRow(t.Context(), "busy"))(t)["f"][0].Value); got != done.Load() {
+		t.Errorf("the counter is %d after %d increments", got, done.Load())
+	}
+}
+
+// B40. The backup would have been deleted four weeks early.
+func TestBugAnExpiryThatWasGivenUpBeforeItReachedAGatewayUndoesALaterOne(t *testing.T) {
+	u, now := serveCluster(t), time.Now()
+	u.create(t, "t")
+	const backup = "projects/p/instances/i/clusters/c/backups/truck-7"
+	must(u.native.CreateBackup(t.Context(), &wire.CreateBackupRequest{Name: "truck-7", Table: "t"}))(t)
+	keep := func(ctx context.Context, u *user, length time.Duration) error {
+		return errorOf(u.rawAdmin.UpdateBackup(ctx, &adminpb.UpdateBackupRequest{
+			Backup:     &adminpb.Backup{Name: backup, ExpireTime: timestamppb.New(now.Add(length))},
+			UpdateMask: &fieldmaskpb.FieldMask{Paths: []string{"expire_time"}},
+		}))
+	}
+	givenUpAndThenDelivered(t, u,
+		func(ctx context.Context, u *user) error { return keep(ctx, u, 24*time.Hour) },
+		func() { testkit.Check(t, keep(t.Context(), u, 700*time.Hour)) })
+	got := must(u.rawAdmin.GetBackup(t.Context(), &adminpb.GetBackupRequest{Name: backup}))(t)
+	if left := got.ExpireTime.AsTime().Sub(now); left < 699*time.Hour {
+		t.Errorf("the backup expires in %v", left)
+	}
+}
+
+// What is left of B40 without a proxy. The drop has passed its ping, and waits for a master that is silent.
+func TestBugADropOfATableOrAFamilyOutlivesAnUnheardCancellation(t *testing.T) {
+	if testkit.KnownBug(t, 40) {
+		return
+	}
+	seeds := clustertest.Start(t, clustertest.Options{}).Seeds()
+	prompt := serve(t, seeds)
+	for name, drop := range map[string]func(context.Context, *user) error{
+		"table": func(ctx context.Context, u *user) error {
+			return errorOf(u.rawAdmin.DeleteTable(ctx, &adminpb.DeleteTableRequest{Name: fullName("table")}))
+		},
+		"family": func(ctx context.Context, u *user) error {
+			return errorOf(u.rawAdmin.ModifyColumnFamilies(ctx, &adminpb.ModifyColumnFamiliesRequest{
+				Name: fullName("family"), Modifications: []*adminpb.ModifyColumnFamiliesRequest_Modification{
+					{Id: "f", Mod: &adminpb.ModifyColumnFamiliesRequest_Modification_Drop{Drop: true}},
+				},
+			}))
+		},
+	} {
+		table := prompt.create(t, name)
+		inner := &holdingNetwork{method: string(late.Ask), held: make(chan struct{}), release: make(chan struct{})}
+		outer := &holdingNetwork{method: "no call has this", thenMute: true}
+		cutOff := dial(t, serveOver(t, inner, seeds).conn.Target(), grpc.WithContextDialer(outer.Dial))
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { <-inner.held; outer.struck.Store(true); cancel() }()
+		wantCode(t, "the call that was given up", drop(ctx, cutOff), codes.Canceled)
+		fill(t, table, "a")
+		close(inner.release)
+		time.Sleep(500 * time.Millisecond)
+		if row, err := table.ReadRow(t.Context(), "a"); len(row["f"]) == 0 {
+			t.Errorf("the drop of the %s has taken a later write (%v)", name, err)
+		}
+	}
+}
+
+// B125. Each distant caller keeps its place for a round trip, and a near one waits for them all.
+func TestBugDistantCallersOfAGatewayHoldUpANearWriterOfTheirRow(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, 125) {
+		return
+	}
+	u := serveCluster(t)
+	u.create(t, "t")
+	put := &pb.MutateRowRequest{TableName: fullName("t"), RowKey: []byte("busy"), Mutations: []*pb.Mutation{rawSet("f", 1000)}}
+	busy, stop := context.WithTimeout(t.Context(), 8*time.Second)
+	defer stop()
+	var distant sync.WaitGroup
+	defer distant.Wait()
+	slow := grpc.WithContextDialer(hookedNetwork{before: func([]byte) { time.Sleep(700 * time.Millisecond) }}.Dial)
+	for i := range 16 {
+		far := must(grpc.NewClient(u.conn.Target(), slow, grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
+		distant.Go(func() {
+			defer func() { _ = far.Close() }()
+			for time.Sleep(time.Duration(i) * 90 * time.Millisecond); busy.Err() == nil; {
+				_, _ = pb.NewBigtableClient(far).MutateRow(busy, put)
+			}
+		})
+	}
+	for busy.Err() == nil {
+		began := time.Now()
+		if _, err := u.rawData.MutateRow(t.Context(), put); err != nil || time.Since(began) > time.Second {
+			t.Errorf("a near write took %v (%v)", time.Since(began), err)
+			stop()
+		}
 	}
 }

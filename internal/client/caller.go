@@ -74,6 +74,17 @@ func (c *caller) check() error {
 	return c.ask(c.ctx)
 }
 
+// checkBriefly is check for a write that others wait for.
+func (c *caller) checkBriefly() (err error) {
+	if c == nil {
+		return nil
+	}
+	if _, answered := c.last(); time.Since(answered) >= answerLife {
+		_, err = behalf{c}.waitedSince(time.Now())
+	}
+	return err
+}
+
 func (c *caller) isAlone() bool { return c != nil && c.alone.Load() }
 
 func (c *caller) firstAsked() time.Time {

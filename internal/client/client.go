@@ -33,6 +33,7 @@ type Client struct {
 	senders   sync.Map           // From address to *late.Sender.
 	doubts    doubts
 	backlog   backlog
+	updates   updates
 	servers   atomic.Pointer[wire.Status] // For reading backups. Nil until needed, and after a failure.
 }
 

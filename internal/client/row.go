@@ -51,6 +51,11 @@ func toOwner[Request, Reply any](
 	row = append([]byte(nil), row...) // The watch may outlast the call.
 	ctx = late.WithNeed(ctx)
 	err = c.retrying(ctx, func() error {
+		leave, err := c.updates.enter(callerOf(ctx), namedRow{t.name, string(row)})
+		if err != nil {
+			return err
+		}
+		defer leave()
 		m, tablet, err := t.find(ctx, at)
 		if err != nil {
 			return err
@@ -58,7 +63,7 @@ func toOwner[Request, Reply any](
 		if err := t.callOffDrops(ctx, m, 1, func(int) []byte { return row }); err != nil {
 			return err
 		}
-		if err := callerOf(ctx).check(); err != nil {
+		if err := callerOf(ctx).checkBriefly(); err != nil {
 			return err
 		}
 		server := tablet.Server
