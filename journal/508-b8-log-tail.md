@@ -198,3 +198,10 @@ On one core, many reports ran out of time. Their writes would go without a witne
 So did 24 random schedules, and the tests of `wal` with the race detector. Reading found no missed wake-up, and no record that is acknowledged on fewer than two copies of each open segment.
 
 **The changed tests.** `sim.TestBugAWholeDiskUndoesItsLastSyncs` has the same steps as before, and fails if the writer asks for no witness. The planted bug "acknowledge after one copy" makes the same code as before, and is still caught.
+
+### Second review of the limit of 250 ms
+
+No fault was found. A throwaway simulation had records of 1,000 storage nodes, one real node paused for 9 s or more, and a split. It ran three times so, and three times with etcd's quorum lost for 2 s.
+No increment was lost, and no read was stale. The longest write took 502 ms, and the longest read 13 ms.
+`sim.TestAPausedNodeStallsNoWriteInALargeCluster` passed three times, and failed in one run without the limit, with a write of 611 ms. In 103 runs of a copy of it, the longest write took 266 ms of the 500 allowed.
+No real etcd was put under load.

@@ -147,3 +147,10 @@ In the simulation, 600 writers made 4,800 stamps in about 10 s, while none, two 
 Upgrades from 54a231f, 7b6468c and 08f3583 passed on real processes, but for tests that are written for another of those versions. Storage nodes also went back to 7b6468c and to 08f3583, and forward again, before a power cut.
 7b6468c leaves a second `seen` file behind, and the later one counts. The mark is written by one rename. No kill was aimed at that.
 The tests of each fix fail without it. `holds` demands what it did, and the test that sets `Unpinned` fails if that is ignored.
+
+### Second review of the late check
+
+No fault was found. Two throwaway tests of `registry` ran once each, on records in memory. No real processes ran.
+The first had 36 restores, with four fillings of the list, and up to two pages filed before and between two late checks. No lost stamp passed, and the node always objected. Without the repair, a lost stamp passed in 32.
+The second had no restore. A node that missed etcd was handed 30 stamps, with up to 1,200 writers before each, and up to 400 between the stamp and its check. It took them all, and raised no alarm at a restart.
+`registry.TestALateCheckDoesNotHideALostStamp` passed once with the repair, and failed once without it.

@@ -218,8 +218,16 @@ The six fixes above were attacked in the simulation on 2 January 2027. Each of t
 
 **Test.** `sim.TestBugASlowClockHidesAnOutageWhoseLeaderDies` and `sim.TestBugASlowClockHidesAnOutageThatNoLeaderSawAgreed`. Both cases failed before, and both tests passed 50 times after.
 
-**Cost.** In those cases a server's own right clock no longer ends the wait while most storage nodes' clocks are wrongly ahead. No format changes. This fix has had no second review.
+**Cost.** In those cases a server's own right clock no longer ends the wait while most storage nodes' clocks are wrongly ahead. No format changes.
 
 **What held.** A throwaway test ran 120 times on one machine, and 120 times on many whose clocks were off by up to 0.9 s. Each run had three power cuts of up to six minutes, kills or pauses of servers.
 Each was followed by the death of all masters, a failover, or the loss of etcd's quorum. No read of a live cell or of a table without an age limit took over a second, or missed its cell, and no read still waited at the end.
 Without the quorum, only the first 3.5 s were checked, since servers then suspend. A table with two age limits returned no expired cell after outages of four and six minutes. No power cut was tried with mixed versions.
+
+### Second review of the slow clock's fix
+
+No wrong answer was found. A throwaway simulation had a power cut, then no master, and all other clocks a day ahead, from before or after the leader's death. The server's own clock was right, or an hour slow.
+Each of the four cases ran four times. No read missed a live cell, and it was returned within 0.3 s once the clocks were set, and again under the next leader.
+
+The cost above is real. With the other clocks wrong since the boot and the server's right, all 15 reads of that cell ran out of their 0.5 s. In one run without the fix, only 4 did.
+The two tests passed three times with the fix, and all their cases failed in one run without it. No real processes ran.

@@ -110,3 +110,9 @@ A first repair allowed for three only. Then none of 16 appends of 150 kB at 6 kB
 as many landed with the repair as with the old sender, except on the random link: there six cases differed, by up to four either way.
 The 50 tests of late attempts, killed senders, drops, gateways' renewals and full disks passed three times each, and the new one 50 times. No new attack on gateways' drops was written, and no real processes ran.
 `late.TestBugRefusalsWithTimeToSpareMakeAttemptsLonger` is as strict as before: it fails if its fix is taken out.
+
+### Second review of the repair
+
+No fault was found. A throwaway test of `late` ran 500 seeds of 40 attempts, with random deadlines of up to 60 s and delays of up to 33 s. No attempt was given time past its deadline, and the guard refused all 3,144 that had run out.
+After each seed and one prompt answer, a change with no deadline got at most 1.76 s. `late.TestBugASlowChangeLearnsNothingFromThoseBeforeIt` failed in one run without the repair.
+Calls that several changes share were not attacked. Neither the simulation's test nor real processes ran.

@@ -23,4 +23,6 @@ None in ordinary use. A caller that keeps asking can still hold up comparisons w
 
 ## Second review
 
-It has had none.
+The count of readings did not leak. In a throwaway test with three etcd members in one process, 32 callers made 6,400 requests and gave each up within 5 ms. They asked for indexes that were zero, malformed, in the log or far past its end.
+The count never passed 16, and went back to zero. With all 16 held up, another member's comparison ended with an error, and with no verdict. That error speaks of invalid JSON, since the caller does not look at the status.
+That test and `etcd.TestBugReadingsOfTheLogPileUp` passed twice. Without the fix, the latter failed in one run, with 1,999 goroutines left. The race detector was not used.
