@@ -121,8 +121,32 @@ In the last, the longest batch of a distant caller went from 2.1 s to 6.3 s.
 - **`UpdateBackup` had no ping.** One that was given up undid a later one, so the backup would have been deleted early. It now goes as a drop does
   (`bigtable.TestBugAnExpiryThatWasGivenUpBeforeItReachedAGatewayUndoesALaterOne`, which fails without that).
 - **Distant callers hold up near ones** for longer than the limit of a second. That is open, as part of [B125](625-b125-distant-writers-keep-each-other-out.md). The fix stays, since the old bug lost writes.
-- **A drop of a table or a family still outlives an unheard cancellation,** and takes what was written since (`bigtable.TestBugADropOfATableOrAFamilyOutlivesAnUnheardCancellation`, an expected failure). It did so when it was held on its way
-  to the master for a moment, and when it waited 1.5 s for the master's reading. No fix was tried. It spared a table or a family that had been made anew. A drop of rows, held at each of its four calls, took no later write, and a change of a rule undid no later one.
+- **A drop of a table or a family still outlives an unheard cancellation,** and takes what was written since (see the next section). It did so when it was held on its way
+  to the master for a moment, and when it waited 1.5 s for the master's reading. It spared a table or a family that had been made anew. A drop of rows, held at each of its four calls, took no later write, and a change of a rule undid no later one.
 
-A new gateway before real servers of 7b6468c served these loads without a failure. But those servers ignore *wanted*, and all four cases of the test of writes on their way lost rows.
+A new gateway before real servers of 7b6468c served these loads without a failure. But those servers ignore *wanted*, and all four cases of the test of writes on their way lost rows
+(`bigtable.TestBugServersOfAnEarlierVersionApplyWritesThatWereGivenUp`, an expected failure).
 By reading, a server keeps no table of senders, and its history of rows has a fixed size.
+
+A further review attacked the limit of 16, in single runs on three busy cores. 400 callers incremented one row for 17 s. Half cancelled at random within 0.3 s, and 40 named a family that did not exist. In one run all servers were killed meanwhile.
+The row went on, the counter lay between the acknowledged calls and all calls, and no goroutine was left waiting for the limit. Only eight callers that waited had a failure, all at the kill. When 500 callers were cut off at once,
+another's longest increment took 0.56 s. Memory was not measured. With all 400 on one connection, that connection stalled, with or without the limit: that is [B133](633-b133-many-cancellations-stop-their-connection.md).
+By reading, `UpdateBackup` is sent after its ping, and only for the version that was read before it.
+
+## A drop of a table or a family that waits for the master
+
+**How it showed.** A drop passed its ping and waited for a silent master. Its caller gave up unheard and wrote a row. The drop then took that row.
+
+**Cause.** One ping covered all the attempts, for up to 30 s.
+
+**Fix.** The gateway pings again before each attempt to drop or alter a table, once the master has answered for its reading (`client.takesLaterWrites`).
+
+**Test.** `bigtable.TestBugADropOfATableOrAFamilyOutlivesAnUnheardCancellation` failed 3 of 3 times before, and is no longer an expected failure.
+
+**Cost.** One more round trip to the caller for each attempt. A caller whose every packet was delayed by 1.5 s could still drop a family and a table.
+
+**Second review.** None yet.
+
+**What this attempt did not mend.** A drop that has been sent can be held up for as long as an attempt lasts, about a second as a rule, or be slow in the master. It then still takes a later write
+(`bigtable.TestBugADropOfATableOrAFamilyOnItsWayTakesALaterWrite`, an expected failure, which failed 3 of 3 times with the fix). No ping alone can close that gap, since the caller can give up just after its last answer.
+A fix is possible: every server of the table would have to hold its writes, then the caller be pinged, and only then the master commit. That is a change of protocol, and was not built.

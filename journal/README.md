@@ -385,3 +385,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [630](630-b130-a-write-met-a-closing-connection.md) B130: a write met a stopping server's closing connection
 - [631](631-b131-a-move-on-full-disks-stops-reads.md) B131: a tablet that moves while others fill the disks cannot be read
 - [632](632-b132-readings-of-a-log-piled-up.md) B132: Readings of a master's log piled up
+- [633](633-b133-many-cancellations-stop-their-connection.md) B133: many cancellations stop their connection to a gateway

@@ -1,12 +1,15 @@
 package bigtable
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"os/exec"
 	"reflect"
 	"runtime/debug"
 	"slices"
@@ -151,8 +154,32 @@ func (c hookedConn) Write(p []byte) (int, error) {
 
 // The writes have left the gateway, some in shared calls, and are held up for less than an attempt lasts.
 func TestBugWritesOnTheirWayFromAGatewayOutliveAnUnheardCancellation(t *testing.T) {
+	writesGivenUpOnTheirWay(t, clustertest.Start(t, clustertest.Options{}).Seeds())
+}
+
+// B40. The same, from a gateway of this version to the servers of another. It needs TERN_OLD_BINARY, built from 7b6468c.
+func TestBugServersOfAnEarlierVersionApplyWritesThatWereGivenUp(t *testing.T) {
+	program := os.Getenv("TERN_OLD_BINARY")
+	if program == "" {
+		t.Skip("set TERN_OLD_BINARY to an earlier build of tern")
+	} else if testkit.KnownBug(t, 40) {
+		return
+	}
+	up := exec.Command(program, "up", "--dir", t.TempDir(), "--port", "0", "--servers", "1")
+	lines := bufio.NewScanner(must(up.StdoutPipe())(t))
+	testkit.Check(t, up.Start())
+	t.Cleanup(func() { _ = up.Process.Signal(os.Interrupt); _ = up.Wait() })
+	for lines.Scan() {
+		if _, seed, found := strings.Cut(lines.Text(), `tern.Connect(ctx, "`); found {
+			writesGivenUpOnTheirWay(t, []string{strings.TrimSuffix(seed, `")`)})
+			return
+		}
+	}
+	t.Skip("the earlier version did not start")
+}
+
+func writesGivenUpOnTheirWay(t *testing.T, seeds []string) {
 	const rows, mark = 24, "held-up"
-	seeds := clustertest.Start(t, clustertest.Options{}).Seeds()
 	other := serve(t, seeds)
 	deleteRow := []*pb.Mutation{
 		{Mutation: &pb.Mutation_DeleteFromColumn_{DeleteFromColumn: &pb.Mutation_DeleteFromColumn{FamilyName: "f", ColumnQualifier: []byte(mark)}}},
@@ -321,11 +348,22 @@ func TestBugAnExpiryThatWasGivenUpBeforeItReachedAGatewayUndoesALaterOne(t *test
 	}
 }
 
-// What is left of B40 without a proxy. The drop has passed its ping, and waits for a master that is silent.
+// B40. The drop has passed its first ping, and waits for a master that is silent.
 func TestBugADropOfATableOrAFamilyOutlivesAnUnheardCancellation(t *testing.T) {
+	t.Parallel()
+	dropsGivenUpUnheard(t, map[string]string{"table": string(late.Ask), "family": string(late.Ask)})
+}
+
+// What is left of B40 without a proxy. The drop has passed its last ping, and is held up for less than an attempt lasts.
+func TestBugADropOfATableOrAFamilyOnItsWayTakesALaterWrite(t *testing.T) {
 	if testkit.KnownBug(t, 40) {
 		return
 	}
+	dropsGivenUpUnheard(t, map[string]string{"table": string(wire.DropTable), "family": string(wire.AlterTable)})
+}
+
+// dropsGivenUpUnheard holds up one of the gateway's calls for each kind of drop, while its caller gives up and writes a row.
+func dropsGivenUpUnheard(t *testing.T, heldAt map[string]string) {
 	seeds := clustertest.Start(t, clustertest.Options{}).Seeds()
 	prompt := serve(t, seeds)
 	for name, drop := range map[string]func(context.Context, *user) error{
@@ -341,7 +379,7 @@ func TestBugADropOfATableOrAFamilyOutlivesAnUnheardCancellation(t *testing.T) {
 		},
 	} {
 		table := prompt.create(t, name)
-		inner := &holdingNetwork{method: string(late.Ask), held: make(chan struct{}), release: make(chan struct{})}
+		inner := &holdingNetwork{method: heldAt[name], held: make(chan struct{}), release: make(chan struct{})}
 		outer := &holdingNetwork{method: "no call has this", thenMute: true}
 		cutOff := dial(t, serveOver(t, inner, seeds).conn.Target(), grpc.WithContextDialer(outer.Dial))
 		ctx, cancel := context.WithCancel(t.Context())

@@ -7,6 +7,7 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/wire"
 )
 
 // attemptsAtOnce is how often a change is sent without a pause while it is refused only for its terms.
@@ -37,6 +38,12 @@ func promptness(ctx context.Context) *prompt {
 	return p
 }
 
+// takesLaterWrites reports whether a change takes what has been written since it was asked for, with no renewal.
+// A gateway asks its caller again before each attempt at one, since it may have waited long for the master.
+func takesLaterWrites(method string) bool {
+	return method == string(wire.DropTable) || method == string(wire.AlterTable)
+}
+
 // begin makes the terms of an attempt, or refuses to.
 type begin func(*late.Sender, *late.Heard) (*late.Attempt, error)
 
@@ -55,6 +62,11 @@ func sendChange[Request, Reply any](
 		heard, err = sender.Read(func() (*late.Reading, error) { return watched(ctx, c, addr, late.Ask, &rpc.None{}, hopeless) })
 		if err != nil {
 			return nil, nil, harmless(err)
+		}
+		if p := promptness(ctx); p != nil && takesLaterWrites(string(method)) {
+			if err := p.callerWaits(ctx); err != nil {
+				return nil, nil, err
+			}
 		}
 		if attempt, err = begin(sender, heard); err != nil {
 			return nil, nil, err
