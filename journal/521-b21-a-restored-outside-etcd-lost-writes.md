@@ -151,6 +151,6 @@ The tests of each fix fail without it. `holds` demands what it did, and the test
 ### Second review of the late check
 
 No fault was found. Two throwaway tests of `registry` ran once each, on records in memory. No real processes ran.
-The first had 36 restores, with four fillings of the list, and up to two pages filed before and between two late checks. No lost stamp passed, and the node always objected. Without the repair, a lost stamp passed in 32.
+The first had 36 restores, with four fillings of the list, and up to two pages filed before and between two late checks. No lost stamp passed, and the node always objected. Without the repair, a lost stamp passed in 33.
 The second had no restore. A node that missed etcd was handed 30 stamps, with up to 1,200 writers before each, and up to 400 between the stamp and its check. It took them all, and raised no alarm at a restart.
 `registry.TestALateCheckDoesNotHideALostStamp` passed once with the repair, and failed once without it.
