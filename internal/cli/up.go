@@ -12,6 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/bench/demo"
 	"github.com/terntables/tern/internal/local"
 )
@@ -93,12 +95,25 @@ func showNeeds(ctx context.Context, w io.Writer, cluster *local.Cluster) {
 		return
 	}
 	defer client.Close()
-	status, err := client.Status(ctx)
-	if err != nil {
-		return // The cluster serves all the same.
-	}
-	for _, need := range status.Needs {
+	for _, need := range lastingNeeds(ctx, client.Status) {
 		_, _ = fmt.Fprintf(w, "NEEDS A PERSON: %s\n\n", need)
+	}
+}
+
+// settleTime is how long a need has to end by itself. The master may not yet have reached a node that has just started.
+const settleTime = 2 * time.Second
+
+// lastingNeeds asks until nothing needs a person, or settleTime is over. It returns the last answer.
+func lastingNeeds(ctx context.Context, ask func(context.Context) (*tern.Status, error)) (needs []string) {
+	for began := time.Now(); ; {
+		status, err := ask(ctx)
+		if err != nil {
+			return needs // The cluster serves all the same.
+		}
+		needs = status.Needs
+		if len(needs) == 0 || time.Since(began) >= settleTime || backoff.Sleep(ctx, 100*time.Millisecond) != nil {
+			return needs
+		}
 	}
 }
 
