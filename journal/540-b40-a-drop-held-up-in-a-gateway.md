@@ -147,6 +147,35 @@ By reading, `UpdateBackup` is sent after its ping, and only for the version that
 
 **Second review.** None yet.
 
-**What this attempt did not mend.** A drop that has been sent can be held up for as long as an attempt lasts, about a second as a rule, or be slow in the master. It then still takes a later write
-(`bigtable.TestBugADropOfATableOrAFamilyOnItsWayTakesALaterWrite`, an expected failure, which failed 3 of 3 times with the fix). No ping alone can close that gap, since the caller can give up just after its last answer.
-A fix is possible: every server of the table would have to hold its writes, then the caller be pinged, and only then the master commit. That is a change of protocol, and was not built.
+**What this attempt did not mend** is in the next section.
+
+## A drop of a table or a family that has passed its last ping
+
+**How it showed.** A drop was held up for a moment on its way to the master. Its caller gave up unheard and wrote a row, and the drop took that row.
+The native client had the same hole, and a second one: after its call had returned as unknown, servers acknowledged writes until the committed drop reached them.
+
+**Cause.** No ping alone can close the gap, since the caller can give up just after its last answer. And nothing stopped writes between the commit and its arrival at the tablets.
+
+**Fix.** The drop has two phases (`master/tables/closing.go`).
+
+1. The master puts the key `closing/NAME` under its lease, and has every unfenced incarnation read it. They then refuse puts and additions to the table, or to the families, as *busy*.
+   One that joins later, or was unused, reads etcd before it takes a tablet. So moves and recoveries change nothing.
+2. The master waits for a renewal which shows that the caller was waiting after that. A gateway renews only after a ping. Then one transaction stores the drop, and requires and deletes the key.
+
+If no such renewal comes, the master deletes the key, and so does the end of its term. A server opens the table only when it has read that the key is gone, and after that a record with no unfinished drop.
+So if the drop lands, its caller gave up after every server had closed the table, and none of them has opened it since. The only clock is the one that dates a renewal, as for a drop of rows.
+
+A flag in each tablet's row was the other way. But then a table with a tablet that cannot be served could not be dropped, and that is how such a tablet is got rid of.
+For the same reason the master does not wait for a dead server with a log in doubt. That log has been fenced; the server's other log may not have been yet, if too few of its storage nodes answer.
+
+Other changes of a table need none of this. A rule applies to later writes whenever it lands, and a late change undoes no later one.
+
+**Test.** `bigtable.TestBugADropOfATableOrAFamilyOnItsWayTakesALaterWrite` is no longer an expected failure. For the native client there are `sim.TestBugADropOfATableOrAFamilyWhoseSenderDiesTakesALaterWrite`,
+`sim.TestBugAnUnfinishedDropOfATableOrAFamilyTakesALaterWrite` and `sim.TestADropOfAFamilyWaitsForAFrozenServer`. All fail without the fix.
+`sim.TestAFamilyStaysClosedOnAServerThatJoinsLater` fails if a new incarnation does not read etcd.
+`sim.TestATableIsOpenedWhenTheMasterThatClosedItDies` and `sim.TestADistantClientDropsATableOrAFamily` are for progress.
+
+**Cost.** One more key in etcd and one more call, which earlier versions ignore: their clients, masters and servers go on without this protection.
+A drop of a family now waits for every server to answer or be fenced, as that of a table did. Writes to what is being dropped wait meanwhile, and for about a second if the caller has gone.
+If the leader dies just then they wait for its lease to end, and while etcd is down. A server reads all tables' records once more when it joins.
+A distant client needs several attempts. In the simulation, with requests that took 0.3, 1.5 and 4 s, the drop of a family went from 0.4, 3.1 and 12 s to 0.8, 11 and 24 s.

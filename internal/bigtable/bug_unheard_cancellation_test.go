@@ -354,11 +354,9 @@ func TestBugADropOfATableOrAFamilyOutlivesAnUnheardCancellation(t *testing.T) {
 	dropsGivenUpUnheard(t, map[string]string{"table": string(late.Ask), "family": string(late.Ask)})
 }
 
-// What is left of B40 without a proxy. The drop has passed its last ping, and is held up for less than an attempt lasts.
+// B40. The drop has passed its last ping, and is held up for less than an attempt lasts.
 func TestBugADropOfATableOrAFamilyOnItsWayTakesALaterWrite(t *testing.T) {
-	if testkit.KnownBug(t, 40) {
-		return
-	}
+	t.Parallel()
 	dropsGivenUpUnheard(t, map[string]string{"table": string(wire.DropTable), "family": string(wire.AlterTable)})
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/errs"
@@ -40,6 +41,9 @@ func (c *Client) CreateTable(ctx context.Context, r *wire.CreateTableRequest) (*
 // AlterTable makes all the changes or none. Like every call that can destroy data, it first
 // finds out which table has the name, so that if it arrives late it spares a later one.
 func (c *Client) AlterTable(ctx context.Context, r *wire.AlterTableRequest) (*schema.Table, error) {
+	if slices.ContainsFunc(r.Changes, func(c schema.Change) bool { return c.Op == schema.Drop }) {
+		ctx = confirming(ctx)
+	}
 	return onLatest(ctx, r.Name, c.target, func(table *schema.Table) (*schema.Table, error) {
 		aimed := *r
 		aimed.ID, aimed.Version = table.ID, table.Version
@@ -73,7 +77,12 @@ func (c *Client) DropTable(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return onlyError(toLeader(ctx, c, wire.DropTable, &wire.TableName{Name: name, ID: table.ID}, once))
+	return onlyError(toLeader(confirming(ctx), c, wire.DropTable, &wire.TableName{Name: name, ID: table.ID}, once))
+}
+
+// confirming returns the context for a drop of a table or a family. Its terms are renewed, and the master commits it only on a renewal.
+func confirming(ctx context.Context) context.Context {
+	return late.WithLimit(ctx, &late.Limit{Length: dropLimit})
 }
 
 // ListTables returns the definition of every table.
@@ -281,7 +290,11 @@ func toLeader[Request, Reply any](
 			return errs.New(errs.Unreachable, "no master leads the cluster: check that most of its masters are running")
 		}
 		if late.CarrierOf(request) != nil && (again == once || promptness(ctx) != nil) {
+			began := time.Now()
 			reply, err = sendOwnChange(ctx, c, d.Leader, method, *request, c.judgeLeader(d.Leader))
+			if takesLaterWrites(string(method)) && errs.Is(err, errs.Busy) {
+				late.Lengthen(ctx, time.Since(began))
+			}
 		} else {
 			reply, err = watched(ctx, c, d.Leader, method, request, c.judgeLeader(d.Leader))
 		}

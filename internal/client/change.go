@@ -38,8 +38,8 @@ func promptness(ctx context.Context) *prompt {
 	return p
 }
 
-// takesLaterWrites reports whether a change takes what has been written since it was asked for, with no renewal.
-// A gateway asks its caller again before each attempt at one, since it may have waited long for the master.
+// takesLaterWrites reports whether a change takes what has been written since it was asked for.
+// A gateway asks its caller again before each attempt at one, since a master of an earlier version waits for no renewal.
 func takesLaterWrites(method string) bool {
 	return method == string(wire.DropTable) || method == string(wire.AlterTable)
 }

@@ -254,6 +254,7 @@ func (r *rig) samples() map[string]any {
 		string(control.Writing):     to(at, rpc.None{}),
 		string(control.Prepare):     to(at, at),
 		string(control.ExpireLog):   to(at, rpc.None{}),
+		string(control.Close):       to(at, rpc.None{}),
 		string(control.InUse):       to(at, rpc.None{}),
 		string(control.LogRows):     to(at, rpc.None{}),
 		string(control.Held):        to(at, []keys.Range{{}}),

@@ -37,6 +37,8 @@ const (
 	Elapsed = rpc.Method[For[rpc.None], late.Reading]("control.elapsed")
 	// Renew is late.Renew in that form.
 	Renew = rpc.Method[For[late.Terms], rpc.None]("control.renew")
+	// Close returns once a server refuses the writes that any registry.Closing would take.
+	Close = rpc.Method[For[rpc.None], rpc.None]("control.close")
 	// Discard makes a server forget a table whose catalog rows are gone.
 	Discard = rpc.Method[For[ids.Table], rpc.None]("control.discard")
 	// ExpireLog has a server rid the disks of all that its data log now has. It does not wait for that.

@@ -24,7 +24,7 @@
 //
 // # Where things are
 //
-//	a write        write.go, admit.go, request.go, record.go, stamp.go; txn.go if it must read first
+//	a write        write.go, admit.go, request.go, record.go, stamp.go, closed.go; txn.go if it must read first
 //	a read         read.go
 //	any change     layout.go has the tablets and their locks, change.go the commit, pause.go the gates
 //	on request     open.go and recover.go, orders.go, handover.go, split.go, drop.go
@@ -50,6 +50,7 @@ import (
 	"github.com/terntables/tern/internal/pace"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/replay"
+	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/tablet"
 	"github.com/terntables/tern/internal/trouble"
 	"github.com/terntables/tern/internal/wake"
@@ -71,6 +72,8 @@ type Config struct {
 	Replay  *replay.Worker
 	Logger  *slog.Logger
 
+	// Closed, unless it is nil, returns a test for the families of a table that are being dropped, or nil if none is.
+	Closed func(ids.Table) func(*schema.Family) bool
 	// FlushCatalog returns once every commit that was made before the call is in the catalog's files.
 	FlushCatalog func(context.Context) error
 

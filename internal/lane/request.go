@@ -33,6 +33,7 @@ type write struct {
 	// pushedBack has the tablets that take no more just now.
 	pushedBack map[*held]error
 	doubt      timeDoubt
+	closed     closed
 
 	record  record          // The other entries that are accepted.
 	some    block.Block     // Their cells, unless those are all.
@@ -51,7 +52,7 @@ var writes = sync.Pool{New: func() any { return &write{careful: map[string]bool{
 func (w *write) recycle() {
 	if w.cells.Size() <= pooledBytes {
 		w.cells.Reset()
-		w.encoded, w.pushedBack = nil, nil
+		w.encoded, w.pushedBack, w.closed = nil, nil, nil
 		w.record.reset(0, nil)
 		clear(w.careful)
 		writes.Put(w)
@@ -114,7 +115,7 @@ func (w *write) classify(routes *router, notServing func() error) {
 		case putOff != nil && putOff[string(w.cells.Row(e.from))] != nil:
 			e.err = putOff[string(w.cells.Row(e.from))]
 		case e.tablet >= 0 && w.record.partAt(e.tablet).gate != nil:
-			if e.err = w.check(e, w.record.partAt(e.tablet)); w.doubt.unknown && errs.Is(e.err, errs.Busy) {
+			if e.err = w.check(e, w.record.partAt(e.tablet)); (w.doubt.unknown || w.closed != nil) && errs.Is(e.err, errs.Busy) {
 				if putOff == nil {
 					putOff = map[string]error{}
 				}
@@ -201,6 +202,9 @@ func (w *write) check(e *entry, p *part) error {
 			return errs.New(errs.Invalid, "malformed write: one entry has cells of two rows")
 		}
 		if err := p.gate.families.Check(&c); err != nil {
+			return err
+		}
+		if err := w.closed.check(p.gate.families, &c); err != nil {
 			return err
 		}
 		if err := w.doubt.check(p.gate.families, &c, c.Timestamp == cell.ServerTime); err != nil {

@@ -59,6 +59,7 @@ type Txn struct {
 	queued ids.Position // Of its own record, once it has one.
 
 	doubt   timeDoubt
+	closed  closed
 	stamped bool // Its caller has taken the timestamps of its cells from Row.Now.
 }
 
@@ -69,7 +70,7 @@ type opened struct {
 
 // NewTxn returns a transaction that must be closed.
 func (l *Lane) NewTxn(table ids.Table) *Txn {
-	return &Txn{lane: l, table: table, began: time.Now(), opened: map[*held]opened{}, doubt: l.timeDoubt()}
+	return &Txn{lane: l, table: table, began: time.Now(), opened: map[*held]opened{}, doubt: l.timeDoubt(), closed: l.closedIn(table)}
 }
 
 // Update returns a client's transaction on one row, which it has locked. Call end when the request is answered.
@@ -387,6 +388,9 @@ func (r Row) prepare(ctx context.Context, cells []cell.Cell) ([]cell.Cell, error
 	for i := range cells {
 		c := &cells[i]
 		if err := r.Families().Check(c); err != nil {
+			return nil, err
+		}
+		if err := r.tx.closed.check(r.Families(), c); err != nil {
 			return nil, err
 		}
 		if err := r.tx.doubt.check(r.Families(), c, r.tx.stamped || c.Timestamp == cell.ServerTime); err != nil {

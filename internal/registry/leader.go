@@ -31,6 +31,7 @@ type Leader struct {
 type Term struct {
 	*Registry
 	lasts kv.Unchanged
+	lease kv.Lease
 	sizes tableSizes
 }
 
@@ -64,7 +65,7 @@ func (r *Registry) CampaignLate(ctx context.Context, lease *Lease, name, addr st
 				return nil, err
 			}
 			if revision != 0 {
-				return &Term{Registry: r, lasts: kv.Unchanged{Key: leaderKey, Revision: revision}}, nil
+				return &Term{Registry: r, lasts: kv.Unchanged{Key: leaderKey, Revision: revision}, lease: lease.id}, nil
 			}
 		} else if current[0].Addr == addr {
 			// That was this master before it restarted.

@@ -69,7 +69,8 @@ func TestGoldenKeys(t *testing.T) {
 	check(r.PutCount(ctx, "a", 12))
 	check(term.AddVolumes(ctx, []Volume{{ID: 1, Stores: [Copies]string{"a", "b", "c"}, Former: "d"}}))
 	rule := schema.Rule{Union: []schema.Rule{{MaxVersions: 2}, {MaxAge: time.Hour}}}
-	must(term.PutTable(ctx, Table{Stage: Ready, Table: schema.Table{ID: 9, Name: "t", Version: 1, Families: schema.Families{{Name: "f", Born: 1, Rule: rule}}}}))
+	table := must(term.PutTable(ctx, Table{Stage: Ready, Table: schema.Table{ID: 9, Name: "t", Version: 1, Families: schema.Families{{Name: "f", Born: 1, Rule: rule}}}}))
+	must(term.CloseTable(ctx, table, []string{"f"}))
 	backup := &schema.Backup{Name: "b", Table: "t", CopyOf: "a", Started: 1, Ended: 2, Horizon: 3, Expires: 4, Bytes: 5, Tablets: 6}
 	sums := schema.Families{{Name: "s", Born: 1, Aggregate: schema.Sum}}
 	must(term.PutTable(ctx, Table{Stage: Kept, Table: schema.Table{ID: 10, Name: schema.BackupTable("b"), Version: 1, Families: sums, Backup: backup}}))
@@ -268,6 +269,27 @@ func TestClientsSeeOnlyTablesThatAreReady(t *testing.T) {
 	cancel()
 	if _, err := r.ReadyTable(failing, "absent"); !errs.KindOf(err).Retryable() {
 		t.Errorf("a failed look-up gave %v", err)
+	}
+}
+
+func TestADropThatHasBeenGivenUpCannotBeCommitted(t *testing.T) {
+	ctx, r := t.Context(), New(memkv.New())
+	_, term := lead(ctx, r, "a")
+	table := must(term.PutTable(ctx, Table{Table: schema.Table{ID: 1, Name: "t"}, Stage: Ready}))
+	late := must(term.CloseTable(ctx, table, nil))
+	check(term.ReopenTable(ctx, "t"))
+	if len(must(r.ClosedTables(ctx, nil))) > 0 {
+		t.Error("the table is still closed")
+	}
+	next := must(term.CloseTable(ctx, table, nil))
+	late.Stage, next.Stage = Dropping, Dropping
+	if second(term.PutTable(ctx, late)) == nil {
+		t.Error("the drop was committed")
+	}
+	closed := must(r.ClosedTables(ctx, nil))
+	must(term.PutTable(ctx, next))
+	if !must(r.ClosedTables(ctx, closed))[1].Takes(new(schema.Family)) || len(must(r.Closings(ctx))) > 0 {
+		t.Error("the commit should replace the closing")
 	}
 }
 

@@ -35,6 +35,7 @@ type Table struct {
 	Altering bool `json:",omitzero"`
 
 	revision kv.Revision // At which it was read or put; zero for a new table.
+	closing  kv.Revision // Of the Closing that its next PutTable commits, if any.
 }
 
 // Spent reports whether the record is only in the way, unless somebody is at work
@@ -138,7 +139,12 @@ func (t *Term) PutTable(ctx context.Context, table Table) (_ Table, err error) {
 	if err := t.makeRoom(ctx, table, len(op.Value)); err != nil {
 		return table, err
 	}
-	table.revision, err = t.commitAt(ctx, []kv.Unchanged{{Key: key, Revision: table.revision}}, op)
+	conditions, ops := []kv.Unchanged{{Key: key, Revision: table.revision}}, []kv.Op{op}
+	if table.closing != 0 {
+		conditions = append(conditions, kv.Unchanged{Key: closingPrefix + table.Name, Revision: table.closing})
+		ops, table.closing = append(ops, kv.Op{Key: closingPrefix + table.Name}), 0
+	}
+	table.revision, err = t.commitAt(ctx, conditions, ops...)
 	return table, err
 }
 

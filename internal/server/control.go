@@ -38,6 +38,9 @@ func (s *server) handleControl(calls *rpc.Server) {
 	handle(s, calls, control.Renew, func(_ context.Context, _ *incarnation, renewal *late.Terms) (*rpc.None, error) {
 		return nil, s.late.Renew(renewal)
 	})
+	handle(s, calls, control.Close, func(ctx context.Context, in *incarnation, _ *rpc.None) (*rpc.None, error) {
+		return nil, in.closed.learn(ctx, false)
+	})
 	handle(s, calls, control.Discard, func(_ context.Context, in *incarnation, table *ids.Table) (*rpc.None, error) {
 		return nil, in.lanes[ids.DataLane].Discard(*table)
 	})

@@ -30,6 +30,7 @@ const (
 // admission keeps an incarnation from having tablets while etcd may say that it has had none.
 type admission struct {
 	registry *registry.Registry
+	closed   *closedTables
 	server   registry.Server
 	state    atomic.Int32
 }
@@ -48,6 +49,9 @@ func (a *admission) admit(ctx context.Context) error {
 	}
 	if err := a.registry.DeclareUsed(ctx, a.server); err != nil {
 		return errs.New(errs.Busy, "%s cannot tell etcd that it takes tablets: %w", a.server.Name, err)
+	}
+	if err := a.closed.learn(ctx, true); err != nil {
+		return err
 	}
 	a.state.Store(admitted)
 	return nil

@@ -48,6 +48,7 @@ type incarnation struct {
 	opening atomic.Int32 // Calls to open tablets that are running.
 
 	admission admission
+	closed    *closedTables
 	receivers receivers
 	releases  atomic.Uint64 // For control.Report.
 	released  wake.Signal   // Ends the poll that is being held.
@@ -80,12 +81,18 @@ func (s *server) live(ctx context.Context, ready func()) error {
 	if err != nil {
 		return fmt.Errorf("registering: %w", err)
 	}
+	closed := newClosedTables(s.Registry)
+	if err := closed.learn(ctx, true); err != nil {
+		return err
+	}
+	running.Go(func() { closed.follow(ctx) })
 	in := &incarnation{
 		ctx:     ctx,
 		owner:   wire.Owner{Incarnation: joined.Incarnation, Name: s.Name, Addr: s.Addr},
 		creator: s.files.NewCreator(joined.Incarnation),
 
-		admission: admission{registry: s.Registry, server: joined},
+		admission: admission{registry: s.Registry, server: joined, closed: closed},
+		closed:    closed,
 		released:  wake.NewSignal(),
 	}
 	running.Go(func() { in.admission.declareIfUnused(ctx) })
@@ -125,6 +132,7 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 		Owner:       in.owner,
 		Leased:      lease.Held,
 		Late:        s.late,
+		Closed:      in.closed.of,
 		Creator:     in.creator,
 		Catalog:     s.catalog,
 		Env:         tablet.NewEnv(s.cache, s.watermark.micros),

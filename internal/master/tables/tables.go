@@ -55,6 +55,7 @@ type Manager struct {
 	changing lead.Claims   // Tables, by name, that are being created, altered or dropped.
 	erasing  chan struct{} // Full while it is the turn of some table to lose its rows.
 	settling lead.Claims   // Tables, by name, whose change is being finished for a caller who has gone.
+	closing  lead.Claims   // Tables, by name, whose registry.Closing is in use.
 	turns    turns
 	// compacted has the IDs of the tables that compactCatalog has yet to begin on.
 	compacted  sync.Map
@@ -62,8 +63,8 @@ type Manager struct {
 	// beginning has one claim, held from taking a table's ID until its record is written. So no lower ID that lacks a record will get rows.
 	beginning lead.Claims
 
-	began              time.Time
-	tidyDue, settleDue wake.Signal
+	began                         time.Time
+	tidyDue, settleDue, reopenDue wake.Signal
 }
 
 // Start finishes changes, and clears away what is half made, half dropped or expired, for the rest of the term.
@@ -71,6 +72,7 @@ func Start(term *lead.Term, servers *roster.Roster, assigner *assign.Assigner) *
 	t := &Manager{Term: term, roster: servers, assigner: assigner, erasing: make(chan struct{}, 1), began: time.Now()}
 	t.tidyDue = t.keepAt("finishing with a table", t.tidyTables)
 	t.settleDue = t.keepAt("looking for unfinished changes to tables", t.settleTables)
+	t.reopenDue = t.keepAt("giving up drops that were prepared", t.reopenTables)
 	t.catalogDue = wake.NewSignal()
 	t.Go(t.compactCatalog)
 	return t
@@ -315,12 +317,18 @@ func (t *Manager) AlterTable(ctx context.Context, request *wire.AlterTableReques
 		return nil, err
 	}
 	altered.Altering = true
-	if altered, err = t.AsLeader.PutTable(ctx, altered); err == nil {
-		err = t.enforce(ctx, altered)
+	if dropped := droppedFamilies(record.Families, altered.Families); len(dropped) > 0 {
+		altered, err = t.commitDrop(ctx, record, altered, dropped)
+	} else {
+		altered, err = t.AsLeader.PutTable(ctx, altered)
+		err = lead.Halfway(err)
+	}
+	if err == nil {
+		err = lead.Halfway(t.enforce(ctx, altered))
 	}
 	if err != nil {
 		t.settleDue.Raise()
-		return nil, lead.Halfway(err)
+		return nil, err
 	}
 	altered.Altering = false
 	if _, err := t.AsLeader.PutTable(ctx, altered); err != nil { // The change is in force all the same.
@@ -502,6 +510,13 @@ func (t *Manager) DropTable(ctx context.Context, request *wire.TableName) (_ *rp
 	}
 	if record.Protected && record.Stage == registry.Ready {
 		return nil, errs.New(errs.Precondition, "table %q is protected: lift its deletion protection first (tern table alter --protected=false)", request.Name)
+	}
+	if record.Stage == registry.Ready {
+		dropping := record
+		dropping.Stage = registry.Dropping
+		if record, err = t.commitDrop(ctx, record, dropping, nil); err != nil {
+			return nil, err
+		}
 	}
 	return nil, lead.Halfway(t.erase(ctx, record))
 }
