@@ -71,3 +71,24 @@ The disk, the uptimes and the clocks are the same in both. The cell is seconds o
 
 `judge.bootedTooSoon` raised no false alarm in the simulation. A throwaway test cut the power four times in each of 30 runs on one machine and 30 on many, for between no time and four minutes.
 On many machines each clock was off by up to 0.9 s. In some runs the servers shared a storage node's kernel, all machines were suspended for up to a minute, or the masters were killed. No real machine was rebooted.
+
+## A clock with no source
+
+**How it showed.** The argument above assumes that a machine knows only its disk, its uptime and its wall clock. But Linux also shows where the wall clock came from. A machine that boots with the time of its stop
+has no hardware clock that runs without power, and NTP has not reached it. The machine of the other history has one of the two.
+
+**Fix.** Every node says whether its clock is *unset*: `adjtimex` shows no NTP, and sysfs shows no hypervisor's clock and no real-time clock within 5 minutes. If no clock with a source is near the median after an outage,
+or at the founding, the master records that (`Time.Unset`). `Time.Resumed` then outlasts later outages, as with `Time.Slow`. That ends when a clock with a source agrees with the timestamps, or a person confirms the time.
+The kernel's word only ever keeps cells, so a wrong source deletes nothing that was kept before.
+
+A second loss was found on the way. When a reboot made up only a part of a slow clock's error, that leap cleared `Time.Resumed`, and NTP's later step expired the writes since. It now begins again at that reboot, unless the leader changes before the leap is proven.
+
+**Test.** These failed without the fix: `sim.TestBugARebootThatSetsAClockWithNoSourceLosesWrites`, `sim.TestBugARebootThatSetsASlowClockInPartLosesLaterWrites` and `clustertime.TestBugAClusterThatIsFoundedOnAClockWithNoSourceLosesWrites`.
+`sim.TestClocksThatGetASourceDelayNoExpiryAfterAnOutage` is the opposite case. `node.TestWhichMachinesLackAHardwareClock` reads a make-believe sysfs. No real machine without a battery was run.
+
+**Cost.** If such clocks were right after all, the cells since that boot expire late by the next outage (`sim.TestBugClocksWithNoSourceDelayExpiryAfterAnOutage`, an expected failure).
+Each reading of a clock makes one more system call, and without NTP reads a file or two. `wire.ReadClock` and the record have a new field. An older node counts as having a source, and an older leader drops the field.
+
+**What cannot be fixed.** The two histories above are still the same if the slow clock has a source: a real-time clock that lost the day, and is set in the firmware. `sim.TestAQuickRebootDelaysNoExpiryAfterAnOutage` is the other history.
+In the two costs, the histories are those of the fixes' own tests. There a read can return the cell, which is late in one history, or refuse it. No later event ends the doubt,
+so a refusal would last until the cell has expired in both, and a live cell that can never be read is lost.

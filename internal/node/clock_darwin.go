@@ -27,3 +27,6 @@ func (c kernelClock) Uptime() clock.Uptime {
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &elapsed) // It has worked once.
 	return clock.Uptime{Boot: c.boot, Elapsed: time.Duration(elapsed.Nano())}
 }
+
+// Unset is false, since a Mac has a hardware clock.
+func (kernelClock) Unset() bool { return false }

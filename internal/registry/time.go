@@ -37,11 +37,14 @@ type Time struct {
 	CourseLead int64 `json:",omitzero"` // How far that clock is ahead of Proven.
 	Departure  int64 `json:",omitzero"` // How far the watermark that is due is ahead of that clock.
 
-	// Resumed is the Suspicion that there would be if the clocks had been wrong ever since the last outage that had no witness.
+	// Resumed is the Suspicion that there would be if the clocks had been wrong ever since the last outage that had no witness,
+	// or since the founding if they were Unset then.
 	// It is zero once a leap has been taken.
 	Resumed Suspicion `json:",omitzero"`
 	// Slow says that the clocks came back from an outage with an earlier time than they had before it. Resumed then outlasts later outages.
 	Slow bool `json:",omitzero"`
+	// Unset says that the clocks had no source at Resumed, and that none with a source has agreed with them since. It has the same effect.
+	Unset bool `json:",omitzero"`
 
 	Suspicion Suspicion   `json:",omitzero"`
 	Leaps     clock.Leaps `json:"-"` // They are stored with Watermark, so that no server has one without the other.

@@ -108,7 +108,8 @@ func TestAFailoverStallsNoReadOfExpiringCells(t *testing.T) {
 	}
 }
 
-// What is left of B25. The same clocks would be seen after a quick reboot and then a day's outage, by which those cells have expired.
+// What is left of B25. The kernel says that the slow clock has a source. The same would be seen
+// after a quick reboot and then a day's outage, by which those cells have expired.
 func TestBugARebootThatSetsASlowClockLosesWrites(t *testing.T) {
 	if testkit.KnownBug(t, 25) {
 		return

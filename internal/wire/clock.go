@@ -22,6 +22,7 @@ type ClockReading struct {
 	Wall   int64         // In microseconds.
 	Boot   string        // As in clock.Uptime. Containers on one host have the same.
 	Uptime time.Duration `cbor:",omitempty"` // Since that boot. Older nodes leave it out.
+	Unset  bool          `cbor:",omitempty"` // As in clock.Machine. Older nodes leave it out too.
 }
 
 type wholeClockReading ClockReading
@@ -45,7 +46,8 @@ func (r *ClockReading) UnmarshalCBOR(data []byte) error {
 // HandleReadClock answers ReadClock.
 func HandleReadClock(calls *rpc.Server, machine clock.Machine) {
 	ReadClock.Handle(calls, func(_ context.Context, request *ReadClockRequest) (*ClockReading, error) {
-		reading := &ClockReading{Wall: machine.Wall()}
+		unset := request.Boot && machine.Unset() // First, or a time from before NTP's step could pass for one that is set.
+		reading := &ClockReading{Wall: machine.Wall(), Unset: unset}
 		if request.Boot {
 			uptime := machine.Uptime()
 			reading.Boot, reading.Uptime = uptime.Boot, uptime.Elapsed

@@ -24,6 +24,9 @@ type Machine interface {
 	Wall() int64
 	// Uptime may cost a system call.
 	Uptime() Uptime
+	// Unset reports whether the kernel shows that the wall clock has no source: neither NTP nor a clock that runs without power.
+	// It has then probably started from a saved time. It is false where that cannot be told, and may read some files.
+	Unset() bool
 }
 
 // Uptime is a reading of a clock that nobody can set.
@@ -57,3 +60,5 @@ type process struct {
 func (process) Wall() int64 { return time.Now().UnixMicro() }
 
 func (p process) Uptime() Uptime { return Uptime{Boot: p.boot, Elapsed: time.Since(p.began)} }
+
+func (process) Unset() bool { return false }

@@ -17,6 +17,8 @@ type skewed struct {
 
 func (m *skewed) Wall() int64 { return time.Now().Add(m.by + m.suspended).UnixMicro() }
 
+func (*skewed) Unset() bool { return false }
+
 func (m *skewed) Uptime() Uptime {
 	u := m.Machine.Uptime()
 	u.Elapsed += m.suspended

@@ -64,6 +64,7 @@ type reading struct {
 	node, addr string
 	running    bool
 	heard      bool
+	unset      bool   // As in clock.Machine.
 	boot       string // Of its kernel, as last heard. It is empty if the node is too old to say.
 	// origin is the wall clock less the leader's uptime when the answer came. So readings
 	// that were taken at different moments can be compared, and a delay makes one early.
@@ -219,6 +220,7 @@ func (s *Service) nodes() []reading {
 
 func (s *Service) read(ctx context.Context, r reading) reading {
 	if r.addr == s.addr {
+		r.unset = s.machine.Unset()
 		uptime := s.machine.Uptime()
 		r.heard, r.boot, r.origin = true, uptime.Boot, s.machine.Wall()-uptime.Elapsed.Microseconds()
 		r.uptime = uptimeRange{boot: registry.BootAt(r.addr, r.boot)}
@@ -234,6 +236,7 @@ func (s *Service) read(ctx context.Context, r reading) reading {
 	answered := s.machine.Uptime().Elapsed
 	if err == nil && answered-asked <= readTimeout {
 		r.heard, r.boot, r.origin = true, reply.Boot, reply.Wall-answered.Microseconds()
+		r.unset = reply.Unset
 		if reply.Uptime > 0 {
 			r.uptime = uptimeRange{registry.BootAt(r.addr, r.boot), (reply.Uptime - answered).Microseconds(), (reply.Uptime - asked).Microseconds()}
 		}
@@ -287,6 +290,9 @@ func votesOf(readings []reading, j *judge) votes {
 			v.uptimes = append(v.uptimes, uptimeRange{u.boot, u.least + at, u.most + at})
 		}
 	}
+	middle := median(v.heard, j.Proven) - j.At.Elapsed.Microseconds()
+	vouches := func(r reading) bool { return r.heard && !r.unset && abs(r.origin-middle) <= suspectLeap }
+	v.unset = !slices.ContainsFunc(readings, vouches)
 	return v
 }
 

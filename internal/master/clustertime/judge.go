@@ -37,6 +37,7 @@ type votes struct {
 	byHost   map[string]int64 // The latest of each host that answered.
 	own      int64            // The leader's.
 	uptimes  []uptimeRange    // Of the nodes that answered, the leader first.
+	unset    bool             // No clock that has a source is near the median. See clock.Machine.Unset.
 }
 
 // near returns the votes that are at most so far from a time.
@@ -76,6 +77,8 @@ type judge struct {
 	agreeingFor time.Duration // How long the machines have agreed on one leap that needs agreeFor.
 	setBacks    int           // How often the watermark has been set back.
 
+	// started is what Resumed would be if this term's outage had replaced it, until a time is adopted.
+	started registry.Suspicion
 	// origins has, for each host that this term has heard, its last clock less the leader's uptime.
 	origins map[string]int64
 
@@ -88,6 +91,7 @@ type judge struct {
 	quorum  bool  // Most of the machines were heard.
 	second  bool  // Another machine than the leader's was heard.
 	agreed  bool  // Most of the machines, and at least two, are near clocks.
+	unset   bool  // As in votes.
 	several bool  // There is more than one machine, so the clocks may yet prove a leap with no person.
 }
 
@@ -122,7 +126,7 @@ func (j *judge) weigh(v votes, after time.Duration) {
 	j.clocks, j.own, j.latest = median(v.heard, j.Proven), v.own, v.latest
 	j.noteOrigins(v)
 	j.quorum = v.majority(len(v.heard))
-	j.several, j.second = v.machines > 1, len(v.heard) > 1
+	j.several, j.second, j.unset = v.machines > 1, len(v.heard) > 1, v.unset
 	backers := len(v.near(j.clocks, maxOffset))
 	agreed := backers >= 2 && v.majority(backers)
 	j.agreed = agreed
@@ -148,6 +152,7 @@ func (j *judge) weigh(v votes, after time.Duration) {
 	switch {
 	case j.inherited && j.Watermark == 0: // The cluster is new, so no time has gone unmeasured.
 		j.adopt(j.clocks)
+		j.resuming = v.unset // But such clocks may be as slow as after an outage.
 	case j.inherited && v.machines == 1 && leap < -smallLeap:
 		j.adopt(j.clocks)
 	case agreed && !j.Agreed && leap < 0: // The time has rested on one machine's word, and going back deletes nothing.
@@ -257,7 +262,7 @@ func (j *judge) confirm(v votes, given int64) bool {
 	j.latest, j.Suspicion.Ahead = v.latest, ""   // A person outweighs the clocks that are not heard.
 	j.suspectSinceResuming(median(right, given)) // The clocks may have been set since they were last read.
 	j.adopt(median(right, given))
-	j.Resumed, j.resuming = registry.Suspicion{}, false
+	j.Resumed, j.resuming, j.Unset = registry.Suspicion{}, false, false
 	j.recordWitnesses(v)
 	return true
 }

@@ -74,16 +74,20 @@ func (j *judge) suspectSinceResuming(latest int64) {
 	r, s := &j.Resumed, &j.Suspicion
 	if j.resuming && j.quorum && !j.unknown() && latest-j.now <= suspectLeap {
 		// Unless timestamps have leapt since an earlier start, the clocks may have been behind since that.
-		// If they surely were, the leap may be this reboot's setting them.
-		if r.From == 0 || j.Lead-r.Lead > suspectLeap && !j.Slow {
-			*r, j.Slow = registry.Suspicion{From: wholeMillisecond(j.now), Lead: j.Lead}, false
+		// If they surely or probably were, the leap may be this reboot's setting them.
+		j.started = registry.Suspicion{From: wholeMillisecond(j.now), Lead: j.Lead}
+		if r.From == 0 || j.Lead-r.Lead > suspectLeap && !j.Slow && !j.Unset {
+			*r, j.Slow, j.Unset = j.started, false, false
 		}
-		j.resuming, j.Slow = false, j.Slow || j.bootedSlow
+		j.resuming, j.Slow, j.Unset = false, j.Slow || j.bootedSlow, j.Unset || j.unset
 	}
-	r.Lead = min(r.Lead, j.Lead)
+	r.Lead, j.started.Lead = min(r.Lead, j.Lead), min(j.started.Lead, j.Lead)
 	switch {
-	case r.From == 0 || j.resuming && !j.Slow:
+	case r.From == 0 || j.resuming && !j.Slow && !j.Unset:
 	case latest-j.Proven-r.Lead <= suspectLeap:
+		if j.quorum && !j.unset && !j.resuming && abs(j.clocks-j.now) <= suspectLeap { // A clock with a source shows that they were right.
+			j.Unset = false
+		}
 	case s.From == 0:
 		*s = *r
 	default:
@@ -101,8 +105,12 @@ func (j *judge) noteLeap(to int64) {
 	}
 	if abs(to-j.Proven-j.Resumed.Lead) > suspectLeap {
 		j.Resumed = registry.Suspicion{}
+		// If a reboot brought that leap, it may have made up only a part of the error.
+		if j.started.From != 0 && abs(to-j.Proven-j.started.Lead) <= suspectLeap {
+			j.Resumed, j.Slow, j.Unset = j.started, false, j.unset
+		}
 	}
-	j.Resumed.Lead = 0
+	j.Resumed.Lead, j.started = 0, registry.Suspicion{}
 	s := &j.Suspicion
 	if s.From == 0 {
 		return
