@@ -80,3 +80,19 @@ It sends the same bytes in both. The marked test has both clients: it requires t
 "Byte for byte" claims too much, though. [B11](511-b11-a-copy-deleted-the-originals-files.md)'s record of places tells a copy in other folders from its original, so such a copy could serve nobody until a person confirmed it.
 A prototype held back a master whose place had changed. With real processes, restarts still passed, and the copy served nobody. So the marked test and `accidents.TestCopyTakesAServersAddress` failed,
 since both require that a copy serves. It was dropped: it stops every move or restore until a person comes, helps only until then, and misses a snapshot of a block device.
+
+## Copies of files, at any age
+
+A running client that was idle, or that the lost writes had not reached, followed a fresh copy. So did a running server.
+
+**Fix.** A storage node now knows when its folder is a copy ([B44](544-b44-most-domains-know-no-better.md#folders-that-are-restored-as-files)). If only such nodes confirm a timeline, the history says so.
+No client or server of an earlier timeline follows it, unless a person has recovered the masters, and its nodes give callers of the last timeline no grace. One vote from an original folder is enough to raise no alarm.
+The copy still serves new clients, so no restore waits for a person.
+
+**Test.** `accidents.TestBugAnIdleClientFollowsACopyAtTheSameAddresses` and `TestBugAServerFollowsAFreshCopyAtTheSameAddresses` failed before.
+
+**Cost.** If the masters restart while all storage nodes start on moved or restored folders, running clients must connect again, and running servers exit with 3, even if nothing was lost. A new field in the history.
+
+**What is left** for a running client is a copy of whole disks, and no fix is possible there. Let the client's last request end, and let the disks be copied. In one history power is then cut, and the machines boot again.
+In the other a second client writes a row, the machines stop, and the copy boots in their place. The first client and every node that runs have the same state in both. It must be served within 60 s in the first,
+and the same answer is stale in the second. To ask more often than once a second would only move the moment of that last request.

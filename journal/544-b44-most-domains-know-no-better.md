@@ -51,3 +51,19 @@ whatever failed before. So the narrower rule would break a promise after kills a
 
 Assume that promise, and that a restored disk bears no sign of it. In one history the first machine fails, power is cut 8 s later, and the third never returns. In the other the second and third go on,
 and the second is later put back to that moment. The first two machines have the same disks in both, and must serve in the first.
+
+## Folders that are restored as files
+
+Each argument above assumes that a restored disk bears no sign of it. That holds for a snapshot of a block device. It does not for `cp`, `rsync`, `tar` or a backup of files, and so not for the test's own case.
+
+**Fix.** The empty file whose name has a storage node's position is only ever renamed. Its name now also has its own time of birth, which no program can set. A node that finds another time there
+votes as a copy. A failure domain that has only such votes counts only if every domain agrees, is declared lost, or is given up with `tern forget-store`. The doubt ends when the node has followed a confirmed timeline.
+A power cut, a new mount point, a new machine or a new container changes no time of birth, so those raise no alarm. An accepted loss counts votes as before.
+
+**Test.** `accidents.TestBugMostDomainsKnowNoBetter` failed before, and now passes. It also requires that the masters say why they wait. `timeline.TestCopiesOfFoldersCountOnlyIfEveryDomainAgrees` and
+`store.TestAFolderIsACopyUntilItsNodeHasFollowedTheMasters` have the rule and its opposite.
+
+**Cost.** If the masters restart while one node starts on a moved or restored folder and another domain is off, the cluster waits for that domain or for a person. A longer name of one file, and a new field in a vote. Earlier versions ignore both.
+
+**What is left** is a restore that keeps times of birth, a file system that has none, and a folder that an earlier version wrote last. `accidents.TestBugMostDomainsKnowNoBetterAfterADiskIsPutBack` keeps the file's birth, and is an expected failure.
+The two histories of the last review apply to it unchanged: the machines that run have the same bytes and the same file systems in both, and the guarantees demand service in the first.

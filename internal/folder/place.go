@@ -22,6 +22,12 @@ func (f *Folder) Place() string {
 	return place(path, fmt.Sprint(stat.Ino), birth(path))
 }
 
+// Birth returns when a file in the folder was made, in digits and a dash, or "" if the file system does not know.
+// A rename keeps that, and so does a snapshot of a whole disk. No program that copies files can.
+func (f *Folder) Birth(name string) string {
+	return strings.ReplaceAll(birth(filepath.Join(f.Path, name)), " ", "-")
+}
+
 // PlaceWithout is Place for a master that has no folder, and keeps its records at some addresses.
 func PlaceWithout(addrs []string) string { return place(slices.Sorted(slices.Values(addrs))...) }
 

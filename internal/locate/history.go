@@ -162,8 +162,8 @@ func (d *Directory) checkContinues(offered *wire.Directory) (unchecked *wire.His
 	case reply.Seen.Timeline != offered.Timeline:
 		return nil, errNotAllHeard
 	case !reply.Continues:
-		return nil, errs.New(errs.Unreachable, "the cluster at these addresses lacks revision %d of the masters' records, which this client has seen: "+
-			"it is a copy, or has been restored. Bring the original back, or connect again", request.Revision)
+		return nil, errs.New(errs.Unreachable, "the cluster at these addresses lacks revision %d of the masters' records, which this client has seen, "+
+			"or runs on copies of its folders: it is a copy, or has been restored. Bring the original back, or connect again", request.Revision)
 	case reply.LacksWrites:
 		return nil, errLacksWrites
 	case reply.Undecided:

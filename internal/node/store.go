@@ -35,7 +35,7 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 			return err
 		}
 		n.atClose(func() { _ = fs.Close() })
-		remembered, err := store.FollowerConfig(fs)
+		remembered, err := store.FollowerConfig(fs, func(name string) string { return f.Birth(filepath.Join("data", name)) })
 		if err != nil {
 			return err
 		}
@@ -44,6 +44,9 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 		}
 		if remembered.Cluster != "" { // tern recover-master may need it.
 			n.Log.Info("this node's folder belongs to a cluster", "cluster-id", remembered.Cluster)
+		}
+		if remembered.Copied {
+			n.Log.Warn("this node's folder is a copy, and may be old: after a restart of the masters, it counts only if every failure domain agrees")
 		}
 		records := &savedRecords{path: filepath.Join(f.Path, savedRecordsName)}
 		remembered.Saved, remembered.Earlier = records.latest, records.earlier

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -42,7 +43,8 @@ var (
 	// ErrRefused tells a master that a storage node has objected to the timeline that it started in.
 	ErrRefused = errors.New("a master refuses to serve from these records")
 	// ErrLeftBehind ends a server whose masters are a restore or a copy that lacks what it has seen. Only a person can tell which.
-	ErrLeftBehind = errors.New("this server has seen more than its masters have, and stops so as not to take its clients to a copy of the cluster")
+	ErrLeftBehind    = errors.New("this server has seen more than its masters have, and stops so as not to take its clients to a copy of the cluster")
+	errCopiedFolders = errors.New("every storage node has started on a copy of its folder: if they have only been moved or restored, restart this node")
 	// ErrNeedsStores says why a founding waits.
 	ErrNeedsStores = errors.New("a cluster is founded only when three storage nodes with empty folders have reached its masters: start them. " +
 		"If they have data, give the masters back their folders and their --peers. See 'tern init --help'")
@@ -59,6 +61,8 @@ type FollowerConfig struct {
 	Seen    timeline.Position
 	// Unpinned says that an earlier version wrote Seen, and so pinned no page of stamps for it.
 	Unpinned bool
+	// Copied says that the node's folder is not the one in which it wrote Seen, but a copy, which may be old.
+	Copied bool
 	// Remember writes them to that disk. It is nil for a node that has none. It may fail or hang.
 	Remember func(cluster string, seen timeline.Position) error
 	// Saved, if not nil, returns the last copy that the node has from Registry.SaveRecords, or nil.
@@ -308,7 +312,7 @@ func (f *Follower) follow(ctx context.Context, s standing, masters Identity) sta
 func (f *Follower) accept(ctx context.Context, s standing, masters Identity) error {
 	foreign := s.cluster != "" && s.cluster != masters.Cluster
 	switch {
-	case (foreign || !masters.Holds(s.seen)) && f.Unused != nil && f.Unused():
+	case (foreign || !masters.Holds(s.seen) || masters.CopiedSince(s.seen.Timeline)) && f.Unused != nil && f.Unused():
 		return ErrStartAgain
 	case foreign && f.Remember == nil:
 		return fmt.Errorf("this node has served cluster %s, and the masters' is %s: check their addresses and folders, or restart it to join theirs",
@@ -323,6 +327,11 @@ func (f *Follower) accept(ctx context.Context, s standing, masters Identity) err
 			"check the addresses and the folders of the masters. Keep this node's folder: it may have the only copy of some data", s.cluster, masters.Cluster)
 	case masters.Holds(s.seen) && s.followed.Current != 0 && s.followed.Generation != masters.Generation:
 		return ErrStartAgain
+	case f.GivesUp && masters.CopiedSince(s.seen.Timeline): // It may have every record, and still lack writes.
+		if time.Since(s.replacedSince) > giveUpAfter {
+			return fmt.Errorf("%w. If the whole cluster has been restored, start it again. %w", ErrLeftBehind, errCopiedFolders)
+		}
+		return errCopiedFolders
 	case masters.Holds(s.seen) && masters.unchanged.Revision == 0:
 		// The cluster is older than timelines, so its first one has yet to be stored.
 		return errors.Join(errors.New("storing the cluster's first timeline"), f.raw.replaceHistory(ctx, masters, masters.History))
@@ -385,6 +394,7 @@ func (f *Follower) consider(ctx context.Context, s *standing, masters Identity) 
 	s.undecided = f.Votes || f.Tallies
 	if f.Votes && !s.voted {
 		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == ""}
+		vote.Copied = f.Copied && s.followed.Current == 0
 		if masters.Cause == timeline.AcceptedLoss && f.Saved != nil && !vote.Empty {
 			if err := f.offerAll(ctx, masters, &vote); err != nil {
 				return err
@@ -430,6 +440,9 @@ func (f *Follower) tally(ctx context.Context, s *standing, masters Identity) err
 	}
 	if len(missing) == 0 {
 		return errors.New("storage nodes have a few seconds to object to the masters' records")
+	}
+	if slices.ContainsFunc(votes, func(v timeline.Vote) bool { return v.Copied }) {
+		return fmt.Errorf("%w. A node whose folder is a copy counts only if every domain agrees", errMissingVotes(missing))
 	}
 	return errMissingVotes(missing)
 }

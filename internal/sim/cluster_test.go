@@ -98,7 +98,7 @@ func following(
 
 func (c *cluster) runStore(ctx context.Context, p clustertest.Parts, on *world.Process, s setting) error {
 	folder := on.Folder()
-	remembered, err := store.FollowerConfig(folder)
+	remembered, err := store.FollowerConfig(folder, func(string) string { return "" })
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/testkit"
 )
 
@@ -45,13 +46,44 @@ func TestFolderSaysWhetherItsStampWasPinned(t *testing.T) {
 	_, err := claimFolder(folder, "cluster", "node")
 	testkit.Check(t, err)
 	testkit.Check(t, touch(folder, "seen.1.a.9.7.8.65537", nil))
-	old, err := FollowerConfig(folder)
+	old, err := FollowerConfig(folder, noBirth)
 	if testkit.Check(t, err); !old.Unpinned || old.Seen.Mark != 65537 {
 		t.Fatalf("an earlier version's folder has %+v", old)
 	}
 	testkit.Check(t, old.Remember("cluster", old.Seen))
-	now, err := FollowerConfig(folder)
+	now, err := FollowerConfig(folder, noBirth)
 	if testkit.Check(t, err); now.Unpinned || now.Seen != old.Seen {
 		t.Fatalf("this version's folder has %+v", now)
+	}
+}
+
+func noBirth(string) string { return "" }
+
+func TestAFolderIsACopyUntilItsNodeHasFollowedTheMasters(t *testing.T) {
+	folder, err := disk.Open(t.TempDir())
+	testkit.Check(t, err)
+	defer func() { _ = folder.Close() }()
+	testkit.Check(t, touch(folder, identityPrefix+folderFormat+".CLUSTER.store", nil))
+	testkit.Check(t, touch(folder, "seen.1.a.9.7.8.65537.pinned", nil))
+	seen := timeline.Position{Generation: 1, Timeline: 10, Revision: 9, Tick: 7, Stamp: 8, Mark: 65537}
+	for i, start := range []struct {
+		born            string
+		copied, follows bool
+	}{
+		{"1-1", false, true}, // An earlier version wrote the name.
+		{"1-1", false, true},
+		{"", false, false},
+		{"2-2", true, false},
+		{"2-2", true, true},
+		{"2-2", false, false},
+	} {
+		c, err := FollowerConfig(folder, func(string) string { return start.born })
+		if testkit.Check(t, err); c.Copied != start.copied || c.Seen != seen || c.Unpinned {
+			t.Errorf("start %d: copied is %t, unpinned is %t, and it has seen %v", i, c.Copied, c.Unpinned, c.Seen)
+		}
+		if start.follows {
+			seen.Revision++
+			testkit.Check(t, c.Remember("", seen))
+		}
 	}
 }

@@ -18,14 +18,28 @@ const seenFormat = "seen.%d.%x.%d.%d.%d.%d"
 // pinnedSuffix ends the name unless an earlier version wrote it, which pinned no page of stamps.
 const pinnedSuffix = ".pinned"
 
-func seenName(p timeline.Position) string {
-	return fmt.Sprintf(seenFormat, p.Generation, uint64(p.Timeline), p.Revision, p.Tick, p.Stamp, p.Mark) + pinnedSuffix
+// bornInfix goes before the time at which that file was made. It is only ever renamed, so one that was made at another time is a copy.
+const bornInfix = ".born-"
+
+func seenName(p timeline.Position, born string) string {
+	name := fmt.Sprintf(seenFormat, p.Generation, uint64(p.Timeline), p.Revision, p.Tick, p.Stamp, p.Mark)
+	if born != "" {
+		name += bornInfix + born
+	}
+	return name + pinnedSuffix
+}
+
+// isCopy reports whether the file of a name was made at another time than the name says. If either is unknown, it is not.
+func isCopy(name, born string) bool {
+	_, said, _ := strings.Cut(strings.TrimSuffix(name, pinnedSuffix), bornInfix)
+	return said != "" && born != "" && said != born
 }
 
 // FollowerConfig returns what a storage node's folder remembers of the masters, and the way to add to that.
-func FollowerConfig(folder disk.FS) (registry.FollowerConfig, error) {
+// birth returns when a file of the folder was made, or "" if that is unknown.
+func FollowerConfig(folder disk.FS, birth func(name string) string) (registry.FollowerConfig, error) {
 	c := registry.FollowerConfig{Votes: true}
-	current := seenName(c.Seen)
+	current := seenName(c.Seen, "")
 	entries, err := folder.List()
 	for _, e := range entries {
 		if rest, ok := strings.CutPrefix(e.Name, identityPrefix+folderFormat+"."); ok {
@@ -40,8 +54,9 @@ func FollowerConfig(folder disk.FS) (registry.FollowerConfig, error) {
 	if c.Cluster == "" { // The node stopped before it took part in that cluster.
 		c.Seen = timeline.Position{}
 	}
+	c.Copied = c.Cluster != "" && isCopy(current, birth(current))
 	c.Remember = func(_ string, p timeline.Position) error { // The cluster is in the folder's identity.
-		next := seenName(p)
+		next := seenName(p, birth(current))
 		err := folder.Rename(current, next)
 		if errors.Is(err, fs.ErrNotExist) {
 			err = touch(folder, next, nil)

@@ -1,6 +1,7 @@
 package accidents
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"testing"
@@ -22,6 +23,52 @@ func TestBugClientFollowsAFreshCopyAtTheSameAddresses(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
 	mustNotFollowACopy(t, 100*time.Millisecond)
+}
+
+// The client is idle from before the copy is made, so the copy lacks only the writes of others.
+func TestBugAnIdleClientFollowsACopyAtTheSameAddresses(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.createTable("t", "f")
+	client := mastersBugClient(c)
+	mastersBugWrite(c, client, "t", 1)
+	copied := copyCluster(c)
+	c.serial += 1000 // Beyond the rows that the copy will write.
+	c.write("t", 1)
+	c.powerCut()
+
+	copied.addrs = maps.Clone(c.addrs)
+	copied.useMasters("master1")
+	copied.mustServe()
+	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
+	defer cancel()
+	row, err := client.Table("t").Get(ctx, []byte(rowKey(c.serial)))
+	if err == nil {
+		t.Errorf("the copy has answered the original's client, with %d cells", len(row.Cells))
+	}
+}
+
+// The server runs on while the other nodes are replaced with copies that have every record that it has seen.
+func TestBugAServerFollowsAFreshCopyAtTheSameAddresses(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := newCluster(t, setup{})
+	disks := append([]string{"master1"}, threeStores...)
+	c.fill("t")
+	c.crash("master1") // So that no record is newer than the copy.
+	c.snapshot(disks...)
+	c.crash(disks...)
+	c.rollBack(disks...)
+	c.start(disks...)
+	c.must("stopping the server", c.within(30*time.Second, func() error {
+		if c.running("server1") {
+			return errors.New("it runs")
+		}
+		return nil
+	}))
+	mustLog(c, "server1", "has started on a copy of its folder")
+	c.mustServe()
 }
 
 // A client that has seen nothing cannot tell a copy from a restore.

@@ -1,6 +1,8 @@
 package accidents
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,10 +12,41 @@ import (
 // Three machines. The first is down for a while. Then power is cut, the second is put back to a snapshot of that age, and the third stays off.
 func TestBugMostDomainsKnowNoBetter(t *testing.T) {
 	testkit.Slow(t)
+	t.Parallel()
+	c := mostDomainsWillKnowNoBetter(t)
+	c.rollBack("master2", "store2")
+	c.without("master3", "store3")
+	mastersBugNeverWrong(c, 25*time.Second)
+	mustSay(c, "folder is a copy", "status", "--timeout", "1s")
+}
+
+// The same with a snapshot of a whole disk, whose files keep their times of birth.
+func TestBugMostDomainsKnowNoBetterAfterADiskIsPutBack(t *testing.T) {
+	testkit.Slow(t)
 	if testkit.KnownBug(t, 44) {
 		return
 	}
 	t.Parallel()
+	c := mostDomainsWillKnowNoBetter(t)
+	kept := filepath.Join(c.root, "seen")
+	testkit.Check(t, os.Rename(seenFile(c, "store2"), kept))
+	c.rollBack("master2", "store2")
+	testkit.Check(t, os.Rename(kept, seenFile(c, "store2")))
+	c.without("master3", "store3")
+	mastersBugNeverWrong(c, 25*time.Second)
+}
+
+// seenFile returns the empty file whose name says what a storage node has seen.
+func seenFile(c *cluster, store string) string {
+	c.t.Helper()
+	found, err := filepath.Glob(filepath.Join(c.dir(store), "data", "seen.*"))
+	if err != nil || len(found) != 1 {
+		c.t.Fatalf("%s has %v: %v", store, found, err)
+	}
+	return found[0]
+}
+
+func mostDomainsWillKnowNoBetter(t *testing.T) *cluster {
 	c := newCluster(t, setup{masters: 3})
 	c.fill("t")
 	c.crash("master1", "store1")
@@ -22,7 +55,5 @@ func TestBugMostDomainsKnowNoBetter(t *testing.T) {
 	c.fill("u")
 	c.wait(2 * time.Second)
 	c.powerCut()
-	c.rollBack("master2", "store2")
-	c.without("master3", "store3")
-	mastersBugNeverWrong(c, 25*time.Second)
+	return c
 }

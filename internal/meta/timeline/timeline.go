@@ -76,6 +76,8 @@ type Ended struct {
 	Tick       int64 `json:",omitzero"` // its last Position.Tick,
 	Stamp      int64 `json:",omitzero"` // and its last Position.Stamp, or 1 for none. Zero if an earlier version has written the History.
 	Quiet      Quiet `json:",omitzero"`
+	// Copied says that only copies of the storage nodes' folders confirmed its successor. It may have gone on in the originals.
+	Copied bool `json:",omitzero"`
 }
 
 // Overruled is what a person has accepted the loss of: all that nodes of a lower generation had seen, up to a revision.
@@ -226,9 +228,15 @@ func (h History) Includes(id ID) bool {
 // Continues reports whether a client that has seen a revision of a timeline may move to the current one.
 func (h History) Continues(id ID, revision int64) bool {
 	if ended, ok := h.find(id); ok {
-		return revision <= ended.Last || ended.Generation < h.Generation
+		return revision <= ended.Last && !h.CopiedSince(id) || ended.Generation < h.Generation
 	}
 	return id == h.Current || revision <= h.Dropped
+}
+
+// CopiedSince reports whether the cluster has gone on in copies of its folders since a timeline, with no recovery in between.
+func (h History) CopiedSince(id ID) bool {
+	i := slices.IndexFunc(h.Past, func(e Ended) bool { return e.ID == id })
+	return i >= 0 && h.Past[i].Generation == h.Generation && slices.ContainsFunc(h.Past[i:], func(e Ended) bool { return e.Copied })
 }
 
 // EndedInThisGeneration reports whether a timeline is a past one, with no recovery since.
@@ -245,10 +253,10 @@ func (h History) Began() int64 {
 	return h.Past[len(h.Past)-1].Last
 }
 
-// JustBefore reports whether a timeline is the one before the current, with no recovery in between.
+// JustBefore reports whether a timeline is the one before the current, with no recovery or copy in between.
 func (h History) JustBefore(id ID) bool {
 	last := len(h.Past) - 1
-	return last >= 0 && h.Past[last].ID == id && h.Past[last].Generation == h.Generation
+	return last >= 0 && h.Past[last].ID == id && h.Past[last].Generation == h.Generation && !h.Past[last].Copied
 }
 
 func (h History) find(id ID) (Ended, bool) {

@@ -178,3 +178,38 @@ func TestWentOnWithout(t *testing.T) {
 		}
 	}
 }
+
+// Votes are named as their voters are. One with a c after that comes from a copy of a folder, and one with an x is excused.
+func TestCopiesOfFoldersCountOnlyIfEveryDomainAgrees(t *testing.T) {
+	for _, c := range []struct {
+		voters, votes     string
+		cause             Cause
+		confirmed, copied bool
+	}{
+		{"a1 b1 c1", "a1 b1", Restart, true, false},
+		{"a1 b1 c1", "a1 b1c", Restart, false, false},
+		{"a1 b1 c1", "a1c b1c", Recovery, false, false},
+		{"a1 b1 c1", "a1 b1c", AcceptedLoss, true, false},
+		{"a1 b1 c1", "a1 b1c c1c", Restart, true, false},
+		{"a1 b1 c1", "a1 b1c c1x", Restart, true, false},
+		{"a1 b1 c0", "a1 b1c", Restart, true, false},
+		{"a1 b1 b2 c1", "a1 b1c b2", Restart, true, false},
+		{"a1 b1 c1 d1 e1", "a1 b1 c1c d1c", Restart, false, false},
+		{"a1 b1 c1 d1 e1", "a1 b1 c1 d1c", Restart, true, false},
+		{"a1 b1 c1", "a1c b1c c1c", Restart, true, true},
+		{"a1 b1 c1", "a1c b1c c1x", Restart, true, true},
+		{"a1 b1 c1", "a1c b1c c1c", Recovery, true, false}, // A person has decided.
+	} {
+		var votes []Vote
+		for name := range strings.FieldsSeq(c.votes) {
+			votes = append(votes, Vote{Node: name[:2], Timeline: 3, Copied: name[2:] == "c", Excused: name[2:] == "x"})
+		}
+		h, _ := restarted(founded(), 2, 101).Propose(3, c.cause, 0).StoredAt(201).Tally(voters(c.voters), votes, time.Minute)
+		if (h.State == Confirmed) != c.confirmed {
+			t.Errorf("%v: it is %s", c, h.State)
+		}
+		if h = restarted(h, 4, 301); c.confirmed && (h.Continues(1, 50) == c.copied || h.Continues(2, 150) == c.copied || !h.Continues(3, 250)) {
+			t.Errorf("%v: the past is %v", c, h.Past)
+		}
+	}
+}

@@ -32,21 +32,26 @@ type Vote struct {
 	Timeline ID
 	Seen     Position
 	Empty    bool `json:",omitzero"` // The node has an empty folder, and so knows nothing.
+	Copied   bool `json:",omitzero"` // The node has started on a copy of its folder, and so may have forgotten what it knew.
 	Excused  bool `json:",omitzero"` // A person has given up on the node, and cast the vote for it.
 	Offers   bool `json:",omitzero"` // The node has offered its copy of the records, for an AcceptedLoss,
 	Earlier  int  `json:",omitzero"` // and so many more, of earlier generations.
 }
+
+func (v Vote) fromOriginal() bool { return v.Node != "" && !v.Empty && !v.Copied && !v.Excused }
 
 // Tally confirms the proposed timeline if enough storage nodes have consented. If not, it returns h
 // as it is, and those of the voters that have yet to. waited is the time since the proposal.
 //
 // A majority of the failure domains must consent: one machine's disks go back together, however many they are, and an
 // empty disk speaks for none. That holds for an accepted loss too: two majorities share a domain, so no generation is given twice.
+// Unless a loss is accepted, a domain that has only copies of its folders counts only if no domain is missing: those may know better.
 // At least one node must have voted itself, unless the cluster is new.
 func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ History, missing []string) {
 	votes = slices.DeleteFunc(slices.Clone(votes), func(v Vote) bool { return v.Timeline != h.Current })
 	checked := h.Cause == Founding || slices.ContainsFunc(votes, func(v Vote) bool { return !v.Excused && v.Node != "" })
 	domains, consenting, silent := map[string]bool{}, map[string]bool{}, false
+	original := map[string]bool{} // Those of consenting that do not rest on copies.
 	for _, voter := range voters {
 		i := slices.IndexFunc(votes, func(v Vote) bool { return v.Node == voter.Name })
 		runs := voter.RunsOldVersion && waited >= leaseWait
@@ -54,13 +59,16 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 		case runs || i >= 0 && !votes[i].Empty:
 			domains[voter.Domain], consenting[voter.Domain] = true, true
 			checked = checked || runs
+			if i < 0 || !votes[i].Copied || h.Cause == AcceptedLoss {
+				original[voter.Domain] = true
+			}
 		case !voter.Lost:
 			domains[voter.Domain] = true
 			missing = append(missing, voter.Name)
 		}
 		silent = silent || i < 0 && !voter.Lost
 	}
-	enough := len(consenting) > len(domains)/2
+	enough := len(original) > len(domains)/2 || len(consenting) == len(domains)
 	switch {
 	case h.NeedsStores:
 		enough = len(slices.DeleteFunc(slices.Clone(votes), func(v Vote) bool { return v.Excused })) >= enoughToSkipWait
@@ -86,6 +94,11 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 
 func (h History) confirm(votes []Vote) History {
 	h.State = Confirmed
+	copied := slices.ContainsFunc(votes, func(v Vote) bool { return v.Copied })
+	if last := len(h.Past) - 1; last >= 0 && copied && !slices.ContainsFunc(votes, Vote.fromOriginal) {
+		h.Past = slices.Clone(h.Past)
+		h.Past[last].Copied = true
+	}
 	if h.Cause != Recovery && h.Cause != AcceptedLoss {
 		return h
 	}
