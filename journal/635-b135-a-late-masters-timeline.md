@@ -9,15 +9,25 @@ In [run 89002](../e2e/promises/runs.md), all three masters were started together
 A master that starts from its own folder without catching up proposes a timeline, even if the others have just confirmed one. A server answers only callers of its own timeline.
 So a client that has moved to the new one waits for each server that has not. That the third master proposed is inferred from the clients' errors. Why two servers took 1.2 s to follow is not known.
 
+A running client had two more reasons to wait. It stayed in the old timeline while any node that it asked was still there. And it asked for the directory only when the catalog refused it, so a late catalog's server kept it from asking at all.
+
 ## Fix
 
-It is open, and no fix was tried. The proposal is what has the storage nodes check records that came from a disk, so leaving it out risks lost writes.
+The proposal stays. The late master may have voted in Raft from an old disk, or have a copy that hangs, and only a new timeline shows either. To leave it out, every other master would have to prove
+that it has had nothing from an earlier run of this one, and Raft's streams do not name their run. So the change of timeline was made to wait for no single server:
+
+- A server that gets a client's call from a timeline that it does not know asks etcd, as before. After 20 ms it also asks its storage nodes. If those in half of the failure domains answer it, and vouch for the caller's timeline,
+  that one directly follows its own, and it serves the caller. A copy of the cluster has storage nodes of its own, so its clients are refused as before. The server's reads and writes still pass the fence, and it takes no order in the new timeline.
+- A client that is offered a new timeline has each node that is still in the old one ask likewise. A node whose storage nodes have moved on does not hold it back.
+- A client asks for the directory when a server refuses even to say where a tablet has gone.
+
+Storage nodes answer a server of the last timeline for 3 s, as before. One that misses etcd for longer is cut off, and its tablets wait.
 
 ## Test
 
-`sim.TestBugALateMastersTimelineStallsAServingCluster` is an expected failure. It makes the proposal itself, and makes one server late by cutting it off from etcd for 2 s.
-A read then waits over a second. With the same cut and no proposal, it does not.
+`sim.TestBugALateMastersTimelineStallsAServingCluster` is unchanged, and now passes. `TestBugALateServerHoldsARunningClientInTheOldTimeline` makes each server late in turn. Both failed before.
+For the opposite, `TestAServerThatMissesEtcdAdmitsNoTimelineThatItsStorageNodesLack`.
 
 ## Cost
 
-None.
+Two new fields in the call `history`, which earlier versions ignore. Clients and servers of those still wait. While a server is late, it makes a few more calls to storage nodes, one round at a time. Speed was not measured.

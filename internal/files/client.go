@@ -33,7 +33,9 @@ type Client struct {
 	hedge    backoff.Hedge
 
 	timelineChecks timelineChecks
-	anchorFailed   atomic.Bool // And too few nodes have answered since.
+	successorTurn  chan struct{}              // Held, by sending, during CheckSuccessor.
+	successor      atomic.Pointer[succession] // Nil, or what that last found.
+	anchorFailed   atomic.Bool                // And too few nodes have answered since.
 
 	bucketURL    *registry.Mirror[string]
 	openBucket   func() (*Bucket, error) // Once bucketURL has one.
@@ -55,7 +57,7 @@ func NewClient(ctx context.Context, reg *registry.Registry, pool *rpc.Pool, log 
 		return nil, err
 	}
 	c := &Client{ctx: ctx, registry: reg, pool: pool, log: log}
-	c.timelineChecks.turn = make(chan struct{}, 1)
+	c.timelineChecks.turn, c.successorTurn = make(chan struct{}, 1), make(chan struct{}, 1)
 	if err := c.followBucket(ctx); err != nil {
 		return nil, err
 	}

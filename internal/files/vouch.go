@@ -79,6 +79,46 @@ func (c *Client) askForTimeline(ctx context.Context) error {
 	})
 }
 
+// succession is a timeline, and the one that the storage nodes have left it for.
+type succession struct{ from, to uint64 }
+
+// Overtaken reports whether CheckSuccessor has succeeded for a timeline, and this node is still in the one before.
+func (c *Client) Overtaken(by uint64) bool {
+	known := c.successor.Load()
+	return known != nil && *known == succession{c.pool.Timeline(), by}
+}
+
+// CheckSuccessor fails unless storage nodes in half of the failure domains have gone from this node's timeline straight to
+// another. That one is then the cluster's, and no copy's, even if this node has yet to hear of it from etcd.
+//
+// A storage node vouches only for its current timeline, and answers callers of the one before for only a few seconds.
+func (c *Client) CheckSuccessor(ctx context.Context, next uint64) error {
+	select {
+	case c.successorTurn <- struct{}{}: // Callers of other clusters must not multiply the calls.
+		defer func() { <-c.successorTurn }()
+	case <-ctx.Done():
+		return errs.New(errs.NotServing, "waiting for the storage nodes: %w", ctx.Err())
+	}
+	own := c.pool.Timeline()
+	switch {
+	case c.Overtaken(next):
+		return nil
+	case c.Unvouched() || own == 0 || own == next:
+		return errs.New(errs.NotServing, "no storage node can say that this node's timeline has ended")
+	}
+	err := c.askVouchers(ctx, vouchTimeout, func(ctx context.Context, n *Node) error {
+		_, err := storerpc.Vouch.Call(ctx, c.pool, n.Addr, &storerpc.VouchRequest{To: n.To, Timeline: next})
+		if errs.Is(err, errs.Unimplemented) {
+			return errs.New(errs.NotServing, "it is of a version that cannot vouch")
+		}
+		return err
+	})
+	if err == nil {
+		c.successor.Store(&succession{own, next})
+	}
+	return err
+}
+
 // Anchor returns once storage nodes in half of the failure domains would object to
 // records that lack a change made before the call. No such records can then be confirmed.
 // It also waits for the saved copies, from which a recovery would take the change.

@@ -30,6 +30,8 @@ const ordersAtOnce = 32
 type Timeline struct {
 	// Check fails unless they were so after it was called.
 	Check func(context.Context) error
+	// Successor, if not nil, fails unless the cluster has gone from the node's timeline straight to another.
+	Successor func(ctx context.Context, next uint64) error
 	// InDoubt, if not nil, reports without waiting that they may not be.
 	InDoubt func() bool
 	// Stale, if not nil, reports that the node has not heard from etcd for a while. Clients are then to ask another for the directory.
@@ -63,7 +65,13 @@ func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *c
 		}
 		return directory, nil
 	})
-	wire.CheckHistory.Handle(s, reg.CheckHistory)
+	wire.CheckHistory.Handle(s, func(ctx context.Context, request *wire.HistoryRequest) (*wire.HistoryReply, error) {
+		if request.Offered == 0 {
+			return reg.CheckHistory(ctx, request)
+		}
+		overtaken := timeline.Successor != nil && request.Timeline == pool.Timeline() && timeline.Successor(ctx, request.Offered) == nil
+		return &wire.HistoryReply{Overtaken: overtaken}, nil
+	})
 	wire.Describe.Handle(s, func(ctx context.Context, request *wire.TableName) (*schema.Table, error) {
 		known := tables.All()
 		i, found := slices.BinarySearchFunc(known, request.Name, func(t registry.Table, name string) int { return strings.Compare(t.Name, name) })

@@ -72,6 +72,9 @@ func (d *Directory) follow(from *Server, tablet wire.Location) []wire.Location {
 	ctx, cancel := context.WithTimeout(context.Background(), wire.ForwardWithin+hedgeAfter)
 	defer cancel()
 	to, err := call(ctx, d, from.Addr, wire.Forward, &tablet)
+	if errs.Is(err, errs.NotServing) { // It is in another timeline. The catalog's server may be late, and give no sign of that.
+		_, _ = d.Refresh(ctx)
+	}
 	if err != nil || to.Addr == "" {
 		return nil
 	}

@@ -153,12 +153,19 @@ func (d *Directory) Refresh(ctx context.Context) (*wire.Directory, error) {
 //
 // That node is either of a cluster whose masters have restarted, or of a copy of the cluster that has taken over an
 // address. So the client stays where any other node has stayed, and otherwise follows the addresses that its user gave.
+// A node has not stayed if its own storage nodes have gone on to that timeline.
 func (d *Directory) chooseTimeline(own uint64, offered *wire.Directory) (*wire.Directory, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timelineCheckTimeout)
 	defer cancel()
 	addrs := d.candidates()
 	answers := parallel.Map(len(addrs), addrs, func(addr string) *wire.Directory {
 		answer, _ := call(ctx, d, addr, wire.GetDirectory, &rpc.None{})
+		if answer != nil && answer.Timeline == own {
+			request := &wire.HistoryRequest{Seen: wire.Seen{Cluster: answer.Cluster, Timeline: own}, Offered: offered.Timeline}
+			if reply, err := call(ctx, d, addr, wire.CheckHistory, request); err == nil && reply.Overtaken {
+				return nil
+			}
+		}
 		return answer
 	})
 	var bySeeds *wire.Directory

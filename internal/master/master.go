@@ -184,7 +184,8 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 		func() (err error) { m.catalog, err = catalog.NewClient(ctx, m.Registry, m.Pool); return err },
 		func() (err error) { m.late, err = guide.NewGuard(ctx, calls, m.Registry, m.Pool); return err },
 		func() error {
-			timeline := guide.Timeline{Check: m.files.CheckTimeline, InDoubt: func() bool { return m.doubt.Load() != nil || m.files.Unvouched() }}
+			inDoubt := func() bool { return m.doubt.Load() != nil || m.files.Unvouched() }
+			timeline := guide.Timeline{Check: m.files.CheckTimeline, Successor: m.files.CheckSuccessor, InDoubt: inDoubt}
 			return guide.Register(ctx, calls, m.Registry, m.catalog, m.Pool, timeline)
 		},
 	)

@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/sorted"
+	"github.com/terntables/tern/internal/wire"
 )
 
 // What the zero values in a Config stand for.
@@ -126,7 +128,7 @@ func Run(ctx context.Context, c Config) error {
 		}
 	})
 
-	calls := rpc.Server{CheckCaller: c.Registry.CheckCaller, Emptied: s.emptied.Load}
+	calls := rpc.Server{CheckCaller: s.checkCaller, Emptied: s.emptied.Load}
 	if err := s.connect(life, &calls); err != nil {
 		_ = c.Listener.Close()
 		if life.Err() != nil {
@@ -158,6 +160,31 @@ func Run(ctx context.Context, c Config) error {
 	}
 }
 
+// etcdsHeadStart is how long etcd has to tell of a caller's timeline, before the storage nodes are asked too.
+const etcdsHeadStart = 20 * time.Millisecond
+
+// checkCaller also admits a client that is one timeline ahead of this server, if the storage nodes say so before etcd does.
+// That client is served as one of the server's own timeline is: only while the storage nodes answer the server, and have not fenced it.
+func (s *server) checkCaller(ctx context.Context, timeline uint64, method string) error {
+	// The directory would name the timeline that has ended. A method with a dot is between nodes.
+	if timeline == s.Pool.Timeline() || method == string(wire.GetDirectory) || strings.Contains(method, ".") {
+		return s.Registry.CheckCaller(ctx, timeline, method)
+	}
+	if s.files.Overtaken(timeline) {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(etcdsHeadStart, func() {
+		defer cancel()
+		_ = backoff.Until(ctx, func() error { return s.files.CheckSuccessor(ctx, timeline) })
+	}).Stop()
+	if err := s.Registry.CheckCaller(ctx, timeline, method); err != nil && !s.files.Overtaken(timeline) {
+		return err
+	}
+	return nil
+}
+
 // stale reports whether etcd has renewed no lease of this server for as long as one lasts.
 func (s *server) stale() bool {
 	lease := s.lease.Load()
@@ -175,7 +202,8 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 		func() (err error) { s.late, err = guide.NewGuard(ctx, calls, s.Registry, s.Pool); return err },
 		func() (err error) { s.watermark.published, err = s.Registry.MirrorWatermark(ctx); return err },
 		func() error {
-			return guide.Register(ctx, calls, s.Registry, s.catalog, s.Pool, guide.Timeline{Check: s.files.CheckTimeline, InDoubt: s.files.Unvouched, Stale: s.stale})
+			timeline := guide.Timeline{Check: s.files.CheckTimeline, Successor: s.files.CheckSuccessor, InDoubt: s.files.Unvouched, Stale: s.stale}
+			return guide.Register(ctx, calls, s.Registry, s.catalog, s.Pool, timeline)
 		},
 	)
 	var _ sorted.Starter = s.files // Without it, each cold block would need a goroutine.

@@ -109,6 +109,8 @@ const MaxLogMarks = 4096
 type HistoryRequest struct {
 	Seen
 	Writes []LogMark `cbor:",omitempty"` // The furthest that it has written or read in each log, in that timeline.
+	// Offered, if set, is a timeline that another node has named. The reply then has only Overtaken.
+	Offered uint64 `cbor:",omitempty"`
 }
 
 // HistoryReply is how a node's history relates to what the caller has seen.
@@ -119,6 +121,8 @@ type HistoryReply struct {
 
 	LacksWrites bool `cbor:",omitempty"` // A log was sealed before one of the caller's writes.
 	Undecided   bool `cbor:",omitempty"` // One of those logs has yet to be sealed.
+	// Overtaken says that the node is in the caller's timeline only because it is late: its storage nodes have gone on to the one that was offered.
+	Overtaken bool `cbor:",omitempty"`
 }
 
 // MaxLocations is the most that one LocateReply holds.
