@@ -12,13 +12,20 @@ If more come, they queue in the socket, and so do the answers to the gateway's p
 
 ## Fix
 
-It is open. A prototype counted a call as answered when it ended with a cancelled context. The test below and those of B109 then passed 3 of 3 times. But a call might then be counted twice, or while its answer is still queued,
-which would weaken the bound of B109. There was no time to attack that, so it was left out. The fix of B109 stays, since that bug let one caller take a gateway's memory.
+The gateway no longer waits for quiet. If it has to withhold a call within a second of a cancellation, it gives gRPC a frame that is answered from the end of gRPC's queue: a window of zero for the cancelled call.
+The answer is a reset of that call. When that has been written the queue is empty, and the count is cleared by the rule that B109 already had.
+
+This does not weaken B109. Nothing is cleared unless a write to the caller completes, and any caller could have sent that frame itself. There is at most one probe for each write.
+
+A prototype counted a call as answered when it ended with a cancelled context. But a call might then be counted twice, or while its answer is still queued, so it was left out.
 
 ## Test
 
-`bigtable.TestBugManyCancellationsStopTheirConnection` is an expected failure. It failed 3 of 3 times, and passed 3 of 3 times without the limit of 16. A read on another connection succeeded each time.
+`bigtable.TestBugManyCancellationsStopTheirConnection` is no longer an expected failure. Under the race detector it has a tenth of the callers: with all 400, it ran out of processor time in 4 of 6 runs even with no limit of 16.
+`admission.TestBugCancelledCallsAreReadSlowly` has a fake clock, and fails without the fix with or without the detector. The tests of B109 are unchanged.
+
+In one run, the gRPC of Google's Python client cancelled 12,352 calls in 6 s on one connection to `tern up`. All 244 other calls on it succeeded, the slowest in 0.27 s. Java's client was not tried.
 
 ## Cost
 
-None.
+A caller that cancels calls may get a reset of a call that it has already cancelled, which HTTP/2 requires it to ignore. Speed: not measured.

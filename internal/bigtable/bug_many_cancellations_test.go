@@ -8,22 +8,17 @@ import (
 	"time"
 
 	google "cloud.google.com/go/bigtable"
-
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // B133. Calls are cancelled faster than the gateway reads unanswered ones, so all that follows on their connection waits ever longer.
 func TestBugManyCancellationsStopTheirConnection(t *testing.T) {
-	if testkit.KnownBug(t, 133) {
-		return
-	}
 	u := serveCluster(t)
 	table, increment := u.create(t, "t"), google.NewReadModifyWrite()
 	increment.Increment("f", "n", 1)
 	ctx, stop := context.WithCancel(t.Context())
 	var callers sync.WaitGroup
 	defer func() { stop(); callers.Wait() }()
-	for range 400 {
+	for range 400 / shrink {
 		callers.Go(func() {
 			for ctx.Err() == nil {
 				call, cancel := context.WithCancel(ctx)

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"encoding/binary"
 	"net"
 	"sync"
 	"time"
@@ -22,12 +23,14 @@ const (
 	blockedAfter = 100 * time.Millisecond
 	// quietFor is how long gRPC must have had nothing to write, for its queue to be taken as empty.
 	quietFor = 20 * time.Millisecond
+	// probeFor is how long after a cancellation that queue is probed, and not only watched.
+	probeFor = time.Second
 )
 
 // throttle lies between a connection and its pinger. It stops reading while too many calls are unanswered.
 // Settings count as calls, since gRPC queues them until it has acknowledged them.
 //
-// A call that its caller cancels may get no answer. So the count is also cleared whenever gRPC's queue is seen to be empty.
+// A call that its caller cancels may get no answer. So the count is also cleared whenever gRPC's queue is seen to be empty: see probe.
 type throttle struct {
 	net.Conn
 	from    *connection
@@ -39,6 +42,10 @@ type throttle struct {
 	withheld []byte  // Read, and not yet given to gRPC.
 	since    backlog // What was known of its age.
 	err      error   // Came with it.
+	// The latest call that was cancelled, and when.
+	cancelled   uint32
+	cancelledAt time.Time
+	nextProbe   int // No other is made until writes has come to this.
 
 	out     frames      // Write's own.
 	blocked *time.Timer // Runs during a write.
@@ -91,8 +98,26 @@ func (t *throttle) Read(b []byte) (int, error) {
 			return 0, net.ErrClosed
 		}
 		t.date()
+		if n := t.probe(b); n > 0 {
+			return n, nil
+		}
 		t.wait()
 	}
+}
+
+// probe may put a frame into b that gRPC answers from the end of its queue, so that Write soon sees that queue empty. Waiting
+// for quietFor would let in only 800 cancelled calls a second. The frame is a window of zero for a call that has been cancelled. Its answer
+// is a reset of that call, which callers ignore. A caller could send it too, so it lets in nothing that would otherwise be kept out.
+func (t *throttle) probe(b []byte) int {
+	frame := [frameHeaderBytes + 4]byte{2: 4, 3: byte(http2.FrameWindowUpdate)}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(t.cancelledAt) > probeFor || t.writes < t.nextProbe || t.writes%2 == 1 || !t.in.between() || len(b) < len(frame) {
+		return 0
+	}
+	t.nextProbe = t.writes + 2
+	binary.BigEndian.PutUint32(frame[5:], t.cancelled)
+	return copy(b, frame[:])
 }
 
 // date keeps withheld calls from looking new, since their cancellations may be withheld too: see pauses.go.
@@ -110,6 +135,9 @@ func (t *throttle) admit(b []byte) int {
 	defer t.mu.Unlock()
 	room := maxUnansweredEach - t.unanswered()
 	return t.in.followWhile(b, func(h http2.FrameHeader) bool {
+		if h.Type == http2.FrameRSTStream {
+			t.cancelled, t.cancelledAt = h.StreamID, time.Now()
+		}
 		if h.Type != http2.FrameHeaders && (h.Type != http2.FrameSettings || h.Flags.Has(http2.FlagSettingsAck)) {
 			return true
 		}
