@@ -37,11 +37,26 @@ To let them all wait would hold the room that writes to other rows need, which w
 **Cost.** While large writes try for a row that is held for long, they hold room for up to a tenth of the time (`TestLargeWritesWaitForAStuckRowATenthOfTheTimeAtMost`). Other writes can then wait 0.4 s for it.
 The turn is a chance, and no place in a queue. It succeeds only if the row is released within those 0.4 s, so behind updates of many seconds each, a large write can still reach its deadline first.
 
-**Second review.** The test of the fix fails without it. But the bug is **still open** for slower updates. One writer with a deadline of a minute tried 200 times behind each kind, on a fake clock. So many missed it:
+**Second review.** The test of the fix fails without it. But the bug was still open for slower updates. One writer with a deadline of a minute tried 200 times behind each kind, on a fake clock. So many missed it:
 
 | each update takes | 1 s | 2 s | 3 s | 5 s | 10 s | 25 s |
 | --- | --- | --- | --- | --- | --- | --- |
 | a large write | 0 | 1 | 29 | 18 | 101 | 200 |
 | a small write | 0 | 0 | 0 | 0 | 0 | 51 |
 
-`lane.TestBugVerySlowUpdatesOfARowStarveItsLargeWrites` is an expected failure. The refused writes are not applied. A cure needs a place in the row's queue that outlives its call, and was not tried.
+## Places that outlive their calls
+
+**Cause.** A write waits for 0.4 s at a time, and lost its place in the row's queue with each refusal.
+
+**Fix.** A write that a slow holder keeps out leaves a place at the row (`lane/places.go`). When a holder lets go after 1 s or more, only the writes that have a place get the row, each once.
+Those that are kept out meanwhile form the next round. A place is known by a hash of what the write does to its row. So it needs no change of protocol,
+and works for old clients, through gateways, and when the slow updates come from the same client. A place only refuses writes, and never lets two hold the row.
+
+**Test.** `lane.TestBugVerySlowUpdatesOfARowStarveItsLargeWrites` has lost its mark. Its writes now have a fingerprint, and its slow caller pauses 1 ms when it is refused, since that now takes no time.
+`TestAWriteWaitsForSlowCallersInTurn` counts how many slow updates go ahead of a write. `TestBugSlowUpdatesKeepLargeWritesFromTheirRow` uses a real client and server.
+`TestThePlaceOfAWriteThatWasGivenUpLapses` tests the opposite.
+
+**Cost.** After a hold of 1 s or more, the row's new writes are refused until those with a place have come again, which a client does within 0.75 s. If one was given up, that takes up to 1.5 s,
+plus 1 s for each 8 MiB of its call up to 8 s. A write still waits for each slow update that is ahead of it.
+
+With the rounds turned off, the first and the third test fail. With them the third takes 4 s of its 30.

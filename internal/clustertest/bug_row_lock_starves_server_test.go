@@ -42,3 +42,35 @@ func TestBugRowLockStarvesServer(t *testing.T) {
 		t.Errorf("a small write to another table did not get through in %v: %v", wait, err)
 	}
 }
+
+// B89: one caller's updates of a row take 2 s each, and the next is always waiting. It shares its client with the others.
+func TestBugSlowUpdatesKeepLargeWritesFromTheirRow(t *testing.T) {
+	testkit.Slow(t)
+	r := startAlone(t, clustertest.Options{Servers: 1})
+	table, row := r.create("theirs"), []byte("row")
+	r.must(table.Apply(r.ctx, row, tern.Put("f", nil, 1000, bytes.Repeat([]byte("a"), 1<<20))))
+
+	var slow, others sync.WaitGroup
+	defer slow.Wait()
+	ctx, cancel := context.WithTimeout(r.ctx, 30*time.Second)
+	defer cancel()
+	endless := tern.ValueMatches(strings.Repeat("(?:.*a){1000}", 15) + "b")
+	slow.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(2 * time.Second) {
+			slow.Go(func() {
+				within, stop := context.WithTimeout(ctx, 2200*time.Millisecond)
+				defer stop()
+				_, _ = table.CheckAndMutate(within, row, endless, []tern.Mutation{tern.DeleteRow()}, nil)
+			})
+		}
+	})
+	time.Sleep(time.Second)
+	for i := range 12 {
+		others.Go(func() {
+			if err := table.Apply(ctx, row, tern.Put("f", key(i), 1000, make([]byte, 300<<10))); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	others.Wait()
+}

@@ -33,11 +33,13 @@ type rowID struct {
 	row   string
 }
 
-// rowLock is granted in order of arrival.
+// rowLock is granted in order of arrival, unless some writes are owed a turn. Its fields are guarded by Lane.mu.
 type rowLock struct {
-	held  chan struct{} // Held by sending.
-	users int           // Those who hold it or wait. Guarded by Lane.mu.
-	since time.Time     // When its holder got it. Guarded by Lane.mu.
+	held   chan struct{} // Held by sending.
+	users  int           // Those who hold it or wait.
+	since  time.Time     // When its holder got it.
+	places places
+	lapse  *time.Timer // Forgets a lock that only its places have kept. Usually nil.
 }
 
 // Txn reads some rows and then writes them, with no other write to them between.
@@ -49,11 +51,13 @@ type Txn struct {
 	terms *late.Terms // Of the request that it serves. Nil if that has none.
 	turn  *late.Turn  // Nil unless it serves a client.
 
+	fingerprint Fingerprint // Nil unless it serves a client.
+	callBytes   int         // For which its call holds room while it waits.
+
 	lane   *Lane
 	table  ids.Table
 	locks  []rowID
 	began  time.Time
-	bulky  bool // Its call holds room for over bulkyBytes while it waits.
 	opened map[*held]opened
 	seen   ids.Position // The views hold nothing later.
 	queued ids.Position // Of its own record, once it has one.
@@ -74,13 +78,13 @@ func (l *Lane) NewTxn(table ids.Table) *Txn {
 }
 
 // Update returns a client's transaction on one row, which it has locked. Call end when the request is answered.
-func (l *Lane) Update(ctx context.Context, table ids.Table, row []byte, terms *late.Terms) (_ *Txn, end func(), _ error) {
+func (l *Lane) Update(ctx context.Context, table ids.Table, row []byte, terms *late.Terms, fingerprint Fingerprint) (_ *Txn, end func(), _ error) {
 	turn, err := l.queue.Await(ctx, l.Late, terms, []late.Row{late.RowOf(table, row)}, maxDelay)
 	if err != nil {
 		return nil, nil, err
 	}
 	tx := l.NewTxn(table)
-	tx.terms, tx.turn = terms, turn
+	tx.terms, tx.turn, tx.fingerprint = terms, turn, fingerprint
 	end = func() {
 		tx.Close()
 		turn.Leave()
@@ -97,7 +101,7 @@ func (l *Lane) Update(ctx context.Context, table ids.Table, row []byte, terms *l
 //
 // A client's transaction holds room that writes to other rows need, and may share its call with them. So it
 // waits only until maxDelay after NewTxn. For a row whose holder has already had it so long, only a few small ones wait at all, and now and then a large one.
-// Some must, or a caller who sends one slow update after another would always get the row again.
+// Those that are refused keep a place, or a caller who sends one slow update after another would always get the row again.
 func (tx *Txn) Lock(ctx context.Context, rows ...[]byte) error {
 	l := tx.lane
 	if err := l.available(); err != nil {
@@ -125,35 +129,67 @@ func (tx *Txn) lockRow(ctx context.Context, id rowID) error {
 	l.mu.Lock()
 	lock := l.locked[id]
 	if lock == nil {
-		lock = &rowLock{held: make(chan struct{}, 1), since: time.Now()}
+		lock = &rowLock{held: make(chan struct{}, 1)}
 		l.locked[id] = lock
 	}
 	lock.users++
+	if lock.users == 1 {
+		lock.since = time.Now()
+		if !lock.places.any() {
+			lock.held <- struct{}{}
+			tx.locks = append(tx.locks, id)
+			l.mu.Unlock()
+			return nil
+		}
+	}
 	since, crowded := lock.since, lock.users > 1+fewWaiters
 	l.mu.Unlock()
+
+	got := tx.await(ctx, lock, time.Since(since) > maxDelay, crowded)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	slow := !got && time.Since(lock.since) >= maxDelay
+	if tx.fingerprint != nil && (slow || lock.places.any()) {
+		l.mu.Unlock()
+		write := tx.fingerprint() // It reads all of a write, which may be large.
+		l.mu.Lock()
+		if got && !lock.places.take(write) {
+			got = false
+			<-lock.held
+		}
+		if !got {
+			lock.places.keep(write, tx.callBytes)
+		}
+	}
+	if !got {
+		l.leave(id)
+		return errs.New(errs.Busy, "the row is busy with other writes")
+	}
+	tx.locks = append(tx.locks, id)
+	return nil
+}
+
+// await reports whether it has got a lock.
+func (tx *Txn) await(ctx context.Context, lock *rowLock, heldForLong, crowded bool) bool {
 	select {
 	case lock.held <- struct{}{}:
-		tx.locks = append(tx.locks, id)
-		return nil
+		return true
 	default:
 	}
 	if tx.table != ids.Catalog {
+		if heldForLong && (crowded || tx.callBytes > bulkyBytes && !tx.lane.takeBulkyTurn()) {
+			return false
+		}
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, maxDelay-time.Since(tx.began))
 		defer cancel()
-		if time.Since(since) > maxDelay && (crowded || tx.bulky && !l.takeBulkyTurn()) {
-			cancel()
-		}
 	}
 	select {
 	case lock.held <- struct{}{}:
-		tx.locks = append(tx.locks, id)
-		return nil
+		return true
 	case <-ctx.Done():
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.leave(id)
-		return errs.New(errs.Busy, "the row is busy with other writes")
+		return false
 	}
 }
 
@@ -171,8 +207,25 @@ func (l *Lane) takeBulkyTurn() bool {
 
 // leave needs l.mu.
 func (l *Lane) leave(id rowID) {
-	if l.locked[id].users--; l.locked[id].users == 0 {
+	l.locked[id].users--
+	l.forget(id)
+}
+
+// forget needs l.mu. It deletes a lock that nobody uses, once its last owed place has lapsed.
+func (l *Lane) forget(id rowID) {
+	lock := l.locked[id]
+	if lock == nil || lock.users > 0 {
+		return
+	}
+	if lock.places.owed.prune(); len(lock.places.owed) == 0 {
 		delete(l.locked, id)
+	} else if lock.lapse == nil {
+		lock.lapse = time.AfterFunc(placeKept, func() {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			lock.lapse = nil
+			l.forget(id)
+		})
 	}
 }
 
@@ -181,6 +234,9 @@ func (tx *Txn) unlock() {
 	for _, id := range tx.locks {
 		lock := tx.lane.locked[id]
 		<-lock.held
+		if lock.places.any() {
+			lock.places.released(time.Since(lock.since))
+		}
 		if lock.users > 1 {
 			lock.since = time.Now()
 		}

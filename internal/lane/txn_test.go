@@ -2,6 +2,7 @@ package lane
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,12 +11,19 @@ import (
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // holdRow takes a row, keeps it for some time, and lets it go.
 func holdRow(ctx context.Context, l *Lane, d time.Duration, bulky bool) error {
-	tx := &Txn{lane: l, table: ids.Catalog + 1, began: time.Now(), bulky: bulky}
+	return holdRowAs(ctx, l, rand.Uint64(), d, bulky)
+}
+
+// holdRowAs is holdRow for one attempt at a write.
+func holdRowAs(ctx context.Context, l *Lane, write uint64, d time.Duration, bulky bool) error {
+	tx := &Txn{lane: l, table: ids.Catalog + 1, began: time.Now(), fingerprint: func() uint64 { return write }}
+	if bulky {
+		tx.callBytes = bulkyBytes + 1
+	}
 	if err := tx.lockRow(ctx, rowID{tx.table, "row"}); err != nil {
 		return err
 	}
@@ -36,12 +44,84 @@ func TestBugSlowUpdatesOfARowStarveItsLargeWrites(t *testing.T) {
 	writeAmongSlowUpdates(t, time.Second, true)
 }
 
-// A turn is only a chance. A predicate may take 30 s, and nearly every turn then ends before the row is released.
+// A predicate may take 30 s, and nearly every wait then ends before the row is released.
 func TestBugVerySlowUpdatesOfARowStarveItsLargeWrites(t *testing.T) {
-	if testkit.KnownBug(t, 89) {
-		return
-	}
 	writeAmongSlowUpdates(t, 25*time.Second, true)
+}
+
+// Each slow caller goes ahead of a write twice at most: once in the round under way, and once in the write's own.
+func TestAWriteWaitsForSlowCallersInTurn(t *testing.T) {
+	for each, crowds := range map[time.Duration][]int{time.Second: {1, 3, fewWaiters + 4}, 3 * time.Second: {1, 3}, 25 * time.Second: {1, 3}} {
+		for _, callers := range crowds {
+			for _, bulky := range []bool{false, true} {
+				synctest.Test(t, func(t *testing.T) {
+					l := &Lane{locked: map[rowID]*rowLock{}}
+					ctx, cancel := context.WithCancel(t.Context())
+					var slow sync.WaitGroup
+					var updates atomic.Int64
+					for range callers {
+						slow.Go(func() {
+							for ctx.Err() == nil {
+								_ = insist(ctx, l, each, false)
+								updates.Add(1)
+							}
+						})
+					}
+					time.Sleep(rand.N(3 * each))
+					within, stop := context.WithTimeout(ctx, time.Hour)
+					before := updates.Load()
+					err := insist(within, l, 0, bulky)
+					// The write may come at the end of one update, and another may end as it goes.
+					if ahead := updates.Load() - before; err != nil || ahead > int64(2*callers+2) {
+						t.Errorf("with %d callers whose updates take %v, %d went ahead of a write (large: %v), which ended with %v", callers, each, ahead, bulky, err)
+					}
+					stop()
+					cancel()
+					slow.Wait()
+				})
+			}
+		}
+	}
+}
+
+func TestThePlaceOfAWriteThatWasGivenUpLapses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &Lane{locked: map[rowID]*rowLock{}}
+		giveUpBehind := func(hold time.Duration) {
+			var running sync.WaitGroup
+			running.Go(func() { _ = holdRow(t.Context(), l, hold, false) })
+			time.Sleep(hold - maxDelay - time.Millisecond)
+			if holdRow(t.Context(), l, 0, false) == nil {
+				t.Error("it got a row that is held")
+			}
+			running.Wait()
+		}
+		giveUpBehind(slowHold - time.Millisecond)
+		if err := holdRow(t.Context(), l, 0, false); err != nil {
+			t.Errorf("after a short hold: %v", err)
+		}
+		giveUpBehind(time.Minute)
+		if holdRow(t.Context(), l, 0, false) == nil {
+			t.Error("the row was not kept")
+		}
+		time.Sleep(placeKept)
+		if err := holdRow(t.Context(), l, 0, false); err != nil {
+			t.Errorf("after the place has lapsed: %v", err)
+		}
+		giveUpBehind(time.Minute)
+		time.Sleep(2 * placeKept)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if len(l.locked) > 0 {
+			t.Error("the lock is still there")
+		}
+	})
+}
+
+// insist tries a write again as a client does.
+func insist(ctx context.Context, l *Lane, d time.Duration, bulky bool) error {
+	write := rand.Uint64()
+	return backoff.Until(ctx, func() error { return holdRowAs(ctx, l, write, d, bulky) })
 }
 
 // While they wait, they hold room that writes to other rows need.
@@ -78,14 +158,16 @@ func writeAmongSlowUpdates(t *testing.T, each time.Duration, bulky bool) {
 		var slow, others sync.WaitGroup
 		slow.Go(func() {
 			for ctx.Err() == nil {
-				_ = holdRow(ctx, l, each, false)
+				if holdRow(ctx, l, each, false) != nil {
+					time.Sleep(time.Millisecond) // Less than a client pauses.
+				}
 				time.Sleep(time.Microsecond)
 			}
 		})
 		time.Sleep(time.Millisecond)
 		for range 8 {
 			others.Go(func() {
-				if err := backoff.Until(ctx, func() error { return holdRow(ctx, l, 0, bulky) }); err != nil {
+				if err := insist(ctx, l, 0, bulky); err != nil {
 					t.Error(err)
 				}
 			})

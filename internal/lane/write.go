@@ -2,9 +2,12 @@ package lane
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/terntables/tern/internal/cell"
 	"github.com/terntables/tern/internal/errs"
@@ -49,7 +52,8 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 		txns := make([]*Txn, len(rows))
 		for i := range txns {
 			txns[i] = l.NewTxn(w.table)
-			txns[i].terms, txns[i].turn, txns[i].bulky = request.Terms, turn, w.cells.Size() > bulkyBytes
+			txns[i].terms, txns[i].turn, txns[i].callBytes = request.Terms, turn, w.cells.Size()
+			txns[i].fingerprint = func() uint64 { return w.fingerprint(rows[i][0]) }
 			defer txns[i].Close()
 		}
 		careful := ctx
@@ -134,6 +138,19 @@ func (l *Lane) writeCareful(ctx context.Context, tx *Txn, w *write, entries []*e
 		}
 	}
 	return tx.append(ctx, cells)
+}
+
+// fingerprint is that of a row's first entry, since the others that share its call may change from one attempt to the next.
+func (w *write) fingerprint(e *entry) uint64 {
+	digest := xxhash.New()
+	var c cell.Cell
+	for i := e.from; i < e.to; i++ {
+		w.cells.Cell(i, &c)
+		for _, part := range [][]byte{c.Family, c.Qualifier, c.Value, binary.AppendVarint([]byte{byte(c.Kind)}, c.Timestamp)} {
+			_, _ = digest.Write(part) // It never fails.
+		}
+	}
+	return digest.Sum64()
 }
 
 // settle waits until the records up to pos are durable, and it is proven that

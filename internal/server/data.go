@@ -5,9 +5,12 @@ import (
 	"context"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/terntables/tern/internal/answer"
 	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/codec"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/filter"
@@ -78,7 +81,8 @@ func (s *server) checkAndMutate(ctx context.Context, request *wire.CheckAndMutat
 		return nil, errs.New(errs.Invalid, "a conditional write needs 1 to %d mutations, and has %d", cell.MaxMutations, n)
 	}
 	ctx, reply := s.files.Rationed(ctx), new(wire.CheckAndMutateReply)
-	return reply, s.updateRow(ctx, request.Table, request.Row, request.Terms, &reply.Logged, func(row lane.Row) (_ []cell.Cell, err error) {
+	fingerprint := fingerprintOf(request.Predicate, request.Then, request.Else)
+	return reply, s.updateRow(ctx, request.Table, request.Row, request.Terms, fingerprint, &reply.Logged, func(row lane.Row) (_ []cell.Cell, err error) {
 		for _, branch := range [][]cell.Cell{request.Then, request.Else} {
 			for i := range branch {
 				branch[i].Row = request.Row
@@ -101,7 +105,7 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 		return nil, errs.New(errs.Invalid, "give 1 to %d increments or appends, not %d", cell.MaxMutations, n)
 	}
 	ctx, reply := s.files.Rationed(ctx), new(wire.ModifyReply)
-	err := s.updateRow(ctx, request.Table, request.Row, request.Terms, &reply.Logged, func(row lane.Row) (_ []cell.Cell, err error) {
+	err := s.updateRow(ctx, request.Table, request.Row, request.Terms, fingerprintOf(request.Steps), &reply.Logged, func(row lane.Row) (_ []cell.Cell, err error) {
 		cells := row.Cells(ctx, nil)
 		defer cells.Close()
 		reply.Cells, err = update.Modify(cells, request.Row, request.Steps, row.Now(), charge.Of(ctx))
@@ -113,9 +117,14 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 	return reply, err
 }
 
+func fingerprintOf(parts ...any) lane.Fingerprint {
+	return func() uint64 { return xxhash.Sum64(codec.Marshal(parts)) }
+}
+
 // updateRow writes what decide makes of a row, with no other write in between. It sets logged to its place in the log.
 func (s *server) updateRow(
-	ctx context.Context, table ids.Table, key []byte, terms *late.Terms, logged *wire.LogMark, decide func(lane.Row) ([]cell.Cell, error),
+	ctx context.Context, table ids.Table, key []byte, terms *late.Terms, fingerprint lane.Fingerprint,
+	logged *wire.LogMark, decide func(lane.Row) ([]cell.Cell, error),
 ) error {
 	if err := schema.CheckRowKey(key); err != nil {
 		return err
@@ -127,7 +136,7 @@ func (s *server) updateRow(
 	if err := s.late.Admit(terms); err != nil {
 		return err
 	}
-	tx, end, err := l.Update(ctx, table, key, terms)
+	tx, end, err := l.Update(ctx, table, key, terms, fingerprint)
 	if err != nil {
 		return err
 	}
