@@ -138,8 +138,8 @@ Stamps, restores and an earlier version's stamps came between any two steps of a
 A check now pins the page of the server's own stamp, and fails if the list has forgotten that stamp. The model then missed none of 435. Test: `registry.TestALateCheckDoesNotHideALostStamp`.
 Cost: if about 500 writers come between a stamp and its check, the node must reach etcd itself, or the roll begins again.
 
-**Left open.** A restore can come after a change, and before its stamp has reached a storage node. If the snapshot lacks no stamp that a node has, the change is acknowledged and no node objects.
-The node that made the change must run through the restore. `registry.TestBugARestoreBetweenAChangeAndItsStamp` is an expected failure. A lost write was not shown on a whole cluster.
+**Left open then,** and [since fixed](#a-restore-between-a-change-and-its-stamp). A restore can come after a change, and before its stamp has reached a storage node. If the snapshot lacks no stamp that a node has, the change is acknowledged and no node objects.
+The node that made the change must run through the restore. `registry.TestBugARestoreBetweenAChangeAndItsStamp` was an expected failure.
 Tried: a node refuses a stamp that its latest list excludes. The model then missed 109 of 146 such restores, against 177 of 214. Nor can that help if the stamp is made after the restore. It was not kept.
 Also, once an earlier version has set the count of pages back below a node's pin, no server checks for that node. So the writes of upgraded servers can wait too.
 
@@ -154,3 +154,38 @@ No fault was found. Two throwaway tests of `registry` ran once each, on records 
 The first had 36 restores, with four fillings of the list, and up to two pages filed before and between two late checks. No lost stamp passed, and the node always objected. Without the repair, a lost stamp passed in 33.
 The second had no restore. A node that missed etcd was handed 30 stamps, with up to 1,200 writers before each, and up to 400 between the stamp and its check. It took them all, and raised no alarm at a restart.
 `registry.TestALateCheckDoesNotHideALostStamp` passed once with the repair, and failed once without it.
+
+## A restore between a change and its stamp
+
+The simulation showed this on a whole cluster. The restore lost a log's roll, a commit to the catalog's own tablet, a backup, a token's revocation, a table or a family.
+The node then stamped the restored records, and each time something that was acknowledged was gone.
+
+The stamp was taken for proof of a change that it never looked at. No storage node can know better, but the node that made the change can. It now looks again after the stamp, and before it acknowledges anything.
+If it finds the change, the stamp came later in the same records, or else the stamp is lost too and the storage nodes object.
+
+- A log's writer reads the log's head (`Roll.Confirm`). If the roll is gone it gives up, as in a crash during the roll. Until then all that it acknowledged is in both segments.
+- The owner of a tablet of the catalog judges its commit again (`catalog.Client.RootsStand`), and gives up its tablets if the outcome differs. That covers a conflict too, by which the sender of a move learns of the receiver's claim.
+- A table's or token's key may have been replaced by a later call, so the master's change also writes a receipt under `receipts/`. If that is gone, the call's outcome is unknown.
+- Another client could write to a new table or family before the master had stamped its record. Now whoever first gives a tablet a definition stamps it, and reads it again (`files.Client.AnchorTable`).
+
+Tests: `sim.TestBugARestoreBetweenARollAndItsStamp`, `TestBugARestoreBetweenACatalogCommitAndItsStamp`, `TestBugARestoreBetweenAMastersChangeAndItsStamp` and `TestBugARestoreLosesADefinitionThatWasWrittenBy`.
+Without the fix, six of their seven cases failed three times of three. The seventh loses a claim, which the next commit already noticed.
+`registry.TestBugARestoreBetweenAChangeAndItsStamp` wrote a key that no part of Tern writes, and wanted `Stamp` alone to fail. It now makes a roll and changes a table, with and without the restore.
+
+Cost: one more read of etcd for each roll, and one for each row in a commit to the catalog's own tablets. A change to a table, backup or token has one more key and one more read for each of its steps.
+A new table or definition waits for one more stamp before it is served, and so for storage nodes in half of the failure domains. Speed was not measured.
+
+A drop of a table is still stamped only at its end. A restore in its middle leaves the table without its rows, and the drop fails: repeat it.
+
+## Why the last two cases have no fix
+
+Both need servers of a build that has stamps and no pages, such as 08f3583. a1a94e4 has pages, and 7b6468c has no stamps. Such a build is a valid member of the cluster's version, so nothing makes it stop.
+
+**Its stamps hide a lost one.** Take a snapshot, let a server write the stamp S and hand it to a storage node, and cut that node off. In one history nothing else happens. In the other the snapshot is restored, and another stamp takes S's revision.
+Then 513 processes of that build write a stamp each. Each replaces the stamp's value and files no page, so both lists have now forgotten that revision, and etcd compacts its own history.
+The records of the two histories are equal, and so are the node's disks. The node must follow the first, and refuse the second. The only code that ran while the evidence existed was the old program's.
+To refuse both is safe, but would stop a sound cluster whenever a storage node had been away for that many stamps during the upgrade. `TestAnEarlierVersionsStampRaisesNoAlarm` forbids that.
+
+**It checks for no node.** A storage node that misses etcd is handed a stamp whose list has forgotten the node's own. The request is the same in the two histories above, and the node has no other source.
+In the first it should take the stamp. In the second that would let a write be acknowledged on records that have lost another. So it must wait in both, unless the caller reads the pages for it, and that caller is the old program.
+The wait is a retryable error, and ends when the node reaches etcd.

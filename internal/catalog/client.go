@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
@@ -262,6 +263,34 @@ func (c *Client) swapRoots(ctx context.Context, change *Change) (Outcome, error)
 		}
 	}
 	return outcome, err
+}
+
+// RootsStand reports whether the records still bear out the outcomes of some changes to the catalog's own tablets. An outside etcd
+// may have been restored since. They also do not if the caller has been fenced, and another server has taken one of its rows.
+func (c *Client) RootsStand(ctx context.Context, changes []Change, outcomes []Outcome) (bool, error) {
+	var lost atomic.Bool
+	err := parallel.Times(ctx, callsAtOnce, len(changes), func(ctx context.Context, i int) error {
+		change := &changes[i]
+		roots, err := c.readRoots(ctx, change.Edits)
+		if err != nil {
+			return err
+		}
+		stored := make([][]byte, len(roots))
+		for i, root := range roots {
+			stored[i] = root.Stored
+		}
+		now, unwritten, err := change.Judge(stored)
+		if err != nil {
+			return err
+		}
+		head, err := Decode[Head](change.Edits[0].Stored)
+		released := head.Owner == wire.Owner{} // Anyone may have claimed the row since.
+		if unwritten || now != outcomes[i] && !released {
+			lost.Store(true)
+		}
+		return err
+	})
+	return !lost.Load(), err
 }
 
 // readRoots returns the rows that some edits would replace. They are of no one moment, so the first is read last.

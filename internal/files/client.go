@@ -36,6 +36,7 @@ type Client struct {
 	successorTurn  chan struct{}              // Held, by sending, during CheckSuccessor.
 	successor      atomic.Pointer[succession] // Nil, or what that last found.
 	anchorFailed   atomic.Bool                // And too few nodes have answered since.
+	anchored       anchoredTables
 
 	bucketURL    *registry.Mirror[string]
 	openBucket   func() (*Bucket, error) // Once bucketURL has one.

@@ -1,16 +1,22 @@
 package files
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/codec"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/meta/timeline"
+	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/storerpc"
 )
 
@@ -133,6 +139,53 @@ func (c *Client) Anchor(ctx context.Context) error {
 		c.anchorFailed.Store(true)
 	}
 	return err
+}
+
+// maxAnchoredTables bounds what a node remembers. To forget a table costs one more Anchor.
+const maxAnchoredTables = 4096
+
+// anchoredTables has the latest version of each table for which AnchorTable has succeeded.
+type anchoredTables struct {
+	mu       sync.Mutex
+	versions map[ids.Table]uint64
+}
+
+func (a *anchoredTables) has(table schema.Table) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	version, found := a.versions[table.ID]
+	return found && version >= table.Version
+}
+
+func (a *anchoredTables) add(table schema.Table) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.versions == nil || len(a.versions) >= maxAnchoredTables {
+		a.versions = map[ids.Table]uint64{}
+	}
+	a.versions[table.ID] = max(a.versions[table.ID], table.Version)
+}
+
+// AnchorTable is Anchor for a definition that was read from the records, and fails unless they still have it, or a later one.
+// Call it before a tablet first gets that definition: clients may write by it before its author has anchored it.
+func (c *Client) AnchorTable(ctx context.Context, table schema.Table) error {
+	if table.ID == ids.Catalog || c.anchored.has(table) {
+		return nil
+	}
+	if err := c.Anchor(ctx); err != nil {
+		return err
+	}
+	now, err := c.registry.ReadyOrDropping(ctx, table.Name)
+	switch {
+	case err != nil:
+		return err
+	case now.ID != table.ID:
+		return registry.NoTable(table.Name)
+	case now.Version < table.Version || now.Version == table.Version && !bytes.Equal(codec.Marshal(now.Families), codec.Marshal(table.Families)):
+		return errs.New(errs.NotServing, "the masters' records have lost a change to table %q", table.Name)
+	}
+	c.anchored.add(table)
+	return nil
 }
 
 // SilentVouchers returns the addresses of running nodes that do not answer, if an Anchor has failed

@@ -32,6 +32,8 @@ type Timeline struct {
 	Check func(context.Context) error
 	// Successor, if not nil, fails unless the cluster has gone from the node's timeline straight to another.
 	Successor func(ctx context.Context, next uint64) error
+	// Anchor is files.Client.AnchorTable.
+	Anchor func(context.Context, schema.Table) error
 	// InDoubt, if not nil, reports without waiting that they may not be.
 	InDoubt func() bool
 	// Stale, if not nil, reports that the node has not heard from etcd for a while. Clients are then to ask another for the directory.
@@ -90,6 +92,9 @@ func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *c
 		}
 		table, err := reg.ReadyTable(ctx, request.Name)
 		if err == nil && table.Altering && !request.Lately {
+			if err := timeline.Anchor(ctx, table.Table); err != nil {
+				return nil, registry.StillAltering(table.Name, err)
+			}
 			if err := enforce(ctx, cat, pool, table.Table); err != nil {
 				return nil, registry.StillAltering(table.Name, err)
 			}

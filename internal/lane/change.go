@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -40,10 +42,22 @@ func (l *Lane) commitRows(changes []catalog.Change) ([]catalog.Outcome, error) {
 	if errs.Is(err, errs.Unknown) {
 		l.giveUp(err)
 	}
-	if err == nil && l.Vital { // Its rows are in etcd. Older ones would send a recovery to a log that lacks the later writes.
-		_ = backoff.Until(l.ctx, func() error { return l.Log.Anchor(l.ctx) })
+	if err != nil || !l.Vital {
+		return outcomes, err
 	}
-	return outcomes, err
+	// Its rows are in etcd. Older ones would send a recovery to a log that lacks the later writes.
+	stand := false
+	err = backoff.Steps(l.ctx,
+		func() error { return l.Log.Anchor(l.ctx) },
+		func() (err error) { stand, err = l.Catalog.RootsStand(l.ctx, changes, outcomes); return err },
+	)
+	if err != nil || !stand {
+		err = errs.New(errs.Unknown, "the masters' records may lack a change to the catalog's own tablets: %w",
+			cmp.Or(err, errors.New("they have gone back, or this server has been replaced")))
+		l.giveUp(err)
+		return nil, err
+	}
+	return outcomes, nil
 }
 
 // giveUp ends the lane, unless it has ended.

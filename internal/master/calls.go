@@ -114,9 +114,17 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 		}
 		harmless := string(method) == string(wire.Flush) || string(method) == string(wire.Compact)
 		return lead.Patiently(ctx, harmless, func(ctx context.Context) (*Reply, error) {
+			if !slices.Contains(changesRecords, string(method)) {
+				return f(part(l), ctx, request)
+			}
+			ctx, receipts := l.AsLeader.WithReceipts(ctx)
+			defer receipts.Release()
 			reply, err := f(part(l), ctx, request)
-			if err == nil && slices.Contains(changesRecords, string(method)) {
+			if err == nil {
 				err = lead.Halfway(m.files.Anchor(ctx))
+			}
+			if err == nil {
+				err = lead.Halfway(receipts.Check(ctx))
 			}
 			return reply, err
 		})

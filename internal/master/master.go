@@ -186,6 +186,7 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 		func() error {
 			inDoubt := func() bool { return m.doubt.Load() != nil || m.files.Unvouched() }
 			timeline := guide.Timeline{Check: m.files.CheckTimeline, Successor: m.files.CheckSuccessor, InDoubt: inDoubt}
+			timeline.Anchor = m.files.AnchorTable
 			return guide.Register(ctx, calls, m.Registry, m.catalog, m.Pool, timeline)
 		},
 	)

@@ -33,6 +33,8 @@ type Term struct {
 	lasts kv.Unchanged
 	lease kv.Lease
 	sizes tableSizes
+
+	receipts receiptKeys
 }
 
 // Campaign waits until no other master leads, and begins a term that lasts as
@@ -113,7 +115,7 @@ func (t *Term) commit(ctx context.Context, conditions []kv.Unchanged, ops ...kv.
 
 // commitAt is commit, and returns the revision that it made.
 func (t *Term) commitAt(ctx context.Context, conditions []kv.Unchanged, ops ...kv.Op) (kv.Revision, error) {
-	revision, err := t.kv.Txn(ctx, append([]kv.Unchanged{t.lasts}, conditions...), ops...)
+	revision, err := t.txnWithReceipt(ctx, append([]kv.Unchanged{t.lasts}, conditions...), ops)
 	if err == nil && revision == 0 {
 		err = errs.New(errs.Precondition, "this master no longer leads, or the record was changed meanwhile")
 	}

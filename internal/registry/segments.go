@@ -111,6 +111,16 @@ func (roll *Roll) Commit(ctx context.Context, closed *Segment, next Segment) err
 	return err
 }
 
+// Confirm fails with errs.Fenced if the records lack a roll that was committed, and the log then cannot go on.
+// Call it after Stamp: an outside etcd may have been restored between the two.
+func (roll *Roll) Confirm(ctx context.Context, next Segment) error {
+	head, _, err := get[uint64](ctx, roll.registry, roll.head.Key)
+	if err == nil && head < next.File.Seq {
+		err = errs.New(errs.Fenced, "the masters' records lack segment %v: they have gone back, or its writer has been declared dead", next.File)
+	}
+	return err
+}
+
 // CloseSegment records the end of a dead writer's segment, unless one has been.
 // With it goes a Tail for each holder whose disk had no say in that.
 func (r *Registry) CloseSegment(ctx context.Context, closed Segment, unheard ...Holder) error {

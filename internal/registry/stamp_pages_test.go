@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/kv/memkv"
 	"github.com/terntables/tern/internal/meta/timeline"
@@ -404,19 +405,44 @@ func TestALateCheckDoesNotHideALostStamp(t *testing.T) {
 	}
 }
 
-// Also left of B21: the records are restored after a change, and before its stamp. The snapshot lacks no earlier stamp.
+// B21: the records are restored after a change, and before its stamp. The snapshot lacks no earlier stamp, so no storage node can
+// object, and the node that made the change must notice. A later change to the same key must neither hide the loss nor pass for one.
 func TestBugARestoreBetweenAChangeAndItsStamp(t *testing.T) {
-	if testkit.KnownBug(t, 21) {
-		return
-	}
-	r := stamper(t)
-	seen, snapshot := newStore(t, r, "store"), recordsOf(r).Clone()
-	_, err := r.kv.Txn(t.Context(), nil, put(root+"change", struct{}{}))
-	testkit.Check(t, err)
-	raiseRevision(t, joined(t, snapshot, FollowerConfig{Name: "another"}), 10000)
-	r.follower.raw.kv, r.follower.required.store = snapshot, snapshot
-	stamp, err := r.Stamp(t.Context())
-	if stamp.Quiet = (timeline.Quiet{}); err == nil && holds(t, r, seen) && holds(t, r, stamp) {
-		t.Error("records without the change pass for having its stamp")
+	for _, restore := range []bool{false, true} {
+		r, ctx := stamper(t), t.Context()
+		lease, err := r.NewLease(ctx, time.Hour)
+		testkit.Check(t, err)
+		term, err := r.Campaign(ctx, lease, "master", "master:1")
+		testkit.Check(t, err)
+		server, err := r.Join(ctx, lease, "server", "server:1")
+		testkit.Check(t, err)
+		roll, err := r.PrepareRoll(ctx, ids.Log{Writer: server.Incarnation})
+		testkit.Check(t, err)
+		changeTable := func() *Receipts {
+			ctx, receipts := term.WithReceipts(ctx)
+			table, _ := r.Table(ctx, "t") // There may be none.
+			table.Name = "t"
+			_, err := term.PutTable(ctx, table)
+			testkit.Check(t, err)
+			return receipts
+		}
+		changeTable().Release()
+
+		snapshot, segment := recordsOf(r).Clone(), Segment{File: ids.File{Volume: 1, Writer: server.Incarnation, Seq: 1}}
+		testkit.Check(t, roll.Commit(ctx, nil, segment))
+		first := changeTable()
+		if restore {
+			raiseRevision(t, joined(t, snapshot, FollowerConfig{Name: "another"}), 10000)
+			r.follower.raw.kv, r.follower.required.store = snapshot, snapshot
+		}
+		second := changeTable()
+		mustStamp(t, r)
+		if err := roll.Confirm(ctx, segment); (err != nil) != restore {
+			t.Errorf("restored: %t, and the check of the roll says %v", restore, err)
+		}
+		if err := first.Check(ctx); (err != nil) != restore {
+			t.Errorf("restored: %t, and the check of the table says %v", restore, err)
+		}
+		testkit.Check(t, second.Check(ctx))
 	}
 }

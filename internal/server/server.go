@@ -203,6 +203,7 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 		func() (err error) { s.watermark.published, err = s.Registry.MirrorWatermark(ctx); return err },
 		func() error {
 			timeline := guide.Timeline{Check: s.files.CheckTimeline, Successor: s.files.CheckSuccessor, InDoubt: s.files.Unvouched, Stale: s.stale}
+			timeline.Anchor = s.files.AnchorTable
 			return guide.Register(ctx, calls, s.Registry, s.catalog, s.Pool, timeline)
 		},
 	)

@@ -266,7 +266,7 @@ func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 			return w.Err()
 		}
 	}
-	if w.anchorRoll(next, old == nil) != nil {
+	if w.anchorRoll(roll, next, old == nil) != nil {
 		return w.Err()
 	}
 
@@ -287,13 +287,27 @@ func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 // anchorRoll has two nodes of a segment remember that the records have it, before anything is acknowledged on
 // that segment alone. They then object to masters whose records have gone back to before the roll, and
 // would end the log without it. A node that cannot is given up. It fails only if the writer has.
-func (w *Writer) anchorRoll(l *link, first bool) error {
+func (w *Writer) anchorRoll(roll *registry.Roll, l *link, first bool) error {
 	var stamp timeline.Position
 	err := backoff.Until(w.ctx, func() (err error) {
 		stamp, err = w.config.Registry.Stamp(w.ctx)
 		return err
 	})
 	if err != nil || stamp.Timeline == 0 {
+		return err
+	}
+	var lost error
+	err = backoff.Until(w.ctx, func() error {
+		err := roll.Confirm(w.ctx, l.record)
+		if errs.Is(err, errs.Fenced) {
+			lost, err = err, nil
+		}
+		return err
+	})
+	if lost != nil {
+		w.giveUp(lost)
+		return lost
+	} else if err != nil {
 		return err
 	}
 	if first { // A recovery finds later segments by itself, but only of a log that it knows.

@@ -156,7 +156,7 @@ func (a *Assigner) assign(lane ids.Lane) error {
 	a.opened[lane].forget()
 	byLog := map[ids.Incarnation][]catalog.Row{}
 	unserved := 0
-	var damaged error
+	var damaged, unanchored error
 	for _, table := range tables {
 		skip := catalog.Skip{Owners: census.Unsealed, Schema: table.Version, Decoding: true, Damage: true}
 		rows, damage, err := a.Catalog.SoundRows(a.Ctx, table.ID, keys.Range{}, skip)
@@ -170,6 +170,10 @@ func (a *Assigner) assign(lane ids.Lane) error {
 		}
 		if err != nil {
 			return err
+		}
+		if err := a.anchorFor(a.Ctx, table, rows); err != nil { // It must keep no other table from serving.
+			unanchored = err
+			continue
 		}
 		var behind []catalog.Row
 		for _, row := range rows {
@@ -193,7 +197,7 @@ func (a *Assigner) assign(lane ids.Lane) error {
 	}
 
 	if unserved == 0 {
-		return nil
+		return unanchored
 	}
 	a.awaitServers(lane, unserved)
 	// It is read after the rows, so no last owner served by a later one. Each heir would otherwise ask etcd.
@@ -201,9 +205,21 @@ func (a *Assigner) assign(lane ids.Lane) error {
 	if err != nil {
 		return err
 	}
-	return parallel.Try(a.Ctx, lead.CallsAtOnce, slices.Collect(maps.Keys(byLog)), func(_ context.Context, writer ids.Incarnation) error {
+	err = parallel.Try(a.Ctx, lead.CallsAtOnce, slices.Collect(maps.Keys(byLog)), func(_ context.Context, writer ids.Incarnation) error {
 		return a.bequeath(ids.Log{Writer: writer, Lane: lane}, byLog[writer], unserved, control.OpenRequest{Tables: tables, Watermark: &watermark})
 	})
+	return cmp.Or(err, unanchored)
+}
+
+// anchorFor anchors a table's definition if it would be new to one of the tablets. Those of a restored table have their source's epochs.
+func (a *Assigner) anchorFor(ctx context.Context, table schema.Table, rows []catalog.Row) error {
+	isNew := func(row catalog.Row) bool {
+		return row.Schema < table.Version || row.Owner == wire.Owner{} && (row.Epoch == 0 || table.Backup != nil)
+	}
+	if !slices.ContainsFunc(rows, isNew) {
+		return nil
+	}
+	return a.Files.AnchorTable(ctx, table)
 }
 
 // awaitServers waits while servers keep coming.

@@ -40,6 +40,9 @@ type Move struct {
 // Transfer takes tablets, which are in key order, from their one owner and gives them to another server.
 // If that would pause them for long, they stay. If it fails halfway, they are orphans like any others.
 func (a *Assigner) Transfer(ctx context.Context, m Move, rows ...catalog.Row) (err error) {
+	if err := a.anchorFor(ctx, m.Table, rows); err != nil {
+		return errs.New(errs.Busy, "%w", err)
+	}
 	to := m.To
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row catalog.Row) bool { return !a.inTransit.Try(string(row.Key())) })
 	if len(rows) == 0 {

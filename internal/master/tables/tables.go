@@ -373,6 +373,9 @@ func (t *Manager) altered(record registry.Table, request *wire.AlterTableRequest
 
 // enforce returns once every tablet has a record's definition, or a later one.
 func (t *Manager) enforce(ctx context.Context, record registry.Table) error {
+	if err := t.Files.AnchorTable(ctx, record.Table); err != nil {
+		return err
+	}
 	_, err := t.roster.OrderAll(ctx, record.ID, keys.Range{}, control.Order{Verb: control.Alter, Table: record.Table})
 	return err
 }
