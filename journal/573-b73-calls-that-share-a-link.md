@@ -34,9 +34,24 @@ A piece of a request is now also excused until 64 MiB have crossed, which is all
 `admission.TestBugUploadsThatWaitForRoomMakeOthersCountAsStalled` lost all 600 writes before, and `budget.TestACallerIsExcusedOnlyForTheBytesAheadOfIt` is the opposite case. The first case then passed with no hang-up.
 The cost is that a caller who keeps its connection that busy can hold a request's room for up to 8 s for each MiB.
 
-**Still open.** A third reviewer turned that cost into a stop. One caller sends 160 KiB/s of a write of 16 MiB, and 9 MiB/s of frames that mean nothing. A write of 100 KiB on a new connection is then refused after 30 s
-(`admission.TestBugAnUploaderThatTricklesOnABusyLinkKeepsOthersOut`, an expected failure). Without those frames the caller is cut off, and the write gets in after 20 ms.
+**Trickling broke it.** A third reviewer turned that cost into a stop. One caller sends 160 KiB/s of a write of 16 MiB, and 9 MiB/s of frames that mean nothing. A write of 100 KiB on a new connection is then refused after 30 s
+(`admission.TestBugAnUploaderThatTricklesOnABusyLinkKeepsOthersOut`). Without those frames the caller is cut off, and the write gets in after 20 ms.
 Without the 64 MiB the same attack works too, if the caller also leaves 49 small calls unfinished, since they shrink each share.
 
-No repair was made. Such a caller could as well send real small calls, and would then look like an honest one whose large upload shares a busy link. A limit on a request's whole time would hang up on both.
+No repair was made at first. Such a caller could as well send real small calls, and would then look like an honest one whose large upload shares a busy link. A limit on a request's whole time would hang up on both.
 The fix stays, since the old bug hit honest clients and this one needs ill will, and a token where tokens are used.
+
+## A caller that trickles on a busy link
+
+**Cause.** Nothing bounded the sum of a link's excuses, and any bytes earned them.
+
+**Fix.** The budget of requests judges the outcome, and not the bytes (`budget/turnover.go`). While calls wait, it sets that time against the time that the requests which it lets in would take at 8 MiB/s.
+Once it is 12.25 s behind, which is the time for the whole budget and 64 MiB, each holder must send its own pieces at that speed. That applies only if a call of another connection has lacked room.
+So a caller that trickles delays others by 12 s once, and after that by no more than if it had really sent its requests. Each further connection of its own earns it 2 s, for a request of 16 MiB, and 12 s for a larger one.
+
+**Test.** `admission.TestBugAnUploaderThatTricklesOnABusyLinkKeepsOthersOut` is no longer an expected failure: the write gets in after 12.3 s. `admission.TestBugUploadersThatTrickleKeepOthersOutInOtherWays` has four connections,
+and a request of over 16 MiB. Both fail without the fix. `budget.TestLinksLoseTheirExcuseOnlyIfTheyKeepOtherLinksOut` has the opposite cases.
+In a throwaway test, two connections of 16 MiB/s kept 300 writes of 200 KiB and 24 of 2 MiB under way for 15 s, and none failed.
+
+**Cost.** An honest connection is cut off if its large uploads crawl among its other calls, and keep another connection's out for 12 s. Writes can still wait that long, so one with a nearer deadline is refused until then.
+No format or protocol has changed. Speed: not measured.

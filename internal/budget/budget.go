@@ -60,6 +60,8 @@ type wait struct {
 	turn int64
 	// total is how many bytes must have crossed the link by then too.
 	total int64
+	// unexcused says that it has kept others out for too long to wait for its turn: see turnover.
+	unexcused atomic.Bool
 }
 
 // Await says that nothing will happen until the caller has sent or read so many bytes.
@@ -96,7 +98,7 @@ func (c *Caller) Stalled() bool {
 
 func (c *Caller) stalledSince(now time.Time) (time.Time, bool) {
 	w := c.wait.Load()
-	if w == nil || !w.due.Before(now) || w.turn > 0 && c.Link.excuses(w.turn, w.total, now) {
+	if w == nil || !w.due.Before(now) || w.turn > 0 && !w.unexcused.Load() && c.Link.excuses(w.turn, w.total, now) {
 		return time.Time{}, false
 	}
 	return w.due, true
@@ -121,6 +123,7 @@ type Budget struct {
 	wanted   amounts      // By all who wait.
 	turn     rank         // Whose queue is served next.
 	sweeping bool         // A sweep is scheduled.
+	turnover turnover
 }
 
 type rank int
@@ -258,6 +261,7 @@ func (b *Budget) tryTake(c *Caller, r rank, amount int64) bool {
 func (b *Budget) addIfFree(c *Caller, r rank, amount int64) bool {
 	free := b.wanted.total() == 0 && b.used.total()+amount <= b.limit && b.allows(r, amount)
 	if free {
+		b.noteGrant(r, amount)
 		b.add(c, r, amount)
 	}
 	return free
@@ -280,6 +284,7 @@ func (b *Budget) take(ctx context.Context, c *Caller, r rank, amount int64, pati
 		b.mu.Unlock()
 		return nil
 	}
+	b.turnover.lack(c)
 	if b.queues[r].Len() >= maxQueue {
 		b.mu.Unlock()
 		return b.refusal()
@@ -371,6 +376,7 @@ func (b *Budget) grant() {
 			return
 		}
 		b.queues[r].Remove(b.queues[r].Front())
+		b.noteGrant(r, w.amount)
 		b.add(w.caller, r, w.amount)
 		b.wanted[r], b.turn = b.wanted[r]-w.amount, r.other()
 		close(w.granted)
@@ -412,7 +418,11 @@ func (b *Budget) sweep() (evicted []*Caller) {
 	}
 	var all []stalled
 	now := time.Now()
+	b.noteSweep()
 	for c, held := range b.held {
+		if w := c.wait.Load(); w != nil && b.starves(c) {
+			w.unexcused.Store(true)
+		}
 		if since, overdue := c.stalledSince(now); overdue && (held[stranger] > 0 || held[known] > 0 && ofAll > 0) {
 			all = append(all, stalled{c, rankOf(c), since})
 		}

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,19 +23,24 @@ import (
 	"github.com/terntables/tern/internal/testkit"
 )
 
-func TestAnUploaderThatTricklesIsCutOff(t *testing.T) { writeBesideATrickle(t, 0) }
+func TestAnUploaderThatTricklesIsCutOff(t *testing.T) {
+	writeBesideATrickle(t, 1, 0, maxRequestBytes/2, 100<<10)
+}
 
 // B73: each piece of a request is excused anew, by bytes that need belong to no call.
 func TestBugAnUploaderThatTricklesOnABusyLinkKeepsOthersOut(t *testing.T) {
-	if testkit.KnownBug(t, 73) {
-		return
-	}
-	writeBesideATrickle(t, 6)
+	writeBesideATrickle(t, 1, 6, maxRequestBytes/2, 100<<10)
 }
 
-// writeBesideATrickle has one connection begin a write of 16 MiB, and send 160 KiB of it a second.
-// It also sends so many frames of 16 KiB that mean nothing, every 10 ms. A write on another connection must get in.
-func writeBesideATrickle(t *testing.T, idleFrames int) {
+// B73: nor does it help to queue on several connections, or to take the place of the largest requests.
+func TestBugUploadersThatTrickleKeepOthersOutInOtherWays(t *testing.T) {
+	t.Run("in turn", func(t *testing.T) { writeBesideATrickle(t, 4, 6, maxRequestBytes/2, 100<<10) })
+	t.Run("outsize", func(t *testing.T) { writeBesideATrickle(t, 1, 6, maxRequestBytes, maxRequestBytes/2+1) })
+}
+
+// writeBesideATrickle has each connection declare a write, and send 160 KiB of it a second.
+// Each also sends so many frames of 16 KiB that mean nothing, every 10 ms. A write on another connection must get in.
+func writeBesideATrickle(t *testing.T, connections, idleFrames int, declared uint32, honest int) {
 	synctest.Test(t, func(t *testing.T) {
 		l := bufconn.Listen(1 << 20)
 		s := NewServer(nil, func(context.Context, string) (*client.Client, error) { return nil, nil }, metrics.NewCalls(nil, "gateway"))
@@ -45,32 +50,50 @@ func writeBesideATrickle(t *testing.T, idleFrames int) {
 		defer trickling.Wait()
 		defer s.Stop()
 
-		socket, err := l.Dial()
-		testkit.Check(t, err)
-		trickling.Go(func() { _, _ = io.Copy(io.Discard, socket) })
-		_, err = socket.Write([]byte(http2.ClientPreface))
-		testkit.Check(t, err)
-		framer := http2.NewFramer(socket, nil)
-		testkit.Check(t, framer.WriteSettings())
-		var headers bytes.Buffer
-		for _, f := range [][2]string{{":method", "POST"}, {":authority", "x"}, {":path", pb.Bigtable_MutateRow_FullMethodName}, {"content-type", "application/grpc"}} {
-			testkit.Check(t, hpack.NewEncoder(&headers).WriteField(hpack.HeaderField{Name: f[0], Value: f[1]}))
-		}
-		testkit.Check(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: headers.Bytes(), EndHeaders: true}))
-		testkit.Check(t, framer.WriteData(1, false, binary.BigEndian.AppendUint32([]byte{0}, maxRequestBytes/2)))
-		trickling.Go(func() {
-			const unknownType = 0xf0
-			zeros := make([]byte, 16<<10)
-			for {
-				time.Sleep(10 * time.Millisecond)
-				for range idleFrames {
-					_ = framer.WriteRawFrame(unknownType, 0, 0, zeros)
+		for i := range connections {
+			socket, err := l.Dial()
+			testkit.Check(t, err)
+			var letIn atomic.Bool // The others wait for room, and must keep within their windows meanwhile.
+			letIn.Store(i == 0)
+			trickling.Go(func() {
+				for reader := http2.NewFramer(nil, socket); ; {
+					frame, err := reader.ReadFrame()
+					if err != nil {
+						return
+					}
+					if h := frame.Header(); h.Type == http2.FrameWindowUpdate && h.StreamID == 1 {
+						letIn.Store(true)
+					}
 				}
-				if framer.WriteData(1, false, zeros[:1638]) != nil {
-					return
-				}
+			})
+			_, err = socket.Write([]byte(http2.ClientPreface))
+			testkit.Check(t, err)
+			framer := http2.NewFramer(socket, nil)
+			testkit.Check(t, framer.WriteSettings())
+			var headers bytes.Buffer
+			for _, f := range [][2]string{{":method", "POST"}, {":authority", "x"}, {":path", pb.Bigtable_MutateRow_FullMethodName}, {"content-type", "application/grpc"}} {
+				testkit.Check(t, hpack.NewEncoder(&headers).WriteField(hpack.HeaderField{Name: f[0], Value: f[1]}))
 			}
-		})
+			testkit.Check(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: headers.Bytes(), EndHeaders: true}))
+			testkit.Check(t, framer.WriteData(1, false, binary.BigEndian.AppendUint32([]byte{0}, declared)))
+			trickling.Go(func() {
+				const unknownType = 0xf0
+				zeros := make([]byte, 16<<10)
+				for {
+					time.Sleep(10 * time.Millisecond)
+					if !letIn.Load() && framer.WriteData(1, false, nil) == nil {
+						continue
+					}
+					for range idleFrames {
+						_ = framer.WriteRawFrame(unknownType, 0, 0, zeros)
+					}
+					if framer.WriteData(1, false, zeros[:1638]) != nil {
+						return
+					}
+				}
+			})
+			synctest.Wait()
+		}
 		time.Sleep(time.Second)
 
 		conn, err := grpc.NewClient("passthrough:///x", grpc.WithTransportCredentials(insecure.NewCredentials()),
@@ -78,8 +101,9 @@ func writeBesideATrickle(t *testing.T, idleFrames int) {
 		testkit.Check(t, err)
 		defer func() { _ = conn.Close() }()
 		began := time.Now()
-		if _, err := pb.NewBigtableClient(conn).MutateRow(t.Context(), &pb.MutateRowRequest{RowKey: make([]byte, 100<<10)}); err != nil {
+		if _, err := pb.NewBigtableClient(conn).MutateRow(t.Context(), &pb.MutateRowRequest{RowKey: make([]byte, honest)}); err != nil {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
+		t.Log("the write took", time.Since(began))
 	})
 }

@@ -178,7 +178,7 @@ func (c *call) readMessage(t transport, size int) (mem.Buffer, error) {
 	defer func() { pieces.Free() }()
 	defer c.caller.Arrived()
 	for ; size > 0; size -= pieceBytes {
-		c.caller.AwaitBehind(min(size, pieceBytes), maxCallsEach*windowBytes) // Calls that wait for room each send a window.
+		c.caller.AwaitBehind(min(size, pieceBytes), unaskedBytes) // Calls that wait for room each send a window.
 		more, err := t.Read(min(size, pieceBytes))
 		if err != nil {
 			return nil, errs.New(errs.Unreachable, "the request did not come whole: %w", err)

@@ -60,6 +60,8 @@ const (
 	// windowBytes is how much a call may send before it has been let in. Left to
 	// itself, gRPC would let that grow to 16 MiB.
 	windowBytes = 64 << 10
+	// unaskedBytes is how much all the calls of a connection may.
+	unaskedBytes = maxCallsEach * windowBytes
 	// connectionWindowBytes limits nothing that we hold. It must only not be in the way.
 	connectionWindowBytes = 16 << 20
 	maxHeaderBytes        = 32 << 10
@@ -97,7 +99,7 @@ func NewServer(config *tls.Config, clientFor ClientFor, timed *metrics.Calls, op
 		connections: budget.New("connections", maxConnections),
 		calls:       budget.NewWithReserve("calls", maxCalls, maxCalls/readsShare),
 		reads:       budget.New("reads", maxReads),
-		requests:    budget.NewWithReserve("large requests", maxRequestBytes, maxRequestBytes/readsShare),
+		requests:    budget.NewWithReserve("large requests", maxRequestBytes, maxRequestBytes/readsShare).PassOnWithin(unaskedBytes),
 		fields:      budget.NewWithReserve("large requests", maxFields, maxFields/readsShare),
 		memory:      budget.New("reads of large rows", maxChargedBytes),
 		unanswered:  budget.New("unread refusals", maxUnanswered),
