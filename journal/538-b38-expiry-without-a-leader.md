@@ -231,3 +231,19 @@ Each of the four cases ran four times. No read missed a live cell, and it was re
 
 The cost above is real. With the other clocks wrong since the boot and the server's right, all 15 reads of that cell ran out of their 0.5 s. In one run without the fix, only 4 did.
 The two tests passed three times with the fix, and all their cases failed in one run without it. No real processes ran.
+
+## A step that nobody could tell of
+
+**How it showed.** See the [eighth review](#eighth-review): a leader moved the time forward, and neither it nor etcd could reach a server.
+
+**Cause.** The server took silence to mean that there had been no step. The earlier attempt waited for a read of etcd to fail, which takes 3 s.
+
+**Fix.** The word that there was no step is now a lease of one second, which is how late a cell may be. A poll gives it, and so does a read of the watermark, from the moment at which it was sent.
+A leader steps only to what the clocks say. So a server needs the lease only while some clocks are over a second ahead, and without it reads wait by those clocks (`server.unheardStep`). They are its own,
+the median that the last poll gave (`clock.Sample.Clocks`), and five storage nodes' once the polls have stopped. If any clock is behind or unheard, `tern confirm-time` gives 5 s of notice, in which each server gets one of the last two.
+
+**Test.** `sim.TestBugAStepThatNobodyCanTellOfHidesNoCell` is unchanged but for its mark. It and `sim.TestBugAServerWhoseClockMissedAnUnheardStepReturnsExpiredCells` fail without the fix, and passed 50 times with it.
+`sim.TestAFastClockStallsNoReadWithoutALeader` is the opposite case. No real process was run.
+
+**Cost.** A server whose clock is wrongly ahead, and which has heard from neither for a second, makes reads of cells wait that have expired by that clock. While the clocks are ahead, it reads one key from etcd twice a second.
+With no leader, every server makes up to ten small calls a second to storage nodes, where only those with slow clocks did. Not measured at scale. Polls have a new field.

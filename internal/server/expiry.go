@@ -168,6 +168,7 @@ func (s *server) unproven(heard int64, ages []time.Duration) int64 {
 	if micros != 0 && (poll.Pending == 0 || ago > pollStale) {
 		micros = min(micros, s.ceiling())
 	}
+	micros = max(micros, s.unheardStep())
 	// If that time is proven, the cells whose timestamps ignored it are kept, as in clock.Leaps.
 	if covered != 0 && len(ages) > 0 && micros-heard > clock.LargeLeap.Microseconds()/2 {
 		micros = min(micros, covered+(slices.Min(ages)+watermarkOverdue).Microseconds())

@@ -117,6 +117,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 	running.Go(func() { s.watermark.noteArrivals(ctx) })
 	running.Go(func() { s.followUnheardSteps(ctx) })
 	running.Go(func() { s.checkSlowClock(ctx) })
+	running.Go(func() { s.fetchWatermark(ctx) })
 
 	defer s.Standing.begin(cluster, joined.Incarnation, lease.Held)()
 	s.current.Store(in)

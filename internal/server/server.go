@@ -243,6 +243,7 @@ type watermark struct {
 	published *registry.Mirror[registry.Watermark]
 	told      atomic.Pointer[registry.Watermark] // The newest that came with tablets. It may be ahead of published.
 	heard     atomic.Pointer[arrival]            // The latest of published.
+	fetched   atomic.Pointer[arrival]            // By fetchWatermark, with the moment at which it asked.
 	corrected atomic.Pointer[correction]
 	amended   atomic.Pointer[amendment]
 	stores    atomic.Pointer[storesTime]

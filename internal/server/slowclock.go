@@ -34,18 +34,12 @@ func (s *server) ceiling() int64 {
 	return wall
 }
 
-// checkSlowClock reads some storage nodes' clocks while no leader polls, and this server's is behind the last poll or an unproven time.
-// They tell whether the clocks have been set back, or this one is slow and would hide that the watermark is late.
+// checkSlowClock reads some storage nodes' clocks while no leader polls. They tell whether this server's is slow,
+// and would hide that the watermark is late, or that a leader may have moved it forward.
 func (s *server) checkSlowClock(ctx context.Context) {
 	for ctx.Err() == nil {
 		poll, ago := s.amendedPoll()
-		sent, _ := s.time.Latest() // An amendment has no Pending.
-		expected := max(poll.Watermark, sent.Pending) + ago.Microseconds()
-		if c := s.watermark.clocks.Load(); c != nil && time.Since(c.at) < storesTimeStale {
-			expected = max(expected, c.micros+time.Since(c.at).Microseconds())
-		}
-		behind := expected - s.Clock.Wall()
-		if ago >= pollsStopped && poll.Course != 0 && behind > watermarkSlip.Microseconds() {
+		if ago >= pollsStopped && poll.Course != 0 {
 			s.watermark.stores.Store(s.readStoresTime(ctx))
 		}
 		_ = backoff.Sleep(ctx, max(pollsStopped-ago, recordEvery))

@@ -147,3 +147,45 @@ func (s *server) nodesOn(ctx context.Context, witnesses map[string]int64) []stri
 	})
 	return addrs[:min(len(addrs), maxWitnessCalls)]
 }
+
+// stepTarget returns the time to which a leader may have moved the watermark since the last poll, or zero if that is
+// no further than a cell may be overdue. A leader moves it only to what the clocks say.
+func (s *server) stepTarget() (micros int64, pollAge time.Duration) {
+	poll, ago := s.time.Latest()
+	micros = s.ceiling()
+	if poll.Clocks != 0 && ago <= clock.StepNotice {
+		micros = max(micros, poll.Clocks+ago.Microseconds())
+	}
+	if poll.Course == 0 || micros-poll.Watermark <= (ago+watermarkOverdue).Microseconds() {
+		return 0, ago
+	}
+	return micros, ago
+}
+
+// fetchWatermark keeps asking etcd for the watermark while there may have been a step. A watch does not show how old its news is.
+func (s *server) fetchWatermark(ctx context.Context) {
+	for ctx.Err() == nil {
+		began := time.Now()
+		if target, _ := s.stepTarget(); target != 0 {
+			call, cancel := context.WithTimeout(ctx, watermarkOverdue)
+			if published, err := s.Registry.Watermark(call); err == nil {
+				s.watermark.fetched.Store(&arrival{published, began})
+			}
+			cancel()
+		}
+		_ = backoff.Sleep(ctx, recordEvery-time.Since(began))
+	}
+}
+
+// unheardStep returns the time by which reads must wait in case of such a step, or zero.
+// The word of a poll or of etcd that there was none holds for as long as a cell may be overdue.
+func (s *server) unheardStep() int64 {
+	target, pollAge := s.stepTarget()
+	if target == 0 || pollAge <= watermarkOverdue {
+		return 0
+	}
+	if fetched := s.watermark.fetched.Load(); fetched != nil && time.Since(fetched.at) <= watermarkOverdue {
+		return fetched.Micros
+	}
+	return target
+}

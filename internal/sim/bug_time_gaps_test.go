@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // requireNoExpiredCell reads the fleeting cell again and again. A read may wait, but not return it.
@@ -176,11 +176,8 @@ func TestNoServerKeepsAnUnheardStepThatWasTakenBack(t *testing.T) {
 	})
 }
 
-// What is left of B38. A leader has moved the time forward, and neither it nor etcd can tell the servers yet.
+// B38. A leader has moved the time forward, and neither it nor etcd can tell the servers yet.
 func TestBugAStepThatNobodyCanTellOfHidesNoCell(t *testing.T) {
-	if testkit.KnownBug(t, 38) {
-		return
-	}
 	onClocks(t, calm(), func(v *versions) {
 		v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: []tern.Family{{Name: "f", Rule: tern.Rule{MaxAge: 2 * time.Minute}}}}))
 		v.putFleeting()
@@ -238,4 +235,35 @@ func TestBugASlowClockHidesAnOutageThatNoLeaderSawAgreed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// B38. The server's own clock does not show the step, and it is cut off from the leader just before or long before.
+func TestBugAServerWhoseClockMissedAnUnheardStepReturnsExpiredCells(t *testing.T) {
+	for _, cutFor := range []time.Duration{0, 10 * time.Second} {
+		t.Run(cutFor.String(), func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: []tern.Family{{Name: "f", Rule: tern.Rule{MaxAge: 2 * time.Minute}}}}))
+				v.putFleeting()
+				owner := v.named((&stage{trial: v.trial}).rows(fleeting)[0].Owner.Name)
+				defer v.lagServers()()
+				defer v.Cut(hostsOf(v.masters...), hostsOf(v.servers...))()
+				time.Sleep(cutFor)
+				skew(3*time.Minute, slices.DeleteFunc(v.nodes(), func(n *node) bool { return n == owner })...)
+				v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(3*time.Minute)))
+				time.Sleep(1100 * time.Millisecond)
+				v.requireNoExpiredCell(3 * time.Second)
+			})
+		})
+	}
+}
+
+// B38. The opposite case: a server's clock is wrong, and etcd says that there has been no step.
+func TestAFastClockStallsNoReadWithoutALeader(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		table := v.createReadings()
+		skew(day, v.servers...)
+		time.Sleep(3 * time.Second)
+		defer (&stage{trial: v.trial}).killMasters()()
+		v.requirePromptReads(table)
+	})
 }

@@ -9,6 +9,9 @@ import (
 // maxDelay is the longest that a Sample may have been on its way and still set a Follower back.
 const maxDelay = MaxOffset / 2
 
+// StepNotice is how long a server goes by Sample.Clocks. By then it has had another, or has read some clocks itself.
+const StepNotice = 5 * time.Second
+
 // Sample is the cluster time, as the leading master sends it to a server.
 type Sample struct {
 	Micros int64
@@ -27,6 +30,8 @@ type Sample struct {
 	Watermark int64 `cbor:",omitempty"`
 	// Pending, unless it is zero, is the time on which most machines agree after an outage. It becomes the watermark if they go on agreeing.
 	Pending int64 `cbor:",omitempty"`
+	// Clocks, unless it is zero, is what the machines' clocks say, ahead of Watermark. The master may move that there at any moment.
+	Clocks int64 `cbor:",omitempty"`
 	// Course and Departure are as in registry.Time.
 	Course    int64 `cbor:",omitempty"`
 	Departure int64 `cbor:",omitempty"`

@@ -55,6 +55,7 @@ type Service struct {
 	weighed  clock.Uptime       // When those were.
 	stored   registry.Suspicion // The latest that etcd is known to have.
 
+	confirming     int64 // The step that giveNotice is telling of, or zero.
 	storedSetBacks int   // How many of judge.setBacks etcd is known to have.
 	courseOrigin   int64 // The clock of judge.Course less the uptime.
 }
@@ -172,6 +173,9 @@ func (s *Service) Sample() clock.Sample {
 	j := s.current()
 	sample := j.sample()
 	sample.Watermark, sample.Course, sample.Departure = j.due(), j.Course, j.Departure
+	if step := max(j.clocks-j.Proven, s.confirming); step > maxOffset/2 {
+		sample.Clocks = j.Proven + step
+	}
 	if j.Suspicion.From == s.stored.From {
 		sample.CoveredFrom = s.stored.From
 	}
@@ -359,8 +363,13 @@ func (s *Service) publish(ctx context.Context) error {
 // Confirm takes a person's word that the machines' clocks are right. The request gives the
 // time of day, so it can confirm no other leap than the one that the person has seen.
 func (s *Service) Confirm(ctx context.Context, request *wire.ConfirmTimeRequest) (*rpc.None, error) {
-	readings := s.readAll(ctx)
+	readings, err := s.giveNotice(ctx, request.Micros)
 	s.mu.Lock()
+	s.confirming = 0
+	if err != nil {
+		s.mu.Unlock()
+		return nil, err
+	}
 	j := s.current()
 	before, v := *j, votesOf(readings, j)
 	confirmed := j.confirm(v, request.Micros)
@@ -373,6 +382,29 @@ func (s *Service) Confirm(ctx context.Context, request *wire.ConfirmTimeRequest)
 	}
 	s.Log.Warn("the cluster time has been confirmed", "event", "admin", "from", utc(before.Proven), "to", utc(after.Proven), "why", "tern confirm-time")
 	return nil, lead.Halfway(s.publish(ctx))
+}
+
+// giveNotice reads the clocks. A server expects a step only as far as its own clock says. So if any clock is
+// behind this step or is not heard, giveNotice waits until every server has been polled about it, or has missed the polls.
+func (s *Service) giveNotice(ctx context.Context, given int64) ([]reading, error) {
+	readings := s.readAll(ctx)
+	s.mu.Lock()
+	j := s.current()
+	v := votesOf(readings, j)
+	right := v.near(given, confirmWithin)
+	to := j.Proven
+	if 2*len(right) >= len(v.heard) {
+		to = median(right, given)
+	}
+	unheard := slices.ContainsFunc(readings, func(r reading) bool { return r.running && !r.heard })
+	if to-j.Proven <= maxOffset || to-v.heard[0] <= maxOffset && !unheard {
+		s.mu.Unlock()
+		return readings, nil
+	}
+	s.confirming = to - j.Proven
+	s.mu.Unlock()
+	err := backoff.Sleep(ctx, clock.StepNotice)
+	return s.readAll(ctx), err
 }
 
 func utc(micros int64) string { return time.UnixMicro(micros).UTC().Format(time.RFC3339) }
