@@ -310,3 +310,24 @@ func (w *walk) invoke(conn *grpc.ClientConn, m protoreflect.MethodDescriptor) er
 	_ = stream.SendMsg(request) // Receiving tells why it failed.
 	return stream.RecvMsg(dynamicpb.NewMessage(m.Output()))
 }
+
+func TestOnlyNodesAreRelayedToAStorageNode(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true})
+	store := r.Nodes[slices.IndexFunc(r.Nodes, func(n local.Node) bool { return n.Role == local.Store })]
+	node, admin := r.poolOf(r.AsNode()), r.poolOf(r.token("admin", grants["admin"]))
+	relayed := func(pool *rpc.Pool, via string) bool {
+		call, err := rpc.Relay.Open(r.ctx, pool, via, &store.Addr)
+		if err != nil {
+			return false
+		}
+		defer call.Close()
+		_, err = call.Recv()
+		return err == nil
+	}
+	for _, n := range r.Nodes {
+		eventually(t, n.Name+" relays a node", func() bool { return relayed(node, n.Addr) })
+		if relayed(admin, n.Addr) {
+			t.Errorf("%s has relayed a client to %s", n.Name, store.Name)
+		}
+	}
+}

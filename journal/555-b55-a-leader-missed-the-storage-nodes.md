@@ -41,3 +41,13 @@ The change to `sim.TestWithoutAFenceThereIsNoRecovery` is right: its premise is 
 
 Still open: while every master misses two nodes of a volume, it is not repaired and no garbage is collected. If they miss most failure domains, they answer no call about tables.
 A cure would relay the keeper's calls and the vouching through servers, and has not been tried. `sim.TestBugMastersThatMissTwoStorageNodesDoNoChores` and `sim.TestBugMastersThatMissTwoStorageNodesRepairNothing` are expected failures.
+
+## Through other nodes
+
+**Fix.** When no other master does better, a leader that misses two nodes of a volume, or [most servers](556-b56-the-masters-missed-the-catalog.md#through-the-storage-nodes), lets its pool of connections use relays, as a client's does.
+Any server or storage node that it can dial will do. So every call goes round the cut, and the keeper, the collector and the vouching need no code of their own. With TLS, no client is relayed to a storage node.
+
+**Test.** `sim.TestBugMastersThatMissTwoStorageNodesDoNoChores` and `TestBugMastersThatMissTwoStorageNodesRepairNothing` are unchanged, and now pass. `TestMastersThatReachOnlyOneStorageNodeDoTheirChores` has both cuts at once.
+`e2e.TestOnlyNodesAreRelayedToAStorageNode`.
+
+**Cost.** Chores wait for the five rounds, and some seconds more. For the rest of its term the leader works round any cut in that way, and does not make way for a master that has since come to reach more. Speed was not measured.

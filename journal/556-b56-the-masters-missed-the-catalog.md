@@ -37,3 +37,14 @@ Still open: masters that have no way to most servers, even through another. `sim
 
 The masters missed one to three of five servers. Then each server in turn was killed, paused for 2 or 30 s, or restarted while a storage node was off. In those 60 simulated cases, which were not kept,
 the row was served within 60 s and no other server was fenced. The leader's check of its term, and the seal by a server, were only read.
+
+## Through the storage nodes
+
+**Fix.** A server that is of any use is reached by storage nodes. So a leader that has no way to most servers, and knows of no better master, now [uses relays](555-b55-a-leader-missed-the-storage-nodes.md#through-other-nodes), and storage nodes are relays too.
+If it makes way for a master that it cannot ask, it keeps them for its next term. A relay whose port is closed does not pass for the death of the server behind it.
+
+**Test.** `sim.TestBugMastersThatMissEveryServerRecoverNobody` is unchanged, and now passes. `TestMastersThatMissEveryServerAndEachOtherRecoverAServer`.
+`TestTheDeathOfARelayFencesNoServer` failed 5 of 5 times without that last rule.
+
+**Cost.** A storage node reads the list of servers from etcd for each connection that it relays. The death of a server that is called through a relay is noticed only when its lease ends.
+Masters that reach no server and no storage node can do nothing, as if none led.

@@ -170,3 +170,8 @@ func (v Volume) count(matches func(*Node) bool) (count int) {
 	}
 	return count
 }
+
+// HasNodeAt reports whether a storage node that runs has an address.
+func (c *Client) HasNodeAt(addr string) bool {
+	return slices.ContainsFunc(c.View().Nodes, func(n *Node) bool { return n.Addr == addr && n.Running() })
+}

@@ -182,7 +182,10 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 		func() error { return m.notePlace(ctx) },
 		func() (err error) { m.files, err = files.NewClient(ctx, m.Registry, m.Pool, m.Log); return err },
 		func() (err error) { m.catalog, err = catalog.NewClient(ctx, m.Registry, m.Pool); return err },
-		func() (err error) { m.late, err = guide.NewGuard(ctx, calls, m.Registry, m.Pool); return err },
+		func() (err error) {
+			m.late, err = guide.NewGuard(ctx, calls, m.Registry, m.Pool, m.files.HasNodeAt)
+			return err
+		},
 		func() error {
 			inDoubt := func() bool { return m.doubt.Load() != nil || m.files.Unvouched() }
 			timeline := guide.Timeline{Check: m.files.CheckTimeline, Successor: m.files.CheckSuccessor, InDoubt: inDoubt}

@@ -2,10 +2,12 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/terntables/tern/internal/errs"
@@ -36,13 +38,13 @@ type Layered interface {
 }
 
 // HandleRelay has s answer Relay for the addresses that are allowed. It dials as the pool does, but without its credentials.
-func (s *Server) HandleRelay(pool *Pool, allowed func(addr string) bool) {
+func (s *Server) HandleRelay(pool *Pool, allowed func(ctx context.Context, addr string) bool) {
 	network := pool.network
 	if layered, ok := network.(Layered); ok {
 		network = layered.Under()
 	}
 	Relay.Handle(s, func(ctx context.Context, addr *string, peer *Peer) error {
-		if !allowed(*addr) {
+		if !allowed(ctx, *addr) {
 			return errs.New(errs.NotServing, "no server is running at %.200q", *addr)
 		}
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
@@ -83,10 +85,18 @@ type detour struct {
 }
 
 // SetRelays lets the pool go through another node to an address that it cannot dial. nodes returns some, the best first.
+// Nil ends that.
 func (p *Pool) SetRelays(nodes func() []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.relays, p.detours = nodes, map[string]*detour{}
+}
+
+// Misses reports whether the pool has relays, and has lately failed to dial an address directly.
+func (p *Pool) Misses(addr string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.detours[addr] != nil
 }
 
 // dial goes through a relay if it knows one.
@@ -161,7 +171,9 @@ func (p *Pool) lookIfDue(addr string, d *detour) {
 
 func (p *Pool) dialVia(ctx context.Context, via, addr string) (*conn, error) {
 	outer, err := p.dialDirectly(ctx, via)
-	if err != nil {
+	if errors.Is(err, syscall.ECONNREFUSED) { // That must not pass for the end of the process at addr.
+		return nil, errs.New(errs.Unreachable, "no way through %s: %v", via, err)
+	} else if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)

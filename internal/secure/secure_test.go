@@ -218,7 +218,7 @@ func TestARelayLendsNoAuthorityAndLeadsOnlyWhereItMay(t *testing.T) {
 	target, _ := answer(t, f.Node(), payload)
 	forbidden, _ := answer(t, f.Node(), payload)
 	var relay rpc.Server
-	relay.HandleRelay(poolOf(t, Credentials{TLS: f.Node()}), func(addr string) bool { return addr == target })
+	relay.HandleRelay(poolOf(t, Credentials{TLS: f.Node()}), func(_ context.Context, addr string) bool { return addr == target })
 	anybody := func(context.Context, *tls.ConnectionState, string) (rpc.Guarded, error) { return open{}, nil }
 	l := Listen(must(net.Listen("tcp", testkit.Addr(t))), f.Node(), anybody)
 	var running sync.WaitGroup

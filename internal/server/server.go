@@ -199,7 +199,10 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 	err := backoff.Steps(ctx,
 		func() (err error) { s.files, err = files.NewClient(ctx, s.Registry, s.Pool, s.Log); return err },
 		func() (err error) { s.catalog, err = catalog.NewClient(ctx, s.Registry, s.Pool); return err },
-		func() (err error) { s.late, err = guide.NewGuard(ctx, calls, s.Registry, s.Pool); return err },
+		func() (err error) {
+			s.late, err = guide.NewGuard(ctx, calls, s.Registry, s.Pool, s.files.HasNodeAt)
+			return err
+		},
 		func() (err error) { s.watermark.published, err = s.Registry.MirrorWatermark(ctx); return err },
 		func() error {
 			timeline := guide.Timeline{Check: s.files.CheckTimeline, Successor: s.files.CheckSuccessor, InDoubt: s.files.Unvouched, Stale: s.stale}

@@ -15,7 +15,6 @@ import (
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -153,11 +152,8 @@ func TestARelayedDropOfRowsIsNotRepeatedByAnotherWay(t *testing.T) {
 	})
 }
 
-// What is left of B56. Clients reach the servers, and those reach one another.
+// Clients reach the servers, and those reach one another.
 func TestBugMastersThatMissEveryServerRecoverNobody(t *testing.T) {
-	if testkit.KnownBug(t, 56) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		st.put("a", "acknowledged")
 		defer st.sever(hostsOf(st.masters...), hostsOf(st.servers...))()
@@ -166,11 +162,8 @@ func TestBugMastersThatMissEveryServerRecoverNobody(t *testing.T) {
 	})
 }
 
-// What is left of B55. The servers reach every storage node.
+// The servers reach every storage node.
 func TestBugMastersThatMissTwoStorageNodesDoNoChores(t *testing.T) {
-	if testkit.KnownBug(t, 55) {
-		return
-	}
 	for _, stores := range []int{3, 5} {
 		t.Run(fmt.Sprint(stores), func(t *testing.T) {
 			s := calm()
@@ -186,9 +179,6 @@ func TestBugMastersThatMissTwoStorageNodesDoNoChores(t *testing.T) {
 
 // The same, for a node that was off during a flush.
 func TestBugMastersThatMissTwoStorageNodesRepairNothing(t *testing.T) {
-	if testkit.KnownBug(t, 55) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		restart := st.stores[2].kill()
 		st.put("a", "acknowledged")
@@ -227,5 +217,43 @@ func TestAServerIsRecoveredThoughTheLeaderMissesOneStorageNodeAndAnotherFails(t 
 		defer st.stores[1].Disk().Fail(nil)
 		st.owner.kill()
 		partialCutRequire(st, "a", "acknowledged")
+	})
+}
+
+// The masters cannot ask each other either, so each first makes way for the other.
+func TestMastersThatMissEveryServerAndEachOtherRecoverAServer(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "acknowledged")
+		defer st.sever(hostsOf(st.masters...), hostsOf(st.servers...))()
+		defer st.sever(hostsOf(st.masters[0]), hostsOf(st.masters[1]))()
+		time.Sleep(2 * serviceLimit)
+		st.owner.kill()
+		partialCutRequire(st, "a", "acknowledged")
+	})
+}
+
+// A storage node whose port is closed must not pass for the server that the leader calls through it.
+func TestTheDeathOfARelayFencesNoServer(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		before := st.incarnations()
+		defer st.sever(hostsOf(st.masters...), hostsOf(st.servers...))()
+		time.Sleep(serviceLimit)
+		for _, relay := range st.stores {
+			restart := relay.kill()
+			time.Sleep(10 * time.Second)
+			restart()
+			time.Sleep(10 * time.Second)
+		}
+		if fenced := st.fenced(before); len(fenced) > 0 {
+			st.t.Errorf("%v were fenced", fenced)
+		}
+	})
+}
+
+func TestMastersThatReachOnlyOneStorageNodeDoTheirChores(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		defer st.sever(hostsOf(st.masters...), append(hostsOf(st.servers...), hostsOf(st.stores[:2]...)...))()
+		time.Sleep(serviceLimit)
+		st.expectChores()
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -261,6 +262,7 @@ func (s *store) server() *rpc.Server {
 	method(s, server, storerpc.Vouch, s.vouch)
 	method(s, server, storerpc.Remember, s.remember)
 	method(s, server, storerpc.AwaitSaved, s.awaitSaved)
+	server.HandleRelay(s.Pool, s.isNode) // For masters that miss the other nodes.
 	wire.HandleReadClock(server, clock.OrProcess(s.Clock))
 	return server
 }
@@ -270,6 +272,16 @@ func (s *store) reach(ctx context.Context, request *storerpc.ReachRequest) (*sto
 	defer cancel()
 	_, err := storerpc.Usage.Call(ctx, s.Pool, request.Other.Addr, &request.Other.To)
 	return &storerpc.ReachReply{Answered: err == nil}, nil
+}
+
+// isNode asks etcd each time. Relays are too rare for every storage node to follow all the others.
+func (s *store) isNode(ctx context.Context, addr string) bool {
+	servers, _ := s.Registry.Servers(ctx)
+	if slices.ContainsFunc(servers, func(server registry.Server) bool { return server.Addr == addr }) {
+		return true
+	}
+	stores, _ := s.Registry.Stores(ctx)
+	return slices.ContainsFunc(stores, func(other registry.Store) bool { return other.Addr == addr })
 }
 
 func (s *store) vouch(_ context.Context, request *storerpc.VouchRequest) (*rpc.None, error) {

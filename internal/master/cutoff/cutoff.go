@@ -7,7 +7,8 @@
 //
 // The same rounds find a server that misses a volume which others reach, and a leader that misses
 // what it needs. Such a leader makes way if another master reaches more. If none does, it works around
-// the cut: it calls a server through another, has a server seal logs, and moves the catalog.
+// the cut: it calls a server through another, has a server seal logs, and moves the catalog. If it misses
+// storage nodes or most servers, it has its connections to those relayed by the nodes that it does reach.
 package cutoff
 
 import (
@@ -41,6 +42,10 @@ const (
 // seems to be the one, and otherwise false at the end of the term.
 // It goes by names, since a fenced server soon joins again, no better off than before.
 func Watch(servers *roster.Roster, self string) (blind bool) {
+	useRelays := sync.OnceFunc(func() {
+		servers.Log.Warn("connecting through other nodes to those that the masters cannot reach")
+		servers.Pool.SetRelays(func() []string { return relays(servers) })
+	})
 	var last round
 	var missedFor map[ids.Incarnation]int // For how many rounds in a row the leader has missed each server.
 	for suspicions, blindRounds := map[string]suspicion{}, 0; backoff.Sleep(servers.Ctx, reachEvery) == nil; {
@@ -74,6 +79,9 @@ func Watch(servers *roster.Roster, self string) (blind bool) {
 		// likely to be cut off itself, and gets no turn while there is another cure.
 		better, unknown := askOtherMasters(servers, self)
 		stranded := last.strandedCatalogers(missedFor, relayed(members))
+		if !better && (last.missesStorage || 2*(len(missedFor)-relayed(members)) > len(members)) {
+			useRelays() // They outlast a resignation, in case the next master does no better.
+		}
 		if better || unknown && len(stranded) == 0 && (2*len(missedFor) > len(members) || last.missesStorage && !aServerCanSeal(servers)) {
 			return true
 		}
@@ -83,7 +91,22 @@ func Watch(servers *roster.Roster, self string) (blind bool) {
 			}
 		}
 	}
+	servers.Pool.SetRelays(nil)
 	return false
+}
+
+// relays returns the servers and the storage nodes that the master can dial, in a random order.
+func relays(servers *roster.Roster) (addrs []string) {
+	for _, m := range servers.All() {
+		addrs = append(addrs, m.Addr)
+	}
+	for _, node := range servers.Files.View().Nodes {
+		if node.Running() {
+			addrs = append(addrs, node.Addr)
+		}
+	}
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return slices.DeleteFunc(addrs, servers.Pool.Misses)
 }
 
 // awaited reports whether the leader has no way to an incarnation that it has missed for some rounds, and must
