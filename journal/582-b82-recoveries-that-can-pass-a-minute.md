@@ -10,19 +10,28 @@ A server that loses its lease is always fenced, and a replay takes time by the s
 
 ## Fix
 
-None yet. A fix for the first case seems possible, and has not been built: a server that could not renew takes a new lease for the same incarnation, on the condition that it is still `Alive`, and
-the leader waits for that. These count on a lease never coming back, and each would need a new argument:
+The first case is fixed. A server whose lease ends within 5 s of an outage of etcd takes a new one for the same incarnation (`registry/regain.go`). An outage is 3 s without a renewal.
+That is conditional on the incarnation being `Alive`, and the leader's `DeclareDead` is conditional on its having no lease, so only one of the two lands. No tablet moves before the second.
+A leader that has had such an outage itself, whether or not its own lease has ended, waits up to 5 s before it declares anybody dead. A lease that ends with no outage is lost for good, as before.
 
-- `late.Guard` takes a missing lease for the end of a gateway's incarnation (B1);
-- the collector does not ask a server without a lease which files it reads;
-- the leader fences a server by ending its lease, and remembers only the first.
+These counted on a lease never coming back:
 
-A leader that has not yet noticed the end of its own lease would also have to wait, or it buries the servers first.
+- A gateway. It sends nothing until the lease is back, and then gives up the changes that it held, as if the incarnation had ended (B1).
+- The collector, which asks only servers with leases which files they read. It now waits until every `Alive` incarnation has one.
+- The roster. A server with a new lease is a new member, which is judged and evicted afresh.
+- Upgrades and recoveries of the masters. No lease is regained in another timeline, or if the cluster's version has passed the server's.
+- A leader of an earlier version, which does not wait, and may declare dead a server that has just come back. The fence keeps that safe, and the server looks at its fate for 10 s.
+
+**What is left.** A replay takes time by the size of the log and the number of heirs, and after a power cut with a storage node off it begins only after about 27 s.
+The closed segments could be replayed during that wait. That was not tried.
 
 ## Test
 
-`sim.TestBugAFreezeOfTheMastersCostsEveryServerARecovery` is an expected failure.
+`sim.TestBugAFreezeOfTheMastersCostsEveryServerARecovery`, `sim.TestServersOutliveRepeatedFreezesOfTheMasters` and, on real processes, `e2e.TestBugAFrozenMasterHasEveryServerFenced`.
+For the races, `registry.TestAnIncarnationRegainsItsLeaseOrIsDeclaredDeadButNotBoth`. For the opposite, `sim.TestAServerThatFailsWhileTheMastersAreFrozenIsRecovered`.
+
+`sim.TestBugALongReplayBeginsOnlyAfterTheWaitForAStorageNode` is an expected failure. It stands in for large logs with a delay.
 
 ## Cost
 
-None.
+A server that fails during an outage of etcd, or within 5 s after it, is recovered up to 5 s later. Each round of collection reads the incarnations once more. No format or protocol has changed.

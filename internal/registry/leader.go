@@ -51,7 +51,7 @@ func (r *Registry) CampaignLate(ctx context.Context, lease *Lease, name, addr st
 	if err != nil {
 		return nil, err
 	}
-	self := Leader{Name: name, Addr: addr, Lease: lease.id, Version: Latest}
+	self := Leader{Name: name, Addr: addr, Lease: lease.current(), Version: Latest}
 	if _, err := r.kv.Txn(ctx, nil, lease.put(mastersPrefix+name, self)); err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (r *Registry) CampaignLate(ctx context.Context, lease *Lease, name, addr st
 				return nil, err
 			}
 			if revision != 0 {
-				return &Term{Registry: r, lasts: kv.Unchanged{Key: leaderKey, Revision: revision}, lease: lease.id}, nil
+				return &Term{Registry: r, lasts: kv.Unchanged{Key: leaderKey, Revision: revision}, lease: lease.current()}, nil
 			}
 		} else if current[0].Addr == addr {
 			// That was this master before it restarted.

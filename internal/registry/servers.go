@@ -63,7 +63,7 @@ func (r *Registry) Join(ctx context.Context, lease *Lease, name, addr string) (S
 	if err != nil {
 		return Server{}, err
 	}
-	s := Server{Incarnation: ids.Incarnation(id), Name: name, Addr: addr, Lease: lease.id, Version: Latest}
+	s := Server{Incarnation: ids.Incarnation(id), Name: name, Addr: addr, Lease: lease.current(), Version: Latest}
 	key := numbered(incarnationsPrefix, id)
 	_, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: key}},
 		put(key, Incarnation{ID: s.Incarnation, Name: name, Fate: Alive}),

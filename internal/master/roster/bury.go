@@ -14,8 +14,15 @@ import (
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/wake"
 	"github.com/terntables/tern/internal/wal"
 	"github.com/terntables/tern/internal/wire"
+)
+
+const (
+	// RegainWithin is how long after an outage of etcd the servers have to take new leases, before they are declared dead.
+	RegainWithin = 5 * time.Second
+	regainChecks = 50
 )
 
 // Census sorts the incarnations of one moment. One that joined later is in neither list.
@@ -63,19 +70,26 @@ func (r *Roster) Evict(m *Member, why string) {
 // buryTheDead seals every incarnation that has lost its lease.
 func (r *Roster) buryTheDead(servers *registry.Mirror[registry.Server]) {
 	var begun sync.Map
+	spared := wake.NewSignal() // It may have lost its lease again already.
 	for {
 		_, changed := servers.Get()
 		_ = backoff.Until(r.Ctx, func() error {
 			dead, err := r.unburied()
 			for _, in := range dead {
 				if _, already := begun.LoadOrStore(in.ID, nil); !already {
-					r.Go(func() { r.bury(in); begun.Delete(in.ID) })
+					r.Go(func() {
+						buried := r.bury(in)
+						if begun.Delete(in.ID); !buried {
+							spared.Raise()
+						}
+					})
 				}
 			}
 			return err
 		})
 		select {
 		case <-changed:
+		case <-spared:
 		case <-r.Ctx.Done():
 			return
 		}
@@ -97,14 +111,21 @@ func (r *Roster) unburied() ([]registry.Incarnation, error) {
 		leased[s.Incarnation] = true
 	}
 	return slices.DeleteFunc(incarnations, func(in registry.Incarnation) bool {
-		return in.Fate == registry.Sealed || leased[in.ID]
+		return in.Fate == registry.Sealed || in.Fate == registry.Alive && leased[in.ID] // An older leader may have overlooked a new lease.
 	}), nil
 }
 
 // bury marks an incarnation dead, so that it can start no new segment; fences
 // its open ones and records where they end; and only then frees its tablets.
-func (r *Roster) bury(in registry.Incarnation) {
+// It reports false if the incarnation has regained its lease, or the term has ended.
+func (r *Roster) bury(in registry.Incarnation) (buried bool) {
 	defer r.unsealed.Delete(in.ID)
+	// Counted in steps, so that another freeze of this master does not use the time up.
+	for i := 0; i < regainChecks && in.Fate == registry.Alive && r.Registry.LatelyAway(RegainWithin); i++ {
+		if backoff.Sleep(r.Ctx, RegainWithin/regainChecks) != nil || r.Find(in.ID) != nil {
+			return false
+		}
+	}
 	began := time.Now()
 	ctx, cancel := context.WithCancel(r.Ctx)
 	defer cancel()
@@ -117,8 +138,12 @@ func (r *Roster) bury(in registry.Incarnation) {
 			return err
 		}
 	}
+	dead := false
+	_ = backoff.Until(r.Ctx, noted(func() (err error) { dead, err = r.Registry.DeclareDead(r.Ctx, in.ID); return err }))
+	if !dead {
+		return false
+	}
 	err := backoff.Steps(r.Ctx,
-		noted(func() error { return r.Registry.Advance(r.Ctx, in.ID, registry.Alive, registry.Dead) }),
 		noted(func() error { return r.updateSegments(in) }),
 		noted(func() error { return r.seal(in.ID) }),
 		noted(func() error { return r.Registry.Advance(r.Ctx, in.ID, registry.Dead, registry.Sealed) }),
@@ -128,6 +153,7 @@ func (r *Roster) bury(in registry.Incarnation) {
 			"took", time.Since(began).Round(time.Millisecond), "why", r.deaths.fenced(in))
 		r.News.Raise()
 	}
+	return err == nil
 }
 
 // seal is wal.Seal. If that fails while the leader misses storage nodes, a server tries it.
