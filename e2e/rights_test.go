@@ -59,7 +59,7 @@ const (
 
 // allowed has all that is not for admins alone. Native calls with a dot are for nobody.
 var allowed = map[string]string{
-	"label": bearers, "trace": bearers, "timeline": bearers, "elapsed": bearers, "call-off": bearers, "renew-terms": bearers, "relay": bearers,
+	"label": bearers, "trace": bearers, "timeline": bearers, "elapsed": bearers, "call-off": bearers, "renew-terms": bearers, "confirm-terms": bearers, "relay": bearers,
 	"directory": bearers, "history": bearers, "list-tables": bearers, "describe": users, "locate": users, "forward": users, "status": monitors,
 	"unflushed": users,
 	"read":      readers, "write": writers, "check-and-mutate": updaters, "modify": updaters,

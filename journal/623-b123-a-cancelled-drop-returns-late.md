@@ -116,3 +116,25 @@ The 50 tests of late attempts, killed senders, drops, gateways' renewals and ful
 No fault was found. A throwaway test of `late` ran 500 seeds of 40 attempts, with random deadlines of up to 60 s and delays of up to 33 s. No attempt was given time past its deadline, and the guard refused all 3,144 that had run out.
 After each seed and one prompt answer, a change with no deadline got at most 1.76 s. `late.TestBugASlowChangeLearnsNothingFromThoseBeforeIt` failed in one run without the repair.
 Calls that several changes share were not attacked. Neither the simulation's test nor real processes ran.
+
+## Long attempts lapse unless they are confirmed
+
+**Cause.** One number did two jobs: how long a request may be on its way, and how long it may land after its sender's last word. Whatever made the first long, a large write or a few stalls, made a cancelled call wait.
+
+**Fix.** An attempt of over 1.875 s also lapses after 1.75 s, unless its sender confirms it (`late/lapse.go`). The sender notes the new lapse before it sends a confirmation, sends none once the attempt is given up, and waits the last one out.
+A request that comes late waits at its node for a confirmation. So it gets through a thin link that it fills itself, and the node remembers nothing for requests that have not come.
+A lapse only refuses more: attempts run out and are called off as before. A node that does not say that it checks lapses is waited out in full.
+
+**What is left.** The lapse grows if two small calls in a row, not overlapping, each take over 0.75 s. For a link whose round trip takes over 2 s, no fix is possible without a weaker promise.
+A node applies a write because of some last message from its sender, who may be cancelled just after sending it. If the node is silent from then on, the sender cannot know whether that message is still on its way.
+It can bound the landing only by a time that the message names, which must allow for the round trip, or no write ever lands. Between 0.75 and 2 s, confirmations that overlap would shorten the wait. They were not built, since each needs a connection.
+A drop's limit still doubles if its renewals keep coming late.
+
+**Test.** `sim.TestBugACancelledWriteWaitsLongerWhileAttemptsRunOut`, which was the expected failure, and `sim.TestBugAChangeThatHasStalledOftenIsWaitedOutForLong`, for a write and a drop.
+`late.TestALongAttemptLapsesBeforeItsCallReturns` has confirmations that come late, and `late.TestARequestThatComesLateWaitsToBeConfirmed` the opposite.
+`sim.TestBugACancelledWriteWaitsLongOverAVerySlowLink` is an expected failure.
+
+**Cost.** The protocol has one more call, and terms and readings a field each. A long attempt has a goroutine, and while it is unanswered makes four small calls a second on another connection.
+It is refused and sent again if those stop for 1.75 s. Attempts of the usual length are unchanged. Speed: not measured.
+
+**The waits of 15 s** that batches saw after a power cut have another cause. Their connections were half open, and ended only with TCP's keep-alive. That is within the 60 s of a recovery.

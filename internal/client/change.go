@@ -76,7 +76,11 @@ func sendChange[Request, Reply any](
 		}
 		late.CarrierOf(request).Terms = &attempt.Terms
 		end := attempt.KeepRenewing(ctx, c.renewer(addr))
+		endConfirming := attempt.KeepConfirming(ctx, func(ctx context.Context, terms *late.Terms) (*late.Reading, error) {
+			return late.Confirm.Call(ctx, c.pool, addr, terms)
+		})
 		reply, err = watched(ctx, c, addr, method, request, hopeless)
+		endConfirming()
 		end()
 		attempt.End(err)
 		if place := late.PlaceOf(err); place != 0 && resumes < resumesAtOnce {

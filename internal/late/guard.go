@@ -33,10 +33,10 @@ type Guard struct {
 	renewed   map[Name]renewal // Of each request that is being followed.
 }
 
-// renewal has the latest Stop and Wanted.
-type renewal struct{ stop, wanted time.Duration }
+// renewal has the latest Stop, Wanted and Lapses.
+type renewal struct{ stop, wanted, lapses time.Duration }
 
-// NewGuard answers Ask, CallOff and Renew. It asks runs whether a gateway's incarnation still holds its lease.
+// NewGuard answers Ask, CallOff, Renew and Confirm. It asks runs whether a gateway's incarnation still holds its lease.
 func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
 	g := &Guard{life: rand.Uint64() | 1, began: time.Now(), runs: runs, calledOff: map[Name]struct{}{}, renewed: map[Name]renewal{}}
 	Ask.Handle(calls, func(context.Context, *rpc.None) (*Reading, error) { return new(g.Read()), nil })
@@ -47,12 +47,16 @@ func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
 		return nil, g.callOff([]Name{t.Name}, maxCalledOff/2) // Any token may ask, so half the room is kept for writers.
 	})
 	Renew.Handle(calls, func(_ context.Context, t *Terms) (*rpc.None, error) { return nil, g.Renew(t) })
+	Confirm.Handle(calls, func(_ context.Context, t *Terms) (*Reading, error) {
+		g.confirm(t)
+		return new(g.Read()), nil
+	})
 	return g
 }
 
 // Read returns the answer to Ask.
 func (g *Guard) Read() Reading {
-	return Reading{Life: g.life, Elapsed: time.Since(g.began), Arrivals: g.arrivals.Load()}
+	return Reading{Life: g.life, Elapsed: time.Since(g.began), Arrivals: g.arrivals.Load(), Confirms: true}
 }
 
 // Elapsed is the clock that terms refer to.
@@ -98,7 +102,11 @@ func (g *Guard) Check(t *Terms, arrived uint64) error {
 	}
 	g.mu.Lock()
 	_, calledOff := g.calledOff[t.Name]
-	until := max(t.Name.Until, g.renewed[t.Name].stop)
+	renewed, until := g.renewed[t.Name], t.Name.Until
+	if t.Lapses != 0 {
+		until = min(until, max(t.Lapses, renewed.lapses))
+	}
+	until = max(until, renewed.stop)
 	g.mu.Unlock()
 	switch {
 	case t.Life != g.life:

@@ -11,7 +11,7 @@
 //     wherever that went. No clock can undo this: a guard forgets an attempt only when it refuses it anyway.
 //   - It runs out, by the receiver's own clock, before its call returns. That protects the writes of other processes,
 //     for as long as that clock keeps pace with the sender's. Their times of day play no part. A call that is
-//     cancelled returns sooner only if the receiver has answered CallOff.
+//     cancelled returns sooner only if the receiver has answered CallOff, or the attempt has lapsed. See lapse.go.
 //   - Another sender has written one of its rows since its caller was last known to be waiting. That protects the writes
 //     that follow a sender's death. See turn.go.
 //
@@ -34,9 +34,10 @@ const CallOff = rpc.Method[Terms, rpc.None]("call-off")
 
 // Reading is a moment in the life of a node's process.
 type Reading struct {
-	Life     uint64        `cbor:"1,keyasint"` // Chosen at random when it starts. Zero stands for a node that has no guard.
-	Elapsed  time.Duration `cbor:"2,keyasint"` // Since then.
-	Arrivals uint64        `cbor:"3,keyasint"` // How often tablets have come to it.
+	Life     uint64        `cbor:"1,keyasint"`           // Chosen at random when it starts. Zero stands for a node that has no guard.
+	Elapsed  time.Duration `cbor:"2,keyasint"`           // Since then.
+	Arrivals uint64        `cbor:"3,keyasint"`           // How often tablets have come to it.
+	Confirms bool          `cbor:"4,keyasint,omitempty"` // It checks Lapses, and answers Confirm.
 }
 
 // Terms say until when an attempt may be applied.
@@ -59,6 +60,8 @@ type Terms struct {
 	Sender uint64 `cbor:"8,keyasint,omitempty"`
 	// Place, unless it is zero, is from the refusal of an earlier attempt of the same request. See Queue.
 	Place time.Duration `cbor:"9,keyasint,omitempty"`
+	// Lapses, unless it is zero, is the receiver's Elapsed from which the attempt is refused, unless it has been confirmed. See Confirm.
+	Lapses time.Duration `cbor:"10,keyasint,omitempty"`
 }
 
 // Name tells an attempt from all others.

@@ -37,8 +37,12 @@ func WithLimit(ctx context.Context, l *Limit) context.Context {
 
 // limit gives the attempt a Stop, if its caller has a Limit.
 func (a *Attempt) limit(ctx context.Context) {
+	extra := a.extra
+	if a.Lapses != 0 { // Its receiver waits for a renewal.
+		extra = min(extra, a.lapses.Sub(a.began)-window)
+	}
 	if l, found := ctx.Value(limitKey{}).(*Limit); found && a.Life != 0 {
-		l.Ends = byDeadline(ctx, a.began.Add(l.Length+a.extra))
+		l.Ends = byDeadline(ctx, a.began.Add(l.Length+extra))
 		a.Stop = max(a.heard.elapsedBy(l.Ends), 1)
 	}
 }
@@ -100,6 +104,9 @@ func (g *Guard) Follow(t *Terms) (end func()) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if _, followed := g.renewed[t.Name]; followed {
+		return func() {}
+	}
 	g.renewed[t.Name] = renewal{}
 	return func() {
 		g.mu.Lock()
@@ -116,7 +123,7 @@ func (g *Guard) Renew(t *Terms) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if r, followed := g.renewed[t.Name]; followed {
-		g.renewed[t.Name] = renewal{max(r.stop, t.Stop), max(r.wanted, t.Wanted)}
+		g.renewed[t.Name] = renewal{max(r.stop, t.Stop), max(r.wanted, t.Wanted), r.lapses}
 	}
 	return nil
 }
@@ -133,7 +140,7 @@ func (g *Guard) latest(t *Terms) renewal {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r := g.renewed[t.Name]
-	return renewal{max(t.Stop, r.stop), max(t.Wanted, r.wanted)}
+	return renewal{max(t.Stop, r.stop), max(t.Wanted, r.wanted), max(t.Lapses, r.lapses)}
 }
 
 // work is a request that has a Stop, at its receiver.
@@ -147,7 +154,7 @@ type workKey struct{}
 // passedOn returns the work's latest Stop and Wanted by the clock of another node.
 func (w work) passedOn(h *Heard) renewal {
 	r := w.guard.latest(w.terms)
-	r.stop = h.elapsedBy(w.guard.began.Add(r.stop))
+	r.stop, r.lapses = h.elapsedBy(w.guard.began.Add(r.stop)), 0
 	if r.wanted > LongAgo {
 		r.wanted = h.wantedAt(w.guard.began.Add(r.wanted))
 	}

@@ -46,6 +46,8 @@ type Sender struct {
 	extraEnds time.Time
 	// Of the last attempt that ran out: how long it took, and the extra time that it earned. No prompt answer takes those back.
 	took, earned time.Duration
+
+	trips trips
 }
 
 // Heard is a reading, and when it came.
@@ -75,6 +77,7 @@ func (s *Sender) Read(ask func() (*Reading, error)) (*Heard, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reading = h
+	s.trips.note(began)
 	maps.DeleteFunc(s.abandoned, func(n Name, life uint64) bool { return life == r.Life && n.Until <= r.Elapsed })
 	return h, nil
 }
@@ -115,6 +118,10 @@ type Attempt struct {
 	needs       []*need // Of its callers.
 	settles     []Name  // All that had been abandoned when it began.
 
+	// The sender's lock guards these.
+	lapses  time.Time // Zero if it needs no confirming. By then, the receiver's clock has passed every Lapses that was sent.
+	givenUp bool
+
 	stopped atomic.Pointer[chan struct{}] // Nil until Outlast calls it off. Closed when it can no longer land.
 }
 
@@ -152,6 +159,9 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 	if !deadline.IsZero() && deadline.Before(a.ends) {
 		a.ends = deadline
 	}
+	if lapses := a.began.Add(s.trips.lapse()); h.Confirms && a.ends.Sub(lapses) > unconfirmedExtra {
+		a.lapses, a.Lapses = lapses, max(h.elapsedBy(lapses), 1)
+	}
 	for name, life := range s.abandoned {
 		if a.settles = append(a.settles, name); life == h.Life {
 			a.CalledOff = append(a.CalledOff, name)
@@ -181,7 +191,7 @@ func (a *Attempt) Abandon() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reading = nil // So a node that is silent is sent no more of them, and the next reading clears those that have run out.
-	if a.Life == 0 {
+	if a.givenUp = true; a.Life == 0 {
 		return
 	}
 	if s.abandoned == nil {
@@ -239,7 +249,8 @@ func (a *Attempt) Outlast(ctx context.Context, err error, callOff func(context.C
 	if a == nil || a.Life == 0 || err == nil || errs.KindOf(err).Refused() {
 		return
 	}
-	if _ = backoff.Sleep(ctx, time.Until(a.ends)); a.RanOut() {
+	ends := a.giveUp()
+	if _ = backoff.Sleep(ctx, time.Until(ends)); !time.Now().Before(ends) {
 		return
 	}
 	stopped := make(chan struct{})
@@ -248,7 +259,7 @@ func (a *Attempt) Outlast(ctx context.Context, err error, callOff func(context.C
 		return
 	}
 	defer close(stopped)
-	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), a.ends)
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), ends)
 	defer cancel()
 	if callOff(ctx, &Terms{Life: a.Life, Name: a.Name}) != nil {
 		<-ctx.Done()

@@ -102,9 +102,11 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 			}
 		}
 		if carrier := late.CarrierOf(request); carrier != nil {
-			if err := m.late.Admit(carrier.Terms); err != nil {
+			received, err := m.late.Receive(ctx, carrier.Terms)
+			if err != nil {
 				return nil, err
 			}
+			defer received()
 			var end func()
 			ctx, end = m.late.WithStop(ctx, carrier.Terms)
 			defer end()

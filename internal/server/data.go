@@ -65,9 +65,11 @@ func (s *server) write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 	if err != nil {
 		return nil, err
 	}
-	if err := s.late.Admit(request.Terms); err != nil {
+	received, err := s.late.Receive(ctx, request.Terms)
+	if err != nil {
 		return nil, err
 	}
+	defer received()
 	return l.Write(s.files.Rationed(ctx), request)
 }
 
@@ -133,9 +135,11 @@ func (s *server) updateRow(
 	if err != nil {
 		return err
 	}
-	if err := s.late.Admit(terms); err != nil {
+	received, err := s.late.Receive(ctx, terms)
+	if err != nil {
 		return err
 	}
+	defer received()
 	tx, end, err := l.Update(ctx, table, key, terms, fingerprint)
 	if err != nil {
 		return err

@@ -151,9 +151,6 @@ func TestBugAStallThatIsOverMakesCancelledWritesWait(t *testing.T) {
 
 // To the client this is a slow link, over which the write would never land if its attempts did not get longer.
 func TestBugACancelledWriteWaitsLongerWhileAttemptsRunOut(t *testing.T) {
-	if testkit.KnownBug(t, 123) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		client := st.through("slow client", func(n rpc.Network) rpc.Network { return overtaken{n, []byte("slow"), 3 * time.Second} })
 		defer client.Close()
@@ -271,4 +268,114 @@ func TestBugSlowChangesWithNearDeadlinesNeverGetThrough(t *testing.T) {
 			})
 		}
 	}
+}
+
+// B123. A change's attempts have run out three times, so the fourth lasts 15 s. That is held up too, and its sender is cut off.
+// It gives up, or its connection breaks. Once it has returned, the change must not appear.
+func TestBugAChangeThatHasStalledOftenIsWaitedOutForLong(t *testing.T) {
+	changes := map[string]func(context.Context, *tern.Client) error{
+		"stalled":   func(ctx context.Context, c *tern.Client) error { return put(ctx, c, "a", "stalled") },
+		"drop-rows": func(ctx context.Context, c *tern.Client) error { return c.DropRows(ctx, notes, tern.All()) },
+	}
+	for mark, change := range changes {
+		t.Run(mark, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				st.put("a", "old")
+				var sent atomic.Int64
+				var cutOff atomic.Bool
+				fourth, release := make(chan struct{}), make(chan struct{})
+				client := st.through("stalled client", func(n rpc.Network) rpc.Network {
+					return withholding{n, func(frame []byte) (until <-chan struct{}) {
+						if !bytes.Contains(frame, []byte(mark)) {
+							if cutOff.Load() {
+								return release
+							}
+							return nil
+						}
+						i := sent.Add(1) - 1
+						if i == 3 {
+							close(fourth)
+						}
+						if i >= 3 {
+							return release
+						}
+						over := make(chan struct{})
+						time.AfterFunc([]time.Duration{1500 * time.Millisecond, 3 * time.Second, 8 * time.Second}[i], func() { close(over) })
+						return over
+					}}
+				})
+				defer client.Close()
+				ctx, cancel := context.WithCancel(st.ctx)
+				defer cancel()
+				ended := make(chan error, 1)
+				go func() { ended <- change(ctx, client) }()
+				<-fourth
+				time.Sleep(3 * time.Second)
+				cutOff.Store(true)
+				cancel()
+				began := time.Now()
+				if st.requireUnknown(<-ended); time.Since(began) > 2*time.Second {
+					t.Errorf("it returned %v after its context had ended", time.Since(began))
+				}
+				close(release)
+				time.Sleep(5 * time.Second)
+				st.expect("a", "old")
+			})
+		})
+	}
+}
+
+// withholding is a network that keeps some frames back until a channel is closed, and delivers them even if their sender has hung up.
+type withholding struct {
+	rpc.Network
+	until func(frame []byte) <-chan struct{}
+}
+
+func (n withholding) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	c, err := n.Network.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return &withholdingConn{Conn: c, by: n}, nil
+}
+
+type withholdingConn struct {
+	net.Conn
+	by   withholding
+	held atomic.Int64
+}
+
+func (c *withholdingConn) Write(frame []byte) (int, error) {
+	until := c.by.until(frame)
+	if until == nil {
+		return c.Conn.Write(frame)
+	}
+	c.held.Add(1)
+	go func(frame []byte) {
+		<-until
+		_, _ = c.Conn.Write(frame)
+		c.held.Add(-1)
+	}(bytes.Clone(frame))
+	return len(frame), nil
+}
+
+func (c *withholdingConn) Close() error {
+	if c.held.Load() > 0 {
+		return c.SetReadDeadline(time.Now())
+	}
+	return c.Conn.Close()
+}
+
+// B123. Every request takes 3 s to arrive, so an attempt that is to land at all must outlast the sender's last word by that much.
+func TestBugACancelledWriteWaitsLongOverAVerySlowLink(t *testing.T) {
+	if testkit.KnownBug(t, 123) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		far := st.distantClient("distant client", 3*time.Second)
+		defer far.Close()
+		st.must(put(st.within(serviceLimit), far, "a", "old"))
+		defer st.owner.Pause()()
+		st.requireReturnsSoon(far, "new", 100*time.Millisecond)
+	})
 }
