@@ -43,9 +43,20 @@ An order stays open at its server for up to a second, where it was refused and r
 
 Twelve callers whose drops ran out within half a second shared a tablet with three patient ones. No drop took another client's next write, and every patient one succeeded (`sim.TestDropsThatRunOutHarmNoneThatWaitWithThem`).
 
-**Still open.** If the hasty callers write their rows themselves, they first call off their drops. Each call-off begins an epoch and raises the ticket, which voids the others' orders. Patient drops then took up to 29 s, or failed after 30 s,
-as they did before this fix. `sim.TestBugCallOffsStarveOtherDrops` is an expected failure. Committing the drops that are in time without those that have run out was tried, and did not help.
+**Call-offs** (fixed [below](#call-offs-wait-with-the-drops)). If the hasty callers write their rows themselves, they first call off their drops. Each call-off begins an epoch and raises the ticket, which voids the others' orders. Patient drops then took up to 29 s, or failed after 30 s,
+as they did before this fix. `sim.TestBugCallOffsStarveOtherDrops` showed it. Committing the drops that are in time without those that have run out was tried, and did not help.
 Call-offs could wait for lower tickets as drops do, but writes wait for call-offs.
 
 A call-off was then made to commit the drops that wait at its tablet first, without a rest. In ten runs of the test, the patient drops that failed fell from 56 to 27, but every run still failed.
 With the drops that were in time committed by themselves as well, 30 failed. Neither change was kept. A likely cause is that the epoch changes again before an order that names it has arrived; that was not checked.
+
+## Call-offs wait with the drops
+
+**Cause.** Call-offs were committed one by one and without a rest, so a tablet's epoch changed faster than a master could read it and have an order arrive.
+
+**Fix.** A call-off now waits at the tablet as a drop with no rows does, is committed with all else that waits there, and begins a rest. So the epoch changes once in each rest, and every order that comes meanwhile is in the next commit.
+A call-off counts as the last in its commit: a drop that lands with it has landed before the call-off is answered. Its separate commit is gone.
+
+**Test.** `sim.TestBugCallOffsStarveOtherDrops`. The planted bug "call off a drop without a new epoch" was rewritten for the new code.
+
+**Cost.** A call-off, and a write that needs one, waits for the rest of its tablet, which is up to a second. No format or protocol has changed.

@@ -86,7 +86,10 @@ func (p *part) arrivalFor(cells *block.Block, terms *late.Terms) uint64 {
 // waitingDrop is one order to drop rows, at one tablet. All that wait at a tablet are committed together, by whichever
 // first gets its change lock. They name the same epoch, and the master has compared each ticket with the row
 // of that epoch. So this is as if they had landed in the order of their tickets, with no write in between.
+//
+// An order to call drops off waits with them, and counts as the last. By itself it would void their orders at any moment.
 type waitingDrop struct {
+	callsOff     bool // It has no rows and no terms.
 	at           *held
 	epoch        uint64
 	rows         keys.Range
@@ -100,7 +103,9 @@ type waitingDrop struct {
 }
 
 func (d *waitingDrop) apply(c tablet.Contents) tablet.Contents {
-	if d.allReadDrops {
+	if d.callsOff {
+		return c
+	} else if d.allReadDrops {
 		return c.Without(d.rows)
 	}
 	return c.CutOut(d.rows)
@@ -142,16 +147,25 @@ func (l *Lane) refuseDrop(h *held, now, then tablet.Contents) error {
 // the ticket in the same commit. The master has compared it with the rows of these epochs.
 func (l *Lane) DropRows(
 	ctx context.Context, tablets []wire.Location, rows keys.Range, ticket ids.Ticket, terms *late.Terms, allReadDrops bool,
-) (done []int, failure error) {
+) ([]int, error) {
 	defer l.Late.Follow(terms)()
+	return l.awaitCommit(ctx, tablets, waitingDrop{rows: rows, ticket: ticket, terms: terms, allReadDrops: allReadDrops})
+}
+
+// CallOffDrops voids the orders that are on their way, by a new epoch. The ticket keeps a master from giving earlier drops new ones.
+func (l *Lane) CallOffDrops(ctx context.Context, tablets []wire.Location, ticket ids.Ticket) ([]int, error) {
+	return l.awaitCommit(ctx, tablets, waitingDrop{callsOff: true, ticket: ticket})
+}
+
+// awaitCommit has a copy of an order wait at each tablet.
+func (l *Lane) awaitCommit(ctx context.Context, tablets []wire.Location, order waitingDrop) (done []int, failure error) {
 	drops := make([]*waitingDrop, len(tablets))
 	var respite time.Duration
 	l.mu.Lock()
 	for i := range tablets {
 		if h := l.find(&tablets[i]); h != nil {
-			drops[i] = &waitingDrop{
-				at: h, epoch: tablets[i].Epoch, rows: rows, ticket: ticket, terms: terms, allReadDrops: allReadDrops, ended: make(chan struct{}),
-			}
+			order.at, order.epoch, order.ended = h, tablets[i].Epoch, make(chan struct{})
+			drops[i] = new(order)
 			h.waitingDrops = append(h.waitingDrops, drops[i])
 			respite = max(respite, time.Until(h.respiteEnds))
 		}
@@ -209,7 +223,7 @@ func (l *Lane) takeDrops(h *held) (taken []*waitingDrop) {
 	then := h.data.Contents()
 	for _, d := range waiting {
 		next := d.apply(then)
-		if err := cmp.Or(l.Late.Check(d.terms, 0), l.refuseDrop(h, then, next)); err != nil {
+		if err := cmp.Or(l.Late.Check(d.terms, 0), l.refuseDrop(h, then, next)); err != nil && !d.callsOff {
 			d.end(err)
 		} else {
 			taken, then = append(taken, d), next
@@ -251,7 +265,7 @@ func (l *Lane) withhold(drops map[*held][]*waitingDrop) (release func()) {
 			h.written = l.Late.Elapsed()
 		}
 		var rows []keys.Range
-		for _, d := range waiting {
+		for _, d := range realDrops(waiting) {
 			rows, d.written = append(rows, d.rows), h.written
 		}
 		h.withheld = &withheld{rows: keys.NewSet(rows...)}
@@ -283,6 +297,30 @@ func (l *Lane) awaitSenders(ctx context.Context, drops []*waitingDrop) error {
 	return nil
 }
 
+// realDrops leaves out the orders that call drops off.
+func realDrops(orders []*waitingDrop) []*waitingDrop {
+	return slices.DeleteFunc(slices.Clone(orders), func(d *waitingDrop) bool { return d.callsOff })
+}
+
+// measureDrops finds the sizes that will be left, which tell the master which files to vacate. That may mean waiting for
+// storage, so it comes before the stop. Those that are not found are guessed.
+func (l *Lane) measureDrops(ctx context.Context, batch []*held, drops map[*held][]*waitingDrop) map[*held]tablet.Contents {
+	measured := map[*held]tablet.Contents{}
+	for _, h := range batch {
+		if len(realDrops(drops[h])) == 0 {
+			continue
+		}
+		contents := h.data.Contents()
+		l.hurryLogExpiry(contents)
+		then := contents
+		for _, d := range drops[h] {
+			then = d.apply(then)
+		}
+		measured[h], _ = l.Env.MeasurePart(ctx, contents, then)
+	}
+	return measured
+}
+
 // commitDrops carries out the drops that wait at locked tablets.
 func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 	var all []*waitingDrop
@@ -300,18 +338,7 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 	if err := l.quieten(batch, false); err != nil {
 		return err
 	}
-	// The sizes tell the master which files to vacate. Finding them may mean waiting for
-	// storage, so it comes before the stop. Those that are not found are guessed.
-	measured := map[*held]tablet.Contents{}
-	for _, h := range batch {
-		contents := h.data.Contents()
-		l.hurryLogExpiry(contents)
-		then := contents
-		for _, d := range drops[h] {
-			then = d.apply(then)
-		}
-		measured[h], _ = l.Env.MeasurePart(ctx, contents, then)
-	}
+	measured := l.measureDrops(ctx, batch, drops)
 	release := l.withhold(drops)
 	defer release()
 	if err := l.awaitSenders(ctx, all); err != nil {
@@ -333,6 +360,8 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 		r.next.Epoch++
 		for _, d := range drops[r.held] {
 			r.next.Ticket = max(r.next.Ticket, d.ticket)
+		}
+		for _, d := range realDrops(drops[r.held]) {
 			r.next.Contents = d.apply(r.next.Contents.WithDropTime(d.rows, r.data.Horizon()))
 		}
 		for i, s := range measured[r.held].Slices { // Flushes have only added others after these.
@@ -340,7 +369,7 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 		}
 	}
 	l.mu.Lock()
-	for _, d := range wanted {
+	for _, d := range realDrops(wanted) {
 		d.at.noteDrop(d.rows, l.Late.Arrive())
 	}
 	l.mu.Unlock()
@@ -362,6 +391,9 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 		return err
 	}
 	l.beginRespite(batch, began)
+	for _, d := range realDrops(wanted) {
+		d.at.dropping.unmerged = true
+	}
 	// The commit may have landed before the row was taken, and its answer been lost.
 	// No other order does harm if the master then gives it to the new owner.
 	if slices.ContainsFunc(batch, func(h *held) bool { return h.gone }) {
@@ -379,24 +411,6 @@ func (l *Lane) beginRespite(batch []*held, began time.Time) {
 		if first := h.withheld.firstRefusal; !first.IsZero() {
 			stood = max(stood, time.Since(first))
 		}
-		h.respiteEnds, h.dropping.unmerged = time.Now().Add(min(servedPerStop*stood, longestRespite)), true
+		h.respiteEnds = time.Now().Add(min(servedPerStop*stood, longestRespite))
 	}
-}
-
-// CallOffDrops voids the orders that are on their way, by a new epoch. The ticket keeps a master from giving earlier drops new ones.
-func (l *Lane) CallOffDrops(ctx context.Context, tablets []wire.Location, ticket ids.Ticket) ([]int, error) {
-	return l.each(ctx, tablets, func(batch []*held) error {
-		if err := l.quieten(batch, false); err != nil {
-			return err
-		}
-		edit := func(r *revision) {
-			r.next.Epoch++
-			r.next.Ticket = max(r.next.Ticket, ticket)
-		}
-		err := l.whilePaused(batch, pausing{commit: func(revisions []revision, _ *attempt) error { return l.publishEdited(revisions, edit) }})
-		if err == nil && slices.ContainsFunc(batch, func(h *held) bool { return h.gone }) {
-			return errs.New(errs.Unknown, "%s lost a tablet while it was calling off drops", l.Owner.Name)
-		}
-		return err
-	})
 }

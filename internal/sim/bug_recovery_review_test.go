@@ -104,11 +104,8 @@ func TestDropsThatRunOutHarmNoneThatWaitWithThem(t *testing.T) {
 	})
 }
 
-// B118. A client calls off a drop that has run out before it writes that row. Each call-off voids the orders of all other drops in its tablet.
+// B118. A client calls off a drop that has run out before it writes that row. That must not keep voiding the orders of the other drops in its tablet.
 func TestBugCallOffsStarveOtherDrops(t *testing.T) {
-	if testkit.KnownBug(t, 118) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) { st.dropAmongTheHasty(st.admin, 10*time.Second, 40*time.Second) })
 }
 

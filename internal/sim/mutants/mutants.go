@@ -89,7 +89,7 @@ var mutants = []mutant{
 	},
 	{
 		"call off a drop without a new epoch", "internal/lane/drop.go",
-		"r.next.Epoch++\n\t\t\tr.next.Ticket = max(r.next.Ticket, ticket)\n\t\t}", "r.next.Ticket = max(r.next.Ticket, ticket)\n\t\t}",
+		"r.next.Epoch++\n", "r.next.Epoch += uint64(min(len(realDrops(drops[r.held])), 1))\n",
 		[]string{"TestACancelledDropTakesNobodysNextWrite"},
 	},
 	{
