@@ -179,3 +179,18 @@ Other changes of a table need none of this. A rule applies to later writes whene
 A drop of a family now waits for every server to answer or be fenced, as that of a table did. Writes to what is being dropped wait meanwhile, and for about a second if the caller has gone.
 If the leader dies just then they wait for its lease to end, and while etcd is down. A server reads all tables' records once more when it joins.
 A distant client needs several attempts. In the simulation, with requests that took 0.3, 1.5 and 4 s, the drop of a family went from 0.4, 3.1 and 12 s to 0.8, 11 and 24 s.
+
+## What is left, and why
+
+**Servers of 7b6468c.** Such a server applies any write whenever it arrives: a request has no terms, epoch or version, and its timeout counts from its arrival. Take a delete that the gateway has sent, and that is held up.
+In one history its caller waits. In the other the caller gives up unheard, and another client puts the row's cell again, with the same timestamp and value. The server then has the same row and gets the same delete.
+It must apply it in the first history and not in the second, so no condition on the row can serve. Nor can the gateway hold back the later put, which need not pass through it.
+So the only safe gateway sends such a server nothing. That was built, by refusing each attempt at a server that has no guard. No write then got through, and the test was stopped after 200 s.
+In a rolling upgrade, a new gateway would refuse the rows of every server that is still old, while the old gateways beside it went on with no protection at all. That breaks the promise that an upgrade
+shows clients no error (P63), and prevents the loss at only some gateways, so it was left out.
+
+**Drops of tables and families in an upgrade** are alike. An earlier master commits on arrival, and an earlier server cannot refuse the later write. New nodes could refuse every such drop until the upgrade is over,
+but old clients and gateways would still send theirs. That was not built. `accidents.TestUpgradeKeepsDroppedRowsDropped` requires that they succeed beside an old server.
+
+**A proxy** that ends HTTP/2 answers pings and grants windows itself, and a stock client sends its whole request without waiting for anything from the gateway. So nothing that the gateway sends before it applies the request
+can bring an answer from the caller, and two phases do not help: the proxy confirms them. The two histories of the second review stand. A proxy that only forwards TCP is no such case, since the caller answers the pings.

@@ -87,6 +87,9 @@ func TestUpgradeKeepsDroppedRowsDropped(t *testing.T) {
 	if bytes.Contains(out, []byte("dropped")) || bytes.Count(out, []byte("\n")) != 2 {
 		t.Errorf("the table has\n%s", out)
 	}
+	// The old server cannot close a table, and must not hold up its drop for that.
+	c.must("dropping a family", c.tern("table", "alter", "d", "--drop", "f"))
+	c.must("dropping the table", c.tern("table", "drop", "d"))
 }
 
 // importWindows writes a reading for each hour of 58 days, and compacts them into a slice for each day.
