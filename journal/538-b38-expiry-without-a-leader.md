@@ -247,3 +247,23 @@ the median that the last poll gave (`clock.Sample.Clocks`), and five storage nod
 
 **Cost.** A server whose clock is wrongly ahead, and which has heard from neither for a second, makes reads of cells wait that have expired by that clock. While the clocks are ahead, it reads one key from etcd twice a second.
 With no leader, every server makes up to ten small calls a second to storage nodes, where only those with slow clocks did. Not measured at scale. Polls have a new field.
+
+## The lone machine's reads wait
+
+**How it showed.** The arguments above show that no *answer* is right in both of a lone machine's histories. They turned the refusal down for what it costs, and not because it is wrong. Promise 5 allows it.
+
+**Fix.** After an outage, polls give as `Pending` any time that timestamps have followed, and not only one on which most machines agree. A read that reaches a cell which has expired by it waits. Nothing is deleted by it.
+With a right clock, such a cell has really expired. So that fewer reads wait which would not have returned it, `cell.Bounds` now has a leading limit on versions, and an increment or append asks only for its own columns' newest.
+
+**Test.** `sim.TestBugCellsOutliveALoneMachinesOutage` demanded an answer with no cell, which would be wrong had the clock been a day ahead. It now runs both histories. In each the read must be refused,
+and then be right once a person has confirmed the time or the clock is set. `sim.TestBugCellsOutliveALoneMachinesReboot` needs no person. Both fail without the fix.
+`sim.TestALoneMachineExpiresNothingAfterAnOutageUntilAPersonConfirmsTheTime` required the expired cells to be returned. It now requires the refusal, and that the watermark has not followed. No real machine was rebooted.
+
+**Cost.** On one machine, a scan that reaches a table's oldest cells is refused for ten times the length of an outage, or after one of over five minutes until `tern confirm-time`.
+A read still waits for such a cell that only another filter, as on values, would drop. If the clock boots wrongly ahead, live cells wait until it is set. No format changes.
+
+**Still open.** Clocks that timestamps do not follow stop no read (`sim.TestBugCellsOutliveALoneMachinesOutageOfAYear`, an expected failure). To wait by them too is possible, but
+`sim.TestALoneMachineThatBootsFarAheadDeletesNothing` and `sim.TestALeapOfEveryClockDeletesNothing` give the nodes the same readings, and require that reads go on. Clocks that boot slow show no outage at all, so no read can wait for it.
+
+A fast clock that is gone was looked at again. That its machine was removed does not say whether its clock was right, so both histories in the table above can have the removal.
+No later event tells them apart. A refusal would thus last until the cell has expired in both, and would lose the live one.

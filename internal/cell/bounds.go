@@ -19,6 +19,7 @@ func FamilyColumns(family []byte) keys.Range { return keys.Prefix(ColumnKey(fami
 type Bounds struct {
 	From, Until int64      // From <= timestamp < Until.
 	Columns     keys.Range // By ColumnKey.
+	Versions    int        // Unless it is zero, only so many of each column's newest live versions.
 }
 
 // Unbounded returns the Bounds that hold every put.
@@ -30,6 +31,9 @@ func (b Bounds) Hull(o *Bounds) Bounds {
 		return b
 	}
 	b.From, b.Until = min(b.From, o.From), max(b.Until, o.Until)
+	if b.Versions != o.Versions {
+		b.Versions = 0
+	}
 	if bytes.Compare(o.Columns.Start, b.Columns.Start) < 0 {
 		b.Columns.Start = o.Columns.Start
 	}

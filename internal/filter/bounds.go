@@ -17,10 +17,31 @@ func (t *Tree) Bounds() *cell.Bounds {
 		return nil
 	}
 	defer func() { _ = recover() }() // As in confine. The result is then nil, which is always right.
-	if b := t.narrow(cell.Unbounded()); b.From > 0 || b.Until < cell.Forever || !b.Columns.Equal(keys.Range{}) {
+	b := t.narrow(cell.Unbounded())
+	b.Versions, _ = t.versions()
+	if b.From > 0 || b.Until < cell.Forever || !b.Columns.Equal(keys.Range{}) || b.Versions > 0 {
 		return &b
 	}
 	return nil
+}
+
+// versions returns how many of each column's newest versions can matter, or zero if any may.
+// In that case, whole says that t keeps or drops each column whole, so that a limit after it counts the same versions.
+func (t *Tree) versions() (newest int, whole bool) {
+	switch t.Op {
+	case ColumnLimit, RowLimit:
+		return t.Count, false
+	case Chain:
+		for i := range t.Parts {
+			if newest, whole = t.Parts[i].versions(); !whole {
+				return newest, false
+			}
+		}
+		return 0, true
+	case PassAll, RowRegex, FamilyRegex, QualifierRegex, ColumnRange, StripValue:
+		return 0, true
+	}
+	return 0, false
 }
 
 // narrow returns which of an input's cells can matter, if all lie within b.

@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 
@@ -37,9 +38,16 @@ func TestCellsOutsideTheBoundsMakeNoDifference(t *testing.T) {
 			continue
 		}
 		var some block.Block
+		var last cell.Cell
+		rank := 0
 		for i := range all.Len() {
 			var c cell.Cell
-			if all.Cell(i, &c); !b.Misses(c.Timestamp, c.Timestamp) && b.Columns.Contains(cell.ColumnKey(c.Family, c.Qualifier)) || r.IntN(4) == 0 {
+			all.Cell(i, &c)
+			if rank++; !bytes.Equal(c.Row, last.Row) || !bytes.Equal(c.Family, last.Family) || !bytes.Equal(c.Qualifier, last.Qualifier) {
+				rank = 0
+			}
+			last = c
+			if (b.Versions == 0 || rank < b.Versions) && !b.Misses(c.Timestamp, c.Timestamp) && b.Columns.Contains(cell.ColumnKey(c.Family, c.Qualifier)) || r.IntN(4) == 0 {
 				some.Add(&c)
 			}
 		}

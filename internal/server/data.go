@@ -108,7 +108,7 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 	}
 	ctx, reply := s.files.Rationed(ctx), new(wire.ModifyReply)
 	err := s.updateRow(ctx, request.Table, request.Row, request.Terms, fingerprintOf(request.Steps), &reply.Logged, func(row lane.Row) (_ []cell.Cell, err error) {
-		cells := row.Cells(ctx, nil)
+		cells := row.Cells(ctx, update.Modified(request.Steps))
 		defer cells.Close()
 		reply.Cells, err = update.Modify(cells, request.Row, request.Steps, row.Now(), charge.Of(ctx))
 		return reply.Cells, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -101,17 +102,77 @@ func TestBugCellsExpireWithoutALeaderAndStayExpired(t *testing.T) {
 	}
 }
 
-// What is left of B38. The same clocks would be seen after a reboot of a second with a clock that is a day ahead.
+// requireReadToWait requires that a row of the versions is refused, for a cell that may have expired.
+func (v *versions) requireReadToWait(key string) {
+	v.t.Helper()
+	row, err := v.admin.Table(versionsTable).Get(v.within(2*time.Second), []byte(key))
+	if err == nil || !strings.Contains(err.Error(), "due to expire") {
+		v.must(fmt.Errorf("a read of cells that may have expired gave %d, %w", len(row.Cells), err))
+	}
+}
+
+// B38. The machine cannot tell these two histories apart, so the read must wait until something does.
 func TestBugCellsOutliveALoneMachinesOutage(t *testing.T) {
+	t.Run("it was off for a day", func(t *testing.T) {
+		onClocks(t, onOneMachine(), func(v *versions) {
+			restore := v.blackout(nil)
+			time.Sleep(day)
+			restore()
+			time.Sleep(time.Minute)
+			v.requireReadToWait("a")
+			v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now()))
+			v.requireCount("a", 0)
+		})
+	})
+	t.Run("it boots a day ahead", func(t *testing.T) {
+		onClocks(t, onOneMachine(), func(v *versions) {
+			restore := v.blackout(nil)
+			setClock := skew(day, v.nodes()...)
+			restore()
+			time.Sleep(time.Minute)
+			v.requireReadToWait("a")
+			setClock()
+			v.verify()
+		})
+	})
+}
+
+// B38. A short outage is made up with no person. Meanwhile only those requests wait to which an expired cell matters.
+func TestBugCellsOutliveALoneMachinesReboot(t *testing.T) {
+	onClocks(t, onOneMachine(), func(v *versions) {
+		v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: []tern.Family{{Name: "f", Rule: tern.Rule{MaxAge: 30 * time.Second}}}}))
+		table, a := v.admin.Table(fleeting), []byte("a")
+		v.putFleeting()
+		v.must(table.Put(v.within(serviceLimit), a, "f", []byte("z"), nil))
+		restore := v.blackout(nil)
+		time.Sleep(32 * time.Second)
+		restore()
+		v.eventually(serviceLimit, func(ctx context.Context) error { return table.Put(ctx, []byte("b"), "f", nil, nil) })
+		v.requireNoExpiredCell(2 * time.Second)
+
+		v.must(table.Put(v.within(time.Second), a, "f", []byte("z"), []byte("x")))
+		_, err := table.Append(v.within(time.Second), a, "f", []byte("z"), []byte("y"))
+		v.must(err)
+		v.putFleeting()
+		row, err := table.Get(v.within(time.Second), a, tern.Where(tern.Newest(1)))
+		if value, _ := row.Value("f", []byte("z")); err != nil || string(value) != "xy" {
+			t.Errorf("a read of the newest versions gave %v, %v", row.Cells, err)
+		}
+		v.requireFleeting(3, "once the old versions have expired")
+	})
+}
+
+// What is left of B38. A leap of over 180 days is taken for a wrong clock, which stops no read: see TestALoneMachineThatBootsFarAheadDeletesNothing.
+func TestBugCellsOutliveALoneMachinesOutageOfAYear(t *testing.T) {
 	if testkit.KnownBug(t, 38) {
 		return
 	}
 	onClocks(t, onOneMachine(), func(v *versions) {
 		restore := v.blackout(nil)
-		time.Sleep(day)
+		skew(365*day, v.nodes()...) // Sleeping through it takes too long.
 		restore()
 		time.Sleep(time.Minute)
-		v.requireCount("a", 0)
+		v.requireReadToWait("a")
 	})
 }
 

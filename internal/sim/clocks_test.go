@@ -221,7 +221,11 @@ func TestALoneMachineExpiresNothingAfterAnOutageUntilAPersonConfirmsTheTime(t *t
 		restore()
 		v.awaitWrite()
 		v.writeFor(3 * time.Second)
-		v.verify()
+		v.requireReadToWait("a") // It has versions that are a day old.
+		watermark, err := v.registry.Watermark(v.within(serviceLimit))
+		if v.must(err); time.Since(time.UnixMicro(watermark.Micros)) < day-time.Minute {
+			t.Error("the GC watermark has followed the clock")
+		}
 		v.requireProblem("tern confirm-time")
 		v.requireBackup(true)
 		if err := v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(-day)); !errors.Is(err, tern.ErrRefused) {

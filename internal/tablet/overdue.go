@@ -49,7 +49,7 @@ func (c *overdueCursor) rankOf(one *cell.Cell) int {
 // Next first yields what comes before an overdue cell, since the reader may want no more.
 func (c *overdueCursor) Next() (block.Span, error) {
 	if c.stopped {
-		refusal := errs.New(errs.Busy, "a cell is due to expire, and this server has not heard from etcd that it has")
+		refusal := errs.New(errs.Busy, "a cell is due to expire, and this server has not heard from etcd that it has: if this lasts, see tern status")
 		refusal.RetryAfter = overdueRetry
 		return block.Span{}, refusal
 	}
@@ -72,7 +72,7 @@ func (c *overdueCursor) Next() (block.Span, error) {
 // overdue must be given every cell, in order.
 func (c *overdueCursor) overdue(one *cell.Cell) bool {
 	rank, f := c.rankOf(one), c.view.edition.Families.Find(one.Family)
-	if f == nil || !f.Rule.Expired(rank, one.Timestamp, c.horizon) {
+	if f == nil || !f.Rule.Expired(rank, one.Timestamp, c.horizon) || c.wanted != nil && c.wanted.Versions > 0 && rank >= c.wanted.Versions {
 		return false
 	}
 	return c.wanted == nil || !c.wanted.Misses(one.Timestamp, one.Timestamp) && c.wanted.Columns.Contains(cell.ColumnKey(one.Family, one.Qualifier))

@@ -51,6 +51,15 @@ func Modify(row block.Cursor, key []byte, steps []wire.Step, now int64, account 
 	return columns, nil
 }
 
+// Modified returns the cells that Modify has a use for.
+func Modified(steps []wire.Step) (wanted *cell.Bounds) {
+	for _, step := range steps {
+		b := cell.Bounds{Until: cell.Forever, Columns: keys.Single(cell.ColumnKey(step.Family, step.Qualifier)), Versions: 1}
+		wanted = new(b.Hull(wanted))
+	}
+	return wanted
+}
+
 func compareColumns(a, b cell.Cell) int {
 	a.Kind, a.Timestamp = b.Kind, b.Timestamp
 	return cell.CompareInRow(&a, &b)

@@ -28,7 +28,7 @@ type Sample struct {
 	CoveredFrom int64 `cbor:",omitempty"`
 	// Watermark is the GC watermark that the master would publish now. It is not in etcd yet, so no cell may be hidden by it.
 	Watermark int64 `cbor:",omitempty"`
-	// Pending, unless it is zero, is the time on which most machines agree after an outage. It becomes the watermark if they go on agreeing.
+	// Pending, unless it is zero, is the time after an outage on which most machines agree, or else which timestamps have followed. It is not proven.
 	Pending int64 `cbor:",omitempty"`
 	// Clocks, unless it is zero, is what the machines' clocks say, ahead of Watermark. The master may move that there at any moment.
 	Clocks int64 `cbor:",omitempty"`

@@ -209,6 +209,8 @@ func (j *judge) sample() clock.Sample {
 	}
 	if j.Gap && j.agreed && j.clocks-j.Proven > maxOffset { // This lasts for agreeFor at most.
 		s.Pending = j.clocks
+	} else if j.Gap && j.Lead > maxOffset { // This lasts until the lead is made up, or a person confirms the time.
+		s.Pending = j.now
 	}
 	return s
 }

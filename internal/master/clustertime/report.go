@@ -49,8 +49,8 @@ func doubt(j *judge) string {
 		return fmt.Sprintf("the machines' clocks say %s, which is %v behind the time by which cells and backups expire: "+
 			"set the clocks, or if they are right, run tern confirm-time %[1]s", clocks, span(max(j.Watermark, j.Proven)-j.clocks))
 	case j.held() && j.Gap && j.plausible(j.clocks):
-		return fmt.Sprintf("the clocks say %s after a reboot, so the cluster was off for %v, and cells and backups expire that much later "+
-			"until a person agrees: if that is the time, run tern confirm-time %[1]s", clocks, span(j.clocks-j.Proven))
+		return fmt.Sprintf("the clocks say %s after a reboot, so the cluster was off for %v, and backups expire that much later, "+
+			"and reads that reach an expired cell wait, until a person agrees: if that is the time, run tern confirm-time %[1]s", clocks, span(j.clocks-j.Proven))
 	case j.held():
 		return fmt.Sprintf("the machines' clocks say %s, a leap of %v that elapsed time does not explain, so cells and backups expire that much later: "+
 			"set the clocks, or if they are right, run tern confirm-time %[1]s", clocks, span(j.clocks-j.Proven))
@@ -76,7 +76,11 @@ func (s *Service) AddTo(status *wire.Status, tables []schema.Table) {
 	} else if j.held() {
 		status.Tell("nothing expires by age yet, so this can wait: " + doubt(&j))
 	} else if lag := j.clocks - j.Proven; lag > maxOffset {
-		status.Tell(fmt.Sprintf("cells expire %v late, and that is being made up", span(lag)))
+		note := fmt.Sprintf("cells expire %v late, and that is being made up", span(lag))
+		if j.sample().Pending != 0 {
+			note += fmt.Sprintf("; reads that reach such a cell wait for that, or for tern confirm-time %s", utc(j.clocks))
+		}
+		status.Tell(note)
 	}
 
 	machineOf := machinesOf(readings)
