@@ -205,3 +205,37 @@ No fault was found. A throwaway simulation had records of 1,000 storage nodes, o
 No increment was lost, and no read was stale. The longest write took 502 ms, and the longest read 13 ms.
 `sim.TestAPausedNodeStallsNoWriteInALargeCluster` passed three times, and failed in one run without the limit, with a write of 611 ms. In 103 runs of a copy of it, the longest write took 266 ms of the 500 allowed.
 No real etcd was put under load.
+
+## A storage node as the witness
+
+**Cause.** The only witness was etcd, by the server's own connection. And etcd dropped a report for a segment whose roll had not landed, while the writer took that for a success. So it did once a seal had begun.
+
+**Fix.**
+
+- If etcd fails or takes 50 ms, the writer asks up to two storage nodes outside the two copies' domains. Each syncs the name of an empty file that says how far the holders had got, and answers.
+  It tells etcd when it can, and after a restart before it registers. So the seal is unchanged: it finds that a disk lacks synced bytes, waits, and names the node that it needs.
+- While a node runs in a fourth domain, the writer never goes without a witness. It waits.
+- Without one, it also asks the two holders to tell etcd. That covers a server whose own way to etcd is cut or slow.
+- etcd keeps the progress of both segments of a roll. A report counts only if the writer is still alive afterwards.
+
+**Tests.** Each failed without the fix. `sim.TestBugAWholeDiskUndoesSyncsThatEtcdMissed` was the expected failure, and passes with the same steps. New are
+`sim.TestBugAWholeDiskUndoesSyncsWhileEtcdIsDownBesideAFourthNode`, `wal.TestBugARecordThatMeetsARollHasNoWitness`, `wal.TestBugADeadWritersReportCountsAsAWitness` and `registry.TestProgressIsKeptForBothSegmentsOfARoll`.
+In the fixture of `wal`, an etcd that is down for the writer is now also down for nodes that would pass on its progress. The tests of marks and of late tails need a registry that has heard nothing, and are themselves unchanged.
+
+**Cost.** A report to etcd takes a third read. With four domains, writes wait for as long as the third copy, etcd and all other nodes fail together. There is a new call, a new kind of file, and a field in two records. Speed was not measured.
+
+**The test of syncs has its first limit again:** 30 for each copy, of the log and its mark together. It took 47. Unhurried records now gather for up to 12 ms and not 6, and it took 25 to 27 in 50 runs.
+So the shares of wide batches wait up to 6 ms longer on a busy log. A lone writer does not wait.
+
+**What is left** is a cluster with three domains in which the third copy lags and nobody reaches etcd (`sim.TestBugAWholeDiskUndoesSyncsThatOnlyTwoNodesKnewOf`, an expected failure).
+A witness that is itself away during the seal is a third fault, and is not waited for.
+
+**Why neither the write nor the recovery can wait there.** Take three machines A, B and C, each with a storage node and a master. Two things are promised:
+
+1. A write takes under a second while any one machine is frozen, even if it leads etcd. An election takes longer.
+2. After a power cut, the cluster serves within a minute though any one machine is destroyed.
+
+In one history B, which leads etcd, freezes at time t. By the first promise a write is acknowledged before t + 1 s, and only A and C can have stored anything about it. All lose power, A's disk goes back to t, and C boots late.
+In the other, all lose power at t, and C is destroyed. A and B hold the same bytes in both. By the second promise they serve in the second history, so they do in the first, without the write.
+No other witness helps, since there is no third machine. Nor does a flag that tells the recovery to wait: if it is written after t it is undone, and if before, it is in both histories.
+So one promise has to go, for every freeze or for every power cut, or a disk has to honour its syncs. The argument does not cover masters on machines of their own. Those could keep notes too, which was not built: a fourth storage node beside one does the same.

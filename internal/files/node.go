@@ -29,6 +29,8 @@ type Node struct {
 	storerpc.Node
 	Domain string
 	Run    registry.Run
+	// Witnesses says that it answers storerpc.Witness.
+	Witnesses bool
 
 	savesNothing bool // Its program is from before the saved copies of the masters' records.
 
@@ -64,7 +66,7 @@ func (n *Node) update(condition *registry.Condition, lost bool) {
 }
 
 func newNode(c *Client, s registry.Store) *Node {
-	return &Node{Node: storerpc.NodeOf(s), Domain: s.Domain, Run: s.Run, client: c, savesNothing: s.Version < registry.PackedRows}
+	return &Node{Node: storerpc.NodeOf(s), Domain: s.Domain, Run: s.Run, Witnesses: s.Witnesses, client: c, savesNothing: s.Version < registry.PackedRows}
 }
 
 // Running reports whether the node's lease holds.

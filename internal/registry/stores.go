@@ -44,6 +44,8 @@ type Store struct {
 	Lasting bool `json:",omitzero"`
 	// Pins says that the node pins a page of stamps, which earlier versions did not.
 	Pins bool `json:",omitzero"`
+	// Witnesses says that the node bears witness to the logs of others, which earlier versions did not.
+	Witnesses bool `json:",omitzero"`
 	// Votes says that the node votes on timelines, which earlier versions did not.
 	Votes   bool    `json:",omitzero"`
 	Version Version `json:",omitzero"`

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/kv"
@@ -29,13 +30,29 @@ type Progress struct {
 
 func progressOf(writer ids.Incarnation) string { return numbered(progressPrefix, writer) + "/" }
 
-// AddProgress adds to what is known of an open segment, and returns the sum. It writes nothing unless there is news.
+// progressRecord is the value of a log's key. Earlier versions know nothing of Next.
+type progressRecord struct {
+	Progress
+	// Next is that of a segment which takes records while its roll is still on its way.
+	Next Progress `json:",omitzero"`
+}
+
+func (p progressRecord) of(seq uint64) Progress {
+	switch seq {
+	case p.Seq:
+		return p.Progress
+	case p.Next.Seq:
+		return p.Next
+	}
+	return Progress{Seq: seq}
+}
+
+// AddProgress adds to what is known of a segment that is open, or is about to be, and returns the sum. It
+// writes nothing unless there is news. Of seg it needs only the name.
 func (r *Registry) AddProgress(ctx context.Context, seg Segment, more Progress) (Progress, error) {
 	key := fmt.Sprintf("%s%d", progressOf(seg.File.Writer), seg.Lane)
-	known, revision, err := get[Progress](ctx, r, key)
-	if known.Seq != seg.File.Seq {
-		known = Progress{Seq: seg.File.Seq}
-	}
+	all, revision, err := get[progressRecord](ctx, r, key)
+	known := all.of(seg.File.Seq)
 	sum := known
 	for i := range Copies {
 		sum.Synced[i], sum.CutShort[i] = max(known.Synced[i], more.Synced[i]), known.CutShort[i] || more.CutShort[i]
@@ -44,14 +61,45 @@ func (r *Registry) AddProgress(ctx context.Context, seg Segment, more Progress) 
 		return sum, err
 	}
 	record, listed, err := get[Segment](ctx, r, seg.key())
-	if err != nil || listed == 0 || record.Closed {
+	basis := kv.Unchanged{Key: seg.key(), Revision: listed}
+	if err == nil && listed == 0 {
+		var head uint64
+		last := kv.Unchanged{Key: headKey(ids.Log{Writer: seg.File.Writer, Lane: seg.Lane})}
+		head, last.Revision, err = get[uint64](ctx, r, last.Key)
+		if err == nil && last.Revision != 0 && head < seg.File.Seq {
+			return sum, r.putProgress(ctx, key, revision, last, progressRecord{all.of(head), sum})
+		} else if err == nil { // The roll may have landed between those two reads.
+			record, basis.Revision, err = get[Segment](ctx, r, seg.key())
+		}
+	}
+	if err != nil || basis.Revision == 0 || record.Closed {
 		return sum, err
 	}
-	done, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}, {Key: seg.key(), Revision: listed}}, put(key, sum))
-	if err == nil && done == 0 {
-		err = errs.New(errs.Busy, "what is known of segment %v has changed meanwhile", seg.File)
+	if all.Progress = sum; all.Next.Seq <= sum.Seq {
+		all.Next = Progress{}
 	}
-	return sum, err
+	return sum, r.putProgress(ctx, key, revision, basis, all)
+}
+
+func (r *Registry) putProgress(ctx context.Context, key string, revision kv.Revision, basis kv.Unchanged, p progressRecord) error {
+	done, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}, basis}, put(key, p))
+	if err == nil && done == 0 {
+		err = errs.New(errs.Busy, "what is known of the end of a log has changed meanwhile")
+	}
+	return err
+}
+
+// Witness is AddProgress for records that are about to be acknowledged. If it succeeds, every seal
+// will know of them. It fails with errs.Fenced if one may have begun already.
+func (r *Registry) Witness(ctx context.Context, seg Segment, more Progress) error {
+	err := backoff.While(ctx, func(err error) bool { return errs.Is(err, errs.Busy) }, func() error {
+		_, err := r.AddProgress(ctx, seg, more)
+		return err
+	})
+	if err == nil {
+		_, err = r.whileAlive(ctx, seg.File.Writer)
+	}
+	return err
 }
 
 // Tail says that a log was sealed without the disk of one of its last segment's holders, whose copy may

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/sim/world"
 	"github.com/terntables/tern/internal/testkit"
 )
@@ -73,7 +75,10 @@ func TestBugTheLastWriteIsLostWithoutATrace(t *testing.T) {
 
 // undoLastSyncs makes a write that the second node lacks, and cuts all power. The first disk
 // undoes all its last syncs, that of the high-water mark too. The third boots late.
-func (st *stage) undoLastSyncs(write func()) {
+func (st *stage) undoLastSyncs(write func()) { st.undoLastSyncsUntil(write, func() {}) }
+
+// undoLastSyncsUntil also calls whileOff once the power is off.
+func (st *stage) undoLastSyncsUntil(write, whileOff func()) {
 	st.put("a", "old")
 	time.Sleep(5 * time.Second)
 	before := map[string][]byte{}
@@ -83,6 +88,7 @@ func (st *stage) undoLastSyncs(write func()) {
 	boot := st.stores[2].powerOff(nil)
 	restore := st.blackout(nil)
 	hasten()
+	whileOff()
 	st.stores[0].Disk().Damage(func(name string, _ []byte) []byte { return before[name] })
 	restore()
 	logTailRequire(st, boot, "a", "acknowledged")
@@ -95,17 +101,79 @@ func TestBugAWholeDiskUndoesItsLastSyncs(t *testing.T) {
 	})
 }
 
-// Here not even the registry does.
+// The server cannot tell the registry, but the storage nodes can.
 func TestBugAWholeDiskUndoesSyncsThatEtcdMissed(t *testing.T) {
-	if testkit.KnownBug(t, 8) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		st.undoLastSyncs(func() {
 			defer st.always(world.Lose, func(s world.Step) bool { return s.Host == st.owner.Host && s.To == st.Etcd })()
 			st.put("a", "acknowledged")
 		})
 	})
+}
+
+// Nobody can tell the registry, and the cluster has no fourth storage node.
+func TestBugAWholeDiskUndoesSyncsThatOnlyTwoNodesKnewOf(t *testing.T) {
+	if testkit.KnownBug(t, 8) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		st.undoLastSyncs(func() {
+			defer st.always(world.Lose, func(s world.Step) bool { return s.To == st.Etcd })()
+			st.put("a", "acknowledged")
+		})
+	})
+}
+
+// holdersOfOwner returns the nodes of the owner's open segment, and then the other storage nodes.
+func (st *stage) holdersOfOwner() []*node {
+	st.t.Helper()
+	segments, err := st.registry.Segments(st.within(serviceLimit), ids.Log{Writer: st.rows(notes)[0].Owner.Incarnation})
+	st.must(err)
+	var nodes []*node
+	for _, h := range segments[len(segments)-1].Holders {
+		nodes = append(nodes, st.named(h.Name))
+	}
+	return append(nodes, slices.DeleteFunc(slices.Clone(st.stores), func(n *node) bool { return slices.Contains(nodes, n) })...)
+}
+
+// Nobody reaches the registry from before the write until after the power cut. So only the fourth node's disk tells of the write.
+func TestBugAWholeDiskUndoesSyncsWhileEtcdIsDownBesideAFourthNode(t *testing.T) {
+	for name, c := range map[string]struct {
+		etcd, fourth world.Fate
+		limit        time.Duration
+	}{
+		"etcd fails":                       {world.Lose, world.Proceed, 250 * time.Millisecond},
+		"etcd is silent":                   {world.Late, world.Proceed, 250 * time.Millisecond},
+		"the fourth fails too for a while": {world.Lose, world.Lose, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := calm()
+			s.Stores = 4
+			onStage(t, s, func(st *stage) {
+				st.stores = st.holdersOfOwner()
+				mend := func() {}
+				st.undoLastSyncsUntil(func() {
+					began := time.Now()
+					mend = st.Intercept(func(s world.Step) world.Fate {
+						if s.To == st.Etcd {
+							return c.etcd
+						} else if s.What == "store.witness" && time.Since(began) < time.Second {
+							return c.fourth
+						}
+						return world.Proceed
+					})
+					if st.put("a", "acknowledged"); time.Since(began) > c.limit {
+						t.Errorf("the write took %v", time.Since(began))
+					}
+				}, func() { mend() })
+				for _, name := range namesOn(st.stores[3]) {
+					if strings.HasPrefix(name, "witness.") {
+						t.Errorf("%s is left on the fourth node", name)
+					}
+				}
+			})
+		})
+	}
 }
 
 // As when a machine pauses that has a storage node and etcd's leader. No write can then have a third witness.

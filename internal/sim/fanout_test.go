@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -69,11 +68,9 @@ func TestSharesOfWideBatchesShareSyncsAndLoneWritersDoNotWait(t *testing.T) {
 		}
 		write(2 * servers)
 
-		var syncs, ofMarks atomic.Int64
+		var syncs atomic.Int64
 		defer tr.Intercept(func(s world.Step) world.Fate {
-			if s.What == "sync" && strings.Contains(s.On, ".mark") {
-				ofMarks.Add(1)
-			} else if s.What == "sync" {
+			if s.What == "sync" {
 				syncs.Add(1)
 			}
 			return world.Proceed
@@ -86,9 +83,6 @@ func TestSharesOfWideBatchesShareSyncsAndLoneWritersDoNotWait(t *testing.T) {
 		writing.Wait()
 		if each := syncs.Load() / servers / registry.Copies; each == 0 || each > batches/8 {
 			t.Errorf("%d batches took %d syncs of each copy of a log", batches, each)
-		}
-		if each := ofMarks.Load() / servers / registry.Copies; each == 0 || each > batches/8 {
-			t.Errorf("%d batches took %d syncs of each copy's high-water mark", batches, each)
 		}
 
 		time.Sleep(time.Second)

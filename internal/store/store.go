@@ -60,8 +60,8 @@ type store struct {
 	fences    *fences
 	inventory *inventory
 
-	verifying, repairing *semaphore.Weighted
-	repairPace           *rate.Limiter
+	verifying, repairing, noting *semaphore.Weighted
+	repairPace                   *rate.Limiter
 
 	size     atomic.Int64 // The bytes that the node holds, and has room for.
 	full     atomic.Bool  // As the others have been told.
@@ -71,6 +71,7 @@ type store struct {
 	failure  atomic.Pointer[failure]
 	failedAt atomic.Int64 // The size that a file was to reach by the latest write that failed.
 	doubted  atomic.Bool  // A read has failed since the last probe.
+	noted    wake.Signal  // There are notes to hand in.
 	changed  wake.Signal  // The node's condition may have.
 
 	syncs   prometheus.Histogram
@@ -83,6 +84,7 @@ type store struct {
 	segments map[stored.Name]*segment   // Those written in this run, until they are deleted.
 	marks    map[stored.Name]int64      // The high-water marks of earlier runs.
 	sealing  map[stored.Name]*readWatch // The segments that a fence has named, until they are deleted.
+	notes    map[note]bool              // Those on the disk.
 	arriving map[stored.Name]origin     // Sorted files that are being written.
 }
 
@@ -99,6 +101,9 @@ func Run(ctx context.Context, c Config) error {
 		Config:     c,
 		verifying:  semaphore.NewWeighted(maxScans),
 		repairing:  semaphore.NewWeighted(maxScans),
+		noting:     semaphore.NewWeighted(maxNoting),
+		noted:      wake.NewSignal(),
+		notes:      map[note]bool{},
 		repairPace: newPace(cmp.Or(c.RepairRate, DefaultRepairRate)),
 		changed:    wake.NewSignal(),
 		syncs:      metrics.NewDurations(c.Metrics, "tern_store_log_sync_seconds", "How long the disk took to sync a log."),
@@ -111,6 +116,7 @@ func Run(ctx context.Context, c Config) error {
 	if err == nil {
 		serving.Go(func() { s.server().Serve(ctx, c.Listener) })
 		serving.Go(func() { s.scrub(ctx) })
+		serving.Go(func() { s.keepHandingIn(ctx) })
 		err = s.stayRegistered(ctx, func() {
 			serving.Go(func() { s.watchDisk(ctx) })
 			if c.Ready != nil {
@@ -128,7 +134,7 @@ func (s *store) start(ctx context.Context) error {
 	var counted uint64
 	var cluster string
 	var before registry.Store
-	s.self = registry.Store{Name: s.Name, Domain: s.Domain, Addr: s.Addr, Lasting: !s.Volatile, Votes: true, Pins: true, Version: registry.Latest}
+	s.self = registry.Store{Name: s.Name, Domain: s.Domain, Addr: s.Addr, Lasting: !s.Volatile, Votes: true, Pins: true, Witnesses: true, Version: registry.Latest}
 	err := s.insist(ctx, func() (err error) {
 		if cluster, err = s.Registry.ClusterID(ctx); err != nil {
 			return err
@@ -171,6 +177,9 @@ func (s *store) start(ctx context.Context) error {
 	}
 	s.inventory = takeInventory(entries)
 	if err := s.learnMarks(ctx, entries); err != nil {
+		return err
+	}
+	if err := s.handInOldNotes(ctx, entries); err != nil {
 		return err
 	}
 	if err := s.measure(); err != nil {
@@ -251,6 +260,7 @@ func (s *store) server() *rpc.Server {
 	stream(s, server, storerpc.Put, s.put)
 	stream(s, server, storerpc.Read, s.read)
 	method(s, server, storerpc.Fence, s.fence)
+	method(s, server, storerpc.Witness, s.witness)
 	method(s, server, storerpc.Verify, s.verify)
 	method(s, server, storerpc.Mend, s.mend)
 	method(s, server, storerpc.KeepTail, s.keepTail)

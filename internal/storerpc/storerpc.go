@@ -34,6 +34,8 @@ const (
 	// Fence makes the node refuse the segment's writer from now on, whichever file
 	// it names. That writer must have been declared dead in the registry.
 	Fence = rpc.Method[FenceRequest, FenceReply]("store.fence")
+	// Witness succeeds once the registry knows how much of a segment its holders have synced, or is sure to be told.
+	Witness = rpc.Method[WitnessRequest, rpc.None]("store.witness")
 	// Verify fails with errs.Corrupt or errs.NotFound unless the copy is sound.
 	// List shows the verdict from then on.
 	Verify = rpc.Method[CopyRequest, rpc.None]("store.verify")
@@ -121,6 +123,15 @@ type FenceReply struct {
 	Unreadable   bool         // Its disk hangs, or reads of the segment have failed or waited for seconds.
 	Missing      bool         // It has no file for the segment, not even an empty one.
 	Marked       int64        `cbor:",omitempty"` // An earlier run had synced so many bytes, by its high-water mark.
+}
+
+// WitnessRequest is from the writer of a segment.
+type WitnessRequest struct {
+	To
+	Name   stored.Name
+	Synced [registry.Copies]int64 // As in registry.Progress.
+	// Keep has the node answer once its own disk has that, and tell the registry when it can. Otherwise it tells the registry first.
+	Keep bool
 }
 
 // AsSynced is a Limit for an open segment: as much as this run of the node has synced.

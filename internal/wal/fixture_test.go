@@ -45,8 +45,10 @@ func newFixture(t *testing.T, stores int, segmentBytes int64) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	etcd := memkv.New()
-	c := storetest.Start(t, registry.New(etcd), rpc.TCP{}, stores)
-	f := &fixture{T: t, Cluster: c, ctx: ctx, keeper: c.Keep(), etcd: &flakyKV{Store: etcd}}
+	writers := &flakyKV{Store: etcd}
+	nodes := &relayKV{Store: etcd, writers: writers}
+	c := storetest.Start(t, registry.New(nodes), rpc.TCP{}, stores)
+	f := &fixture{T: t, Cluster: c, ctx: ctx, keeper: c.Keep(), etcd: writers}
 	f.log = ids.Log{Writer: c.Join()}
 	client := c.Client()
 	var err error
@@ -55,6 +57,7 @@ func newFixture(t *testing.T, stores int, segmentBytes int64) *fixture {
 		SegmentBytes: segmentBytes, Logger: slog.New(slog.DiscardHandler),
 	})
 	f.must(err)
+	nodes.writer.Store(f.writer)
 	t.Cleanup(f.writer.Close)
 	return f
 }
@@ -192,6 +195,22 @@ type flakyKV struct {
 	kv.Store
 	down, deaf, mute atomic.Bool
 	lost             atomic.Int32 // Transactions and answers.
+	// before, if it is set, is called with each transaction that is going to be applied.
+	before atomic.Pointer[func([]kv.Op)]
+}
+
+// relayKV is everybody else's way to the registry. While that is down for a living writer, they cannot pass on its progress either.
+type relayKV struct {
+	kv.Store
+	writers *flakyKV
+	writer  atomic.Pointer[wal.Writer]
+}
+
+func (s *relayKV) Get(ctx context.Context, key string) (kv.Entry, error) {
+	if w := s.writer.Load(); w != nil && w.Err() == nil && s.writers.down.Load() && strings.Contains(key, "/counts/logs/") {
+		return kv.Entry{}, errFlaky
+	}
+	return s.Store.Get(ctx, key)
 }
 
 var errFlaky = errors.New("etcd does not answer")
@@ -210,6 +229,9 @@ func (s *flakyKV) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.
 	if s.deaf.Load() {
 		s.lost.Add(1)
 		return 0, errFlaky
+	}
+	if before := s.before.Load(); before != nil {
+		(*before)(ops)
 	}
 	revision, err := s.Store.Txn(ctx, conditions, ops...)
 	if s.mute.Load() {

@@ -26,7 +26,9 @@ const (
 	enoughBytes = 256 << 10
 	gatherTime  = 2 * time.Millisecond
 	gatherTimes = 3
-	lull        = gatherTime / 3
+	// leisureTimes is for unhurried records. It is twice as many, since each of their syncs is followed by that of a mark.
+	leisureTimes = 2 * gatherTimes
+	lull         = gatherTime / 3
 	// maxLagBytes is how far a copy may fall behind the other two, holding on to
 	// records that are already durable, before it is given up.
 	maxLagBytes = 128 << 20
@@ -45,7 +47,7 @@ type link struct {
 	queuedBytes  int64     // Given to the replicas.
 	queuedAt     time.Time // Of the last record.
 	durableBytes int64     // Of whole records that have been acknowledged.
-	toldBytes    int64     // The registry knows that two copies have these.
+	toldBytes    int64     // A witness knows that two copies have these.
 	surplus      int64     // From Writer.Weigh.
 }
 
@@ -185,7 +187,7 @@ func (r *replica) send(call *rpc.Call) {
 func (r *replica) gather(message [][]byte) {
 	w, size := r.writer, sizeOf(message)
 	worthwhile := w.Last()-w.synced() > 1 && (size >= batchBytes*len(message) || w.atLeisure()) && size < enoughBytes
-	for i := 0; worthwhile && i < gatherTimes && !w.hasUrgent() && backoff.Sleep(r.ctx, gatherTime) == nil; i++ {
+	for i := 0; worthwhile && (i < gatherTimes || i < leisureTimes && w.atLeisure()) && !w.hasUrgent() && backoff.Sleep(r.ctx, gatherTime) == nil; i++ {
 		w.mu.Lock()
 		worthwhile = (w.atLeisure() || time.Since(r.link.queuedAt) < lull) && sizeOf(r.queue) < enoughBytes/2
 		w.mu.Unlock()

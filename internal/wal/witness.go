@@ -2,21 +2,33 @@ package wal
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/files"
+	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/stored"
+	"github.com/terntables/tern/internal/storerpc"
 )
 
-// A record that is on two disks leaves no trace if one of them undoes it and the other is away. So it waits
-// for a third witness: the third copy, or else the registry. Only if both fail does it go without one.
+// A record that is on two disks leaves no trace if one of them undoes it and the other is away. So it waits for a third
+// witness: the third copy, the registry, or a storage node in another failure domain, which tells the registry later.
+// It goes without one only if they all fail, and no node runs outside the three domains of its segment.
 
 const (
-	// thirdCopyWait is how long the third copy has before the registry is called.
+	// thirdCopyWait is how long the third copy has before a witness is called.
 	thirdCopyWait = 10 * time.Millisecond
-	// witnessTimeout is how long the registry has. If it fails, it is left alone for a progressPause.
+	// witnessHedge is how long the registry has before storage nodes are called too.
+	witnessHedge = 50 * time.Millisecond
+	// witnessTimeout is how long they all have. A log that then goes without leaves them alone for a progressPause.
 	witnessTimeout = 250 * time.Millisecond
+	// witnessNodes is how many storage nodes are asked at once to keep a note.
+	witnessNodes = 2
 	// A log calls at most every witnessPerStore for each storage node, up to longestWitnessPause: 600 servers beside 400 nodes
 	// do so 2,400 times a second. Writes wait out that pause, some of them twice, and must not stall for a second.
 	witnessPerStore     = progressPerStore / 10
@@ -40,8 +52,9 @@ func (w *Writer) witnessed(l *link) int64 {
 	return min(safe, onTwo)
 }
 
-// callWitness tells the registry of the records that the third copy lacks.
+// callWitness finds a witness for the records that the third copy lacks.
 func (w *Writer) callWitness() {
+	var nodesFirstUntil time.Time // A registry that has been slow is spared for a while.
 	for called := (time.Time{}); ; {
 		select {
 		case <-w.lagging:
@@ -62,40 +75,139 @@ func (w *Writer) callWitness() {
 			continue
 		}
 		called = time.Now()
-		if w.tellWitness() != nil {
+		nodesFirst := called.Before(nodesFirstUntil)
+		w.mu.Lock()
+		open := slices.Clone(w.open)
+		w.mu.Unlock()
+		ctx, cancel := context.WithTimeout(w.ctx, witnessTimeout)
+		verdicts := make([]verdict, len(open))
+		parallel.Each(len(open), open, func(i int, l *link) { verdicts[i] = w.findWitness(ctx, l, nodesFirst) })
+		cancel()
+		switch slices.Max(verdicts) {
+		case seen:
+		case seenByNode:
+			if !nodesFirst {
+				nodesFirstUntil = time.Now().Add(w.progressPause())
+			}
+		case noneToBeHad:
 			w.setUnwitnessed(true)
 			_ = backoff.Sleep(w.ctx, w.progressPause())
+		case notYet:
+			_ = backoff.Sleep(w.ctx, thirdCopyWait)
 		}
 		w.setUnwitnessed(false)
 	}
 }
 
-func (w *Writer) tellWitness() error {
-	ctx, cancel := context.WithTimeout(w.ctx, witnessTimeout)
-	defer cancel()
+// verdict is how a search for a witness has ended. Of two segments', the higher counts.
+type verdict int
+
+const (
+	seen verdict = iota
+	seenByNode
+	noneToBeHad
+	notYet // The records go on waiting.
+)
+
+// findWitness asks the registry, and storage nodes if that fails or is slow; or the other way round.
+func (w *Writer) findWitness(ctx context.Context, l *link, nodesFirst bool) verdict {
 	w.mu.Lock()
-	open := slices.Clone(w.open)
-	w.mu.Unlock()
-	for _, l := range open {
-		w.mu.Lock()
-		seg, now := l.progress()
-		onTwo, safe := l.onTwo(), w.witnessed(l)
-		w.mu.Unlock()
-		if safe == onTwo {
-			continue
+	seg, now := l.progress()
+	onTwo, safe := l.onTwo(), w.witnessed(l)
+	var have, live []*files.Node
+	for _, r := range l.replicas {
+		if r.synced >= onTwo {
+			have = append(have, r.node)
+		} else if r.live() {
+			live = append(live, r.node)
 		}
-		_, err := w.config.Registry.AddProgress(ctx, seg, now)
-		if err != nil && ctx.Err() == nil { // It may have met tellProgress.
-			_, err = w.config.Registry.AddProgress(ctx, seg, now)
-		}
-		if err != nil {
-			return err
-		}
-		w.mu.Lock()
-		l.toldBytes = onTwo
-		w.mu.Unlock()
 	}
-	return nil
+	w.mu.Unlock()
+	if safe == onTwo {
+		return seen
+	}
+	keepers, relays, failed := chooseWitnesses(w.config.Files.View(), seg, have, live)
+
+	type answer struct {
+		by  verdict
+		err error
+	}
+	answers, asked := make(chan answer, 1+len(keepers)+len(relays)), 0
+	ask := func(by verdict, call func() error) {
+		asked++
+		w.running.Go(func() { answers <- answer{by, call()} })
+	}
+	first := func() { ask(seen, func() error { return w.config.Registry.Witness(ctx, seg, now) }) }
+	second := func() {
+		for i, n := range slices.Concat(keepers, relays) {
+			request := &storerpc.WitnessRequest{To: n.To, Name: stored.Segment(seg.File, seg.Lane), Synced: now.Synced, Keep: i < len(keepers)}
+			ask(seenByNode, func() error {
+				_, err := storerpc.Witness.Call(ctx, w.config.Files.Pool(), n.Addr, request)
+				return err
+			})
+		}
+	}
+	if nodesFirst {
+		first, second = second, first
+	}
+	first()
+	second = sync.OnceFunc(second)
+	hedge := time.NewTimer(witnessHedge)
+	defer hedge.Stop()
+	for {
+		if asked == 0 {
+			if second(); asked == 0 {
+				return failed
+			}
+		}
+		select {
+		case <-hedge.C:
+			second()
+		case <-ctx.Done():
+			return failed
+		case a := <-answers:
+			if asked--; errs.Is(a.err, errs.Fenced) {
+				w.giveUp(a.err)
+				return notYet
+			} else if a.err == nil {
+				w.mu.Lock()
+				defer w.mu.Unlock()
+				l.toldBytes = onTwo
+				w.acknowledge()
+				return a.by
+			}
+		}
+	}
+}
+
+// chooseWitnesses is for records that two nodes have, and that others may still be taking. Keepers are to note them on their own
+// disks, and relays to tell the registry, to which they may have a better way. failed is the verdict if nobody does.
+func chooseWitnesses(view *files.View, seg Segment, have, taking []*files.Node) (keepers, relays []*files.Node, failed verdict) {
+	within := func(nodes []*files.Node, n *files.Node) bool {
+		return slices.ContainsFunc(nodes, func(other *files.Node) bool { return other != nil && other.Domain == n.Domain })
+	}
+	var holders, outside, beside []*files.Node
+	for _, h := range seg.Holders {
+		holders = append(holders, view.Node(h.Name))
+	}
+	for _, n := range view.Nodes {
+		switch {
+		case !n.Witnesses || n.Away() > 0 || within(have, n) || slices.Contains(taking, n):
+		case within(holders, n):
+			beside = append(beside, n) // It may well have failed with the third copy.
+		default:
+			outside = append(outside, n)
+		}
+	}
+	for _, nodes := range [][]*files.Node{outside, beside} {
+		rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	}
+	keepers = slices.Concat(outside, beside)
+	keepers = keepers[:min(len(keepers), witnessNodes)]
+	if len(outside) > 0 {
+		return keepers, nil, notYet
+	}
+	return keepers, slices.DeleteFunc(have, func(n *files.Node) bool { return !n.Witnesses }), noneToBeHad
 }
 
 func (w *Writer) setUnwitnessed(unwitnessed bool) {

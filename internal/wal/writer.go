@@ -78,7 +78,7 @@ type Writer struct {
 	// refusedSince is when a segment first lost its quorum for want of room. It is zero
 	// if a record has become durable since.
 	refusedSince time.Time
-	// unwitnessed is set for a while after the registry has failed as a witness. Two copies are then enough.
+	// unwitnessed is set for a while after no witness was to be had. Two copies are then enough.
 	unwitnessed bool
 }
 
