@@ -12,13 +12,21 @@ Releasing a tablet, and some changes of its families, stop reads across a commit
 
 ## Fix
 
-None. Keeping reads open during the offer was tried. The test below then passes, but `sim.TestAnOwnerThatHasOfferedATabletAnswersNothingUntilItKnows` gets a stale row, which is worse.
-Refusing moves on full disks was not built. It would leave the case that showed, a move that begins just as they fill.
+Keeping reads open during the offer was tried first, and gave a stale row in `sim.TestAnOwnerThatHasOfferedATabletAnswersNothingUntilItKnows`.
+
+But the catalog can still be read, and nobody can write the tablet until its row has changed. So once the gate has been shut for a second, the owner takes reads again.
+Before it answers one, it reads the row from the catalog. If that has the version that it last committed, the tablet was still as the owner has it at a moment within the read.
+Otherwise, or with no answer in 500 ms, the reader is told to try again. A release and a change of families go the same way.
+
+The next owner, or the new rules, may go on from the horizon at which the gate was shut. So a cell that has expired since can be neither returned nor left out, and a read that meets one is told to try again.
+**That is what is left** (`sim.TestBugAReadOfACellThatExpiresWhileAMoveWaitsForRoomWaitsToo`, an expected failure).
 
 ## Test
 
-`sim.TestBugAMoveStopsReadsWhenOthersFillTheDisks` is an expected failure. It failed in 20 runs of 20. Once there is room, the row is read as it was written.
+`sim.TestBugAMoveStopsReadsWhenOthersFillTheDisks` was an expected failure, and passes with the same steps.
+`sim.TestBugAChangeOfRulesStopsReadsWhenOthersFillTheDisks` is new, and also fails if such a cell is left out.
+`sim.TestAnOwnerThatIsLongInDoubtAnswersNoStaleRow` is the opposite case, and fails if the owner does not ask the catalog.
 
 ## Cost
 
-None: the code has not changed.
+Such reads wait for up to a second at first, and each then costs a read of the catalog. A move that takes under a second is as before. No format or protocol changes.

@@ -33,7 +33,7 @@ type Receiver struct {
 // The pause has one catalog write, which is the receiver's. These invariants make that safe:
 //
 //  1. The rows that the receiver is offered hold every write that this lane has taken, in durable files.
-//     From before they are offered, the tablets take neither writes nor reads here.
+//     From before they are offered, the tablets take no writes here, and no reads but those that the catalog confirms: see leaving.
 //  2. The receiver's claim is conditional on the version of the row that this lane last committed.
 //  3. Whatever the receiver answers, this lane then commits a row of its own on the same condition, and serves again only
 //     if that is applied. At most one of the two ever is. An answer, an error or a timeout decides nothing.

@@ -261,11 +261,15 @@ func (l *Lane) stopWrites(batch []*held) {
 	}
 }
 
+// shutGates is for tablets that take no writes, and whose rows are about to be given away or to get other rules.
 func (l *Lane) shutGates(batch []*held) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, h := range batch {
 		h.gate.Store(nil)
+		if !l.Vital { // The rows of the catalog's own tablets take no room on the storage nodes.
+			h.leaving.Store(&leaving{version: h.row.Load().Version, horizon: h.data.Horizon(), since: time.Now()})
+		}
 	}
 }
 
@@ -276,6 +280,7 @@ func (l *Lane) openGates(batch []*held) {
 	defer l.mu.Unlock()
 	var released []*held
 	for _, h := range batch {
+		h.leaving.Store(nil)
 		switch {
 		case h.gone || l.ctx.Err() != nil:
 		case h.row.Load().Owner == l.Owner:

@@ -2,8 +2,10 @@ package lane
 
 import (
 	"context"
+	"time"
 
 	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/sorted"
@@ -21,7 +23,24 @@ type Snapshot struct {
 	held         *held
 	view         *tablet.View
 	confirmation wal.Confirmation
+	leaving      *leaving // Unless nil, the catalog has yet to confirm the snapshot.
 }
+
+// leaving is the state of a tablet whose gate is shut until a commit has ended. That lasts for as long as the catalog
+// cannot write, as on full disks. But nobody can write the tablet until its row has changed. So a read may be
+// answered from here if the catalog, asked after the read has come, still has the same version of the row.
+type leaving struct {
+	version uint64
+	horizon int64 // What comes after the commit may know of no later one.
+	since   time.Time
+}
+
+const (
+	// readLeavingAfter is far longer than the catalog takes as a rule. Until then readers wait, and follow the tablet.
+	readLeavingAfter = time.Second
+	// askCatalogTimeout lets a reader look for the tablet elsewhere.
+	askCatalogTimeout = 500 * time.Millisecond
+)
 
 // Snapshot returns the tablet that holds key or, if before is set, the keys just
 // below it; key is then the end of a range. The snapshot must be closed.
@@ -38,8 +57,11 @@ func (l *Lane) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, er
 		return nil, l.notServing()
 	}
 	gate := h.gate.Load()
+	var leaving *leaving
 	if gate == nil {
-		return nil, l.notServing()
+		if leaving = h.leaving.Load(); leaving == nil || time.Since(leaving.since) < readLeavingAfter {
+			return nil, l.notServing()
+		}
 	}
 	view := h.data.DurableView(l.Log.Durable)
 	if view == nil {
@@ -49,8 +71,11 @@ func (l *Lane) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, er
 		view.Close()
 		return nil, l.notServing()
 	}
+	if leaving != nil {
+		view.HoldAt(leaving.horizon)
+	}
 	h.meter.Read(key)
-	return &Snapshot{Tablet: h.keys, lane: l, held: h, view: view, confirmation: l.Log.Confirm()}, nil
+	return &Snapshot{Tablet: h.keys, lane: l, held: h, view: view, confirmation: l.Log.Confirm(), leaving: leaving}, nil
 }
 
 // Scan returns a cursor, to be closed before the snapshot is. Its reads are added to s.Stats.
@@ -67,7 +92,18 @@ func (s *Snapshot) CountRead(cells int64) {
 
 // Confirm must succeed before anything that was read is told to anyone. The
 // storage nodes were asked when the snapshot was taken, so it seldom waits.
-func (s *Snapshot) Confirm(ctx context.Context) error { return s.lane.confirmed(ctx, s.confirmation) }
+func (s *Snapshot) Confirm(ctx context.Context) error {
+	if s.leaving != nil {
+		asking, cancel := context.WithTimeout(ctx, askCatalogTimeout)
+		defer cancel()
+		rows, err := s.lane.Catalog.Rows(asking, s.held.table, keys.Single(s.Tablet.Start), catalog.Skip{Bodies: true})
+		if err != nil || len(rows) != 1 || rows[0].Owner != s.lane.Owner || rows[0].Version != s.leaving.version {
+			return s.lane.notServing()
+		}
+		s.leaving = nil
+	}
+	return s.lane.confirmed(ctx, s.confirmation)
+}
 
 // Close lets go of the tablet's files and buffers.
 func (s *Snapshot) Close() {

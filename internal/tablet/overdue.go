@@ -12,13 +12,17 @@ import (
 // overdueRetry is about how often the watermark is published.
 const overdueRetry = 250 * time.Millisecond
 
+// HoldAt is for a tablet that may go on elsewhere, or under other rules, from an earlier horizon. Its contents must not have changed since.
+// ScanForClient then treats a cell that has expired meanwhile as overdue.
+func (v *View) HoldAt(horizon int64) { v.reached, v.horizon = v.horizon, min(v.horizon, horizon) }
+
 // refuseOverdue makes a cursor fail at a cell that has passed its age limit since the watermark stopped moving. To return the cell
 // would be wrong. So would hiding it, since only a published watermark keeps the next owner from bringing it back.
 func (v *View) refuseOverdue(cells block.Cursor, wanted *cell.Bounds) block.Cursor {
-	if v.t.env.OverdueFor == nil {
-		return cells
+	horizon := v.reached
+	if v.t.env.OverdueFor != nil {
+		horizon = max(horizon, v.t.clock.overdue())
 	}
-	horizon := v.t.clock.overdue()
 	if horizon <= v.horizon {
 		return cells
 	}

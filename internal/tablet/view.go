@@ -27,6 +27,7 @@ type View struct {
 	edition *edition
 	buffers []memtable.Snapshot // Oldest first.
 	horizon int64
+	reached int64   // Unless zero, the horizon that the view had before HoldAt.
 	pins    []int64 // On the tablet's clock, by Prepare.
 
 	memtableDeletes bool         // The memtables held a delete, even one that is not yet durable.
