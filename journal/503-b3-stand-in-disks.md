@@ -76,3 +76,22 @@ Both made a changed disk wait for a person, since a change of disks is no ordina
 **The argument, precisely.** Assume that nothing marks a folder as one that will be thrown away, and that disks which fail one after another, with a repair in between, are replaced with no person.
 In one history three disks fail in turn, and a write is acknowledged on their replacements. In the other the nodes move to wrong folders in turn. Every node sees the same up to that write, so it is acknowledged in both.
 All its copies are then destroyed. Nor can the earlier rows be served: the first disks are the same whichever row it changed. Giving up the second assumption is the first attempt above.
+
+## A disk that was left in working order
+
+The argument assumes that every node sees the same in both histories. It need not. A disk that fails takes its node down, or reports errors. A rollout tells the node to stop while its disk works.
+
+**Fix.** A node that is told to stop records that in etcd, if its disk works and still has its identity. If it then starts on a new folder, it takes the key `swap`, which one node can hold.
+The first is refilled as before: one folder that is thrown away is one lost disk. A second waits before it registers, so it counts in no quorum and no listing. Its log and the status say why.
+The key is freed when its holder is back on the disk that it left, or by `tern forget-disk` with its name. So a rollout that waits for each node stops at the second, and the cluster serves.
+One that does not wait takes the third down too, and writes wait. Crashes and failed disks need no person, as before, which is what the earlier attempts broke.
+
+**Tests.** `sim.TestBugARolloutToOtherFoldersLosesWrites` runs a rollout at three speeds, undoes it and throws its folders away. Without the fix it loses rows.
+`accidents.TestBugARolloutToOtherFoldersGetsPastItsFirstNode` does the first two steps with real processes and SIGTERM.
+`sim.TestDisksAreReplacedInTurnAtAPersonsWord` and `sim.TestRestartsCrashesAndMistakesThatAreUndoneNeedNoPerson` are the opposite cases.
+
+**Cost.** To replace a second working disk takes a command, however long after the first, and the node is away until then. That includes machines whose local disks are emptied at an orderly shutdown.
+A stop writes one key, and takes up to a second longer if the masters have gone first. A start reads one or two more.
+
+**What is left** is a rollout that kills its nodes, or whose nodes cannot tell etcd as they stop, or are of an earlier version. The expected failure kills them, and for that the argument above stands.
+Nor does the rule cover wrong folders that are old copies of the node's own.

@@ -102,13 +102,21 @@ func (k *Keeper) refilled(n *files.Node, volume ids.Volume, filled bool) bool {
 	return all
 }
 
-// ForgetDisk gives up the disks that a node had before, if a volume is suspended for them.
+// ForgetDisk gives up the disks that a node had before, if a volume is suspended for them or it has left one that worked.
 func (k *Keeper) ForgetDisk(ctx context.Context, name string) error {
 	defer k.roundDue.Raise()
 	view := k.files.View()
 	n := view.Node(name)
 	if n == nil {
 		return errs.New(errs.NotFound, "there is no storage node %.128q: tern status --all lists them", name)
+	}
+	swapped, err := k.term.ConfirmSwap(ctx, name)
+	if err != nil {
+		return err
+	}
+	if swapped && (!n.Running() || suspendedBy(view)[n] == 0) {
+		k.log.Warn("took a storage node's new folder to be meant", "event", "admin", "store", name, "why", "tern forget-disk")
+		return nil
 	}
 	if !n.Running() {
 		return errs.New(errs.Precondition, "storage node %q is not running: start it on the disk that it is to keep", name)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/files"
@@ -19,8 +21,17 @@ const statusPatience = 750 * time.Millisecond
 func (k *Keeper) Status(ctx context.Context, to *wire.Status) {
 	ctx, cancel := context.WithTimeout(ctx, statusPatience)
 	defer cancel()
+	var swap registry.Swap
+	var reading sync.WaitGroup
+	if slices.ContainsFunc(k.files.View().Nodes, func(n *files.Node) bool { return !n.Running() }) {
+		reading.Go(func() { swap, _ = k.term.Swap(ctx) })
+	}
 	s := k.takeStockOf(ctx, math.MaxInt) // One that had to wait its turn would seem down.
 	k.report(to, s.view, s, func(n *files.Node) bool { return s.usage[n.Name] != nil })
+	reading.Wait()
+	if n := s.view.Node(swap.Waiting); n != nil && !n.Running() {
+		to.Need(swap.Advice())
+	}
 }
 
 // Glance is Status without asking. It goes by the nodes' leases, and by the sizes of the latest round.

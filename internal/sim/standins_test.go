@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -180,5 +181,93 @@ func TestBugNodesThatWereRefilledOnOtherFoldersLoseEarlierWrites(t *testing.T) {
 		st.blackout(nil)()
 		st.expect("z", "flushed")
 		st.expect("a", "logged")
+	})
+}
+
+// rollOut tells a storage node to stop, and starts it on another disk. It returns the one that it had.
+func rollOut(n *node, d *disk.Memory) (had *disk.Memory) {
+	defer n.terminate()()
+	time.Sleep(2 * time.Second)
+	return restartOnDisk(n, d)
+}
+
+// A rollout stops each node in order, and goes on whatever happens. Then it is undone on all at once, and its folders are thrown away.
+func TestBugARolloutToOtherFoldersLosesWrites(t *testing.T) {
+	for name, between := range map[string]time.Duration{"at once": 0, "quickly": 3 * time.Second, "with time for each refill": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				acknowledged := map[string]string{"z": "flushed", "a": "logged"}
+				st.put("z", "flushed")
+				st.must(st.admin.Flush(st.within(serviceLimit), notes))
+				st.put("a", "logged")
+				st.awaitRepair()
+				own := make([]*disk.Memory, len(st.stores))
+				var rolling sync.WaitGroup
+				for i, n := range st.stores {
+					if rolling.Go(func() { own[i] = rollOut(n, disk.NewMemory()) }); between > 0 {
+						time.Sleep(between)
+						if row := fmt.Sprint("b", i); put(st.within(time.Second), st.admin, row, "meanwhile") == nil {
+							acknowledged[row] = "meanwhile"
+						}
+						_ = st.admin.Flush(st.within(time.Second), notes)
+					}
+				}
+				rolling.Wait()
+				time.Sleep(time.Minute)
+				status, err := st.admin.Status(st.within(serviceLimit))
+				if st.must(err); !strings.Contains(strings.Join(status.Needs, "\n"), "waits, since it was stopped on a working disk") {
+					st.t.Errorf("the status needs %q", status.Needs)
+				}
+				emptyFoldersRestart(st, own...)
+				time.Sleep(st.latency) // A node whose power goes at the very instant of its start would count as one that has stopped by itself.
+				st.blackout(nil)()
+				for row, want := range acknowledged {
+					st.expect(row, want)
+				}
+				st.awaitRepair()
+			})
+		})
+	}
+}
+
+// Disks are replaced on purpose. Each after the first takes a person's word for the one before, and no write waits for that.
+func TestDisksAreReplacedInTurnAtAPersonsWord(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "before")
+		for i, n := range st.stores {
+			rollOut(n, disk.NewMemory())
+			if i > 0 {
+				st.awaitNeed("forget-disk "+st.stores[i-1].Name, true)
+				st.put("b", n.Name)
+				st.must(st.admin.ForgetDisk(st.within(serviceLimit), st.stores[i-1].Name))
+			}
+			time.Sleep(5 * time.Second)
+			st.awaitRepair()
+		}
+		st.blackout(nil)()
+		st.expect("a", "before")
+		st.expect("b", st.stores[2].Name)
+	})
+}
+
+// Only a second node that leaves a working disk for a new folder waits.
+func TestRestartsCrashesAndMistakesThatAreUndoneNeedNoPerson(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "before")
+		settle := func() { time.Sleep(10 * time.Second); st.awaitRepair() }
+		own := rollOut(st.stores[0], disk.NewMemory())
+		settle()
+		rollOut(st.stores[1], st.stores[1].Disk())
+		settle()
+		restartOnDisk(st.stores[1], disk.NewMemory()) // It has crashed since it was last stopped in order.
+		settle()
+		rollOut(st.stores[0], own)
+		settle()
+		rollOut(st.stores[2], disk.NewMemory())
+		settle()
+		if st.diary.count("stopped on a working disk") > 0 {
+			st.t.Error("a node has waited for a person")
+		}
+		st.expect("a", "before")
 	})
 }

@@ -3,7 +3,11 @@ package store
 import (
 	"context"
 	"slices"
+	"strings"
+	"time"
 
+	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/registry"
 )
 
@@ -25,6 +29,52 @@ func knownDisks(record registry.Store, counted count) []registry.KnownDisk {
 	}
 	latest := registry.KnownDisk{Disk: record.Disk, IntactSince: record.IntactSince, Count: uint64(counted)}
 	return append([]registry.KnownDisk{latest}, record.Replaced...)
+}
+
+const (
+	// askAdmissionEvery is how soon a node that waits for a person goes on.
+	askAdmissionEvery = time.Second
+	// noteStopTimeout is what a stop takes longer if the masters have gone first.
+	noteStopTimeout = time.Second
+)
+
+// awaitAdmission keeps a rollout that gives each node a wrong folder from getting past the first: see registry.Swap.
+func (s *store) awaitAdmission(ctx context.Context, before registry.Store) error {
+	if before.Run == 0 {
+		return nil
+	}
+	isNew := !slices.ContainsFunc(knownDisks(before, 0), func(d registry.KnownDisk) bool { return d.Disk == s.self.Disk })
+	for told := ""; ; {
+		var other string
+		err := s.insist(ctx, func() (err error) { other, err = s.Registry.AdmitDisk(ctx, before, s.self.Disk, isNew); return err })
+		if err != nil || other == "" {
+			return err
+		}
+		if other != told {
+			told = other
+			s.Log.Error(registry.Swap{Node: other, Waiting: s.Name}.Advice())
+		}
+		if err := backoff.Sleep(ctx, askAdmissionEvery); err != nil {
+			return err
+		}
+	}
+}
+
+// noteStop tells the registry that the node leaves a disk that works, if it does. A disk that hangs does not hold it up.
+func (s *store) noteStop(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteStopTimeout)
+	defer cancel()
+	go func() {
+		defer cancel()
+		entries, _ := s.FS.List()
+		ours := func(e disk.Entry) bool {
+			return strings.HasPrefix(e.Name, identityPrefix) && strings.Contains(e.Name, "."+s.self.Disk+".")
+		}
+		if s.failing() == nil && slices.ContainsFunc(entries, ours) {
+			_ = backoff.Insist(ctx, func() error { return s.Registry.NoteStop(ctx, s.Name, s.self.Run) })
+		}
+	}()
+	<-ctx.Done()
 }
 
 // recognizeDisk fills in what the node's record says of its disks. It is called once

@@ -35,7 +35,7 @@ import (
 // files elsewhere.
 const leaseTTL = 5 * time.Second
 
-// Config is what a storage node needs. The last five may be left out.
+// Config is what a storage node needs. The last six may be left out.
 type Config struct {
 	Name     string
 	Domain   string // Nodes that may fail together share one.
@@ -51,6 +51,7 @@ type Config struct {
 	Capacity   int64  // The most bytes to hold. Zero is as many as the disk has room for.
 	RepairRate int64  // Bytes a second that repairs may copy to this node. Zero is the default.
 	Volatile   bool   // FS goes with its container or at a reboot: see disk.Volatile.
+	Orderly    bool   // The context of Run ends only if the node is told to stop. Some tests end it to stand for a crash.
 	Metrics    prometheus.Registerer
 }
 
@@ -123,6 +124,9 @@ func Run(ctx context.Context, c Config) error {
 				c.Ready()
 			}
 		})
+		if c.Orderly && ctx.Err() != nil {
+			s.noteStop(ctx)
+		}
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -170,6 +174,9 @@ func (s *store) start(ctx context.Context) error {
 	if s.Volatile && before.Lasting && s.self.Disk != before.Disk {
 		return errs.New(errs.Precondition, "storage node %q last ran on a disk, and this folder is in memory or is a container's own: "+
 			"mount its disk, or a new one. If this folder is meant, start the node under a new --name with an empty folder", s.Name)
+	}
+	if err := s.awaitAdmission(ctx, before); err != nil {
+		return err
 	}
 	entries, err := s.FS.List()
 	if err != nil {

@@ -34,3 +34,21 @@ func TestBugAFolderThatGoesWithItsContainerReplacesADisk(t *testing.T) {
 	c.remount("store1")
 	c.mustServe()
 }
+
+// A rollout stops each node with SIGTERM, and starts it on a folder that is on a real disk, but is not its own.
+func TestBugARolloutToOtherFoldersGetsPastItsFirstNode(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	c.stop("store1")
+	c.unmount("store1")
+	c.start("store1")
+	c.mustServe()
+	c.stop("store2")
+	c.unmount("store2")
+	c.launch("store2")
+	mustSay(c, "run tern forget-disk store1", "status")
+	c.must("confirming", c.tern("forget-disk", "store1"))
+	c.mustServe()
+}
