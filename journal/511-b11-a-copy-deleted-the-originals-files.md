@@ -66,3 +66,21 @@ while deletes were held, which was refused. Each was confirmed three times, rest
 By argument only, and it stands. Assume that a clone has all that a process can read of its machine, that the original is silent, and that deleted rows leave the bucket with no person.
 The two histories are those above. Holding the files after each power cut would not even be enough: a virtual machine can be cloned with its memory, and the clone then sees no restart at all.
 So the only rule that is safe with every clone deletes nothing. A lease in the bucket does not help, since a silent original renews none.
+
+## An original that is running
+
+Those arguments assume a silent original. But one that was running lost its files too, if the clone marked first, as it does when it starts between two of the original's rounds. The original then held its own deletes, and the clone went on.
+
+**Fix.** A cluster in its own place that finds another's mark leaves the object `rival`, and whoever finds that deletes nothing until a person claims the bucket. The leader looks once in each `--collect-every`, apart from
+its rounds, which may be held or rest for minutes. A file is deleted only after a check for rivals that comes three such pauses after it was first found to be garbage. None of that needs a restart, so it covers a clone of a machine's memory.
+An original that is started too late refuses to run, as before, but now also stops the clone from deleting more.
+
+**Tests.** `clustertest.TestBugACloneThatMarksFirstDeletesTheFilesOfARunningOriginal` loses a file without the wait. `clustertest.TestARunningClusterObjectsToAnothersMark` fails without the separate look.
+Each has one whole cluster, and stands in for the other with a copy of its records or with a mark.
+
+**Cost.** Garbage stays 30 s longer by default, and a new leader begins that wait again. So a full bucket gets room later. There are two more requests in each round. A clone that is refused at its start holds the original's deletes until a person claims them.
+Earlier versions neither object nor heed an objection.
+
+**What is left** is an original that does not reach the bucket during those pauses, or has no leader. No fix is possible for that, if garbage is ever to be deleted with no person. Let a cluster delete some file f at time T in a history with no clone.
+Take a second history in which its machines are copied exactly while f is in use, and the original is silent from then until after T. The copy is given the same requests. Its memory, its disks and every answer of the bucket are
+as in the first history, so it deletes f at T, and the original needs f. That holds for any claim, lease or delay.

@@ -40,6 +40,7 @@ type Options struct {
 
 // Cluster is stopped when its test ends. Its methods are for one goroutine at a time.
 type Cluster struct {
+	Etcd     *memkv.Store
 	Registry *registry.Registry
 	Stores   *storetest.Cluster
 	Masters  []*Node
@@ -60,7 +61,8 @@ type Node struct {
 
 // Start returns once every node is running, and the leading master has heard from every server.
 func Start(t testing.TB, o Options) *Cluster {
-	c := &Cluster{Registry: registry.New(memkv.New()), t: t, options: o}
+	etcd := memkv.New()
+	c := &Cluster{Etcd: etcd, Registry: registry.New(etcd), t: t, options: o}
 	c.Stores = storetest.Start(t, c.Registry, rpc.TCP{}, cmp.Or(o.Stores, 3))
 	t.Cleanup(func() {
 		for _, n := range slices.Concat(c.Masters, c.Servers) {

@@ -33,6 +33,12 @@ const (
 	noticeFormat = "tern-copy 1 %x\n"
 )
 
+// The object by which a cluster that has found another's mark stops that one's deletes. Two exact clones have all their names in common, so it names nobody.
+const (
+	rivalName = "rival"
+	rivalText = "tern-rival 1\n"
+)
+
 // ErrMayBeCopy says that the cluster must neither mark its bucket nor delete there, until ClaimBucket.
 var ErrMayBeCopy = errors.New("nothing is deleted from the bucket")
 
@@ -86,19 +92,17 @@ func (c *Client) MarkBucket(ctx context.Context) error {
 	if b == nil {
 		return err
 	}
-	var found registry.Mark
-	text, err := b.objects.Get(ctx, markName, 0, maxMarkBytes)
-	if err == nil {
-		if _, err := fmt.Sscanf(string(text), markFormat, &found.Count, &found.Token); err != nil {
-			return errs.New(errs.Corrupt, "%v/%s is damaged, or of a later version: %w", b.objects, markName, err)
-		}
-	} else if !errs.Is(err, errs.NotFound) {
+	found, err := b.mark(ctx)
+	if err != nil {
 		return err
 	}
 	var next registry.Mark
-	err = c.registry.CheckMark(ctx, found)
+	err = c.checkMark(ctx, b, found)
 	if err == nil {
 		if err := c.checkOwner(ctx, b); err != nil {
+			return err
+		}
+		if err := b.checkRival(ctx, found); err != nil {
 			return err
 		}
 		next, err = c.registry.NextMark(ctx, found)
@@ -111,6 +115,54 @@ func (c *Client) MarkBucket(ctx context.Context) error {
 		_ = b.objects.Put(ctx, markName, fmt.Appendf(nil, markFormat, next.Count, next.Token))
 	}
 	return err
+}
+
+// WatchBucket is the part of MarkBucket by which a cluster that is running keeps a clone from deleting its files. Failures are left for MarkBucket to report.
+func (c *Client) WatchBucket(ctx context.Context) {
+	if b, _ := c.Bucket(); b != nil {
+		if found, err := b.mark(ctx); err == nil {
+			_ = c.checkMark(ctx, b, found)
+		}
+	}
+}
+
+// mark returns the one in the bucket, or zero.
+func (b *Bucket) mark(ctx context.Context) (found registry.Mark, _ error) {
+	text, err := b.objects.Get(ctx, markName, 0, maxMarkBytes)
+	if errs.Is(err, errs.NotFound) {
+		return found, nil
+	} else if err != nil {
+		return found, err
+	}
+	if _, err := fmt.Sscanf(string(text), markFormat, &found.Count, &found.Token); err != nil {
+		return found, errs.New(errs.Corrupt, "%v/%s is damaged, or of a later version: %w", b.objects, markName, err)
+	}
+	return found, nil
+}
+
+// checkMark objects to another cluster's mark, unless this one may well be the copy. To have marked first does not make the other the original.
+func (c *Client) checkMark(ctx context.Context, b *Bucket, found registry.Mark) error {
+	err := c.registry.CheckMark(ctx, found)
+	if errs.Is(err, errs.Precondition) {
+		if home, failure := c.registry.Home(ctx); failure == nil && home.Owns {
+			_ = b.objects.Put(ctx, rivalName, []byte(rivalText)) // If this fails, the next look tries again.
+		}
+	}
+	return err
+}
+
+// checkRival fails with ErrMayBeCopy if another cluster has objected to this one's marks.
+func (b *Bucket) checkRival(ctx context.Context, found registry.Mark) error {
+	switch _, err := b.objects.Get(ctx, rivalName, 0, maxMarkBytes); {
+	case errs.Is(err, errs.NotFound):
+		return nil
+	case err != nil:
+		return err
+	case found == registry.Mark{}: // A person has deleted the mark, which says that the other cluster is gone.
+		return b.objects.Delete(ctx, []string{rivalName})
+	}
+	return fmt.Errorf("%w, since another cluster has run with %v from what seem to be the same machines and folders. One of the two is a clone. "+
+		"If this is, stop it. If the other is stopped for good, run tern confirm-recovery --claim-bucket", ErrMayBeCopy, b.objects)
 }
 
 // checkOwner fails with ErrMayBeCopy in a cluster whose masters are all in new places. That one leaves a notice,
@@ -161,6 +213,7 @@ func (c *Client) ClaimBucket(ctx context.Context) error {
 	var copied timeline.ID
 	if b != nil { // If the store is away, the person is asked again about a notice there.
 		copied, _ = b.notice(ctx)
+		_ = b.objects.Delete(ctx, []string{rivalName})
 	}
 	return backoff.Insist(ctx, func() error {
 		home, err := c.registry.Home(ctx)

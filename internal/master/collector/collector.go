@@ -63,6 +63,8 @@ const (
 	logRowsTimeout = 2 * time.Second
 	// flushTimeout ends a round that cannot have the catalog flushed, so that the status says why.
 	flushTimeout = 30 * time.Second
+	// rivalPauses is for how many pauses between rounds garbage stays in the bucket. A clone of the cluster looks once in each.
+	rivalPauses = 3
 )
 
 // Collector is safe for concurrent use.
@@ -76,13 +78,21 @@ type Collector struct {
 
 	heard   map[heardFrom]bool // Only collect uses it.
 	unheard atomic.Pointer[[]string]
+
+	pause time.Duration
+	// condemned says since when files in the bucket have been found to be garbage. Only collect uses it.
+	condemned map[ids.File]time.Time
 }
 
 // Start collects for the rest of the term, with at least a pause between two rounds.
 func Start(term *lead.Term, servers *roster.Roster, k *keeper.Keeper, pause time.Duration) *Collector {
-	c := &Collector{Term: term, roster: servers, keeper: k, heard: map[heardFrom]bool{}}
+	c := &Collector{Term: term, roster: servers, keeper: k, heard: map[heardFrom]bool{}, pause: pause, condemned: map[ids.File]time.Time{}}
 	c.last.Store(new(wire.Collection))
 	c.Repeat("collecting garbage", pause, c.collect)
+	c.Repeat("looking for a clone of the cluster", pause, func(ctx context.Context) error { // A round may be held, or rest for minutes.
+		c.Files.WatchBucket(ctx)
+		return nil
+	})
 	return c
 }
 
@@ -167,6 +177,7 @@ func (c *Collector) collect(ctx context.Context) error {
 
 func (c *Collector) collectSpan(ctx context.Context, span keeper.Span, round *wire.Collection) error {
 	listed, sizes, err := c.keeper.List(ctx, span)
+	marked := time.Now()
 	if err == nil && span.InBucket() {
 		err = c.markBucket(ctx) // Whoever wrote those files has left a mark or a notice before.
 	}
@@ -194,6 +205,9 @@ func (c *Collector) collectSpan(ctx context.Context, span keeper.Span, round *wi
 	})
 
 	unused, err := c.unused(ctx, candidates, c.sparseFiles(span, sizes, needed))
+	if err == nil && span.InBucket() {
+		unused = c.uncontested(span, unused, marked)
+	}
 	if err == nil && len(unused) > 0 {
 		err = c.secureRows(ctx, needed)
 	}
@@ -208,6 +222,20 @@ func (c *Collector) collectSpan(ctx context.Context, span keeper.Span, round *wi
 		round.Bytes += size
 	}
 	return cmp.Or(c.forgetLogs(ctx, census, writing, needed), err)
+}
+
+// uncontested returns the garbage that was so well before a check of the bucket which found no rival. A clone that
+// still needs it, if one runs, has seen this cluster's mark in between, and would have objected.
+func (c *Collector) uncontested(span keeper.Span, garbage []ids.File, checked time.Time) (old []ids.File) {
+	now, since := time.Now(), make(map[ids.File]time.Time, len(garbage))
+	for _, f := range garbage {
+		if since[f] = cmp.Or(c.condemned[f], now); checked.Sub(since[f]) >= rivalPauses*c.pause {
+			old = append(old, f)
+		}
+	}
+	maps.DeleteFunc(c.condemned, func(f ids.File, _ time.Time) bool { return span.Contains(f) })
+	maps.Copy(c.condemned, since)
+	return old
 }
 
 // askWriters returns a reply for each of census.Unsealed, or nil if it gives none.
