@@ -34,3 +34,9 @@ Sixteen writers kept a padded log busy on small disks, and its heirs replayed it
 
 **Still open:** a log from times of ample room can outgrow its reserve, and its tablets are then not recovered. `sim.TestBugALogFromAmpleTimesOutgrowsItsReserve` is an expected failure.
 Padding always would close that, but every log would then be as large as its uncompressed writes.
+
+## Two experiments, on 3 January 2027
+
+- **Padding always** did not make the expected failure pass, in three runs of three. That test takes the room away after the writes, and a padded log then fills the disks itself. Padding helps only where Tern's own writes fill them.
+- **Blocks of 1 MiB** in sorted files made it pass, three times of three, so a recovery that lacks room could write those. That was not built. It helps only where the rows that share a value are neighbours
+  by key, as they are in that test, and every read of one row would decode such a block.
