@@ -122,7 +122,8 @@ Calls that several changes share were not attacked. Neither the simulation's tes
 **Cause.** One number did two jobs: how long a request may be on its way, and how long it may land after its sender's last word. Whatever made the first long, a large write or a few stalls, made a cancelled call wait.
 
 **Fix.** An attempt of over 1.875 s also lapses after 1.75 s, unless its sender confirms it (`late/lapse.go`). The sender notes the new lapse before it sends a confirmation, sends none once the attempt is given up, and waits the last one out.
-A request that comes late waits at its node for a confirmation. So it gets through a thin link that it fills itself, and the node remembers nothing for requests that have not come.
+A request that comes late waits at its node for a confirmation, so it gets through a thin link that it fills itself. It waits a second at most, since it holds room.
+At first it waited as long as it said it was late, which a hostile client could have abused (`late.TestBugARequestThatIsNeverConfirmedHoldsItsRoomForLong`).
 A lapse only refuses more: attempts run out and are called off as before. A node that does not say that it checks lapses is waited out in full.
 
 **What is left.** The lapse grows if two small calls in a row, not overlapping, each take over 0.75 s. For a link whose round trip takes over 2 s, no fix is possible without a weaker promise.

@@ -30,7 +30,8 @@ type Guard struct {
 	mu        sync.Mutex // Guards the fields below.
 	calledOff map[Name]struct{}
 	swept     time.Duration
-	renewed   map[Name]renewal // Of each request that is being followed.
+	renewed   map[Name]renewal       // Of each request that is being followed.
+	early     map[Name]time.Duration // The latest Lapses of each that was confirmed before it came.
 }
 
 // renewal has the latest Stop, Wanted and Lapses.
@@ -39,6 +40,7 @@ type renewal struct{ stop, wanted, lapses time.Duration }
 // NewGuard answers Ask, CallOff, Renew and Confirm. It asks runs whether a gateway's incarnation still holds its lease.
 func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
 	g := &Guard{life: rand.Uint64() | 1, began: time.Now(), runs: runs, calledOff: map[Name]struct{}{}, renewed: map[Name]renewal{}}
+	g.early = map[Name]time.Duration{}
 	Ask.Handle(calls, func(context.Context, *rpc.None) (*Reading, error) { return new(g.Read()), nil })
 	CallOff.Handle(calls, func(_ context.Context, t *Terms) (*rpc.None, error) {
 		if t.Life != g.life {
@@ -79,10 +81,7 @@ func (g *Guard) callOff(names []Name, room int) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Since(g.began)
-	if now-g.swept >= sweepEvery {
-		g.swept = now
-		maps.DeleteFunc(g.calledOff, func(n Name, _ struct{}) bool { return n.Until <= now })
-	}
+	g.sweep(now)
 	for _, n := range names {
 		if _, known := g.calledOff[n]; known || n.Until <= now {
 			continue
@@ -92,6 +91,15 @@ func (g *Guard) callOff(names []Name, room int) error {
 		g.calledOff[n] = struct{}{}
 	}
 	return nil
+}
+
+// sweep needs g.mu.
+func (g *Guard) sweep(now time.Duration) {
+	if now-g.swept >= sweepEvery {
+		g.swept = now
+		maps.DeleteFunc(g.calledOff, func(n Name, _ struct{}) bool { return n.Until <= now })
+		maps.DeleteFunc(g.early, func(_ Name, lapses time.Duration) bool { return lapses <= now })
+	}
 }
 
 // Check refuses an attempt that may no longer be applied to tablets whose latest arrival is given.

@@ -12,7 +12,7 @@ import (
 	"github.com/terntables/tern/internal/rpc"
 )
 
-// Confirm is answered by any node whose Reading says so. If the request with the same Name is under way, it does not lapse before Lapses.
+// Confirm is answered by any node whose Reading says so. The request with the same Name then does not lapse before Lapses.
 const Confirm = rpc.Method[Terms, Reading]("confirm-terms")
 
 const (
@@ -22,9 +22,11 @@ const (
 	unconfirmedExtra = window / 8
 	// confirmEvery is the pause before each confirmation. Nearly all calls end before the first.
 	confirmEvery = window / 4
-	// A request that comes with less than lapseMargin left waits for a confirmation: for confirmPatience, or as long as it is late.
-	lapseMargin, confirmPatience = window / 2, 2 * window
+	// A request that comes with less than lapseMargin left waits for a confirmation, but not long: it holds room that others need.
+	lapseMargin, confirmPatience = window / 2, window
 	confirmPoll                  = 10 * time.Millisecond
+	// maxEarly bounds the confirmations that are kept for requests which have yet to come. Beyond it, those must wait for their next.
+	maxEarly, earlyLife = 1 << 12, time.Minute
 )
 
 // trips has the times that the last two small calls to a node took. Calls that overlap count as one, since one stall holds up them all.
@@ -98,9 +100,17 @@ func (a *Attempt) giveUp() time.Time {
 func (g *Guard) confirm(t *Terms) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if r, followed := g.renewed[t.Name]; followed && t.Life == g.life {
+	if t.Life != g.life {
+		return
+	}
+	if r, followed := g.renewed[t.Name]; followed {
 		r.lapses = max(r.lapses, t.Lapses)
 		g.renewed[t.Name] = r
+		return
+	}
+	g.sweep(g.Elapsed())
+	if was, known := g.early[t.Name]; known || len(g.early) < maxEarly {
+		g.early[t.Name] = max(was, min(t.Lapses, g.Elapsed()+earlyLife))
 	}
 }
 
@@ -110,8 +120,7 @@ func (g *Guard) Receive(ctx context.Context, t *Terms) (end func(), _ error) {
 		return func() {}, g.Admit(t)
 	}
 	end = g.Follow(t)
-	came := g.Elapsed()
-	for limit := min(t.Name.Until, came+max(confirmPatience, came-max(t.Lapses, 0))); g.Elapsed() < limit && g.awaitsSender(t); {
+	for limit := min(t.Name.Until, g.Elapsed()+confirmPatience); g.Elapsed() < limit && g.awaitsSender(t); {
 		if backoff.Sleep(ctx, confirmPoll) != nil {
 			break
 		}

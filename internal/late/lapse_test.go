@@ -61,7 +61,7 @@ func TestARequestThatComesLateWaitsToBeConfirmed(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			g := newGuard()
 			a, end := longAttempt(t, new(Sender), g, func() time.Duration { return delay })
-			time.Sleep(8 * time.Second)
+			time.Sleep(12 * time.Second) // Two slow confirmations have shown what the link is like.
 			received, err := g.Receive(t.Context(), &a.Terms)
 			testkit.Check(t, err)
 			for range 40 {
@@ -100,5 +100,25 @@ func TestAnAttemptAtAnOlderNodeIsWaitedOutInFull(t *testing.T) {
 		if a.Outlast(t.Context(), errs.New(errs.Unknown, "reset"), unheard); !a.RanOut() {
 			t.Error("it has not run out")
 		}
+	})
+}
+
+// B123. A request holds room while it waits, and any client may make up its terms.
+func TestBugARequestThatIsNeverConfirmedHoldsItsRoomForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGuard()
+		time.Sleep(time.Hour)
+		for i := range uint64(2 * maxEarly) {
+			g.confirm(&Terms{Life: g.life, Name: Name{ID: i}, Lapses: 24 * time.Hour})
+		}
+		testkit.Equal(t, "confirmations that are kept", len(g.early), maxEarly)
+		began := time.Now()
+		_, err := g.Receive(t.Context(), &Terms{Life: g.life, Name: Name{Until: 24 * time.Hour}, Lapses: 1})
+		if !Overdue(err) || time.Since(began) > time.Second {
+			t.Errorf("after %v it got %v", time.Since(began), err)
+		}
+		time.Sleep(earlyLife)
+		g.confirm(&Terms{Life: g.life})
+		testkit.Equal(t, "confirmations that are kept later", len(g.early), 1)
 	})
 }

@@ -107,7 +107,8 @@ func (g *Guard) Follow(t *Terms) (end func()) {
 	if _, followed := g.renewed[t.Name]; followed {
 		return func() {}
 	}
-	g.renewed[t.Name] = renewal{}
+	g.renewed[t.Name] = renewal{lapses: g.early[t.Name]}
+	delete(g.early, t.Name)
 	return func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
