@@ -99,10 +99,16 @@ Step `bugs` also hid skipped subtests, and now prints them.
 | `strace` | `race`, which installs it |
 | Linux, or `/proc` | `test` and `bugs` |
 | root, the right to mount, or `/dev/shm` beside a disk | `test` and `bugs`, on a machine that has them. Elsewhere they still skip |
-| a change or a drop cut short at the right moment | `bugs`. Neither skipped when tried |
-| the limit on patterns, etcd's format of leases, a fuzzer's filter that compiles | `test`. None skipped when tried |
 | a run without `-short` | `accidents` |
 | a run without the detector | `test` |
+
+Six tests skipped if they missed their case or their setup. Now they fail. One had begun to skip in every run tried: of 1,500 drops that were interrupted within 1.5 ms, none had begun.
+
+- `TestBugDescribedRuleIsNotInForce` and `TestBugDroppedTableStillServes` hold the master when etcd has taken the table's record, and strike then. They still try random moments too, which for a drop now count from that record.
+  The second could not fail, since it read with the client that had dropped the table and so forgotten its tablets. It now reads with another. Both fail if a description does not wait for the change.
+- `TestBugServersOfAnEarlierVersionApplyWritesThatWereGivenUp` starts the old cluster outside its expected failure, which would hide that it did not start.
+- `TestBugPatternSizeOverflow` sizes its pattern by the limit. `TestBugALeaseHasNoChecksum` fails if it does not find the lease in etcd's file.
+- `FuzzCallsAreChargedForWhatTheyHold` fails if the filter of a seed does not compile.
 
 ## Review of running every scenario
 

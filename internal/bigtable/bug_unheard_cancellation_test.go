@@ -162,20 +162,37 @@ func TestBugServersOfAnEarlierVersionApplyWritesThatWereGivenUp(t *testing.T) {
 	program := os.Getenv("TERN_OLD_BINARY")
 	if program == "" {
 		t.Skip("set TERN_OLD_BINARY to an earlier build of tern")
-	} else if testkit.KnownBug(t, 40) {
+	}
+	// It is started outside the expected failure, which would hide that it did not start.
+	seed := os.Getenv(oldSeedVariable)
+	if seed == "" {
+		seed = startOldCluster(t, program)
+		t.Setenv(oldSeedVariable, seed)
+	}
+	if testkit.KnownBug(t, 40) {
 		return
 	}
+	writesGivenUpOnTheirWay(t, []string{seed})
+}
+
+// oldSeedVariable passes the cluster's address to the process in which testkit.KnownBug runs the test.
+const oldSeedVariable = "TERN_TEST_OLD_SEED"
+
+func startOldCluster(t *testing.T, program string) (seed string) {
+	var complaints strings.Builder
 	up := exec.Command(program, "up", "--dir", t.TempDir(), "--port", "0", "--servers", "1")
+	up.Stderr = &complaints
 	lines := bufio.NewScanner(must(up.StdoutPipe())(t))
 	testkit.Check(t, up.Start())
 	t.Cleanup(func() { _ = up.Process.Signal(os.Interrupt); _ = up.Wait() })
 	for lines.Scan() {
 		if _, seed, found := strings.Cut(lines.Text(), `tern.Connect(ctx, "`); found {
-			writesGivenUpOnTheirWay(t, []string{strings.TrimSuffix(seed, `")`)})
-			return
+			return strings.TrimSuffix(seed, `")`)
 		}
 	}
-	t.Skip("the earlier version did not start")
+	err := up.Wait()
+	t.Fatalf("the earlier version did not start (%v): %s", err, complaints.String())
+	return ""
 }
 
 func writesGivenUpOnTheirWay(t *testing.T, seeds []string) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/kv/memkv"
 	"github.com/terntables/tern/internal/master"
 	"github.com/terntables/tern/internal/registry"
@@ -36,6 +37,22 @@ type Options struct {
 	BufferBytes, LogBytes, CacheBytes int64
 	PackBytes                         int64
 	CollectEvery, LostAfter           time.Duration
+
+	// AfterTxn, if not nil, is called when etcd has applied a transaction, and before its caller learns so.
+	AfterTxn func(ctx context.Context, ops []kv.Op)
+}
+
+type hookedKV struct {
+	kv.Store
+	afterTxn func(context.Context, []kv.Op)
+}
+
+func (s hookedKV) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.Op) (kv.Revision, error) {
+	revision, err := s.Store.Txn(ctx, conditions, ops...)
+	if revision != 0 {
+		s.afterTxn(ctx, ops)
+	}
+	return revision, err
 }
 
 // Cluster is stopped when its test ends. Its methods are for one goroutine at a time.
@@ -63,6 +80,9 @@ type Node struct {
 func Start(t testing.TB, o Options) *Cluster {
 	etcd := memkv.New()
 	c := &Cluster{Etcd: etcd, Registry: registry.New(etcd), t: t, options: o}
+	if o.AfterTxn != nil {
+		c.Registry = registry.New(hookedKV{etcd, o.AfterTxn})
+	}
 	c.Stores = storetest.Start(t, c.Registry, rpc.TCP{}, cmp.Or(o.Stores, 3))
 	t.Cleanup(func() {
 		for _, n := range slices.Concat(c.Masters, c.Servers) {

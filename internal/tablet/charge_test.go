@@ -133,17 +133,22 @@ func swelling(script *string, depth int) filter.Tree {
 func FuzzCallsAreChargedForWhatTheyHold(f *testing.F) {
 	const file, memtable, packed, files = 0, 1, 2, 3
 	const read, predicate, modify = 0, 1, 2
-	for place := range uint8(4) {
-		f.Add(uint8(23), uint8(0), place, uint8(read), true, "") // One large cell.
+	scripts := map[string]bool{} // Of the seeds.
+	seed := func(sizeBits, countBits, place, call uint8, noisy bool, script string) {
+		scripts[script] = true
+		f.Add(sizeBits, countBits, place, call, noisy, script)
 	}
-	f.Add(uint8(21), uint8(2), uint8(files), uint8(read), false, "f")
-	f.Add(uint8(16), uint8(8), uint8(file), uint8(read), true, "c0ee")        // A wide row, held whole.
-	f.Add(uint8(0), uint8(17), uint8(packed), uint8(predicate), true, "cee")  // So, with tiny cells.
-	f.Add(uint8(12), uint8(0), uint8(memtable), uint8(read), true, "adadbf0") // Copies.
-	f.Add(uint8(0), uint8(0), uint8(memtable), uint8(read), true, "adadadbbbeeee")
-	f.Add(uint8(0), uint8(0), uint8(memtable), uint8(read), true, "i")
-	f.Add(uint8(0), uint8(0), uint8(memtable), uint8(read), true, "j")
-	f.Add(uint8(20), uint8(4), uint8(file), uint8(modify), true, "")
+	for place := range uint8(4) {
+		seed(23, 0, place, read, true, "") // One large cell.
+	}
+	seed(21, 2, files, read, false, "f")
+	seed(16, 8, file, read, true, "c0ee")        // A wide row, held whole.
+	seed(0, 17, packed, predicate, true, "cee")  // So, with tiny cells.
+	seed(12, 0, memtable, read, true, "adadbf0") // Copies.
+	seed(0, 0, memtable, read, true, "adadadbbbeeee")
+	seed(0, 0, memtable, read, true, "i")
+	seed(0, 0, memtable, read, true, "j")
+	seed(20, 4, file, modify, true, "")
 
 	f.Fuzz(func(t *testing.T, sizeBits, countBits, place, call uint8, noisy bool, script string) {
 		size := 1 << (sizeBits % 24)
@@ -178,6 +183,7 @@ func FuzzCallsAreChargedForWhatTheyHold(f *testing.F) {
 			}
 		}
 		request := &wire.ReadRequest{Ranges: keys.Set{keys.Single([]byte("row"))}}
+		seeded := scripts[script]
 		if script != "" {
 			request.Filter = new(swelling(&script, 8))
 		}
@@ -189,8 +195,10 @@ func FuzzCallsAreChargedForWhatTheyHold(f *testing.F) {
 		ctx, cancel := context.WithTimeout(charge.To(t.Context(), account), 3*time.Second) // Patterns can be slow.
 		defer cancel()
 		program, err := filter.Compile(ctx, request.Filter)
-		if err != nil {
-			t.Skip(err)
+		if err != nil && seeded {
+			t.Fatal("the filter of a seed does not compile:", err)
+		} else if err != nil { // The fuzzer makes some that are beyond the limits.
+			return
 		}
 		cells := meteredCursor{v.Scan(ctx, request.Ranges, ScanOptions{Once: true}), m}
 		defer cells.Close()

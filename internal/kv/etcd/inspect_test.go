@@ -101,7 +101,7 @@ func TestBugALeaseHasNoChecksum(t *testing.T) {
 	sound, err := os.ReadFile(db)
 	must(t, err)
 	if !bytes.Contains(sound, record(5)) {
-		t.Skip("etcd stores leases in another way")
+		t.Fatal("etcd stores leases in another way: see that inspect still finds damage to them, and mend this test")
 	}
 	must(t, os.WriteFile(db, bytes.ReplaceAll(sound, record(5), record(5|64)), 0o600))
 	if inspect(config.Dir) == nil {
