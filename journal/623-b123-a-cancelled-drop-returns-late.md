@@ -126,7 +126,7 @@ A request that comes late waits at its node for a confirmation, so it gets throu
 At first it waited as long as it said it was late, which a hostile client could have abused (`late.TestBugARequestThatIsNeverConfirmedHoldsItsRoomForLong`).
 A lapse only refuses more: attempts run out and are called off as before. A node that does not say that it checks lapses is waited out in full.
 
-**What is left.** The lapse grows if two small calls in a row, not overlapping, each take over 0.75 s. For a link whose round trip takes over 2 s, no fix is possible without a weaker promise.
+**What is left.** The lapse passes 2 s if two small calls in a row, not overlapping, each take over 0.75 s. For a link whose round trip takes over 2 s, no fix is possible without a weaker promise.
 A node applies a write because of some last message from its sender, who may be cancelled just after sending it. If the node is silent from then on, the sender cannot know whether that message is still on its way.
 It can bound the landing only by a time that the message names, which must allow for the round trip, or no write ever lands. Between 0.75 and 2 s, confirmations that overlap would shorten the wait. They were not built, since each needs a connection.
 A drop's limit still doubles if its renewals keep coming late.

@@ -43,9 +43,9 @@ func (t *trips) note(began time.Time) {
 	}
 }
 
-// lapse is long enough for each confirmation to arrive before the last has lapsed.
+// lapse is long enough for each confirmation to arrive before the last has lapsed, with confirmEvery to spare.
 func (t *trips) lapse() time.Duration {
-	return max(shortLapse, 2*min(t.before, t.last)+confirmEvery)
+	return max(shortLapse, 2*(min(t.before, t.last)+confirmEvery))
 }
 
 // KeepConfirming keeps the attempt from lapsing, if it can, until ctx ends, end is called or it is given up.
