@@ -55,7 +55,7 @@ whose note it had lost, as it does if that could not be written: `TestBugAMember
 A sixth reviewer saw that test fail without the change, and pass five times under the race detector. The kills and pauses of [B114](614-b114-old-masters-used-a-term-again.md)'s review stopped no cluster for good.
 The question is not repeated: what the others do not answer within that second is not learned.
 
-**Still open:** `withhold` needs connections in both directions, where Raft needs one. With the third member down, two of which only one can call the other elect nobody: `TestBugTwoMembersWithAOneWayLinkHaveNoQuorum`,
+**Left open then,** and [since fixed](#a-link-that-works-in-one-direction): `withhold` needs connections in both directions, where Raft needs one. With the third member down, two of which only one can call the other elect nobody: `TestBugTwoMembersWithAOneWayLinkHaveNoQuorum`,
 an expected failure, which passed three times of three without `withhold`. By the same rule, a master that can call out but cannot be called counts as down. The comparison of claims (B114) now needs both directions too. `withhold` stays, since the old bug lost a write.
 The caller could send what it knows instead of being asked. etcd's requests have no room for that, so it would need a call of its own; that was not tried.
 
@@ -63,3 +63,16 @@ With each request between peers delayed by 0.4 s, the leader killed and all stre
 
 Power cuts were tried with three members on ext4 images, each replaced by a copy of its device taken while it was mounted. In 90 cuts of one to three members, no `runs` file and no key was lost, and no member stopped or was stuck.
 In 198 more, the members could still commit an election after their copies were taken. That makes old folders: the third member was stuck 14 times, said so, and rejoined when restarted.
+
+## A link that works in one direction
+
+The cause was that a member could put its questions, about runs and claims, only over a connection of its own. Now each member also keeps a long poll open to every other (`kv/etcd/callbacks.go`).
+A question whose direct call fails, or takes more than 0.3 s, is also left for that poll, and the answer comes in another request. The checks themselves are unchanged.
+
+To send what it knows unasked would not do: a member that hung could take an answer from before a copy replaced it. Here each answer is made after its question, and only by the latest run that the asker knows.
+
+`TestBugTwoMembersWithAOneWayLinkHaveNoQuorum` was an expected failure. It now also has calls that hang, and a restart after which claims must be compared. All three cases fail without the polls.
+`TestBugAnOriginalThatCannotCallOutSharesItsVote` passes as before. The tests of B114 that delay or refuse comparisons now block the polls too, or a comparison would go round their proxy.
+
+Cost: the path `/tern/callback` at the peer port, and one request every 3 s from each master to each other, or two a second to one that is down or of an earlier version.
+Both members must be of this version. etcd itself still sends a snapshot only over the leader's own connection.

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -22,7 +21,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/certs"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/parallel"
 )
@@ -192,7 +190,7 @@ func commitClaim(ctx context.Context, server *etcdserver.EtcdServer, store kv.St
 }
 
 // refuseForked answers a request of Raft, and returns true, if its sender may have forked from this member.
-// It asks each run until that has answered once. One that cannot be called back gets no stream anyway: see runs.withhold.
+// It asks each run until that has answered once. One that cannot be asked gets no stream anyway: see ports.withhold.
 func (p *ports) refuseForked(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer) bool {
 	sender, run := senderOf(request, server)
 	if sender == nil {
@@ -260,13 +258,12 @@ func (p *ports) exchange(ctx context.Context, other *membership.Member, own past
 	claimed, _ := json.Marshal(p.forks.claim()) // Numbers and strings cannot fail.
 	summed, _ := json.Marshal(own)
 	query := url.Values{"claim": {string(claimed)}, "past": {string(summed)}}
-	response, err := certs.Get(ctx, p.certs.Node(), hostPort(other.PeerURLs[0]), claimPath+"?"+query.Encode())
-	if err != nil {
-		return theirs, err
+	answer, err := p.ask(ctx, other, claimPath+"?"+query.Encode())
+	if errors.Is(err, errNotServed) {
+		return theirs, nil
 	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusNotFound {
-		err = json.NewDecoder(io.LimitReader(response.Body, maxMembersBytes)).Decode(&theirs)
+	if err == nil {
+		err = json.Unmarshal(answer, &theirs)
 	}
 	return theirs, err
 }
@@ -370,13 +367,12 @@ func (p *ports) logsConflict(ctx context.Context, server *etcdserver.EtcdServer,
 	if err != nil {
 		return false, err
 	}
-	response, err := certs.Get(ctx, p.certs.Node(), hostPort(other.PeerURLs[0]), fmt.Sprint(entriesPath, "?from=", from))
+	answer, err := p.ask(ctx, other, fmt.Sprint(entriesPath, "?from=", from))
 	if err != nil {
 		return false, err
 	}
-	defer func() { _ = response.Body.Close() }()
 	var theirs []loggedEntry
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxMembersBytes)).Decode(&theirs); err != nil {
+	if err := json.Unmarshal(answer, &theirs); err != nil {
 		return false, err
 	}
 	select {

@@ -46,6 +46,9 @@ func trioWithALooseCable(t *testing.T, delay time.Duration) (_ *trio, cut func(b
 					r.Out.URL.Path = "/unknown"
 				}
 			}
+			if mended.Load() && delay != 0 && r.In.URL.Path == callbackPath { // No comparison may go round the proxy.
+				r.Out.URL.Path = "/unknown"
+			}
 			if id := cutOff.Load(); id == 0 || i != 2 && r.In.Header.Get("X-Server-From") != hexID(id) {
 				r.SetURL(&url.URL{Scheme: "http", Host: config.ListenPeer})
 			}

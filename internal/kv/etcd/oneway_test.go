@@ -16,12 +16,16 @@ import (
 	"github.com/terntables/tern/internal/testkit"
 )
 
-// B116: one member is down, and of the other two only one can open connections to the other. Raft needs no more, but withhold does.
+// B116: one member is down, and of the other two only one can open connections to the other. Raft needs no more, but withhold did.
 func TestBugTwoMembersWithAOneWayLinkHaveNoQuorum(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 116) {
-		return
-	}
+	t.Parallel()
+	t.Run("calls fail", func(t *testing.T) { loseTheLeaderAndOneDirection(t, false, false) })
+	t.Run("calls hang", func(t *testing.T) { loseTheLeaderAndOneDirection(t, true, false) })
+	t.Run("claims have yet to be compared", func(t *testing.T) { loseTheLeaderAndOneDirection(t, false, true) })
+}
+
+func loseTheLeaderAndOneDirection(t *testing.T, hang, restart bool) {
 	t.Parallel()
 	c := planTrio(t, nil)
 	var blocked atomic.Bool // Calls to the first member fail.
@@ -30,6 +34,8 @@ func TestBugTwoMembersWithAOneWayLinkHaveNoQuorum(t *testing.T) {
 		proxy := &httputil.ReverseProxy{FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
 			if i > 0 || !blocked.Load() {
 				r.SetURL(&url.URL{Scheme: "http", Host: config.ListenPeer})
+			} else if hang {
+				<-r.In.Context().Done()
 			}
 		}}
 		proxies[i] = httptest.NewServer(proxy)
@@ -43,6 +49,15 @@ func TestBugTwoMembersWithAOneWayLinkHaveNoQuorum(t *testing.T) {
 	c.stop(2)
 	for _, proxy := range proxies {
 		proxy.CloseClientConnections()
+	}
+	if restart {
+		c.stop(0)
+		var err error
+		starting, cancel := context.WithCancel(c.ctx)
+		t.Cleanup(cancel)
+		defer time.AfterFunc(15*time.Second, cancel).Stop()
+		c.members[0], err = StartMember(starting, c.configs[0])
+		must(t, err)
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, 15*time.Second)
 	defer cancel()

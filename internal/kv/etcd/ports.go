@@ -36,6 +36,8 @@ type ports struct {
 	client, peer net.Listener
 	runs         *runs
 	forks        forks
+	callbacks    callbacks
+	stopPolls    func()
 	releasePair  func() // Frees the certificate with which the member calls its peers.
 	// neverLeads closes the peer port to Raft's messages. The member then hears only from members whose
 	// ports are open, over connections that it makes itself, and two such members cannot elect each other.
@@ -63,7 +65,7 @@ func (c MemberConfig) listen(ctx context.Context) (*ports, error) {
 	if err != nil {
 		return nil, errors.Join(err, client.Close())
 	}
-	p := &ports{certs: c.Certs, peerHost: peerHost, client: client, peer: peer, runs: c.loadRuns(), releasePair: func() {}}
+	p := &ports{certs: c.Certs, peerHost: peerHost, client: client, peer: peer, runs: c.loadRuns(), releasePair: func() {}, stopPolls: func() {}}
 	p.neverLeads.Store(c.NeverLeads)
 	return p, nil
 }
@@ -79,7 +81,11 @@ func (p *ports) serve(e *embed.Etcd) {
 		p.serveHTTP(probes, probeHandler(e))
 		_, peer = requireCertificates(p.peer, p.certs.Node()) // Peers speak HTTP/1.
 	}
-	p.serveHTTP(timeoutListener{peer}, p.peerHandler(e))
+	handler := p.peerHandler(e)
+	p.serveHTTP(timeoutListener{peer}, handler)
+	var polling context.Context
+	polling, p.stopPolls = context.WithCancel(context.Background())
+	p.serving.Go(func() { p.pollOthers(polling, e.Server, handler) })
 
 	cfg := e.Config()
 	options := append([]grpc.ServerOption{
@@ -137,6 +143,10 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			serveEntry(w, r, e.Config().Dir)
 			return
 		}
+		if r.URL.Path == callbackPath {
+			p.callbacks.serve(w, r, e.Server)
+			return
+		}
 		if r.URL.Path == entriesPath {
 			p.forks.serveEntries(w, r, e.Server)
 			return
@@ -160,7 +170,7 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			return
 		}
 		if strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) {
-			if p.runs.withhold(w, r, e.Server, p.certs) {
+			if p.withhold(w, r, e.Server) {
 				return
 			}
 			defer cutOnRemoval(w, r, e.Server)()
@@ -221,6 +231,7 @@ func probeHandler(e *embed.Etcd) http.Handler {
 
 // close must follow the stop of etcd's server, which ends the watches and the streams to peers.
 func (p *ports) close() {
+	p.stopPolls()
 	_ = p.client.Close()
 	_ = p.peer.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)

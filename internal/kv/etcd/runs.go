@@ -94,7 +94,7 @@ func (r *runs) refuse(w http.ResponseWriter, request *http.Request, server *etcd
 		ctx, cancel := context.WithTimeout(request.Context(), peerTimeout)
 		defer cancel()
 		_, err := tellRun(ctx, folder, sender.PeerURLs[0], uint64(sender.ID), 0)
-		if errors.Is(err, errNoRuns) { // The member has gone back to an earlier version.
+		if errors.Is(err, errNotServed) { // The member has gone back to an earlier version.
 			return false
 		}
 		if err != nil { // It may have, and be starting.
@@ -112,15 +112,18 @@ func (r *runs) refuse(w http.ResponseWriter, request *http.Request, server *etcd
 
 // withhold answers a request for a stream, and returns true, unless the caller knows of no later run of this member.
 // One that can be called but cannot call out would otherwise never learn of such a run.
-func (r *runs) withhold(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer, folder *certs.Folder) bool {
+func (p *ports) withhold(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer) bool {
 	caller, _ := senderOf(request, server)
 	if caller == nil {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), peerTimeout)
 	defer cancel()
-	known, err := tellRun(ctx, folder, caller.PeerURLs[0], uint64(server.MemberID()), 0)
-	if errors.Is(err, errNoRuns) || err == nil && known <= r.own {
+	answer, err := p.ask(ctx, caller, fmt.Sprintf("%s%s/0", runPath, server.MemberID()))
+	if errors.Is(err, errNotServed) {
+		return false
+	}
+	if known, malformed := strconv.ParseUint(string(answer), 10, 64); err == nil && malformed == nil && known <= p.runs.own {
 		return false
 	}
 	http.Error(w, "a later run may have replaced this one", http.StatusServiceUnavailable)
@@ -140,7 +143,7 @@ func senderOf(request *http.Request, server *etcdserver.EtcdServer) (_ *membersh
 	return sender, run
 }
 
-var errNoRuns = errors.New("it is of a version that does not number its runs")
+var errNotServed = errors.New("it is of a version that does not answer this question")
 
 func tellRun(ctx context.Context, folder *certs.Folder, peerURL string, id, run uint64) (highest uint64, _ error) {
 	response, err := certs.Get(ctx, folder.Node(), hostPort(peerURL), fmt.Sprintf("%s%x/%d", runPath, id, run))
@@ -149,7 +152,7 @@ func tellRun(ctx context.Context, folder *certs.Folder, peerURL string, id, run 
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode == http.StatusNotFound {
-		return 0, errNoRuns
+		return 0, errNotServed
 	}
 	answer, err := io.ReadAll(io.LimitReader(response.Body, maxMembersBytes))
 	if err != nil {
@@ -175,7 +178,7 @@ func (c MemberConfig) tellOthers(ctx context.Context, patience time.Duration, me
 		mu.Lock()
 		defer mu.Unlock()
 		highest = max(highest, known)
-		if !p.IsLearner && (err == nil && known == run || errors.Is(err, errNoRuns)) {
+		if !p.IsLearner && (err == nil && known == run || errors.Is(err, errNotServed)) {
 			told++
 		}
 	})
