@@ -19,7 +19,7 @@ If it is then not ready within 3 s, it rejoins as before.
 
 With fewer than five voters, a change of members does not matter. A leader that has joined meanwhile has only a snapshot to send, so the member may ask another about its last entry, and starts etcd again if its announcement has crossed that snapshot. Until it has caught up it counts a majority of the old members, but none would help it: it is cut off from those that were removed, and all the rest have that write.
 
-It also still rejoins, and has no vote for about a second, if its folder is damaged, if its log conflicts with the leader's in more than eight uncommitted entries, or ends before every other member's last snapshot, if it has moved, if the members have changed while it was off and are five or more,
+At first it also still rejoined (but see [the last section](#far-behind-or-moved)), and had no vote for about a second, if its folder is damaged, if its log conflicts with the leader's in more than eight uncommitted entries, or ends before every other member's last snapshot, if it has moved, if the members have changed while it was off and are five or more,
 or if the leader runs an earlier version. A second failure in that second still needs `recover-master`, which now takes the data that is aside unless the new data is a voter's.
 
 `recover-master` removes the file `place`, so the folder is at home where it next starts. The original of such a copy has none of the members that join later, and they refuse its earlier run (B116).
@@ -29,7 +29,7 @@ A folder that has merely moved still rejoins. The runs alone might do for that, 
 
 `accidents.TestBugRestartedMasterHasGivenUpItsVote`, `TestBugRecoverMasterFailsOnAFolderThatWasCatchingUp` and `TestOnlyAnOldMasterGivesUpItsVote`.
 A sound master no longer reaches the state that the second is about, so `etcd.TestRecoveryTakesTheDataThatIsAside` makes it by hand.
-`accidents.TestBugMasterThatMissedAChangeOfMembersGivesUpItsVote` covers a change of members, and `etcd.TestBugARecoveredCopyGivesUpItsVote` a recovered copy. `TestBugMasterInANewPlaceGivesUpItsVote` is expected to fail, and shows what is left. Before changes of members were covered, in 8 runs of two minutes of random kills and pauses,
+`accidents.TestBugMasterThatMissedAChangeOfMembersGivesUpItsVote` covers a change of members, and `etcd.TestBugARecoveredCopyGivesUpItsVote` a recovered copy. Before changes of members were covered, in 8 runs of two minutes of random kills and pauses,
 3 of 192 returns to a quorum still gave up the vote.
 
 ## Cost
@@ -75,3 +75,19 @@ All members are now asked at once who leads, so that a frozen one of five does n
 
 A second review found nothing. Between two addresses that took connections and never answered, `askLeader` found the leader within 2 ms. With only such an address it gave up after 3 s.
 The power cuts in [B114](614-b114-old-masters-used-a-term-again.md)'s review ran with this change, with three masters and five, and with one of 08f3583 or 7b6468c. The masters always came back by themselves.
+
+## Far behind, or moved
+
+A member whose folder has moved now keeps its vote if a majority of all members says that it refuses the earlier runs ([B116](616-b116-a-copy-shared-a-hung-masters-vote.md)). That already had to do for an exact clone.
+Members of an earlier version refuse nobody, and count towards that majority only if the folder is where it began.
+
+A member that was far behind could not compare its last entry, since the others looked only after their last snapshot. They now look in all the files of their logs.
+One that is over 20,000 entries behind compares nothing. No leader has entries that reach back to its log, so a snapshot replaces all that it has. Nor can it win an election, since most members have a later write of the present term.
+
+Tests: `accidents.TestBugMasterInANewPlaceGivesUpItsVote`, which was an expected failure, and `etcd.TestBugAMemberThatIsFarBehindGivesUpItsVote`. `TestBugACopyOfAHungMemberSharesItsVote` passes as before.
+
+Cost: a member that is sent a snapshot may start etcd twice. To answer for an old entry, a member reads its log from that entry's file on. Not measured.
+
+**What is left.** One of five that has missed a change of members still rejoins: `etcd.TestBugOneOfFiveThatMissedAChangeGivesUpItsVote`, an expected failure. There a second member may lack the latest write and the change.
+If this folder is an old copy, those two and a removed member could elect a leader. To keep the vote when all four others are known to be up to date would be safe, and was not tried.
+A member with a damaged folder, or a log that lacks what it has acknowledged, must give up its vote. So must one whose leader is of 7b6468c or before, which does not say what it counts on, or whose folder is, since its runs have no numbers.

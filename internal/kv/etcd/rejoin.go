@@ -80,7 +80,7 @@ type startPlan struct {
 
 	othersRuns map[string]uint64 // If the others have a quorum: the highest that the others know of, by ID.
 
-	// These are for a member that keeps its vote, if the members have changed while it was off.
+	// These are for a member that keeps its vote, if the members have changed while it was off, or if it may be sent a snapshot.
 	gone       []uint64 // Those that were removed.
 	missedFrom uint64   // The first index that its log lacks.
 }
@@ -422,8 +422,9 @@ func (m *Member) stalled(ctx context.Context, how startPlan) bool {
 		if how.missedFrom == 0 {
 			return false
 		}
-		// It has missed a change of members. A leader that has joined since has only a snapshot to send.
-		sent = func() bool { return server.AppliedIndex() >= how.missedFrom }
+		// It is far behind, or has missed a change of members: a leader that has joined since has only a snapshot to send.
+		// etcd does not note the applied index of a snapshot.
+		sent = func() bool { return server.CommittedIndex() >= how.missedFrom }
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, applyWait)
 		defer cancel()

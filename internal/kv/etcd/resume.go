@@ -17,6 +17,7 @@ import (
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -32,14 +33,18 @@ import (
 //   - It takes their leader's term, and votes for that leader. So it casts no second vote in a term.
 //   - Its log has all that this leader counts on it for, and no more than the leader's.
 //   - Its last request that Raft would keep is in the leader's log too. Raft compares only terms, and old members may have used a term again.
-//   - Its folder is where it began. The original of a copy may only hang, and would wake with the same identity.
-//   - A majority refuses its earlier runs (runs.go), since a machine that was cloned whole has the same place.
+//     That is not needed if it is so far behind that every leader will replace its log with a snapshot.
+//   - A majority refuses its earlier runs (runs.go). The original of a copy may only hang, and would wake with the same identity.
+//     Members of an earlier version refuse nobody, and count only if its folder is where it began.
 
 // A member's peer port serves these. Earlier versions do not.
 const (
 	statusPath = "/tern/raft-status" // Its raftStatus.
 	entryPath  = "/tern/raft-entry/" // Followed by an index: the entrySum there, if the log still has it.
 )
+
+// snapshotOnlyAfter is more entries than any member keeps in memory, even just after its start.
+const snapshotOnlyAfter = 2 * etcdserver.DefaultSnapshotCount
 
 // entrySum tells an entry that has data from any other, since each request has a unique ID.
 func entrySum(e *raftpb.Entry) string {
@@ -57,12 +62,12 @@ func serveEntry(w http.ResponseWriter, r *http.Request, dir string) {
 		return
 	}
 	index, _ := strconv.ParseUint(strings.TrimPrefix(r.URL.Path, entryPath), 10, 64)
-	first, entries, err := readLog(datadir.ToWALDir(dir))
-	if err != nil || index <= first || index-first > uint64(len(entries)) {
+	entries, err := readLogAfter(datadir.ToWALDir(dir), max(index, 1)-1) // Also from before its last snapshot.
+	if err != nil || len(entries) == 0 || entries[0].GetIndex() != index {
 		http.NotFound(w, r)
 		return
 	}
-	_, _ = io.WriteString(w, entrySum(entries[index-first-1]))
+	_, _ = io.WriteString(w, entrySum(entries[0]))
 }
 
 // sharesHistory reports whether a member's log has the last of some entries that has data. It passes over a few entries
@@ -164,9 +169,11 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 	if c.mustRejoin || c.NeverLeads || !c.hasData() || c.hasAside() {
 		return plan, fmt.Errorf("the last start from %s did not succeed", c.Dir)
 	}
-	if began, err := os.ReadFile(c.placeFile()); err != nil || string(began) != c.Place {
+	began, err := os.ReadFile(c.placeFile())
+	if err != nil { // An earlier version wrote the folder, and the others take all of its runs for one.
 		return plan, fmt.Errorf("%s may be a copy of a folder that is still in use", c.Dir)
 	}
+	moved := string(began) != c.Place
 	if err := c.damage(); err != nil {
 		return plan, err
 	}
@@ -182,7 +189,7 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 		current = append(current, peer{ID: m.ID, PeerURLs: m.PeerURLs, IsLearner: m.IsLearner})
 	}
 	plan.run = c.nextRun(ctx, current)
-	if _, majority := c.tellOthers(ctx, peerTimeout, current, plan.run); !majority {
+	if _, majority := c.tellOthers(ctx, peerTimeout, current, plan.run, !moved); !majority {
 		return plan, errors.New("most members have not heard that this run replaces the earlier ones")
 	}
 	first, entries, err := readLog(datadir.ToWALDir(c.Dir))
@@ -208,7 +215,8 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 	shares := func(m *etcdserverpb.Member) bool { // A leader that has joined lately lacks the entry. Any log that matches its own will do.
 		return m != leader && status.Progress[hexID(m.ID)].Match >= last && !c.isSelf(m) && c.sharesHistory(ctx, m, entries, committed)
 	}
-	if !c.sharesHistory(ctx, leader, entries, committed) && !slices.ContainsFunc(members, shares) {
+	farBehind := last+snapshotOnlyAfter < status.Commit
+	if !farBehind && !c.sharesHistory(ctx, leader, entries, committed) && !slices.ContainsFunc(members, shares) {
 		return plan, fmt.Errorf("the last entry of the log in %s is not in the leader's", c.Dir)
 	}
 	var ahead error
@@ -223,8 +231,11 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 		return plan, err
 	}
 	plan.keepsVote = true
-	if changed {
+	if changed || last+etcdserver.DefaultSnapshotCatchUpEntries < status.Commit {
 		plan.gone, plan.missedFrom = c.goneFrom(members), last+1
+	}
+	if moved {
+		_ = atomicfile.Write(c.placeFile(), []byte(c.Place), 0o600) // If that fails, it has moved at its next return too.
 	}
 	return plan, discard(c.checkpointDir()) // The others' records are confirmed, so nothing may go back to it.
 }

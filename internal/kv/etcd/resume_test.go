@@ -10,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 // B68: a lone member is copied while the first of two others joins it. It later returns on that copy, by whose list it is a majority.
@@ -173,4 +176,42 @@ func (c *trio) whileTheFirstChecksItsFolder(do func()) {
 			panic(http.ErrAbortHandler)
 		}))
 	}()
+}
+
+// B68: the others had made a snapshot since the member's last entry, so it could not compare its log with theirs.
+func TestBugAMemberThatIsFarBehindGivesUpItsVote(t *testing.T) { // Not parallel: a process has only one raftStatus.
+	testkit.Slow(t)
+	for name, missed := range map[string]uint64{"by one snapshot": snapshotOnlyAfter / 2, "by more than they keep": snapshotOnlyAfter} {
+		t.Run(name, func(t *testing.T) {
+			c := planTrio(t, nil)
+			c.start(0, 1)
+			c.start(2) // The raftStatus is now this member's.
+			c.lead(2)
+			c.write(0, 1)
+			before := c.members[0].etcd.Server.MemberID()
+			c.stop(0)
+			must(t, c.members[2].padLogTo(c.ctx, c.members[2].etcd.Server.AppliedIndex()+missed+100))
+			c.configs[0].Rejoining = func(context.Context, kv.Store) error { c.lead(2); return nil }
+			c.start(0)
+			if c.members[0].etcd.Server.MemberID() != before {
+				t.Error("it has given up its vote, and rejoined")
+			}
+			c.stop(2)
+			c.write(0, 1)
+		})
+	}
+}
+
+// What is left of B68: one of five has missed a change of members.
+func TestBugOneOfFiveThatMissedAChangeGivesUpItsVote(t *testing.T) {
+	if testkit.KnownBug(t, 68) {
+		return
+	}
+	c := newTrio(t)
+	c.write(0, 1)
+	members, err := c.members[0].inProcess().(*Client).members(c.ctx)
+	must(t, err)
+	c.stop(0, 1, 2)
+	_, _, err = c.configs[0].voterAmong(append(members, &etcdserverpb.Member{ID: 4}, &etcdserverpb.Member{ID: 5}))
+	must(t, err)
 }

@@ -163,7 +163,8 @@ func tellRun(ctx context.Context, folder *certs.Folder, peerURL string, id, run 
 
 // tellOthers tells the other members of a run. It returns the
 // highest that any knows, and whether a majority of all members now refuses the earlier ones.
-func (c MemberConfig) tellOthers(ctx context.Context, patience time.Duration, members []peer, run uint64) (highest uint64, majority bool) {
+// With trustOld, members of an earlier version count towards that.
+func (c MemberConfig) tellOthers(ctx context.Context, patience time.Duration, members []peer, run uint64, trustOld bool) (highest uint64, majority bool) {
 	id, _ := storedID(c.Dir)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -178,7 +179,7 @@ func (c MemberConfig) tellOthers(ctx context.Context, patience time.Duration, me
 		mu.Lock()
 		defer mu.Unlock()
 		highest = max(highest, known)
-		if !p.IsLearner && (err == nil && known == run || errors.Is(err, errNotServed)) {
+		if !p.IsLearner && (err == nil && known == run || trustOld && errors.Is(err, errNotServed)) {
 			told++
 		}
 	})
@@ -212,7 +213,7 @@ func (c MemberConfig) askRuns(ctx context.Context, members []*etcdserverpb.Membe
 func (c MemberConfig) nextRun(ctx context.Context, members []peer) uint64 {
 	const spread = 1000 // Two copies of one disk are unlikely to take the same number, even if their clocks are behind.
 	own := c.loadRuns()
-	known, _ := c.tellOthers(ctx, dialTimeout, members, 0)
+	known, _ := c.tellOthers(ctx, dialTimeout, members, 0, false)
 	last := max(known, own.note(thisMember, 0), uint64(max(time.Now().UnixMicro(), 0)))
 	return own.note(thisMember, last+1+rand.Uint64N(spread))
 }
