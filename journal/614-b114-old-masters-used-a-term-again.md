@@ -137,14 +137,36 @@ Nor was a fork found in six runs in which one member missed the claims that reac
 The new tests passed five times on busy cores, and six times under the race detector. Without the limit, the rule of the later term, or the claim's index, a test failed in each case.
 
 etcd does not note the applied index of a snapshot. A member that got one after more than 5,000 entries refused writes with "too many requests" until the next entry came through another member.
-That held up two earlier runs of the trial, which wrote only through that member. It has nothing to do with claims. A node's calls go to the members in turn, so its next write should end that; this was not tried in a whole cluster.
+That held up two earlier runs of the trial, which wrote only through that member. It has nothing to do with claims. A node's calls go to the members in turn, so its next write should end that: see [below](#writes-after-a-snapshot).
+
+## Among members of an earlier version
+
+Members of an earlier version compare no sums or logs, and those before 08f3583 no claims either. They take the calls of a member that has forked.
+A first attempt had that member read their keys and ask to start again. It denied the committed key in 12 runs of 12, since etcd offers no way to hold back the calls that a member makes as it wakes.
+
+So it now holds back its answers to clients instead (`kv/etcd/agreement.go`). After each change of leader or term, freeze of 3 s, or new stream, it answers no read or write until most voters agree with it.
+One of this version agrees if their claims do. One that does not serve `/tern/claim` is asked for etcd's own hash of all keys, which every version serves, after the member has caught up.
+If most have another hash, it starts again. So it does after 15 s in which their hashes cannot be compared, as when a fork has skipped a compaction.
+If no member is known to be of an earlier version, one that has answered before and is now silent for 1 s counts as agreeing. Raft's streams can outlast the means to open a connection.
+
+Tests: `TestBugAMemberAnswersAcrossAForkFromAnEarlierVersion`, which asks through the client port, and `TestMembersOfAnEarlierVersionWithOneHistoryAgree` against false alarms.
+The first failed twice of twice if the member only started again, and held back no answer. Rolling upgrades of three masters from 54a231f and 7b6468c passed on real processes.
+
+Cost: after each such event, two calls to each other member before the next answer. Among members of an earlier version, each of those also hashes its database. Not measured.
+
+## Writes after a snapshot
+
+A member was cut off for 6,600 entries, and got a snapshot while nothing else was written. It answered reads, and refused three writes of three with "too many requests".
+A client with all three addresses then made six writes of six, and the member took the next one itself. So this lasts until any entry is committed through another member, or an election is held.
+A master keeps to its own member, but one that has missed 5,000 entries has lost its lease. The master that leads writes the time every second, and a member that is starting has the others commit a write as often.
+So a cluster can meet it for about a second, as an error that callers retry, and it has no number. That trial is not in the repository, and was not made with a whole cluster.
 
 ## What is left
 
-Members of an earlier version compare no sums or logs, and those before 08f3583 no claims either. `TestBugOldMembersOfAnEarlierVersionUseATermAgain` is an expected failure: its proxy answers each comparison as 7b6468c does.
+**The member that hung is of an earlier version.** It answers with no check, and nothing can make it start again. `TestBugOldMembersOfAnEarlierVersionUseATermAgain` stays an expected failure: it asks inside the member's process, past the new check.
+The others could only stop talking to it, and cannot tell when they should. In one history it hung with an uncommitted entry that they have too. In another its entry has the same index and term, and other data.
+Its database is the same in both, it serves no page that shows its log, and Raft's messages carry only indexes and terms. The first member is sound, and may be needed for the quorum. The second applies its entry and answers wrongly.
 
-One attempt failed. The member that had hung read the others' keys through their client port when they would not compare, refused them, and asked to start again.
-It denied the committed key in 12 runs of 12, in five of them before it had asked to start again. The others still take its calls, and etcd offers no way to hold back the calls that a member makes as it wakes.
-Real members of an earlier version also leave no such keys. The attempt was not kept. If the member that hangs is the one of an earlier version, nothing can make it start again.
+**Watches** are not held back. A member that has forked from members of an earlier version can send events between its waking and its next start.
 
-In all these cases, nodes that follow the new timeline do not use the member that hung, since it lacks the key that their calls require.
+In all these cases, nodes that follow the new timeline do not use the member that hung, unless it has taken the key that their calls require.

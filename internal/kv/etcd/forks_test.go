@@ -185,7 +185,64 @@ func TestBugOldMembersUseATermAgainAndClaimLater(t *testing.T) {
 	c.mustNotBeStuck(0, 1)
 }
 
-// What is left of B114: members of an earlier version compare nothing, and take the requests of one that has forked.
+// B114: members of an earlier version compare nothing, and take the requests of one that has forked. It must answer no client.
+func TestBugAMemberAnswersAcrossAForkFromAnEarlierVersion(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := useATermAgainAndClaimLater(t, notServed)
+	client, err := Dial([]string{c.configs[2].ListenClient}, nil)
+	must(t, err)
+	defer client.Close()
+	for stuck := false; !stuck; {
+		select {
+		case <-c.members[2].Stuck(): // It is asked once more, since it may be slow to stop.
+			stuck = true
+		case <-c.ctx.Done():
+			t.Fatal("it does not start again")
+		default:
+		}
+		if e, err := client.Get(c.ctx, "missed"); err == nil && e.Revision == 0 {
+			t.Fatal("the third member denies a key that the others have committed")
+		}
+	}
+	c.write(0, 1)
+	c.mustNotBeStuck(0, 1)
+}
+
+// Each member takes the others for an earlier version. Leaders change under writes, and after a compaction at the last revision.
+func TestMembersOfAnEarlierVersionWithOneHistoryAgree(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := restartTwoWithoutTheThird(t, false, notServed)
+	client, err := Dial([]string{c.configs[2].ListenClient}, nil)
+	must(t, err)
+	defer client.Close()
+	answerUnderEachLeader := func() {
+		for i := range c.members {
+			c.lead(i)
+			must(t, backoff.Until(c.ctx, func() error { _, err := client.Get(c.ctx, "missed"); return err }))
+		}
+	}
+	writing, stop := context.WithCancel(c.ctx)
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		for writing.Err() == nil {
+			_, _ = c.members[0].inProcess().Txn(writing, nil, kv.Op{Key: "k", Value: []byte("v")})
+		}
+	}()
+	defer func() { stop(); <-written }()
+	answerUnderEachLeader()
+	stop()
+	<-written
+	c.write(2, 1)
+	_, err = client.etcd().Compact(c.ctx, c.members[2].etcd.Server.KV().Rev())
+	must(t, err)
+	answerUnderEachLeader()
+	c.mustNotBeStuck(0, 1, 2)
+}
+
+// What is left of B114: the member that hung is itself of an earlier version, and so answers with no check, as this call in its process does.
 func TestBugOldMembersOfAnEarlierVersionUseATermAgain(t *testing.T) {
 	testkit.Slow(t)
 	if testkit.KnownBug(t, 114) {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/certs"
+	"github.com/terntables/tern/internal/wake"
 )
 
 // ports serves a member's two addresses with etcd's handlers. etcd is given no address of
@@ -36,6 +37,7 @@ type ports struct {
 	client, peer net.Listener
 	runs         *runs
 	forks        forks
+	agreement    agreement
 	callbacks    callbacks
 	stopPolls    func()
 	releasePair  func() // Frees the certificate with which the member calls its peers.
@@ -67,6 +69,7 @@ func (c MemberConfig) listen(ctx context.Context) (*ports, error) {
 	}
 	p := &ports{certs: c.Certs, peerHost: peerHost, client: client, peer: peer, runs: c.loadRuns(), releasePair: func() {}, stopPolls: func() {}}
 	p.neverLeads.Store(c.NeverLeads)
+	p.agreement.wanted = wake.NewSignal()
 	return p, nil
 }
 
@@ -173,6 +176,7 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			if p.withhold(w, r, e.Server) {
 				return
 			}
+			p.agreement.noteStream(r, e.Server)
 			defer cutOnRemoval(w, r, e.Server)()
 		}
 		if p.unconfirmed.Load() && strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) {
