@@ -11,7 +11,10 @@ import (
 	"time"
 
 	api "github.com/terntables/tern"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/local"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/testkit"
 )
 
@@ -109,27 +112,25 @@ func TestBugCutOffMasterRefusesASoundAdminToken(t *testing.T) {
 	soundTokenAtCutOffMaster(t, func(*rig) {})
 }
 
-// What is left of B90: tokens are to go on working while etcd is down. A master cannot tell that from being cut off from all.
+// B90: tokens are to go on working while etcd is down. The table server can judge them.
 func TestBugMasterWithNoLeaderRefusesASoundAdminToken(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 90) {
-		return
-	}
 	soundTokenAtCutOffMaster(t, func(r *rig) { r.kill("master-1") })
 }
 
 func soundTokenAtCutOffMaster(t *testing.T, also func(*rig)) {
 	r := newRig(t, local.Options{Secure: true, Servers: 1})
 	admin, first := r.token("sound", api.Grants{Admin: []string{"*"}}), r.node("master-1")
+	leaked := r.token("leaked", api.Grants{Admin: []string{"*"}})
 	linked, cut := context.WithCancel(r.ctx)
 	defer cut()
 	standby := local.Node{Name: "standby", HTTP: testkit.Addr(t)}
 	tern(t, "master", "--name", standby.Name, "--listen", testkit.Addr(t), "--http", standby.HTTP, "--pprof",
 		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
-	status := func(page string) int {
+	statusFor := func(token, page string) int {
 		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+standby.HTTP+page, nil)
 		r.must(err)
-		request.Header.Set("Authorization", "Bearer "+admin.Token)
+		request.Header.Set("Authorization", "Bearer "+token)
 		response, err := new(http.Transport{TLSClientConfig: admin.TLS, DisableKeepAlives: true}).RoundTrip(request)
 		if err != nil {
 			return 0
@@ -137,15 +138,26 @@ func soundTokenAtCutOffMaster(t *testing.T, also func(*rig)) {
 		_ = response.Body.Close()
 		return response.StatusCode
 	}
-	eventually(t, "the standby shows its metrics", func() bool { return status("/metrics") == http.StatusOK })
+	status := func(page string) int { return statusFor(admin.Token, page) }
+	eventually(t, "the standby shows its metrics", func() bool {
+		return status("/metrics") == http.StatusOK && statusFor(leaked.Token, "/metrics") == http.StatusOK
+	})
 	eventually(t, "the standby has started, and so knows the leader", func() bool { return status("/healthz") == http.StatusOK })
 
 	cut()
+	r.must(r.client.RevokeToken(r.ctx, "leaked"))
+	eventually(t, "the server has heard of the revocation", func() bool {
+		_, err := late.Ask.Call(r.ctx, r.poolOf(leaked), r.node("server-1").Addr, &rpc.None{})
+		return errs.Is(err, errs.Unauthenticated)
+	})
 	also(r)
 	time.Sleep(10 * time.Second) // Two leases.
 	for _, page := range []string{"/metrics", "/debug/pprof/"} {
 		if got := status(page); got != http.StatusOK {
 			t.Errorf("a sound token is answered with %d at %s", got, page)
 		}
+	}
+	if statusFor(leaked.Token, "/debug/pprof/") == http.StatusOK {
+		t.Error("a token that was revoked after the cut is shown the profiles")
 	}
 }

@@ -36,9 +36,20 @@ That a revoked `--monitor` token still sees the metrics of a cut-off master or s
 
 **Cost.** One call to the leader for each such request, after the wait for etcd. A refusal can take 2 s longer.
 
-**Still open.** With no leader in reach, the token still gets 503: `TestBugMasterWithNoLeaderRefusesASoundAdminToken`, an expected failure. A master that hears nobody cannot tell
-whether the others are down, or are up and have revoked the token. So it refuses a sound token and a revoked one alike, or neither.
-
 **Second review.** Nothing broke. With real processes, a master that had lost etcd showed its pages to a sound admin's token alone. It refused a visitor without a token, a false token, a reader's and a table admin's.
 It refused one that it had just served, 2 s after that was revoked, and one whose name had been given to a new token. With the leader paused it refused all. A sound token waited about 3 s for a page.
-The test with its wait for `/healthz` passed 3 times, and fails at both pages without the fix. The wait leaves out only a master that never learnt of a leader, which is the case that is still open.
+The test with its wait for `/healthz` passed 3 times, and fails at both pages without the fix. The wait leaves out only a master that never learnt of a leader, which is the case below.
+
+## A sound token while etcd is down
+
+**How it showed.** With no leader in reach, a sound admin's token still got 503, though tokens are to work while the masters are down.
+
+**Cause.** A master alone cannot tell whether the others are down, or are up and have revoked the token.
+
+**Fix.** The table servers can tell it. If etcd is up they know of a revocation, and if it is down their copies are what counts. So with no verdict from a leader, the master calls up to eight
+of the servers that it last knew of, with the visitor's token. It shows the page if one takes the token and none refuses it. The rights come from its own copy, since a token's rights never change.
+
+**Test.** `TestBugMasterWithNoLeaderRefusesASoundAdminToken` has lost its mark. It now also revokes a second token after the standby is cut off, and that one must be refused.
+
+**Cost.** Such a page can take 2 s longer. A master with TLS has one more watch on etcd. If the only servers that it reaches are cut off with it, it honours their old copies, as their own pages do.
+A master that reaches no other node, or has never reached etcd, still refuses the token: it has nobody to ask.

@@ -51,7 +51,7 @@ func (n *node) serveHTTP(ctx context.Context) error {
 func (n *node) mountConsole() {
 	own := client.New(n.newPool(), []string{n.addr}) // A client sets its pool's timeline, and only the follower may set the node's.
 	d := &deputies{node: n}
-	n.site.Vouch.Store(new(d.askLeader))
+	n.site.Vouch.Store(new(d.vouch))
 	n.atClose(func() { d.dismiss(func(string) bool { return true }) })
 	console.Mount(n.site, own, func(r *http.Request) (*client.Client, error) {
 		if n.certs == nil || pages.Token(r) == "" { // The site has let it in by its certificate.

@@ -68,7 +68,8 @@ type node struct {
 	stop     context.CancelCauseFunc // Ends the context of the role.
 
 	embedsEtcd atomic.Bool
-	follower   atomic.Pointer[registry.Follower] // Nil until the node has an etcd to ask.
+	follower   atomic.Pointer[registry.Follower]                // Nil until the node has an etcd to ask.
+	servers    atomic.Pointer[registry.Mirror[registry.Server]] // Of a master with TLS, once it has reached etcd.
 
 	cleanups []func()
 }
