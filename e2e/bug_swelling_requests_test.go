@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -51,11 +52,19 @@ func swellPeak(pid int) int64 {
 // swellWith makes one call from each of some callers. To spare the machine, it kills a node that has taken twice what it may.
 func swellWith(r *rig, n local.Node, callers, requestBytes int, call func(context.Context) error) {
 	r.Helper()
+	ctx, cancel := context.WithTimeout(r.ctx, 40*time.Second)
+	defer cancel()
+	_ = swellUntil(ctx, r, n, callers, requestBytes, call)
+}
+
+// swellUntil is swellWith for as long as ctx lasts. It returns the errors of the calls.
+func swellUntil(ctx context.Context, r *rig, n local.Node, callers, requestBytes int, call func(context.Context) error) error {
+	r.Helper()
 	calm := swellPeak(n.PID)
 	if calm == 0 {
 		r.Skip("this system does not tell a process's memory")
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, 40*time.Second)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var running sync.WaitGroup
 	results := make([]error, callers)
@@ -74,11 +83,12 @@ func swellWith(r *rig, n local.Node, callers, requestBytes int, call func(contex
 	}
 	cancel()
 	running.Wait()
-	r.Logf("the first call ended with: %.200v", results[0])
+	r.Logf("%s took %d MiB, and the first call ended with: %.200v", n.Name, peak>>20, results[0])
 	if peak > statedBytes {
 		r.Errorf("%d requests of %d bytes took %s from %d MiB to %d MiB%s; it may take %d MiB",
 			callers, requestBytes, n.Name, calm>>20, peak>>20, ending, statedBytes>>20)
 	}
+	return errors.Join(results...)
 }
 
 // The token has no right on any table.
@@ -283,20 +293,19 @@ func TestBugManyTablesWithLargeFamiliesSwellNodes(t *testing.T) {
 	}
 }
 
-// The master sends each server up to 64 MiB of rows at once, for every table that it is assigning.
+// The master holds the rows of every table that it is assigning, and sends them to all servers at once.
 func TestBugAssigningLargeRowsSwellsMaster(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 88) {
-		return
-	}
 	r := newRig(struct{ testing.TB }{t}, local.Options{Secure: true, Servers: 4, ServerArgs: []string{"--buffer-bytes=64MiB", "--cache-bytes=64MiB"}})
 	master, pool := r.node("master-1"), r.poolOf(r.token("team", api.Grants{Admin: []string{"*"}}))
 	request := wire.CreateTableRequest{Families: swellFamilies(), Cuts: swellCuts(2000)}
 	var tables atomic.Int64
-	swellWith(r, master, 4, len(codec.Marshal(&request)), func(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute) // Each must be made, however busy the machine.
+	defer cancel()
+	r.must(swellUntil(ctx, r, master, 4, len(codec.Marshal(&request)), func(ctx context.Context) error {
 		own := request
 		own.Name = fmt.Sprint("theirs-", tables.Add(1))
 		_, err := wire.CreateTable.Call(ctx, pool, master.Addr, &own)
 		return err
-	})
+	}))
 }

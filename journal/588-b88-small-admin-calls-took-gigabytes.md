@@ -9,7 +9,7 @@ The parent's name is copied into that of each table, and the families into each 
 ## Fix
 Each has a limit, which is checked first: 512 bytes for the name of an instance or a cluster, 256 MiB for a new table's families times its tablets, and 1,000 changes in a call. Making the rows in batches would not have been enough, since the master also reads them all to assign them.
 
-The rest is open: see below.
+The rest came later: see below.
 
 ## Test
 `TestBugListTablesSwellsParent`, `TestBugCreateTableSwellsMaster` and `TestBugManyFamiliesTakeQuadraticTime`.
@@ -29,9 +29,8 @@ and a master makes new rows 16 MiB at a time. `TestBugEachTabletHasItsOwnCopyOfL
 The second test had twenty tables, but passed at its rig's deadline before they were made, and at any other error too. It now has four, twice what showed the bug, and each must be made and read.
 With `GOMAXPROCS=32` on three cores it took 84 s. The server had 1,244 MiB after the first table and 1,266 after the last, and the master 1,040.
 
-**Still open.** The stored rows still have a copy each. So the limit stays.
-And a master holds the encoded rows of all its calls to servers: four such tables made at once on four servers took it to 2,948 MiB (`TestBugAssigningLargeRowsSwellsMaster`, an expected failure).
-A limit on those calls would let one server that hangs hold up every recovery. The cure is a row that names its families by version, which is a new stored format. That was not tried.
+The stored rows still have a copy each. So the limit stays.
+And a master holds the encoded rows of all its calls to servers: four such tables made at once on four servers took it to 2,948 MiB (`TestBugAssigningLargeRowsSwellsMaster`). See the last section.
 
 With their limits taken out, `TestBugListTablesSwellsParent` and `TestBugCreateTableSwellsMaster` reached 3,084 and 3,466 MiB.
 
@@ -50,7 +49,20 @@ An older master ignores the new field. `copy-in` sees that, and alters the table
 
 **Test.** `TestBugACopyThatHasSplitIsRefusedItsLargeRules` failed before. It now also checks the rules.
 
-**Cost.** One new field in the request. The master assigns such a table with its large rows, which is the part that is still open. A table that an older master has restored can still be refused its rules.
+**Cost.** One new field in the request. The master assigns such a table with its large rows. A table that an older master has restored can still be refused its rules.
 
 **Second review.** Nothing broke. The new client copied a table with six kinds of rule into real clusters of this version, of 08f3583 and of 7b6468c. Each copy had the rules, and the same cells as its source:
 at once, after some had expired, when copied in after that, after a compaction, and with the rules lifted. A copy without rules kept every cell. 54a231f was not tried. The test fails if the master ignores the new field.
+
+## Assigning large rows
+
+**Cause.** The master kept the contents of the rows that it assigns undecoded, to save memory. So each had its own copy of the families. It then encoded up to 64 MiB of them for each server, for all at once.
+
+**Fix.** Contents of over 8 KiB that are mostly families are decoded, and so share them. Calls of over 256 KiB take a share of 64 MiB, from before they are encoded until they have been sent.
+The wait for the answer, which may be a whole replay, holds none. Rows with no log to replay go 8 MiB to a call. A call carries only the definitions of its own rows' tables. No format or protocol has changed.
+
+**Test.** `TestBugAssigningLargeRowsSwellsMaster` has lost its mark, and the master took 598 MiB. It used to stop after 40 s, and could pass before a table had been assigned. Now all four must be made.
+`TestBugUnreadRowsEachHaveTheirOwnFamilies` is quick.
+
+**Cost.** A server that hangs while a large call is sent to it can delay other large calls until it is found silent, after 10 s. Small calls, and those for the catalog's tablets, never wait.
+The master encodes each row once more, to learn its size. That was not measured. It still holds the rows of all unserved tablets at once, less their large families: see B83.

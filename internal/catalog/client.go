@@ -60,7 +60,7 @@ type Skip struct {
 	Schema uint64
 	// Bodies says that of the other rows only the heads are wanted.
 	Bodies bool `cbor:",omitempty"`
-	// Decoding says that the caller only passes the rows' contents on. They are left tablet.Unread.
+	// Decoding says that the caller only passes the rows' contents on. They may be left tablet.Unread.
 	Decoding bool `cbor:"-"`
 	// Damage says that the caller does not wait for rows of which no copy is sound. It gets errs.Corrupt.
 	Damage bool `cbor:"-"`

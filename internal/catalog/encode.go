@@ -41,7 +41,10 @@ func decode(stored []byte, into any) error {
 	return nil
 }
 
-// decodeUnread is Decode, but the row's contents are tablet.Unread.
+// usualContentsBytes is more than a year of time windows takes.
+const usualContentsBytes = 8 << 10
+
+// decodeUnread is Decode, but the row's contents are tablet.Unread, unless they take less memory decoded.
 func decodeUnread(stored []byte) (Row, error) {
 	var v struct {
 		Row
@@ -49,5 +52,16 @@ func decodeUnread(stored []byte) (Row, error) {
 	}
 	err := decode(stored, &v)
 	v.Contents = tablet.Unread(v.Encoded)
+	if len(v.Encoded) > usualContentsBytes {
+		var decoded tablet.Contents
+		if codec.Unmarshal(v.Encoded, &decoded) == nil && mostlyFamilies(decoded, len(v.Encoded)) {
+			v.Contents = decoded
+		}
+	}
 	return v.Row, err
+}
+
+// mostlyFamilies reports whether contents are smaller decoded, when a table's rows share their families and the rest takes four times as much.
+func mostlyFamilies(c tablet.Contents, encodedBytes int) bool {
+	return 4*(len(codec.Marshal(c.Slices))+len(codec.Marshal(c.Drops))) < encodedBytes
 }

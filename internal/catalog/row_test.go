@@ -110,6 +110,25 @@ func TestUnreadContentsArePassedOnUnchanged(t *testing.T) {
 	}
 }
 
+// B88: a master holds the rows of all the tablets that it is assigning.
+func TestBugUnreadRowsEachHaveTheirOwnFamilies(t *testing.T) {
+	want := goldenRow
+	want.Contents.Families = nil
+	for i := range schema.MaxFamilies {
+		want.Contents.Families = append(want.Contents.Families, schema.Family{Name: string(rune('a' + i)), Type: make([]byte, 500)})
+	}
+	var rows [2]Row
+	for i := range rows {
+		var err error
+		if rows[i], err = decodeUnread(want.Encode()); err != nil || !bytes.Equal(rows[i].Encode(), want.Encode()) {
+			t.Fatalf("the row has changed: %v", err)
+		}
+	}
+	if a, b := rows[0].Contents.Families, rows[1].Contents.Families; len(a) == 0 || &a[0] != &b[0] {
+		t.Error("the rows do not share their families")
+	}
+}
+
 func TestARowWithAYearOfWindowsIsSmall(t *testing.T) {
 	for windows, limit := range map[int]int{60: 6 << 10, 70: 7 << 10} {
 		row := rowWithWindows(windows)

@@ -37,9 +37,19 @@ type rareKey struct{}
 // Rare returns a context for calls to nodes that the caller otherwise has no business with. They leave no new connection open.
 func Rare(ctx context.Context) context.Context { return context.WithValue(ctx, rareKey{}, true) }
 
+type sentKey struct{}
+
+// WhenSent returns a context whose calls run f once their request has been written, or has failed to be. They then hold no encoded copy of it.
+func WhenSent(ctx context.Context, f func()) context.Context {
+	return context.WithValue(ctx, sentKey{}, f)
+}
+
 // open sends a request. Its errors are refusals: a frame that was not written
 // whole is never acted on.
 func (p *Pool) open(ctx context.Context, addr, method string, request any) (*Call, error) {
+	if sent, ok := ctx.Value(sentKey{}).(func()); ok {
+		defer sent()
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, errs.New(errs.Unreachable, "not sent to %s: %w", addr, err)
 	}

@@ -14,11 +14,13 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/balance"
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/master/lead"
@@ -26,6 +28,7 @@ import (
 	"github.com/terntables/tern/internal/parallel"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/replay"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
 	"github.com/terntables/tern/internal/wake"
 	"github.com/terntables/tern/internal/wal"
@@ -55,6 +58,12 @@ const (
 	// These bound the rows in one call to a server. A plan may add as many bytes again.
 	maxOpen      = 4096
 	maxOpenBytes = 64 << 20
+	// maxSendingBytes bounds the calls of over smallOpenBytes that are being encoded or sent. A server that hangs
+	// holds its share until it is found silent. So small calls take none, and nor does the wait for an answer.
+	maxSendingBytes = 64 << 20
+	smallOpenBytes  = 256 << 10
+	// batchOpenBytes is maxOpenBytes for rows that may be sent in several calls.
+	batchOpenBytes = 8 << 20
 )
 
 // Assigner is safe for concurrent use.
@@ -68,11 +77,12 @@ type Assigner struct {
 	opening   atomic.Int64 // Heirs that are at work.
 	inTransit lead.Claims  // Tablets, by catalog key, that are being given to a server.
 	opened    [ids.Lanes]opened
+	sending   *semaphore.Weighted // Of maxSendingBytes.
 }
 
 // Start keeps every tablet with a server that is willing, for the rest of the term.
 func Start(term *lead.Term, servers *roster.Roster) *Assigner {
-	a := &Assigner{Term: term, roster: servers}
+	a := &Assigner{Term: term, roster: servers, sending: semaphore.NewWeighted(maxSendingBytes)}
 	for lane := range a.assignDue {
 		a.assignDue[lane] = wake.NewSignal()
 	}
@@ -257,7 +267,7 @@ func (a *Assigner) bequeath(log ids.Log, rows []catalog.Row, unserved int, commo
 	rows = a.opened[log.Lane].without(rows)
 	rows = slices.DeleteFunc(rows, func(row catalog.Row) bool { return !a.inTransit.Try(string(row.Key())) })
 	if log.Writer != 0 { // An heir gets all its rows in one call. The rest are found again.
-		n := fitting(rows)
+		n := fitting(rows, maxOpenBytes)
 		a.letGo(rows[n:])
 		rows = rows[:n]
 	}
@@ -317,8 +327,8 @@ func (a *Assigner) letGo(rows []catalog.Row) {
 }
 
 // fitting returns how many of the first rows one call can carry.
-func fitting(rows []catalog.Row) int {
-	return catalog.Fitting(rows, maxOpenBytes, func(row *catalog.Row) int { return len(row.Encode()) })
+func fitting(rows []catalog.Row, bytes int) int {
+	return catalog.Fitting(rows, bytes, func(row *catalog.Row) int { return len(row.Encode()) })
 }
 
 // deal returns up to most servers that get some of the rows, and which. Those that
@@ -377,12 +387,33 @@ func (a *Assigner) open(ctx context.Context, to *roster.Member, request control.
 	defer cancel()
 	for left := request.Rows; len(left) > 0; left = left[len(request.Rows):] {
 		if request.Plan == nil { // An heir goes through the log only once.
-			request.Rows = left[:fitting(left[:min(len(left), maxOpen)])]
+			request.Rows = left[:fitting(left[:min(len(left), maxOpen)], batchOpenBytes)]
 		}
-		if _, err := roster.Ask(ctx, a.roster, to.Incarnation, control.Open, request); err != nil {
+		if err := a.send(ctx, to, request); err != nil {
 			return err
 		}
 	}
 	_ = a.roster.Poll(to, 0) // The next placement should count these.
 	return nil
+}
+
+// send makes one call to open tablets, with the definitions of just their tables.
+func (a *Assigner) send(ctx context.Context, to *roster.Member, request control.OpenRequest) error {
+	bytes, needed := 0, map[ids.Table]bool{}
+	for i := range request.Rows {
+		bytes += len(request.Rows[i].Encode())
+		needed[request.Rows[i].Table] = true
+	}
+	request.Tables = slices.DeleteFunc(slices.Clone(request.Tables), func(table schema.Table) bool { return !needed[table.ID] })
+	if bytes > smallOpenBytes && !needed[ids.Catalog] {
+		share := int64(min(bytes, maxSendingBytes))
+		if err := a.sending.Acquire(ctx, share); err != nil {
+			return errs.New(errs.Unreachable, "not sent to %s: %w", to.Name, err)
+		}
+		release := sync.OnceFunc(func() { a.sending.Release(share) })
+		defer release()
+		ctx = rpc.WhenSent(ctx, release)
+	}
+	_, err := roster.Ask(ctx, a.roster, to.Incarnation, control.Open, request)
+	return err
 }
