@@ -29,7 +29,19 @@ Attacked with 64 readers of cells of 1 to 7 MiB, on three cores. Callers that ha
 Now they queue for that turn too (`TestCallersThatWaitToGrowTakeTheirTurnsOnTop`). In one run of 4 s before and one after, the slowest native read took 4.5 s and 1.3 s, and the gateway refused 16 reads of 201 and none of 343.
 Twelve scans of such cells through one gateway still met `ABORTED` four times, after which stock clients resume.
 
-**Still open.** A slow filter keeps the turn on top for as long as its caller waits: `TestBugASlowFilterKeepsOthersFromLargeRows` is an expected failure.
-A limit on the turn's length would also end honest reads from slow storage or by slow callers, so it was not tried.
-
 The two tests of the native port fail at b563722, with 3,347 and 3,458 MiB. With `GOMAXPROCS=32` on three cores, the tests of large cells now peak at 1,028 MiB, and 1,230 at the gateway.
+
+## Slow filters
+
+**How it showed.** A read whose filter needs hours kept the turn on top for as long as its caller waited, and nobody else could read a cell of 32 MiB.
+
+**Fix.** A read's filter may work for 20 s, and 1 s more for each 4 MiB that it is given. An answer ends at the first row after a second, so that is a limit for one row. Waits for storage and for the caller do not count.
+The work is sampled four times a second, so a process that is paused fails no read. The error is final, or the client would send the filter again.
+The limit holds even if nobody waits at the server, since a gateway holds room for the same read.
+
+**Test.** `TestBugASlowFilterKeepsOthersFromLargeRows` has lost its mark. `TestBugAReadsFilterWorksWithoutEnd` is quick, and `TestSlowStorageAndSlowCallersAreNotTheFiltersFault` tests the opposite.
+
+**Cost.** A filter that needs longer cannot be used, and on an overloaded server that can be a simple pattern on a row of over 100 MiB. A read with a filter has one more timer and context: not measured.
+
+**Still open.** The turn goes to whoever has waited longest when it ends, and a call waits only 0.8 s. So a caller with many slow reads nearly always gets it again: `TestBugManySlowFiltersKeepOthersFromLargeRows` is an expected failure.
+A cure needs turns by token, and a much shorter time for a filter while another token waits. That was not tried: without the first, the second would let honest filters on a busy server end each other for ever.

@@ -13,7 +13,6 @@ import (
 	"github.com/terntables/tern/internal/codec"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
-	"github.com/terntables/tern/internal/filter"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/lane"
@@ -173,10 +172,11 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 	if err := checkRead(request); err != nil {
 		return err
 	}
-	program, err := filter.Compile(ctx, request.Filter)
+	program, err := compileLimited(ctx, request.Filter, filterGrace)
 	if err != nil {
 		return err
 	}
+	defer program.stop()
 	first := request.Ranges[0].Start
 	if request.Reverse {
 		first = request.Ranges[len(request.Ranges)-1].End
@@ -191,7 +191,7 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 	cells := snapshot.Scan(s.files.Rationed(ctx), request.Ranges, options)
 	defer cells.Close()
 	scratch := peer.Buffer(answer.ScratchBytes)
-	return answer.Stream(cells, request, program, snapshot.Tablet, scratch, func(chunk *wire.Chunk) error {
+	return program.stream(cells, request, snapshot.Tablet, scratch, func(chunk *wire.Chunk) error {
 		if err := snapshot.Confirm(ctx); err != nil {
 			return err
 		}

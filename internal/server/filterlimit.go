@@ -1,0 +1,110 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/terntables/tern/internal/answer"
+	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/filter"
+	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/wire"
+)
+
+const (
+	// A read's filter may work for filterGrace, and the time that its cells take at slowestFilterBytesPerS. It
+	// holds room meanwhile that other reads need. An answer ends at the first row after a second, so this limits the work on one row.
+	filterGrace            = 20 * time.Second
+	slowestFilterBytesPerS = 4 << 20
+	// filterTick is how often the work is sampled. A pause of the whole process then counts as one tick.
+	filterTick = 250 * time.Millisecond
+)
+
+var errFilterTooSlow = errs.New(errs.Precondition, "the filter has worked on one row for too long, and holds memory that other reads need: make it simpler")
+
+// limitedFilter is the filter of a read, which has only so much time. Waits for storage and for the caller
+// do not count, since the error is final: the client would otherwise send the same filter again.
+type limitedFilter struct {
+	block.Cursor // The filter's input, once it has one.
+	program      *filter.Program
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+
+	working atomic.Bool
+	left    atomic.Int64 // A time.Duration.
+
+	mu    sync.Mutex // Guards timer.
+	timer *time.Timer
+}
+
+// compileLimited returns a filter that must be stopped. It is nil if the tree is, and then lets every cell through.
+func compileLimited(ctx context.Context, tree *filter.Tree, grace time.Duration) (_ *limitedFilter, err error) {
+	if tree == nil {
+		return nil, nil
+	}
+	f := new(limitedFilter)
+	f.ctx, f.cancel = context.WithCancelCause(ctx)
+	if f.program, err = filter.Compile(f.ctx, tree); err != nil {
+		f.cancel(nil)
+		return nil, err
+	}
+	f.left.Store(int64(grace))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.timer = time.AfterFunc(filterTick, f.tick)
+	return f, nil
+}
+
+func (f *limitedFilter) tick() {
+	if f.working.Load() && f.left.Add(-int64(filterTick)) < 0 {
+		f.cancel(errFilterTooSlow)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.ctx.Err() == nil {
+		f.timer.Reset(filterTick)
+	}
+}
+
+func (f *limitedFilter) stop() {
+	if f == nil {
+		return
+	}
+	f.cancel(nil)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.timer.Stop()
+}
+
+// Next implements block.Cursor.
+func (f *limitedFilter) Next() (block.Span, error) {
+	f.working.Store(false)
+	defer f.working.Store(true)
+	span, err := f.Cursor.Next()
+	if err == nil && span.To > span.From {
+		bytes := int64(span.Block.Size()) * int64(span.To-span.From) / int64(span.Block.Len())
+		f.left.Add(bytes * int64(time.Second) / slowestFilterBytesPerS)
+	}
+	return span, err
+}
+
+// stream is answer.Stream within the limit.
+func (f *limitedFilter) stream(cells block.Cursor, request *wire.ReadRequest, tablet keys.Range, scratch []byte, send func(*wire.Chunk) error) error {
+	if f == nil {
+		return answer.Stream(cells, request, nil, tablet, scratch, send)
+	}
+	f.Cursor = cells
+	err := answer.Stream(f, request, f.program, tablet, scratch, func(chunk *wire.Chunk) error {
+		f.working.Store(false)
+		defer f.working.Store(true)
+		return send(chunk)
+	})
+	if err != nil && errors.Is(context.Cause(f.ctx), errFilterTooSlow) {
+		return errFilterTooSlow
+	}
+	return err
+}
