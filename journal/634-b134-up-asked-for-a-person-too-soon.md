@@ -22,3 +22,11 @@ In the run that failed, the storage nodes also started just as the master did.
 ## Cost
 
 A real need is printed 2 s later. The cluster serves meanwhile.
+
+## Review
+
+The fix still went by one early answer in three cases, all likelier on a busy machine. If the first status took 2 s, it was the last. If a later one failed, the one before it was printed. If the first failed, a real need was not printed at all.
+`tern up` now asks again after an error, and counts the 2 s from the first answer to the start of the last request. It gives up after 10 s, where it did after 5.
+`cli.TestBugUpGoesByAnAnswerThatWasSlowOrFailed` failed before.
+
+With this change, `tern up` was run 41 times on three busy cores, with one or all of its storage nodes stopped for up to 3 s as they started. It never asked for a person. Which need the first failure printed is still not known.

@@ -88,7 +88,7 @@ func up(ctx context.Context, w io.Writer, o local.Options, demo bool) error {
 
 // showNeeds prints what `tern status` would ask of a person, such as the time after a night switched off.
 func showNeeds(ctx context.Context, w io.Writer, cluster *local.Cluster) {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	client, err := cluster.Connect(ctx)
 	if err != nil {
@@ -103,16 +103,22 @@ func showNeeds(ctx context.Context, w io.Writer, cluster *local.Cluster) {
 // settleTime is how long a need has to end by itself. The master may not yet have reached a node that has just started.
 const settleTime = 2 * time.Second
 
-// lastingNeeds asks until nothing needs a person, or settleTime is over. It returns the last answer.
+// lastingNeeds asks until nothing needs a person, or it has asked settleTime after the first answer, or ctx ends. It returns the last answer.
 func lastingNeeds(ctx context.Context, ask func(context.Context) (*tern.Status, error)) (needs []string) {
-	for began := time.Now(); ; {
-		status, err := ask(ctx)
-		if err != nil {
-			return needs // The cluster serves all the same.
+	var first time.Time
+	for {
+		settled := !first.IsZero() && time.Since(first) >= settleTime
+		if status, err := ask(ctx); err == nil {
+			needs = status.Needs
+			if len(needs) == 0 || settled {
+				return needs
+			}
+			if first.IsZero() {
+				first = time.Now()
+			}
 		}
-		needs = status.Needs
-		if len(needs) == 0 || time.Since(began) >= settleTime || backoff.Sleep(ctx, 100*time.Millisecond) != nil {
-			return needs
+		if backoff.Sleep(ctx, 100*time.Millisecond) != nil {
+			return needs // The cluster serves all the same.
 		}
 	}
 }
