@@ -62,3 +62,17 @@ So it mends only one order of events, and leaves the wrong timestamp. In return 
 **The argument, precisely.** Assume that a machine knows only its disk, its uptime and its wall clock, and that it takes writes after a night off with no person. In one history it boots a day ahead, stamps a cell,
 and a client then writes that column with the right time. In the other it has been off for a day, stamps a cell, and a client fills in yesterday's version. The requests, the disk and the clocks are the same in both.
 The client's cell should be the newest in the first, and must be accepted as the older in the second.
+
+## A clock that NTP is about to set
+
+**How it showed.** The argument assumes that the first write must be stamped at once, and that nothing ends the doubt. But the usual wrong leap is a hardware clock that is read at the boot, seconds before NTP sets it. Linux shows whether NTP has.
+
+**Fix.** While the time after an outage is not proven, a server whose kernel shows no NTP refuses writes with the server's time, with a retryable error, for the first minute of its uptime (`clock.Follower.Unchecked`).
+Once NTP has come, it also waits for a poll that agrees with its clock.
+
+**Test.** `sim.TestBugTimestampsFollowAClockThatNTPIsAboutToSet` fails without the fix, on one machine and on many. `sim.TestWritesWaitForNTPForAMinuteAtMost` is the opposite case. No real machine was rebooted.
+
+**Cost.** After a power cut such writes wait for NTP. Where there is none, or it does not tell the kernel, they wait until a minute after the boot, or on several machines for the 30 s of the proof. No format changes.
+
+**What is left.** A clock that is set later than that, or a leap while Tern runs. The two histories above are then the same for as long as the clock is wrong, which has no bound.
+So the only answer that is right in both is to refuse every such write after each night off, until a person comes.

@@ -74,15 +74,16 @@ func (rec *record) only(parts []part) *record {
 	return some
 }
 
-// timeDoubt is what is wrong with the cluster time, which is nearly always nothing. It keeps
-// a write from being acknowledged only to expire. It must be read before the write's timestamp is chosen.
+// timeDoubt is what is wrong with the cluster time, which is nearly always nothing. It keeps a write
+// from being acknowledged only to expire, or to hide later ones. It must be read before the write's timestamp is chosen.
 type timeDoubt struct {
 	watermark int64 // The GC watermark, if the machines' clocks say that it is in the future.
 	unknown   bool  // The server's time may be from before an outage or a leap.
+	unchecked bool  // It may be ahead, by a clock that NTP has yet to set.
 }
 
 func (l *Lane) timeDoubt() timeDoubt {
-	d := timeDoubt{unknown: l.Clock.Unknown()}
+	d := timeDoubt{unknown: l.Clock.Unknown(), unchecked: l.Clock.Unchecked()}
 	if l.Clock.Disputed() {
 		d.watermark = l.Env.Watermark()
 	}
@@ -93,6 +94,9 @@ func (l *Lane) timeDoubt() timeDoubt {
 func (d timeDoubt) check(families schema.Families, c *cell.Cell, stamped bool) error {
 	if d == (timeDoubt{}) || c.Kind != cell.Put && c.Kind != cell.Add {
 		return nil
+	}
+	if stamped && d.unchecked {
+		return errs.New(errs.Busy, "the machine has just booted, and NTP has not set its clock: writes with the server's time wait for up to a minute")
 	}
 	rule := families.Find(c.Family).Rule
 	if stamped && d.unknown && rule.CountsAge() {

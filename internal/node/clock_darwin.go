@@ -30,3 +30,5 @@ func (c kernelClock) Uptime() clock.Uptime {
 
 // Unset is false, since a Mac has a hardware clock.
 func (kernelClock) Unset() bool { return false }
+
+func (kernelClock) AwaitsNTP() bool { return false }

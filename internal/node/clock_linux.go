@@ -33,12 +33,14 @@ func (c kernelClock) Uptime() clock.Uptime {
 	return clock.Uptime{Boot: c.boot, Elapsed: time.Duration(elapsed.Nano())}
 }
 
-func (kernelClock) Unset() bool {
+func (kernelClock) AwaitsNTP() bool {
 	var state unix.Timex
-	if _, err := unix.Adjtimex(&state); err != nil || state.Status&unix.STA_UNSYNC == 0 {
-		return false
-	}
-	return lacksHardwareClock(os.DirFS("/sys"), time.Now())
+	_, err := unix.Adjtimex(&state)
+	return err == nil && state.Status&unix.STA_UNSYNC != 0
+}
+
+func (c kernelClock) Unset() bool {
+	return c.AwaitsNTP() && lacksHardwareClock(os.DirFS("/sys"), time.Now())
 }
 
 // lacksHardwareClock reports whether sysfs shows no hypervisor's clock, and no real-time clock that has about this time.

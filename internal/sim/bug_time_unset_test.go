@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/testkit"
 )
 
@@ -103,5 +104,52 @@ func TestBugClocksWithNoSourceDelayExpiryAfterAnOutage(t *testing.T) {
 		unsetClocks(v.nodes()...)
 		v.rebootAndWrite(0, func() {})
 		v.requireExpiryThroughAnOutage()
+	})
+}
+
+func delayNTP(nodes ...*node) (undo func()) {
+	var each []func()
+	for _, n := range nodes {
+		each = append(each, n.DelayNTP())
+	}
+	return all(each...)
+}
+
+// B42. The hardware clocks are a day ahead, and Tern starts 20 s before NTP sets them.
+func TestBugTimestampsFollowAClockThatNTPIsAboutToSet(t *testing.T) {
+	for name, s := range map[string]setting{"one machine": onOneMachine(), "many": calm()} {
+		t.Run(name, func(t *testing.T) {
+			onClocks(t, s, func(v *versions) {
+				restore := v.blackout(nil)
+				set := make(chan struct{})
+				setClocks, showNTP := skew(day, v.nodes()...), delayNTP(v.nodes()...)
+				time.AfterFunc(20*time.Second, func() { setClocks(); showNTP(); close(set) })
+				restore()
+				back := time.Now()
+				v.requireLaterCellWins(func() {
+					if took := time.Since(back); took > 25*time.Second {
+						t.Errorf("the write took %v", took)
+					}
+					<-set
+				})
+			})
+		})
+	}
+}
+
+// B42. The opposite case: the clocks are right, and there is no NTP. A write with the client's time does not wait for it.
+func TestWritesWaitForNTPForAMinuteAtMost(t *testing.T) {
+	onClocks(t, onOneMachine(), func(v *versions) {
+		delayNTP(v.nodes()...)
+		restore := v.blackout(nil)
+		booted := time.Now()
+		time.Sleep(30 * time.Second)
+		restore()
+		v.must(v.admin.Table(versionsTable).Apply(v.within(15*time.Second), []byte("b"), tern.Put("f", nil, tern.At(time.Now()), nil)))
+		v.awaitWrite()
+		if took := time.Since(booted); took > 62*time.Second {
+			t.Errorf("a write was taken %v after the boot", took)
+		}
+		v.verify()
 	})
 }

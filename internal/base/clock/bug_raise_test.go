@@ -10,6 +10,7 @@ type sleeper struct{ slept time.Duration }
 
 func (s *sleeper) Wall() int64    { return time.Now().Add(s.slept).UnixMicro() }
 func (*sleeper) Unset() bool      { return false }
+func (*sleeper) AwaitsNTP() bool  { return false }
 func (s *sleeper) Uptime() Uptime { return Uptime{Boot: "one", Elapsed: s.slept} }
 
 // B38. A server that wakes raises its last sample by what it has missed, which its uptime has counted already.

@@ -27,6 +27,8 @@ type Machine interface {
 	// Unset reports whether the kernel shows that the wall clock has no source: neither NTP nor a clock that runs without power.
 	// It has then probably started from a saved time. It is false where that cannot be told, and may read some files.
 	Unset() bool
+	// AwaitsNTP reports whether the kernel shows that NTP has not set the wall clock. It is false where that cannot be told.
+	AwaitsNTP() bool
 }
 
 // Uptime is a reading of a clock that nobody can set.
@@ -62,3 +64,5 @@ func (process) Wall() int64 { return time.Now().UnixMicro() }
 func (p process) Uptime() Uptime { return Uptime{Boot: p.boot, Elapsed: time.Since(p.began)} }
 
 func (process) Unset() bool { return false }
+
+func (process) AwaitsNTP() bool { return false }

@@ -19,6 +19,8 @@ func (m *skewed) Wall() int64 { return time.Now().Add(m.by + m.suspended).UnixMi
 
 func (*skewed) Unset() bool { return false }
 
+func (*skewed) AwaitsNTP() bool { return false }
+
 func (m *skewed) Uptime() Uptime {
 	u := m.Machine.Uptime()
 	u.Elapsed += m.suspended

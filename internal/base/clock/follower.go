@@ -9,6 +9,9 @@ import (
 // maxDelay is the longest that a Sample may have been on its way and still set a Follower back.
 const maxDelay = MaxOffset / 2
 
+// ntpWithin is how long after its boot a machine that has NTP has surely been set by it.
+const ntpWithin = time.Minute
+
 // StepNotice is how long a server goes by Sample.Clocks. By then it has had another, or has read some clocks itself.
 const StepNotice = 5 * time.Second
 
@@ -46,18 +49,20 @@ type Follower struct {
 	machine Machine
 	began   time.Time
 
-	mu     sync.Mutex             // Guards known, and is held to replace anchor.
-	known  bool                   // Some sample has been more than a lower bound.
-	anchor atomic.Pointer[anchor] // Nil before the first sample.
-	proven atomic.Bool            // See HasHadProof.
+	mu        sync.Mutex             // Guards known and lackedNTP, and is held to replace anchor.
+	known     bool                   // Some sample has been more than a lower bound.
+	lackedNTP bool                   // A sample has come before NTP had set this machine's clock.
+	anchor    atomic.Pointer[anchor] // Nil before the first sample.
+	proven    atomic.Bool            // See HasHadProof.
 }
 
 // anchor is a sample, and when it arrived. The cluster time was then at least Micros.
 type anchor struct {
 	Sample
-	elapsed time.Duration
-	uptime  Uptime
-	raised  int64 // See Raise.
+	elapsed   time.Duration
+	uptime    Uptime
+	raised    int64 // See Raise.
+	unchecked bool  // See Unchecked.
 }
 
 func (a *anchor) least() int64 { return max(a.Micros, a.raised) }
@@ -90,7 +95,20 @@ func (f *Follower) Observe(s Sample) {
 	if last := f.anchor.Load(); last != nil && (s.AtLeast || !prompt) {
 		next.Micros = max(next.Micros, last.at(next.uptime, next.elapsed))
 	}
+	unproven := s.AtLeast || s.Watermark != 0 && next.Micros-s.Watermark > MaxOffset.Microseconds()
+	if unproven && !f.HasHadProof() && next.uptime.Elapsed < ntpWithin {
+		lacks := f.machine.AwaitsNTP()
+		f.lackedNTP = f.lackedNTP || lacks
+		next.unchecked = lacks || f.lackedNTP && !f.agreesWith(next.Micros) // The master may not have seen NTP's step yet.
+	}
 	f.anchor.Store(next)
+}
+
+// Unchecked reports whether Now rests on clocks that have just booted, and that NTP may be about to set back.
+// A timestamp that is ahead cannot be taken back, and would hide later cells.
+func (f *Follower) Unchecked() bool {
+	a := f.anchor.Load()
+	return a != nil && a.unchecked && a.uptime.Elapsed+f.Elapsed()-a.elapsed < ntpWithin
 }
 
 // Raise says that the time was at least micros when a sample arrived. It does nothing unless that sample is the latest.

@@ -41,6 +41,19 @@ func (h *Host) UnsetClock() (undo func()) {
 	return func() { h.world.change(func() { h.unset = false }) }
 }
 
+// AwaitsNTP is part of clock.Machine.
+func (h *Host) AwaitsNTP() bool {
+	h.world.mu.Lock()
+	defer h.world.mu.Unlock()
+	return h.noNTP
+}
+
+// DelayNTP makes the host's kernel show that NTP has not set its clock, until undo is called.
+func (h *Host) DelayNTP() (undo func()) {
+	h.world.change(func() { h.noNTP = true })
+	return func() { h.world.change(func() { h.noNTP = false }) }
+}
+
 // SkewUptime moves the host's uptime by d. It goes back for a virtual machine whose uptime has stood still.
 func (h *Host) SkewUptime(d time.Duration) { h.world.change(func() { h.booted = h.booted.Add(-d) }) }
 
