@@ -41,3 +41,9 @@ Still open: a key at which a tablet begins (`sim.TestBugADeletedRowsKeyStaysAsAT
 ## Fourth review
 
 The test of the accepted loss kills the catalog's server after a sleep of 1.5 s and two reads. The clock is fake, so a busy machine cannot use up the rest of the 5 s. It passed 140 times in a row.
+
+## Fifth review
+
+Not fixed. `tern merge` and then `tern compact` do remove a key at which a tablet began (`sim.TestAMergeRemovesADeletedRowsKeyThatBeganATablet`).
+`tern compact` cannot do that by itself as things are. Once the delete has been compacted away, such a boundary looks like one that a person asked for where no row has been written yet, and those must stay.
+A fix needs a mark in the tablet's row, made when its first key is deleted. That was not built.

@@ -156,3 +156,11 @@ func requireDeletedKeyToGo(t *testing.T, beforeDelete func(v *versions, key []by
 		}
 	})
 }
+
+// B92. A merge takes the boundary away, and a compaction then takes the key.
+func TestAMergeRemovesADeletedRowsKeyThatBeganATablet(t *testing.T) {
+	requireDeletedKeyToGo(t, func(v *versions, key []byte) error {
+		v.must(v.admin.Split(v.within(serviceLimit), versionsTable, key))
+		return v.admin.Merge(v.within(serviceLimit), versionsTable, key[:len(key)-1])
+	})
+}
