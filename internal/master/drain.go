@@ -97,8 +97,12 @@ func (l *leader) removeMaster(ctx context.Context, request *wire.NodeName) (*rpc
 		l.resign(fmt.Errorf("%w, in order to be removed", errResigned))
 		err = errs.New(errs.NotServing, "%s is making way for another master, which will remove it", l.master.Name)
 	}
-	if err == nil && running { // Some nodes may as yet know of no other.
-		_ = backoff.Sleep(ctx, kv.FollowEvery+time.Second)
+	wait := kv.FollowEvery + time.Second // Some nodes may as yet know of no other.
+	if !running {                        // It seems so for a moment if it has just made way for this one.
+		wait -= time.Since(l.began)
+	}
+	if err == nil && wait > 0 {
+		_ = backoff.Sleep(ctx, wait)
 		_, err = l.canRemove(ctx, request.Name)
 	}
 	if err != nil {

@@ -118,6 +118,7 @@ type leader struct {
 	*lead.Term
 	master *master
 	resign context.CancelCauseFunc
+	began  time.Time
 
 	upgrade   *upgrade.Monitor
 	time      *clustertime.Service
@@ -277,7 +278,7 @@ func (m *master) stand(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l := &leader{master: m, resign: resign, settingsTurn: make(chan struct{}, 1), Term: &lead.Term{
+	l := &leader{master: m, resign: resign, began: time.Now(), settingsTurn: make(chan struct{}, 1), Term: &lead.Term{
 		Ctx: ctx, Registry: m.Registry, AsLeader: term, Catalog: m.catalog, Files: m.files, Pool: m.Pool, Log: m.Log,
 	}}
 	if err := l.readSettings(ctx); err != nil {
