@@ -55,8 +55,9 @@ So does one that finds its folder to be an old copy in that way. If the program'
 **A bad new certificate stopped etcd's new connections,** since etcd read the file itself. On Linux it is now given a file in memory, which has the last good certificate. A renewal reaches it up to a second later.
 Tests: `etcd.TestBugABadNewCertificateStopsNoConnection` and `TestEtcdIsGivenARenewedCertificate`.
 
-**A node that is cut off while all masters are replaced is still stranded.** It could ask the storage nodes for the new addresses. That needs a new call, and was not tried.
-`accidents.TestBugNodeThatMissedTheReplacementOfAllMastersIsStranded` is an expected failure.
+**A node that was cut off while all masters were replaced was stranded,** since it knew only their old addresses. A server or storage node that cannot follow etcd now asks up to five storage nodes, every 2 s, which members they use.
+It tries those that most of them name, and judges their history as it does any other. Tests: `accidents.TestBugNodeThatMissedTheReplacementOfAllMastersIsStranded` and `TestBugStoreThatMissedTheReplacementOfAllMastersIsStranded`.
+The cost is a new call, which earlier versions do not answer, and one list of the storage nodes by each node every five minutes. A node that restarts still needs a current `--etcd`. So does one that has missed the replacement of most storage nodes too.
 
 **Leases had no checksum,** so a flipped bit in a master's database could make a dead node's lease last for years. etcd writes their records, so the checksum of the length is in the lease's ID, which the master now chooses.
 These IDs are negative, and those that etcd chose for earlier versions never are, so an old folder is not refused. Before it starts, a master also checks that each record has its own ID, and that each key's lease is there.

@@ -72,6 +72,8 @@ type node struct {
 	servers    atomic.Pointer[registry.Mirror[registry.Server]] // Of a master with TLS, once it has reached etcd.
 
 	cleanups []func()
+
+	etcdClient *etcd.Client // Set by dial.
 }
 
 // Version is that of the module, which Go takes from the tag or the commit that was built.
@@ -188,6 +190,7 @@ func (n *node) dial() (kv.Store, error) {
 		return nil, err
 	}
 	n.atClose(client.Close)
+	n.etcdClient = client
 	if !n.embedsEtcd.Load() { // A master keeps to its own member.
 		client.Follow()
 	}
@@ -232,7 +235,12 @@ func (n *node) connect(ctx context.Context, c registry.FollowerConfig) (*registr
 		return nil, err
 	}
 	c.Several = len(n.Etcd) > 1
-	return n.await(ctx, n.follow(store, c))
+	follower := n.follow(store, c)
+	reg, err := n.await(ctx, follower)
+	if err == nil {
+		n.background(func(ctx context.Context) { n.findReplacedMasters(ctx, reg, follower) })
+	}
+	return reg, err
 }
 
 // NeedsAPerson reports whether a node has ended for a reason after which no service manager may restart it.

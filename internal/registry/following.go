@@ -100,7 +100,7 @@ func (r *Registry) CheckHistory(ctx context.Context, caller *wire.HistoryRequest
 func (r *Registry) CheckCaller(ctx context.Context, caller uint64, method string) error {
 	f, id := r.follower, timeline.ID(caller)
 	admits := func(s *standing) bool {
-		return id == s.followed.Current || method == string(wire.GetDirectory) && s.followed.Includes(id) ||
+		return id == s.followed.Current || (method == string(wire.GetDirectory) || method == string(wire.EtcdMembers)) && s.followed.Includes(id) ||
 			s.followed.JustBefore(id) && time.Since(s.entered) < laggardGrace && strings.Contains(method, ".")
 	}
 	if f == nil || method == string(wire.CheckHistory) || admits(f.last.Load()) {

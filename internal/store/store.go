@@ -53,6 +53,8 @@ type Config struct {
 	Volatile   bool   // FS goes with its container or at a reboot: see disk.Volatile.
 	Orderly    bool   // The context of Run ends only if the node is told to stop. Some tests end it to stand for a crash.
 	Metrics    prometheus.Registerer
+
+	EtcdMembers func() []string // If not nil, answers wire.EtcdMembers.
 }
 
 type store struct {
@@ -280,6 +282,9 @@ func (s *store) server() *rpc.Server {
 	method(s, server, storerpc.Remember, s.remember)
 	method(s, server, storerpc.AwaitSaved, s.awaitSaved)
 	server.HandleRelay(s.Pool, s.isNode) // For masters that miss the other nodes.
+	if s.EtcdMembers != nil {
+		wire.EtcdMembers.Handle(server, func(context.Context, *rpc.None) (*[]string, error) { return new(s.EtcdMembers()), nil })
+	}
 	wire.HandleReadClock(server, clock.OrProcess(s.Clock))
 	return server
 }

@@ -35,6 +35,9 @@ const (
 	Unflushed = rpc.Method[UnflushedRequest, []Location]("unflushed")
 )
 
+// EtcdMembers has a storage node give the addresses of etcd that it has last heard of. It answers nodes of any timeline in its past.
+const EtcdMembers = rpc.Method[rpc.None, []string]("store.etcd-members")
+
 // UnflushedRequest names the table.
 type UnflushedRequest struct{ Table ids.Table }
 

@@ -57,13 +57,50 @@ func TestBugMasterExitsIfItsDiskFills(t *testing.T) {
 // The only server is frozen while its master is replaced by another, at new addresses. It knows only the old ones.
 func TestBugNodeThatMissedTheReplacementOfAllMastersIsStranded(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 83) {
-		return
-	}
+	t.Parallel()
+	c := replaceMasterWithout(t, "server1")
+	c.signal(syscall.SIGCONT, "server1")
+	c.must("serving through the server that was frozen", c.within(30*time.Second, c.verifyTables))
+}
+
+// The same for a storage node, and the new master has since begun another timeline. With a second node off, nothing is served without the first.
+func TestBugStoreThatMissedTheReplacementOfAllMastersIsStranded(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := replaceMasterWithout(t, "store1")
+	c.restart("master2")
+	c.must("serving after the restart", c.within(patience, c.verifyWritable))
+	c.signal(syscall.SIGCONT, "store1")
+	c.must("hearing from the node that was frozen", c.within(30*time.Second, c.check))
+	c.crash("store2")
+	c.must("writing to it", c.within(30*time.Second, c.verifyWritable))
+}
+
+// replaceMasterWithout leaves a node frozen.
+func replaceMasterWithout(t *testing.T, frozen string) *cluster {
+	c := newCluster(t, setup{})
+	c.fill("t")
+	c.signal(syscall.SIGSTOP, frozen)
+	replaceMaster(c)
+	c.wait(8 * time.Second) // Its lease runs out.
+	return c
+}
+
+// No node is cut off. The only master is removed as soon as its successor has joined.
+func TestBugRemovingTheLeaderAtOnceStrandsEveryNode(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c := newCluster(t, setup{})
 	c.fill("t")
-	c.signal(syscall.SIGSTOP, "server1")
+	replaceMaster(c)
+	c.must("making a table", c.within(20*time.Second, func() error {
+		c.serial++
+		return c.tern("table", "create", rowKey(c.serial), "f", "--timeout", "5s")
+	}))
+	c.must("a write", c.within(20*time.Second, c.verifyWritable))
+}
+
+func replaceMaster(c *cluster) {
 	c.flags["master2"] = []string{"--join", "--peers", c.peers("master1", "master2")}
 	c.members = append(c.members, "master2")
 	c.start("master2")
@@ -73,7 +110,4 @@ func TestBugNodeThatMissedTheReplacementOfAllMastersIsStranded(t *testing.T) {
 	c.without("master1")
 	c.crash("master1")
 	c.useMasters("master2")
-	c.wait(8 * time.Second) // Its lease runs out.
-	c.signal(syscall.SIGCONT, "server1")
-	c.must("serving through the server that was frozen", c.within(30*time.Second, c.verifyTables))
 }

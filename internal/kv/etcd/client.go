@@ -34,6 +34,8 @@ type Client struct {
 	tls      *tls.Config
 	follows  atomic.Bool
 	required atomic.Pointer[kv.Requirement]
+	found    chan []string            // Has the voters' addresses for steer. Nil if that does not run.
+	voters   atomic.Pointer[[]string] // Nil, or those that etcd last listed.
 	slow     wake.Signal
 	stop     context.CancelFunc
 	steering sync.WaitGroup
@@ -44,7 +46,7 @@ func (c *Client) etcd() *clientv3.Client { return c.current.Load() }
 // Dial returns a client of the members at the given host:port addresses. It
 // does not wait for them. The settings for TLS may be nil.
 func Dial(endpoints []string, config *tls.Config) (*Client, error) {
-	c := &Client{tls: config, slow: wake.NewSignal()}
+	c := &Client{tls: config, found: make(chan []string), slow: wake.NewSignal()}
 	first, err := c.connect(endpoints)
 	if err != nil {
 		return nil, err

@@ -50,9 +50,9 @@ func (c *Client) members(ctx context.Context) ([]*etcdserverpb.Member, error) {
 	return list.Members, nil
 }
 
-// followVoters sends the voters' addresses to found, every kv.FollowEvery until ctx ends. It runs beside steer,
+// followVoters sends the voters' addresses to c.found, every kv.FollowEvery until ctx ends. It runs beside steer,
 // so that a slow answer delays no roll call, and a stream of roll calls does not keep it from asking.
-func (c *Client) followVoters(ctx context.Context, found chan<- []string) {
+func (c *Client) followVoters(ctx context.Context) {
 	for pause := kv.FollowEvery; backoff.Sleep(ctx, pause) == nil; {
 		if !c.follows.Load() {
 			continue
@@ -63,8 +63,29 @@ func (c *Client) followVoters(ctx context.Context, found chan<- []string) {
 			continue
 		}
 		pause = kv.FollowEvery
+		voters := voterAddrs(members)
+		c.voters.Store(&voters)
 		select {
-		case found <- voterAddrs(members):
+		case c.found <- voters:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Voters returns the addresses of the members as etcd last listed them, if the client follows them. The caller must not modify them.
+func (c *Client) Voters() []string {
+	if voters := c.voters.Load(); voters != nil {
+		return *voters
+	}
+	return nil
+}
+
+// Try has the client also try members that it has heard of in some other way, until etcd lists its members again.
+func (c *Client) Try(ctx context.Context, addrs []string) {
+	known := c.Voters()
+	if unknown := without(addrs, known); len(unknown) > 0 {
+		select {
+		case c.found <- slices.Sorted(slices.Values(slices.Concat(known, unknown))):
 		case <-ctx.Done():
 		}
 	}
@@ -85,13 +106,12 @@ func voterAddrs(members []*etcdserverpb.Member) (addrs []string) {
 func (c *Client) steer(ctx context.Context, given []string) {
 	closeOld := func() {}
 	defer func() { closeOld(); _ = c.etcd().Close() }()
-	found := make(chan []string)
-	c.steering.Go(func() { c.followVoters(ctx, found) })
+	c.steering.Go(func() { c.followVoters(ctx) })
 	var recheck <-chan time.Time // Set while a voter is left out.
 	for used, voters := given, slices.Sorted(slices.Values(given)); ; {
 		select {
 		case <-c.slow:
-		case latest := <-found:
+		case latest := <-c.found:
 			if slices.Equal(latest, voters) {
 				continue
 			}
