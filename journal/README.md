@@ -388,4 +388,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [633](633-b133-many-cancellations-stop-their-connection.md) B133: many cancellations stop their connection to a gateway
 - [634](634-b134-up-asked-for-a-person-too-soon.md) B134: `tern up` asked for a person too soon
 - [635](635-b135-a-late-masters-timeline.md) B135: a late master's timeline stalls a cluster that serves
+- [636](636-b136-look-ups-took-turns.md) B136: look-ups took turns when a table's catalog had many cuts
 - [637](637-b137-removing-the-leader-stranded-every-node.md) B137: removing the leading master stranded every node

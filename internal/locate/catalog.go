@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
 	"github.com/terntables/tern/internal/wire"
 )
@@ -36,6 +37,27 @@ func CatalogOwner(d *wire.Directory, at Place) string {
 		}
 	}
 	return ""
+}
+
+// reach returns the keys of a table that one look-up can answer for, around a place: an answer ends with its catalog tablet.
+// It goes by the directory last heard, which may lack some cuts. The result always holds the place.
+func (d *Directory) reach(table ids.Table, at Place) (reach keys.Range) {
+	d.mu.Lock()
+	latest := d.latest
+	d.mu.Unlock()
+	prefix := wire.CatalogKey(table, nil)
+	for i := 0; latest != nil && i < len(latest.Catalog); i++ {
+		cut, ok := bytes.CutPrefix(latest.Catalog[i].Range.Start, prefix)
+		switch {
+		case !ok || len(cut) == 0:
+		case at.In(keys.Range{End: cut}):
+			reach.End = cut
+			return reach
+		default:
+			reach.Start = cut
+		}
+	}
+	return reach
 }
 
 // lookUp asks the catalog. If that fails it refreshes the directory, and asks

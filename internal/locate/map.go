@@ -98,8 +98,17 @@ type Map struct {
 // flight is a look-up in progress, which all who want its keys wait for.
 type flight struct {
 	covers keys.Range // As far as could be told beforehand.
+	wide   bool       // It starts at the first of many doubtful tablets, so the answer may end before a waiter's.
 	done   chan struct{}
-	err    error
+
+	// These are set when it is done.
+	tablets []wire.Location
+	err     error
+}
+
+// fellShort reports whether a wide flight's answer ended before a place, as it does at a cut in the catalog.
+func (f *flight) fellShort(at Place) bool {
+	return f.wide && f.err == nil && !at.In(keys.Range{End: f.tablets[len(f.tablets)-1].Range.End})
 }
 
 // NewMap returns a map that knows nothing yet.
@@ -193,6 +202,7 @@ func (m *Map) FindAll(ctx context.Context, unsure []int, row func(i int) []byte)
 var ErrNoOwner error = errs.New(errs.NotServing, "the row's tablet has no server just now: see `tern status`")
 
 // check returns once the place is trusted, or has been looked up since a moment.
+// If a wide look-up does not reach the place, the next one might not either. So it then asks for the place itself.
 func (m *Map) check(ctx context.Context, at Place, since moment) error {
 	for wide := true; ; {
 		f, mine := m.board(at, since, wide)
@@ -207,7 +217,7 @@ func (m *Map) check(ctx context.Context, at Place, since moment) error {
 		if f.err != nil && at.In(f.covers) || mine && !wide {
 			return f.err
 		}
-		wide = wide && !mine
+		wide = wide && !mine && !f.fellShort(at)
 	}
 }
 
@@ -221,7 +231,7 @@ func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
 	if e.trusted() || ownerless || e.checked >= since {
 		return nil, false
 	}
-	if i := slices.IndexFunc(m.flights, func(f *flight) bool { return at.In(f.covers) }); i >= 0 {
+	if i := slices.IndexFunc(m.flights, func(f *flight) bool { return (wide || !f.wide) && at.In(f.covers) }); i >= 0 {
 		return m.flights[i], false
 	}
 	if len(m.flights) == maxFlights+maxWaiting {
@@ -237,23 +247,26 @@ func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
 	}
 	request := &wire.LocateRequest{Table: m.table, Key: bytes.Clone(at.Key), Before: at.Before, Ahead: slackAhead}
 	if !e.known {
+		f.covers = f.covers.Intersect(m.directory.reach(m.table, at))
 		request.Ahead, m.ahead = m.ahead, min(4*m.ahead, wire.MaxLocations-1)
 	} else if wide {
-		first, last := m.doubtsAround(s)
-		f.covers = keys.Range{Start: m.tree.at(first).start, End: m.tree.rangeOf(last).End}
+		reach := m.directory.reach(m.table, at)
+		first, last := m.doubtsAround(s, reach)
+		f.covers, f.wide = reach.Intersect(keys.Range{Start: m.tree.at(first).start, End: m.tree.rangeOf(last).End}), true
 		request.Key, request.Before, request.Ahead = f.covers.Start, false, last.entry-first.entry+slackAhead
 	}
 	go m.fly(f, func() ([]wire.Location, error) { return m.directory.lookUp(context.Background(), request) })
 	return f, true
 }
 
-// doubtsAround returns the first and the last doubtful tablet in the page of s.
+// doubtsAround returns the first and the last doubtful tablet in the page of s that begin within reach.
 // One look-up takes in them all, so dead servers cost one for each page, however many
 // they are. That includes a tablet which has since been found to be still with one of them.
-func (m *Map) doubtsAround(s spot) (first, last spot) {
+func (m *Map) doubtsAround(s spot, reach keys.Range) (first, last spot) {
 	first, last = s, s
 	for i := range m.tree.pages[s.page].entries {
-		if e := m.tree.at(spot{s.page, i}); e.known && (!e.trusted() || m.directory.clock.within(moment(e.server.doubted.Load()), suspectFor)) {
+		e := m.tree.at(spot{s.page, i})
+		if e.known && reach.Contains(e.start) && (!e.trusted() || m.directory.clock.within(moment(e.server.doubted.Load()), suspectFor)) {
 			first.entry, last.entry = min(first.entry, i), max(last.entry, i)
 		}
 	}
@@ -270,7 +283,7 @@ func (m *Map) fly(f *flight, ask func() ([]wire.Location, error)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.flights = slices.DeleteFunc(m.flights, func(other *flight) bool { return other == f })
-	if f.err = err; err == nil {
+	if f.tablets, f.err = tablets, err; err == nil {
 		m.install(tablets, began)
 	}
 }

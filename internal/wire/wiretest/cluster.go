@@ -63,6 +63,7 @@ type Cluster struct {
 	id      ids.Table
 	epoch   uint64
 	tablets []wire.Location
+	cuts    []string // The tablets at whose rows the catalog is cut.
 	rows    map[string][]cell.Cell
 	calls   map[[2]string]int // By address and method.
 }
@@ -142,6 +143,13 @@ func (c *Cluster) Merge(key string) {
 		c.tablets = slices.Delete(c.tablets, i+1, i+2)
 		c.give(i, c.tablets[i].Owner.Addr)
 	}
+}
+
+// CutCatalog cuts the catalog at the rows of the tablets that start at these keys, in ascending order.
+func (c *Cluster) CutCatalog(starts ...string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cuts = starts
 }
 
 // Reassign gives all the tablets of one server to another.
@@ -239,9 +247,7 @@ func handle[Request, Reply any](c *Cluster, s *rpc.Server, addr string, m rpc.Me
 
 func (c *Cluster) server(addr string) *rpc.Server {
 	s := new(rpc.Server)
-	handle(c, s, addr, wire.GetDirectory, func(*rpc.None) (*wire.Directory, error) {
-		return &wire.Directory{Leader: Master, Catalog: []wire.Location{{Table: ids.Catalog, Owner: wire.Owner{Addr: Catalog}}}}, nil
-	})
+	handle(c, s, addr, wire.GetDirectory, c.directory)
 	handle(c, s, addr, wire.Describe, func(r *wire.TableName) (*schema.Table, error) {
 		if r.Name != Table {
 			return nil, errs.New(errs.NotFound, "no table %q", r.Name)
@@ -264,6 +270,17 @@ func (c *Cluster) server(addr string) *rpc.Server {
 	return s
 }
 
+func (c *Cluster) directory(*rpc.None) (*wire.Directory, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	roots := slices.Repeat([]wire.Location{{Table: ids.Catalog, Owner: wire.Owner{Addr: Catalog}}}, len(c.cuts)+1)
+	for i, cut := range c.cuts {
+		key := wire.CatalogKey(c.id, []byte(cut))
+		roots[i].Range.End, roots[i+1].Range.Start = key, key
+	}
+	return &wire.Directory{Leader: Master, Catalog: roots}, nil
+}
+
 func (c *Cluster) locate(r *wire.LocateRequest) (*wire.LocateReply, error) {
 	if c.Locating != nil {
 		c.Locating()
@@ -274,6 +291,9 @@ func (c *Cluster) locate(r *wire.LocateRequest) (*wire.LocateReply, error) {
 		return nil, errs.New(errs.NotFound, "table %d has been dropped", r.Table)
 	}
 	from := c.tablets[c.index(r.Key, r.Before):]
+	if next := sort.SearchStrings(c.cuts, string(keys.After(from[0].Range.Start))); next < len(c.cuts) {
+		from = from[:c.index([]byte(c.cuts[next]), false)-c.index(r.Key, r.Before)] // An answer ends with its catalog tablet.
+	}
 	return &wire.LocateReply{Tablets: slices.Clone(from[:min(len(from), 1+r.Ahead, wire.MaxLocations)])}, nil
 }
 
