@@ -15,7 +15,18 @@ A place also yields after 10 s, so a writer that is further away than that does 
 
 ## Fix
 
-None. B112 lost writes, so its fix stays. These were tried on the same load, with delays from 0.8 s unless said otherwise:
+Small writes of one row are fixed. Since attempts [lapse](623-b123-a-cancelled-drop-returns-late.md#long-attempts-lapse-unless-they-are-confirmed), a long one no longer makes a cancelled call wait. That allows three changes:
+
+- A write that would wait in vain is given a place at once. The attempt that takes it lasts 10 s longer, and waits that long for those ahead. No later write gets before it, so it waits for about one round trip of the slowest.
+- Attempts over a link whose small calls take over a second are long enough from the first. They used to run out twice before they were.
+- A reading that took over a second is taken again at once, which tells such a link from a stall.
+
+What may be applied is decided as before.
+
+**What is left.** A write of several rows or over 16 KiB waits 0.4 s as before, since it would hold up other rows or keep room. So does any write while its server keeps 128 places.
+A near writer still waits for a distant one's round trip, or for its place to lapse if it gives up. A place still yields after 10 s.
+
+Before that, these were tried on the same load, with delays from 0.8 s unless said otherwise:
 
 - A write that has waited in vain keeps its place, or is given one. It then holds up those behind it for another round trip. With four clients, 54 of 267 writes failed, where none had.
 - A write that has a place waits until its attempt runs out: 177 of 2,261 failed.
@@ -24,12 +35,9 @@ None. B112 lost writes, so its fix stays. These were tried on the same load, wit
 
 ## Test
 
-`sim.TestBugDistantWritersKeepEachOtherOutOfARow` and `bigtable.TestBugDistantCallersOfAGatewayHoldUpANearWriterOfTheirRow` are expected failures.
+`sim.TestBugDistantWritersKeepEachOtherOutOfARow` and `sim.TestANearWriterOfADistantCrowdsRowWaitsOneRoundTrip`.
+`bigtable.TestBugDistantCallersOfAGatewayHoldUpANearWriterOfTheirRow` is still an expected failure. Its callers' round trips take 0.7 s. In four runs a near write took up to 0.71 s, except for one of 1.3 to 1.6 s in three of them.
 
 ## Cost
 
-None.
-
-## Second review
-
-There is no fix to review.
+Terms have the new field *patient*. A write that waits for distant ones is sent twice, and stays at its server for up to 10 s. If it is cancelled while that is silent, it returns after 1.75 s and not 1 s. Speed: not measured.

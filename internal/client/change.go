@@ -103,7 +103,7 @@ func sendChange[Request, Reply any](
 // resuming makes attempts that take the place that an earlier one was given.
 func resuming(begin begin, earlier *late.Attempt, place time.Duration) begin {
 	return func(s *late.Sender, h *late.Heard) (*late.Attempt, error) {
-		attempt, err := begin(s, h)
+		attempt, err := begin(s, h.Resuming())
 		if err == nil && !attempt.Resume(earlier, place) {
 			return nil, errs.New(errs.Busy, "not sent, because the server has restarted")
 		}

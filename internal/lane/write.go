@@ -37,6 +37,9 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	if err := w.load(request); err != nil {
 		return nil, err
 	}
+	if request.Terms != nil && w.cells.Size() > bulkyBytes { // Its frame may be small, but it holds room here.
+		request.Terms.Patient = false
+	}
 	turn, err := l.queue.Await(ctx, l.Late, request.Terms, w.rows, maxDelay)
 	if err != nil {
 		return nil, err

@@ -62,6 +62,8 @@ type Terms struct {
 	Place time.Duration `cbor:"9,keyasint,omitempty"`
 	// Lapses, unless it is zero, is the receiver's Elapsed from which the attempt is refused, unless it has been confirmed. See Confirm.
 	Lapses time.Duration `cbor:"10,keyasint,omitempty"`
+	// Patient says that an attempt which takes a place will last until those ahead of it have had their turns.
+	Patient bool `cbor:"11,keyasint,omitempty"`
 }
 
 // Name tells an attempt from all others.

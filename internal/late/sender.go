@@ -55,6 +55,8 @@ type Heard struct {
 	Reading
 	at   time.Time
 	took time.Duration
+
+	resumes bool // It is a copy, for an attempt that takes a place.
 }
 
 // Read returns a recent reading, for which it may call Ask through ask. Its errors are ask's.
@@ -62,10 +64,21 @@ func (s *Sender) Read(ask func() (*Reading, error)) (*Heard, error) {
 	s.mu.Lock()
 	h := s.reading
 	s.mu.Unlock()
-	began := time.Now()
-	if h != nil && began.Sub(h.at) < readingLife {
+	if h != nil && time.Since(h.at) < readingLife {
 		return h, nil
 	}
+	h, err := s.readAnew(ask)
+	s.mu.Lock()
+	unsure := err == nil && h.Confirms && h.took > window && s.trips.lapse() == shortLapse
+	s.mu.Unlock()
+	if unsure { // A second tells a slow link from a stall. That is quicker than attempts that run out.
+		return s.readAnew(ask)
+	}
+	return h, err
+}
+
+func (s *Sender) readAnew(ask func() (*Reading, error)) (*Heard, error) {
+	began := time.Now()
 	r, err := ask()
 	if errs.Is(err, errs.Unimplemented) { // If it is upgraded meanwhile, it refuses the Life of zero.
 		r, err = new(Reading), nil
@@ -73,7 +86,7 @@ func (s *Sender) Read(ask func() (*Reading, error)) (*Heard, error) {
 	if err != nil {
 		return nil, err
 	}
-	h = &Heard{*r, time.Now(), time.Since(began)}
+	h := &Heard{Reading: *r, at: time.Now(), took: time.Since(began)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reading = h
@@ -155,7 +168,13 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 		}
 		a.extra = max(a.extra, shared)
 	}
+	if lapse := s.trips.lapse(); h.Confirms && lapse > 2*(window+confirmEvery) { // Small calls take longer than a window.
+		a.extra = max(a.extra, lapse-window)
+	}
 	a.ends = a.began.Add(window + a.extra + time.Duration(bytes)*time.Second/slowBytes)
+	if a.Patient = h.Confirms && bytes <= smallBytes; a.Patient && h.resumes {
+		a.ends = a.ends.Add(maxFirm)
+	}
 	if !deadline.IsZero() && deadline.Before(a.ends) {
 		a.ends = deadline
 	}
@@ -223,7 +242,7 @@ func (a *Attempt) End(err error) {
 			delete(s.abandoned, name)
 		}
 	case Overdue(err):
-		if s.reading == a.heard {
+		if s.reading != nil && s.reading.at.Equal(a.heard.at) {
 			s.reading = nil
 		}
 		if took := time.Since(a.began) + a.heard.took; took > window/2+a.extra { // Otherwise it did not lack time.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/rpc"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	maxFirm = 10 * time.Second
 	// maxQueuedRows bounds a Queue. A write for which it has no room is refused all the same.
 	maxQueuedRows = 1 << 18
+	// With over maxPatient places no write waits for long. That is half of the updates that a server runs at once.
+	maxPatient = 128
 )
 
 // Queue has the places of refused writes. The zero value is ready.
@@ -38,6 +41,7 @@ type place struct {
 	at     time.Duration // When it was given. No two have the same.
 	sender uint64
 	rows   []Row
+	hold   time.Duration
 	lapse  *time.Timer   // Nil while its request is at the server.
 	yields time.Duration // When maxFirm has passed, if it has a lapse.
 	left   chan struct{} // Closed when it has left the queue.
@@ -67,17 +71,35 @@ func (q *Queue) Await(ctx context.Context, g *Guard, terms *Terms, rows []Row, p
 	if len(ahead) == 0 {
 		return t, nil
 	}
+	// A write of one row that would wait in vain gets a place, so that no more get ahead of it, and with that it waits for as long as it can land.
+	// One that is large or has several rows does not, since it would hold up others.
+	patient := terms != nil && terms.Patient && !rpc.Large(ctx) &&
+		!slices.ContainsFunc(rows, func(r Row) bool { return r != rows[0] }) && q.hasRoom()
+	if patient && t.place != nil {
+		patience = max(patience, min(terms.Name.Until-t.came, maxFirm))
+	} else if patient && slices.ContainsFunc(ahead, func(p *place) bool { return p.hold > patience }) {
+		patience = 0
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for _, p := range ahead {
 		select {
 		case <-p.left:
 		case <-ctx.Done():
-			t.Leave()
+			defer t.Leave()
+			if patient && t.place == nil {
+				return nil, t.refuse()
+			}
 			return nil, errs.New(errs.Busy, "the row is busy with other writes")
 		}
 	}
 	return t, nil
+}
+
+func (q *Queue) hasRoom() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.byTime) < maxPatient
 }
 
 func (q *Queue) join(t *Turn, terms *Terms) (ahead []*place) {
@@ -131,7 +153,7 @@ func (t *Turn) refuse() error {
 	if q.byTime == nil {
 		q.byTime, q.byRow = map[time.Duration]*place{}, map[Row][]*place{}
 	}
-	p := &place{at: q.last, sender: t.sender, rows: slices.Compact(slices.Sorted(slices.Values(t.rows))), left: make(chan struct{})}
+	p := &place{at: q.last, sender: t.sender, hold: t.hold, rows: slices.Compact(slices.Sorted(slices.Values(t.rows))), left: make(chan struct{})}
 	t.next, q.byTime[p.at] = p, p
 	q.rows += len(p.rows)
 	for _, row := range p.rows {
@@ -195,6 +217,13 @@ func (h *Heard) At() time.Time { return h.at }
 // OnBehalf makes the attempt that of another sender, which was last known to be waiting at a time. That must not be before its reading came.
 func (a *Attempt) OnBehalf(sender uint64, wanted time.Time) {
 	a.Sender, a.Wanted = sender, a.heard.wantedAt(wanted)
+}
+
+// Resuming returns the reading with which to Begin an attempt that will Resume another.
+func (h *Heard) Resuming() *Heard {
+	same := *h
+	same.resumes = true
+	return &same
 }
 
 // Resume makes the attempt take the place that an earlier one of the same request was given. It reports false if that was by another process.

@@ -234,14 +234,18 @@ func (s *session) dispatch(ctx context.Context, call []byte) ([][]byte, error) {
 		defer calls.Release(&s.caller)
 	}
 	request := call[nameAt+int(call[nameAt-1]):]
-	if n := codec.Elements(request); n > fewElements && !s.method.ofNode {
-		if n > maxElements {
+	elements := codec.Elements(request)
+	if elements > fewElements && !s.method.ofNode {
+		if elements > maxElements {
 			return nil, errs.New(errs.Invalid, "the lists in the request have over %d elements: send less at once", maxElements)
 		}
-		if err := s.port.elements.Take(ctx, &s.caller, int64(n)); err != nil {
+		if err := s.port.elements.Take(ctx, &s.caller, int64(elements)); err != nil {
 			return nil, err
 		}
 		defer s.port.elements.Release(&s.caller)
+	}
+	if !s.method.ofNode && (len(call) > smallBytes || elements > fewElements) {
+		ctx = context.WithValue(ctx, largeKey{}, true)
 	}
 	if s.method.waitsForNodes {
 		s.releaseRoom()
@@ -256,6 +260,11 @@ func (s *session) dispatch(ctx context.Context, call []byte) ([][]byte, error) {
 	}
 	return s.method.handle(ctx, request, &Peer{session: s})
 }
+
+type largeKey struct{}
+
+// Large reports whether a client's request is large enough to hold room that others wait for, until it is answered.
+func Large(ctx context.Context) bool { return ctx.Value(largeKey{}) != nil }
 
 // withAccount returns a context whose account must not be used once the handler has returned.
 func (s *session) withAccount(ctx context.Context) context.Context {

@@ -16,7 +16,6 @@ import (
 	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -291,9 +290,6 @@ func TestAVerySlowWriterGetsIntoARowThatNobodyElseWrites(t *testing.T) {
 
 // B125. Each waits for the others' places, runs out of time, and loses its own.
 func TestBugDistantWritersKeepEachOtherOutOfARow(t *testing.T) {
-	if testkit.KnownBug(t, 125) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		var all sync.WaitGroup
 		var failed atomic.Int64
@@ -313,6 +309,33 @@ func TestBugDistantWritersKeepEachOtherOutOfARow(t *testing.T) {
 		}
 		if all.Wait(); failed.Load() > 0 {
 			t.Errorf("%d of 192 writes did not get through in 20 s", failed.Load())
+		}
+	})
+}
+
+// B125. Their places overlap, so a near writer that kept none of its own would always find another ahead of it.
+func TestANearWriterOfADistantCrowdsRowWaitsOneRoundTrip(t *testing.T) {
+	const delay = 1500 * time.Millisecond
+	onStage(t, calm(), func(st *stage) {
+		var all sync.WaitGroup
+		began := time.Now()
+		for i := range 6 {
+			far := st.distantClient(fmt.Sprint("distant client ", i), delay)
+			defer far.Close()
+			all.Go(func() {
+				for time.Sleep(time.Duration(i) * delay / 6); time.Since(began) < 20*time.Second; {
+					if err := put(st.within(20*time.Second), far, "a", "far"); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		defer all.Wait()
+		for ; time.Since(began) < 20*time.Second; time.Sleep(200 * time.Millisecond) {
+			if err := put(st.within(delay+500*time.Millisecond), st.admin, "a", "near"); err != nil {
+				t.Errorf("a near write: %v", err)
+			}
+			st.must(put(st.within(200*time.Millisecond), st.admin, "b", "another row"))
 		}
 	})
 }
