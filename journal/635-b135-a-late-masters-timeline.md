@@ -28,6 +28,8 @@ Storage nodes answer a server of the last timeline for 3 s, as before. One that 
 `sim.TestBugALateMastersTimelineStallsAServingCluster` is unchanged, and now passes. `TestBugALateServerHoldsARunningClientInTheOldTimeline` makes each server late in turn. Both failed before.
 For the opposite, `TestAServerThatMissesEtcdAdmitsNoTimelineThatItsStorageNodesLack`.
 
+The fault of run 89002 was dealt again with real processes, but on three shared cores, where requests stalled for 3.6 s before any fault. So that run shows nothing either way, and the 1.2 s of the first remain unexplained.
+
 ## Cost
 
 Two new fields in the call `history`, which earlier versions ignore. Clients and servers of those still wait. While a server is late, it makes a few more calls to storage nodes, one round at a time. Speed was not measured.
