@@ -35,7 +35,7 @@ Before that, these were tried on the same load, with delays from 0.8 s unless sa
 
 ## Test
 
-`sim.TestBugDistantWritersKeepEachOtherOutOfARow` and `sim.TestANearWriterOfADistantCrowdsRowWaitsOneRoundTrip`.
+`sim.TestBugDistantWritersKeepEachOtherOutOfARow`. `sim.TestANearWriterOfADistantCrowdsRowWaitsOneRoundTrip` is for the opposite: without the fix it failed in only one run of five.
 `bigtable.TestBugDistantCallersOfAGatewayHoldUpANearWriterOfTheirRow` is still an expected failure. Its callers' round trips take 0.7 s. In four runs a near write took up to 0.71 s, except for one of 1.3 to 1.6 s in three of them.
 
 ## Cost

@@ -313,17 +313,17 @@ func TestBugDistantWritersKeepEachOtherOutOfARow(t *testing.T) {
 	})
 }
 
-// B125. Their places overlap, so a near writer that kept none of its own would always find another ahead of it.
+// B125. The distant writers keep their places for longer than they did. That must not keep a near one out, nor hold up another row.
 func TestANearWriterOfADistantCrowdsRowWaitsOneRoundTrip(t *testing.T) {
-	const delay = 1500 * time.Millisecond
+	const delay = 700 * time.Millisecond
 	onStage(t, calm(), func(st *stage) {
 		var all sync.WaitGroup
 		began := time.Now()
-		for i := range 6 {
+		for i := range 16 {
 			far := st.distantClient(fmt.Sprint("distant client ", i), delay)
 			defer far.Close()
 			all.Go(func() {
-				for time.Sleep(time.Duration(i) * delay / 6); time.Since(began) < 20*time.Second; {
+				for time.Sleep(time.Duration(i) * delay / 8); time.Since(began) < 10*time.Second; {
 					if err := put(st.within(20*time.Second), far, "a", "far"); err != nil {
 						t.Error(err)
 					}
@@ -331,8 +331,8 @@ func TestANearWriterOfADistantCrowdsRowWaitsOneRoundTrip(t *testing.T) {
 			})
 		}
 		defer all.Wait()
-		for ; time.Since(began) < 20*time.Second; time.Sleep(200 * time.Millisecond) {
-			if err := put(st.within(delay+500*time.Millisecond), st.admin, "a", "near"); err != nil {
+		for ; time.Since(began) < 10*time.Second; time.Sleep(200 * time.Millisecond) {
+			if err := put(st.within(time.Second), st.admin, "a", "near"); err != nil {
 				t.Errorf("a near write: %v", err)
 			}
 			st.must(put(st.within(200*time.Millisecond), st.admin, "b", "another row"))
