@@ -76,3 +76,8 @@ Once NTP has come, it also waits for a poll that agrees with its clock.
 
 **What is left.** A clock that is set later than that, or a leap while Tern runs. The two histories above are then the same for as long as the clock is wrong, which has no bound.
 So the only answer that is right in both is to refuse every such write after each night off, until a person comes.
+
+## Review of that wait
+
+It brought [B27](527-b27-row-order-in-time-doubt.md) back. A put that waited for NTP was refused, while later writes to its row in the same call were taken. The client then sent the put again, and it undid them.
+Every doubt about the time now puts the row's later writes off too (`sim.TestBugRowOrderWhileWritesWaitForNTP`, which failed before for a batch and for a bulk writer).

@@ -115,7 +115,7 @@ func (w *write) classify(routes *router, notServing func() error) {
 		case putOff != nil && putOff[string(w.cells.Row(e.from))] != nil:
 			e.err = putOff[string(w.cells.Row(e.from))]
 		case e.tablet >= 0 && w.record.partAt(e.tablet).gate != nil:
-			if e.err = w.check(e, w.record.partAt(e.tablet)); (w.doubt.unknown || w.closed != nil) && errs.Is(e.err, errs.Busy) {
+			if e.err = w.check(e, w.record.partAt(e.tablet)); (w.doubt != timeDoubt{} || w.closed != nil) && errs.Is(e.err, errs.Busy) {
 				if putOff == nil {
 					putOff = map[string]error{}
 				}
