@@ -267,3 +267,8 @@ A read still waits for such a cell that only another filter, as on values, would
 
 A fast clock that is gone was looked at again. That its machine was removed does not say whether its clock was right, so both histories in the table above can have the removal.
 No later event tells them apart. A refusal would thus last until the cell has expired in both, and would lose the live one.
+
+## Review of the lone machine's wait
+
+That wait passes the limit of 60 s on a recovery, which the known issues did not say. They do now (`sim.TestBugAReadWaitsOverAMinuteAfterALoneMachinesReboot`, an expected failure). The fix stays, since a wait is better than a wrong answer.
+The changed tests are as strict as they were. That a lone machine deletes nothing is now shown by its watermark, and by reading every version once a wrong clock has been set.

@@ -162,6 +162,19 @@ func TestBugCellsOutliveALoneMachinesReboot(t *testing.T) {
 	})
 }
 
+// What the fix of B38 costs: the limit on a recovery does not hold for such a read.
+func TestBugAReadWaitsOverAMinuteAfterALoneMachinesReboot(t *testing.T) {
+	if testkit.KnownBug(t, 38) {
+		return
+	}
+	onClocks(t, onOneMachine(), func(v *versions) {
+		restore := v.blackout(nil)
+		time.Sleep(versionsAge + time.Minute)
+		restore()
+		v.requireCount("a", 0)
+	})
+}
+
 // What is left of B38. A leap of over 180 days is taken for a wrong clock, which stops no read: see TestALoneMachineThatBootsFarAheadDeletesNothing.
 func TestBugCellsOutliveALoneMachinesOutageOfAYear(t *testing.T) {
 	if testkit.KnownBug(t, 38) {
