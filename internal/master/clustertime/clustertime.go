@@ -346,7 +346,7 @@ func (s *Service) publish(ctx context.Context) error {
 		j.Watermark = max(j.Watermark, old.Micros)
 	}
 	j.raiseWatermark()
-	record := j.Time
+	record := j.record()
 	s.mu.Unlock()
 	if s.Version() < registry.PackedRows { // Older nodes could not read the watermark.
 		record.Leaps = nil

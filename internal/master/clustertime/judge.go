@@ -69,8 +69,11 @@ type judge struct {
 	inherited   bool          // The watermark is from a version that believed any clock, and has not been judged.
 	resuming    bool          // A Gap has begun, and the clocks have not yet said what time it is.
 	bootedSlow  bool          // While resuming, the clocks were earlier than the last timestamps.
-	lastBoot    string        // Of the last leader's machine, as in uptimeRange.
+	seemSlow    bool          // The last votes say so, however few they are.
+	afterOutage bool          // The term began by resuming, even with its witnesses' word.
+	lastBoots   []string      // Of the machines that were surely running when the last leader published, as in uptimeRange.
 	lastNow     int64         // The cluster time when that leader last published.
+	firstNow    int64         // The cluster time when this term began.
 	earlierGap  bool          // The last term ended in a Gap.
 	voted       bool          // This term has weighed votes.
 	heldFor     time.Duration // How long the clocks have been a large leap ahead.
@@ -97,7 +100,7 @@ type judge struct {
 
 // resume returns a judge that continues from what was last published.
 func resume(last registry.Time, at clock.Uptime) *judge {
-	j := &judge{Time: last, inherited: last.Proven == 0, earlierGap: last.Gap, lastBoot: last.At.Boot, lastNow: last.Proven + last.Lead}
+	j := &judge{Time: last, inherited: last.Proven == 0, earlierGap: last.Gap, lastBoots: runningAt(last), lastNow: last.Proven + last.Lead}
 	j.advance(at)
 	j.Proven = max(j.Proven, j.Watermark)
 	return j
@@ -118,9 +121,10 @@ func (j *judge) advance(to clock.Uptime) {
 
 // weigh takes votes that are as of j.At. The last were taken so long before.
 func (j *judge) weigh(v votes, after time.Duration) {
-	if !j.voted {
+	first := !j.voted
+	if first {
 		j.catchUp(v)
-		j.voted = true
+		j.voted, j.afterOutage = true, j.resuming
 	}
 	expected := j.clocks
 	j.clocks, j.own, j.latest = median(v.heard, j.Proven), v.own, v.latest
@@ -132,7 +136,11 @@ func (j *judge) weigh(v votes, after time.Duration) {
 	j.agreed = agreed
 	steady := v.near(j.Proven, maxOffset)
 	leap := j.clocks - j.Proven
-	j.bootedSlow = j.bootedSlow || j.resuming && j.quorum && (leap < j.Lead-maxOffset || j.bootedTooSoon(v))
+	j.seemSlow = j.resuming && (leap < j.Lead-maxOffset || j.bootedTooSoon(v))
+	j.bootedSlow = j.bootedSlow || j.quorum && j.seemSlow
+	if j.afterOutage && !j.resuming && j.quorum && j.Resumed.From != 0 && j.bootedTooSoon(v) { // By a machine that has answered late.
+		j.Slow = true
+	}
 
 	if leap > smallLeap {
 		j.heldFor += after
@@ -175,6 +183,9 @@ func (j *judge) weigh(v votes, after time.Duration) {
 	j.Agreed = j.Agreed || agreed && abs(j.clocks-j.Proven) <= maxOffset
 
 	j.chooseNow(v)
+	if first {
+		j.firstNow = j.now
+	}
 	j.suspect(v)
 	j.recordWitnesses(v)
 }
@@ -267,6 +278,15 @@ func (j *judge) confirm(v votes, given int64) bool {
 	j.Resumed, j.resuming, j.Unset = registry.Suspicion{}, false, false
 	j.recordWitnesses(v)
 	return true
+}
+
+// record returns what the next leader goes on from. If this one never hears most clocks, those that it has heard must do.
+func (j *judge) record() registry.Time {
+	t := j.Time
+	if j.resuming && !j.quorum {
+		t.Slow, t.Unset = t.Slow || j.seemSlow, t.Unset || j.unset
+	}
+	return t
 }
 
 // raiseWatermark brings the watermark up to j.At.

@@ -72,10 +72,13 @@ func (j *judge) suspect(v votes) {
 // If the machines were frozen instead, that only makes cells expire late.
 func (j *judge) suspectSinceResuming(latest int64) {
 	r, s := &j.Resumed, &j.Suspicion
+	if j.resuming && !j.quorum && r.From == 0 { // Servers stamp cells before the votes are in, and this leader may not live to count them.
+		*r, j.Slow, j.Unset = registry.Suspicion{From: wholeMillisecond(j.firstNow), Lead: j.Lead}, false, false
+	}
 	if j.resuming && j.quorum && !j.unknown() && latest-j.now <= suspectLeap {
 		// Unless timestamps have leapt since an earlier start, the clocks may have been behind since that.
 		// If they surely or probably were, the leap may be this reboot's setting them.
-		j.started = registry.Suspicion{From: wholeMillisecond(j.now), Lead: j.Lead}
+		j.started = registry.Suspicion{From: wholeMillisecond(min(j.firstNow, j.now)), Lead: j.Lead}
 		if r.From == 0 || j.Lead-r.Lead > suspectLeap && !j.Slow && !j.Unset {
 			*r, j.Slow, j.Unset = j.started, false, false
 		}

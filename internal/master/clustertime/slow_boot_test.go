@@ -29,3 +29,16 @@ func TestWhichUptimesShowThatAClockBootedSlow(t *testing.T) {
 		}
 	}
 }
+
+// B139. Only the last leader's machine can show it, and that answers after the others.
+func TestBugAMachineThatAnswersLateShowsNoSlowBoot(t *testing.T) {
+	last := registry.Time{Watermark: start, Proven: start, At: clock.Uptime{Boot: "host first"}}
+	uptime, now := 70*time.Second, start+time.Minute.Microseconds()
+	j := resume(last, clock.Uptime{Boot: "other second", Elapsed: uptime})
+	v := votes{heard: []int64{now, now}, machines: 3, latest: now, own: now}
+	j.weigh(v, 0)
+	v.heard, v.uptimes = append(v.heard, now), []uptimeRange{{"host second", uptime.Microseconds(), uptime.Microseconds()}}
+	if j.weigh(v, 0); !j.Slow {
+		t.Error("the clocks are not taken to be slow")
+	}
+}

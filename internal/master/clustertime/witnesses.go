@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/terntables/tern/internal/registry"
 )
 
 // A new leader has not measured the time since the last one published. But a machine that has not rebooted since then has,
@@ -45,15 +47,23 @@ func (j *judge) catchUp(v votes) {
 	}
 }
 
-// bootedTooSoon reports whether, by the clocks, the last leader's machine booted again before that leader last published.
+// runningAt returns the boots of some machines that were running when a record was published.
+func runningAt(t registry.Time) []string {
+	if t.Gap {
+		return append(slices.Clip(t.Heard), t.At.Boot)
+	}
+	return append(slices.Collect(maps.Keys(t.Witnesses)), t.At.Boot)
+}
+
+// bootedTooSoon reports whether, by the clocks, a machine that was running at the last publication had booted again before it.
 // Clocks that start from a saved time do that, though they may have passed that publication by the time a master leads.
 func (j *judge) bootedTooSoon(v votes) bool {
-	lastHost, _, _ := strings.Cut(j.lastBoot, " ")
 	return slices.ContainsFunc(v.uptimes, func(u uptimeRange) bool {
 		host, _, _ := strings.Cut(u.boot, " ")
 		early := j.lastNow - (j.clocks - u.least)
+		ran := slices.ContainsFunc(j.lastBoots, func(boot string) bool { return strings.HasPrefix(boot, host+" ") })
 		// One that has been up for much longer is another machine, which has taken the address over.
-		return host == lastHost && u.boot != j.lastBoot && maxOffset < early && early <= smallLeap
+		return ran && !slices.Contains(j.lastBoots, u.boot) && maxOffset < early && early <= smallLeap
 	})
 }
 
@@ -65,7 +75,9 @@ func (j *judge) recordWitnesses(v votes) {
 			next[u.boot] = j.Proven - u.most
 		}
 	}
+	j.Heard = nil
 	if j.Gap { // The old witnesses may yet prove a later time.
+		j.Heard = slices.Sorted(maps.Keys(next))
 		for _, boot := range j.latestWitnesses() {
 			if booted, heard := next[boot]; heard {
 				next[boot] = max(booted, j.Witnesses[boot])

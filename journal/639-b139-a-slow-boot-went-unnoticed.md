@@ -1,0 +1,29 @@
+# B139: writes after a slow boot were lost, depending on which machines were heard first
+
+## How it showed
+
+`sim.TestBugALongBootHidesAClockThatStartedFromASavedTime` failed now and then on many machines: "row a has 1 of its 46 acknowledged versions". At a1a94e4 it failed once in about 150 runs.
+The writes had expired a day early, as in [B25](525-b25-a-clock-that-boots-behind.md).
+
+## Cause
+
+Only the last leader's machine could show that the clocks had booted slow, and only in the first votes of a majority. In the run that failed, the other master led before the last leader had registered again.
+
+Two more losses were found beside it. Servers stamp cells before the votes are in, but `Time.Resumed` began only with those votes, so the earlier cells expired when the clocks were set.
+And a leader that never heard a majority recorded nothing at all.
+
+## Fix
+
+- Any witness that was running at the last publication can show a slow boot, also if it answers later in the term. In a gap the record keeps old witnesses too, so `Time.Heard` then lists those that were running.
+- `Time.Resumed` begins with the term, and is published before the votes are in.
+- Until they are, the record says `Slow` or `Unset` by the clocks that have been heard. The votes overrule that, if the same leader counts them.
+
+## Test
+
+These failed every time before: `sim.TestBugASlowBootGoesUnnoticedWithoutTheLastLeader`, `sim.TestBugWritesBeforeTheVotesAreLostWhenSlowClocksAreSet` and `clustertime.TestBugAMachineThatAnswersLateShowsNoSlowBoot`.
+The opposite cases are `sim.TestAMachineThatTheLastLeaderNeverHeardShowsNoSlowBoot` and `sim.TestOneSlowClockBeforeTheVotesDelaysNoExpiry`. The test that first showed it is unchanged. No real machine was rebooted.
+
+## Cost
+
+More clusters pay B25's cost, that cells expire late by the next outage: one whose leader has a slow clock and is replaced before it has heard most machines,
+and one in which a witness's address moves, in an outage, to a machine that booted under 5 minutes before it. The record has a new field, which older masters drop.
