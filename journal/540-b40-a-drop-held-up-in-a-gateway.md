@@ -166,7 +166,7 @@ If no such renewal comes, the master deletes the key, and so does the end of its
 So if the drop lands, its caller gave up after every server had closed the table, and none of them has opened it since. The only clock is the one that dates a renewal, as for a drop of rows.
 
 A flag in each tablet's row was the other way. But then a table with a tablet that cannot be served could not be dropped, and that is how such a tablet is got rid of.
-For the same reason the master does not wait for a dead server with a log in doubt. That log has been fenced; the server's other log may not have been yet, if too few of its storage nodes answer.
+For the same reason the master does not wait for a dead server with a log in doubt. It does wait until that server's data log is fenced.
 
 Other changes of a table need none of this. A rule applies to later writes whenever it lands, and a late change undoes no later one.
 
@@ -180,6 +180,17 @@ A drop of a family now waits for every server to answer or be fenced, as that of
 If the leader dies just then they wait for its lease to end, and while etcd is down. A server reads all tables' records once more when it joins.
 A distant client needs several attempts. In the simulation, with requests that took 0.3, 1.5 and 4 s, the drop of a family went from 0.4, 3.1 and 12 s to 0.8, 11 and 24 s.
 
+**Review.** Two faults were found and mended.
+
+- The master passed over a dead server if either of its logs was in doubt. Its data log may be on other nodes, and not yet fenced. `wal.Seal` now says so, and the drop waits
+  (`wal.TestBugOneLogInDoubtCountsAsTheFenceOfBoth`). No loss was seen: the server must also believe in its lease.
+- The stop still applied after the commit. So if a renewal was late while a tablet was being recovered, a drop that would have succeeded returned as unknown.
+  The rest of the work now has no stop (`sim.TestACommittedDropOfATableOrAFamilyOutlastsItsRenewals`).
+
+`sim.TestAFamilyStaysClosedOnAServerThatWasUnused` fails if such a server does not read etcd again.
+A throwaway test lost the caller at eight moments of each kind of drop, each with eleven faults of masters, servers and etcd. None of the 264 runs lost an acknowledged write or left a table closed.
+While a family stayed closed for 4.6 s and 50 callers kept writing it, increments of another family in the same row took 35 ms at most.
+
 ## What is left, and why
 
 **Servers of 7b6468c.** Such a server applies any write whenever it arrives: a request has no terms, epoch or version, and its timeout counts from its arrival. Take a delete that the gateway has sent, and that is held up.
@@ -191,6 +202,7 @@ shows clients no error (P63), and prevents the loss at only some gateways, so it
 
 **Drops of tables and families in an upgrade** are alike. An earlier master commits on arrival, and an earlier server cannot refuse the later write. New nodes could refuse every such drop until the upgrade is over,
 but old clients and gateways would still send theirs. That was not built. `accidents.TestUpgradeKeepsDroppedRowsDropped` requires that they succeed beside an old server.
+`sim.TestBugAnEarlierClientsDropOfAFamilyTakesALaterWrite` is an expected failure, with a client that sends no terms.
 
 **A proxy** that ends HTTP/2 answers pings and grants windows itself, and a stock client sends its whole request without waiting for anything from the gateway. So nothing that the gateway sends before it applies the request
 can bring an answer from the caller, and two phases do not help: the proxy confirms them. The two histories of the second review stand. A proxy that only forwards TCP is no such case, since the caller answers the pings.

@@ -54,4 +54,6 @@ and a request of over 16 MiB. Both fail without the fix. `budget.TestLinksLoseTh
 In a throwaway test, two connections of 16 MiB/s kept 300 writes of 200 KiB and 24 of 2 MiB under way for 15 s, and none failed.
 
 **Cost.** An honest connection is cut off if its large uploads crawl among its other calls, and keep another connection's out for 12 s. Writes can still wait that long, so one with a nearer deadline is refused until then.
+The 12 s are a sum, so no one call need have waited that long. In a review, two connections of 16 MiB/s each kept 400 writes of 12 KiB and four of 8 MiB under way for a minute.
+One was cut off once, and six of 130,000 writes ended with `UNAVAILABLE`. None did without the fix, or with 100 small writes each, or in seven other mixes.
 No format or protocol has changed. Speed: not measured.

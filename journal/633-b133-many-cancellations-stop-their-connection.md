@@ -24,7 +24,12 @@ A prototype counted a call as answered when it ended with a cancelled context. B
 `bigtable.TestBugManyCancellationsStopTheirConnection` is no longer an expected failure. Under the race detector it has a tenth of the callers: with all 400, it ran out of processor time in 4 of 6 runs even with no limit of 16.
 `admission.TestBugCancelledCallsAreReadSlowly` has a fake clock, and fails without the fix with or without the detector. The tests of B109 are unchanged.
 
-In one run, the gRPC of Google's Python client cancelled 12,352 calls in 6 s on one connection to `tern up`. All 244 other calls on it succeeded, the slowest in 0.27 s. Java's client was not tried.
+In one run, the gRPC of Google's Python client cancelled 12,352 calls in 6 s on one connection to `tern up`. All 244 other calls on it succeeded, the slowest in 0.27 s.
+A review tried the gRPC of the Java and Node clients, with about 1,200 cancellations a second, on a crowded machine. Both ignored the resets, and no other call failed. With a1a94e4, a Java write on that connection took 15 s.
+Now the slowest took 3.6 s while the JVM warmed up (5.4 s with no limit of 16), and no read after that took 0.4 s. Node's slowest took 1.4 s (0.9 s with no limit).
+At 3,000 a second the Java client's calls stalled with or without the limit, while it used three of its four cores.
+
+With 40 callers the first test cannot show the bug, so under the race detector only the second does. Without the detector the first is unchanged.
 
 ## Cost
 

@@ -13,6 +13,9 @@ const renewalPoll = 5 * time.Millisecond
 // Renewed reports whether the sender of the work renews its terms. Those of earlier versions may not.
 func Renewed(ctx context.Context) bool { return ctx.Value(workKey{}) != nil }
 
+// WithoutStop returns the context for the rest of some work that has been committed, and must be finished whether or not it is renewed.
+func WithoutStop(ctx context.Context) context.Context { return context.WithValue(ctx, workKey{}, nil) }
+
 // UntilStopped returns a context that ends once the work is Stopped.
 func UntilStopped(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)

@@ -14,6 +14,7 @@ import (
 	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -144,6 +145,68 @@ func TestAFamilyStaysClosedOnAServerThatJoinsLater(t *testing.T) {
 			t.Errorf("%q were written while their drop was prepared", acknowledged)
 		}
 		st.must(confirm())
+	})
+}
+
+// The master passes over a server that etcd calls unused. That server has read etcd before the drop began.
+func TestAFamilyStaysClosedOnAServerThatWasUnused(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		heal := st.sever(hostsOf(st.receiver), hostsOf(st.masters...))
+		st.receiver.kill()()
+		time.Sleep(longAbsence)
+		confirm := st.unconfirmed()
+		heal()
+		st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.Move(ctx, notes, []byte("a"), st.receiver.Name) })
+		if acknowledged := st.writeNotes(time.Second); len(acknowledged) > 0 {
+			t.Errorf("%q were written while their drop was prepared", acknowledged)
+		}
+		st.must(confirm())
+	})
+}
+
+// Once a drop is committed it needs no renewals, and its call must not fail for lack of them.
+func TestACommittedDropOfATableOrAFamilyOutlastsItsRenewals(t *testing.T) {
+	for _, name := range []string{"table", "family"} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				var committed atomic.Bool
+				other := st.through("dropper", func(n rpc.Network) rpc.Network {
+					return rewriting{n, func(frame []byte) []byte {
+						if committed.Load() && methodOf(frame) == string(late.Renew) {
+							time.Sleep(2 * time.Second)
+						}
+						return frame
+					}}
+				})
+				defer other.Close()
+				dies := map[bool]*node{true: st.cataloger, false: st.owner}[name == "table"]
+				ordered := st.before(step(st.master.Host, string(control.Do), dies.Host), func() func() {
+					committed.Store(true)
+					return dies.freeze()
+				})
+				st.must(wholeDrops[name](st.within(serviceLimit), other))
+				st.await(ordered)
+			})
+		})
+	}
+}
+
+// What is left of B40 in an upgrade. A client of a1a94e4 or earlier does not renew these drops, so they are committed on arrival.
+func TestBugAnEarlierClientsDropOfAFamilyTakesALaterWrite(t *testing.T) {
+	if testkit.KnownBug(t, 40) {
+		return
+	}
+	simulateStage(t, calm(), func(st *stage) {
+		older := st.olderClient()
+		defer older.Close()
+		heal := st.cutShort(string(control.Do), func(ctx context.Context) error { return wholeDrops["family made anew"](ctx, older) })
+		acknowledged := st.writeNotes(2 * time.Second)
+		heal()
+		_, err := st.admin.ListTables(st.within(serviceLimit)) // It waits for the change.
+		st.must(err)
+		for _, row := range acknowledged {
+			st.expect(row, "new")
+		}
 	})
 }
 

@@ -88,11 +88,24 @@ func seal(ctx context.Context, reg *registry.Registry, s sealer, incarnation ids
 		return err
 	}
 	var lanes errgroup.Group
+	var failures [ids.Lanes]error
 	for lane := range ids.Lane(ids.Lanes) {
-		lanes.Go(func() error { return sealLog(ctx, reg, s, ids.Log{Writer: incarnation, Lane: lane}) })
+		lanes.Go(func() error {
+			failures[lane] = sealLog(ctx, reg, s, ids.Log{Writer: incarnation, Lane: lane})
+			return failures[lane]
+		})
 	}
-	return lanes.Wait()
+	err := lanes.Wait()
+	if data := failures[ids.DataLane]; errs.Is(err, errs.Corrupt) && data != nil && !errs.Is(data, errs.Corrupt) {
+		return fmt.Errorf("%w; %w: %w", err, errUnfenced, data)
+	}
+	return err
 }
+
+var errUnfenced = errors.New("and its data log may not be fenced")
+
+// OnlyInDoubt reports whether an error of Seal says that the end of a log is in doubt, and that no more data can be acknowledged.
+func OnlyInDoubt(err error) bool { return errs.Is(err, errs.Corrupt) && !errors.Is(err, errUnfenced) }
 
 func requireDead(ctx context.Context, reg *registry.Registry, incarnation ids.Incarnation) error {
 	fate, err := reg.Fate(ctx, incarnation)

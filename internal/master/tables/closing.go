@@ -17,6 +17,7 @@ import (
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/wal"
 )
 
 // The caller of a drop can give up unheard at any moment, and then write to the table. So a table or a family is dropped in two phases.
@@ -81,9 +82,9 @@ func (t *Manager) tellOfClosing(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		// A log is found to be in doubt only after it has been fenced. It may stay so until this table is dropped.
+		// A log that has been fenced may stay in doubt until this table is dropped.
 		left := slices.DeleteFunc(now.Unsealed, func(id ids.Incarnation) bool {
-			return !slices.Contains(census.Unsealed, id) || errs.Is(t.roster.InDoubt(id), errs.Corrupt)
+			return !slices.Contains(census.Unsealed, id) || wal.OnlyInDoubt(t.roster.InDoubt(id))
 		})
 		if left, err = t.roster.WithoutUnused(ctx, left); err != nil {
 			return err

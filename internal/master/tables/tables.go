@@ -19,6 +19,7 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/master/assign"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/roster"
@@ -324,7 +325,7 @@ func (t *Manager) AlterTable(ctx context.Context, request *wire.AlterTableReques
 		err = lead.Halfway(err)
 	}
 	if err == nil {
-		err = lead.Halfway(t.enforce(ctx, altered))
+		err = lead.Halfway(t.enforce(late.WithoutStop(ctx), altered))
 	}
 	if err != nil {
 		t.settleDue.Raise()
@@ -521,7 +522,7 @@ func (t *Manager) DropTable(ctx context.Context, request *wire.TableName) (_ *rp
 			return nil, err
 		}
 	}
-	return nil, lead.Halfway(t.erase(ctx, record))
+	return nil, lead.Halfway(t.erase(late.WithoutStop(ctx), record))
 }
 
 // erase removes a table. Its rows go first, so that no server can claim or commit
