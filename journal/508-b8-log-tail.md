@@ -239,3 +239,11 @@ In one history B, which leads etcd, freezes at time t. By the first promise a wr
 In the other, all lose power at t, and C is destroyed. A and B hold the same bytes in both. By the second promise they serve in the second history, so they do in the first, without the write.
 No other witness helps, since there is no third machine. Nor does a flag that tells the recovery to wait: if it is written after t it is undone, and if before, it is in both histories.
 So one promise has to go, for every freeze or for every power cut, or a disk has to honour its syncs. The argument does not cover masters on machines of their own. Those could keep notes too, which was not built: a fourth storage node beside one does the same.
+
+### What a review found
+
+**Writes never ended beside a slow witness.** With four domains, each search for a witness was called off after 250 ms and begun again. If the third copy was away, the log had no better volume, and both etcd and the other nodes took longer than that,
+no write was ever acknowledged. Slow disks or a slow network are enough for that. Now a search that may not fail has twice as long as the last one took, up to 5 s. With three domains nothing changes.
+`sim.TestBugWritesWaitForeverForAWitnessThatIsSlow` failed in 10 cases of 10 without that. The cost: after a search that nobody has answered, the next choice of nodes can be up to 5 s away.
+
+The two tests in `wal` skipped themselves if the machine stalled for 250 ms. They now have a silent node in a fourth domain, so the writer waits for etcd however long that takes.

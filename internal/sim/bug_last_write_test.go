@@ -176,6 +176,39 @@ func TestBugAWholeDiskUndoesSyncsWhileEtcdIsDownBesideAFourthNode(t *testing.T) 
 	}
 }
 
+// With a fourth node no write goes without a witness. So one that is slow must do, though it takes longer than a writer waits with three.
+func TestBugWritesWaitForeverForAWitnessThatIsSlow(t *testing.T) {
+	for name, c := range map[string]struct{ etcd, fourth world.Fate }{
+		"etcd is slow":       {world.Tardy, world.Lose},
+		"the fourth is slow": {world.Lose, world.Tardy},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := calm()
+			s.Stores = 4
+			onStage(t, s, func(st *stage) {
+				st.stores = st.holdersOfOwner()
+				st.put("a", "old")
+				defer st.Intercept(func(s world.Step) world.Fate {
+					switch {
+					case s.Host != st.owner.Host:
+					case s.What == "store.witness":
+						return c.fourth
+					case s.What == "get" && strings.Contains(s.On, "/counts/logs/"):
+						return c.etcd
+					case s.What == "get" && strings.Contains(s.On, "/heads/"): // The log stays on its volume, as if there were no better one.
+						return world.Lose
+					}
+					return world.Proceed
+				})()
+				defer st.stores[1].freeze()()
+				for range 3 {
+					st.must(put(st.within(3*time.Second), st.admin, "a", "new"))
+				}
+			})
+		})
+	}
+}
+
 // As when a machine pauses that has a storage node and etcd's leader. No write can then have a third witness.
 func TestWritesGoOnWhileACopyAndEtcdAreBothLate(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {

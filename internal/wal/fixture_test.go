@@ -14,6 +14,7 @@ import (
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/keeper"
 	"github.com/terntables/tern/internal/kv"
@@ -31,7 +32,8 @@ type fixture struct {
 	*storetest.Cluster
 	ctx    context.Context
 	keeper *keeper.Keeper
-	etcd   *flakyKV // The writer's way to the registry.
+	etcd   *flakyKV      // The writer's way to the registry.
+	files  *files.Client // The writer's way to the nodes.
 	log    ids.Log
 	writer *wal.Writer
 }
@@ -50,10 +52,10 @@ func newFixture(t *testing.T, stores int, segmentBytes int64) *fixture {
 	c := storetest.Start(t, registry.New(nodes), rpc.TCP{}, stores)
 	f := &fixture{T: t, Cluster: c, ctx: ctx, keeper: c.Keep(), etcd: writers}
 	f.log = ids.Log{Writer: c.Join()}
-	client := c.Client()
+	f.files = c.Client()
 	var err error
 	f.writer, err = wal.Open(ctx, wal.Config{
-		Log: f.log, Files: client, Creator: client.NewCreator(f.log.Writer), Registry: registry.New(f.etcd),
+		Log: f.log, Files: f.files, Creator: f.files.NewCreator(f.log.Writer), Registry: registry.New(f.etcd),
 		SegmentBytes: segmentBytes, Logger: slog.New(slog.DiscardHandler),
 	})
 	f.must(err)

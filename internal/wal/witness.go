@@ -27,6 +27,9 @@ const (
 	witnessHedge = 50 * time.Millisecond
 	// witnessTimeout is how long they all have. A log that then goes without leaves them alone for a progressPause.
 	witnessTimeout = 250 * time.Millisecond
+	// A log that may not go without gives them twice as long as its last search took, up to longestWitnessTimeout.
+	// Otherwise a witness that is slow would never be heard.
+	longestWitnessTimeout = 5 * time.Second
 	// witnessNodes is how many storage nodes are asked at once to keep a note.
 	witnessNodes = 2
 	// A log calls at most every witnessPerStore for each storage node, up to longestWitnessPause: 600 servers beside 400 nodes
@@ -55,6 +58,7 @@ func (w *Writer) witnessed(l *link) int64 {
 // callWitness finds a witness for the records that the third copy lacks.
 func (w *Writer) callWitness() {
 	var nodesFirstUntil time.Time // A registry that has been slow is spared for a while.
+	patience := witnessTimeout
 	for called := (time.Time{}); ; {
 		select {
 		case <-w.lagging:
@@ -79,10 +83,9 @@ func (w *Writer) callWitness() {
 		w.mu.Lock()
 		open := slices.Clone(w.open)
 		w.mu.Unlock()
-		ctx, cancel := context.WithTimeout(w.ctx, witnessTimeout)
 		verdicts := make([]verdict, len(open))
-		parallel.Each(len(open), open, func(i int, l *link) { verdicts[i] = w.findWitness(ctx, l, nodesFirst) })
-		cancel()
+		parallel.Each(len(open), open, func(i int, l *link) { verdicts[i] = w.findWitness(l, nodesFirst, patience) })
+		patience = min(max(2*time.Since(called), witnessTimeout), longestWitnessTimeout)
 		switch slices.Max(verdicts) {
 		case seen:
 		case seenByNode:
@@ -110,7 +113,7 @@ const (
 )
 
 // findWitness asks the registry, and storage nodes if that fails or is slow; or the other way round.
-func (w *Writer) findWitness(ctx context.Context, l *link, nodesFirst bool) verdict {
+func (w *Writer) findWitness(l *link, nodesFirst bool, patience time.Duration) verdict {
 	w.mu.Lock()
 	seg, now := l.progress()
 	onTwo, safe := l.onTwo(), w.witnessed(l)
@@ -127,6 +130,11 @@ func (w *Writer) findWitness(ctx context.Context, l *link, nodesFirst bool) verd
 		return seen
 	}
 	keepers, relays, failed := chooseWitnesses(w.config.Files.View(), seg, have, live)
+	if failed == noneToBeHad {
+		patience = witnessTimeout
+	}
+	ctx, cancel := context.WithTimeout(w.ctx, patience)
+	defer cancel()
 
 	type answer struct {
 		by  verdict

@@ -9,6 +9,7 @@ import (
 
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/registry"
 )
 
 // holdUp stops the writer's transactions on some keys. It tells when the first has come.
@@ -25,19 +26,27 @@ func (f *fixture) holdUp(keys string) (came <-chan struct{}, release func()) {
 	return arrived, release
 }
 
-// writeWitnessed writes one record. With three nodes, one that has waited for 250 ms may rightly have gone without a witness.
-func (f *fixture) writeWitnessed() error {
-	began := time.Now()
-	err := f.writer.Wait(f.ctx, f.appendNext())
-	if took := time.Since(began); err == nil && took >= 250*time.Millisecond {
-		f.Skipf("the write took %v, so this machine is too busy to tell", took)
-	}
-	return err
+// startBesideSilentNode adds a node in a fourth domain, which has a lease and no volume, and never answers.
+// So the registry is the only witness, and the writer waits for it however long the machine stalls.
+func startBesideSilentNode(t *testing.T) *fixture {
+	f := start(t, 3, large)
+	f.StopKeeper()
+	lease, err := f.Registry.NewLease(f.ctx, time.Minute)
+	f.must(err)
+	t.Cleanup(lease.Release)
+	f.must(f.Registry.PutStore(f.ctx, lease, registry.Store{Name: "silent", Domain: "silent", Addr: f.NewAddr(), Run: 1, Witnesses: true}))
+	f.eventually(func() error {
+		if n := f.files.View().Node("silent"); n == nil || !n.Running() {
+			return errors.New("the writer has not heard of the fourth node")
+		}
+		return nil
+	})
+	return f
 }
 
 // The record is acknowledged while the roll is on its way. That then lands, so the record is in the new segment alone.
 func TestBugARecordThatMeetsARollHasNoWitness(t *testing.T) {
-	f := start(t, 3, large)
+	f := startBesideSilentNode(t)
 	f.write(10)
 	f.settle()
 	rolling, land := f.holdUp("/heads/")
@@ -46,7 +55,7 @@ func TestBugARecordThatMeetsARollHasNoWitness(t *testing.T) {
 	before := map[string][]byte{}
 	f.Nodes[0].Disk.Damage(func(name string, data []byte) []byte { before[name] = data; return data })
 	f.Nodes[1].Freeze()
-	f.must(f.writeWitnessed())
+	f.write(1)
 	f.etcd.down.Store(true)
 	land()
 	f.eventually(func() error {
@@ -64,10 +73,10 @@ func TestBugARecordThatMeetsARollHasNoWitness(t *testing.T) {
 
 // A seal may have read the registry already, so what it is told by now proves nothing.
 func TestBugADeadWritersReportCountsAsAWitness(t *testing.T) {
-	f := start(t, 3, large)
+	f := startBesideSilentNode(t)
 	f.write(10)
 	f.settle()
 	f.Nodes[1].Freeze()
 	f.declareDead()
-	f.wantKind(f.writeWitnessed(), errs.Fenced)
+	f.wantKind(f.writer.Wait(f.ctx, f.appendNext()), errs.Fenced)
 }
