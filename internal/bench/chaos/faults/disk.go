@@ -58,8 +58,21 @@ func (s *Schedule) damage(ctx context.Context, r *rand.Rand, kind Kind) (err err
 	}
 	if s.Nodes.AwaitHealth(ctx) == nil && AwaitRepair(ctx, s.Admin) == nil {
 		s.Tell("check passes after the damage to " + node.Name)
+		if kind == Wipe && node.Role == local.Store {
+			s.confirmFolder(ctx, node)
+		}
 	}
 	return nil
+}
+
+// confirmFolder does a person's part. A wipe may have come just after an orderly stop, and the next such node would
+// wait for this word. The folder has been refilled, so no volume waits for the earlier one, and nothing is given up.
+func (s *Schedule) confirmFolder(ctx context.Context, node local.Node) {
+	for {
+		if err := s.Admin.ForgetDisk(ctx, node.Name); err == nil || errors.Is(err, tern.ErrPrecondition) || !sleep(ctx, 10*pollEvery) {
+			return
+		}
+	}
 }
 
 // whileDown kills a node, harms its folder, and starts it again.
