@@ -84,3 +84,6 @@ Earlier versions neither object nor heed an objection.
 **What is left** is an original that does not reach the bucket during those pauses, or has no leader. No fix is possible for that, if garbage is ever to be deleted with no person. Let a cluster delete some file f at time T in a history with no clone.
 Take a second history in which its machines are copied exactly while f is in use, and the original is silent from then until after T. The copy is given the same requests. Its memory, its disks and every answer of the bucket are
 as in the first history, so it deletes f at T, and the original needs f. That holds for any claim, lease or delay.
+
+**A bucket that takes no writes** is left too, as a review found: neither a mark nor an objection arrives, and deletes still work (`clustertest.TestBugACloneDeletesTheFilesOfARunningOriginalFromAFullBucket`, an expected failure).
+The two cannot hear of each other there, so the argument above applies. To hold deletes until a mark arrives would close it, but a full bucket would then never get room without a person. That was not built.

@@ -19,6 +19,7 @@ import (
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/s3"
 	"github.com/terntables/tern/internal/s3/s3test"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 // startWithBucket returns a cluster whose table "t" has files in a bucket, which has been marked.
@@ -43,9 +44,21 @@ func startWithBucket(t *testing.T) (*rig, *s3test.Server) {
 	return r, bucket
 }
 
+func TestBugACloneThatMarksFirstDeletesTheFilesOfARunningOriginal(t *testing.T) {
+	cloneBesideARunningOriginal(t, false)
+}
+
+// Neither a mark nor an objection arrives, and a bucket that is full must still be collected.
+func TestBugACloneDeletesTheFilesOfARunningOriginalFromAFullBucket(t *testing.T) {
+	if testkit.KnownBug(t, 11) {
+		return
+	}
+	cloneBesideARunningOriginal(t, true)
+}
+
 // The cluster is cloned with its memory, just before a mark. It plays the clone, which marks first and finds
 // garbage in the same round. The original is a copy of its records, and looks at the bucket only after that round.
-func TestBugACloneThatMarksFirstDeletesTheFilesOfARunningOriginal(t *testing.T) {
+func cloneBesideARunningOriginal(t *testing.T, full bool) {
 	r, bucket := startWithBucket(t)
 	arrived, cloned := make(chan struct{}), make(chan struct{})
 	arrive, release := sync.OnceFunc(func() { close(arrived) }), sync.OnceFunc(func() { close(cloned) })
@@ -60,6 +73,10 @@ func TestBugACloneThatMarksFirstDeletesTheFilesOfARunningOriginal(t *testing.T) 
 				c.WatchBucket(r.ctx)
 			}
 			rounds.Add(1)
+		}
+		if full && request.Method == http.MethodPut && original.Load() != nil {
+			http.Error(w, "over the quota", http.StatusForbidden)
+			return
 		}
 		pass(w)
 	})
