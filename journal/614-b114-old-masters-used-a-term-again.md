@@ -154,6 +154,17 @@ The first failed twice of twice if the member only started again, and held back 
 
 Cost: after each such event, two calls to each other member before the next answer. Among members of an earlier version, each of those also hashes its database. Not measured.
 
+### Second review of the agreement
+
+Two faults were found and repaired. Each test failed twice of twice without its repair.
+
+- Watches were not held back, and told of changes that the others had never made: `TestBugAWatchCrossesAForkFromAnEarlierVersion`. Their messages now wait as answers do.
+  A snapshot ends a member's streams of watches, since events that were read before it may be of the other side. Clients resume them. That rule has no test of its own.
+- Each new stream made a member begin again. One member whose streams broke as soon as they were made asked for twenty a second, and the other two answered nothing if a comparison took longer than that:
+  `TestBugAMemberWhoseStreamsKeepBreakingSilencesTheOthers`. An answer now also leaves once an attempt that began after it was made has succeeded.
+
+Cost: after each such event, watches wait for the same two calls. Not measured.
+
 ## Writes after a snapshot
 
 A member was cut off for 6,600 entries, and got a snapshot while nothing else was written. It answered reads, and refused three writes of three with "too many requests".
@@ -167,6 +178,6 @@ So a cluster can meet it for about a second, as an error that callers retry, and
 The others could only stop talking to it, and cannot tell when they should. In one history it hung with an uncommitted entry that they have too. In another its entry has the same index and term, and other data.
 Its database is the same in both, it serves no page that shows its log, and Raft's messages carry only indexes and terms. The first member is sound, and may be needed for the quorum. The second applies its entry and answers wrongly.
 
-**Watches** are not held back. A member that has forked from members of an earlier version can send events between its waking and its next start.
+That shows only that no check can be complete. Where the old member has already applied other entries, as in that test, its hash at its own revision would show it, and the others could refuse it. That was not tried.
 
-In all these cases, nodes that follow the new timeline do not use the member that hung, unless it has taken the key that their calls require.
+In that case, nodes that follow the new timeline do not use the member that hung, unless it has taken the key that their calls require.

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -23,7 +24,7 @@ import (
 
 // Members of an earlier version make no claims, and take the requests of one that has forked from them (forks.go). Nothing can keep
 // such a member out of their quorum, so it must keep its answers to itself. After each event that may have put it among other
-// members, it answers no read or write until most voters agree with it. One of this version agrees if their claims do.
+// members, it answers no read, write or watch until most voters agree. One of this version agrees if their claims do.
 // One of an earlier version agrees if etcd's own hash of all its keys is the same. If most have another, this member starts again.
 
 const (
@@ -57,8 +58,10 @@ type agreement struct {
 	breaks atomic.Uint64             // Counts freezes and new streams.
 	pulse  atomic.Pointer[time.Time] // When the member was last known to run.
 	agreed atomic.Pointer[era]       // Nil, or the latest in which most voters agreed.
+	begun  atomic.Uint64             // Counts the attempts to agree.
+	passed atomic.Uint64             // The number of the latest that succeeded.
 	wanted wake.Signal
-	found  wake.Broadcast // Raised when agreed changes.
+	found  wake.Broadcast // Raised when one succeeds.
 	claims sync.Map       // By types.ID: whether that member served claimPath when it last answered.
 }
 
@@ -88,6 +91,28 @@ func (a *agreement) holds(server *etcdserver.EtcdServer) bool {
 	return agreed != nil && *agreed == a.now(server)
 }
 
+// await returns once most voters agree in this era, or have in an attempt that began after the call.
+// The second is for eras that are shorter than an attempt, as when one member's streams keep breaking.
+func (a *agreement) await(ctx context.Context, server *etcdserver.EtcdServer) error {
+	for before := a.begun.Load(); ; {
+		found := a.found.Next()
+		if a.passed.Load() > before || a.holds(server) {
+			return nil
+		}
+		a.wanted.Raise()
+		select {
+		case <-found:
+		case <-ctx.Done():
+			return errInDoubt
+		case <-server.StoppingNotify():
+			return errInDoubt
+		}
+	}
+}
+
+// errInDoubt has a code that makes a client resume its watch.
+var errInDoubt = status.Error(codes.Unavailable, "this member cannot tell that it has the same records as the others")
+
 // awaitingAgreement holds back the answer to a read or a write. It looks after the call, which may itself have waited for a leader.
 func (m *Member) awaitingAgreement() grpc.ServerOption {
 	return grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
@@ -95,21 +120,57 @@ func (m *Member) awaitingAgreement() grpc.ServerOption {
 		if err != nil || info.FullMethod != etcdserverpb.KV_Range_FullMethodName && info.FullMethod != etcdserverpb.KV_Txn_FullMethodName {
 			return reply, err
 		}
-		for a, server := &m.ports.agreement, m.etcd.Server; ; {
-			found := a.found.Next()
-			if a.holds(server) {
-				return reply, nil
-			}
-			a.wanted.Raise()
-			select {
-			case <-found:
-				continue
-			case <-ctx.Done():
-			case <-server.StoppingNotify():
-			}
-			return nil, status.Error(codes.Unavailable, "this member cannot tell that it has the same records as the others")
+		if err := m.ports.agreement.await(ctx, m.etcd.Server); err != nil {
+			return nil, err
 		}
+		return reply, nil
 	})
+}
+
+// holdingWatches does the same for the messages of watches.
+func (m *Member) holdingWatches() grpc.ServerOption {
+	return grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+		if info.FullMethod != etcdserverpb.Watch_Watch_FullMethodName {
+			return handle(service, stream)
+		}
+		held := &heldWatches{ServerStream: stream, member: m, database: m.etcd.Server.Backend()}
+		held.ctx, held.end = context.WithCancel(stream.Context())
+		defer held.end()
+		err := handle(service, held)
+		if held.ctx.Err() != nil && stream.Context().Err() == nil {
+			return errInDoubt
+		}
+		return err
+	})
+}
+
+// heldWatches is a stream of watches. etcd sends on it from one goroutine.
+type heldWatches struct {
+	grpc.ServerStream
+	ctx      context.Context
+	end      func()
+	member   *Member
+	database backend.Backend // A snapshot replaces it. The others may then agree, but not about events that were read before.
+	cleared  int64           // A revision that they have agreed to since the last watch was made. Events queue up, and share one wait.
+}
+
+func (w *heldWatches) Context() context.Context { return w.ctx }
+
+func (w *heldWatches) SendMsg(message any) error {
+	server := w.member.etcd.Server
+	if reply, _ := message.(*etcdserverpb.WatchResponse); len(reply.GetEvents()) == 0 || reply.GetHeader().GetRevision() > w.cleared {
+		w.cleared = server.KV().Rev()
+		if w.member.ports.agreement.await(w.ctx, server) != nil {
+			w.end()
+		}
+	}
+	if server.Backend() != w.database {
+		w.end()
+	}
+	if err := w.ctx.Err(); err != nil {
+		return err // etcd logs any other.
+	}
+	return w.ServerStream.SendMsg(message)
 }
 
 // keepAgreeing runs until the member stops, or has reported that it must start again.
@@ -128,7 +189,7 @@ func (m *Member) keepAgreeing(ctx context.Context, report func()) {
 			retry, doubted = backoff.Backoff{}, time.Now()
 			continue
 		}
-		began := a.now(server)
+		began, attempt := a.now(server), a.begun.Add(1)
 		inEra, end := began.within(ctx)
 		err := m.ports.seekAgreement(inEra, server)
 		if err != nil && !errors.Is(err, errOtherHash) {
@@ -138,7 +199,9 @@ func (m *Member) keepAgreeing(ctx context.Context, report func()) {
 		switch {
 		case err == nil:
 			a.agreed.Store(&began)
+			a.passed.Store(attempt)
 			a.found.Raise()
+			retry, doubted = backoff.Backoff{}, time.Now()
 		case errors.Is(err, errOtherHash) || errors.Is(err, errNoHash) && time.Since(doubted) > disagreeAfter:
 			report()
 			return

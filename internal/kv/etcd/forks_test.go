@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -540,5 +541,39 @@ func TestALogIsReadAfterAnyIndex(t *testing.T) {
 		if entries, err := readLogAfter(dir, index); err != nil || uint64(len(entries)) != last-index || entries[0].GetIndex() != index+1 {
 			t.Errorf("after index %d it has %v (%v)", index, entries, err)
 		}
+	}
+}
+
+// B114: a watch at such a member had the events of its side of the fork.
+func TestBugAWatchCrossesAForkFromAnEarlierVersion(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := useATermAgainAndClaimLater(t, notServed)
+	client, err := Dial([]string{c.configs[2].ListenClient}, nil)
+	must(t, err)
+	defer client.Close()
+	sound := c.members[0].etcd.Server
+	watching, stop := context.WithCancel(c.ctx)
+	defer stop()
+	go func() {
+		select {
+		case <-c.members[2].Stuck():
+			_ = backoff.Sleep(watching, time.Second) // It may be slow to stop.
+		case <-watching.Done():
+		}
+		stop()
+	}()
+	for watching.Err() == nil {
+		for changes := range client.Watch(watching, "k", 1) {
+			for _, e := range changes {
+				theirs, err := sound.Range(c.ctx, &etcdserverpb.RangeRequest{Key: []byte(e.Key), Revision: int64(e.Revision)})
+				if err != nil || len(theirs.Kvs) == 0 || theirs.Kvs[0].ModRevision != int64(e.Revision) {
+					t.Fatalf("the third member tells of a change at revision %d that the others have not made (%v)", e.Revision, err)
+				}
+			}
+		}
+	}
+	if c.ctx.Err() != nil {
+		t.Fatal("it does not start again")
 	}
 }

@@ -137,7 +137,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	logger := zap.New(core, zap.WithPanicHook(fatalHook{c, zapcore.WriteThenPanic}), zap.WithFatalHook(fatalHook{c, zapcore.WriteThenFatal}))
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger.Named("etcd"))
 	options := append(survivingRemoval(), m.checkingRequirements()...)
-	cfg.GRPCAdditionalServerOptions = append(options, choosingLeaseIDs(), m.awaitingAgreement(), grpc.InTapHandle(m.gate))
+	cfg.GRPCAdditionalServerOptions = append(options, choosingLeaseIDs(), m.awaitingAgreement(), m.holdingWatches(), grpc.InTapHandle(m.gate))
 	cfg.InitialClusterToken = cmp.Or(how.token, cfg.InitialClusterToken)
 	added := how.addedTo != ""
 	if added {
