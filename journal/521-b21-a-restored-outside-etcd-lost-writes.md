@@ -177,6 +177,11 @@ A new table or definition waits for one more stamp before it is served, and so f
 
 A drop of a table is still stamped only at its end. A restore in its middle leaves the table without its rows, and the drop fails: repeat it.
 
+### Second review of that fix
+
+A new master anchored each table that had been restored from a backup, one after the other, before it assigned any tablet. With two storage nodes slow to save the records, a restart with 150 such tables took 82 s in the simulation.
+All tables of one search now share one stamp: `sim.TestBugRestoredTablesHoldUpARestart`.
+
 ## Why the last two cases have no fix
 
 Both need servers of a build that has stamps and no pages, such as 08f3583. a1a94e4 has pages, and 7b6468c has no stamps. Such a build is a valid member of the cluster's version, so nothing makes it stop.

@@ -169,10 +169,20 @@ func (a *anchoredTables) add(table schema.Table) {
 // AnchorTable is Anchor for a definition that was read from the records, and fails unless they still have it, or a later one.
 // Call it before a tablet first gets that definition: clients may write by it before its author has anchored it.
 func (c *Client) AnchorTable(ctx context.Context, table schema.Table) error {
+	return c.TableAnchor(ctx)(table)
+}
+
+// TableAnchor returns an AnchorTable for any number of definitions that have been read already. They share one Anchor.
+func (c *Client) TableAnchor(ctx context.Context) func(schema.Table) error {
+	anchor := sync.OnceValue(func() error { return c.Anchor(ctx) })
+	return func(table schema.Table) error { return c.anchorTable(ctx, table, anchor) }
+}
+
+func (c *Client) anchorTable(ctx context.Context, table schema.Table, anchor func() error) error {
 	if table.ID == ids.Catalog || c.anchored.has(table) {
 		return nil
 	}
-	if err := c.Anchor(ctx); err != nil {
+	if err := anchor(); err != nil {
 		return err
 	}
 	now, err := c.registry.ReadyOrDropping(ctx, table.Name)

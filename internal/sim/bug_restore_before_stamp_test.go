@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -159,6 +160,33 @@ func TestBugARestoreLosesADefinitionThatWasWrittenBy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// B21: a new master anchored each restored table in turn before it assigned any tablet. With two slow
+// storage nodes that took half a second for each, so 150 such tables made a restart take over a minute.
+func TestBugRestoredTablesHoldUpARestart(t *testing.T) {
+	const tables, each = 20, 500 * time.Millisecond
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "acknowledged")
+		_, err := st.admin.CreateBackup(st.within(serviceLimit), "b", notes, time.Time{})
+		st.must(err)
+		for i := range tables {
+			st.must(st.admin.RestoreTable(st.within(serviceLimit), fmt.Sprint("t", i), "b", tern.RestoreOptions{}))
+		}
+		var restart []func()
+		for _, n := range slices.Concat(st.servers, st.masters) {
+			restart = append(restart, n.terminate())
+			time.Sleep(5 * time.Second)
+		}
+		stop := st.always(world.Tardy, func(s world.Step) bool { return s.What == "store.await-saved" && s.To != st.stores[0].Host })
+		defer stop()
+		began := time.Now()
+		all(restart...)()
+		st.expect("a", "acknowledged")
+		if took := time.Since(began); took > tables*each {
+			st.must(fmt.Errorf("the restart took %v", took))
+		}
+	})
 }
 
 func writeCell(ctx context.Context, c *tern.Client, table, family string) error {

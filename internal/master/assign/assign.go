@@ -167,6 +167,7 @@ func (a *Assigner) assign(lane ids.Lane) error {
 	byLog := map[ids.Incarnation][]catalog.Row{}
 	unserved := 0
 	var damaged, unanchored error
+	anchor := a.Files.TableAnchor(a.Ctx)
 	for _, table := range tables {
 		skip := catalog.Skip{Owners: census.Unsealed, Schema: table.Version, Decoding: true, Damage: true}
 		rows, damage, err := a.Catalog.SoundRows(a.Ctx, table.ID, keys.Range{}, skip)
@@ -181,7 +182,7 @@ func (a *Assigner) assign(lane ids.Lane) error {
 		if err != nil {
 			return err
 		}
-		if err := a.anchorFor(a.Ctx, table, rows); err != nil { // It must keep no other table from serving.
+		if err := anchorFor(anchor, table, rows); err != nil { // It must keep no other table from serving.
 			unanchored = err
 			continue
 		}
@@ -222,14 +223,14 @@ func (a *Assigner) assign(lane ids.Lane) error {
 }
 
 // anchorFor anchors a table's definition if it would be new to one of the tablets. Those of a restored table have their source's epochs.
-func (a *Assigner) anchorFor(ctx context.Context, table schema.Table, rows []catalog.Row) error {
+func anchorFor(anchor func(schema.Table) error, table schema.Table, rows []catalog.Row) error {
 	isNew := func(row catalog.Row) bool {
 		return row.Schema < table.Version || row.Owner == wire.Owner{} && (row.Epoch == 0 || table.Backup != nil)
 	}
 	if !slices.ContainsFunc(rows, isNew) {
 		return nil
 	}
-	return a.Files.AnchorTable(ctx, table)
+	return anchor(table)
 }
 
 // awaitServers waits while servers keep coming.

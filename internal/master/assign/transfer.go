@@ -40,7 +40,7 @@ type Move struct {
 // Transfer takes tablets, which are in key order, from their one owner and gives them to another server.
 // If that would pause them for long, they stay. If it fails halfway, they are orphans like any others.
 func (a *Assigner) Transfer(ctx context.Context, m Move, rows ...catalog.Row) (err error) {
-	if err := a.anchorFor(ctx, m.Table, rows); err != nil {
+	if err := anchorFor(a.Files.TableAnchor(ctx), m.Table, rows); err != nil {
 		return errs.New(errs.Busy, "%w", err)
 	}
 	to := m.To
