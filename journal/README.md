@@ -390,4 +390,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [635](635-b135-a-late-masters-timeline.md) B135: a late master's timeline stalls a cluster that serves
 - [636](636-b136-look-ups-took-turns.md) B136: look-ups took turns when a table's catalog had many cuts
 - [637](637-b137-removing-the-leader-stranded-every-node.md) B137: removing the leading master stranded every node
+- [638](638-b138-old-records-lost-new-volumes.md) B138: old records lost new volumes, and the files in them
 - [639](639-b139-a-slow-boot-went-unnoticed.md) B139: writes after a slow boot were lost, depending on which machines were heard first

@@ -99,7 +99,7 @@ func (c *Client) publish(stores, running []registry.Store, volumes []registry.Vo
 		next.Nodes = append(next.Nodes, n)
 	}
 	for _, record := range volumes {
-		v := Volume{ID: record.ID, Former: next.Node(record.Former), Disks: record.Disks}
+		v := Volume{ID: record.ID, Former: next.Node(record.Former), Disks: record.Disks, Unstamped: record.Unstamped}
 		for i, name := range record.Stores {
 			v.Nodes[i] = next.Node(name)
 		}

@@ -23,7 +23,7 @@ const (
 // would take turns for ever, and a lost node would be rebuilt by one or two others.
 func (c *Client) Pick(ctx context.Context) (Volume, error) {
 	view, err := c.await(ctx, func(v *View) bool {
-		return slices.ContainsFunc(v.Volumes, func(v Volume) bool { return !v.Suspended() })
+		return slices.ContainsFunc(v.Volumes, func(v Volume) bool { return !v.Suspended() && !v.Unstamped })
 	})
 	if err != nil && len(c.View().Volumes) > 0 {
 		return Volume{}, errs.New(errs.Unreachable, "two nodes of every volume run on other disks than their own (%w): see tern status", err)
@@ -35,7 +35,7 @@ func (c *Client) Pick(ctx context.Context) (Volume, error) {
 	bestHealthy, bestPicked := -1, int64(0)
 	for _, i := range rand.Perm(len(view.Volumes)) {
 		v := view.Volumes[i]
-		if v.Suspended() {
+		if v.Suspended() || v.Unstamped {
 			continue
 		}
 		healthy, picked := v.Healthy(), rand.Int64N(view.usualRest()*2+1)

@@ -64,6 +64,9 @@ func (v *View) Volume(id ids.Volume) (Volume, bool) {
 // MostHealthy returns the best Volume.Healthy that there is.
 func (v *View) MostHealthy() (most int) {
 	for _, volume := range v.Volumes {
+		if volume.Unstamped {
+			continue
+		}
 		if most = max(most, volume.Healthy()); most == registry.Copies {
 			break
 		}
@@ -115,13 +118,15 @@ type Volume struct {
 	Nodes  [registry.Copies]*Node
 	Former *Node                   // Unless nil, it may have files that the others still lack.
 	Disks  [registry.Copies]string // As in registry.Volume.
+	// Unstamped is as in registry.Volume.
+	Unstamped bool
 
 	suspended bool
 }
 
 // Record returns the volume as the registry has it.
 func (v Volume) Record() registry.Volume {
-	record := registry.Volume{ID: v.ID, Disks: v.Disks}
+	record := registry.Volume{ID: v.ID, Disks: v.Disks, Unstamped: v.Unstamped}
 	for i, n := range v.Nodes {
 		record.Stores[i] = n.Name
 	}

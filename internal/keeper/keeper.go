@@ -80,7 +80,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		view := k.files.View()
 		var again <-chan time.Time
-		if k.addVolumes(ctx, view) {
+		if added, opened := k.addVolumes(ctx, view), k.openVolumes(ctx, view); added || opened {
 			again = time.After(mirrorPatience)
 		}
 		select {
@@ -108,6 +108,7 @@ func (k *Keeper) addVolumes(ctx context.Context, view *files.View) bool {
 	planned := planVolumes(members, existing)
 	for i := range planned {
 		planned[i] = withDisks(view, registry.Volume{}, planned[i])
+		planned[i].Unstamped = len(existing) > 0 || i >= kv.MaxOps-1 // The first are there before any log, and so before its stamp.
 	}
 	for batch := range slices.Chunk(planned, kv.MaxOps-1) {
 		if err := k.term.AddVolumes(ctx, batch); err != nil {
@@ -117,6 +118,27 @@ func (k *Keeper) addVolumes(ctx context.Context, view *files.View) bool {
 		k.log.Info("added volumes", "count", len(batch), "stores", len(members))
 	}
 	return len(planned) > 0
+}
+
+// openVolumes reports whether any were unstamped. A row that names a file outlasts records that have lost the file's volume.
+func (k *Keeper) openVolumes(ctx context.Context, view *files.View) bool {
+	var unstamped []registry.Volume
+	for _, v := range view.Volumes {
+		if v.Unstamped {
+			unstamped = append(unstamped, v.Record())
+		}
+	}
+	if len(unstamped) == 0 {
+		return false
+	}
+	err := k.files.Anchor(ctx)
+	if err == nil {
+		err = k.term.OpenVolumes(ctx, unstamped)
+	}
+	if err != nil {
+		k.log.Debug("could not open new volumes; will try again", "error", err)
+	}
+	return true
 }
 
 // Forget declares a storage node lost without waiting for the usual delay.

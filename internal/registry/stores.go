@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"slices"
 
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
@@ -81,6 +82,8 @@ type Volume struct {
 	// Disks has, for each of Stores, the disk that was last known to hold the volume's files. A member
 	// that runs on another is a stand-in until it has been refilled. Earlier versions left these empty.
 	Disks [Copies]string `json:",omitzero"`
+	// Unstamped is set in a new volume until storage nodes would object to records that lack it. It takes no file until then.
+	Unstamped bool `json:",omitzero"`
 }
 
 // StandsIn reports whether a disk of the ith member is another than the one that holds the volume's files.
@@ -178,6 +181,33 @@ func (t *Term) AddVolumes(ctx context.Context, volumes []Volume) error {
 		unused, ops = append(unused, kv.Unchanged{Key: key}), append(ops, put(key, v))
 	}
 	return t.commit(ctx, unused, ops...)
+}
+
+// OpenVolumes lets some volumes take files, if the records still have them. Call it after a stamp that was made when they had been read.
+func (t *Term) OpenVolumes(ctx context.Context, volumes []Volume) error {
+	entries, _, err := t.kv.List(ctx, volumesPrefix)
+	if err != nil {
+		return err
+	}
+	var unchanged []kv.Unchanged
+	var ops []kv.Op
+	for _, e := range entries {
+		v, err := decode[Volume](e)
+		if err != nil {
+			return err
+		}
+		if v.Unstamped && slices.Contains(volumes, v) {
+			v.Unstamped = false
+			unchanged, ops = append(unchanged, kv.Unchanged{Key: e.Key, Revision: e.Revision}), append(ops, put(e.Key, v))
+		}
+	}
+	for batch := range slices.Chunk(ops, kv.MaxOps-1) {
+		if err := t.commit(ctx, unchanged[:len(batch)], batch...); err != nil {
+			return err
+		}
+		unchanged = unchanged[len(batch):]
+	}
+	return nil
 }
 
 // Volume returns a volume as it is now, or a zero one if there is none.

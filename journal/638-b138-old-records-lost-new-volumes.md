@@ -1,0 +1,28 @@
+# B138: old records lost new volumes, and the files in them
+
+## How it showed
+
+A review of [B21](521-b21-a-restored-outside-etcd-lost-writes.md) looked for changes that have no stamp. In the simulation, storage nodes were added, and a tablet was flushed to their volumes.
+The records then went back to just before those volumes, and no storage node had looked at them meanwhile. The masters served, and acknowledged rows could not be read.
+
+## Cause
+
+A flush writes no stamp, and its row in the catalog outlasts the records. The row names a volume by its number, which the masters then left unused, or gave to other nodes.
+Storage nodes look once a second, so this needs records that lack less than that, or nodes that miss etcd.
+
+## Fix
+
+The keeper adds a volume as `Unstamped`, and no file goes to such a volume. It makes a stamp, waits until storage nodes in half of the failure domains have it, and clears the mark if the records still have the volume.
+Records that lack only the last step have the volume, and the keeper repeats it. A cluster's first volumes need no mark: they are there before any log, whose first segment has a stamp.
+
+Servers of earlier versions ignore the mark, and their masters set none, so the fix holds once the upgrade is over.
+A change of a volume's members has no stamp. It replaces one of three, so the old record still names a node with each file. Two such changes within the lost time were not tried.
+
+## Test
+
+`sim.TestBugAnOldFolderLosesNewVolumesAndTheirFiles`.
+
+## Cost
+
+For each group of new volumes, one stamp, one list and one more write of their records. Not measured.
+If a master of an earlier version takes over between the two writes, upgraded servers leave those volumes unused until an upgraded master leads.
