@@ -343,6 +343,21 @@ func (r *rig) copyFolder(name string) (rollBack func()) {
 	}
 }
 
+// keepingBirth rolls a store's folder back as a snapshot of its disk would: the file by whose birth it knows a copy stays the same file.
+func (r *rig) keepingBirth(name string, rollBack func()) {
+	seen := func() string {
+		paths, err := filepath.Glob(filepath.Join(r.node(name).Dir, "data", "seen.*"))
+		if r.must(err); len(paths) != 1 {
+			r.Fatalf("%s has these records of what it has seen: %v", name, paths)
+		}
+		return paths[0]
+	}
+	kept := filepath.Join(r.TempDir(), "seen")
+	r.must(os.Rename(seen(), kept))
+	rollBack()
+	r.must(os.Rename(kept, seen()))
+}
+
 // count returns the number that a store keeps on its disk.
 func (r *rig) count(name string) (count int) {
 	for path := range r.filesOf(name, "") {

@@ -124,6 +124,12 @@ func TestPowerCutAndOneStoreNeverReturns(t *testing.T) {
 }
 
 func TestLogInDoubtIsNeverGuessedAt(t *testing.T) {
+	t.Run("a snapshot of the disk", func(t *testing.T) { logInDoubt(t, true) })
+	t.Run("a copy of the files", func(t *testing.T) { logInDoubt(t, false) })
+}
+
+// A node cannot tell that its disk is a snapshot. It can tell a copy of its files, and then no server starts while store-3 is awaited (B44).
+func logInDoubt(t *testing.T, snapshot bool) {
 	r := newRig(t, local.Options{})
 	r.write(500)
 	rollBack, copied := r.copyFolder("store-1"), r.count("store-1")
@@ -136,9 +142,18 @@ func TestLogInDoubtIsNeverGuessedAt(t *testing.T) {
 	r.signal(syscall.SIGSTOP, "store-2")
 	r.write(500) // On stores 1 and 3 only.
 	r.cutPower()
-	rollBack()
-	r.restart("master-1", "store-1", "store-2", "server-1", "server-2", "server-3")
+	servers := []string{"server-1", "server-2", "server-3"}
+	if snapshot {
+		r.keepingBirth("store-1", rollBack)
+		r.restart(append([]string{"master-1", "store-1", "store-2"}, servers...)...)
+	} else {
+		rollBack()
+		r.restart("master-1", "store-1", "store-2")
+	}
 	r.await("store-3 is forgotten", func() error { return r.client.ForgetStore(r.ctx, "store-3") })
+	if !snapshot {
+		r.restart(servers...)
+	}
 	r.awaitProblem("are not being served", "in doubt", `bring back storage node "store-3"`, `"store-1" came back empty or old`)
 	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
 	defer cancel()

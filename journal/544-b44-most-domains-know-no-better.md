@@ -67,3 +67,8 @@ A power cut, a new mount point, a new machine or a new container changes no time
 
 **What is left** is a restore that keeps times of birth, a file system that has none, and a folder that an earlier version wrote last. `accidents.TestBugMostDomainsKnowNoBetterAfterADiskIsPutBack` keeps the file's birth, and is an expected failure.
 The two histories of the last review apply to it unchanged: the machines that run have the same bytes and the same file systems in both, and the guarantees demand service in the first.
+
+## A test that this changed
+
+`TestLogInDoubtIsNeverGuessedAt` rolls one storage node back by copying its files, and restarts the cluster with another node off. It failed after this fix, since no server starts until that node returns or is forgotten.
+That wait is the fix. The test now runs twice: with its old steps on a snapshot, which a node cannot tell from its disk, and on a copy of files, where the servers are started after `forget-store`. Both have all the old assertions.
