@@ -309,3 +309,20 @@ func TestBugAssigningLargeRowsSwellsMaster(t *testing.T) {
 		return err
 	}))
 }
+
+// Each call has 121 KB, and its table has 16 MiB of rows. To make them all would take minutes, but the master used to begin on all at once.
+func TestBugManyCallsToCreateTablesSwellMaster(t *testing.T) {
+	testkit.Slow(t)
+	r, _ := swellRig(t)
+	master, pool := r.node("master-1"), r.poolOf(r.token("team", api.Grants{Admin: []string{"*"}}))
+	request := wire.CreateTableRequest{Families: swellFamilies(), Cuts: swellCuts(140)}
+	var tables atomic.Int64
+	ctx, cancel := context.WithTimeout(r.ctx, 20*time.Second)
+	defer cancel()
+	_ = swellUntil(ctx, r, master, 64, len(codec.Marshal(&request)), func(ctx context.Context) error {
+		own := request
+		own.Name = fmt.Sprint("theirs-", tables.Add(1))
+		_, err := wire.CreateTable.Call(ctx, pool, master.Addr, &own)
+		return err
+	})
+}

@@ -66,3 +66,18 @@ The wait for the answer, which may be a whole replay, holds none. Rows with no l
 
 **Cost.** A server that hangs while a large call is sent to it can delay other large calls until it is found silent, after 10 s. Small calls, and those for the catalog's tablets, never wait.
 The master encodes each row once more, to learn its size. That was not measured. It still holds the rows of all unserved tablets at once, less their large families: see B83.
+
+**Second review.** Making tables is not slower. In two runs each on busy cores, one of 1,001 tablets with the largest families took 19.7 and 10.8 s before, and 14.4 and 9.7 s after. The test is long because it now waits for all its tables.
+With such a table on four servers, one was killed and another paused 4 s later. All tablets served again after 14 s, and in a second run 16 s.
+
+## Many tables at once
+
+**How it showed.** 64 calls of 121 KB, each for a table of 141 tablets, took the master to 2,779 MiB.
+
+**Cause.** Each call made 16 MiB of rows, with no limit on the sum.
+
+**Fix.** Batches of over 256 KiB take a share of 32 MiB, from before they are made until they are committed.
+
+**Test.** `TestBugManyCallsToCreateTablesSwellMaster` failed before. The master now takes 1,084 to 1,186 MiB. The test watches the first 20 s, and does not wait for the tables.
+
+**Cost.** Large tables wait for each other, and so for a part of the catalog that only another needs, until that call gives up after a minute. Backups and restores, which only the cluster's admins may ask for, take no share.

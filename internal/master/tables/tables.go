@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/terntables/tern/internal/access"
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/catalog"
@@ -41,6 +43,9 @@ const (
 	rowsPerCatalogTablet = 8192
 	// maxCreatedBytes bounds the new rows that are made for one commit.
 	maxCreatedBytes = 16 << 20
+	// maxCreatingBytes bounds the sum of such commits, but for those of up to smallCreatedBytes, which never wait.
+	maxCreatingBytes  = 2 * maxCreatedBytes
+	smallCreatedBytes = 256 << 10
 	// A table may be altered to have families of usualFamilyBytes, however many tablets it has split into.
 	usualFamilyBytes = 16 << 10
 	// turnPatience bounds how long a drop waits for others, which may be stuck on
@@ -58,6 +63,7 @@ type Manager struct {
 	settling lead.Claims   // Tables, by name, whose change is being finished for a caller who has gone.
 	closing  lead.Claims   // Tables, by name, whose registry.Closing is in use.
 	turns    turns
+	creating *semaphore.Weighted // Of maxCreatingBytes.
 	// compacted has the IDs of the tables that compactCatalog has yet to begin on.
 	compacted  sync.Map
 	catalogDue wake.Signal
@@ -71,6 +77,7 @@ type Manager struct {
 // Start finishes changes, and clears away what is half made, half dropped or expired, for the rest of the term.
 func Start(term *lead.Term, servers *roster.Roster, assigner *assign.Assigner) *Manager {
 	t := &Manager{Term: term, roster: servers, assigner: assigner, erasing: make(chan struct{}, 1), began: time.Now()}
+	t.creating = semaphore.NewWeighted(maxCreatingBytes)
 	t.tidyDue = t.keepAt("finishing with a table", t.tidyTables)
 	t.settleDue = t.keepAt("looking for unfinished changes to tables", t.settleTables)
 	t.reopenDue = t.keepAt("giving up drops that were prepared", t.reopenTables)
@@ -254,14 +261,20 @@ func (t *Manager) launch(ctx context.Context, record registry.Table) error {
 func (t *Manager) createRows(ctx context.Context, table schema.Table, cuts [][]byte) error {
 	slices.SortFunc(cuts, bytes.Compare)
 	bounds := slices.Concat([][]byte{nil}, slices.CompactFunc(cuts, bytes.Equal), [][]byte{nil})
+	rowBytes := len(catalog.Create(table, keys.Range{}).Edits[0].Stored) // Less its keys, for which the request holds room.
 	create := func(ctx context.Context, from, to, step int) error {
 		for i, end := from, min(to, len(bounds)-1); i < end; {
+			release, err := t.roomToCreate(ctx, min(rowBytes*((end-i-1)/step+1), maxCreatedBytes))
+			if err != nil {
+				return err
+			}
 			var changes []catalog.Change
 			for size := 0; i < end && size < maxCreatedBytes; i += step {
 				change := catalog.Create(table, keys.Range{Start: bounds[i], End: bounds[i+1]})
 				changes, size = append(changes, change), size+len(change.Edits[0].Stored)
 			}
-			if _, err := t.Catalog.Commit(ctx, changes); err != nil {
+			_, err = t.Catalog.Commit(ctx, changes)
+			if release(); err != nil {
 				return err
 			}
 			lead.Progress(ctx)
@@ -278,6 +291,18 @@ func (t *Manager) createRows(ctx context.Context, table schema.Table, cuts [][]b
 	}
 	t.assigner.CutCatalog(ctx, seams)
 	return parallel.Try(ctx, lead.CallsAtOnce, starts, func(ctx context.Context, i int) error { return create(ctx, i, i+rowsPerCatalogTablet, 1) })
+}
+
+// roomToCreate waits until the master may hold so many bytes of new rows. Those who hold the room get on, or give up in time.
+func (t *Manager) roomToCreate(ctx context.Context, bytes int) (release func(), _ error) {
+	if bytes <= smallCreatedBytes {
+		return func() {}, nil
+	}
+	defer lead.Busy(ctx)()
+	if err := t.creating.Acquire(ctx, int64(bytes)); err != nil {
+		return nil, errs.New(errs.Busy, "other large tables are being made: %w", err)
+	}
+	return func() { t.creating.Release(int64(bytes)) }, nil
 }
 
 // meant returns the table of a name, unless it is a later one than the caller had in mind.
