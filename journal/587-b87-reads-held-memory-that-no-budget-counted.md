@@ -45,3 +45,7 @@ The limit holds even if nobody waits at the server, since a gateway holds room f
 
 **Still open.** The turn goes to whoever has waited longest when it ends, and a call waits only 0.8 s. So a caller with many slow reads nearly always gets it again: `TestBugManySlowFiltersKeepOthersFromLargeRows` is an expected failure.
 A cure needs turns by token, and a much shorter time for a filter while another token waits. That was not tried: without the first, the second would let honest filters on a busy server end each other for ever.
+
+**Second review.** The test fails without the limit. But honest reads could fail for good, since time that a filter spent waiting for a core counted as its work, and a server runs 256 reads at once.
+Of 256 filters on one core, which each needed 0.2 s for a cell of 2 MiB, one was ended. Now a filter's time is divided by the number of filters at work for each core, and none was.
+`TestBugFiltersThatShareTheCoresFailForGood` failed before. A slow filter so keeps its turn for longer on a crowded server. Other work that takes the cores still counts against a filter.

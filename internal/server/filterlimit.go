@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,8 +27,11 @@ const (
 
 var errFilterTooSlow = errs.New(errs.Precondition, "the filter has worked on one row for too long, and holds memory that other reads need: make it simpler")
 
-// limitedFilter is the filter of a read, which has only so much time. Waits for storage and for the caller
-// do not count, since the error is final: the client would otherwise send the same filter again.
+// filtersAtWork counts those that were working at their last tick. They share the cores of the process.
+var filtersAtWork atomic.Int64
+
+// limitedFilter is the filter of a read, which has only so much time. Waits for storage, for the caller and for cores that
+// other filters have do not count, since the error is final: the client would otherwise send the same filter again.
 type limitedFilter struct {
 	block.Cursor // The filter's input, once it has one.
 	program      *filter.Program
@@ -37,8 +41,9 @@ type limitedFilter struct {
 	working atomic.Bool
 	left    atomic.Int64 // A time.Duration.
 
-	mu    sync.Mutex // Guards timer.
-	timer *time.Timer
+	mu      sync.Mutex // Guards the rest.
+	timer   *time.Timer
+	counted bool // In filtersAtWork.
 }
 
 // compileLimited returns a filter that must be stopped. It is nil if the tree is, and then lets every cell through.
@@ -60,14 +65,27 @@ func compileLimited(ctx context.Context, tree *filter.Tree, grace time.Duration)
 }
 
 func (f *limitedFilter) tick() {
-	if f.working.Load() && f.left.Add(-int64(filterTick)) < 0 {
-		f.cancel(errFilterTooSlow)
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.count(f.working.Load() && f.ctx.Err() == nil); f.counted {
+		cores := int64(runtime.GOMAXPROCS(0))
+		if f.left.Add(-int64(filterTick)*cores/max(cores, filtersAtWork.Load())) < 0 {
+			f.cancel(errFilterTooSlow)
+		}
+	}
 	if f.ctx.Err() == nil {
 		f.timer.Reset(filterTick)
 	}
+}
+
+// count needs f.mu.
+func (f *limitedFilter) count(atWork bool) {
+	if atWork && !f.counted {
+		filtersAtWork.Add(1)
+	} else if !atWork && f.counted {
+		filtersAtWork.Add(-1)
+	}
+	f.counted = atWork
 }
 
 func (f *limitedFilter) stop() {
@@ -78,6 +96,7 @@ func (f *limitedFilter) stop() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.timer.Stop()
+	f.count(false)
 }
 
 // Next implements block.Cursor.

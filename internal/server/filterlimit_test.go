@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -42,6 +43,39 @@ func TestSlowStorageAndSlowCallersAreNotTheFiltersFault(t *testing.T) {
 		})
 		if err != nil || chunks == 0 || f.ctx.Err() != nil {
 			t.Errorf("after %d chunks: %v, %v", chunks, err, context.Cause(f.ctx))
+		}
+	})
+}
+
+// B87: a server runs 256 reads at once, however few cores it has. Each of these has had a core for only half of its time.
+func TestBugFiltersThatShareTheCoresFailForGood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perCore = 4
+		filters := make([]*limitedFilter, perCore*runtime.GOMAXPROCS(0))
+		for i := range filters {
+			var err error
+			filters[i], err = compileLimited(t.Context(), &filter.Tree{Op: filter.PassAll}, filterGrace)
+			testkit.Check(t, err)
+			defer filters[i].stop()
+			filters[i].working.Store(true)
+		}
+		time.Sleep(perCore * filterGrace / 2)
+		for _, f := range filters {
+			if f.ctx.Err() != nil {
+				t.Fatal(context.Cause(f.ctx))
+			}
+		}
+		// Those that have ended, or wait for storage, take no core.
+		for i, f := range filters[1:] {
+			if i%2 == 0 {
+				f.stop()
+			} else {
+				f.working.Store(false)
+			}
+		}
+		time.Sleep(filterGrace/2 + time.Second)
+		if filters[0].ctx.Err() == nil {
+			t.Error("a filter that is left alone has more than its time")
 		}
 	})
 }
