@@ -60,3 +60,8 @@ and works for old clients, through gateways, and when the slow updates come from
 plus 1 s for each 8 MiB of its call up to 8 s. A write still waits for each slow update that is ahead of it.
 
 With the rounds turned off, the first and the third test fail. With them the third takes 4 s of its 30.
+
+**Third review.** The two tests of `lane` fail with the rounds turned off. The slow caller's pause of 1 ms comes only after a refusal, which it never met before, so the test is as strict.
+64 callers wrote one row through a gateway, and the row was held for 2 s, eight times. No write failed, and they were back at their old rate within about a second.
+But writes that were refused passed the lock on without resetting its age. If they overlapped for a second, that passed for a slow hold, and began the next round. `TestBugRefusalsAtAHotRowBeginOneRoundAfterAnother` failed before.
+A call's place is that of its first write to the row. If that write comes again behind another, its place lapses unused.

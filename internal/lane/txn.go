@@ -155,7 +155,7 @@ func (tx *Txn) lockRow(ctx context.Context, id rowID) error {
 		write := tx.fingerprint() // It reads all of a write, which may be large.
 		l.mu.Lock()
 		if got && !lock.places.take(write) {
-			got = false
+			got, lock.since = false, time.Now() // Or a series of refusals would pass for one slow hold.
 			<-lock.held
 		}
 		if !got {

@@ -199,3 +199,39 @@ func TestNoLargeWriteAndNoCrowdWaitsForARowThatIsHeldForLong(t *testing.T) {
 		refusedAtOnce(false)
 	})
 }
+
+// B89: writes that are sent away pass the lock from one to the next. That is no slow hold, and must begin no round.
+func TestBugRefusalsAtAHotRowBeginOneRoundAfterAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &Lane{locked: map[rowID]*rowLock{}}
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		running.Go(func() { _ = holdRow(ctx, l, 2*slowHold, false) })
+		time.Sleep(time.Millisecond)
+		var applied atomic.Int64
+		for range 4 {
+			running.Go(func() {
+				for ctx.Err() == nil { // None is sent again.
+					tx := &Txn{lane: l, table: ids.Catalog + 1, began: time.Now()}
+					tx.fingerprint = func() uint64 { time.Sleep(10 * time.Millisecond); return rand.Uint64() }
+					if tx.lockRow(ctx, rowID{tx.table, "row"}) == nil {
+						applied.Add(1)
+						l.mu.Lock()
+						tx.unlock()
+						l.mu.Unlock()
+						time.Sleep(time.Millisecond)
+					}
+				}
+			})
+		}
+		time.Sleep(2*slowHold + placeKept + maxDelay)
+		for range 20 {
+			before := applied.Load()
+			if time.Sleep(maxDelay); applied.Load() == before {
+				t.Fatal("the row is kept again, though nobody has held it for long")
+			}
+		}
+	})
+}
