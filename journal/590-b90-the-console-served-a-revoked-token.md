@@ -53,3 +53,7 @@ of the servers that it last knew of, with the visitor's token. It shows the page
 
 **Cost.** Such a page can take 2 s longer. A master with TLS has one more watch on etcd. If the only servers that it reaches are cut off with it, it honours their old copies, as their own pages do.
 A master that reaches no other node, or has never reached etcd, still refuses the token: it has nobody to ask.
+
+**Third review.** The test fails if the servers are not asked. A master and a server were cut off, a token was revoked, and then etcd was paused. The master showed that token its profiles, as the server did, but no rows and no tables.
+It did so though another server was in reach, since a server that cannot ask etcd about an unknown token does not refuse it. That is the old copy which docs/security.md allows a node without etcd, and it now says so.
+To ask for most servers would refuse sound tokens whenever two machines of three are down.
