@@ -27,6 +27,9 @@ It is no regression: this code is the same in 7b6468c and 08f3583. Each turn tak
 With cuts that the client has not heard of, that is 1.7 s and 0.2 s. Its third case, a new client, passed before too (0.6 s, and now 0.3 s).
 `TestDoubtfulTabletsShareALookUpBetweenCuts` shows that a failed server costs one look-up for each catalog tablet: 4, where it cost 105.
 
+The seed was [run again](../e2e/promises/runs.md#15-before-the-fifth-series-of-fixes) with the fix. Its rate held in the faults of the first stalls, but another failure ended it before any wait was judged.
+So it is not shown that this was the only cause of the 17 stalls.
+
 ## Cost
 
 No change of format or protocol. The fix is in the client, so programs must be rebuilt to get it. A look-up reads through the directory once more.
