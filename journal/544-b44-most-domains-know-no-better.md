@@ -57,7 +57,7 @@ and the second is later put back to that moment. The first two machines have the
 Each argument above assumes that a restored disk bears no sign of it. That holds for a snapshot of a block device. It does not for `cp`, `rsync`, `tar` or a backup of files, and so not for the test's own case.
 
 **Fix.** The empty file whose name has a storage node's position is only ever renamed. Its name now also has its own time of birth, which no program can set. A node that finds another time there
-votes as a copy. A failure domain that has only such votes counts only if every domain agrees, is declared lost, or is given up with `tern forget-store`. The doubt ends when the node has followed a confirmed timeline.
+votes as a copy. A failure domain that has only such votes counts only if every domain agrees, is declared lost, or is given up with `tern forget-store`. The doubt ends when the node [has caught up](#a-glimpse-of-the-old-timeline).
 A power cut, a new mount point, a new machine or a new container changes no time of birth, so those raise no alarm. An accepted loss counts votes as before.
 
 **Test.** `accidents.TestBugMostDomainsKnowNoBetter` failed before, and now passes. It also requires that the masters say why they wait. `timeline.TestCopiesOfFoldersCountOnlyIfEveryDomainAgrees` and
@@ -72,3 +72,21 @@ The two histories of the last review apply to it unchanged: the machines that ru
 
 `TestLogInDoubtIsNeverGuessedAt` rolls one storage node back by copying its files, and restarts the cluster with another node off. It failed after this fix, since no server starts until that node returns or is forgotten.
 That wait is the fix. The test now runs twice: with its old steps on a snapshot, which a node cannot tell from its disk, and on a copy of files, where the servers are started after `forget-store`. Both have all the old assertions.
+
+## A glimpse of the old timeline
+
+**How it showed.** A reviewer froze the first machine instead of stopping it, and woke it before the second came back. In one of three runs with real processes, the masters confirmed the old records with the copy's vote.
+
+**Cause.** The doubt ended as soon as the node followed any confirmed timeline. The restored master gives the other a quorum a moment before it proposes, and a node that asks just then finds the old timeline confirmed.
+
+**Fix.** The doubt ends only when the node has seen a proposal confirmed, or has followed one timeline for 15 s. Until then the file's name keeps the old time of birth, so a restart does not end it either.
+
+**Test.** `registry.TestBugACopyThatGlimpsesTheOldTimelineVotesAsAnOriginal` fails without the fix. `store.TestAFolderIsACopyUntilItsNodeHasFollowedTheMasters` has the restart.
+In six more runs with real processes, the masters confirmed nothing.
+
+**Cost.** The costs above now also apply for 15 s after a node has joined running masters on a moved folder.
+
+**What is left.** These two follow from the code, and were not reproduced. Until the proposal, the copy vouches for the old timeline like any node.
+And if an outside etcd is restored with the node, the doubt ends unless a master starts, or a node that knows better arrives, within those 15 s.
+
+The review found no fault in the two histories. The setup of `TestBugMostDomainsKnowNoBetter` moved into a helper unchanged, and the test requires more than it did.

@@ -33,6 +33,9 @@ const (
 	giveUpAfter = 10 * time.Second
 	// strayPatience is how long a storage node that starts asks its masters in turn, before it dials them all again.
 	strayPatience = 4 * time.Second
+	// copyDoubt is how long a node on a copy of its folder must follow a timeline that it did not see confirmed, to be taken for an original.
+	// A master that was restored with it gives etcd a quorum a moment before it ends that timeline.
+	copyDoubt = 15 * time.Second
 	// complainEvery is how often a node repeats why it waits. It says nothing for the first second.
 	complainEvery = 5 * time.Second
 )
@@ -63,6 +66,8 @@ type FollowerConfig struct {
 	Unpinned bool
 	// Copied says that the node's folder is not the one in which it wrote Seen, but a copy, which may be old.
 	Copied bool
+	// CaughtUp must be set if Copied is. It is called when that doubt ends, and only then may Remember erase the sign of it.
+	CaughtUp func()
 	// Remember writes them to that disk. It is nil for a node that has none. It may fail or hang.
 	Remember func(cluster string, seen timeline.Position) error
 	// Saved, if not nil, returns the last copy that the node has from Registry.SaveRecords, or nil.
@@ -119,6 +124,7 @@ type standing struct {
 	cluster  string
 	seen     timeline.Position
 	pinned   pinned
+	copied   bool // As FollowerConfig.Copied, until the node has caught up.
 
 	err error // Why the check did not find the node's timeline confirmed.
 	// barred says that the masters have answered, and have no timeline for the node. It outlasts checks that get no answer.
@@ -143,7 +149,7 @@ func NewFollower(store kv.Store, c FollowerConfig) *Follower {
 	if c.Votes {
 		f.required.voter = c.Name
 	}
-	f.last.Store(&standing{cluster: c.Cluster, seen: c.Seen, barred: true, err: errors.New("the masters have not answered yet")})
+	f.last.Store(&standing{cluster: c.Cluster, seen: c.Seen, copied: c.Copied, barred: true, err: errors.New("the masters have not answered yet")})
 	return f
 }
 
@@ -305,6 +311,10 @@ func (f *Follower) follow(ctx context.Context, s standing, masters Identity) sta
 		f.entries.Store(masters.Current, true)
 		f.Entered(masters.Current)
 	}
+	if s.copied && (s.proposal == masters.Current || time.Since(s.entered) >= copyDoubt) {
+		s.copied = false
+		f.CaughtUp()
+	}
 	return s
 }
 
@@ -393,8 +403,7 @@ func (f *Follower) consider(ctx context.Context, s *standing, masters Identity) 
 	}
 	s.undecided = f.Votes || f.Tallies
 	if f.Votes && !s.voted {
-		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == ""}
-		vote.Copied = f.Copied && s.followed.Current == 0
+		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == "", Copied: s.copied}
 		if masters.Cause == timeline.AcceptedLoss && f.Saved != nil && !vote.Empty {
 			if err := f.offerAll(ctx, masters, &vote); err != nil {
 				return err

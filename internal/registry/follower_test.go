@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/terntables/tern/internal/kv/memkv"
 	"github.com/terntables/tern/internal/meta/timeline"
@@ -37,5 +39,54 @@ func TestAMasterDoesNotObjectForItsOwnWriteAfterAProposal(t *testing.T) {
 	testkit.Check(t, err)
 	if now.State == timeline.Refused {
 		t.Errorf("the new timeline was refused: %s", now.Objection)
+	}
+}
+
+// B44. A master that was only frozen answers in the old timeline as soon as a restored one gives it a quorum, and before that one's proposal.
+func TestBugACopyThatGlimpsesTheOldTimelineVotesAsAnOriginal(t *testing.T) {
+	for name, c := range map[string]struct {
+		followsFor       time.Duration
+		confirms, copied bool
+	}{
+		"a glimpse":          {followsFor: time.Second, copied: true},
+		"a long time":        {followsFor: time.Minute},
+		"a vote that passed": {confirms: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, store := context.Background(), memkv.New()
+			masters := New(store)
+			confirm := func() {
+				proposed, err := masters.Identity(ctx)
+				testkit.Check(t, err)
+				confirmed := proposed.History
+				confirmed.State = timeline.Confirmed
+				testkit.Check(t, masters.replaceHistory(ctx, proposed, confirmed))
+			}
+			testkit.Check(t, masters.Found(ctx, "CLUSTER"))
+			confirm()
+
+			caughtUp := false
+			node := NewFollower(store, FollowerConfig{
+				Name: "store", Log: slog.Default(), Votes: true, Cluster: "CLUSTER", Copied: true, CaughtUp: func() { caughtUp = true },
+				Entered: func(timeline.ID) {}, Remember: func(string, timeline.Position) error { return nil },
+			})
+			check := func() { node.last.Store(new(node.check(ctx, *node.last.Load()))) }
+			if c.confirms {
+				testkit.Check(t, masters.Propose(ctx, timeline.Restart))
+				check()
+				confirm()
+			}
+			check()
+			time.Sleep(c.followsFor)
+			check()
+			testkit.Check(t, node.Waiting())
+
+			testkit.Check(t, masters.Propose(ctx, timeline.Restart))
+			check()
+			_, votes, err := masters.votes(ctx)
+			if testkit.Check(t, err); len(votes) != 1 || votes[0].Copied != c.copied || caughtUp == c.copied {
+				t.Errorf("after %s the votes are %+v, and caught up is %t", name, votes, caughtUp)
+			}
+		})
 	}
 }

@@ -67,19 +67,23 @@ func TestAFolderIsACopyUntilItsNodeHasFollowedTheMasters(t *testing.T) {
 	testkit.Check(t, touch(folder, "seen.1.a.9.7.8.65537.pinned", nil))
 	seen := timeline.Position{Generation: 1, Timeline: 10, Revision: 9, Tick: 7, Stamp: 8, Mark: 65537}
 	for i, start := range []struct {
-		born            string
-		copied, follows bool
+		born                       string
+		copied, follows, catchesUp bool
 	}{
-		{"1-1", false, true}, // An earlier version wrote the name.
-		{"1-1", false, true},
-		{"", false, false},
-		{"2-2", true, false},
-		{"2-2", true, true},
-		{"2-2", false, false},
+		{"1-1", false, true, false}, // An earlier version wrote the name.
+		{"1-1", false, true, false},
+		{"", false, false, false},
+		{"2-2", true, false, false},
+		{"2-2", true, true, false},
+		{"2-2", true, true, true},
+		{"2-2", false, false, false},
 	} {
 		c, err := FollowerConfig(folder, func(string) string { return start.born })
 		if testkit.Check(t, err); c.Copied != start.copied || c.Seen != seen || c.Unpinned {
 			t.Errorf("start %d: copied is %t, unpinned is %t, and it has seen %v", i, c.Copied, c.Unpinned, c.Seen)
+		}
+		if start.catchesUp {
+			c.CaughtUp()
 		}
 		if start.follows {
 			seen.Revision++

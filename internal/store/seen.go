@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"sync/atomic"
 
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/meta/timeline"
@@ -31,8 +32,13 @@ func seenName(p timeline.Position, born string) string {
 
 // isCopy reports whether the file of a name was made at another time than the name says. If either is unknown, it is not.
 func isCopy(name, born string) bool {
-	_, said, _ := strings.Cut(strings.TrimSuffix(name, pinnedSuffix), bornInfix)
+	said := birthIn(name)
 	return said != "" && born != "" && said != born
+}
+
+func birthIn(name string) string {
+	_, said, _ := strings.Cut(strings.TrimSuffix(name, pinnedSuffix), bornInfix)
+	return said
 }
 
 // FollowerConfig returns what a storage node's folder remembers of the masters, and the way to add to that.
@@ -55,8 +61,14 @@ func FollowerConfig(folder disk.FS, birth func(name string) string) (registry.Fo
 		c.Seen = timeline.Position{}
 	}
 	c.Copied = c.Cluster != "" && isCopy(current, birth(current))
+	var caughtUp atomic.Bool
+	c.CaughtUp = func() { caughtUp.Store(true) }
 	c.Remember = func(_ string, p timeline.Position) error { // The cluster is in the folder's identity.
-		next := seenName(p, birth(current))
+		born := birth(current)
+		if c.Copied && !caughtUp.Load() { // It is still a copy if it restarts.
+			born = birthIn(current)
+		}
+		next := seenName(p, born)
 		err := folder.Rename(current, next)
 		if errors.Is(err, fs.ErrNotExist) {
 			err = touch(folder, next, nil)
