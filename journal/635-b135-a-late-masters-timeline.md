@@ -33,3 +33,8 @@ The fault of run 89002 was dealt again with real processes, but on three shared 
 ## Cost
 
 Two new fields in the call `history`, which earlier versions ignore. Clients and servers of those still wait. While a server is late, it makes a few more calls to storage nodes, one round at a time. Speed was not measured.
+
+## Review
+
+A tablet's server was cut off from etcd just before one or two proposals, and lost its lease after 0.3 s, after 2 s or by itself. One client wrote, and another read each write back.
+In those 18 simulated runs, which were not kept, no read was stale.
