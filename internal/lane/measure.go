@@ -59,12 +59,15 @@ func (l *Lane) measure(elapsed time.Duration) {
 func (l *Lane) Load() wire.Load {
 	t, size := l.totals.Load(), l.Env.Memtables.Size()
 	load := wire.Load{
-		WritesPerS: t.writesPerS, ReadsPerS: t.readsPerS, Throttled: t.throttled,
+		WritesPerS: t.writesPerS, ReadsPerS: t.readsPerS,
 		BufferBytes: size.Memory, UnflushedBytes: size.Written, LogBytes: l.Log.BytesAfter(l.flushedThrough()),
 		Flushing: l.flushes.Load() > 0, MergedBytes: l.pacer.Written(),
 		ReadCells: l.readCells.Load(), ReadMemtableCells: l.readMemtableCells.Load(),
 	}
 	for h := range l.all() {
+		if h.throttle.Load() != nil || l.atWall(h) { // The totals may be of a moment before it reached the wall.
+			load.Throttled++
+		}
 		n := h.currentNeed()
 		load.Tablets++
 		load.StoredBytes += h.row.Load().Bytes
