@@ -244,6 +244,7 @@ the median that the last poll gave (`clock.Sample.Clocks`), and five storage nod
 
 **Test.** `sim.TestBugAStepThatNobodyCanTellOfHidesNoCell` is unchanged but for its mark. It and `sim.TestBugAServerWhoseClockMissedAnUnheardStepReturnsExpiredCells` fail without the fix, and passed 50 times with it.
 `sim.TestAFastClockStallsNoReadWithoutALeader` is the opposite case. No real process was run.
+`sim.TestBugAServerThatIsCutOffAtAConfirmedStepReturnsExpiredCells` fails without either the notice or `clock.Sample.Clocks`.
 
 **Cost.** A server whose clock is wrongly ahead, and which has heard from neither for a second, makes reads of cells wait that have expired by that clock. While the clocks are ahead, it reads one key from etcd twice a second.
 With no leader, every server makes up to ten small calls a second to storage nodes, where only those with slow clocks did. Not measured at scale. Polls have a new field.

@@ -27,3 +27,20 @@ The opposite cases are `sim.TestAMachineThatTheLastLeaderNeverHeardShowsNoSlowBo
 
 More clusters pay B25's cost, that cells expire late by the next outage: one whose leader has a slow clock and is replaced before it has heard most machines,
 and one in which a witness's address moves, in an outage, to a machine that booted under 5 minutes before it. The record has a new field, which older masters drop.
+
+## Review
+
+**How it showed.** Writes from before the votes were still all lost in four ways: the clocks were set before the votes came, or between two leaders;
+the next leader counted the votes, after an outage of over 2.5 minutes; or a witness answered late, and proved a far later time.
+
+**Cause.** The record did not say what time those writes were stamped with. So a step of the clocks passed for a part of the outage, and the votes replaced the provisional `Resumed`.
+A leader that restarted on the same boot did not know that the votes were still to be counted.
+
+**Fix.** `Time.Uncounted` has the first of those timestamps and their least lead over the proven time, until some leader has counted the votes. `Resumed` then begins no later,
+and any clock or witness that is far ahead of them begins a `Suspicion`.
+
+**Test.** Three new cases of `sim.TestBugWritesBeforeTheVotesAreLostWhenSlowClocksAreSet` and `clustertime.TestBugAWitnessThatAnswersLateExpiresWritesBeforeTheVotes` failed before.
+The opposite case is `sim.TestALeaderThatDiesBeforeTheVotesDelaysNoExpiry`. No real process was run.
+
+**Cost.** If the first leader's clock is slow, or another long outage comes before the votes, the cells since the boot may expire late by that outage.
+The record has a second new field. An older master drops it, and loses such writes as it did before.

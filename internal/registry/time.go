@@ -47,6 +47,8 @@ type Time struct {
 	Slow bool `json:",omitzero"`
 	// Unset says that the clocks had no source at Resumed, and that none with a source has agreed with them since. It has the same effect.
 	Unset bool `json:",omitzero"`
+	// Uncounted stands for the timestamps that servers have chosen since an outage, until some leader has counted the votes. Older leaders drop it.
+	Uncounted Suspicion `json:",omitzero"`
 
 	Suspicion Suspicion   `json:",omitzero"`
 	Leaps     clock.Leaps `json:"-"` // They are stored with Watermark, so that no server has one without the other.

@@ -267,3 +267,20 @@ func TestAFastClockStallsNoReadWithoutALeader(t *testing.T) {
 		v.requirePromptReads(table)
 	})
 }
+
+// B38. The server's own clock does not show the step, and it reads no other. Only the notice in its last poll can warn it.
+func TestBugAServerThatIsCutOffAtAConfirmedStepReturnsExpiredCells(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: []tern.Family{{Name: "f", Rule: tern.Rule{MaxAge: 2 * time.Minute}}}}))
+		v.putFleeting()
+		st := &stage{trial: v.trial}
+		owner := v.named(st.rows(fleeting)[0].Owner.Name)
+		defer v.lagServers()()
+		defer st.always(world.Lose, step(owner.Host, "clock.read", nil))()
+		skew(3*time.Minute, slices.DeleteFunc(v.nodes(), func(n *node) bool { return n == owner })...)
+		v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(3*time.Minute)))
+		defer v.Cut(hostsOf(v.masters...), hostsOf(v.servers...))()
+		time.Sleep(1100 * time.Millisecond)
+		v.requireNoExpiredCell(time.Second)
+	})
+}

@@ -77,6 +77,29 @@ func TestBugWritesBeforeTheVotesAreLostWhenSlowClocksAreSet(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			setWhileRunning(v, hear)
 		},
+		"only the next leader counts them, after a long outage": func(v *versions) {
+			hear := v.bootUnheard(3*time.Minute, 0)
+			restart := (&stage{trial: v.trial}).killMasters()
+			hear()
+			restart()
+			time.Sleep(45 * time.Second)
+			skew(day, v.nodes()...)
+		},
+		"they are set before the votes": func(v *versions) {
+			hear := v.bootUnheard(0, 0)
+			skew(day, v.nodes()...)
+			time.Sleep(5 * time.Second)
+			hear()
+			time.Sleep(5 * time.Second)
+		},
+		"they are set between two leaders": func(v *versions) {
+			hear := v.bootUnheard(0, 0)
+			restart := (&stage{trial: v.trial}).killMasters()
+			skew(day, v.nodes()...)
+			hear()
+			restart()
+			time.Sleep(15 * time.Second)
+		},
 		"a reboot comes first": func(v *versions) { v.rebootAndWrite(day, v.bootUnheard(0, -10*time.Second)) },
 		"a reboot comes first, and they have no source": func(v *versions) {
 			ntp := unsetClocks(v.nodes()...)
@@ -101,6 +124,22 @@ func TestOneSlowClockBeforeTheVotesDelaysNoExpiry(t *testing.T) {
 		v.bootUnheard(0, 0)()
 		time.Sleep(5 * time.Second)
 		set()
+		v.requireExpiryThroughAnOutage()
+	})
+}
+
+// B139. The opposite case: the clocks are right, and the first leader after an outage does not live to hear them.
+func TestALeaderThatDiesBeforeTheVotesDelaysNoExpiry(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		hear := v.bootUnheard(4*time.Minute, 0)
+		restart := (&stage{trial: v.trial}).killMasters()
+		hear()
+		restart()
+		time.Sleep(50 * time.Second)
+		record, err := v.registry.Time(v.within(serviceLimit))
+		if v.must(err); record.Gap || record.Slow || len(record.Leaps) > 0 || record.Suspicion.From != 0 {
+			t.Errorf("the record of the time is %+v", record)
+		}
 		v.requireExpiryThroughAnOutage()
 	})
 }

@@ -101,6 +101,7 @@ type judge struct {
 // resume returns a judge that continues from what was last published.
 func resume(last registry.Time, at clock.Uptime) *judge {
 	j := &judge{Time: last, inherited: last.Proven == 0, earlierGap: last.Gap, lastBoots: runningAt(last), lastNow: last.Proven + last.Lead}
+	j.resuming = last.Uncounted.From != 0
 	j.advance(at)
 	j.Proven = max(j.Proven, j.Watermark)
 	return j
@@ -275,7 +276,7 @@ func (j *judge) confirm(v votes, given int64) bool {
 	j.latest, j.Suspicion.Ahead = v.latest, ""   // A person outweighs the clocks that are not heard.
 	j.suspectSinceResuming(median(right, given)) // The clocks may have been set since they were last read.
 	j.adopt(median(right, given))
-	j.Resumed, j.resuming, j.Unset = registry.Suspicion{}, false, false
+	j.Resumed, j.Uncounted, j.resuming, j.Unset = registry.Suspicion{}, registry.Suspicion{}, false, false
 	j.recordWitnesses(v)
 	return true
 }

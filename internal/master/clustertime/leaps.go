@@ -59,6 +59,12 @@ func (j *judge) suspect(v votes) {
 	default: // The timestamps may have gone back.
 		s.From, s.Lead = min(s.From, j.now+unpublished), min(s.Lead, j.Lead)
 	}
+	if u := &j.Uncounted; j.resuming && !j.quorum && !j.unknown() {
+		if u.From == 0 {
+			*u = registry.Suspicion{From: wholeMillisecond(j.firstNow), Lead: stamping - j.Proven}
+		}
+		u.Lead = min(u.Lead, stamping-j.Proven)
+	}
 	j.suspectSinceResuming(latest)
 	for _, host := range slices.Sorted(maps.Keys(v.byHost)) {
 		if v.byHost[host]-stamping > suspectLeap && len(hosts) < maxHostsAhead && !slices.Contains(hosts, host) {
@@ -75,14 +81,21 @@ func (j *judge) suspectSinceResuming(latest int64) {
 	if j.resuming && !j.quorum && r.From == 0 { // Servers stamp cells before the votes are in, and this leader may not live to count them.
 		*r, j.Slow, j.Unset = registry.Suspicion{From: wholeMillisecond(j.firstNow), Lead: j.Lead}, false, false
 	}
+	j.suspectUncounted(latest)
 	if j.resuming && j.quorum && !j.unknown() && latest-j.now <= suspectLeap {
 		// Unless timestamps have leapt since an earlier start, the clocks may have been behind since that.
 		// If they surely or probably were, the leap may be this reboot's setting them.
 		j.started = registry.Suspicion{From: wholeMillisecond(min(j.firstNow, j.now)), Lead: j.Lead}
+		if j.Uncounted.From != 0 {
+			j.started.From = min(j.started.From, j.Uncounted.From)
+		}
 		if r.From == 0 || j.Lead-r.Lead > suspectLeap && !j.Slow && !j.Unset {
 			*r, j.Slow, j.Unset = j.started, false, false
 		}
 		j.resuming, j.Slow, j.Unset = false, j.Slow || j.bootedSlow, j.Unset || j.unset
+	}
+	if !j.resuming {
+		j.Uncounted = registry.Suspicion{}
 	}
 	r.Lead, j.started.Lead = min(r.Lead, j.Lead), min(j.started.Lead, j.Lead)
 	switch {
@@ -91,11 +104,24 @@ func (j *judge) suspectSinceResuming(latest int64) {
 		if j.quorum && !j.unset && !j.resuming && abs(j.clocks-j.now) <= suspectLeap { // A clock with a source shows that they were right.
 			j.Unset = false
 		}
-	case s.From == 0:
-		*s = *r
 	default:
-		s.From, s.Lead = min(s.From, r.From), min(s.Lead, r.Lead)
+		cover(s, *r)
 	}
+}
+
+// suspectUncounted suspects the timestamps from before the votes, if a time shows that they were far behind.
+func (j *judge) suspectUncounted(micros int64) {
+	if u := j.Uncounted; u.From != 0 && micros-j.Proven-u.Lead > suspectLeap {
+		cover(&j.Suspicion, registry.Suspicion{From: u.From + unpublished, Lead: u.Lead})
+	}
+}
+
+// cover widens a suspicion, or begins it.
+func cover(s *registry.Suspicion, other registry.Suspicion) {
+	if s.From == 0 {
+		*s = other
+	}
+	s.From, s.Lead = min(s.From, other.From), min(s.Lead, other.Lead)
 }
 
 // wholeMillisecond returns the timestamp that a server chooses at a time.
@@ -103,6 +129,7 @@ func wholeMillisecond(micros int64) int64 { return micros - micros%1000 }
 
 // noteLeap must be called just before a time is taken as proven.
 func (j *judge) noteLeap(to int64) {
+	j.suspectUncounted(to)
 	if to < j.Proven-smallLeap { // The leaps beyond it were wrong.
 		j.Leaps = slices.DeleteFunc(slices.Clone(j.Leaps), func(leap clock.Leap) bool { return leap.From+leap.By > to })
 	}
@@ -113,7 +140,7 @@ func (j *judge) noteLeap(to int64) {
 			j.Resumed, j.Slow, j.Unset = j.started, false, j.unset
 		}
 	}
-	j.Resumed.Lead, j.started = 0, registry.Suspicion{}
+	j.Resumed.Lead, j.Uncounted.Lead, j.started = 0, 0, registry.Suspicion{}
 	s := &j.Suspicion
 	if s.From == 0 {
 		return

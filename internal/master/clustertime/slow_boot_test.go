@@ -42,3 +42,24 @@ func TestBugAMachineThatAnswersLateShowsNoSlowBoot(t *testing.T) {
 		t.Error("the clocks are not taken to be slow")
 	}
 }
+
+// B139. Cells are stamped by the leader's slow clock. Then a machine that has never stopped proves that a day has passed.
+func TestBugAWitnessThatAnswersLateExpiresWritesBeforeTheVotes(t *testing.T) {
+	outage := (24 * time.Hour).Microseconds()
+	last := registry.Time{Watermark: start, Proven: start, Agreed: true, At: clock.Uptime{Boot: "host first"}, Witnesses: map[string]int64{"other first": start}}
+	slow, right := start+time.Minute.Microseconds(), start+outage
+	for _, who := range []string{"the same leader", "the next"} {
+		j := resume(last, clock.Uptime{Boot: "host second", Elapsed: time.Minute})
+		j.weigh(votes{heard: []int64{slow}, machines: 3, latest: slow, own: slow}, 0)
+		if who == "the next" {
+			j = resume(j.record(), clock.Uptime{Boot: "third second", Elapsed: time.Minute})
+		}
+		j.weigh(votes{heard: []int64{slow, right, right}, machines: 3, latest: right, own: slow, uptimes: []uptimeRange{{"other first", outage, outage}}}, 0)
+		if j.Proven != right {
+			t.Fatalf("%s has not followed the witness", who)
+		}
+		if watermark := j.Leaps.Watermark(j.Proven, []time.Duration{time.Hour}); watermark-slow >= time.Hour.Microseconds() {
+			t.Errorf("for %s, a cell that was stamped just now has outlived an hour", who)
+		}
+	}
+}

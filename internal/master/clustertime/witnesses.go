@@ -38,9 +38,12 @@ func (j *judge) witnessed(v votes) (micros int64) {
 // After an earlier Gap they may have measured that too, which timestamps have either followed or ignored.
 // If a Suspicion says that they ignored it, it is left for weigh to take as a leap.
 func (j *judge) catchUp(v votes) {
-	if witnessed := j.witnessed(v); j.Gap && witnessed != 0 && (!j.earlierGap || j.Suspicion.From == 0) {
+	witnessed := j.witnessed(v)
+	j.suspectUncounted(witnessed)
+	if j.Gap && witnessed != 0 && (!j.earlierGap || j.Suspicion.From == 0) {
 		if j.earlierGap {
-			j.Lead = max(j.Lead-max(witnessed-j.Proven, 0), 0)
+			passed := max(witnessed-j.Proven, 0)
+			j.Lead, j.Uncounted.Lead = max(j.Lead-passed, 0), max(j.Uncounted.Lead-passed, 0)
 		}
 		j.Proven = max(j.Proven, witnessed)
 		j.resuming = j.resuming && j.earlierGap
