@@ -33,4 +33,5 @@ So it is not shown that this was the only cause of the 17 stalls.
 ## Cost
 
 No change of format or protocol. The fix is in the client, so programs must be rebuilt to get it. A look-up reads through the directory once more.
-Beyond a cut that the client has not heard of, it makes a look-up for each doubtful tablet, up to 32 at a time. Speed was not measured.
+Beyond a cut that the client has not heard of, it makes up to two look-ups for each doubtful tablet, up to 32 at a time. With 500 such tablets, 500 callers made 496 look-ups in 0.34 s, where they had made 241 in 2.5 s.
+A lone scan beyond such a cut gains nothing: it makes 111 look-ups forwards and 990 backwards, as before, and 2 once the client has heard of the cut. Speed was not measured.
