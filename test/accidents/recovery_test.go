@@ -16,6 +16,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/s3/s3test"
+	"github.com/terntables/tern/internal/testkit"
 )
 
 // storedFiles lists the SSTables and log segments that the stores have.
@@ -378,4 +379,44 @@ func TestRecoveryPassesOverTheCopyOfAReplacedMaster(t *testing.T) {
 	c.members = append(c.members, "store1")
 	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master2")))
 	c.mustServe()
+}
+
+// Raft commits with two masters of three, so the third's folder may be behind although its master ran to the end.
+// It is refused, and that attempt does not spoil the recovery from another folder.
+func TestRecoveryFromAnotherFolderAfterARefusal(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := newCluster(t, setup{masters: 3})
+	c.fill("t")
+	c.signal(syscall.SIGSTOP, "master3")
+	c.fill("u")
+	c.crash("master1", "master2", "master3")
+
+	serves := func(master string) bool {
+		c.must("recovering", c.tern("recover-master", c.dir(master)))
+		c.flags[master] = []string{"--peers", c.peers(master)}
+		c.start(master)
+		c.must("waiting for the vote", c.within(patience, func() error {
+			if !c.running(master) {
+				return nil
+			}
+			_, err := c.run(time.Second, nil, "scan", "t")
+			return err
+		}))
+		if !c.running(master) && !strings.Contains(c.log(master), "old copy") {
+			t.Fatalf("%s has ended, and does not say that its folder is old", master)
+		}
+		return c.running(master)
+	}
+	if serves("master3") {
+		t.Fatal("a folder that lacks a table passed for the newest")
+	}
+	for _, master := range []string{"master1", "master2"} {
+		if serves(master) {
+			c.members = []string{master, "store1", "store2", "store3", "server1"}
+			c.mustSurvive()
+			return
+		}
+	}
+	t.Fatal("all three folders were refused")
 }
