@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
@@ -61,10 +63,19 @@ func (c Census) gone(id ids.Incarnation) bool {
 	return id == 0 || c.Sealed[id] || !unsealed && c.registry.FromEarlierGeneration(uint64(id))
 }
 
-// Evict ends a member's lease, so that it is buried.
+// Evict ends a member's lease and declares it dead, so that it is buried even if etcd has lately been away.
 func (r *Roster) Evict(m *Member, why string) {
 	r.deaths.ordered.Store(m.Incarnation, why)
-	_ = backoff.Until(m.ctx, func() error { return r.Registry.Evict(m.ctx, m.Server) }) // Success ends that context.
+	_ = backoff.Until(r.Ctx, func() error { // It fails only with the term.
+		if err := r.Registry.Evict(r.Ctx, cmp.Or(r.Find(m.Incarnation), m).Server); err != nil {
+			return err
+		}
+		dead, err := r.Registry.DeclareDead(r.Ctx, m.Incarnation)
+		if err == nil && !dead {
+			err = errs.New(errs.Busy, "%s has taken a new lease", m.Name)
+		}
+		return err
+	})
 }
 
 // buryTheDead seals every incarnation that has lost its lease.

@@ -150,9 +150,9 @@ func (r *Roster) fenceAll(census Census) error {
 		if err != nil {
 			return err
 		}
-		// One that cannot be sealed has lost its lease, and may be waiting for this very call.
+		// One that cannot be sealed may be waiting for this very call. It must be dead, or it could take a new lease.
 		left := slices.DeleteFunc(now.Unsealed, func(id ids.Incarnation) bool {
-			return !slices.Contains(census.Unsealed, id) || r.InDoubt(id) != nil && r.Find(id) == nil
+			return !slices.Contains(census.Unsealed, id) || r.InDoubt(id) != nil && r.Find(id) == nil && r.knownDead(id)
 		})
 		for _, id := range left {
 			if m := r.Find(id); m != nil {
@@ -164,6 +164,11 @@ func (r *Roster) fenceAll(census Census) error {
 		}
 		return nil
 	})
+}
+
+func (r *Roster) knownDead(id ids.Incarnation) bool {
+	fate, err := r.Registry.Fate(r.Ctx, id)
+	return err == nil && fate != registry.Alive
 }
 
 // insist repeats a step until it succeeds or the term ends.
