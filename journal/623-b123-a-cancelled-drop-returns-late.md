@@ -139,3 +139,7 @@ A drop's limit still doubles if its renewals keep coming late.
 It is refused and sent again if those stop for 1.75 s. Attempts of the usual length are unchanged. Speed: not measured.
 
 **The waits of 15 s** that batches saw after a power cut have another cause. Their connections were half open, and ended only with TCP's keep-alive. That is within the 60 s of a recovery.
+
+**A test that was loosened.** When a request's wait for its confirmation was cut to a second, the request in `late.TestARequestThatComesLateWaitsToBeConfirmed` was moved from 8 to 12 s.
+At 8 s, over a link that slows to 3 s only after the reading, it is now refused and sent again. That is a cost of the shorter wait.
+`late.TestARequestThatComesLateOverASlowLinkIsAdmitted` has a link that is slow from the start, and requests that come after 1 to 12 s.

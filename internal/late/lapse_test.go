@@ -76,6 +76,29 @@ func TestARequestThatComesLateWaitsToBeConfirmed(t *testing.T) {
 	}
 }
 
+// B123. Over a link that was slow from the start, no confirmations are needed to show that.
+func TestARequestThatComesLateOverASlowLinkIsAdmitted(t *testing.T) {
+	const delay = 3 * time.Second
+	for comes := time.Second; comes <= 12*time.Second; comes += time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newGuard(), new(Sender)
+			_, err := s.Read(func() (*Reading, error) { time.Sleep(delay); return new(g.Read()), nil })
+			testkit.Check(t, err)
+			a, end := longAttempt(t, s, g, func() time.Duration { return delay })
+			time.Sleep(comes)
+			received, err := g.Receive(t.Context(), &a.Terms)
+			testkit.Check(t, err)
+			for range 40 {
+				time.Sleep(100 * time.Millisecond)
+				testkit.Check(t, g.Check(&a.Terms, 0))
+			}
+			received()
+			end()
+			time.Sleep(delay)
+		})
+	}
+}
+
 // B123.
 func TestOneStallOfManySmallCallsDoesNotLengthenTheLapse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
