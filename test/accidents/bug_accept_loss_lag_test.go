@@ -1,6 +1,7 @@
 package accidents
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -19,6 +20,7 @@ import (
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/kv/etcd"
 	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/storerpc"
 	"github.com/terntables/tern/internal/testkit"
 )
 
@@ -138,11 +140,20 @@ func savesRecords(binary string) bool {
 	return exec.Command(binary, "recover-master", "--help").Run() == nil
 }
 
-// B20. Deletes wait for old storage nodes only if those keep a copy. The status then says so, and upgrading two of them ends the wait.
+// saysWhatItSaved reports whether a program's storage nodes answer storerpc.AwaitSaved, which is so if it has that name in it.
+func saysWhatItSaved(t *testing.T, binary string) bool {
+	program, err := os.ReadFile(binary)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return bytes.Contains(program, []byte(storerpc.AwaitSaved))
+}
+
+// B20. Deletes wait for old storage nodes only if those keep a copy and cannot say how late it is. The status then says so, and upgrading two of them ends the wait.
 func TestUpgradeOfTwoSavingNodesLetsDeletesGoOn(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{binary: oldBinary(t)})
-	held := savesRecords(c.binary)
+	held := savesRecords(c.binary) && !saysWhatItSaved(t, c.binary)
 	c.binary = currentBinary(t)
 	c.restart("master1")
 	c.restart("store1")
