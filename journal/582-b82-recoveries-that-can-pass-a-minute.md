@@ -27,7 +27,7 @@ A review found two more, and both are fixed:
 - An eviction only ended the lease. Just after an outage the server took a new one, and a server that was cut off got no second verdict, so its tablets never flushed. `Roster.Evict` now goes on until the incarnation is dead
   (`sim.TestBugAServerThatIsCutOffOutlivesItsEviction`).
 - `tern accept-loss` for the catalog's log took a server with no lease for fenced if the verdict on it had failed to reach etcd. If it then came back, its rows were not put back, and acknowledged writes were lost.
-  The leader now asks etcd for its fate (`sim.TestBugAServerWithNoLeaseOutlivesAnAcceptedLossOfTheCatalog`). A leader of an earlier version does not, so upgrade the masters before the servers.
+  The leader now asks etcd for its fate (`sim.TestBugAServerWithNoLeaseOutlivesAnAcceptedLossOfTheCatalog`). A leader of an earlier version does not, so no lease is regained until the rows are back.
 
 **What is left.** A replay takes time by the size of the log and the number of heirs, and after a power cut with a storage node off it begins only after about 27 s.
 The closed segments could be replayed during that wait. That was not tried.

@@ -34,6 +34,9 @@ func (l *Lease) regain(ended bool) error {
 	if err == nil {
 		_, err = r.ClusterID(l.ctx) // Its version may have risen while the server was not counted.
 	}
+	if err == nil {
+		err = r.refuseAmidLoss(l.ctx)
+	}
 	// The records of another timeline may have missed the incarnation's death.
 	if errs.Is(err, errs.Fenced) || errs.Is(err, errs.Precondition) || r.followed() != l.timeline {
 		return errLeaseLost
@@ -55,10 +58,23 @@ func (l *Lease) regain(ended bool) error {
 	} else if revision == 0 || r.followed() != l.timeline {
 		return errLeaseLost
 	}
+	if err := r.refuseAmidLoss(l.ctx); err != nil {
+		return err
+	}
 	holder.regained()
 	l.regained = time.Now()
 	l.vacant.Store(false)
 	return nil
+}
+
+// refuseAmidLoss fails with errs.NotFound while the end of the catalog's log is being given up. That needs
+// every server fenced, and a leader of an earlier version may take one that has no lease for fenced.
+func (r *Registry) refuseAmidLoss(ctx context.Context) error {
+	held, err := r.AllHeld(ctx)
+	if err == nil && len(held) > 0 {
+		return errLeaseLost
+	}
+	return err
 }
 
 // buriedAfterAll looks for some time after a lease has been regained. A leader of an earlier version declares

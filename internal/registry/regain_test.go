@@ -37,7 +37,7 @@ func (f *faltering) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...k
 // B82.
 func TestAnIncarnationRegainsItsLeaseOrIsDeclaredDeadButNotBoth(t *testing.T) {
 	const ttl = 5 * time.Second
-	for _, order := range []string{"lease first", "verdict first", "older leader"} {
+	for _, order := range []string{"lease first", "verdict first", "older leader", "loss first", "loss meanwhile"} {
 		t.Run(order, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				ctx, store := t.Context(), memkv.New()
@@ -58,7 +58,17 @@ func TestAnIncarnationRegainsItsLeaseOrIsDeclaredDeadButNotBoth(t *testing.T) {
 				}
 				comeBack := func() { ofServer.away.Store(false); time.Sleep(time.Second) }
 				declare := func() { _, _ = leader.DeclareDead(ctx, s.Incarnation) }
+				giveUp := func() { _, _ = store.Txn(ctx, nil, put(Held{ID: 9}.key(), Held{ID: 9})) }
 				switch order {
+				case "loss first":
+					giveUp()
+					comeBack()
+					declare()
+				case "loss meanwhile":
+					ofServer.beforeTxn.Store(&giveUp)
+					comeBack()
+					time.Sleep(ttl)
+					declare()
 				case "lease first":
 					ofLeader.beforeTxn.Store(&comeBack)
 					declare()
