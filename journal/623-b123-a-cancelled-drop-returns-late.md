@@ -142,4 +142,6 @@ It is refused and sent again if those stop for 1.75 s. Attempts of the usual len
 
 **A test that was loosened.** When a request's wait for its confirmation was cut to a second, the request in `late.TestARequestThatComesLateWaitsToBeConfirmed` was moved from 8 to 12 s.
 At 8 s, over a link that slows to 3 s only after the reading, it is now refused and sent again. That is a cost of the shorter wait.
+The 8 s are back: they pass over prompt links, and over the slow one they are the expected failure `late.TestBugALateRequestIsRefusedOverALinkThatHasJustSlowed`.
+That request would have to wait 1.75 s for its confirmation. No fix was tried: a longer wait lets a request that is never confirmed hold its room for longer.
 `late.TestARequestThatComesLateOverASlowLinkIsAdmitted` has a link that is slow from the start, and requests that come after 1 to 12 s.

@@ -57,11 +57,25 @@ func TestALongAttemptLapsesBeforeItsCallReturns(t *testing.T) {
 
 // B123. The request takes longer than its lapse, as over a thin link, and so may its confirmations.
 func TestARequestThatComesLateWaitsToBeConfirmed(t *testing.T) {
-	for _, delay := range []time.Duration{0, prompt, 3 * time.Second} {
+	admitLate(t, 8*time.Second, 0, prompt)
+	admitLate(t, 12*time.Second, 0, prompt, 3*time.Second) // Two slow confirmations have shown what the link is like.
+}
+
+// B123. The first confirmation that allows for the slow link is still on its way, and comes after the request has stopped waiting.
+func TestBugALateRequestIsRefusedOverALinkThatHasJustSlowed(t *testing.T) {
+	if testkit.KnownBug(t, 123) {
+		return
+	}
+	admitLate(t, 8*time.Second, 3*time.Second)
+}
+
+// admitLate has a request come after some time, once for each delay of its confirmations.
+func admitLate(t *testing.T, comes time.Duration, delays ...time.Duration) {
+	for _, delay := range delays {
 		synctest.Test(t, func(t *testing.T) {
 			g := newGuard()
 			a, end := longAttempt(t, new(Sender), g, func() time.Duration { return delay })
-			time.Sleep(12 * time.Second) // Two slow confirmations have shown what the link is like.
+			time.Sleep(comes)
 			received, err := g.Receive(t.Context(), &a.Terms)
 			testkit.Check(t, err)
 			for range 40 {
