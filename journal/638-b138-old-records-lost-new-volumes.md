@@ -16,7 +16,7 @@ The keeper adds a volume as `Unstamped`, and no file goes to such a volume. It m
 Records that lack only the last step have the volume, and the keeper repeats it. A cluster's first volumes need no mark: they are there before any log, whose first segment has a stamp.
 
 Servers of earlier versions ignore the mark, and their masters set none, so the fix holds once the upgrade is over.
-A change of a volume's members has no stamp. It replaces one of three, so the old record still names a node with each file. Two such changes within the lost time were not tried.
+A change of a volume's members has no stamp. It replaces one of three, so the old record still names a node with each file. After more such changes it may name none: see the review below.
 
 ## Test
 
@@ -26,3 +26,12 @@ A change of a volume's members has no stamp. It replaces one of three, so the ol
 
 For each group of new volumes, one stamp, one list and one more write of their records. Not measured.
 If a master of an earlier version takes over between the two writes, upgraded servers leave those volumes unused until an upgraded master leads.
+
+## Review
+
+- The room of unstamped volumes counted, though they take no file. So when nodes were added to a full cluster, writes were let in before those volumes opened, and only the full nodes could log them.
+  They now count neither for room nor as writable: `files.TestBugTheRoomOfUnstampedVolumesLetsWritesIn`, which failed before.
+- `sim.TestNewVolumesOpenAfterTheirMasterHasDied` kills the master at the stamp, and after it.
+- Lost changes of members lost no data. In `sim.TestFilesAreFoundWhenTheRecordsLoseEveryChangeOfMembers` every volume moves to three other nodes and takes new files, and its record is then put back.
+  The keeper asks every node what it holds, and copies the files to the members that the record names. That also works with two of those gone. Reads of such a file can fail until then.
+  With all three gone for good the volume would stay as it is, and its files unread on the other nodes. That was not tried: all three changes must be lost with no storage node objecting.

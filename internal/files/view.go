@@ -78,7 +78,7 @@ func (v *View) MostHealthy() (most int) {
 // with disks that work.
 func (v *View) Writable() bool {
 	sound := func(n *Node) bool { return n.Away() == 0 }
-	return slices.ContainsFunc(v.Volumes, func(v Volume) bool { return v.count(sound) >= registry.Quorum })
+	return slices.ContainsFunc(v.Volumes, func(v Volume) bool { return !v.Unstamped && v.count(sound) >= registry.Quorum })
 }
 
 func (v *View) weighRoom() {
@@ -90,9 +90,12 @@ func (v *View) weighRoom() {
 	}
 	v.meanFill = fill / max(running, 1)
 	roomy := func(n *Node) bool { return n.Away() == 0 && !n.Condition().Full }
-	v.Full = v.Full && !slices.ContainsFunc(v.Volumes, func(v Volume) bool { return v.count(roomy) >= registry.Quorum })
+	v.Full = v.Full && !slices.ContainsFunc(v.Volumes, func(v Volume) bool { return !v.Unstamped && v.count(roomy) >= registry.Quorum })
 
 	for _, volume := range v.Volumes {
+		if volume.Unstamped {
+			continue
+		}
 		var limits, spare [registry.Copies]int64
 		for i, n := range volume.Nodes {
 			if roomy(n) && !volume.Suspended() {
