@@ -159,7 +159,7 @@ Cost: after each such event, two calls to each other member before the next answ
 Two faults were found and repaired. Each test failed twice of twice without its repair.
 
 - Watches were not held back, and told of changes that the others had never made: `TestBugAWatchCrossesAForkFromAnEarlierVersion`. Their messages now wait as answers do.
-  A snapshot ends a member's streams of watches, since events that were read before it may be of the other side. Clients resume them. That rule has no test of its own.
+  A snapshot ends a member's streams of watches, since events that were read before it may be of the other side. Clients resume them. `TestASnapshotEndsStreamsOfWatches` failed twice of twice without that rule.
 - Each new stream made a member begin again. One member whose streams broke as soon as they were made asked for twenty a second, and the other two answered nothing if a comparison took longer than that:
   `TestBugAMemberWhoseStreamsKeepBreakingSilencesTheOthers`. An answer now also leaves once an attempt that began after it was made has succeeded.
 

@@ -13,7 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/testkit"
@@ -60,5 +64,39 @@ func TestBugAMemberWhoseStreamsKeepBreakingSilencesTheOthers(t *testing.T) {
 	defer cancel()
 	for range 3 {
 		must(t, backoff.Until(ctx, func() error { _, err := client.Get(ctx, "k"); return err }))
+	}
+}
+
+// B114: events that were read before a snapshot may be of the other side of a fork. The next stream has them from the snapshot.
+func TestASnapshotEndsStreamsOfWatches(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c, cut := trioWithALooseCable(t, 0)
+	c.lead(0)
+	client, err := Dial([]string{c.configs[2].ListenClient}, nil)
+	must(t, err)
+	defer client.Close()
+	var streams [2]etcdserverpb.Watch_WatchClient
+	watch := func(i int) {
+		streams[i], err = etcdserverpb.NewWatchClient(client.etcd().ActiveConnection()).Watch(c.ctx, grpc.WaitForReady(true))
+		must(t, err)
+		request := &etcdserverpb.WatchCreateRequest{Key: []byte("k"), StartRevision: 1}
+		must(t, streams[i].Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: request}}))
+		_, err = streams[i].Recv()
+		must(t, err)
+	}
+	watch(0)
+	third := c.members[2].etcd.Server
+	database := third.Backend()
+	cut(true)
+	must(t, c.members[0].padLogTo(c.ctx, c.members[0].etcd.Server.AppliedIndex()+snapshotOnlyAfter))
+	c.write(0, 1)
+	cut(false)
+	if reply, err := streams[0].Recv(); status.Code(err) != codes.Unavailable || third.Backend() == database {
+		t.Fatalf("the stream has %v, %v; a snapshot has come: %v", reply, err, third.Backend() != database)
+	}
+	watch(1)
+	if reply, err := streams[1].Recv(); len(reply.GetEvents()) == 0 {
+		t.Fatalf("the next stream has %v, %v", reply, err)
 	}
 }
