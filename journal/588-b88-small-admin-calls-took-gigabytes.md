@@ -80,4 +80,7 @@ With such a table on four servers, one was killed and another paused 4 s later. 
 
 **Test.** `TestBugManyCallsToCreateTablesSwellMaster` failed before. The master now takes 1,084 to 1,186 MiB. The test watches the first 20 s, and does not wait for the tables.
 
-**Cost.** Large tables wait for each other, and so for a part of the catalog that only another needs, until that call gives up after a minute. Backups and restores, which only the cluster's admins may ask for, take no share.
+**Cost.** Large tables wait for each other, and so for a part of the catalog that only another needs, until that call gives up: at its deadline, or with none after a minute without progress. Backups and restores, which only the cluster's admins may ask for, take no share.
+
+**Review.** A wait for room counted as progress, also if the call's own batches held that room. So a table of three large batches whose commits hung never gave up, and kept all other large tables out.
+The wait now counts only while the call holds none: `tables.TestBugATableThatWaitsForItsOwnRoomNeverGivesUp`, which failed before.

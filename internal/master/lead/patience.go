@@ -51,13 +51,18 @@ func Progress(ctx context.Context) {
 }
 
 // Busy counts as Progress until done is called. It is for work that may rightly take any time.
-func Busy(ctx context.Context) (done func()) {
+func Busy(ctx context.Context) (done func()) { return BusyWhile(ctx, func() bool { return true }) }
+
+// BusyWhile is Busy for the times at which something holds.
+func BusyWhile(ctx context.Context, holds func() bool) (done func()) {
 	ctx, done = context.WithCancel(ctx)
 	go func() {
 		for tick := time.Tick(busyEvery); ; {
 			select {
 			case <-tick:
-				Progress(ctx)
+				if holds() {
+					Progress(ctx)
+				}
 			case <-ctx.Done():
 				return
 			}

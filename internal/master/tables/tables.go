@@ -9,6 +9,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -262,9 +263,10 @@ func (t *Manager) createRows(ctx context.Context, table schema.Table, cuts [][]b
 	slices.SortFunc(cuts, bytes.Compare)
 	bounds := slices.Concat([][]byte{nil}, slices.CompactFunc(cuts, bytes.Equal), [][]byte{nil})
 	rowBytes := len(catalog.Create(table, keys.Range{}).Edits[0].Stored) // Less its keys, for which the request holds room.
+	var holding atomic.Int32
 	create := func(ctx context.Context, from, to, step int) error {
 		for i, end := from, min(to, len(bounds)-1); i < end; {
-			release, err := t.roomToCreate(ctx, min(rowBytes*((end-i-1)/step+1), maxCreatedBytes))
+			release, err := t.roomToCreate(ctx, &holding, min(rowBytes*((end-i-1)/step+1), maxCreatedBytes))
 			if err != nil {
 				return err
 			}
@@ -294,15 +296,20 @@ func (t *Manager) createRows(ctx context.Context, table schema.Table, cuts [][]b
 }
 
 // roomToCreate waits until the master may hold so many bytes of new rows. Those who hold the room get on, or give up in time.
-func (t *Manager) roomToCreate(ctx context.Context, bytes int) (release func(), _ error) {
+// holding counts the call's own batches that have room. To wait for those is no progress, or they would never give up.
+func (t *Manager) roomToCreate(ctx context.Context, holding *atomic.Int32, bytes int) (release func(), _ error) {
 	if bytes <= smallCreatedBytes {
 		return func() {}, nil
 	}
-	defer lead.Busy(ctx)()
+	defer lead.BusyWhile(ctx, func() bool { return holding.Load() == 0 })()
 	if err := t.creating.Acquire(ctx, int64(bytes)); err != nil {
 		return nil, errs.New(errs.Busy, "other large tables are being made: %w", err)
 	}
-	return func() { t.creating.Release(int64(bytes)) }, nil
+	holding.Add(1)
+	return func() {
+		holding.Add(-1)
+		t.creating.Release(int64(bytes))
+	}, nil
 }
 
 // meant returns the table of a name, unless it is a later one than the caller had in mind.
