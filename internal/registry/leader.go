@@ -25,6 +25,8 @@ type Leader struct {
 	Addr    string
 	Lease   kv.Lease
 	Version Version `json:",omitzero"`
+	// KnowsRegains is as in Incarnation.
+	KnowsRegains bool `json:",omitzero"`
 }
 
 // Term is one master's time in charge. Its writes succeed only while it lasts.
@@ -51,7 +53,7 @@ func (r *Registry) CampaignLate(ctx context.Context, lease *Lease, name, addr st
 	if err != nil {
 		return nil, err
 	}
-	self := Leader{Name: name, Addr: addr, Lease: lease.current(), Version: Latest}
+	self := Leader{Name: name, Addr: addr, Lease: lease.current(), Version: Latest, KnowsRegains: true}
 	if _, err := r.kv.Txn(ctx, nil, lease.put(mastersPrefix+name, self)); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ package registry
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/errs"
@@ -37,6 +38,9 @@ func (l *Lease) regain(ended bool) error {
 	if err == nil {
 		err = r.refuseAmidLoss(l.ctx)
 	}
+	if err == nil {
+		err = r.refuseAmidUpgrade(l.ctx)
+	}
 	// The records of another timeline may have missed the incarnation's death.
 	if errs.Is(err, errs.Fenced) || errs.Is(err, errs.Precondition) || r.followed() != l.timeline {
 		return errLeaseLost
@@ -51,7 +55,7 @@ func (l *Lease) regain(ended bool) error {
 		l.id.Store(int64(id))
 	}
 	s := holder.server
-	s.Lease = l.current()
+	s.Lease, s.Regained = l.current(), true
 	revision, err := r.kv.Txn(l.ctx, []kv.Unchanged{alive}, putServer(s, Used))
 	if err != nil {
 		return err
@@ -72,6 +76,20 @@ func (l *Lease) regain(ended bool) error {
 func (r *Registry) refuseAmidLoss(ctx context.Context) error {
 	held, err := r.AllHeld(ctx)
 	if err == nil && len(held) > 0 {
+		return errLeaseLost
+	}
+	return err
+}
+
+// refuseAmidUpgrade fails with errs.NotFound while a node of an earlier version is known, which would apply what a gateway sent when it had no lease.
+func (r *Registry) refuseAmidUpgrade(ctx context.Context) error {
+	incarnations, err := r.Incarnations(ctx)
+	if err != nil {
+		return err
+	}
+	masters, err := r.Masters(ctx)
+	if slices.ContainsFunc(incarnations, func(in Incarnation) bool { return in.Fate == Alive && !in.KnowsRegains }) ||
+		slices.ContainsFunc(masters, func(m Leader) bool { return !m.KnowsRegains }) {
 		return errLeaseLost
 	}
 	return err

@@ -37,7 +37,7 @@ func (f *faltering) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...k
 // B82.
 func TestAnIncarnationRegainsItsLeaseOrIsDeclaredDeadButNotBoth(t *testing.T) {
 	const ttl = 5 * time.Second
-	for _, order := range []string{"lease first", "verdict first", "older leader", "loss first", "loss meanwhile"} {
+	for _, order := range []string{"lease first", "verdict first", "older leader", "loss first", "loss meanwhile", "older server", "older master"} {
 		t.Run(order, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				ctx, store := t.Context(), memkv.New()
@@ -60,6 +60,15 @@ func TestAnIncarnationRegainsItsLeaseOrIsDeclaredDeadButNotBoth(t *testing.T) {
 				declare := func() { _, _ = leader.DeclareDead(ctx, s.Incarnation) }
 				giveUp := func() { _, _ = store.Txn(ctx, nil, put(Held{ID: 9}.key(), Held{ID: 9})) }
 				switch order {
+				case "older server", "older master":
+					record := put(numbered(incarnationsPrefix, s.Incarnation+1), Incarnation{ID: s.Incarnation + 1, Fate: Alive})
+					if order == "older master" {
+						record = put(mastersPrefix+"old", Leader{Name: "old", Version: Latest})
+					}
+					_, err := store.Txn(ctx, nil, record)
+					testkit.Check(t, err)
+					comeBack()
+					declare()
 				case "loss first":
 					giveUp()
 					comeBack()

@@ -7,6 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/late"
+	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/sim/world"
 )
 
@@ -57,4 +61,58 @@ func TestBugAServerWithNoLeaseOutlivesAnAcceptedLossOfTheCatalog(t *testing.T) {
 		st.expect("a", "while in doubt")
 		st.expect("a2", "after")
 	})
+}
+
+// B82, B1. Just after an outage of etcd, a gateway that has lost its lease unawares sends a change that was given up. It takes a
+// new lease before the request arrives. The request has not run out, if the next renewal was near enough.
+func TestBugARequestOutlivesTheLostLeaseOfItsGateway(t *testing.T) {
+	for mark, change := range map[string]func(context.Context, *tern.Client) error{
+		"drop-rows": func(ctx context.Context, c *tern.Client) error { return c.DropRows(ctx, notes, tern.All()) },
+		"held":      func(ctx context.Context, c *tern.Client) error { return lateChanges["put"](ctx, c.Table(notes)) },
+	} {
+		for _, after := range []time.Duration{time.Second, 1330 * time.Millisecond, 1660 * time.Millisecond} {
+			t.Run(fmt.Sprint(mark, after), func(t *testing.T) {
+				onStage(t, calm(), func(st *stage) {
+					client, h := st.behindHolder(mark)
+					defer client.Close()
+					h.callOffs = garbled
+					record := func() (found registry.Server) {
+						servers, err := st.registry.Servers(st.ctx)
+						st.must(err)
+						for _, s := range servers {
+							if s.Name == st.receiver.Name {
+								found = s
+							}
+						}
+						return found
+					}
+					gateway := record()
+					regain := st.LoseQuorum()
+					time.Sleep(4 * time.Second)
+					regain()
+					time.Sleep(after)
+
+					ctx := late.WithPermit(st.within(serviceLimit), func() (ids.Incarnation, error) { return gateway.Incarnation, nil })
+					st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return change(ctx, client) })
+					st.must(st.registry.Evict(st.ctx, gateway))
+					for record().Incarnation == 0 {
+						time.Sleep(10 * time.Millisecond)
+					}
+					if record().Incarnation != gateway.Incarnation {
+						st.t.Fatal("the gateway's server has not regained its lease")
+					}
+					st.put("a", "new")
+					time.Sleep(50 * time.Millisecond)
+					h.release()
+					time.Sleep(time.Second)
+					st.expect("a", "new")
+
+					// What it sends from now on is applied.
+					st.must(st.admin.DropRows(ctx, notes, tern.All()))
+					st.must(put(ctx, st.admin, "a", "through the gateway"))
+					st.expect("a", "through the gateway")
+				})
+			})
+		}
+	}
 }
