@@ -26,6 +26,26 @@ func (f *fixture) holdUp(keys string) (came <-chan struct{}, release func()) {
 	return arrived, release
 }
 
+// inBothClusters runs a test with three nodes, and beside a silent fourth. write appends a record and waits for it.
+// With three, one that has waited for 250 ms may rightly have gone without a witness. Only that case can be skipped.
+func inBothClusters(t *testing.T, test func(f *fixture, write func() error)) {
+	t.Run("three nodes", func(t *testing.T) {
+		f := start(t, 3, large)
+		test(f, func() error {
+			began := time.Now()
+			err := f.writer.Wait(f.ctx, f.appendNext())
+			if took := time.Since(began); err == nil && took >= 250*time.Millisecond {
+				f.Skipf("the write took %v, so this machine is too busy to tell", took)
+			}
+			return err
+		})
+	})
+	t.Run("a silent fourth", func(t *testing.T) {
+		f := startBesideSilentNode(t)
+		test(f, func() error { return f.writer.Wait(f.ctx, f.appendNext()) })
+	})
+}
+
 // startBesideSilentNode adds a node in a fourth domain, which has a lease and no volume, and never answers.
 // So the registry is the only witness, and the writer waits for it however long the machine stalls.
 func startBesideSilentNode(t *testing.T) *fixture {
@@ -45,8 +65,9 @@ func startBesideSilentNode(t *testing.T) *fixture {
 }
 
 // The record is acknowledged while the roll is on its way. That then lands, so the record is in the new segment alone.
-func TestBugARecordThatMeetsARollHasNoWitness(t *testing.T) {
-	f := startBesideSilentNode(t)
+func TestBugARecordThatMeetsARollHasNoWitness(t *testing.T) { inBothClusters(t, recordMeetsRoll) }
+
+func recordMeetsRoll(f *fixture, write func() error) {
 	f.write(10)
 	f.settle()
 	rolling, land := f.holdUp("/heads/")
@@ -55,7 +76,7 @@ func TestBugARecordThatMeetsARollHasNoWitness(t *testing.T) {
 	before := map[string][]byte{}
 	f.Nodes[0].Disk.Damage(func(name string, data []byte) []byte { before[name] = data; return data })
 	f.Nodes[1].Freeze()
-	f.write(1)
+	f.must(write())
 	f.etcd.down.Store(true)
 	land()
 	f.eventually(func() error {
@@ -72,11 +93,12 @@ func TestBugARecordThatMeetsARollHasNoWitness(t *testing.T) {
 }
 
 // A seal may have read the registry already, so what it is told by now proves nothing.
-func TestBugADeadWritersReportCountsAsAWitness(t *testing.T) {
-	f := startBesideSilentNode(t)
+func TestBugADeadWritersReportCountsAsAWitness(t *testing.T) { inBothClusters(t, deadWriterReports) }
+
+func deadWriterReports(f *fixture, write func() error) {
 	f.write(10)
 	f.settle()
 	f.Nodes[1].Freeze()
 	f.declareDead()
-	f.wantKind(f.writer.Wait(f.ctx, f.appendNext()), errs.Fenced)
+	f.wantKind(write(), errs.Fenced)
 }
