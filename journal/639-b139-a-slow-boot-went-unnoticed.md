@@ -44,3 +44,15 @@ The opposite case is `sim.TestALeaderThatDiesBeforeTheVotesDelaysNoExpiry`. No r
 
 **Cost.** If the first leader's clock is slow, or another long outage comes before the votes, the cells since the boot may expire late by that outage.
 The record has a second new field. An older master drops it, and loses such writes as it did before.
+
+## Only the servers' clocks are slow
+
+**How it showed.** After a day's outage the leader's clock was right, and the servers' had stood still. Their writes from before the votes were lost: "row a has 0 of its 19 acknowledged versions".
+
+**Cause.** `Time.Uncounted` assumes that servers follow the leader's suggestion. One whose own clock disagrees goes by the lower bound, and no suspicion covered those timestamps.
+
+**Fix.** To a server that has never known the time, and that ignores a suggestion which is a large leap ahead, the time is unknown.
+
+**Test.** `sim.TestBugWritesOfSlowServersBeforeTheVotesAreLost` failed before. No real process was run.
+
+**Cost.** On such a server, writes with its time to a family with an age limit wait until the leader has heard a second machine, also if it is the leader's clock that is wrong. Servers of earlier versions do not wait.

@@ -87,7 +87,6 @@ func (f *Follower) Observe(s Sample) {
 	if !s.AtLeast && s.Micros-s.Watermark <= MaxOffset.Microseconds() {
 		f.proven.Store(true)
 	}
-	next.Unknown = s.Unknown && !f.known
 	if !f.known && s.Suggested != 0 && f.agreesWith(s.Suggested) {
 		next.Micros = max(s.Micros, s.Suggested)
 	}
@@ -95,6 +94,9 @@ func (f *Follower) Observe(s Sample) {
 	if last := f.anchor.Load(); last != nil && (s.AtLeast || !prompt) {
 		next.Micros = max(next.Micros, last.at(next.uptime, next.elapsed))
 	}
+	// If a far later suggestion is right, no record covers the timestamps that have ignored it.
+	ignored := s.Suggested != 0 && s.Suggested-next.Micros > LargeLeap.Microseconds()
+	next.Unknown = (s.Unknown || ignored) && !f.known
 	unproven := s.AtLeast || s.Watermark != 0 && next.Micros-s.Watermark > MaxOffset.Microseconds()
 	if unproven && !f.HasHadProof() && next.uptime.Elapsed < ntpWithin {
 		lacks := f.machine.AwaitsNTP()
