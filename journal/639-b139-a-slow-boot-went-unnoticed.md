@@ -40,7 +40,7 @@ A leader that restarted on the same boot did not know that the votes were still 
 and any clock or witness that is far ahead of them begins a `Suspicion`.
 
 **Test.** Three new cases of `sim.TestBugWritesBeforeTheVotesAreLostWhenSlowClocksAreSet` and `clustertime.TestBugAWitnessThatAnswersLateExpiresWritesBeforeTheVotes` failed before.
-The opposite case is `sim.TestALeaderThatDiesBeforeTheVotesDelaysNoExpiry`. No real process was run.
+`clustertime.TestBugALeaderThatRestartsForgetsTheWritesBeforeTheVotes` has the restart on the same boot. The opposite case is `sim.TestALeaderThatDiesBeforeTheVotesDelaysNoExpiry`. No real process was run.
 
 **Cost.** If the first leader's clock is slow, or another long outage comes before the votes, the cells since the boot may expire late by that outage.
 The record has a second new field. An older master drops it, and loses such writes as it did before.

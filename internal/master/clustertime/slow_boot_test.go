@@ -63,3 +63,27 @@ func TestBugAWitnessThatAnswersLateExpiresWritesBeforeTheVotes(t *testing.T) {
 		}
 	}
 }
+
+// B139. The leader restarts, with no reboot, before it has counted the votes.
+func TestBugALeaderThatRestartsForgetsTheWritesBeforeTheVotes(t *testing.T) {
+	last := registry.Time{Watermark: start, Proven: start, Agreed: true, At: clock.Uptime{Boot: "host first"}}
+	at, stamped := clock.Uptime{Boot: "host second", Elapsed: time.Minute}, start+(10*time.Minute).Microseconds()
+	for _, slowBy := range []time.Duration{0, day} {
+		record := last
+		for range 2 {
+			j := resume(record, at)
+			j.weigh(votes{heard: []int64{stamped}, machines: 3, latest: stamped, own: stamped}, 0)
+			record = j.record()
+		}
+		j, right := resume(record, at), stamped+slowBy.Microseconds()
+		for range 2 {
+			j.weigh(votes{heard: []int64{right, right, right}, machines: 3, latest: right, own: right}, agreeFor)
+		}
+		if j.Proven != right || j.Uncounted.From != 0 || (len(j.Leaps) > 0) != (slowBy > 0) {
+			t.Errorf("after clocks that were slow by %v, the record is %+v", slowBy, j.record())
+		}
+		if watermark := j.Leaps.Watermark(j.Proven, []time.Duration{time.Hour}); watermark-stamped >= time.Hour.Microseconds() {
+			t.Errorf("after clocks that were slow by %v, a cell that was stamped just now has outlived an hour", slowBy)
+		}
+	}
+}
