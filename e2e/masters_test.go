@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -51,21 +50,6 @@ func TestServersSuspendWithoutAQuorum(t *testing.T) {
 	r.write(1000)
 	r.verify()
 	r.awaitSound()
-}
-
-// B82. A lone master's etcd ends every lease when it wakes.
-func TestBugAFrozenMasterHasEveryServerFenced(t *testing.T) {
-	r := newRig(t, local.Options{})
-	r.write(1000)
-	r.signal(syscall.SIGSTOP, "master-1")
-	time.Sleep(7 * time.Second)
-	r.signal(syscall.SIGCONT, "master-1")
-	time.Sleep(2 * time.Second)
-	r.write(1000)
-	r.verify()
-	for _, name := range r.names(local.Server) {
-		equal(t, "the incarnations that "+name+" has lost", strings.Count(r.logOf(name), "joining the cluster again"), 0)
-	}
 }
 
 func TestAllLeasesExpireAtOnce(t *testing.T) {

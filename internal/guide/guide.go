@@ -140,13 +140,9 @@ func NewGuard(ctx context.Context, s *rpc.Server, reg *registry.Registry, pool *
 		return slices.ContainsFunc(servers.All(), func(s registry.Server) bool { return s.Addr == addr }) ||
 			access.CallerOf(ctx).May(access.Node, access.All) && isStore(addr)
 	})
-	return late.NewGuard(s, func(id ids.Incarnation) (regained int64, runs bool) {
-		all := servers.All()
-		i, found := slices.BinarySearchFunc(all, id, func(s registry.Server, id ids.Incarnation) int { return cmp.Compare(s.Incarnation, id) })
-		if found && all[i].Regained {
-			regained = int64(all[i].Lease)
-		}
-		return regained, found
+	return late.NewGuard(s, func(id ids.Incarnation) bool {
+		_, found := slices.BinarySearchFunc(servers.All(), id, func(s registry.Server, id ids.Incarnation) int { return cmp.Compare(s.Incarnation, id) })
+		return found
 	}), nil
 }
 

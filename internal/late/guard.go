@@ -24,7 +24,7 @@ const (
 type Guard struct {
 	life     uint64
 	began    time.Time
-	leases   Leases
+	runs     func(ids.Incarnation) bool
 	arrivals atomic.Uint64
 
 	mu        sync.Mutex // Guards the fields below.
@@ -32,25 +32,15 @@ type Guard struct {
 	swept     time.Duration
 	renewed   map[Name]renewal       // Of each request that is being followed.
 	early     map[Name]time.Duration // The latest Lapses of each that was confirmed before it came.
-	regains   map[ids.Incarnation]regain
-}
-
-// Leases says whether a gateway's incarnation holds a lease. regained is zero if that is its first, and otherwise names it.
-type Leases func(ids.Incarnation) (regained int64, runs bool)
-
-// regain is a gateway's new lease. The guard counts its first sight of that as an arrival.
-type regain struct {
-	lease   int64
-	arrived uint64
 }
 
 // renewal has the latest Stop, Wanted and Lapses.
 type renewal struct{ stop, wanted, lapses time.Duration }
 
-// NewGuard answers Ask, CallOff, Renew and Confirm.
-func NewGuard(calls *rpc.Server, leases Leases) *Guard {
-	g := &Guard{life: rand.Uint64() | 1, began: time.Now(), leases: leases, calledOff: map[Name]struct{}{}, renewed: map[Name]renewal{}}
-	g.early, g.regains = map[Name]time.Duration{}, map[ids.Incarnation]regain{}
+// NewGuard answers Ask, CallOff, Renew and Confirm. It asks runs whether a gateway's incarnation still holds its lease.
+func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
+	g := &Guard{life: rand.Uint64() | 1, began: time.Now(), runs: runs, calledOff: map[Name]struct{}{}, renewed: map[Name]renewal{}}
+	g.early = map[Name]time.Duration{}
 	Ask.Handle(calls, func(context.Context, *rpc.None) (*Reading, error) { return new(g.Read()), nil })
 	CallOff.Handle(calls, func(_ context.Context, t *Terms) (*rpc.None, error) {
 		if t.Life != g.life {
@@ -137,29 +127,6 @@ func (g *Guard) Check(t *Terms, arrived uint64) error {
 		return overdue("was held up too long")
 	case t.Gateway != 0 && !g.runs(t.Gateway):
 		return errs.New(errs.Busy, "the request came through a server that has lost its lease, and was not applied: try again")
-	case t.Gateway != 0 && !g.underPresentLease(t):
-		return overdue("came through a server that may have had no lease then")
 	}
 	return nil
-}
-
-func (g *Guard) runs(id ids.Incarnation) bool {
-	_, runs := g.leases(id)
-	return runs
-}
-
-// underPresentLease reports whether an attempt's gateway has its first lease, or had its present one before the attempt's
-// reading was taken. The permit is asked after that, and by then the gateway knows that it has been without one.
-func (g *Guard) underPresentLease(t *Terms) bool {
-	lease, runs := g.leases(t.Gateway)
-	if lease == 0 {
-		return runs
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.regains[t.Gateway].lease != lease {
-		maps.DeleteFunc(g.regains, func(id ids.Incarnation, _ regain) bool { return !g.runs(id) })
-		g.regains[t.Gateway] = regain{lease, g.Arrive()}
-	}
-	return t.Arrivals >= g.regains[t.Gateway].arrived
 }

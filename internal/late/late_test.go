@@ -12,9 +12,7 @@ import (
 	"github.com/terntables/tern/internal/testkit"
 )
 
-func newGuard() *Guard {
-	return NewGuard(new(rpc.Server), func(ids.Incarnation) (int64, bool) { return 0, true })
-}
+func newGuard() *Guard { return NewGuard(new(rpc.Server), func(ids.Incarnation) bool { return true }) }
 
 func attempt(ctx context.Context, t *testing.T, s *Sender, g *Guard) *Attempt {
 	t.Helper()

@@ -35,14 +35,6 @@ func (r *Registry) Timeline() timeline.ID {
 	return 0
 }
 
-// followed is the timeline that the node has last followed, confirmed or not.
-func (r *Registry) followed() timeline.ID {
-	if r.follower == nil {
-		return 0
-	}
-	return r.follower.last.Load().followed.Current
-}
-
 // Unheard returns the node's timeline, and the failure domains that had no part in confirming it.
 func (r *Registry) Unheard() (timeline.ID, []string) {
 	if r.follower == nil {

@@ -25,8 +25,6 @@ type Leader struct {
 	Addr    string
 	Lease   kv.Lease
 	Version Version `json:",omitzero"`
-	// KnowsRegains is as in Incarnation.
-	KnowsRegains bool `json:",omitzero"`
 }
 
 // Term is one master's time in charge. Its writes succeed only while it lasts.
@@ -53,7 +51,7 @@ func (r *Registry) CampaignLate(ctx context.Context, lease *Lease, name, addr st
 	if err != nil {
 		return nil, err
 	}
-	self := Leader{Name: name, Addr: addr, Lease: lease.current(), Version: Latest, KnowsRegains: true}
+	self := Leader{Name: name, Addr: addr, Lease: lease.id, Version: Latest}
 	if _, err := r.kv.Txn(ctx, nil, lease.put(mastersPrefix+name, self)); err != nil {
 		return nil, err
 	}
@@ -69,7 +67,7 @@ func (r *Registry) CampaignLate(ctx context.Context, lease *Lease, name, addr st
 				return nil, err
 			}
 			if revision != 0 {
-				return &Term{Registry: r, lasts: kv.Unchanged{Key: leaderKey, Revision: revision}, lease: lease.current()}, nil
+				return &Term{Registry: r, lasts: kv.Unchanged{Key: leaderKey, Revision: revision}, lease: lease.id}, nil
 			}
 		} else if current[0].Addr == addr {
 			// That was this master before it restarted.

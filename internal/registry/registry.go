@@ -7,8 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"sync/atomic"
-	"time"
 
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/kv"
@@ -29,9 +27,6 @@ type Registry struct {
 	generation uint64    // That of the timelines that it follows.
 
 	ends endsCache
-
-	lease atomic.Pointer[Lease]     // The latest; nil before the first.
-	back  atomic.Pointer[time.Time] // When a renewal or a new lease last ended an outage. Nil if none has.
 }
 
 // New returns the registry that is kept in store.

@@ -23,7 +23,6 @@ type Server struct {
 	Lease       kv.Lease
 	Version     Version `json:",omitzero"`
 	Use         Use     `json:",omitzero"`
-	Regained    bool    `json:",omitzero"` // Lease is not the incarnation's first.
 }
 
 // Use says whether an incarnation may have had tablets. It only ever advances, and as a rule stays empty, which means that it may.
@@ -56,8 +55,6 @@ type Incarnation struct {
 	ID   ids.Incarnation
 	Name string
 	Fate Fate
-	// KnowsRegains is false for a server of an earlier version, which cannot tell a gateway's new lease from its first.
-	KnowsRegains bool `json:",omitzero"`
 }
 
 // Join registers a new incarnation of a table server under a lease.
@@ -66,10 +63,10 @@ func (r *Registry) Join(ctx context.Context, lease *Lease, name, addr string) (S
 	if err != nil {
 		return Server{}, err
 	}
-	s := Server{Incarnation: ids.Incarnation(id), Name: name, Addr: addr, Lease: lease.current(), Version: Latest}
+	s := Server{Incarnation: ids.Incarnation(id), Name: name, Addr: addr, Lease: lease.id, Version: Latest}
 	key := numbered(incarnationsPrefix, id)
 	_, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: key}},
-		put(key, Incarnation{ID: s.Incarnation, Name: name, Fate: Alive, KnowsRegains: true}),
+		put(key, Incarnation{ID: s.Incarnation, Name: name, Fate: Alive}),
 		lease.put(numbered(serversPrefix, id), s))
 	return s, err
 }

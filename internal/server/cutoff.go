@@ -33,7 +33,6 @@ type admission struct {
 	closed   *closedTables
 	server   registry.Server
 	state    atomic.Int32
-	admitted func() // Called at least once when it has been.
 }
 
 // declareIfUnused waits for unusedAfter, and tells etcd if the incarnation has not been admitted by then.
@@ -45,10 +44,7 @@ func (a *admission) declareIfUnused(ctx context.Context) {
 
 // admit must succeed before the incarnation claims a tablet. As a rule it needs no call.
 func (a *admission) admit(ctx context.Context) error {
-	if a.state.CompareAndSwap(unpolled, admitted) {
-		a.admitted()
-	}
-	if a.state.Load() == admitted {
+	if a.state.CompareAndSwap(unpolled, admitted) || a.state.Load() == admitted {
 		return nil
 	}
 	if err := a.registry.DeclareUsed(ctx, a.server); err != nil {
@@ -58,7 +54,6 @@ func (a *admission) admit(ctx context.Context) error {
 		return err
 	}
 	a.state.Store(admitted)
-	a.admitted()
 	return nil
 }
 

@@ -86,17 +86,12 @@ func (s *server) live(ctx context.Context, ready func()) error {
 		return err
 	}
 	running.Go(func() { closed.follow(ctx) })
-	regained := func() {
-		s.Standing.interrupt(joined.Incarnation)
-		s.Log.Info("took a new lease, and keeps its tablets", "event", "server", "incarnation", joined.Incarnation,
-			"why", "its lease ran out, and no master had fenced it")
-	}
 	in := &incarnation{
 		ctx:     ctx,
 		owner:   wire.Owner{Incarnation: joined.Incarnation, Name: s.Name, Addr: s.Addr},
 		creator: s.files.NewCreator(joined.Incarnation),
 
-		admission: admission{registry: s.Registry, server: joined, closed: closed, admitted: func() { lease.MayRegain(joined, regained) }},
+		admission: admission{registry: s.Registry, server: joined, closed: closed},
 		closed:    closed,
 		released:  wake.NewSignal(),
 	}

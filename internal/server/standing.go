@@ -47,15 +47,6 @@ func (s *Standing) Instance() (string, error) {
 	return now.instance, nil
 }
 
-// interrupt notes that an incarnation has been without a lease. Its gateway gives up what it holds, as if that had ended.
-func (s *Standing) interrupt(id ids.Incarnation) {
-	if now := s.now.Load(); now != nil && now.id == id {
-		next := *now
-		next.ended = time.Now()
-		s.now.CompareAndSwap(now, &next)
-	}
-}
-
 // begin notes a new incarnation, and returns what notes its end.
 func (s *Standing) begin(cluster string, id ids.Incarnation, leased func() bool) (end func()) {
 	next := &standing{id: id, leased: leased, instance: wire.InstanceOf(cluster)}

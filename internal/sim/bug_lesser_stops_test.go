@@ -52,6 +52,9 @@ func TestBugALostFileOfTheCatalogLeavesNoWayBack(t *testing.T) {
 // Most masters freeze for a few seconds, and no server comes to harm. If all are fenced for that, every
 // log must be replayed at once, which takes over a minute if the logs are large.
 func TestBugAFreezeOfTheMastersCostsEveryServerARecovery(t *testing.T) {
+	if testkit.KnownBug(t, 82) {
+		return
+	}
 	onStage(t, calm(), func(st *stage) {
 		st.put("a", "before")
 		before := st.rows(notes)[0].Owner

@@ -414,23 +414,13 @@ func (c *Collector) sparseFiles(span keeper.Span, sizes map[ids.File]int64, need
 	return sparse
 }
 
-// readers waits for the servers that have no lease to regain it or be declared dead, which takes seconds at most.
-func (c *Collector) readers(ctx context.Context) ([]registry.Server, error) {
-	for retry, began := new(backoff.Backoff), time.Now(); ; {
-		servers, err := c.Registry.Readers(ctx)
-		if !errs.Is(err, errs.Busy) || time.Since(began) > 2*roster.RegainWithin || retry.Wait(ctx) != nil {
-			return servers, err
-		}
-	}
-}
-
 // unused returns the candidates that no server may read, and tells each server which
 // of its files are sparse. No message has more files than one server uses.
 func (c *Collector) unused(ctx context.Context, candidates []ids.File, sparse map[ids.File]compaction.Sparse) ([]ids.File, error) {
 	if len(candidates)+len(sparse) == 0 {
 		return nil, nil
 	}
-	servers, err := c.readers(ctx)
+	servers, err := c.Registry.Servers(ctx)
 	if err != nil {
 		return nil, err
 	}

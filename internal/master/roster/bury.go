@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -12,19 +11,11 @@ import (
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/control"
-	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/wake"
 	"github.com/terntables/tern/internal/wal"
 	"github.com/terntables/tern/internal/wire"
-)
-
-const (
-	// RegainWithin is how long after an outage of etcd the servers have to take new leases, before they are declared dead.
-	RegainWithin = 5 * time.Second
-	regainChecks = 50
 )
 
 // Census sorts the incarnations of one moment. One that joined later is in neither list.
@@ -63,44 +54,28 @@ func (c Census) gone(id ids.Incarnation) bool {
 	return id == 0 || c.Sealed[id] || !unsealed && c.registry.FromEarlierGeneration(uint64(id))
 }
 
-// Evict ends a member's lease and declares it dead, so that it is buried even if etcd has lately been away.
+// Evict ends a member's lease, so that it is buried.
 func (r *Roster) Evict(m *Member, why string) {
 	r.deaths.ordered.Store(m.Incarnation, why)
-	_ = backoff.Until(r.Ctx, func() error { // It fails only with the term.
-		if err := r.Registry.Evict(r.Ctx, cmp.Or(r.Find(m.Incarnation), m).Server); err != nil {
-			return err
-		}
-		dead, err := r.Registry.DeclareDead(r.Ctx, m.Incarnation)
-		if err == nil && !dead {
-			err = errs.New(errs.Busy, "%s has taken a new lease", m.Name)
-		}
-		return err
-	})
+	_ = backoff.Until(m.ctx, func() error { return r.Registry.Evict(m.ctx, m.Server) }) // Success ends that context.
 }
 
 // buryTheDead seals every incarnation that has lost its lease.
 func (r *Roster) buryTheDead(servers *registry.Mirror[registry.Server]) {
 	var begun sync.Map
-	spared := wake.NewSignal() // It may have lost its lease again already.
 	for {
 		_, changed := servers.Get()
 		_ = backoff.Until(r.Ctx, func() error {
 			dead, err := r.unburied()
 			for _, in := range dead {
 				if _, already := begun.LoadOrStore(in.ID, nil); !already {
-					r.Go(func() {
-						buried := r.bury(in)
-						if begun.Delete(in.ID); !buried {
-							spared.Raise()
-						}
-					})
+					r.Go(func() { r.bury(in); begun.Delete(in.ID) })
 				}
 			}
 			return err
 		})
 		select {
 		case <-changed:
-		case <-spared:
 		case <-r.Ctx.Done():
 			return
 		}
@@ -122,21 +97,14 @@ func (r *Roster) unburied() ([]registry.Incarnation, error) {
 		leased[s.Incarnation] = true
 	}
 	return slices.DeleteFunc(incarnations, func(in registry.Incarnation) bool {
-		return in.Fate == registry.Sealed || in.Fate == registry.Alive && leased[in.ID] // An older leader may have overlooked a new lease.
+		return in.Fate == registry.Sealed || leased[in.ID]
 	}), nil
 }
 
 // bury marks an incarnation dead, so that it can start no new segment; fences
 // its open ones and records where they end; and only then frees its tablets.
-// It reports false if the incarnation has regained its lease, or the term has ended.
-func (r *Roster) bury(in registry.Incarnation) (buried bool) {
+func (r *Roster) bury(in registry.Incarnation) {
 	defer r.unsealed.Delete(in.ID)
-	// Counted in steps, so that another freeze of this master does not use the time up.
-	for i := 0; i < regainChecks && in.Fate == registry.Alive && r.Registry.LatelyAway(RegainWithin); i++ {
-		if backoff.Sleep(r.Ctx, RegainWithin/regainChecks) != nil || r.Find(in.ID) != nil {
-			return false
-		}
-	}
 	began := time.Now()
 	ctx, cancel := context.WithCancel(r.Ctx)
 	defer cancel()
@@ -149,12 +117,8 @@ func (r *Roster) bury(in registry.Incarnation) (buried bool) {
 			return err
 		}
 	}
-	dead := false
-	_ = backoff.Until(r.Ctx, noted(func() (err error) { dead, err = r.Registry.DeclareDead(r.Ctx, in.ID); return err }))
-	if !dead {
-		return false
-	}
 	err := backoff.Steps(r.Ctx,
+		noted(func() error { return r.Registry.Advance(r.Ctx, in.ID, registry.Alive, registry.Dead) }),
 		noted(func() error { return r.updateSegments(in) }),
 		noted(func() error { return r.seal(in.ID) }),
 		noted(func() error { return r.Registry.Advance(r.Ctx, in.ID, registry.Dead, registry.Sealed) }),
@@ -164,7 +128,6 @@ func (r *Roster) bury(in registry.Incarnation) (buried bool) {
 			"took", time.Since(began).Round(time.Millisecond), "why", r.deaths.fenced(in))
 		r.News.Raise()
 	}
-	return err == nil
 }
 
 // seal is wal.Seal. If that fails while the leader misses storage nodes, a server tries it.

@@ -150,7 +150,7 @@ func (r *Roster) fenceAll(census Census) error {
 		if err != nil {
 			return err
 		}
-		// One that cannot be sealed may be waiting for this very call. It must be dead, or it could take a new lease.
+		// One that cannot be sealed may be waiting for this very call. It must have been declared dead.
 		left := slices.DeleteFunc(now.Unsealed, func(id ids.Incarnation) bool {
 			return !slices.Contains(census.Unsealed, id) || r.InDoubt(id) != nil && r.Find(id) == nil && r.knownDead(id)
 		})

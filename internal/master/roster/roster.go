@@ -214,7 +214,7 @@ func (r *Roster) followServers(servers *registry.Mirror[registry.Server]) {
 		var members, fresh []*Member
 		for _, s := range current {
 			m := r.Find(s.Incarnation)
-			if m == nil || m.Lease != s.Lease {
+			if m == nil {
 				m = &Member{Server: s}
 				m.ctx, m.leave = context.WithCancel(r.Ctx)
 				m.heard.Store(new(time.Now()))
@@ -226,7 +226,7 @@ func (r *Roster) followServers(servers *registry.Mirror[registry.Server]) {
 		previous := r.All()
 		r.members.Store(&members)
 		for _, m := range previous {
-			if r.Find(m.Incarnation) != m {
+			if r.Find(m.Incarnation) == nil {
 				m.leave()
 			}
 		}
