@@ -86,7 +86,9 @@ In six more runs with real processes, the masters confirmed nothing.
 
 **Cost.** The costs above now also apply for 15 s after a node has joined running masters on a moved folder.
 
-**What is left.** These two follow from the code, and were not reproduced. Until the proposal, the copy vouches for the old timeline like any node.
+**What is left.** Until the proposal, the copy vouches for the old timeline like any node.
 And if an outside etcd is restored with the node, the doubt ends unless a master starts, or a node that knows better arrives, within those 15 s.
+`registry.TestBugACopyVouchesForTheOldTimelineUntilAProposal` and `registry.TestBugACopyCountsInFullBesideARestoredOutsideEtcd` are expected failures. They show what the node answers and how its vote counts,
+and not a client's wrong answer. Neither was reproduced with real processes. To the node, the second looks like the case "a long time" of the test above, so a fix needs another sign that the masters never stopped.
 
 The review found no fault in the two histories. The setup of `TestBugMostDomainsKnowNoBetter` moved into a helper unchanged, and the test requires more than it did.

@@ -56,3 +56,15 @@ The record has a second new field. An older master drops it, and loses such writ
 **Test.** `sim.TestBugWritesOfSlowServersBeforeTheVotesAreLost` failed before. No real process was run.
 
 **Cost.** On such a server, writes with its time to a family with an age limit wait until the leader has heard a second machine, also if it is the leader's clock that is wrong. Servers of earlier versions do not wait.
+
+## What is left: servers that were only paused
+
+**How it showed.** In the simulation, the servers' clocks and uptimes stood still for a day, while the masters and storage nodes were off. Their writes from before the votes were lost: "row a has 0 of its 19 acknowledged versions".
+With no message lost, the first write still was.
+
+**Cause.** Such a server has known the time, so the last fix does not make it wait. The leader still assumes that it follows the suggestion, and begins no suspicion.
+
+**Attempt.** Making every server wait that ignores such a suggestion saved the later writes, but not the first one or two, which probably come before the leader's first poll. It was not kept.
+The leader could instead suspect all timestamps since its predecessor's last record, when a server's machine has not rebooted. That was not tried.
+
+**Test.** `sim.TestBugWritesOfPausedServersBeforeTheVotesAreLost` is an expected failure. It also fails without the last fix. No real machine was paused.

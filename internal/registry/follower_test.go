@@ -90,3 +90,63 @@ func TestBugACopyThatGlimpsesTheOldTimelineVotesAsAnOriginal(t *testing.T) {
 		})
 	}
 }
+
+// followOnACopy has a storage node start on a copy of its folder, and find the records that were restored with it still confirmed.
+func followOnACopy(t *testing.T) (masters *Registry, node *Follower, check func()) {
+	ctx, store := context.Background(), memkv.New()
+	masters = New(store)
+	testkit.Check(t, masters.Found(ctx, "CLUSTER"))
+	founding, err := masters.Identity(ctx)
+	testkit.Check(t, err)
+	confirmed := founding.History
+	confirmed.State = timeline.Confirmed
+	testkit.Check(t, masters.replaceHistory(ctx, founding, confirmed))
+
+	node = NewFollower(store, FollowerConfig{
+		Name: "copy", Log: slog.Default(), Votes: true, Cluster: "CLUSTER", Copied: true, CaughtUp: func() {},
+		Seen:    timeline.Position{Generation: confirmed.Generation, Timeline: confirmed.Current},
+		Entered: func(timeline.ID) {}, Remember: func(string, timeline.Position) error { return nil },
+	})
+	check = func() { node.last.Store(new(node.check(ctx, *node.last.Load()))) }
+	check()
+	testkit.Check(t, node.Waiting())
+	return masters, node, check
+}
+
+// B44. No master has proposed a new timeline yet, and the node may have forgotten any amount of the old one.
+func TestBugACopyVouchesForTheOldTimelineUntilAProposal(t *testing.T) {
+	if testkit.KnownBug(t, 44) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		_, node, _ := followOnACopy(t)
+		reg, err := node.Await(t.Context())
+		testkit.Check(t, err)
+		if reg.Vouch(uint64(node.Seen.Timeline)) == nil {
+			t.Error("a node that has just started on a copy of its folder vouches for records that no vote has checked")
+		}
+	})
+}
+
+// B44. An outside etcd needs no master to answer. The first starts a minute later, and the domain that knows better is off.
+func TestBugACopyCountsInFullBesideARestoredOutsideEtcd(t *testing.T) {
+	if testkit.KnownBug(t, 44) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		masters, _, check := followOnACopy(t)
+		time.Sleep(time.Minute)
+		check()
+		testkit.Check(t, masters.Propose(t.Context(), timeline.Restart))
+		check()
+		proposed, err := masters.Identity(t.Context())
+		testkit.Check(t, err)
+		_, votes, err := masters.votes(t.Context())
+		testkit.Check(t, err)
+		votes = append(votes, timeline.Vote{Node: "was down", Timeline: proposed.Current})
+		voters := []timeline.Voter{{Name: "was down", Domain: "1"}, {Name: "copy", Domain: "2"}, {Name: "off", Domain: "3"}}
+		if next, _ := proposed.Tally(voters, votes, time.Minute); next.State == timeline.Confirmed {
+			t.Errorf("the old records were confirmed without the third domain, by the votes %+v", votes)
+		}
+	})
+}
