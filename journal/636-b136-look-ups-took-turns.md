@@ -28,7 +28,9 @@ With cuts that the client has not heard of, that is 1.7 s and 0.2 s. Its third c
 `TestDoubtfulTabletsShareALookUpBetweenCuts` shows that a failed server costs one look-up for each catalog tablet: 4, where it cost 105.
 
 The seed was [run again](../e2e/promises/runs.md#15-before-the-fifth-series-of-fixes) with the fix. Its rate held in the faults of the first stalls, but another failure ended it before any wait was judged.
-So it is not shown that this was the only cause of the 17 stalls.
+
+At 47b789d it was [run once more](../e2e/promises/runs.md#19-after-the-fifth-series-of-fixes), through all 44 faults whose waits are judged, and stopped before its end. The longest stall was 2.13 s where it had been 22 s, and the longest outage 30 s where it had been 58 s.
+**P40 was still broken,** in 7 places where it had been 17. Their cause was not established (B104). That commit has other fixes too, and the machine's load differed, so the gain is not shown to be this fix's alone.
 
 ## Cost
 
