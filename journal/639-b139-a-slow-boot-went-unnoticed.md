@@ -57,14 +57,27 @@ The record has a second new field. An older master drops it, and loses such writ
 
 **Cost.** On such a server, writes with its time to a family with an age limit wait until the leader has heard a second machine, also if it is the leader's clock that is wrong. Servers of earlier versions do not wait.
 
-## What is left: servers that were only paused
+## Servers that were only paused
 
 **How it showed.** In the simulation, the servers' clocks and uptimes stood still for a day, while the masters and storage nodes were off. Their writes from before the votes were lost: "row a has 0 of its 19 acknowledged versions".
 With no message lost, the first write still was.
 
 **Cause.** Such a server has known the time, so the last fix does not make it wait. The leader still assumes that it follows the suggestion, and begins no suspicion.
 
-**Attempt.** Making every server wait that ignores such a suggestion saved the later writes, but not the first one or two, which probably come before the leader's first poll. It was not kept.
-The leader could instead suspect all timestamps since its predecessor's last record, when a server's machine has not rebooted. That was not tried.
+The first writes come before any poll. A server whose clock and uptime have both stood still cannot know that it should wait, so no rule on the server saves those.
 
-**Test.** `sim.TestBugWritesOfPausedServersBeforeTheVotesAreLost` is an expected failure. It also fails without the last fix. No real machine was paused.
+**Fix.** A new leader looks back (`judge.suspectPaused`). If a server's machine has gone on from the last publication with no reboot, and is over 2.5 minutes behind some clock, the timestamps from a minute before that publication are suspected.
+The minute is for a server that was paused before the masters stopped, and still has its lease. If an uptime proves the outage in the first votes, the leap is recorded at once, before the watermark is published.
+A server that is not among the eight witnesses counts if its own clock says that it booted before that publication. And every server that ignores a far later suggestion now waits, so that fewer writes depend on its being heard.
+
+**Test.** `sim.TestBugWritesOfPausedServersBeforeTheVotesAreLost` has lost its mark. It failed 5 times in 5 without the fix, and so did `sim.TestBugTheFirstWritesOfPausedServersAreLost`,
+`sim.TestBugWritesOfPausedServersAndStorageNodesAreLost` and `sim.TestBugWritesOfPausedServersAreLostToAWitness`. `clustertime.TestBugOnlyAServerThatWasPausedKeepsItsCells` also has the opposite cases,
+and `clock.TestBugAFollowerIgnoresAFarLaterSuggestionWithoutDoubt` has the wait. No real machine was paused.
+
+**Cost.** The cells of the minute before such a pause expire late by its length (`sim.TestBugCellsFromJustBeforeAPauseOfTheServersExpireLate`, an expected failure).
+A server that is no witness, and whose clock is merely slow by less than the masters' outage, can be taken for a paused one. A new leader whose clock is far ahead delays writes with the server's time and an age limit until it has heard a second clock.
+No format or protocol changes.
+
+**What is left.** The leader must read the slow clock. If the server's machine reboots first, the leader sees an ordinary power cut (`sim.TestBugWritesOfPausedServersThatNoLeaderHeardAreLost`, an expected failure).
+To suspect those timestamps then would make cells expire late after every power cut. If the clock is set first, the leader sees an ordinary leap, and writes from before a leap count as older than it.
+And once the watermark has passed the cells they are not brought back, since they may have been dropped.

@@ -162,3 +162,16 @@ func TestTheCellsOfALeapGetTheirWholeAgeAndNoMore(t *testing.T) {
 		last = watermark
 	}
 }
+
+// B139. The follower has known the time, but its machine may have been paused since.
+func TestBugAFollowerIgnoresAFarLaterSuggestionWithoutDoubt(t *testing.T) {
+	f := NewFollower(OrProcess(nil))
+	now := time.Now().UnixMicro()
+	f.Observe(Sample{Micros: now})
+	for _, ahead := range []time.Duration{time.Minute, time.Hour, 0} {
+		f.Observe(Sample{Micros: now, AtLeast: true, Suggested: now + ahead.Microseconds()})
+		if f.Unknown() != (ahead > LargeLeap) {
+			t.Errorf("with a suggestion %v ahead, Unknown is %v", ahead, f.Unknown())
+		}
+	}
+}

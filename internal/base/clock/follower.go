@@ -96,7 +96,7 @@ func (f *Follower) Observe(s Sample) {
 	}
 	// If a far later suggestion is right, no record covers the timestamps that have ignored it.
 	ignored := s.Suggested != 0 && s.Suggested-next.Micros > LargeLeap.Microseconds()
-	next.Unknown = (s.Unknown || ignored) && !f.known
+	next.Unknown = s.Unknown && !f.known || ignored
 	unproven := s.AtLeast || s.Watermark != 0 && next.Micros-s.Watermark > MaxOffset.Microseconds()
 	if unproven && !f.HasHadProof() && next.uptime.Elapsed < ntpWithin {
 		lacks := f.machine.AwaitsNTP()
@@ -164,7 +164,7 @@ func (f *Follower) Now() Instant {
 }
 
 // Unknown reports whether a cell that is stamped with Now might expire too soon. That is so if Now may be early by a whole
-// outage, which it cannot be once the Follower has known the time. And it is so for the moment
+// outage, as when the Follower has never known the time, or a new leader suggests a far later one. And it is so for the moment
 // between a large leap of this machine's clock, which may be right, and the master's record of that.
 func (f *Follower) Unknown() bool {
 	a := f.anchor.Load()

@@ -64,6 +64,7 @@ type Service struct {
 type reading struct {
 	node, addr string
 	running    bool
+	server     bool // It is a table server, and so chooses timestamps.
 	heard      bool
 	unset      bool   // As in clock.Machine.
 	boot       string // Of its kernel, as last heard. It is empty if the node is too old to say.
@@ -212,7 +213,7 @@ func (s *Service) nodes() []reading {
 		}
 	}
 	for _, server := range s.servers.All() {
-		nodes = append(nodes, reading{node: server.Name, addr: server.Addr, running: true})
+		nodes = append(nodes, reading{node: server.Name, addr: server.Addr, running: true, server: true})
 	}
 	for _, store := range s.Files.View().Nodes {
 		if !store.Lost() {
@@ -291,7 +292,11 @@ func votesOf(readings []reading, j *judge) votes {
 			v.latest, v.byHost[host] = max(v.latest, wall), max(v.byHost[host], wall)
 		}
 		if u, at := r.uptime, j.At.Elapsed.Microseconds(); u.boot != "" {
-			v.uptimes = append(v.uptimes, uptimeRange{u.boot, u.least + at, u.most + at})
+			u.least, u.most = u.least+at, u.most+at
+			v.uptimes = append(v.uptimes, u)
+			if r.server {
+				v.servers = append(v.servers, serverClock{r.origin + at, u})
+			}
 		}
 	}
 	middle := median(v.heard, j.Proven) - j.At.Elapsed.Microseconds()

@@ -37,6 +37,7 @@ type votes struct {
 	byHost   map[string]int64 // The latest of each host that answered.
 	own      int64            // The leader's.
 	uptimes  []uptimeRange    // Of the nodes that answered, the leader first.
+	servers  []serverClock    // Of the table servers among those.
 	unset    bool             // No clock that has a source is near the median. See clock.Machine.Unset.
 }
 
@@ -80,6 +81,9 @@ type judge struct {
 	agreeingFor time.Duration // How long the machines have agreed on one leap that needs agreeFor.
 	setBacks    int           // How often the watermark has been set back.
 
+	// lastProven and lastWitnesses are from the last term: see suspectPaused.
+	lastProven    int64
+	lastWitnesses map[string]int64
 	// started is what Resumed would be if this term's outage had replaced it, until a time is adopted.
 	started registry.Suspicion
 	// origins has, for each host that this term has heard, its last clock less the leader's uptime.
@@ -102,6 +106,7 @@ type judge struct {
 func resume(last registry.Time, at clock.Uptime) *judge {
 	j := &judge{Time: last, inherited: last.Proven == 0, earlierGap: last.Gap, lastBoots: runningAt(last), lastNow: last.Proven + last.Lead}
 	j.resuming = last.Uncounted.From != 0
+	j.lastProven, j.lastWitnesses = lastPublished(last), last.Witnesses
 	j.advance(at)
 	j.Proven = max(j.Proven, j.Watermark)
 	return j
@@ -127,6 +132,7 @@ func (j *judge) weigh(v votes, after time.Duration) {
 		j.catchUp(v)
 		j.voted, j.afterOutage = true, j.resuming
 	}
+	j.suspectPaused(v, first)
 	expected := j.clocks
 	j.clocks, j.own, j.latest = median(v.heard, j.Proven), v.own, v.latest
 	j.noteOrigins(v)

@@ -150,11 +150,15 @@ func (j *judge) noteLeap(to int64) {
 		s.From, s.Lead = min(s.From, to), 0
 		return
 	}
-	j.Leaps = append(slices.Clip(j.Leaps), clock.Leap{From: s.From, To: ignoring + newsDelay, By: to - ignoring})
-	j.Leaps = j.Leaps[max(len(j.Leaps)-maxLeaps, 0):]
+	j.addLeap(clock.Leap{From: s.From, To: ignoring + newsDelay, By: to - ignoring})
 	if s.Lead = 0; !j.moreToCome(to) {
 		*s = registry.Suspicion{}
 	}
+}
+
+func (j *judge) addLeap(leap clock.Leap) {
+	j.Leaps = append(slices.Clip(j.Leaps), leap)
+	j.Leaps = j.Leaps[max(len(j.Leaps)-maxLeaps, 0):]
 }
 
 // moreToCome reports whether some clock is far ahead even of a time. One that was ahead in an
