@@ -139,7 +139,7 @@ func (r *rig) webAttacks() (attacks []webAttack) {
 	}{
 		{"/v3/kv/deleterange", []byte(`{"key": "AA==", "range_end": "AA=="}`)},
 		// A port that skipped what it does not understand would come to these calls.
-		{"/", nativeCall(string(wire.DropTable), wire.TableName{Name: rigTable})},
+		{"/", nativeCall(string(wire.DropRows), wire.DropRowsRequest{Name: rigTable})},
 		{bigtablepb.Bigtable_MutateRow_FullMethodName, grpcCalls(bigtablepb.Bigtable_MutateRow_FullMethodName, write, 1, 1<<20)},
 		{"/raft", forged},
 	} {

@@ -191,6 +191,23 @@ A distant client needs several attempts. In the simulation, with requests that t
 A throwaway test lost the caller at eight moments of each kind of drop, each with eleven faults of masters, servers and etcd. None of the 264 runs lost an acknowledged write or left a table closed.
 While a family stayed closed for 4.6 s and 50 callers kept writing it, increments of another family in the same row took 35 ms at most.
 
+## A drop of a table or a family in an upgrade
+
+**How it showed.** A client that sent no terms dropped a family, and its call returned as unknown. Two later writes were acknowledged, and the drop took them.
+
+**Cause.** The two phases were skipped for whoever could not take part. A master committed an old client's drop on arrival, and passed over an old server. A client sent its drop to an old master.
+
+**Fix.** All three are refused as a failed precondition, with a message that says what to upgrade. The client knows an old master by its reading, which lacks *confirms*: that came after the two phases.
+It takes a new reading before it refuses, so a master that has just been upgraded is not taken for old. The refusal is not *busy*, since each retry would close the table on the new servers for a moment, and an upgrade can take days.
+
+**Test.** `sim.TestBugAnEarlierClientsDropOfAFamilyTakesALaterWrite` loses an acknowledged row without the fix. It used to require that the drop end as unknown. Now it requires the refusal and both writes, of all three kinds of drop, with no terms and with no stop.
+`accidents.TestUpgradeRefusesDropsThatCouldTakeLaterWrites` has a real old master, server and command. It shows the refusals, and that the same client's drops succeed after the upgrade.
+
+Other tests had to change. `accidents.TestUpgradeKeepsDroppedRowsDropped` required these drops to succeed beside an old server, and now upgrades that server first.
+Three would have passed for the wrong reason, since their drops had no terms. The two in `sim/deleters_test.go` now send terms that never run out, and the web page in `e2e/webpages_linux_test.go` drops rows.
+
+**Cost.** No table or family can be dropped during an upgrade from a1a94e4 or before, and afterwards none by a Go client of those versions.
+
 ## What is left, and why
 
 **Servers of 7b6468c.** Such a server applies any write whenever it arrives: a request has no terms, epoch or version, and its timeout counts from its arrival. Take a delete that the gateway has sent, and that is held up.
@@ -200,9 +217,14 @@ So the only safe gateway sends such a server nothing. That was built, by refusin
 In a rolling upgrade, a new gateway would refuse the rows of every server that is still old, while the old gateways beside it went on with no protection at all. That breaks the promise that an upgrade
 shows clients no error (P63), and prevents the loss at only some gateways, so it was left out.
 
-**Drops of tables and families in an upgrade** are alike. An earlier master commits on arrival, and an earlier server cannot refuse the later write. New nodes could refuse every such drop until the upgrade is over,
-but old clients and gateways would still send theirs. That was not built. `accidents.TestUpgradeKeepsDroppedRowsDropped` requires that they succeed beside an old server.
-`sim.TestBugAnEarlierClientsDropOfAFamilyTakesALaterWrite` is an expected failure, with a client that sends no terms.
+**Drops of tables and families in an upgrade** are still unprotected in three cases, which are known by reading and have no test of their own.
+
+- The leading master and the client or gateway are both of a1a94e4 or before. No new program hears of the drop until it is committed.
+- Such a server starts after the master has listed the servers, and is given a tablet of the table before the drop is finished. Only a new version of the cluster could keep it out. That was not built.
+- The leading master is of ad33830, which has the two phases but lets an old client or server through.
 
 **A proxy** that ends HTTP/2 answers pings and grants windows itself, and a stock client sends its whole request without waiting for anything from the gateway. So nothing that the gateway sends before it applies the request
 can bring an answer from the caller, and two phases do not help: the proxy confirms them. The two histories of the second review stand. A proxy that only forwards TCP is no such case, since the caller answers the pings.
+
+Three more ways were weighed, and none was built. The request's timeout is relative, and a proxy that holds it need not shorten it. A *first answer* of "try again" proves only that something repeats the call, which a proxy may do
+by itself, and stock clients do not repeat drops or increments at all. And a gateway cannot refuse proxies as such: one that passes the headers on looks like a client. A time of sending in each request would narrow the case. But a drop has no such field, and that of a write (`idempotency.start_time`) is optional, and Google's Go client leaves it out.

@@ -80,9 +80,12 @@ func (c *Client) DropTable(ctx context.Context, name string) error {
 	return onlyError(toLeader(confirming(ctx), c, wire.DropTable, &wire.TableName{Name: name, ID: table.ID}, once))
 }
 
+type confirmingKey struct{}
+
 // confirming returns the context for a drop of a table or a family. Its terms are renewed, and the master commits it only on a renewal.
+// It is not sent to a master that would commit it on arrival.
 func confirming(ctx context.Context) context.Context {
-	return late.WithLimit(ctx, &late.Limit{Length: dropLimit})
+	return late.WithLimit(context.WithValue(ctx, confirmingKey{}, true), &late.Limit{Length: dropLimit})
 }
 
 // ListTables returns the definition of every table.

@@ -77,6 +77,15 @@ func (s *Sender) Read(ask func() (*Reading, error)) (*Heard, error) {
 	return h, err
 }
 
+// ReadVersion is Read for a caller that needs Confirms. It asks again if that is lacking, since the node may have been upgraded.
+func (s *Sender) ReadVersion(ask func() (*Reading, error)) (*Heard, error) {
+	h, err := s.Read(ask)
+	if err == nil && !h.Confirms {
+		return s.readAnew(ask)
+	}
+	return h, err
+}
+
 func (s *Sender) readAnew(ask func() (*Reading, error)) (*Heard, error) {
 	began := time.Now()
 	r, err := ask()

@@ -14,7 +14,6 @@ import (
 	"github.com/terntables/tern/internal/late"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/sim/world"
-	"github.com/terntables/tern/internal/testkit"
 	"github.com/terntables/tern/internal/wire"
 )
 
@@ -191,23 +190,38 @@ func TestACommittedDropOfATableOrAFamilyOutlastsItsRenewals(t *testing.T) {
 	}
 }
 
-// What is left of B40 in an upgrade. A client of a1a94e4 or earlier does not renew these drops, so they are committed on arrival.
+// B40. A client of an earlier version sends no terms, or renews none. If its drop were committed, the tablets would not hear of it in time.
 func TestBugAnEarlierClientsDropOfAFamilyTakesALaterWrite(t *testing.T) {
-	if testkit.KnownBug(t, 40) {
-		return
+	for version, change := range map[string]func(request map[any]any){
+		"no terms": func(request map[any]any) { delete(request, termsKey) },
+		"no stop":  func(request map[any]any) { delete(request[termsKey].(map[any]any), stopKey) },
+	} {
+		t.Run(version, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				older := st.through("older client", func(n rpc.Network) rpc.Network { return withRequests(n, change) })
+				defer older.Close()
+				for _, name := range []string{"family made anew", "family", "table"} {
+					st.put("b", "old")
+					heal := st.always(world.Lose, step(st.master.Host, string(control.Do), nil))
+					refusal := wholeDrops[name](st.within(time.Second), older)
+					acknowledged := st.writeNotes(2 * time.Second)
+					heal()
+					_, err := st.admin.ListTables(st.within(serviceLimit)) // It waits for the change.
+					st.must(err)
+					for _, row := range acknowledged {
+						st.expect(row, "new")
+					}
+					if !errors.Is(refusal, tern.ErrPrecondition) || len(acknowledged) != 2 {
+						t.Fatalf("the drop of the %s gave %v, and then %q were written", name, refusal, acknowledged)
+					}
+					st.expect("b", "old")
+					st.remakeNotes()
+				}
+				st.must(older.AlterTable(st.within(serviceLimit), notes, tern.AddFamily("g", tern.Rule{})))
+				st.must(older.DropRows(st.within(serviceLimit), notes, tern.All()))
+			})
+		})
 	}
-	simulateStage(t, calm(), func(st *stage) {
-		older := st.olderClient()
-		defer older.Close()
-		heal := st.cutShort(string(control.Do), func(ctx context.Context) error { return wholeDrops["family made anew"](ctx, older) })
-		acknowledged := st.writeNotes(2 * time.Second)
-		heal()
-		_, err := st.admin.ListTables(st.within(serviceLimit)) // It waits for the change.
-		st.must(err)
-		for _, row := range acknowledged {
-			st.expect(row, "new")
-		}
-	})
 }
 
 // A prepared drop keeps writes out only for as long as its master's term.

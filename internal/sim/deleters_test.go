@@ -107,7 +107,11 @@ func TestALateCallSparesTheNextTableOrBackupOfThatName(t *testing.T) {
 				_, err := st.admin.CreateBackup(ctx, "b", notes, time.Time{})
 				st.must(err)
 				late := st.once(world.Late, step(nil, call, nil))
-				older := st.olderClient()
+				connect := st.unstoppableClient
+				if call == "drop-rows" {
+					connect = st.olderClient
+				}
+				older := connect()
 				defer older.Close()
 				defer st.inBackground(func(ctx context.Context) { _ = send(ctx, older) })()
 				st.await(late)
@@ -153,7 +157,7 @@ func TestALateChangeDoesNotUndoTheNext(t *testing.T) {
 				_, err := st.admin.CreateBackup(ctx, "b", notes, time.Time{})
 				st.must(err)
 				late := st.once(world.Late, step(nil, c.call, nil))
-				older := st.olderClient()
+				older := st.unstoppableClient()
 				defer older.Close()
 				defer st.inBackground(func(ctx context.Context) { _ = c.do(ctx, older) })()
 				st.await(late)

@@ -309,13 +309,30 @@ func (c rewrittenConn) Write(frame []byte) (int, error) {
 	return len(frame), err
 }
 
-const termsKey = uint64(20)
+// Of late.Carrier, and of late.Terms.
+const termsKey, nameKey, stopKey, wantedKey, lapsesKey = uint64(20), uint64(3), uint64(6), uint64(7), uint64(10)
 
 // olderClient returns one that sends no terms. Tickets, IDs and versions must stop its late calls by themselves, as they
 // must those that are held up inside the master.
 func (st *stage) olderClient() *tern.Client {
 	return st.through("older client", func(n rpc.Network) rpc.Network {
 		return withRequests(n, func(request map[any]any) { delete(request, termsKey) })
+	})
+}
+
+// unstoppableClient is olderClient for drops of tables and families, which are refused if they have no terms.
+// Its terms for those never run out, and say that the caller waits for ever.
+func (st *stage) unstoppableClient() *tern.Client {
+	return st.through("older client", func(n rpc.Network) rpc.Network {
+		return withRequests(n, func(request map[any]any) {
+			const never = 1000 * time.Hour
+			if terms := request[termsKey].(map[any]any); terms[stopKey] != nil {
+				terms[nameKey].([]any)[1], terms[stopKey], terms[wantedKey] = never, never, never
+				delete(terms, lapsesKey)
+			} else {
+				delete(request, termsKey)
+			}
+		})
 	})
 }
 

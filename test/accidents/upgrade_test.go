@@ -3,6 +3,7 @@ package accidents
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -87,9 +88,72 @@ func TestUpgradeKeepsDroppedRowsDropped(t *testing.T) {
 	if bytes.Contains(out, []byte("dropped")) || bytes.Count(out, []byte("\n")) != 2 {
 		t.Errorf("the table has\n%s", out)
 	}
-	// The old server cannot close a table, and must not hold up its drop for that.
+	// The old server may be unable to close a table. The drops are then refused until it is upgraded: see the next test.
+	if !dropsInTwoPhases(t, oldBinary(t)) {
+		c.restart("server2")
+		c.mustServe()
+	}
 	c.must("dropping a family", c.tern("table", "alter", "d", "--drop", "f"))
 	c.must("dropping the table", c.tern("table", "drop", "d"))
+}
+
+// dropsInTwoPhases reports whether a program has the message of a drop that was prepared and given up.
+func dropsInTwoPhases(t *testing.T, path string) bool {
+	t.Helper()
+	program, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return bytes.Contains(program, []byte("nothing was dropped, since every server"))
+}
+
+// B40. A drop of a table or a family can take a later write unless its client, the master and every server take part in its two phases.
+func TestUpgradeRefusesDropsThatCouldTakeLaterWrites(t *testing.T) {
+	t.Parallel()
+	old, current := oldBinary(t), currentBinary(t)
+	if !dropsInTwoPhases(t, current) {
+		t.Fatal("this test no longer tells the versions apart")
+	} else if dropsInTwoPhases(t, old) {
+		t.Skip("the earlier build has the two phases")
+	}
+	for _, last := range []string{"master1", "server2"} {
+		t.Run(last+" last", func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, setup{masters: 1, servers: 2, binary: old})
+			c.createTable("d", "f")
+			c.must("a write", c.tern("put", "d", "a", "f:q=1"))
+			c.binary = current
+			for _, node := range []string{"master1", "server1", "server2"} {
+				if node != last {
+					c.restart(node)
+					c.mustServe()
+				}
+			}
+			c.must("moving", c.within(patience, func() error { return c.tern("move", "d", "a", "server2") }))
+			client, err := tern.Connect(c.ctx, strings.Split(c.locator[1], ",")...)
+			c.must("connecting", err)
+			defer client.Close()
+			for _, err := range []error{client.AlterTable(c.ctx, "d", tern.DropFamily("f")), client.DropTable(c.ctx, "d")} {
+				if !errors.Is(err, tern.ErrPrecondition) || !strings.Contains(err.Error(), "finish the upgrade") {
+					t.Fatalf("a drop gave %v", err)
+				}
+			}
+			c.must("another change", client.AlterTable(c.ctx, "d", tern.AddFamily("g", tern.Rule{})))
+			c.must("a write after the refusals", c.tern("put", "d", "b", "f:q=1"))
+
+			c.restart(last)
+			c.mustServe()
+			c.binary = old
+			mustSay(c, "upgrade it", "table", "alter", "d", "--drop", "f")
+			mustSay(c, "upgrade it", "table", "drop", "d")
+			c.binary = current
+			if out, err := c.run(patience, nil, "scan", "d", "--json"); err != nil || bytes.Count(out, []byte("\n")) != 2 {
+				t.Errorf("the table has\n%s%v", out, err)
+			}
+			c.must("dropping a family", client.AlterTable(c.ctx, "d", tern.DropFamily("f")))
+			c.must("dropping the table", client.DropTable(c.ctx, "d"))
+		})
+	}
 }
 
 // importWindows writes a reading for each hour of 58 days, and compacts them into a slice for each day.

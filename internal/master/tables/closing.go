@@ -3,6 +3,7 @@ package tables
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -30,9 +31,9 @@ import (
 
 // commitDrop stores the record by which a table is dropped, or else the families that are named. was is its present record.
 func (t *Manager) commitDrop(ctx context.Context, was, next registry.Table, families []string) (_ registry.Table, err error) {
-	if !late.Renewed(ctx) { // A client of an earlier version.
-		next, err = t.AsLeader.PutTable(ctx, next)
-		return next, lead.Halfway(err)
+	if !late.Renewed(ctx) {
+		return next, errs.New(errs.Precondition,
+			"nothing was dropped, since this client or gateway is of an earlier version, whose drops can take later writes: upgrade it, or use the new tern command")
 	}
 	if err := t.closing.Take(ctx, was.Name); err != nil {
 		return next, err
@@ -52,7 +53,10 @@ func (t *Manager) commitDrop(ctx context.Context, was, next registry.Table, fami
 	if err == nil {
 		err = late.AwaitCaller(waiting)
 	}
-	if err != nil {
+	if errs.Is(err, errs.Unimplemented) {
+		return next, errs.New(errs.Precondition,
+			"nothing was dropped, since a server is of an earlier version, and the drop could take later writes: finish the upgrade first: %w", err)
+	} else if err != nil {
 		return next, errs.New(errs.Busy,
 			"nothing was dropped, since every server and then the caller must answer first (tern status says which servers do not): %w", err)
 	}
@@ -72,12 +76,13 @@ func droppedFamilies(before, after schema.Families) (names []string) {
 }
 
 // tellOfClosing returns once every incarnation has read the Closings, has been fenced, or will read them before it takes a tablet.
+// It fails with errs.Unimplemented if one is of an earlier version, and so cannot refuse the writes.
 func (t *Manager) tellOfClosing(ctx context.Context) error {
 	census, err := t.roster.TakeCensus(ctx)
 	if err != nil {
 		return err
 	}
-	return backoff.Until(ctx, func() error {
+	return backoff.While(ctx, func(err error) bool { return !errs.Is(err, errs.Unimplemented) }, func() error {
 		now, err := t.roster.TakeCensus(ctx)
 		if err != nil {
 			return err
@@ -91,9 +96,8 @@ func (t *Manager) tellOfClosing(ctx context.Context) error {
 		}
 		var told sync.Map
 		err = parallel.Try(ctx, lead.CallsAtOnce, left, func(ctx context.Context, id ids.Incarnation) error {
-			_, err := roster.Ask(ctx, t.roster, id, control.Close, rpc.None{})
-			if err != nil && !errs.Is(err, errs.Unimplemented) { // A server of an earlier version cannot refuse the writes.
-				return err
+			if _, err := roster.Ask(ctx, t.roster, id, control.Close, rpc.None{}); err != nil {
+				return fmt.Errorf("incarnation %d: %w", id, err)
 			}
 			told.Store(id, true)
 			return nil
