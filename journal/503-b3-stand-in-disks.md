@@ -95,3 +95,20 @@ A stop writes one key, and takes up to a second longer if the masters have gone 
 
 **What is left** is a rollout that kills its nodes, or whose nodes cannot tell etcd as they stop, or are of an earlier version. The expected failure kills them, and for that the argument above stands.
 Nor does the rule cover wrong folders that are old copies of the node's own.
+
+## A folder in another place
+
+A killed node leaves no word, but the two histories can still differ. A new disk is mounted where the old one was, and the node is started with the same command. A wrong folder comes of another `--dir`,
+a missing mount, or another folder of the host under a container's mount.
+
+**Fix.** A node's record has the place of its folder: the absolute path, and on Linux the path within its own file system, by `/proc/self/mountinfo`. A new folder in another place takes the key `swap`, however the node stopped.
+So the first node is refilled, and the second waits and says why. A folder that moves with its files is not new. A node whose record says that its disk was failing may have its new one anywhere.
+
+**Tests.** `sim.TestBugKilledNodesOnFoldersElsewhereLoseWrites` kills the nodes at three speeds. Without the fix the table cannot be read after the two slower ones. `accidents.TestBugKilledNodesWithAnotherDirGetPastTheFirst`
+has real processes and SIGKILL, and fails without it too. `sim.TestNewDisksInTheSamePlaceAndFoldersThatMoveNeedNoPerson` and `registry.TestOnlyANewFolderElsewhereWaitsAfterAKill` are the opposite cases.
+`disk.TestAFolderIsElsewhereUnderAMissingOrWrongMount` has the mounts.
+
+**Cost.** Where each new disk gets a path of its own, as with some provisioners of local volumes, every replacement after the first takes `tern forget-disk`, unless the old disk had reported a failure. The record has one more field.
+
+**What is left** is killed nodes whose wrong folders are in the very place of their own, such as the roots of other disks on the same mount points. That is all that a replaced disk shows, so the argument above stands,
+and so does the expected failure. A node is protected from its first start with this version on. Old copies of a node's own folder are still not covered, wherever they are.

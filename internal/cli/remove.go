@@ -102,7 +102,8 @@ func (a *app) forgetDiskCommand() *cobra.Command {
 that held its files, and that disk is gone for good. The node's present folder then counts as its own.
 IF THE DISK STILL EXISTS, START THE NODE ON IT INSTEAD. What only the missing disks had cannot be read.
 
-It also confirms the new folder of a node that was stopped on a working disk. Until then no other node may do the same.`,
+It also confirms the new folder of a node that was stopped on a working disk, or had its folder in another place.
+Until then no other node may do the same.`,
 		Example: "  tern forget-disk store-2",
 	}
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {

@@ -61,7 +61,8 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 			Name: n.Name, Domain: cmp.Or(c.Domain, hostOf(n.addr)), Addr: n.addr,
 			Listener: n.listener, FS: fs, Registry: reg, Pool: n.pool, Log: n.Log, Ready: n.ready,
 			Capacity: c.Capacity, RepairRate: c.RepairRate, Metrics: n.metrics, Clock: machineClock(),
-			Volatile: disk.Volatile(filepath.Join(f.Path, "data")), Orderly: true, EtcdMembers: n.etcdClient.Voters,
+			Volatile: disk.Volatile(filepath.Join(f.Path, "data")), Place: disk.Place(filepath.Join(f.Path, "data")),
+			Orderly: true, EtcdMembers: n.etcdClient.Voters,
 		})
 	})
 }

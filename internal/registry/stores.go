@@ -43,6 +43,8 @@ type Store struct {
 	Replaced []KnownDisk `json:",omitempty"`
 	// Lasting says that its folder is not known to go with its container or at a reboot. Earlier versions did not say.
 	Lasting bool `json:",omitzero"`
+	// Place says where its folder is: see disk.Place. Earlier versions did not say.
+	Place string `json:",omitzero"`
 	// Pins says that the node pins a page of stamps, which earlier versions did not.
 	Pins bool `json:",omitzero"`
 	// Witnesses says that the node bears witness to the logs of others, which earlier versions did not.

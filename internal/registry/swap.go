@@ -1,7 +1,8 @@
 package registry
 
 // A storage node that is told to stop while its disk works, and then starts on a new folder, has probably not lost its disk.
-// It may have been given the wrong folder, as all nodes will be in turn. One such folder in the cluster is a disk that
+// Nor has one whose new folder is in another place than the last, however it stopped: a new disk is mounted where the old one was.
+// Either may have been given the wrong folder, as all nodes will be in turn. One such folder in the cluster is a disk that
 // may be lost, which costs nothing. So there is only one, until its node goes back or a person says that it is meant.
 
 import (
@@ -36,9 +37,9 @@ func (r *Registry) Swap(ctx context.Context) (Swap, error) {
 	return swap, err
 }
 
-// AdmitDisk is for a storage node that is about to start on a disk, and whose record is last.
+// AdmitDisk is for a storage node that is about to start as self, and whose record is last.
 // It returns the name of another node if this one has to wait until that one's swap is settled.
-func (r *Registry) AdmitDisk(ctx context.Context, last Store, disk string, isNew bool) (waitFor string, _ error) {
+func (r *Registry) AdmitDisk(ctx context.Context, last, self Store, isNew bool) (waitFor string, _ error) {
 	swap, revision, err := get[Swap](ctx, r, swapKey)
 	if err != nil {
 		return "", err
@@ -49,13 +50,14 @@ func (r *Registry) AdmitDisk(ctx context.Context, last Store, disk string, isNew
 			return "", err
 		}
 	}
+	elsewhere := last.Place != "" && last.Place != self.Place && last.Condition.Failure == ""
 	next := swap
 	switch {
 	case swap.Node == last.Name:
-		if disk == swap.Left {
+		if self.Disk == swap.Left {
 			next = Swap{}
 		}
-	case !isNew || stopped < last.Run:
+	case !isNew || stopped < last.Run && !elsewhere:
 		if swap.Waiting == last.Name {
 			next.Waiting = ""
 		}
@@ -91,6 +93,7 @@ func (t *Term) ConfirmSwap(ctx context.Context, name string) (bool, error) {
 
 // Advice is for the person who has to settle the swap.
 func (s Swap) Advice() string {
-	return s.Waiting + " waits, since it was stopped on a working disk and now has a new folder, and so does " + s.Node +
-		": if their disks are only not mounted, start both on those. If the new folder of " + s.Node + " is meant, run tern forget-disk " + s.Node
+	return s.Waiting + " waits, since it was stopped on a working disk, or had its folder elsewhere, and now has a new folder, and so does " + s.Node +
+		": if their disks are only not mounted, or their --dir is wrong, start both on their own folders. " +
+		"If the new folder of " + s.Node + " is meant, run tern forget-disk " + s.Node
 }

@@ -46,13 +46,13 @@ func (s *store) awaitAdmission(ctx context.Context, before registry.Store) error
 	isNew := !slices.ContainsFunc(knownDisks(before, 0), func(d registry.KnownDisk) bool { return d.Disk == s.self.Disk })
 	for told := ""; ; {
 		var other string
-		err := s.insist(ctx, func() (err error) { other, err = s.Registry.AdmitDisk(ctx, before, s.self.Disk, isNew); return err })
+		err := s.insist(ctx, func() (err error) { other, err = s.Registry.AdmitDisk(ctx, before, s.self, isNew); return err })
 		if err != nil || other == "" {
 			return err
 		}
 		if other != told {
 			told = other
-			s.Log.Error(registry.Swap{Node: other, Waiting: s.Name}.Advice())
+			s.Log.Error(registry.Swap{Node: other, Waiting: s.Name}.Advice(), "folder", s.Place, "before", before.Place)
 		}
 		if err := backoff.Sleep(ctx, askAdmissionEvery); err != nil {
 			return err

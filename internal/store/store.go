@@ -35,7 +35,7 @@ import (
 // files elsewhere.
 const leaseTTL = 5 * time.Second
 
-// Config is what a storage node needs. The last six may be left out.
+// Config is what a storage node needs. Those from Ready on may be left out.
 type Config struct {
 	Name     string
 	Domain   string // Nodes that may fail together share one.
@@ -51,6 +51,7 @@ type Config struct {
 	Capacity   int64  // The most bytes to hold. Zero is as many as the disk has room for.
 	RepairRate int64  // Bytes a second that repairs may copy to this node. Zero is the default.
 	Volatile   bool   // FS goes with its container or at a reboot: see disk.Volatile.
+	Place      string // Where FS is: see disk.Place.
 	Orderly    bool   // The context of Run ends only if the node is told to stop. Some tests end it to stand for a crash.
 	Metrics    prometheus.Registerer
 
@@ -140,7 +141,10 @@ func (s *store) start(ctx context.Context) error {
 	var counted uint64
 	var cluster string
 	var before registry.Store
-	s.self = registry.Store{Name: s.Name, Domain: s.Domain, Addr: s.Addr, Lasting: !s.Volatile, Votes: true, Pins: true, Witnesses: true, Version: registry.Latest}
+	s.self = registry.Store{
+		Name: s.Name, Domain: s.Domain, Addr: s.Addr, Lasting: !s.Volatile, Place: s.Place,
+		Votes: true, Pins: true, Witnesses: true, Version: registry.Latest,
+	}
 	err := s.insist(ctx, func() (err error) {
 		if cluster, err = s.Registry.ClusterID(ctx); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package accidents
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -49,6 +50,28 @@ func TestBugARolloutToOtherFoldersGetsPastItsFirstNode(t *testing.T) {
 	c.unmount("store2")
 	c.launch("store2")
 	mustSay(c, "run tern forget-disk store1", "status")
+	c.must("confirming", c.tern("forget-disk", "store1"))
+	c.mustServe()
+}
+
+// A rollout kills each node, and starts it with another --dir.
+func TestBugKilledNodesWithAnotherDirGetPastTheFirst(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	c.crash("store1")
+	c.launch("store1", "--dir", c.dir("wrong1"))
+	c.must("admitting the first node", c.within(patience, func() error {
+		if said := c.log("store1"); !strings.Contains(said, "has lost its folder") {
+			return errors.New(said)
+		}
+		return nil
+	}))
+	c.mustServe()
+	c.crash("store2")
+	c.launch("store2", "--dir", c.dir("wrong2"))
+	mustSay(c, "If the new folder of store1 is meant", "status")
 	c.must("confirming", c.tern("forget-disk", "store1"))
 	c.mustServe()
 }

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/disk"
+)
+
+// restartElsewhere kills a storage node, and starts it on another disk in another place. It returns the disk that it had.
+func (st *stage) restartElsewhere(n *node, place string, d *disk.Memory) (had *disk.Memory) {
+	st.places.Store(n.Name, place)
+	return restartOnDisk(n, d)
+}
+
+// B3. A rollout kills each node, and starts it with a wrong --dir or without its mount. Then it is undone on all at once, and its folders are thrown away.
+func TestBugKilledNodesOnFoldersElsewhereLoseWrites(t *testing.T) {
+	for name, between := range map[string]time.Duration{"at once": 0, "quickly": 3 * time.Second, "with time for each refill": 30 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				acknowledged := map[string]string{"z": "flushed", "a": "logged"}
+				st.put("z", "flushed")
+				st.must(st.admin.Flush(st.within(serviceLimit), notes))
+				st.put("a", "logged")
+				st.awaitRepair()
+				var own []*disk.Memory
+				for i, n := range st.stores {
+					if own = append(own, st.restartElsewhere(n, "/wrong", disk.NewMemory())); between > 0 {
+						time.Sleep(between)
+						if row := fmt.Sprint("b", i); put(st.within(time.Second), st.admin, row, "meanwhile") == nil {
+							acknowledged[row] = "meanwhile"
+						}
+						_ = st.admin.Flush(st.within(time.Second), notes)
+					}
+				}
+				time.Sleep(30 * time.Second)
+				waited := st.diary.count("or had its folder elsewhere") > 0
+				for i, n := range st.stores {
+					st.restartElsewhere(n, usualPlace, own[i])
+				}
+				time.Sleep(st.latency) // A node whose power goes at the very instant of its start would count as one that has stopped by itself.
+				st.blackout(nil)()
+				for row, want := range acknowledged {
+					st.expect(row, want)
+				}
+				st.awaitRepair()
+				if !waited {
+					st.t.Error("no node has said why it waits")
+				}
+			})
+		})
+	}
+}
+
+// Every disk dies in turn, and has a new one in its place. Then every folder is moved with its files. Neither needs a person.
+func TestNewDisksInTheSamePlaceAndFoldersThatMoveNeedNoPerson(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "before")
+		settle := func() { time.Sleep(10 * time.Second); st.awaitRepair() }
+		for _, n := range st.stores {
+			restartOnDisk(n, disk.NewMemory())
+			settle()
+		}
+		for _, n := range st.stores {
+			st.restartElsewhere(n, "/moved", n.Disk())
+			settle()
+		}
+		for _, n := range st.stores[:2] {
+			restartOnDisk(n, disk.NewMemory())
+			settle()
+		}
+		if st.diary.count("or had its folder elsewhere") > 0 {
+			st.t.Error("a node has waited for a person")
+		}
+		st.blackout(nil)()
+		st.expect("a", "before")
+	})
+}
