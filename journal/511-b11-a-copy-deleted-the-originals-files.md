@@ -85,5 +85,19 @@ Earlier versions neither object nor heed an objection.
 Take a second history in which its machines are copied exactly while f is in use, and the original is silent from then until after T. The copy is given the same requests. Its memory, its disks and every answer of the bucket are
 as in the first history, so it deletes f at T, and the original needs f. That holds for any claim, lease or delay.
 
-**A bucket that takes no writes** is left too, as a review found: neither a mark nor an objection arrives, and deletes still work (`clustertest.TestBugACloneDeletesTheFilesOfARunningOriginalFromAFullBucket`, an expected failure).
-The two cannot hear of each other there, so the argument above applies. To hold deletes until a mark arrives would close it, but a full bucket would then never get room without a person. That was not built.
+## A bucket that takes no writes
+
+**How it showed.** A review found that a clone deleted the files of a running original from a full bucket.
+
+**Cause.** Neither a mark nor an objection arrives there, and deletes still work. The collector ignored a mark that failed, so that such a bucket would get room.
+
+**Fix.** A round deletes from the bucket only if its mark has arrived, and so has a new object of an objection's size: a full store may still replace an old one. After a failure the status says why, and the wait for an objection begins again.
+`tern confirm-recovery --claim-bucket` lets deletes go on until the next mark arrives. No new mark is counted while that object is refused, or the cluster that had counted further would take the other's mark for an old one of its own.
+Only the leader's memory has the claim, since a clone of its disks would inherit a stored one.
+
+**Tests.** `clustertest.TestBugACloneDeletesTheFilesOfARunningOriginalFromAFullBucket` and `…FromABucketThatTakesNoNewObject` each lose a file without the fix. The first asked for the status to speak of a clone,
+which no cluster can know there, and now asks for the true reason. `TestAFullBucketIsCollectedAfterAClaimOrOnceItHasRoom` has both ways out, and the end of a claim.
+
+**Cost.** A bucket that is quite full gets no room without a person, and meanwhile writes stop as they do when it is away. One failed mark delays garbage by three rounds, and is in the status for one. Two more requests with each mark.
+
+**What is left** is as above: an original whose own requests fail while the clone's succeed.

@@ -99,7 +99,7 @@ func (a *app) confirmRecoveryCommand() *cobra.Command {
 		Short: "Let the masters delete files again, after recover-master",
 		Long: `Say that the cluster is as it should be, after 'tern recover-master' or when 'tern status' asks for it. The masters then delete every
 file that their records do not name. If the folder was an old one, THIS CANNOT BE UNDONE.
-A cluster that may be a copy of another still deletes nothing from its bucket, until you give --claim-bucket.
+A cluster that may be a copy of another still deletes nothing from its bucket, until you give --claim-bucket. Nor does one whose bucket takes no writes.
 Never give that in a copy whose original is needed: the copy would delete the original's files there.`,
 		Example: "  tern confirm-recovery",
 	}

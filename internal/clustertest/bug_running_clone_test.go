@@ -19,7 +19,6 @@ import (
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/s3"
 	"github.com/terntables/tern/internal/s3/s3test"
-	"github.com/terntables/tern/internal/testkit"
 )
 
 // startWithBucket returns a cluster whose table "t" has files in a bucket, which has been marked.
@@ -45,20 +44,97 @@ func startWithBucket(t *testing.T) (*rig, *s3test.Server) {
 }
 
 func TestBugACloneThatMarksFirstDeletesTheFilesOfARunningOriginal(t *testing.T) {
-	cloneBesideARunningOriginal(t, false)
+	cloneBesideARunningOriginal(t, "One of the two is a clone", func(string) bool { return false })
 }
 
-// Neither a mark nor an objection arrives, and a bucket that is full must still be collected.
+// Neither a mark nor an objection arrives.
 func TestBugACloneDeletesTheFilesOfARunningOriginalFromAFullBucket(t *testing.T) {
-	if testkit.KnownBug(t, 11) {
-		return
+	cloneBesideARunningOriginal(t, "while it takes no writes", func(string) bool { return true })
+}
+
+// A mark could arrive, since it replaces another. An objection could not.
+func TestBugACloneDeletesTheFilesOfARunningOriginalFromABucketThatTakesNoNewObject(t *testing.T) {
+	cloneBesideARunningOriginal(t, "while it takes no writes", func(object string) bool { return object != "mark" && object != "probe" })
+}
+
+// A claim frees a bucket that stays full, and does not outlast the next mark. Room needs no claim.
+func TestAFullBucketIsCollectedAfterAClaimOrOnceItHasRoom(t *testing.T) {
+	r, bucket := startWithBucket(t)
+	var full atomic.Bool
+	var rounds atomic.Int32
+	bucket.Set(func(w http.ResponseWriter, request *http.Request, pass func(http.ResponseWriter)) {
+		if request.Method == http.MethodGet && path.Base(request.URL.Path) == "copy" {
+			rounds.Add(1)
+		}
+		if request.Method == http.MethodPut && full.Load() {
+			http.Error(w, "over the quota", http.StatusForbidden)
+			return
+		}
+		pass(w)
+	})
+	awaitRounds := func(n int32) {
+		end := rounds.Load() + n
+		r.eventually(func() error {
+			if rounds.Load() < end {
+				return errors.New("too few rounds")
+			}
+			return nil
+		})
 	}
-	cloneBesideARunningOriginal(t, true)
+	awaitStatus := func(held bool) {
+		r.eventually(func() error {
+			status, err := r.client.Status(r.ctx)
+			if err == nil && strings.Contains(strings.Join(status.Needs, "\n"), "while it takes no writes") != held {
+				err = fmt.Errorf("the status needs %q", status.Needs)
+			}
+			return err
+		})
+	}
+	dropWhileFullAnd := func(release func()) {
+		full.Store(true)
+		awaitStatus(true)
+		garbage := len(bucket.Files(".sorted"))
+		r.must(r.client.DropTable(r.ctx, "t"))
+		awaitRounds(8)
+		if left := len(bucket.Files(".sorted")); garbage == 0 || left < garbage {
+			t.Fatalf("%d of %d files are left", left, garbage)
+		}
+		release()
+		r.eventually(func() error {
+			if len(bucket.Files(".sorted")) > 0 {
+				return errors.New("the garbage is still there")
+			}
+			return nil
+		})
+		awaitStatus(false)
+	}
+	dropWhileFullAnd(func() { r.must(r.client.ClaimBucket(r.ctx)) })
+
+	marks := func() uint64 {
+		var count uint64
+		for file := range bucket.Files("/mark") {
+			text, _ := os.ReadFile(file)
+			_, _ = fmt.Sscanf(string(text), "tern-mark 1 %d", &count)
+		}
+		return count
+	}
+	before := marks()
+	full.Store(false)
+	r.eventually(func() error {
+		if marks() <= before {
+			return errors.New("no new mark yet")
+		}
+		return nil
+	})
+	awaitRounds(1)
+	r.must(r.create("t").Apply(r.ctx, key(1), tern.Put("f", nil, 1000, nil)))
+	r.must(r.client.Flush(r.ctx, "t"))
+	dropWhileFullAnd(func() { full.Store(false) })
 }
 
 // The cluster is cloned with its memory, just before a mark. It plays the clone, which marks first and finds
 // garbage in the same round. The original is a copy of its records, and looks at the bucket only after that round.
-func cloneBesideARunningOriginal(t *testing.T, full bool) {
+func cloneBesideARunningOriginal(t *testing.T, reason string, refuses func(object string) bool) {
 	r, bucket := startWithBucket(t)
 	arrived, cloned := make(chan struct{}), make(chan struct{})
 	arrive, release := sync.OnceFunc(func() { close(arrived) }), sync.OnceFunc(func() { close(cloned) })
@@ -74,7 +150,7 @@ func cloneBesideARunningOriginal(t *testing.T, full bool) {
 			}
 			rounds.Add(1)
 		}
-		if full && request.Method == http.MethodPut && original.Load() != nil {
+		if refuses(path.Base(request.URL.Path)) && request.Method == http.MethodPut && original.Load() != nil {
 			http.Error(w, "over the quota", http.StatusForbidden)
 			return
 		}
@@ -100,7 +176,7 @@ func cloneBesideARunningOriginal(t *testing.T, full bool) {
 	}
 	r.eventually(func() error {
 		status, err := r.client.Status(r.ctx)
-		if err == nil && !strings.Contains(strings.Join(status.Needs, "\n"), "One of the two is a clone") {
+		if err == nil && !strings.Contains(strings.Join(status.Needs, "\n"), reason) {
 			err = fmt.Errorf("the status needs %q", status.Needs)
 		}
 		return err

@@ -37,10 +37,14 @@ const (
 const (
 	rivalName = "rival"
 	rivalText = "tern-rival 1\n"
+	roomName  = "room" // The same under a name that means nothing, to see that there is room for it.
 )
 
 // ErrMayBeCopy says that the cluster must neither mark its bucket nor delete there, until ClaimBucket.
 var ErrMayBeCopy = errors.New("nothing is deleted from the bucket")
+
+// ErrUnmarked is the ErrMayBeCopy of a bucket that takes no writes, in which two clones cannot hear of each other.
+var ErrUnmarked = fmt.Errorf("%w while it takes no writes", ErrMayBeCopy)
 
 // Bucket is the sorted files that a cluster keeps in an object store.
 //
@@ -86,7 +90,8 @@ func AdoptBucket(ctx context.Context, reg *registry.Registry, url string) error 
 
 // MarkBucket fails with errs.Precondition if another cluster uses this one's folder in
 // the bucket, as one does that was started from a copy of its disks. Each would take
-// the other's files for garbage. It fails with ErrMayBeCopy until it is known which is the copy.
+// the other's files for garbage. It fails with ErrMayBeCopy until it is known which is the copy,
+// and with ErrUnmarked if the mark, or an objection to it, could not arrive.
 func (c *Client) MarkBucket(ctx context.Context) error {
 	b, err := c.Bucket()
 	if b == nil {
@@ -96,7 +101,6 @@ func (c *Client) MarkBucket(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var next registry.Mark
 	err = c.checkMark(ctx, b, found)
 	if err == nil {
 		if err := c.checkOwner(ctx, b); err != nil {
@@ -105,16 +109,34 @@ func (c *Client) MarkBucket(ctx context.Context) error {
 		if err := b.checkRival(ctx, found); err != nil {
 			return err
 		}
-		next, err = c.registry.NextMark(ctx, found)
+		err = c.leaveMark(ctx, b, found)
 	}
 	if errs.Is(err, errs.Precondition) {
 		return fmt.Errorf("%v is not this cluster's alone: %w. One of the two was started from a copy of the other's folders. "+
 			"If the other is gone for good, delete the object %q there, and its newer files will be collected", b.objects, err, markName)
-	} else if err == nil {
-		// A store that is too full for this must still be collected.
-		_ = b.objects.Put(ctx, markName, fmt.Appendf(nil, markFormat, next.Count, next.Token))
 	}
 	return err
+}
+
+// leaveMark first sees that the store takes a new object, as an objection is. One that is full may still replace an old one.
+// Until then no mark but the first is recorded: a cluster whose count has run ahead would take a clone's mark for an old one of its own.
+func (c *Client) leaveMark(ctx context.Context, b *Bucket, found registry.Mark) error {
+	refusal := b.objects.Put(ctx, roomName, []byte(rivalText))
+	if refusal == nil {
+		defer func() { _ = b.objects.Delete(ctx, []string{roomName}) }() // If this fails, the next round tries again.
+	}
+	if refusal == nil || found == (registry.Mark{}) {
+		next, err := c.registry.NextMark(ctx, found)
+		if err != nil {
+			return err
+		}
+		refusal = cmp.Or(refusal, b.objects.Put(ctx, markName, fmt.Appendf(nil, markFormat, next.Count, next.Token)))
+	}
+	if refusal != nil {
+		return fmt.Errorf("%w, since a clone of this cluster could not object (%s). If it is full, give it room. "+
+			"Or, if no other cluster will ever need its files, run tern confirm-recovery --claim-bucket", ErrUnmarked, refusal.Error())
+	}
+	return nil
 }
 
 // WatchBucket is the part of MarkBucket by which a cluster that is running keeps a clone from deleting its files. Failures are left for MarkBucket to report.

@@ -76,6 +76,9 @@ type Collector struct {
 	copied atomic.Pointer[error] // Nil, or the files.ErrMayBeCopy of the last attempt at the bucket.
 	lost   losses
 
+	// claimed lets deletes go on without a mark, from a person's claim until the next mark arrives. It is not stored, since a clone would inherit it.
+	claimed atomic.Bool
+
 	heard   map[heardFrom]bool // Only collect uses it.
 	unheard atomic.Pointer[[]string]
 
@@ -111,15 +114,25 @@ func (c *Collector) Waiting() error {
 func (c *Collector) ClaimBucket(ctx context.Context) error {
 	err := c.Files.ClaimBucket(ctx)
 	if err == nil {
+		c.claimed.Store(true)
 		c.copied.Store(nil)
 	}
 	return err
 }
 
 func (c *Collector) markBucket(ctx context.Context) error {
+	claimed := c.claimed.Load()
 	err := c.Files.MarkBucket(ctx)
 	if errors.Is(err, files.ErrMayBeCopy) && c.claimAfterUpgrade(ctx) {
 		err = c.Files.MarkBucket(ctx)
+	}
+	if claimed && err == nil {
+		c.claimed.Store(false)
+	} else if claimed && errors.Is(err, files.ErrUnmarked) {
+		err = nil
+	}
+	if errors.Is(err, files.ErrUnmarked) {
+		clear(c.condemned) // An objection may have been refused too, so the wait for one begins again.
 	}
 	if errors.Is(err, files.ErrMayBeCopy) {
 		c.copied.Store(&err)
