@@ -34,4 +34,7 @@ If a master of an earlier version takes over between the two writes, upgraded se
 - `sim.TestNewVolumesOpenAfterTheirMasterHasDied` kills the master at the stamp, and after it.
 - Lost changes of members lost no data. In `sim.TestFilesAreFoundWhenTheRecordsLoseEveryChangeOfMembers` every volume moves to three other nodes and takes new files, and its record is then put back.
   The keeper asks every node what it holds, and copies the files to the members that the record names. That also works with two of those gone. Reads of such a file can fail until then.
-  With all three gone for good the volume would stay as it is, and its files unread on the other nodes. That was not tried: all three changes must be lost with no storage node objecting.
+  That test's file could be in a volume that was added later, and so kept its record. It now flushes until one is in an old volume.
+- With all three gone, the volume stays as it is. Reads of its files wait, and the status names the three as lost. Nothing is deleted, and no answer is wrong.
+  The rows are read again once they come back, or one of them is started on an empty folder. That test has both cases now. It edits the records by hand: no fault is known that loses all three changes with no storage node objecting.
+  By reading, a stamp before each change would be worse. It needs nodes in half of the domains that the volumes name, so a cluster that had lost more could never replace them.

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/sim/world"
@@ -21,7 +23,8 @@ import (
 // so that nobody objects. The keeper must find the files on the nodes that no record names.
 func TestFilesAreFoundWhenTheRecordsLoseEveryChangeOfMembers(t *testing.T) {
 	testkit.Slow(t)
-	for name, gone := range map[string]int{"the old members run": 0, "two of them are gone": 2} {
+	const emptied = "all are gone, and one is started on an empty folder"
+	for name, gone := range map[string]int{"the old members run": 0, "two of them are gone": 2, "all are gone, and come back": 3, emptied: 3} {
 		t.Run(name, func(t *testing.T) {
 			s := calm()
 			s.Stores, s.LostAfter, s.rate = 6, 20*time.Second, 1
@@ -34,14 +37,21 @@ func TestFilesAreFoundWhenTheRecordsLoseEveryChangeOfMembers(t *testing.T) {
 					st.must(errors.New("there is no volume"))
 				}
 				st.shift(home, away, empty)
-				st.put("a", "acknowledged")
-				st.must(st.admin.Flush(st.within(serviceLimit), notes))
+				for inOld := false; !inOld; { // The volumes that were added meanwhile keep their records.
+					st.put("a", "acknowledged")
+					st.must(st.admin.Flush(st.within(serviceLimit), notes))
+					for _, slice := range st.rows(notes)[0].Contents.Slices {
+						inOld = inOld || int(slice.Section.File.Volume) <= len(old)
+					}
+				}
 				for _, n := range home {
 					st.must(st.admin.CancelDrain(st.within(serviceLimit), n.Name))
 				}
+				var back []func()
 				for _, n := range home[:gone] {
-					defer n.powerOff(nil)()
+					back = append(back, sync.OnceFunc(n.powerOff(nil)))
 				}
+				defer all(back...)()
 				var boot []func()
 				for _, n := range slices.Concat(st.masters, st.servers, st.stores[gone:]) {
 					boot = append(boot, n.powerOff(nil))
@@ -53,6 +63,19 @@ func TestFilesAreFoundWhenTheRecordsLoseEveryChangeOfMembers(t *testing.T) {
 				}
 				st.RestartEtcd(records, func(kv.Store) {})
 				all(boot...)()
+				if gone == len(home) { // The keeper leaves such a volume as it is. Reads may wait, and nothing must be deleted.
+					time.Sleep(time.Minute)
+					if got, err := get(st.within(10*time.Second), st.admin, "a"); err == nil && got != "acknowledged" {
+						st.t.Errorf("the row is %q", got)
+					}
+					st.awaitNeed(home[0].Name+" is lost", true)
+					if name == emptied {
+						home[0].SwapDisk(disk.NewMemory())
+						back[0]()
+					} else {
+						all(back...)()
+					}
+				}
 				st.expect("a", "acknowledged")
 				st.put("b", "later")
 				time.Sleep(30 * time.Second) // For repairs and deletions.
