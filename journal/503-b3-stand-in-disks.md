@@ -112,3 +112,7 @@ has real processes and SIGKILL, and fails without it too. `sim.TestNewDisksInThe
 
 **What is left** is killed nodes whose wrong folders are in the very place of their own, such as the roots of other disks on the same mount points. That is all that a replaced disk shows, so the argument above stands,
 and so does the expected failure. A node is protected from its first start with this version on. Old copies of a node's own folder are still not covered, wherever they are.
+
+**Tried for that, and dropped.** Every new folder took the key `swap`, wherever it was. That is also what a waiting time between two new disks would do, until it ran out. The rollout stopped at its second node, and so did ordinary repairs.
+`sim.TestRestartsCrashesAndMistakesThatAreUndoneNeedNoPerson`, `sim.TestTwoStandInsTakeNothingUntilTheyAreRefilled` and three more failed: after a second dead disk, files stayed at two copies beside a node that could have had the third.
+The expected failure did not pass either. It cannot while `sim.TestNodesThatWereRefilledOnOtherFoldersAskForThem` does: that requires the same steps to end in an acknowledged write on the three wrong folders.
