@@ -172,12 +172,36 @@ A client with all three addresses then made six writes of six, and the member to
 A master keeps to its own member, but one that has missed 5,000 entries has lost its lease. The master that leads writes the time every second, and a member that is starting has the others commit a write as often.
 So a cluster can meet it for about a second, as an error that callers retry, and it has no number. That trial is not in the repository, and was not made with a whole cluster.
 
+## The member that hung is of an earlier version
+
+It answers with no check, and nothing can make it start again. So the others now keep it out (`kv/etcd/absent.go`). To refuse its requests would not do, since Raft also works over the connections that they make to it.
+Nor may they wait until it wakes, since it then has a leader within milliseconds.
+
+A member that has made its claim cuts itself off from each other one that has not called since the start, does not answer, and has never numbered a run. It asks that one again each second, and when it calls.
+One that serves `/tern/claim` is let in at once. Of any other it reads the keys of claims at the client port, from that member's own database, and compares them up to the lower revision, as the sums do.
+Only a difference keeps it out. If the read fails it is let in, since a member that is starting answers no client and may be needed for the quorum.
+
+etcd's hash of all keys was not used: two hashes can be compared only after the same compaction, which an old disk has usually not had. Nor is the member told that it was removed.
+That would stop it, and one of 54a231f would then give up what may be the newest records at its next start.
+
+Tests: `TestBugOldMembersOfAnEarlierVersionUseATermAgain`, which was an expected failure. Its third member now also answers at its client port as an earlier version does.
+`TestAnAbsentMemberWithOneHistoryIsAdmitted` looks for false alarms, with a member that is needed for the quorum. In the two tests whose first two members stand for an earlier version, those now keep nobody out. Their checks are unchanged.
+
+Trials with real processes are not in the repository. The third master was frozen, with a term a day ahead, while the other two and the storage nodes went back to old folders.
+One of 7b6468c then returned a forgotten key among masters of ad33830, in one run of one. With this change it was kept out in one run of one, and one of 54a231f in two of four. None of the five answered wrongly.
+In one of the other two it stopped a restored master (see below). The last logged no warning, and its cause was not looked for.
+A sound master of each version was frozen through four starts of the others, and was needed for the quorum after two. It always took a write within 1.7 s of waking, against 1.6 s among masters of ad33830. TLS was not tried.
+
+Cost: a sound member that has missed such a start, and has numbered no run, waits for one or two calls, and for 3 s more if its client port is silent.
+
 ## What is left
 
-**The member that hung is of an earlier version.** It answers with no check, and nothing can make it start again. `TestBugOldMembersOfAnEarlierVersionUseATermAgain` stays an expected failure: it asks inside the member's process, past the new check.
-The others could only stop talking to it, and cannot tell when they should. In one history it hung with an uncommitted entry that they have too. In another its entry has the same index and term, and other data.
+**It is awake while one of the others starts,** the first time or later. That one takes its messages before it has a claim, and so keeps nobody out: `TestBugAMemberOfAnEarlierVersionWakesDuringAStart`, an expected failure.
+It is also let in if it answers no read within 3 s, if it has been of a later version before, or if all three are of an earlier version.
+
+**It hung before the revision of their first claim.** No check can be complete there. In one history it hung with an uncommitted entry that they have too. In another its entry has the same index and term, and other data.
 Its database is the same in both, it serves no page that shows its log, and Raft's messages carry only indexes and terms. The first member is sound, and may be needed for the quorum. The second applies its entry and answers wrongly.
 
-That shows only that no check can be complete. Where the old member has already applied other entries, as in that test, its hash at its own revision would show it, and the others could refuse it. That was not tried.
+In these cases, nodes that follow the new timeline do not use the member that hung, unless it has taken the key that their calls require.
 
-In that case, nodes that follow the new timeline do not use the member that hung, unless it has taken the key that their calls require.
+**It stops a restored master that had rejoined since the copy was made.** It has that one's old identity down as removed, and says so when called. The masters then have no quorum until it is stopped, and that one started again. A trial met this once, and it has no test.

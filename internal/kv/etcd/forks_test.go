@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
@@ -190,7 +191,7 @@ func TestBugOldMembersUseATermAgainAndClaimLater(t *testing.T) {
 func TestBugAMemberAnswersAcrossAForkFromAnEarlierVersion(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	c := useATermAgainAndClaimLater(t, notServed)
+	c := useATermAgainAndClaimLater(t, notServed, (*trio).twoKeepNobodyOut)
 	client, err := Dial([]string{c.configs[2].ListenClient}, nil)
 	must(t, err)
 	defer client.Close()
@@ -243,13 +244,79 @@ func TestMembersOfAnEarlierVersionWithOneHistoryAgree(t *testing.T) {
 	c.mustNotBeStuck(0, 1, 2)
 }
 
-// What is left of B114: the member that hung is itself of an earlier version, and so answers with no check, as this call in its process does.
+// B114: the member that hung is itself of an earlier version, and so answers with no check, as this call in its process does.
 func TestBugOldMembersOfAnEarlierVersionUseATermAgain(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := useATermAgainAndClaimLater(t, notServed, (*trio).thirdHoldsNothingBack)
+	c.thirdMustNotDeny("missed")
+	c.write(0, 1)
+	c.mustNotBeStuck(0, 1)
+}
+
+// What is left of B114: such a member is awake while the others start.
+func TestBugAMemberOfAnEarlierVersionWakesDuringAStart(t *testing.T) {
 	testkit.Slow(t)
 	if testkit.KnownBug(t, 114) {
 		return
 	}
-	useATermAgainAndClaimLater(t, notServed).thirdMustNotDeny("missed")
+	c := useATermAgainAndClaimLater(t, notServed, (*trio).thirdHoldsNothingBack)
+	c.stop(0, 1)
+	c.start(0, 1)
+	c.thirdMustNotDeny("missed")
+}
+
+// thirdHoldsNothingBack has that member answer clients as an earlier version does, until it next agrees with the others.
+func (c *trio) thirdHoldsNothingBack() { c.members[2].ports.agreement.passed.Store(math.MaxUint64) }
+
+// twoKeepNobodyOut has the first two members take the third's messages, as an earlier version does.
+func (c *trio) twoKeepNobodyOut() {
+	for _, m := range c.members[:2] {
+		m.ports.absentees.mu.Lock()
+		m.ports.absentees.admit(m.etcd.Server, c.members[2].etcd.Server.MemberID())
+		m.ports.absentees.mu.Unlock()
+	}
+}
+
+// A member that has missed the others' starts, and has their history, is let in again and makes a quorum.
+func TestAnAbsentMemberWithOneHistoryIsAdmitted(t *testing.T) {
+	testkit.Slow(t)
+	for name, how := range map[string]struct {
+		delay  time.Duration
+		before func(*trio)
+	}{
+		"of this version":         {0, func(*trio) {}},
+		"of an earlier version":   {notServed, (*trio).thirdHoldsNothingBack},
+		"that answers no client":  {notServed, func(c *trio) { c.members[2].admitted.Store(false) }},
+		"that makes clients wait": {notServed, func(*trio) {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, cut := trioWithALooseCable(t, how.delay)
+			restartTwo := func() { c.stop(0, 1); c.start(0, 1); c.write(0, 5) }
+			restartTwo()
+			c.write(2, 1)
+			cut(true)
+			restartTwo()
+			restartTwo()
+			_, err := c.members[0].etcd.Server.Compact(c.ctx, &etcdserverpb.CompactionRequest{Revision: c.members[0].etcd.Server.KV().Rev()})
+			must(t, err)
+			absentees := &c.members[1].ports.absentees
+			absentees.mu.Lock()
+			out := len(absentees.out)
+			absentees.mu.Unlock()
+			if out != 1 {
+				t.Fatalf("%d members are kept out", out)
+			}
+			must(t, c.members[1].Confirm())
+			how.before(c)
+			c.stop(0) // The other two need each other.
+			cut(false)
+			c.write(2, 1)
+			c.members[2].admitted.Store(true)
+			c.mustNotBeStuck(1, 2)
+		})
+	}
 }
 
 // B114: a member served without a claim if its database was full for a moment.
@@ -313,7 +380,7 @@ func TestBugClaimsGrowWithoutBound(t *testing.T) {
 }
 
 // useATermAgainAndClaimLater returns when the third member is back.
-func useATermAgainAndClaimLater(t *testing.T, delay time.Duration) *trio {
+func useATermAgainAndClaimLater(t *testing.T, delay time.Duration, before ...func(*trio)) *trio {
 	c, cut := trioWithALooseCable(t, delay)
 	ahead := time.Now().Add(50 * time.Second)
 	startTwoInTheSameTerm := func() {
@@ -344,6 +411,9 @@ func useATermAgainAndClaimLater(t *testing.T, delay time.Duration) *trio {
 	c.write(0, 100)
 	c.stop(0, 1)
 	c.start(0, 1)
+	for _, do := range before {
+		do(c)
+	}
 	cut(false)
 	return c
 }
@@ -548,7 +618,7 @@ func TestALogIsReadAfterAnyIndex(t *testing.T) {
 func TestBugAWatchCrossesAForkFromAnEarlierVersion(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	c := useATermAgainAndClaimLater(t, notServed)
+	c := useATermAgainAndClaimLater(t, notServed, (*trio).twoKeepNobodyOut)
 	client, err := Dial([]string{c.configs[2].ListenClient}, nil)
 	must(t, err)
 	defer client.Close()

@@ -37,6 +37,7 @@ type ports struct {
 	client, peer net.Listener
 	runs         *runs
 	forks        forks
+	absentees    absentees
 	agreement    agreement
 	callbacks    callbacks
 	stopPolls    func()
@@ -165,7 +166,7 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			p.serveClaim(w, r, e.Server)
 			return
 		}
-		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && p.refuseForked(w, r, e.Server) {
+		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && (p.absentees.refuse(w, r, e.Server) || p.refuseForked(w, r, e.Server)) {
 			return
 		}
 		if p.neverLeads.Load() && (r.URL.Path == rafthttp.RaftPrefix || strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix)) {
