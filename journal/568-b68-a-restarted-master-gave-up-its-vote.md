@@ -88,9 +88,11 @@ Tests: `accidents.TestBugMasterInANewPlaceGivesUpItsVote`, which was an expected
 
 Cost: a member that is sent a snapshot may start etcd twice. To answer for an old entry, a member reads its log from that entry's file on. Not measured.
 
-**What is left.** One of five that has missed a change of members still rejoins: `etcd.TestBugOneOfFiveThatMissedAChangeGivesUpItsVote`, an expected failure. There a second member may lack the latest write and the change.
-If this folder is an old copy, those two and a removed member could elect a leader. To keep the vote when all four others are known to be up to date would be safe, and was not tried.
-A member with a damaged folder, or a log that lacks what it has acknowledged, must give up its vote. So must one whose leader is of 7b6468c or before, which does not say what it counts on, or whose folder is, since its runs have no numbers.
+**One of five that has missed a change of members** used to rejoin too. There a second member may lack the latest write and the change. If this folder is an old copy, those two and a removed member could elect a leader.
+It now keeps its vote if the leader says that every other voter has all that was committed when it first asked (`allHaveCommitted`). That is what four voters or fewer give for nothing. It waits up to a second for it.
+`etcd.TestBugOneOfFiveThatMissedAChangeGivesUpItsVote` was an expected failure that asked one function, and now runs five members. `TestOneOfFiveRejoinsIfAnotherIsBehind` has the opposite case.
+
+**What is left.** One of five that has missed a change still rejoins while another is off. A member with a damaged folder, or a log that lacks what it has acknowledged, must give up its vote. So must one whose leader is of 7b6468c or before, which does not say what it counts on, or whose folder is, since its runs have no numbers: `etcd.TestBugAFolderOfAnEarlierVersionGivesUpItsVote`, an expected failure.
 
 A second review only read the rule of 20,000 entries. Its test does not need it: `TestBugAMemberThatIsFarBehindGivesUpItsVote` passes without it, since the others still have the entry in their files.
 etcd keeps more entries than that if they are made while it sends one snapshot. A member that returned just then, with a forked log of the same terms, would not be compared.

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -22,6 +23,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/terntables/tern/internal/atomicfile"
+	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/certs"
 	"github.com/terntables/tern/internal/parallel"
 )
@@ -201,6 +203,9 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 	if leader == nil {
 		return plan, errNoLeader
 	}
+	if changed && !c.allHaveCommitted(ctx, members, status) {
+		return plan, fmt.Errorf("the members have changed since %s was last used, and another may have missed that too", c.Dir)
+	}
 	progress, known := status.Progress[hexID(id)]
 	if !known || last < progress.Match || last > status.Commit {
 		return plan, fmt.Errorf("the log in %s is not known to be as the leader left it", c.Dir)
@@ -243,7 +248,7 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 // voterAmong returns the ID of the member's data, if that is a voter's among the members.
 //
 // The data may list other members, and until it has caught up the member counts a majority of those. That is safe
-// if none of them will help it: it is cut off from those that are gone, and all the rest must have the latest write.
+// if none of them will help it: it is cut off from those that are gone, and all the rest must have the latest write (allHaveCommitted).
 // And it must need their help, so the data must list another voter.
 func (c MemberConfig) voterAmong(members []*etcdserverpb.Member) (id uint64, changed bool, _ error) {
 	id, err := storedID(c.Dir)
@@ -258,14 +263,36 @@ func (c MemberConfig) voterAmong(members []*etcdserverpb.Member) (id uint64, cha
 		return !slices.ContainsFunc(stored, func(p peer) bool { return p.ID == m.ID })
 	})
 	votes := slices.ContainsFunc(members, func(m *etcdserverpb.Member) bool { return m.ID == id && c.isSelf(m) && !m.IsLearner })
-	const mostThatNeedAll = 4 // With so many voters or fewer, all the others have what they committed without this one.
-	voters := slices.DeleteFunc(slices.Clone(members), func(m *etcdserverpb.Member) bool { return m.IsLearner })
 	changed = unknown || len(stored) != len(members)
 	alone := !slices.ContainsFunc(stored, func(p peer) bool { return p.ID != id && !p.IsLearner })
-	if !votes || alone || changed && len(voters) > mostThatNeedAll {
+	if !votes || alone {
 		return 0, false, fmt.Errorf("the members have changed since %s was last used", c.Dir)
 	}
 	return id, changed, nil
+}
+
+// allHaveCommitted reports whether every other voter has all that the leader had committed when it gave a status.
+func (c MemberConfig) allHaveCommitted(ctx context.Context, members []*etcdserverpb.Member, status raftStatus) bool {
+	const (
+		mostThatNeedAll = 4           // With so many voters or fewer, all the others have what they committed without this one.
+		patience        = time.Second // Many times what a member that runs is behind.
+	)
+	voters := slices.DeleteFunc(slices.Clone(members), func(m *etcdserverpb.Member) bool { return m.IsLearner })
+	if len(voters) <= mostThatNeedAll {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	latest := status
+	behind := func(m *etcdserverpb.Member) bool {
+		return !c.isSelf(m) && latest.Progress[hexID(m.ID)].Match < status.Commit
+	}
+	for retry := new(backoff.Backoff); slices.ContainsFunc(voters, behind); _, latest = c.askLeader(ctx, members) {
+		if retry.Wait(ctx) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // goneFrom returns the IDs that the member's data lists, and that have been removed since.

@@ -3,14 +3,14 @@ package etcd
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"os"
 	"sync"
 	"testing"
 	"time"
-
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/kv"
@@ -202,16 +202,68 @@ func TestBugAMemberThatIsFarBehindGivesUpItsVote(t *testing.T) { // Not parallel
 	}
 }
 
-// What is left of B68: one of five has missed a change of members.
-func TestBugOneOfFiveThatMissedAChangeGivesUpItsVote(t *testing.T) {
+// B68: one of five has missed a change of members.
+func TestBugOneOfFiveThatMissedAChangeGivesUpItsVote(t *testing.T) { // Not parallel: a process has only one raftStatus.
+	testkit.Slow(t)
+	if !oneOfFiveKeepsItsVote(t, false) {
+		t.Error("it has given up its vote, and rejoined")
+	}
+}
+
+// With a second member that lacks the latest write, a majority of the old list could elect a leader that lacks it too.
+func TestOneOfFiveRejoinsIfAnotherIsBehind(t *testing.T) { // Not parallel: a process has only one raftStatus.
+	testkit.Slow(t)
+	if oneOfFiveKeepsItsVote(t, true) {
+		t.Error("it has kept its vote")
+	}
+}
+
+// What is left of B68: a member whose folder is of an earlier version.
+func TestBugAFolderOfAnEarlierVersionGivesUpItsVote(t *testing.T) {
+	testkit.Slow(t)
 	if testkit.KnownBug(t, 68) {
 		return
 	}
-	c := newTrio(t)
+	c := planTrio(t, nil)
+	c.start(0, 1)
+	c.start(2) // The raftStatus is now this member's.
+	c.lead(2)
 	c.write(0, 1)
-	members, err := c.members[0].inProcess().(*Client).members(c.ctx)
-	must(t, err)
-	c.stop(0, 1, 2)
-	_, _, err = c.configs[0].voterAmong(append(members, &etcdserverpb.Member{ID: 4}, &etcdserverpb.Member{ID: 5}))
-	must(t, err)
+	before := c.members[0].etcd.Server.MemberID()
+	c.stop(0)
+	must(t, os.Remove(c.configs[0].placeFile()))
+	c.start(0)
+	if c.members[0].etcd.Server.MemberID() != before {
+		t.Error("it has given up its vote, and rejoined")
+	}
+}
+
+// oneOfFiveKeepsItsVote restarts a member that was off while another was replaced. It must then be part of a quorum.
+func oneOfFiveKeepsItsVote(t *testing.T, anotherIsOff bool) bool {
+	c, more := planTrio(t, nil), planTrio(t, nil)
+	c.start(0, 1, 2)
+	for i := range 2 {
+		config := &more.configs[i]
+		config.Name, config.Peers, config.Founding, config.Join = fmt.Sprint("n", i), maps.Clone(c.configs[0].Peers), nil, true
+		config.Peers[config.Name] = config.ListenPeer
+		more.start(i)
+	}
+	c.write(0, 1)
+	before := c.members[0].etcd.Server.MemberID()
+	c.stop(0)
+	more.stop(1)
+	must(t, os.RemoveAll(more.configs[1].Dir))
+	more.start(1) // The raftStatus is now this member's.
+	if anotherIsOff {
+		more.stop(0)
+	}
+	more.write(1, 1)
+	more.lead(1)
+	more.write(1, 1)
+	c.configs[0].Rejoining = func(context.Context, kv.Store) error { more.lead(1); return nil }
+	c.start(0)
+	more.stop(0)
+	c.stop(1)
+	c.write(0, 1)
+	return c.members[0].etcd.Server.MemberID() == before
 }
