@@ -194,3 +194,9 @@ To refuse both is safe, but would stop a sound cluster whenever a storage node h
 **It checks for no node.** A storage node that misses etcd is handed a stamp whose list has forgotten the node's own. The request is the same in the two histories above, and the node has no other source.
 In the first it should take the stamp. In the second that would let a write be acknowledged on records that have lost another. So it must wait in both, unless the caller reads the pages for it, and that caller is the old program.
 The wait is a retryable error, and ends when the node reaches etcd.
+
+### Review of that argument
+
+A reviewer read it, and ran nothing. It holds for what it shows: no rule of a storage node tells the two histories apart. The stamp's count of versions is equal in both, and etcd's term and IDs need not change in a restore.
+It does not show that the cases cannot be narrowed. A master of this version that runs throughout could watch the stamp, and file the pages that the old servers do not. That fails whenever the master is off or old too, so it was not built.
+And to refuse both histories remains possible, at the price that is named above. Both would serve only clusters with servers of a development build between 7b6468c and a1a94e4.
