@@ -247,3 +247,27 @@ no write was ever acknowledged. Slow disks or a slow network are enough for that
 `sim.TestBugWritesWaitForeverForAWitnessThatIsSlow` failed in 10 cases of 10 without that. The cost: after a search that nobody has answered, the next choice of nodes can be up to 5 s away.
 
 The two tests in `wal` skipped themselves if the machine stalled for 250 ms. They now have a silent node in a fourth domain, so the writer waits for etcd however long that takes.
+
+## A witness that is away during the seal
+
+**How it showed.** A storage node kept a note of a write, and lost power before it could tell etcd. It booted late, as did one copy, and the other copy's disk had undone the write. The seal went on without it.
+
+**Cause.** The seal asked only etcd, and could not know who might have a note: the writer chose nodes at random.
+
+**Fix.** A segment's record names its witnesses: two nodes outside the holders' domains, or else one beside each holder. The writer asks those first, and others 50 ms later.
+A seal whose end rests on two disks, of which one has restarted, fences the named nodes and records the notes in their answers. It waits for one that does not answer, and names it. It does not wait for
+
+- one in the absent holder's own domain, which cannot have witnessed what that holder had. So the loss of one machine, or of one whole domain, holds up nothing;
+- one that has been declared lost, after 5 minutes or by `tern forget-store`;
+- one that keeps its lease through 7 s of silence, since that reaches etcd itself.
+
+A segment that names none may have notes anywhere, so all nodes count. It is an earlier version's, or was begun while only its holders ran.
+
+**Tests.** `sim.TestBugAWholeDiskUndoesSyncsWhileItsWitnessBootsLate` and `wal.TestBugASealGoesOnWithoutTheOnlyWitnesses` lost the write without the wait.
+The opposite cases are `sim.TestWitnessesThatAreAwayHoldUpNoOtherSeal` and `wal.TestASealWaitsForNamedWitnessesOnlyAndUntilTheyAreLost`.
+
+**Cost.** If a power cut leaves nodes away in two domains, a log that has one as a holder and one as a witness waits for up to 5 minutes. Without the names, every log of either node would.
+By calculation, for two given nodes that is about as likely as that both are holders, which has always meant a wait. A write makes no more calls than before unless the named nodes fail. There is a field in a record, and one in an answer.
+
+**What is left of this case.** The write is still lost if its witness stays away until it is declared lost. To wait longer would need a person after every power cut that destroys two such nodes, though nearly never was anything lost.
+So it is if the named nodes failed the writer too, and the one that stood in is away. The writer cannot record that name, since etcd has failed it, and to wait for the named ones would stall writes.

@@ -32,6 +32,8 @@ type Segment struct {
 	Lane    ids.Lane
 	Holders [Copies]Holder // Never changes.
 	First   ids.Position
+	// Witnesses names the storage nodes that the writer asks first to keep notes of its progress. Earlier versions name none.
+	Witnesses [Copies]string `json:",omitzero"`
 
 	// Closed says that the fields below are set, and will never change.
 	Closed bool

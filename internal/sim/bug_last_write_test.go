@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -171,6 +172,71 @@ func TestBugAWholeDiskUndoesSyncsWhileEtcdIsDownBesideAFourthNode(t *testing.T) 
 						t.Errorf("%s is left on the fourth node", name)
 					}
 				}
+			})
+		})
+	}
+}
+
+// inThreeDomains has storage nodes 1, 4 and 7 share a failure domain, and so on.
+func inThreeDomains(name string) string { return fmt.Sprint("domain-", name[len(name)-1]%3) }
+
+// The nodes that have kept notes of the write boot late too, and the registry has not heard of it.
+func TestBugAWholeDiskUndoesSyncsWhileItsWitnessBootsLate(t *testing.T) {
+	for name, domain := range map[string]func(string) string{"seven domains": nil, "three domains": inThreeDomains} {
+		t.Run(name, func(t *testing.T) {
+			s := calm()
+			s.Stores, s.domain = 7, domain
+			onStage(t, s, func(st *stage) {
+				st.stores = st.holdersOfOwner()
+				var mend func()
+				st.undoLastSyncsUntil(func() {
+					mend = st.always(world.Lose, func(s world.Step) bool { return s.To == st.Etcd })
+					st.put("a", "acknowledged")
+					time.Sleep(100 * time.Millisecond)
+				}, func() {
+					mend()
+					var boots []func()
+					for _, n := range st.stores[3:] {
+						if slices.ContainsFunc(namesOn(n), func(name string) bool { return strings.HasPrefix(name, "witness.") }) {
+							boots = append(boots, n.powerOff(nil))
+						}
+					}
+					if len(boots) == 0 {
+						t.Error("no node has kept a note")
+					}
+					time.AfterFunc(35*time.Second, all(boots...))
+				})
+			})
+		})
+	}
+}
+
+// A seal waits for a witness only if a holder in another domain is away too.
+func TestWitnessesThatAreAwayHoldUpNoOtherSeal(t *testing.T) {
+	for name, c := range map[string]struct {
+		domain func(string) string
+		away   func(holder, witness *node, stores []*node) []*node
+	}{
+		"a holder":  {nil, func(holder, _ *node, _ []*node) []*node { return []*node{holder} }},
+		"a witness": {nil, func(_, witness *node, _ []*node) []*node { return []*node{witness} }},
+		"a whole domain": {inThreeDomains, func(holder, _ *node, stores []*node) []*node {
+			return slices.DeleteFunc(slices.Clone(stores), func(n *node) bool { return inThreeDomains(n.Name) != inThreeDomains(holder.Name) })
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := calm()
+			s.Stores, s.domain = 7, c.domain
+			onStage(t, s, func(st *stage) {
+				st.put("a", "acknowledged")
+				segments, err := st.registry.Segments(st.within(serviceLimit), ids.Log{Writer: st.rows(notes)[0].Owner.Incarnation})
+				st.must(err)
+				open := segments[len(segments)-1]
+				witness := cmp.Or(st.named(open.Witnesses[0]), st.holdersOfOwner()[3]) // The first segment may be older than the other nodes.
+				for _, n := range c.away(st.named(open.Holders[2].Name), witness, st.stores) {
+					defer n.powerOff(nil)()
+				}
+				st.blackout(nil)()
+				st.expect("a", "acknowledged")
 			})
 		})
 	}

@@ -122,9 +122,13 @@ func (c *cluster) runStore(ctx context.Context, p clustertest.Parts, on *world.P
 		if s.saveRecords != nil {
 			go p.Registry.SaveRecords(ctx, p.Name, p.Log, func(saved []byte) error { return s.saveRecords(p.Name, saved) })
 		}
+		domain := p.Name
+		if s.domain != nil {
+			domain = s.domain(p.Name)
+		}
 		place, _ := c.places.LoadOrStore(p.Name, usualPlace)
 		return store.Run(ctx, store.Config{
-			Name: p.Name, Domain: p.Name, Addr: p.Name, Listener: p.Listener, FS: folder, Registry: p.Registry, Pool: p.Pool, Log: p.Log,
+			Name: p.Name, Domain: domain, Addr: p.Name, Listener: p.Listener, FS: folder, Registry: p.Registry, Pool: p.Pool, Log: p.Log,
 			Clock: p.Clock, Capacity: cmp.Or(c.shrunk.Load(), s.capacity), Orderly: true, Place: place.(string),
 		})
 	})

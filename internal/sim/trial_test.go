@@ -98,6 +98,9 @@ func someSeed() (seed uint64, given bool) {
 // setting is what a trial is run in.
 type setting struct {
 	clustertest.Options
+
+	domain func(store string) string // If nil, each storage node has its own.
+
 	seed    uint64
 	latency time.Duration
 	crowd   traffic.Crowd

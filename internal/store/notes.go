@@ -29,8 +29,8 @@ const (
 )
 
 // note says how much of a segment its holders had synced, at a time when the writer could not tell the registry.
-// The node keeps it until it has done so itself, and after a restart does that before it registers. So a seal need
-// ask only the registry. Like the identity, a note is the name of an empty file.
+// The node keeps it until it has done so itself, and after a restart does that before it answers any call. Until then
+// a fence reports it. Like the identity, a note is the name of an empty file.
 type note struct {
 	segment stored.Name
 	synced  [registry.Copies]int64

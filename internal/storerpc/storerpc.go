@@ -123,6 +123,8 @@ type FenceReply struct {
 	Unreadable   bool         // Its disk hangs, or reads of the segment have failed or waited for seconds.
 	Missing      bool         // It has no file for the segment, not even an empty one.
 	Marked       int64        `cbor:",omitempty"` // An earlier run had synced so many bytes, by its high-water mark.
+	// Noted is what the node has borne witness to, and has yet to tell the registry. Earlier versions do not say.
+	Noted [registry.Copies]int64
 }
 
 // WitnessRequest is from the writer of a segment.

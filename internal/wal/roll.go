@@ -207,6 +207,7 @@ func (w *Writer) createSegment() (*link, error) {
 
 func (w *Writer) newLink(volume files.Volume) *link {
 	l := &link{record: Segment{File: w.config.Creator.NameSegment(volume.ID), Lane: w.config.Log.Lane}}
+	l.record.Witnesses = nameWitnesses(w.config.Files.View(), volume.Nodes[:])
 	l.ctx, l.cancel = context.WithCancel(w.ctx)
 	// Leaving out a node that is down, and saying so, spares a recovery from ever
 	// having to wait for it.

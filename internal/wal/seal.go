@@ -57,7 +57,7 @@ const (
 // then believed only if neither disk shows any sign of a loss: of having gone back, of lacking
 // bytes that it had synced of any open segment, or of damage to the record after the end. Its high-water mark tells of all that it
 // has acknowledged. A loss without any sign takes the mark too. That would be a second
-// fault, so the third's copy is kept until it has been looked at.
+// fault, so the third's copy is kept until it has been looked at. The nodes that may have notes of such a write must be heard too: see hearWitnesses.
 // A node whose disk cannot read its copy counts as one that stays away, once an attempt
 // with that disk has failed or has run for unreadableAfter. So does one that the other two cannot reach.
 func Seal(ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation) error {
@@ -339,7 +339,9 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (ending, error
 		return ending{}, errs.New(errs.Corrupt, "no node within reach has its file (if that was moved away, put it back and restart the node)%s", doubts(holders))
 	}
 	var known registry.Progress
+	var witnessAway error
 	if limit == stored.NoLimit && !s.atALoss {
+		witnessAway = s.hearWitnesses(ctx, holders)
 		var err error
 		if known, err = s.findCuts(ctx, holders); err != nil {
 			return ending{}, err
@@ -351,7 +353,7 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (ending, error
 		}
 		losses, harms := countLosses(holders, fenced, known, end)
 		if allHeard && losses < registry.Quorum {
-			return s.stillSound(ctx, holders)
+			return cmp.Or(s.stillSound(ctx, holders), witnessAway)
 		}
 		return errs.New(errs.Corrupt, "record %d may have been acknowledged, but no copy within reach has it intact%s%s", end.Last+1, doubts(holders), harms)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
@@ -23,7 +22,7 @@ import (
 const (
 	// thirdCopyWait is how long the third copy has before a witness is called.
 	thirdCopyWait = 10 * time.Millisecond
-	// witnessHedge is how long the registry has before storage nodes are called too.
+	// witnessHedge is how long each kind of witness has before the next is called too.
 	witnessHedge = 50 * time.Millisecond
 	// witnessTimeout is how long they all have. A log that then goes without leaves them alone for a progressPause.
 	witnessTimeout = 250 * time.Millisecond
@@ -129,7 +128,7 @@ func (w *Writer) findWitness(l *link, nodesFirst bool, patience time.Duration) v
 	if safe == onTwo {
 		return seen
 	}
-	keepers, relays, failed := chooseWitnesses(w.config.Files.View(), seg, have, live)
+	keepers, spares, relays, failed := chooseWitnesses(w.config.Files.View(), seg, have, live)
 	if failed == noneToBeHad {
 		patience = witnessTimeout
 	}
@@ -140,37 +139,41 @@ func (w *Writer) findWitness(l *link, nodesFirst bool, patience time.Duration) v
 		by  verdict
 		err error
 	}
-	answers, asked := make(chan answer, 1+len(keepers)+len(relays)), 0
+	answers, asked := make(chan answer, 1+len(keepers)+len(spares)+len(relays)), 0
 	ask := func(by verdict, call func() error) {
 		asked++
 		w.running.Go(func() { answers <- answer{by, call()} })
 	}
-	first := func() { ask(seen, func() error { return w.config.Registry.Witness(ctx, seg, now) }) }
-	second := func() {
-		for i, n := range slices.Concat(keepers, relays) {
-			request := &storerpc.WitnessRequest{To: n.To, Name: stored.Segment(seg.File, seg.Lane), Synced: now.Synced, Keep: i < len(keepers)}
+	askNodes := func(nodes []*files.Node, keep bool) {
+		for _, n := range nodes {
+			request := &storerpc.WitnessRequest{To: n.To, Name: stored.Segment(seg.File, seg.Lane), Synced: now.Synced, Keep: keep}
 			ask(seenByNode, func() error {
 				_, err := storerpc.Witness.Call(ctx, w.config.Files.Pool(), n.Addr, request)
 				return err
 			})
 		}
 	}
-	if nodesFirst {
-		first, second = second, first
+	turns := []func(){
+		func() { ask(seen, func() error { return w.config.Registry.Witness(ctx, seg, now) }) },
+		func() { askNodes(keepers, true); askNodes(relays, false) },
+		func() { askNodes(spares, true) },
 	}
-	first()
-	second = sync.OnceFunc(second)
-	hedge := time.NewTimer(witnessHedge)
+	if nodesFirst {
+		turns[0], turns[1] = turns[1], turns[0]
+	}
+	hedge := time.NewTicker(witnessHedge)
 	defer hedge.Stop()
-	for {
+	for due := true; ; {
+		for ; len(turns) > 0 && (due || asked == 0); turns, due = turns[1:], false {
+			turns[0]()
+			hedge.Reset(witnessHedge)
+		}
 		if asked == 0 {
-			if second(); asked == 0 {
-				return failed
-			}
+			return failed
 		}
 		select {
 		case <-hedge.C:
-			second()
+			due = true
 		case <-ctx.Done():
 			return failed
 		case a := <-answers:
@@ -188,21 +191,21 @@ func (w *Writer) findWitness(l *link, nodesFirst bool, patience time.Duration) v
 	}
 }
 
-// chooseWitnesses is for records that two nodes have, and that others may still be taking. Keepers are to note them on their own
-// disks, and relays to tell the registry, to which they may have a better way. failed is the verdict if nobody does.
-func chooseWitnesses(view *files.View, seg Segment, have, taking []*files.Node) (keepers, relays []*files.Node, failed verdict) {
-	within := func(nodes []*files.Node, n *files.Node) bool {
-		return slices.ContainsFunc(nodes, func(other *files.Node) bool { return other != nil && other.Domain == n.Domain })
-	}
-	var holders, outside, beside []*files.Node
-	for _, h := range seg.Holders {
-		holders = append(holders, view.Node(h.Name))
-	}
+func inDomainOf(nodes []*files.Node, n *files.Node) bool {
+	return slices.ContainsFunc(nodes, func(other *files.Node) bool { return other != nil && other.Domain == n.Domain })
+}
+
+func holds(seg Segment, n *files.Node) bool {
+	return slices.ContainsFunc(seg.Holders[:], func(h registry.Holder) bool { return h.Name == n.Name })
+}
+
+// candidates returns the nodes that could keep notes, in random order: those outside the holders' domains, and those within.
+func candidates(view *files.View, holders []*files.Node, unfit func(*files.Node) bool) (outside, beside []*files.Node) {
 	for _, n := range view.Nodes {
 		switch {
-		case !n.Witnesses || n.Away() > 0 || within(have, n) || slices.Contains(taking, n):
-		case within(holders, n):
-			beside = append(beside, n) // It may well have failed with the third copy.
+		case !n.Witnesses || n.Away() > 0 || unfit(n):
+		case inDomainOf(holders, n):
+			beside = append(beside, n) // It may well fail with the third copy.
 		default:
 			outside = append(outside, n)
 		}
@@ -210,12 +213,49 @@ func chooseWitnesses(view *files.View, seg Segment, have, taking []*files.Node) 
 	for _, nodes := range [][]*files.Node{outside, beside} {
 		rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	}
-	keepers = slices.Concat(outside, beside)
-	keepers = keepers[:min(len(keepers), witnessNodes)]
-	if len(outside) > 0 {
-		return keepers, nil, notYet
+	return outside, beside
+}
+
+// nameWitnesses chooses the nodes that a seal may have to wait for, so that it need not wait for all: two outside the holders'
+// domains, or else one beside each holder.
+func nameWitnesses(view *files.View, holders []*files.Node) (names [registry.Copies]string) {
+	outside, beside := candidates(view, holders, func(n *files.Node) bool {
+		return slices.ContainsFunc(holders, func(h *files.Node) bool { return h.Name == n.Name })
+	})
+	chosen := outside[:min(len(outside), witnessNodes)]
+	for _, n := range beside {
+		if len(outside) == 0 && !inDomainOf(chosen, n) {
+			chosen = append(chosen, n)
+		}
 	}
-	return keepers, slices.DeleteFunc(have, func(n *files.Node) bool { return !n.Witnesses }), noneToBeHad
+	for i, n := range chosen {
+		names[i] = n.Name
+	}
+	return names
+}
+
+// chooseWitnesses is for records that two nodes have, and that others may still be taking. Keepers are to note them on their own
+// disks, and spares if those fail. Relays are to tell the registry, to which they may have a better way. failed is the verdict if nobody does.
+func chooseWitnesses(view *files.View, seg Segment, have, taking []*files.Node) (keepers, spares, relays []*files.Node, failed verdict) {
+	var holders []*files.Node
+	for _, h := range seg.Holders {
+		holders = append(holders, view.Node(h.Name))
+	}
+	outside, beside := candidates(view, holders, func(n *files.Node) bool { return inDomainOf(have, n) || slices.Contains(taking, n) })
+	for _, n := range slices.Concat(outside, beside) {
+		if slices.Contains(seg.Witnesses[:], n.Name) {
+			keepers = append(keepers, n)
+		} else if len(spares) < witnessNodes {
+			spares = append(spares, n)
+		}
+	}
+	if len(keepers) == 0 {
+		keepers, spares = spares, nil
+	}
+	if len(outside) > 0 {
+		return keepers, spares, nil, notYet
+	}
+	return keepers, spares, slices.DeleteFunc(have, func(n *files.Node) bool { return !n.Witnesses }), noneToBeHad
 }
 
 func (w *Writer) setUnwitnessed(unwitnessed bool) {

@@ -2,6 +2,8 @@ package wal_test
 
 import (
 	"errors"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/store/storetest"
 )
 
 // holdUp stops the writer's transactions on some keys. It tells when the first has come.
@@ -101,4 +104,51 @@ func deadWriterReports(f *fixture, write func() error) {
 	f.Nodes[1].Freeze()
 	f.declareDead()
 	f.wantKind(write(), errs.Fenced)
+}
+
+// besideWitnesses has six nodes. It puts the holders first, then the two that the segment names as witnesses.
+func besideWitnesses(t *testing.T) *fixture {
+	f := start(t, 6, large)
+	f.StopKeeper()
+	f.write(10)
+	open := f.segments()[0]
+	order := []string{open.Holders[0].Name, open.Holders[1].Name, open.Holders[2].Name, open.Witnesses[0], open.Witnesses[1]}
+	for i, name := range order {
+		at := slices.IndexFunc(f.Nodes, func(n *storetest.Node) bool { return n.Name == name })
+		f.Nodes[i], f.Nodes[at] = f.Nodes[at], f.Nodes[i]
+	}
+	return f
+}
+
+// The sixth node stays away throughout, and is not waited for.
+func TestBugASealGoesOnWithoutTheOnlyWitnesses(t *testing.T) {
+	f := besideWitnesses(t)
+	f.Nodes[5].Kill()
+	f.etcd.down.Store(true)
+	before := map[string][]byte{}
+	f.Nodes[0].Disk.Damage(func(name string, data []byte) []byte { before[name] = data; return data })
+	f.Nodes[1].Freeze()
+	f.write(1)
+	f.Nodes[3].Crash(nil) // Before the writer ends, after which they could tell the registry.
+	f.Nodes[4].Crash(nil)
+	f.cutPowerForGood(func() { f.Nodes[0].Disk.Damage(func(name string, _ []byte) []byte { return before[name] }) })
+	f.wantKind(f.trySeal(), errs.Unreachable)
+	f.Nodes[3].Start()
+	f.Nodes[4].Start()
+	f.wantKind(f.trySeal(), errs.Corrupt)
+	f.Nodes[2].Start()
+	f.eventually(f.trySeal)
+	f.checkLog()
+}
+
+func TestASealWaitsForNamedWitnessesOnlyAndUntilTheyAreLost(t *testing.T) {
+	f := besideWitnesses(t)
+	f.cutPowerForGood(func() {})
+	f.Nodes[3].Start()
+	if err := f.trySeal(); err == nil || !strings.Contains(err.Error(), strconv.Quote(f.Nodes[4].Name)+" may be the only witness") {
+		t.Fatalf("the seal does not name the witness that it needs: %v", err)
+	}
+	f.must(f.keeper.Forget(f.ctx, f.Nodes[4].Name))
+	f.must(f.trySeal())
+	f.checkLog()
 }
