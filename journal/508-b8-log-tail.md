@@ -271,3 +271,33 @@ By calculation, for two given nodes that is about as likely as that both are hol
 
 **What is left of this case.** The write is still lost if its witness stays away until it is declared lost. To wait longer would need a person after every power cut that destroys two such nodes, though nearly never was anything lost.
 So it is if the named nodes failed the writer too, and the one that stood in is away. The writer cannot record that name, since etcd has failed it, and to wait for the named ones would stall writes.
+
+## The masters as witnesses
+
+**Cause.** With three domains and a third copy that lags, the only witness was etcd. That takes no write without a leader, though most masters and their disks may be well.
+
+**Fix.** Where a write could go without a witness, the writer now also asks all masters, and a majority of answers counts. Each keeps a note as a storage node does, by the same code (`notes`), and hands it in when etcd is back.
+A seal needs most masters, so one of them has the note. A master refuses a writer that it does not know to be alive. If there are storage nodes to ask, the masters come 50 ms after them, and each syncs only two notes at a time: etcd has the same disk.
+The limit of 250 ms stays, so masters that are slow, old or full stall nothing.
+
+**Tests.** `sim.TestBugAWholeDiskUndoesSyncsThatOnlyTwoNodesKnewOf` was the expected failure, and passes with the same steps. `sim.TestBugAWholeDiskUndoesSyncsDuringAnElection` has one master frozen at the write, and another away at the seal.
+Both lose the write if no master is asked. The opposite case is `sim.TestWritesGoOnWhileACopyEtcdAndTheMastersAreAllLate`.
+
+**Cost.** Real processes ran on three cores of a crowded machine: three masters, three storage nodes, and 170 single rows a second. A master and a storage node were paused together for 3 s, each pair in turn, in two clusters of each version. No write failed.
+
+| | version | median, ms | p99, ms | longest, ms |
+| --- | --- | --- | --- | --- |
+| no pause | ad33830 | 2.5 | 7 | 12 |
+| no pause | with both changes | 2.4 to 2.8 | 11 to 22 | 51 |
+| paused | ad33830 | 16 to 24 | 236 to 297 | 327 |
+| paused | with both changes | 16 to 26 | 58 to 87 | 110 |
+
+Without a pause no master was seen to have a note, and the cause of the higher p99 there was not established. In a pause, a master's answer ends the wait that used to run to 250 ms. Each server and each master has one more watch on etcd.
+Nothing was measured with many logs. With a whole domain of a large cluster down and etcd slow, the masters will not keep up, and those writes go without a witness as before.
+
+**What is left** has an expected failure, `sim.TestBugAWholeDiskUndoesSyncsThatOnlyTwoMachinesKnewOf`: three machines, each with a storage node and a master. The two masters that answer are then on the machines of the two copies.
+That is just the case of [the argument above](#a-storage-node-as-the-witness), so no fix is possible within the limits of a second and a minute. Also left:
+
+- Masters with an outside etcd have no folder, and keep no notes.
+- The seal does not ask the masters. One hands in its notes as soon as it serves, and a node counts as absent only after 20 s. But a holder that returns with an empty disk counts at once, and that seal could come first.
+- The majority is of the masters whose leases hold. With two of five down, that is two, and need not meet a later quorum.

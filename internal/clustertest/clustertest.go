@@ -18,6 +18,7 @@ import (
 
 	"github.com/terntables/tern/internal/backoff"
 	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/kv/memkv"
 	"github.com/terntables/tern/internal/master"
@@ -155,6 +156,7 @@ type Parts struct {
 	Abort    <-chan struct{}
 	Ready    func()
 	Clock    clock.Machine // May be nil.
+	Notes    disk.FS       // A master's. May be nil.
 }
 
 // RunMaster runs a master until ctx ends.
@@ -162,7 +164,7 @@ func (o Options) RunMaster(ctx context.Context, p Parts) error {
 	defer func() { _ = p.Listener.Close() }()
 	return master.Run(ctx, master.Config{
 		Serve: func(ctx context.Context, calls *rpc.Server) { calls.Serve(ctx, p.Listener) },
-		Name:  p.Name, Addr: p.Listener.Addr().String(), Registry: p.Registry, Pool: p.Pool,
+		Name:  p.Name, Addr: p.Listener.Addr().String(), Registry: p.Registry, Pool: p.Pool, Notes: p.Notes,
 		CollectEvery: o.CollectEvery, LostAfter: o.LostAfter, Clock: p.Clock, Log: p.Log, Ready: p.Ready,
 	})
 }

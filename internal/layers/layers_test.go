@@ -19,7 +19,7 @@ const module = "github.com/terntables/tern"
 // Packages are named by their folder under internal, and "tern" is the public one.
 var (
 	engine      = strings.Fields("block lsm/memtable lsm/compaction merge sorted tablet")
-	fileService = strings.Fields("disk files keeper s3 store stored storerpc wal")
+	fileService = strings.Fields("disk files keeper notes s3 store stored storerpc wal")
 	clientSide  = strings.Fields("tern archive client locate bigtable")
 	roles       = strings.Fields("master server store")
 	program     = strings.Fields("bench cli console folder local node")

@@ -1,8 +1,8 @@
 // Package master is the master: it stands for election and, while it leads, has
 // dead servers fenced, tablets assigned, tables changed and garbage collected.
 //
-// It is on the path of no read, write or look-up, and it remembers nothing that
-// matters. Each of its loops compares what etcd and the catalog say with what
+// It is on the path of no read, write or look-up, except as a witness of last resort, and it
+// remembers nothing else that matters. Each of its loops compares what etcd and the catalog say with what
 // should be so, and acts on the difference. A new leader therefore finishes what
 // the old one began without knowing what that was, and a deposed one does no harm.
 //
@@ -29,6 +29,7 @@ import (
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/catalog"
 	"github.com/terntables/tern/internal/control"
+	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/event"
 	"github.com/terntables/tern/internal/files"
@@ -86,6 +87,7 @@ type Config struct {
 	Pool     *rpc.Pool
 	Clock    clock.Machine // May be nil.
 	Members  kv.Members    // Those of the etcd that the masters embed. Nil with an outside one.
+	Notes    disk.FS       // Where it keeps notes for logs: see package notes. May be nil.
 
 	LeaseTTL     time.Duration
 	CollectEvery time.Duration // The least time between two rounds of collection.
@@ -151,9 +153,11 @@ func Run(ctx context.Context, c Config) error {
 	}
 	m.handleCalls(&calls)
 	control.HandleReach(&calls, m.Pool)
+	handIn := m.bearWitness(ctx, &calls)
 	m.export(&calls)
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(handIn)
 	running.Go(func() { c.Serve(ctx, &calls) })
 	running.Go(func() { m.watchTimeline(ctx) })
 	running.Go(func() { m.keepPlaceNoted(ctx) })

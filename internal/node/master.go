@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/folder"
 	"github.com/terntables/tern/internal/kv"
@@ -89,7 +90,7 @@ func (m *masterNode) runWithOutsideEtcd(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return m.serve(ctx, reg, nil, folder.PlaceWithout(m.Etcd))
+	return m.serve(ctx, reg, nil, nil, folder.PlaceWithout(m.Etcd))
 }
 
 func (m *masterNode) runWithOwnEtcd(ctx context.Context) error {
@@ -150,7 +151,18 @@ func (m *masterNode) runWithOwnEtcd(ctx context.Context) error {
 	if err := member.Confirm(); err != nil {
 		return err
 	}
-	return m.serve(ctx, reg, member, f.Place())
+	return m.serve(ctx, reg, member, m.openNotes(f), f.Place())
+}
+
+// openNotes returns nil if it fails, as on a full disk. The master then bears witness to no log.
+func (m *masterNode) openNotes(f *folder.Folder) disk.FS {
+	notes, err := disk.Open(filepath.Join(f.Path, "notes"))
+	if err != nil {
+		m.Log.Warn("keeping no notes for logs", "error", err)
+		return nil
+	}
+	m.atClose(func() { _ = notes.Close() })
+	return notes
 }
 
 // stopWith stops the node if its member stops, unless the result is called first.
@@ -184,7 +196,7 @@ func (m *masterNode) rollBack(ctx context.Context, member *etcd.Member, why erro
 	return registry.ErrStartAgain
 }
 
-func (m *masterNode) serve(ctx context.Context, reg *registry.Registry, members kv.Members, place string) error {
+func (m *masterNode) serve(ctx context.Context, reg *registry.Registry, members kv.Members, notes disk.FS, place string) error {
 	c := m.config
 	if m.certs != nil {
 		err := backoff.Until(ctx, func() error {
@@ -199,7 +211,7 @@ func (m *masterNode) serve(ctx context.Context, reg *registry.Registry, members 
 		}
 	}
 	return master.Run(ctx, master.Config{
-		Name: m.Name, Addr: m.addr, Registry: reg, Pool: m.pool, Members: members,
+		Name: m.Name, Addr: m.addr, Registry: reg, Pool: m.pool, Members: members, Notes: notes,
 		LeaseTTL: c.LeaseTTL, CollectEvery: c.CollectEvery, LostAfter: c.LostAfter, Log: m.Log, Ready: m.ready,
 		Metrics: m.metrics, Bucket: c.Bucket, Place: place, Clock: machineClock(),
 		Serve: func(ctx context.Context, calls *rpc.Server) {

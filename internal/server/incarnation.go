@@ -169,6 +169,7 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 		Registry:     s.Registry,
 		SegmentBytes: min(c.LogBytes/segmentsInLog, maxSegmentBytes),
 		Logger:       s.Log,
+		Masters:      s.masters,
 		Filler:       replay.Filler(),
 	})
 	if err != nil {

@@ -81,6 +81,7 @@ type Config struct {
 type server struct {
 	Config
 	files     *files.Client
+	masters   *registry.Mirror[registry.Leader]
 	cache     *sorted.Cache
 	catalog   *catalog.Client
 	late      *late.Guard
@@ -203,6 +204,7 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 			s.late, err = guide.NewGuard(ctx, calls, s.Registry, s.Pool, s.files.HasNodeAt)
 			return err
 		},
+		func() (err error) { s.masters, err = s.Registry.MirrorMasters(ctx); return err },
 		func() (err error) { s.watermark.published, err = s.Registry.MirrorWatermark(ctx); return err },
 		func() error {
 			timeline := guide.Timeline{Check: s.files.CheckTimeline, Successor: s.files.CheckSuccessor, InDoubt: s.files.Unvouched, Stale: s.stale}

@@ -112,15 +112,57 @@ func TestBugAWholeDiskUndoesSyncsThatEtcdMissed(t *testing.T) {
 	})
 }
 
-// Nobody can tell the registry, and the cluster has no fourth storage node.
+// Nobody can tell the registry, and the cluster has no fourth storage node. The masters have machines of their own.
 func TestBugAWholeDiskUndoesSyncsThatOnlyTwoNodesKnewOf(t *testing.T) {
-	if testkit.KnownBug(t, 8) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		st.undoLastSyncs(func() {
 			defer st.always(world.Lose, func(s world.Step) bool { return s.To == st.Etcd })()
 			st.put("a", "acknowledged")
+		})
+	})
+}
+
+// One master is frozen, and there is no election until after the power cut. Another then stays away, so only the third tells of the write.
+func TestBugAWholeDiskUndoesSyncsDuringAnElection(t *testing.T) {
+	s := calm()
+	s.Masters = 3
+	onStage(t, s, func(st *stage) {
+		var mend func()
+		st.undoLastSyncsUntil(func() {
+			mend = all(st.masters[0].freeze(), st.always(world.Late, func(s world.Step) bool { return s.To == st.Etcd }))
+			began := time.Now()
+			if st.put("a", "acknowledged"); time.Since(began) > 200*time.Millisecond {
+				t.Errorf("the write took %v", time.Since(began))
+			}
+		}, func() {
+			mend()
+			time.AfterFunc(45*time.Second, st.masters[1].powerOff(nil))
+		})
+		for _, m := range st.masters {
+			m.Disk().Damage(func(name string, data []byte) []byte { t.Errorf("%s is left on %v", name, m); return data })
+		}
+	})
+}
+
+// Each master shares a machine with a storage node. The second machine is frozen, and the first one's disk undoes its master's note too.
+func TestBugAWholeDiskUndoesSyncsThatOnlyTwoMachinesKnewOf(t *testing.T) {
+	if testkit.KnownBug(t, 8) {
+		return
+	}
+	s := calm()
+	s.Masters = 3
+	onStage(t, s, func(st *stage) {
+		var mend func()
+		st.undoLastSyncsUntil(func() {
+			mend = all(st.masters[1].freeze(), st.always(world.Lose, func(s world.Step) bool { return s.To == st.Etcd }))
+			st.put("a", "acknowledged")
+		}, func() {
+			mend()
+			disk := st.masters[0].Disk().Mount()
+			for _, name := range namesOn(st.masters[0]) {
+				st.must(disk.Remove(name))
+			}
+			time.AfterFunc(40*time.Second, st.masters[2].powerOff(nil))
 		})
 	})
 }
@@ -275,7 +317,7 @@ func TestBugWritesWaitForeverForAWitnessThatIsSlow(t *testing.T) {
 	}
 }
 
-// As when a machine pauses that has a storage node and etcd's leader. No write can then have a third witness.
+// As when a machine pauses that has a storage node and etcd's leader.
 func TestWritesGoOnWhileACopyAndEtcdAreBothLate(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		st.put("a", "old")
@@ -288,6 +330,25 @@ func TestWritesGoOnWhileACopyAndEtcdAreBothLate(t *testing.T) {
 			}
 		}
 	})
+}
+
+// No write can then have a third witness, and none may stall for that.
+func TestWritesGoOnWhileACopyEtcdAndTheMastersAreAllLate(t *testing.T) {
+	for name, fate := range map[string]world.Fate{"silent": world.Late, "slow": world.Tardy, "failing": world.Lose} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				st.put("a", "old")
+				defer st.always(world.Late, func(s world.Step) bool { return s.To == st.Etcd || s.Host == st.stores[1].Host && s.What == "sync" })()
+				defer st.always(fate, func(s world.Step) bool { return s.What == "sync" && slices.Contains(hostsOf(st.masters...), s.Host) })()
+				for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(50 * time.Millisecond) {
+					sent := time.Now()
+					if st.put("a", "new"); time.Since(sent) > 500*time.Millisecond {
+						t.Errorf("a write took %v", time.Since(sent))
+					}
+				}
+			})
+		})
+	}
 }
 
 // No checksum tells several wrong bits from a lost sector, if the record has a sector of zeros of its own.

@@ -66,6 +66,7 @@ func startCluster(t *testing.T, d *diary, s setting) *cluster {
 		time.Sleep(time.Hour) // A goroutine that is left after this fails the test.
 	})
 	c.masters = c.addNodes(s.machine+"master", cmp.Or(o.Masters, 2), func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
+		p.Notes = on.Folder()
 		return following(ctx, p, on.Etcd(), registry.FollowerConfig{Tallies: true}, o.RunMaster)
 	})
 	c.stores = c.addNodes(s.machine+"store", cmp.Or(o.Stores, 3), func(ctx context.Context, p clustertest.Parts, on *world.Process) error {

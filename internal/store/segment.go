@@ -252,14 +252,7 @@ func (s *store) fence(_ context.Context, r *storerpc.FenceRequest) (*storerpc.Fe
 	}
 	unreadable := s.hung.Load() || s.sealing[r.Name].unreadable()
 	reply := &storerpc.FenceReply{Run: s.self.Run, IntactSince: s.self.IntactSince, Unreadable: unreadable, Missing: !s.inventory.has(r.Name)}
-	reply.Marked = s.marks[r.Name]
-	for n := range s.notes {
-		if n.segment == r.Name {
-			for i, synced := range n.synced {
-				reply.Noted[i] = max(reply.Noted[i], synced)
-			}
-		}
-	}
+	reply.Marked, reply.Noted = s.marks[r.Name], s.notes.Of(r.Name)
 	if seg := s.segments[r.Name]; seg != nil {
 		reply.Acknowledged = seg.acknowledged
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/terntables/tern/internal/disk"
 	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/metrics"
+	"github.com/terntables/tern/internal/notes"
 	"github.com/terntables/tern/internal/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/stored"
@@ -63,9 +64,10 @@ type store struct {
 	self      registry.Store
 	fences    *fences
 	inventory *inventory
+	notes     *notes.Book
 
-	verifying, repairing, noting *semaphore.Weighted
-	repairPace                   *rate.Limiter
+	verifying, repairing *semaphore.Weighted
+	repairPace           *rate.Limiter
 
 	size     atomic.Int64 // The bytes that the node holds, and has room for.
 	full     atomic.Bool  // As the others have been told.
@@ -75,7 +77,6 @@ type store struct {
 	failure  atomic.Pointer[failure]
 	failedAt atomic.Int64 // The size that a file was to reach by the latest write that failed.
 	doubted  atomic.Bool  // A read has failed since the last probe.
-	noted    wake.Signal  // There are notes to hand in.
 	changed  wake.Signal  // The node's condition may have.
 
 	syncs   prometheus.Histogram
@@ -88,7 +89,6 @@ type store struct {
 	segments map[stored.Name]*segment   // Those written in this run, until they are deleted.
 	marks    map[stored.Name]int64      // The high-water marks of earlier runs.
 	sealing  map[stored.Name]*readWatch // The segments that a fence has named, until they are deleted.
-	notes    map[note]bool              // Those on the disk.
 	arriving map[stored.Name]origin     // Sorted files that are being written.
 }
 
@@ -105,9 +105,6 @@ func Run(ctx context.Context, c Config) error {
 		Config:     c,
 		verifying:  semaphore.NewWeighted(maxScans),
 		repairing:  semaphore.NewWeighted(maxScans),
-		noting:     semaphore.NewWeighted(maxNoting),
-		noted:      wake.NewSignal(),
-		notes:      map[note]bool{},
 		repairPace: newPace(cmp.Or(c.RepairRate, DefaultRepairRate)),
 		changed:    wake.NewSignal(),
 		syncs:      metrics.NewDurations(c.Metrics, "tern_store_log_sync_seconds", "How long the disk took to sync a log."),
@@ -116,11 +113,12 @@ func Run(ctx context.Context, c Config) error {
 		sealing:    map[stored.Name]*readWatch{},
 		arriving:   map[stored.Name]origin{},
 	}
+	s.notes = notes.New(c.FS, c.Registry, maxNoting, s.diskFailed)
 	err := s.start(ctx)
 	if err == nil {
 		serving.Go(func() { s.server().Serve(ctx, c.Listener) })
 		serving.Go(func() { s.scrub(ctx) })
-		serving.Go(func() { s.keepHandingIn(ctx) })
+		serving.Go(func() { s.notes.KeepHandingIn(ctx) })
 		err = s.stayRegistered(ctx, func() {
 			serving.Go(func() { s.watchDisk(ctx) })
 			if c.Ready != nil {
@@ -192,7 +190,8 @@ func (s *store) start(ctx context.Context) error {
 	if err := s.learnMarks(ctx, entries); err != nil {
 		return err
 	}
-	if err := s.handInOldNotes(ctx, entries); err != nil {
+	s.notes.Load(entries)
+	if err := s.insist(ctx, func() error { return s.notes.HandIn(ctx) }); err != nil {
 		return err
 	}
 	if err := s.measure(); err != nil {

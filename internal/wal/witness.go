@@ -16,7 +16,7 @@ import (
 )
 
 // A record that is on two disks leaves no trace if one of them undoes it and the other is away. So it waits for a third
-// witness: the third copy, the registry, or a storage node in another failure domain, which tells the registry later.
+// witness: the third copy, the registry, or those who tell the registry later: a storage node in another failure domain, or most masters.
 // It goes without one only if they all fail, and no node runs outside the three domains of its segment.
 
 const (
@@ -139,7 +139,7 @@ func (w *Writer) findWitness(l *link, nodesFirst bool, patience time.Duration) v
 		by  verdict
 		err error
 	}
-	answers, asked := make(chan answer, 1+len(keepers)+len(spares)+len(relays)), 0
+	answers, asked := make(chan answer, 2+len(keepers)+len(spares)+len(relays)), 0
 	ask := func(by verdict, call func() error) {
 		asked++
 		w.running.Go(func() { answers <- answer{by, call()} })
@@ -147,16 +147,18 @@ func (w *Writer) findWitness(l *link, nodesFirst bool, patience time.Duration) v
 	askNodes := func(nodes []*files.Node, keep bool) {
 		for _, n := range nodes {
 			request := &storerpc.WitnessRequest{To: n.To, Name: stored.Segment(seg.File, seg.Lane), Synced: now.Synced, Keep: keep}
-			ask(seenByNode, func() error {
-				_, err := storerpc.Witness.Call(ctx, w.config.Files.Pool(), n.Addr, request)
-				return err
-			})
+			ask(seenByNode, func() error { return w.tell(ctx, n.Addr, request) })
+		}
+	}
+	askMasters := func(when bool) {
+		if when && failed == noneToBeHad && w.config.Masters != nil {
+			ask(seenByNode, func() error { return w.tellMasters(ctx, seg, now) })
 		}
 	}
 	turns := []func(){
 		func() { ask(seen, func() error { return w.config.Registry.Witness(ctx, seg, now) }) },
-		func() { askNodes(keepers, true); askNodes(relays, false) },
-		func() { askNodes(spares, true) },
+		func() { askNodes(keepers, true); askNodes(relays, false); askMasters(len(keepers) == 0) },
+		func() { askNodes(spares, true); askMasters(len(keepers) > 0) },
 	}
 	if nodesFirst {
 		turns[0], turns[1] = turns[1], turns[0]
@@ -189,6 +191,31 @@ func (w *Writer) findWitness(l *link, nodesFirst bool, patience time.Duration) v
 			}
 		}
 	}
+}
+
+func (w *Writer) tell(ctx context.Context, addr string, request *storerpc.WitnessRequest) error {
+	_, err := storerpc.Witness.Call(ctx, w.config.Files.Pool(), addr, request)
+	return err
+}
+
+// tellMasters succeeds once most masters keep a note, which needs no leader. A seal needs most of them too, and so one that has it.
+func (w *Writer) tellMasters(ctx context.Context, seg Segment, now registry.Progress) error {
+	masters := w.config.Masters.All()
+	request := &storerpc.WitnessRequest{Name: stored.Segment(seg.File, seg.Lane), Synced: now.Synced, Keep: true}
+	answers := make(chan error, len(masters))
+	for _, m := range masters {
+		w.running.Go(func() { answers <- w.tell(ctx, m.Addr, request) })
+	}
+	noted := 0
+	for range masters {
+		if <-answers == nil {
+			noted++
+		}
+		if noted > len(masters)/2 {
+			return nil
+		}
+	}
+	return errs.New(errs.Unreachable, "only %d of %d masters have kept a note", noted, len(masters))
 }
 
 func inDomainOf(nodes []*files.Node, n *files.Node) bool {

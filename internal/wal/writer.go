@@ -39,6 +39,8 @@ type Config struct {
 	Registry     *registry.Registry
 	SegmentBytes int64 // A segment is closed once it is this long. Zero is the default.
 	Logger       *slog.Logger
+	// Masters, unless it is nil, are witnesses of last resort.
+	Masters *registry.Mirror[registry.Leader]
 	// Filler is a payload that the log's readers pass over. Unless it is nil, it follows records that have zeros: see zeroed.
 	Filler []byte
 }
