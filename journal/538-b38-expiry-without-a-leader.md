@@ -263,7 +263,7 @@ and then be right once a person has confirmed the time or the clock is set. `sim
 **Cost.** On one machine, a scan that reaches a table's oldest cells is refused for ten times the length of an outage, or after one of over five minutes until `tern confirm-time`.
 A read still waits for such a cell that only another filter, as on values, would drop. If the clock boots wrongly ahead, live cells wait until it is set. No format changes.
 
-**Still open.** Clocks that timestamps do not follow stop no read (`sim.TestBugCellsOutliveALoneMachinesOutageOfAYear`, an expected failure). To wait by them too is possible, but
+**Left open then,** and [fixed since](#clocks-that-timestamps-do-not-follow). Clocks that timestamps do not follow stopped no read. To wait by them too is possible, but
 `sim.TestALoneMachineThatBootsFarAheadDeletesNothing` and `sim.TestALeapOfEveryClockDeletesNothing` give the nodes the same readings, and require that reads go on. Clocks that boot slow show no outage at all, so no read can wait for it.
 
 A fast clock that is gone was looked at again. That its machine was removed does not say whether its clock was right, so both histories in the table above can have the removal.
@@ -273,3 +273,26 @@ No later event tells them apart. A refusal would thus last until the cell has ex
 
 That wait passes the limit of 60 s on a recovery, which the known issues did not say. They do now (`sim.TestBugAReadWaitsOverAMinuteAfterALoneMachinesReboot`, an expected failure). The fix stays, since a wait is better than a wrong answer.
 The changed tests are as strict as they were. That a lone machine deletes nothing is now shown by its watermark, and by reading every version once a wrong clock has been set.
+
+## Clocks that timestamps do not follow
+
+**How it showed.** Expired cells were returned after a lone machine's outage of a year, after a pause of all machines with their uptimes, and after a boot with slow clocks or with no two near each other.
+So they were after any power cut, until the leader had heard a second clock.
+
+**Cause.** Reads waited only by a time that timestamps had followed, or on which most machines agreed after a reboot. The two tests that were thought to forbid more read their cells only after the clocks have been set, and pass unchanged.
+
+**Fix.** `judge.pending` gives the polls a time in these cases too. After an outage with no witness it is the latest clock that was heard, or 180 days on if the clocks are over 5 minutes behind the proven time.
+With no reboot it is the clock of the only machine, or the time on which all have begun to agree, if that is over 5 minutes ahead. Nothing expires by it. Cells whose timestamps ignored the leap are read at once, as before.
+
+**Test.** `sim.TestBugCellsOutliveALoneMachinesOutageOfAYear` has lost its mark. `sim.TestBugCellsOutliveAnOutageThatTimestampsIgnore` has six cases, and `sim.TestBugCellsOutliveAnOutageBeforeTheVotes` has the seventh.
+All fail without the fix. `sim.TestAWrongClockStopsNoReadAtAFailover` is the opposite case. No real machine was rebooted.
+
+**Cost.** If such clocks are wrong, reads of live cells from before the leap or the boot wait until the clocks are set, which the status asks for. On one machine, one wrong clock is enough. No format or protocol changes.
+
+**What is left.**
+
+- A clock that boots about where it stopped shows no outage (`sim.TestBugCellsOutliveAnOutageThatNoClockShows`, an expected failure). To wait then would be to wait for a person after every quick reboot.
+- A leap of under 5 minutes with no reboot stops no read. No suspicion covers the timestamps that ignore it, so a new cell with a short age limit could never be read.
+- Reads wait by one time for each table, which must stay short of the live cells whose timestamps ignored the leap. So later cells whose timestamps follow it, a client's too, are returned late until it is confirmed
+  (`sim.TestBugCellsFromAfterAnUnconfirmedLeapExpireLate`, an expected failure). A lone machine that boots slow also keeps the cells of its last half second, which might be from after the boot.
+- The fast clock that is gone, as above.

@@ -175,11 +175,8 @@ func TestBugAReadWaitsOverAMinuteAfterALoneMachinesReboot(t *testing.T) {
 	})
 }
 
-// What is left of B38. A leap of over 180 days is taken for a wrong clock, which stops no read: see TestALoneMachineThatBootsFarAheadDeletesNothing.
+// B38. Timestamps take a leap of over 180 days for a wrong clock, but it may be right.
 func TestBugCellsOutliveALoneMachinesOutageOfAYear(t *testing.T) {
-	if testkit.KnownBug(t, 38) {
-		return
-	}
 	onClocks(t, onOneMachine(), func(v *versions) {
 		restore := v.blackout(nil)
 		skew(365*day, v.nodes()...) // Sleeping through it takes too long.

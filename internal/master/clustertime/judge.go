@@ -225,12 +225,29 @@ func (j *judge) sample() clock.Sample {
 	if j.atLeast && j.plausible(j.own) && (!j.second || j.own-j.now <= suspectLeap) {
 		s.Suggested = j.own
 	}
-	if j.Gap && j.agreed && j.clocks-j.Proven > maxOffset { // This lasts for agreeFor at most.
-		s.Pending = j.clocks
-	} else if j.Gap && j.Lead > maxOffset { // This lasts until the lead is made up, or a person confirms the time.
-		s.Pending = j.now
+	if pending := j.pending(); pending-j.Proven > maxOffset {
+		s.Pending = pending
 	}
 	return s
+}
+
+// pending returns a time that may have come without proof. A read waits for a cell that has expired by it.
+// Unless the clocks agree, that lasts until they are set, the lead is made up, or a person confirms the time.
+func (j *judge) pending() int64 {
+	unmeasured := j.atLeast && (j.afterOutage || j.earlierGap) // In a mere failover, one wrong clock must stop no read.
+	switch {
+	case j.Gap && j.agreed && j.clocks-j.Proven > maxOffset: // This lasts for agreeFor at most.
+		return j.clocks
+	case unmeasured && j.clocks < j.Proven-smallLeap: // The clocks are surely wrong, so nothing bounds the outage.
+		return max(j.latest, j.now+longestOutage)
+	case unmeasured: // Any one clock may be the right one.
+		return max(j.latest, j.now)
+	case j.held() && (!j.several || j.agreeingFor > 0): // Every uptime may have stood still.
+		return j.clocks
+	case j.Gap:
+		return j.now
+	}
+	return 0
 }
 
 // unknown reports whether an outage has left only a lower bound on the time, and the clocks

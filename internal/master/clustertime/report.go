@@ -13,6 +13,8 @@ import (
 	"github.com/terntables/tern/internal/wire"
 )
 
+const readsWait = "reads that reach an expired cell wait"
+
 // seen returns the judge as of now, and the latest readings.
 func (s *Service) seen() (judge, []reading) {
 	s.mu.Lock()
@@ -28,6 +30,9 @@ func (s *Service) Doubt(tables []schema.Table) string {
 		return ""
 	}
 	why := doubt(&j)
+	if why != "" && j.sample().Pending != 0 && !strings.Contains(why, readsWait) {
+		why += "; meanwhile " + readsWait
+	}
 	if why != "" && j.unknown() {
 		return "writes with the server's time to families with an age limit may wait, because " + why
 	}
@@ -50,7 +55,7 @@ func doubt(j *judge) string {
 			"set the clocks, or if they are right, run tern confirm-time %[1]s", clocks, span(max(j.Watermark, j.Proven)-j.clocks))
 	case j.held() && j.Gap && j.plausible(j.clocks):
 		return fmt.Sprintf("the clocks say %s after a reboot, so the cluster was off for %v, and backups expire that much later, "+
-			"and reads that reach an expired cell wait, until a person agrees: if that is the time, run tern confirm-time %[1]s", clocks, span(j.clocks-j.Proven))
+			"and "+readsWait+", until a person agrees: if that is the time, run tern confirm-time %[1]s", clocks, span(j.clocks-j.Proven))
 	case j.held():
 		return fmt.Sprintf("the machines' clocks say %s, a leap of %v that elapsed time does not explain, so cells and backups expire that much later: "+
 			"set the clocks, or if they are right, run tern confirm-time %[1]s", clocks, span(j.clocks-j.Proven))

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/sim/world"
+	"github.com/terntables/tern/internal/testkit"
+)
+
+// B38. Timestamps follow none of these clocks, and yet a year may have passed. So a read waits, and gets its cells once the clocks show that none has.
+func TestBugCellsOutliveAnOutageThatTimestampsIgnore(t *testing.T) {
+	const year = 365 * day
+	together := func(by time.Duration) func(int) time.Duration { return func(int) time.Duration { return by } }
+	for name, c := range map[string]struct {
+		setting setting
+		reboot  bool
+		skew    func(node int) time.Duration
+	}{
+		"one machine boots a year ahead": {onOneMachine(), true, together(year)},
+		"one machine boots slow":         {onOneMachine(), true, together(-day)},
+		"one machine was paused":         {onOneMachine(), false, together(year)},
+		"all machines were paused":       {calm(), false, together(year)},
+		"all machines boot slow":         {calm(), true, together(-day)},
+		"no two clocks are near":         {calm(), true, func(node int) time.Duration { return year + time.Duration(node)*15*day }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onClocks(t, c.setting, func(v *versions) {
+				restore := func() {}
+				if c.reboot {
+					restore = v.blackout(nil)
+				}
+				var undo []func()
+				for i, n := range v.nodes() {
+					undo = append(undo, skew(c.skew(i), n))
+				}
+				restore()
+				time.Sleep(20 * time.Second)
+				v.requireReadToWait("a")
+				v.awaitNeed("reads that reach", "tern confirm-time")
+				if c.setting.machine != "" { // A cell that is written since is read at once.
+					v.createFleeting()
+					v.putFleeting()
+					v.requireFleeting(1, "just after it was written")
+				}
+
+				all(undo...)()
+				v.verify()
+			})
+		})
+	}
+}
+
+// B38. The leader has heard no clock but its own, which shows the outage.
+func TestBugCellsOutliveAnOutageBeforeTheVotes(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		restore := v.blackout(nil)
+		skew(day, v.nodes()...)
+		hear := (&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
+		restore()
+		v.awaitWrite()
+		v.requireReadToWait("a")
+		hear()
+		v.requireCount("a", 1)
+	})
+}
+
+// A witness measures a failover, so no read waits for the new leader's clock, even if it hears no other.
+func TestAWrongClockStopsNoReadAtAFailover(t *testing.T) {
+	for _, by := range []time.Duration{tenYears, -tenYears} {
+		t.Run(by.String(), func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				skew(by, v.masters...)
+				time.Sleep(3 * time.Second)
+				(&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
+				(&stage{trial: v.trial}).killMasters()()
+				time.Sleep(20 * time.Second)
+				v.verify()
+			})
+		})
+	}
+}
+
+// What is left of B38. A clock that boots where it stopped shows no outage.
+func TestBugCellsOutliveAnOutageThatNoClockShows(t *testing.T) {
+	if testkit.KnownBug(t, 38) {
+		return
+	}
+	onClocks(t, onOneMachine(), func(v *versions) {
+		restore := v.blackout(nil)
+		time.Sleep(time.Hour)
+		skew(-time.Hour, v.nodes()...)
+		restore()
+		time.Sleep(20 * time.Second)
+		v.requireReadToWait("a")
+	})
+}
+
+// What is left of B38. A read waits only for cells from before the timestamps that ignored the leap, since those are live.
+func TestBugCellsFromAfterAnUnconfirmedLeapExpireLate(t *testing.T) {
+	if testkit.KnownBug(t, 38) {
+		return
+	}
+	onClocks(t, onOneMachine(), func(v *versions) {
+		skew(day, v.nodes()...)
+		time.Sleep(40 * time.Second)
+		v.createFleeting()
+		v.putFleeting()
+		time.Sleep(4 * time.Second)
+		v.requireNoExpiredCell(2 * time.Second)
+	})
+}
