@@ -1,5 +1,5 @@
-// Mutants shows that the simulation's checks can fail. It plants one bug at a time
-// in a build of package sim, and requires that the tests notice. The source is
+// Mutants shows that the simulation's checks can fail. It plants each bug
+// in its own build of package sim, and requires that the tests notice. The source is
 // replaced only for the compiler, so Tern has no switch that turns a safeguard off.
 //
 // Run it from the module's root. With arguments, it plants only the bugs so named.
@@ -16,8 +16,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -26,6 +29,8 @@ const (
 	schedulesToTry = 2048
 	// controlSchedules are enough to show that schedules do not fail by themselves.
 	controlSchedules = 30
+	// coresPerMutant is about as many as a build keeps busy, and building takes most of the time.
+	coresPerMutant = 4
 )
 
 // complaint is the first thing that a failed test says.
@@ -36,19 +41,25 @@ func main() {
 		fmt.Println("FAILED:", err)
 		os.Exit(1)
 	}
-	failed, planted := false, 0
+	var planting errgroup.Group
+	planting.SetLimit((runtime.GOMAXPROCS(0) + coresPerMutant - 1) / coresPerMutant)
+	planted := 0
 	for _, m := range mutants {
 		if len(os.Args) > 1 && !slices.Contains(os.Args[1:], m.name) {
 			continue
 		}
 		planted++
-		fmt.Println(m.name)
-		if err := m.try(); err != nil {
-			fmt.Println("  FAILED:", err)
-			failed = true
-		}
+		planting.Go(func() error {
+			var report strings.Builder
+			err := m.try(&report)
+			if err != nil {
+				fmt.Fprintln(&report, "  FAILED:", err)
+			}
+			fmt.Printf("%s\n%s", m.name, &report)
+			return err
+		})
 	}
-	if failed || planted == 0 {
+	if planting.Wait() != nil || planted == 0 {
 		os.Exit(1)
 	}
 }
@@ -66,7 +77,7 @@ func control() error {
 	return nil
 }
 
-func (m mutant) try() (err error) {
+func (m mutant) try(report *strings.Builder) (err error) {
 	folder, err := os.MkdirTemp("", "tern-mutant-")
 	if err != nil {
 		return err
@@ -86,7 +97,7 @@ func (m mutant) try() (err error) {
 		if said == nil {
 			return fmt.Errorf("%s failed, but not by a check: %w\n%s", test, err, out)
 		}
-		fmt.Printf("  caught by %s: %s\n", test, said[1])
+		fmt.Fprintf(report, "  caught by %s: %s\n", test, said[1])
 	}
 	return nil
 }
