@@ -86,9 +86,18 @@ In six more runs with real processes, the masters confirmed nothing.
 
 **Cost.** The costs above now also apply for 15 s after a node has joined running masters on a moved folder.
 
-**What is left.** Until the proposal, the copy vouches for the old timeline like any node.
-And if an outside etcd is restored with the node, the doubt ends unless a master starts, or a node that knows better arrives, within those 15 s.
-`registry.TestBugACopyVouchesForTheOldTimelineUntilAProposal` and `registry.TestBugACopyCountsInFullBesideARestoredOutsideEtcd` are expected failures. They show what the node answers and how its vote counts,
-and not a client's wrong answer. Neither was reproduced with real processes. To the node, the second looks like the case "a long time" of the test above, so a fix needs another sign that the masters never stopped.
-
 The review found no fault in the two histories. The setup of `TestBugMostDomainsKnowNoBetter` moved into a helper unchanged, and the test requires more than it did.
+
+## An outside etcd that was restored with the node
+
+**How it showed.** By reading. Such an etcd answers with no master, so the copy followed the old timeline for 15 s, and then voted as an original.
+
+**Cause.** Time alone ended the doubt, and it shows nothing about a domain that is off.
+
+**Fix.** The doubt ends on the evidence that a vote would need. After 15 s of checks that all succeed, by when restored leases have run out, a node's lease must hold in every failure domain that is not declared lost.
+A node that knows better renews none.
+
+**Test.** `registry.TestBugACopyCountsInFullBesideARestoredOutsideEtcd` failed before, and is unchanged. `TestACopyIsInDoubtUntilEveryDomainRunsOrIsLost` has restored leases, and both ends of the doubt.
+The case "a long time" of the last section's test was the same history as this bug, and wanted the opposite. Its cluster now has three storage nodes that run.
+
+**Cost.** A moved node stays a copy for as long as another domain is off and not declared lost. Meanwhile it lists the storage nodes and volumes once a second.

@@ -33,8 +33,8 @@ const (
 	giveUpAfter = 10 * time.Second
 	// strayPatience is how long a storage node that starts asks its masters in turn, before it dials them all again.
 	strayPatience = 4 * time.Second
-	// copyDoubt is how long a node on a copy of its folder must follow a timeline that it did not see confirmed, to be taken for an original.
-	// A master that was restored with it gives etcd a quorum a moment before it ends that timeline.
+	// copyDoubt is how long a node on a copy of its folder must follow a timeline that it did not see confirmed, before it asks who else does.
+	// A master that was restored with it gives etcd a quorum a moment before it ends that timeline, and leases that were restored have yet to run out.
 	copyDoubt = 15 * time.Second
 	// complainEvery is how often a node repeats why it waits. It says nothing for the first second.
 	complainEvery = 5 * time.Second
@@ -121,6 +121,7 @@ type standing struct {
 	began    time.Time // and when it began.
 	followed Identity  // Zero until the node has followed a timeline in this run.
 	entered  time.Time // When it began to follow that one.
+	steady   time.Time // Since when every check has found that one to go on.
 	cluster  string
 	seen     timeline.Position
 	pinned   pinned
@@ -293,6 +294,9 @@ func (f *Follower) glance(ctx context.Context, s standing) (latest Identity, hol
 
 // follow moves the node to a timeline that it has accepted, or further along the same one.
 func (f *Follower) follow(ctx context.Context, s standing, masters Identity) standing {
+	if s.barred || s.err != nil {
+		s.steady = time.Now()
+	}
 	if s.err = f.pin(ctx, &s, masters); s.err != nil {
 		return s
 	}
@@ -311,7 +315,7 @@ func (f *Follower) follow(ctx context.Context, s standing, masters Identity) sta
 		f.entries.Store(masters.Current, true)
 		f.Entered(masters.Current)
 	}
-	if s.copied && (s.proposal == masters.Current || time.Since(s.entered) >= copyDoubt) {
+	if s.copied && (s.proposal == masters.Current || time.Since(s.steady) >= copyDoubt && f.raw.everyDomainRuns(ctx)) {
 		s.copied = false
 		f.CaughtUp()
 	}

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/kv/memkv"
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/testkit"
@@ -64,6 +65,7 @@ func TestBugACopyThatGlimpsesTheOldTimelineVotesAsAnOriginal(t *testing.T) {
 			}
 			testkit.Check(t, masters.Found(ctx, "CLUSTER"))
 			confirm()
+			recordStores(t, masters, "store", "b", "c")
 
 			caughtUp := false
 			node := NewFollower(store, FollowerConfig{
@@ -89,6 +91,18 @@ func TestBugACopyThatGlimpsesTheOldTimelineVotesAsAnOriginal(t *testing.T) {
 			}
 		})
 	}
+}
+
+// recordStores records a volume on three storage nodes that run, each in a failure domain of its name.
+func recordStores(t *testing.T, masters *Registry, a, b, c string) {
+	names := [Copies]string{a, b, c}
+	ops := []kv.Op{put(volumesPrefix+"1", Volume{ID: 1, Stores: names})}
+	for _, name := range names {
+		s := Store{Name: name, Domain: name, Votes: true}
+		ops = append(ops, put(storesPrefix+name, s), put(runningPrefix+name, s))
+	}
+	_, err := masters.kv.Txn(t.Context(), nil, ops...)
+	testkit.Check(t, err)
 }
 
 // followOnACopy has a storage node start on a copy of its folder, and find the records that were restored with it still confirmed.
@@ -130,9 +144,6 @@ func TestBugACopyVouchesForTheOldTimelineUntilAProposal(t *testing.T) {
 
 // B44. An outside etcd needs no master to answer. The first starts a minute later, and the domain that knows better is off.
 func TestBugACopyCountsInFullBesideARestoredOutsideEtcd(t *testing.T) {
-	if testkit.KnownBug(t, 44) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		masters, _, check := followOnACopy(t)
 		time.Sleep(time.Minute)
@@ -149,4 +160,41 @@ func TestBugACopyCountsInFullBesideARestoredOutsideEtcd(t *testing.T) {
 			t.Errorf("the old records were confirmed without the third domain, by the votes %+v", votes)
 		}
 	})
+}
+
+// B44. The domain that is off may know better, until it runs or is declared lost.
+func TestACopyIsInDoubtUntilEveryDomainRunsOrIsLost(t *testing.T) {
+	for name, end := range map[string]kv.Op{
+		"runs":    put(runningPrefix+"off", Store{Name: "off", Domain: "off", Votes: true}),
+		"is lost": put(storesPrefix+"off", Store{Name: "off", Domain: "off", Votes: true, Lost: true}),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			masters, node, check := followOnACopy(t)
+			inDoubtAfter := func(wait time.Duration, ops ...kv.Op) bool {
+				_, err := masters.kv.Txn(t.Context(), nil, ops...)
+				testkit.Check(t, err)
+				time.Sleep(wait)
+				check()
+				testkit.Check(t, node.Waiting())
+				return node.last.Load().copied
+			}
+			recordStores(t, masters, "was down", "copy", "off")
+			if !inDoubtAfter(time.Second) {
+				t.Error("the doubt has ended by leases that were restored")
+			}
+			time.Sleep(time.Minute)
+			unanswered := *node.last.Load()
+			unanswered.err = context.DeadlineExceeded
+			node.last.Store(&unanswered)
+			if !inDoubtAfter(0) {
+				t.Error("the doubt has ended by leases that could not run out while etcd was away")
+			}
+			if !inDoubtAfter(time.Hour, kv.Op{Key: runningPrefix + "off"}) {
+				t.Error("the doubt has ended while a domain is off")
+			}
+			if inDoubtAfter(time.Second, end) {
+				t.Errorf("the doubt goes on although the last domain %s", name)
+			}
+		})
+	}
 }

@@ -216,6 +216,26 @@ func (r *Registry) votes(ctx context.Context) (voters []timeline.Voter, votes []
 	return votersOf(stores, volumes, running), votes, err
 }
 
+// everyDomainRuns reports whether each failure domain that a vote would wait for has a storage node whose lease holds. One that
+// knows of later records renews none. It reports false if it cannot tell.
+func (r *Registry) everyDomainRuns(ctx context.Context) bool {
+	voters, _, err := r.votes(ctx)
+	if err != nil {
+		return false
+	}
+	running, err := list[Store](ctx, r, runningPrefix)
+	if err != nil {
+		return false
+	}
+	heard := map[string]bool{}
+	for _, v := range voters {
+		if slices.ContainsFunc(running, func(s Store) bool { return s.Name == v.Name }) {
+			heard[v.Domain] = true
+		}
+	}
+	return len(running) > 0 && !slices.ContainsFunc(voters, func(v timeline.Voter) bool { return !v.Lost && !heard[v.Domain] })
+}
+
 func votersOf(stores []Store, volumes []Volume, running []Store) (voters []timeline.Voter) {
 	for _, s := range stores {
 		holdsFiles := slices.ContainsFunc(volumes, func(v Volume) bool { return slices.Contains(v.Stores[:], s.Name) })
