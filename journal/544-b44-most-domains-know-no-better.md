@@ -101,3 +101,17 @@ A node that knows better renews none.
 The case "a long time" of the last section's test was the same history as this bug, and wanted the opposite. Its cluster now has three storage nodes that run.
 
 **Cost.** A moved node stays a copy for as long as another domain is off and not declared lost. Meanwhile it lists the storage nodes and volumes once a second.
+
+## A copy vouched for the old timeline
+
+**How it showed.** By reading. Between the restored master's quorum and its proposal, a master that had been frozen could answer from its old records, on the word of its own storage node and the copy.
+
+**Cause.** The doubt applied only to votes. To vouch is to say that the node has never left a timeline, which a copy cannot know.
+
+**Fix.** It vouches for nothing until it has caught up.
+
+**Test.** `registry.TestBugACopyVouchesForTheOldTimelineUntilAProposal` failed before, and is unchanged. It shows the node's answer, and not a client's.
+
+**Cost.** For look-ups and questions about tables, a node that joins running masters on a moved folder is down for 15 s more. If one of two other domains is off, they wait until it returns, is declared lost (`--lost-after`), or is forgotten.
+
+**Not covered.** The copy still serves its files and logs to callers in the old timeline. By reading, a server that was frozen with the first machine could use them before the proposal. That was not reproduced.

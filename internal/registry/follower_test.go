@@ -129,9 +129,6 @@ func followOnACopy(t *testing.T) (masters *Registry, node *Follower, check func(
 
 // B44. No master has proposed a new timeline yet, and the node may have forgotten any amount of the old one.
 func TestBugACopyVouchesForTheOldTimelineUntilAProposal(t *testing.T) {
-	if testkit.KnownBug(t, 44) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		_, node, _ := followOnACopy(t)
 		reg, err := node.Await(t.Context())
@@ -176,7 +173,9 @@ func TestACopyIsInDoubtUntilEveryDomainRunsOrIsLost(t *testing.T) {
 				time.Sleep(wait)
 				check()
 				testkit.Check(t, node.Waiting())
-				return node.last.Load().copied
+				reg, err := node.Await(t.Context())
+				testkit.Check(t, err)
+				return reg.Vouch(uint64(node.Seen.Timeline)) != nil
 			}
 			recordStores(t, masters, "was down", "copy", "off")
 			if !inDoubtAfter(time.Second) {

@@ -115,12 +115,17 @@ func (r *Registry) CheckCaller(ctx context.Context, caller uint64, method string
 }
 
 // Vouch fails with errs.NotServing unless the node follows a timeline, and the masters that it asked last were in that one too.
+// A node on a copy of its folder may have forgotten that it left the timeline, so it vouches for none until it has caught up.
 func (r *Registry) Vouch(id uint64) error {
 	if r.follower == nil {
 		return nil
 	}
-	if s := r.follower.last.Load(); s.barred || s.followed.Current != timeline.ID(id) {
+	switch s := r.follower.last.Load(); {
+	case s.barred || s.followed.Current != timeline.ID(id):
 		return errs.New(errs.NotServing, "%s has heard of another timeline than the caller's", r.follower.Name)
+	case s.copied:
+		return errs.New(errs.NotServing, "the folder of %s is a copy, and counts only after %v, once every failure domain runs or is given up with 'tern forget-store'",
+			r.follower.Name, copyDoubt)
 	}
 	return nil
 }
