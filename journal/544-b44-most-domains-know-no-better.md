@@ -114,4 +114,17 @@ The case "a long time" of the last section's test was the same history as this b
 
 **Cost.** For look-ups and questions about tables, a node that joins running masters on a moved folder is down for 15 s more. If one of two other domains is off, they wait until it returns, is declared lost (`--lost-after`), or is forgotten.
 
-**Not covered.** The copy still serves its files and logs to callers in the old timeline. By reading, a server that was frozen with the first machine could use them before the proposal. That was not reproduced.
+## A copy served a server that had been fenced
+
+**How it showed.** With real processes and an outside etcd, a server was frozen and the first storage node killed. etcd and the second were copied, and the cluster went on. Then those two were put back, the third stayed off,
+and the server woke. It told a client that knew its address that an acknowledged row did not exist, in spite of the two fixes above.
+
+**Cause.** The copy had forgotten the server's fence, and still answered for its logs.
+
+**Fix.** It answers no call until it has caught up.
+
+**Test.** `registry.TestBugACopyAnswersAServerOfTheOldTimeline` fails without the fix. The case with real processes was run again, and gave only retryable errors. It is not in the suite, since it copies a running etcd's folder.
+With a master that started 20 s after the restore, ad33830 denied a table. With the two fixes above, and 40 s, the master waited and said why.
+
+**Cost.** That of the last section now applies to reads and writes too: the node is as good as down until it has caught up, and `tern status` calls it down.
+In one run each, a write succeeded 16 s after all three nodes had been moved under running masters, and 4 s after `forget-store` with one moved and one off.

@@ -197,3 +197,19 @@ func TestACopyIsInDoubtUntilEveryDomainRunsOrIsLost(t *testing.T) {
 		})
 	}
 }
+
+// B44. A server that was frozen, and has been fenced since the copy was made, would take the copy's word that it has not.
+func TestBugACopyAnswersAServerOfTheOldTimeline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		masters, node, check := followOnACopy(t)
+		reg, err := node.Await(t.Context())
+		testkit.Check(t, err)
+		if reg.CheckCaller(t.Context(), uint64(node.Seen.Timeline), "store.ping") == nil {
+			t.Error("a node that has just started on a copy of its folder answers in a timeline that no vote has checked")
+		}
+		recordStores(t, masters, "a", "copy", "c")
+		time.Sleep(copyDoubt)
+		check()
+		testkit.Check(t, reg.CheckCaller(t.Context(), uint64(node.Seen.Timeline), "store.ping"))
+	})
+}

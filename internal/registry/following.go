@@ -95,7 +95,13 @@ func (r *Registry) CheckCaller(ctx context.Context, caller uint64, method string
 		return id == s.followed.Current || (method == string(wire.GetDirectory) || method == string(wire.EtcdMembers)) && s.followed.Includes(id) ||
 			s.followed.JustBefore(id) && time.Since(s.entered) < laggardGrace && strings.Contains(method, ".")
 	}
-	if f == nil || method == string(wire.CheckHistory) || admits(f.last.Load()) {
+	if f == nil || method == string(wire.CheckHistory) {
+		return nil
+	}
+	if f.last.Load().copied { // It may have forgotten a fence.
+		return f.errCopied()
+	}
+	if admits(f.last.Load()) {
 		return nil
 	}
 	s := f.last.Load()
@@ -124,10 +130,15 @@ func (r *Registry) Vouch(id uint64) error {
 	case s.barred || s.followed.Current != timeline.ID(id):
 		return errs.New(errs.NotServing, "%s has heard of another timeline than the caller's", r.follower.Name)
 	case s.copied:
-		return errs.New(errs.NotServing, "the folder of %s is a copy, and counts only after %v, once every failure domain runs or is given up with 'tern forget-store'",
-			r.follower.Name, copyDoubt)
+		return r.follower.errCopied()
 	}
 	return nil
+}
+
+func (f *Follower) errCopied() error {
+	return errs.New(errs.NotServing, "the folder of %s is a copy, and counts only after %v, "+
+		"once every failure domain runs or is given up with 'tern forget-store'",
+		f.Name, copyDoubt)
 }
 
 // FromEarlierGeneration reports whether an ID was issued before the latest recovery. The records may never have heard of it.
