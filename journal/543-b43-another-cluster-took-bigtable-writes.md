@@ -38,3 +38,11 @@ Another attempt to refute the argument, by reasoning only: a gateway could remem
 By argument only, and it stands. Assume plain connections, and that a program written for Bigtable runs with the instance name that it has. Two clusters are started in the same way, each with a table of one name.
 In one history the second cluster's own client calls it, and in the other the first's client does. The bytes are the same. A cluster could bind itself to the first name that it is called by,
 but both clients may give the same name, as they do in the marked test.
+
+## One more attempt
+
+By argument only, and it stands. The argument leaves out two places where something could be remembered.
+
+- **The client.** A Bigtable library returns a server's cookie only in retries of the same call, and a plain connection has no session to resume. A new call to the second cluster carries nothing from the first.
+- **The gateway's machine** could record which cluster last listened at the address, and refuse until a person confirmed the change. Both histories have that record and that confirmation, since the second cluster's
+  own clients must be served. It would only delay the loss, and a new machine that takes over the address has no record.
