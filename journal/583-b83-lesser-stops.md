@@ -81,3 +81,14 @@ Nor was the folder of a member that had been 17,514 entries behind, or one that 
 That reviewer also measured the growing wait, in 200 s of the simulation in which a distant and a near client kept dropping rows. Each of the distant one's requests was held for 6 s, one after another.
 Before, none of its drops succeeded, and the near client's took at most 6 s. Now all 10 succeeded, and the near client's took up to 30 s: with a deadline of 60 s none failed, with 7 s, 14 of 94, and with 1 s, 110 of 186, where 30 of 300 had.
 With requests held for 25 s, the distant drop still did not land in 200 s. The wait has no bound but the slow client's delay: `tables.TestBugASlowClientHoldsUpOtherDrops` is an expected failure. The fix stays, since both clients now make progress.
+
+## Drops that are slow inside the cluster
+
+**How it showed.** In the promise check on busy cores, drops of rows failed for three minutes, which breaks P46. [Two more runs](../e2e/promises/runs.md#20-why-p21-p44-and-p46-broke-on-busy-cores) came close, and in one 40% of the rounds that the master answered had to be sent again.
+
+**Cause.** Drops take turns as they arrive, but a higher ticket gives a lower one only 0.2 s to reach its tablets. If that takes longer, the drop can be overtaken in every round.
+`sim.TestBugADropThatIsSlowInsideTheClusterIsOvertakenWithoutEnd` holds each of one drop's orders for 0.6 s while another drop begins. The drop is sent 91 times in a minute, and never lands. It is an expected failure. Nothing is lost, and no answer is wrong.
+
+**Tried and failed.** A higher ticket waited while a lower one was under way, for twice as long as an overtaken round had taken, and at most 5 s. The test then passed 3 of 3 times.
+But the promise check got much worse, in one run: 47 of 725 tries of 10 s succeeded, against 176 of 412, and 11 drops were given up after three minutes. Drops spent three quarters of their time at the master waiting for their turns,
+and more were overtaken than before. So it was undone. A drop that is called off raises its tablets' ticket without waiting for a turn, which may be why; that was not tested.

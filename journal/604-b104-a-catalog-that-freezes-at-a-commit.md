@@ -21,3 +21,7 @@ Recording the handover in the owner's log would let the receiver serve before th
 ## Cost
 
 None.
+
+## New clients
+
+The promise check twice reported P44 as broken on busy cores. [Both clients had connected](../e2e/promises/runs.md#20-why-p21-p44-and-p46-broke-on-busy-cores), and their first reads ran out of time in stalls that held up other clients for 13.3 and 7.35 s. The cause of those stalls is not known.

@@ -172,6 +172,44 @@ func TestBugADropOfRowsFromVeryFarIsOvertakenWithoutEnd(t *testing.T) {
 	})
 }
 
+// What is left of B83. Drops take turns as they arrive, but a later one waits only a moment for an earlier one that is under way.
+// Here each round of one drop is slow between the master and the tablet, as on busy cores, and another drop begins meanwhile.
+func TestBugADropThatIsSlowInsideTheClusterIsOvertakenWithoutEnd(t *testing.T) {
+	if testkit.KnownBug(t, 83) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		slow, err := st.connect(st.within(serviceLimit))
+		st.must(err)
+		slowHost := st.clients[len(st.clients)-1]
+		var arrived, contested atomic.Bool
+		var rounds, others atomic.Int64
+		var rivals sync.WaitGroup
+		defer rivals.Wait()
+		defer st.Intercept(func(s world.Step) world.Fate {
+			if s.Host == slowHost && s.What == string(wire.DropRows) {
+				rounds.Add(1)
+				arrived.Store(true)
+			} else if s.Host == st.master.Host && s.What == string(control.Do) && arrived.Swap(false) {
+				if contested.Load() {
+					rivals.Go(func() {
+						if st.admin.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("b"))) == nil {
+							others.Add(1)
+						}
+					})
+				}
+				time.Sleep(600 * time.Millisecond)
+			}
+			return world.Proceed
+		})()
+		st.must(slow.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c")))) // By itself it is quick enough.
+		contested.Store(true)
+		if err := slow.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c"))); err != nil {
+			t.Errorf("the drop was sent %d times while %d others succeeded: %v", rounds.Load()-1, others.Load(), err)
+		}
+	})
+}
+
 // B61 and B115. Many writers keep a log busy on small disks, with writes that are padded. Their files are tiny,
 // so there is room for ever, if the log rolls and is trimmed. Its heir must then replay the padding.
 func TestABusyLogRollsOnSmallDisks(t *testing.T) {
