@@ -91,6 +91,7 @@ Cost: a member that is sent a snapshot may start etcd twice. To answer for an ol
 **One of five that has missed a change of members** used to rejoin too. There a second member may lack the latest write and the change. If this folder is an old copy, those two and a removed member could elect a leader.
 It now keeps its vote if the leader says that every other voter has all that was committed when it first asked (`allHaveCommitted`). That is what four voters or fewer give for nothing. It waits up to a second for it.
 `etcd.TestBugOneOfFiveThatMissedAChangeGivesUpItsVote` was an expected failure that asked one function, and now runs five members. `TestOneOfFiveRejoinsIfAnotherIsBehind` has the opposite case.
+One that rejoins all the same has now first told the others of its run. By the code, a frozen member makes that and the wait take about 4 s. Such a restart took 20 to 30 s in three runs with real processes, and 16 and 26 s at ad33830.
 
 **What is left.** One of five that has missed a change still rejoins while another is off. A member with a damaged folder, or a log that lacks what it has acknowledged, must give up its vote. So must one whose leader is of 7b6468c or before, which does not say what it counts on, or whose folder is, since its runs have no numbers: `etcd.TestBugAFolderOfAnEarlierVersionGivesUpItsVote`, an expected failure.
 
