@@ -189,8 +189,11 @@ Tests: `TestBugOldMembersOfAnEarlierVersionUseATermAgain`, which was an expected
 
 Trials with real processes are not in the repository. The third master was frozen, with a term a day ahead, while the other two and the storage nodes went back to old folders.
 One of 7b6468c then returned a forgotten key among masters of ad33830, in one run of one. With this change it was kept out in one run of one, and one of 54a231f in two of four. None of the five answered wrongly.
-In one of the other two it stopped a restored master (see below). The last logged no warning, and its cause was not looked for.
-A sound master of each version was frozen through four starts of the others, and was needed for the quorum after two. It always took a write within 1.7 s of waking, against 1.6 s among masters of ad33830. TLS was not tried.
+In one of the other two it stopped a restored master (B141). The last logged no warning, and its cause was not looked for.
+A sound master of each version was frozen through four starts of the others, and was needed for the quorum after two. It always took a write within 1.7 s of waking, against 1.6 s among masters of ad33830.
+
+A review found no false alarm. Its trials are not in the repository. With real processes, a third master of each of the four earlier versions and of this one was frozen through the others' start, or returned late after a power cut, and was needed for the quorum.
+The cluster served within 1.2 to 7.3 s on crowded cores, in one run of each. In one process, an absent member of this version was let in with TLS, and over a link that works one way, and was removed while it called. The keys of claims can be read with TLS.
 
 Cost: a sound member that has missed such a start, and has numbered no run, waits for one or two calls, and for 3 s more if its client port is silent.
 
@@ -204,4 +207,4 @@ Its database is the same in both, it serves no page that shows its log, and Raft
 
 In these cases, nodes that follow the new timeline do not use the member that hung, unless it has taken the key that their calls require.
 
-**It stops a restored master that had rejoined since the copy was made.** It has that one's old identity down as removed, and says so when called. The masters then have no quorum until it is stopped, and that one started again. A trial met this once, and it has no test.
+A master of any version that hung also stops a restored one that had rejoined since the copy was made. That is [B141](641-b141-a-master-that-hung-stops-a-restored-one.md).

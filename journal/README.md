@@ -393,3 +393,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [638](638-b138-old-records-lost-new-volumes.md) B138: old records lost new volumes, and the files in them
 - [639](639-b139-a-slow-boot-went-unnoticed.md) B139: writes after a slow boot were lost, depending on which machines were heard first
 - [640](640-b140-a-stale-count-of-throttled-tablets.md) B140: a server's report showed no tablet throttled while one refused writes
+- [641](641-b141-a-master-that-hung-stops-a-restored-one.md) B141: a master that hung through a restore stops a restored one

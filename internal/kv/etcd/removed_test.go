@@ -1,8 +1,11 @@
 package etcd
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -28,4 +31,38 @@ func TestAMemberThatHasBeenRemovedRefusesToSayHowItIs(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "has been removed") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// B141: the first member has rejoined since the copies were made. The third hung through the restore, and has that one's old ID down as removed.
+func TestBugAMemberThatHungStopsARestoredOne(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	if testkit.KnownBug(t, 141) {
+		return
+	}
+	c, cut := trioWithALooseCable(t, 0)
+	c.stop(0, 1, 2)
+	for _, config := range c.configs[:2] {
+		must(t, copyFolder(config.Dir, config.Dir+".copy"))
+	}
+	c.start(1, 2)
+	must(t, c.members[2].Confirm())
+	must(t, os.RemoveAll(c.configs[0].Dir))
+	c.configs[0].Founding = nil
+	c.start(0)
+	c.write(2, 1)
+	cut(true)
+	c.stop(0, 1)
+	for _, config := range c.configs[:2] {
+		must(t, errors.Join(os.RemoveAll(config.Dir), os.Rename(config.Dir+".copy", config.Dir)))
+	}
+	c.start(0, 1)
+	c.write(0, 50)
+	cut(false)
+	select {
+	case <-c.members[0].Stopped():
+		t.Fatal("the third member has stopped the first, which the second needs for a quorum")
+	case <-time.After(5 * time.Second):
+	}
+	c.write(0, 1)
 }
