@@ -116,3 +116,16 @@ and so does the expected failure. A node is protected from its first start with 
 **Tried for that, and dropped.** Every new folder took the key `swap`, wherever it was. That is also what a waiting time between two new disks would do, until it ran out. The rollout stopped at its second node, and so did ordinary repairs.
 `sim.TestRestartsCrashesAndMistakesThatAreUndoneNeedNoPerson`, `sim.TestTwoStandInsTakeNothingUntilTheyAreRefilled` and three more failed: after a second dead disk, files stayed at two copies beside a node that could have had the third.
 The expected failure did not pass either. It cannot while `sim.TestNodesThatWereRefilledOnOtherFoldersAskForThem` does: that requires the same steps to end in an acknowledged write on the three wrong folders.
+
+## The same mistake again
+
+**How it showed.** In a review, a rollout was undone at its first node, and later run again. That node's wrong folder was still there, and its record still knew it. So it was not new, and took no key.
+The second node took the key instead, and the two wrong folders acknowledged writes. Once they were thrown away, the tablet could not be read. That held for killed nodes and for stopped ones.
+
+**Fix.** A node that holds `swap` and goes back to the disk that it left notes the other folder in its record, as `Undone`. To start on that one again counts as a start on a new folder.
+`sim.TestBugARolloutThatIsRunAgainLosesWrites` fails without it. A change of disks reads one more key. The note is lost if the node dies between freeing the key and registering, or if a master of an earlier version declares it lost.
+
+**The price of a wait, as run.** One node had had a new folder in another place, and nobody had confirmed it. Two more then lost their disks at once, and got new ones elsewhere. Both waited, with the files at one copy,
+until `tern forget-disk` had been run twice, as the status asked. Then all was read. A master of 7b6468c has no such command, so there a node waits until the masters are upgraded.
+
+A mount that is hidden by a later one above it is still taken for the folder's own, so that mistake looks like a replaced disk.

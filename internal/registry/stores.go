@@ -45,6 +45,8 @@ type Store struct {
 	Lasting bool `json:",omitzero"`
 	// Place says where its folder is: see disk.Place. Earlier versions did not say.
 	Place string `json:",omitzero"`
+	// Undone is the last folder that the node tried out in a Swap, and went back from. To start on it again is to start on a new one.
+	Undone string `json:",omitzero"`
 	// Pins says that the node pins a page of stamps, which earlier versions did not.
 	Pins bool `json:",omitzero"`
 	// Witnesses says that the node bears witness to the logs of others, which earlier versions did not.

@@ -77,3 +77,44 @@ func TestNewDisksInTheSamePlaceAndFoldersThatMoveNeedNoPerson(t *testing.T) {
 		st.expect("a", "before")
 	})
 }
+
+// B3. A rollout is undone at its first node, and later run again. That node's wrong folder is still there, so it is not new.
+func TestBugARolloutThatIsRunAgainLosesWrites(t *testing.T) {
+	for name, move := range map[string]func(*stage, *node, string, *disk.Memory) *disk.Memory{
+		"killed":  (*stage).restartElsewhere,
+		"stopped": func(_ *stage, n *node, _ string, d *disk.Memory) *disk.Memory { return rollOut(n, d) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				settle := func() { time.Sleep(10 * time.Second); st.awaitRepair() }
+				st.put("a", "before")
+				st.must(st.admin.Flush(st.within(serviceLimit), notes))
+				first, second := st.stores[0], st.stores[1]
+				own := move(st, first, "/wrong", disk.NewMemory())
+				settle()
+				wrong := move(st, first, usualPlace, own)
+				settle()
+
+				move(st, first, "/wrong", wrong)
+				settle()
+				secondsOwn := move(st, second, "/wrong", disk.NewMemory())
+				time.Sleep(10 * time.Second)
+				boot := st.stores[2].kill() // The rollout goes on.
+				acknowledged := put(st.within(5*time.Second), st.admin, "a", "meanwhile") == nil
+				_ = st.admin.Flush(st.within(time.Second), notes)
+
+				st.restartElsewhere(first, usualPlace, own)
+				st.restartElsewhere(second, usualPlace, secondsOwn)
+				boot()
+				time.Sleep(st.latency) // As above.
+				st.blackout(nil)()
+				if got, err := get(st.within(serviceLimit), st.admin, "a"); err != nil || got != "meanwhile" && (acknowledged || got != "before") {
+					st.t.Errorf("the row is %q: %v", got, err)
+				}
+				if st.diary.count("If the new folder of "+first.Name+" is meant") == 0 {
+					st.t.Error("the second node has not said why it waits")
+				}
+			})
+		})
+	}
+}

@@ -44,6 +44,20 @@ func (s *store) awaitAdmission(ctx context.Context, before registry.Store) error
 		return nil
 	}
 	isNew := !slices.ContainsFunc(knownDisks(before, 0), func(d registry.KnownDisk) bool { return d.Disk == s.self.Disk })
+	if s.self.Disk == before.Undone {
+		isNew = true // The same mistake again.
+	} else {
+		s.self.Undone = before.Undone
+	}
+	if s.self.Disk != before.Disk {
+		var swap registry.Swap
+		if err := s.insist(ctx, func() (err error) { swap, err = s.Registry.Swap(ctx); return err }); err != nil {
+			return err
+		}
+		if swap.Node == s.Name && swap.Left == s.self.Disk {
+			s.self.Undone = before.Disk
+		}
+	}
 	for told := ""; ; {
 		var other string
 		err := s.insist(ctx, func() (err error) { other, err = s.Registry.AdmitDisk(ctx, before, s.self, isNew); return err })
