@@ -292,7 +292,11 @@ All fail without the fix. `sim.TestAWrongClockStopsNoReadAtAFailover` is the opp
 **What is left.**
 
 - A clock that boots about where it stopped shows no outage (`sim.TestBugCellsOutliveAnOutageThatNoClockShows`, an expected failure). To wait then would be to wait for a person after every quick reboot.
-- A leap of under 5 minutes with no reboot stops no read. No suspicion covers the timestamps that ignore it, so a new cell with a short age limit could never be read.
+- A leap of under 5 minutes with no reboot stops no read. No suspicion covers the timestamps that ignore it, so a new cell with a short age limit could never be read (`sim.TestBugCellsOutliveAShortPauseOfAllMachines`, an expected failure).
 - Reads wait by one time for each table, which must stay short of the live cells whose timestamps ignored the leap. So later cells whose timestamps follow it, a client's too, are returned late until it is confirmed
   (`sim.TestBugCellsFromAfterAnUnconfirmedLeapExpireLate`, an expected failure). A lone machine that boots slow also keeps the cells of its last half second, which might be from after the boot.
-- The fast clock that is gone, as above.
+- That one time must spare the live cells of the table's shortest age limit, so older cells of its longer limits are returned (`sim.TestBugCellsOfALongerAgeLimitOutliveAPause`, an expected failure).
+- The fast clock that is gone, as above. One that stays has the same effect, and had it before this fix (`sim.TestBugAFastClockThatStaysDelaysExpiryAfterAnOutage`, an expected failure).
+- A leader that dies before it has heard most clocks leaves the same `Gap` after a failover as after an outage. If the next one's clock is wrong and it hears no other, reads of live cells wait until some leader does
+  (`sim.TestBugAWrongClockStopsReadsAtASecondFailover`, an expected failure that passes without this fix). To tell the two apart would take a new field in the record, which was not tried.
+  With the clocks heard, one wrong clock stopped no read in the simulation, through four failovers in a row or through power cuts.

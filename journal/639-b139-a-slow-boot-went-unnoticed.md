@@ -71,7 +71,8 @@ The minute is for a server that was paused before the masters stopped, and still
 A server that is not among the eight witnesses counts if its own clock says that it booted before that publication. And every server that ignores a far later suggestion now waits, so that fewer writes depend on its being heard.
 
 **Test.** `sim.TestBugWritesOfPausedServersBeforeTheVotesAreLost` has lost its mark. It failed 5 times in 5 without the fix, and so did `sim.TestBugTheFirstWritesOfPausedServersAreLost`,
-`sim.TestBugWritesOfPausedServersAndStorageNodesAreLost` and `sim.TestBugWritesOfPausedServersAreLostToAWitness`. `clustertime.TestBugOnlyAServerThatWasPausedKeepsItsCells` also has the opposite cases,
+`sim.TestBugWritesOfPausedServersAndStorageNodesAreLost` and `sim.TestBugWritesOfPausedServersAreLostToAWitness`. `sim.TestBugWritesOfPausedServersAreLostToASecondLeader` has two leaders in one outage.
+`clustertime.TestBugOnlyAServerThatWasPausedKeepsItsCells` also has the opposite cases,
 and `clock.TestBugAFollowerIgnoresAFarLaterSuggestionWithoutDoubt` has the wait. No real machine was paused.
 
 **Cost.** The cells of the minute before such a pause expire late by its length (`sim.TestBugCellsFromJustBeforeAPauseOfTheServersExpireLate`, an expected failure).

@@ -80,6 +80,26 @@ func TestBugTheFirstWritesOfPausedServersAreLost(t *testing.T) {
 	})
 }
 
+// B139. The first leader hears most machines but no server, and dies before the outage is proven.
+func TestBugWritesOfPausedServersAreLostToASecondLeader(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		boot := v.pauseServersInAPowerCut()
+		var hear []func()
+		for _, n := range v.servers {
+			hear = append(hear, (&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", n.Host)))
+		}
+		boot()
+		v.awaitWrite()
+		time.Sleep(12 * time.Second)
+		for _, n := range v.masters {
+			n.powerOff(nil)()
+		}
+		all(hear...)()
+		v.awaitWrite()
+		v.requireVersionsADayLater()
+	})
+}
+
 // B139. The storage nodes were paused too, so most clocks are slow.
 func TestBugWritesOfPausedServersAndStorageNodesAreLost(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {

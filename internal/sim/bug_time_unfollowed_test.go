@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/sim/world"
 	"github.com/terntables/tern/internal/testkit"
 )
@@ -107,6 +108,72 @@ func TestBugCellsFromAfterAnUnconfirmedLeapExpireLate(t *testing.T) {
 		v.createFleeting()
 		v.putFleeting()
 		time.Sleep(4 * time.Second)
+		v.requireNoExpiredCell(2 * time.Second)
+	})
+}
+
+// What is left of B38. A leap of under five minutes with no reboot is made up gradually, and no read waits for that.
+func TestBugCellsOutliveAShortPauseOfAllMachines(t *testing.T) {
+	if testkit.KnownBug(t, 38) {
+		return
+	}
+	onClocks(t, calm(), func(v *versions) {
+		v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: []tern.Family{{Name: "f", Rule: tern.Rule{MaxAge: time.Minute}}}}))
+		v.putFleeting()
+		skew(4*time.Minute, v.nodes()...)
+		time.Sleep(10 * time.Second)
+		v.requireNoExpiredCell(2 * time.Second)
+	})
+}
+
+// What is left of B38. Reads wait by one time for each table, which must spare the live cells of its shortest age limit.
+func TestBugCellsOfALongerAgeLimitOutliveAPause(t *testing.T) {
+	if testkit.KnownBug(t, 38) {
+		return
+	}
+	onClocks(t, onOneMachine(), func(v *versions) {
+		families := []tern.Family{{Name: "f", Rule: tern.Rule{MaxAge: time.Hour}}, {Name: "g", Rule: tern.Rule{MaxAge: time.Minute}}}
+		v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: families}))
+		v.putFleeting()
+		time.Sleep(3 * time.Second)
+		skew(day, v.nodes()...)
+		time.Sleep(10 * time.Second)
+		v.requireNoExpiredCell(2 * time.Second)
+	})
+}
+
+// What the fix of B38 costs. The first new leader heard no other clock, so the second cannot tell these failovers from an outage.
+func TestBugAWrongClockStopsReadsAtASecondFailover(t *testing.T) {
+	if testkit.KnownBug(t, 38) {
+		return
+	}
+	onClocks(t, calm(), func(v *versions) {
+		skew(day, v.masters...)
+		time.Sleep(3 * time.Second)
+		(&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
+		for range 2 {
+			status, err := v.admin.Status(v.within(serviceLimit))
+			v.must(err)
+			restart := v.named(status.Leader).kill()
+			time.Sleep(15 * time.Second)
+			restart()
+			time.Sleep(3 * time.Second)
+		}
+		_, err := v.admin.Table(versionsTable).Get(v.within(time.Second), []byte("a"))
+		v.must(err)
+	})
+}
+
+// What is left of B38. The fast clock may be the right one, so every timestamp since it leapt may have ignored the outage.
+func TestBugAFastClockThatStaysDelaysExpiryAfterAnOutage(t *testing.T) {
+	if testkit.KnownBug(t, 38) {
+		return
+	}
+	onClocks(t, calm(), func(v *versions) {
+		skew(day, v.stores[0])
+		time.Sleep(5 * time.Second)
+		v.outliveFleeting(6*time.Minute, func() {})
+		time.Sleep(35 * time.Second)
 		v.requireNoExpiredCell(2 * time.Second)
 	})
 }
