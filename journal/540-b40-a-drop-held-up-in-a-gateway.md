@@ -198,7 +198,7 @@ While a family stayed closed for 4.6 s and 50 callers kept writing it, increment
 **Cause.** The two phases were skipped for whoever could not take part. A master committed an old client's drop on arrival, and passed over an old server. A client sent its drop to an old master.
 
 **Fix.** All three are refused as a failed precondition, with a message that says what to upgrade. The client knows an old master by its reading, which lacks *confirms*: that came after the two phases.
-It takes a new reading before it refuses, so a master that has just been upgraded is not taken for old. The refusal is not *busy*, since each retry would close the table on the new servers for a moment, and an upgrade can take days.
+It takes a new reading before each attempt, so a master that has just been upgraded is not taken for old, nor one that has just been rolled back for new. The refusal is not *busy*, since each retry would close the table on the new servers for a moment, and an upgrade can take days.
 
 **Test.** `sim.TestBugAnEarlierClientsDropOfAFamilyTakesALaterWrite` loses an acknowledged row without the fix. It used to require that the drop end as unknown. Now it requires the refusal and both writes, of all three kinds of drop, with no terms and with no stop.
 `accidents.TestUpgradeRefusesDropsThatCouldTakeLaterWrites` has a real old master, server and command. It shows the refusals, and that the same client's drops succeed after the upgrade.
@@ -207,6 +207,10 @@ Other tests had to change. `accidents.TestUpgradeKeepsDroppedRowsDropped` requir
 Three would have passed for the wrong reason, since their drops had no terms. The two in `sim/deleters_test.go` now send terms that never run out, and the web page in `e2e/webpages_linux_test.go` drops rows.
 
 **Cost.** No table or family can be dropped during an upgrade from a1a94e4 or before, and afterwards none by a Go client of those versions.
+Meanwhile `tern backup copy-in` makes its table and then fails, since it cannot drop its two drafts. The same command removes them after the upgrade.
+
+**A review** rolled a real master back to 7b6468c. A client that had just dropped a table trusted its reading, and sent the next drop to the old master, which ignores terms and committed it.
+Hence the new reading for each attempt, which costs a round trip to the master. `late.TestTheVersionOfANodeIsNeverRemembered` fails without it, and the real case is now refused.
 
 ## What is left, and why
 
@@ -220,7 +224,7 @@ shows clients no error (P63), and prevents the loss at only some gateways, so it
 **Drops of tables and families in an upgrade** are still unprotected in three cases, which are known by reading and have no test of their own.
 
 - The leading master and the client or gateway are both of a1a94e4 or before. No new program hears of the drop until it is committed.
-- Such a server starts after the master has listed the servers, and is given a tablet of the table before the drop is finished. Only a new version of the cluster could keep it out. That was not built.
+- Such a server starts after the master has listed the servers, or is passed over as unused since no master has reached it yet, and is given a tablet of the table before the drop is finished. Only a new version of the cluster could keep it out. That was not built.
 - The leading master is of ad33830, which has the two phases but lets an old client or server through.
 
 **A proxy** that ends HTTP/2 answers pings and grants windows itself, and a stock client sends its whole request without waiting for anything from the gateway. So nothing that the gateway sends before it applies the request

@@ -100,3 +100,20 @@ func TestAnOlderNodeIsSentChangesUntilItIsUpgraded(t *testing.T) {
 		t.Error("the sender has not asked again")
 	}
 }
+
+// B40. A master that is rolled back to 7b6468c ignores terms, so it would not refuse a drop that trusted the reading of the one before it.
+func TestTheVersionOfANodeIsNeverRemembered(t *testing.T) {
+	var s Sender
+	for _, current := range []bool{false, true, false} {
+		h, err := s.ReadVersion(func() (*Reading, error) {
+			if !current {
+				return nil, errs.New(errs.Unimplemented, "no such method")
+			}
+			return new(newGuard().Read()), nil
+		})
+		testkit.Check(t, err)
+		if h.Confirms != current {
+			t.Fatalf("Confirms is %v, and should be %v", h.Confirms, current)
+		}
+	}
+}

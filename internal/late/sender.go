@@ -77,13 +77,12 @@ func (s *Sender) Read(ask func() (*Reading, error)) (*Heard, error) {
 	return h, err
 }
 
-// ReadVersion is Read for a caller that needs Confirms. It asks again if that is lacking, since the node may have been upgraded.
+// ReadVersion is Read for a caller that needs Confirms. It always asks, since the node may have been upgraded or rolled back.
 func (s *Sender) ReadVersion(ask func() (*Reading, error)) (*Heard, error) {
-	h, err := s.Read(ask)
-	if err == nil && !h.Confirms {
-		return s.readAnew(ask)
-	}
-	return h, err
+	s.mu.Lock()
+	s.reading = nil
+	s.mu.Unlock()
+	return s.Read(ask)
 }
 
 func (s *Sender) readAnew(ask func() (*Reading, error)) (*Heard, error) {
