@@ -128,3 +128,15 @@ With a master that started 20 s after the restore, ad33830 denied a table. With 
 
 **Cost.** That of the last section now applies to reads and writes too: the node is as good as down until it has caught up, and `tern status` calls it down.
 In one run each, a write succeeded 16 s after all three nodes had been moved under running masters, and 4 s after `forget-store` with one moved and one off.
+
+## The status gave bad advice for a copy
+
+**How it showed.** In a review with real processes, the status said of a node that was waiting on a moved folder: start it again, or run `tern forget-store` on it. A restart begins its 15 s again, and the node to forget is the one that is off.
+
+**Cause.** The master kept only whether a storage node had answered, and not its refusal.
+
+**Fix.** The status quotes the refusal of a node that holds its lease. The node's own warning says what it waits for.
+
+**Test.** `accidents.TestTheStatusSaysWhyAMovedStoreWaits` fails without the fix. It also shows that `tern forget-store` ends the wait.
+
+The review found no false alarm after kills, a rename of the folder, or upgrades from 54a231f and ad33830. `tern up` served on a copy of its folder. With one node moved and one off, `--lost-after` ended the wait, also across restarts of each master.

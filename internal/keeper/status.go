@@ -55,7 +55,7 @@ func (k *Keeper) report(to *wire.Status, view *files.View, sizes *stock, answers
 		if k.draining(n.Name) {
 			to.Tell(fmt.Sprintf("%s is drained: tern drain %[1]s says if it is empty yet", n.Name))
 		}
-		state, note := k.describe(n, answers(n))
+		state, note := k.describe(n, answers(n), sizes.refusal[n.Name])
 		if note != "" {
 			to.Need(n.Name + " " + note)
 		}
@@ -78,11 +78,13 @@ func (k *Keeper) report(to *wire.Status, view *files.View, sizes *stock, answers
 }
 
 // describe returns a node's state, and the rest of a sentence about it.
-func (k *Keeper) describe(n *files.Node, answers bool) (state, note string) {
+func (k *Keeper) describe(n *files.Node, answers bool, refusal error) (state, note string) {
 	_, cutOff := n.CutOff()
 	switch c := n.Condition(); {
 	case n.Lost():
 		return "lost", "is lost, and others take its place as far as they can: if this stays, add a storage node in a domain like its own"
+	case !answers && n.Running() && refusal != nil:
+		return "down", fmt.Sprintf("is down: it holds its lease, but does not serve, since %.300s", refusal.Error())
 	case !answers && n.Running() && n.OutOfReach() > 0:
 		return "down", fmt.Sprintf("is down: it holds its lease, but does not answer at %s, and others take its place in %v: "+
 			"check its firewall and its --advertise, or stop it",

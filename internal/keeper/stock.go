@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/files"
 	"github.com/terntables/tern/internal/ids"
 	"github.com/terntables/tern/internal/parallel"
@@ -28,6 +29,7 @@ var errDown = errors.New("it is not running")
 type stock struct {
 	view    *files.View
 	usage   map[string]*storerpc.UsageReply // By the name of each node that answered.
+	refusal map[string]error                // Why a node does not serve, if it has said so instead.
 	volumes map[ids.Volume]spread
 }
 
@@ -50,15 +52,18 @@ func (k *Keeper) usage(ctx context.Context, n *files.Node) (*storerpc.UsageReply
 func (k *Keeper) takeStock(ctx context.Context) *stock { return k.takeStockOf(ctx, maxCalls) }
 
 func (k *Keeper) takeStockOf(ctx context.Context, atOnce int) *stock {
-	s := &stock{view: k.files.View(), usage: map[string]*storerpc.UsageReply{}, volumes: map[ids.Volume]spread{}}
-	replies := make([]*storerpc.UsageReply, len(s.view.Nodes))
+	s := &stock{view: k.files.View(), usage: map[string]*storerpc.UsageReply{}, refusal: map[string]error{}, volumes: map[ids.Volume]spread{}}
+	replies, refusals := make([]*storerpc.UsageReply, len(s.view.Nodes)), make([]error, len(s.view.Nodes))
 	parallel.Each(atOnce, s.view.Nodes, func(i int, n *files.Node) {
 		if reply, err := k.usage(ctx, n); err == nil {
 			replies[i] = reply
+		} else if errs.Is(err, errs.NotServing) {
+			refusals[i] = err
 		}
 	})
 	for i, n := range s.view.Nodes {
 		if replies[i] == nil {
+			s.refusal[n.Name] = refusals[i]
 			continue
 		}
 		s.usage[n.Name] = replies[i]

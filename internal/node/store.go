@@ -46,7 +46,8 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 			n.Log.Info("this node's folder belongs to a cluster", "cluster-id", remembered.Cluster)
 		}
 		if remembered.Copied {
-			n.Log.Warn("this node's folder is a copy, and may be old: after a restart of the masters, it counts only if every failure domain agrees")
+			n.Log.Warn("this node's folder is a copy, and may be old: it serves once the masters have restarted and confirmed their records, " +
+				"or after 15 s if every failure domain runs or is declared lost")
 		}
 		records := &savedRecords{path: filepath.Join(f.Path, savedRecordsName)}
 		remembered.Saved, remembered.Earlier = records.latest, records.earlier

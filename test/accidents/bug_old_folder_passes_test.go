@@ -36,6 +36,22 @@ func TestBugMostDomainsKnowNoBetterAfterADiskIsPutBack(t *testing.T) {
 	mastersBugNeverWrong(c, 25*time.Second)
 }
 
+// B44. A node on a moved folder runs, so to start it again or to forget it is bad advice. It is the node that is off that must be forgotten.
+func TestTheStatusSaysWhyAMovedStoreWaits(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.createTable("t", "f")
+	c.write("t", 1)
+	c.crash("store1", "store3")
+	c.without("store3")
+	c.snapshot("store1")
+	c.rollBack("store1")
+	c.start("store1")
+	mustSay(c, "store1 is down: it holds its lease, but does not serve, since the folder of store1 is a copy", "status")
+	c.must("forgetting the node that is off", c.within(patience, func() error { return c.tern("forget-store", "store3") }))
+	c.mustServe()
+}
+
 // seenFile returns the empty file whose name says what a storage node has seen.
 func seenFile(c *cluster, store string) string {
 	c.t.Helper()
