@@ -94,7 +94,7 @@ The review found no fault in the two histories. The setup of `TestBugMostDomains
 
 **Cause.** Time alone ended the doubt, and it shows nothing about a domain that is off.
 
-**Fix.** The doubt ends on the evidence that a vote would need. After 15 s of checks that all succeed, by when restored leases have run out, a node's lease must hold in every failure domain that is not declared lost.
+**Fix.** The doubt ends on [nearly](#a-master-that-wakes-ends-the-doubt) the evidence that a vote would need. After 15 s of checks that all succeed, by when restored leases have run out, a node's lease must hold in every failure domain that is not declared lost.
 A node that knows better renews none.
 
 **Test.** `registry.TestBugACopyCountsInFullBesideARestoredOutsideEtcd` failed before, and is unchanged. `TestACopyIsInDoubtUntilEveryDomainRunsOrIsLost` has restored leases, and both ends of the doubt.
@@ -140,3 +140,17 @@ In one run each, a write succeeded 16 s after all three nodes had been moved und
 **Test.** `accidents.TestTheStatusSaysWhyAMovedStoreWaits` fails without the fix. It also shows that `tern forget-store` ends the wait.
 
 The review found no false alarm after kills, a rename of the folder, or upgrades from 54a231f and ad33830. `tern up` served on a copy of its folder. With one node moved and one off, `--lost-after` ended the wait, also across restarts of each master.
+
+## A master that wakes ends the doubt
+
+**How it showed.** In the same review, the first machine was frozen with its master. An outside etcd and the second storage node were put back to copies of that age, the third stayed off, and the master woke.
+After `--lost-after` it denied a newer table. With the third node on an empty folder, it did so after 15 s.
+
+**Cause.** A master that wakes proposes no timeline, so there is no vote. It leads in the old one, and declares the third node lost, which ends the copy's doubt. And a node on an empty folder holds a lease, although its vote would not count.
+
+**Not fixed,** and no fix was built. The three fixes above only delay these answers. A master could declare no node lost while too few domains vouch for it, but that changes how every cluster gets over the loss of two domains.
+An empty folder could be left out of the count, but it may need the copy to be refilled, and then each would wait for the other.
+
+**Test.** `accidents.TestBugAMasterThatWakesGivesUpTheDomainThatKnowsBetter` is an expected failure. The case of the empty folder is that test with the third node unmounted and started. Each failed in both of two runs.
+
+**Also left,** by reading: a copy answers callers that name no timeline, as servers of 54a231f do.

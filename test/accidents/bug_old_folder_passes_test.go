@@ -3,6 +3,8 @@ package accidents
 import (
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -50,6 +52,45 @@ func TestTheStatusSaysWhyAMovedStoreWaits(t *testing.T) {
 	mustSay(c, "store1 is down: it holds its lease, but does not serve, since the folder of store1 is a copy", "status")
 	c.must("forgetting the node that is off", c.within(patience, func() error { return c.tern("forget-store", "store3") }))
 	c.mustServe()
+}
+
+// The first machine is frozen. An outside etcd and the second storage node are later put back to that moment, and the third stays off.
+// The master that wakes proposes no timeline. It declares the third lost, which ends the copy's doubt.
+func TestBugAMasterThatWakesGivesUpTheDomainThatKnowsBetter(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.KnownBug(t, 44) {
+		return
+	}
+	t.Parallel()
+	c := newRig(t, "")
+	stopEtcd := startOutsideEtcd(c)
+	c.members = slices.Concat([]string{"master1"}, threeStores, []string{"server1"})
+	c.useMasters("master1")
+	c.flags["master1"] = []string{"--etcd", c.addr("master1", "--etcd-listen"), "--lost-after", "10s"}
+	c.flags["master2"] = c.flags["master1"]
+	c.start(c.members...)
+	c.must("founding the cluster", c.within(patience, func() error { return c.tern("init") }))
+	c.must("starting the cluster", c.within(patience, c.check))
+
+	c.signal(syscall.SIGSTOP, "master1")
+	c.crash("store1")
+	stopEtcd()
+	c.snapshot("etcd", "store2")
+	stopEtcd = startOutsideEtcd(c)
+	c.start("master2")
+	c.useMasters("master2")
+	c.must("recovering", c.within(patience, func() error { return c.tern("table", "list") }))
+	c.createTable("t", "f")
+	c.write("t", 1)
+	c.crash("master2", "store2", "store3", "server1")
+	stopEtcd()
+
+	c.rollBack("etcd", "store2")
+	startOutsideEtcd(c)
+	c.without("store3")
+	c.useMasters("master1")
+	c.signal(syscall.SIGCONT, "master1")
+	mastersBugNeverWrong(c, patience)
 }
 
 // seenFile returns the empty file whose name says what a storage node has seen.
