@@ -297,6 +297,18 @@ All fail without the fix. `sim.TestAWrongClockStopsNoReadAtAFailover` is the opp
   (`sim.TestBugCellsFromAfterAnUnconfirmedLeapExpireLate`, an expected failure). A lone machine that boots slow also keeps the cells of its last half second, which might be from after the boot.
 - That one time must spare the live cells of the table's shortest age limit, so older cells of its longer limits are returned (`sim.TestBugCellsOfALongerAgeLimitOutliveAPause`, an expected failure).
 - The fast clock that is gone, as above. One that stays has the same effect, and had it before this fix (`sim.TestBugAFastClockThatStaysDelaysExpiryAfterAnOutage`, an expected failure).
-- A leader that dies before it has heard most clocks leaves the same `Gap` after a failover as after an outage. If the next one's clock is wrong and it hears no other, reads of live cells wait until some leader does
-  (`sim.TestBugAWrongClockStopsReadsAtASecondFailover`, an expected failure that passes without this fix). To tell the two apart would take a new field in the record, which was not tried.
-  With the clocks heard, one wrong clock stopped no read in the simulation, through four failovers in a row or through power cuts.
+
+## A wrong clock at a second failover
+
+**How it showed.** A review of that fix killed two leaders in turn, neither of which heard another clock. The second's was wrong, and reads of live cells waited until some leader heard more.
+With the clocks heard, one wrong clock stopped no read in the simulation, through four failovers in a row or through power cuts.
+
+**Cause.** A leader that dies before it has heard most clocks left the same `Gap` after a failover as after an outage.
+
+**Fix.** The record's `Measured` says that a witness has measured every change of leader in this `Gap`. If the next leader has a witness too, reads wait by the uptimes and not by the clocks. Nothing expires by it, and no timestamp follows it.
+
+**Test.** `sim.TestBugAWrongClockStopsReadsAtASecondFailover` has lost its mark, and failed 10 times in 10 without the fix.
+The opposite cases are `sim.TestFailoversHideNoOutageBeforeTheVotes`, which fails if any witness will do, and `sim.TestReadsWaitByTheWitnessesAtASecondFailover`, which fails if reads ignore the uptimes.
+`sim.TestAWrongClockStopsNoReadAtAFailover` noticed the loss of its guard in only 7 runs of 10, since the same master could lead again. It now first makes another lead, four times, and noticed in 10 of 10.
+
+**Cost.** One optional field. An older leader drops it, and so does a leader that records a new witness while it is over 2 s behind the old ones. The next leader then takes the `Gap` for an outage, as before.

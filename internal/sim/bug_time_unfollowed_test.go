@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,12 +76,71 @@ func TestAWrongClockStopsNoReadAtAFailover(t *testing.T) {
 				skew(by, v.masters...)
 				time.Sleep(3 * time.Second)
 				(&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
+				for range 4 {
+					v.replaceLeader()
+					v.verify()
+				}
 				(&stage{trial: v.trial}).killMasters()()
 				time.Sleep(20 * time.Second)
 				v.verify()
 			})
 		})
 	}
+}
+
+// replaceLeader kills the leader, and restarts it once another leads. The same one would know the time by its own uptime.
+func (v *versions) replaceLeader() {
+	status, err := v.admin.Status(v.within(serviceLimit))
+	v.must(err)
+	restart := v.named(status.Leader).kill()
+	time.Sleep(20 * time.Second)
+	next, err := v.admin.Status(v.within(serviceLimit))
+	if v.must(err); next.Leader == status.Leader {
+		v.must(fmt.Errorf("%s still leads", next.Leader))
+	}
+	restart()
+	time.Sleep(3 * time.Second)
+}
+
+// B38. A fast clock keeps the second leader from taking the witnesses' time, but reads wait by it.
+func TestReadsWaitByTheWitnessesAtASecondFailover(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: []tern.Family{{Name: "f", Rule: tern.Rule{MaxAge: time.Minute}}}}))
+		v.putFleeting()
+		time.Sleep(3 * time.Second)
+		skew(tenYears, v.masters...)
+		time.Sleep(3 * time.Second)
+		(&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
+		v.replaceLeader()
+		status, err := v.admin.Status(v.within(serviceLimit))
+		v.must(err)
+		var restart []func()
+		for _, n := range slices.Concat(v.masters, v.servers) { // The servers would advance the watermark.
+			if start := n.kill(); n != v.named(status.Leader) {
+				restart = append(restart, start)
+			}
+		}
+		time.Sleep(time.Minute)
+		all(restart...)()
+		v.requireVersions()
+		v.requireNoExpiredCell(5 * time.Second)
+	})
+}
+
+// B38. The later leaders have witnesses, but none that has measured the outage.
+func TestFailoversHideNoOutageBeforeTheVotes(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		(&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
+		v.replaceLeader()
+		restore := v.blackout(nil)
+		skew(day, v.nodes()...)
+		restore()
+		time.Sleep(20 * time.Second)
+		for range 2 {
+			v.replaceLeader()
+			v.requireReadToWait("a")
+		}
+	})
 }
 
 // What is left of B38. A clock that boots where it stopped shows no outage.
@@ -142,11 +203,8 @@ func TestBugCellsOfALongerAgeLimitOutliveAPause(t *testing.T) {
 	})
 }
 
-// What the fix of B38 costs. The first new leader heard no other clock, so the second cannot tell these failovers from an outage.
+// B38. The first new leader heard no other clock, and the second must still tell these failovers from an outage.
 func TestBugAWrongClockStopsReadsAtASecondFailover(t *testing.T) {
-	if testkit.KnownBug(t, 38) {
-		return
-	}
 	onClocks(t, calm(), func(v *versions) {
 		skew(day, v.masters...)
 		time.Sleep(3 * time.Second)
