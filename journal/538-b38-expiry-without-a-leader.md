@@ -312,3 +312,18 @@ The opposite cases are `sim.TestFailoversHideNoOutageBeforeTheVotes`, which fail
 `sim.TestAWrongClockStopsNoReadAtAFailover` noticed the loss of its guard in only 7 runs of 10, since the same master could lead again. It now first makes another lead, four times, and noticed in 10 of 10.
 
 **Cost.** One optional field. An older leader drops it, and so does a leader that records a new witness while it is over 2 s behind the old ones. The next leader then takes the `Gap` for an outage, as before.
+
+## Three attempts that were dropped
+
+Each was built, passed its marked test, and broke a throwaway test of the opposite case that passes without it.
+
+**A table's longer age limits.** A cell from before the suspicion waited by the whole unproven time, and only later ones by the time that spares the shortest limit.
+But a lone machine whose clock leapt by a day then refused a live cell with an hour's limit for the whole of the read's deadline, 3 times in 3. That history and the marked test's give the machine the same readings, so no code can pass both.
+A table that has only that limit already waits there. To make the others wait too would spread what one wrong clock stops.
+
+**A pause of under 5 minutes.** `judge.pending` gave the time on which most machines agree, however small the leap. After a pause of two minutes, a new cell with a minute's limit could then not be read, 3 times in 3,
+since its timestamp ignored the leap. A suspicion of every small leap could spare such cells, and was not built. Reads of the older ones would still wait for up to ten times any pause.
+
+**A fast clock that stays.** The record kept how far ahead the fastest clock was. If it was as far ahead after an outage, the outage was taken for elapsed time, and only the timestamps since the boot got their age back.
+That lost data: with clocks that have no source, one of them fast, and a reboot that moved them all by a day, 19 of 38 acknowledged versions expired early, 4 times in 4 (B25's case).
+It also still returned the expired cell while the outage was being proven. To exempt clocks that were slow or had no source was not tried.
