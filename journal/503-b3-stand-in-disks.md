@@ -123,7 +123,11 @@ The expected failure did not pass either. It cannot while `sim.TestNodesThatWere
 The second node took the key instead, and the two wrong folders acknowledged writes. Once they were thrown away, the tablet could not be read. That held for killed nodes and for stopped ones.
 
 **Fix.** A node that holds `swap` and goes back to the disk that it left notes the other folder in its record, as `Undone`. To start on that one again counts as a start on a new folder.
-`sim.TestBugARolloutThatIsRunAgainLosesWrites` fails without it. A change of disks reads one more key. The note is lost if the node dies between freeing the key and registering, or if a master of an earlier version declares it lost.
+`sim.TestBugARolloutThatIsRunAgainLosesWrites` fails without it. A change of disks reads one more key. The note is lost if a master of an earlier version declares the node lost.
+
+At first the node freed the key before it registered, and a kill in between lost the note. If it had restarted on the wrong folder, its own then counted as new, and took the key. Either way the wrong one was later admitted without it.
+Now the key is freed once the record is written, or by the next start. `sim.TestBugANodeThatIsKilledAsItGoesBackForgetsItsWrongFolder` fails without that.
+If the folder that it went back to is found to be an old copy, a kill during that start leaves the key held until `tern forget-disk`.
 
 **The price of a wait, as run.** One node had had a new folder in another place, and nobody had confirmed it. Two more then lost their disks at once, and got new ones elsewhere. Both waited, with the files at one copy,
 until `tern forget-disk` had been run twice, as the status asked. Then all was read. A master of 7b6468c has no such command, so there a node waits until the masters are upgraded.

@@ -118,3 +118,38 @@ func TestBugARolloutThatIsRunAgainLosesWrites(t *testing.T) {
 		})
 	}
 }
+
+// B3. The first node of a rollout is killed as it goes back to its own folder, just when the next may start on a new one.
+func TestBugANodeThatIsKilledAsItGoesBackForgetsItsWrongFolder(t *testing.T) {
+	for _, restarted := range []bool{false, true} { // After a restart on the wrong folder, its record no longer has its own.
+		t.Run(fmt.Sprint("restarted ", restarted), func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				settle := func() { time.Sleep(10 * time.Second); st.awaitRepair() }
+				holder := func() string {
+					swap, err := st.registry.Swap(st.within(serviceLimit))
+					st.must(err)
+					return swap.Node
+				}
+				st.put("a", "before")
+				first := st.stores[0]
+				own := st.restartElsewhere(first, "/wrong", disk.NewMemory())
+				if settle(); restarted {
+					first.kill()()
+					settle()
+				}
+				wrong := st.restartElsewhere(first, usualPlace, own)
+				for deadline := time.Now().Add(serviceLimit); holder() != "" && time.Now().Before(deadline); {
+					time.Sleep(st.latency / 4)
+				}
+				first.kill()()
+				if settle(); holder() != "" {
+					st.t.Error("the node is on its own folder, and counts as one on a new folder")
+				}
+				st.restartElsewhere(first, "/wrong", wrong)
+				if settle(); holder() != first.Name {
+					st.t.Error("the node is on the wrong folder again, and a second may join it")
+				}
+			})
+		})
+	}
+}

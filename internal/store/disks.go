@@ -55,7 +55,8 @@ func (s *store) awaitAdmission(ctx context.Context, before registry.Store) error
 			return err
 		}
 		if swap.Node == s.Name && swap.Left == s.self.Disk {
-			s.self.Undone = before.Disk
+			s.self.Undone, s.backOn = before.Disk, swap.Left
+			return nil // See endSwap.
 		}
 	}
 	for told := ""; ; {
@@ -71,6 +72,17 @@ func (s *store) awaitAdmission(ctx context.Context, before registry.Store) error
 		if err := backoff.Sleep(ctx, askAdmissionEvery); err != nil {
 			return err
 		}
+	}
+}
+
+// endSwap lets another node try a new folder, if this one has gone back from its own. That waits until its record says so,
+// or a crash in between would forget the wrong folder. After a crash before this, the next start ends the swap.
+func (s *store) endSwap(ctx context.Context) {
+	if s.backOn != "" {
+		_ = s.insist(ctx, func() error {
+			_, err := s.Registry.AdmitDisk(ctx, s.self, registry.Store{Disk: s.backOn}, false)
+			return err
+		})
 	}
 }
 

@@ -62,6 +62,7 @@ type Config struct {
 type store struct {
 	Config
 	self      registry.Store
+	backOn    string // The disk that it had left in a registry.Swap, if this run is back on that.
 	fences    *fences
 	inventory *inventory
 	notes     *notes.Book
@@ -121,6 +122,7 @@ func Run(ctx context.Context, c Config) error {
 		serving.Go(func() { s.notes.KeepHandingIn(ctx) })
 		err = s.stayRegistered(ctx, func() {
 			serving.Go(func() { s.watchDisk(ctx) })
+			serving.Go(func() { s.endSwap(ctx) })
 			if c.Ready != nil {
 				c.Ready()
 			}
