@@ -267,7 +267,8 @@ A segment that names none may have notes anywhere, so all nodes count. It is an 
 The opposite cases are `sim.TestWitnessesThatAreAwayHoldUpNoOtherSeal` and `wal.TestASealWaitsForNamedWitnessesOnlyAndUntilTheyAreLost`.
 
 **Cost.** If a power cut leaves nodes away in two domains, a log that has one as a holder and one as a witness waits for up to 5 minutes. Without the names, every log of either node would.
-By calculation, for two given nodes that is about as likely as that both are holders, which has always meant a wait. A write makes no more calls than before unless the named nodes fail. There is a field in a record, and one in an answer.
+By calculation, for two given nodes that is twice as likely as that both are holders, which has always meant a wait: a segment has six such pairs, and three of holders.
+And the two need not share a volume, so this passes the limit of 60 s where that was met before ([B82](582-b82-recoveries-that-can-pass-a-minute.md)). A log that no tablet needs waits too, and its server's other log with it. A write makes no more calls than before unless the named nodes fail. There is a field in a record, and one in an answer.
 
 **What is left of this case.** The write is still lost if its witness stays away until it is declared lost. To wait longer would need a person after every power cut that destroys two such nodes, though nearly never was anything lost.
 So it is if the named nodes failed the writer too, and the one that stood in is away. The writer cannot record that name, since etcd has failed it, and to wait for the named ones would stall writes.
@@ -292,7 +293,8 @@ Both lose the write if no master is asked. The opposite case is `sim.TestWritesG
 | paused | ad33830 | 16 to 24 | 236 to 297 | 327 |
 | paused | with both changes | 16 to 26 | 58 to 87 | 110 |
 
-Without a pause no master was seen to have a note, and the cause of the higher p99 there was not established. In a pause, a master's answer ends the wait that used to run to 250 ms. Each server and each master has one more watch on etcd.
+Without a pause no master was seen to have a note, and the higher p99 there did not repeat. A reviewer ran both versions side by side, and wrote to each in turn for four spells of 15 s:
+p99 was 8.5 to 12.1 ms with ad33830, and 8.7 to 12.5 ms with both changes. In a pause, a master's answer ends the wait that used to run to 250 ms. Each server and each master has one more watch on etcd.
 Nothing was measured with many logs. With a whole domain of a large cluster down and etcd slow, the masters will not keep up, and those writes go without a witness as before.
 
 **What is left** has an expected failure, `sim.TestBugAWholeDiskUndoesSyncsThatOnlyTwoMachinesKnewOf`: three machines, each with a storage node and a master. The two masters that answer are then on the machines of the two copies.

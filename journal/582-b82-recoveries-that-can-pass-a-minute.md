@@ -23,9 +23,13 @@ This bug delays a recovery, and that fix could lose data. So a lease that has en
 In the other cases a replay takes time by the size of the log and the number of heirs. After a power cut with a storage node off, it begins only after about 27 s.
 The closed segments could be replayed during that wait. That was not tried.
 
+The fix of [B8](508-b8-log-tail.md#a-witness-that-is-away-during-the-seal) added a case that does not depend on size. After a power cut, a log waits if one holder stays off, and in another failure domain so does a witness.
+In the simulation, with 16 storage nodes of which those two shared no volume, the row was served after 5 min 7 s. The wait is kept, since without it an acknowledged write can be lost.
+
 ## Test
 
 `sim.TestBugAFreezeOfTheMastersCostsEveryServerARecovery` and `sim.TestBugALongReplayBeginsOnlyAfterTheWaitForAStorageNode` are expected failures. The second stands in for large logs with a delay.
+So is `sim.TestBugARecoveryWaitsForAWitnessThatStaysOff`. `sim.TestTheWaitForAWitnessIsExplainedAndEndsWithoutAPerson` shows that its wait ends.
 The other tests in `bug_frozen_masters_test.go` pass, and hold what another attempt must keep. That of the gateway's request needs a lease that comes back, so it is only in fd87f32d.
 
 ## Cost
