@@ -133,3 +133,11 @@ If the folder that it went back to is found to be an old copy, a kill during tha
 until `tern forget-disk` had been run twice, as the status asked. Then all was read. A master of 7b6468c has no such command, so there a node waits until the masters are upgraded.
 
 A mount that is hidden by a later one above it is still taken for the folder's own, so that mistake looks like a replaced disk.
+
+## A late end of a swap
+
+**Open.** A node that holds `swap` goes back to its own folder, and asks etcd to free the key. That request is held up until the node has been killed, and admitted on a wrong folder again.
+That start finds the key its own and writes nothing, so the late request still frees it. A second node may then start on a wrong folder. It was so in ad33830 too.
+`registry.TestBugALateEndOfASwapLetsASecondNodeOntoAWrongFolder` shows the second admission, as an expected failure. No loss was run from there.
+
+No fix was tried. A start that keeps the key could write it again, so that the late request fails its condition. A run that is paused before it reads the key would also have to check that the node's record is still its own.
