@@ -25,3 +25,7 @@ None.
 ## New clients
 
 The promise check twice reported P44 as broken on busy cores. [Both clients had connected](../e2e/promises/runs.md#20-why-p21-p44-and-p46-broke-on-busy-cores), and their first reads ran out of time in stalls that held up other clients for 13.3 and 7.35 s. The cause of those stalls is not known.
+
+## On cores of its own
+
+At ad33830 the promise check had [eight cores to itself](../e2e/promises/runs.md#21-before-the-sixth-series-of-fixes-on-cores-of-their-own), and kept them 78 to 92% busy. It met 25 stalls of up to 3.59 s with the tiny settings, and two of up to 1.80 s with the default ones and no fault. Their cause was not established.
