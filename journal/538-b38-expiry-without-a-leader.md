@@ -305,13 +305,15 @@ With the clocks heard, one wrong clock stopped no read in the simulation, throug
 
 **Cause.** A leader that dies before it has heard most clocks left the same `Gap` after a failover as after an outage.
 
-**Fix.** The record's `Measured` says that a witness has measured every change of leader in this `Gap`. If the next leader has a witness too, reads wait by the uptimes and not by the clocks. Nothing expires by it, and no timestamp follows it.
+**A fix that was undone.** A new field of the record said that a witness had measured every change of leader in this `Gap`. If the next leader had a witness too, reads waited by the uptimes and not by the clocks.
+That passed `sim.TestBugAWrongClockStopsReadsAtASecondFailover`, but returned expired cells if all machines were paused for a day, with their uptimes, before, between or after the two failovers. Without it those reads wait
+(`sim.TestWitnessesHideNoPauseBetweenTwoFailovers`). The second leader has the same readings in both histories, so no rule of its own can pass both tests, and a wait is better than a wrong answer. The first test is an expected failure again.
+To have a server wait when its own clock agrees with the leader's was not tried.
+`sim.TestFailoversHideNoOutageBeforeTheVotes` is another case that a fix must pass.
 
-**Test.** `sim.TestBugAWrongClockStopsReadsAtASecondFailover` has lost its mark, and failed 10 times in 10 without the fix.
-The opposite cases are `sim.TestFailoversHideNoOutageBeforeTheVotes`, which fails if any witness will do, and `sim.TestReadsWaitByTheWitnessesAtASecondFailover`, which fails if reads ignore the uptimes.
-`sim.TestAWrongClockStopsNoReadAtAFailover` noticed the loss of its guard in only 7 runs of 10, since the same master could lead again. It now first makes another lead, four times, and noticed in 10 of 10.
-
-**Cost.** One optional field. An older leader drops it, and so does a leader that records a new witness while it is over 2 s behind the old ones. The next leader then takes the `Gap` for an outage, as before.
+**Also left open.** With no failover or only one, a leader that hears no other clock takes such a pause for a leap of its own, and expired cells are returned until it hears most
+(`sim.TestBugCellsOutliveAPauseWhileTheLeaderHearsNoOtherClock`, an expected failure). To wait by its clock alone would fail `sim.TestAWrongClockStopsNoReadAtAFailover`.
+That test noticed the loss of its guard in only 7 runs of 10, since the same master can lead again.
 
 ## Three attempts that were dropped
 

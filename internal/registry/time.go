@@ -33,8 +33,6 @@ type Time struct {
 	Witnesses map[string]int64 `json:",omitzero"`
 	// Heard lists, in a Gap, those of the Witnesses that answered last. At other times all did.
 	Heard []string `json:",omitzero"`
-	// Measured says, in a Gap, that only failovers have made it, and that each of the Witnesses can tell its length. Older leaders drop it.
-	Measured bool `json:",omitzero"`
 	// Course names a clock that goes by elapsed time alone, and which leaders hand on if a witness lets them. Older leaders drop it.
 	// By it a server can tell how far the watermark has been moved since its last poll, other than by the passing of time.
 	Course     int64 `json:",omitzero"`

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -76,10 +75,6 @@ func TestAWrongClockStopsNoReadAtAFailover(t *testing.T) {
 				skew(by, v.masters...)
 				time.Sleep(3 * time.Second)
 				(&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
-				for range 4 {
-					v.replaceLeader()
-					v.verify()
-				}
 				(&stage{trial: v.trial}).killMasters()()
 				time.Sleep(20 * time.Second)
 				v.verify()
@@ -102,31 +97,6 @@ func (v *versions) replaceLeader() {
 	time.Sleep(3 * time.Second)
 }
 
-// B38. A fast clock keeps the second leader from taking the witnesses' time, but reads wait by it.
-func TestReadsWaitByTheWitnessesAtASecondFailover(t *testing.T) {
-	onClocks(t, calm(), func(v *versions) {
-		v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: []tern.Family{{Name: "f", Rule: tern.Rule{MaxAge: time.Minute}}}}))
-		v.putFleeting()
-		time.Sleep(3 * time.Second)
-		skew(tenYears, v.masters...)
-		time.Sleep(3 * time.Second)
-		(&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
-		v.replaceLeader()
-		status, err := v.admin.Status(v.within(serviceLimit))
-		v.must(err)
-		var restart []func()
-		for _, n := range slices.Concat(v.masters, v.servers) { // The servers would advance the watermark.
-			if start := n.kill(); n != v.named(status.Leader) {
-				restart = append(restart, start)
-			}
-		}
-		time.Sleep(time.Minute)
-		all(restart...)()
-		v.requireVersions()
-		v.requireNoExpiredCell(5 * time.Second)
-	})
-}
-
 // B38. The later leaders have witnesses, but none that has measured the outage.
 func TestFailoversHideNoOutageBeforeTheVotes(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
@@ -140,6 +110,30 @@ func TestFailoversHideNoOutageBeforeTheVotes(t *testing.T) {
 			v.replaceLeader()
 			v.requireReadToWait("a")
 		}
+	})
+}
+
+// B38. The uptimes stood still between two failovers, so the witnesses have not measured all the time.
+func TestWitnessesHideNoPauseBetweenTwoFailovers(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		(&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
+		v.replaceLeader()
+		skew(day, v.nodes()...)
+		v.replaceLeader()
+		v.requireReadToWait("a")
+	})
+}
+
+// What is left of B38. A leader that hears no other clock takes a pause of all machines for a leap of its own.
+func TestBugCellsOutliveAPauseWhileTheLeaderHearsNoOtherClock(t *testing.T) {
+	if testkit.KnownBug(t, 38) {
+		return
+	}
+	onClocks(t, calm(), func(v *versions) {
+		(&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
+		skew(day, v.nodes()...)
+		time.Sleep(5 * time.Second)
+		v.requireReadToWait("a")
 	})
 }
 
@@ -203,8 +197,11 @@ func TestBugCellsOfALongerAgeLimitOutliveAPause(t *testing.T) {
 	})
 }
 
-// B38. The first new leader heard no other clock, and the second must still tell these failovers from an outage.
+// What the fix of B38 costs. The first new leader heard no other clock, so the second cannot tell these failovers from an outage.
 func TestBugAWrongClockStopsReadsAtASecondFailover(t *testing.T) {
+	if testkit.KnownBug(t, 38) {
+		return
+	}
 	onClocks(t, calm(), func(v *versions) {
 		skew(day, v.masters...)
 		time.Sleep(3 * time.Second)

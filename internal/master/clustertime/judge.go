@@ -76,7 +76,6 @@ type judge struct {
 	lastNow     int64         // The cluster time when that leader last published.
 	firstNow    int64         // The cluster time when this term began.
 	earlierGap  bool          // The last term ended in a Gap.
-	failover    bool          // A witness has measured all the time since there was last no Gap.
 	voted       bool          // This term has weighed votes.
 	heldFor     time.Duration // How long the clocks have been a large leap ahead.
 	agreeingFor time.Duration // How long the machines have agreed on one leap that needs agreeFor.
@@ -94,7 +93,6 @@ type judge struct {
 	clocks  int64 // Their median.
 	own     int64 // The leader's.
 	latest  int64 // Of any one node.
-	uptimes int64 // The time by the witnesses of the first votes, if failover.
 	now     int64 // The cluster time. Invariant: it is at least Proven.
 	atLeast bool  // It may be much later than now.
 	quorum  bool  // Most of the machines were heard.
@@ -124,7 +122,6 @@ func (j *judge) advance(to clock.Uptime) {
 	j.clocks += elapsed.Microseconds()
 	j.own += elapsed.Microseconds()
 	j.latest += elapsed.Microseconds()
-	j.uptimes += elapsed.Microseconds()
 	j.now += elapsed.Microseconds()
 }
 
@@ -132,7 +129,6 @@ func (j *judge) advance(to clock.Uptime) {
 func (j *judge) weigh(v votes, after time.Duration) {
 	first := !j.voted
 	if first {
-		j.measure(v)
 		j.catchUp(v)
 		j.voted, j.afterOutage = true, j.resuming
 	}
@@ -238,7 +234,7 @@ func (j *judge) sample() clock.Sample {
 // pending returns a time that may have come without proof. A read waits for a cell that has expired by it.
 // Unless the clocks agree, that lasts until they are set, the lead is made up, or a person confirms the time.
 func (j *judge) pending() int64 {
-	unmeasured := j.atLeast && (j.afterOutage || j.earlierGap) && !j.failover // In mere failovers, one wrong clock must stop no read.
+	unmeasured := j.atLeast && (j.afterOutage || j.earlierGap) // In a mere failover, one wrong clock must stop no read.
 	switch {
 	case j.Gap && j.agreed && j.clocks-j.Proven > maxOffset: // This lasts for agreeFor at most.
 		return j.clocks
@@ -248,8 +244,6 @@ func (j *judge) pending() int64 {
 		return max(j.latest, j.now)
 	case j.held() && (!j.several || j.agreeingFor > 0): // Every uptime may have stood still.
 		return j.clocks
-	case j.atLeast && j.earlierGap: // Proven may not have caught up with the witnesses.
-		return max(j.uptimes, j.now)
 	case j.Gap:
 		return j.now
 	}

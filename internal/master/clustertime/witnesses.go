@@ -23,23 +23,13 @@ type uptimeRange struct {
 
 // witnessed returns the latest time that the witnesses prove to have come, or zero. In case an uptime
 // has leapt after all, it is no later than the clocks.
-func (j *judge) witnessed(v votes) int64 { return min(j.byUptimes(v), median(v.heard, j.Proven)) }
-
-// byUptimes is witnessed, whatever the clocks say.
-func (j *judge) byUptimes(v votes) (micros int64) {
+func (j *judge) witnessed(v votes) (micros int64) {
 	for _, u := range v.uptimes {
 		if booted, ok := j.Witnesses[u.boot]; ok {
 			micros = max(micros, booted+u.least)
 		}
 	}
-	return micros
-}
-
-// measure tells a failover from an outage, by a term's first votes. That decides only which reads wait.
-func (j *judge) measure(v votes) {
-	j.uptimes = j.byUptimes(v)
-	j.failover = j.uptimes != 0 && (!j.earlierGap || j.Measured)
-	j.Measured = j.failover
+	return min(micros, median(v.heard, j.Proven))
 }
 
 // catchUp lets the time pass that the witnesses have measured since the last term. It takes a term's first votes:
@@ -86,12 +76,9 @@ func (j *judge) recordWitnesses(v votes) {
 	for _, u := range v.uptimes {
 		if _, seen := next[u.boot]; !seen && len(next) < maxWitnesses {
 			next[u.boot] = j.Proven - u.most
-			if _, old := j.Witnesses[u.boot]; !old && j.uptimes-j.Proven > maxOffset { // This one would tell too early a time.
-				j.Measured = false
-			}
 		}
 	}
-	j.Heard, j.Measured = nil, j.Measured && j.Gap
+	j.Heard = nil
 	if j.Gap { // The old witnesses may yet prove a later time.
 		j.Heard = slices.Sorted(maps.Keys(next))
 		for _, boot := range j.latestWitnesses() {
