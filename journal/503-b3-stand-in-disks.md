@@ -136,8 +136,13 @@ A mount that is hidden by a later one above it is still taken for the folder's o
 
 ## A late end of a swap
 
-**Open.** A node that holds `swap` goes back to its own folder, and asks etcd to free the key. That request is held up until the node has been killed, and admitted on a wrong folder again.
-That start finds the key its own and writes nothing, so the late request still frees it. A second node may then start on a wrong folder. It was so in ad33830 too.
-`registry.TestBugALateEndOfASwapLetsASecondNodeOntoAWrongFolder` shows the second admission, as an expected failure. No loss was run from there.
+**How it showed.** A node that held `swap` went back to its own folder, and asked etcd to free the key. That request was held up until the node had been killed, and admitted on a wrong folder again.
+That start found the key its own and wrote nothing, so the late request still freed it. A second node could then start on a wrong folder. It was so in ad33830 too. No loss was run from there.
 
-No fix was tried. A start that keeps the key could write it again, so that the late request fails its condition. A run that is paused before it reads the key would also have to check that the node's record is still its own.
+**Fix.** A start that takes or keeps the key writes it, with its `Run`. A request that is on its way then fails its condition. A run that reads the key afterwards, because it was paused or asks again,
+finds a later run there and leaves it. The node's record would not do for that check, since a run is admitted before it registers.
+
+**Tests.** `registry.TestBugALateEndOfASwapLetsASecondNodeOntoAWrongFolder` and `registry.TestBugAnEarlierRunEndsTheSwapOfALaterOne` fail without the fix.
+
+**Cost.** The key has one more field, and each start of its holder makes one more write (not measured). If a start on a wrong folder is admitted and dies while the run before it is still ending the swap,
+the key stays held until the next start or `tern forget-disk`. Nodes of earlier versions neither write nor heed the field, and drop it when they note that they wait.

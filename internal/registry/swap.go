@@ -23,6 +23,8 @@ type Swap struct {
 	Node    string
 	Left    string // The identity of that disk.
 	Waiting string `json:",omitzero"` // Another node, which was about to do the same.
+	// Run is the node's latest that was admitted on another disk than Left. No earlier one may end the swap. Earlier versions did not say.
+	Run Run `json:",omitzero"`
 }
 
 // NoteStop records that a run of a storage node is stopping in order, and that its disk works.
@@ -51,10 +53,13 @@ func (r *Registry) AdmitDisk(ctx context.Context, last, self Store, isNew bool) 
 		}
 	}
 	elsewhere := last.Place != "" && last.Place != self.Place && last.Condition.Failure == ""
-	next := swap
+	// A start that keeps the swap always writes, so that an earlier run's request to end it fails if it is still on its way.
+	next, keeps := swap, swap.Node == last.Name && self.Disk != swap.Left
 	switch {
+	case keeps:
+		next.Run = max(swap.Run, self.Run)
 	case swap.Node == last.Name:
-		if self.Disk == swap.Left {
+		if self.Run >= swap.Run {
 			next = Swap{}
 		}
 	case !isNew || stopped < last.Run && !elsewhere:
@@ -62,13 +67,13 @@ func (r *Registry) AdmitDisk(ctx context.Context, last, self Store, isNew bool) 
 			next.Waiting = ""
 		}
 	case swap.Node == "":
-		next = Swap{Node: last.Name, Left: last.Disk}
+		next = Swap{Node: last.Name, Left: last.Disk, Run: self.Run}
 	default:
 		if waitFor = swap.Node; swap.Waiting == "" {
 			next.Waiting = last.Name
 		}
 	}
-	if next == swap {
+	if next == swap && !keeps {
 		return waitFor, nil
 	}
 	op := put(swapKey, next)

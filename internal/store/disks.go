@@ -80,7 +80,7 @@ func (s *store) awaitAdmission(ctx context.Context, before registry.Store) error
 func (s *store) endSwap(ctx context.Context) {
 	if s.backOn != "" {
 		_ = s.insist(ctx, func() error {
-			_, err := s.Registry.AdmitDisk(ctx, s.self, registry.Store{Disk: s.backOn}, false)
+			_, err := s.Registry.AdmitDisk(ctx, s.self, registry.Store{Disk: s.backOn, Run: s.self.Run}, false)
 			return err
 		})
 	}
