@@ -146,3 +146,7 @@ finds a later run there and leaves it. The node's record would not do for that c
 
 **Cost.** The key has one more field, and each start of its holder makes one more write (not measured). If a start on a wrong folder is admitted and dies while the run before it is still ending the swap,
 the key stays held until the next start or `tern forget-disk`. Nodes of earlier versions neither write nor heed the field, and drop it when they note that they wait.
+A `tern forget-disk` that is overtaken by that write fails, and has to be run again (`registry.TestAConfirmationAndARestartOvertakeEachOther`).
+
+**Review.** With real processes, the key was kept over restarts of its holder, and freed by its return or by `tern forget-disk`: after two runs of `recover-master --accept-loss`, after a power cut,
+and with ad33830 as the node that took it, waited for it or freed it. Each was run once. The late request itself has only been run against the registry.

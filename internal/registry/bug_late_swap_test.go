@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/terntables/tern/internal/errs"
 	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/kv/memkv"
 	"github.com/terntables/tern/internal/testkit"
@@ -59,6 +60,39 @@ func TestBugAnEarlierRunEndsTheSwapOfALaterOne(t *testing.T) {
 			if swap.Node != s.holder {
 				t.Errorf("%s: after run %d on its %s folder, %q holds the swap", name, s.run, s.disk, swap.Node)
 			}
+		}
+	}
+}
+
+// B3. A person confirms a node's new folder just as the node restarts on it. Whichever request is overtaken fails, and its repeat frees the key for good.
+func TestAConfirmationAndARestartOvertakeEachOther(t *testing.T) {
+	for _, first := range []string{"confirmation", "restart"} {
+		store := memkv.New()
+		r := New(store)
+		_, term := lead(t.Context(), r, "master")
+		wrong := Store{Name: "first", Run: 2, Disk: "wrong", Place: "/wrong"}
+		_, err := r.AdmitDisk(t.Context(), Store{Name: "first", Run: 1, Disk: "own", Place: "/data"}, wrong, true)
+		testkit.Check(t, err)
+		early := func(r *Registry) error {
+			_, err := (&Term{Registry: r, lasts: term.lasts}).ConfirmSwap(t.Context(), "first")
+			return err
+		}
+		late := func(r *Registry) error {
+			_, err := r.AdmitDisk(t.Context(), wrong, Store{Run: 3, Disk: wrong.Disk, Place: wrong.Place}, false)
+			if errs.KindOf(err).Final() {
+				t.Errorf("the node gives up its start: %v", err)
+			}
+			return err
+		}
+		if first == "restart" {
+			early, late = late, early
+		}
+		if late(New(overtaken{store, func() { testkit.Check(t, early(r)) }})) == nil {
+			t.Errorf("a request that the %s has overtaken succeeds", first)
+		}
+		testkit.Check(t, late(r))
+		if swap, err := r.Swap(t.Context()); err != nil || swap != (Swap{}) {
+			t.Errorf("with the %s first, the swap is %+v: %v", first, swap, err)
 		}
 	}
 }
