@@ -148,9 +148,16 @@ After `--lost-after` it denied a newer table. With the third node on an empty fo
 
 **Cause.** A master that wakes proposes no timeline, so there is no vote. It leads in the old one, and declares the third node lost, which ends the copy's doubt. And a node on an empty folder holds a lease, although its vote would not count.
 
-**Not fixed,** and no fix was built. The three fixes above only delay these answers. A master could declare no node lost while too few domains vouch for it, but that changes how every cluster gets over the loss of two domains.
-An empty folder could be left out of the count, but it may need the copy to be refilled, and then each would wait for the other.
+**Fix,** for the timer. A node's record says if it is lost by its absence alone (`Overdue`). A copy still waits for such a node, and so does a vote that has a copy in it, or a restart of the master would end the doubt.
+`tern forget-store` takes the mark away, also from a node that is lost already. Nothing changes where no folder is a copy.
 
-**Test.** `accidents.TestBugAMasterThatWakesGivesUpTheDomainThatKnowsBetter` is an expected failure. The case of the empty folder is that test with the third node unmounted and started. Each failed in both of two runs.
+**Test.** `accidents.TestBugAMasterThatWakesGivesUpTheDomainThatKnowsBetter` failed before. It now also requires that the status names the way out. `registry.TestBugAnOverdueDomainEndsTheDoubtOfACopy` has both rules and their opposite.
+
+**Cost.** If a node starts on a moved folder while a whole domain is lost and not replaced, it waits for that domain or for a person, and no longer for `--lost-after`. With three domains the cluster waits too.
+A new field, which earlier versions ignore. A leading master of such a version neither sets the mark nor takes it away.
+
+**Not fixed.** A node on an empty folder still ends the doubt: `accidents.TestBugAnEmptyFolderEndsTheDoubtOfACopy` is an expected failure. No fix was built for it.
+It could be left out of the count, but it may need the copy to be refilled, and then each would wait for the other.
+By reading, so does a spare node that takes the lost one's place in every volume, since only the members of volumes are waited for.
 
 **Also left,** by reading: a copy answers callers that name no timeline, as servers of 54a231f do.

@@ -146,7 +146,7 @@ func (k *Keeper) Forget(ctx context.Context, name string) error {
 	defer k.roundDue.Raise()
 	began := time.Now()
 	for retry := new(backoff.Backoff); ; {
-		err := k.term.DeclareLost(ctx, name)
+		err := k.term.DeclareLost(ctx, name, false)
 		n := k.files.View().Node(name)
 		if !errs.Is(err, errs.Precondition) || n == nil {
 			return err
@@ -171,7 +171,7 @@ func (k *Keeper) rearrange(ctx context.Context, s *stock) {
 		p := place{member: member{n.Name, n.Domain}, gone: k.gone(n), running: n.Running()}
 		p.draining = k.draining(n.Name)
 		p.gone = p.gone || p.draining && !p.running
-		if p.gone && !n.Lost() && !n.Running() && k.term.DeclareLost(ctx, n.Name) == nil {
+		if p.gone && !n.Lost() && !n.Running() && k.term.DeclareLost(ctx, n.Name, true) == nil {
 			k.log.Warn("a storage node has stayed away, and is declared lost", "store", n.Name, "away", n.Away().Round(time.Second), "drained", p.draining)
 		}
 		if u := s.usage[n.Name]; u != nil {

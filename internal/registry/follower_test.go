@@ -213,3 +213,33 @@ func TestBugACopyAnswersAServerOfTheOldTimeline(t *testing.T) {
 		testkit.Check(t, reg.CheckCaller(t.Context(), uint64(node.Seen.Timeline), "store.ping"))
 	})
 }
+
+// B44. A master with old records declares the domain that knows better lost, as time passes. That shows nothing, with a vote or without.
+func TestBugAnOverdueDomainEndsTheDoubtOfACopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		masters, node, check := followOnACopy(t)
+		recordStores(t, masters, "was down", "copy", "off")
+		off := Store{Name: "off", Domain: "off", Votes: true, Lost: true, Overdue: true}
+		_, err := masters.kv.Txn(t.Context(), nil, put(storesPrefix+"off", off), kv.Op{Key: runningPrefix + "off"})
+		testkit.Check(t, err)
+		time.Sleep(time.Hour)
+		if check(); !node.last.Load().copied {
+			t.Error("the doubt has ended by time alone")
+		}
+
+		voters, _, err := masters.votes(t.Context())
+		testkit.Check(t, err)
+		proposed := timeline.History{}.Propose(1, timeline.Restart, 0)
+		confirms := func(more ...timeline.Vote) bool {
+			next, _ := proposed.Tally(voters, append(more, timeline.Vote{Node: "was down", Timeline: 1}), time.Minute)
+			return next.State == timeline.Confirmed
+		}
+		copied := timeline.Vote{Node: "copy", Timeline: 1, Copied: true}
+		if confirms(copied) {
+			t.Error("a copy's vote counts without the domain that is overdue")
+		}
+		if !confirms(copied, timeline.Vote{Node: "off", Timeline: 1, Excused: true}) || !confirms(timeline.Vote{Node: "copy", Timeline: 1}) {
+			t.Error("the vote waits although a person has given up the domain, or no folder is a copy")
+		}
+	})
+}

@@ -233,7 +233,7 @@ func (r *Registry) everyDomainRuns(ctx context.Context) bool {
 			heard[v.Domain] = true
 		}
 	}
-	return len(running) > 0 && !slices.ContainsFunc(voters, func(v timeline.Voter) bool { return !v.Lost && !heard[v.Domain] })
+	return len(running) > 0 && !slices.ContainsFunc(voters, func(v timeline.Voter) bool { return v.Awaited(true) && !heard[v.Domain] })
 }
 
 func votersOf(stores []Store, volumes []Volume, running []Store) (voters []timeline.Voter) {
@@ -241,7 +241,7 @@ func votersOf(stores []Store, volumes []Volume, running []Store) (voters []timel
 		holdsFiles := slices.ContainsFunc(volumes, func(v Volume) bool { return slices.Contains(v.Stores[:], s.Name) })
 		if holdsFiles {
 			old := !s.Votes && slices.ContainsFunc(running, func(r Store) bool { return r.Name == s.Name })
-			voters = append(voters, timeline.Voter{Name: s.Name, Domain: s.Domain, Lost: s.Lost, RunsOldVersion: old})
+			voters = append(voters, timeline.Voter{Name: s.Name, Domain: s.Domain, Lost: s.Lost, Overdue: s.Overdue, RunsOldVersion: old})
 		}
 	}
 	return voters

@@ -55,7 +55,9 @@ type Store struct {
 	Votes   bool    `json:",omitzero"`
 	Version Version `json:",omitzero"`
 	// Lost says that others are to take the node's place. If it returns, that is undone.
-	Lost      bool      `json:",omitzero"`
+	Lost bool `json:",omitzero"`
+	// Overdue says that it is Lost by its absence alone, and that no person has given it up. Earlier versions did not say.
+	Overdue   bool      `json:",omitzero"`
 	Condition Condition `json:",omitzero"`
 }
 
@@ -129,18 +131,18 @@ func (r *Registry) PutStore(ctx context.Context, lease *Lease, s Store) error {
 	return err
 }
 
-// DeclareLost marks a storage node as lost. It fails with errs.Precondition if the
+// DeclareLost marks a storage node as lost: as overdue, or else on a person's word. It fails with errs.Precondition if the
 // node's lease holds, and with errs.NotFound if there never was such a node.
-func (t *Term) DeclareLost(ctx context.Context, name string) error {
+func (t *Term) DeclareLost(ctx context.Context, name string, overdue bool) error {
 	key := storesPrefix + name
 	s, revision, err := get[Store](ctx, t.Registry, key)
-	if err != nil || s.Lost {
+	if err != nil || s.Lost && (overdue || !s.Overdue) {
 		return err
 	}
 	if revision == 0 {
 		return errs.New(errs.NotFound, "there is no storage node %.128q: tern status --all lists them", name)
 	}
-	s.Lost = true
+	s.Lost, s.Overdue = true, overdue
 	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: revision}, {Key: runningPrefix + name}}, put(key, s))
 }
 

@@ -55,13 +55,31 @@ func TestTheStatusSaysWhyAMovedStoreWaits(t *testing.T) {
 }
 
 // The first machine is frozen. An outside etcd and the second storage node are later put back to that moment, and the third stays off.
-// The master that wakes proposes no timeline. It declares the third lost, which ends the copy's doubt.
+// The master that wakes proposes no timeline. It declares the third lost, which must not end the copy's doubt.
 func TestBugAMasterThatWakesGivesUpTheDomainThatKnowsBetter(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := masterWillWakeBesideACopy(t)
+	c.without("store3")
+	c.signal(syscall.SIGCONT, "master1")
+	mastersBugNeverWrong(c, patience)
+	mustSay(c, "given up with 'tern forget-store'", "status")
+}
+
+// The same, but the third storage node starts on an empty folder, and its lease ends the copy's doubt.
+func TestBugAnEmptyFolderEndsTheDoubtOfACopy(t *testing.T) {
 	testkit.Slow(t)
 	if testkit.KnownBug(t, 44) {
 		return
 	}
 	t.Parallel()
+	c := masterWillWakeBesideACopy(t)
+	c.unmount("store3")
+	c.signal(syscall.SIGCONT, "master1")
+	mastersBugNeverWrong(c, patience)
+}
+
+func masterWillWakeBesideACopy(t *testing.T) *cluster {
 	c := newRig(t, "")
 	stopEtcd := startOutsideEtcd(c)
 	c.members = slices.Concat([]string{"master1"}, threeStores, []string{"server1"})
@@ -87,10 +105,8 @@ func TestBugAMasterThatWakesGivesUpTheDomainThatKnowsBetter(t *testing.T) {
 
 	c.rollBack("etcd", "store2")
 	startOutsideEtcd(c)
-	c.without("store3")
 	c.useMasters("master1")
-	c.signal(syscall.SIGCONT, "master1")
-	mastersBugNeverWrong(c, patience)
+	return c
 }
 
 // seenFile returns the empty file whose name says what a storage node has seen.

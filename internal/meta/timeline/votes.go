@@ -22,9 +22,14 @@ const (
 type Voter struct {
 	Name, Domain string
 	Lost         bool // Nobody waits for it, but its vote counts.
+	Overdue      bool // It is Lost by its absence alone.
 	// RunsOldVersion says that it cannot vote, and that its lease holds. To run is then all the consent that it can give.
 	RunsOldVersion bool
 }
+
+// Awaited reports whether the node's word is waited for. Old records can declare the node that knows
+// better overdue, so beside a copy of a folder only a person can give it up.
+func (v Voter) Awaited(besideCopy bool) bool { return !v.Lost || besideCopy && v.Overdue }
 
 // Vote is a storage node's consent to a proposed timeline. An objection is no vote: it refuses the timeline at once.
 type Vote struct {
@@ -52,6 +57,7 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 	checked := h.Cause == Founding || slices.ContainsFunc(votes, func(v Vote) bool { return !v.Excused && v.Node != "" })
 	domains, consenting, silent := map[string]bool{}, map[string]bool{}, false
 	original := map[string]bool{} // Those of consenting that do not rest on copies.
+	besideCopy := h.Cause != AcceptedLoss && slices.ContainsFunc(votes, func(v Vote) bool { return v.Copied })
 	for _, voter := range voters {
 		i := slices.IndexFunc(votes, func(v Vote) bool { return v.Node == voter.Name })
 		runs := voter.RunsOldVersion && waited >= leaseWait
@@ -62,11 +68,11 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 			if i < 0 || !votes[i].Copied || h.Cause == AcceptedLoss {
 				original[voter.Domain] = true
 			}
-		case !voter.Lost:
+		case voter.Awaited(besideCopy):
 			domains[voter.Domain] = true
 			missing = append(missing, voter.Name)
 		}
-		silent = silent || i < 0 && !voter.Lost
+		silent = silent || i < 0 && voter.Awaited(besideCopy)
 	}
 	enough := len(original) > len(domains)/2 || len(consenting) == len(domains)
 	switch {
