@@ -152,9 +152,11 @@ After `--lost-after` it denied a newer table. With the third node on an empty fo
 `tern forget-store` takes the mark away, also from a node that is lost already. Nothing changes where no folder is a copy.
 
 **Test.** `accidents.TestBugAMasterThatWakesGivesUpTheDomainThatKnowsBetter` failed before. It now also requires that the status names the way out. `registry.TestBugAnOverdueDomainEndsTheDoubtOfACopy` has both rules and their opposite.
+`registry.TestAStoreIsOverdueUntilItIsForgottenOrReturns` shows what takes the mark away.
 
 **Cost.** If a node starts on a moved folder while a whole domain is lost and not replaced, it waits for that domain or for a person, and no longer for `--lost-after`. With three domains the cluster waits too.
-A new field, which earlier versions ignore. A leading master of such a version neither sets the mark nor takes it away.
+So does a cluster that is moved or restored as files while a domain is lost and not replaced, however long ago that was.
+A new field, which earlier versions ignore. A leading master of such a version neither sets the mark nor takes it away: by reading, `tern forget-store` then succeeds and ends no wait, until a master of this version leads.
 
 **Not fixed.** A node on an empty folder still ends the doubt: `accidents.TestBugAnEmptyFolderEndsTheDoubtOfACopy` is an expected failure. No fix was built for it.
 It could be left out of the count, but it may need the copy to be refilled, and then each would wait for the other.

@@ -255,6 +255,34 @@ func TestAFateOnlyAdvances(t *testing.T) {
 	}
 }
 
+// B44. A copy of a folder waits for a node that is overdue, so a person must be able to end that, and the timer must not undo it.
+func TestAStoreIsOverdueUntilItIsForgottenOrReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, r := t.Context(), New(memkv.New())
+		leading, term := lead(ctx, r, "m")
+		defer leading.Release()
+		run := func() error {
+			lease := must(r.NewLease(ctx, ttl))
+			defer lease.Release()
+			return r.PutStore(ctx, lease, Store{Name: "a"})
+		}
+		timer := func() error { return term.DeclareLost(ctx, "a", true) }
+		person := func() error { return term.DeclareLost(ctx, "a", false) }
+		for i, step := range []struct {
+			do            func() error
+			lost, overdue bool
+		}{
+			{run, false, false}, {timer, true, true}, {run, false, false}, {timer, true, true},
+			{person, true, false}, {timer, true, false}, {run, false, false}, {person, true, false},
+		} {
+			check(step.do())
+			if s := must(r.Store(ctx, "a")); s.Lost != step.lost || s.Overdue != step.overdue {
+				t.Errorf("after step %d, lost is %t and overdue is %t", i, s.Lost, s.Overdue)
+			}
+		}
+	})
+}
+
 func TestClientsSeeOnlyTablesThatAreReady(t *testing.T) {
 	ctx, r := t.Context(), New(memkv.New())
 	_, term := lead(ctx, r, "a")
