@@ -292,3 +292,17 @@ func TestNoMangledRequestHarmsANode(t *testing.T) {
 	load.write(10)
 	load.verify()
 }
+
+// B142. The master's own polls replace this one, so it is sent for several of the server's looks at its tablets.
+func TestBugAPollWithoutATabletSizeCrashesTheServer(t *testing.T) {
+	r := start(t, clustertest.Options{Servers: 1})
+	load := r.newLedger("t", 1)
+	load.write(100)
+	at := r.rows(r.catalog(), "t")[0].Location
+	poll := to(at, control.PollRequest{Settings: wire.Settings{Automatic: true}})
+	for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+		r.must(second(control.Poll.Call(r.ctx, r.pool, at.Owner.Addr, &poll)))
+	}
+	load.write(10)
+	load.verify()
+}

@@ -80,7 +80,7 @@ func (l *Lane) proposeCuts(h *held, advice *Advice) (cuts [][]byte, why string) 
 	if h.splitting.ofBackup {
 		limit *= catalog.BackupCoarseness
 	}
-	if size <= limit || time.Now().Before(h.splitting.notUntil) {
+	if limit <= 0 || size <= limit || time.Now().Before(h.splitting.notUntil) { // Only a malformed poll gives no limit.
 		return nil, ""
 	}
 	if h.table == ids.Catalog && !h.splitting.ofBackup {
