@@ -308,11 +308,11 @@ With the clocks heard, one wrong clock stopped no read in the simulation, throug
 **A fix that was undone.** A new field of the record said that a witness had measured every change of leader in this `Gap`. If the next leader had a witness too, reads waited by the uptimes and not by the clocks.
 That passed `sim.TestBugAWrongClockStopsReadsAtASecondFailover`, but returned expired cells if all machines were paused for a day, with their uptimes, before, between or after the two failovers. Without it those reads wait
 (`sim.TestWitnessesHideNoPauseBetweenTwoFailovers`). The second leader has the same readings in both histories, so no rule of its own can pass both tests, and a wait is better than a wrong answer. The first test is an expected failure again.
-To have a server wait when its own clock agrees with the leader's was not tried.
+To have a server wait when its own clock agrees with the leader's was not tried for this case.
 `sim.TestFailoversHideNoOutageBeforeTheVotes` is another case that a fix must pass.
 
-**Also left open.** With no failover or only one, a leader that hears no other clock takes such a pause for a leap of its own, and expired cells are returned until it hears most
-(`sim.TestBugCellsOutliveAPauseWhileTheLeaderHearsNoOtherClock`, an expected failure). To wait by its clock alone would fail `sim.TestAWrongClockStopsNoReadAtAFailover`.
+**Also left open then,** and [narrowed since](#a-leap-that-a-server-seconds). With no failover or only one, a leader that hears no other clock takes such a pause for a leap of its own, and expired cells are returned until it hears most
+(`sim.TestBugCellsOutliveAPauseWhileTheLeaderHearsNoOtherClock`). To wait by its clock alone would fail `sim.TestAWrongClockStopsNoReadAtAFailover`.
 That test noticed the loss of its guard in only 7 runs of 10, since the same master can lead again.
 
 ## Three attempts that were dropped
@@ -329,3 +329,21 @@ since its timestamp ignored the leap. A suspicion of every small leap could spar
 **A fast clock that stays.** The record kept how far ahead the fastest clock was. If it was as far ahead after an outage, the outage was taken for elapsed time, and only the timestamps since the boot got their age back.
 That lost data: with clocks that have no source, one of them fast, and a reboot that moved them all by a day, 19 of 38 acknowledged versions expired early, 4 times in 4 (B25's case).
 It also still returned the expired cell while the outage was being proven. To exempt clocks that were slow or had no source was not tried.
+
+## A leap that a server seconds
+
+**How it showed.** All machines were paused for a day, with their uptimes, and the leader heard no other clock. Expired cells were returned.
+
+**Cause.** The leader cannot tell that from a leap of its own clock, which must stop no read. The server has a second clock, and did not look at it.
+
+**Fix.** While the leader has not heard most clocks and its own is over 5 minutes ahead, polls give that clock and its machine (`clock.Sample.Leapt`). If a server has another host and another boot ID,
+and its clock is within 2 s of that, its reads wait by it (`server.secondedLeap`). Nothing else uses it, so nothing expires by it.
+
+**Test.** `sim.TestBugCellsOutliveAPauseWhileTheLeaderHearsNoOtherClock` is unchanged but for its mark. It and `sim.TestALeapThatAServerSecondsExpiresNothing` fail without the fix.
+`sim.TestOneWrongClockStopsNoReadWhileTheLeaderHearsNoOther` is the opposite case, with the leader's clock, the server's, and one that they share. No real process was run.
+
+**Cost.** If two machines' clocks are wrong by the same leap, and one is the leader's, reads of live cells on the other wait until either is set or a leader hears most clocks. If the leader dies, only the server's clock or the next leader ends that.
+As for the votes, two addresses of a machine that gives no boot ID count as two machines. Polls have two new fields, which older servers ignore.
+
+**What is left.** A server on the leader's machine has no second clock, and still returns such cells (`sim.TestBugCellsOnTheLeadersMachineOutliveAPauseWhileItHearsNoOtherClock`, an expected failure).
+So does one whose clock is over 2 s from the leader's, and any that no leader has polled since the pause.

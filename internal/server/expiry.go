@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
@@ -168,10 +169,26 @@ func (s *server) unproven(heard int64, ages []time.Duration) int64 {
 	if micros != 0 && (poll.Pending == 0 || ago > pollStale) {
 		micros = min(micros, s.ceiling())
 	}
-	micros = max(micros, s.unheardStep())
+	micros = max(micros, s.unheardStep(), s.secondedLeap(poll, ago))
 	// If that time is proven, the cells whose timestamps ignored it are kept, as in clock.Leaps.
 	if covered != 0 && len(ages) > 0 && micros-heard > clock.LargeLeap.Microseconds()/2 {
 		micros = min(micros, covered+(slices.Min(ages)+watermarkOverdue).Microseconds())
+	}
+	return micros
+}
+
+// secondedLeap returns the time to which the leader's clock has leapt if this server's is another, and says the same. Otherwise it returns zero.
+// All machines may then have been paused, with their uptimes.
+func (s *server) secondedLeap(poll clock.Sample, ago time.Duration) int64 {
+	if poll.Leapt == 0 {
+		return 0
+	}
+	micros := poll.Leapt + ago.Microseconds()
+	if offset := s.Clock.Wall() - micros; max(offset, -offset) > clock.MaxOffset.Microseconds() {
+		return 0
+	}
+	if host, boot, _ := strings.Cut(poll.LeaptOn, " "); host == registry.HostOf(s.Addr) || boot == s.Clock.Uptime().Boot {
+		return 0
 	}
 	return micros
 }

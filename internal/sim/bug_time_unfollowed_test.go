@@ -124,12 +124,71 @@ func TestWitnessesHideNoPauseBetweenTwoFailovers(t *testing.T) {
 	})
 }
 
-// What is left of B38. A leader that hears no other clock takes a pause of all machines for a leap of its own.
+// B38. A leader that hears no other clock takes a pause of all machines for a leap of its own, but the server's clock shows it too.
 func TestBugCellsOutliveAPauseWhileTheLeaderHearsNoOtherClock(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		(&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
+		skew(day, v.nodes()...)
+		time.Sleep(5 * time.Second)
+		v.requireReadToWait("a")
+	})
+}
+
+// Two clocks that agree prove nothing. Cells that are written meanwhile can be read, and the others once the clocks are set.
+func TestALeapThatAServerSecondsExpiresNothing(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		v.createFleeting()
+		(&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
+		setClocks := skew(day, v.nodes()...)
+		time.Sleep(40 * time.Second)
+		v.requireReadToWait("a")
+		v.putFleeting()
+		v.requireFleeting(1, "just after it was written")
+		setClocks()
+		v.verify()
+	})
+}
+
+// shareLeadersMachine makes the server of a row a container on the leader's machine, and returns both.
+func (v *versions) shareLeadersMachine(row string) []*node {
+	status, err := v.admin.Status(v.within(serviceLimit))
+	v.must(err)
+	leader, server := v.named(status.Leader), v.ownerOf(row)
+	server.RunOn(leader.Host)
+	time.Sleep(3 * time.Second)
+	return []*node{leader, server}
+}
+
+// The leader hears no other clock, and one is wrong: its own, the server's, or the one that they share.
+func TestOneWrongClockStopsNoReadWhileTheLeaderHearsNoOther(t *testing.T) {
+	for name, wrong := range map[string]func(*versions) []*node{
+		"the leader's": func(v *versions) []*node { return v.masters },
+		"the server's": func(v *versions) []*node { return []*node{v.ownerOf("a")} },
+		"a shared one": func(v *versions) []*node { return v.shareLeadersMachine("a") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				nodes := wrong(v)
+				(&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
+				skew(day, nodes...)
+				for range 20 {
+					time.Sleep(500 * time.Millisecond)
+					_, err := v.admin.Table(versionsTable).Get(v.within(500*time.Millisecond), []byte("a"))
+					v.must(err)
+				}
+				v.verify()
+			})
+		})
+	}
+}
+
+// What is left of B38. The leader and this server have only one clock between them, which may be wrong.
+func TestBugCellsOnTheLeadersMachineOutliveAPauseWhileItHearsNoOtherClock(t *testing.T) {
 	if testkit.KnownBug(t, 38) {
 		return
 	}
 	onClocks(t, calm(), func(v *versions) {
+		v.shareLeadersMachine("a")
 		(&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
 		skew(day, v.nodes()...)
 		time.Sleep(5 * time.Second)

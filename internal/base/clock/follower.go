@@ -35,6 +35,10 @@ type Sample struct {
 	Pending int64 `cbor:",omitempty"`
 	// Clocks, unless it is zero, is what the machines' clocks say, ahead of Watermark. The master may move that there at any moment.
 	Clocks int64 `cbor:",omitempty"`
+	// Leapt, unless it is zero, is what the master's own clock says, a LargeLeap ahead, while it has not heard most clocks.
+	// LeaptOn names its machine, as registry.BootAt does.
+	Leapt   int64  `cbor:",omitempty"`
+	LeaptOn string `cbor:",omitempty"`
 	// Course and Departure are as in registry.Time.
 	Course    int64 `cbor:",omitempty"`
 	Departure int64 `cbor:",omitempty"`

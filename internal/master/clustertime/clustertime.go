@@ -177,6 +177,9 @@ func (s *Service) Sample() clock.Sample {
 	if step := max(j.clocks-j.Proven, s.confirming); step > maxOffset/2 {
 		sample.Clocks = j.Proven + step
 	}
+	if !j.quorum && j.held() && j.own-j.Proven > smallLeap {
+		sample.Leapt, sample.LeaptOn = j.own, j.At.Boot
+	}
 	if j.Suspicion.From == s.stored.From {
 		sample.CoveredFrom = s.stored.From
 	}
