@@ -340,7 +340,9 @@ It also still returned the expired cell while the outage was being proven. To ex
 and its clock is within 2 s of that, its reads wait by it (`server.secondedLeap`). Nothing else uses it, so nothing expires by it.
 
 **Test.** `sim.TestBugCellsOutliveAPauseWhileTheLeaderHearsNoOtherClock` is unchanged but for its mark. It and `sim.TestALeapThatAServerSecondsExpiresNothing` fail without the fix.
-`sim.TestOneWrongClockStopsNoReadWhileTheLeaderHearsNoOther` is the opposite case, with the leader's clock, the server's, and one that they share. No real process was run.
+`sim.TestOneWrongClockStopsNoReadWhileTheLeaderHearsNoOther` is the opposite case, with the leader's clock, the server's, and one that they share.
+`sim.TestAWaitByASecondedLeapEnds` and `sim.TestAConfirmedTimeEndsAWaitByASecondedLeap` show what ends the wait. The leap itself was only simulated.
+Real servers of 7b6468c and ad33830 took new tablets, writes and reads under a master that was changed to send both fields in every poll.
 
 **Cost.** If two machines' clocks are wrong by the same leap, and one is the leader's, reads of live cells on the other wait until either is set or a leader hears most clocks. If the leader dies, only the server's clock or the next leader ends that.
 As for the votes, two addresses of a machine that gives no boot ID count as two machines. Polls have two new fields, which older servers ignore.
