@@ -32,6 +32,8 @@ The seed was [run again](../e2e/promises/runs.md#15-before-the-fifth-series-of-f
 At 47b789d it was [run once more](../e2e/promises/runs.md#19-after-the-fifth-series-of-fixes), through all 44 faults whose waits are judged, and stopped before its end. The longest stall was 2.13 s where it had been 22 s, and the longest outage 30 s where it had been 58 s.
 **P40 was still broken,** in 7 places where it had been 17. Their cause was not established (B104). That commit has other fixes too, and the machine's load differed, so the gain is not shown to be this fix's alone.
 
+At 3c1eedc it [ran to its end](../e2e/promises/runs.md#22-after-the-sixth-series-of-fixes), on 11 cores. No answer was wrong. P40 or P41 was still broken in 4 places, by stalls of up to 1.37 s (B104).
+
 ## Cost
 
 No change of format or protocol. The fix is in the client, so programs must be rebuilt to get it. A look-up reads through the directory once more.
