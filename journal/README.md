@@ -395,3 +395,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [640](640-b140-a-stale-count-of-throttled-tablets.md) B140: a server's report showed no tablet throttled while one refused writes
 - [641](641-b141-a-master-that-hung-stops-a-restored-one.md) B141: a master that hung through a restore stops a restored one
 - [642](642-b142-a-malformed-poll-crashed-a-server.md) B142: a malformed poll crashed a server
+- [643](643-b143-a-deadline-hid-the-refusals.md) B143: a write that ran out of time did not say that it had been refused

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -110,6 +111,7 @@ type write struct {
 
 	pending  []entry // Not applied, failed or queued. In their given order.
 	refusal  error   // Why entries are pending, if they were refused: the one that asks for the longest wait.
+	busy     error   // The latest refusal by a server that had too much to do.
 	retry    retry
 	failures []error // Nil until there is one.
 
@@ -134,7 +136,7 @@ var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Ser
 
 func (w *write) release() {
 	w.table, w.ctx, w.caller, w.cells, w.wake = nil, nil, nil, nil, nil
-	w.refusal, w.retry, w.failures = nil, retry{}, nil
+	w.refusal, w.busy, w.retry, w.failures = nil, nil, retry{}, nil
 	w.options = WriteOptions{}
 	if cap(w.pending) <= cell.MaxMutations {
 		writes.Put(w)
@@ -402,12 +404,23 @@ func (w *write) settle(p *part) {
 			w.pending = append(w.pending, e)
 			w.refusal = longer(w.refusal, err)
 			refused++
+			if errs.Is(err, errs.Busy) {
+				w.busy = err
+			}
 		} else {
-			w.fail(e, err)
+			w.fail(e, w.explain(err))
 		}
 	}
 	w.pending = append(w.pending, p.overflow...)
 	if refused < len(p.entries) {
 		w.retry = retry{}
 	}
+}
+
+// explain adds why the write ran out of time, if that was during an attempt that followed a refusal. The kind stays.
+func (w *write) explain(err error) error {
+	if w.busy == nil || w.ctx.Err() == nil || !errs.Is(err, errs.Unknown) {
+		return err
+	}
+	return fmt.Errorf("%w (an earlier attempt was refused: %s)", err, w.busy.Error())
 }
