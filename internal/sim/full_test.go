@@ -53,7 +53,7 @@ func TestAWriteThatDoesNotFitIsRefusedAndHoldsUpNoOther(t *testing.T) {
 	onStage(t, smallDisks(), func(st *stage) {
 		st.createBulk()
 		err := st.putBulk(st.within(5*time.Second), st.owner, 0, 16<<20)
-		if err == nil || !strings.Contains(err.Error(), "room for a write") {
+		if err == nil || !strings.Contains(err.Error(), "room for a write") || strings.Contains(err.Error(), "an earlier attempt") {
 			st.t.Errorf("a write that could not be flushed was answered with: %v", err)
 		}
 		st.must(put(st.within(time.Second), st.admin, "a", "small"))
