@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // Rule says which versions of a column expire. The zero Rule keeps them all.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/terntables/tern/internal/archive"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/client/archive"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // Backup is a table as it once was. It shares the table's files, so it guards

@@ -10,13 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/locate"
-	"github.com/terntables/tern/internal/wake"
+	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 const (
@@ -102,7 +102,7 @@ type bulkBatch struct {
 	bytes    int
 	finished bool          // Whether done is closed.
 	sealed   bool          // It takes no more writes.
-	urgent   wake.Signal   // Ends its send delay.
+	urgent   notify.Signal // Ends its send delay.
 	done     chan struct{} // Closed when all its writes are acknowledged or have been reported.
 }
 
@@ -206,7 +206,7 @@ func (w *BulkWriter) openBatch(key batchKey) *bulkBatch {
 		backlog = new(bulkBacklog)
 		w.servers[key.server] = backlog
 	}
-	b := &bulkBatch{key: key, backlog: backlog, writes: w.buffers.get(), urgent: wake.NewSignal(), done: make(chan struct{})}
+	b := &bulkBatch{key: key, backlog: backlog, writes: w.buffers.get(), urgent: notify.NewSignal(), done: make(chan struct{})}
 	w.open[key], w.batches[b] = b, struct{}{}
 	w.charge(b, batchOverheadBytes)
 	go w.run(b, key.after)

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/testkit"
-	"github.com/terntables/tern/internal/wire/wiretest"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/rpc/wire/wiretest"
 )
 
 // The time is fake, so the figures that this test logs hardly vary.

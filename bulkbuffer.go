@@ -3,7 +3,7 @@ package tern
 import (
 	"slices"
 
-	"github.com/terntables/tern/internal/block"
+	"github.com/terntables/tern/internal/model/block"
 )
 
 // buffer is a batch whose memory is used again.

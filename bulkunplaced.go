@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/locate"
+	"github.com/terntables/tern/internal/client/locate"
 )
 
 // unplaced holds a bulk writer's writes whose servers are not known yet, and the later writes to their rows. In a

@@ -6,7 +6,7 @@ import (
 
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/secure"
+	"github.com/terntables/tern/internal/rpc/secure"
 )
 
 // Client is a connection to a cluster. It is safe for concurrent use, and a

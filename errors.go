@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 // Every error of a write or an administrative call is one of these two, by

@@ -1,8 +1,8 @@
 package tern
 
 import (
-	"github.com/terntables/tern/internal/filter"
-	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/model/filter"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 // Filter picks among the cells of a row, on the server. A row with no cell left

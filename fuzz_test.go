@@ -10,15 +10,15 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/block/blocktest"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/codec"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/block/blocktest"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // pipes is a network with one node, which is at every address.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 // Cell is one version of one column.

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"sync"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/schema"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 // A sink that has held a row larger than this is not worth pooling.

@@ -9,14 +9,14 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/codec"
-	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (

@@ -3,7 +3,7 @@ package tern
 import (
 	"context"
 
-	"github.com/terntables/tern/internal/access"
+	"github.com/terntables/tern/internal/rpc/access"
 )
 
 // AllTables stands in [Grants] for every table, and for the cluster itself.

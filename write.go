@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // Timestamp tells the versions of a column apart. It counts microseconds since 1970.

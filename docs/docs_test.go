@@ -41,7 +41,7 @@ func glob(patterns ...string) (files []string) {
 
 // pages leaves out the journal, which speaks of the code as it once was.
 func pages() []string {
-	return glob("README.md", "CHANGELOG.md", "CONTRIBUTING.md", "docs/*.md", "docs/*/*.md", "examples/*.md", "bench/*.md", "bench/*/README.md", "e2e/*/README.md")
+	return glob("README.md", "CHANGELOG.md", "CONTRIBUTING.md", "docs/*.md", "docs/*/*.md", "examples/*.md", "bench/*.md", "bench/*/README.md", "test/*/README.md")
 }
 
 var (
@@ -49,7 +49,7 @@ var (
 	heading  = regexp.MustCompile(`(?m)^#+ (.*)`)
 	unspoken = regexp.MustCompile(`[^\w -]`) // What an anchor leaves out.
 
-	namedFile = regexp.MustCompile("`((?:internal|e2e|test|cmd|deploy|compat|docs|journal|examples|bench|tools|\\.ci)/[\\w./@-]*)[` ]")
+	namedFile = regexp.MustCompile("`((?:internal|test|cmd|deploy|docs|journal|examples|bench|tools|\\.ci)/[\\w./@-]*)[` ]")
 	qualified = regexp.MustCompile("`([a-z]\\w*)((?:\\.\\w+)+)`")
 	bareTest  = regexp.MustCompile("`((?:Test|Benchmark|Fuzz)[A-Z]\\w*)`")
 )
@@ -86,7 +86,7 @@ func TestNamedFilesExist(t *testing.T) {
 // or field, and every function as ".Name".
 func declared(t *testing.T) map[string]bool {
 	names := map[string]bool{}
-	for _, file := range glob("*.go", "e2e/*.go", "e2e/*/*.go", "test/*/*.go", "internal/*/*.go", "internal/*/*/*.go", "internal/*/*/*/*.go") {
+	for _, file := range glob("*.go", "test/*/*.go", "test/*/*/*.go", "internal/*/*.go", "internal/*/*/*.go", "internal/*/*/*/*.go", "internal/*/*/*/*/*.go") {
 		parsed, err := parser.ParseFile(token.NewFileSet(), file, read(t, file), parser.SkipObjectResolution)
 		if err != nil {
 			t.Fatal(err)
@@ -142,7 +142,7 @@ func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
 		rows[row[1]] = row[0]
 	}
 	open := map[string]bool{}
-	for _, file := range glob("*_test.go", "*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go", "*/*/*/*/*_test.go") {
+	for _, file := range glob("*_test.go", "*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go", "*/*/*/*/*_test.go", "*/*/*/*/*/*_test.go") {
 		for _, test := range marked.FindAllStringSubmatch(read(t, file), -1) {
 			name, bug := test[1], test[2]
 			open[bug] = true

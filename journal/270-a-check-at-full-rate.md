@@ -20,7 +20,7 @@ what a scan must and may return: 58 MB, and more only for batches that failed in
 
 ## Choice
 
-Tables in turn, and each keeps 100 devices to the end, which also checks `DropRows`. [e2e/outside](../e2e/outside/README.md) is the program. Its author read
+Tables in turn, and each keeps 100 devices to the end, which also checks `DropRows`. [e2e/outside](../test/outside/README.md) is the program. Its author read
 no code of Tern's. Its tests forge answers. And when rows were dropped and added behind its back, by hand, it reported all three changes.
 
 The first round, on commits before the release, found **no wrong answer and no lost write. The limit of 60 s held, and that of 1 s did not.**

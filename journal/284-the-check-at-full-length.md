@@ -2,7 +2,7 @@
 
 ## Problem
 
-Do the promises hold for half an hour at the main job's full rate, while nodes fail? [The program](../e2e/outside/README.md) lists what the documents promise, and what
+Do the promises hold for half an hour at the main job's full rate, while nodes fail? [The program](../test/outside/README.md) lists what the documents promise, and what
 would show a breach ([270](270-a-check-at-full-rate.md)). Each round was run once, by someone who had written none of Tern.
 
 **On one machine all held. On separate machines one row was lost, by a bug that is now fixed, and the limit of 1 s is still broken.**

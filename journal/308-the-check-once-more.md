@@ -9,7 +9,7 @@ among them [288](288-a-window-for-each-host.md) and [289](289-a-call-that-stands
 
 ## Options
 
-There were none to weigh: [the program](../e2e/outside/README.md), machines, seeds, rates, faults and limits are those of 284, and someone who had written none of Tern ran them.
+There were none to weigh: [the program](../test/outside/README.md), machines, seeds, rates, faults and limits are those of 284, and someone who had written none of Tern ran them.
 The two commits differ by one fix, in how the catalog's tablets get owners.
 
 | | one machine, 3259789 | eleven machines, 24abb77 |

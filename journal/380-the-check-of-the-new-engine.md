@@ -4,7 +4,7 @@
 
 Since [the last check](308-the-check-once-more.md), memtables are [packed](351-packed-memtables.md), tablets are kept in [time windows](360-time-windows.md) that are merged out of
 write order, [old windows move to a bucket](370-tiering-by-age.md), and [recovery sorts in a new way](375-a-cheaper-row-in-recovery.md). Cluster identity and time have changed too.
-Someone who wrote none of that ran [the check from outside](../e2e/outside/README.md), read the engine, and read every test that had been changed.
+Someone who wrote none of that ran [the check from outside](../test/outside/README.md), read the engine, and read every test that had been changed.
 
 **Every answer was right, and no recovery took a minute. The limit of 1 s was broken in two runs on a machine that other work had filled, and held in the third.**
 

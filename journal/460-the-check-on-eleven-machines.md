@@ -2,14 +2,14 @@
 
 ## Problem
 
-[The check from outside](../e2e/outside/README.md) had not run at its full rate since [308](308-the-check-once-more.md). Memtables, compaction, clocks and the masters' start have been rebuilt since.
+[The check from outside](../test/outside/README.md) had not run at its full rate since [308](308-the-check-once-more.md). Memtables, compaction, clocks and the masters' start have been rebuilt since.
 Someone who wrote none of that ran the check three times: before a round of fixes, after it, and for nine minutes after the last changes.
 
 **Every answer was right in all three runs, and no recovery took a minute. The limit of 1 s was broken in both long runs, and held in the short one.**
 
 ## Options
 
-The program is unchanged, and each run had new seeds. The scripts of 308 were not kept, so the machines and faults are [now written down](../e2e/outside/README.md#on-separate-machines).
+The program is unchanged, and each run had new seeds. The scripts of 308 were not kept, so the machines and faults are [now written down](../test/outside/README.md#on-separate-machines).
 New among the faults are jumps of a clock, masters on empty and old folders, a wiped storage node, and a second `tern init`. One of the two clients used `-age 720h`, so that its tables had time windows.
 The hosts were shared, and differ from run to run, so the counts of stalls compare only roughly. [outside.jsonl](../bench/results/outside.jsonl) has the waits of every fault.
 

@@ -51,7 +51,7 @@ The promise check met what is left with seed 82001: `etcd.Recover` kept the file
 A fifth reviewer read that change and found no fault. `TestBugARecoveredCopyGivesUpItsVote` fails without it, and passed five times under the race detector. The accidents of recovery passed.
 In 132 kills of all masters, with 528 more kills and pauses during their starts, a master put its data aside 34 times. Each cluster served again by itself.
 
-The promise check met another way with seed 85001 ([the run](../e2e/promises/runs.md#9-after-the-third-series-of-fixes)). If the others lose their leader after they have committed the write, `keepVote` finds no leader, and takes that for an unsafe log.
+The promise check met another way with seed 85001 ([the run](../test/promises/runs.md#9-after-the-third-series-of-fixes)). If the others lose their leader after they have committed the write, `keepVote` finds no leader, and takes that for an unsafe log.
 The master then puts sound data aside before its removal is committed, and never takes it back. It has no vote until the others have a quorum again, and in that run one of them lost its folder first.
 Now `rejoin` has the others commit another write before it puts data aside. If they cannot, or cannot list the members within 3 s, it begins again, and so starts from its own data if they have no quorum.
 That costs one more write for each rejoin. `etcd.TestBugAMemberThatReturnsAsTheQuorumEndsGivesUpItsVote` stops a member at two moments, and without the change neither start ends.

@@ -84,7 +84,7 @@ With requests held for 25 s, the distant drop still did not land in 200 s. The w
 
 ## Drops that are slow inside the cluster
 
-**How it showed.** In the promise check on busy cores, drops of rows failed for three minutes, which breaks P46. [Two more runs](../e2e/promises/runs.md#20-why-p21-p44-and-p46-broke-on-busy-cores) came close, and in one 40% of the rounds that the master answered had to be sent again: 22% had been overtaken, and the rest had run out of time.
+**How it showed.** In the promise check on busy cores, drops of rows failed for three minutes, which breaks P46. [Two more runs](../test/promises/runs.md#20-why-p21-p44-and-p46-broke-on-busy-cores) came close, and in one 40% of the rounds that the master answered had to be sent again: 22% had been overtaken, and the rest had run out of time.
 That the cause below is what broke P46 is inferred.
 
 **Cause.** Drops take turns as they arrive, but a higher ticket gives a lower one only 0.2 s to reach its tablets. If that takes longer, the drop can be overtaken in every round.

@@ -24,9 +24,9 @@ None.
 
 ## New clients
 
-The promise check twice reported P44 as broken on busy cores. [Both clients had connected](../e2e/promises/runs.md#20-why-p21-p44-and-p46-broke-on-busy-cores), and their first reads ran out of time in stalls that held up other clients for 13.3 and 7.35 s. The cause of those stalls is not known.
+The promise check twice reported P44 as broken on busy cores. [Both clients had connected](../test/promises/runs.md#20-why-p21-p44-and-p46-broke-on-busy-cores), and their first reads ran out of time in stalls that held up other clients for 13.3 and 7.35 s. The cause of those stalls is not known.
 
 ## On cores of its own
 
-At ad33830 the promise check had [eight cores to itself](../e2e/promises/runs.md#21-before-the-sixth-series-of-fixes-on-cores-of-their-own), and kept them 78 to 92% busy. It met 25 stalls of up to 3.59 s with the tiny settings, and two of up to 1.80 s with the default ones and no fault. Their cause was not established.
-At 3c1eedc [three full runs](../e2e/promises/runs.md#22-after-the-sixth-series-of-fixes), on 10 or 11 cores each that were 83 to 86% busy, met 12 stalls of up to 1.47 s. Five, all in part 2, were of scans alone. Their cause was not established either.
+At ad33830 the promise check had [eight cores to itself](../test/promises/runs.md#21-before-the-sixth-series-of-fixes-on-cores-of-their-own), and kept them 78 to 92% busy. It met 25 stalls of up to 3.59 s with the tiny settings, and two of up to 1.80 s with the default ones and no fault. Their cause was not established.
+At 3c1eedc [three full runs](../test/promises/runs.md#22-after-the-sixth-series-of-fixes), on 10 or 11 cores each that were 83 to 86% busy, met 12 stalls of up to 1.47 s. Five, all in part 2, were of scans alone. Their cause was not established either.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In run 75002 of the [promise check](../e2e/promises/runs.md), three long faults in a row left 118 drops of rows waiting at the master. Between the faults one to three a second succeeded,
+In run 75002 of the [promise check](../test/promises/runs.md), three long faults in a row left 118 drops of rows waiting at the master. Between the faults one to three a second succeeded,
 and their number did not fall. Two callers, who repeated their drops with deadlines of at most 10 s, failed for three minutes. No row was lost, and no answer was wrong.
 
 ## Cause

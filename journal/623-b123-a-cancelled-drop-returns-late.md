@@ -148,5 +148,5 @@ That request would have to wait 1.75 s for its confirmation. No fix was tried: a
 
 ## In a process that is short of cores
 
-The wait for a silent node takes up to 1.75 s of the 2 s. In [two runs of the promise check on three cores](../e2e/promises/runs.md#20-why-p21-p44-and-p46-broke-on-busy-cores), four writes planned waits of 1.3 to 1.7 s, and returned 2.02 to 2.35 s after their contexts had ended.
+The wait for a silent node takes up to 1.75 s of the 2 s. In [two runs of the promise check on three cores](../test/promises/runs.md#20-why-p21-p44-and-p46-broke-on-busy-cores), four writes planned waits of 1.3 to 1.7 s, and returned 2.02 to 2.35 s after their contexts had ended.
 In those runs a call that used none of Tern was up to 1.6 s late, and in a third 2.8 s. A shorter wait might have kept the limit for those four, but no wait could in the third run. None was tried. The case has no test of its own: it needs only that the caller's process stands still.

@@ -35,4 +35,4 @@ At 200 ms the client made about 460 writes, against 770 without the fix. From 22
 **The master,** by the code, treats the new error as it did the old. If no tablet has left, it turns any refusal into `Busy`. Only `Unreachable` makes it have tablets released with no receiver.
 The owner still commits its own row before it serves again, and an unknown outcome of that commit is still returned as unknown.
 
-[Run 87002](../e2e/promises/runs.md) of the promise check, with this fix, broke no promise. Run 87001 was first named here by mistake: it ran the code of 33b2e3e, without the fix.
+[Run 87002](../test/promises/runs.md) of the promise check, with this fix, broke no promise. Run 87001 was first named here by mistake: it ran the code of 33b2e3e, without the fix.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In [run 89002](../e2e/promises/runs.md), all three masters were started together. Two were ready after 3.1 s, and the cluster served. When the third was ready, 1.6 s later, reads and writes stalled for up to 1.51 s. No answer was wrong.
+In [run 89002](../test/promises/runs.md), all three masters were started together. Two were ready after 3.1 s, and the cluster served. When the third was ready, 1.6 s later, reads and writes stalled for up to 1.51 s. No answer was wrong.
 
 ## Cause
 
@@ -29,7 +29,7 @@ Storage nodes answer a server of the last timeline for 3 s, as before. One that 
 For the opposite, `TestAServerThatMissesEtcdAdmitsNoTimelineThatItsStorageNodesLack`.
 
 The fault of run 89002 was dealt again with real processes, but on three shared cores, where requests stalled for 3.6 s before any fault. So that run shows nothing either way, and the 1.2 s of the first remain unexplained.
-On eight cores, at 89eb9fa, it was followed by no stall. But no master was late in [that run](../e2e/promises/runs.md#17-during-the-fifth-series-of-fixes-part-2-and-b135s-fault), so it did not meet the case.
+On eight cores, at 89eb9fa, it was followed by no stall. But no master was late in [that run](../test/promises/runs.md#17-during-the-fifth-series-of-fixes-part-2-and-b135s-fault), so it did not meet the case.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In [run 90001](../e2e/promises/runs.md#15-before-the-fifth-series-of-fixes), with tiny tablets and on saturated cores, batches and scans of the fleet's tables stalled for up to 22 s, in 17 places. No answer was wrong.
+In [run 90001](../test/promises/runs.md#15-before-the-fifth-series-of-fixes), with tiny tablets and on saturated cores, batches and scans of the fleet's tables stalled for up to 22 s, in 17 places. No answer was wrong.
 
 ## Cause
 
@@ -27,12 +27,12 @@ It is no regression: this code is the same in 7b6468c and 08f3583. Each turn tak
 With cuts that the client has not heard of, that is 1.7 s and 0.2 s. Its third case, a new client, passed before too (0.6 s, and now 0.3 s).
 `TestDoubtfulTabletsShareALookUpBetweenCuts` shows that a failed server costs one look-up for each catalog tablet: 4, where it cost 105.
 
-The seed was [run again](../e2e/promises/runs.md#15-before-the-fifth-series-of-fixes) with the fix. Its rate held in the faults of the first stalls, but another failure ended it before any wait was judged.
+The seed was [run again](../test/promises/runs.md#15-before-the-fifth-series-of-fixes) with the fix. Its rate held in the faults of the first stalls, but another failure ended it before any wait was judged.
 
-At 47b789d it was [run once more](../e2e/promises/runs.md#19-after-the-fifth-series-of-fixes), through all 44 faults whose waits are judged, and stopped before its end. The longest stall was 2.13 s where it had been 22 s, and the longest outage 30 s where it had been 58 s.
+At 47b789d it was [run once more](../test/promises/runs.md#19-after-the-fifth-series-of-fixes), through all 44 faults whose waits are judged, and stopped before its end. The longest stall was 2.13 s where it had been 22 s, and the longest outage 30 s where it had been 58 s.
 **P40 was still broken,** in 7 places where it had been 17. Their cause was not established (B104). That commit has other fixes too, and the machine's load differed, so the gain is not shown to be this fix's alone.
 
-At 3c1eedc it [ran to its end](../e2e/promises/runs.md#22-after-the-sixth-series-of-fixes), on 11 cores. No answer was wrong. P40 or P41 was still broken in 4 places, by stalls of up to 1.37 s (B104).
+At 3c1eedc it [ran to its end](../test/promises/runs.md#22-after-the-sixth-series-of-fixes), on 11 cores. No answer was wrong. P40 or P41 was still broken in 4 places, by stalls of up to 1.37 s (B104).
 
 ## Cost
 

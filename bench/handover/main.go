@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/local"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 var (

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/terntables/tern/internal/cli"
+	"github.com/terntables/tern/internal/app/cli"
 )
 
 func main() { os.Exit(cli.Main(os.Args[1:])) }

@@ -6,10 +6,10 @@ import (
 	"io"
 	"time"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // chunk is a wire.Chunk whose blocks stay in the connection's buffer.

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 // Writes pile up during a recovery, and each attempt routes and encodes all their rows.

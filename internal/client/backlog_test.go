@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/wire/wiretest"
+	"github.com/terntables/tern/internal/rpc/wire/wiretest"
 )
 
 // pileUp begins writes of over 64 Ki rows in all, each with one row "a" and many "b".

@@ -7,11 +7,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/locate"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // CreateBackup returns once the backup is complete.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 // B143: a server keeps each attempt waiting before it refuses it, so a deadline mostly comes during one.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/late"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // call is one write request, made of parts from one queue.

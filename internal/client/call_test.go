@@ -3,9 +3,9 @@ package client
 import (
 	"testing"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/locate"
+	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
 )
 
 func TestACallSaysWhetherItMayWaitForASync(t *testing.T) {

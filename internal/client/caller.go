@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/late"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/rpc/late"
 )
 
 // A gateway's caller can give up unheard, and then looks to a server like a sender that has died. So a call for such callers is a

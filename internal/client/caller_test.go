@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/wire/wiretest"
+	"github.com/terntables/tern/internal/rpc/wire/wiretest"
 )
 
 func TestASharedCallHasAGatewaysWritesInTheOrderInWhichTheyCame(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/late"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // attemptsAtOnce is how often a change is sent without a pause while it is refused only for its terms.

@@ -14,12 +14,12 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/locate"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // Client is safe for concurrent use. It has nothing to close but its pool.

@@ -6,10 +6,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/locate"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 // Dropped rows are seldom written again, so such doubts stay for as long as their client does.

@@ -1,7 +1,7 @@
 package client
 
 import (
-	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/model/cell"
 )
 
 // maxPartBytes bounds a part of several entries, which becomes one log record and

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/locate"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/client/locate"
 )
 
 const (

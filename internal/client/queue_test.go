@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/wire"
-	"github.com/terntables/tern/internal/wire/wiretest"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/rpc/wire/wiretest"
 )
 
 func TestSmallWritesShareCallsButNotOutcomes(t *testing.T) {

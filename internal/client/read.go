@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/charge"
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/filter"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/locate"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/filter"
+	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (

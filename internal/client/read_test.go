@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/wire"
-	"github.com/terntables/tern/internal/wire/wiretest"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/rpc/wire/wiretest"
 )
 
 // recorder is a Sink that writes down each row as its key, a colon and its values.

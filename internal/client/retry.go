@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 // How long a call whose context has no deadline goes on without progress.

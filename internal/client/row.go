@@ -3,14 +3,14 @@ package client
 import (
 	"context"
 
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/filter"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/late"
-	"github.com/terntables/tern/internal/locate"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/filter"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // CheckAndMutate applies then if the predicate lets any cell of the row through,

@@ -8,8 +8,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/terntables/tern/internal/parallel"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (

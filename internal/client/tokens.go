@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 
-	"github.com/terntables/tern/internal/access"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/access"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // CreateToken returns the secret of a new token.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 // maxRowUpdates is how many conditional writes and increments of one row a gateway has under way. As a rule each is refused once, and keeps a

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/model/cell"
 )
 
 // A Moment is when a write was made, by this process's monotonic clock.

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/locate"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (

@@ -9,14 +9,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/late"
-	"github.com/terntables/tern/internal/locate"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/wake"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/late"
 )
 
 // Write applies entries, each of which is some adjacent cells of one row.
@@ -52,7 +52,7 @@ type WriteOptions struct {
 func (t *Table) WriteWith(ctx context.Context, cells *block.Block, entries []int, options WriteOptions) []error {
 	w := writes.Get().(*write)
 	defer w.release()
-	w.table, w.ctx, w.cells, w.options, w.wake = t, late.WithNeed(ctx), cells, options, wake.NewSignal()
+	w.table, w.ctx, w.cells, w.options, w.wake = t, late.WithNeed(ctx), cells, options, notify.NewSignal()
 	if w.made = Now(); options.Relayed {
 		w.made = unknownMoment()
 	}
@@ -107,7 +107,7 @@ type write struct {
 	options WriteOptions
 	entries int
 	made    Moment
-	wake    wake.Signal // Raised when returned needs a look.
+	wake    notify.Signal // Raised when returned needs a look.
 
 	pending  []entry // Not applied, failed or queued. In their given order.
 	refusal  error   // Why entries are pending, if they were refused: the one that asks for the longest wait.

@@ -12,14 +12,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/testkit"
-	"github.com/terntables/tern/internal/wire"
-	"github.com/terntables/tern/internal/wire/wiretest"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/rpc/wire/wiretest"
 )
 
 // inCluster runs a test in fake time, on a table with tablets from "", "h" and "p".

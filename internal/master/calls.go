@@ -4,17 +4,17 @@ import (
 	"context"
 	"slices"
 
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/late"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/master/balancer"
 	"github.com/terntables/tern/internal/master/checker"
 	"github.com/terntables/tern/internal/master/clustertime"
 	"github.com/terntables/tern/internal/master/lead"
-	"github.com/terntables/tern/internal/master/roster"
+	"github.com/terntables/tern/internal/master/monitor"
+	"github.com/terntables/tern/internal/master/servermgr"
 	"github.com/terntables/tern/internal/master/tables"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/watch"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 func (m *master) handleCalls(calls *rpc.Server) {
@@ -60,14 +60,14 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.Move, balancerOf, (*balancer.Balancer).Move)
 	handle(m, calls, wire.Merge, balancerOf, (*balancer.Balancer).Merge)
 
-	rosterOf := func(l *leader) *roster.Roster { return l.roster }
-	handle(m, calls, wire.AcceptLoss, rosterOf, (*roster.Roster).AcceptLoss)
+	rosterOf := func(l *leader) *servermgr.Roster { return l.roster }
+	handle(m, calls, wire.AcceptLoss, rosterOf, (*servermgr.Roster).AcceptLoss)
 
-	watcherOf := func(l *leader) *watch.Watcher { return l.watcher }
-	handle(m, calls, watch.GetOverview, watcherOf, (*watch.Watcher).Overview)
-	handle(m, calls, watch.GetHeat, watcherOf, (*watch.Watcher).Heat)
-	handle(m, calls, watch.GetEvents, watcherOf, (*watch.Watcher).ListEvents)
-	handle(m, calls, watch.GetTablets, watcherOf, (*watch.Watcher).Tablets)
+	watcherOf := func(l *leader) *monitor.Watcher { return l.watcher }
+	handle(m, calls, monitor.GetOverview, watcherOf, (*monitor.Watcher).Overview)
+	handle(m, calls, monitor.GetHeat, watcherOf, (*monitor.Watcher).Heat)
+	handle(m, calls, monitor.GetEvents, watcherOf, (*monitor.Watcher).ListEvents)
+	handle(m, calls, monitor.GetTablets, watcherOf, (*monitor.Watcher).Tablets)
 }
 
 // worksWithoutStores has the calls by which a person examines and repairs a cluster whose storage nodes are down. Every
@@ -75,7 +75,7 @@ func (m *master) handleCalls(calls *rpc.Server) {
 var worksWithoutStores = []string{
 	string(wire.GetStatus), string(wire.Check), string(wire.Drain), string(wire.ForgetStore), string(wire.ForgetDisk), string(wire.AcceptLoss),
 	string(wire.RemoveMaster), string(wire.ConfirmRecovery), string(wire.ClaimBucket), string(wire.ConfirmTime),
-	string(watch.GetOverview), string(watch.GetHeat), string(watch.GetEvents), string(watch.GetTablets),
+	string(monitor.GetOverview), string(monitor.GetHeat), string(monitor.GetEvents), string(monitor.GetTablets),
 }
 
 // changesRecords has the calls whose success must not be undone in silence by masters that start from older folders.

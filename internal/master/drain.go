@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/master/lead"
-	"github.com/terntables/tern/internal/master/roster"
+	"github.com/terntables/tern/internal/master/servermgr"
+	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // drain only marks a node in etcd, and says what is left on it. The loops that move
@@ -62,9 +62,9 @@ func (l *leader) canSpare(name string, isStore bool) error {
 	switch {
 	case isStore:
 		return l.keeper.CanSpare(name)
-	case !slices.ContainsFunc(l.roster.All(), func(m *roster.Member) bool { return m.Name == name }):
+	case !slices.ContainsFunc(l.roster.All(), func(m *servermgr.Member) bool { return m.Name == name }):
 		return errs.New(errs.NotFound, "no server or storage node is named %.128q: tern status --all lists them", name)
-	case !slices.ContainsFunc(l.roster.Willing(), func(m *roster.Member) bool { return m.Name != name && !l.roster.Draining(m.Name) }):
+	case !slices.ContainsFunc(l.roster.Willing(), func(m *servermgr.Member) bool { return m.Name != name && !l.roster.Draining(m.Name) }):
 		return errs.New(errs.Precondition, "no other server can take the tablets of %s: start one first", name)
 	}
 	return nil

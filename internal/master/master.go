@@ -25,39 +25,39 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/catalog"
-	"github.com/terntables/tern/internal/control"
-	"github.com/terntables/tern/internal/disk"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/event"
-	"github.com/terntables/tern/internal/files"
-	"github.com/terntables/tern/internal/guide"
-	"github.com/terntables/tern/internal/keeper"
-	"github.com/terntables/tern/internal/kv"
-	"github.com/terntables/tern/internal/late"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/cluster/discovery"
 	"github.com/terntables/tern/internal/master/assign"
 	"github.com/terntables/tern/internal/master/balancer"
 	"github.com/terntables/tern/internal/master/clustertime"
-	"github.com/terntables/tern/internal/master/collector"
-	"github.com/terntables/tern/internal/master/cutoff"
+	"github.com/terntables/tern/internal/master/filegc"
 	"github.com/terntables/tern/internal/master/lead"
-	"github.com/terntables/tern/internal/master/roster"
+	"github.com/terntables/tern/internal/master/monitor"
+	"github.com/terntables/tern/internal/master/partition"
+	"github.com/terntables/tern/internal/master/servermgr"
 	"github.com/terntables/tern/internal/master/tables"
 	"github.com/terntables/tern/internal/master/upgrade"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/observe/event"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/watch"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/disk"
+	"github.com/terntables/tern/internal/storage/files"
+	"github.com/terntables/tern/internal/storage/replication"
 )
 
 // What the zero values in a Config stand for.
 const (
 	DefaultLeaseTTL     = 5 * time.Second
 	DefaultCollectEvery = 10 * time.Second
-	DefaultLostAfter    = keeper.DefaultLostAfter
+	DefaultLostAfter    = replication.DefaultLostAfter
 )
 
 const (
@@ -87,14 +87,14 @@ type Config struct {
 	Pool     *rpc.Pool
 	Clock    clock.Machine // May be nil.
 	Members  kv.Members    // Those of the etcd that the masters embed. Nil with an outside one.
-	Notes    disk.FS       // Where it keeps notes for logs: see package notes. May be nil.
+	Notes    disk.FS       // Where it keeps notes for logs: see package witness. May be nil.
 
 	LeaseTTL     time.Duration
 	CollectEvery time.Duration // The least time between two rounds of collection.
 	LostAfter    time.Duration // How long a storage node may be away before others take its place.
 	// Bucket, unless it is empty, is the URL under which the cluster is to keep sorted files.
 	Bucket string
-	// Place differs between this master and one that runs on a copy of its records: see folder.Place.
+	// Place differs between this master and one that runs on a copy of its records: see datadir.Place.
 	Place string
 
 	Metrics prometheus.Registerer // May be nil.
@@ -124,13 +124,13 @@ type leader struct {
 
 	upgrade   *upgrade.Monitor
 	time      *clustertime.Service
-	roster    *roster.Roster
+	roster    *servermgr.Roster
 	assigner  *assign.Assigner
 	balancer  *balancer.Balancer
 	tables    *tables.Manager
-	keeper    *keeper.Keeper
-	collector *collector.Collector
-	watcher   *watch.Watcher
+	keeper    *replication.Keeper
+	collector *filegc.Collector
+	watcher   *monitor.Watcher
 
 	settingsTurn chan struct{}             // Held, by sending, for a call to etcd about them.
 	allServed    atomic.Pointer[time.Time] // When a status last found no tablet unserved.
@@ -188,14 +188,14 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 		func() (err error) { m.files, err = files.NewClient(ctx, m.Registry, m.Pool, m.Log); return err },
 		func() (err error) { m.catalog, err = catalog.NewClient(ctx, m.Registry, m.Pool); return err },
 		func() (err error) {
-			m.late, err = guide.NewGuard(ctx, calls, m.Registry, m.Pool, m.files.HasNodeAt)
+			m.late, err = discovery.NewGuard(ctx, calls, m.Registry, m.Pool, m.files.HasNodeAt)
 			return err
 		},
 		func() error {
 			inDoubt := func() bool { return m.doubt.Load() != nil || m.files.Unvouched() }
-			timeline := guide.Timeline{Check: m.files.CheckTimeline, Successor: m.files.CheckSuccessor, InDoubt: inDoubt}
+			timeline := discovery.Timeline{Check: m.files.CheckTimeline, Successor: m.files.CheckSuccessor, InDoubt: inDoubt}
 			timeline.Anchor = m.files.AnchorTable
-			return guide.Register(ctx, calls, m.Registry, m.catalog, m.Pool, timeline)
+			return discovery.Register(ctx, calls, m.Registry, m.catalog, m.Pool, timeline)
 		},
 	)
 	if err != nil {
@@ -307,22 +307,22 @@ func (m *master) stand(ctx context.Context) error {
 
 // start sets the parts to work, each after those that it uses.
 func (l *leader) start(servers *registry.Mirror[registry.Server], drains *registry.Mirror[string]) {
-	l.roster = roster.Start(l.Term, servers, drains)
+	l.roster = servermgr.Start(l.Term, servers, drains)
 	l.Go(func() {
-		if blind := cutoff.Watch(l.roster, l.master.Name); blind {
+		if blind := partition.Watch(l.roster, l.master.Name); blind {
 			l.resign(errBlind)
 		}
 	})
 	l.assigner = assign.Start(l.Term, l.roster)
 	l.balancer = balancer.Start(l.Term, l.roster, l.assigner)
 	l.tables = tables.Start(l.Term, l.roster, l.assigner)
-	l.keeper = keeper.New(l.AsLeader, l.Files, l.master.LostAfter, l.roster.Draining, l.Log)
+	l.keeper = replication.New(l.AsLeader, l.Files, l.master.LostAfter, l.roster.Draining, l.Log)
 	l.Go(func() { l.keeper.Run(l.Ctx) })
-	l.collector = collector.Start(l.Term, l.roster, l.keeper, l.master.CollectEvery)
+	l.collector = filegc.Start(l.Term, l.roster, l.keeper, l.master.CollectEvery)
 	l.Repeat("reading the settings", settingsEvery, l.readSettings)
 
 	l.allServed.Store(new(time.Now()))
-	l.watcher = watch.New(watch.Config{
+	l.watcher = monitor.New(monitor.Config{
 		Term: l.AsLeader, Pool: l.Pool, Catalog: l.Catalog, Servers: servers.All, Events: &l.master.events, Log: l.Log,
 		Status: func(ctx context.Context) (*wire.Status, error) { return l.statusWith(ctx, l.keeper.Glance) },
 	})

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/terntables/tern/internal/metrics"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // longestRecovery is how long a dead server's tablets may take to be served again.

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/terntables/tern/internal/access"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/access"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // maxGrants keeps a token's record small, and checking it quick.

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/notes"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/storerpc"
+	"github.com/terntables/tern/internal/storage/storerpc"
+	"github.com/terntables/tern/internal/storage/witness"
 )
 
 // maxNoting is small, since etcd has the same disk, and may be slow for that very reason.
@@ -26,7 +26,7 @@ func (m *master) bearWitness(ctx context.Context, calls *rpc.Server) (handIn fun
 	if backoff.Until(ctx, func() (err error) { fates, err = m.Registry.MirrorIncarnations(ctx); return err }) != nil {
 		return func() {}
 	}
-	book := notes.New(m.Notes, m.Registry, maxNoting, func(_ any, failures ...error) error { return errors.Join(failures...) })
+	book := witness.New(m.Notes, m.Registry, maxNoting, func(_ any, failures ...error) error { return errors.Join(failures...) })
 	storerpc.Witness.Handle(calls, func(ctx context.Context, r *storerpc.WitnessRequest) (*rpc.None, error) {
 		err := book.Keep(ctx, r.Name, r.Synced)
 		alive := func(in registry.Incarnation) bool { return in.ID == r.Name.File.Writer && in.Fate == registry.Alive }

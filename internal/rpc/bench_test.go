@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // BenchmarkCalls has both ends in one process, and counts the CPU time of both.

@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/terntables/tern/internal/codec"
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 // B130: what callers hear of a node that stops. A goodbye must never stand for a call whose handler has begun.

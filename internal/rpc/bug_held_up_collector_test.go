@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/terntables/tern/internal/budget"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/budget"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // B104: while the collector is behind, clients' large requests are refused and their large answers wait. All else goes on.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // B51: each of these requests takes most of the nodes' room, and the first waits for the second.

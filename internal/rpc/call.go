@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/charge"
-	"github.com/terntables/tern/internal/codec"
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 // Call is the caller's end of a call in progress. One goroutine may Send while

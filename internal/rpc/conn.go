@@ -20,7 +20,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/charge"
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 // oneCore is a node that shakes one hand at a time, even of a caller who has left.

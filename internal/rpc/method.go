@@ -4,8 +4,8 @@ import (
 	"context"
 	"io"
 
-	"github.com/terntables/tern/internal/codec"
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 // None is the request or the reply of a method that needs none.

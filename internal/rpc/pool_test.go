@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/base/backoff"
 )
 
 // scarce is the network of a process that may have only so many files open.

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 // Relay asks a node to connect to the server at an address. After one empty message, the connection carries no more

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/budget"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/budget"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 const (

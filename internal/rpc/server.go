@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/budget"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/budget"
 )
 
 // What callers can make a node hold. Frames of up to smallBytes are not counted:

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/base/charge"
-	"github.com/terntables/tern/internal/budget"
-	"github.com/terntables/tern/internal/codec"
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 const (

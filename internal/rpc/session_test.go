@@ -9,9 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/budget"
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/budget"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 func (n *node) connect(t *testing.T) *conn {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/base/backoff"
 )
 
 // recheckEvery is how often a supervised call asks whether its caller is still admitted.

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/terntables/tern/internal/codec"
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 // One connection can stand still for a second while others to the same node work: it has lost

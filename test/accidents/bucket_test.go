@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/s3/s3test"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/storage/s3/s3test"
 )
 
 // newBucketCluster returns a cluster that has a table's files in a bucket.

@@ -16,12 +16,12 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/kv"
-	"github.com/terntables/tern/internal/kv/etcd"
-	"github.com/terntables/tern/internal/registry"
-	"github.com/terntables/tern/internal/storerpc"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/etcd"
+	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/storage/storerpc"
 )
 
 // acceptLossLagRecover destroys the only master's disk in a power cut, and recovers from its snapshot. The storage nodes get back

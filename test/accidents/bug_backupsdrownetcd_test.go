@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/control"
-	"github.com/terntables/tern/internal/kv"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/testkit"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 func drownSetting(name string, usual int) int {

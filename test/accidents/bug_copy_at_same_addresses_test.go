@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // A cluster is copied and goes on. It then stops, and the copy runs at its addresses. A client that has run all along has

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // Power is cut during tern init, when one master of three has begun its log and the others have not. Nothing has been founded.

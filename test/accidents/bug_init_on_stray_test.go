@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // After a power cut one master of three boots with an empty folder and no --peers, and an operator runs tern init on it before

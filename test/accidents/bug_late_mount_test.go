@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // The machines of the stores and the server lose power. Two stores start before their disks are mounted. The disks are

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/kv"
-	"github.com/terntables/tern/internal/kv/etcd"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/etcd"
+	"github.com/terntables/tern/internal/meta/kv"
 )
 
 // B83: a master's disk fills while it runs, and nothing restarts it. The test needs the right to mount one.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // Three machines. The first is down for a while. Then power is cut, the second is put back to a snapshot of that age, and the third stays off.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // sim.TestBugOpensChokeTheCatalog with real processes and short keys. The rows of the catalog have about 7 KiB each,

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // The only master hangs just after tern init, before any storage node has run. A copy of its disk replaces it. Then it wakes.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 var secondLostMemberSingleCopy = regexp.MustCompile(`the copy of \S+\.sorted .*; 1 of 3 copies look sound`)

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // B35. The only master hangs just after tern init, and a copy of its disk replaces it. Then it wakes, and a client knows both.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // Every disk is put back to one snapshot, while the server keeps running. It never joins again by itself.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // The machine with the only master and store1 hangs, and the master is replaced by a copy of its disk. The machine wakes for a

@@ -3,7 +3,7 @@ package accidents
 import (
 	"testing"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // Halfway through an upgrade, one master and the storage nodes have the new program. Power is cut. The new master boots with an old

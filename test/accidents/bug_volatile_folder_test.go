@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/terntables/tern/internal/disk"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/storage/disk"
 )
 
 // B3. A rollout leaves out a storage node's volume, so its folder is the container's own. Once refilled, that would be the node's disk.

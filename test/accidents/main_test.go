@@ -22,7 +22,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // defaultParallel replaces go test's default, which is the number of cores. An accident

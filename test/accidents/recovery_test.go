@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/s3/s3test"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/storage/s3/s3test"
 )
 
 // storedFiles lists the SSTables and log segments that the stores have.

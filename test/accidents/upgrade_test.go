@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // oldBinary returns the version to upgrade from, and skips the test if none is given.

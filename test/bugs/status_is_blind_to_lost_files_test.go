@@ -3,7 +3,7 @@ package bugs
 import (
 	"testing"
 
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 func TestBugScriptStatusIsBlindToLostFiles(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/merge"
+	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 // Sorter is not safe for concurrent use. The zero value is empty.
@@ -28,7 +28,7 @@ type Sorter struct {
 	// order is set by Sort. It has the numbers of the cells in the order of cell.Compare, less those that are hidden by later ones.
 	order []int32
 	found int // The last answer of search.
-	sieve merge.Sieve
+	sieve mergeiter.Sieve
 }
 
 // Reset empties the sorter, and keeps its memory.
@@ -79,7 +79,7 @@ func (s *Sorter) Sort() {
 	} else {
 		s.sortByRow(s.entries, 0)
 	}
-	s.sieve.Reset(merge.Rules{})
+	s.sieve.Reset(mergeiter.Rules{})
 	s.order = slices.Grow(s.order[:0], s.cells.Len())
 	for rest := s.entries; len(rest) > 0; {
 		start, n := len(s.order), 0
@@ -98,12 +98,12 @@ func (s *Sorter) Sort() {
 
 // sortRow sorts the cells of one row, moves those that are not hidden to the front, and counts them.
 func (s *Sorter) sortRow(row []int32) (kept int) {
-	age := func(i int32) merge.Age { return merge.Age(i) + 1 }
+	age := func(i int32) mergeiter.Age { return mergeiter.Age(i) + 1 }
 	var a, b cell.Cell
 	slices.SortFunc(row, func(i, j int32) int {
 		s.cells.Cell(int(i), &a)
 		s.cells.Cell(int(j), &b)
-		return merge.Order(&a, &b, age(i), age(j))
+		return mergeiter.Order(&a, &b, age(i), age(j))
 	})
 	for _, i := range row {
 		s.cells.Cell(int(i), &a)

@@ -9,12 +9,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/block/blocktest"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/lsm/cellsort"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/block/blocktest"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 // randomKeys returns keys of one style. The text styles use few letters, with zeros among them, so

@@ -7,8 +7,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/lsm/tablet"
 )
 
 // A table that is tiered by age has its old windows in the bucket, which may be down. So its

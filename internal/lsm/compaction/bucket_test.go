@@ -10,14 +10,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/sorted"
-	"github.com/terntables/tern/internal/tablet"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 // tieredFleet is a fleet that has no cache, and whose bucket is down except inside withBucket.
@@ -36,7 +36,7 @@ func newTieredFleet(t *testing.T, tierAfter int64) *tieredFleet {
 	f := &tieredFleet{fleet: newFleet(t, keptRule)}
 	c := f.data.Contents()
 	c.TierAfter = tierAfter
-	f.env = tablet.NewEnv(sorted.NewCache(f, 0), func() int64 { return f.now })
+	f.env = tablet.NewEnv(sstable.NewCache(f, 0), func() int64 { return f.now })
 	f.data = tablet.Open(f.env, keys.Range{}, c)
 	return f
 }

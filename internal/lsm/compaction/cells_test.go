@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/sorted"
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 const (
@@ -43,7 +43,7 @@ func (r reading) key() []byte {
 
 func newFleet(t *testing.T, rule schema.Rule) *fleet {
 	f := &fleet{T: t, now: 3000 * week}
-	env := tablet.NewEnv(sorted.NewCache(f, megabyte), func() int64 { return f.now })
+	env := tablet.NewEnv(sstable.NewCache(f, megabyte), func() int64 { return f.now })
 	f.data = tablet.Open(env, keys.Range{}, tablet.Contents{Families: schema.Families{{Name: "f", Rule: rule}}})
 	return f
 }
@@ -149,7 +149,7 @@ func (f *fleet) wait(d int64) {
 func (f *fleet) count(r keys.Range) (rows int, files int64) {
 	view := f.data.View(tablet.Latest)
 	defer view.Close()
-	var stats sorted.ReadStats
+	var stats sstable.ReadStats
 	cursor := view.Scan(f.Context(), keys.Set{r}, tablet.ScanOptions{Stats: &stats})
 	defer cursor.Close()
 	for span, err := range block.Spans(cursor) {

@@ -13,7 +13,7 @@ package compaction
 import (
 	"math"
 
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/lsm/tablet"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/merge"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 const (
@@ -80,7 +80,7 @@ func (s *simulation) merge(p Plan) {
 		s.t.Fatalf("%+v spans eras", p)
 	}
 	out.Bytes, out.Deletes, out.Written = 0, 0, s.now
-	cutoff := max(0, merge.Cutoff(&s.c.Families[0].Rule, 0, s.now))
+	cutoff := max(0, mergeiter.Cutoff(&s.c.Families[0].Rule, 0, s.now))
 	for _, in := range inputs {
 		live := min(1, max(0, float64(in.MaxTimestamp+1-cutoff)/float64(in.MaxTimestamp+1-in.MinTimestamp)))
 		out.Bytes += int64(live * float64(in.Bytes))

@@ -3,8 +3,8 @@ package compaction
 import (
 	"hash/maphash"
 
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/tablet"
 )
 
 // Coverage finds the files that have held dead rows for too long, however few those are. A tablet that rewrites

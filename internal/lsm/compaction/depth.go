@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 // Depth returns the read amplification: the most slices that a read of one row may have

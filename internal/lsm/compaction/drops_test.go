@@ -3,12 +3,12 @@ package compaction
 import (
 	"testing"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/sorted"
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 func (f *fleet) drop(r keys.Range) {
@@ -18,7 +18,7 @@ func (f *fleet) drop(r keys.Range) {
 // sectionsWith reads the tablet's sections whole, and counts those that have a row of the range.
 func (f *fleet) sectionsWith(r keys.Range) (n int) {
 	for _, s := range f.data.Contents().Slices {
-		cursor := sorted.NewCache(f, 1).Scan(f.Context(), s.Section, r, sorted.ScanOptions{})
+		cursor := sstable.NewCache(f, 1).Scan(f.Context(), s.Section, r, sstable.ScanOptions{})
 		for _, err := range block.Spans(cursor) {
 			f.must(err)
 			n++
@@ -82,7 +82,7 @@ func TestAnOldFileIsOverdueIfAnyOfItsRowsIsInNoSlice(t *testing.T) {
 	const sectionBytes = 1000
 	file := ids.File{Seq: 1}
 	section := func(n int64) tablet.Contents {
-		s := tablet.Slice{Section: sorted.Section{File: file, Offset: n * sectionBytes, Length: sectionBytes}, Range: span(0, 9), Bytes: sectionBytes}
+		s := tablet.Slice{Section: sstable.Section{File: file, Offset: n * sectionBytes, Length: sectionBytes}, Range: span(0, 9), Bytes: sectionBytes}
 		return tablet.Contents{Slices: []tablet.Slice{s}}
 	}
 	left, middle, right := section(1).Restrict(span(0, 3)), section(1).Restrict(span(3, 4)), section(1).Restrict(span(4, 9))

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/sorted"
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 const (
@@ -30,8 +30,8 @@ type historyCosts struct {
 	lastDayFiles, depth, slices int
 }
 
-func suffix(from, to int64) *sorted.TimeSuffix {
-	return &sorted.TimeSuffix{Anchor: 8, Least: binary.BigEndian.AppendUint64(nil, uint64(from)), Most: binary.BigEndian.AppendUint64(nil, uint64(to))}
+func suffix(from, to int64) *sstable.TimeSuffix {
+	return &sstable.TimeSuffix{Anchor: 8, Least: binary.BigEndian.AppendUint64(nil, uint64(from)), Most: binary.BigEndian.AppendUint64(nil, uint64(to))}
 }
 
 func (h history) run(t *testing.T) (costs historyCosts) {

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 // layout is a way to make a key of a device and a time.

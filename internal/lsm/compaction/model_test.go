@@ -16,13 +16,13 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/sorted"
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 var seeds = flag.Int("seeds", 8, "how many random runs to compare with the model")
@@ -146,7 +146,7 @@ func newModelRun(t *testing.T, seed uint64) *modelRun {
 	m.key, m.qualifier = keyShapes[seed%uint64(len(keyShapes))], qualifierShapes[0]
 	m.versions, m.oddPercent = oneOf(m, 0, 0, 1, 2), oneOf(m, 2, 10, 30)
 	m.chooseRule()
-	m.env = tablet.NewEnv(sorted.NewCache(m, oneOf[int64](m, 1, megabyte)), func() int64 { return m.now })
+	m.env = tablet.NewEnv(sstable.NewCache(m, oneOf[int64](m, 1, megabyte)), func() int64 { return m.now })
 	m.tablets = []modelTablet{m.open(keys.Range{}, tablet.Contents{Families: m.families(), TierAfter: oneOf(m, 0, day)})}
 	return m
 }

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/terntables/tern/internal/merge"
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/lsm/tablet"
 )
 
 // How long dead cells may hold their space. The smaller the share of the rewrite
@@ -130,7 +130,7 @@ func endsWithin(c tablet.Contents, s tablet.Slice, horizon int64, life float64) 
 		if f == nil {
 			return false
 		}
-		cutoff := merge.Cutoff(&f.Rule, 0, horizon)
+		cutoff := mergeiter.Cutoff(&f.Rule, 0, horizon)
 		return cutoff == math.MinInt64 || s.MaxTimestamp >= cutoff+int64(life*float64(horizon-cutoff))
 	})
 }
@@ -215,7 +215,7 @@ func agedShare(c tablet.Contents, s tablet.Slice, horizon int64) (share float64)
 			continue
 		}
 		for _, rank := range ranks {
-			then, now := merge.Cutoff(&f.Rule, rank, s.Written), merge.Cutoff(&f.Rule, rank, horizon)
+			then, now := mergeiter.Cutoff(&f.Rule, rank, s.Written), mergeiter.Cutoff(&f.Rule, rank, horizon)
 			switch from := max(then, s.MinTimestamp); {
 			case from > s.MaxTimestamp || now <= from:
 			case now > s.MaxTimestamp: // This is the last chance.

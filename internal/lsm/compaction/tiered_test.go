@@ -3,8 +3,8 @@ package compaction
 import (
 	"testing"
 
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 func TestSmallSlicesAreMergedEarlyAndOnce(t *testing.T) {

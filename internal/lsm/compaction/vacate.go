@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/tablet"
 )
 
 // A file is freed only when no slice is left in it. So the last few tablets to have

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/lsm/tablet"
 )
 
 // minTimesPerRow is how many timestamps the average row must have in each window for the rows to be

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/sorted"
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 // wideFleet has one row for each device. Its readings are the versions of one column, or else columns named by their times.
@@ -55,7 +55,7 @@ func (f *wideFleet) writeFor(span int64) {
 func (f *wideFleet) filesFor(wanted *cell.Bounds) int {
 	view := f.data.View(tablet.Latest)
 	defer view.Close()
-	var stats sorted.ReadStats
+	var stats sstable.ReadStats
 	cursor := view.Scan(f.Context(), keys.Set{keys.Single(wideKey(2))}, tablet.ScanOptions{Stats: &stats, Wanted: wanted})
 	defer cursor.Close()
 	for _, err := range block.Spans(cursor) {
@@ -214,7 +214,7 @@ func TestWindowsOfWideRowsStayOutOfTheBucket(t *testing.T) {
 	f := wideHistory(t)
 	c := f.data.Contents()
 	c.TierAfter = day
-	c.Slices[0].Suffix = &sorted.TimeSuffix{} // A sample can seem to show this.
+	c.Slices[0].Suffix = &sstable.TimeSuffix{} // A sample can seem to show this.
 	if plan := PlanTiering(c, f.now); len(plan.Upload) > 0 {
 		t.Errorf("slices %v would be uploaded", plan.Upload)
 	}

@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/terntables/tern/internal/tablet"
+	"github.com/terntables/tern/internal/lsm/tablet"
 )
 
 // The examples are for cells that are kept for 318 days. journal/360 has the alternatives.

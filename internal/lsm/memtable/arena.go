@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/terntables/tern/internal/cell"
+	"github.com/terntables/tern/internal/model/cell"
 )
 
 // Chunks grow with the arena, so that a slow tablet wastes little and a busy one

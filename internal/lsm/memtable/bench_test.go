@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/block/blocktest"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/block/blocktest"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 // textRecord is a row like YCSB's: ten fields of 100 bytes of text, which compress about threefold.

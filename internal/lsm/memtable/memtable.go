@@ -22,13 +22,13 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/prefetch"
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/merge"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/sorted"
+	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 const (
@@ -82,7 +82,7 @@ type Memtable struct {
 
 	// packed is oldest first, and all of it is older than the cells in the arena. Each run is a layer:
 	// its deletes apply only to what is older. The slice is replaced, never changed in place.
-	packed []*sorted.Resident
+	packed []*sstable.Resident
 
 	// readers counts the open snapshots and cursors. It rises from zero only under mu. While
 	// it is zero and nobody is tidying, memory that has left the index can go back to the pools.
@@ -418,7 +418,7 @@ func (x *index) mergeTier(mergeBelow int) bool {
 // Cells from settled on are left out of account, as some reader may not see them.
 func (x *index) prune(families schema.Families, settled address) {
 	run := x.runs[len(x.runs)-1]
-	var sieve merge.Sieve
+	var sieve mergeiter.Sieve
 	sieve.Reset(versionLimits(families))
 	var c cell.Cell
 	kept := 0

@@ -14,14 +14,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/block/blocktest"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/merge"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/sorted"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/block/blocktest"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 const devices = 800
@@ -88,8 +88,8 @@ func oneLayer(s *Snapshot, r keys.Range, reverse bool) block.Cursor {
 	if len(s.packed) == 0 {
 		return s.scanUnpacked(r, reverse, nil)
 	}
-	layers := s.AppendLayers(nil, r, sorted.ScanOptions{Reverse: reverse})
-	return merge.New(context.Background(), layers, merge.Options{Reverse: reverse, KeepDeletes: true})
+	layers := s.AppendLayers(nil, r, sstable.ScanOptions{Reverse: reverse})
+	return mergeiter.New(context.Background(), layers, mergeiter.Options{Reverse: reverse, KeepDeletes: true})
 }
 
 func each(s Snapshot, r keys.Range, reverse bool, visit func(block.Span)) {
@@ -175,21 +175,21 @@ func randomWrite(rng *rand.Rand, row []byte) []cell.Cell {
 
 // sifted is what a scan should make of some cells, given in the order of writing.
 func sifted(written []cell.Cell, r keys.Range, reverse bool) (cells []cell.Cell) {
-	var ages []merge.Age
+	var ages []mergeiter.Age
 	for i := range written {
 		if r.Contains(written[i].Row) {
-			ages = append(ages, merge.Age(i+1))
+			ages = append(ages, mergeiter.Age(i+1))
 		}
 	}
-	slices.SortFunc(ages, func(a, b merge.Age) int {
+	slices.SortFunc(ages, func(a, b mergeiter.Age) int {
 		x, y := &written[a-1], &written[b-1]
 		rows := bytes.Compare(x.Row, y.Row)
 		if reverse {
 			rows = -rows
 		}
-		return cmp.Or(rows, merge.Order(x, y, a, b))
+		return cmp.Or(rows, mergeiter.Order(x, y, a, b))
 	})
-	var sieve merge.Sieve
+	var sieve mergeiter.Sieve
 	for _, age := range ages {
 		if sieve.Keep(&written[age-1], age) {
 			cells = append(cells, written[age-1])

@@ -10,9 +10,9 @@ import (
 	"sort"
 
 	"github.com/terntables/tern/internal/base/prefetch"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/merge"
+	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 const (
@@ -42,9 +42,9 @@ const (
 // sorted as one. In a run each has an entry of its own.
 func (e *entry) followers() int { return int(uint8(e.ref / oneFollower)) }
 
-func (e *entry) address() address { return address(e.ref >> addressShift) }
-func (e *entry) length() uint8    { return uint8(e.ref) }
-func (e *entry) age() merge.Age   { return merge.Age(e.address()) + 1 }
+func (e *entry) address() address   { return address(e.ref >> addressShift) }
+func (e *entry) length() uint8      { return uint8(e.ref) }
+func (e *entry) age() mergeiter.Age { return mergeiter.Age(e.address()) + 1 }
 
 // mayLackPrefix is true of every entry that order.entry gave the lowest or highest key.
 func (e *entry) mayLackPrefix() bool { return e.hi == e.lo && e.length() == clipped }
@@ -97,7 +97,7 @@ func (o *order) compareTiedRows(a, b *entry) int {
 	return bytes.Compare(o.row(a.address()), o.row(b.address()))
 }
 
-// less orders entries by row, and within a row as a merge.Sieve wants them.
+// less orders entries by row, and within a row as a mergeiter.Sieve wants them.
 func (o *order) less(a, b *entry, reverse bool) bool {
 	if tied(a, b) {
 		return o.compareTied(a, b, reverse) < 0
@@ -118,7 +118,7 @@ func (o *order) compareInRow(a, b entry) int {
 	var x, y cell.Cell
 	o.cell(a.address(), &x)
 	o.cell(b.address(), &y)
-	return merge.Order(&x, &y, a.age(), b.age())
+	return mergeiter.Order(&x, &y, a.age(), b.age())
 }
 
 // prefetch starts to fetch the cells of some entries. In key order the cells lie all over

@@ -6,10 +6,10 @@ import (
 	"math/rand/v2"
 	"sort"
 
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/merge"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/sorted"
+	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 const (
@@ -30,9 +30,9 @@ const (
 )
 
 // versionLimits returns rules under which nothing is too old, so only limits on versions apply.
-func versionLimits(families schema.Families) merge.Rules {
+func versionLimits(families schema.Families) mergeiter.Rules {
 	const longAgo = math.MinInt64 / 2
-	return merge.Rules{Families: families, Horizon: longAgo, RankedHorizon: longAgo}
+	return mergeiter.Rules{Families: families, Horizon: longAgo, RankedHorizon: longAgo}
 }
 
 // newJitter returns a factor for the size at which a memtable packs. Without it,
@@ -60,7 +60,7 @@ func (m *Memtable) dueForSize() bool {
 
 // Pack turns the records that Tidy or Settle was told are durable into a packed run. It holds up
 // no reader or writer, and does nothing while another caller is packing or sorting. Fine is as
-// for sorted.Writer. After an error the memtable is as good as before.
+// for sstable.Writer. After an error the memtable is as good as before.
 func (m *Memtable) Pack(ctx context.Context, fine bool) error {
 	m.mu.Lock()
 	if m.tidying || m.startOf(0) == 0 {
@@ -72,7 +72,7 @@ func (m *Memtable) Pack(ctx context.Context, fine bool) error {
 	written, forSize := m.size.Written, m.budget.PackBytes == 0 && m.dueForSize()
 	m.mu.Unlock()
 
-	run, err := m.writeRun(ctx, []merge.Layer{{Cursor: s.scanUnpacked(keys.Range{}, false, nil), Versions: true}}, sorted.Layout{Fine: fine})
+	run, err := m.writeRun(ctx, []mergeiter.Layer{{Cursor: s.scanUnpacked(keys.Range{}, false, nil), Versions: true}}, sstable.Layout{Fine: fine})
 	laterRuns := s.runsFrom(s.limit)
 
 	m.mu.Lock()
@@ -96,8 +96,8 @@ func (m *Memtable) Pack(ctx context.Context, fine bool) error {
 	return nil
 }
 
-func (m *Memtable) writeRun(ctx context.Context, layers []merge.Layer, layout sorted.Layout) (*sorted.Resident, error) {
-	return sorted.NewResident(merge.New(ctx, layers, merge.Options{Rules: versionLimits(m.families), KeepDeletes: true}), layout)
+func (m *Memtable) writeRun(ctx context.Context, layers []mergeiter.Layer, layout sstable.Layout) (*sstable.Resident, error) {
+	return sstable.NewResident(mergeiter.New(ctx, layers, mergeiter.Options{Rules: versionLimits(m.families), KeepDeletes: true}), layout)
 }
 
 // runsFrom returns copies of the runs, with only the entries of the cells from an address on.

@@ -11,13 +11,13 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/block/blocktest"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/merge"
-	"github.com/terntables/tern/internal/sorted"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/block/blocktest"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 // reading returns the nth reading of a device: a key of 16 bytes, and 80 bytes of which 13 are random.
@@ -205,7 +205,7 @@ func TestPackingIsLeftOutWhereItWouldNotPay(t *testing.T) {
 		"often read": func(w *writer, i int) {
 			w.write(reading(i%10, i/10))
 			if s := w.Snapshot(w.pos); i%10 == 0 {
-				merge.New(t.Context(), s.AppendLayers(nil, keys.Single([]byte("row")), sorted.ScanOptions{}), merge.Options{}).Close()
+				mergeiter.New(t.Context(), s.AppendLayers(nil, keys.Single([]byte("row")), sstable.ScanOptions{}), mergeiter.Options{}).Close()
 			}
 		},
 	} {
@@ -228,7 +228,7 @@ func TestLongScansMakePackingDue(t *testing.T) {
 	scan := func(r keys.Range, times int) {
 		for range times {
 			s := w.Snapshot(w.pos)
-			cells := merge.New(t.Context(), s.AppendLayers(nil, r, sorted.ScanOptions{}), merge.Options{})
+			cells := mergeiter.New(t.Context(), s.AppendLayers(nil, r, sstable.ScanOptions{}), mergeiter.Options{})
 			for _, err := range block.Spans(cells) {
 				if err != nil {
 					t.Fatal(err)
@@ -320,7 +320,7 @@ func TestPointReadsGetSmallBlocksIfTheyAreMostReadsAndThereIsRoom(t *testing.T) 
 		}
 		largest := 0
 		for _, run := range w.packed {
-			cursor := run.Scan(keys.Range{}, sorted.ScanOptions{})
+			cursor := run.Scan(keys.Range{}, sstable.ScanOptions{})
 			for span, err := range block.Spans(cursor) {
 				if err != nil {
 					t.Fatal(err)

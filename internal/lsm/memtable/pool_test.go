@@ -4,11 +4,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/block/blocktest"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/block/blocktest"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 func TestEachCapacityOfAPoolHasAClassOfItsOwn(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/merge"
-	"github.com/terntables/tern/internal/sorted"
+	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 // A merge of packed runs decodes and encodes every cell once more, so it is put off. Most
@@ -40,7 +40,7 @@ func (m *Memtable) nextMerge() (from, to int) {
 	// One run is rewritten alone once point reads have spent on decoding large blocks what that will cost.
 	repaidCells := int64(m.pointReads.Load()) * cellsPerRead
 	for i, run := range slices.Backward(m.packed) {
-		if run.Layout != sorted.ForPointReads && run.Cells <= repaidCells && m.suitPointReads(m.packed[i:i+1]) {
+		if run.Layout != sstable.ForPointReads && run.Cells <= repaidCells && m.suitPointReads(m.packed[i:i+1]) {
 			return i, i + 1
 		}
 	}
@@ -49,7 +49,7 @@ func (m *Memtable) nextMerge() (from, to int) {
 
 // suitPointReads reports whether some runs should be rewritten in the layout for point reads.
 // That needs room for their cells even if those do not compress at all.
-func (m *Memtable) suitPointReads(runs []*sorted.Resident) bool {
+func (m *Memtable) suitPointReads(runs []*sstable.Resident) bool {
 	var bytes int64
 	for _, run := range runs {
 		bytes += run.CellBytes
@@ -93,13 +93,13 @@ func (m *Memtable) MergeRuns(ctx context.Context, fine bool) error {
 	}
 	m.merging = true
 	inputs := m.packed[from:to]
-	layout := sorted.Layout{Fine: fine}
+	layout := sstable.Layout{Fine: fine}
 	if len(inputs) == 1 || m.suitPointReads(inputs) {
-		layout = sorted.ForPointReads
+		layout = sstable.ForPointReads
 	}
 	m.mu.Unlock()
 
-	run, err := m.writeRun(ctx, appendPacked(nil, inputs, keys.Range{}, sorted.ScanOptions{}), layout)
+	run, err := m.writeRun(ctx, appendPacked(nil, inputs, keys.Range{}, sstable.ScanOptions{}), layout)
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -114,8 +114,8 @@ func (m *Memtable) MergeRuns(ctx context.Context, fine bool) error {
 }
 
 // replacePacked puts a run, unless it is nil, in the place of packed[from:to].
-func (m *Memtable) replacePacked(from, to int, run *sorted.Resident) {
-	var output []*sorted.Resident
+func (m *Memtable) replacePacked(from, to int, run *sstable.Resident) {
+	var output []*sstable.Resident
 	if run != nil {
 		output = append(output, run)
 	}
@@ -127,10 +127,10 @@ func (m *Memtable) replacePacked(from, to int, run *sorted.Resident) {
 	m.account(0)
 }
 
-func appendPacked(layers []merge.Layer, runs []*sorted.Resident, r keys.Range, o sorted.ScanOptions) []merge.Layer {
+func appendPacked(layers []mergeiter.Layer, runs []*sstable.Resident, r keys.Range, o sstable.ScanOptions) []mergeiter.Layer {
 	for _, run := range runs {
 		if run.Range.Overlaps(r) {
-			layers = append(layers, merge.Layer{Cursor: run.Scan(r, o), Versions: run.Versions})
+			layers = append(layers, mergeiter.Layer{Cursor: run.Scan(r, o), Versions: run.Versions})
 		}
 	}
 	return layers

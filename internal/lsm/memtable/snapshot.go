@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 
 	"github.com/terntables/tern/internal/base/charge"
-	"github.com/terntables/tern/internal/block"
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/merge"
-	"github.com/terntables/tern/internal/sorted"
+	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 const (
@@ -34,7 +34,7 @@ const (
 type Snapshot struct {
 	index
 	limit   address // Unpacked cells from here on are not seen.
-	packed  []*sorted.Resident
+	packed  []*sstable.Resident
 	of      *Memtable // Only for counting reads and readers. Nil once closed, and in Pack's own snapshot.
 	oldest  uint32
 	deletes bool
@@ -117,7 +117,7 @@ func (s *Snapshot) Samples(r keys.Range, n int) iter.Seq2[[]byte, int64] {
 }
 
 // AppendLayers appends the layers that have the cells of r, oldest first.
-func (s *Snapshot) AppendLayers(layers []merge.Layer, r keys.Range, o sorted.ScanOptions) []merge.Layer {
+func (s *Snapshot) AppendLayers(layers []mergeiter.Layer, r keys.Range, o sstable.ScanOptions) []mergeiter.Layer {
 	s.of.reads.Add(1)
 	s.of.packedReads.Add(1)
 	single := r.IsSingle()
@@ -134,7 +134,7 @@ func (s *Snapshot) AppendLayers(layers []merge.Layer, r keys.Range, o sorted.Sca
 	}
 	unpacked := s.scanUnpacked(r, o.Reverse, scanned)
 	unpacked.sc.memory.Account = o.Account
-	return append(layers, merge.Layer{Cursor: unpacked, Versions: true})
+	return append(layers, mergeiter.Layer{Cursor: unpacked, Versions: true})
 }
 
 // scanUnpacked yields the unpacked cells of r as one layer: the deletes are there for older layers to feel,
@@ -146,7 +146,7 @@ func (s *Snapshot) scanUnpacked(r keys.Range, reverse bool, scanned *atomic.Int6
 	if r.IsSingle() || reverse {
 		sc.batchCells = minBatchCells
 	}
-	sc.sieve.Reset(merge.Rules{})
+	sc.sieve.Reset(mergeiter.Rules{})
 	for _, run := range s.runs {
 		sc.add(s.clip(run, r))
 	}
@@ -207,7 +207,7 @@ type scanner struct {
 	batchCells int     // The size of the next batch.
 	room       [maxBatchCells]entry
 
-	sieve merge.Sieve
+	sieve mergeiter.Sieve
 	out   block.Block
 	large bool // out has grown past maxPooledBytes.
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/meta/catalog"
 )
 
 // opened is the rows that servers have finished opening since a search for orphans began.

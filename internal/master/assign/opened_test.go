@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/meta/catalog"
 )
 
 func TestASlowSearchDealsNoRowThatWasOpenedMeanwhile(t *testing.T) {

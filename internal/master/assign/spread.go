@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/catalog"
-	"github.com/terntables/tern/internal/control"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/keys"
-	"github.com/terntables/tern/internal/kv"
-	"github.com/terntables/tern/internal/registry"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // The catalog's tablets are not balanced like others. They are idle nearly always, and

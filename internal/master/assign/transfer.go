@@ -10,17 +10,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/terntables/tern/internal/catalog"
-	"github.com/terntables/tern/internal/control"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/lead"
-	"github.com/terntables/tern/internal/master/roster"
-	"github.com/terntables/tern/internal/parallel"
-	"github.com/terntables/tern/internal/registry"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/master/servermgr"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // MoveTimeout keeps a server that is stuck from holding up all other moves.
@@ -32,7 +32,7 @@ const promptPrepare = 100 * time.Millisecond
 // Move says where tablets of a table are to go.
 type Move struct {
 	Table    schema.Table
-	To       *roster.Member
+	To       *servermgr.Member
 	Why      string
 	Optional bool // As in control.Order.
 }
@@ -159,7 +159,7 @@ const movesAtOnce = 16
 
 // relieve takes tablets off the servers that are leaving. Those of the catalog
 // go last, since the others cannot leave without them.
-func (a *Assigner) relieve(ctx context.Context, leaving func(*roster.Member) bool) error {
+func (a *Assigner) relieve(ctx context.Context, leaving func(*servermgr.Member) bool) error {
 	var staying []ids.Incarnation
 	leavers, burdened := map[ids.Incarnation]bool{}, false
 	for _, m := range a.roster.All() {

@@ -13,17 +13,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/balance"
-	"github.com/terntables/tern/internal/catalog"
-	"github.com/terntables/tern/internal/control"
-	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/balance"
+	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/assign"
 	"github.com/terntables/tern/internal/master/lead"
-	"github.com/terntables/tern/internal/master/roster"
-	"github.com/terntables/tern/internal/registry"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/master/servermgr"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (
@@ -48,7 +48,7 @@ const (
 // Balancer is safe for concurrent use.
 type Balancer struct {
 	*lead.Term
-	roster   *roster.Roster
+	roster   *servermgr.Roster
 	assigner *assign.Assigner
 	resting  restList
 
@@ -59,9 +59,9 @@ type Balancer struct {
 }
 
 // Start balances and merges for the rest of the term.
-func Start(term *lead.Term, servers *roster.Roster, assigner *assign.Assigner) *Balancer {
+func Start(term *lead.Term, servers *servermgr.Roster, assigner *assign.Assigner) *Balancer {
 	b := &Balancer{Term: term, roster: servers, assigner: assigner}
-	b.Repeat("balancing", roster.PollEvery, b.balance)
+	b.Repeat("balancing", servermgr.PollEvery, b.balance)
 	b.Repeat("merging cold tablets", mergeEvery, b.mergeCold)
 	return b
 }
@@ -121,7 +121,7 @@ func (b *Balancer) balance(ctx context.Context) error {
 		return nil
 	}
 	if b.trend.Misleads(time.Now(), total) {
-		return backoff.Sleep(ctx, b.roster.ReportEvery()-roster.PollEvery)
+		return backoff.Sleep(ctx, b.roster.ReportEvery()-servermgr.PollEvery)
 	}
 	moves := balance.Moves(servers, movesPerServer*len(servers), b.lastMoves)
 	forLoad := len(moves) > 0 && moves[0].ForLoad
@@ -133,7 +133,7 @@ func (b *Balancer) balance(ctx context.Context) error {
 	}
 	b.lastMoves = moves
 	if askForOffers(members, moves); len(moves) == 0 {
-		return backoff.Sleep(ctx, b.roster.ReportEvery()-roster.PollEvery) // Until there is news.
+		return backoff.Sleep(ctx, b.roster.ReportEvery()-servermgr.PollEvery) // Until there is news.
 	}
 	tables, err := b.tablesByID(ctx)
 	if err != nil {
@@ -182,7 +182,7 @@ func waves(all []convoy) (grouped [][]convoy) {
 
 // send moves a convoy. A tablet that stays has usually split meanwhile, and the next
 // round sees what is so.
-func (b *Balancer) send(ctx context.Context, table schema.Table, to *roster.Member, why string, rows []catalog.Row) {
+func (b *Balancer) send(ctx context.Context, table schema.Table, to *servermgr.Member, why string, rows []catalog.Row) {
 	ctx, cancel := context.WithTimeout(ctx, assign.MoveTimeout)
 	defer cancel()
 	if len(rows) > 1 {
@@ -196,7 +196,7 @@ func (b *Balancer) send(ctx context.Context, table schema.Table, to *roster.Memb
 }
 
 // askForOffers has the servers that are giving many tablets away offer many more.
-func askForOffers(members []*roster.Member, moves []balance.Move) {
+func askForOffers(members []*servermgr.Member, moves []balance.Move) {
 	given := make([]int, len(members))
 	for _, move := range moves {
 		given[move.From]++

@@ -6,17 +6,17 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/catalog"
-	"github.com/terntables/tern/internal/control"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/assign"
 	"github.com/terntables/tern/internal/master/lead"
-	"github.com/terntables/tern/internal/master/roster"
+	"github.com/terntables/tern/internal/master/servermgr"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // askedFor is why the master does what it would not have done by itself.
@@ -48,7 +48,7 @@ func (b *Balancer) Split(ctx context.Context, request *wire.TabletRequest) (*rpc
 func (b *Balancer) Move(ctx context.Context, request *wire.TabletRequest) (*rpc.None, error) {
 	return b.reshape(ctx, request, func(table schema.Table, row catalog.Row) (bool, error) {
 		servers := b.roster.Willing()
-		i := slices.IndexFunc(servers, func(m *roster.Member) bool { return m.Name == request.Server })
+		i := slices.IndexFunc(servers, func(m *servermgr.Member) bool { return m.Name == request.Server })
 		if i < 0 {
 			names := make([]string, min(len(servers), 10))
 			for i := range names {

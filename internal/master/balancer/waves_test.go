@@ -3,8 +3,8 @@ package balancer
 import (
 	"testing"
 
-	"github.com/terntables/tern/internal/balance"
-	"github.com/terntables/tern/internal/catalog"
+	"github.com/terntables/tern/internal/cluster/balance"
+	"github.com/terntables/tern/internal/meta/catalog"
 )
 
 func TestNoServerGivesMoreThanAConvoyInOneWave(t *testing.T) {

@@ -15,19 +15,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/terntables/tern/internal/catalog"
-	"github.com/terntables/tern/internal/control"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/keeper"
-	"github.com/terntables/tern/internal/keys"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/assign"
 	"github.com/terntables/tern/internal/master/clustertime"
-	"github.com/terntables/tern/internal/master/roster"
-	"github.com/terntables/tern/internal/registry"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/stored"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/master/servermgr"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/replication"
+	"github.com/terntables/tern/internal/storage/storefmt"
 )
 
 const (
@@ -46,7 +46,9 @@ const (
 )
 
 // Run makes one check. What it finds is in the reply: an error says that it could not go on.
-func Run(ctx context.Context, servers *roster.Roster, assigner *assign.Assigner, k *keeper.Keeper, clocks *clustertime.Service) (*wire.CheckReply, error) {
+func Run(
+	ctx context.Context, servers *servermgr.Roster, assigner *assign.Assigner, k *replication.Keeper, clocks *clustertime.Service,
+) (*wire.CheckReply, error) {
 	c := &check{catalog: servers.Catalog, roster: servers, keeper: k, patience: checkPatience * time.Duration(1+servers.Tablets()/tabletsPerPatience)}
 	tables, err := c.catalog.Tables(ctx, registry.Ready, registry.Kept)
 	if err != nil {
@@ -81,8 +83,8 @@ func Run(ctx context.Context, servers *roster.Roster, assigner *assign.Assigner,
 // check is one run.
 type check struct {
 	catalog *catalog.Client
-	roster  *roster.Roster
-	keeper  *keeper.Keeper
+	roster  *servermgr.Roster
+	keeper  *replication.Keeper
 
 	wire.CheckReply
 	patience time.Duration
@@ -217,7 +219,7 @@ func (c *check) checkAllFiles(ctx context.Context, hurried bool) error {
 }
 
 // checkFiles has the files in a span of volumes read through.
-func (c *check) checkFiles(ctx context.Context, span keeper.Span) error {
+func (c *check) checkFiles(ctx context.Context, span replication.Span) error {
 	needed := map[ids.File]bool{}
 	c.eachFile(ctx, func(_ schema.Table, _ *catalog.Row, f ids.File) {
 		if span.Contains(f) {
@@ -246,13 +248,13 @@ func (c *check) checkFiles(ctx context.Context, span keeper.Span) error {
 			needed[f] = true
 		}
 		if faulty && copies == 0 {
-			c.problem("table %s: reads of the keys %v may fail: no sound copy of file %v is within reach", table.Name, row.Range, stored.Sorted(f))
+			c.problem("table %s: reads of the keys %v may fail: no sound copy of file %v is within reach", table.Name, row.Range, storefmt.Sorted(f))
 		}
 	})
-	if len(faults) == keeper.MaxProblems {
+	if len(faults) == replication.MaxProblems {
 		c.problem("at least %d copies are not as they should be", len(faults))
 	}
-	c.report(slices.DeleteFunc(faults, func(p keeper.Problem) bool { return !p.File.Segment && !needed[p.File.File] }))
+	c.report(slices.DeleteFunc(faults, func(p replication.Problem) bool { return !p.File.Segment && !needed[p.File.File] }))
 	return nil
 }
 
@@ -274,10 +276,10 @@ func (c *check) eachFile(ctx context.Context, visit func(schema.Table, *catalog.
 }
 
 // report has one line for all the files that lack only a node that is out of reach.
-func (c *check) report(faults []keeper.Problem) {
+func (c *check) report(faults []replication.Problem) {
 	away := map[string]int{}
 	for _, p := range faults {
-		if p.Fault == keeper.OutOfReach && p.Sound >= registry.Quorum {
+		if p.Fault == replication.OutOfReach && p.Sound >= registry.Quorum {
 			away[p.Store]++
 		} else {
 			c.problem("%v", p)
@@ -290,7 +292,7 @@ func (c *check) report(faults []keeper.Problem) {
 
 // auditBucket is Keeper.Audit for a span in the bucket. The servers do the reading,
 // since together they have hundreds of times a master's bandwidth.
-func (c *check) auditBucket(ctx context.Context, _ keeper.Span, needed []ids.File) (faults []keeper.Problem, _ error) {
+func (c *check) auditBucket(ctx context.Context, _ replication.Span, needed []ids.File) (faults []replication.Problem, _ error) {
 	var mu sync.Mutex
 	var taken atomic.Int64
 	readers, reading := errgroup.WithContext(ctx)
@@ -298,14 +300,14 @@ func (c *check) auditBucket(ctx context.Context, _ keeper.Span, needed []ids.Fil
 		for range verifiesPerServer {
 			readers.Go(func() error {
 				for i := int(taken.Add(1)) - 1; i < len(needed); i = int(taken.Add(1)) - 1 {
-					_, err := roster.Ask(reading, c.roster, m.Incarnation, control.Verify, needed[i])
+					_, err := servermgr.Ask(reading, c.roster, m.Incarnation, control.Verify, needed[i])
 					if err == nil || errs.Is(err, errs.Corrupt) {
 						c.keeper.NoteVerified(needed[i], err != nil)
 					}
 					if errs.Is(err, errs.Corrupt) {
 						mu.Lock()
-						faults = append(faults, keeper.Problem{File: stored.Sorted(needed[i]), Fault: keeper.Damaged, Detail: err.Error()})
-						faults = faults[:min(len(faults), keeper.MaxProblems)]
+						faults = append(faults, replication.Problem{File: storefmt.Sorted(needed[i]), Fault: replication.Damaged, Detail: err.Error()})
+						faults = faults[:min(len(faults), replication.MaxProblems)]
 						mu.Unlock()
 					} else if err != nil {
 						return errs.New(errs.KindOf(err), "on %s: %w", m.Name, err)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/meta/registry"
 )
 
 // docs/guarantees.md: unless most clocks agree on a wrong time for 30 s, a cell expires early by 2 s, or by a tenth of the time for which they are wrong.

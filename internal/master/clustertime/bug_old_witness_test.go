@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/meta/registry"
 )
 
 // afterADay returns a new leader's judge. The witness has measured a day since the last publication.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/meta/registry"
 )
 
 // These are in microseconds, like every time of day.

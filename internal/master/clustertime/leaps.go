@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/meta/registry"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/meta/registry"
 )
 
 // serverClock is what a table server's machine said, as of judge.At.

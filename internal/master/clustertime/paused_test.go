@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/meta/registry"
 )
 
 // B139. After a day's outage, a cell that was stamped just after the last publication is kept only if a server may have been paused.

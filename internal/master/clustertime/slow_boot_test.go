@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/meta/registry"
 )
 
 // B25. By its clock, a minute has passed since the last publication.

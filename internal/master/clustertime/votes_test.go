@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/meta/registry"
 )
 
 // These cases go from the nodes' readings to the watermark, so they cover the votes and the judge together.

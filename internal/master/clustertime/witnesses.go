@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/meta/registry"
 )
 
 // A new leader has not measured the time since the last one published. But a machine that has not rebooted since then has,

@@ -10,15 +10,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/terntables/tern/internal/backoff"
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/catalog"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/files"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/observe/bgerror"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/trouble"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/files"
 )
 
 // CallsAtOnce bounds the calls that go to all servers.
@@ -36,7 +36,7 @@ type Term struct {
 
 	Time     ClusterTime                   // Set before any part that uses it is started.
 	Settings atomic.Pointer[wire.Settings] // Never nil.
-	Trouble  trouble.Board
+	Trouble  bgerror.Board
 	version  atomic.Int64
 
 	sync.WaitGroup // Has every goroutine of the term.

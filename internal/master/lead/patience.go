@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/terntables/tern/internal/errs"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 const (

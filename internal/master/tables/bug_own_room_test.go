@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/master/lead"
-	"github.com/terntables/tern/internal/parallel"
 )
 
 // B88: two batches of a new table hold all the room for rows, and cannot be committed. The third's wait for that

@@ -7,18 +7,18 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/terntables/tern/internal/backoff"
-	"github.com/terntables/tern/internal/control"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/late"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/lead"
-	"github.com/terntables/tern/internal/master/roster"
-	"github.com/terntables/tern/internal/parallel"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/master/servermgr"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/schema"
-	"github.com/terntables/tern/internal/wal"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/storage/wal"
 )
 
 // The caller of a drop can give up unheard at any moment, and then write to the table. So a table or a family is dropped in two phases.
@@ -96,7 +96,7 @@ func (t *Manager) tellOfClosing(ctx context.Context) error {
 		}
 		var told sync.Map
 		err = parallel.Try(ctx, lead.CallsAtOnce, left, func(ctx context.Context, id ids.Incarnation) error {
-			if _, err := roster.Ask(ctx, t.roster, id, control.Close, rpc.None{}); err != nil {
+			if _, err := servermgr.Ask(ctx, t.roster, id, control.Close, rpc.None{}); err != nil {
 				return fmt.Errorf("incarnation %d: %w", id, err)
 			}
 			told.Store(id, true)

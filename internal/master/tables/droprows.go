@@ -4,15 +4,15 @@ import (
 	"context"
 	"errors"
 
-	"github.com/terntables/tern/internal/cell"
-	"github.com/terntables/tern/internal/control"
-	"github.com/terntables/tern/internal/errs"
-	"github.com/terntables/tern/internal/ids"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/lead"
-	"github.com/terntables/tern/internal/master/roster"
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/master/servermgr"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // DropTicket returns the ticket for one drop of rows. It is good for any table: the name decides only who may ask, and who may wait for it.
@@ -44,7 +44,7 @@ func (t *Manager) DropRows(ctx context.Context, request *wire.DropRowsRequest) (
 	t.turns.await(ctx, request.Name, ticket)
 	order := control.Order{Verb: control.DropRows, Ticket: ticket, AllReadDrops: t.Version() >= registry.PackedRows}
 	overtaken, err := t.orderTable(ctx, request.Name, request.ID, request.Range, order)
-	if stopped, ok := errors.AsType[*roster.Stopped](err); ok {
+	if stopped, ok := errors.AsType[*servermgr.Stopped](err); ok {
 		return &wire.DropRowsReply{Overtaken: stopped.Left, Stalled: !stopped.Progressed, Slow: stopped.Working}, nil
 	}
 	if err != nil {

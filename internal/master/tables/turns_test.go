@@ -5,8 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/terntables/tern/internal/ids"
-	"github.com/terntables/tern/internal/testkit"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // contest has a distant client drop rows of a table, and a near one just before each of those drops arrives.

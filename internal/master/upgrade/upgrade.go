@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/terntables/tern/internal/kv"
 	"github.com/terntables/tern/internal/master/lead"
-	"github.com/terntables/tern/internal/registry"
-	"github.com/terntables/tern/internal/wire"
+	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (

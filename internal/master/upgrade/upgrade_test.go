@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/terntables/tern/internal/registry"
+	"github.com/terntables/tern/internal/meta/registry"
 )
 
 func TestWhichNodesHoldTheVersionBack(t *testing.T) {

@@ -1,0 +1,151 @@
+package headline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/app/bench/api"
+	"github.com/terntables/tern/internal/app/bench/fleet"
+	"github.com/terntables/tern/internal/app/bench/load"
+	"github.com/terntables/tern/internal/app/bench/report"
+	"github.com/terntables/tern/internal/app/bench/scenario"
+	"github.com/terntables/tern/internal/base/parallel"
+)
+
+// The disturbances in this file are other users of the cluster. Each has connections of its own.
+
+const (
+	floodReaders = 16
+	// The table whose ranges are dropped holds this part of a day, and is cut into so many ranges.
+	droppedDayShare = 8
+	droppedRanges   = 1000
+)
+
+// timeIsUp reports whether a job's error only shows that its context has ended.
+func timeIsUp(ctx context.Context, err error) bool {
+	deadline, _ := ctx.Deadline()
+	return !errors.Is(err, fleet.ErrWrong) && (ctx.Err() != nil || time.Now().After(deadline))
+}
+
+// readWholeTable has each of some clients scan the table again and again, until ctx ends.
+func (r *run) readWholeTable(ctx context.Context, readers int, options ...tern.ReadOption) (rowsPerS report.Figure, _ error) {
+	var rows atomic.Int64
+	start := time.Now()
+	err := parallel.Times(ctx, readers, readers, func(ctx context.Context, _ int) error {
+		client, err := r.rig.Own.Connect(ctx)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		store := api.NewNative(client.Table(r.table), r.shape.Columns())
+		for err == nil {
+			check, read := r.crews[0].Writers.NewExport(), int64(0)
+			err = store.Export(ctx, func(row *fleet.Row) error { read++; return check.Row(row) }, options...)
+			if err == nil {
+				err = check.End()
+			}
+			rows.Add(read)
+		}
+		if timeIsUp(ctx, err) {
+			return nil
+		}
+		return fmt.Errorf("reading the whole table: %w", err)
+	})
+	return report.Figure(float64(rows.Load()) / time.Since(start).Seconds()), err
+}
+
+// export is one reader, which says that its rows need not be cached.
+func (r *run) export(ctx context.Context) (err error) {
+	out := r.record.disturb
+	out.ExportRowsPerS, err = r.readWholeTable(ctx, 1, tern.Once())
+	out.What = fmt.Sprintf("one client scanned the whole table, at %v rows a second", out.ExportRowsPerS)
+	return err
+}
+
+// flood is many readers, which say nothing of themselves.
+func (r *run) flood(ctx context.Context) (err error) {
+	out := r.record.disturb
+	out.ExportRowsPerS, err = r.readWholeTable(ctx, floodReaders)
+	out.What = fmt.Sprintf("%d clients scanned the whole table, at %v rows a second", floodReaders, out.ExportRowsPerS)
+	return err
+}
+
+// floodAlone measures what the same readers get from a cluster that does nothing else.
+func (r *run) floodAlone(ctx context.Context, length time.Duration) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, length)
+	defer cancel()
+	r.record.disturb.AloneRowsPerS, err = r.readWholeTable(ctx, floodReaders)
+	return err
+}
+
+// neighbour is the user of a second table.
+type neighbour struct {
+	*run
+	client  *tern.Client
+	table   string
+	writers *load.Writers
+}
+
+// newNeighbour makes the table. The caller closes the client.
+func (r *run) newNeighbour(ctx context.Context) (*neighbour, error) {
+	table := r.table + "-neighbour"
+	if err := r.rig.CreateTable(ctx, table, r.shape.Cuts(r.tablets)...); err != nil {
+		return nil, err
+	}
+	client, err := r.rig.Own.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	store := api.NewNative(client.Table(table), r.shape.Columns())
+	return &neighbour{run: r, client: client, table: table, writers: load.NewWriters(r.fleet, r.shape, store)}, nil
+}
+
+// writeFlatOut stops at ctx's deadline, and waits for the batches that it has sent by then.
+func (n *neighbour) writeFlatOut(ctx context.Context) error {
+	deadline, _ := ctx.Deadline()
+	did, err := n.writers.Run(context.WithoutCancel(ctx), 0, time.Until(deadline))
+	if err != nil {
+		return fmt.Errorf("writing to another table: %w", err)
+	}
+	out := n.record.disturb
+	out.OtherWritesPerS = report.Figure(float64(did.Readings) / did.Elapsed.Seconds())
+	out.What = fmt.Sprintf("one client wrote to another table, at %v readings a second", out.OtherWritesPerS)
+	return nil
+}
+
+// fillForDrops leaves rows both in files and in memtables.
+func (n *neighbour) fillForDrops(ctx context.Context) error {
+	const length = fleet.Day / droppedDayShare
+	if _, err := scenario.Fill(ctx, n.rig.Progress, "other", n.writers, n.fleet, fleet.Epoch+length/2); err != nil {
+		return err
+	}
+	if err := n.client.Flush(ctx, n.table); err != nil {
+		return err
+	}
+	_, err := n.writers.FillUntil(ctx, fleet.Epoch+length)
+	return err
+}
+
+// dropRanges drops one random range after another, until ctx ends.
+func (n *neighbour) dropRanges(ctx context.Context) error {
+	cuts := append(append([][]byte{nil}, n.shape.Cuts(droppedRanges)...), nil)
+	random, start := rand.New(rand.NewPCG(n.Seed, 0)), time.Now()
+	for dropped := 0; ; dropped++ {
+		i := random.IntN(len(cuts) - 1)
+		err := n.client.DropRows(ctx, n.table, tern.Range(cuts[i], cuts[i+1]))
+		if timeIsUp(ctx, err) {
+			out := n.record.disturb
+			out.DropsPerS = report.Figure(float64(dropped) / time.Since(start).Seconds())
+			out.What = fmt.Sprintf("one client dropped %d key ranges of another table", dropped)
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("dropping rows of another table: %w", err)
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package scale
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/app/bench/load"
+	"github.com/terntables/tern/internal/app/bench/report"
+	"github.com/terntables/tern/internal/app/bench/scenario"
+	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/rpc/certs"
+)
+
+// result is the result of the scale scenario. docs/workload.md defines each key.
+type result struct {
+	OK       bool   `json:"ok"`
+	Scenario string `json:"scenario"`
+	Seed     uint64 `json:"seed"`
+	Servers  int    `json:"servers"`
+	Stores   int    `json:"stores"`
+	Tablets  int    `json:"tablets"`
+	Devices  int    `json:"devices"`
+	Watched  int    `json:"watched_devices"`
+	Batch    int    `json:"batch_rows"`
+	Rows     int64  `json:"rows"`
+	Lost     int64  `json:"lost"`
+
+	CreateS     report.Figure `json:"create_s"`
+	FlushS      report.Figure `json:"flush_s"`
+	AskedPerS   report.Figure `json:"asked_per_s"`
+	phaseResult               // The steady one.
+
+	Clients           int           `json:"clients"`
+	CrowdStartS       report.Figure `json:"crowd_start_s"`
+	LookUpsToFirstRow int64         `json:"look_ups_to_first_row"`
+	CrowdLookUps      report.Figure `json:"crowd_look_ups"`
+	LookUpsPerDeath   report.Figure `json:"look_ups_per_death"`
+
+	CheckS     report.Figure     `json:"check_s"`
+	Check      *tern.CheckReport `json:"check"`
+	Collection tern.Collection   `json:"collection"`
+
+	VictimTablets   int           `json:"victim_tablets"`
+	VictimLogBytes  int64         `json:"victim_log_bytes"`
+	AllServingS     report.Figure `json:"all_serving_s"`
+	MasterFailoverS report.Figure `json:"master_failover_s"`
+	ManyServers     int           `json:"many_servers"`
+	ManyStores      int           `json:"many_stores"`
+	ManyTablets     int           `json:"many_tablets"`
+	ManyRecoveredS  report.Figure `json:"many_recovered_s"`
+	ManyServingS    report.Figure `json:"many_serving_s"`
+	ColdRecoveredS  report.Figure `json:"cold_recovered_s"`
+	ColdWrittenS    report.Figure `json:"cold_written_s"`
+	ColdStartS      report.Figure `json:"cold_start_s"`
+
+	Phases []*phaseResult `json:"phases"`
+}
+
+func newResult(o *options) result {
+	return result{
+		Scenario: "scale", Seed: o.Seed, Tablets: o.tablets, Devices: o.devices, Watched: o.watched, Batch: o.batch, Clients: o.clients,
+		LookUpsPerDeath: report.Unmeasured, AllServingS: report.Unmeasured, MasterFailoverS: report.Unmeasured,
+		ManyRecoveredS: report.Unmeasured, ManyServingS: report.Unmeasured,
+		ColdRecoveredS: report.Unmeasured, ColdWrittenS: report.Unmeasured, ColdStartS: report.Unmeasured,
+	}
+}
+
+func (r *result) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%d tablets on %d servers and %d storage nodes; %d of %d rows lost\n", r.Tablets, r.Servers, r.Stores, r.Lost, r.Rows)
+	for _, phase := range r.Phases {
+		fmt.Fprintln(&b, phase)
+	}
+	fmt.Fprintf(&b, "seconds to create: %v, to check: %v, for a new master: %v\nseconds until all serve, after one death: %v, many: %v, a cold start: %v\n",
+		r.CreateS, r.CheckS, r.MasterFailoverS, r.AllServingS, r.ManyServingS, r.ColdStartS)
+	return b.String()
+}
+
+// phaseResult is what all the generators did in one phase, and what that cost the masters.
+type phaseResult struct {
+	Name         string        `json:"phase"`
+	Seconds      report.Figure `json:"phase_s"`
+	ReadingsPerS report.Figure `json:"readings_per_s"`
+	ScansPerS    report.Figure `json:"scans_per_s"`
+	report.Waits
+	LookUps        int64         `json:"look_ups"`
+	SlowestScans   []slowRequest `json:"slowest_scans"`
+	SlowestBatches []slowRequest `json:"slowest_batches"`
+
+	// Each is that of the master which used most, with its member of etcd.
+	MasterCores    report.Figure `json:"master_cores"`
+	MasterPeakGiB  report.Figure `json:"master_peak_gib"`
+	EtcdWritesPerS report.Figure `json:"etcd_writes_per_s"`
+	EtcdMB         report.Figure `json:"etcd_mb"`
+}
+
+// sumUp returns the time before which all readings are acknowledged.
+func (p *phaseResult) sumUp(shifts []shift) (acknowledged int64) {
+	var batches, scans load.Waits
+	acknowledged = math.MaxInt64
+	for _, s := range shifts {
+		batches.Merge(s.Batches)
+		scans.Merge(s.Scans)
+		p.Seconds, p.LookUps = max(p.Seconds, report.Figure(s.Seconds)), p.LookUps+s.LookUps
+		p.ReadingsPerS += report.Figure(s.Readings) / report.Figure(s.Seconds)
+		p.ScansPerS += report.Figure(s.Scans.Summary().Count) / report.Figure(s.Seconds)
+		p.SlowestScans = slowest(append(p.SlowestScans, s.SlowestScans...))
+		p.SlowestBatches = slowest(append(p.SlowestBatches, s.SlowestBatches...))
+		acknowledged = min(acknowledged, s.Acknowledged)
+	}
+	p.Waits = report.NewWaits(&batches, &scans)
+	return acknowledged
+}
+
+func (p *phaseResult) String() string {
+	return fmt.Sprintf("%s, %v s: %v readings a second (p50 %v, p99 %v, worst %v ms), %v scans (%v, %v, %v ms), %d look-ups; "+
+		"master %v cores, %v GiB; etcd %v writes a second, %v MB",
+		p.Name, p.Seconds, p.ReadingsPerS, p.BatchP50, p.BatchP99, p.BatchWorst, p.ScansPerS, p.ScanP50, p.ScanP99, p.ScanWorst, p.LookUps,
+		p.MasterCores, p.MasterPeakGiB, p.EtcdWritesPerS, p.EtcdMB)
+}
+
+// watchMasters reads the masters' metrics every second while a job runs.
+func (r *run) watchMasters(ctx context.Context, p *phaseResult, job scenario.Job) error {
+	masters, began := r.rig.Manifest.WithRole(local.Master), time.Now()
+	first := make([]map[string]report.Figure, len(masters))
+	look := func() {
+		p.MasterCores, p.EtcdWritesPerS = 0, 0
+		for i, m := range masters {
+			now := scrape(ctx, r.rig.Credentials, m.HTTP)
+			if first[i] == nil {
+				first[i] = now
+			}
+			rate := func(name string) report.Figure {
+				return (now[name] - first[i][name]) / report.Seconds(time.Since(began))
+			}
+			p.MasterCores, p.EtcdWritesPerS = max(p.MasterCores, rate("process_cpu_seconds_total")), max(p.EtcdWritesPerS, rate("etcd_debugging_mvcc_current_revision"))
+			p.MasterPeakGiB = max(p.MasterPeakGiB, now["process_resident_memory_bytes"]/(1<<30))
+			p.EtcdMB = max(p.EtcdMB, now["etcd_mvcc_db_total_size_in_bytes"]/1e6)
+		}
+	}
+	look()
+	defer look()
+	return scenario.Beside(ctx, time.Second, func(context.Context) error { look(); return nil }, job)
+}
+
+// scrape returns a node's gauges and counters, or none if it does not answer.
+func scrape(ctx context.Context, c tern.Credentials, addr string) map[string]report.Figure {
+	ctx, cancel := context.WithTimeout(ctx, pulseTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, certs.Scheme(c.TLS)+"://"+addr+"/metrics", nil)
+	if err != nil {
+		return nil
+	}
+	if c.TLS != nil {
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	response, err := new(http.Transport{DisableKeepAlives: true, TLSClientConfig: c.TLS}).RoundTrip(request)
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, _ := parser.TextToMetricFamilies(response.Body)
+	values := map[string]report.Figure{}
+	for name, family := range families {
+		values[name] = report.Figure(family.Metric[0].GetGauge().GetValue() + family.Metric[0].GetCounter().GetValue())
+	}
+	return values
+}

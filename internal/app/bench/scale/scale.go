@@ -1,0 +1,381 @@
+// Package scale is `tern bench scale`, which loads a cluster of many nodes and
+// tablets, and kills some and then all of its nodes.
+package scale
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/app/bench/api"
+	"github.com/terntables/tern/internal/app/bench/audit"
+	"github.com/terntables/tern/internal/app/bench/fleet"
+	"github.com/terntables/tern/internal/app/bench/load"
+	"github.com/terntables/tern/internal/app/bench/report"
+	"github.com/terntables/tern/internal/app/bench/scenario"
+	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/parallel"
+)
+
+const (
+	// ownDomains is how many failure domains the scenario's own storage nodes are in.
+	ownDomains = 10
+	// headroom is the share of what a cluster takes flat out that it is then offered.
+	headroom = 0.8
+	// scansAtOnce is how many ranges a generator verifies at a time.
+	scansAtOnce = 128
+	// callsAtOnce bounds the calls that go to many devices or nodes.
+	callsAtOnce = 32
+	// stall is the longest that a request may take while no node fails.
+	stall = time.Second
+	// endless is the length of traffic that goes on until it is told to stop.
+	endless = 24 * time.Hour
+)
+
+type options struct {
+	scenario.Setup
+	tablets, devices, watched int
+	rate, seconds             float64
+	batch, clients            int
+	trials, faults            bool
+	team
+}
+
+// Command returns `tern bench scale`.
+func Command(connect scenario.Connect) *cobra.Command {
+	r := new(run)
+	cmd := &cobra.Command{
+		Use:   "scale",
+		Short: "Load a cluster of many nodes and tablets, and kill some and then all of its nodes",
+		Long: `Make a table of many tablets, and write to all of them while dashboards scan some
+devices' last days. Under that load, start a crowd of clients, check the cluster, and
+kill a server, the leading master, and many nodes at once. Then kill every node, time
+a cold start, and check every acknowledged row. docs/workload.md has the details.
+
+It starts a cluster of its own, unless one is named by --cluster or TERN_CLUSTER. Then
+it says what to kill, and waits for you to do so; and up to 16 load generators can share
+the work, if each is given the same flags and --seed, and a --part of its own.`,
+		Example: `  tern bench scale --servers 12 --stores 9 --tablets 24000 --rate 100000
+  tern bench scale --cluster big.json --tablets 1200000 --seed 1 --parts 16 --part 0 --json`,
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&r.Servers, "servers", 12, "table servers, in a cluster of its own")
+	flags.IntVar(&r.Stores, "stores", 9, "storage nodes, in a cluster of its own")
+	flags.IntVar(&r.tablets, "tablets", 24_000, "equal ranges that the table is cut into")
+	flags.IntVar(&r.devices, "devices", 0, "devices in the fleet (default: 100 for every 3 tablets)")
+	flags.IntVar(&r.watched, "watched", 0, "devices that have a day of history, and are scanned (default: 1 in 2,000)")
+	flags.Float64Var(&r.rate, "rate", 2_000_000, "readings a second, if the cluster can take a quarter more flat out")
+	flags.Float64Var(&r.seconds, "seconds", 60, "length of the steady phase")
+	flags.IntVar(&r.batch, "batch", load.BatchRows, "readings in a batch")
+	flags.IntVar(&r.clients, "clients", 1000, "clients in the crowd")
+	flags.BoolVar(&r.trials, "trials", true, "first find what the cluster can take flat out; if not, --rate is offered whatever it is")
+	flags.BoolVar(&r.faults, "faults", true, "go on, after the steady phase, to the crowd, the kills and the check")
+	flags.IntVar(&r.parts, "parts", 1, "load generators")
+	flags.IntVar(&r.part, "part", 0, "which of them this is, from 0; that one prints what to kill, and the result")
+	return scenario.Command(cmd, connect, &r.Setup, r)
+}
+
+// Prepare implements scenario.Scenario.
+func (o *options) Prepare(flags *pflag.FlagSet) error {
+	if o.devices == 0 {
+		o.devices = o.tablets * 100 / 3
+	}
+	if o.watched == 0 {
+		o.watched = max(o.devices/2000, 1)
+	}
+	switch {
+	case o.parts > 1 && !flags.Changed("seed"):
+		return errors.New("--parts needs a --seed, the same for all")
+	case o.parts < 1 || o.parts > fleet.Writers || o.part < 0 || o.part >= o.parts:
+		return fmt.Errorf("--parts must be from 1 to %d, and --part below it", fleet.Writers)
+	case o.tablets > o.devices || o.watched < 1 || o.watched > o.devices/2:
+		return errors.New("every tablet needs a device, and at most half of the devices can be --watched")
+	case o.batch < 1 || o.clients < 1:
+		return errors.New("--batch and --clients must be at least 1")
+	}
+	o.Masters, o.PerNode = 3, map[string]local.NodeOptions{}
+	for i := range o.Stores {
+		o.PerNode["store-"+strconv.Itoa(i+1)] = local.NodeOptions{Args: []string{"--domain", "rack-" + strconv.Itoa(i%ownDomains+1)}}
+	}
+	return cmp.Or(scenario.CheckDevices("devices", o.devices), scenario.CheckDevices("tablets", o.tablets),
+		scenario.CheckRate("rate", o.rate), scenario.CheckSeconds("seconds", o.seconds))
+}
+
+// run is one generator's part in one run of the scale scenario.
+type run struct {
+	options
+	rig  *scenario.Rig
+	name string // Of the table.
+
+	audit.Table // Its Until holds for the readings of all the generators.
+	writers     *load.Writers
+	zipf        *fleet.Zipf
+	crowd       []*tern.Client
+	witness     witness // The store of the writers and the dashboards.
+
+	result result
+}
+
+// Run implements scenario.Scenario.
+func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) {
+	if rig.Manifest == nil || rig.Own != nil && r.parts > 1 {
+		return nil, errors.New("name the cluster by its cluster.json, with --cluster")
+	}
+	r.rig, r.name, r.Fleet = rig, fmt.Sprintf("bench-scale-%d", r.Seed), fleet.Fleet{Seed: r.Seed, Devices: r.devices}
+	r.Rows, r.table = rig.Client.Table(r.name), rig.Client.Table(r.name+"-team")
+	r.Shape, r.zipf = fleet.Tidy{Fleet: r.Fleet}, fleet.NewZipf(r.Fleet).Top(r.watched)
+	r.result = newResult(&r.options)
+	r.result.Servers, r.result.Stores = len(rig.Manifest.WithRole(local.Server)), len(rig.Manifest.WithRole(local.Store))
+	steps := []scenario.Job{r.create, r.fill}
+	if r.trials {
+		steps = append(steps, r.try)
+	}
+	if steps = append(steps, r.measure); r.faults {
+		steps = append(steps, r.gatherCrowd, r.killServer, r.killMaster, r.inspect, r.killMany, r.coldStart)
+	}
+	if err := scenario.InTurn(ctx, append(steps, r.verify)...); err != nil {
+		return nil, err
+	}
+	r.leave(ctx)
+	return &r.result, nil
+}
+
+// timed has the leader do a job while the others wait.
+func (r *run) timed(ctx context.Context, what string, seconds *report.Figure, job func() error) error {
+	if began := time.Now(); r.leads() {
+		if err := job(); err != nil {
+			return fmt.Errorf("%s: %w", what, err)
+		}
+		*seconds = report.Seconds(time.Since(began))
+		r.rig.Say("%s took %v s", what, *seconds)
+	}
+	_, err := meet(ctx, &r.team, true)
+	return err
+}
+
+func (r *run) create(ctx context.Context) error {
+	if r.leads() {
+		if err := r.rig.CreateTable(ctx, r.name+"-team"); err != nil {
+			return err
+		}
+	}
+	return r.timed(ctx, "creating the table", &r.result.CreateS, func() error {
+		return r.rig.CreateTable(ctx, r.name, r.Shape.Cuts(r.tablets)...)
+	})
+}
+
+// fill gives the watched devices their first day, and then every device a reading.
+// It flushes those, so that every tablet has a file.
+func (r *run) fill(ctx context.Context) error {
+	store, watched := api.NewNative(r.Rows, r.Shape.Columns()), map[int]bool{}
+	store.ResendUnknown, r.witness.Store = true, store
+	for rank := range r.watched {
+		watched[r.zipf.Ranked(rank).ID] = true
+	}
+	r.First = func(d fleet.Device) int64 {
+		if watched[d.ID] {
+			return 0
+		}
+		return d.ReadingsBefore(fleet.Epoch + fleet.Day)
+	}
+	from, to := r.share(r.watched)
+	err := parallel.Times(ctx, callsAtOnce, to-from, func(ctx context.Context, i int) error {
+		batch, row := store.NewBatch(), fleet.NewRow(r.Shape)
+		for n := range int64(fleet.DayRows) {
+			r.Shape.Fill(row, r.zipf.Ranked(from+i), n)
+			batch.Add(row)
+		}
+		return batch.Send(ctx)
+	})
+	if err != nil {
+		return fmt.Errorf("writing the first day: %w", err)
+	}
+	r.rig.Say("the watched devices have a day each")
+	mine := func(d fleet.Device) bool { return d.Writer()%r.parts == r.part }
+	r.writers = load.NewWritersOf(r.Fleet, r.Shape, &r.witness, mine, fleet.Epoch+fleet.Day)
+	r.writers.Batch, r.Until = r.batch, fleet.Epoch+fleet.Day+fleet.Cycle
+	if err := r.catchUp(ctx); err != nil {
+		return err
+	}
+	return r.timed(ctx, "flushing every tablet", &r.result.FlushS, func() error { return r.rig.Client.Flush(ctx, r.name) })
+}
+
+// catchUp brings all generators to the same time.
+func (r *run) catchUp(ctx context.Context) error {
+	_, latest := r.writers.Times()
+	times, err := meet(ctx, &r.team, max(latest, r.Until))
+	if err != nil {
+		return err
+	}
+	r.Until = slices.Max(times)
+	if _, err := r.writers.FillUntil(ctx, r.Until); err != nil {
+		return err
+	}
+	_, err = meet(ctx, &r.team, true)
+	return err
+}
+
+// try lowers the rate to what the cluster is found to take with room to spare.
+func (r *run) try(ctx context.Context) (err error) {
+	var most *phaseResult
+	for _, r.writers.Batch = range slices.Compact([]int{load.BatchRows, r.batch}) {
+		if most, err = r.under(ctx, fmt.Sprintf("flat out, batches of %d", r.writers.Batch), 0, scenario.Wait(scenario.Duration(r.seconds/4))); err != nil {
+			return err
+		}
+	}
+	r.rate = min(r.rate, headroom*float64(most.ReadingsPerS))
+	return nil
+}
+
+// measure holds the rate.
+func (r *run) measure(ctx context.Context) error {
+	steady, err := r.under(ctx, "steady", r.rate, scenario.Wait(scenario.Duration(r.seconds)))
+	if err == nil {
+		r.result.AskedPerS, r.result.phaseResult = report.Figure(r.rate), *steady
+	}
+	return err
+}
+
+// shift is what one generator did in one phase.
+type shift struct {
+	Readings, LookUps int64
+	Seconds           float64
+	Batches, Scans    *load.Waits
+	Acknowledged      int64 // The time before which all its readings are.
+
+	SlowestScans, SlowestBatches []slowRequest
+}
+
+// under keeps the traffic going for as long as the leader takes over a job. At a
+// rate of 0 the writers go flat out, beside the scans of the rate that was asked for.
+func (r *run) under(ctx context.Context, name string, rate float64, job scenario.Job) (*phaseResult, error) {
+	_, latest := r.writers.Times() // A schedule starts from the writer that is furthest behind.
+	if _, err := r.writers.FillUntil(ctx, latest); err != nil {
+		return nil, err
+	}
+	var over atomic.Bool
+	r.writers.Over = over.Load
+	defer func() { r.writers.Over = nil }()
+	dashboards := load.Dashboards{Store: &r.witness, Writers: r.writers, Pick: r.zipf.Next}
+	phase, began, lookUps := &phaseResult{Name: name}, time.Now(), r.rig.Client.LookUps()
+	var did load.Stint
+	traffic := func(ctx context.Context) error {
+		return r.witness.beside(ctx, r.rig.Manifest.WithRole(local.Server), func(ctx context.Context) (err error) {
+			did, err = dashboards.RunWithWriters(ctx, rate, cmp.Or(rate, r.rate)/fleet.WritesPerScan, endless)
+			return err
+		})
+	}
+	err := scenario.Together(ctx, traffic, func(running context.Context) (err error) {
+		defer over.Store(true)
+		if r.leads() {
+			err = r.watchMasters(running, phase, job)
+		}
+		if err == nil {
+			_, err = meet(running, &r.team, true)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	mine := shift{
+		Readings: did.Writes.Readings, LookUps: r.rig.Client.LookUps() - lookUps, Seconds: time.Since(began).Seconds(),
+		Batches: &did.Writes.Waits, Scans: &did.Scans.Waits,
+	}
+	mine.Acknowledged, _ = r.writers.Times()
+	mine.SlowestScans, mine.SlowestBatches = r.witness.testify()
+	shifts, err := meet(ctx, &r.team, mine)
+	if err != nil {
+		return nil, err
+	}
+	r.Until = phase.sumUp(shifts)
+	r.result.Phases = append(r.result.Phases, phase)
+	r.rig.Say("%v", phase)
+	r.tellStalls("scan", phase.SlowestScans)
+	r.tellStalls("batch", phase.SlowestBatches)
+	return phase, nil
+}
+
+func (r *run) tellStalls(kind string, requests []slowRequest) {
+	for _, s := range requests {
+		if s.TookMs > report.Millis(stall) {
+			r.rig.Say("  a %s took %v", kind, s)
+		}
+	}
+}
+
+// inspect runs a check, and waits for the new leader to make a round of collection.
+func (r *run) inspect(ctx context.Context) error {
+	_, err := r.under(ctx, "check", r.rate, func(ctx context.Context) error {
+		began := time.Now()
+		found, err := r.rig.Client.Check(ctx)
+		if err != nil {
+			return err
+		}
+		r.result.CheckS, r.result.Check = report.Seconds(time.Since(began)), found
+		r.rig.Say("the check took %v s: %+v", r.result.CheckS, *found)
+		for ; ; _ = backoff.Sleep(ctx, time.Second) {
+			status, err := r.rig.Client.Status(ctx)
+			if err != nil {
+				return err
+			}
+			if r.result.Collection = status.Collection; status.Collection.Tablets >= r.tablets {
+				r.rig.Say("the last round of collection: %+v", status.Collection)
+				return nil
+			}
+		}
+	})
+	return err
+}
+
+// verify reads every row.
+func (r *run) verify(ctx context.Context) error {
+	if err := r.catchUp(ctx); err != nil {
+		return err
+	}
+	var found atomic.Int64
+	ranges := min(r.parts*scansAtOnce, r.devices)
+	from, to := r.share(ranges)
+	err := parallel.Times(ctx, scansAtOnce, to-from, func(ctx context.Context, i int) error {
+		n, err := r.Count(ctx, (from+i)*r.devices/ranges, (from+i+1)*r.devices/ranges)
+		found.Add(n)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	counts, err := meet(ctx, &r.team, [2]int64{r.writers.Acknowledged().Readings, found.Load()})
+	r.result.Rows = int64(r.watched) * fleet.DayRows
+	r.result.Lost = r.result.Rows
+	for _, c := range counts {
+		r.result.Rows, r.result.Lost = r.result.Rows+c[0], r.result.Lost+c[0]-c[1]
+	}
+	if err == nil && r.result.Lost != 0 {
+		err = fmt.Errorf("%d of %d acknowledged rows are lost", r.result.Lost, r.result.Rows)
+	}
+	r.result.OK = err == nil
+	return err
+}
+
+// leave drops the tables from a cluster that was given, once the others have had time to finish.
+func (r *run) leave(ctx context.Context) {
+	if !r.leads() {
+		return
+	}
+	err := r.rig.Tidy(ctx, "dropping the tables", func(ctx context.Context) error {
+		return errors.Join(r.rig.Client.DropTable(ctx, r.name), backoff.Sleep(ctx, 10*meetEvery), r.rig.Client.DropTable(ctx, r.name+"-team"))
+	})
+	if err != nil {
+		r.rig.Say("%v", err) // The figures stand.
+	}
+}

@@ -1,0 +1,67 @@
+package scale
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/app/bench/fleet"
+	"github.com/terntables/tern/internal/base/backoff"
+)
+
+const (
+	// meetEvery is how often a generator that waits for the others looks for them.
+	meetEvery = 100 * time.Millisecond
+	// meetTimeout is how long it does, which may be for a person to kill something.
+	meetTimeout = 15 * time.Minute
+)
+
+// team is the load generators of one run, which may be on different machines. They
+// all go through the same steps, and wait for each other in a table of the cluster.
+type team struct {
+	part, parts int
+	table       *tern.Table
+	meetings    int // So far.
+}
+
+// leads reports whether this generator does what only one need do.
+func (c *team) leads() bool { return c.part == 0 }
+
+// share returns this generator's part [from, to) of n things.
+func (c *team) share(n int) (from, to int) { return n * c.part / c.parts, n * (c.part + 1) / c.parts }
+
+// meet waits until every generator has come this far, and returns what each brought.
+func meet[T any](ctx context.Context, c *team, mine T) (all []T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, meetTimeout)
+	defer cancel()
+	value, err := json.Marshal(mine)
+	if err != nil {
+		return nil, err
+	}
+	c.meetings++
+	prefix := fmt.Sprintf("%d/", c.meetings)
+	// The table may not have been made yet, or its server may just have been killed.
+	err = backoff.Until(ctx, func() error {
+		return c.table.Apply(ctx, fmt.Appendf(nil, "%s%04d", prefix, c.part), tern.Put(fleet.Family, nil, 0, value))
+	})
+	for ; err == nil; err = backoff.Sleep(ctx, meetEvery) {
+		all = nil
+		for row, failure := range c.table.Scan(ctx, tern.Prefix([]byte(prefix))) {
+			var one T
+			if err = failure; err == nil {
+				err = json.Unmarshal(row.Cells[0].Value, &one)
+			}
+			all = append(all, one)
+		}
+		if err != nil || len(all) == c.parts {
+			break
+		}
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("not all %d load generators came: see what the others printed: %w", c.parts, err)
+	}
+	return all, err
+}

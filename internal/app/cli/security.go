@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/rpc/certs"
+)
+
+func certsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "certs MACHINE...",
+		Short: "Make a cluster's authority, and a certificate for each machine",
+		Long: `Make a folder for each machine, to be copied there and given to its nodes as --certs.
+A MACHINE is all the names and IP addresses by which it is reached, with commas between.
+
+The first run makes the authority. Later runs on the same --dir add machines, or renew
+their certificates, which running nodes take up by themselves. Clients need ` + certs.AuthorityFile + `.
+Keep ` + certs.AuthorityKeyFile + ` off the cluster: whoever has it, or a machine's folder, can do anything.`,
+		Example: "  tern certs 10.0.0.1 10.0.0.2 10.0.0.3\n  tern certs --dir /secrets/tern db4.example.com,10.0.0.4",
+		Args:    asInUse,
+	}
+	dir := cmd.Flags().String("dir", "tern-certs", "the authority's `FOLDER`, in which those of the machines are made")
+	days := cmd.Flags().Uint16("days", certs.DefaultDays, "how long the machines' certificates last")
+	cmd.RunE = func(cmd *cobra.Command, machines []string) error {
+		if *days == 0 {
+			return errors.New("--days must be at least 1")
+		}
+		for _, machine := range machines {
+			made, err := certs.Issue(*dir, strings.Split(machine, ","), int(*days))
+			if err != nil {
+				return err
+			}
+			_, _ = fmt.Fprintf(cmd.OutOrStdout(), "%s is for %s, for %s\n", made, machine, count(int(*days), "day"))
+		}
+		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is for clients\n", filepath.Join(*dir, certs.AuthorityFile))
+		return err
+	}
+	return cmd
+}
+
+func (a *app) tokenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "token",
+		Short: "Create, list and revoke clients' tokens",
+		Long: `Create, list and revoke the tokens that clients present to a cluster that runs with --certs.
+This takes a token with admin rights on '*'. Make the first with a machine's --certs instead.`,
+		Example: "  tern token create ops --admin '*' --certs /etc/tern/certs --masters 10.0.0.1:7001",
+	}
+	return parentCommand(cmd, a.createTokenCommand(), a.listTokensCommand(), a.revokeTokenCommand())
+}
+
+func (a *app) createTokenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Make a token, and print it this once",
+		Long: `Make a token and print it. The cluster keeps only its hash, so it cannot be shown again.
+The tables need not exist yet. '*' is every table; admin rights on it also run the cluster.`,
+		Example: "  tern token create ingest --write readings\n  tern token create dashboards --read readings,alarms\n" +
+			"  tern token create prometheus --monitor",
+	}
+	var g tern.Grants
+	cmd.Flags().StringSliceVar(&g.Read, "read", nil, "`TABLES` that it may read")
+	cmd.Flags().StringSliceVar(&g.Write, "write", nil, "`TABLES` that it may write")
+	cmd.Flags().StringSliceVar(&g.Admin, "admin", nil, "`TABLES` that it may read, write, create, alter and drop")
+	cmd.Flags().BoolVar(&g.Monitor, "monitor", false, "let it see metrics and the cluster's status")
+	cmd.MarkFlagsOneRequired("read", "write", "admin", "monitor")
+	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
+		secret, err := c.CreateToken(ctx, args[0], g)
+		if err == nil {
+			out.either(map[string]string{"name": args[0], "token": secret}, func() { out.printf("%s\n", secret) })
+		}
+		return err
+	})
+}
+
+func (a *app) listTokensCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the tokens and their rights", Example: "  tern token list --json"}
+	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, _ []string) error {
+		tokens, err := c.ListTokens(ctx)
+		if err != nil {
+			return err
+		}
+		list := func(tables []string) string { return cmp.Or(strings.Join(tables, ","), "-") }
+		out.either(tokens, func() {
+			out.table("NAME\tREAD\tWRITE\tADMIN\tMONITOR\tCREATED", len(tokens), func(i int) string {
+				t := tokens[i]
+				return fmt.Sprintf("%s\t%s\t%s\t%s\t%t\t%s",
+					t.Name, list(t.Read), list(t.Write), list(t.Admin), t.Monitor, t.Created.UTC().Format(time.RFC3339))
+			})
+		})
+		return nil
+	})
+}
+
+func (a *app) revokeTokenCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "revoke NAME", Short: "Make a token stop working, within two seconds", Example: "  tern token revoke ingest"}
+	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
+		return out.done(c.RevokeToken(ctx, args[0]), "Revoked %s.", args[0])
+	})
+}

@@ -1,0 +1,259 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+func (a *app) tableCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "table",
+		Short:   "Create, list, describe, alter and drop tables",
+		Example: "  tern table create readings r:age=30d\n  tern table describe readings",
+	}
+	cmd.SuggestFor = []string{"create", "list", "describe", "alter", "drop"}
+	return parentCommand(cmd, a.createCommand(), a.listCommand(), a.describeCommand(), a.alterCommand(), a.dropRowsCommand(), a.dropCommand())
+}
+
+const bloomFiltersUsage = "write Bloom filters, which speed up reads of single rows; a table that is only scanned needs none"
+
+const tierAfterUsage = "keep files on the storage nodes until they are of this `AGE`, such as 7d, and then move them to the cluster's bucket"
+
+// parseTierAfter reads an age, or "off" for zero.
+func parseTierAfter(text string) (time.Duration, error) {
+	age := parseAge(text)
+	if age <= 0 && text != "off" {
+		return 0, fmt.Errorf("bad --tier-after '%s': give a positive age with its unit, as in 7d or 36h, or off", text)
+	}
+	return age, nil
+}
+
+func (a *app) createCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create TABLE [FAMILY[:RULE]...]",
+		Short: "Create a table",
+		Long:  "Create a table with some column families.\n\n" + ruleHelp,
+		Example: `  tern table create readings r:age=30d
+  tern table create users profile:versions=1 'log:versions=100 or age=7d' --cut g --cut p
+  tern table create usage bytes=sum:age=90d peak=max`,
+	}
+	cutTexts := cmd.Flags().StringArray("cut", nil, "start a tablet at this `KEY`; may be repeated")
+	protected := cmd.Flags().Bool("protected", false, "refuse to drop the table or a family")
+	filters := cmd.Flags().Bool("bloom-filters", true, bloomFiltersUsage)
+	tierText := cmd.Flags().String("tier-after", "off", tierAfterUsage)
+	return a.parsingCommand(cmd, func(args []string) (action, error) {
+		families, err1 := parseEach(args[1:], parseFamily)
+		for _, word := range []string{"true", "false"} {
+			if slices.Contains(args[1:], word) && (cmd.Flags().Changed("protected") || cmd.Flags().Changed("bloom-filters")) {
+				err1 = fmt.Errorf("join '%s' to its flag with '=', as in --flag=%[1]s; for a family of that name, write %[1]s:never", word)
+			}
+		}
+		cuts, err2 := parseEach(*cutTexts, keys.Unescape)
+		tierAfter, err3 := parseTierAfter(*tierText)
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			schema := tern.Schema{Name: args[0], Families: families, Protected: *protected, NoBloomFilters: !*filters, TierAfter: tierAfter}
+			message := "Created table %s."
+			if len(families) == 0 {
+				message += " It can hold nothing until it has a family: tern table alter %[1]s --add FAMILY"
+			}
+			return out.done(c.CreateTable(ctx, schema, cuts...), message, args[0])
+		}, errors.Join(err1, err2, err3)
+	})
+}
+
+// description is the JSON form of a table. Its rules are written as they are read.
+type description struct {
+	Name      string              `json:"name"`
+	Families  []familyDescription `json:"families"`
+	Protected bool                `json:"protected"`
+
+	NoBloomFilters bool   `json:"no_bloom_filters,omitempty"`
+	TierAfter      string `json:"tier_after,omitempty"`
+}
+
+type familyDescription struct {
+	Name      string `json:"name"`
+	Rule      string `json:"rule"`
+	Aggregate string `json:"aggregate,omitempty"`
+}
+
+func describe(s tern.Schema) description {
+	d := description{Name: s.Name, Families: make([]familyDescription, len(s.Families)), Protected: s.Protected, NoBloomFilters: s.NoBloomFilters}
+	for i, f := range s.Families {
+		d.Families[i] = familyDescription{f.Name, formatRule(f.Rule), f.Aggregate.String()}
+	}
+	if s.TierAfter > 0 {
+		d.TierAfter = formatAge(s.TierAfter)
+	}
+	return d
+}
+
+func (a *app) listCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the tables", Example: "  tern table list --json"}
+	return a.clientCommand(cmd, listTables)
+}
+
+func listTables(ctx context.Context, c *tern.Client, out *output, _ []string) error {
+	schemas, err := c.ListTables(ctx)
+	if err != nil {
+		return err
+	}
+	tables := make([]description, len(schemas))
+	for i, s := range schemas {
+		tables[i] = describe(s)
+	}
+	out.either(tables, func() {
+		if len(tables) == 0 {
+			out.printf("There are no tables: make one with 'tern table create'.\n")
+			return
+		}
+		out.table("TABLE\tFAMILIES", len(tables), func(i int) string {
+			var names []string
+			for _, f := range tables[i].Families {
+				names = append(names, f.Name)
+			}
+			return tables[i].Name + "\t" + strings.Join(names, " ")
+		})
+	})
+	return nil
+}
+
+func (a *app) describeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "describe TABLE", Short: "Show a table's families and their rules", Example: "  tern table describe readings"}
+	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
+		schema, err := c.DescribeTable(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		d := describe(schema)
+		out.either(d, func() {
+			out.table("FAMILY\tEXPIRES", len(d.Families), func(i int) string {
+				f := d.Families[i]
+				return strings.TrimSuffix(f.Name+"="+f.Aggregate, "=") + "\t" + f.Rule
+			})
+			if d.NoBloomFilters {
+				out.printf("\nIts files are written without Bloom filters.\n")
+			}
+			if d.TierAfter != "" {
+				out.printf("\nIts files move to the bucket after %s.\n", d.TierAfter)
+			}
+			if d.Protected {
+				out.printf("\nThe table is protected from being dropped.\n")
+			}
+		})
+		return nil
+	})
+}
+
+func (a *app) alterCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "alter TABLE",
+		Short: "Add, change or drop a table's families",
+		Long:  "Change a table: all that is asked, or nothing. Drops come first, then additions, then new rules.\n\n" + ruleHelp,
+		Example: `  tern table alter readings --add alerts:versions=10 --set r:age=90d
+  tern table alter readings --protected=false --drop alerts`,
+	}
+	flags := cmd.Flags()
+	add := flags.StringArray("add", nil, "add a `FAMILY[:RULE]`")
+	set := flags.StringArray("set", nil, "give a family a new rule, as `FAMILY:RULE`")
+	drop := flags.StringArray("drop", nil, "drop a `FAMILY` and all its cells")
+	protected := flags.Bool("protected", false, "refuse to drop the table or a family")
+	filters := flags.Bool("bloom-filters", true, bloomFiltersUsage)
+	tierText := flags.String("tier-after", "", tierAfterUsage+"; or off")
+	return a.parsingCommand(cmd, func(args []string) (action, error) {
+		changes, err := familyChanges(*drop, *add, *set)
+		if flags.Changed("protected") {
+			changes = append(changes, tern.SetProtected(*protected))
+		}
+		if flags.Changed("bloom-filters") {
+			changes = append(changes, tern.SetBloomFilters(*filters))
+		}
+		if err == nil && flags.Changed("tier-after") {
+			var tierAfter time.Duration
+			tierAfter, err = parseTierAfter(*tierText)
+			changes = append(changes, tern.SetTierAfter(tierAfter))
+		}
+		if err == nil && len(changes) == 0 {
+			err = errors.New("nothing to change: give --add, --set, --drop, --protected, --bloom-filters or --tier-after")
+		}
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			return out.done(c.AlterTable(ctx, args[0], changes...), "Altered table %s.", args[0])
+		}, err
+	})
+}
+
+func familyChanges(drop, add, set []string) (changes []tern.Change, _ error) {
+	for _, name := range drop {
+		changes = append(changes, tern.DropFamily(name))
+	}
+	added, err1 := parseEach(add, parseFamily)
+	for _, f := range added {
+		changes = append(changes, tern.AddAggregateFamily(f.Name, f.Aggregate, f.Rule))
+	}
+	changed, err2 := parseEach(set, func(text string) (tern.Family, error) {
+		if name, _, hasRule := strings.Cut(text, ":"); strings.Contains(name, "=") {
+			return tern.Family{}, fmt.Errorf("--set %s: only a family's rule can be changed, so write FAMILY:RULE", text)
+		} else if !hasRule {
+			return tern.Family{}, fmt.Errorf("--set %s gives no rule: write %[1]s:never to keep every version", text)
+		}
+		return parseFamily(text)
+	})
+	for i, f := range changed {
+		if err2 == nil && slices.ContainsFunc(changed[:i], func(other tern.Family) bool { return other.Name == f.Name }) {
+			err2 = fmt.Errorf(`--set gives family %s two rules: join them with "or" or "and"`, f.Name)
+		}
+		changes = append(changes, tern.SetRule(f.Name, f.Rule))
+	}
+	return changes, errors.Join(err1, err2)
+}
+
+func (a *app) dropRowsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "drop-rows TABLE",
+		Short:   "Delete a range of rows, however many, at once",
+		Example: "  tern table drop-rows readings --prefix truck-7#\n  tern table drop-rows readings --all",
+	}
+	parseRows, all := addRange(cmd), cmd.Flags().Bool("all", false, "drop every row")
+	return a.parsingCommand(cmd, func(args []string) (action, error) {
+		rows, err := parseRows()
+		if err == nil {
+			err = checkDropBounds(cmd)
+		}
+		if bounded := len(rows.Start)+len(rows.End) > 0; err == nil && bounded == *all {
+			err = errors.New("say which rows to drop: give --prefix, or --start and --end, or else --all")
+		}
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			return out.done(c.DropRows(ctx, args[0], tern.Range(rows.Start, rows.End)), "Dropped the rows.")
+		}, err
+	})
+}
+
+// checkDropBounds refuses bounds that may not mean what their writer thinks.
+func checkDropBounds(cmd *cobra.Command) error {
+	for _, name := range []string{"start", "end", "prefix"} {
+		text := cmd.Flag(name).Value.String()
+		if text == "" && cmd.Flags().Changed(name) {
+			return fmt.Errorf("--%s is empty: give a key, or leave the flag out for a range that is open at that end", name)
+		}
+		if strings.Count(text, `\`) != strings.Count(text, `\x`) { // Earlier versions' messages have escapes such as \n.
+			return fmt.Errorf(`--%s has a backslash that does not begin \xNN: write each such byte as \xNN, and a backslash itself as \x5c`, name)
+		}
+	}
+	return nil
+}
+
+func (a *app) dropCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "drop TABLE", Short: "Delete a table and all that it holds", Example: "  tern table drop readings"}
+	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
+		return out.done(c.DropTable(ctx, args[0]), "Dropped table %s.", args[0])
+	})
+}

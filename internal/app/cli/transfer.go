@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/app/cli/transfer"
+	"github.com/terntables/tern/internal/app/progress"
+)
+
+// standardStream, in place of a file, is the standard input or output.
+const standardStream = "-"
+
+// addJob adds the flags that import and export share. The function reads them, with TABLE and FILE.
+func addJob(cmd *cobra.Command) func(args []string) (transfer.Job, error) {
+	format := cmd.Flags().String("format", "", "csv or jsonl (default: by the file's name)")
+	resume := cmd.Flags().Bool("resume", false, "go on with a run that did not finish")
+	progressFile := cmd.Flags().String("progress-file", "", "keep progress in this `FILE` (default FILE.TABLE.progress)")
+	return func(args []string) (transfer.Job, error) {
+		job := transfer.Job{Table: args[0], Resume: *resume, ProgressFile: *progressFile}
+		if args[1] != standardStream {
+			job.ProgressFile = cmp.Or(job.ProgressFile, args[1]+"."+filepath.Base(job.Table)+".progress")
+		}
+		switch strings.ToLower(cmp.Or(*format, strings.TrimPrefix(filepath.Ext(args[1]), "."))) {
+		case "csv":
+			job.Format = transfer.CSV
+		case "jsonl", "ndjson", "json":
+			job.Format = transfer.JSONLines
+		default:
+			return job, fmt.Errorf("cannot tell the format of the file %q: give --format csv or --format jsonl, or a name that ends so", args[1])
+		}
+		if job.Resume && job.ProgressFile == "" {
+			return job, errors.New("there is nothing to --resume from without a file, or a --progress-file")
+		}
+		return job, nil
+	}
+}
+
+func (a *app) importCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import TABLE FILE",
+		Short: "Write the rows of a CSV or JSON Lines file to a table",
+		Long: `Write the rows of a file, or of the standard input if FILE is -, to a table that has their families.
+
+It takes what 'tern export' writes, and also CSV with a header such as
+key,timestamp,r:speed,r:fuel. A bad line is reported by its number and left out.
+The other lines are written, and the exit code is then 1.
+
+Each line is written as soon as it arrives. When interrupted, the import first writes
+the lines that it has read, says how far it came, and exits with 1. So it does if a pipe
+ends in the middle of a line, which is not written.`,
+		Example: `  tern import readings readings.csv
+  tern import readings readings.csv --resume
+  zcat readings.jsonl.gz | tern import readings - --format jsonl --progress-file readings.progress`,
+	}
+	parseJob := addJob(cmd)
+	literal := cmd.Flags().Bool("literal", false, `take \xNN for four characters, and not for a byte`)
+	when := cmd.Flags().String("timestamp", "", "the `TIME` of cells that have none, such as 2027-01-15T08:00:00Z or 1800000000s "+
+		"(default: when the import began, or for - when each line is read)")
+	return a.parsingCommand(cmd, func(args []string) (action, error) {
+		job, jobErr := parseJob(args)
+		timestamp, err := parseTimestamp(*when)
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			job.Client = c
+			return runImport(ctx, &transfer.Import{Job: job, Literal: *literal, Timestamp: timestamp}, args[1], out)
+		}, errors.Join(jobErr, err)
+	})
+}
+
+func runImport(ctx context.Context, im *transfer.Import, path string, out *output) (err error) {
+	in := os.Stdin
+	if path != standardStream {
+		if in, err = os.Open(path); err != nil {
+			return err
+		}
+		defer func() { _ = in.Close() }()
+	}
+	info, err := in.Stat()
+	if err != nil {
+		return err
+	}
+	im.Stream = path == standardStream
+	im.Pipe = !info.Mode().IsRegular()
+	err = progress.ShowBelow(os.Stderr, "import", func() (done float64, note string) {
+		if info.Size() > 0 { // A pipe has none.
+			done = float64(im.Bytes.Load()) / float64(info.Size())
+		}
+		return done, count(int(im.Cells.Load()), "cell") + " from " + size(im.Bytes.Load())
+	}, func(above io.Writer) error {
+		im.OnBad = func(first, last int64, why error) {
+			if last > first {
+				why = fmt.Errorf("%w (it runs on to line %d)", why, last)
+			}
+			_, _ = fmt.Fprintf(above, "%s:%d: %v\n", in.Name(), first, why)
+		}
+		im.OnPushback = func(why error) { _, _ = fmt.Fprintf(above, "waiting: %v\n", why) }
+		return im.Run(ctx, in)
+	})
+	if odd := int(im.OddTimestamps.Load()); odd > 0 {
+		_, _ = fmt.Fprintf(os.Stderr, "warning: the timestamps of %s are before 1974 or after 5137. "+
+			"A number without s, ms or ns after it is taken for microseconds.\n", count(odd, "cell"))
+	}
+	if err != nil {
+		return err
+	}
+	expired := int(im.Expired.Load())
+	cells, bad := int(im.Cells.Load())-expired, int(im.BadLines.Load())
+	counts := map[string]int{"cells": cells, "bad_lines": bad}
+	if bad > 0 {
+		err = fmt.Errorf("left out %s, listed above; the others were imported", count(bad, "bad line"))
+	}
+	if expired > 0 {
+		counts["expired"] = expired
+		err = errors.Join(err, fmt.Errorf("%s cannot be read, being older than the family's age limit; the others were imported", count(expired, "cell")))
+	}
+	out.either(counts, func() { out.printf("Imported %s.\n", count(cells, "cell")) })
+	return err
+}
+
+func (a *app) exportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export TABLE FILE",
+		Short: "Write a table's rows to a CSV or JSON Lines file",
+		Long: `Write every version of every cell to a new file, or to the standard output if FILE is -.
+
+Tablets are read side by side, so the rows are in key order only with --workers 1.
+Until it is whole, the file is called FILE.partial.`,
+		Example: `  tern export readings readings.jsonl
+  tern export readings readings.jsonl --resume
+  tern export readings - --format csv --prefix truck-7# --workers 1`,
+	}
+	parseJob, parseRows := addJob(cmd), addRange(cmd)
+	workers := cmd.Flags().Uint8("workers", 4, "read `N` tablets at once")
+	return a.parsingCommand(cmd, func(args []string) (action, error) {
+		job, jobErr := parseJob(args)
+		rows, err := parseRows()
+		if args[1] == standardStream && job.ProgressFile != "" {
+			jobErr = errors.New("an export to the standard output cannot be resumed: name a file")
+		}
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			job.Client = c
+			return runExport(ctx, &transfer.Export{Job: job, Rows: rows, Workers: max(1, int(*workers))}, args[1], out)
+		}, errors.Join(jobErr, err)
+	})
+}
+
+func runExport(ctx context.Context, ex *transfer.Export, path string, out *output) error {
+	gauge := func() (float64, string) {
+		done, all := ex.TabletsDone.Load(), ex.Tablets.Load()
+		return float64(done) / float64(max(all, 1)), fmt.Sprintf("%s, %d of %s", count(int(ex.Cells.Load()), "cell"), done, count(int(all), "tablet"))
+	}
+	if path == standardStream {
+		return progress.Show(os.Stderr, "export", gauge, func() error { return ex.To(ctx, os.Stdout) })
+	}
+	err := progress.Show(os.Stderr, "export", gauge, func() error { return ex.ToFile(ctx, path) })
+	if cells := int(ex.Cells.Load()); err == nil {
+		out.either(map[string]int{"cells": cells}, func() { out.printf("Exported %s.\n", count(cells, "cell")) })
+	}
+	return err
+}

@@ -1,0 +1,188 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/atomicfile"
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+// Export writes the rows of a table as text.
+//
+// Workers scan a tablet's range each, and their chunks of whole rows are appended as
+// they come. So the state of the job is just a length and the ranges that are left,
+// and to resume is to cut the file back to that length.
+type Export struct {
+	Job
+	Rows    keys.Range
+	Workers int // With one, the rows come in key order.
+
+	// How far it has come: cells over all its runs, and tablets in this one.
+	Cells, Tablets, TabletsDone atomic.Int64
+}
+
+func (ex *Export) fresh() checkpoint {
+	// Progress files have the bounds in Go's quoting.
+	job := fmt.Sprintf("export [%q, %q) of %s as %s", ex.Rows.Start, ex.Rows.End, ex.Table, ex.Format)
+	return checkpoint{Job: job, Left: []keys.Range{ex.Rows}}
+}
+
+// To writes to a stream, and cannot be resumed.
+func (ex *Export) To(ctx context.Context, out io.Writer) error {
+	id, err := ex.Client.TableID(ctx, ex.Table)
+	if err != nil {
+		return err
+	}
+	ctx = keepTo(ctx, id)
+	pieces, err := ex.cutAtTablets(ctx, ex.fresh().Left)
+	if err != nil {
+		return err
+	}
+	return ex.run(ctx, out, ex.fresh(), pieces, func(checkpoint) error { return nil })
+}
+
+// ToFile makes a file, which gets its name only once it is whole.
+func (ex *Export) ToFile(ctx context.Context, path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s is there already: delete it, or name another file", path)
+	}
+	earlier, err := ex.load(ctx, ex.fresh())
+	if err != nil {
+		return err
+	}
+	ctx = keepTo(ctx, earlier.TableID)
+	pieces, err := ex.cutAtTablets(ctx, earlier.Left)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path+".partial", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // All that counts has been synced.
+	if info, err := file.Stat(); err != nil || info.Size() < earlier.Bytes {
+		return cmp.Or(err, fmt.Errorf("%s is shorter than the earlier run left it: delete %s to start afresh", file.Name(), ex.ProgressFile))
+	}
+	if err := errors.Join(file.Truncate(earlier.Bytes), ex.save(earlier)); err != nil {
+		return err
+	}
+	err = ex.run(ctx, file, earlier, pieces, func(c checkpoint) error {
+		if err := file.Sync(); err != nil {
+			return err
+		}
+		return ex.save(c)
+	})
+	if err = ex.end(err); err != nil {
+		return err
+	}
+	return atomicfile.Rename(file.Name(), path)
+}
+
+// cutAtTablets only spreads the work: the pieces hold the same keys whatever the tablets do.
+func (ex *Export) cutAtTablets(ctx context.Context, left []keys.Range) (pieces []*keys.Range, err error) {
+	tablets, err := ex.Client.Tablets(ctx, ex.Table)
+	for _, s := range left {
+		for ; len(tablets) > 0 && len(tablets[0].End) > 0 && keys.Below(tablets[0].End, s.End); tablets = tablets[1:] {
+			if cut := tablets[0].End; bytes.Compare(cut, s.Start) > 0 {
+				pieces, s.Start = append(pieces, &keys.Range{Start: s.Start, End: cut}), cut
+			}
+		}
+		pieces = append(pieces, &keys.Range{Start: s.Start, End: s.End})
+	}
+	return pieces, err
+}
+
+// run saves now and then, and when it ends. What is left of a piece is nil once that is nothing.
+func (ex *Export) run(ctx context.Context, out io.Writer, now checkpoint, left []*keys.Range, save func(checkpoint) error) (err error) {
+	ex.Cells.Store(now.Cells)
+	ex.Tablets.Store(int64(len(left)))
+	write := func(p passage) error {
+		n, err := p.writeTo(out)
+		if err == nil {
+			now.Bytes += n
+		}
+		return err
+	}
+	if ex.Format == CSV && now.Bytes == 0 {
+		if err := write(passage{text: []byte(cellHeader + "\n")}); err != nil {
+			return err
+		}
+	}
+
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	passages, scanned := make(chan passage, ex.Workers), error(nil)
+	go func(pieces []*keys.Range) {
+		defer close(passages)
+		scanned = ex.scanAll(ctx, pieces, passages)
+	}(slices.Clone(left))
+	for saved := time.Now(); ; {
+		p, more := <-passages
+		if !more {
+			err = scanned
+		} else if err = write(p); err == nil {
+			now.Cells = ex.Cells.Add(p.cells)
+			if left[p.piece] = (&keys.Range{Start: p.next, End: left[p.piece].End}); p.next == nil {
+				left[p.piece] = nil
+				ex.TabletsDone.Add(1)
+			}
+		}
+		if ending := !more || err != nil; ending || time.Since(saved) > saveEvery {
+			now.Left, saved = joined(left), time.Now()
+			if err = errors.Join(err, save(now)); ending || err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// joined makes one range of pieces that touch, so a checkpoint is small however many tablets there are.
+func joined(pieces []*keys.Range) (ranges []keys.Range) {
+	for _, p := range pieces {
+		if n := len(ranges); p != nil && n > 0 && bytes.Equal(ranges[n-1].End, p.Start) {
+			ranges[n-1].End = p.End
+		} else if p != nil {
+			ranges = append(ranges, *p)
+		}
+	}
+	return ranges
+}
+
+func (ex *Export) scanAll(ctx context.Context, pieces []*keys.Range, passages chan<- passage) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(ex.Workers)
+	for i, piece := range pieces {
+		if workers.Go(func() error { return ex.scan(ctx, i, *piece, passages) }); ctx.Err() != nil {
+			return cmp.Or(workers.Wait(), context.Cause(ctx))
+		}
+	}
+	return workers.Wait()
+}
+
+func (ex *Export) scan(ctx context.Context, piece int, rows keys.Range, passages chan<- passage) error {
+	w := passageWriter{appendRow: appendJSON, passage: passage{piece: piece}}
+	if ex.Format == CSV {
+		w.appendRow = appendCSV
+	}
+	w.send = func(p passage) error {
+		select {
+		case passages <- p:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return w.writeAll(ex.Client.Table(ex.Table).ScanCells(ctx, tern.Range(rows.Start, rows.End), tern.Once()))
+}

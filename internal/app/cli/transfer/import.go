@@ -1,0 +1,346 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+)
+
+const (
+	// After an interrupt, an import reads on for readGrace, to take what is already in its pipe.
+	readGrace = 200 * time.Millisecond
+	// It has until writeGrace to write what it has read. Docker kills a process after 10 s.
+	writeGrace = 8 * time.Second
+
+	pushbackReportEvery = 10 * time.Second
+
+	// While writes wait, an import reads on for readAheadBytes, so that a slow stream is still stamped as it arrives.
+	// Each chunk counts for chunkOverheadBytes more than its text.
+	readAheadBytes     = 8 << 20
+	chunkOverheadBytes = 512
+)
+
+// Import writes the records of a text to a table.
+//
+// Chunks of the text are parsed side by side, and then given to one BulkWriter in
+// their order, so of two lines for one cell the later wins. Every cell has a timestamp
+// that is in the progress file before the cell is sent. Writing a stretch of the text again therefore
+// changes nothing, which is what makes it safe to resend and to resume.
+type Import struct {
+	Job
+	Literal   bool           // Whether \xNN is just those four characters.
+	Timestamp tern.Timestamp // For cells that have none. ServerTime means the start of the job, or else see Stream.
+	// Stream makes ServerTime mean the time at which each line is read.
+	Stream bool
+	// Pipe says that the input is no regular file. A last line without its line end is then an error.
+	Pipe bool
+	// OnBad hears of each record that is left out, in order, and again in a run that resumes.
+	OnBad func(firstLine, lastLine int64, why error)
+	// OnPushback, if set, is told now and then why a server makes the writes wait. It may run beside OnBad.
+	OnPushback func(why error)
+
+	// How far it has come, over all its runs. Expired counts those of Cells that had expired by their own timestamps.
+	Bytes, Cells, Expired, BadLines atomic.Int64
+	// OddTimestamps counts the cells of this run whose timestamps may be in another unit. They
+	// are taken for microseconds only in the layouts of an export, which can hold any number.
+	OddTimestamps atomic.Int64
+}
+
+// backlog is the chunks that have been read, and not yet taken to be written.
+type backlog struct {
+	chunks chan *chunk
+	room   *semaphore.Weighted
+	stamps unsavedStamps
+}
+
+// chunk is a stretch of the text on its way to the table.
+type chunk struct {
+	bytes int64  // Of the text, up to the end of the chunk.
+	crc   uint32 // Of those.
+	lines int64  // In those.
+	room  int64  // That it takes in the backlog.
+
+	parsed chan struct{} // Closed once the fields below are set.
+	entries
+	bad []badRecord
+	err error // The text cannot be read on.
+}
+
+type badRecord struct {
+	record
+	why error
+}
+
+// Run returns nil once every record has been either acknowledged or given to OnBad. If ctx
+// ends, it still writes the whole records that it has read, and its error says how far it came.
+func (im *Import) Run(ctx context.Context, in io.Reader) error {
+	job := fmt.Sprintf("import %s to %s, literal %t, timestamp %d", im.Format, im.Table, im.Literal, im.Timestamp)
+	fresh := checkpoint{Job: job, Timestamp: im.Timestamp}
+	if im.Timestamp == tern.ServerTime {
+		fresh.Timestamp = tern.At(time.Now().Truncate(time.Millisecond)) // As Bigtable's clients expect.
+	}
+	earlier, err := im.load(ctx, fresh)
+	if err != nil {
+		return err
+	}
+	ctx = keepTo(ctx, earlier.TableID)
+	table, err := im.Client.DescribeTable(ctx, im.Table)
+	if err != nil {
+		return err
+	}
+	blank := entries{literal: im.Literal, timestamp: earlier.Timestamp, stream: im.stampsAsItReads()}
+	for _, f := range table.Families {
+		blank.families = append(blank.families, schema.Family{Name: f.Name, Aggregate: f.Aggregate, Rule: f.Rule})
+	}
+	reading, stopReading := outlast(ctx, readGrace)
+	defer stopReading(nil)
+	text := newCutter(ctx, reading, in, im.Format)
+	text.pipe = im.Pipe
+	parse, err := im.parser(text, blank)
+	if err == nil {
+		err = im.save(earlier)
+	}
+	if err != nil {
+		return err
+	}
+
+	writing, stop := outlast(ctx, writeGrace)
+	defer stop(nil)
+	var retried atomic.Pointer[error]
+	writer := im.Client.Table(im.Table).NewBulkWriter(im.watchRetries(writing, &retried), tern.BulkOptions{
+		AtLeastOnce: true,
+		OnFailure:   func(row []byte, err error) { stop(fmt.Errorf("writing row %s: %w", keys.Quote(row), err)) },
+	})
+	read := &backlog{chunks: make(chan *chunk, readAheadBytes/chunkOverheadBytes), room: semaphore.NewWeighted(readAheadBytes)}
+	go im.readChunks(writing, text, parse, blank, earlier, read)
+	err = im.writeChunks(writing, read, writer, earlier)
+	if err = cmp.Or(err, writer.Close()); err != nil {
+		err = cmp.Or(context.Cause(writing), err)
+	}
+	if why := retried.Load(); why != nil && errors.Is(err, errUnwritten) {
+		err = fmt.Errorf("%w: the last refusal was: %w", err, *why)
+	}
+	if errors.Is(err, errInterrupted) {
+		err = fmt.Errorf("%w: %w", ctx.Err(), err)
+	}
+	return im.end(err)
+}
+
+// watchRetries returns a context under which OnPushback is called, and the last failure that was retried is kept.
+func (im *Import) watchRetries(ctx context.Context, last *atomic.Pointer[error]) context.Context {
+	sometimes := rate.Sometimes{Interval: pushbackReportEvery}
+	return client.WithRetryListener(ctx, func(err error) {
+		if ctx.Err() != nil {
+			return
+		}
+		last.Store(&err)
+		if im.OnPushback != nil && errs.From(err).RetryAfter > 0 {
+			sometimes.Do(func() { im.OnPushback(err) })
+		}
+	})
+}
+
+// outlast returns a context that ends some time after ctx does. It has a deadline if ctx has one,
+// since a client without a deadline gives up after a minute.
+func outlast(ctx context.Context, grace time.Duration) (context.Context, context.CancelCauseFunc) {
+	tooLate := func(why error) error { return fmt.Errorf("%w, and %v later %w", why, grace, errUnwritten) }
+	later, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	go func() {
+		select {
+		case <-ctx.Done():
+			if backoff.Sleep(later, grace) == nil {
+				cancel(tooLate(ctx.Err()))
+			}
+		case <-later.Done():
+		}
+	}()
+	deadline, bounded := ctx.Deadline()
+	if !bounded {
+		return later, cancel
+	}
+	withDeadline, release := context.WithDeadlineCause(later, deadline.Add(grace), tooLate(context.DeadlineExceeded))
+	return withDeadline, func(cause error) {
+		cancel(cause)
+		release()
+	}
+}
+
+// parser reads the header, if the format has one.
+func (im *Import) parser(text *cutter, blank entries) (parser, error) {
+	if im.Format == JSONLines {
+		return parseJSON, nil
+	}
+	header, records, err := text.cut(0)
+	for err == nil && len(records) == 0 {
+		header, records, err = text.cut(0)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil, errors.New("there is no header: a CSV file begins with the names of its fields")
+	}
+	if err != nil {
+		return nil, err
+	}
+	parse, err := csvParser(header[records[0].from:records[0].to], blank)
+	if err != nil {
+		err = fmt.Errorf("line %d: %w", records[0].first, err)
+	}
+	return parse, err
+}
+
+// readChunks sends chunks in order, each while it is being parsed. Those that an earlier
+// run dealt with are only checksummed, unless there are bad lines to tell of again.
+func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, blank entries, earlier checkpoint, to *backlog) {
+	stamps := stamper{earlier: earlier.Stamps, families: blank.families}
+	for {
+		enough := int64(chunkBytes)
+		if from.bytes < earlier.Bytes { // A chunk must end where the earlier run did.
+			enough = min(enough, earlier.Bytes-from.bytes)
+		} else if stamp, found := stamps.earlierAt(from.bytes); found {
+			enough = min(enough, stamp.Bytes-from.bytes)
+		}
+		began := from.bytes
+		text, records, err := from.cut(int(enough))
+		if errors.Is(err, io.EOF) {
+			close(to.chunks)
+			return
+		}
+		c := &chunk{bytes: from.bytes, crc: from.crc, lines: from.lines, parsed: make(chan struct{}), entries: blank, err: err}
+		c.now = tern.At(time.Now())
+		if im.stampsAsItReads() && began >= earlier.Bytes && err == nil {
+			c.timestamp = stamps.next(began, c.now)
+			to.stamps.add(stamp{Bytes: c.bytes, Timestamp: c.timestamp})
+		}
+		if c.bytes <= earlier.Bytes && earlier.BadLines == 0 {
+			records = nil
+		}
+		go func() {
+			defer close(c.parsed)
+			c.writes, c.mutations = make([]write, 0, len(records)), make([]tern.Mutation, 0, len(records))
+			for _, r := range records {
+				if err := c.add(parse, text[r.from:r.to]); err != nil {
+					c.bad = append(c.bad, badRecord{r, err})
+				}
+			}
+		}()
+		c.room = min(int64(len(text))+chunkOverheadBytes, readAheadBytes)
+		if to.room.Acquire(ctx, c.room) != nil {
+			return
+		}
+		to.chunks <- c
+		if err != nil {
+			return
+		}
+	}
+}
+
+var (
+	errChanged     = errors.New("the input is not what the earlier run read: give the same, or delete the progress file to start afresh")
+	errInterrupted = errors.New("the import stopped before the end of its input")
+	errUnwritten   = errors.New("some lines that had been read were still not written")
+)
+
+// writeChunks writes nothing until it has passed what the earlier run did, and found it unchanged.
+func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.BulkWriter, earlier checkpoint) error {
+	now, saved, passed := earlier, earlier, earlier.Bytes == 0
+	var lines int64 // Before the chunk in hand.
+	recent := versions{resumable: earlier}
+	im.Cells.Store(earlier.Cells)
+	im.Expired.Store(earlier.Expired)
+	for tick := time.Tick(saveEvery); ; {
+		var err error
+		select {
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-tick:
+			if err = writer.Flush(); err == nil {
+				saved = recent.toSave(now, saved.Stamps)
+				err = im.save(saved)
+			}
+		case c, more := <-read.chunks:
+			if !more && passed {
+				return nil
+			} else if !more {
+				return errChanged
+			}
+			<-c.parsed
+			read.room.Release(c.room)
+			if c.err != nil && passed {
+				return im.stopAt(c, writer, recent.toSaveAtEnd(now, saved.Stamps))
+			}
+			if c.err != nil {
+				return c.err
+			}
+			if !passed && c.bytes >= earlier.Bytes && (c.bytes != earlier.Bytes || c.crc != earlier.CRC) {
+				return errChanged
+			}
+			if passed && c.tooOld != nil {
+				now.Stamps = stampsBeyond(saved.Stamps, now.Bytes)
+				return im.stopAt(&chunk{lines: lines, err: c.tooOld}, writer, now)
+			}
+			lines = c.lines
+			im.report(c)
+			if passed {
+				recent.separate(&c.entries, now)
+				err = im.write(c, writer, &saved, read.stamps.take(c))
+				now.Expired = im.Expired.Add(c.expired)
+				now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(c.cells), im.BadLines.Load()
+			}
+			passed = c.bytes >= earlier.Bytes
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (im *Import) write(c *chunk, writer *tern.BulkWriter, saved *checkpoint, stamps []stamp) error {
+	if err := im.saveStamps(saved, stamps); err != nil {
+		return err
+	}
+	im.OddTimestamps.Add(c.odd)
+	return c.writeTo(writer)
+}
+
+// stopAt writes and records all that came before the chunk at which the input broke off.
+func (im *Import) stopAt(c *chunk, writer *tern.BulkWriter, now checkpoint) error {
+	if err := writer.Flush(); err != nil {
+		return err
+	}
+	if err := im.save(now); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w. It is complete up to line %d, and nothing after that was written", c.err, c.lines)
+}
+
+func (im *Import) report(c *chunk) {
+	for _, b := range c.bad {
+		im.OnBad(b.first, b.last, b.why)
+	}
+	im.Bytes.Store(c.bytes)
+	im.BadLines.Add(int64(len(c.bad)))
+}
+
+func (e *entries) writeTo(writer *tern.BulkWriter) error {
+	from := 0
+	for _, w := range e.writes {
+		if err := writer.Add(w.key, e.mutations[from:w.end]...); err != nil {
+			return err
+		}
+		from = w.end
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+// Package transfer copies a table's rows to and from files of text, in the formats
+// of docs/formats/transfer.md. A copy that is cut short, even by a kill, can be resumed.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/atomicfile"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+const (
+	// chunkBytes is about how much text is handed from one goroutine to another at once.
+	chunkBytes = 256 << 10
+	// saveEvery is the most work that a kill undoes. Each save waits for a sync.
+	saveEvery = time.Second
+
+	checkpointVersion = 1
+)
+
+// Format is a way to write rows as lines.
+type Format string
+
+// The formats.
+const (
+	CSV       Format = "csv"
+	JSONLines Format = "jsonl"
+)
+
+// Job is what an import and an export both need.
+type Job struct {
+	Client *tern.Client
+	Table  string
+	Format Format
+	// ProgressFile is there while the job is unfinished. With none, it cannot be resumed.
+	ProgressFile string
+	// Resume goes on from the progress file.
+	Resume bool
+}
+
+// checkpoint is the content of a progress file. All that it counts is durable.
+type checkpoint struct {
+	Version int    `json:"version"`
+	Job     string `json:"job"`               // What must be the same in the run that resumes.
+	TableID uint64 `json:"table_id,omitzero"` // The same, if it is there.
+	Bytes   int64  `json:"bytes"`             // Of text read or written.
+	Cells   int64  `json:"cells"`
+
+	// Of an import.
+	CRC       uint32         `json:"crc,omitzero"` // Of those bytes.
+	BadLines  int64          `json:"bad_lines,omitzero"`
+	Expired   int64          `json:"expired,omitzero"`   // Of Cells.
+	Timestamp tern.Timestamp `json:"timestamp,omitzero"` // For cells that have none.
+	Stamps    []stamp        `json:"stamps,omitempty"`   // In its place, for the lines of a stream after Bytes that may have been written.
+
+	// Of an export.
+	Left []keys.Range `json:"left,omitempty"`
+}
+
+// load returns where an earlier run left off, or else fresh.
+func (j *Job) load(ctx context.Context, fresh checkpoint) (_ checkpoint, err error) {
+	fresh.Version = checkpointVersion
+	if fresh.TableID, err = j.Client.TableID(ctx, j.Table); err != nil {
+		return fresh, err
+	}
+	data, err := os.ReadFile(j.ProgressFile)
+	if errors.Is(err, fs.ErrNotExist) && j.Resume {
+		// Starting afresh could give every cell a second version, with a later timestamp.
+		return fresh, fmt.Errorf("there is no %s: the earlier run either finished or wrote nothing. To start afresh, leave out --resume", j.ProgressFile)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return fresh, nil
+	}
+	var saved checkpoint
+	if err == nil {
+		err = json.Unmarshal(data, &saved)
+	}
+	switch {
+	case err != nil:
+	case saved.Version != checkpointVersion:
+		err = fmt.Errorf("its format is %d, and this program knows %d", saved.Version, checkpointVersion)
+	case saved.Job != fresh.Job:
+		err = fmt.Errorf("it is of another job (%s)", showJob(saved.Job))
+	case saved.TableID != 0 && saved.TableID != fresh.TableID:
+		err = fmt.Errorf("it is of an earlier table named %s", j.Table)
+	case !j.Resume:
+		err = errors.New("an earlier run did not finish. Add --resume to go on with it")
+	}
+	if err != nil {
+		return fresh, fmt.Errorf("%s: %w; to start afresh, delete that file", j.ProgressFile, err)
+	}
+	saved.TableID = fresh.TableID
+	return saved, nil
+}
+
+// keepTo returns a context under which nothing is read from or written to a later table of the same name.
+func keepTo(ctx context.Context, tableID uint64) context.Context {
+	return client.WithTable(ctx, ids.Table(tableID))
+}
+
+func (j *Job) save(c checkpoint) error {
+	if j.ProgressFile == "" {
+		return nil
+	}
+	data, err := json.Marshal(c)
+	if err == nil {
+		err = atomicfile.Write(j.ProgressFile, append(data, '\n'), 0o666)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot keep progress (%w): name another --progress-file", err)
+	}
+	return nil
+}
+
+// end removes the progress file of a job that has finished, and otherwise says how to go on.
+func (j *Job) end(err error) error {
+	switch {
+	case j.ProgressFile == "", errors.Is(err, errChanged):
+		return err
+	case errors.Is(err, errTooOld): // To resume would use the same timestamp.
+		return errors.Join(err, os.Remove(j.ProgressFile))
+	case err != nil:
+		return fmt.Errorf("%w\nTo go on, run the same command with --resume", err)
+	}
+	return os.Remove(j.ProgressFile)
+}
+
+var goQuoted = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+// showJob returns a checkpoint's job with its keys as the command line reads them.
+func showJob(job string) string {
+	return goQuoted.ReplaceAllStringFunc(job, func(quoted string) string {
+		key, err := strconv.Unquote(quoted)
+		if err != nil {
+			return quoted
+		}
+		return keys.Quote([]byte(key))
+	})
+}

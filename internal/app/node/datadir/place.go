@@ -1,0 +1,53 @@
+package datadir
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+// Place returns a digest of the machine, the folder's path, and its identity in the file system. It outlasts
+// restarts and reboots, and a copy of the folder has another, unless the whole machine was cloned with its network cards.
+func (f *Folder) Place() string {
+	path, _ := filepath.Abs(f.Path)
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		path = resolved
+	}
+	var stat syscall.Stat_t
+	_ = syscall.Fstat(int(f.lock.Fd()), &stat) // The number of its device is left out, since a reboot can change it.
+	return place(path, fmt.Sprint(stat.Ino), birth(path))
+}
+
+// Birth returns when a file in the folder was made, in digits and a dash, or "" if the file system does not know.
+// A rename keeps that, and so does a snapshot of a whole disk. No program that copies files can.
+func (f *Folder) Birth(name string) string {
+	return strings.ReplaceAll(birth(filepath.Join(f.Path, name)), " ", "-")
+}
+
+// PlaceWithout is Place for a master that has no folder, and keeps its records at some addresses.
+func PlaceWithout(addrs []string) string { return place(slices.Sorted(slices.Values(addrs))...) }
+
+func place(parts ...string) string {
+	sum := sha256.Sum256([]byte(strings.Join(append(machine(), parts...), "\n")))
+	return fmt.Sprintf("%x", sum[:12])
+}
+
+// machine returns the machine's ID and the addresses of its network cards, where Linux tells them. A cloned
+// virtual machine often keeps the ID. A container's interfaces, whose addresses change, have no device.
+func machine() []string {
+	id, _ := os.ReadFile("/etc/machine-id")
+	var cards []string
+	devices, _ := filepath.Glob("/sys/class/net/*/device")
+	for _, device := range devices {
+		assigned, _ := os.ReadFile(filepath.Join(filepath.Dir(device), "addr_assign_type"))
+		if addr, _ := os.ReadFile(filepath.Join(filepath.Dir(device), "address")); string(assigned) == "0\n" { // It is permanent.
+			cards = append(cards, string(addr))
+		}
+	}
+	slices.Sort(cards)
+	return append(cards, string(id))
+}

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/terntables/tern/internal/app/console"
+	"github.com/terntables/tern/internal/app/node/pages"
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/meta/etcd"
+	"github.com/terntables/tern/internal/observe/metrics"
+)
+
+// serveHTTP starts at once, so that a node that is stuck can be looked at. Each
+// role adds its own pages to the site later.
+func (n *node) serveHTTP(ctx context.Context) error {
+	listener, err := n.listen(ctx, "http", n.HTTP)
+	if err != nil {
+		return err
+	}
+	n.HTTP, n.site = listener.Addr().String(), &pages.Site{Host: hostOf(n.addr), Aliases: n.HTTPNames, Certs: n.certs, Keyring: &n.keyring, Log: n.Log}
+	n.metrics.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
+	metrics.AtScrape(n.metrics, func(report metrics.Report) {
+		report("tern_healthy", "1 if /healthz says ok, or else 0.", metrics.Flag(n.isHealthy()))
+	})
+	n.site.Handle("GET /metrics", promhttp.HandlerFor(prometheus.GathererFunc(n.gather), promhttp.HandlerOpts{}))
+	n.site.HandleFunc(pages.Health, n.healthz)
+	n.site.HandleFunc("GET /pages", n.site.List)
+	if n.Pprof {
+		n.site.HandleFunc("/debug/pprof/", pprof.Index)
+		n.site.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		n.site.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+		n.site.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	n.background(func(ctx context.Context) { n.site.Serve(ctx, listener) })
+	return nil
+}
+
+// mountConsole has it act with its visitor's token, as a gateway does. Nobody fences a master
+// that has lost etcd, so its own copy of the tokens may be of any age.
+func (n *node) mountConsole() {
+	own := client.New(n.newPool(), []string{n.addr}) // A client sets its pool's timeline, and only the follower may set the node's.
+	d := &deputies{node: n}
+	n.site.Vouch.Store(new(d.vouch))
+	n.atClose(func() { d.dismiss(func(string) bool { return true }) })
+	console.Mount(n.site, own, func(r *http.Request) (*client.Client, error) {
+		if n.certs == nil || pages.Token(r) == "" { // The site has let it in by its certificate.
+			return own, nil
+		}
+		return d.clientFor(r.Context(), pages.Token(r))
+	})
+}
+
+func (n *node) gather() ([]*dto.MetricFamily, error) {
+	if n.embedsEtcd.Load() {
+		return prometheus.Gatherers{n.metrics, prometheus.GathererFunc(etcd.Metrics)}.Gather()
+	}
+	return n.metrics.Gather()
+}
+
+// isHealthy is true too of a node that has nothing wrong with it, and waits for others to vote.
+func (n *node) isHealthy() bool { return n.healthy.Load() || n.stalled() }
+
+func (n *node) healthz(w http.ResponseWriter, _ *http.Request) {
+	if !n.isHealthy() {
+		http.Error(w, "starting or stopping", http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = io.WriteString(w, "ok\n")
+}

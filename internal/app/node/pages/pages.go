@@ -1,0 +1,155 @@
+// Package pages is a node's HTTP address. It says who may see which page, and bounds
+// what visitors can make the node hold. The pages themselves are added by others.
+package pages
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/terntables/tern/internal/app/node/authz"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/rpc/access"
+	"github.com/terntables/tern/internal/rpc/certs"
+)
+
+// Health is the one page that is open to strangers.
+const Health = "GET /healthz"
+
+// rights has the pages that are not for the cluster's admins alone. Each right is needed on access.All.
+// A page that asks only for access.Known must look at access.CallerOf itself.
+var rights = map[string]access.Right{
+	"GET /metrics": access.Monitor,
+	// The console's page has no data, and its row browser shows each caller its own tables.
+	"GET /{$}":        access.Known,
+	"GET /assets/":    access.Known,
+	"GET /api/tables": access.Known,
+	"GET /api/rows":   access.Known,
+}
+
+// underAnyName has the pages that show no row or key, and that a monitor may ask for under a name of its own.
+var underAnyName = map[string]bool{"GET /metrics": true, "GET /pages": true}
+
+// Site is a mux with a guard before it, and can list what it has.
+type Site struct {
+	Host    string        // The name that the node advertises.
+	Aliases []string      // Other names under which it is visited.
+	Certs   *certs.Folder // Nil without TLS, and then anyone may see anything.
+	Keyring *authz.Keyring
+	Log     *slog.Logger
+	// Vouch, once it is set, must accept a token for the operators' pages while the Keyring is stale, but for a monitor's metrics.
+	Vouch atomic.Pointer[func(ctx context.Context, secret string) error]
+
+	mux      http.ServeMux
+	patterns sync.Map
+}
+
+// Handle adds a page, at any time.
+func (s *Site) Handle(pattern string, handler http.Handler) {
+	s.patterns.Store(pattern, nil)
+	s.mux.Handle(pattern, handler)
+}
+
+// HandleFunc is Handle for a function.
+func (s *Site) HandleFunc(pattern string, handler http.HandlerFunc) { s.Handle(pattern, handler) }
+
+// List is a page that has the patterns of all.
+func (s *Site) List(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	for pattern := range s.patterns.Range {
+		_, _ = fmt.Fprintln(w, pattern)
+	}
+}
+
+// guarded stands before every page. A program gives its token as a bearer does. A
+// browser asks its user for a name and a password, of which the latter is the token.
+func (s *Site) guarded() http.Handler {
+	// A browser sends the password along even when another site makes the request.
+	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, pattern := s.mux.Handler(r)
+		caller, err := s.visitor(r, pattern)
+		if isSpent(r) {
+			w.Header().Set("Connection", "close")
+		}
+		switch {
+		case err == nil:
+			if pattern != Health { // Which is quick, and says nothing of who asks.
+				defer attend(r)()
+			}
+			s.mux.ServeHTTP(w, r.WithContext(access.WithCaller(r.Context(), caller)))
+		case errs.Is(err, errs.Unauthenticated):
+			w.Header().Set("WWW-Authenticate", `Basic realm="Tern: any name, and a token for the password"`)
+			http.Error(w, err.Error(), http.StatusUnauthorized)
+		case errs.Is(err, errs.Denied):
+			http.Error(w, err.Error(), http.StatusForbidden)
+		default:
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	}))
+}
+
+// visitor returns who asks for a page, if they may have it.
+func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
+	switch {
+	case pattern == Health:
+		return access.Caller{}, nil
+	case embeddedElsewhere(r):
+		return access.Caller{}, errs.New(errs.Denied, "another site may link to a node's pages, but not load them")
+	case certs.Rebound(r, s.Host):
+		return access.Caller{}, errs.New(errs.Denied, "without TLS, a node on loopback answers only to localhost, an IP address or its --advertise name")
+	case (!underAnyName[pattern] || fromBrowser(r)) && certs.Misnamed(r, append([]string{s.Host}, s.Aliases...)...):
+		return access.Caller{}, errs.New(errs.Denied, "without TLS, a node answers only to localhost, an IP address, its --advertise name or its --http-names")
+	case s.Certs == nil:
+		return access.Caller{}, nil
+	}
+	caller, err := s.Keyring.Identify(r.Context(), r.TLS, Token(r))
+	if err != nil {
+		return caller, err
+	}
+	right, listed := rights[pattern]
+	if !listed {
+		right = access.Admin
+	}
+	// A scraper must still see the masters that are left when most are down.
+	scrapes := right == access.Monitor && caller.Token != nil && caller.Token.Monitor
+	if vouch := s.Vouch.Load(); caller.Token != nil && right != access.Known && !scrapes && vouch != nil {
+		if err := s.Keyring.CheckFresh(r.Context()); err != nil && (*vouch)(r.Context(), Token(r)) != nil {
+			return caller, err
+		}
+		if caller, err = s.Keyring.Identify(r.Context(), r.TLS, Token(r)); err != nil { // The copy may just have changed.
+			return caller, err
+		}
+	}
+	return caller, caller.Check(right, access.All)
+}
+
+// Token returns the one that a visitor shows, or "".
+func Token(r *http.Request) string {
+	_, secret, basic := r.BasicAuth()
+	if !basic {
+		secret = access.Bearer(r.Header.Get("Authorization"))
+	}
+	return strings.TrimSpace(secret)
+}
+
+// fromBrowser looks for two headers, since a script can replace the first. It cannot remove the second.
+func fromBrowser(r *http.Request) bool {
+	return strings.HasPrefix(r.UserAgent(), "Mozilla/") || r.Header["Accept-Language"] != nil
+}
+
+// embeddedElsewhere reports whether a browser asks on behalf of another site's page, and not to follow a link.
+// That page could not read the answer, but it could make the node scan rows or take profiles.
+func embeddedElsewhere(r *http.Request) bool {
+	switch r.Header.Get("Sec-Fetch-Site") {
+	case "cross-site", "same-site":
+		return r.Header.Get("Sec-Fetch-Dest") != "document"
+	case "": // Browsers omit it for WebSockets, and for plain HTTP beyond loopback.
+		origin := r.Header.Get("Origin")
+		return origin != "" && origin != "http://"+r.Host && origin != "https://"+r.Host
+	}
+	return false
+}

@@ -1,0 +1,148 @@
+package pages
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/terntables/tern/internal/base/budget"
+)
+
+// What visitors can make a node hold at its HTTP address.
+const (
+	// maxVisits is far more connections than browsers and scrapers need. One more makes
+	// the node close some on which no page is being made, strangers' first.
+	maxVisits      = 512
+	maxHeaderBytes = 16 << 10
+	maxBodyBytes   = 1 << 20
+	// httpTimeout is how long a silent visitor may keep its connection even with room to spare.
+	httpTimeout = 30 * time.Second
+	// With TLS, a connection may send maxStrangerBytes until it has shown a token or a certificate: TLS would
+	// hold 256 KiB of certificates, even after its handshake. Each half is enough for a handshake, or for a request.
+	maxStrangerBytes = 64 << 10
+)
+
+var errTooMuch = errors.New("the visitor has shown no token, and has sent too much")
+
+// visit is one connection.
+type visit struct {
+	net.Conn
+	budget.Caller
+	door     *doorway
+	attended atomic.Bool  // A page is being made for it.
+	sent     atomic.Int64 // Bytes, while it was a stranger to a port with TLS.
+}
+
+func (v *visit) Read(b []byte) (int, error) {
+	if !v.door.encrypted || v.Known.Load() {
+		return v.Conn.Read(b)
+	}
+	left := maxStrangerBytes - int(v.sent.Load())
+	if left <= 0 {
+		return 0, errTooMuch
+	}
+	n, err := v.Conn.Read(b[:min(len(b), left)])
+	v.sent.Add(int64(n))
+	return n, err
+}
+
+// isSpent reports whether a stranger's next request might not fit, and should come on a new connection.
+func isSpent(r *http.Request) bool {
+	v := r.Context().Value(visitKey{}).(*visit)
+	return !v.Known.Load() && v.sent.Load() > maxStrangerBytes/2
+}
+
+// Write makes even an attended visit one that can be evicted, if it does not read.
+func (v *visit) Write(b []byte) (int, error) {
+	if v.attended.Load() {
+		v.Await(len(b))
+		defer v.Arrived()
+	}
+	return v.Conn.Write(b)
+}
+
+func (v *visit) Close() error {
+	v.door.room.Release(&v.Caller)
+	return v.Conn.Close()
+}
+
+type visitKey struct{}
+
+// attend keeps a request's connection from being evicted while its page is made, until done is called.
+func attend(r *http.Request) (done func()) {
+	v := r.Context().Value(visitKey{}).(*visit)
+	v.Known.Store(true)
+	v.door.handshakes.Trust(v.RemoteAddr())
+	if r.ContentLength != 0 { // The body may never come, and net/http waits for it even if the page does not.
+		v.Await(0)
+		return func() {}
+	}
+	v.attended.Store(true)
+	v.Arrived()
+	return func() { v.attended.Store(false); v.Await(0) }
+}
+
+// doorway is a listener that makes room for each visit, until ctx ends.
+type doorway struct {
+	net.Listener
+	ctx        context.Context
+	room       *budget.Budget
+	handshakes budget.Handshakes
+	encrypted  bool
+}
+
+func (d *doorway) Accept() (net.Conn, error) {
+	c, err := d.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	v := &visit{Conn: c, door: d}
+	v.Evict = func() { _ = v.Close() }
+	if err := d.room.Admit(d.ctx, &v.Caller); err != nil {
+		_ = c.Close()
+		return nil, err
+	}
+	v.Await(0)
+	return v, nil
+}
+
+// Serve answers visitors until ctx ends.
+func (s *Site) Serve(ctx context.Context, l net.Listener) {
+	door := &doorway{Listener: l, ctx: ctx, room: budget.New("connections", maxVisits), encrypted: s.Certs != nil}
+	if l = door; s.Certs != nil {
+		door.Listener = door.handshakes.Ration(door.Listener)
+		l = tls.NewListener(door, s.Certs.Node())
+	}
+	server := &http.Server{
+		Handler: http.MaxBytesHandler(s.guarded(), maxBodyBytes), ErrorLog: log.New(httpLog{s.Log}, "", 0),
+		ReadHeaderTimeout: httpTimeout, IdleTimeout: httpTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			if encrypted, ok := c.(*tls.Conn); ok {
+				c = encrypted.NetConn()
+			}
+			return context.WithValue(ctx, visitKey{}, c)
+		},
+	}
+	go func() { _ = server.Serve(l) }() // It ends only when it is closed.
+	<-ctx.Done()
+	_ = server.Close()
+}
+
+// httpLog keeps strangers from filling the log with their failed handshakes.
+type httpLog struct{ *slog.Logger }
+
+func (l httpLog) Write(line []byte) (int, error) {
+	level := slog.LevelError
+	if bytes.HasPrefix(line, []byte("http: TLS handshake error")) {
+		level = slog.LevelDebug
+	}
+	l.Log(context.Background(), level, string(bytes.TrimSpace(line)))
+	return len(line), nil
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/terntables/tern/internal/app/node/tuning"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/bigtable"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/observe/metrics"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/tabletserver"
+)
+
+// ServerConfig describes a table server. Package tabletserver explains the sizes.
+type ServerConfig struct {
+	Config
+	Bigtable string // The address of the gateway.
+
+	LeaseTTL                          time.Duration
+	BufferBytes, CacheBytes, LogBytes int64
+}
+
+// RunServer runs a table server and its Bigtable gateway until ctx ends.
+func RunServer(ctx context.Context, c ServerConfig) error {
+	limit := tuning.ForServer(c.BufferBytes, c.CacheBytes)
+	return run(ctx, c.Config, func(ctx context.Context, n *node) error {
+		n.Log.Info("sharing out memory", "buffer_mib", c.BufferBytes>>20, "cache_mib", c.CacheBytes>>20, "limit_mib", limit>>20)
+		if c.BufferBytes+c.CacheBytes > limit {
+			n.Log.Warn("--buffer-bytes and --cache-bytes add up to more memory than there is: lower them, or leave them out")
+		}
+		gateway, err := n.listen(ctx, "bigtable", c.Bigtable)
+		if err != nil {
+			return err
+		}
+		reg, err := n.connect(ctx, registry.FollowerConfig{GivesUp: true, Unused: func() bool { return !n.served.Load() }})
+		if err != nil {
+			return err
+		}
+		if len(n.Etcd) > 1 {
+			n.background(func(ctx context.Context) { n.leaveIfNoStores(ctx, reg) })
+		}
+		// The gateway outlives ctx, and so serves while tablets are handed over.
+		standing := new(tabletserver.Standing)
+		stopGateway := n.background(func(ctx context.Context) {
+			if err := n.serveGateway(ctx, gateway, standing); err != nil {
+				n.healthy.Store(false)
+				n.Log.Error("the Bigtable gateway has stopped", "error", err)
+			}
+		})
+		return tabletserver.Run(ctx, tabletserver.Config{
+			Name: n.Name, Addr: n.addr, Listener: n.listener, Registry: reg, Pool: n.pool,
+			LeaseTTL: c.LeaseTTL, BufferBytes: c.BufferBytes, CacheBytes: c.CacheBytes, LogBytes: c.LogBytes,
+			MemoryLimit: limit, Metrics: n.metrics, Log: n.Log, Ready: n.ready, Clock: machineClock(),
+			Standing: standing, HandedOver: stopGateway,
+		})
+	})
+}
+
+// storesPatience is how long a server stays with masters that have never had a storage node.
+const storesPatience = 2 * time.Second
+
+// leaveIfNoStores has the server ask all of --etcd again. The master that answered first may be a stray one, with a cluster of its own.
+func (n *node) leaveIfNoStores(ctx context.Context, reg *registry.Registry) {
+	for backoff.Sleep(ctx, storesPatience) == nil && !n.served.Load() {
+		if known, err := reg.HasStores(ctx); known {
+			return
+		} else if err == nil {
+			n.stop(fmt.Errorf("%w, or no storage node has joined them yet", registry.ErrStartAgain))
+		}
+	}
+}
+
+func (n *node) serveGateway(ctx context.Context, l net.Listener, standing *tabletserver.Standing) error {
+	timed := metrics.NewCalls(n.metrics, "tern_bigtable_call")
+	if n.certs == nil {
+		pool := rpc.NewGatewayPool(rpc.TCP{})
+		defer pool.Close()
+		return bigtable.ServeTLS(ctx, l, nil, bigtable.Always(client.New(pool, []string{n.addr})), standing, n.Log, timed)
+	}
+	d := &deputies{node: n}
+	defer d.dismiss(func(string) bool { return true })
+	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, judgingHost{standing, &n.keyring}, n.Log, timed)
+}

@@ -1,0 +1,227 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+const (
+	// maxUnknown is how often one block is sent again for want of an answer.
+	maxUnknown = 10
+	// maxCutBytes keeps the request that creates the draft well within a frame.
+	maxCutBytes = 128 << 20
+	// doneFamily is the ledger's only one.
+	doneFamily = "done"
+)
+
+// arrival makes a table out of a copy.
+//
+// The cells are written to a draft, which has no rules, and each piece that is in is
+// noted in a ledger. Both are tables, so any machine can go on with the job, and the
+// place is only read. A backup of the draft is then restored under the real name, which
+// copies no data. Every step may be taken twice.
+type arrival struct {
+	*Job
+	*manifest
+	client        *client.Client
+	draft, ledger string
+	draftID       ids.Table
+}
+
+// In makes a new table out of the copy in the place.
+func (j *Job) In(ctx context.Context, c *client.Client, table string, keepRules bool) error {
+	if err := schema.CheckTableName(table); err != nil {
+		return err
+	}
+	m, err := getManifest(ctx, j.Place)
+	if err != nil {
+		return err
+	}
+	draft := "_copy-in." + sum([]byte(m.id() + table))[:12]
+	a := &arrival{Job: j, manifest: m, client: c, draft: draft, ledger: draft + ".done"}
+
+	found, err := c.Describe(ctx, table)
+	if errs.Is(err, errs.NotFound) {
+		found, err = a.loadAndRestore(ctx, table, keepRules)
+	} else if err == nil {
+		if _, err = c.Backup(ctx, draft); errs.Is(err, errs.NotFound) || found.Backup == nil || found.Backup.Name != draft {
+			return errs.New(errs.Exists, "table %q already exists: drop it first, or choose another name", table)
+		}
+	}
+	if err == nil && keepRules && !a.hasRules(found) { // An older master has restored it, or a run without the rules.
+		_, err = c.AlterTable(ctx, &wire.AlterTableRequest{Name: table, Changes: a.changes(schema.Update)})
+	}
+	if err == nil {
+		err = a.tidy(ctx)
+	}
+	if err != nil && a.draftID != 0 {
+		err = fmt.Errorf("%w\nThe same command goes on from here. To give up, drop the tables %s and %s", err, a.draft, a.ledger)
+	}
+	return err
+}
+
+func unless(kind errs.Kind, err error) error {
+	if errs.Is(err, kind) {
+		return nil
+	}
+	return err
+}
+
+// changes creates the families without their rules, or updates them to have those.
+func (a *arrival) changes(op schema.Op) (changes []schema.Change) {
+	for _, f := range a.Families {
+		change := schema.Change{Op: op, Family: f.Name, Aggregate: f.Aggregate, Type: f.Type}
+		if op == schema.Update {
+			change.Rule = f.Rule
+		}
+		changes = append(changes, change)
+	}
+	return changes
+}
+
+// hasRules reports whether a table's families have the copy's rules.
+func (a *arrival) hasRules(table *schema.Table) bool {
+	return slices.EqualFunc(table.Families, a.Families, func(has, want schema.Family) bool {
+		return has.Name == want.Name && bytes.Equal(codec.Marshal(has.Rule), codec.Marshal(want.Rule))
+	})
+}
+
+// loadAndRestore has the table born with its rules. One that has split into many tablets may not be given large rules later.
+func (a *arrival) loadAndRestore(ctx context.Context, table string, keepRules bool) (*schema.Table, error) {
+	if err := a.load(ctx); err != nil {
+		return nil, err
+	}
+	request := &wire.RestoreTableRequest{Name: table, Backup: a.draft}
+	if keepRules {
+		request.Changes = a.changes(schema.Update)
+	}
+	return a.client.RestoreTable(ctx, request)
+}
+
+// load fills the draft, and makes a backup of it.
+func (a *arrival) load(ctx context.Context) error {
+	// Half, so that an older master can still give the table its rules once the draft has split.
+	mostCuts := min(wire.MaxCuts, wire.MaxDefinitionBytes/2/len(codec.Marshal(a.Families)))
+	for _, request := range []*wire.CreateTableRequest{
+		{Name: a.draft, Families: a.changes(schema.Create), Cuts: fewEnough(a.Cuts, mostCuts, maxCutBytes)},
+		{Name: a.ledger, Families: []schema.Change{{Op: schema.Create, Family: doneFamily}}},
+	} {
+		if _, err := a.client.CreateTable(ctx, request); unless(errs.Exists, err) != nil {
+			return err
+		}
+	}
+	draft, err := a.client.Describe(ctx, a.draft)
+	if err != nil {
+		return err
+	}
+	a.draftID = draft.ID
+	if err := a.eachPart(ctx, a.manifest, a.loadPart); err != nil {
+		return err
+	}
+	// Writes go by name, so some may have gone to a draft that is no more.
+	if now, err := a.client.Describe(ctx, a.draft); err != nil || now.ID != a.draftID {
+		return cmp.Or[error](err, errs.New(errs.Precondition, "%s was dropped and made again meanwhile", a.draft))
+	}
+	_, err = a.client.CreateBackup(ctx, &wire.CreateBackupRequest{Name: a.draft, Table: a.draft})
+	return unless(errs.Exists, err)
+}
+
+// fewEnough returns every nth cut, so that they are within both limits. A table can split into more tablets than it
+// can be created with, and the draft does so as it is written.
+func fewEnough(cuts [][]byte, most, mostBytes int) [][]byte {
+	for n := 1; ; n++ {
+		var kept [][]byte
+		size := 0
+		for i := n - 1; i < len(cuts); i += n {
+			kept = append(kept, cuts[i])
+			size += len(cuts[i])
+		}
+		if len(kept) <= most && size <= mostBytes {
+			return kept
+		}
+	}
+}
+
+// tidy deletes the backup last, which until then shows that the job is unfinished.
+func (a *arrival) tidy(ctx context.Context) error {
+	err := cmp.Or(unless(errs.NotFound, a.client.DropTable(ctx, a.draft)), unless(errs.NotFound, a.client.DropTable(ctx, a.ledger)))
+	if err != nil {
+		return err
+	}
+	return a.client.DeleteBackup(ctx, a.draft)
+}
+
+func (a *arrival) loadPart(ctx context.Context, part index) (index, error) {
+	x, err := getIndex(ctx, a.Place, part)
+	for i := 0; i < len(x.Pieces) && err == nil; i++ {
+		err = a.loadPiece(ctx, x.nameOf(x.Pieces[i]), x.Pieces[i])
+	}
+	return x, err
+}
+
+func (a *arrival) loadPiece(ctx context.Context, name string, p piece) error {
+	// With the ID, the note says nothing of a draft that was dropped and made again.
+	note := cell.Cell{Row: fmt.Appendf(nil, "%d %s", a.draftID, name), Family: []byte(doneFamily), Kind: cell.Put}
+	var done presence
+	if _, err := a.client.Table(a.ledger).Read(ctx, client.Query{Ranges: keys.Set{keys.Single(note.Row)}}, &done); err != nil || done {
+		return err
+	}
+	err := eachBlock(ctx, a.Place, name, p, func(b *block.Block) error {
+		cells, entries := a.asWrites(b)
+		return a.write(ctx, a.draft, cells, entries)
+	})
+	if err != nil {
+		return err
+	}
+	var b block.Block
+	b.Add(&note)
+	return a.write(ctx, a.ledger, &b, nil)
+}
+
+// asWrites returns entries that can be applied twice. A cell of an aggregate family
+// cannot be set, so it is deleted and added to in one entry.
+func (a *arrival) asWrites(b *block.Block) (cells *block.Block, entries []int) {
+	if !slices.ContainsFunc(a.Families, func(f schema.Family) bool { return f.Aggregate != schema.Plain }) {
+		return b, nil
+	}
+	cells = new(block.Block)
+	var c cell.Cell
+	for i := range b.Len() {
+		b.Cell(i, &c)
+		before := cells.Len()
+		if f := a.Families.Find(c.Family); f != nil && f.Aggregate != schema.Plain {
+			cells.Add(new(cell.Deletion(c.Row, c.Family, c.Qualifier, c.Timestamp, c.Timestamp+1)))
+			c.Kind = cell.Add
+		}
+		cells.Add(&c)
+		entries = append(entries, cells.Len()-before)
+	}
+	return cells, entries
+}
+
+func (a *arrival) write(ctx context.Context, table string, cells *block.Block, entries []int) error {
+	unknown := 0
+	again := func(err error) bool { unknown++; return !errs.KindOf(err).Refused() && unknown < maxUnknown }
+	return backoff.While(ctx, again, func() error { return cmp.Or(a.client.Table(table).WritePatiently(ctx, cells, entries)...) })
+}
+
+// presence is a client.Sink that tells whether there was a cell.
+type presence bool
+
+func (p *presence) Cells(block.Span) error { *p = true; return nil }
+func (*presence) Whole(*keys.Range) error  { return nil }
+func (*presence) Restart() error           { return nil }

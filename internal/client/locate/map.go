@@ -1,0 +1,310 @@
+package locate
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+const (
+	// A miss fetches this many more tablets at first, which is cheap for a program
+	// that wants one row. Each miss fetches four times more, up to a full reply.
+	firstAhead = 64
+	// slackAhead is for tablets that have split since they were last seen.
+	slackAhead = 8
+	// maxFlights bounds the look-ups in progress for one table. A dead server's
+	// tablets take thousands of them, but of a large table, whose catalog has many servers.
+	maxFlights = 32
+	// maxWaiting more wait their turn, so that no caller starves behind a crowd of others.
+	maxWaiting = 4096
+	// routedTogether is more reads from memory than a core can have under way.
+	routedTogether = 32
+	// minShare is the fewest rows of a batch that are worth a goroutine to find.
+	minShare = 2
+
+	// However many callers fail, doubt is cast no more often than this. A tablet
+	// moves in milliseconds; a dead server's thousands take seconds.
+	doubtTabletEvery = 5 * time.Millisecond
+	doubtServerEvery = 100 * time.Millisecond
+	// suspectFor is how long a server's tablets may take to find new owners.
+	suspectFor = time.Minute
+)
+
+// moment is a reading of a clock. It only paces look-ups. Zero is long ago.
+type moment int64
+
+// clock counts from an origin, so that setting the time of day cannot upset it.
+type clock struct{ origin time.Time }
+
+func newClock() clock { return clock{time.Now().Add(-time.Hour)} }
+
+func (c clock) now() moment { return moment(time.Since(c.origin)) }
+
+// within reports whether m was less than d ago.
+func (c clock) within(m moment, d time.Duration) bool { return time.Duration(c.now()-m) < d }
+
+// Server is an address that tablets are served at. There is one for each
+// address, so pointers to them can be compared.
+type Server struct {
+	Addr string
+	// Answers counts the writes that it has answered, so that it is not taken for frozen.
+	Answers atomic.Int64
+	clock   clock
+	doubted atomic.Int64 // A moment. What was checked before it is in doubt.
+	// silent says that it left a question to a node that was asked later, and that no answer has named it since. Directory.mu guards it.
+	silent bool
+}
+
+// Doubt records that the server did not answer. All its tablets, in every
+// table, are looked up again before they are next used.
+func (s *Server) Doubt() {
+	if !s.clock.within(moment(s.doubted.Load()), doubtServerEvery) {
+		s.doubted.Store(int64(s.clock.now()))
+	}
+}
+
+func (e *entry) trusted() bool {
+	return e.server != nil && e.checked > 0 && e.checked >= moment(e.server.doubted.Load())
+}
+
+// Tablet is where some keys were last known to be.
+type Tablet struct {
+	Range  keys.Range
+	Server *Server
+}
+
+// Map caches the locations of one table's tablets. It is safe for concurrent use.
+type Map struct {
+	directory *Directory
+	table     ids.Table
+	turns     chan struct{} // Held, by sending, for a look-up.
+
+	mu      sync.RWMutex // Guards the fields below.
+	tree    tree
+	flights []*flight
+	ahead   int // For the next miss.
+}
+
+// flight is a look-up in progress, which all who want its keys wait for.
+type flight struct {
+	covers keys.Range // As far as could be told beforehand.
+	wide   bool       // It starts at the first of many doubtful tablets, so the answer may end before a waiter's.
+	done   chan struct{}
+
+	// These are set when it is done.
+	tablets []wire.Location
+	err     error
+}
+
+// fellShort reports whether a wide flight's answer ended before a place, as it does at a cut in the catalog.
+func (f *flight) fellShort(at Place) bool {
+	return f.wide && f.err == nil && !at.In(keys.Range{End: f.tablets[len(f.tablets)-1].Range.End})
+}
+
+// NewMap returns a map that knows nothing yet.
+func NewMap(d *Directory, table ids.Table) *Map {
+	return &Map{directory: d, table: table, turns: make(chan struct{}, maxFlights), tree: newTree(), ahead: firstAhead}
+}
+
+// Table returns the ID of the table.
+func (m *Map) Table() ids.Table { return m.table }
+
+// Route sets servers[i] to the last known server of row(i), or to nil, and
+// returns each i that needs a Find. It makes no call. Rows with equal
+// keys get the same server.
+func (m *Map) Route(servers []*Server, row func(i int) []byte) (unsure []int) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	var group [routedTogether]search
+	for from := 0; from < len(servers); from += len(group) {
+		searches := group[:min(len(group), len(servers)-from)]
+		for i := range searches {
+			searches[i].key = row(from + i)
+		}
+		m.tree.findEach(searches)
+		for i := range searches {
+			e := m.tree.at(searches[i].spot)
+			if servers[from+i] = e.server; !e.trusted() {
+				unsure = append(unsure, from+i)
+			}
+		}
+	}
+	return unsure
+}
+
+// Cached is Find without a look-up. It reports whether it is sure of the tablet.
+func (m *Map) Cached(at Place) (Tablet, bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	s := m.tree.findPlace(at)
+	e := m.tree.at(s)
+	return Tablet{m.tree.rangeOf(s), e.server}, e.trusted()
+}
+
+// Doubt records that a server has refused a place as not its own.
+func (m *Map) Doubt(at Place, server *Server) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if e := m.tree.at(m.tree.findPlace(at)); e.server == server && e.checked > 0 && !m.directory.clock.within(e.checked, doubtTabletEvery) {
+		e.checked, e.refused = 0, true
+	}
+}
+
+// Find returns the tablet at a place, looking it up if it is unknown or in doubt.
+// If the catalog is out of reach, a doubtful location is better than none. The
+// error is NotFound if the table has been dropped, and ErrNoOwner if the tablet
+// is waiting for a server.
+func (m *Map) Find(ctx context.Context, at Place) (Tablet, error) {
+	tablet, sure := m.Cached(at)
+	if sure {
+		return tablet, nil
+	}
+	err := m.check(ctx, at, m.directory.clock.now())
+	switch tablet, _ = m.Cached(at); {
+	case tablet.Server != nil && !errs.KindOf(err).Final():
+		return tablet, nil
+	case err != nil:
+		return Tablet{}, err
+	}
+	return Tablet{}, ErrNoOwner
+}
+
+// FindAll looks up row(i) for each i that Route was unsure of, several at a time
+// and in key order, so that one look-up serves many rows. It stops at an error.
+func (m *Map) FindAll(ctx context.Context, unsure []int, row func(i int) []byte) error {
+	slices.SortFunc(unsure, func(a, b int) int { return bytes.Compare(row(a), row(b)) })
+	began := m.directory.clock.now()
+	var finding errgroup.Group
+	for share := range slices.Chunk(unsure, max(minShare, (len(unsure)+maxFlights-1)/maxFlights)) {
+		finding.Go(func() error {
+			for _, i := range share {
+				if err := m.check(ctx, Place{Key: row(i)}, began); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return finding.Wait()
+}
+
+// ErrNoOwner says that the catalog was read, and names no server for the tablet.
+var ErrNoOwner error = errs.New(errs.NotServing, "the row's tablet has no server just now: see `tern status`")
+
+// check returns once the place is trusted, or has been looked up since a moment.
+// If a wide look-up does not reach the place, the next one might not either. So it then asks for the place itself.
+func (m *Map) check(ctx context.Context, at Place, since moment) error {
+	for wide := true; ; {
+		f, mine := m.board(at, since, wide)
+		if f == nil {
+			return nil
+		}
+		select {
+		case <-f.done:
+		case <-ctx.Done():
+			return errs.New(errs.Unreachable, "no answer yet from the catalog: %w", ctx.Err())
+		}
+		if f.err != nil && at.In(f.covers) || mine && !wide {
+			return f.err
+		}
+		wide = wide && !mine && !f.fellShort(at)
+	}
+}
+
+// board returns a flight to wait for, or nil if the place needs none.
+func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.tree.findPlace(at)
+	e := m.tree.at(s)
+	ownerless := e.server == nil && m.directory.clock.within(e.checked, doubtTabletEvery)
+	if e.trusted() || ownerless || e.checked >= since {
+		return nil, false
+	}
+	if i := slices.IndexFunc(m.flights, func(f *flight) bool { return (wide || !f.wide) && at.In(f.covers) }); i >= 0 {
+		return m.flights[i], false
+	}
+	if len(m.flights) == maxFlights+maxWaiting {
+		return m.flights[0], false
+	}
+	f = &flight{covers: m.tree.rangeOf(s), done: make(chan struct{})}
+	m.flights = append(m.flights, f)
+	if server := e.server; e.refused {
+		e.refused = false
+		was := wire.Location{Table: m.table, Range: f.covers, Epoch: e.epoch}
+		go m.fly(f, func() ([]wire.Location, error) { return m.directory.follow(server, was), nil })
+		return f, false // If it learns nothing, the catalog is still to be asked.
+	}
+	request := &wire.LocateRequest{Table: m.table, Key: bytes.Clone(at.Key), Before: at.Before, Ahead: slackAhead}
+	if !e.known {
+		f.covers = f.covers.Intersect(m.directory.reach(m.table, at))
+		request.Ahead, m.ahead = m.ahead, min(4*m.ahead, wire.MaxLocations-1)
+	} else if wide {
+		reach := m.directory.reach(m.table, at)
+		first, last := m.doubtsAround(s, reach)
+		f.covers, f.wide = reach.Intersect(keys.Range{Start: m.tree.at(first).start, End: m.tree.rangeOf(last).End}), true
+		request.Key, request.Before, request.Ahead = f.covers.Start, false, last.entry-first.entry+slackAhead
+	}
+	go m.fly(f, func() ([]wire.Location, error) { return m.directory.lookUp(context.Background(), request) })
+	return f, true
+}
+
+// doubtsAround returns the first and the last doubtful tablet in the page of s that begin within reach.
+// One look-up takes in them all, so dead servers cost one for each page, however many
+// they are. That includes a tablet which has since been found to be still with one of them.
+func (m *Map) doubtsAround(s spot, reach keys.Range) (first, last spot) {
+	first, last = s, s
+	for i := range m.tree.pages[s.page].entries {
+		e := m.tree.at(spot{s.page, i})
+		if e.known && reach.Contains(e.start) && (!e.trusted() || m.directory.clock.within(moment(e.server.doubted.Load()), suspectFor)) {
+			first.entry, last.entry = min(first.entry, i), max(last.entry, i)
+		}
+	}
+	return first, last
+}
+
+// fly belongs to no caller, so that one who leaves does not fail the others.
+func (m *Map) fly(f *flight, ask func() ([]wire.Location, error)) {
+	defer close(f.done)
+	m.turns <- struct{}{}
+	began := m.directory.clock.now()
+	tablets, err := ask()
+	<-m.turns
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.flights = slices.DeleteFunc(m.flights, func(other *flight) bool { return other == f })
+	if f.tablets, f.err = tablets, err; err == nil {
+		m.install(tablets, began)
+	}
+}
+
+// install adds adjacent tablets, except where the map has something newer:
+// answers can overtake each other.
+func (m *Map) install(tablets []wire.Location, checked moment) {
+	servers := m.directory.learn(tablets)
+	run := make([]entry, 0, len(tablets))
+	for i, t := range tablets {
+		stale := m.tree.newest(t.Range) > t.Epoch
+		if !stale {
+			run = append(run, entry{server: servers[i], checked: checked, epoch: t.Epoch, known: true, start: t.Range.Start})
+		}
+		if len(run) > 0 && (stale || i == len(tablets)-1) {
+			end := t.Range.End
+			if stale {
+				end = t.Range.Start
+			}
+			m.tree.replace(keys.Range{Start: run[0].start, End: end}, run)
+			run = run[:0]
+		}
+	}
+}

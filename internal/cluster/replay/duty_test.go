@@ -1,0 +1,267 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/block/blocktest"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/storage/wal"
+)
+
+// pipes is a network. A listener that nobody serves is a frozen server.
+type pipes map[string]listener
+
+func (pipes) Listen(string) (net.Listener, error) { return nil, errors.ErrUnsupported }
+
+func (p pipes) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	near, far := net.Pipe()
+	select {
+	case p[addr].conns <- far:
+		return near, nil
+	case <-p[addr].ctx.Done():
+		return nil, errors.New("connection refused")
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+type listener struct {
+	ctx   context.Context
+	conns chan net.Conn
+}
+
+func (listener) Close() error   { return nil }
+func (listener) Addr() net.Addr { return nil }
+
+func (l listener) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.conns:
+		return c, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+const heirs, segments, recordsEach, tabletsEach = 3, 45, 4, 3
+
+// funeral is the replay of a random log of puts and deletes, by several heirs.
+type funeral struct {
+	t       *testing.T
+	plan    *Plan
+	records [][]cell.Cell // The first is at position 1.
+	network pipes
+	read    func(segment int) error // Says whether a segment can be read just now.
+
+	mu     sync.Mutex
+	reads  int
+	saves  int
+	tables map[int]map[string]string // By bequest: what its saved piles come to.
+	ended  map[int]bool              // By bequest.
+}
+
+func newFuneral(t *testing.T, random *rand.Rand) *funeral {
+	f := &funeral{t: t, plan: &Plan{ID: fmt.Sprint(random.Int())}, network: pipes{}, tables: map[int]map[string]string{}, ended: map[int]bool{}}
+	f.read = func(int) error { return nil }
+	for i := range heirs * tabletsEach {
+		after := ids.Position(random.IntN(segments * recordsEach / 2))
+		f.plan.Bequests = append(f.plan.Bequests, Bequest{Table: 5, Range: span(fmt.Sprint(i), fmt.Sprint(i, "~")), After: after, Heir: i % heirs})
+	}
+	for i := range segments {
+		f.plan.Segments = append(f.plan.Segments, wal.Segment{First: ids.Position(i*recordsEach + 1), Last: ids.Position((i + 1) * recordsEach)})
+	}
+	for pos := range segments * recordsEach {
+		cells := make([]cell.Cell, 30)
+		for i := range cells {
+			cells[i] = cell.Cell{Row: fmt.Appendf(nil, "%02d", random.IntN(100)), Kind: cell.DeleteRow}
+			if random.IntN(4) > 0 {
+				cells[i].Kind, cells[i].Family, cells[i].Value = cell.Put, []byte("f"), fmt.Appendf(nil, "%d.%d", pos, i)
+			}
+		}
+		f.records = append(f.records, cells)
+	}
+	for i, b := range f.plan.Bequests {
+		f.tables[i] = f.truth(i, b.After)
+	}
+	for heir := range heirs {
+		f.plan.Heirs = append(f.plan.Heirs, fmt.Sprint(heir))
+	}
+	return f
+}
+
+func apply(table map[string]string, c *cell.Cell) {
+	if delete(table, string(c.Row)); c.Kind == cell.Put {
+		table[string(c.Row)] = string(c.Value)
+	}
+}
+
+func (f *funeral) truth(bequest int, through ids.Position) map[string]string {
+	table, b := map[string]string{}, f.plan.Bequests[bequest]
+	for _, cells := range f.records[:max(through, b.After)] {
+		for i := range cells {
+			if b.Range.Contains(cells[i].Row) {
+				apply(table, &cells[i])
+			}
+		}
+	}
+	return table
+}
+
+func (f *funeral) readSegment(_ context.Context, s wal.Segment, each func(ids.Position, []byte) error) error {
+	f.mu.Lock()
+	f.reads++
+	f.mu.Unlock()
+	for pos := s.First; pos <= s.Last; pos++ {
+		r := Record{Table: 5}
+		if err := each(pos, blocktest.Block(f.records[pos-1]).Encode(r.AppendHeader(nil), block.Fast)); err != nil {
+			return err
+		}
+		if err := f.read(int(s.First) / recordsEach); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// save checks each pile as if its heir were to die next: the position that it
+// names must be just the one that its tablet has then reached.
+func (f *funeral) save(piles []Pile, last bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.saves++
+	for _, p := range piles {
+		for _, layer := range p.Layers() {
+			span, err := layer.Next()
+			for ; err == nil; span, err = layer.Next() {
+				for i := span.From; i < span.To; i++ {
+					var c cell.Cell
+					span.Block.Cell(i, &c)
+					apply(f.tables[p.Bequest], &c)
+				}
+			}
+			if layer.Close(); err != io.EOF {
+				f.t.Error(err)
+			}
+		}
+		if want := f.truth(p.Bequest, p.Through); f.ended[p.Bequest] || !maps.Equal(f.tables[p.Bequest], want) {
+			f.t.Errorf("tablet %d at %d has %v, not %v", p.Bequest, p.Through, f.tables[p.Bequest], want)
+		}
+		f.ended[p.Bequest] = last && int(p.Through) == len(f.records)
+	}
+}
+
+// hold runs the replay. The first heir calls trouble before each save, and has
+// left if that fails. If trouble is nil, it is frozen from the start.
+func (f *funeral) hold(trouble func(ctx context.Context, die func()) error) {
+	var others, all sync.WaitGroup
+	defer all.Wait()
+	lives, end := context.WithCancel(f.t.Context())
+	defer end()
+	deaths := make([]func(), heirs)
+	for heir, addr := range f.plan.Heirs {
+		ctx, die := context.WithCancel(lives)
+		f.network[addr], deaths[heir] = listener{ctx, make(chan net.Conn)}, die
+	}
+	for heir, addr := range f.plan.Heirs {
+		if heir == 0 && trouble == nil {
+			continue
+		}
+		ctx, pool := f.network[addr].ctx, rpc.NewPool(f.network)
+		defer pool.Close()
+		w := NewWorker(ctx, Config{
+			Read: f.readSegment, Now: func() int64 { return now }, Pool: pool, Log: slog.New(slog.DiscardHandler), PileBytes: 4 << 10, Cores: 2,
+		})
+		var calls rpc.Server
+		Fetch.Handle(&calls, w.Serve)
+		Attend.Handle(&calls, func(ctx context.Context, r *Request) (*rpc.None, error) { return nil, w.Attend(ctx, r) })
+		all.Go(func() { calls.Serve(ctx, f.network[addr]) })
+		group := map[bool]*sync.WaitGroup{true: &all, false: &others}[heir == 0]
+		group.Go(func() {
+			duty := w.Join(f.plan, heir)
+			defer duty.Leave()
+			_ = duty.Replay(ctx, func(error) {}, func(piles []Pile, last bool) (err error) {
+				time.Sleep(rand.N(time.Millisecond)) // Saves overtake each other, if they can.
+				if p := w.Progress(); last && ctx.Err() == nil && (len(p) != 1 || p[0].Done != segments || p[0].Segments != segments || p[0].Tablets == 0) {
+					f.t.Errorf("at the end of the log, the progress is %+v", p)
+				}
+				if heir == 0 {
+					err = trouble(ctx, deaths[0])
+				}
+				if err == nil {
+					f.save(piles, last)
+				}
+				return err
+			})
+		})
+	}
+	others.Wait()
+	time.Sleep(time.Hour)
+}
+
+func (f *funeral) wantEnded(fromHeir int) {
+	for i, b := range f.plan.Bequests {
+		if b.Heir >= fromHeir && !f.ended[i] {
+			f.t.Errorf("tablet %d never had its last pile", i)
+		}
+	}
+}
+
+func inFuneral(t *testing.T, name string, test func(*funeral)) {
+	t.Run(name, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) { test(newFuneral(t, testkit.Rand(t))) })
+	})
+}
+
+func TestASlowHeirIsWaitedForAndNoSegmentIsReadTwice(t *testing.T) {
+	for _, delay := range []time.Duration{0, 4 * time.Second} {
+		inFuneral(t, delay.String(), func(f *funeral) {
+			f.hold(func(ctx context.Context, _ func()) error { return backoff.Sleep(ctx, delay) })
+			if f.wantEnded(0); f.reads != segments || f.saves < 5*heirs {
+				f.t.Errorf("%d reads of %d segments, and %d saves with little memory", f.reads, segments, f.saves)
+			}
+		})
+	}
+}
+
+func TestTheOthersFinishWithoutAnHeir(t *testing.T) {
+	for name, trouble := range map[string]func(context.Context, func()) error{
+		"frozen": nil,
+		"dead":   func(ctx context.Context, die func()) error { die(); return ctx.Err() },
+		"gone":   func(context.Context, func()) error { return errors.New("its table was dropped") },
+		"stuck":  func(ctx context.Context, _ func()) error { <-ctx.Done(); return ctx.Err() },
+	} {
+		inFuneral(t, name, func(f *funeral) {
+			f.hold(trouble)
+			f.wantEnded(1)
+		})
+	}
+}
+
+func TestASegmentThatBreaksOffIsWaitedFor(t *testing.T) {
+	inFuneral(t, "for five minutes", func(f *funeral) {
+		mended := time.Now().Add(5 * time.Minute)
+		f.read = func(segment int) error {
+			if segment == segments*2/3 && time.Now().Before(mended) {
+				return io.ErrUnexpectedEOF
+			}
+			return nil
+		}
+		f.hold(func(context.Context, func()) error { return nil })
+		f.wantEnded(0)
+	})
+}

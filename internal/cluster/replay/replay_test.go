@@ -1,0 +1,123 @@
+package replay
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/block/blocktest"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+const now = 1_800_000_000_000_000
+
+// record puts a cell into each row. A row's key is one letter.
+func record(table ids.Table, rows string) []byte {
+	var cells []cell.Cell
+	for _, row := range []byte(rows) {
+		cells = append(cells, cell.Cell{Row: []byte{row}, Family: []byte("f"), Timestamp: cell.ServerTime, Kind: cell.Put})
+	}
+	r := Record{Table: table, Now: now}
+	return blocktest.Block(cells).Encode(r.AppendHeader(nil), block.Raw)
+}
+
+func rowsOf(t *testing.T, r Record) (rows string) {
+	var b block.Block
+	if err := b.Decode(r.Cells); err != nil || r.Now != now {
+		t.Fatalf("a record of the time %d: %v", r.Now, err)
+	}
+	for i := range b.Len() {
+		rows += string(b.Row(i))
+	}
+	return rows
+}
+
+func TestGoldenRecord(t *testing.T) {
+	stored := testkit.Golden(t, "testdata/record", record(300, "bab"))
+	r, err := Parse(stored)
+	if err != nil || r.Table != 300 || rowsOf(t, r) != "bab" || !bytes.Equal(append(r.AppendHeader(nil), r.Cells...), stored) {
+		t.Fatalf("read %+v, %v", r, err)
+	}
+	for n := range len(stored) - len(r.Cells) {
+		if _, err := Parse(stored[:n]); !errs.Is(err, errs.Corrupt) {
+			t.Errorf("its first %d bytes gave %v", n, err)
+		}
+	}
+	if _, err := Parse(append([]byte{format + 1}, stored[1:]...)); !errs.Is(err, errs.Corrupt) {
+		t.Errorf("a later format gave %v", err)
+	}
+}
+
+func span(start, end string) keys.Range { return keys.Range{Start: []byte(start), End: []byte(end)} }
+
+var plan = &Plan{Heirs: make([]string, 2), Bequests: []Bequest{
+	{Table: 5, Range: span("m", ""), After: 2, Heir: 0},
+	{Table: 5, Range: span("d", "g"), Heir: 1},
+	{Table: 5, Range: span("b", "d"), Heir: 0},
+}}
+
+func TestEachHeirGetsJustTheCellsThatAreInNoFile(t *testing.T) {
+	log := [][]byte{record(5, "zdcab"), record(5, "ng"), record(6, "bdm"), record(5, "ymfh")}
+	want := []string{"2:bc 0:my ", "1:df "}
+	for _, asked := range []int{everyHeir, 0, 1} {
+		k := newKnife(plan, asked)
+		for i, stored := range log {
+			if err := k.add(ids.Position(i+1), stored); err != nil {
+				t.Fatal(err)
+			}
+		}
+		k.sort()
+		for heir, p := range k.pieces {
+			got := ""
+			for _, r := range p {
+				got += fmt.Sprintf("%d:%s ", r.Bequest, rowsOf(t, Record{Now: r.Clock, Cells: r.Blocks[0]}))
+			}
+			if wanted := asked == everyHeir || asked == heir; wanted && got != want[heir] || !wanted && got != "" {
+				t.Errorf("cutting for %d gave heir %d %q", asked, heir, got)
+			}
+		}
+	}
+}
+
+func TestATimeInTheFutureGoesOnlyToTheTabletThatWasWritten(t *testing.T) {
+	ahead, _ := Parse(record(5, "e"))
+	ahead.Now = now + 1000
+	k := newKnife(plan, everyHeir)
+	k.now = now
+	for i, stored := range [][]byte{append(ahead.AppendHeader(nil), ahead.Cells...), record(5, "be")} {
+		testkit.Check(t, k.add(ids.Position(i+1), stored))
+	}
+	k.sort()
+	if b, e := k.pieces[0][0].Clock, k.pieces[1][0].Clock; b != now || e != ahead.Now {
+		t.Errorf("the tablets' clocks are %d and %d, and should be %d and %d", b, e, now, ahead.Now)
+	}
+}
+
+func TestADamagedRecordIsNeverPassedOver(t *testing.T) {
+	stored := record(5, "b")
+	for n := range stored {
+		if newKnife(plan, everyHeir).add(1, stored[:n]) == nil {
+			t.Errorf("its first %d bytes were accepted", n)
+		}
+	}
+}
+
+func FuzzRecord(f *testing.F) {
+	f.Add(record(5, "bdm"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if k := newKnife(plan, everyHeir); k.add(9, data) == nil {
+			k.sort()
+		}
+		if r, err := Parse(data); err == nil {
+			if again, err := Parse(append(r.AppendHeader(nil), r.Cells...)); err != nil || !reflect.DeepEqual(again, r) {
+				t.Fatalf("%+v became %+v, %v", r, again, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,197 @@
+package replay
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/cellsort"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/storage/wal"
+)
+
+// The calls between heirs.
+const (
+	// Fetch answers with the runs of one piece, several to a message.
+	Fetch = rpc.Stream[Request]("replay.fetch")
+	// Attend succeeds if the server still has its part in the plan.
+	Attend = rpc.Method[Request, rpc.None]("replay.attend")
+)
+
+// Request names a plan, and for Fetch one of its pieces.
+type Request struct {
+	Lane          ids.Lane
+	Plan          string
+	Segment, Heir int
+}
+
+const (
+	// planDelay is how long after its peers an heir may get a plan.
+	planDelay = 2 * time.Second
+	// messageBytes is the size at which a message of runs is full.
+	messageBytes = 512 << 10
+)
+
+// Config is what a Worker is made of.
+type Config struct {
+	Lane ids.Lane
+	// Read is wal.Read.
+	Read func(context.Context, wal.Segment, func(ids.Position, []byte) error) error
+	Now  func() int64 // The cluster time, in microseconds.
+	Pool *rpc.Pool
+	Log  *slog.Logger
+
+	// PileBytes bounds the piles of all replays together.
+	PileBytes int64
+	// Cores is how many segments are cut at once, and how many files written. For
+	// each there are also sortBytes, and the pieces of up to cutsPerCore segments.
+	Cores int
+}
+
+// Worker is one lane's part in all the replays that it is an heir in. Lanes share
+// none, because the replay of data waits for that of the catalog.
+type Worker struct {
+	Config
+	ctx             context.Context
+	cutting, saving *semaphore.Weighted
+
+	mu      sync.Mutex // Guards the fields below.
+	duties  map[string]*Duty
+	sorters []*cellsort.Sorter // Empty ones, for the next segments. There are at most Cores.
+}
+
+// NewWorker returns a worker that lasts as long as ctx.
+func NewWorker(ctx context.Context, c Config) *Worker {
+	cores := int64(c.Cores)
+	return &Worker{Config: c, ctx: ctx, cutting: semaphore.NewWeighted(cores), saving: semaphore.NewWeighted(cores), duties: map[string]*Duty{}}
+}
+
+// share returns one replay's part of an amount.
+func (w *Worker) share(total int64) int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var busy int64
+	for _, d := range w.duties {
+		if d.left.Err() == nil {
+			busy++
+		}
+	}
+	return max(total/max(busy, 1), 1)
+}
+
+// cut reads a segment, and returns a piece for each heir.
+func (w *Worker) cut(ctx context.Context, plan *Plan, segment, heir int) ([]piece, error) {
+	if err := w.cutting.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer w.cutting.Release(1)
+	k := newKnife(plan, heir)
+	k.now, k.spare = w.Now(), w.takeSorter()
+	if err := w.Read(ctx, plan.Segments[segment], k.add); err != nil {
+		return nil, fmt.Errorf("replaying a dead server's log (if no copy will return, tern accept-loss gives up what is missing): %w", err)
+	}
+	k.sort()
+	w.keepSorter(k.spare)
+	return k.pieces, nil
+}
+
+// takeSorter returns an empty sorter, if possible a used one. Fresh memory costs more to clear than to fill.
+func (w *Worker) takeSorter() *cellsort.Sorter {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.sorters) == 0 {
+		return newSorter()
+	}
+	s := w.sorters[0]
+	w.sorters = slices.Delete(w.sorters, 0, 1)
+	return s
+}
+
+// keepSorter keeps nothing once the last replay has ended.
+func (w *Worker) keepSorter(s *cellsort.Sorter) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if s != nil && len(w.duties) > 0 {
+		w.sorters = append(w.sorters, s)
+	}
+}
+
+func (w *Worker) dropSorters() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sorters = nil
+}
+
+// find waits a little for a plan that has not come yet.
+func (w *Worker) find(ctx context.Context, plan string) (d *Duty, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, planDelay)
+	defer cancel()
+	err := backoff.Until(ctx, func() error {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if d = w.duties[plan]; d == nil {
+			return errs.New(errs.NotServing, "this server has no part in that replay")
+		}
+		return nil
+	})
+	return d, err
+}
+
+// Attend answers the call of that name.
+func (w *Worker) Attend(ctx context.Context, request *Request) error {
+	_, err := w.find(ctx, request.Plan)
+	return err
+}
+
+// Serve answers Fetch.
+func (w *Worker) Serve(ctx context.Context, want *Request, peer *rpc.Peer) error {
+	d, err := w.find(ctx, want.Plan)
+	if err != nil {
+		return err
+	}
+	return d.handOut(ctx, want.Segment, want.Heir, func(p piece) error {
+		var message bytes.Buffer
+		for len(p) > 0 {
+			n := 1
+			size := p[0].bytes()
+			for ; n < len(p) && size+p[n].bytes() <= messageBytes; n++ {
+				size += p[n].bytes()
+			}
+			message.Reset()
+			message.Grow(int(size))
+			codec.MarshalTo(&message, p[:n])
+			if err := peer.Send(message.Bytes()); err != nil {
+				return err
+			}
+			p = p[n:]
+		}
+		return nil
+	})
+}
+
+// check says what is wrong with a piece that came over the network, if anything.
+func (p piece) check(plan *Plan, heir int) error {
+	var b block.Block
+	for _, r := range p {
+		if r.Bequest < 0 || r.Bequest >= len(plan.Bequests) || plan.Bequests[r.Bequest].Heir != heir {
+			return errs.New(errs.Corrupt, "a piece of a log has cells for another server")
+		}
+		for _, encoded := range r.Blocks {
+			if err := b.Open(encoded); err != nil || b.Len() == 0 {
+				return errs.New(errs.Corrupt, "a piece of a log has a damaged block")
+			}
+		}
+	}
+	return nil
+}

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package folder
-
-func birth(string) string { return "" }

@@ -1,0 +1,73 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/bigtable/translate"
+	"github.com/terntables/tern/internal/rpc/access"
+)
+
+// ClientFor returns the client that acts for the bearer of a token, which may be
+// empty. The gateway lends nobody a right: what that client may not do, fails.
+type ClientFor func(ctx context.Context, token string) (*client.Client, error)
+
+// PerCaller makes a service's handlers for one call, around its caller's client.
+type PerCaller func(*client.Client) any
+
+// handlersFor returns what is to serve a call, if its caller is known.
+func (s *Server) handlersFor(ctx context.Context, registered any) (any, error) {
+	c, err := s.clientFor(ctx, tokenOf(ctx))
+	if around, ok := registered.(PerCaller); ok && err == nil {
+		return around(c), nil
+	}
+	return registered, err
+}
+
+func tokenOf(ctx context.Context) string {
+	return access.Bearer(strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ","))
+}
+
+// Judge is a Host that knows the rights of tokens.
+type Judge interface {
+	Identify(ctx context.Context, token string) (access.Caller, error)
+}
+
+// rights has what the data calls need on their table.
+var rights = map[string]access.Right{
+	bigtablepb.Bigtable_ReadRows_FullMethodName:           access.Read,
+	bigtablepb.Bigtable_MutateRow_FullMethodName:          access.Write,
+	bigtablepb.Bigtable_MutateRows_FullMethodName:         access.Write,
+	bigtablepb.Bigtable_CheckAndMutateRow_FullMethodName:  access.ReadWrite,
+	bigtablepb.Bigtable_ReadModifyWriteRow_FullMethodName: access.ReadWrite,
+}
+
+// checkRight refuses a request that its server would, before it is decoded or takes room from others.
+func (c *call) checkRight(encoded []byte) error {
+	const tableName = 1 // The number of that field in each of them.
+	right, listed := rights[c.method]
+	judge, judges := c.server.Host.(Judge)
+	if !listed || !judges {
+		return nil
+	}
+	caller, err := judge.Identify(c.Context(), tokenOf(c.Context()))
+	if err != nil || caller.May(right, access.All) {
+		return err
+	}
+	var name []byte
+	for len(encoded) > 0 {
+		var number protowire.Number
+		var value []byte
+		if number, value, encoded = nextField(encoded); number == tableName {
+			name = value // The last one counts.
+		}
+	}
+	path, err := translate.ParseTablePath(string(name))
+	return cmp.Or(err, caller.Check(right, path.ID))
+}

@@ -1,0 +1,170 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/rpc/late"
+)
+
+// A request can lie in a socket while this process is paused, and gRPC counts its timeout from the moment at which it is
+// read. Its caller may by then have given it up, repeated it elsewhere and written something newer. So the gateway keeps
+// watch on its own pauses, and takes a call that begins just after one to be as old as the pause.
+const (
+	// The process has paused if two beats are more than shortPause apart.
+	beatEvery  = 25 * time.Millisecond
+	shortPause = 100 * time.Millisecond
+	// What lay in the sockets is taken to have been read when the process has run for as long as it paused, or for this many beats.
+	maxCatchUpBeats = 20
+	// No change is sent for settleBeats after a pause, in which the cancellations that lay behind the requests are read.
+	settleBeats = 2
+	// A starved process pauses again before it has settled, so a call waits for that for no more than this many beats.
+	maxSettleBeats = 8
+	// No change outlives a longPause, whatever its deadline: its cancellation may have been lost.
+	longPause = time.Second
+)
+
+// ErrStoodStill is the cause with which a call's context ends if the call has waited through a longPause.
+var ErrStoodStill = errors.New("the gateway has stood still, and the request may have been given up meanwhile")
+
+// Host is the server that a gateway belongs to.
+type Host interface {
+	// Since returns its incarnation; or errs.Fenced if one has ended since a time; or another refusal while it is not sure of its lease.
+	Since(time.Time) (ids.Incarnation, error)
+	// Instance returns wire.InstanceOf its cluster.
+	Instance() (string, error)
+}
+
+// pulse notices when the process has stood still.
+type pulse struct {
+	last atomic.Pointer[beat] // Nil while nothing beats.
+}
+
+type beat struct {
+	at        time.Time
+	number    int
+	since     time.Time // The start of the earliest pause that has not been caught up with. Zero if there is none.
+	settling  bool
+	longEnded time.Time // When the latest long pause did.
+}
+
+// run beats until ctx ends.
+func (p *pulse) run(ctx context.Context) {
+	type pause struct {
+		began time.Time
+		beats int // Until it has been caught up with.
+	}
+	defer p.last.Store(nil)
+	var pauses []pause
+	for last, calm := (beat{at: time.Now()}), settleBeats; ; {
+		p.last.Store(new(last))
+		if backoff.Sleep(ctx, beatEvery) != nil {
+			return
+		}
+		next := beat{at: time.Now(), number: last.number + 1, longEnded: last.longEnded}
+		gap := next.at.Sub(last.at)
+		if calm++; gap > shortPause {
+			pauses, calm = append(pauses, pause{last.at, min(int(gap/beatEvery), maxCatchUpBeats) + 1}), 0
+		}
+		if gap > longPause {
+			next.longEnded = next.at
+		}
+		for i := range pauses {
+			pauses[i].beats--
+		}
+		for len(pauses) > 0 && pauses[0].beats < 0 {
+			pauses = pauses[1:]
+		}
+		if len(pauses) > 0 {
+			next.since = pauses[0].began
+		}
+		next.settling = calm < settleBeats
+		last = next
+	}
+}
+
+// now is the latest beat, with a pause that has only just ended, and that run has yet to see.
+func (p *pulse) now() beat {
+	last := p.last.Load()
+	if last == nil {
+		return beat{}
+	}
+	b := *last
+	if gap := time.Since(b.at); gap > shortPause {
+		b.since, b.settling = earlier(b.since, b.at), true
+		if gap > longPause {
+			b.longEnded = b.at.Add(gap)
+		}
+	}
+	return b
+}
+
+// earlier takes a zero time for none.
+func earlier(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// backlog says that the bytes last read from a connection may have come long before.
+type backlog struct {
+	since time.Time
+	read  time.Time
+	more  bool // They filled the buffer, so the next may be as old.
+}
+
+func (c *connection) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.link.Crossed(n)
+	since := c.pulse.now().since
+	if b := c.behind(); b.more {
+		since = earlier(since, b.since)
+	}
+	if !since.IsZero() {
+		c.backlog.Store(&backlog{since, time.Now(), n == len(p)})
+	}
+	return n, err
+}
+
+// behind returns the backlog for as long as it may take gRPC to begin its calls, and then a zero one.
+func (c *connection) behind() backlog {
+	if b := c.backlog.Load(); b != nil && time.Since(b.read) < shortPause {
+		return *b
+	}
+	return backlog{}
+}
+
+// dated returns the context for a call that has just begun. Its deadline counts from the earliest moment at which the
+// request can have come, and it permits changes only while the caller can still be waiting and the host has not been fenced.
+func (s *Server) dated(ctx context.Context, from *connection) (context.Context, context.CancelFunc) {
+	now, first := time.Now(), s.pulse.now()
+	since := earlier(now, earlier(first.since, from.behind().since))
+	release := func() {}
+	if deadline, ok := ctx.Deadline(); ok && since.Before(now) {
+		ctx, release = context.WithDeadline(ctx, deadline.Add(since.Sub(now)))
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	return late.WithPermit(ctx, func() (id ids.Incarnation, err error) {
+		b := s.pulse.now()
+		if s.Host != nil {
+			id, err = s.Host.Since(since)
+		}
+		switch {
+		case errs.Is(err, errs.Fenced):
+			cancel(nil)
+			return 0, errs.New(errs.Unreachable, "not sent: %w", err)
+		case b.longEnded.After(since):
+			cancel(ErrStoodStill)
+			return 0, errs.New(errs.Unreachable, "not sent: %w", ErrStoodStill)
+		case b.settling && b.number-first.number < maxSettleBeats || from.behind().more:
+			return 0, errs.New(errs.Busy, "not sent: the gateway is catching up after a pause")
+		}
+		return id, err
+	}), func() { cancel(nil); release() }
+}

@@ -1,0 +1,118 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/terntables/tern/internal/base/budget"
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/bigtable/translate"
+	"github.com/terntables/tern/internal/rpc/access"
+)
+
+// Some stock clients do not repeat a write that is refused. So a write waits for room, unread, and then for a tablet that
+// is moving, recovering or pushing back. But it must not keep out calls that could be answered: while others wait for
+// what it holds, a write makes way once it has waited for fairWait, and the time that its bytes take.
+const (
+	// maxWriteWait bounds each of those two waits, if the deadline does not do so first.
+	maxWriteWait = 30 * time.Second
+	// maxReplyTime is the most that is set aside for an answer to travel.
+	maxReplyTime = 500 * time.Millisecond
+	// fairWait is longer than a server keeps a write waiting before it pushes back.
+	fairWait = 900 * time.Millisecond
+)
+
+// ErrMadeWay is the cause with which the context of a write ends if it has to make way.
+var ErrMadeWay = errors.New("the write was waiting for its tablet, and the gateway needed its room")
+
+// Patience is how long a write may wait. It ends a little before the caller gives up. Otherwise the caller would hear only
+// DEADLINE_EXCEEDED, which says nothing of what became of any entry.
+func Patience(ctx context.Context) time.Duration {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return maxWriteWait
+	}
+	return min(maxWriteWait, time.Until(deadline)-ReplyTime(deadline))
+}
+
+// ReplyTime is how long before its deadline a call is to be answered.
+func ReplyTime(deadline time.Time) time.Duration { return min(time.Until(deadline)/5, maxReplyTime) }
+
+// WriteContext returns the context for the write that a call asks for, which waits out pushback, unless CallerWaits fails.
+// A call has one at a time, and must end it before it answers.
+func WriteContext(ctx context.Context) (_ context.Context, end func(), _ error) {
+	c := ctx.Value(callKey{}).(*call)
+	ctx, release := context.WithTimeout(ctx, Patience(ctx))
+	asked := time.Now()
+	if err := CallerWaits(ctx); err != nil {
+		release()
+		return nil, nil, err
+	}
+	ctx, stop := c.yielding(ctx)
+	return client.WithCaller(client.WithPatience(ctx), asked, pingCaller), func() { stop(); release() }, nil
+}
+
+// Crowds reports whether a call holds room for a large request, while others wait for such room.
+func Crowds(ctx context.Context) bool {
+	c := ctx.Value(callKey{}).(*call)
+	return c.requestBytes > smallBytes && (c.server.requests.Wanted() || c.server.fields.Wanted() || c.server.copies.Wanted())
+}
+
+// yielding returns a context for a wait that is not the caller's fault. Until stop, an eviction ends that, and not the connection.
+func (c *call) yielding(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.makeWay = cancel
+	c.caller.Expect(fairWait, c.requestBytes)
+	return ctx, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.makeWay = nil
+		c.caller.Arrived()
+		cancel(nil)
+	}
+}
+
+// evict looks again whether the call has stalled, since it may have gone on to another wait.
+func (c *call) evict() {
+	c.mu.Lock()
+	stalled, makeWay := c.caller.Stalled(), c.makeWay
+	c.mu.Unlock()
+	if stalled && makeWay != nil {
+		makeWay(ErrMadeWay)
+	} else if stalled {
+		c.connection.caller.Evict()
+	}
+}
+
+func (c *call) isWrite() bool {
+	right, listed := rights[c.method]
+	return listed && right != access.Read
+}
+
+// take waits for room for the call or its request.
+func (c *call) take(room *budget.Budget, amount int64) error {
+	switch {
+	case c.read != nil, !c.isWrite() && room == c.server.calls: // Only writes copy keys, for which there is no reserve.
+		return room.TakeSoon(c.Context(), &c.caller, amount)
+	case !c.isWrite():
+		return room.Take(c.Context(), &c.caller, amount)
+	}
+	ctx, stop := c.yielding(c.Context())
+	defer stop()
+	err := room.TakeWithin(ctx, &c.caller, amount, Patience(ctx))
+	if errors.Is(context.Cause(ctx), ErrMadeWay) {
+		return translate.AsUnavailable(err)
+	}
+	return err
+}
+
+// awaitCollector is called before a large request is read. A write that made way here would only leave its room to the next.
+func (c *call) awaitCollector(bytes int) error {
+	if c.isWrite() {
+		return c.server.heap.AdmitWithin(c.Context(), bytes, Patience(c.Context()))
+	}
+	return c.server.heap.Admit(c.Context(), bytes)
+}

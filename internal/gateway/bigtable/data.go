@@ -1,0 +1,213 @@
+package bigtable
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"slices"
+	"strings"
+	"time"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/terntables/tern/internal/base/charge"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/bigtable/admission"
+	"github.com/terntables/tern/internal/gateway/bigtable/rowcodec"
+	"github.com/terntables/tern/internal/gateway/bigtable/translate"
+	"github.com/terntables/tern/internal/model/cell"
+)
+
+var dataCalls = []string{
+	"ReadRows", "SampleRowKeys", "MutateRow", "MutateRows", "CheckAndMutateRow", "ReadModifyWriteRow", "PingAndWarm",
+}
+
+// dataServer serves dataCalls.
+type dataServer struct {
+	bigtablepb.UnimplementedBigtableServer
+	client *client.Client
+	// These are shared by all callers.
+	pool *rowcodec.Pool
+	slow *slowServers
+}
+
+// dataService describes dataCalls. The generated handler of MutateRows would decode
+// the request, so it has its own.
+func dataService() *grpc.ServiceDesc {
+	service := only(bigtablepb.Bigtable_ServiceDesc, dataCalls)
+	i := slices.IndexFunc(service.Streams, func(s grpc.StreamDesc) bool { return s.StreamName == "MutateRows" })
+	service.Streams[i].Handler = func(s any, stream grpc.ServerStream) error { return s.(*dataServer).mutateRows(stream) }
+	return service
+}
+
+func (s *dataServer) PingAndWarm(_ context.Context, req *bigtablepb.PingAndWarmRequest) (*bigtablepb.PingAndWarmResponse, error) {
+	return &bigtablepb.PingAndWarmResponse{}, translate.CheckInstance(req.Name)
+}
+
+func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb.Bigtable_ReadRowsServer) error {
+	ctx, start := stream.Context(), time.Now()
+	table, err := translate.TableOf(req)
+	if err != nil {
+		return err
+	}
+	q, err := translate.ToQuery(req)
+	if err != nil {
+		return err
+	}
+	w := s.pool.Writer(stream.SendMsg, maxRowBytesFor(ctx))
+	defer s.pool.PutWriter(w)
+	w.Charge(charge.Of(ctx))
+	if q.Filter != nil && featuresOf(ctx).LastScannedRowResponses {
+		w.ReportProgress(q.Ranges, q.Reverse)
+	}
+	seen, err := s.client.Table(table).Read(ctx, q, w)
+	if err != nil || req.RequestStatsView != bigtablepb.ReadRowsRequest_REQUEST_STATS_FULL {
+		return err
+	}
+	rows, cells := w.Returned()
+	return stream.Send(&bigtablepb.ReadRowsResponse{RequestStats: translate.FromStats(seen, rows, cells, time.Since(start))})
+}
+
+// maxRowBytesFor returns the size over which a row is cut for this caller. Google's
+// Go client cannot read a row that is cut, whatever size of response it takes, so
+// it gets rows whole up to Bigtable's limit. It is the one Go caller that names a
+// resource prefix.
+func maxRowBytesFor(ctx context.Context) int {
+	agent := strings.Join(metadata.ValueFromIncomingContext(ctx, "user-agent"), " ")
+	if strings.Contains(agent, "grpc-go/") && len(metadata.ValueFromIncomingContext(ctx, "google-cloud-resource-prefix")) > 0 {
+		return cell.MaxRowBytes
+	}
+	return rowcodec.SplitRowBytes
+}
+
+// featuresOf returns what the caller says it can understand. A header that we
+// cannot read promises nothing.
+func featuresOf(ctx context.Context) *bigtablepb.FeatureFlags {
+	for _, header := range metadata.ValueFromIncomingContext(ctx, "bigtable-features") {
+		flags := new(bigtablepb.FeatureFlags)
+		encoded, err := base64.RawURLEncoding.DecodeString(strings.TrimRight(header, "="))
+		if err == nil && proto.Unmarshal(encoded, flags) == nil {
+			return flags
+		}
+	}
+	return &bigtablepb.FeatureFlags{}
+}
+
+func (s *dataServer) SampleRowKeys(req *bigtablepb.SampleRowKeysRequest, stream bigtablepb.Bigtable_SampleRowKeysServer) error {
+	table, err := translate.TableOf(req)
+	if err != nil {
+		return err
+	}
+	tablets, err := s.client.Table(table).Sizes(stream.Context())
+	if err != nil {
+		return err
+	}
+	samples, err := translate.FromTablets(tablets, req.RowRange)
+	if err != nil {
+		return err
+	}
+	for _, sample := range samples {
+		if err := stream.Send(sample); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *dataServer) MutateRow(ctx context.Context, req *bigtablepb.MutateRowRequest) (*bigtablepb.MutateRowResponse, error) {
+	table, err := translate.TableOf(req)
+	if err != nil {
+		return nil, err
+	}
+	b := s.pool.Batch()
+	defer s.pool.PutBatch(b)
+	if err := b.Add(req); err != nil {
+		return nil, err
+	}
+	return &bigtablepb.MutateRowResponse{}, cmp.Or(s.write(ctx, table, b)...)
+}
+
+// mutateRows fails as a whole only when no entry can have been applied.
+func (s *dataServer) mutateRows(stream grpc.ServerStream) error {
+	req := &rowcodec.Request{Batch: s.pool.Batch()}
+	defer s.pool.PutBatch(req.Batch)
+	if err := stream.RecvMsg(req); err != nil {
+		return err
+	}
+	table, err := req.Table()
+	if err != nil {
+		return err
+	}
+	written := s.write(stream.Context(), table, req.Batch)
+	if err := s.checkTable(stream.Context(), table, written); err != nil {
+		return err
+	}
+	return req.SendResults(written, stream.SendMsg)
+}
+
+// checkTable tells a table that is missing or closed to the caller, which fails a
+// call, from a missing family, which fails an entry.
+func (s *dataServer) checkTable(ctx context.Context, table string, written []error) error {
+	all := func(kind errs.Kind) bool {
+		return len(written) > 0 && !slices.ContainsFunc(written, func(err error) bool { return !errs.Is(err, kind) })
+	}
+	if all(errs.Denied) || all(errs.Unauthenticated) {
+		return written[0]
+	} else if !all(errs.NotFound) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, admission.Patience(ctx))
+	defer cancel()
+	if _, err := s.client.Describe(ctx, table); errs.Is(err, errs.NotFound) {
+		return err
+	}
+	return nil
+}
+
+func (s *dataServer) CheckAndMutateRow(
+	ctx context.Context, req *bigtablepb.CheckAndMutateRowRequest,
+) (*bigtablepb.CheckAndMutateRowResponse, error) {
+	table, err := translate.TableOf(req)
+	if err != nil {
+		return nil, err
+	}
+	predicate, err := translate.ToFilter(req.PredicateFilter)
+	if err != nil {
+		return nil, err
+	}
+	then, otherwise, err := translate.ToBranches(req)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel, err := admission.WriteContext(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer cancel()
+	matched, err := s.client.Table(table).CheckAndMutate(ctx, req.RowKey, predicate, then, otherwise)
+	return &bigtablepb.CheckAndMutateRowResponse{PredicateMatched: matched}, err
+}
+
+func (s *dataServer) ReadModifyWriteRow(
+	ctx context.Context, req *bigtablepb.ReadModifyWriteRowRequest,
+) (*bigtablepb.ReadModifyWriteRowResponse, error) {
+	table, err := translate.TableOf(req)
+	if err != nil {
+		return nil, err
+	}
+	steps, err := translate.ToSteps(req)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel, err := admission.WriteContext(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer cancel()
+	cells, err := s.client.Table(table).Modify(ctx, req.RowKey, steps)
+	return &bigtablepb.ReadModifyWriteRowResponse{Row: translate.FromCells(req.RowKey, cells)}, err
+}

@@ -1,0 +1,92 @@
+package rowcodec
+
+import (
+	"unicode/utf8"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+
+	"github.com/terntables/tern/internal/gateway/bigtable/translate"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/schema"
+)
+
+// Batch gathers the entries of one write.
+type Batch struct {
+	cells   block.Block
+	entries []int // The number of cells in each.
+	scratch []cell.Cell
+}
+
+// Len returns the number of entries.
+func (b *Batch) Len() int { return len(b.entries) }
+
+// Cells returns the batch as client.Table.Write takes it.
+func (b *Batch) Cells() (_ *block.Block, entries []int) {
+	if len(b.entries) == b.cells.Len() {
+		return &b.cells, nil
+	}
+	return &b.cells, b.entries
+}
+
+func (b *Batch) reset() {
+	b.cells.Reset()
+	b.entries = b.entries[:0]
+}
+
+// Add appends an entry, or changes nothing and says what is wrong with it.
+func (b *Batch) Add(e translate.Entry) error {
+	cells, err := translate.ToCells(b.scratch[:0], e)
+	if err == nil {
+		b.addCells(cells)
+	}
+	return err
+}
+
+// addCells appends an entry that has been built in b.scratch.
+func (b *Batch) addCells(cells []cell.Cell) {
+	for i := range cells {
+		b.cells.Add(&cells[i])
+	}
+	clear(cells) // They point into the request, which the batch outlives.
+	b.scratch, b.entries = cells, append(b.entries, len(cells))
+}
+
+// addPuts is Add for an encoded entry, if all that it does is to set cells, no
+// more than the limit, and nothing is wrong with it. It returns how many it has added.
+func (b *Batch) addPuts(entry fields, limit int) int {
+	row := entry.bytes(entryKeyTag)
+	cells, size := b.scratch[:0], 0
+	ok := schema.CheckRowKey(row) == nil
+	for ok && len(entry) > 0 {
+		cells = append(cells, cell.Cell{})
+		c := &cells[len(cells)-1]
+		c.Row = row
+		ok = readPut(c, entry.bytes(entryMutationTag)) && len(cells) <= limit
+		size += c.Size()
+	}
+	if !ok || len(cells) == 0 || size > cell.MaxRowBytes {
+		clear(cells)
+		return 0
+	}
+	b.addCells(cells)
+	return len(cells)
+}
+
+// readPut reports whether a mutation is a valid SetCell, and nothing more.
+func readPut(c *cell.Cell, mutation fields) bool {
+	origin := mutation.varint(mutationOriginTag, 0) // Go writes it first, and others last.
+	set := fields(mutation.bytes(mutationSetTag))
+	origin = mutation.varint(mutationOriginTag, origin)
+	if set == nil || len(mutation) > 0 || origin > uint64(bigtablepb.Mutation_CLIENT_AUTO_GENERATED) {
+		return false
+	}
+	c.Kind = cell.Put
+	c.Family = set.bytes(setFamilyTag)
+	c.Qualifier = set.bytes(setQualifierTag)
+	micros := int64(set.varint(setTimestampTag, 0))
+	c.Value = set.bytes(setValueTag)
+	var err error
+	c.Timestamp, err = translate.ToTimestamp(micros, bigtablepb.Mutation_TimestampOrigin(origin))
+	return len(set) == 0 && err == nil && utf8.Valid(c.Family)
+}

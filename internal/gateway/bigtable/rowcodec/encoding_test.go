@@ -1,0 +1,240 @@
+package rowcodec
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/gateway/bigtable/translate"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+func marshal(t testing.TB, m proto.Message) []byte {
+	encoded, err := proto.Marshal(m)
+	testkit.Check(t, err)
+	return encoded
+}
+
+func encodedRequests(t testing.TB) (all [][]byte) {
+	long := string(bytes.Repeat([]byte("v"), 200))
+	for _, text := range []string{
+		`entries{row_key:"r" mutations{set_cell{family_name:"f" column_qualifier:"q" timestamp_micros:1000 value:"v"}}}`,
+		`entries{row_key:"r" mutations{set_cell{timestamp_micros:-1}} mutations{set_cell{family_name:"é" value:"` + long + `"}}}`,
+		`entries{row_key:"r" mutations{set_cell{timestamp_micros:1500} timestamp_origin:2}} app_profile_id:"p"`,
+		`entries{row_key:"r" mutations{set_cell{}} mutations{delete_from_row{}}} entries{} entries{row_key:"s" mutations{set_cell{}}}`,
+		`entries{row_key:"r" mutations{set_cell{}} idempotency{token:"t"}} entries{mutations{set_cell{}}} entries{row_key:"r"}`,
+	} {
+		req := new(pb.MutateRowsRequest)
+		testkit.Check(t, prototext.Unmarshal([]byte(text), req))
+		req.TableName = "projects/p/instances/i/tables/t"
+		all = append(all, marshal(t, req))
+	}
+	// The entry's tag is two bytes long, and the origin comes last.
+	return append(all, append(slices.Clone(all[0]), "\x92\x00\x0b\x0a\x01r\x12\x06\x0a\x02\x18\x01\x38\x02"...))
+}
+
+// compareDecoders checks that a request has the outcome that generated code gives it.
+func compareDecoders(t *testing.T, encoded []byte) {
+	var want pb.MutateRowsRequest
+	got := &Request{Batch: new(Batch)}
+	gotErr, wantErr := got.Decode(slices.Clone(encoded)), proto.Unmarshal(encoded, &want)
+	if (gotErr == nil) != (wantErr == nil) {
+		t.Fatalf("%q: got %v, want %v", encoded, gotErr, wantErr)
+	}
+	if wantErr != nil {
+		return
+	}
+	var wantBatch Batch
+	var written []error
+	var gotResults, wantResults pb.MutateRowsResponse
+	mutations := 0
+	for i, entry := range want.Entries {
+		err := wantBatch.Add(entry)
+		if err == nil {
+			err = []error{nil, errs.New(errs.Busy, "entry %d", i)}[i%2]
+			written = append(written, err)
+		}
+		status := cmp.Or(translate.StatusOf(err).Proto(), new(statuspb.Status))
+		wantResults.Entries = append(wantResults.Entries, &pb.MutateRowsResponse_Entry{Index: int64(i), Status: status})
+		mutations += len(entry.Mutations)
+	}
+	testkit.Check(t, got.SendResults(written, func(m any) error {
+		return proto.UnmarshalOptions{Merge: true}.Unmarshal(m.([]byte), &gotResults)
+	}))
+	want.Entries = nil
+	if !proto.Equal(got, &want) || got.mutations != mutations || !proto.Equal(&gotResults, &wantResults) {
+		t.Fatalf("%q:\n got %v %v\nwant %v %v", encoded, got, &gotResults, &want, &wantResults)
+	}
+	if !slices.Equal(got.Batch.entries, wantBatch.entries) ||
+		!bytes.Equal(got.Batch.cells.Encode(nil, block.Raw), wantBatch.cells.Encode(nil, block.Raw)) {
+		t.Fatalf("%q: the cells differ", encoded)
+	}
+}
+
+func FuzzEntries(f *testing.F) {
+	for _, encoded := range encodedRequests(f) {
+		f.Add(encoded)
+	}
+	f.Fuzz(compareDecoders)
+}
+
+func TestEntriesWithAnyByteChangedMeanWhatTheyDoToGeneratedCode(t *testing.T) {
+	for _, encoded := range encodedRequests(t) {
+		for i, was := range encoded {
+			compareDecoders(t, encoded[:i])
+			for bit := range 8 {
+				encoded[i] = was ^ 1<<bit
+				compareDecoders(t, encoded)
+			}
+			encoded[i] = was
+		}
+	}
+}
+
+// sink is what the two writers of rows have in common.
+type sink interface {
+	Cells(block.Span) error
+	Whole(*keys.Range) error
+	Restart() error
+}
+
+// playScan gives a sink a scan that depends only on the seed.
+func playScan(t *testing.T, seed uint64, to sink) {
+	d := rand.New(rand.NewPCG(seed, 0))
+	some := func(lengths ...int) []byte {
+		return bytes.Repeat([]byte{byte('a' + d.IntN(2))}, lengths[d.IntN(len(lengths))])
+	}
+	row := 0
+	for range 12 {
+		var b block.Block
+		for range 1 + d.IntN(40) {
+			row += d.IntN(2)
+			c := cell.Cell{
+				Kind: cell.Put, Row: fmt.Appendf(nil, "%04d", row), Family: some(1, 1, 1, 64), Qualifier: some(0, 1, 1, 124+d.IntN(6)),
+				Value: some(0, 1, 90+d.IntN(50), 16300+d.IntN(100)), Timestamp: int64(d.Uint64() >> d.IntN(65)),
+			}
+			switch d.IntN(60) {
+			case 0:
+				c = c.WithLabel("label")
+			case 1:
+				c.Value = some(responseBytes-1, responseBytes, responseBytes+1, 3*responseBytes)
+			}
+			b.Add(&c)
+		}
+		testkit.Check(t, to.Cells(block.Span{Block: &b, From: d.IntN(min(2, b.Len())), To: b.Len()}))
+		switch d.IntN(4) {
+		case 0:
+			testkit.Check(t, to.Restart())
+			testkit.Check(t, to.Whole(&keys.Range{Start: fmt.Appendf(nil, "%04d", row)}))
+		case 1:
+			row += 1 + d.IntN(2)
+			testkit.Check(t, to.Whole(&keys.Range{Start: fmt.Appendf(nil, "%04d", row)}))
+		}
+	}
+	testkit.Check(t, to.Whole(nil))
+}
+
+// compareEncoders checks that chunks made by hand are, byte for byte, those of generated code.
+func compareEncoders(t *testing.T, seed uint64) {
+	var got, want []byte
+	plain := &rowWriter{maxRowBytes: SplitRowBytes, response: new(response), send: func(r *pb.ReadRowsResponse) (err error) {
+		want, err = proto.MarshalOptions{}.MarshalAppend(want, r)
+		return err
+	}}
+	var w Writer
+	w.start(func(m any) error {
+		encoded, ok := m.([]byte)
+		if !ok {
+			encoded = marshal(t, m.(proto.Message))
+		}
+		var r pb.ReadRowsResponse
+		testkit.Check(t, proto.Unmarshal(encoded, &r))
+		if n := len(r.Chunks); n > 0 && (r.Chunks[n-1].RowStatus == nil || r.LastScannedRowKey != nil) || ok && len(encoded) > 3*responseBytes {
+			t.Errorf("seed %d: a response of %d bytes is too long, or ends badly", seed, len(encoded))
+		}
+		got = append(got, encoded...)
+		return nil
+	}, SplitRowBytes)
+	plain.reportProgress(keys.Set{{}}, false)
+	w.rows.reportProgress(keys.Set{{}}, false)
+	playScan(t, seed, plain)
+	playScan(t, seed, &w)
+	if !bytes.Equal(got, want) || w.rows.returned != plain.returned {
+		t.Fatalf("seed %d: got %d bytes and %v, want %d and %v", seed, len(got), w.rows.returned, len(want), plain.returned)
+	}
+}
+
+func FuzzChunks(f *testing.F) {
+	for seed := range uint64(50) {
+		f.Add(seed)
+	}
+	f.Fuzz(compareEncoders)
+}
+
+func BenchmarkCoding(b *testing.B) {
+	const rows = 4320
+	var day block.Block
+	req := new(pb.MutateRowsRequest)
+	for i := range rows {
+		c := cell.Cell{
+			Kind: cell.Put, Row: fmt.Appendf(nil, "device-0001#%012d", i), Family: []byte("f"), Qualifier: []byte("reading"),
+			Timestamp: 1.8e15 + int64(i)*1e6, Value: make([]byte, 64),
+		}
+		day.Add(&c)
+		set := &pb.Mutation_SetCell{FamilyName: "f", ColumnQualifier: c.Qualifier, TimestampMicros: c.Timestamp, Value: c.Value}
+		m := &pb.Mutation{Mutation: &pb.Mutation_SetCell_{SetCell: set}}
+		req.Entries = append(req.Entries, &pb.MutateRowsRequest_Entry{RowKey: c.Row, Mutations: []*pb.Mutation{m}})
+	}
+	encoded, discard := marshal(b, req), func(any) error { return nil }
+	var w Writer
+	var gathered Batch
+	generated := &rowWriter{maxRowBytes: SplitRowBytes, response: new(response), send: func(r *pb.ReadRowsResponse) (err error) {
+		w.unsent, err = proto.MarshalOptions{}.MarshalAppend(w.unsent[:0], r)
+		return err
+	}}
+	for name, work := range map[string]func() error{
+		"chunks by generated code": func() error {
+			return cmp.Or(generated.Cells(block.Span{Block: &day, To: rows}), generated.Whole(nil))
+		},
+		"entries by generated code": func() error {
+			gathered.reset()
+			var decoded pb.MutateRowsRequest
+			err := proto.Unmarshal(encoded, &decoded)
+			for _, e := range decoded.Entries {
+				err = cmp.Or(err, gathered.Add(e))
+			}
+			return err
+		},
+		"chunks": func() error {
+			w.start(discard, SplitRowBytes)
+			return cmp.Or(w.Cells(block.Span{Block: &day, To: rows}), w.Whole(nil))
+		},
+		"entries": func() error {
+			gathered.reset()
+			r := &Request{Batch: &gathered}
+			return cmp.Or(r.Decode(encoded), r.SendResults(nil, discard))
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if err := work(); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/row")
+		})
+	}
+}

@@ -1,0 +1,114 @@
+package rowcodec
+
+import (
+	"encoding/binary"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/gateway/bigtable/translate"
+	"github.com/terntables/tern/internal/model/cell"
+)
+
+// Request is a MutateRowsRequest whose entries go straight into a batch.
+type Request struct {
+	bigtablepb.MutateRowsRequest // All but the entries.
+
+	Batch *Batch // Empty before Decode.
+
+	entries, mutations int
+	refusals           []error // By index, up to the last entry that is not in the batch.
+	told               errs.Refusals
+}
+
+// Decode keeps nothing that points into encoded.
+func (r *Request) Decode(encoded []byte) error {
+	var others []byte
+	for f := fields(encoded); len(f) > 0; {
+		entry := f.bytes(requestEntryTag)
+		if entry == nil {
+			number, kind, n := protowire.ConsumeField(f)
+			if n < 0 {
+				return protowire.ParseError(n)
+			}
+			field := f[:n]
+			if f = f[n:]; protowire.EncodeTag(number, kind) != uint64(requestEntryTag) {
+				others = append(others, field...)
+				continue
+			}
+			_, _, n = protowire.ConsumeTag(field) // It is longer than it need be.
+			entry, _ = protowire.ConsumeBytes(field[n:])
+		}
+		if err := r.decodeEntry(entry); err != nil {
+			return err
+		}
+		r.entries++
+	}
+	return proto.Unmarshal(others, &r.MutateRowsRequest)
+}
+
+func (r *Request) decodeEntry(encoded []byte) error {
+	if n := r.Batch.addPuts(encoded, cell.MaxMutations-r.mutations); n > 0 {
+		r.mutations += n
+		return nil
+	}
+	var entry bigtablepb.MutateRowsRequest_Entry
+	if err := proto.Unmarshal(encoded, &entry); err != nil {
+		return err
+	}
+	if r.mutations += len(entry.Mutations); max(r.mutations, r.entries) > cell.MaxMutations {
+		return nil // The whole request will be refused.
+	}
+	if err := r.Batch.Add(&entry); err != nil {
+		r.refusals = append(r.refusals, make([]error, r.entries+1-len(r.refusals))...)
+		r.refusals[r.entries] = r.told.Share(err)
+	}
+	return nil
+}
+
+// Table says what is wrong with the request as a whole, or else names its table.
+func (r *Request) Table() (string, error) {
+	return translate.CheckMutateRows(&r.MutateRowsRequest, r.entries, r.mutations)
+}
+
+// SendResults answers for every entry, given what became of those in the batch: nil,
+// or a slot for each. It keeps each response small. A client that found one too large
+// would fail the call with RESOURCE_EXHAUSTED, which means that nothing was applied.
+func (r *Request) SendResults(written []error, send func(any) error) error {
+	const usualResultBytes = 8
+	response := make([]byte, 0, min(r.entries*usualResultBytes, responseBytes))
+	for i := range r.entries {
+		var result error
+		if i < len(r.refusals) {
+			result = r.refusals[i]
+		}
+		if result == nil && written != nil {
+			result, written = written[0], written[1:]
+		}
+		var status []byte // An empty one is OK.
+		var err error
+		if result != nil {
+			if status, err = proto.Marshal(translate.StatusOf(result).Proto()); err != nil {
+				return err
+			}
+		}
+		response = appendResult(response, i, status)
+		if len(response) >= responseBytes || i == r.entries-1 {
+			if err := send(response); err != nil {
+				return err
+			}
+			response = response[:0]
+		}
+	}
+	return nil
+}
+
+func appendResult(dst []byte, index int, status []byte) []byte {
+	size := 1 + protowire.SizeVarint(uint64(index)) + 1 + protowire.SizeBytes(len(status))
+	dst = binary.AppendUvarint(append(dst, responseResultTag), uint64(size))
+	dst = binary.AppendUvarint(append(dst, resultIndexTag), uint64(index))
+	dst = binary.AppendUvarint(append(dst, resultStatusTag), uint64(len(status)))
+	return append(dst, status...)
+}

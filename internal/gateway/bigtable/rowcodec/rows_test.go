@@ -1,0 +1,101 @@
+package rowcodec
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+// transcript returns a writer, and a word for each chunk or report that it sends.
+func transcript() (*rowWriter, *[]string) {
+	words := new([]string)
+	return &rowWriter{maxRowBytes: SplitRowBytes, response: new(response), send: func(r *pb.ReadRowsResponse) error {
+		for _, c := range r.Chunks {
+			word := fmt.Sprintf("%s/%s:%s", c.RowKey, c.FamilyName.GetValue(), c.Qualifier.GetValue())
+			switch {
+			case c.GetResetRow():
+				word = "reset"
+			case c.GetCommitRow():
+				word += "!"
+			case c.ValueSize > 0:
+				word += "+"
+			}
+			*words = append(*words, word)
+		}
+		if len(r.LastScannedRowKey) > 0 {
+			*words = append(*words, "past-"+string(r.LastScannedRowKey))
+		}
+		return nil
+	}}, words
+}
+
+// span makes a cell of each three letters: row, family and qualifier.
+func span(valueBytes int, cells ...string) block.Span {
+	b := new(block.Block)
+	for _, c := range cells {
+		b.Add(&cell.Cell{Kind: cell.Put, Row: []byte(c[:1]), Family: []byte(c[1:2]), Qualifier: []byte(c[2:]), Value: make([]byte, valueBytes)})
+	}
+	return block.Span{Block: b, To: b.Len()}
+}
+
+func TestRestartResetsOnlyTheOpenRow(t *testing.T) {
+	w, words := transcript()
+	testkit.Check(t, w.Restart())
+	testkit.Check(t, w.Cells(span(1, "afx", "afx", "afy", "agy", "bgy")))
+	testkit.Check(t, w.Cells(span(responseBytes+1, "bgz")))
+	testkit.Check(t, w.Restart())
+	testkit.Check(t, w.Restart())
+	testkit.Check(t, w.Cells(span(responseBytes, "bgy")))
+	testkit.Check(t, w.Whole(nil))
+	testkit.Check(t, w.Restart())
+	testkit.Equal(t, "chunks", strings.Join(*words, " "), "a/f:x /: /:y /g:y! b/g:y /:z+ /: reset b/g:y!")
+	testkit.Equal(t, "returned", w.returned, tally{rows: 2, cells: 5})
+}
+
+func TestResponsesEndWithRowsThatFitAndStayUnder4MiB(t *testing.T) {
+	const fits, tooLarge = 3 << 20, 9 << 20
+	var ends []string
+	w := &rowWriter{maxRowBytes: SplitRowBytes, response: new(response), send: func(r *pb.ReadRowsResponse) error {
+		if size := proto.Size(r); size > 4<<20 {
+			t.Errorf("a response has %d bytes", size)
+		}
+		ends = append(ends, fmt.Sprintf("%s:%v", r.Chunks[0].RowKey, r.Chunks[len(r.Chunks)-1].GetCommitRow()))
+		return nil
+	}}
+	testkit.Check(t, w.Cells(span(responseBytes*2/5, "afx", "bfx", "bfy", "cfx", "cfy")))
+	testkit.Check(t, w.Cells(span(fits, "dfx", "efx")))
+	testkit.Check(t, w.Cells(span(1, "ffx")))
+	testkit.Check(t, w.Cells(span(tooLarge, "gfx")))
+	testkit.Check(t, w.Whole(nil))
+	testkit.Equal(t, "first rows, and whether the last was whole", strings.Join(ends, " "),
+		"a:true c:true d:true e:true f:true g:false :false :true")
+}
+
+func TestProgressOnlyAdvances(t *testing.T) {
+	w, words := transcript()
+	w.reportProgress(keys.Set{{Start: []byte("b1")}}, false)
+	from := func(key string) { testkit.Check(t, w.Whole(&keys.Range{Start: []byte(key)})) }
+	from("c")
+	testkit.Check(t, w.Cells(span(1, "dfx")))
+	from("d\x00")
+	from("e\x00")
+	from("e\x00")
+	from("g5")
+	testkit.Equal(t, "forward", strings.Join(*words, " "), "d/f:x! past-e past-g4")
+
+	w, words = transcript()
+	w.reportProgress(keys.Set{{}}, true)
+	testkit.Check(t, w.Cells(span(1, "dfx")))
+	for _, end := range []string{"d", "c", "c"} {
+		testkit.Check(t, w.Whole(&keys.Range{End: []byte(end)}))
+	}
+	testkit.Equal(t, "reverse", strings.Join(*words, " "), "d/f:x! past-c")
+}

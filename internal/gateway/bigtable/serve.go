@@ -1,0 +1,110 @@
+// Package bigtable serves Google Cloud Bigtable's v2 data API and its table-admin
+// API, as a layer over the native client.
+//
+// The handlers are in data.go, admin.go and backups.go, and do little but call the client.
+// Package admission lets a call in, translate says what its request means, and rowcodec
+// codes the messages that hold many rows.
+package bigtable
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/bigtable/admission"
+	"github.com/terntables/tern/internal/gateway/bigtable/rowcodec"
+	"github.com/terntables/tern/internal/observe/metrics"
+)
+
+const (
+	// minPingGap is the shortest keep-alive interval that gRPC's clients allow.
+	// The server's default of five minutes would hang up on Bigtable's.
+	minPingGap = 10 * time.Second
+	// drainTime is how long calls may go on once the server is asked to stop.
+	drainTime = 2 * time.Second
+)
+
+// Serve answers on l, under any project and instance name, until ctx ends. It
+// then gives the calls under way a moment to finish, closes l and returns nil.
+func Serve(ctx context.Context, l net.Listener, c *client.Client, log *slog.Logger, timed *metrics.Calls) error {
+	return ServeTLS(ctx, l, nil, Always(c), nil, log, timed)
+}
+
+// Always has one client act for all callers.
+func Always(c *client.Client) admission.ClientFor {
+	return func(context.Context, string) (*client.Client, error) { return c, nil }
+}
+
+// ServeTLS is Serve for callers who present tokens, and for the gateway of a server. A nil config means no TLS, and a nil host no server.
+func ServeTLS(
+	ctx context.Context, l net.Listener, config *tls.Config, clientFor admission.ClientFor, host admission.Host, log *slog.Logger, timed *metrics.Calls,
+) error {
+	s := admission.NewServer(config, clientFor, timed,
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingGap / 2, PermitWithoutStream: true}),
+		grpc.UnknownServiceHandler(unimplemented),
+		grpc.WaitForHandlers(true),
+	)
+	s.Host = host
+	pool, slow := new(rowcodec.Pool), new(slowServers)
+	s.RegisterService(dataService(), admission.PerCaller(func(c *client.Client) any { return &dataServer{client: c, pool: pool, slow: slow} }))
+	s.RegisterService(only(adminpb.BigtableTableAdmin_ServiceDesc, adminCalls), admission.PerCaller(func(c *client.Client) any { return &adminServer{client: c} }))
+	healthy := health.NewServer()
+	for name := range s.GetServiceInfo() {
+		healthy.SetServingStatus(name, grpc_health_v1.HealthCheckResponse_SERVING)
+	}
+	grpc_health_v1.RegisterHealthServer(s, healthy)
+	reflection.Register(s)
+
+	log.Info("serving the Bigtable API", "addr", l.Addr().String())
+	ended := make(chan error, 1)
+	go func() { ended <- s.Serve(ctx, l) }()
+	select {
+	case err := <-ended:
+		s.Stop()
+		return err
+	case <-ctx.Done():
+	}
+	healthy.Shutdown()
+	impatient := time.AfterFunc(drainTime, s.Stop)
+	defer impatient.Stop()
+	s.GracefulStop()
+	if err := <-ended; !errors.Is(err, grpc.ErrServerStopped) {
+		return err
+	}
+	return nil
+}
+
+// only returns a service with just the named calls, which leaves the others to
+// unimplemented.
+func only(service grpc.ServiceDesc, calls []string) *grpc.ServiceDesc {
+	service.Methods = slices.DeleteFunc(slices.Clone(service.Methods), func(m grpc.MethodDesc) bool {
+		return !slices.Contains(calls, m.MethodName)
+	})
+	service.Streams = slices.DeleteFunc(slices.Clone(service.Streams), func(s grpc.StreamDesc) bool {
+		return !slices.Contains(calls, s.StreamName)
+	})
+	return &service
+}
+
+func unimplemented(_ any, stream grpc.ServerStream) error {
+	method, _ := grpc.MethodFromServerStream(stream)
+	return status.Errorf(codes.Unimplemented,
+		"Tern does not implement %.100s: it has no SQL, views, change streams, snapshots, IAM or instances",
+		strings.ToValidUTF8(path.Base(method), "?"))
+}

@@ -1,0 +1,381 @@
+// Package mergeiter makes one stream of cells out of a stack of layers, leaving out
+// what has been deleted, overwritten or has expired.
+//
+// It works by spans, not cells. While one layer's rows come before those of all
+// the others, nothing can be hiding them, and if their block's summary also shows
+// that none has expired they are passed on as they came, with only their row
+// keys decoded. Only rows that are in doubt are looked at cell by cell.
+package mergeiter
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/terntables/tern/internal/base/charge"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+)
+
+const (
+	// minPassCells is the shortest span that is passed on by itself. Shorter
+	// ones cost less to gather into a block than to handle one by one.
+	minPassCells = 16
+	// But gathering decodes the span's block, which its long spans never need. So what those
+	// have to spare, up to maxCredit, lets a few short ones pass too.
+	maxCredit = 4 * minPassCells
+	// minTurnLayers is the fewest layers in which a guess at a source's place can save comparisons: see place.
+	minTurnLayers = 4
+	// gatherBytes is the size at which a gathered block is handed out.
+	gatherBytes = 64 << 10
+	// maxPooledBytes keeps a block that once held a huge value out of the pool.
+	maxPooledBytes = 1 << 20
+	// spanCopies is how often a span's cells may be copied from here on: when they are
+	// merged, gathered for an answer, compressed, encoded and sent.
+	spanCopies = 5
+)
+
+// Layer is one input. It has no two puts with the same column and timestamp, and
+// its deletes apply only to older layers.
+type Layer struct {
+	Cursor block.Cursor
+	// Versions may be false if no column is known to have more than one cell. It
+	// spares decoding a block to learn whether a column goes on in the next.
+	Versions bool
+}
+
+// Options adjusts a merge.
+type Options struct {
+	Rules
+	Reverse bool // The layers yield their rows in descending order.
+	// KeepDeletes makes the result a layer that can stand above older ones.
+	KeepDeletes bool
+	// Account, if not nil, is charged for the copies that the merge and its reader make of large cells.
+	Account *charge.Account
+}
+
+// New merges layers, given oldest first. Closing the result closes them.
+func New(ctx context.Context, layers []Layer, o Options) block.Cursor {
+	m := mergers.Get().(*merger)
+	m.ctx, m.reverse, m.keepDeletes = ctx, o.Reverse, o.KeepDeletes
+	m.memory.Account = o.Account
+	m.sieve.Reset(o.Rules)
+	m.safeFrom, m.ranked = o.safeFrom()
+	m.sources = slices.Grow(m.sources, len(layers))[:len(layers)]
+	for i, l := range layers {
+		m.sources[i] = source{Layer: l, age: Age(i + 1)}
+		m.dry = append(m.dry, &m.sources[i])
+	}
+	return &cursor{m: m}
+}
+
+// cursor is what callers hold, so that a stray second Close cannot reach a
+// merger that has gone back to the pool.
+type cursor struct {
+	m   *merger
+	err error
+}
+
+func (c *cursor) Next() (span block.Span, err error) {
+	if c.err == nil {
+		span, c.err = c.m.next()
+	}
+	return span, c.err
+}
+
+func (c *cursor) Close() {
+	if c.m != nil {
+		c.m.close()
+		c.m, c.err = nil, io.EOF
+	}
+}
+
+var mergers = sync.Pool{New: func() any { return new(merger) }}
+
+type merger struct {
+	ctx                  context.Context
+	reverse, keepDeletes bool
+	safeFrom             int64 // See Rules.safeFrom.
+	ranked               bool
+
+	// A source that has not ended is in ready or in dry.
+	sources []source
+	ready   []*source // Has cells left in its span. The one with the next row is last.
+	dry     []*source // Needs another span.
+	rivals  []*source // Scratch for mergeRow.
+
+	sieve Sieve
+	out   block.Block // Gathers the cells that are not passed on.
+	large bool        // out has grown past maxPooledBytes.
+
+	memory charge.Buffer // For the copies of the largest span so far.
+}
+
+type source struct {
+	Layer
+	age     Age
+	span    block.Span // From advances as cells are taken.
+	summary block.Summary
+	credit  int       // See maxCredit.
+	row     []byte    // Of the span's first cell.
+	cell    cell.Cell // That cell, during mergeRow.
+	err     error     // Of the last advance.
+	waits   bool      // That had a goroutine of its own.
+}
+
+func (m *merger) close() {
+	for i := range m.sources {
+		m.sources[i].Cursor.Close()
+	}
+	clear(m.sources)
+	m.memory.Drop()
+	m.ctx, m.sources, m.ready, m.dry = nil, m.sources[:0], m.ready[:0], m.dry[:0]
+	if !m.large && m.out.Size() <= maxPooledBytes {
+		mergers.Put(m)
+	}
+}
+
+// next hands out what it has gathered before it asks any layer for more, so a
+// reader that stops early causes no reads that it did not need.
+func (m *merger) next() (block.Span, error) {
+	m.large = m.large || m.out.Size() > maxPooledBytes
+	m.out.Reset()
+	for m.out.Len() == 0 || len(m.dry) == 0 && m.out.Size() < gatherBytes {
+		if err := m.refill(); err != nil {
+			return block.Span{}, err
+		}
+		s := m.ready[len(m.ready)-1]
+		end := m.soleEnd(s)
+		var err error
+		switch clean := m.cleanEnd(s, end); {
+		case end == s.span.From:
+			err = m.mergeRow()
+		case clean == s.span.From:
+			err = m.sift(s, end)
+		case clean-s.span.From+s.credit < minPassCells && len(m.ready) > 1:
+			err = m.gather(s, clean)
+		case m.out.Len() == 0:
+			s.credit = min(max(s.credit+clean-s.span.From-minPassCells, 0), maxCredit)
+			return m.take(s, clean), nil
+		default:
+			return block.Span{Block: &m.out, To: m.out.Len()}, nil
+		}
+		if err != nil {
+			return block.Span{}, err
+		}
+	}
+	return block.Span{Block: &m.out, To: m.out.Len()}, nil
+}
+
+// refill returns io.EOF when all the layers have ended.
+func (m *merger) refill() error {
+	if err := m.ctx.Err(); err != nil && len(m.dry) > 0 {
+		return err
+	}
+	advance(m.dry)
+	for _, s := range m.dry {
+		if s.err == io.EOF { // A wrapped EOF is a failure, not the end.
+			continue
+		}
+		if s.err != nil {
+			return s.err
+		}
+		if err := m.memory.Fit(s.span.Block.Size(), spanCopies); err != nil {
+			return err
+		}
+		s.summary = s.span.Block.Summary()
+		m.place(s)
+	}
+	if m.dry = m.dry[:0]; len(m.ready) == 0 {
+		return io.EOF
+	}
+	return nil
+}
+
+// Waiter is a Cursor whose Next may have to wait for storage.
+type Waiter interface {
+	// Ready reports whether the next call of Next is expected to need nothing from storage
+	// that has not been asked for already. Like that call, it ends the life of the last span.
+	Ready() bool
+}
+
+// advance gets each source its next span. Those that are not ready get a goroutine each, so all
+// wait for storage side by side. The others are served meanwhile, from the newest: those are in memory.
+func advance(sources []*source) {
+	if len(sources) == 1 {
+		sources[0].advance()
+		return
+	}
+	var waiting *sync.WaitGroup
+	for _, s := range sources {
+		w, mayWait := s.Cursor.(Waiter)
+		s.waits = mayWait && !w.Ready()
+		if !s.waits {
+			continue
+		}
+		if waiting == nil {
+			waiting = new(sync.WaitGroup)
+		}
+		waiting.Go(s.advance)
+	}
+	for _, s := range slices.Backward(sources) {
+		if !s.waits {
+			s.advance()
+		}
+	}
+	if waiting != nil {
+		waiting.Wait()
+	}
+}
+
+func (s *source) advance() { s.span, s.err = s.Cursor.Next() }
+
+// place puts a source that is in neither list where it belongs.
+func (m *merger) place(s *source) {
+	if s.span.From == s.span.To {
+		m.dry = append(m.dry, s)
+		return
+	}
+	s.row = s.span.Block.Row(s.span.From)
+	// Layers that are stretches of time take turns for each key prefix, so the one that has had its turn mostly goes behind all the others.
+	at := 0
+	if len(m.ready) < minTurnLayers || m.before(s.row, m.ready[0].row) {
+		at = sort.Search(len(m.ready), func(i int) bool { return !m.before(s.row, m.ready[i].row) })
+	}
+	m.ready = append(m.ready, nil)
+	copy(m.ready[at+1:], m.ready[at:])
+	m.ready[at] = s
+}
+
+func (m *merger) before(a, b []byte) bool {
+	if m.reverse {
+		a, b = b, a
+	}
+	return bytes.Compare(a, b) < 0
+}
+
+// take removes the cells before end from the next source.
+func (m *merger) take(s *source, end int) block.Span {
+	span := block.Span{Block: s.span.Block, From: s.span.From, To: end}
+	s.span.From, m.ready = end, m.ready[:len(m.ready)-1]
+	m.place(s)
+	return span
+}
+
+// soleEnd returns the end of those cells of the next source whose rows no other
+// source has any more of. It gallops, so that short stretches are cheap too.
+func (m *merger) soleEnd(s *source) int {
+	if len(m.ready) == 1 {
+		return s.span.To
+	}
+	b, limit := s.span.Block, m.ready[len(m.ready)-2].row
+	lo, hi := s.span.From, s.span.From
+	for step := 1; hi < s.span.To && m.before(b.Row(hi), limit); step *= 2 {
+		lo, hi = hi+1, min(s.span.From+step, s.span.To)
+	}
+	return lo + sort.Search(hi-lo, func(i int) bool { return !m.before(b.Row(lo+i), limit) })
+}
+
+// cleanEnd returns how far, up to end, a source's cells are known to be live
+// puts without looking at them. A row that the sieve has begun is never clean.
+func (m *merger) cleanEnd(s *source, end int) int {
+	ranked := m.ranked && s.Versions
+	if s.summary.Deletes || s.summary.MinTimestamp < m.safeFrom || ranked && s.summary.Versions || m.sieve.inRow(s.row) {
+		return s.span.From
+	}
+	if ranked && end == s.span.To {
+		// The last row may go on in the next span, so the sieve must count it.
+		return s.span.RowStart(end - 1)
+	}
+	return end
+}
+
+func (m *merger) gather(s *source, end int) error {
+	if err := s.span.Block.Load(); err != nil {
+		return err
+	}
+	span := m.take(s, end)
+	if span.To-span.From > 1 {
+		m.out.AddSpan(span)
+		return nil
+	}
+	span.Block.Cell(span.From, &s.cell)
+	m.out.Add(&s.cell)
+	return nil
+}
+
+// sift puts a source's cells before end through the sieve. If it is only
+// finishing a row, it stops there: the rest may be clean.
+func (m *merger) sift(s *source, end int) error {
+	b := s.span.Block
+	if err := b.Load(); err != nil {
+		return err
+	}
+	finishing := m.sieve.inRow(s.row)
+	i := s.span.From
+	for ; i < end && m.out.Size() < gatherBytes && (!finishing || m.sieve.inRow(b.Row(i))); i++ {
+		b.Cell(i, &s.cell)
+		m.offer(s)
+	}
+	m.take(s, i)
+	return nil
+}
+
+// mergeRow merges a row that several sources have, until one of them has no more
+// of it in its span.
+func (m *merger) mergeRow() error {
+	row := m.ready[len(m.ready)-1].row
+	first := len(m.ready) - 1
+	for first > 0 && bytes.Equal(m.ready[first-1].row, row) {
+		first--
+	}
+	m.rivals, m.ready = append(m.rivals[:0], m.ready[first:]...), m.ready[:first]
+	for _, s := range m.rivals {
+		if err := s.span.Block.Load(); err != nil {
+			return err
+		}
+		s.span.Block.Cell(s.span.From, &s.cell)
+	}
+	// The time windows of a wide row each have a long run of its cells. So a source that
+	// comes first twice is from then on compared only with the second, until that comes first.
+	var s, second *source
+	for m.out.Size() < gatherBytes {
+		if second == nil || compareCells(s, second) > 0 {
+			previous := s
+			s, second = slices.MinFunc(m.rivals, compareCells), nil
+			if s == previous {
+				second = m.firstRivalOf(s)
+			}
+		}
+		m.offer(s)
+		if s.span.From++; s.span.From == s.span.To || !bytes.Equal(s.span.Block.Row(s.span.From), row) {
+			break
+		}
+		s.span.Block.Cell(s.span.From, &s.cell)
+	}
+	for _, s := range m.rivals {
+		m.place(s)
+	}
+	return nil
+}
+
+func compareCells(a, b *source) int { return Order(&a.cell, &b.cell, a.age, b.age) }
+
+// firstRivalOf returns the source other than s whose cell comes first.
+func (m *merger) firstRivalOf(s *source) (first *source) {
+	for _, other := range m.rivals {
+		if other != s && (first == nil || compareCells(other, first) < 0) {
+			first = other
+		}
+	}
+	return first
+}
+
+func (m *merger) offer(s *source) {
+	if m.sieve.Keep(&s.cell, s.age) && (m.keepDeletes || s.cell.Kind == cell.Put) {
+		m.out.Add(&s.cell)
+	}
+}

@@ -1,0 +1,47 @@
+package sstable
+
+import (
+	"context"
+	"slices"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+)
+
+// Sections finds the sections in the first bytes of a file, without the catalog. It
+// goes from the last to the first, so after an error it has only those beyond the damage.
+func (c *Cache) Sections(ctx context.Context, f ids.File, bytes int64) (sections []Section, err error) {
+	defer func() { slices.Reverse(sections) }()
+	r := reader{ctx: ctx, cache: c, section: Section{File: f, Length: bytes}}
+	for end := bytes; end > 0; {
+		start, err := r.startOf(end)
+		if err != nil {
+			return sections, err
+		}
+		sections, end = append(sections, Section{File: f, Offset: start, Length: end - start}), start
+	}
+	return sections, nil
+}
+
+// startOf adds up the lengths of the pieces of the section that ends at end.
+func (r *reader) startOf(end int64) (int64, error) {
+	tail := extent{max(0, end-tailBytes), end}
+	b, err := r.read(tail, tail, verifyFooter)
+	if err != nil {
+		return 0, err
+	}
+	f, err := parseFooter(b, end)
+	if err != nil {
+		return 0, r.explain(tail, err)
+	}
+	if b, err = r.read(f.top, f.top, verifySeal); err != nil {
+		return 0, err
+	}
+	var top indexScratch
+	ok := top.parse(b, extent{0, f.top.from}, f.hasGists)
+	partitions := top.entries
+	if !ok || len(partitions) == 0 {
+		return 0, r.explain(f.top, errs.New(errs.Corrupt, "malformed index"))
+	}
+	return f.top.from - partitions[len(partitions)-1].to, nil
+}

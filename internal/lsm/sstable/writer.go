@@ -1,0 +1,350 @@
+package sstable
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math"
+	"sync"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+// The sizes of a block before compression: see shouldCut. A bigger block is
+// smaller for each row, but a point read has to decode all of it.
+const (
+	minBlockBytes    = 12 << 10
+	targetBlockBytes = 32 << 10
+	maxBlockBytes    = 48 << 10 // Exceeded only by a block of one cell.
+	// A row's key counts once, since it is stored and decoded once. What it has beyond
+	// sharedKeyBytes counts in every cell, which bounds the Size of a block of tiny cells.
+	sharedKeyBytes = 64
+	// fineness is how many times smaller all three are for a Writer that is Fine.
+	fineness = 8
+)
+
+// partitionBlocks keeps a partition's filter to some tens of kilobytes, which a
+// point read may have to fetch, and the top index to a 64th of all the entries.
+const partitionBlocks = 64
+
+// sameRow stands for the prefix that two cells of one row share.
+const sameRow = math.MaxInt
+
+// Writer writes one section. After an error, every call returns that error.
+type Writer struct {
+	// Merging says that encoded blocks come from other sections, and so are as small
+	// as they can be made.
+	Merging bool
+	// Fine asks for small blocks, for a table whose rows are read one at a time.
+	Fine bool
+	// NoFilters leaves the Bloom filters out.
+	NoFilters bool
+	// BoundQualifiers asks for Stats.Qualifiers.
+	BoundQualifiers bool
+	// PartOf, if not nil, is the suffix of a section that these cells are cut from. They may be too few to show it.
+	PartOf *TimeSuffix
+
+	fast      bool  // As in a Layout.
+	cellBytes int64 // Of the blocks written so far, before compression.
+
+	w       io.Writer
+	err     error
+	written int64
+	stats   statsBuilder
+	last    cell.Cell // The latest cell added, without its value.
+	tails   tailsBuilder
+	top     indexBuilder
+	keep    func(end int64, block []byte) // Nil unless made by a Cache.
+	// keepGuide is keep for the pieces that lead to the blocks. Nil unless the file is far away.
+	keepGuide func(end int64, p piece)
+	keepIndex func(end int64, piece []byte) // For indexes and the footer, as stored. Nil unless made by a Cache.
+	noTails   bool                          // The section is Resident, so passing over it would save less than finding its tails costs.
+
+	// The partition being written.
+	partitionStart int64
+	index          indexBuilder
+
+	// The block being filled.
+	pendingBytes int // As weighed.
+	leastShared  int // The shortest prefix shared by two neighbours in it.
+
+	*scratch
+}
+
+// scratch is memory that one Writer leaves to the next. Most sections are smaller than it is.
+type scratch struct {
+	pending block.Block // The block being filled.
+	hashes  []uint64    // Of the rows of the partition being written.
+	buf     []byte
+	large   bool // It has held a huge cell, and is not worth keeping.
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// newWriter returns a Writer of a section that starts at w's present position.
+// It writes in pieces of a few kilobytes.
+func newWriter(w io.Writer) *Writer {
+	return &Writer{w: w, stats: newStatsBuilder(), scratch: scratches.Get().(*scratch)}
+}
+
+// Add appends cells, loading their block if need be. They must follow the ones
+// before in the order of cell.Compare, and no put may be repeated.
+func (w *Writer) Add(s block.Span) error {
+	if w.err == nil {
+		w.err = s.Block.Load()
+	}
+	if w.err != nil || s.From == s.To {
+		return w.err
+	}
+	whole := w.takesWhole(s)
+	if whole && w.pendingBytes > 0 {
+		w.finishBlock(false)
+	}
+	b := s.Block
+	previous, uncopied := w.last.Row, s.From
+	for i := s.From; i < s.To; i++ {
+		row, size := b.Row(i), b.CellSize(i)
+		shared, ok := follows(row, previous)
+		if shared == sameRow {
+			ok = i > s.From && b.ColumnRises(i) || w.followsInRow(s, i)
+			size -= min(len(row), sharedKeyBytes)
+			w.noteTimestamp(s, i)
+		}
+		if !ok {
+			w.err = errs.New(errs.Invalid, "cell of row %s is repeated or out of order after row %s", keys.Quote(row), keys.Quote(previous))
+			return w.err
+		}
+		if !whole && w.shouldCut(shared, w.weigh(size)) {
+			w.pending.AddSpan(block.Span{Block: b, From: uncopied, To: i})
+			uncopied = i
+			w.finishBlock(false)
+		}
+		w.noteRow(row, previous, shared)
+		w.pendingBytes += w.weigh(size)
+		previous = row
+	}
+	w.stats.add(s)
+	if w.BoundQualifiers {
+		w.stats.addQualifiers(s)
+	}
+	if whole {
+		w.writeBlock(s.Block, s.Block.Encoded(), false)
+	} else {
+		w.pending.AddSpan(block.Span{Block: s.Block, From: uncopied, To: s.To})
+	}
+	w.remember(s)
+	return w.err
+}
+
+// takesWhole reports whether a span is a stored block that can be written just as it
+// is, because neither it nor the block before would be the better for joining them.
+// When rows are only ever added, most of a merge is such blocks.
+func (w *Writer) takesWhole(s block.Span) bool {
+	b := s.Block
+	if !w.Merging || b.Encoded() == nil || s.To-s.From < b.Len() {
+		return false
+	}
+	size := b.Size()
+	for i := b.NextRepeat(1); i < b.Len(); i = b.NextRepeat(i + 1) {
+		size -= min(len(b.Row(i)), sharedKeyBytes)
+	}
+	size = w.weigh(size)
+	return size >= minBlockBytes && size <= maxBlockBytes && (w.pendingBytes == 0 || w.pendingBytes >= minBlockBytes)
+}
+
+// weigh returns what some bytes count for in the size of a block.
+func (w *Writer) weigh(bytes int) int {
+	if w.Fine {
+		return bytes * fineness
+	}
+	return bytes
+}
+
+// follows reports whether a row may come after previous, and the length of the prefix that they share.
+func follows(row, previous []byte) (shared int, ok bool) {
+	shared = keys.Shared(row, previous)
+	switch {
+	case shared < len(row):
+		return shared, shared == len(previous) || row[shared] > previous[shared]
+	case shared < len(previous) || shared == 0:
+		return shared, false
+	}
+	return sameRow, true
+}
+
+// followsInRow reports whether cell i of a span may come after the cell before it, which
+// is of the same row. If they are of one column too, it notes that the section has versions.
+func (w *Writer) followsInRow(s block.Span, i int) bool {
+	var c cell.Cell
+	s.Block.Cell(i, &c)
+	previous := w.last
+	if i > s.From {
+		s.Block.Cell(i-1, &previous)
+	}
+	if bytes.Equal(c.Family, previous.Family) && bytes.Equal(c.Qualifier, previous.Qualifier) {
+		w.stats.Versions = true
+	}
+	order := cell.CompareInRow(&previous, &c)
+	return order < 0 || order == 0 && c.Kind != cell.Put
+}
+
+// noteTimestamp takes a cell of a span that is not the first of its row.
+func (w *Writer) noteTimestamp(s block.Span, i int) {
+	previous := w.last.Timestamp
+	if i > s.From {
+		previous = s.Block.Timestamp(i - 1)
+	}
+	if s.Block.Timestamp(i) != previous {
+		w.stats.TimestampChanges++
+	}
+}
+
+// shouldCut reports whether the block should end before a cell. It looks for a
+// place where the keys change more than anywhere else in the block, such as from
+// one device to the next, and grows less choosy as the block fills. Blocks that
+// end there compress better, and leave gaps in the index for scans to fall into.
+func (w *Writer) shouldCut(shared, cellBytes int) bool {
+	switch {
+	case w.pendingBytes+cellBytes > maxBlockBytes:
+		return w.pendingBytes > 0
+	case w.pendingBytes >= targetBlockBytes:
+		return shared <= w.leastShared
+	default:
+		return w.pendingBytes >= minBlockBytes && shared < w.leastShared
+	}
+}
+
+// noteRow records all that must be known of a cell's row key apart from its bytes.
+func (w *Writer) noteRow(row, previous []byte, shared int) {
+	if shared != sameRow {
+		w.stats.Rows++
+		if !w.noTails {
+			w.tails.add(row, previous, shared)
+		}
+	}
+	if !w.NoFilters && (shared != sameRow || len(w.hashes) == 0) {
+		w.hashes = append(w.hashes, hashRow(row))
+	}
+	w.leastShared = min(w.leastShared, shared)
+	if w.pendingBytes == 0 {
+		w.leastShared = sameRow
+	}
+}
+
+// remember copies the last cell of a span to w.last.
+func (w *Writer) remember(s block.Span) {
+	var c cell.Cell
+	s.Block.Cell(s.To-1, &c)
+	w.last.Row = append(w.last.Row[:0], c.Row...)
+	w.last.Family = append(w.last.Family[:0], c.Family...)
+	w.last.Qualifier = append(w.last.Qualifier[:0], c.Qualifier...)
+	w.last.Timestamp, w.last.Kind = c.Timestamp, c.Kind
+}
+
+// finishBlock is told if the block is the section's only one. Its Stats are then gist enough.
+func (w *Writer) finishBlock(only bool) {
+	w.large = w.large || w.pending.Size() > 2*maxBlockBytes
+	effort := block.Small
+	if w.fast && w.pending.Size() < minBlockBytes { // A flush would copy a larger block to its file as it is.
+		effort = block.Fast
+	}
+	w.buf = w.pending.Encode(w.buf[:0], effort)
+	w.writeBlock(&w.pending, w.buf, only)
+	w.pending.Reset()
+}
+
+func (w *Writer) writeBlock(b *block.Block, encoded []byte, only bool) {
+	g := opaque()
+	if !only {
+		g = gistOf(b, block.SummaryOf(encoded))
+	}
+	w.index.add(b.Row(0), b.Row(b.Len()-1), g, w.write(encoded), 0, 0)
+	if w.keep != nil {
+		w.keep(w.written, encoded)
+	}
+	w.cellBytes += int64(b.Size())
+	w.pendingBytes = 0
+	if w.index.count == partitionBlocks {
+		w.finishPartition()
+	}
+}
+
+func (w *Writer) finishPartition() {
+	var filterLength int64
+	if !w.NoFilters {
+		w.buf = seal(buildFilter(w.buf, w.hashes))
+		filterLength = w.write(w.buf)
+	}
+	blocks := extent{w.partitionStart, w.written - filterLength}
+	indexLength := w.writeIndex(&w.index, blocks)
+	w.top.add(w.index.first, w.index.last, w.index.gist, w.written-w.partitionStart, filterLength, indexLength)
+	w.index.reset()
+	w.partitionStart, w.hashes = w.written, w.hashes[:0]
+}
+
+func (w *Writer) writeIndex(b *indexBuilder, described extent) (length int64) {
+	sealed := seal(b.encoded)
+	length = w.writeGuide(sealed)
+	if w.keepGuide != nil {
+		if x, err := parseIndex(sealed, described, true); err == nil {
+			w.keepGuide(w.written, piece{index: x})
+		}
+	}
+	return length
+}
+
+// writeGuide is write for an index or the footer.
+func (w *Writer) writeGuide(piece []byte) int64 {
+	length := w.write(piece)
+	if w.keepIndex != nil {
+		w.keepIndex(w.written, piece)
+	}
+	return length
+}
+
+// write returns the length of piece, and leaves any error in w.err.
+func (w *Writer) write(piece []byte) int64 {
+	if w.err == nil {
+		if _, err := w.w.Write(piece); err != nil {
+			w.err = fmt.Errorf("writing a sorted file: %w", err)
+		}
+	}
+	w.written += int64(len(piece))
+	return int64(len(piece))
+}
+
+// Finish completes the section, after which the Writer is of no further use.
+// If nothing was added, it writes nothing and returns a length of 0.
+func (w *Writer) Finish() (length int64, stats Stats, err error) {
+	if w.err != nil || w.stats.Cells == 0 {
+		return 0, Stats{}, w.err
+	}
+	if w.pendingBytes > 0 {
+		w.finishBlock(w.written == 0)
+	}
+	if w.index.count > 0 {
+		w.finishPartition()
+	}
+	topLength := w.writeIndex(&w.top, extent{0, w.written})
+	tails := w.tails.finish(w.last.Row)
+	w.buf = appendFooter(w.buf[:0], topLength, tails, w.NoFilters)
+	w.writeGuide(w.buf)
+	if w.keepGuide != nil {
+		if f, err := parseFooter(w.buf, w.written); err == nil {
+			w.keepGuide(w.written, piece{footer: f})
+		}
+	}
+	if w.err != nil {
+		return 0, Stats{}, w.err
+	}
+	stats = w.stats.finish(keys.Range{Start: w.top.first, End: keys.After(w.top.last)})
+	stats.Suffix = findTimeSuffix(w.stats.samples, tails, &w.tails, w.PartOf)
+	if !w.large {
+		scratches.Put(w.scratch)
+	}
+	w.scratch = nil
+	return w.written, stats, nil
+}

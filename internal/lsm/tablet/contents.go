@@ -1,0 +1,354 @@
+package tablet
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+)
+
+// Slice is one stored layer: the part of a section that lies in a key range.
+type Slice struct {
+	Section sstable.Section `cbor:"1,keyasint"`
+	Range   keys.Range      `cbor:"2,keyasint"`           // Never empty.
+	Bytes   int64           `cbor:"3,keyasint,omitempty"` // An estimate of what Range holds.
+
+	// These describe the whole section, and so are only bounds for a part of it.
+	Cells        int64    `cbor:"4,keyasint,omitempty"` // Deletes included.
+	Deletes      int64    `cbor:"5,keyasint,omitempty"`
+	MinTimestamp int64    `cbor:"6,keyasint,omitempty"` // Of the puts.
+	MaxTimestamp int64    `cbor:"7,keyasint,omitempty"`
+	Families     []string `cbor:"8,keyasint,omitempty"`
+	Versions     bool     `cbor:"9,keyasint,omitempty"` // Some column has more than one cell.
+	// These serve only for guessing how much is dead.
+	Rows            int64 `cbor:"13,keyasint,omitempty"`
+	RowDeletes      int64 `cbor:"14,keyasint,omitempty"` // Those of Deletes that take a whole row or family.
+	MedianTimestamp int64 `cbor:"15,keyasint,omitempty"` // Of a sample of the puts.
+
+	// Written is the horizon at which the section was written.
+	Written int64 `cbor:"10,keyasint,omitempty"`
+	// Judged is a horizon that no delete in a newer layer was prepared before.
+	// What had expired by then is dead, whatever those layers hold.
+	Judged int64 `cbor:"11,keyasint,omitempty"`
+	// Era numbers the rules under which the slice's cells were last judged.
+	Era int `cbor:"12,keyasint,omitempty"`
+	// LastDrop is that of the contents when the section was written. Later drops apply to it.
+	LastDrop int `cbor:"16,keyasint,omitempty"`
+
+	// Suffix lets a read pass over the slice without its footer. It is nil unless the keys hold a time.
+	Suffix *sstable.TimeSuffix `cbor:"17,keyasint,omitempty"`
+	// Backfill is the spread of the timestamps of a flush, if they arrived much faster than
+	// time passed, as in an import. A compaction passes the largest on, unless it divides its output by time.
+	Backfill int64 `cbor:"18,keyasint,omitempty"`
+	// Retention is that of the contents when the section was written.
+	Retention int64 `cbor:"19,keyasint,omitempty"`
+	// Rewrites is the most compactions that any of the section's cells has been through.
+	Rewrites int `cbor:"20,keyasint,omitempty"`
+
+	// TimesPerRow is about how many timestamps the section's average row has. It is zero if that is one,
+	// or if the section was written under a version limit or without an age limit.
+	TimesPerRow int64 `cbor:"21,keyasint,omitempty"`
+	// Qualifiers holds those of all the section's cells, so that a read of other columns can pass over it. It may be nil.
+	Qualifiers *keys.Range `cbor:"22,keyasint,omitempty"`
+
+	// CutStart and CutEnd say that Range leaves out that end of the section, after a split or a drop.
+	CutStart bool `cbor:"23,keyasint,omitempty"`
+	CutEnd   bool `cbor:"24,keyasint,omitempty"`
+	// DroppedAt is the horizon of the first drop that took rows from the slice, or zero. The section still has them.
+	DroppedAt int64 `cbor:"25,keyasint,omitempty"`
+	// DeletedAt is the Written of the flush that had the section's latest delete. See LastDelete.
+	DeletedAt int64 `cbor:"26,keyasint,omitempty"`
+}
+
+// LastDelete returns a horizon by which all the section's deletes had been made. A flush, or an earlier version, leaves DeletedAt zero.
+func (s *Slice) LastDelete() int64 { return cmp.Or(s.DeletedAt, s.Written) }
+
+// Contents is what a tablet has stored, and how to read it. It is kept in the
+// tablet's catalog row. A Contents is never modified: methods return a new one.
+type Contents struct {
+	Families schema.Families `cbor:"1,keyasint,omitempty"`
+	// Slices is oldest first. Invariant: Slice.Era never decreases along it,
+	// and lies between Era-len(Retired) and Era.
+	Slices []Slice `cbor:"2,keyasint,omitempty"`
+	// Era is the number of the present era, the one that Families governs.
+	Era int `cbor:"3,keyasint,omitempty"`
+	// Retired lists the eras before it, from that of the oldest slice on.
+	Retired []Era `cbor:"4,keyasint,omitempty"`
+	// Drops lists the dropped ranges that some slice still has rows in.
+	Drops []Drop `cbor:"5,keyasint,omitempty"`
+	// LastDrop is the highest number that a Drop of these keys has had. It never falls.
+	LastDrop int `cbor:"6,keyasint,omitempty"`
+	// NoBloomFilters is the table's setting, for the sections that are written from now on.
+	NoBloomFilters bool `cbor:"7,keyasint,omitempty"`
+	// TierAfter is the table's setting, in microseconds.
+	TierAfter int64 `cbor:"10,keyasint,omitempty"`
+
+	// KeepPlain keeps a long list of slices from being packed, for nodes that could not read that. It is not stored.
+	KeepPlain bool `cbor:"-"`
+
+	unread []byte // If not nil, no other field is set: see Unread.
+}
+
+// Era is a time during which no family was dropped and no rule was changed.
+// Whatever had expired when it ended stays dead under all later rules.
+type Era struct {
+	Families schema.Families `cbor:"1,keyasint,omitempty"`
+	Dropped  []string        `cbor:"2,keyasint,omitempty"` // The families that ended with it.
+	Horizon  int64           `cbor:"3,keyasint,omitempty"` // When it ended.
+	// Raised says that it ended only because ages were raised. Its slices can be left to expire.
+	Raised bool `cbor:"4,keyasint,omitempty"`
+}
+
+// Valid reports whether the slices' eras keep their invariant.
+func (c Contents) Valid() bool {
+	era := c.Era - len(c.Retired)
+	for i := range c.Slices {
+		if c.Slices[i].Era < era {
+			return false
+		}
+		era = c.Slices[i].Era
+	}
+	return 0 <= era && era <= c.Era && c.unread == nil
+}
+
+// Bytes estimates the stored size.
+func (c Contents) Bytes() (total int64) {
+	for i := range c.Slices {
+		total += c.Slices[i].Bytes
+	}
+	return total
+}
+
+// Files yields the file of every slice. It may yield a file more than once.
+func (c Contents) Files() iter.Seq[ids.File] {
+	return func(yield func(ids.File) bool) {
+		for i := range c.Slices {
+			if !yield(c.Slices[i].Section.File) {
+				return
+			}
+		}
+	}
+}
+
+// Restrict returns the part of c that lies in r. It guesses the new sizes from
+// the keys alone; Env.Measure does better.
+func (c Contents) Restrict(r keys.Range) Contents {
+	c.Drops = dropsWithin(c.Drops, r)
+	return c.withSlices(cut(c.Slices, r))
+}
+
+// Join returns the contents of two stopped, flushed neighbours as one. It
+// refuses if their families differ, or until compaction has retired their eras.
+func Join(left, right Contents) (Contents, bool) {
+	if !left.Families.Equal(right.Families) || len(left.Retired)+len(right.Retired) > 0 {
+		return Contents{}, false
+	}
+	joined := Contents{Families: left.Families, Era: max(left.Era, right.Era), NoBloomFilters: left.NoBloomFilters, TierAfter: left.TierAfter}
+	joined.Drops, joined.LastDrop = slices.Concat(left.Drops, right.Drops), max(left.LastDrop, right.LastDrop)
+	// The two sides share no key, so any interleaving reads the same. Going by
+	// age keeps slices of like size together, for compaction to find.
+	for l, r := left.Slices, right.Slices; len(l)+len(r) > 0; {
+		var s Slice
+		if len(r) == 0 || len(l) > 0 && l[0].Written <= r[0].Written {
+			s, l = l[0], l[1:]
+		} else {
+			s, r = r[0], r[1:]
+		}
+		s.Era = joined.Era
+		s.Judged = 0 // It said nothing of the other side's deletes.
+		joined.Slices = append(joined.Slices, s)
+	}
+	return joined, true
+}
+
+// NeedsEra reports whether going over to fs drops a family, changes a rule, or puts a new age limit beside others.
+// If so, the tablet must be stopped and flushed before WithFamilies.
+func (c Contents) NeedsEra(fs schema.Families) bool {
+	// After a leap of the clocks, a new age limit may hold the horizon further back. What has expired must stay so.
+	if ages := c.Families.AppendAges(nil); len(ages) > 0 && len(fs.AppendAges(ages)) > len(ages) {
+		return true
+	}
+	return slices.ContainsFunc(c.Families, func(old schema.Family) bool {
+		f := fs.Find([]byte(old.Name))
+		return f == nil || f.Born != old.Born || !f.Rule.Equal(old.Rule)
+	})
+}
+
+// WithFamilies returns c under new families. The horizon is the tablet's own,
+// taken after it stopped.
+func (c Contents) WithFamilies(fs schema.Families, horizon int64) Contents {
+	if c.NeedsEra(fs) {
+		era := Era{Families: c.Families, Horizon: horizon}
+		for _, old := range c.Families {
+			if f := fs.Find([]byte(old.Name)); f == nil || f.Born != old.Born {
+				era.Dropped = append(era.Dropped, old.Name)
+			}
+		}
+		if change, ok := changeOfAges(c.Families, fs, horizon); ok {
+			c.Slices, era.Raised = change.promote(c.Slices, c.Era), change.raised
+		}
+		c.Retired = append(slices.Clip(c.Retired), era)
+		c.Era++
+	}
+	c.Families = fs
+	return c.withSlices(c.Slices)
+}
+
+// WithFlushed returns c with the result of Frozen.Write as its newest slice.
+func (c Contents) WithFlushed(s Slice) Contents {
+	s.Era, s.LastDrop, s.Retention = c.Era, c.LastDrop, c.Retention()
+	if n := len(c.Slices); s.Retention == 0 || n > 0 && s.Backfill <= 2*(s.Written-c.Slices[n-1].Written) {
+		s.Backfill = 0
+	}
+	return c.withSlices(append(slices.Clip(c.Slices), s))
+}
+
+// WithoutExpired drops, unread, the slices that can no longer affect an answer,
+// and reports whether there were any. The horizon is the tablet's own.
+func (c Contents) WithoutExpired(horizon int64) (Contents, bool) {
+	var kept []Slice
+	for _, s := range c.Slices {
+		hides := s.Deletes > 0 && overlaps(kept, s.Range)
+		if hides || !c.expired(s, horizon) {
+			kept = append(kept, s)
+		}
+	}
+	return c.withSlices(kept), len(kept) < len(c.Slices)
+}
+
+// expired reports whether every put in s is dead whatever its rank. Any older
+// put that one of them overwrote has its timestamp, and is dead too.
+func (c Contents) expired(s Slice, horizon int64) bool {
+	alive := func(family string) bool {
+		for era := s.Era; era <= c.Era; era++ {
+			if rules := c.rules(era, horizon); rules.Expired([]byte(family), 0, s.MaxTimestamp) {
+				return false
+			}
+		}
+		return true
+	}
+	return s.Cells == s.Deletes || !slices.ContainsFunc(s.Families, alive)
+}
+
+// rules returns the rules of an era as they stood when it ended, or for the
+// present era as they stand at the horizon.
+func (c Contents) rules(era int, horizon int64) mergeiter.Rules {
+	rules := mergeiter.Rules{Families: c.Families, Horizon: horizon}
+	if era < c.Era {
+		e := c.Retired[len(c.Retired)-(c.Era-era)]
+		rules = mergeiter.Rules{Families: e.Families, Dropped: e.Dropped, Horizon: e.Horizon}
+	}
+	rules.RankedHorizon = rules.Horizon
+	return rules
+}
+
+// needed returns the puts that decide which of the wanted ones are live. Where a
+// rule counts versions, or once did, that takes all the newer ones too.
+func (c Contents) needed(wanted *cell.Bounds) *cell.Bounds {
+	if wanted == nil {
+		return nil
+	}
+	counts := func(f schema.Family) bool {
+		return f.Rule.CountsVersions() && cell.FamilyColumns([]byte(f.Name)).Overlaps(wanted.Columns)
+	}
+	if slices.ContainsFunc(c.Families, counts) || slices.ContainsFunc(c.Retired, func(e Era) bool { return slices.ContainsFunc(e.Families, counts) }) {
+		return &cell.Bounds{From: wanted.From, Until: cell.Forever, Columns: wanted.Columns}
+	}
+	return wanted
+}
+
+// misses reports whether s has nothing but puts that lie outside b, which may be nil.
+func (s *Slice) misses(b *cell.Bounds) bool { return s.Deletes == 0 && s.putsMiss(b) }
+
+// putsMiss is misses for the puts alone.
+func (s *Slice) putsMiss(b *cell.Bounds) bool {
+	within := func(family string) bool { return s.columns([]byte(family)).Overlaps(b.Columns) }
+	return b != nil && (b.Misses(s.MinTimestamp, s.MaxTimestamp) || !slices.ContainsFunc(s.Families, within))
+}
+
+// columns returns the column keys that s may have in a family.
+func (s *Slice) columns(family []byte) keys.Range {
+	columns := cell.FamilyColumns(family)
+	if s.Qualifiers == nil {
+		return columns
+	}
+	columns.Start = cell.ColumnKey(family, s.Qualifiers.Start)
+	if len(s.Qualifiers.End) > 0 {
+		columns.End = cell.ColumnKey(family, s.Qualifiers.End)
+	}
+	return columns
+}
+
+// horizon returns a horizon that the tablet is known to have reached.
+func (c Contents) horizon() (h int64) {
+	for i := range c.Slices {
+		h = max(h, c.Slices[i].Judged)
+	}
+	for i := range c.Retired {
+		h = max(h, c.Retired[i].Horizon)
+	}
+	return h
+}
+
+// withSlices also forgets the eras that no slice has to be read through, and the drops that hide nothing.
+func (c Contents) withSlices(list []Slice) Contents {
+	c.Slices = slices.Clone(list) // Room to spare would be a third of what an idle tablet costs.
+	c.Drops = dropsInUse(c.Drops, list)
+	if len(list) == 0 || list[0].Era == c.Era {
+		c.Retired = nil
+	} else {
+		c.Retired = c.Retired[len(c.Retired)-(c.Era-list[0].Era):]
+	}
+	return c
+}
+
+func sameSlice(a, b Slice) bool {
+	return a.Section.File == b.Section.File && a.Section.Offset == b.Section.Offset &&
+		a.Range.Equal(b.Range) && a.Era == b.Era
+}
+
+func overlaps(list []Slice, r keys.Range) bool {
+	return slices.ContainsFunc(list, func(s Slice) bool { return s.Range.Overlaps(r) })
+}
+
+// cut returns the parts of the slices that lie in the ranges.
+func cut(list []Slice, ranges ...keys.Range) (parts []Slice) {
+	for _, s := range list {
+		for _, r := range ranges {
+			part := s
+			if part.Range = s.Range.Intersect(r); !part.Range.Empty() {
+				part.Bytes = int64(math.Ceil(float64(s.Bytes) * share(part.Range, s.Range)))
+				part.CutStart = s.CutStart || !bytes.Equal(part.Range.Start, s.Range.Start)
+				part.CutEnd = s.CutEnd || !bytes.Equal(part.Range.End, s.Range.End)
+				parts = append(parts, part)
+			}
+		}
+	}
+	return parts
+}
+
+// share guesses how much of a slice's range a part of it holds, as if the keys
+// were evenly spread. They seldom are, so it never guesses next to nothing.
+func share(part, whole keys.Range) float64 {
+	const least = 1.0 / 16
+	skip := 0
+	for skip < len(whole.End) && bytes.HasPrefix(whole.Start, whole.End[:skip+1]) {
+		skip++
+	}
+	point := func(key []byte) uint64 {
+		var word [8]byte
+		copy(word[:], key[min(skip, len(key)):])
+		return binary.BigEndian.Uint64(word[:])
+	}
+	width := func(r keys.Range) float64 { return float64(point(r.End)-point(r.Start)) + 1 }
+	return min(1, max(least, width(part)/width(whole)))
+}

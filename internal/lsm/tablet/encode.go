@@ -1,0 +1,77 @@
+package tablet
+
+import (
+	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/terntables/tern/internal/model/cell"
+)
+
+// maxPlainSlices is well over the 32 slices that a tablet without time windows rests at.
+const maxPlainSlices = 48
+
+// The first three bits of a CBOR item are its type.
+const (
+	cborTypeShift  = 5
+	cborByteString = 2
+)
+
+// These are safe for concurrent use. Their options are constant, so making them cannot fail.
+var (
+	packer, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderCRC(false), zstd.WithWindowSize(64<<10), zstd.WithLowerEncoderMem(true))
+	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(cell.MaxValueBytes))
+)
+
+// plainContents is encoded field by field.
+type plainContents Contents
+
+// Unread returns contents that can only be encoded again. They take a quarter of the
+// memory, which matters to a master that holds every tablet's. They are not Valid.
+func Unread(encoded []byte) Contents { return Contents{unread: encoded} }
+
+// Packed reports whether c is encoded as a compressed byte string, and not as a map.
+// That keeps a long list of windows small. It also makes a program that knows nothing of Drops
+// refuse such contents, in the catalog or in a call. It would otherwise show the dropped rows.
+func (c Contents) Packed() bool {
+	if c.unread != nil {
+		return isPacked(c.unread)
+	}
+	return len(c.Drops) > 0 || len(c.Slices) > maxPlainSlices && c.Retention() > 0 && !c.KeepPlain
+}
+
+func isPacked(encoded []byte) bool {
+	return len(encoded) > 0 && encoded[0]>>cborTypeShift == cborByteString
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (c Contents) MarshalCBOR() ([]byte, error) {
+	if c.unread != nil {
+		return c.unread, nil
+	}
+	plain, err := cbor.Marshal(plainContents(c))
+	if err != nil || !c.Packed() {
+		return plain, err
+	}
+	return cbor.Marshal(packer.EncodeAll(plain, nil))
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (c *Contents) UnmarshalCBOR(encoded []byte) (err error) {
+	wasPacked := isPacked(encoded)
+	if wasPacked {
+		var packed []byte
+		if err := cbor.Unmarshal(encoded, &packed); err != nil {
+			return err
+		}
+		if encoded, err = unpacker.DecodeAll(packed, nil); err != nil {
+			return err
+		}
+	}
+	if err := cbor.Unmarshal(encoded, (*plainContents)(c)); err != nil {
+		return err
+	}
+	// Whoever passes the contents on, or copies them to a backup, keeps the format that their owner chose.
+	c.KeepPlain = !wasPacked && len(c.Slices) > maxPlainSlices
+	return nil
+}

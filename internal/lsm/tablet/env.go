@@ -1,0 +1,116 @@
+package tablet
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/memtable"
+	"github.com/terntables/tern/internal/lsm/sstable"
+)
+
+// Env is what the tablets of one server's lane share.
+type Env struct {
+	// Fine is as for sstable.Writer. It is set before the first tablet is opened.
+	Fine bool
+	// WatermarkFor, unless it is nil, gives the horizon of a tablet with some age limits, which may be
+	// before the cluster's. It is set before the first tablet is opened.
+	WatermarkFor func(ages []time.Duration) int64
+	// OverdueFor, unless it is nil, gives the horizon that such a tablet would have by now if the watermark had gone on being
+	// published, or zero if it has. It is set before the first tablet is opened.
+	OverdueFor func(ages []time.Duration) int64
+
+	// Memtables counts those of all open tablets, frozen or not. One that the
+	// children of a split share is counted once.
+	Memtables memtable.Budget
+
+	cache   *sstable.Cache
+	horizon func() int64
+
+	mu    sync.Mutex
+	files map[ids.File]int // How many slices of live editions are in each file.
+}
+
+// NewEnv returns an Env whose tablets read through the cache. The function
+// gives the cluster's horizon in microseconds. It must be cheap, and no earlier than that
+// of any former owner of the tablets. If it goes back, so does every tablet's, and cells
+// that had expired but were not yet dropped are returned again.
+func NewEnv(cache *sstable.Cache, horizon func() int64) *Env {
+	return &Env{cache: cache, horizon: horizon, files: map[ids.File]int{}}
+}
+
+// Watermark returns the cluster's horizon.
+func (e *Env) Watermark() int64 { return e.horizon() }
+
+// InUse returns the files that an open tablet or an open View may read.
+func (e *Env) InUse() []ids.File {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Collect(maps.Keys(e.files))
+}
+
+// Measure returns c with the sizes of its slices taken from their indexes, in
+// place of the guesses that Restrict and Without make. Its files must be in use.
+// A slice whose index has no sound copy keeps its guess.
+func (e *Env) Measure(ctx context.Context, c Contents) (Contents, error) {
+	c.Slices = slices.Clone(c.Slices)
+	for i := range c.Slices {
+		if n, err := e.measureSlice(ctx, c, &c.Slices[i]); err == nil {
+			c.Slices[i].Bytes = n
+		} else if !errs.Is(err, errs.Corrupt) {
+			return Contents{}, err
+		}
+	}
+	return c, nil
+}
+
+func (e *Env) measureSlice(ctx context.Context, c Contents, s *Slice) (int64, error) {
+	n, err := e.cache.BytesIn(ctx, s.Section, s.Range)
+	if err != nil {
+		return 0, err
+	}
+	for _, hidden := range s.dropped(c.Drops) {
+		dead, err := e.cache.BytesWithin(ctx, s.Section, hidden)
+		if err != nil {
+			return 0, err
+		}
+		n -= dead
+	}
+	return max(n, 0), nil
+}
+
+// edition is a Contents whose files are in use. Views count their references
+// here, so that a read need not lock the Env.
+type edition struct {
+	Contents
+	refs atomic.Int64
+}
+
+func (e *Env) publish(c Contents) *edition {
+	ed := &edition{Contents: c}
+	ed.refs.Store(1)
+	e.countFiles(c, +1)
+	return ed
+}
+
+func (e *Env) release(ed *edition) {
+	if ed.refs.Add(-1) == 0 {
+		e.countFiles(ed.Contents, -1)
+	}
+}
+
+func (e *Env) countFiles(c Contents, delta int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for f := range c.Files() {
+		if e.files[f] += delta; e.files[f] == 0 {
+			delete(e.files, f)
+			e.cache.Forget(f)
+		}
+	}
+}

@@ -1,0 +1,264 @@
+package tablet
+
+import (
+	"context"
+	"io"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/terntables/tern/internal/base/charge"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/memtable"
+	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+// Latest makes a view see every record applied, durable or not.
+const Latest ids.Position = math.MaxUint64
+
+// View is a tablet at one moment. It keeps its files in use until it is closed,
+// which must be after its cursors are. One goroutine may use it at a time.
+type View struct {
+	t       *Tablet
+	edition *edition
+	buffers []memtable.Snapshot // Oldest first.
+	horizon int64
+	reached int64   // Unless zero, the horizon that the view had before HoldAt.
+	pins    []int64 // On the tablet's clock, by Prepare.
+
+	memtableDeletes bool         // The memtables held a delete, even one that is not yet durable.
+	memtableCells   atomic.Int64 // See MemtableCells.
+}
+
+// View returns a snapshot that holds the records up to upTo, each of them whole,
+// and any later ones that are known to be durable. It returns nil if the tablet
+// has been closed or split.
+func (t *Tablet) View(upTo ids.Position) *View {
+	return t.DurableView(func() ids.Position { return upTo })
+}
+
+// DurableView is View for a reader. It asks what is durable only once it has its horizon,
+// so that it sees every prepared write that has ceased to hold the horizon back.
+func (t *Tablet) DurableView(durable func() ids.Position) *View {
+	t.mu.Lock()
+	buffers := t.buffers
+	t.mu.Unlock()
+	for _, b := range buffers {
+		b.BeforeRead()
+	}
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.closed {
+		return nil
+	}
+	t.edition.refs.Add(1)
+	v := &View{t: t, edition: t.edition, horizon: t.clock.advance(), buffers: make([]memtable.Snapshot, len(t.buffers))}
+	upTo := max(durable(), t.durable)
+	// Tidy widens what buffers show from the oldest on, and a sibling's may be
+	// running. Going the other way, we cannot see a record without its forerunners.
+	for i, b := range slices.Backward(t.buffers) {
+		v.buffers[i] = b.Snapshot(upTo)
+		v.memtableDeletes = v.memtableDeletes || v.buffers[i].HasDeletes()
+	}
+	return v
+}
+
+// CompactionView is View for Compact alone: its scans would miss what is in the memtables. A
+// compaction can outlast several flushes, and must not keep their memory from being freed.
+func (t *Tablet) CompactionView() *View {
+	v := t.View(Latest)
+	if v != nil {
+		v.closeBuffers()
+	}
+	return v
+}
+
+// Close may be called more than once.
+func (v *View) Close() {
+	if v.edition == nil {
+		return
+	}
+	for _, h := range v.pins {
+		v.t.clock.unpin(h)
+	}
+	v.t.env.release(v.edition)
+	v.edition = nil
+	v.closeBuffers()
+}
+
+func (v *View) closeBuffers() {
+	for i := range v.buffers {
+		v.buffers[i].Close()
+	}
+	v.buffers = nil
+}
+
+// Contents returns the stored part of what the view sees.
+func (v *View) Contents() Contents { return v.edition.Contents }
+
+// MemtableCells returns how many cells the view's scans have taken from memtables.
+func (v *View) MemtableCells() int64 { return v.memtableCells.Load() }
+
+// ScanOptions adjusts a Scan. If Wanted is not nil, only the puts within it matter. Those
+// are exactly as without it. Outside it some are left out, and dead ones may show.
+type ScanOptions = sstable.ScanOptions
+
+// Scan yields the live puts of the tablet's rows in the set. A span may be part
+// of a stored block of which only the rows have been loaded.
+func (v *View) Scan(ctx context.Context, set keys.Set, o ScanOptions) block.Cursor {
+	set = set.Intersect(v.t.r)
+	if v.edition.Tiered() {
+		set = v.edition.cutAtBucket(set, o.Reverse)
+	}
+	if len(set) == 1 {
+		return v.scan(ctx, set[0], o, v.horizon)
+	}
+	for i := range v.buffers {
+		v.buffers[i].ExpectScans(len(set))
+	}
+	return &setCursor{left: set, reverse: o.Reverse, open: func(r keys.Range) block.Cursor {
+		return v.scan(ctx, r, o, v.horizon)
+	}}
+}
+
+// Unflushed yields the live puts that the buffers have for a row, as if there were no files.
+func (v *View) Unflushed(ctx context.Context, row []byte) block.Cursor {
+	c := v.edition.Contents
+	return mergeiter.New(ctx, appendBuffers(nil, v.buffers, keys.Single(row), ScanOptions{}), mergeiter.Options{Rules: c.rules(c.Era, v.horizon)})
+}
+
+// Stored yields the puts that some contents hold at the Env's horizon, with no tablet to
+// serve them, and leaves the cache alone. It does not keep their files in use.
+func (e *Env) Stored(ctx context.Context, c Contents, r keys.Range) block.Cursor {
+	v := &View{t: &Tablet{env: e}, edition: &edition{Contents: c}, horizon: e.horizon()}
+	o := ScanOptions{Bulk: true, Account: charge.Of(ctx)}
+	return mergeiter.New(ctx, v.layers(ctx, c.Slices, c.Era, r, o), mergeiter.Options{Rules: c.rules(c.Era, v.horizon), Account: o.Account})
+}
+
+func (v *View) scan(ctx context.Context, r keys.Range, o ScanOptions, horizon int64) block.Cursor {
+	c := v.edition.Contents
+	o.Wanted, o.Account = c.needed(o.Wanted), charge.Of(ctx)
+	layers := v.layers(ctx, affecting(c.Slices, o.Wanted), c.Era, r, o)
+	stored := len(layers)
+	layers = appendBuffers(layers, v.buffers, r, o)
+	for i := stored; i < len(layers); i++ {
+		layers[i].Cursor = &countingCursor{Cursor: layers[i].Cursor, cells: &v.memtableCells}
+	}
+	return mergeiter.New(ctx, layers, mergeiter.Options{Rules: c.rules(c.Era, horizon), Reverse: o.Reverse, Account: o.Account})
+}
+
+// affecting returns the slices that may have wanted puts, or deletes that may hide some.
+func affecting(list []Slice, wanted *cell.Bounds) []Slice {
+	if wanted == nil {
+		return list
+	}
+	var kept []Slice
+	var withPuts []keys.Range
+	for i := range list {
+		switch s := &list[i]; {
+		case !s.putsMiss(wanted):
+			kept, withPuts = append(kept, *s), append(withPuts, s.Range)
+		case s.Deletes > 0 && slices.ContainsFunc(withPuts, s.Range.Overlaps):
+			kept = append(kept, *s)
+		}
+	}
+	return kept
+}
+
+// countingCursor counts the cells that it yields.
+type countingCursor struct {
+	block.Cursor
+	cells *atomic.Int64
+}
+
+func (c *countingCursor) Next() (block.Span, error) {
+	span, err := c.Cursor.Next()
+	c.cells.Add(int64(span.To - span.From))
+	return span, err
+}
+
+// layers opens the parts of the slices that lie in r, to be merged under the
+// rules of an era. Slices of earlier eras become one layer, already judged.
+func (v *View) layers(ctx context.Context, list []Slice, era int, r keys.Range, o ScanOptions) []mergeiter.Layer {
+	earlier := 0
+	for earlier < len(list) && list[earlier].Era < era {
+		earlier++
+	}
+	layers := make([]mergeiter.Layer, 0, len(list)+len(v.buffers))
+	if earlier > 0 {
+		inner := v.layers(ctx, list[:earlier], era-1, r, o)
+		judged := mergeiter.New(ctx, inner, mergeiter.Options{Rules: v.edition.rules(era-1, v.horizon), Reverse: o.Reverse, Account: o.Account})
+		layers = append(layers, mergeiter.Layer{Cursor: judged, Versions: true})
+	}
+	drops := dropsWithin(v.edition.Drops, r)
+	for i := earlier; i < len(list); i++ {
+		s := &list[i]
+		if s.Suffix.Excludes(r) || s.misses(o.Wanted) {
+			continue
+		}
+		if cursor := v.open(ctx, s, r.Intersect(s.Range), drops, o); cursor != nil {
+			layers = append(layers, mergeiter.Layer{Cursor: cursor, Versions: s.Versions})
+		}
+	}
+	return layers
+}
+
+// open returns a cursor over the rows of s in part that no drop hides, or nil if there can be none.
+func (v *View) open(ctx context.Context, s *Slice, part keys.Range, drops []Drop, o ScanOptions) block.Cursor {
+	if part.Empty() {
+		return nil
+	}
+	if len(drops) == 0 {
+		return v.t.env.cache.Scan(ctx, s.Section, part, o)
+	}
+	if left := subtract(keys.Set{part}, s.dropped(drops)...); len(left) > 0 {
+		return v.t.env.cache.ScanSet(ctx, s.Section, left, o)
+	}
+	return nil
+}
+
+func appendBuffers(layers []mergeiter.Layer, buffers []memtable.Snapshot, r keys.Range, o ScanOptions) []mergeiter.Layer {
+	for i := range buffers {
+		layers = buffers[i].AppendLayers(layers, r, o)
+	}
+	return layers
+}
+
+// setCursor scans the ranges of a set one after another.
+type setCursor struct {
+	left    keys.Set
+	reverse bool
+	open    func(keys.Range) block.Cursor
+	current block.Cursor
+}
+
+func (s *setCursor) Next() (block.Span, error) {
+	for {
+		if s.current != nil {
+			if span, err := s.current.Next(); err != io.EOF { // A wrapped EOF is a failure, not the end.
+				return span, err
+			}
+			s.Close()
+		}
+		switch last := len(s.left) - 1; {
+		case last < 0:
+			return block.Span{}, io.EOF
+		case s.reverse:
+			s.current, s.left = s.open(s.left[last]), s.left[:last]
+		default:
+			s.current, s.left = s.open(s.left[0]), s.left[1:]
+		}
+	}
+}
+
+func (s *setCursor) Close() {
+	if s.current != nil {
+		s.current.Close()
+		s.current = nil
+	}
+}

@@ -1,0 +1,252 @@
+package servermgr
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/master/lead"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/late"
+)
+
+// Ask calls a server, and stops waiting for it if it loses its lease or is found to be out of reach.
+func Ask[Request, Reply any](ctx context.Context, r *Roster, id ids.Incarnation,
+	method rpc.Method[control.For[Request], Reply], request Request,
+) (*Reply, error) {
+	m := r.Find(id)
+	if m == nil {
+		return nil, errs.New(errs.NotServing, "incarnation %d is not running", id)
+	}
+	way := m.route.Load()
+	ctx, cancel := lead.Within(ctx, way.ctx)
+	defer cancel()
+	call := &control.For[Request]{Incarnation: id, Request: request}
+	if way.via != nil && !m.Answering() {
+		return control.CallVia(ctx, r.Pool, way.via.Addr, method, m.Addr, call)
+	}
+	return method.Call(ctx, r.Pool, m.Addr, call)
+}
+
+// Order sends an order to the owners of some rows of one table, which are in key
+// order, and returns the rows for which it is not known to have been carried out.
+// Its error is of the unknown kind if any server may have done more than it said.
+func (r *Roster) Order(ctx context.Context, rows []catalog.Row, order control.Order) (left []catalog.Row, failure error) {
+	left, _, failure = r.order(ctx, rows, order)
+	return left, failure
+}
+
+// order also reports whether some server has got further, with a tablet or with what one waits for.
+func (r *Roster) order(ctx context.Context, rows []catalog.Row, order control.Order) (left []catalog.Row, advanced bool, failure error) {
+	byOwner := map[ids.Incarnation][]int{}
+	for i, row := range rows {
+		byOwner[row.Owner.Incarnation] = append(byOwner[row.Owner.Incarnation], i)
+	}
+	if order.Verb == control.Compact {
+		defer lead.Busy(ctx)()
+	}
+	done := make([]bool, len(rows))
+	var mu sync.Mutex
+	var calls errgroup.Group
+	if order.Verb == control.Probe { // It is all sending, and would crowd out this machine's etcd.
+		calls.SetLimit(lead.CallsAtOnce)
+	}
+	for owner, indexes := range byOwner {
+		order.Tablets = nil
+		for _, i := range indexes {
+			order.Tablets = append(order.Tablets, rows[i].Location)
+		}
+		order := order
+		calls.Go(func() error {
+			reply, err := r.send(ctx, owner, order)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				if len(reply.Done) > 0 || reply.Advancing {
+					advanced = true
+					lead.Progress(ctx)
+				}
+				for _, i := range reply.Done {
+					done[indexes[i]] = true
+				}
+				if reply.Error != nil {
+					err = reply.Error
+				}
+			}
+			if err != nil && !errs.Is(failure, errs.Unknown) {
+				failure = err
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // None of them fails.
+	for i, row := range rows {
+		if !done[i] {
+			left = append(left, row)
+		}
+	}
+	return left, advanced, failure
+}
+
+// send gives a drop of rows the terms that its client has asked for.
+func (r *Roster) send(ctx context.Context, owner ids.Incarnation, order control.Order) (*control.OrderReply, error) {
+	if order.Verb == control.DropRows {
+		terms, end, err := late.PassOn(ctx, func() (*late.Reading, error) { return Ask(ctx, r, owner, control.Elapsed, rpc.None{}) },
+			func(ctx context.Context, renewal *late.Terms) error {
+				_, err := Ask(ctx, r, owner, control.Renew, *renewal)
+				return err
+			})
+		if err != nil {
+			return nil, errs.New(errs.NotServing, "the order was not sent: %w", err)
+		}
+		defer end()
+		order.Terms = terms
+	}
+	return Ask(ctx, r, owner, control.Do, order)
+}
+
+// Stopped is the error of a drop of rows whose late.Limit has ended, or was not renewed in time at some server. None of its orders can still land.
+type Stopped struct {
+	Left       keys.Set // Not dropped, the overtaken keys included.
+	Progressed bool     // Some tablet has carried it out.
+	Working    bool     // It ended during the work, and not while the master waited to try again.
+}
+
+func (*Stopped) Error() string { return "the drop's time is up" }
+
+// OrderAll has an order carried out for every key of a range, whatever happens
+// to the tablets meanwhile. If it fails, it returns the keys that may be left.
+//
+// A drop of rows passes over the tablets whose ticket is above its own, and returns their keys
+// with no error. The servers need not check that again: a ticket cannot rise within an epoch.
+func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Range, order control.Order) (keys.Set, error) {
+	todo := keys.Set{within}
+	var overtaken []keys.Range
+	progressed, overdue := false, false
+	var attempts lead.Attempts
+	stopped := func(working bool) error {
+		return &Stopped{Left: keys.NewSet(append(overtaken, todo...)...), Progressed: progressed, Working: working}
+	}
+	for retry := new(backoff.Backoff); ; {
+		var left keys.Set
+		var failure error
+		// What a dead server leaves undone may be thousands of ranges. One search serves
+		// for them all, unless the order must not reach beyond them.
+		ranges := keys.Set{{Start: todo[0].Start, End: todo[len(todo)-1].End}}
+		if order.Verb == control.DropRows {
+			ranges = todo
+		}
+		for _, order.Range = range r.inPortions(table, ranges, todo) {
+			if late.Stopped(ctx) {
+				left = append(left, order.Range)
+				continue
+			}
+			rows, err := r.rowsFor(ctx, table, order)
+			if err != nil {
+				return todo, err
+			}
+			rows = slices.DeleteFunc(rows, func(row catalog.Row) bool { return len(todo.Intersect(row.Range)) == 0 })
+			if order.Verb == control.DropRows {
+				rows, overtaken = setAsideOvertaken(rows, order, overtaken)
+			}
+			ordered := len(rows)
+			rows, failure = r.attempt(ctx, rows, order, &attempts)
+			progressed, overdue = progressed || len(rows) < ordered, overdue || ranOut(order, failure)
+			// Done twice, it would also drop what was written in between.
+			if order.Verb == control.DropRows && errs.Is(failure, errs.Unknown) || errs.KindOf(failure).Final() {
+				return todo, failure
+			}
+			for _, row := range rows {
+				left = appendRange(left, row.Range.Intersect(order.Range))
+			}
+		}
+		if todo = keys.NewSet(left...); len(todo) == 0 {
+			return keys.NewSet(overtaken...), nil
+		}
+		if overdue || late.Stopped(ctx) {
+			return todo, stopped(true)
+		}
+		if err := retry.Wait(ctx); err != nil {
+			return todo, errors.Join(fmt.Errorf("gave up waiting for the tablets in %v: %w", todo[0], err), failure)
+		}
+		if late.Stopped(ctx) {
+			return todo, stopped(false)
+		}
+	}
+}
+
+// attempt is Order as one of a series. Only a compaction counts as progress while it runs, so only its failures need counting.
+func (r *Roster) attempt(ctx context.Context, rows []catalog.Row, order control.Order, series *lead.Attempts) (left []catalog.Row, failure error) {
+	began := time.Now()
+	left, advanced, failure := r.order(ctx, rows, order)
+	if order.Verb == control.Compact {
+		series.Ended(ctx, began, failure != nil && !advanced)
+	}
+	return left, failure
+}
+
+// ranOut reports whether a server has refused a drop because it was not renewed in time. Only the client can give it longer.
+func ranOut(order control.Order, failure error) bool {
+	return order.Verb == control.DropRows && late.Overdue(failure)
+}
+
+// rowsFor returns the rows of the tablets in an order's range. A CallOff skips those that have its ticket.
+func (r *Roster) rowsFor(ctx context.Context, table ids.Table, order control.Order) ([]catalog.Row, error) {
+	rows, err := r.Catalog.Rows(ctx, table, order.Range, catalog.Skip{Bodies: true})
+	if order.Verb == control.CallOff {
+		rows = slices.DeleteFunc(rows, func(row catalog.Row) bool { return row.Ticket >= order.Ticket })
+	}
+	if err == nil && order.Verb == control.DropRows {
+		// The order names these rows' epochs, so any drop by a later master will void it.
+		// This covers the drops that come without a ticket, and servers too old to keep one.
+		err = backoff.Insist(ctx, func() error { return r.AsLeader.Confirm(ctx) })
+	}
+	return rows, err
+}
+
+// inPortions cuts ranges so that each has the rows of few of the catalog's tablets: the master holds those all at once.
+// It leaves out the portions that have nothing to do.
+func (r *Roster) inPortions(table ids.Table, ranges, todo keys.Set) (portions []keys.Range) {
+	for _, whole := range ranges {
+		for parts := range slices.Chunk(r.Catalog.Parts(table, whole), lead.CallsAtOnce) {
+			if portion := (keys.Range{Start: parts[0].Start, End: parts[len(parts)-1].End}); len(todo.Intersect(portion)) > 0 {
+				portions = append(portions, portion)
+			}
+		}
+	}
+	return portions
+}
+
+// setAsideOvertaken returns the rows that a drop may change, and adds its keys in the others to overtaken.
+func setAsideOvertaken(rows []catalog.Row, drop control.Order, overtaken []keys.Range) ([]catalog.Row, []keys.Range) {
+	allowed := rows[:0]
+	for _, row := range rows {
+		if row.Ticket > drop.Ticket {
+			overtaken = appendRange(overtaken, row.Range.Intersect(drop.Range))
+		} else {
+			allowed = append(allowed, row)
+		}
+	}
+	return allowed, overtaken
+}
+
+// appendRange extends the last of the ranges if r begins where that ends, and otherwise appends r.
+func appendRange(ranges []keys.Range, r keys.Range) []keys.Range {
+	if n := len(ranges); n > 0 && len(r.Start) > 0 && bytes.Equal(ranges[n-1].End, r.Start) {
+		ranges[n-1].End = r.End
+		return ranges
+	}
+	return append(ranges, r)
+}

@@ -1,0 +1,315 @@
+// Package servermgr is the table servers as the leading master knows them. It polls those
+// whose leases hold, carries orders to them, and has the others fenced.
+package servermgr
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/master/lead"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+const (
+	// PollEvery is how often each server reports, or less often if the master would otherwise get
+	// over 333 reports a second.
+	PollEvery     = 250 * time.Millisecond
+	pollPerServer = 3 * time.Millisecond
+	pollTimeout   = time.Second
+	// maxSilence is longer than a lease, so that the lease decides if a server is frozen or dead.
+	maxSilence = 10 * time.Second
+)
+
+// Member is a table server whose lease holds, as far as the leader has heard.
+type Member struct {
+	registry.Server
+	ctx   context.Context // Ends when the lease does.
+	leave context.CancelFunc
+
+	report    atomic.Pointer[control.Report] // The latest; nil before the first.
+	answering atomic.Bool                    // The last poll got through.
+	heard     atomic.Pointer[time.Time]      // When a poll last did, or else when the member was first seen.
+	route     atomic.Pointer[route]          // Never nil.
+
+	Incoming   atomic.Int64 // Tablets that are being given to it.
+	MoreOffers atomic.Int64 // For the next poll.
+}
+
+// Report returns the latest report. There is one if the member has ever been Answering.
+func (m *Member) Report() *control.Report { return m.report.Load() }
+
+// Answering reports whether the last poll got through.
+func (m *Member) Answering() bool { return m.answering.Load() }
+
+// Stopping reports whether it wants to be relieved of its tablets.
+func (m *Member) Stopping() bool { return m.Answering() && m.Report().Leaving }
+
+// Roster is safe for concurrent use.
+type Roster struct {
+	*lead.Term
+	// News is raised when a server has been sealed, has released tablets, or has become able to take tablets.
+	News     notify.Broadcast
+	MeanLoad atomic.Int64 // For the next polls.
+
+	drains   *registry.Mirror[string]
+	members  atomic.Pointer[[]*Member]
+	grown    atomic.Pointer[time.Time]         // When a member last began to answer.
+	shunned  atomic.Pointer[map[string]string] // By name, how a server that has been fenced is still cut off.
+	unsealed sync.Map                          // By incarnation, the error that keeps a dead one from being sealed.
+	deaths   deaths
+	// MissesStorage says that the leader has lately missed a running storage node, which a seal may need.
+	MissesStorage atomic.Bool
+
+	restoring, restored atomic.Int64 // How many runs of restoreRows are under way, and how many have ended.
+
+	lastRestore atomic.Pointer[chan struct{}] // Closed when the latest of them ends.
+}
+
+// Start follows the servers for the rest of the term.
+func Start(term *lead.Term, servers *registry.Mirror[registry.Server], drains *registry.Mirror[string]) *Roster {
+	r := &Roster{Term: term, drains: drains}
+	r.resumeRestoring()
+	r.Go(func() { r.followServers(servers) })
+	r.Go(func() { r.buryTheDead(servers) })
+	return r
+}
+
+// All returns the members in order of incarnation.
+func (r *Roster) All() []*Member {
+	if members := r.members.Load(); members != nil {
+		return *members
+	}
+	return nil
+}
+
+// Find returns nil unless the incarnation is a member.
+func (r *Roster) Find(id ids.Incarnation) *Member {
+	members := r.All()
+	if i, found := slices.BinarySearchFunc(members, id, func(m *Member, id ids.Incarnation) int {
+		return int(m.Incarnation) - int(id)
+	}); found {
+		return members[i]
+	}
+	return nil
+}
+
+// Draining reports whether a server or a storage node is to be emptied.
+func (r *Roster) Draining(name string) bool { return slices.Contains(r.drains.All(), name) }
+
+// Grown returns when a member last began to answer, or nil.
+func (r *Roster) Grown() *time.Time { return r.grown.Load() }
+
+// Shun replaces the servers that get no tablets because they are cut off. It is told
+// why each is, by name.
+func (r *Roster) Shun(why map[string]string) {
+	if was := r.shunned.Swap(&why); was != nil && len(*was) > len(why) {
+		r.News.Raise()
+	}
+}
+
+func (r *Roster) whyShunned(m *Member) string {
+	if shunned := r.shunned.Load(); shunned != nil {
+		return (*shunned)[m.Name]
+	}
+	return ""
+}
+
+// ReportEvery is how old a report can be.
+func (r *Roster) ReportEvery() time.Duration {
+	return min(max(PollEvery, pollPerServer*time.Duration(len(r.All()))), control.LongestHold)
+}
+
+// Willing returns the members that can be given tablets. Those that are being drained
+// can only if there are no others.
+func (r *Roster) Willing() []*Member {
+	able := slices.DeleteFunc(slices.Clone(r.All()), func(m *Member) bool {
+		return !m.Answering() || m.Report().Leaving || r.whyShunned(m) != "" || r.tooOld(m)
+	})
+	if draining := func(m *Member) bool { return r.Draining(m.Name) }; slices.ContainsFunc(able, func(m *Member) bool { return !draining(m) }) {
+		return slices.DeleteFunc(able, draining)
+	}
+	return able
+}
+
+// tooOld reports whether a server could not read all tablets. It was cut off when the cluster's version rose.
+func (r *Roster) tooOld(m *Member) bool { return max(m.Version, registry.FirstVersion) < r.Version() }
+
+// Spare reports whether a member is being drained, and others can take its tablets.
+func (r *Roster) Spare(m *Member) bool {
+	if !r.Draining(m.Name) || !m.Answering() {
+		return false
+	}
+	willing := r.Willing()
+	return len(willing) > 0 && !slices.Contains(willing, m)
+}
+
+// Settled reports whether all tablets are with the willing, or with members that have been silent for too long to be waited for.
+func (r *Roster) Settled(willing []*Member) bool {
+	return len(willing) == len(r.All()) || !slices.ContainsFunc(r.All(), func(m *Member) bool {
+		if time.Since(*m.heard.Load()) > maxSilence {
+			return false
+		}
+		report := m.Report()
+		return (report == nil && r.whyShunned(m) == "" || report != nil && report.Load.Tablets > 0) && !slices.Contains(willing, m)
+	})
+}
+
+// Tablets counts the tablets that servers have, the catalog's included.
+func (r *Roster) Tablets() (tablets int) {
+	for _, m := range r.All() {
+		if report := m.Report(); report != nil {
+			tablets += report.Load.Tablets
+		}
+	}
+	return tablets
+}
+
+// NoteTroubles adds what is going wrong in the background, here and on the servers.
+func (r *Roster) NoteTroubles(s *wire.Status) {
+	s.Need(r.Trouble.Notes()...)
+	for _, m := range r.All() {
+		if why := r.whyShunned(m); why != "" {
+			s.Need(fmt.Sprintf("%s is cut off, and gets no tablets (%s): check its network and firewall", m.Name, why))
+			continue
+		}
+		if r.tooOld(m) {
+			s.Need(fmt.Sprintf("%s is too old for the cluster's version %d, and gets no tablets: upgrade it", m.Name, r.Version()))
+			continue
+		}
+		if via := m.Via(); via != nil && !m.Answering() {
+			s.Need(fmt.Sprintf("%s does not answer the master, which calls it through %s: check its network and firewall", m.Name, via.Name))
+			continue
+		}
+		if !m.Answering() {
+			s.Tell(m.Name + " does not answer the master")
+			continue
+		}
+		report := m.Report() // Only now is there sure to be one.
+		if report.Leaving {
+			s.Tell(m.Name + " is stopping, and handing over its tablets")
+		}
+		if r.Draining(m.Name) {
+			s.Tell(fmt.Sprintf("%s is drained, with %d tablets to go", m.Name, report.Load.Tablets))
+		}
+		for _, note := range report.Notes {
+			s.Need(m.Name + ": " + note)
+		}
+	}
+}
+
+func (r *Roster) followServers(servers *registry.Mirror[registry.Server]) {
+	for {
+		current, changed := servers.Get()
+		var members, fresh []*Member
+		for _, s := range current {
+			m := r.Find(s.Incarnation)
+			if m == nil {
+				m = &Member{Server: s}
+				m.ctx, m.leave = context.WithCancel(r.Ctx)
+				m.heard.Store(new(time.Now()))
+				m.setRoute(nil)
+				fresh = append(fresh, m)
+			}
+			members = append(members, m)
+		}
+		previous := r.All()
+		r.members.Store(&members)
+		for _, m := range previous {
+			if r.Find(m.Incarnation) == nil {
+				m.leave()
+			}
+		}
+		for _, m := range fresh {
+			r.Go(func() { r.watch(m) })
+		}
+		select {
+		case <-changed:
+		case <-r.Ctx.Done():
+			return
+		}
+	}
+}
+
+// watch polls a server. The fence is what makes recovery safe, not the lease, so
+// there is no need to wait out the lease of a process that is plainly gone.
+func (r *Roster) watch(m *Member) {
+	var retry backoff.Backoff
+	for hold := time.Duration(0); m.ctx.Err() == nil; {
+		err := r.Poll(m, hold)
+		superseded := err != nil && r.superseded(m)
+		r.deaths.polled(m, err, superseded)
+		if errors.Is(err, syscall.ECONNREFUSED) || superseded {
+			r.Log.Info("a server's process is gone", "server", m.Name, "incarnation", m.Incarnation)
+			if err := r.Registry.Evict(m.ctx, m.Server); m.ctx.Err() == nil { // Success ends that context.
+				r.Note("ending a lease", err)
+			}
+		}
+		if hold = 0; err == nil {
+			hold, retry = r.ReportEvery(), backoff.Backoff{}
+		} else {
+			_ = retry.Wait(m.ctx)
+		}
+	}
+}
+
+// Poll has a member report, after holding the call for so long.
+func (r *Roster) Poll(m *Member, hold time.Duration) error {
+	ctx, cancel := context.WithTimeout(m.ctx, hold+pollTimeout)
+	defer cancel()
+	last := m.Report() // Before the sample is taken.
+	now := r.Time.Sample()
+	if last != nil {
+		now.After = last.Elapsed
+	}
+	report, err := control.Poll.Call(ctx, r.Pool, m.Addr, &control.For[control.PollRequest]{Incarnation: m.Incarnation, Request: control.PollRequest{
+		Settings: *r.Settings.Load(), MeanLoad: float64(r.MeanLoad.Load()), Hold: hold, MoreOffers: int(m.MoreOffers.Load()),
+		Time: now, Version: r.Version(),
+	}})
+	if err != nil {
+		m.answering.Store(false)
+		return err
+	}
+	m.report.Store(report)
+	m.heard.Store(new(time.Now()))
+	if last != nil && report.Releases > last.Releases {
+		r.News.Raise()
+	}
+	if !m.answering.Swap(true) {
+		r.grown.Store(new(time.Now()))
+		r.News.Raise()
+	}
+	return nil
+}
+
+// WhileAnswering returns a context that ends once the member has answered no poll for maxSilence.
+// Its lease does not show that the master can reach it.
+func (r *Roster) WhileAnswering(ctx context.Context, m *Member) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	r.Go(func() {
+		defer cancel()
+		for heard := time.Now(); time.Since(heard) < maxSilence && backoff.Sleep(ctx, PollEvery) == nil; {
+			if m.Answering() {
+				heard = time.Now()
+			}
+		}
+	})
+	return ctx, cancel
+}
+
+// superseded reports whether a later incarnation has taken a member's address.
+func (r *Roster) superseded(m *Member) bool {
+	return slices.ContainsFunc(r.All(), func(other *Member) bool {
+		return other.Addr == m.Addr && other.Incarnation > m.Incarnation
+	})
+}

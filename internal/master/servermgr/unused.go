@@ -1,0 +1,69 @@
+package servermgr
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/storage/wal"
+)
+
+// unusedLogsEvery spaces out the searches of the catalog for the tablets of a log in doubt.
+const unusedLogsEvery = 5 * time.Second
+
+// closeUnusedLogs closes those logs of a dead incarnation whose ends are in doubt, but which
+// no tablet needs. Until it is sealed, no table can be dropped. This runs beside the usual
+// attempts to seal, until ctx ends, because it may have to wait for the catalog.
+func (r *Roster) closeUnusedLogs(ctx context.Context, in registry.Incarnation) {
+	unused := func(ctx context.Context, log ids.Log) bool {
+		owns, err := r.ownsTablets(ctx, log)
+		if err != nil || owns {
+			return false
+		}
+		r.Log.Info("the end of a log is in doubt, but no tablet needs it", "server", in.Name, "log", log)
+		return true
+	}
+	for backoff.Sleep(ctx, unusedLogsEvery) == nil {
+		if errs.Is(r.InDoubt(in.ID), errs.Corrupt) {
+			_ = wal.SealIfUnused(ctx, r.Registry, r.Files, in.ID, unused) // The usual attempts report what is left.
+		}
+	}
+}
+
+// ownsTablets reports whether the writer of a log owns a tablet of that log's lane. Until the
+// writer is sealed, a tablet leaves it only when all its records have been flushed.
+func (r *Roster) ownsTablets(ctx context.Context, log ids.Log) (bool, error) {
+	tables := []schema.Table{catalog.Table()}
+	if log.Lane == ids.DataLane {
+		var err error
+		if tables, err = r.Registry.TablesAt(ctx, registry.Ready); err != nil {
+			return false, err
+		}
+	}
+	census, err := r.TakeCensus(ctx)
+	if err != nil {
+		return false, err
+	}
+	others := slices.DeleteFunc(census.Unsealed, func(id ids.Incarnation) bool { return id == log.Writer })
+	for _, table := range tables {
+		for row, err := range r.Catalog.Scan(ctx, table.ID, keys.Range{}, catalog.Skip{Owners: others}) {
+			if err != nil {
+				return false, err
+			}
+			if row.Owner.Incarnation == log.Writer || row.Replay.Writer == log.Writer {
+				return true, nil
+			}
+		}
+	}
+	if log.Lane == ids.DataLane {
+		err = r.RowsStand(census)
+	}
+	return false, err
+}

@@ -1,0 +1,234 @@
+// Package etcd implements kv.Store over an etcd cluster, and runs a member of
+// one inside this process. No other package imports etcd.
+package etcd
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	grpcbackoff "google.golang.org/grpc/backoff"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/meta/kv"
+)
+
+// callTimeout outlasts an election, and ends a call to a member that is frozen.
+const callTimeout = 3 * time.Second
+
+// Client is a kv.Store.
+type Client struct {
+	current  atomic.Pointer[clientv3.Client] // Of the members that answer: see steer.
+	tls      *tls.Config
+	follows  atomic.Bool
+	required atomic.Pointer[kv.Requirement]
+	found    chan []string            // Has the voters' addresses for steer. Nil if that does not run.
+	voters   atomic.Pointer[[]string] // Nil, or those that etcd last listed.
+	slow     notify.Signal
+	stop     context.CancelFunc
+	steering sync.WaitGroup
+}
+
+func (c *Client) etcd() *clientv3.Client { return c.current.Load() }
+
+// Dial returns a client of the members at the given host:port addresses. It
+// does not wait for them. The settings for TLS may be nil.
+func Dial(endpoints []string, config *tls.Config) (*Client, error) {
+	c := &Client{tls: config, found: make(chan []string), slow: notify.NewSignal()}
+	first, err := c.connect(endpoints)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	c.stop = stop
+	c.current.Store(first)
+	c.steering.Go(func() { c.steer(ctx, endpoints) })
+	return c, nil
+}
+
+func (c *Client) connect(endpoints []string) (*clientv3.Client, error) {
+	// gRPC's own delays, from a second up to two minutes, would hold up a node
+	// that starts a moment before the masters, or outlives them.
+	reconnect := grpc.WithConnectParams(grpc.ConnectParams{
+		Backoff:           grpcbackoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.2, Jitter: 0.2, MaxDelay: time.Second},
+		MinConnectTimeout: callTimeout,
+	})
+	made, err := clientv3.New(clientv3.Config{
+		Endpoints:            endpoints,
+		TLS:                  c.tls,
+		DialKeepAliveTime:    10 * time.Second, // The least that gRPC allows.
+		DialKeepAliveTimeout: callTimeout,
+		DialOptions:          append(c.sendingRequirement(), reconnect),
+		Logger:               zap.NewNop(),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("etcd at %v: %w", endpoints, err)
+	}
+	return made, nil
+}
+
+// Close ends all calls and watches.
+func (c *Client) Close() {
+	c.stop()
+	c.steering.Wait()
+}
+
+// read asks again if steer has ended the call.
+func (c *Client) read(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	ctx, cancel := c.begin(ctx)
+	defer cancel()
+	for {
+		used := c.etcd()
+		if reply, err := used.Get(ctx, key, options...); err == nil || used == c.etcd() {
+			return reply, err
+		}
+	}
+}
+
+// Get implements kv.Store.
+func (c *Client) Get(ctx context.Context, key string) (kv.Entry, error) {
+	reply, err := c.read(ctx, key)
+	if err != nil || len(reply.Kvs) == 0 {
+		return kv.Entry{Key: key}, c.failed(err)
+	}
+	return entry(reply.Kvs[0])
+}
+
+// List implements kv.Store.
+func (c *Client) List(ctx context.Context, prefix string) ([]kv.Entry, kv.Revision, error) {
+	reply, err := c.read(ctx, prefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, 0, c.failed(err)
+	}
+	entries := make([]kv.Entry, len(reply.Kvs))
+	for i, pair := range reply.Kvs {
+		if entries[i], err = entry(pair); err != nil {
+			return nil, 0, err
+		}
+	}
+	return entries, kv.Revision(reply.Header.Revision), nil
+}
+
+// Txn implements kv.Store.
+func (c *Client) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.Op) (kv.Revision, error) {
+	if err := kv.CheckSize(conditions, ops); err != nil {
+		return 0, err
+	}
+	ctx, cancel := c.begin(ctx)
+	defer cancel()
+	var ifs []clientv3.Cmp
+	for _, cond := range conditions {
+		ifs = append(ifs, clientv3.Compare(clientv3.ModRevision(cond.Key), "=", int64(cond.Revision)))
+	}
+	var thens []clientv3.Op
+	for _, op := range ops {
+		switch {
+		case op.Value != nil:
+			thens = append(thens, clientv3.OpPut(op.Key, withSum(op.Key, op.Value), clientv3.WithLease(clientv3.LeaseID(op.Lease))))
+		case op.Prefix:
+			thens = append(thens, clientv3.OpDelete(op.Key, clientv3.WithPrefix()))
+		default:
+			thens = append(thens, clientv3.OpDelete(op.Key))
+		}
+	}
+	reply, err := c.etcd().Txn(ctx).If(ifs...).Then(thens...).Commit()
+	if err != nil || !reply.Succeeded {
+		return 0, c.failed(err)
+	}
+	return kv.Revision(reply.Header.Revision), nil
+}
+
+// Watch implements kv.Store.
+func (c *Client) Watch(ctx context.Context, prefix string, after kv.Revision) iter.Seq[[]kv.Entry] {
+	return func(yield func([]kv.Entry) bool) {
+		// A member that is cut off from its leader would leave the watch silent.
+		ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+		defer cancel()
+		// If steer ends the watch, it goes on from where it was.
+		next := int64(after) + 1
+		for used := (*clientv3.Client)(nil); used != c.etcd() && ctx.Err() == nil; {
+			used = c.etcd()
+			for reply := range used.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(next)) {
+				if reply.Err() != nil {
+					break
+				}
+				changes, err := changesOf(reply.Events)
+				if err != nil || !yield(changes) {
+					return
+				}
+				for _, event := range reply.Events {
+					next = event.Kv.ModRevision + 1
+				}
+			}
+		}
+	}
+}
+
+func changesOf(events []*clientv3.Event) (changes []kv.Entry, err error) {
+	changes = make([]kv.Entry, len(events))
+	for i, event := range events {
+		if event.Type == clientv3.EventTypeDelete {
+			changes[i].Key = string(event.Kv.Key)
+		} else if changes[i], err = entry(event.Kv); err != nil {
+			return nil, err
+		}
+	}
+	return changes, nil
+}
+
+// Grant implements kv.Store.
+func (c *Client) Grant(ctx context.Context, ttl time.Duration) (kv.Lease, error) {
+	ctx, cancel := c.begin(ctx)
+	defer cancel()
+	reply, err := c.etcd().Grant(ctx, int64(math.Ceil(ttl.Seconds())))
+	if err != nil {
+		return 0, c.failed(err)
+	}
+	return kv.Lease(reply.ID), nil
+}
+
+// Renew implements kv.Store.
+func (c *Client) Renew(ctx context.Context, lease kv.Lease) error {
+	ctx, cancel := c.begin(ctx)
+	defer cancel()
+	_, err := c.etcd().KeepAliveOnce(ctx, clientv3.LeaseID(lease))
+	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		return errs.New(errs.NotFound, "the lease has expired or was revoked")
+	}
+	return c.failed(err)
+}
+
+// Revoke implements kv.Store.
+func (c *Client) Revoke(ctx context.Context, lease kv.Lease) error {
+	ctx, cancel := c.begin(ctx)
+	defer cancel()
+	_, err := c.etcd().Revoke(ctx, clientv3.LeaseID(lease))
+	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		return nil
+	}
+	return c.failed(err)
+}
+
+func entry(pair *mvccpb.KeyValue) (kv.Entry, error) {
+	value, err := withoutSum(string(pair.Key), pair.Value)
+	return kv.Entry{Key: string(pair.Key), Value: value, Revision: kv.Revision(pair.ModRevision)}, err
+}
+
+func failed(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("etcd: %w", err)
+}

@@ -1,0 +1,191 @@
+package etcd
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/meta/kv"
+)
+
+// Calls go to the members in turn. One that is frozen, or cut off, keeps its
+// connections open, and gRPC takes 13 s to give up on it. Meanwhile every third call
+// would hang, and a watch would be silent. So a call that is slow makes the client
+// ask who is there, and leave out those who are not. So does news of other members.
+//
+// But a thousand nodes that each dial every member, or read all their mirrors again, are
+// what makes calls slow. So roll calls are paced, and judge a member by the quickest.
+
+const (
+	// slowAfter is far more than a call or a roll call takes, and far less than a lease.
+	slowAfter = 400 * time.Millisecond
+	// rollCallEvery is how soon a member that was left out is used again.
+	rollCallEvery = 2 * time.Second
+	// laggard is how many times as long as the quickest member another may take.
+	laggard = 8
+)
+
+// begin returns the context for one call.
+func (c *Client) begin(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	alarm := time.AfterFunc(slowAfter, c.slow.Raise)
+	return ctx, func() { alarm.Stop(); cancel() }
+}
+
+// Follow makes the client use the members that etcd has from now on, and not only those
+// that it was given. They can then all be replaced while it runs.
+func (c *Client) Follow() { c.follows.Store(true) }
+
+func (c *Client) members(ctx context.Context) ([]*etcdserverpb.Member, error) {
+	ctx, cancel := c.begin(ctx)
+	defer cancel()
+	list, err := c.etcd().MemberList(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return list.Members, nil
+}
+
+// followVoters sends the voters' addresses to c.found, every kv.FollowEvery until ctx ends. It runs beside steer,
+// so that a slow answer delays no roll call, and a stream of roll calls does not keep it from asking.
+func (c *Client) followVoters(ctx context.Context) {
+	for pause := kv.FollowEvery; backoff.Sleep(ctx, pause) == nil; {
+		if !c.follows.Load() {
+			continue
+		}
+		members, err := c.members(ctx)
+		if err != nil {
+			pause = rollCallEvery
+			continue
+		}
+		pause = kv.FollowEvery
+		voters := voterAddrs(members)
+		c.voters.Store(&voters)
+		select {
+		case c.found <- voters:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Voters returns the addresses of the members as etcd last listed them, if the client follows them. The caller must not modify them.
+func (c *Client) Voters() []string {
+	if voters := c.voters.Load(); voters != nil {
+		return *voters
+	}
+	return nil
+}
+
+// Try has the client also try members that it has heard of in some other way, until etcd lists its members again.
+func (c *Client) Try(ctx context.Context, addrs []string) {
+	known := c.Voters()
+	if unknown := without(addrs, known); len(unknown) > 0 {
+		select {
+		case c.found <- slices.Sorted(slices.Values(slices.Concat(known, unknown))):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// voterAddrs returns their client addresses in order.
+func voterAddrs(members []*etcdserverpb.Member) (addrs []string) {
+	for _, m := range members {
+		if !m.IsLearner && len(m.ClientURLs) > 0 {
+			addrs = append(addrs, hostPort(m.ClientURLs[0]))
+		}
+	}
+	slices.Sort(addrs)
+	return addrs
+}
+
+// steer runs until ctx ends, and then closes the connections.
+func (c *Client) steer(ctx context.Context, given []string) {
+	closeOld := func() {}
+	defer func() { closeOld(); _ = c.etcd().Close() }()
+	c.steering.Go(func() { c.followVoters(ctx) })
+	var recheck <-chan time.Time // Set while a voter is left out.
+	for used, voters := given, slices.Sorted(slices.Values(given)); ; {
+		select {
+		case <-c.slow:
+		case latest := <-c.found:
+			if slices.Equal(latest, voters) {
+				continue
+			}
+			voters = latest
+		case <-recheck:
+			if len(c.answering(ctx, without(voters, used))) == 0 {
+				recheck = time.After(rollCallEvery)
+				continue
+			}
+		case <-ctx.Done():
+			return
+		}
+		present := c.rollCall(ctx, given, voters)
+		recheck = nil
+		if len(present) < len(voters) {
+			recheck = time.After(rollCallEvery/2 + rollCallEvery) // After the pause below.
+		}
+		if !slices.Equal(present, used) {
+			if fresh, err := c.connect(present); err == nil {
+				old := c.current.Swap(fresh)
+				// Closing ends the calls that are stuck, and moves the watches. If no member has
+				// gone, none is stuck, and they may end by themselves unless one goes meanwhile.
+				closeOld()
+				closeOld = sync.OnceFunc(func() { _ = old.Close() })
+				if len(without(used, present)) == 0 {
+					time.AfterFunc(callTimeout, closeOld)
+				} else {
+					closeOld()
+				}
+				used = present
+			}
+		}
+		_ = backoff.Sleep(ctx, rollCallEvery/2)
+	}
+}
+
+func without(addrs, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return slices.Contains(others, addr) })
+}
+
+// rollCall returns an address for each voter that answers, or all if there is no choice.
+func (c *Client) rollCall(ctx context.Context, given, voters []string) []string {
+	all := slices.Concat(given, without(voters, given))
+	if len(all) == 1 {
+		return all
+	}
+	if present := c.answering(ctx, all); len(present) > 0 {
+		return present
+	}
+	return all
+}
+
+// answering returns one of the addresses for each member that answers in good time.
+func (c *Client) answering(ctx context.Context, all []string) (present []string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began, patience := time.Now(), time.AfterFunc(slowAfter, cancel)
+	defer patience.Stop()
+	firstAnswer := sync.OnceFunc(func() { patience.Reset(max(slowAfter, laggard*time.Since(began)) - time.Since(began)) })
+	answered := make([]uint64, len(all)) // A member's ID, since it may have two addresses.
+	var calls sync.WaitGroup
+	for i, addr := range all {
+		calls.Go(func() {
+			if status, err := c.etcd().Status(ctx, addr); err == nil && !status.IsLearner {
+				answered[i] = status.Header.MemberId
+				firstAnswer()
+			}
+		})
+	}
+	calls.Wait()
+	for i, id := range answered {
+		if id != 0 && slices.Index(answered, id) == i {
+			present = append(present, all[i])
+		}
+	}
+	return present
+}

@@ -1,0 +1,154 @@
+package registry
+
+import (
+	"context"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+const (
+	leaderKey   = root + "leader"
+	settingsKey = root + "settings"
+	// A key here, held by a master's lease, says that it is running.
+	mastersPrefix = root + "masters/"
+	// A key here names a node that is to be emptied.
+	drainingPrefix = root + "draining/"
+)
+
+// Leader is the master in charge.
+type Leader struct {
+	Name    string
+	Addr    string
+	Lease   kv.Lease
+	Version Version `json:",omitzero"`
+}
+
+// Term is one master's time in charge. Its writes succeed only while it lasts.
+type Term struct {
+	*Registry
+	lasts kv.Unchanged
+	lease kv.Lease
+	sizes tableSizes
+
+	receipts receiptKeys
+}
+
+// Campaign waits until no other master leads, and begins a term that lasts as
+// long as the lease. After an error, release the lease: it may hold the post.
+func (r *Registry) Campaign(ctx context.Context, lease *Lease, name, addr string) (*Term, error) {
+	return r.CampaignLate(ctx, lease, name, addr, 0)
+}
+
+// CampaignLate is Campaign for a master that leaves each vacancy to the others for a while.
+func (r *Registry) CampaignLate(ctx context.Context, lease *Lease, name, addr string, wait time.Duration) (*Term, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	leaders, err := r.MirrorLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	self := Leader{Name: name, Addr: addr, Lease: lease.id, Version: Latest}
+	if _, err := r.kv.Txn(ctx, nil, lease.put(mastersPrefix+name, self)); err != nil {
+		return nil, err
+	}
+	claim := lease.put(leaderKey, self)
+	for {
+		current, changed := leaders.Get()
+		if len(current) == 0 {
+			if wait > 0 && backoff.Sleep(ctx, wait) != nil {
+				return nil, ctx.Err()
+			}
+			revision, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: leaderKey}}, claim)
+			if err != nil {
+				return nil, err
+			}
+			if revision != 0 {
+				return &Term{Registry: r, lasts: kv.Unchanged{Key: leaderKey, Revision: revision}, lease: lease.id}, nil
+			}
+		} else if current[0].Addr == addr {
+			// That was this master before it restarted.
+			if err := r.kv.Revoke(ctx, current[0].Lease); err != nil {
+				return nil, err
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Masters returns, in order of name, those that lead or are waiting to.
+func (r *Registry) Masters(ctx context.Context) ([]Leader, error) {
+	return list[Leader](ctx, r, mastersPrefix)
+}
+
+// MirrorMasters follows Masters.
+func (r *Registry) MirrorMasters(ctx context.Context) (*Mirror[Leader], error) {
+	return mirror[Leader](ctx, r, mastersPrefix)
+}
+
+// MirrorLeader follows the leader: there is one or none.
+func (r *Registry) MirrorLeader(ctx context.Context) (*Mirror[Leader], error) {
+	return mirror[Leader](ctx, r, leaderKey)
+}
+
+// Confirm fails with errs.Precondition if the term had ended when it was called.
+func (t *Term) Confirm(ctx context.Context) error {
+	e, err := t.kv.Get(ctx, t.lasts.Key)
+	if err == nil && e.Revision != t.lasts.Revision {
+		err = errs.New(errs.Precondition, "this master no longer leads")
+	}
+	return err
+}
+
+// commit fails with errs.Precondition if the term or a condition no longer holds.
+func (t *Term) commit(ctx context.Context, conditions []kv.Unchanged, ops ...kv.Op) error {
+	_, err := t.commitAt(ctx, conditions, ops...)
+	return err
+}
+
+// commitAt is commit, and returns the revision that it made.
+func (t *Term) commitAt(ctx context.Context, conditions []kv.Unchanged, ops ...kv.Op) (kv.Revision, error) {
+	revision, err := t.txnWithReceipt(ctx, append([]kv.Unchanged{t.lasts}, conditions...), ops)
+	if err == nil && revision == 0 {
+		err = errs.New(errs.Precondition, "this master no longer leads, or the record was changed meanwhile")
+	}
+	return revision, err
+}
+
+// Settings returns the cluster's settings.
+func (r *Registry) Settings(ctx context.Context) (wire.Settings, error) {
+	settings, revision, err := get[wire.Settings](ctx, r, settingsKey)
+	if revision == 0 {
+		settings = wire.DefaultSettings()
+	}
+	return settings, err
+}
+
+// PutSettings replaces them. If it lands late, it does not undo a change made since.
+func (t *Term) PutSettings(ctx context.Context, settings wire.Settings) error {
+	_, revision, err := get[wire.Settings](ctx, t.Registry, settingsKey)
+	if err != nil {
+		return err
+	}
+	return t.commit(ctx, []kv.Unchanged{{Key: settingsKey, Revision: revision}}, put(settingsKey, settings))
+}
+
+// MirrorDraining follows the names, in order, of the nodes that are to be emptied.
+func (r *Registry) MirrorDraining(ctx context.Context) (*Mirror[string], error) {
+	return mirror[string](ctx, r, drainingPrefix)
+}
+
+// SetDraining adds a name to those, or takes it away.
+func (t *Term) SetDraining(ctx context.Context, name string, draining bool) error {
+	if !draining {
+		return t.commit(ctx, nil, kv.Op{Key: drainingPrefix + name})
+	}
+	return t.commit(ctx, nil, put(drainingPrefix+name, name))
+}

@@ -1,0 +1,363 @@
+package registry
+
+// This file brings an old folder's records up to date, from the copies that storage nodes have saved. It runs
+// during the vote on a timeline with an accepted loss, so no node acts on records that are half restored.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/timeline"
+)
+
+const (
+	// Followed by a storage node's name and a number. The values are the pieces of its saved records.
+	offersPrefix = root + "offers/"
+	// While records are being restored, this key holds where the folder's own had ended.
+	restoringKey = root + "restoring"
+	// This key lists the timelines of the copy that was last restored, which the folder's history lacks.
+	restoredKey = root + "restored-timelines"
+	// This key holds an attempt, from the vote that accepts a loss until a person confirms the recovery.
+	attemptKey = root + "attempt"
+	// maxRestored bounds that list.
+	maxRestored = 1024
+	// txnBytes is well under etcd's limit on a request.
+	txnBytes = 512 << 10
+)
+
+// attempt says what a recovery with an accepted loss went on from.
+type attempt struct {
+	Generation  uint64
+	FolderAlone bool `json:",omitzero"` // It had no saved copy, or one that came from such an attempt.
+}
+
+// attempt reports whether the records come from a recovery that no person has confirmed.
+func (s savedRecords) attempt() (_ attempt, unconfirmed bool) {
+	a, err := decode[attempt](kv.Entry{Value: []byte(s.Values[attemptKey])})
+	return a, err == nil
+}
+
+// offerName is the name under which a node offers its latest copy, which has the number 0, or one of an earlier generation.
+func offerName(node string, number int) string {
+	if number == 0 {
+		return node
+	}
+	return fmt.Sprint(node, " ", number)
+}
+
+// offerAll offers every copy that the node has, and says so in its vote.
+func (f *Follower) offerAll(ctx context.Context, on Identity, vote *timeline.Vote) error {
+	copies := [][]byte{f.Saved()}
+	if f.Earlier != nil {
+		copies = append(copies, f.Earlier()...)
+	}
+	copies = slices.DeleteFunc(copies, func(saved []byte) bool { return len(saved) == 0 })
+	for i, saved := range copies {
+		if err := f.raw.offer(ctx, on, offerName(f.Name, i), saved); err != nil {
+			return err
+		}
+		vote.Offers, vote.Earlier = true, i
+	}
+	return nil
+}
+
+// offer puts a storage node's saved records where the master finds them. The node votes afterwards.
+func (r *Registry) offer(ctx context.Context, on Identity, node string, saved []byte) error {
+	var ops []kv.Op
+	for piece := range slices.Chunk(saved, txnBytes) {
+		ops = append(ops, kv.Op{Key: numbered(offersPrefix+node+"/", uint64(len(ops))), Value: piece})
+	}
+	return r.applyDuringVote(ctx, on, ops)
+}
+
+// applyDuringVote makes changes in order, in as many transactions as they need.
+func (r *Registry) applyDuringVote(ctx context.Context, on Identity, ops []kv.Op) error {
+	for len(ops) > 0 {
+		n, size := 1, len(ops[0].Value)
+		for n < min(len(ops), kv.MaxOps) && size+len(ops[n].Value) <= txnBytes {
+			size += len(ops[n].Value)
+			n++
+		}
+		revision, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{on.unchanged}, ops[:n]...)
+		if err != nil {
+			return err
+		}
+		if revision == 0 {
+			return errs.New(errs.Busy, "the vote on the masters' records has ended")
+		}
+		ops = ops[n:]
+	}
+	return nil
+}
+
+// offered returns the copies that the voters have offered. It leaves out those that are damaged.
+func (r *Registry) offered(ctx context.Context, votes []timeline.Vote) (copies []savedRecords, _ error) {
+	for _, vote := range votes {
+		for i := 0; vote.Offers && i <= vote.Earlier; i++ {
+			pieces, _, err := r.kv.List(kv.Unchecked(ctx), offersPrefix+offerName(vote.Node, i)+"/")
+			if err != nil {
+				return nil, err
+			}
+			var encoded []byte
+			for _, piece := range pieces {
+				encoded = append(encoded, piece.Value...)
+			}
+			if saved, err := decodeSaved(encoded); err == nil && len(saved.Values) > 0 {
+				copies = append(copies, saved)
+			}
+		}
+	}
+	return copies, nil
+}
+
+// timelines lists the confirmed timelines that the records come from, each with the last revision that they have of it.
+// The last is the one that they are in.
+func (s savedRecords) timelines() []timeline.Ended {
+	restored, _ := decode[[]timeline.Ended](kv.Entry{Value: []byte(s.Values[restoredKey])}) // Usually there are none.
+	list := slices.Concat(restored, s.History.Past)
+	if s.History.State == timeline.Confirmed {
+		list = append(list, timeline.Ended{ID: s.History.Current, Generation: s.At.Generation, Last: int64(s.At.Revision)})
+	}
+	return list
+}
+
+// continues reports whether the records have all that a folder has, which ends in a timeline at a revision.
+func (s savedRecords) continues(folder timeline.Ended) bool {
+	same := slices.DeleteFunc(s.timelines(), func(e timeline.Ended) bool { return e.ID != folder.ID })
+	if len(same) == 0 { // The folder may be older than the oldest that is listed.
+		return folder.ID == 0 || s.History.Dropped != 0 && folder.Last <= s.History.Dropped
+	}
+	return slices.ContainsFunc(same, func(e timeline.Ended) bool { return folder.Last <= e.Last })
+}
+
+// support counts the failure domains that were last in the records' timeline.
+func (s savedRecords) support(voters []timeline.Voter, votes []timeline.Vote) int {
+	list := s.timelines()
+	domains := map[string]bool{}
+	for _, vote := range votes {
+		if vote.Node == "" || len(list) == 0 || vote.Seen.Timeline != list[len(list)-1].ID {
+			continue
+		}
+		domain := vote.Node // The folder may be too old to know it.
+		if i := slices.IndexFunc(voters, func(v timeline.Voter) bool { return v.Name == vote.Node }); i >= 0 {
+			domain = voters[i].Domain
+		}
+		domains[domain] = true
+	}
+	return len(domains)
+}
+
+// overlooked reports whether the records come from an unconfirmed recovery that should have gone on from one of some other
+// copies. If it had a copy, that takes two nodes' word: one may have followed a master that was replaced.
+func (s savedRecords) overlooked(copies []savedRecords) bool {
+	from, unconfirmed := s.attempt()
+	if !unconfirmed {
+		return false
+	}
+	nodes := map[string]bool{}
+	for _, other := range copies {
+		_, alsoUnconfirmed := other.attempt()
+		list := other.timelines()
+		inTime := from.Generation <= other.At.Generation && other.At.Generation < s.At.Generation
+		if !alsoUnconfirmed && inTime && len(list) > 0 && !s.continues(list[len(list)-1]) {
+			nodes[other.Node] = true
+		}
+	}
+	return len(nodes) > 1 || len(nodes) == 1 && from.FolderAlone
+}
+
+// chooseCopy returns the copy to go on from, if any continues the folder. So where histories differ, the person's choice of
+// folder decides. Beyond the folder most failure domains do: a node may have followed a master that was replaced, or a copy of the cluster.
+func chooseCopy(folder timeline.Ended, copies []savedRecords, voters []timeline.Voter, votes []timeline.Vote) (_ savedRecords, found bool) {
+	copies = slices.DeleteFunc(slices.Clone(copies), func(s savedRecords) bool { return !s.continues(folder) })
+	copies = slices.DeleteFunc(slices.Clone(copies), func(s savedRecords) bool { return s.overlooked(copies) })
+	if len(copies) == 0 {
+		return savedRecords{}, false
+	}
+	return slices.MaxFunc(copies, func(a, b savedRecords) int {
+		return cmp.Or(
+			cmp.Compare(a.support(voters, votes), b.support(voters, votes)),
+			cmp.Compare(a.At.Generation, b.At.Generation),
+			cmp.Compare(len(a.timelines()), len(b.timelines())),
+			cmp.Compare(a.At.Revision, b.At.Revision),
+		)
+	}), true
+}
+
+func markIn(values map[string]string) Mark {
+	mark, _ := decode[Mark](kv.Entry{Value: []byte(values[markKey])}) // Zero if there is none.
+	return mark
+}
+
+// difference returns the changes that turn some values into others.
+func difference(from, to map[string]string) (ops []kv.Op) {
+	for _, key := range slices.Sorted(maps.Keys(from)) {
+		if _, kept := to[key]; !kept {
+			ops = append(ops, kv.Op{Key: key})
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(to)) {
+		if to[key] != from[key] {
+			ops = append(ops, kv.Op{Key: key, Value: []byte(to[key])})
+		}
+	}
+	return ops
+}
+
+// endOf returns a folder's last confirmed timeline, and its last significant change. etcd's own revision has risen with every start.
+func endOf(on Identity, entries []kv.Entry) (end timeline.Ended, _ error) {
+	if len(on.Past) > 0 {
+		end.ID = on.Past[len(on.Past)-1].ID
+	}
+	for _, e := range entries {
+		if e.Key == restoringKey {
+			return decode[timeline.Ended](e)
+		}
+		if significant(e) {
+			end.Last = max(end.Last, int64(e.Revision))
+		}
+	}
+	return end, nil
+}
+
+// restore replaces the records by a copy that a voter has offered, if one continues them. It can be
+// repeated. It returns the changes that must be made together with the confirmation of the timeline.
+func (r *Registry) restore(ctx context.Context, on Identity, voters []timeline.Voter, votes []timeline.Vote) ([]kv.Op, error) {
+	copies, err := r.offered(ctx, votes)
+	if err != nil {
+		return nil, err
+	}
+	entries, _, err := r.kv.List(kv.Unchecked(ctx), root)
+	if err != nil {
+		return nil, err
+	}
+	end, err := endOf(on, entries)
+	if err != nil {
+		return nil, err
+	}
+	own := savedValues(entries)
+	want := maps.Clone(own)
+	chosen, found := chooseCopy(end, copies, voters, votes)
+	from := attempt{Generation: on.Generation, FolderAlone: true}
+	if found {
+		earlier, _ := chosen.attempt()
+		from = attempt{Generation: chosen.At.Generation, FolderAlone: earlier.FolderAlone}
+		list := chosen.timelines()
+		want = maps.Clone(chosen.Values)
+		want[restoredKey] = string(put(restoredKey, list[max(len(list)-maxRestored, 0):]).Value)
+	}
+	latest, err := awaitHolders(on, want, chosen.At, votes)
+	if err != nil {
+		return nil, err
+	}
+	if !found && len(on.Past) == 0 {
+		return nil, errNoCopy
+	}
+	report := chosen.report()
+	lacksSome := slices.ContainsFunc(votes, func(v timeline.Vote) bool { return !on.Holds(v.Seen) })
+	if lacksSome && (!found || !latest) && revokeTokens(want) {
+		report += ". All tokens have been revoked, since these records may lack a revocation: make new ones, with --certs"
+	}
+	for _, other := range copies { // The bucket has the last mark that was left, even if that was after a recovery which is now undone.
+		if markIn(other.Values).Count > markIn(want).Count {
+			want[markKey] = other.Values[markKey]
+		}
+	}
+	if err := r.applyDuringVote(ctx, on, append([]kv.Op{put(restoringKey, end)}, difference(own, want)...)); err != nil {
+		return nil, err
+	}
+	return []kv.Op{{Key: restoringKey}, put(attemptKey, from), put(deletesHeldKey, report)}, nil
+}
+
+var errNoCopy = errors.New("this master has no records of its own, and no storage node that has voted has a copy of them: " +
+	"start all storage nodes, on their own disks and with this master in --etcd, and check the --cluster-id that 'tern recover-master' was given")
+
+// awaitHolders fails until the storage nodes that some records know of have had their say. The folder alone may know too few.
+// It reports whether the latest copy was on offer: all that were to save one have voted, or most have and no node has a stamp beyond at.
+func awaitHolders(on Identity, values map[string]string, at point, votes []timeline.Vote) (latest bool, _ error) {
+	stores, volumes := valuesUnder[Store](values, storesPrefix), valuesUnder[Volume](values, volumesPrefix)
+	voters := votersOf(stores, volumes, nil)
+	if len(voters) == 0 {
+		return true, nil
+	}
+	next, missing := on.Tally(voters, votes, timeline.ObjectionWait)
+	if next.State != timeline.Confirmed {
+		return false, errMissingVotes(missing)
+	}
+	saving, _ := decode[Volume](kv.Entry{Value: []byte(values[numbered(volumesPrefix, SavingVolume)])})
+	var informed int
+	var silent []string
+	for _, holder := range voters {
+		i := slices.IndexFunc(votes, func(v timeline.Vote) bool { return v.Node == holder.Name })
+		switch {
+		case !slices.Contains(saving.Stores[:], holder.Name):
+		case i < 0 && !holder.Lost:
+			silent = append(silent, holder.Name)
+		case i >= 0 && !votes[i].Empty && !votes[i].Excused:
+			informed++
+		}
+	}
+	if informed <= Copies/2 && len(silent) > 0 {
+		return false, fmt.Errorf("these storage nodes may have the latest copy of the masters' records, and have not voted: %s. "+
+			"Start them on their own disks, or run 'tern forget-store' on those that are gone for good", strings.Join(silent, ", "))
+	}
+	beyond := slices.ContainsFunc(votes, func(v timeline.Vote) bool { // Those that have voted may have been off at the time.
+		return cmp.Or(cmp.Compare(v.Seen.Generation, at.Generation), cmp.Compare(v.Seen.Stamp, int64(at.Revision))) > 0
+	})
+	return informed == Copies || informed > Copies/2 && !beyond, nil
+}
+
+// valuesUnder decodes the values under a prefix, in order of key. It leaves out any that is damaged.
+func valuesUnder[T any](values map[string]string, prefix string) (found []T) {
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if !strings.HasPrefix(key, prefix) {
+			continue
+		}
+		if v, err := decode[T](kv.Entry{Value: []byte(values[key])}); err == nil {
+			found = append(found, v)
+		}
+	}
+	return found
+}
+
+// revokeTokens reports whether there were any.
+func revokeTokens(values map[string]string) bool {
+	before := len(values)
+	maps.DeleteFunc(values, func(key, _ string) bool { return strings.HasPrefix(key, tokensPrefix) })
+	return len(values) < before
+}
+
+// ProposeWithoutRecords is Propose with timeline.AcceptedLoss for a master that may have lost all its records. The
+// timeline is then confirmed only with a storage node's copy. It corrects the cluster's ID in an earlier such proposal.
+func (r *Registry) ProposeWithoutRecords(ctx context.Context, id string) error {
+	old, err := r.Identity(ctx)
+	switch {
+	case err != nil && !errors.Is(err, errUnfounded):
+		return err
+	case err == nil && (old.State == timeline.Confirmed || len(old.Past) > 0) && old.Cluster != id:
+		return errs.New(errs.Precondition, "the folder has the records of cluster %s, and not of %s: name another folder", old.Cluster, id)
+	case err == nil && (old.State == timeline.Confirmed || len(old.Past) > 0):
+		return r.propose(ctx, old, timeline.AcceptedLoss)
+	}
+	next := timeline.History{Ordered: time.Now().Unix()}.Propose(newTimelineID(), timeline.AcceptedLoss, 0)
+	return r.replaceHistory(ctx, old, next, put(clusterKey, cluster{ID: id, Format: FirstVersion}), put(deletesHeldKey, "the masters have no records"))
+}
+
+// report tells a person what a recovery from these records has lost. They are zero if it had only the folder.
+func (s savedRecords) report() string {
+	const check = "tern check lists any file that is missing"
+	if s.Node == "" {
+		return "the masters were recovered from one folder, and no storage node that voted had a later copy of those records. " +
+			"Tables, backups and writes that the folder does not know of are lost, and " + check
+	}
+	return fmt.Sprintf("the masters were recovered from the copy of their records that %s saved, as of %s. "+
+		"Any later tables, backups and writes may be lost, and %s", s.Node, s.Time.Format(time.RFC3339), check)
+}

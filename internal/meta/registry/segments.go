@@ -1,0 +1,227 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+const (
+	// Followed by writer, lane and Seq, so that a log lists in order.
+	segmentsPrefix = root + "segments/"
+	// A key here holds the Seq of a log's latest segment.
+	headsPrefix = root + "heads/"
+)
+
+// Holder is a storage node that was chosen for a segment.
+type Holder struct {
+	Name string
+	Disk string
+	// Run is the only run of the node that accepts the segment's appends. Zero
+	// says that the writer goes on without this node, and will ask it nothing.
+	Run Run
+}
+
+// Segment is the record of one stretch of a log.
+type Segment struct {
+	File    ids.File
+	Lane    ids.Lane
+	Holders [Copies]Holder // Never changes.
+	First   ids.Position
+	// Witnesses names the storage nodes that the writer asks first to keep notes of its progress. Earlier versions name none.
+	Witnesses [Copies]string `json:",omitzero"`
+
+	// Closed says that the fields below are set, and will never change.
+	Closed bool
+	Last   ids.Position // First-1 if the segment is empty.
+	Bytes  int64        // Whatever a copy holds beyond this is not part of the log.
+
+	// GivenUp, unless it is zero, is the first record that a replay leaves out, with all after it
+	// in this segment. Only tern accept-loss sets it, once the log is sealed.
+	GivenUp ids.Position `json:",omitempty"`
+}
+
+func writerPrefix(id ids.Incarnation) string { return numbered(segmentsPrefix, id) + "/" }
+
+func logPrefix(log ids.Log) string { return fmt.Sprintf("%s%d/", writerPrefix(log.Writer), log.Lane) }
+
+func headKey(log ids.Log) string {
+	return fmt.Sprintf("%s/%d", numbered(headsPrefix, log.Writer), log.Lane)
+}
+
+func (s Segment) key() string {
+	return numbered(logPrefix(ids.Log{Writer: s.File.Writer, Lane: s.Lane}), s.File.Seq)
+}
+
+// Segments returns the segments of a log in order. Only the last can be open.
+func (r *Registry) Segments(ctx context.Context, log ids.Log) ([]Segment, error) {
+	return list[Segment](ctx, r, logPrefix(log))
+}
+
+// AllSegments returns the segments of all logs.
+func (r *Registry) AllSegments(ctx context.Context) ([]Segment, error) {
+	return list[Segment](ctx, r, segmentsPrefix)
+}
+
+// Roll is a change of segment that has been prepared but not yet sent.
+type Roll struct {
+	registry *Registry
+	alive    kv.Unchanged
+	// The head outlives the segments, so that a late attempt cannot revive one.
+	head kv.Unchanged
+}
+
+// PrepareRoll does the reading that a roll needs, and changes nothing. It fails
+// with errs.Fenced unless the log's writer is Alive.
+func (r *Registry) PrepareRoll(ctx context.Context, log ids.Log) (*Roll, error) {
+	alive, err := r.whileAlive(ctx, log.Writer)
+	if err != nil {
+		return nil, err
+	}
+	key := headKey(log)
+	_, revision, err := get[uint64](ctx, r, key)
+	return &Roll{registry: r, alive: alive, head: kv.Unchanged{Key: key, Revision: revision}}, err
+}
+
+// Commit records the end of one segment, unless closed is nil, and the beginning
+// of the next, in one step. After errs.Fenced or errs.Exists the log cannot go
+// on. After any other error, call it again with the same arguments: of all such
+// calls only one has an effect, however late the others land.
+func (roll *Roll) Commit(ctx context.Context, closed *Segment, next Segment) error {
+	r := roll.registry
+	ops := []kv.Op{put(roll.head.Key, next.File.Seq), put(next.key(), next)}
+	if closed != nil {
+		ops = append(ops, put(closed.key(), closed))
+	} else if roll.head.Revision != 0 {
+		return errs.New(errs.Exists, "lane %d of incarnation %d has a log already", next.Lane, next.File.Writer)
+	}
+	done, err := r.kv.Txn(ctx, []kv.Unchanged{roll.alive, roll.head}, ops...)
+	if err != nil || done != 0 {
+		return err
+	}
+	if _, err := r.whileAlive(ctx, next.File.Writer); err != nil {
+		return err
+	}
+	head, _, err := get[uint64](ctx, r, roll.head.Key)
+	if err == nil && head != next.File.Seq {
+		err = errs.New(errs.Exists, "lane %d of incarnation %d has another writer", next.Lane, next.File.Writer)
+	}
+	return err
+}
+
+// Confirm fails with errs.Fenced if the records lack a roll that was committed, and the log then cannot go on.
+// Call it after Stamp: an outside etcd may have been restored between the two.
+func (roll *Roll) Confirm(ctx context.Context, next Segment) error {
+	head, _, err := get[uint64](ctx, roll.registry, roll.head.Key)
+	if err == nil && head < next.File.Seq {
+		err = errs.New(errs.Fenced, "the masters' records lack segment %v: they have gone back, or its writer has been declared dead", next.File)
+	}
+	return err
+}
+
+// CloseSegment records the end of a dead writer's segment, unless one has been.
+// With it goes a Tail for each holder whose disk had no say in that.
+func (r *Registry) CloseSegment(ctx context.Context, closed Segment, unheard ...Holder) error {
+	return r.closeSegment(ctx, closed, unheard, false)
+}
+
+// CloseWholeLog is CloseSegment for a last segment whose end is after all that was acknowledged. It keeps that end for CheckHistory.
+func (r *Registry) CloseWholeLog(ctx context.Context, closed Segment, unheard ...Holder) error {
+	return r.closeSegment(ctx, closed, unheard, closed.Lane == ids.DataLane)
+}
+
+func (r *Registry) closeSegment(ctx context.Context, closed Segment, unheard []Holder, keepEnd bool) error {
+	old, revision, err := get[Segment](ctx, r, closed.key())
+	if err != nil || revision == 0 || old.Closed {
+		return err
+	}
+	ops := []kv.Op{put(closed.key(), closed)}
+	if keepEnd {
+		ops = append(ops, put(endKey(closed.File.Writer), wire.LogMark{Writer: closed.File.Writer, Position: closed.Last}))
+	}
+	for _, h := range unheard {
+		tail := Tail{Node: h.Name, Disk: h.Disk, File: closed.File, Lane: closed.Lane, Last: closed.Last, Bytes: closed.Bytes}
+		ops = append(ops, put(tail.key(), tail))
+	}
+	_, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: closed.key(), Revision: revision}}, ops...)
+	return err
+}
+
+// GiveUpRecords sets a closed segment's GivenUp, unless it is set to an earlier record.
+func (r *Registry) GiveUpRecords(ctx context.Context, s Segment, from ids.Position) error {
+	now, revision, err := get[Segment](ctx, r, s.key())
+	if err != nil || revision == 0 || now.GivenUp != 0 && now.GivenUp <= from {
+		return err
+	}
+	now.GivenUp = from
+	done, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: s.key(), Revision: revision}}, put(s.key(), now))
+	if err == nil && done == 0 {
+		err = errs.New(errs.Busy, "the record of segment %v has changed meanwhile", s.File)
+	}
+	return err
+}
+
+// ForgetSegments removes the records of up to kv.MaxOps closed segments of an
+// Alive writer. What recovery finds of a dead one's log therefore stays put.
+func (r *Registry) ForgetSegments(ctx context.Context, writer ids.Incarnation, segments []Segment) error {
+	alive, err := r.whileAlive(ctx, writer)
+	if err != nil {
+		return err
+	}
+	ops := make([]kv.Op, len(segments))
+	for i, s := range segments {
+		ops[i] = kv.Op{Key: s.key()}
+	}
+	done, err := r.kv.Txn(ctx, []kv.Unchanged{alive}, ops...)
+	if err == nil && done == 0 {
+		err = errs.New(errs.Fenced, "incarnation %d has been declared dead", writer)
+	}
+	return err
+}
+
+// ForgetDeletedSegment removes the record of a segment whose file is gone. Its writer must be dead and not yet sealed.
+func (r *Registry) ForgetDeletedSegment(ctx context.Context, s Segment) error {
+	_, err := r.kv.Txn(ctx, nil, kv.Op{Key: s.key()})
+	return err
+}
+
+// Head returns the Seq of the last segment that was recorded for a log, or zero.
+func (r *Registry) Head(ctx context.Context, log ids.Log) (uint64, error) {
+	seq, _, err := get[uint64](ctx, r, headKey(log))
+	return seq, err
+}
+
+// AdoptSegment records a roll that the records have lost, unless the log's head is no longer
+// the one given. closed may be nil. The writer must be dead and not yet sealed.
+func (r *Registry) AdoptSegment(ctx context.Context, head uint64, closed *Segment, next Segment) error {
+	key := headKey(ids.Log{Writer: next.File.Writer, Lane: next.Lane})
+	now, revision, err := get[uint64](ctx, r, key)
+	if err != nil {
+		return err
+	}
+	ops := []kv.Op{put(key, next.File.Seq), put(next.key(), next)}
+	if closed != nil {
+		ops = append(ops, put(closed.key(), closed))
+	}
+	var done kv.Revision
+	if now == head {
+		done, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, ops...)
+	}
+	if err == nil && done == 0 {
+		err = errs.New(errs.Busy, "another master is adopting the segments of incarnation %d", next.File.Writer)
+	}
+	return err
+}
+
+// ForgetLogs removes all records of the logs of an incarnation that is not Alive.
+func (r *Registry) ForgetLogs(ctx context.Context, id ids.Incarnation) error {
+	_, err := r.kv.Txn(ctx, nil,
+		kv.Op{Key: writerPrefix(id), Prefix: true},
+		kv.Op{Key: progressOf(id), Prefix: true},
+		kv.Op{Key: numbered(headsPrefix, id) + "/", Prefix: true})
+	return err
+}

@@ -1,0 +1,270 @@
+package registry
+
+// This file lets a node make sure that a change to the records cannot be lost unnoticed. A storage node looks at
+// them only once a second, and not at all while it misses etcd. So the node that has made the change stamps the
+// records, and hands the stamp to storage nodes. They then object to any records that lack it.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/timeline"
+)
+
+// The revision of this key is the records' stamp, and its value a stampRecord. It begins with clusterKey, so that it is read with the history.
+const stampKey = clusterKey + "/stamp"
+
+// stampRecord lists the stamps before its own, whose revision the writer cannot know.
+type stampRecord struct {
+	timeline.Quiet
+	Mark timeline.Mark `json:",omitzero"`
+}
+
+// quietOf returns what the stamp's entry says of all stamps, its own too. It is zero if there is none.
+func quietOf(stamp kv.Entry) timeline.Quiet {
+	record, err := decode[stampRecord](stamp)
+	if err != nil {
+		return timeline.Quiet{}
+	}
+	return record.With(int64(stamp.Revision), record.Mark)
+}
+
+// writer is the last of a series of stamps, each of which was added to records that had the one before. It is zero before the first.
+type writer struct {
+	revision kv.Revision
+	mark     timeline.Mark
+}
+
+func (w writer) nextMark() timeline.Mark {
+	if w.revision == 0 {
+		return timeline.NewMark()
+	}
+	return w.mark.Next()
+}
+
+// writers has those of a process that no call is using. There are several, so that no call waits for another.
+type writers struct {
+	mu   sync.Mutex
+	idle []writer
+}
+
+// take returns a writer that may add to the records as of a revision. It forgets those whose last stamp they lack.
+func (ws *writers) take(records timeline.Quiet, at kv.Revision) writer {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	for i, w := range slices.Backward(ws.idle) {
+		if w.revision > at { // Another call has just used it.
+			continue
+		}
+		ws.idle = slices.Delete(ws.idle, i, i+1)
+		if records.IsWritersLast(int64(w.revision), w.mark) {
+			return w
+		}
+	}
+	return writer{}
+}
+
+func (ws *writers) release(w writer) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.idle = append(ws.idle, w)
+}
+
+// Stamp returns a Position that comes after every change that was made before the call. It is zero if the registry has no Follower.
+func (r *Registry) Stamp(ctx context.Context) (timeline.Position, error) {
+	if r.follower == nil {
+		return timeline.Position{}, nil
+	}
+	for {
+		s := r.follower.last.Load()
+		stamp, err := r.stampAfter(ctx, s)
+		if err != nil {
+			return timeline.Position{}, err
+		}
+		if stamp.Revision != 0 {
+			p := timeline.Position{Generation: s.followed.Generation, Timeline: s.followed.Current, Quiet: quietOf(stamp)}
+			p.Revision, p.Stamp, p.Mark = int64(stamp.Revision), int64(stamp.Revision), p.Quiet.LastMark()
+			return p, nil
+		}
+		if err := r.CheckMasters(ctx); err != nil {
+			return timeline.Position{}, err
+		}
+	}
+}
+
+// stampAfter returns a stamp that was written during the call, in the timeline that s follows. Its revision is zero if that has ended.
+func (r *Registry) stampAfter(ctx context.Context, s *standing) (kv.Entry, error) {
+	in := s.followed
+	found, now, err := r.kv.List(ctx, stampKey)
+	if err != nil {
+		return kv.Entry{}, err
+	}
+	var last kv.Entry
+	if len(found) > 0 {
+		last = found[0]
+	}
+	next := stampRecord{Quiet: quietOf(last)}
+	if int64(last.Revision) < s.seen.Stamp || next.Excludes(s.seen) {
+		// An outside etcd has been restored with a higher revision. A new stamp would hide that from the storage nodes.
+		r.follower.recheck.Raise()
+		return kv.Entry{}, errs.New(errs.Busy, "the masters' records have gone back")
+	}
+	after, through := max(int64(last.Revision), in.Began()), int64(now)
+	if next.After < in.Began() || through-after > next.Through-next.After {
+		next.After, next.Through = after, through
+	}
+	// The first condition puts the stamp inside the timeline. Another change may land just after its timeline has ended.
+	// The second keeps the list whole.
+	previous := r.follower.writers.take(next.Quiet, now)
+	next.Mark = previous.nextMark()
+	var page []kv.Op
+	turned, file := next.Turned(int64(last.Revision))
+	if file {
+		page = append(page, put(numbered(pagesPrefix, next.Page), stampPage{in.Generation, int64(last.Revision), quietOf(last)}), put(turnedKey, struct{}{}))
+	}
+	next.Quiet = turned
+	op := put(stampKey, next)
+	revision, err := r.kv.Txn(ctx, []kv.Unchanged{in.unchanged, {Key: stampKey, Revision: last.Revision}}, append(page, op)...)
+	if err == nil && revision != 0 { // After an error the writer cannot know its last stamp, and ends.
+		r.follower.writers.release(writer{revision, next.Mark})
+	} else if err == nil && previous.revision != 0 {
+		r.follower.writers.release(previous)
+	}
+	if file && err == nil && revision != 0 {
+		_ = r.dropPages(ctx, in, next.Page, revision)
+	}
+	if err != nil || revision != 0 {
+		return kv.Entry{Key: stampKey, Value: op.Value, Revision: revision}, err
+	}
+	// Another node's stamp will do, so that callers never compete.
+	other, err := r.kv.Get(ctx, stampKey)
+	if err != nil {
+		return kv.Entry{}, err
+	}
+	history, err := r.kv.Get(ctx, historyKey)
+	if err != nil || history.Revision != in.unchanged.Revision || other.Revision <= now {
+		return kv.Entry{}, err
+	}
+	return other, nil
+}
+
+// Remember returns once this storage node's disk has a result of Stamp, or a later Position.
+// It needs the masters only if the node has not reached them during hundreds of stamps.
+func (r *Registry) Remember(ctx context.Context, p timeline.Position) error {
+	return r.remember(ctx, p, false)
+}
+
+// RememberOrAsk is Remember for a caller that can ask the masters in the node's place. If the node is behind, it takes no
+// stamp, and returns what it has seen. The caller passes that to CheckFor, and then calls again with it as checked.
+func (r *Registry) RememberOrAsk(ctx context.Context, p, checked timeline.Position) (ask timeline.Position, _ error) {
+	f := r.follower
+	if f == nil || !f.behind(p) {
+		return ask, r.Remember(ctx, p)
+	}
+	f.recheck.Raise()
+	seen := f.withTold(f.last.Load().seen)
+	if checked.Timeline != p.Timeline || p.Quiet.Forgets(seen) && (seen.Stamp != checked.Stamp || seen.Mark != checked.Mark) {
+		return seen, nil
+	}
+	return ask, r.remember(ctx, p, true)
+}
+
+func (r *Registry) remember(ctx context.Context, p timeline.Position, checked bool) error {
+	f := r.follower
+	if f == nil {
+		return nil
+	}
+	if !f.last.Load().followed.Includes(p.Timeline) {
+		if s, err := f.checkNow(ctx); !s.followed.Includes(p.Timeline) {
+			return errors.Join(errs.New(errs.NotServing, "%s does not follow the caller's timeline", f.Name), err)
+		}
+	}
+	if !checked && f.behind(p) {
+		if _, err := f.checkNow(ctx); f.behind(p) {
+			return errors.Join(errs.New(errs.NotServing, "%s has yet to check the masters' records", f.Name), err)
+		}
+	}
+	if seen := f.withTold(f.last.Load().seen); seen.Timeline == p.Timeline && p.Quiet.Excludes(seen) {
+		return errs.New(errs.NotServing, "%s has seen revision %d, which the masters' records have lost", f.Name, seen.Stamp)
+	}
+	for {
+		told := f.told.Load()
+		if told != nil && !p.After(*told) || f.told.CompareAndSwap(told, &p) {
+			break
+		}
+	}
+	f.checked.Raise()
+	_, err := f.await(ctx, func(*standing) bool {
+		written := f.written.Load()
+		return written != nil && !p.After(*written) && (written.Timeline != p.Timeline || written.Stamp >= p.Stamp)
+	})
+	return err
+}
+
+// behind reports whether a stamp is too far ahead for the node to take it unchecked: it could replace one that the records have lost.
+func (f *Follower) behind(p timeline.Position) bool {
+	s := f.last.Load()
+	seen := f.withTold(s.seen)
+	return seen.Timeline == p.Timeline && seen.Stamp < p.Stamp &&
+		(p.Quiet.Forgets(seen) || !s.pinned.allows(p.Timeline, p.Quiet) || p.Quiet.UncountedSince(s.pinned.stamp))
+}
+
+// withTold returns what the node has seen, together with what it has been told of the same timeline.
+func (f *Follower) withTold(seen timeline.Position) timeline.Position {
+	if told := f.told.Load(); told != nil && told.Timeline == seen.Timeline {
+		seen.Revision = max(seen.Revision, told.Revision)
+		if told.Stamp > seen.Stamp {
+			seen.Stamp, seen.Mark = told.Stamp, told.Mark
+		}
+	}
+	return seen
+}
+
+// saveResult is the outcome of saving the records as of a revision.
+type saveResult struct {
+	revision kv.Revision
+	err      error
+}
+
+func (r *Registry) setSaver(s *saver) {
+	if r.follower != nil {
+		r.follower.saver.Store(s)
+	}
+}
+
+// AwaitSaved returns once this storage node's copy of the records has a stamp, or could not be saved. A node that keeps none now fails at once.
+// One that has no place for a copy succeeds, since no recovery could go by an old one of its.
+// If now is set, the node does not rest before that save.
+func (r *Registry) AwaitSaved(ctx context.Context, stamp timeline.Position, now bool) error {
+	if r.follower == nil || r.follower.Saved == nil && !r.follower.saves.Load() {
+		return nil
+	}
+	for s := r.follower.saver.Load(); s != nil; s = r.follower.saver.Load() {
+		moved := s.moved.Next()
+		if tried := s.tried.Load(); tried != nil && int64(tried.revision) >= stamp.Revision {
+			return tried.err
+		}
+		s.mu.Lock()
+		arrived := s.unsaved && int64(s.records.At.Revision) >= stamp.Revision
+		s.mu.Unlock()
+		if arrived {
+			s.urgent.Raise()
+			s.awaited.Raise()
+			if now {
+				s.hurried.Raise()
+			}
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return errNotSaving
+}
+
+var errNotSaving = errs.New(errs.NotServing, "this storage node keeps no copy of the records")

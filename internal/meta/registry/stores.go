@@ -1,0 +1,247 @@
+package registry
+
+import (
+	"context"
+	"slices"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/kv"
+)
+
+const (
+	// A key here describes a storage node, running or not.
+	storesPrefix = root + "stores/"
+	// A key here, held by a storage node's lease, says that it is running.
+	runningPrefix = root + "running/"
+	volumesPrefix = root + "volumes/"
+	// A key here holds a number that a storage node's disk has reached.
+	countsPrefix = root + "counts/"
+)
+
+// Copies is how many storage nodes hold each file, and Quorum how many of them
+// make it durable. Any two quorums share a node.
+const (
+	Copies = 3
+	Quorum = 2
+)
+
+// Run is one life of a storage node's process. Later runs have higher numbers.
+type Run uint64
+
+// Store is the record of a storage node as of its latest start.
+type Store struct {
+	Name   string
+	Domain string // Nodes that may fail together share one. It never changes.
+	Addr   string
+	Disk   string // The identity of its folder, which changes if that is found empty or old.
+	Run    Run
+	// IntactSince is the latest run that found the disk empty or an old copy. There
+	// is no sign that it has lost anything written in that run or a later one.
+	IntactSince Run `json:",omitzero"`
+	// Replaced are disks that the node ran on earlier, and that a seal or a volume may yet need.
+	Replaced []KnownDisk `json:",omitempty"`
+	// Lasting says that its folder is not known to go with its container or at a reboot. Earlier versions did not say.
+	Lasting bool `json:",omitzero"`
+	// Place says where its folder is: see disk.Place. Earlier versions did not say.
+	Place string `json:",omitzero"`
+	// Undone is the last folder that the node tried out in a Swap, and went back from. To start on it again is to start on a new one.
+	Undone string `json:",omitzero"`
+	// Pins says that the node pins a page of stamps, which earlier versions did not.
+	Pins bool `json:",omitzero"`
+	// Witnesses says that the node bears witness to the logs of others, which earlier versions did not.
+	Witnesses bool `json:",omitzero"`
+	// Votes says that the node votes on timelines, which earlier versions did not.
+	Votes   bool    `json:",omitzero"`
+	Version Version `json:",omitzero"`
+	// Lost says that others are to take the node's place. If it returns, that is undone.
+	Lost bool `json:",omitzero"`
+	// Overdue says that it is Lost by its absence alone, and that no person has given it up. Earlier versions did not say.
+	Overdue   bool      `json:",omitzero"`
+	Condition Condition `json:",omitzero"`
+}
+
+// KnownDisk is what it takes to tell that a disk is intact when a storage node starts on it.
+type KnownDisk struct {
+	Disk        string
+	IntactSince Run    `json:",omitzero"` // As in Store.
+	Count       uint64 // A folder with this identity and a lower count is an old copy.
+}
+
+// Condition is what a storage node says of its disk. It only steers new files and writes.
+type Condition struct {
+	Fill    int    // In percent.
+	Full    bool   // What room is left is for getting out of being full.
+	Failure string // Unless empty, why a write or a sync has lately failed.
+	// MaxWrite is about how many bytes of clients' writes the node could still log and flush.
+	// It is zero if the node has ample room. One that is Full says what logs may take of its reserve; earlier versions then said zero.
+	MaxWrite int64 `json:",omitzero"`
+}
+
+// Volume is the record of a volume.
+type Volume struct {
+	ID     ids.Volume
+	Stores [Copies]string // Names, of nodes in different domains.
+	// Former is a node that one of those has replaced. It is named until the others
+	// have all its files, so that readers can turn to it.
+	Former string `json:",omitzero"`
+	// Disks has, for each of Stores, the disk that was last known to hold the volume's files. A member
+	// that runs on another is a stand-in until it has been refilled. Earlier versions left these empty.
+	Disks [Copies]string `json:",omitzero"`
+	// Unstamped is set in a new volume until storage nodes would object to records that lack it. It takes no file until then.
+	Unstamped bool `json:",omitzero"`
+}
+
+// StandsIn reports whether a disk of the ith member is another than the one that holds the volume's files.
+func (v Volume) StandsIn(i int, disk string) bool { return v.Disks[i] != "" && v.Disks[i] != disk }
+
+// NewRun returns a Run above all earlier ones.
+func (r *Registry) NewRun(ctx context.Context) (Run, error) {
+	id, err := r.nextID(ctx)
+	return Run(id), err
+}
+
+// Store returns the record of a storage node, or a zero one if it never ran.
+func (r *Registry) Store(ctx context.Context, name string) (Store, error) {
+	s, _, err := get[Store](ctx, r, storesPrefix+name)
+	return s, err
+}
+
+// Stores returns the records of all storage nodes, in order of name.
+func (r *Registry) Stores(ctx context.Context) ([]Store, error) {
+	return list[Store](ctx, r, storesPrefix)
+}
+
+// PutStore records a storage node, and that it runs for as long as the lease
+// holds. It fails with errs.Precondition if a later run has been recorded.
+func (r *Registry) PutStore(ctx context.Context, lease *Lease, s Store) error {
+	key := storesPrefix + s.Name
+	old, revision, err := get[Store](ctx, r, key)
+	if err != nil {
+		return err
+	}
+	if old.Run > s.Run {
+		return errs.New(errs.Precondition,
+			"another storage node named %q has started at %s: give each node a name of its own", s.Name, old.Addr)
+	}
+	done, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, put(key, s), lease.put(runningPrefix+s.Name, s))
+	if err == nil && done == 0 {
+		err = errs.New(errs.Unknown, "the record of storage node %q changed meanwhile", s.Name)
+	}
+	return err
+}
+
+// DeclareLost marks a storage node as lost: as overdue, or else on a person's word. It fails with errs.Precondition if the
+// node's lease holds, and with errs.NotFound if there never was such a node.
+func (t *Term) DeclareLost(ctx context.Context, name string, overdue bool) error {
+	key := storesPrefix + name
+	s, revision, err := get[Store](ctx, t.Registry, key)
+	if err != nil || s.Lost && (overdue || !s.Overdue) {
+		return err
+	}
+	if revision == 0 {
+		return errs.New(errs.NotFound, "there is no storage node %.128q: tern status --all lists them", name)
+	}
+	s.Lost, s.Overdue = true, overdue
+	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: revision}, {Key: runningPrefix + name}}, put(key, s))
+}
+
+// Count returns what PutCount last recorded for a storage node, or zero.
+func (r *Registry) Count(ctx context.Context, name string) (uint64, error) {
+	count, _, err := get[uint64](ctx, r, countsPrefix+name)
+	return count, err
+}
+
+// PutCount records a number that is durable on a storage node's disk.
+func (r *Registry) PutCount(ctx context.Context, name string, count uint64) error {
+	_, err := r.kv.Txn(ctx, nil, put(countsPrefix+name, count))
+	return err
+}
+
+// MirrorStores follows the records of all storage nodes, in order of name.
+func (r *Registry) MirrorStores(ctx context.Context) (*Mirror[Store], error) {
+	return mirror[Store](ctx, r, storesPrefix)
+}
+
+// MirrorRunningStores is MirrorStores for the nodes whose leases hold.
+func (r *Registry) MirrorRunningStores(ctx context.Context) (*Mirror[Store], error) {
+	return mirror[Store](ctx, r, runningPrefix)
+}
+
+// MirrorVolumes follows the volumes, in order of ID.
+func (r *Registry) MirrorVolumes(ctx context.Context) (*Mirror[Volume], error) {
+	return mirror[Volume](ctx, r, volumesPrefix)
+}
+
+// MirrorIncarnations follows Incarnations.
+func (r *Registry) MirrorIncarnations(ctx context.Context) (*Mirror[Incarnation], error) {
+	return mirror[Incarnation](ctx, r, incarnationsPrefix)
+}
+
+// AddVolumes records fewer than kv.MaxOps volumes, all with unused IDs.
+func (t *Term) AddVolumes(ctx context.Context, volumes []Volume) error {
+	var unused []kv.Unchanged
+	var ops []kv.Op
+	for _, v := range volumes {
+		key := numbered(volumesPrefix, v.ID)
+		unused, ops = append(unused, kv.Unchanged{Key: key}), append(ops, put(key, v))
+	}
+	return t.commit(ctx, unused, ops...)
+}
+
+// OpenVolumes lets some volumes take files, if the records still have them. Call it after a stamp that was made when they had been read.
+func (t *Term) OpenVolumes(ctx context.Context, volumes []Volume) error {
+	entries, _, err := t.kv.List(ctx, volumesPrefix)
+	if err != nil {
+		return err
+	}
+	var unchanged []kv.Unchanged
+	var ops []kv.Op
+	for _, e := range entries {
+		v, err := decode[Volume](e)
+		if err != nil {
+			return err
+		}
+		if v.Unstamped && slices.Contains(volumes, v) {
+			v.Unstamped = false
+			unchanged, ops = append(unchanged, kv.Unchanged{Key: e.Key, Revision: e.Revision}), append(ops, put(e.Key, v))
+		}
+	}
+	for batch := range slices.Chunk(ops, kv.MaxOps-1) {
+		if err := t.commit(ctx, unchanged[:len(batch)], batch...); err != nil {
+			return err
+		}
+		unchanged = unchanged[len(batch):]
+	}
+	return nil
+}
+
+// Volume returns a volume as it is now, or a zero one if there is none.
+func (r *Registry) Volume(ctx context.Context, id ids.Volume) (Volume, error) {
+	v, _, err := get[Volume](ctx, r, numbered(volumesPrefix, id))
+	return v, err
+}
+
+// Volumes returns all volumes, in order of ID.
+func (r *Registry) Volumes(ctx context.Context) ([]Volume, error) {
+	return list[Volume](ctx, r, volumesPrefix)
+}
+
+// ChangeVolume fails with errs.Precondition unless the record is as expected.
+func (t *Term) ChangeVolume(ctx context.Context, expected, next Volume) error {
+	key := numbered(volumesPrefix, expected.ID)
+	found, revision, err := get[Volume](ctx, t.Registry, key)
+	if err != nil {
+		return err
+	}
+	if found != expected {
+		return errs.New(errs.Precondition, "volume %d has changed meanwhile", expected.ID)
+	}
+	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, put(key, next))
+}
+
+// HasStores reports whether any storage node has ever joined the cluster.
+func (r *Registry) HasStores(ctx context.Context) (bool, error) {
+	entries, _, err := r.kv.List(ctx, storesPrefix)
+	return len(entries) > 0, err
+}

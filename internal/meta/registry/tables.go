@@ -1,0 +1,160 @@
+package registry
+
+import (
+	"context"
+	"slices"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/model/schema"
+)
+
+const tablesPrefix = root + "tables/"
+
+// Stage says how far a table's catalog rows can be trusted.
+type Stage string
+
+const (
+	// Creating has only some of its rows. If its creator dies, it is dropped.
+	Creating Stage = "creating"
+	// Ready has rows that cover every key. Clients see no other stage.
+	Ready Stage = "ready"
+	// Kept is Ready for a table that holds a backup. Its rows never change.
+	Kept Stage = "kept"
+	// Dropping is losing its rows. Servers may still serve it, so no client is told that it is gone.
+	Dropping Stage = "dropping"
+)
+
+// Table is the record of a table.
+type Table struct {
+	schema.Table
+	Stage Stage
+	// Altering says that some tablets may still have an earlier definition. No client
+	// is told of this one until they have all been seen to have it.
+	Altering bool `json:",omitzero"`
+
+	revision kv.Revision // At which it was read or put; zero for a new table.
+	closing  kv.Revision // Of the Closing that its next PutTable commits, if any.
+}
+
+// Spent reports whether the record is only in the way, unless somebody is at work
+// on it: it is half made, half dropped, or a backup that had expired by the horizon.
+func (t *Table) Spent(horizon int64) bool {
+	if t.Stage == Kept {
+		return t.Backup.Expires != 0 && t.Backup.Expires <= horizon
+	}
+	return t.Stage != Ready
+}
+
+// Table returns the table of that name, in any stage, or else errs.NotFound.
+func (r *Registry) Table(ctx context.Context, name string) (Table, error) {
+	t, revision, err := get[Table](ctx, r, tablesPrefix+name)
+	if err == nil && revision == 0 {
+		err = NoTable(name)
+	}
+	t.revision = revision
+	return t, err
+}
+
+// ReadyTable returns a table that clients may use. It fails with errs.Busy while the table is being dropped.
+func (r *Registry) ReadyTable(ctx context.Context, name string) (Table, error) {
+	table, err := r.ReadyOrDropping(ctx, name)
+	if err == nil && table.Stage == Dropping {
+		err = StillDropping(name)
+	}
+	return table, err
+}
+
+// ReadyOrDropping returns a table that servers may be serving.
+func (r *Registry) ReadyOrDropping(ctx context.Context, name string) (Table, error) {
+	if err := schema.CheckTableName(name); err != nil {
+		return Table{}, err
+	}
+	table, err := r.Table(ctx, name)
+	switch {
+	case err == nil && table.Stage != Ready && table.Stage != Dropping:
+		err = NoTable(name)
+	case errs.Is(err, errs.Unknown):
+		err = errs.New(errs.NotServing, "the masters cannot be asked about table %q: %w", name, err)
+	}
+	return table, err
+}
+
+// NoTable is the error for a table that does not exist.
+func NoTable(name string) error {
+	return errs.New(errs.NotFound, "there is no table %.128q: create it, or list the tables to check the name", name)
+}
+
+// StillDropping is the error for a table that is neither whole nor gone.
+func StillDropping(name string) error {
+	return errs.New(errs.Busy, "table %q is being dropped, and some servers may still have it: if that lasts, tern status says why", name)
+}
+
+// StillAltering is the error for a table whose definition is not yet in force.
+func StillAltering(name string, why error) error {
+	return errs.New(errs.Busy, "a change to table %q has not reached all its tablets: if that lasts, tern status says why: %w", name, why)
+}
+
+// Tables returns the tables in every stage, in order of name.
+func (r *Registry) Tables(ctx context.Context) ([]Table, error) {
+	return list[Table](ctx, r, tablesPrefix)
+}
+
+// TablesAt returns the definitions of the tables that are at some stages, in order of name.
+func (r *Registry) TablesAt(ctx context.Context, stages ...Stage) (tables []schema.Table, _ error) {
+	records, err := r.Tables(ctx)
+	for _, record := range records {
+		if slices.Contains(stages, record.Stage) {
+			tables = append(tables, record.Table)
+		}
+	}
+	return tables, err
+}
+
+// NewTableID returns an ID that no table has had.
+func (t *Term) NewTableID(ctx context.Context) (ids.Table, error) {
+	id, err := t.nextID(ctx)
+	return ids.Table(id), err
+}
+
+// NewTicket returns a ticket higher than all before it.
+func (r *Registry) NewTicket(ctx context.Context) (ids.Ticket, error) {
+	id, err := r.nextID(ctx)
+	return ids.Ticket(id), err
+}
+
+// TicketLimit returns a ticket that is no lower than any so far, and lower than any to come.
+func (r *Registry) TicketLimit(ctx context.Context) (ids.Ticket, error) {
+	entry, err := r.kv.Get(ctx, sequenceKey)
+	return ids.Ticket(r.idAt(entry.Revision)), err
+}
+
+// PutTable records a new table, or one that is unchanged since it was read or put, and
+// returns the record for the next change. Whoever read it by name instead might get
+// that of a later table. It fails with ErrNoRoom if the records of all tables would be too large.
+func (t *Term) PutTable(ctx context.Context, table Table) (_ Table, err error) {
+	key := tablesPrefix + table.Name
+	op := put(key, table)
+	if err := t.makeRoom(ctx, table, len(op.Value)); err != nil {
+		return table, err
+	}
+	conditions, ops := []kv.Unchanged{{Key: key, Revision: table.revision}}, []kv.Op{op}
+	if table.closing != 0 {
+		conditions = append(conditions, kv.Unchanged{Key: closingPrefix + table.Name, Revision: table.closing})
+		ops, table.closing = append(ops, kv.Op{Key: closingPrefix + table.Name}), 0
+	}
+	table.revision, err = t.commitAt(ctx, conditions, ops...)
+	return table, err
+}
+
+// DeleteTable removes a record that is unchanged since it was read or put.
+func (t *Term) DeleteTable(ctx context.Context, table Table) error {
+	key := tablesPrefix + table.Name
+	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: table.revision}}, kv.Op{Key: key})
+}
+
+// MirrorTables follows Tables.
+func (r *Registry) MirrorTables(ctx context.Context) (*Mirror[Table], error) {
+	return mirror[Table](ctx, r, tablesPrefix)
+}

@@ -1,0 +1,238 @@
+package block
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/model/cell"
+)
+
+// Effort says how hard Encode tries. Decoding does not need to be told.
+type Effort uint8
+
+const (
+	// Raw does not compress.
+	Raw Effort = iota
+	// Fast is for bytes that are soon gone: batches and answers.
+	Fast
+	// Small is for files.
+	Small
+)
+
+const (
+	version       = 1
+	checksumBytes = 4
+)
+
+// The flags of the header.
+const (
+	flagDeletes = 1 << iota
+	flagVersions
+	flagPuts
+	knownFlags = 1<<iota - 1
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func (s Summary) hasPuts() bool { return s.MinTimestamp <= s.MaxTimestamp }
+
+// impliesTimestamps reports whether the column can be left out.
+func (s Summary) impliesTimestamps() bool { return !s.Deletes && s.MinTimestamp == s.MaxTimestamp }
+
+// Encode appends the block to dst. An opened block that is not fully loaded is
+// appended as it came.
+func (b *Block) Encode(dst []byte, e Effort) []byte {
+	if b.missing != missingNothing {
+		return append(dst, b.encoded...)
+	}
+	start := len(dst)
+	summary := b.Summary()
+	dst = b.appendHeader(dst, summary)
+	if b.count > 0 {
+		dst = b.appendColumns(dst, summary, e)
+	}
+	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
+}
+
+func (b *Block) appendHeader(dst []byte, s Summary) []byte {
+	var flags byte
+	if s.Deletes {
+		flags |= flagDeletes
+	}
+	if s.Versions {
+		flags |= flagVersions
+	}
+	if s.hasPuts() {
+		flags |= flagPuts
+	}
+	dst = append(dst, version, flags)
+	dst = appendInt(appendInt(dst, b.count), b.size)
+	if s.hasPuts() {
+		dst = binary.AppendVarint(dst, s.MinTimestamp)
+		dst = binary.AppendUvarint(dst, uint64(s.MaxTimestamp-s.MinTimestamp))
+	}
+	return dst
+}
+
+func (b *Block) appendColumns(dst []byte, s Summary, effort Effort) []byte {
+	e := encoders.Get().(*encoder)
+	e.effort = effort
+	dst = e.keys(dst, &b.rows)
+	dst = e.cells(dst, &b.families, &b.qualifiers, &b.values)
+	if !s.impliesTimestamps() {
+		dst = e.times(dst, &b.timestamps)
+	}
+	if s.Deletes {
+		dst = e.column(dst, &b.kinds, false)
+	}
+	if b.size <= maxPooledBytes {
+		encoders.Put(e)
+	}
+	return dst
+}
+
+// Verify checks the checksum of an encoded block, and nothing else.
+func Verify(encoded []byte) error {
+	end := len(encoded) - checksumBytes
+	if end < 0 || crc32.Checksum(encoded[:end], castagnoli) != binary.LittleEndian.Uint32(encoded[end:]) {
+		return errs.New(errs.Corrupt, "block of %d bytes fails its checksum", len(encoded))
+	}
+	return nil
+}
+
+// Open checks the checksum of an encoded block and reads its header. It keeps
+// encoded, and never writes to it. On an error the block is left empty.
+func (b *Block) Open(encoded []byte) error {
+	b.Reset()
+	if err := Verify(encoded); err != nil {
+		return err
+	}
+	r := reader{rest: encoded[:len(encoded)-checksumBytes]}
+	if v := r.byte(); v != version {
+		return errs.New(errs.Corrupt, "block has format version %d, and this program knows only %d", v, version)
+	}
+	flags, count, size, s := r.header()
+	if r.failed || flags&^knownFlags != 0 || size < count*timestampBytes {
+		return errs.New(errs.Corrupt, "block header is malformed, or declares over %d cells or %d bytes", MaxCells, MaxBytes)
+	}
+	b.count, b.size, b.summary = count, size, s
+	b.encoded, b.rest, b.missing = encoded, r.rest, missingAll
+	return nil
+}
+
+// OpenBorrowed is Open for bytes that will be overwritten once the block has been
+// used. Whoever wants to keep what Encoded returns must copy it.
+func (b *Block) OpenBorrowed(encoded []byte) error {
+	err := b.Open(encoded)
+	b.borrowed = true
+	return err
+}
+
+// header reads what follows the version.
+func (r *reader) header() (flags byte, count, size int, s Summary) {
+	flags, count, size = r.byte(), r.int(MaxCells), r.int(MaxBytes)
+	s = Summary{math.MaxInt64, math.MinInt64, flags&flagDeletes != 0, flags&flagVersions != 0}
+	if flags&flagPuts != 0 {
+		s.MinTimestamp = r.varint()
+		s.MaxTimestamp = s.MinTimestamp + int64(r.uvarint())
+	}
+	return flags, count, size, s
+}
+
+// SummaryOf returns the Summary of what Encode has just made, without another pass.
+func SummaryOf(encoded []byte) Summary {
+	_, _, _, s := (&reader{rest: encoded[1:]}).header()
+	return s
+}
+
+// LoadRows decodes the row keys, unless that has been done.
+func (b *Block) LoadRows() error {
+	if b.missing != missingAll {
+		return nil
+	}
+	d := b.decoder()
+	defer b.release(d)
+	if b.count > 0 {
+		d.column(&b.rows, b.count, b.size-b.count*timestampBytes)
+	}
+	if d.failed {
+		return errs.New(errs.Corrupt, "block has malformed row keys")
+	}
+	b.rest, b.missing = d.rest, missingAllButRows
+	return nil
+}
+
+// Narrow says of an opened block that only the cells from <= i < to will be used, so
+// Load need not decode the others' values. Those may then hold anything.
+func (b *Block) Narrow(from, to int) { b.narrowFrom, b.narrowTo = from, to }
+
+// Load decodes whatever has not been decoded, and checks it against the header.
+// The cells' kinds are then known to be valid; the rest is as the sender chose.
+func (b *Block) Load() error {
+	if err := b.LoadRows(); err != nil || b.missing == missingNothing {
+		return err
+	}
+	d := b.decoder()
+	defer b.release(d)
+	if b.count > 0 {
+		b.loadColumns(d)
+	}
+	if d.failed || len(d.rest) > 0 {
+		return errs.New(errs.Corrupt, "block has malformed cells")
+	}
+	if b.measure() != b.size || b.summarize() != b.summary {
+		return errs.New(errs.Corrupt, "block does not hold what its header declares")
+	}
+	b.missing = missingNothing
+	return nil
+}
+
+func (b *Block) decoder() *decoder {
+	d := decoders.Get().(*decoder)
+	d.reader = reader{rest: b.rest}
+	return d
+}
+
+func (b *Block) release(d *decoder) {
+	if b.size <= maxPooledBytes {
+		d.rest = nil
+		decoders.Put(d)
+	}
+}
+
+func (b *Block) loadColumns(d *decoder) {
+	room := b.size - b.count*timestampBytes - b.rows.size()
+	for _, c := range [...]*column{&b.families, &b.qualifiers} {
+		room -= d.column(c, b.count, room)
+	}
+	if b.narrowFrom < b.narrowTo {
+		d.columnPart(&b.values, b.count, room, b.narrowFrom, b.narrowTo)
+	} else {
+		d.column(&b.values, b.count, room)
+	}
+	if b.summary.impliesTimestamps() {
+		var timestamp [timestampBytes]byte
+		binary.LittleEndian.PutUint64(timestamp[:], uint64(b.summary.MinTimestamp))
+		b.timestamps.setConstant(timestamp[:], b.count)
+	} else {
+		d.narrowColumn(&b.timestamps, b.count, timestampBytes)
+	}
+	if b.summary.Deletes {
+		d.narrowColumn(&b.kinds, b.count, 1)
+	} else {
+		b.kinds.setConstant([]byte{byte(cell.Put)}, b.count)
+	}
+	for _, kind := range b.kinds.data {
+		d.require(cell.Kind(kind) <= cell.Add)
+	}
+}
+
+// Decode is Open and then Load.
+func (b *Block) Decode(encoded []byte) error {
+	if err := b.Open(encoded); err != nil {
+		return err
+	}
+	return b.Load()
+}

@@ -1,0 +1,231 @@
+package filter
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"runtime/debug"
+
+	"github.com/terntables/tern/internal/base/charge"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+// Program is a compiled Tree with the state of one scan. The nil Program lets
+// every cell through. After an error a Program is of no further use.
+//
+// Filters never touch the cells. They pass along a list of picks, each naming a
+// cell of the input, and only what is left at the end is copied. No filter can
+// change where a cell sorts, so merging two outputs is sorting picks by index.
+// Rows and columns are numbered as they arrive, which lets the filters that
+// count carry on from one span to the next without keeping any key.
+//
+// A Condition alone must see the end of a row before it can judge the start. A
+// program that has one holds the last row of each span until that row is over.
+type Program struct {
+	root   step
+	labels []string
+
+	wholeRows bool
+	held      block.Block // Part of one row, if wholeRows.
+
+	heldMemory, outMemory charge.Buffer
+
+	last  position
+	picks []pick
+	batch batch
+}
+
+// position is the last cell that was numbered.
+type position struct {
+	row, column            uint32 // Zero is before the first.
+	key, family, qualifier []byte // key is empty between rows.
+}
+
+// Compile checks t and returns a fresh program, or nil if t is nil. Its errors
+// are errs.Invalid, or the errs.Busy of the context's account, to which the program charges its memory.
+//
+// A small tree can ask for hours of work on one span. Within some milliseconds of the end of
+// ctx the program stops, and fails with the context's error.
+func Compile(ctx context.Context, t *Tree) (_ *Program, err error) {
+	if t == nil {
+		return nil, nil
+	}
+	defer confine(&err)
+	c := compiler{ctx: ctx, account: charge.Of(ctx)}
+	var root step
+	err = t.checkLimits()
+	if err == nil {
+		root, err = c.compile(t)
+	}
+	if errs.Is(err, errs.Busy) {
+		return nil, err
+	} else if err != nil {
+		return nil, errs.New(errs.Invalid, "bad filter: %w", err)
+	}
+	p := &Program{root: root, labels: c.labels, wholeRows: t.contains(Condition), batch: batch{ctx: ctx, account: c.account}}
+	p.heldMemory.Account, p.outMemory.Account = c.account, c.account
+	return p, nil
+}
+
+// confine, deferred, makes a panic the error of one call. A program shares nothing and holds no lock.
+// The error is final, since a client would take the same filter to one server after another.
+func confine(err *error) {
+	if crash := recover(); crash != nil {
+		slog.Error("a filter panicked", "panic", crash, "stack", string(debug.Stack()))
+		*err = errs.New(errs.Invalid, "the filter failed, by a bug in Tern: %.200v", crash)
+	}
+}
+
+// Check returns the error that Compile would.
+func Check(t *Tree) error {
+	_, err := Compile(context.Background(), t)
+	return err
+}
+
+// Feed adds to out what passes of s, which is loaded, is in scan order, and may
+// hold many rows or part of one. What passes of its last row may come only with
+// the next row, or with End.
+func (p *Program) Feed(s block.Span, out *block.Block) (err error) {
+	if p == nil {
+		out.AddSpan(s)
+		return nil
+	}
+	defer confine(&err)
+	if !p.wholeRows {
+		return p.run(s, out)
+	}
+	if p.held.Len() > 0 {
+		end := s.SkipRow(s.From, p.held.Row(0))
+		if err := p.hold(s.Block, s.From, end); err != nil || end == s.To {
+			return err
+		}
+		if err := p.End(out); err != nil {
+			return err
+		}
+		s.From = end
+	}
+	tail := s.RowStart(s.To - 1)
+	if err := p.run(block.Span{Block: s.Block, From: s.From, To: tail}, out); err != nil {
+		return err
+	}
+	return p.hold(s.Block, tail, s.To)
+}
+
+// End says that the last row fed is over. More rows may be fed after it.
+func (p *Program) End(out *block.Block) (err error) {
+	if p == nil {
+		return nil
+	}
+	defer confine(&err)
+	err = p.run(block.Span{Block: &p.held, To: p.held.Len()}, out)
+	p.held.Reset()
+	p.last.key = p.last.key[:0]
+	return err
+}
+
+// growing is how many times its size a block may take while it is copied to a larger place.
+const growing = 3
+
+// footprint returns about how much memory the cells of a block take.
+func footprint(b *block.Block) int {
+	const placeBytes = 16 // For a key and a value that vary in length.
+	return b.Size() + b.Len()*placeBytes
+}
+
+func (p *Program) hold(b *block.Block, from, to int) error {
+	if from < to {
+		if err := p.heldMemory.Fit(footprint(&p.held)+footprint(b), growing); err != nil {
+			return err
+		}
+		p.held.AddSpan(block.Span{Block: b, From: from, To: to})
+	}
+	if p.held.Size() > cell.MaxRowBytes || p.held.Len() > maxPicks {
+		return errs.New(errs.Precondition,
+			"row %s has over %d bytes or %d cells, too many for a filter with a condition: read it without one",
+			keys.Quote(p.held.Row(0)), cell.MaxRowBytes, maxPicks)
+	}
+	return nil
+}
+
+// run filters a span, which may be empty.
+func (p *Program) run(s block.Span, out *block.Block) error {
+	if s.From == s.To {
+		return nil
+	}
+	b := &p.batch
+	b.cells, b.sunk = s.Block, b.sunk[:0]
+	p.picks = p.root(b, p.number(s))
+	if err := b.ctx.Err(); err != nil { // The steps may have stopped part of the way.
+		return err
+	}
+	if len(b.sunk) > 0 {
+		p.picks = b.join(p.picks, b.sunk)
+		sortPicks(p.picks)
+	}
+	err := b.err
+	if err == nil {
+		err = p.emit(out)
+	}
+	if errors.Is(err, errOverflow) {
+		return errs.New(errs.Precondition, "the filter makes too many copies of the cells near row %s: interleave less",
+			keys.Quote(s.Block.Row(s.From)))
+	}
+	return err
+}
+
+// number returns a pick for each cell of s.
+func (p *Program) number(s block.Span) []pick {
+	picks, last := p.batch.grow(p.picks[:0], s.To-s.From), &p.last
+	if p.batch.err != nil {
+		return picks
+	}
+	key, family, qualifier := last.key, last.family, last.qualifier
+	var c cell.Cell
+	for i := s.From; i < s.To; i++ {
+		s.Block.Cell(i, &c)
+		if !bytes.Equal(c.Row, key) {
+			last.row++
+			last.column++
+		} else if !bytes.Equal(c.Qualifier, qualifier) || !bytes.Equal(c.Family, family) {
+			last.column++
+		}
+		key, family, qualifier = c.Row, c.Family, c.Qualifier
+		picks = append(picks, pick{index: int32(i), row: last.row, column: last.column})
+	}
+	last.key = append(last.key[:0], key...)
+	last.family = append(last.family[:0], family...)
+	last.qualifier = append(last.qualifier[:0], qualifier...)
+	return picks
+}
+
+// emit copies the picked cells to out.
+func (p *Program) emit(out *block.Block) error {
+	most := footprint(p.batch.cells) // That one turn can add.
+	for picks := p.picks; len(picks) > 0; {
+		if err := p.outMemory.Fit(footprint(out)+most, growing); err != nil {
+			return err
+		}
+		n, first := 1, picks[0]
+		if first.changed() {
+			c := *p.batch.cell(first)
+			if first.label != 0 {
+				c = c.WithLabel(p.labels[first.label-1])
+			}
+			out.Add(&c)
+		} else {
+			for n < len(picks) && picks[n].index == first.index+int32(n) && !picks[n].changed() {
+				n++
+			}
+			out.AddSpan(block.Span{Block: p.batch.cells, From: int(first.index), To: int(first.index) + n})
+		}
+		if out.Size() > block.MaxBytes {
+			return errOverflow
+		}
+		picks = picks[n:]
+	}
+	return nil
+}

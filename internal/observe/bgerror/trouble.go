@@ -1,0 +1,57 @@
+// Package bgerror remembers the recent failures of background work, which has no
+// caller to return them to, so that they reach the log and the cluster's status.
+package bgerror
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// life is how long a failure is shown after it last happened, and the least time
+// between two log lines about it.
+const life = 15 * time.Second
+
+// Board has the latest failure of each chore. The zero value is ready.
+type Board struct {
+	mu     sync.Mutex
+	latest map[string]failure
+}
+
+type failure struct {
+	err          error
+	seen, logged time.Time
+}
+
+// Report records how a chore went. Chores are few, and named by constant strings.
+func (b *Board) Report(log *slog.Logger, chore string, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	f, known := b.latest[chore]
+	if err == nil && !known {
+		return
+	}
+	if f.err, f.seen = err, time.Now(); err != nil && f.seen.Sub(f.logged) > life {
+		f.logged = f.seen
+		log.Warn("trouble "+chore, "error", err)
+	}
+	if b.latest == nil {
+		b.latest = map[string]failure{}
+	}
+	b.latest[chore] = f
+}
+
+// Notes describes the chores that failed when last tried, if that was lately.
+func (b *Board) Notes() (notes []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, chore := range slices.Sorted(maps.Keys(b.latest)) {
+		if f := b.latest[chore]; f.err != nil && time.Since(f.seen) < life {
+			notes = append(notes, fmt.Sprintf("trouble %s: %v", chore, f.err))
+		}
+	}
+	return notes
+}

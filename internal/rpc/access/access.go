@@ -1,0 +1,138 @@
+// Package access decides who may do what. It does no I/O: package secure finds out
+// who is calling, package wire says what each call needs, and package authz puts
+// the two together. docs/security.md has the threat model.
+package access
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+)
+
+// All stands for every table, those yet to be made too, and for the cluster itself.
+const All = "*"
+
+// Grants is what a token allows. Each list has names of tables, or All.
+type Grants struct {
+	Read  []string `json:"read,omitempty"`
+	Write []string `json:"write,omitempty"` // Does not include reading.
+	// Admin includes both. On All it includes everything but the calls between nodes.
+	Admin []string `json:"admin,omitempty"`
+	// Monitor allows metrics and the cluster's status, which may name a table or a hot key.
+	Monitor bool `json:"monitor,omitempty"`
+}
+
+// Token describes a bearer token. The secret is not here, nor anywhere in the cluster.
+type Token struct {
+	Name    string    `json:"name"`
+	Created time.Time `json:"created"`
+	Grants
+}
+
+// NewSecret returns what a client presents. The prefix is for scanners of leaks.
+func NewSecret() string { return "tern_" + rand.Text() }
+
+// Hash is what is stored of a secret. A secret has 130 random bits, so neither a
+// salt nor a slow hash would add anything.
+type Hash string
+
+// HashOf returns the hash of a secret.
+func HashOf(secret string) Hash {
+	sum := sha256.Sum256([]byte(secret))
+	return Hash(hex.EncodeToString(sum[:]))
+}
+
+// Right is what a call needs. The zero Right is the hardest to have.
+type Right uint8
+
+// The rights. Those from Admin to Any are rights on a table.
+const (
+	Node      Right = iota // A node's certificate. No token has this.
+	Admin                  // To change the table's definition or its tablets.
+	ReadWrite              // For writes that tell what they found.
+	Read
+	Write
+	Any     // Whichever of those.
+	Monitor // See Grants.
+	Known   // Any token that has not been revoked.
+)
+
+var rightNames = [...]string{
+	Node: "a node's certificate", Admin: "admin rights", ReadWrite: "rights to read and write", Read: "the right to read",
+	Write: "the right to write", Any: "some right", Monitor: "the right to monitor",
+}
+
+// Caller is whoever makes a call: the bearer of a token, or else a node. In a
+// cluster without TLS, everyone counts as a node.
+type Caller struct {
+	Token *Token
+	// Tables has the names of tables, for calls that give only IDs. It may lack new ones.
+	Tables map[ids.Table]string
+}
+
+// Sees reports whether the caller is known to have some right on a table.
+func (c Caller) Sees(table ids.Table) bool { return c.May(Any, c.Tables[table]) }
+
+// May reports whether the caller has a right on a table, or on All.
+func (c Caller) May(right Right, table string) bool {
+	t := c.Token
+	if t == nil {
+		return true
+	}
+	on := func(tables []string) bool { return slices.Contains(tables, table) || slices.Contains(tables, All) }
+	switch right {
+	case Admin:
+		return on(t.Admin)
+	case ReadWrite:
+		return on(t.Admin) || on(t.Read) && on(t.Write)
+	case Read:
+		return on(t.Admin) || on(t.Read)
+	case Write:
+		return on(t.Admin) || on(t.Write)
+	case Any:
+		return on(t.Admin) || on(t.Read) || on(t.Write)
+	case Monitor:
+		return t.Monitor || slices.Contains(t.Admin, All)
+	}
+	return right == Known
+}
+
+// Check is May with an error that says what is lacking.
+func (c Caller) Check(right Right, table string) error {
+	switch {
+	case c.May(right, table):
+		return nil
+	case right == Node || right == Monitor:
+		return errs.New(errs.Denied, "this needs %s, which the token %q is without", rightNames[right], c.Token.Name)
+	}
+	return errs.New(errs.Denied, "this needs %s on table %.128q, which the token %q is without: see 'tern token list'",
+		rightNames[right], table, c.Token.Name)
+}
+
+type callerKey struct{}
+
+// WithCaller returns the context of a call or a page that has been let through.
+func WithCaller(ctx context.Context, c Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, c)
+}
+
+// CallerOf is for handlers that show each caller only its part of something.
+func CallerOf(ctx context.Context) Caller {
+	c, _ := ctx.Value(callerKey{}).(Caller)
+	return c
+}
+
+// Bearer returns the token in the value of an Authorization header, or "".
+func Bearer(header string) string {
+	if scheme, token, _ := strings.Cut(header, " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	return ""
+}

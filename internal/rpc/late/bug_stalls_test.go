@@ -1,0 +1,83 @@
+package late
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/terntables/tern/internal/base/testkit"
+)
+
+// B123. One change runs out three times. That makes another's attempts long only if they may need it too.
+func TestBugOneChangeThatRunsOutMakesAllAttemptsLong(t *testing.T) {
+	const short, long = window + firstExtra, 15 * time.Second
+	for name, c := range map[string]struct {
+		reading  time.Duration
+		bytes    int
+		answered bool // Some write is answered at once in between.
+		want     time.Duration
+	}{
+		"a stalled node":            {want: short},
+		"a slow link":               {reading: 600 * time.Millisecond, want: long},
+		"a link that was slow":      {reading: 600 * time.Millisecond, answered: true, want: short},
+		"a link that may be thin":   {bytes: 1 << 20, want: long},
+		"a node that is well again": {bytes: 1 << 20, answered: true, want: short},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g, s := newGuard(), new(Sender)
+				begin := func(ctx context.Context) *Attempt {
+					h, err := s.Read(func() (*Reading, error) { time.Sleep(c.reading); return new(g.Read()), nil })
+					testkit.Check(t, err)
+					a, err := s.Begin(h, c.bytes, ctx)
+					testkit.Check(t, err)
+					return a
+				}
+				lasts := func(ctx context.Context) time.Duration {
+					return time.Until(begin(ctx).ends) - time.Duration(c.bytes)*time.Second/slowBytes
+				}
+				slow := WithNeed(t.Context())
+				for range 3 {
+					a := begin(slow)
+					time.Sleep(max(time.Until(a.ends), 3*time.Second))
+					a.End(g.Check(&a.Terms, 0))
+				}
+				if c.answered {
+					begin(t.Context()).End(nil)
+				}
+				testkit.Equal(t, "another change's attempt", lasts(WithNeed(t.Context())), c.want)
+				testkit.Equal(t, "its own next attempt", lasts(slow), long)
+			})
+		})
+	}
+}
+
+// B123. Changes that all take as long, and have deadlines, must go on getting through, though the node answers others promptly.
+func TestBugASlowChangeLearnsNothingFromThoseBeforeIt(t *testing.T) {
+	for _, delay := range []time.Duration{2 * time.Second, 5 * time.Second, 10 * time.Second, 25 * time.Second} {
+		for _, limit := range []time.Duration{3 * delay / 2, 5 * delay / 2, 7 * delay / 2, 9 * delay / 2} {
+			synctest.Test(t, func(t *testing.T) {
+				g, s := newGuard(), new(Sender)
+				lands := func(ctx context.Context) bool {
+					for ctx = WithNeed(ctx); ; {
+						a := attempt(ctx, t, s, g)
+						if time.Sleep(delay); ctx.Err() != nil {
+							return false
+						} else if !a.RanOut() {
+							return true
+						}
+						a.End(g.Check(&a.Terms, 0))
+					}
+				}
+				lands(t.Context())
+				attempt(t.Context(), t, s, g).End(nil)
+				ctx, cancel := context.WithTimeout(t.Context(), limit)
+				defer cancel()
+				if !lands(ctx) {
+					t.Errorf("a change that takes %v did not land within %v", delay, limit)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package late
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/rpc"
+)
+
+func newGuard() *Guard { return NewGuard(new(rpc.Server), func(ids.Incarnation) bool { return true }) }
+
+func attempt(ctx context.Context, t *testing.T, s *Sender, g *Guard) *Attempt {
+	t.Helper()
+	h, err := s.Read(func() (*Reading, error) { return new(g.Read()), nil })
+	testkit.Check(t, err)
+	a, err := s.Begin(h, 0, ctx)
+	testkit.Check(t, err)
+	return a
+}
+
+var errLost = errs.New(errs.Unknown, "no answer")
+
+func TestAnAttemptStaysCalledOffWhateverTheGuardsClockDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, s := newGuard(), new(Sender)
+		first := attempt(t.Context(), t, s, g)
+		first.End(errLost)
+		time.Sleep(time.Hour)
+		g.began = g.began.Add(time.Hour) // It has stood still.
+		testkit.Check(t, g.Check(&first.Terms, 0))
+		for range 20 {
+			next := attempt(t.Context(), t, s, g)
+			testkit.Check(t, g.Admit(&next.Terms))
+			next.End(errLost)
+			if !Overdue(g.Check(&first.Terms, 0)) {
+				t.Fatalf("it passes after %v", time.Since(g.began))
+			}
+			time.Sleep(window / 4)
+		}
+		if len(g.calledOff) > 4 || len(s.abandoned) > 5 {
+			t.Errorf("the guard remembers %d attempts, and the sender %d", len(g.calledOff), len(s.abandoned))
+		}
+	})
+}
+
+func TestAnAttemptRunsOutByItsDeadlineHoweverLateTheReadingCame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, delay := range []time.Duration{0, time.Millisecond, time.Minute} {
+			g, s := newGuard(), new(Sender)
+			_, err := s.Read(func() (*Reading, error) {
+				time.Sleep(delay)
+				defer time.Sleep(delay)
+				return new(g.Read()), nil
+			})
+			testkit.Check(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), window/2)
+			a := attempt(ctx, t, s, g)
+			<-ctx.Done()
+			if cancel(); !Overdue(g.Check(&a.Terms, 0)) {
+				t.Errorf("with a delay of %v, it passes after its deadline", delay)
+			}
+		}
+	})
+}
+
+func TestAGuardThatCannotCallOffRefusesTheCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, s := newGuard(), new(Sender)
+		flood := attempt(t.Context(), t, new(Sender), g)
+		for i := range maxCalledOff {
+			flood.CalledOff = append(flood.CalledOff, Name{ID: uint64(i), Until: time.Hour})
+		}
+		testkit.Check(t, g.Admit(&flood.Terms))
+		attempt(t.Context(), t, s, g).End(errLost)
+		if err := g.Admit(&attempt(t.Context(), t, s, g).Terms); !errs.Is(err, errs.Busy) {
+			t.Errorf("with no room to remember the first attempt, the second gets %v", err)
+		}
+		time.Sleep(window)
+		testkit.Check(t, g.Admit(&attempt(t.Context(), t, s, g).Terms))
+	})
+}
+
+func TestAnOlderNodeIsSentChangesUntilItIsUpgraded(t *testing.T) {
+	s := new(Sender)
+	h, err := s.Read(func() (*Reading, error) { return nil, errs.New(errs.Unimplemented, "no such method") })
+	testkit.Check(t, err)
+	a, err := s.Begin(h, 0, t.Context())
+	testkit.Check(t, err)
+	g := newGuard()
+	if err = g.Admit(&a.Terms); !Overdue(err) {
+		t.Fatalf("the upgraded node answers %v", err)
+	}
+	a.End(err)
+	if a = attempt(t.Context(), t, s, g); a.Life != g.life {
+		t.Error("the sender has not asked again")
+	}
+}
+
+// B40. A master that is rolled back to 7b6468c ignores terms, so it would not refuse a drop that trusted the reading of the one before it.
+func TestTheVersionOfANodeIsNeverRemembered(t *testing.T) {
+	var s Sender
+	for _, current := range []bool{false, true, false} {
+		h, err := s.ReadVersion(func() (*Reading, error) {
+			if !current {
+				return nil, errs.New(errs.Unimplemented, "no such method")
+			}
+			return new(newGuard().Read()), nil
+		})
+		testkit.Check(t, err)
+		if h.Confirms != current {
+			t.Fatalf("Confirms is %v, and should be %v", h.Confirms, current)
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/late"
+)
+
+// Calls to the leading master; the others say errs.NotServing. Each returns
+// when its work is done and every later read or write will see it.
+const (
+	CreateTable  = rpc.Method[CreateTableRequest, schema.Table]("create-table")
+	AlterTable   = rpc.Method[AlterTableRequest, schema.Table]("alter-table")
+	DropTable    = rpc.Method[TableName, rpc.None]("drop-table")
+	ListTables   = rpc.Method[rpc.None, []schema.Table]("list-tables")
+	DropTicket   = rpc.Method[TableName, ids.Ticket]("drop-ticket")
+	DropRows     = rpc.Method[DropRowsRequest, DropRowsReply]("drop-rows")
+	CallOffDrops = rpc.Method[DropRowsRequest, rpc.None]("call-off-drops") // Those up to Ticket, in Range.
+	Flush        = rpc.Method[TableName, rpc.None]("flush")
+	Compact      = rpc.Method[TableName, rpc.None]("compact")
+	Split        = rpc.Method[TabletRequest, rpc.None]("split")
+	Move         = rpc.Method[TabletRequest, rpc.None]("move")
+	Merge        = rpc.Method[TabletRequest, rpc.None]("merge")
+	Check        = rpc.Method[rpc.None, CheckReply]("check")
+	GetSettings  = rpc.Method[rpc.None, Settings]("get-settings")
+	SetSettings  = rpc.Method[Settings, rpc.None]("set-settings") // Servers follow within a second.
+	ForgetStore  = rpc.Method[NodeName, rpc.None]("forget-store")
+	ForgetDisk   = rpc.Method[NodeName, rpc.None]("forget-disk")
+	Drain        = rpc.Method[DrainRequest, Drainage]("drain") // Returns at once.
+	RemoveMaster = rpc.Method[NodeName, rpc.None]("remove-master")
+	AcceptLoss   = rpc.Method[NodeName, rpc.None]("accept-loss")
+	ConfirmTime  = rpc.Method[ConfirmTimeRequest, rpc.None]("confirm-time")
+	GetStatus    = rpc.Method[rpc.None, Status]("status")
+
+	ConfirmRecovery = rpc.Method[rpc.None, rpc.None]("confirm-recovery")
+	ClaimBucket     = rpc.Method[rpc.None, rpc.None]("claim-bucket")
+)
+
+// CreateTableRequest makes a table with one more tablet than it has cuts.
+type CreateTableRequest struct {
+	late.Carrier
+	Name      string
+	Families  []schema.Change
+	Cuts      Cuts // In any order.
+	Protected bool
+
+	NoBloomFilters bool          `cbor:",omitempty"`
+	TierAfter      time.Duration `cbor:",omitempty"`
+}
+
+// MaxCuts bounds what a request of few bytes can make a master allocate.
+const MaxCuts = 1 << 21
+
+// MaxDefinitionBytes bounds a new table's encoded families times its cuts. Each tablet's row has a copy, and the master holds them all at once.
+const MaxDefinitionBytes = 256 << 20
+
+// Cuts travel as one byte string, each after its length, since there may be more
+// of them than a message may have elements.
+type Cuts [][]byte
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (c Cuts) MarshalBinary() (data []byte, _ error) {
+	for _, cut := range c {
+		data = append(binary.AppendUvarint(data, uint64(len(cut))), cut...)
+	}
+	return data, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (c *Cuts) UnmarshalBinary(data []byte) error {
+	for data = bytes.Clone(data); len(data) > 0; {
+		size, n := binary.Uvarint(data)
+		if n <= 0 || size > uint64(len(data)-n) || len(*c) == MaxCuts {
+			return fmt.Errorf("its cuts are damaged, or more than %d", MaxCuts)
+		}
+		end := n + int(size)
+		*c, data = append(*c, data[n:end:end]), data[end:]
+	}
+	return nil
+}
+
+// AlterTableRequest makes all its changes or none.
+type AlterTableRequest struct {
+	late.Carrier
+	Name      string
+	ID        ids.Table `cbor:",omitempty"` // As in TableName.
+	Changes   []schema.Change
+	Protected *bool // Nil leaves it as it is.
+
+	NoBloomFilters *bool          `cbor:",omitempty"` // Likewise.
+	TierAfter      *time.Duration `cbor:",omitempty"` // Likewise.
+
+	// Version, unless it is zero, is the one that the table must still have. If it has
+	// another, the answer is errs.Precondition.
+	Version uint64 `cbor:",omitempty"`
+}
+
+// DropRowsRequest deletes every row in a range, atomically within each tablet.
+type DropRowsRequest struct {
+	late.Carrier
+	Name  string
+	ID    ids.Table `cbor:",omitempty"` // As in TableName.
+	Range keys.Range
+	// Ticket is from DropTicket, and is for one request. Older clients send none, and the
+	// master takes one for them when the request arrives.
+	Ticket ids.Ticket `cbor:",omitempty"`
+}
+
+// DropRowsReply says what is left of a drop.
+type DropRowsReply struct {
+	// Overtaken has the keys that were not dropped, because a drop with a higher ticket
+	// reached their tablet first, or the Stop of the terms came. A caller that is still waiting asks again with a new ticket.
+	Overtaken keys.Set `cbor:",omitempty"`
+	// Stalled says that the Stop came before any tablet had carried the drop out, and Slow that it cut work short.
+	Stalled bool `cbor:",omitempty"`
+	Slow    bool `cbor:",omitempty"`
+}
+
+// TabletRequest names the tablet that holds Key. Split cuts it at Key, Move
+// gives it to Server, and Merge joins it with its right neighbour.
+type TabletRequest struct {
+	Name   string
+	Key    []byte
+	Server string
+}
+
+// Settings are what can be changed in a running cluster.
+type Settings struct {
+	// Automatic lets tablets split, move and merge by themselves.
+	Automatic bool `json:"automatic"`
+	// TabletBytes is the size at which a tablet splits. Neighbours that are under
+	// an eighth of it together merge, once neither has been used for MergeAfter.
+	TabletBytes int64         `json:"tablet_bytes"`
+	MergeAfter  time.Duration `json:"merge_after_ns"`
+	// CompactionBytesPerS limits what each server's merging writes, unless it is zero.
+	CompactionBytesPerS int64 `json:"compaction_bytes_per_s"`
+	// Pushback slows the writers to tablets whose merging is behind. Without it,
+	// reads are slowed instead.
+	Pushback bool `json:"pushback"`
+}
+
+// DefaultSettings are those of a new cluster.
+func DefaultSettings() Settings {
+	return Settings{Automatic: true, TabletBytes: 1 << 30, MergeAfter: 5 * time.Minute, Pushback: true}
+}
+
+// NodeName names a node.
+type NodeName struct{ Name string }
+
+// DrainRequest begins to empty a server or a storage node, unless that has begun.
+type DrainRequest struct {
+	Name   string
+	Cancel bool // Instead, put the node to use again.
+}
+
+// Drainage is what is left on a node that is being drained.
+type Drainage struct {
+	Tablets int   `json:"tablets"`
+	Volumes int   `json:"volumes"`
+	Files   int   `json:"files"`
+	Bytes   int64 `json:"bytes"`
+	Empty   bool  `json:"empty"` // It can be stopped for good.
+	// WaitsFor, unless it is empty, says what a person must do before the drain can end.
+	WaitsFor string `json:"waits_for,omitempty"`
+}

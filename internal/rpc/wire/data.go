@@ -1,0 +1,159 @@
+package wire
+
+import (
+	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/filter"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/late"
+)
+
+// Calls to the owner of a tablet. A server that does not serve the row just now,
+// whether it never did or has paused for a moment, says errs.NotServing.
+//
+// An error whose kind is Refused means that nothing was or will be written.
+const (
+	Write          = rpc.Method[WriteRequest, WriteReply]("write")
+	CheckAndMutate = rpc.Method[CheckAndMutateRequest, CheckAndMutateReply]("check-and-mutate")
+	Modify         = rpc.Method[ModifyRequest, ModifyReply]("modify")
+	// Read answers with a stream of Chunks.
+	Read = rpc.Stream[ReadRequest]("read")
+)
+
+// WriteRequest holds entries: each is a list of mutations to one row, applied
+// in order and atomically. They may be for any of the server's tablets. Entries
+// for one row that are accepted are applied in the order given.
+type WriteRequest struct {
+	late.Carrier
+	Table ids.Table `cbor:"1,keyasint"`
+	// Cells is an encoded block with the entries end to end. If all are
+	// accepted, these very bytes go into the log.
+	Cells []byte `cbor:"2,keyasint"`
+	// Entries has the number of cells in each entry. Empty means one each.
+	// It is negated for an entry that is to be refused, when the others come again to take their place. A server that is
+	// too old for that refuses the whole request. It would ignore a new field, and apply those entries a second time.
+	Entries []int `cbor:"3,keyasint,omitempty"`
+	// Unhurried lets the write wait a few milliseconds to share a sync.
+	Unhurried bool `cbor:"4,keyasint,omitempty"`
+	// Urgent keeps the write from waiting to share a sync, as a large one otherwise may.
+	Urgent bool `cbor:"5,keyasint,omitempty"`
+}
+
+// WriteReply acknowledges every entry that it does not list.
+type WriteReply struct {
+	Failures []Failure `cbor:"1,keyasint,omitempty"`
+	// Logged is the last of the write's records. Older servers leave it out.
+	Logged LogMark `cbor:"2,keyasint,omitzero"`
+}
+
+// Failure is an error that some entries share. They are given by index.
+type Failure struct {
+	Entries []int       `cbor:"1,keyasint"`
+	Error   *errs.Error `cbor:"2,keyasint"`
+}
+
+// CheckAndMutateRequest applies one of two lists of mutations, by whether the
+// predicate lets any cell of the row through. The cells' own Row is ignored.
+type CheckAndMutateRequest struct {
+	late.Carrier
+	Table     ids.Table
+	Row       []byte
+	Predicate *filter.Tree // Nil lets every cell through.
+	Then      []cell.Cell
+	Else      []cell.Cell
+}
+
+// CheckAndMutateReply says which list was applied.
+type CheckAndMutateReply struct {
+	Matched bool
+	Logged  LogMark `cbor:",omitzero"` // The last record that it wrote or can have read. Older servers leave it out.
+}
+
+// ModifyRequest changes the newest values of some columns, in order and atomically.
+type ModifyRequest struct {
+	late.Carrier
+	Table ids.Table
+	Row   []byte
+	Steps []Step
+}
+
+// Step appends to a value, or adds to one that holds a big-endian int64. An
+// absent value counts as empty, or as zero.
+type Step struct {
+	Family    []byte
+	Qualifier []byte
+	Append    []byte
+	Increment *int64 // If nil, the step appends.
+}
+
+// ModifyReply has the new cell of each column that changed, in order.
+type ModifyReply struct {
+	Cells  []cell.Cell
+	Logged LogMark `cbor:",omitzero"` // As in a CheckAndMutateReply.
+}
+
+// ReadRequest reads from one tablet: the one that holds the first key of Ranges
+// in the direction of the scan. What lies outside that tablet is left out.
+type ReadRequest struct {
+	Table   ids.Table    `cbor:"1,keyasint"`
+	Ranges  keys.Set     `cbor:"2,keyasint"`
+	Reverse bool         `cbor:"3,keyasint,omitempty"`
+	Limit   int64        `cbor:"4,keyasint,omitempty"` // In rows; zero means none.
+	Filter  *filter.Tree `cbor:"5,keyasint,omitempty"`
+	Once    bool         `cbor:"6,keyasint,omitempty"` // Add nothing to the server's cache.
+}
+
+// Chunk is a piece of the answer to a ReadRequest. All chunks of one answer come
+// from one snapshot. A row may run on from one chunk into the next; it is whole
+// once another row has begun, or the Last chunk has come.
+type Chunk struct {
+	Parts []Part `cbor:"1,keyasint,omitempty"`
+	// Last ends the answer: at the end of the tablet, at the limit, or between
+	// any two rows when the server has done enough for one call.
+	Last bool `cbor:"2,keyasint,omitempty"`
+	// Rest, in the Last chunk, holds all the keys that the scan has yet to
+	// reach: the caller goes on with that part of its ranges. Nil means none.
+	Rest *keys.Range `cbor:"3,keyasint,omitempty"`
+	// Stats, in the Last chunk, is what the answer cost.
+	Stats ReadStats `cbor:"4,keyasint,omitzero"`
+	// Logged is a durable record of the server's log, and the snapshot has no later one. Older servers leave it out.
+	Logged LogMark `cbor:"5,keyasint,omitzero"`
+}
+
+// Pieces returns the encoded chunk in pieces, among which are its blocks, uncopied.
+func (c *Chunk) Pieces() [][]byte {
+	others := *c
+	others.Parts = nil
+	fields := codec.Marshal(&others) // A map, whose first byte counts its few entries.
+	pieces := make([][]byte, 0, 2*len(c.Parts)+1)
+	heads := append(make([]byte, 0, 16*len(c.Parts)+64), fields[0]+1, 1)
+	heads = codec.AppendHead(heads, codec.Array, len(c.Parts))
+	for _, p := range c.Parts {
+		heads = codec.AppendHead(codec.AppendHead(heads, codec.Array, 3), codec.Bytes, len(p.Block))
+		pieces = append(pieces, heads, p.Block)
+		heads = codec.AppendHead(codec.AppendHead(heads[len(heads):], codec.Number, p.From), codec.Number, p.To)
+	}
+	return append(pieces, append(heads, fields[1:]...))
+}
+
+// Part is the cells [From, To) of an encoded block, often a block just as it is
+// stored in a sorted file. The other cells in it mean nothing.
+//
+// An empty Block stands for the latest one of this answer that came in a part with
+// To short of its end. So a block that other layers' rows cut into is sent once.
+type Part struct {
+	_        struct{} `cbor:",toarray"`
+	Block    []byte
+	From, To int
+}
+
+// ReadStats counts the work behind an answer.
+type ReadStats struct {
+	_         struct{} `cbor:",toarray"`
+	Files     int      // Sorted files from which blocks were needed.
+	RowsSeen  int64    // Before the filter.
+	CellsSeen int64
+}

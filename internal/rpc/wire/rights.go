@@ -1,0 +1,70 @@
+package wire
+
+import (
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/access"
+	"github.com/terntables/tern/internal/rpc/late"
+)
+
+// Calls about tokens, to the leading master.
+const (
+	CreateToken = rpc.Method[access.Token, Secret]("create-token")
+	ListTokens  = rpc.Method[rpc.None, []access.Token]("list-tokens")
+	RevokeToken = rpc.Method[TokenName, rpc.None]("revoke-token")
+)
+
+// Secret is told once, to whoever made the token.
+type Secret struct{ Secret string }
+
+// TokenName names a token.
+type TokenName struct{ Name string }
+
+// Need is a right on a table, which is given by its name or, if that is empty, by its ID.
+type Need struct {
+	Right access.Right
+	Table string
+	ID    ids.Table
+}
+
+// NeedOf says what a client must have to make a call. One that is not listed is for
+// the cluster's admins, and the calls between nodes are for no client at all.
+func NeedOf(method string, request any) Need {
+	switch method {
+	case string(Write):
+		return Need{Right: access.Write, ID: request.(*WriteRequest).Table}
+	case string(Read):
+		return Need{Right: access.Read, ID: request.(*ReadRequest).Table}
+	case string(CheckAndMutate):
+		return Need{Right: access.ReadWrite, ID: request.(*CheckAndMutateRequest).Table}
+	case string(Modify):
+		return Need{Right: access.ReadWrite, ID: request.(*ModifyRequest).Table}
+	case string(Locate):
+		return Need{Right: access.Any, ID: request.(*LocateRequest).Table}
+	case string(Forward):
+		return Need{Right: access.Any, ID: request.(*Location).Table}
+	case string(Unflushed):
+		return Need{Right: access.Any, ID: request.(*UnflushedRequest).Table}
+	case string(Describe):
+		return Need{Right: access.Any, Table: request.(*TableName).Name}
+	case string(GetDirectory), string(CheckHistory), string(ListTables): // Their handlers leave out other tables.
+		return Need{Right: access.Known, Table: access.All}
+	case string(rpc.Label), string(rpc.Trace): // A label is a secret, and so its own authority.
+		return Need{Right: access.Known, Table: access.All}
+	case string(rpc.InTimeline), string(late.Ask), string(late.CallOff), string(late.Renew), string(late.Confirm), string(rpc.Relay):
+		return Need{Right: access.Known, Table: access.All}
+	case string(GetStatus):
+		return Need{Right: access.Monitor, Table: access.All}
+	case string(CreateTable):
+		return Need{Right: access.Admin, Table: request.(*CreateTableRequest).Name}
+	case string(AlterTable):
+		return Need{Right: access.Admin, Table: request.(*AlterTableRequest).Name}
+	case string(DropRows), string(CallOffDrops):
+		return Need{Right: access.Admin, Table: request.(*DropRowsRequest).Name}
+	case string(DropTable), string(DropTicket), string(Flush), string(Compact):
+		return Need{Right: access.Admin, Table: request.(*TableName).Name}
+	case string(Split), string(Move), string(Merge):
+		return Need{Right: access.Admin, Table: request.(*TabletRequest).Name}
+	}
+	return Need{Right: access.Admin, Table: access.All}
+}

@@ -1,0 +1,185 @@
+package files
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/registry"
+)
+
+// View is the storage nodes and volumes as a Client last heard of them. It may lag
+// by any amount, so no promise may rest on it. It is to be read only.
+type View struct {
+	Nodes   []*Node       // In order of name.
+	Volumes []Volume      // In order of ID.
+	Stale   chan struct{} // Closed once there is a newer view.
+	// Full says that for want of room no volume has two nodes to write to. Clients'
+	// writes are then to be refused, and all else goes into the nodes' reserves.
+	Full bool
+	// MaxWrite is about how many bytes of clients' writes the roomiest volume could still
+	// log and flush on two nodes. Zero is no limit.
+	MaxWrite int64
+	// Spare is, while Full is set, about how many bytes logs could still take in the reserves of two nodes of a volume.
+	Spare int64
+
+	meanFill int
+	standIns map[*Node]bool
+}
+
+// StandsIn reports whether a node is a stand-in in any of its volumes.
+func (v *View) StandsIn(n *Node) bool { return v.standIns[n] }
+
+// findStandIns counts a node as a stand-in in all its volumes until it has been refilled in all. Or an empty
+// volume, which is refilled at once, would take in the rows whose other files are still on the missing disks.
+func (v *View) findStandIns() {
+	v.standIns = map[*Node]bool{}
+	for _, volume := range v.Volumes {
+		for _, n := range volume.StandIns() {
+			v.standIns[n] = true
+		}
+	}
+	for i, volume := range v.Volumes {
+		v.Volumes[i].suspended = volume.count(v.StandsIn) >= registry.Quorum
+	}
+}
+
+// Node returns the node of that name, or nil.
+func (v *View) Node(name string) *Node {
+	if i, ok := slices.BinarySearchFunc(v.Nodes, name, func(n *Node, name string) int { return cmp.Compare(n.Name, name) }); ok {
+		return v.Nodes[i]
+	}
+	return nil
+}
+
+// Volume returns the volume with that ID.
+func (v *View) Volume(id ids.Volume) (Volume, bool) {
+	if i, ok := slices.BinarySearchFunc(v.Volumes, id, func(v Volume, id ids.Volume) int { return cmp.Compare(v.ID, id) }); ok {
+		return v.Volumes[i], true
+	}
+	return Volume{}, false
+}
+
+// MostHealthy returns the best Volume.Healthy that there is.
+func (v *View) MostHealthy() (most int) {
+	for _, volume := range v.Volumes {
+		if volume.Unstamped {
+			continue
+		}
+		if most = max(most, volume.Healthy()); most == registry.Copies {
+			break
+		}
+	}
+	return most
+}
+
+// Writable reports whether, by the registry alone, a volume has two nodes that run
+// with disks that work.
+func (v *View) Writable() bool {
+	sound := func(n *Node) bool { return n.Away() == 0 }
+	return slices.ContainsFunc(v.Volumes, func(v Volume) bool { return !v.Unstamped && v.count(sound) >= registry.Quorum })
+}
+
+func (v *View) weighRoom() {
+	fill, running := 0, 0
+	for _, n := range v.Nodes {
+		if n.Running() {
+			fill, running, v.Full = fill+n.Condition().Fill, running+1, v.Full || n.Condition().Full
+		}
+	}
+	v.meanFill = fill / max(running, 1)
+	roomy := func(n *Node) bool { return n.Away() == 0 && !n.Condition().Full }
+	v.Full = v.Full && !slices.ContainsFunc(v.Volumes, func(v Volume) bool { return !v.Unstamped && v.count(roomy) >= registry.Quorum })
+
+	for _, volume := range v.Volumes {
+		if volume.Unstamped {
+			continue
+		}
+		var limits, spare [registry.Copies]int64
+		for i, n := range volume.Nodes {
+			if roomy(n) && !volume.Suspended() {
+				limits[i] = cmp.Or(n.Condition().MaxWrite, math.MaxInt64)
+			}
+			if v.Full && n.Away() == 0 && !volume.Suspended() {
+				spare[i] = n.Condition().MaxWrite
+			}
+		}
+		slices.Sort(limits[:])
+		slices.Sort(spare[:])
+		v.Spare = max(v.Spare, spare[registry.Copies-registry.Quorum])
+		v.MaxWrite = max(v.MaxWrite, limits[registry.Copies-registry.Quorum])
+	}
+	if v.MaxWrite == math.MaxInt64 {
+		v.MaxWrite = 0
+	}
+}
+
+// Volume is the nodes that hold copies of the same files.
+type Volume struct {
+	ID     ids.Volume
+	Nodes  [registry.Copies]*Node
+	Former *Node                   // Unless nil, it may have files that the others still lack.
+	Disks  [registry.Copies]string // As in registry.Volume.
+	// Unstamped is as in registry.Volume.
+	Unstamped bool
+
+	suspended bool
+}
+
+// Record returns the volume as the registry has it.
+func (v Volume) Record() registry.Volume {
+	record := registry.Volume{ID: v.ID, Disks: v.Disks, Unstamped: v.Unstamped}
+	for i, n := range v.Nodes {
+		record.Stores[i] = n.Name
+	}
+	if v.Former != nil {
+		record.Former = v.Former.Name
+	}
+	return record
+}
+
+// Keepers returns the nodes, and then the former one if there is any.
+func (v Volume) Keepers() []*Node {
+	if v.Former == nil {
+		return v.Nodes[:]
+	}
+	return append(v.Nodes[:], v.Former)
+}
+
+// StandIns returns the members whose disks have changed, and have not been refilled with this volume's files since.
+func (v Volume) StandIns() []*Node { return standIns(v.Record(), v.Nodes[:]) }
+
+func standIns(record registry.Volume, nodes []*Node) (found []*Node) {
+	for _, n := range nodes {
+		if i := slices.Index(record.Stores[:], n.Name); i >= 0 && record.StandsIn(i, n.Disk) {
+			found = append(found, n)
+		}
+	}
+	return found
+}
+
+// Suspended reports whether the volume is to take no new file or segment. One stand-in is a repair. But two
+// could acknowledge a file alone, which would be gone once their nodes are back on their own disks.
+func (v Volume) Suspended() bool { return v.suspended }
+
+// Healthy counts the healthy nodes. A suspended volume has none.
+func (v Volume) Healthy() int { return v.count((*Node).Healthy) }
+
+// count counts the members that match and can be written to.
+func (v Volume) count(matches func(*Node) bool) (count int) {
+	if v.Suspended() {
+		return 0
+	}
+	for _, n := range v.Nodes {
+		if matches(n) {
+			count++
+		}
+	}
+	return count
+}
+
+// HasNodeAt reports whether a storage node that runs has an address.
+func (c *Client) HasNodeAt(addr string) bool {
+	return slices.ContainsFunc(c.View().Nodes, func(n *Node) bool { return n.Addr == addr && n.Running() })
+}

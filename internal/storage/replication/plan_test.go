@@ -1,0 +1,49 @@
+package replication
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/registry"
+)
+
+func TestPlanVolumes(t *testing.T) {
+	for _, c := range []struct{ stores, domains, atOnce, least, most int }{
+		{2, 2, 1, 0, 0},
+		{9, 2, 1, 0, 0},
+		{3, 3, 1, 8, 8},
+		{4, 4, 1, 16, 16},
+		{4, 3, 4, 16, 16},
+		{60, 3, 1, 160, 480},
+		{400, 20, 400, 1067, 1200},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			var members []member
+			var volumes []registry.Volume
+			domain := map[string]string{}
+			for i := range c.stores {
+				m := member{fmt.Sprint("s", i), fmt.Sprint("d", i%c.domains)}
+				if members, domain[m.name] = append(members, m), m.domain; len(members)%c.atOnce == 0 {
+					volumes = append(volumes, planVolumes(members, volumes)...)
+				}
+			}
+			if len(volumes) < c.least || len(volumes) > c.most || len(planVolumes(members, volumes)) > 0 {
+				t.Fatalf("%d volumes, and %d more to come", len(volumes), len(planVolumes(members, volumes)))
+			}
+			used := map[string]bool{}
+			for i, v := range volumes {
+				domains := map[string]bool{}
+				for _, name := range v.Stores {
+					used[name], domains[domain[name]] = true, true
+				}
+				if len(domains) != registry.Copies || v.ID != ids.Volume(i+1) {
+					t.Fatalf("volume %d is %v", i+1, v)
+				}
+			}
+			if len(volumes) > 0 && len(used) != c.stores {
+				t.Fatalf("only %d stores have volumes", len(used))
+			}
+		})
+	}
+}

@@ -1,0 +1,239 @@
+// Package s3 is the one seam to S3-compatible object stores. It gives every request
+// a deadline, has the store check every byte that it is sent, and keeps callers from
+// queueing behind a store that is away.
+//
+// An error is errs.NotFound if the store says that it has no such object or no such
+// bytes of it, and otherwise errs.Unreachable, even for a write that may yet land.
+// So all writes to one name must be of the same bytes, or of bytes that are as good.
+package s3
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
+	"io"
+	"iter"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+)
+
+const (
+	// attempts at one request ride out a dropped connection or a "slow down".
+	attempts = 3
+	// idleConns is as many as a server has reads under way.
+	idleConns = 256
+	// pageNames is the most that S3 lists or deletes at once. A page is given as much
+	// time as pageBytes of an object.
+	pageNames = 1000
+	pageBytes = 4 << 20
+	// probeName is written to learn whether the store takes writes. It stays.
+	probeName = "probe"
+)
+
+// Bucket is the objects under one prefix of a bucket. It is safe for concurrent use.
+type Bucket struct {
+	url, name string
+	prefix    string // Empty, or ends with a slash.
+	core      *minio.Core
+
+	// A store that is full or read-only can still be read, so these are apart.
+	reads, writes gate
+	hedge         backoff.Hedge
+}
+
+// Open takes s3://BUCKET/PREFIX for Amazon's S3, and http(s)://HOST/BUCKET/PREFIX for
+// any other. It sends nothing. Keys come from where the AWS tools look for them.
+func Open(rawURL string) (*Bucket, error) {
+	u, err := url.Parse(rawURL)
+	if err != nil || u.User != nil || u.RawQuery != "" || u.Fragment != "" { // It is not quoted: it may hold a secret.
+		return nil, errs.New(errs.Invalid, "a bucket's URL must be plain: put keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	host, within := u.Host, u.Path
+	keys := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+	if u.Scheme == "s3" {
+		host, within, keys = "s3.amazonaws.com", u.Host+u.Path, append(keys, &credentials.IAM{})
+	}
+	b := &Bucket{url: rawURL}
+	b.name, b.prefix, _ = strings.Cut(path.Clean("/" + within)[1:]+"/", "/")
+	if !slices.Contains([]string{"s3", "http", "https"}, u.Scheme) || s3utils.CheckValidBucketName(b.name) != nil {
+		return nil, errs.New(errs.Invalid, "%q names no bucket: write s3://BUCKET/PREFIX or https://HOST/BUCKET/PREFIX", rawURL)
+	}
+	transport, err := minio.DefaultTransport(u.Scheme != "http")
+	if err == nil {
+		transport.MaxIdleConnsPerHost = idleConns
+		b.core, err = minio.NewCore(host, &minio.Options{
+			Creds: credentials.NewChainCredentials(keys), Secure: u.Scheme != "http", Transport: transport, MaxRetries: attempts,
+		})
+	}
+	if err != nil {
+		return nil, errs.New(errs.Invalid, "bucket %s: %w", rawURL, err)
+	}
+	b.reads.probe = func(ctx context.Context) error { _, err := b.get(ctx, probeName, 0, 1); return err }
+	b.writes.forWrites = true
+	b.writes.probe = func(ctx context.Context) error { return b.put(ctx, probeName, []byte{'\n'}) }
+	return b, nil
+}
+
+func (b *Bucket) String() string { return b.url }
+
+// Try makes every kind of request once, and so finds a wrong name, key or right.
+func (b *Bucket) Try(ctx context.Context) error {
+	const name = "trial"
+	if err := b.Put(ctx, name, []byte{'\n'}); err != nil {
+		return err
+	}
+	if _, err := b.Get(ctx, name, 0, 1); err != nil && !errs.Is(err, errs.NotFound) { // Another may be trying too.
+		return err
+	}
+	if _, err := b.page(ctx, ""); err != nil {
+		return err
+	}
+	if _, err := b.Unfinished(ctx); err != nil {
+		return err
+	}
+	// A store that keeps folders may fail to remove one that another master is writing in.
+	const deletes = 6
+	for i := 1; ; i++ {
+		if err := b.Delete(ctx, []string{name}); err == nil || i == deletes || backoff.Sleep(ctx, probeEvery) != nil {
+			return err
+		}
+	}
+}
+
+// Refusal returns why writes are being refused without being sent, or nil.
+func (b *Bucket) Refusal() error { return b.explain("writing to", "", b.writes.refusal()) }
+
+func (b *Bucket) explain(doing, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	kind, advice := errs.Unreachable, ""
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey, minio.InvalidRange:
+		kind = errs.NotFound
+	case minio.AccessDenied, "InvalidAccessKeyId", "SignatureDoesNotMatch":
+		advice = " (check the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials, and their rights)"
+	}
+	return errs.New(kind, "%s %s/%s: %w%s", doing, b.url, name, err, advice)
+}
+
+// Get returns n bytes of an object, or fewer if it ends first.
+func (b *Bucket) Get(ctx context.Context, name string, off int64, n int) (data []byte, err error) {
+	err = b.reads.pass(ctx, int64(n), func(ctx context.Context) error { data, err = b.get(ctx, name, off, n); return err })
+	return data, b.explain("reading", name, err)
+}
+
+func (b *Bucket) get(ctx context.Context, name string, off int64, n int) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(off, off+int64(n)-1); err != nil {
+		return nil, err
+	}
+	body, info, _, err := b.core.GetObject(ctx, b.name, b.prefix+name, options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = body.Close() }()
+	if info.Size < 0 || info.Size > int64(n) {
+		return nil, errors.New("the store does not answer with the range that it was asked for")
+	}
+	data := make([]byte, info.Size)
+	_, err = io.ReadFull(body, data)
+	return data, err
+}
+
+// Put stores a whole object, which appears at once or not at all.
+func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
+	return b.explain("writing", name, b.writes.pass(ctx, int64(len(data)), func(ctx context.Context) error { return b.put(ctx, name, data) }))
+}
+
+func (b *Bucket) put(ctx context.Context, name string, data []byte) error {
+	stored, err := b.core.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), checksum(data), "",
+		minio.PutObjectOptions{DisableContentSha256: true})
+	if err == nil && name == probeName && stored.ETag == "" { // Or a proxy's page would open the gate. Uploads are read back.
+		return errors.New("the answer has no ETag, and so is not the store's: check what is in front of it")
+	}
+	return err
+}
+
+// checksum is an MD5, the only kind that every store checks.
+func checksum(data []byte) string {
+	sum := md5.Sum(data)
+	return base64.StdEncoding.EncodeToString(sum[:])
+}
+
+// Object is an entry in a listing.
+type Object struct {
+	Name  string
+	Bytes int64
+}
+
+// List yields, in order, the objects whose names come after a string.
+func (b *Bucket) List(ctx context.Context, after string) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		for {
+			page, err := b.page(ctx, after)
+			if err != nil {
+				yield(Object{}, err)
+				return
+			}
+			for _, o := range page {
+				if after = o.Name; !yield(o, nil) {
+					return
+				}
+			}
+			if len(page) < pageNames {
+				return
+			}
+		}
+	}
+}
+
+func (b *Bucket) page(ctx context.Context, after string) (page []Object, err error) {
+	err = b.reads.pass(ctx, pageBytes, func(ctx context.Context) error {
+		for o := range b.core.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix, StartAfter: b.prefix + after, Recursive: true}) {
+			if page = append(page, Object{strings.TrimPrefix(o.Key, b.prefix), o.Size}); o.Err != nil || len(page) == pageNames {
+				return o.Err
+			}
+		}
+		return ctx.Err()
+	})
+	return page, b.explain("listing", "", err)
+}
+
+// Delete removes objects. One that is missing is no error. It goes through the gate
+// for reads, since deleting is the cure for a store that is too full to take writes.
+func (b *Bucket) Delete(ctx context.Context, names []string) error {
+	for batch := range slices.Chunk(names, pageNames) {
+		var objects []minio.ObjectInfo
+		for _, name := range batch {
+			objects = append(objects, minio.ObjectInfo{Key: b.prefix + name})
+		}
+		err := b.reads.pass(ctx, pageBytes, func(ctx context.Context) error {
+			results, err := b.core.RemoveObjectsWithIter(ctx, b.name, slices.Values(objects), minio.RemoveObjectsOptions{})
+			if err != nil {
+				return err
+			}
+			for result := range results {
+				if result.Err != nil && minio.ToErrorResponse(result.Err).Code != minio.NoSuchKey {
+					return result.Err
+				}
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return b.explain("deleting from", "", err)
+		}
+	}
+	return nil
+}

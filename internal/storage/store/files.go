@@ -1,0 +1,163 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/storage/disk"
+	"github.com/terntables/tern/internal/storage/storefmt"
+	"github.com/terntables/tern/internal/storage/storerpc"
+)
+
+// shortReadBytes is the most memory that a read takes without first asking whether the file has that much.
+const shortReadBytes = 128 << 10
+
+func (s *store) open(name storefmt.Name) (disk.File, error) {
+	f, err := s.FS.Open(name.String())
+	if errors.Is(err, fs.ErrNotExist) {
+		err = errs.New(errs.NotFound, "storage node %q has no copy of %v", s.Name, name)
+	}
+	return f, err
+}
+
+func (s *store) read(_ context.Context, r *storerpc.ReadRequest, peer *rpc.Peer) error {
+	if r.Offset < 0 || r.Bytes < 0 || r.Bytes > rpc.MaxFrameBytes {
+		return errs.New(errs.Invalid, "cannot read %d bytes at offset %d", r.Bytes, r.Offset)
+	}
+	done := s.watchRead(r.Name)
+	data, err := s.readRange(r, peer)
+	done(err)
+	s.readFailed(err)
+	if err == nil {
+		peer.SendLast(data)
+	}
+	return err
+}
+
+func (s *store) readRange(r *storerpc.ReadRequest, peer *rpc.Peer) ([]byte, error) {
+	f, err := s.open(r.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = f.Close() }()
+	length := int64(r.Bytes)
+	if length > shortReadBytes {
+		size, err := f.Size()
+		if err != nil {
+			return nil, err
+		}
+		length = max(0, min(length, size-r.Offset))
+	}
+	data := peer.Buffer(int(length))
+	n, err := f.ReadAt(data, r.Offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return data[:n], nil
+}
+
+func (s *store) list(_ context.Context, r *storerpc.ListRequest) (*storerpc.ListReply, error) {
+	// What is being written is noted first, so that a file that is finished
+	// meanwhile shows up one way or the other.
+	writing, synced := s.inProgress(r)
+	reply := new(storerpc.ListReply)
+	for name := range writing {
+		reply.Entries = append(reply.Entries, storerpc.Entry{Name: name, Bytes: synced[name], Writing: true})
+	}
+	for _, e := range s.inventory.list(r) {
+		if bytes, known := synced[e.Name]; known {
+			e.Bytes = min(e.Bytes, bytes)
+		}
+		if !writing[e.Name] {
+			reply.Entries = append(reply.Entries, e)
+		}
+	}
+	if r.InParts && len(reply.Entries) > storerpc.PartEntries {
+		parts := slices.Collect(slices.Chunk(reply.Entries, storerpc.PartEntries))
+		reply.Entries, reply.More = parts[0], parts[1:]
+	}
+	return reply, nil
+}
+
+// inProgress leaves out what may never end, since no repair of a file begins before it has:
+// the files of dead writers, which may be frozen and never hang up, and all on a disk that hangs.
+func (s *store) inProgress(r *storerpc.ListRequest) (writing map[storefmt.Name]bool, synced map[storefmt.Name]int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	writing, synced = map[storefmt.Name]bool{}, map[storefmt.Name]int64{}
+	willEnd := func(name storefmt.Name) bool { return !s.fences.dead(name.File.Writer) && !s.hung.Load() }
+	for name, from := range s.arriving {
+		if r.Covers(name) && from == fromWriter && willEnd(name) {
+			writing[name] = true
+		}
+	}
+	for name, seg := range s.segments {
+		if !r.Covers(name) {
+			continue
+		}
+		if synced[name] = seg.synced; seg.appending && willEnd(name) {
+			writing[name] = true
+		}
+	}
+	return writing, synced
+}
+
+func (s *store) usage(context.Context, *storerpc.To) (*storerpc.UsageReply, error) {
+	now := s.space()
+	return &storerpc.UsageReply{UsedBytes: now.used, FreeBytes: now.free(), Holdings: s.inventory.holdings()}, nil
+}
+
+// delete does not sync as a rule: a file that a crash brings back is deleted again. But that takes
+// a running cluster. So a node that is short of room syncs before it gives the room to other files.
+func (s *store) delete(ctx context.Context, r *storerpc.DeleteRequest) (*rpc.None, error) {
+	// A machine that is resumed from a snapshot runs on in the same timeline, with records that have gone back.
+	if err := s.Registry.CheckMasters(ctx); err != nil {
+		return nil, err
+	}
+	if was := r.SpareIn; was != nil {
+		if now, err := s.Registry.Volume(ctx, was.ID); err != nil {
+			return nil, err
+		} else if now.Stores != was.Stores {
+			return nil, errs.New(errs.Precondition, "volume %d has moved since these copies were found to be spare", was.ID)
+		}
+	}
+	defer s.changed.Raise()
+	var freed int64
+	defer func() { s.inventory.borrow(-freed) }()
+	var failure error
+	for _, name := range r.Names {
+		listed := s.inventory.has(name)
+		bytes := s.inventory.remove(name) // First, or a check in progress would take this for damage.
+		freed += bytes
+		if err := s.FS.Remove(name.String()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if failure = s.diskFailed(name, err); listed && s.mayHave(name) {
+				s.inventory.put(name, bytes) // So it is deleted again, or counts if its volume returns.
+			}
+			continue
+		}
+		s.removeMark(name)
+		s.mu.Lock()
+		delete(s.segments, name)
+		delete(s.sealing, name)
+		s.mu.Unlock()
+	}
+	if s.space().logRoom() < ampleBytes {
+		return nil, cmp.Or(failure, s.diskFailed("its folder", s.FS.SyncNames()))
+	}
+	return nil, failure
+}
+
+// mayHave reports false only if the folder is known to lack a file.
+func (s *store) mayHave(name storefmt.Name) bool {
+	f, err := s.FS.Open(name.String())
+	if err == nil {
+		_ = f.Close()
+	}
+	return !errors.Is(err, fs.ErrNotExist)
+}

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/terntables/tern/internal/storage/disk"
+	"github.com/terntables/tern/internal/storage/storefmt"
+)
+
+// A segment that has lost its end looks like one that never had more. So each has a high-water mark, in a file of its
+// own, which says how much of it has been synced. The mark rises after the segment's sync, so no power cut leaves it
+// ahead, and is synced before the writer is answered, so it covers all that the node has acknowledged.
+//
+// The file has two slots that are written in turn, since a power cut may tear one.
+const (
+	markSlots     = 2
+	markSlotApart = 512
+	markSlotBytes = 12
+)
+
+func markName(segment storefmt.Name) string {
+	return strings.Replace(segment.String(), ".log", ".mark", 1)
+}
+
+// mark is the high-water mark of a segment that is being written.
+type mark struct {
+	file   disk.File
+	raised int64 // How often.
+}
+
+func markSlot(bytes uint64) []byte {
+	slot := binary.LittleEndian.AppendUint64(make([]byte, 0, markSlotBytes), bytes)
+	return binary.LittleEndian.AppendUint32(slot, crc32.ChecksumIEEE(slot))
+}
+
+func (m *mark) raise(bytes int64) error {
+	if _, err := m.file.WriteAt(markSlot(uint64(bytes)), m.raised%markSlots*markSlotApart); err != nil {
+		return err
+	}
+	m.raised++
+	return m.file.Sync()
+}
+
+// readMark returns the higher of the sound slots, or zero.
+func readMark(folder disk.FS, name string) (bytes int64, _ error) {
+	f, err := folder.Open(name)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = f.Close() }()
+	for i := range int64(markSlots) {
+		slot := make([]byte, markSlotBytes)
+		if _, err := f.ReadAt(slot, i*markSlotApart); err != nil && !errors.Is(err, io.EOF) {
+			return bytes, err
+		}
+		if n := binary.LittleEndian.Uint64(slot); string(slot) == string(markSlot(n)) {
+			bytes = max(bytes, int64(n))
+		}
+	}
+	return bytes, nil
+}
+
+// learnMarks reads those of earlier runs, so that a fence waits for no I/O. It needs the inventory.
+// A mark without a segment shows a loss while the registry has that segment. Otherwise a deletion has left it behind.
+func (s *store) learnMarks(ctx context.Context, entries []disk.Entry) error {
+	leftOver := map[storefmt.Name]bool{}
+	for _, e := range entries {
+		name, ok := storefmt.ParseName(strings.Replace(e.Name, ".mark", ".log", 1))
+		if !ok || !name.Segment || markName(name) != e.Name {
+			continue
+		}
+		bytes, err := readMark(s.FS, e.Name)
+		if err != nil {
+			s.Log.Warn("cannot read how much of a log this node had synced", "file", e.Name, "error", err)
+		}
+		if s.marks[name] = bytes; !s.inventory.has(name) {
+			leftOver[name] = true
+		}
+	}
+	if len(leftOver) == 0 {
+		return nil
+	}
+	return s.insist(ctx, func() error {
+		segments, err := s.Registry.AllSegments(ctx)
+		if err != nil {
+			return err
+		}
+		for _, seg := range segments {
+			delete(leftOver, storefmt.Segment(seg.File, seg.Lane))
+		}
+		for name := range leftOver {
+			s.removeMark(name)
+		}
+		return nil
+	})
+}
+
+// removeMark follows the removal of a file. What it fails to remove goes at the next start.
+func (s *store) removeMark(name storefmt.Name) {
+	if !name.Segment {
+		return
+	}
+	if err := s.FS.Remove(markName(name)); !errors.Is(err, fs.ErrNotExist) {
+		_ = s.diskFailed(name, err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.marks, name)
+}

@@ -1,0 +1,252 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/storage/files"
+	"github.com/terntables/tern/internal/storage/storefmt"
+	"github.com/terntables/tern/internal/storage/storerpc"
+)
+
+const (
+	// messageBytes is the most that is sent at once. A longer record is cut, so
+	// that a node needs little memory for it and shows progress along the way.
+	messageBytes = 1 << 20
+	// Records of batchBytes are gathered until a message has enoughBytes: see gather.
+	batchBytes  = 2 << 10
+	enoughBytes = 256 << 10
+	gatherTime  = 2 * time.Millisecond
+	gatherTimes = 3
+	// leisureTimes is for unhurried records. It is twice as many, since each of their syncs is followed by that of a mark.
+	leisureTimes = 2 * gatherTimes
+	lull         = gatherTime / 3
+	// maxLagBytes is how far a copy may fall behind the other two, holding on to
+	// records that are already durable, before it is given up.
+	maxLagBytes = 128 << 20
+)
+
+var errBehind = errors.New("it is too far behind the other copies of the log")
+
+// link is a segment of the chain while it is being written.
+type link struct {
+	ctx      context.Context
+	cancel   context.CancelFunc // Hangs up on all replicas.
+	replicas []*replica         // Fixed. There are two or three.
+
+	// Guarded by Writer.mu.
+	record       Segment
+	queuedBytes  int64     // Given to the replicas.
+	queuedAt     time.Time // Of the last record.
+	durableBytes int64     // Of whole records that have been acknowledged.
+	toldBytes    int64     // A witness knows that two copies have these.
+	surplus      int64     // From Writer.Weigh.
+}
+
+// replica is one node's copy of a link. It has two streams to the node, so that a
+// ping never waits behind records. When either breaks, the replica is lost for good.
+type replica struct {
+	writer   *Writer
+	link     *link
+	node     *files.Node
+	ctx      context.Context // Ends when the replica is lost.
+	cancel   context.CancelFunc
+	sendMore notify.Signal
+	pinging  sync.WaitGroup // Counts those who are sending on pings.
+
+	// Guarded by Writer.mu.
+	pings   *rpc.Call // Nil unless that stream is open.
+	wanted  int64     // The latest confirmation that the node is to be asked about.
+	created bool      // The node has the file.
+	queue   [][]byte  // Not yet sent.
+	synced  int64     // Bytes that the node has acknowledged.
+	echoed  int64     // The latest confirmation that the node has answered.
+	// Since when the node has owed an answer on each stream; zero if it owes none.
+	appendOwed, pingOwed time.Time
+}
+
+func (l *link) enqueue(record storefmt.Record) {
+	for _, r := range l.replicas {
+		if r.ctx.Err() != nil {
+			continue
+		}
+		if l.durableBytes-r.synced > maxLagBytes {
+			r.lose(errBehind)
+			continue
+		}
+		if r.appendOwed.IsZero() {
+			r.appendOwed = time.Now()
+		}
+		r.queue = append(r.queue, record)
+		r.sendMore.Raise()
+	}
+	l.queuedBytes, l.queuedAt = l.queuedBytes+int64(len(record)), time.Now()
+}
+
+// quorum returns the highest value that two replicas have reached. What a lost one
+// said before it was lost still counts.
+func (l *link) quorum(value func(*replica) int64) int64 {
+	var values [registry.Copies]int64
+	for i, r := range l.replicas {
+		values[i] = value(r)
+	}
+	slices.Sort(values[:])
+	return values[len(values)-registry.Quorum]
+}
+
+func (l *link) count(matches func(*replica) bool) (n int) {
+	for _, r := range l.replicas {
+		if matches(r) {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *replica) live() bool { return r.ctx.Err() == nil }
+
+// lose gives the replica up, or the whole log if the reason is a fence.
+func (r *replica) lose(reason error) {
+	if errs.Is(reason, errs.Fenced) {
+		r.writer.giveUp(reason)
+	} else if r.live() {
+		r.node.Suspect(reason)
+	}
+	r.cancel()
+	r.writer.review.Raise()
+}
+
+func (r *replica) start() {
+	w := r.writer
+	request := &storerpc.WriteRequest{To: r.node.To, Name: storefmt.Segment(r.link.record.File, w.config.Log.Lane), Run: r.node.Run}
+	serve := func(stream rpc.Stream[storerpc.WriteRequest], loop func(*rpc.Call) error) {
+		call, err := stream.Open(r.ctx, w.config.Files.Pool(), r.node.Addr, request)
+		if err == nil {
+			defer call.Close()
+			err = loop(call)
+		}
+		r.lose(err)
+	}
+	w.running.Go(func() { serve(storerpc.Append, r.append) })
+	w.running.Go(func() { serve(storerpc.Ping, r.hear) })
+}
+
+func (r *replica) append(call *rpc.Call) error {
+	sent := make(chan struct{})
+	go func() {
+		defer close(sent)
+		r.send(call)
+	}()
+	err := r.receive(call)
+	r.lose(err)
+	<-sent
+	r.writer.mu.Lock()
+	defer r.writer.mu.Unlock()
+	r.queue = nil
+	if r.created && errs.Is(err, errs.Busy) {
+		r.writer.noteRefusal(r.link, err)
+	}
+	return err
+}
+
+// send leaves it to receive to find out why a stream broke.
+func (r *replica) send(call *rpc.Call) {
+	var message [][]byte
+	for {
+		select {
+		case <-r.sendMore:
+		case <-r.ctx.Done():
+			return
+		}
+		for message = r.dequeue(message[:0]); len(message) > 0; message = r.dequeue(message[:0]) {
+			if call.Send(message...) != nil {
+				return
+			}
+			r.gather(message)
+			clear(message)
+		}
+	}
+}
+
+// gather waits after a message, so that the next carries more. A sync costs the
+// node as much CPU as some hundred rows do, however few it covers.
+//
+// Those who send batches want throughput, and those who send single rows want
+// their answer. So it waits only after large records, and not for a lone writer.
+// It waits again only while records keep coming: a lull means that all are waiting for it.
+// A share of a batch for many servers is as small as a single row, but says that it can wait.
+// Many single rows in one call are as large as a batch, but say that they cannot.
+func (r *replica) gather(message [][]byte) {
+	w, size := r.writer, sizeOf(message)
+	worthwhile := w.Last()-w.synced() > 1 && (size >= batchBytes*len(message) || w.atLeisure()) && size < enoughBytes
+	for i := 0; worthwhile && (i < gatherTimes || i < leisureTimes && w.atLeisure()) && !w.hasUrgent() && backoff.Sleep(r.ctx, gatherTime) == nil; i++ {
+		w.mu.Lock()
+		worthwhile = (w.atLeisure() || time.Since(r.link.queuedAt) < lull) && sizeOf(r.queue) < enoughBytes/2
+		w.mu.Unlock()
+	}
+}
+
+func sizeOf(parts [][]byte) (size int) {
+	for _, part := range parts {
+		size += len(part)
+	}
+	return size
+}
+
+func (r *replica) dequeue(message [][]byte) [][]byte {
+	r.writer.mu.Lock()
+	defer r.writer.mu.Unlock()
+	for room := messageBytes; room > 0 && len(r.queue) > 0; {
+		part := r.queue[0]
+		if len(part) > room {
+			part, r.queue[0] = part[:room], part[room:]
+		} else {
+			r.queue[0], r.queue = nil, r.queue[1:]
+		}
+		message, room = append(message, part), room-len(part)
+	}
+	return message
+}
+
+func (r *replica) receive(call *rpc.Call) error {
+	for {
+		synced, err := storerpc.RecvNumber(call)
+		if err != nil {
+			return err
+		}
+		r.onSynced(synced)
+	}
+}
+
+func (r *replica) onSynced(synced int64) {
+	w, l := r.writer, r.link
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !r.created {
+		r.created = true
+		w.review.Raise()
+	}
+	if r.synced, r.appendOwed = synced, (time.Time{}); synced < l.queuedBytes {
+		r.appendOwed = time.Now()
+	}
+	if slices.Contains(w.open, l) {
+		w.acknowledge()
+	} else {
+		r.retire()
+	}
+}
+
+// retire hangs up if the segment is closed and this copy has all of it.
+func (r *replica) retire() {
+	if seg := r.link.record; seg.Closed && r.created && r.synced >= seg.Bytes {
+		r.cancel()
+	}
+}

@@ -1,0 +1,355 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/meta/timeline"
+	"github.com/terntables/tern/internal/storage/files"
+)
+
+const (
+	// reviewEvery is how soon the writer notices a stall, or a node that is back.
+	reviewEvery = 100 * time.Millisecond
+	// stallAfter is how long a node may owe an answer before the writer looks for
+	// another. While the other two answer, no write is waiting on this.
+	stallAfter = 2 * time.Second
+	// createTimeout is how long two nodes may take to create a segment.
+	createTimeout = 10 * time.Second
+	// cutOffAfter is how long a writer goes without storage nodes that the registry
+	// calls sound. It is more than a node takes to report a disk that hangs.
+	cutOffAfter = 15 * time.Second
+	// refusedFor is how long a writer tries to place a record that the nodes have no room for.
+	// It lets other servers flush and trim their logs, and this one try several volumes.
+	refusedFor = 5 * time.Second
+)
+
+var errStalled = errors.New("it has stopped answering the log")
+
+// keepRolling replaces the open segment whenever that is due.
+func (w *Writer) keepRolling(open *link) {
+	ticker := time.NewTicker(reviewEvery)
+	defer ticker.Stop()
+	var previous *link // Its third copy may still be catching up.
+	var closedAt time.Time
+	for open != nil {
+		select {
+		case <-w.review:
+		case <-ticker.C:
+		case <-w.ctx.Done():
+			return
+		}
+		due := w.due(open)
+		if previous != nil && (due || time.Since(closedAt) > stallAfter) {
+			previous.cancel() // Anything missing is left to a repair.
+			previous = nil
+		}
+		if due {
+			if next := w.roll(open); next != open {
+				previous, open, closedAt = open, next, time.Now()
+			}
+		}
+	}
+}
+
+// MayRoll reports whether a record that is appended now may well go to two segments: see switchTo.
+func (w *Writer) MayRoll() bool {
+	w.mu.Lock()
+	open, busy := w.open[0], len(w.open) > 1 || len(w.pending) > 0
+	w.mu.Unlock()
+	return busy || w.due(open)
+}
+
+// due reports whether the segment is full or has an expired record, has no quorum, has fewer good copies than
+// another could, or counts on a node that is out of new writes or has left the volume.
+func (w *Writer) due(open *link) bool {
+	view, limit := w.config.Files.View(), w.config.SegmentBytes
+	if view.Full {
+		limit = min(limit, ShortBytes/2)
+	} else if view.MaxWrite > 0 {
+		// An open segment cannot be deleted, so it must hold only a small part of the room.
+		limit = min(limit, max(view.MaxWrite/8, ShortBytes/2))
+	}
+	w.mu.Lock()
+	full := open.durableBytes >= limit || open.durableBytes > 0 && open.durableBytes+open.surplus >= w.config.SegmentBytes
+	full = full || open.record.First <= w.expired
+	// A roll stores the pending records twice. So while room is short and they are many, it waits, unless they cannot go on here.
+	waits := (view.Full || view.MaxWrite > 0) && open.queuedBytes-open.durableBytes > max(view.MaxWrite/8, ShortBytes/2)
+	good, file := open.count((*replica).responsive), open.record.File // MayRoll's caller may meet the roll that closes the record.
+	w.mu.Unlock()
+	if waits && good >= registry.Quorum {
+		return false
+	}
+	volume, _ := view.Volume(file.Volume)
+	excused := open.count(func(r *replica) bool { return r.node.Excused() || !slices.Contains(volume.Nodes[:], r.node) })
+	return full || open.count((*replica).live) < registry.Quorum ||
+		good < registry.Copies && view.MostHealthy() > max(good, registry.Quorum-1) ||
+		excused > 0 && view.MostHealthy() >= registry.Quorum
+}
+
+// giveUpIfCutOff ends a log that has long had no quorum although, by the registry, a
+// volume has. The fault is then likely this machine's, and its server's lease would
+// keep the tablets from one that could serve them.
+func (w *Writer) giveUpIfCutOff() {
+	for since, durable := time.Now(), w.synced(); backoff.Sleep(w.ctx, stallAfter/2) == nil; {
+		if w.responsive() || w.synced() > durable || !w.config.Files.View().Writable() {
+			since, durable = time.Now(), w.synced()
+		} else if time.Since(since) >= cutOffAfter {
+			w.giveUp(errs.New(errs.Unknown, "log %v is cut off from storage nodes that are running", w.config.Log))
+		}
+	}
+}
+
+// noteRefusal needs w.mu. It is called when a node has refused an append for want of room.
+//
+// A pending record cannot be taken back, and all later ones wait behind it, as do flushes
+// and drops of its tablet. So if it does not fit, the writer gives up. The seal then ends
+// the log before that record, and the recovery frees the log's room.
+func (w *Writer) noteRefusal(l *link, refusal error) {
+	switch {
+	case len(w.pending) == 0 || l.count((*replica).live) >= registry.Quorum:
+	case w.refusedSince.IsZero():
+		w.refusedSince = time.Now()
+	case time.Since(w.refusedSince) >= refusedFor:
+		w.giveUp(errs.New(errs.Unknown, "log %v has a record that the storage nodes have no room for: %w", w.config.Log, refusal))
+	}
+}
+
+// responsive reports whether a quorum of each open segment has no answer overdue.
+func (w *Writer) responsive() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.least(func(l *link) int64 { return int64(l.count((*replica).responsive)) }) >= registry.Quorum
+}
+
+func (r *replica) responsive() bool { return r.live() && !r.suspectIfStalled() }
+
+func (r *replica) suspectIfStalled() bool {
+	overdue := func(owed time.Time) bool { return !owed.IsZero() && time.Since(owed) > stallAfter }
+	stalled := overdue(r.appendOwed) || overdue(r.pingOwed)
+	if stalled {
+		r.node.Suspect(errStalled)
+	}
+	return stalled
+}
+
+// roll replaces a segment, or makes the first. It returns the one that is then
+// open: the old one if the need has passed, and nil if the writer has given up.
+//
+// All that can be taken back comes first: finding that etcd answers, and having
+// two nodes create the file.
+func (w *Writer) roll(old *link) *link {
+	var retry backoff.Backoff
+	for attempt := 0; w.ctx.Err() == nil; attempt++ {
+		var next *link
+		roll, err := w.config.Registry.PrepareRoll(w.ctx, w.config.Log)
+		if err == nil {
+			next, err = w.createSegment()
+		}
+		if err == nil {
+			err = w.switchTo(roll, old, next)
+		}
+		switch {
+		case err == nil:
+			return next
+		case errs.Is(err, errs.Fenced):
+			w.giveUp(err)
+		case attempt == 0 && w.ctx.Err() == nil:
+			w.config.Logger.Warn("cannot begin a log segment yet", "log", w.config.Log, "error", err)
+		}
+		if retry.Wait(w.ctx) == nil && old != nil && !w.due(old) {
+			return old
+		}
+	}
+	return nil
+}
+
+// createSegment returns a link whose file two nodes have created. It is not yet
+// registered, so if we die now the file is mere garbage.
+func (w *Writer) createSegment() (*link, error) {
+	volume, err := w.config.Files.Pick(w.ctx)
+	if err == nil {
+		err = w.config.Files.CheckDisks(w.ctx, volume)
+	}
+	if err != nil {
+		return nil, err
+	}
+	l := w.newLink(volume)
+	deadline := time.Now().Add(createTimeout)
+	ticker := time.NewTicker(reviewEvery)
+	defer ticker.Stop()
+	for {
+		w.mu.Lock()
+		created := l.count(func(r *replica) bool { return r.live() && r.created })
+		hopeful := l.count((*replica).responsive)
+		w.mu.Unlock()
+		if created >= registry.Quorum {
+			return l, nil
+		}
+		betterElsewhere := hopeful < registry.Quorum && w.config.Files.View().MostHealthy() >= registry.Quorum
+		if betterElsewhere || l.count((*replica).live) < registry.Quorum || time.Now().After(deadline) {
+			l.cancel()
+			return nil, errs.New(errs.Unreachable, "fewer than %d storage nodes of volume %d answer", registry.Quorum, volume.ID)
+		}
+		select {
+		case <-w.review:
+		case <-ticker.C:
+		case <-w.ctx.Done():
+		}
+	}
+}
+
+func (w *Writer) newLink(volume files.Volume) *link {
+	l := &link{record: Segment{File: w.config.Creator.NameSegment(volume.ID), Lane: w.config.Log.Lane}}
+	l.record.Witnesses = nameWitnesses(w.config.Files.View(), volume.Nodes[:])
+	l.ctx, l.cancel = context.WithCancel(w.ctx)
+	// Leaving out a node that is down, and saying so, spares a recovery from ever
+	// having to wait for it.
+	leaveOut := -1
+	if volume.Healthy() == registry.Quorum {
+		leaveOut = slices.IndexFunc(volume.Nodes[:], func(n *files.Node) bool { return !n.Healthy() })
+	}
+	for i, node := range volume.Nodes {
+		l.record.Holders[i] = registry.Holder{Name: node.Name, Disk: node.Disk}
+		if i != leaveOut {
+			l.record.Holders[i].Run = node.Run
+			r := &replica{writer: w, link: l, node: node, sendMore: notify.NewSignal(), appendOwed: time.Now()}
+			r.ctx, r.cancel = context.WithCancel(l.ctx)
+			l.replicas = append(l.replicas, r)
+		}
+	}
+	for _, r := range l.replicas {
+		r.start()
+	}
+	return l
+}
+
+// switchTo closes old at its acknowledged length and opens next, in one transaction.
+//
+// Once that is sent it may land at any later time, or never, and etcd may take
+// seconds to say which. If it lands, a recovery fences next, and reads old only to
+// its recorded end. If not, it fences old, and has never heard of next. So meanwhile
+// the writer serves both futures: records go to both segments, and nothing is
+// acknowledged or confirmed without two nodes of each. Whichever a recovery takes
+// for the last then has every acknowledged record from its first on, and fencing
+// that one stops the writer. No write waits for etcd, unless old has lost its quorum.
+//
+// There is no way back, so switchTo fails only if the writer has given up.
+func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
+	var closed *Segment
+	w.mu.Lock()
+	w.open, next.record.First = append(w.open, next), w.synced()+1
+	if old != nil {
+		closed = new(old.record)
+		closed.Closed, closed.Last, closed.Bytes = true, w.synced(), old.durableBytes
+	}
+	for _, record := range w.pending {
+		next.enqueue(record)
+	}
+	w.mu.Unlock()
+	w.ping(registry.Copies)
+
+	for retry := new(backoff.Backoff); ; {
+		err := roll.Commit(w.ctx, closed, next.record)
+		if err == nil {
+			break
+		}
+		if errs.Is(err, errs.Fenced) || errs.Is(err, errs.Exists) {
+			w.giveUp(errs.New(errs.Fenced, "%w", err))
+		}
+		if retry.Wait(w.ctx) != nil {
+			return w.Err()
+		}
+	}
+	if w.anchorRoll(roll, next, old == nil) != nil {
+		return w.Err()
+	}
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.open = []*link{next}; old != nil {
+		old.record, w.closed = *closed, append(w.closed, closedSegment{*closed, old.surplus})
+		for _, r := range old.replicas {
+			r.retire()
+		}
+	}
+	w.acknowledge()
+	w.settle()
+	w.review.Raise() // A replica may have been lost meanwhile.
+	return nil
+}
+
+// anchorRoll has two nodes of a segment remember that the records have it, before anything is acknowledged on
+// that segment alone. They then object to masters whose records have gone back to before the roll, and
+// would end the log without it. A node that cannot is given up. It fails only if the writer has.
+func (w *Writer) anchorRoll(roll *registry.Roll, l *link, first bool) error {
+	var stamp timeline.Position
+	err := backoff.Until(w.ctx, func() (err error) {
+		stamp, err = w.config.Registry.Stamp(w.ctx)
+		return err
+	})
+	if err != nil || stamp.Timeline == 0 {
+		return err
+	}
+	var lost error
+	err = backoff.Until(w.ctx, func() error {
+		err := roll.Confirm(w.ctx, l.record)
+		if errs.Is(err, errs.Fenced) {
+			lost, err = err, nil
+		}
+		return err
+	})
+	if lost != nil {
+		w.giveUp(lost)
+		return lost
+	} else if err != nil {
+		return err
+	}
+	if first { // A recovery finds later segments by itself, but only of a log that it knows.
+		w.config.Files.AwaitSaved(w.ctx, stamp)
+	}
+	answers := make(chan bool, len(l.replicas))
+	for _, r := range l.replicas {
+		w.running.Go(func() {
+			ctx, cancel := context.WithTimeout(r.ctx, files.RememberTimeout)
+			defer cancel()
+			err := r.node.Remember(ctx, stamp)
+			if err != nil {
+				r.lose(err)
+			}
+			answers <- err == nil
+		})
+	}
+	ticker := time.NewTicker(reviewEvery)
+	defer ticker.Stop()
+	for remembered, answered := 0, 0; remembered < registry.Quorum && answered < len(l.replicas); {
+		select {
+		case ok := <-answers:
+			answered++
+			if ok {
+				remembered++
+			}
+		case <-ticker.C:
+			if w.stalled(l) && w.config.Files.View().MostHealthy() >= registry.Quorum {
+				l.cancel() // Another volume can do better.
+			}
+		}
+	}
+	return w.ctx.Err()
+}
+
+// stalled reports whether a segment lacks a quorum that has no answer overdue.
+func (w *Writer) stalled(l *link) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return l.count((*replica).responsive) < registry.Quorum
+}
+
+// Anchor is files.Client.Anchor, for a change to the records that later appends to the log will depend on.
+func (w *Writer) Anchor(ctx context.Context) error { return w.config.Files.Anchor(ctx) }

@@ -1,0 +1,154 @@
+package wal_test
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/storage/store/storetest"
+)
+
+// holdUp stops the writer's transactions on some keys. It tells when the first has come.
+func (f *fixture) holdUp(keys string) (came <-chan struct{}, release func()) {
+	arrived, released := make(chan struct{}), make(chan struct{})
+	arrive, release := sync.OnceFunc(func() { close(arrived) }), sync.OnceFunc(func() { close(released) })
+	f.etcd.before.Store(new(func(ops []kv.Op) {
+		if strings.Contains(ops[0].Key, keys) {
+			arrive()
+			<-released
+		}
+	}))
+	f.Cleanup(release)
+	return arrived, release
+}
+
+// inBothClusters runs a test with three nodes, and beside a silent fourth. write appends a record and waits for it.
+// With three, one that has waited for 250 ms may rightly have gone without a witness. Only that case can be skipped.
+func inBothClusters(t *testing.T, test func(f *fixture, write func() error)) {
+	t.Run("three nodes", func(t *testing.T) {
+		f := start(t, 3, large)
+		test(f, func() error {
+			began := time.Now()
+			err := f.writer.Wait(f.ctx, f.appendNext())
+			if took := time.Since(began); err == nil && took >= 250*time.Millisecond {
+				f.Skipf("the write took %v, so this machine is too busy to tell", took)
+			}
+			return err
+		})
+	})
+	t.Run("a silent fourth", func(t *testing.T) {
+		f := startBesideSilentNode(t)
+		test(f, func() error { return f.writer.Wait(f.ctx, f.appendNext()) })
+	})
+}
+
+// startBesideSilentNode adds a node in a fourth domain, which has a lease and no volume, and never answers.
+// So the registry is the only witness, and the writer waits for it however long the machine stalls.
+func startBesideSilentNode(t *testing.T) *fixture {
+	f := start(t, 3, large)
+	f.StopKeeper()
+	lease, err := f.Registry.NewLease(f.ctx, time.Minute)
+	f.must(err)
+	t.Cleanup(lease.Release)
+	f.must(f.Registry.PutStore(f.ctx, lease, registry.Store{Name: "silent", Domain: "silent", Addr: f.NewAddr(), Run: 1, Witnesses: true}))
+	f.eventually(func() error {
+		if n := f.files.View().Node("silent"); n == nil || !n.Running() {
+			return errors.New("the writer has not heard of the fourth node")
+		}
+		return nil
+	})
+	return f
+}
+
+// The record is acknowledged while the roll is on its way. That then lands, so the record is in the new segment alone.
+func TestBugARecordThatMeetsARollHasNoWitness(t *testing.T) { inBothClusters(t, recordMeetsRoll) }
+
+func recordMeetsRoll(f *fixture, write func() error) {
+	f.write(10)
+	f.settle()
+	rolling, land := f.holdUp("/heads/")
+	f.writer.Expire(10)
+	<-rolling
+	before := map[string][]byte{}
+	f.Nodes[0].Disk.Damage(func(name string, data []byte) []byte { before[name] = data; return data })
+	f.Nodes[1].Freeze()
+	f.must(write())
+	f.etcd.down.Store(true)
+	land()
+	f.eventually(func() error {
+		if len(f.segments()) < 2 {
+			return errors.New("the roll has not landed")
+		}
+		return nil
+	})
+	f.cutPowerForGood(func() { f.Nodes[0].Disk.Damage(func(name string, _ []byte) []byte { return before[name] }) })
+	f.wantKind(f.trySeal(), errs.Corrupt)
+	f.Nodes[2].Start()
+	f.eventually(f.trySeal)
+	f.checkLog()
+}
+
+// A seal may have read the registry already, so what it is told by now proves nothing.
+func TestBugADeadWritersReportCountsAsAWitness(t *testing.T) { inBothClusters(t, deadWriterReports) }
+
+func deadWriterReports(f *fixture, write func() error) {
+	f.write(10)
+	f.settle()
+	f.Nodes[1].Freeze()
+	f.declareDead()
+	f.wantKind(write(), errs.Fenced)
+}
+
+// besideWitnesses has six nodes. It puts the holders first, then the two that the segment names as witnesses.
+func besideWitnesses(t *testing.T) *fixture {
+	f := start(t, 6, large)
+	f.StopKeeper()
+	f.write(10)
+	open := f.segments()[0]
+	order := []string{open.Holders[0].Name, open.Holders[1].Name, open.Holders[2].Name, open.Witnesses[0], open.Witnesses[1]}
+	for i, name := range order {
+		at := slices.IndexFunc(f.Nodes, func(n *storetest.Node) bool { return n.Name == name })
+		f.Nodes[i], f.Nodes[at] = f.Nodes[at], f.Nodes[i]
+	}
+	return f
+}
+
+// The sixth node stays away throughout, and is not waited for.
+func TestBugASealGoesOnWithoutTheOnlyWitnesses(t *testing.T) {
+	f := besideWitnesses(t)
+	f.Nodes[5].Kill()
+	f.etcd.down.Store(true)
+	before := map[string][]byte{}
+	f.Nodes[0].Disk.Damage(func(name string, data []byte) []byte { before[name] = data; return data })
+	f.Nodes[1].Freeze()
+	f.write(1)
+	f.Nodes[3].Crash(nil) // Before the writer ends, after which they could tell the registry.
+	f.Nodes[4].Crash(nil)
+	f.cutPowerForGood(func() { f.Nodes[0].Disk.Damage(func(name string, _ []byte) []byte { return before[name] }) })
+	f.wantKind(f.trySeal(), errs.Unreachable)
+	f.Nodes[3].Start()
+	f.Nodes[4].Start()
+	f.wantKind(f.trySeal(), errs.Corrupt)
+	f.Nodes[2].Start()
+	f.eventually(f.trySeal)
+	f.checkLog()
+}
+
+func TestASealWaitsForNamedWitnessesOnlyAndUntilTheyAreLost(t *testing.T) {
+	f := besideWitnesses(t)
+	f.cutPowerForGood(func() {})
+	f.Nodes[3].Start()
+	if err := f.trySeal(); err == nil || !strings.Contains(err.Error(), strconv.Quote(f.Nodes[4].Name)+" may be the only witness") {
+		t.Fatalf("the seal does not name the witness that it needs: %v", err)
+	}
+	f.must(f.keeper.Forget(f.ctx, f.Nodes[4].Name))
+	f.must(f.trySeal())
+	f.checkLog()
+}

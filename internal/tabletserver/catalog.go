@@ -1,0 +1,236 @@
+package tabletserver
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
+)
+
+// One catalog.List returns about this much, having looked at no more than so many rows.
+const (
+	listBytes = 2 << 20
+	listRows  = 50_000
+)
+
+func (s *server) handleCatalog(calls *rpc.Server) {
+	s.locating = make(chan struct{}, runtime.GOMAXPROCS(0))
+	wire.Locate.Handle(calls, s.locate)
+	catalog.List.Handle(calls, s.list)
+	catalog.Swap.Handle(calls, s.swap)
+}
+
+// locate lets one look-up run for each core. While tablets are away, clients keep asking
+// for them; and with thousands ready to run, each step of the swaps that bring the tablets
+// back would wait behind them all.
+func (s *server) locate(ctx context.Context, request *wire.LocateRequest) (*wire.LocateReply, error) {
+	select {
+	case s.locating <- struct{}{}:
+	case <-ctx.Done():
+		return nil, errs.New(errs.Busy, "too many look-ups are waiting: %w", ctx.Err())
+	}
+	makeWay := sync.OnceFunc(func() { <-s.locating })
+	defer makeWay()
+	reply := new(wire.LocateReply)
+	return reply, s.walk(ctx, request, func(head *catalog.Head, _ []byte) bool {
+		reply.Tablets = append(reply.Tablets, head.Location)
+		return len(reply.Tablets) <= request.Ahead && len(reply.Tablets) < wire.MaxLocations
+	}, makeWay)
+}
+
+func (s *server) list(ctx context.Context, request *catalog.ListRequest) (*catalog.ListReply, error) {
+	reply := new(catalog.ListReply)
+	size, rows := 0, 0
+	return reply, s.walk(ctx, &wire.LocateRequest{Table: request.Table, Key: request.Range.Start},
+		func(head *catalog.Head, stored []byte) bool {
+			if !request.Skip.Has(head) {
+				if request.Skip.Bodies {
+					stored = (&catalog.Row{Head: *head}).Encode()
+				}
+				reply.Stored, size = append(reply.Stored, slices.Clone(stored)), size+len(stored)
+			}
+			reply.End, rows = head.Range.End, rows+1
+			return keys.CompareEnds(reply.End, request.Range.End) < 0 && size < listBytes && rows < listRows
+		}, func() {})
+}
+
+// walk visits the row of the tablet that a request asks for, and then those that
+// follow in the same catalog tablet, while visit wants more. It calls walked when all
+// that is left is a wait for the storage nodes.
+func (s *server) walk(ctx context.Context, from *wire.LocateRequest, visit func(*catalog.Head, []byte) bool, walked func()) error {
+	in, err := s.incarnation()
+	if err != nil {
+		return err
+	}
+	key := from.CatalogKey()
+	snapshot, err := in.lanes[ids.CatalogLane].Snapshot(ids.Catalog, key, from.Before)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	if !from.Before {
+		key = keys.After(key)
+	}
+
+	var last *catalog.Head
+	// scan visits the rows in a range or, in reverse, only the last of them.
+	scan := func(rows keys.Range, reverse bool) (more bool, _ error) {
+		cells := snapshot.Scan(ctx, keys.NewSet(rows), tablet.ScanOptions{Reverse: reverse})
+		defer cells.Close()
+		for c, err := range block.Cells(cells) {
+			if err != nil {
+				return false, err
+			}
+			head, err := catalog.Decode[catalog.Head](c.Value)
+			if err != nil {
+				return false, err
+			}
+			if last != nil && !bytes.Equal(head.Range.Start, last.Range.End) ||
+				last == nil && !from.Before && !head.Range.Contains(from.Key) {
+				return false, errs.New(errs.Corrupt, "the catalog has a gap or an overlap near %v of table %d", head.Range, from.Table)
+			}
+			if last, more = &head, visit(&head, c.Value); !more || reverse {
+				break
+			}
+		}
+		return more, nil
+	}
+	// The catalog is cut only at its rows, so the one that is wanted is in this tablet.
+	more, err := scan(keys.Range{Start: wire.CatalogKey(from.Table, nil), End: key}, true)
+	if more {
+		_, err = scan(keys.Range{Start: key, End: wire.CatalogKey(from.Table+1, nil)}, false)
+	}
+	if walked(); err == nil {
+		err = snapshot.Confirm(ctx)
+	}
+	if err == nil && last == nil {
+		err = errs.New(errs.NotFound, "the table has been dropped")
+	}
+	return err
+}
+
+// swap makes all the changes that can be made in one log record.
+func (s *server) swap(ctx context.Context, changes *[]catalog.Change) (*[]catalog.Outcome, error) {
+	in, err := s.incarnation()
+	if err != nil {
+		return nil, err
+	}
+	var rows [][]byte
+	seen := map[string]bool{}
+	for _, change := range *changes {
+		if err := change.Check(); err != nil {
+			return nil, err
+		}
+		for _, edit := range change.Edits {
+			if len(edit.Key) == 0 || seen[string(edit.Key)] {
+				return nil, errs.New(errs.Invalid, "malformed catalog change: a key is empty, or edited twice")
+			}
+			rows, seen[string(edit.Key)] = append(rows, edit.Key), true
+		}
+	}
+	tx := in.lanes[ids.CatalogLane].NewTxn(ids.Catalog)
+	defer tx.Close()
+	if err := tx.Lock(ctx, rows...); err != nil {
+		return nil, err
+	}
+	creatable, err := s.creatable(ctx, *changes)
+	if err != nil {
+		return nil, err
+	}
+	outcomes := make([]catalog.Outcome, len(*changes))
+	var cells []cell.Cell
+	for i, change := range *changes {
+		var write bool
+		if outcomes[i], write, err = judge(ctx, tx, &change); err != nil && !errs.Is(err, errs.NotServing) {
+			return nil, err
+		}
+		if write && change.Creates() && !creatable[change.Table] {
+			outcomes[i], write = catalog.Conflict, false
+		}
+		for j := 0; write && j < len(change.Edits); j++ {
+			c := cell.Cell{Row: change.Edits[j].Key, Kind: cell.DeleteRow}
+			if stored := change.Edits[j].Stored; stored != nil {
+				c.Family, c.Value, c.Kind = []byte(catalog.Family), stored, cell.Put
+			}
+			cells = append(cells, c)
+		}
+	}
+	return &outcomes, tx.Commit(ctx, cells)
+}
+
+// creatable returns the tables that are being created, if any change makes a first row.
+//
+// Such a change expects no row, and that is true again after a merge or a drop. So
+// a copy that comes late is told apart only by its table's stage. The caller holds
+// the rows, which keeps either from coming between this look and the write.
+func (s *server) creatable(ctx context.Context, changes []catalog.Change) (map[ids.Table]bool, error) {
+	if !slices.ContainsFunc(changes, func(c catalog.Change) bool { return c.Creates() }) {
+		return nil, nil
+	}
+	records, err := s.Registry.Tables(ctx)
+	if err != nil {
+		return nil, err
+	}
+	held, err := s.Registry.AllHeld(ctx) // The commits that made a table may have been given up.
+	creating := map[ids.Table]bool{}
+	for _, record := range records {
+		creating[record.ID] = record.Stage == registry.Creating || record.Stage == registry.Ready && len(held) > 0
+	}
+	return creating, err
+}
+
+func judge(ctx context.Context, tx *tabletgroup.Txn, change *catalog.Change) (_ catalog.Outcome, write bool, _ error) {
+	first, err := tx.Row(change.Edits[0].Key)
+	if err != nil {
+		return catalog.Undecided, false, err
+	}
+	var stored [][]byte
+	for _, edit := range change.Edits {
+		if !first.Tablet().Contains(edit.Key) {
+			break
+		}
+		row, err := tx.OnlyValue(ctx, edit.Key)
+		if err != nil {
+			return catalog.Undecided, false, err
+		}
+		stored = append(stored, row)
+	}
+	return change.Judge(stored)
+}
+
+// flushCatalogTimeout keeps a frozen server of the catalog from holding up a trim after its tablets have left it.
+const flushCatalogTimeout = 10 * time.Second
+
+// flushCatalog is tabletgroup.Config.FlushCatalog.
+func (s *server) flushCatalog(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, flushCatalogTimeout)
+	defer cancel()
+	for _, root := range s.catalog.Roots() {
+		order := control.Order{Verb: control.Flush, Tablets: []wire.Location{root}}
+		reply, err := control.Do.Call(ctx, s.Pool, root.Owner.Addr, &control.For[control.Order]{Incarnation: root.Owner.Incarnation, Request: order})
+		switch {
+		case err != nil:
+			return err
+		case reply.Error != nil:
+			return reply.Error
+		case len(reply.Done) == 0:
+			return errs.New(errs.NotServing, "%s no longer has that tablet of the catalog", root.Owner.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,257 @@
+package tabletserver
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/balance"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/cluster/replay"
+	"github.com/terntables/tern/internal/lsm/compaction"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/wal"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
+)
+
+func (s *server) handleControl(calls *rpc.Server) {
+	control.HandleReach(calls, s.Pool)
+	control.HandleRelay(calls, s.Pool)
+	wire.HandleReadClock(calls, s.Clock)
+	handle(s, calls, control.Poll, s.report)
+	handle(s, calls, control.Open, s.open)
+	handle(s, calls, control.Prepare, s.prepare)
+	handle(s, calls, control.Do, s.obey)
+	calls.WaitForNodes(string(control.Open), string(control.Do)) // Both commit to the catalog.
+	handle(s, calls, control.Elapsed, func(context.Context, *incarnation, *rpc.None) (*late.Reading, error) {
+		return new(s.late.Read()), nil
+	})
+	handle(s, calls, control.Renew, func(_ context.Context, _ *incarnation, renewal *late.Terms) (*rpc.None, error) {
+		return nil, s.late.Renew(renewal)
+	})
+	handle(s, calls, control.Close, func(ctx context.Context, in *incarnation, _ *rpc.None) (*rpc.None, error) {
+		return nil, in.closed.learn(ctx, false)
+	})
+	handle(s, calls, control.Discard, func(_ context.Context, in *incarnation, table *ids.Table) (*rpc.None, error) {
+		return nil, in.lanes[ids.DataLane].Discard(*table)
+	})
+	handle(s, calls, control.ExpireLog, func(_ context.Context, in *incarnation, _ *rpc.None) (*rpc.None, error) {
+		in.lanes[ids.DataLane].ExpireLog()
+		return nil, nil
+	})
+	handle(s, calls, control.Vacate, func(_ context.Context, in *incarnation, sparse *[]compaction.Sparse) (*rpc.None, error) {
+		for _, l := range in.lanes {
+			l.Vacate(*sparse)
+		}
+		return nil, nil
+	})
+	handle(s, calls, control.Verify, func(ctx context.Context, _ *incarnation, f *ids.File) (*rpc.None, error) {
+		return nil, s.files.VerifyInBucket(ctx, *f)
+	})
+	handle(s, calls, control.Seal, func(ctx context.Context, _ *incarnation, dead *ids.Incarnation) (*rpc.None, error) {
+		return nil, wal.Seal(ctx, s.Registry, s.files, *dead)
+	})
+	handle(s, calls, control.Held, func(_ context.Context, in *incarnation, within *[]keys.Range) (*[]catalog.Row, error) {
+		return new(in.lanes[ids.DataLane].Rows(*within)), nil
+	})
+	handle(s, calls, control.LogRows, func(ctx context.Context, in *incarnation, _ *rpc.None) (*rpc.None, error) {
+		return nil, in.lanes[ids.DataLane].LogRows(ctx)
+	})
+	handle(s, calls, control.Writing, writing)
+	handle(s, calls, control.InUse, func(_ context.Context, in *incarnation, _ *rpc.None) (*[]ids.File, error) {
+		return new(append(in.lanes[ids.DataLane].Env.InUse(), in.lanes[ids.CatalogLane].Env.InUse()...)), nil
+	})
+	replay.Fetch.Handle(calls, func(ctx context.Context, request *replay.Request, peer *rpc.Peer) error {
+		worker, err := s.replayWorker(request.Lane)
+		if err != nil {
+			return err
+		}
+		return worker.Serve(ctx, request, peer)
+	})
+	replay.Attend.Handle(calls, func(ctx context.Context, request *replay.Request) (*rpc.None, error) {
+		worker, err := s.replayWorker(request.Lane)
+		if err != nil {
+			return nil, err
+		}
+		return nil, worker.Attend(ctx, request)
+	})
+}
+
+func (s *server) replayWorker(lane ids.Lane) (*replay.Worker, error) {
+	in, err := s.incarnation()
+	if err != nil {
+		return nil, err
+	}
+	if int(lane) >= len(in.lanes) {
+		return nil, errs.New(errs.Invalid, "malformed request: there is no lane %d", lane)
+	}
+	return in.lanes[lane].Replay, nil
+}
+
+// handle answers a method on behalf of the incarnation that it is addressed to.
+func handle[Request, Reply any](s *server, calls *rpc.Server, method rpc.Method[control.For[Request], Reply],
+	f func(context.Context, *incarnation, *Request) (*Reply, error),
+) {
+	method.Handle(calls, func(ctx context.Context, call *control.For[Request]) (*Reply, error) {
+		in, err := s.incarnation()
+		if err != nil {
+			return nil, err
+		}
+		if in.owner.Incarnation != call.Incarnation {
+			return nil, errs.New(errs.NotServing, "%s is incarnation %d, not %d", s.Name, in.owner.Incarnation, call.Incarnation)
+		}
+		return f(ctx, in, &call.Request)
+	})
+}
+
+func (s *server) report(ctx context.Context, in *incarnation, request *control.PollRequest) (*control.Report, error) {
+	s.polled.Store(new(time.Now()))
+	if err := in.admission.admit(ctx); err != nil { // Now, so that no tablet has to wait for it.
+		return nil, err
+	}
+	if request.Time.Micros != 0 { // An older master sends none.
+		s.time.Observe(request.Time)
+	}
+	if request.Version > s.clusterVersion() { // A poll may be late, or from an older master.
+		s.version.Store(int64(request.Version))
+	}
+	advice := tabletgroup.Advice{Settings: request.Settings, MeanLoad: request.MeanLoad}
+	data := in.lanes[ids.DataLane]
+	data.Advise(advice)
+	// Everything else waits for the catalog, so nothing may hold it back.
+	advice.Pushback, advice.CompactionBytesPerS = false, 0
+	advice.TabletBytes = min(advice.TabletBytes/catalogTabletsPerTablet, maxCatalogTabletBytes)
+	// Its load comes in bursts, and its cuts last as long as their tables, so they split only for size.
+	advice.MeanLoad = math.Inf(1)
+	in.lanes[ids.CatalogLane].Advise(advice)
+
+	select {
+	case <-time.After(min(request.Hold, control.LongestHold)):
+	case <-in.released:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	report := &control.Report{
+		Load:    in.load(),
+		Elapsed: s.time.Elapsed(),
+		Leaving: s.leaving.Load(),
+		Notes:   slices.Concat(data.Notes(), in.lanes[ids.CatalogLane].Notes()),
+		Cold:    data.SomeCold(),
+
+		Releases: in.releases.Load(),
+	}
+	if missed := s.missedStores.Load(); missed != nil {
+		report.MissedStores = *missed
+	}
+	for at, weight := range data.Offers(max(request.MoreOffers, 0)) {
+		report.Movable = append(report.Movable, control.Offer{At: at, Weight: weight})
+	}
+	report.Weight = balance.Weight{Load: data.Busyness(), Bytes: report.Load.StoredBytes, Tablets: report.Load.Tablets - report.Load.CatalogTablets}
+	return report, nil
+}
+
+func writing(_ context.Context, in *incarnation, _ *rpc.None) (*control.WritingReply, error) {
+	next, open := in.creator.Writing()
+	receivers := in.receivers.list()
+	// An incarnation that ends lets go of files and receivers whose commits could still land.
+	if in.ctx.Err() != nil {
+		return nil, errs.New(errs.NotServing, "incarnation %d has ended", in.owner.Incarnation)
+	}
+	return &control.WritingReply{Next: next, Open: open, Receivers: receivers}, nil
+}
+
+func (s *server) open(ctx context.Context, in *incarnation, request *control.OpenRequest) (*rpc.None, error) {
+	in.opening.Add(1)
+	defer in.opening.Add(-1)
+	if s.leaving.Load() {
+		return nil, errs.New(errs.NotServing, "%s is stopping", s.Name)
+	}
+	tables := map[ids.Table]schema.Table{}
+	for _, table := range request.Tables {
+		tables[table.ID] = table
+	}
+	if err := checkOpen(request, tables); err != nil {
+		return nil, err
+	}
+	if err := in.admission.admit(ctx); err != nil {
+		return nil, err
+	}
+	// The last owner may have heard of a later watermark than this server has.
+	if request.Watermark == nil {
+		published, err := s.Registry.Watermark(ctx)
+		if err != nil {
+			return nil, err
+		}
+		request.Watermark = &published
+	}
+	s.watermark.learn(request.Watermark)
+	return nil, in.lanes[request.Rows[0].Table.Lane()].Open(request.Rows, tables, request.Plan, request.Heir)
+}
+
+func checkOpen(request *control.OpenRequest, tables map[ids.Table]schema.Table) error {
+	plan := request.Plan
+	unfit := func(row catalog.Row) bool {
+		return tables[row.Table].Version == 0 || !row.Valid() || !row.Contents.Valid() ||
+			row.Table.Lane() != request.Rows[0].Table.Lane() || (row.Replay.Writer != 0) != (plan != nil)
+	}
+	if len(request.Rows) == 0 || slices.ContainsFunc(request.Rows, unfit) || plan != nil && !plan.Valid(request.Heir) {
+		return errs.New(errs.Invalid, "malformed request to open tablets")
+	}
+	return nil
+}
+
+func (s *server) obey(ctx context.Context, in *incarnation, order *control.Order) (*control.OrderReply, error) {
+	if len(order.Tablets) == 0 {
+		return nil, errs.New(errs.Invalid, "malformed order: it names no tablet")
+	}
+	done, err := s.carryOut(ctx, in, order)
+	return &control.OrderReply{Done: done, Error: errs.From(err), Advancing: errors.Is(err, tabletgroup.ErrMergingFirst)}, nil
+}
+
+func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.Order) ([]int, error) {
+	tablets := order.Tablets
+	l := in.lanes[tablets[0].Table.Lane()]
+	all := func(done bool, err error) ([]int, error) {
+		if !done {
+			return nil, err
+		}
+		return []int{0, 1}[:len(tablets)], nil
+	}
+	switch {
+	case order.Verb == control.Probe:
+		return l.Probe(tablets)
+	case order.Verb == control.Cold:
+		return l.Cold(tablets), nil
+	case order.Verb == control.Flush:
+		return l.FlushSome(ctx, tablets)
+	case order.Verb == control.Compact:
+		if tablets[0].Table == ids.Catalog { // control.ExpireLog is for the other lane.
+			defer l.ExpireLog()
+		}
+		return l.Compact(ctx, tablets)
+	case order.Verb == control.Alter:
+		return l.Alter(ctx, tablets, order.Table)
+	case order.Verb == control.DropRows:
+		return l.DropRows(ctx, tablets, order.Range, order.Ticket, order.Terms, order.AllReadDrops)
+	case order.Verb == control.CallOff:
+		return l.CallOffDrops(ctx, tablets, order.Ticket)
+	case order.Verb == control.Release && order.Direct:
+		return s.handOverTo(in, l, order)
+	case order.Verb == control.Release:
+		return release(ctx, in, l, order)
+	case order.Verb == control.Split && len(tablets) == 1:
+		return all(l.Split(ctx, tablets[0], order.Keys))
+	case order.Verb == control.Merge && len(tablets) == 2:
+		return all(l.Merge(tablets[0], tablets[1]))
+	}
+	return nil, errs.New(errs.Invalid, "malformed order: verb %d for %d tablets", order.Verb, len(tablets))
+}

@@ -1,0 +1,229 @@
+package tabletserver
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/terntables/tern/internal/base/charge"
+	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/files"
+	"github.com/terntables/tern/internal/tabletserver/scanreply"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
+	"github.com/terntables/tern/internal/tabletserver/update"
+)
+
+// maxReads bounds the reads under way, each of which holds a snapshot and a MiB or
+// two, beside what it is charged for. Updates of single rows have as many again, since they queue for row locks.
+const maxReads = 2 * files.MaxWaitingCalls
+
+// superviseAfter is how long a call that reads may run before its caller is watched. Nearly
+// all have ended by then, and cost only a timer.
+const superviseAfter = 100 * time.Millisecond
+
+func (s *server) handleData(calls *rpc.Server) {
+	wire.Write.Handle(calls, s.write)
+	wire.CheckAndMutate.Handle(calls, s.checkAndMutate)
+	wire.Modify.Handle(calls, s.modify)
+	wire.Read.Handle(calls, s.read)
+	wire.Forward.Handle(calls, s.gone.forward)
+	wire.Unflushed.Handle(calls, s.unflushed)
+	wire.ReadBackup.Handle(calls, s.readBackup)
+	calls.Limit(maxBackupReads, "reads of backups", string(wire.ReadBackup))
+	calls.Limit(maxReads, "reads", string(wire.Read))
+	calls.Limit(maxReads, "updates", string(wire.CheckAndMutate), string(wire.Modify))
+	calls.Charge(string(wire.Read), string(wire.ReadBackup), string(wire.CheckAndMutate), string(wire.Modify), string(wire.Write))
+	calls.Supervise(superviseAfter, string(wire.Read), string(wire.ReadBackup), string(wire.CheckAndMutate), string(wire.Modify))
+}
+
+// dataLane keeps clients out of the catalog.
+func (s *server) dataLane(table ids.Table) (*tabletgroup.Lane, error) {
+	if table == ids.Catalog {
+		return nil, errs.New(errs.Invalid, "the catalog is not for clients to read or write")
+	}
+	in, err := s.incarnation()
+	if err != nil {
+		return nil, err
+	}
+	return in.lanes[ids.DataLane], nil
+}
+
+func (s *server) write(ctx context.Context, request *wire.WriteRequest) (*wire.WriteReply, error) {
+	l, err := s.dataLane(request.Table)
+	if err != nil {
+		return nil, err
+	}
+	received, err := s.late.Receive(ctx, request.Terms)
+	if err != nil {
+		return nil, err
+	}
+	defer received()
+	return l.Write(s.files.Rationed(ctx), request)
+}
+
+func (s *server) checkAndMutate(ctx context.Context, request *wire.CheckAndMutateRequest) (*wire.CheckAndMutateReply, error) {
+	predicate, err := compilePredicate(ctx, request.Predicate)
+	if err != nil {
+		return nil, err
+	}
+	defer predicate.stop()
+	if n := max(len(request.Then), len(request.Else)); n == 0 || n > cell.MaxMutations {
+		return nil, errs.New(errs.Invalid, "a conditional write needs 1 to %d mutations, and has %d", cell.MaxMutations, n)
+	}
+	ctx, reply := s.files.Rationed(ctx), new(wire.CheckAndMutateReply)
+	fingerprint := fingerprintOf(request.Predicate, request.Then, request.Else)
+	return reply, s.updateRow(ctx, request.Table, request.Row, request.Terms, fingerprint, &reply.Logged, func(row tabletgroup.Row) (_ []cell.Cell, err error) {
+		for _, branch := range [][]cell.Cell{request.Then, request.Else} {
+			for i := range branch {
+				branch[i].Row = request.Row
+				if err := row.Families().Check(&branch[i]); err != nil {
+					return nil, err
+				}
+			}
+		}
+		cells := row.Cells(ctx, request.Predicate.Bounds())
+		defer cells.Close()
+		if reply.Matched, err = predicate.matches(cells, maxPredicateTime); reply.Matched {
+			return request.Then, err
+		}
+		return request.Else, err
+	})
+}
+
+func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire.ModifyReply, error) {
+	if n := len(request.Steps); n == 0 || n > cell.MaxMutations {
+		return nil, errs.New(errs.Invalid, "give 1 to %d increments or appends, not %d", cell.MaxMutations, n)
+	}
+	ctx, reply := s.files.Rationed(ctx), new(wire.ModifyReply)
+	fingerprint := fingerprintOf(request.Steps)
+	err := s.updateRow(ctx, request.Table, request.Row, request.Terms, fingerprint, &reply.Logged, func(row tabletgroup.Row) (_ []cell.Cell, err error) {
+		cells := row.Cells(ctx, update.Modified(request.Steps))
+		defer cells.Close()
+		reply.Cells, err = update.Modify(cells, request.Row, request.Steps, row.Now(), charge.Of(ctx))
+		return reply.Cells, err
+	})
+	for i := range reply.Cells {
+		reply.Cells[i].Row = nil // The caller knows it, and it may be long.
+	}
+	return reply, err
+}
+
+func fingerprintOf(parts ...any) tabletgroup.Fingerprint {
+	return func() uint64 { return xxhash.Sum64(codec.Marshal(parts)) }
+}
+
+// updateRow writes what decide makes of a row, with no other write in between. It sets logged to its place in the log.
+func (s *server) updateRow(
+	ctx context.Context, table ids.Table, key []byte, terms *late.Terms, fingerprint tabletgroup.Fingerprint,
+	logged *wire.LogMark, decide func(tabletgroup.Row) ([]cell.Cell, error),
+) error {
+	if err := schema.CheckRowKey(key); err != nil {
+		return err
+	}
+	l, err := s.dataLane(table)
+	if err != nil {
+		return err
+	}
+	received, err := s.late.Receive(ctx, terms)
+	if err != nil {
+		return err
+	}
+	defer received()
+	tx, end, err := l.Update(ctx, table, key, terms, fingerprint)
+	if err != nil {
+		return err
+	}
+	defer end()
+	row, err := tx.Row(key)
+	if err != nil {
+		return err
+	}
+	cells, refusal := decide(row)
+	if refusal == nil {
+		err = tx.Commit(ctx, cells)
+		*logged = tx.Logged()
+		return err
+	}
+	if !errs.KindOf(refusal).Final() {
+		return errs.New(errs.Busy, "the row cannot be read just now: %w", refusal)
+	}
+	// A refusal tells something about the row, and so must be as sure as a read.
+	if err := tx.Commit(ctx, nil); err != nil {
+		return err
+	}
+	return refusal
+}
+
+func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.Peer) error {
+	l, err := s.dataLane(request.Table)
+	if err != nil {
+		return err
+	}
+	if err := checkRead(request); err != nil {
+		return err
+	}
+	program, err := compileLimited(ctx, request.Filter, filterGrace)
+	if err != nil {
+		return err
+	}
+	defer program.stop()
+	first := request.Ranges[0].Start
+	if request.Reverse {
+		first = request.Ranges[len(request.Ranges)-1].End
+	}
+	snapshot, err := l.Snapshot(request.Table, first, request.Reverse)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	logged := wire.LogMark{Writer: l.Owner.Incarnation, Position: l.Log.Durable()}
+	options := tablet.ScanOptions{Reverse: request.Reverse, Once: request.Once, Wanted: request.Filter.Bounds()}
+	cells := snapshot.Scan(s.files.Rationed(ctx), request.Ranges, options)
+	defer cells.Close()
+	scratch := peer.Buffer(scanreply.ScratchBytes)
+	return program.stream(cells, request, snapshot.Tablet, scratch, func(chunk *wire.Chunk) error {
+		if err := snapshot.Confirm(ctx); err != nil {
+			return err
+		}
+		if chunk.Logged = logged; !chunk.Last {
+			return peer.Send(chunk.Pieces()...)
+		}
+		snapshot.CountRead(chunk.Stats.CellsSeen)
+		chunk.Stats.Files = int(snapshot.Stats.Sections.Load())
+		peer.SendLast(chunk.Pieces()...)
+		return nil
+	})
+}
+
+func checkRead(request *wire.ReadRequest) error {
+	if len(request.Ranges) == 0 || request.Limit < 0 {
+		return errs.New(errs.Invalid, "malformed read: it has no ranges, or a negative limit")
+	}
+	var previous keys.Range
+	for i, r := range request.Ranges {
+		if r.Empty() || i > 0 && (len(previous.End) == 0 || bytes.Compare(r.Start, previous.End) < 0) {
+			return errs.New(errs.Invalid, "malformed read: range %v is empty, inverted or out of order", r)
+		}
+		previous = r
+	}
+	return nil
+}
+
+func (s *server) unflushed(_ context.Context, request *wire.UnflushedRequest) (*[]wire.Location, error) {
+	in, err := s.incarnation()
+	if err != nil {
+		return nil, err
+	}
+	return new(in.lanes[ids.DataLane].Unflushed(request.Table)), nil
+}

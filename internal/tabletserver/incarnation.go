@@ -1,0 +1,236 @@
+package tabletserver
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/cluster/replay"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/files"
+	"github.com/terntables/tern/internal/storage/wal"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
+)
+
+const (
+	// The catalog's lane has budgets of its own. They are small because it is
+	// recovered before anything else can be.
+	catalogBufferBytes = 64 << 20
+	catalogLogBytes    = 32 << 20
+	// The catalog's tablets are this many times smaller than others, and no larger than
+	// this, so that it is spread over many servers and quickly searched.
+	catalogTabletsPerTablet = 32
+	maxCatalogTabletBytes   = 8 << 20
+	// segmentsInLog makes a segment small beside the log's limit, since only
+	// whole ones are trimmed, and gives a recovery enough of them to share out.
+	segmentsInLog   = 16
+	maxSegmentBytes = 32 << 20
+	// These bound the memory of a replay, which takes up to replayCoreBytes a core.
+	maxReplayCores  = 8
+	replayCoreBytes = 150 << 20
+)
+
+// incarnation is one life of the server. Nothing but the cache passes from one
+// to the next.
+type incarnation struct {
+	ctx     context.Context // Ends when it does.
+	owner   wire.Owner
+	creator *files.Creator
+	lanes   [ids.Lanes]*tabletgroup.Lane
+	opening atomic.Int32 // Calls to open tablets that are running.
+
+	admission admission
+	closed    *closedTables
+	receivers receivers
+	releases  atomic.Uint64 // For control.Report.
+	released  notify.Signal // Ends the poll that is being held.
+}
+
+// live joins the cluster and serves. It returns why that has ended.
+func (s *server) live(ctx context.Context, ready func()) error {
+	cluster, err := s.Registry.ClusterID(ctx)
+	if err != nil {
+		return fmt.Errorf("reading the cluster's ID: %w", err)
+	}
+	lease, err := s.Registry.NewLease(ctx, s.LeaseTTL)
+	if err != nil {
+		return fmt.Errorf("taking a lease: %w", err)
+	}
+	s.lease.Store(lease)
+	defer func() {
+		select {
+		case <-s.Abort:
+		default:
+			lease.Release()
+		}
+	}()
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, end := context.WithCancelCause(lease.Context())
+	defer end(nil)
+
+	joined, err := s.Registry.Join(ctx, lease, s.Name, s.Addr)
+	if err != nil {
+		return fmt.Errorf("registering: %w", err)
+	}
+	closed := newClosedTables(s.Registry)
+	if err := closed.learn(ctx, true); err != nil {
+		return err
+	}
+	running.Go(func() { closed.follow(ctx) })
+	in := &incarnation{
+		ctx:     ctx,
+		owner:   wire.Owner{Incarnation: joined.Incarnation, Name: s.Name, Addr: s.Addr},
+		creator: s.files.NewCreator(joined.Incarnation),
+
+		admission: admission{registry: s.Registry, server: joined, closed: closed},
+		closed:    closed,
+		released:  notify.NewSignal(),
+	}
+	running.Go(func() { in.admission.declareIfUnused(ctx) })
+	for id := range ids.Lane(ids.Lanes) {
+		l, err := s.newLane(ctx, in, id, lease)
+		if err != nil {
+			return fmt.Errorf("opening a log: %w", err)
+		}
+		in.lanes[id] = l
+		running.Go(l.Run)
+		running.Go(func() {
+			defer l.Log.Close()
+			select {
+			case <-l.Log.Done():
+				end(l.Log.Err())
+			case <-ctx.Done():
+			}
+		})
+	}
+
+	running.Go(func() { s.keepWatermarkMoving(ctx, in) })
+	running.Go(func() { s.watermark.noteArrivals(ctx) })
+	running.Go(func() { s.followUnheardSteps(ctx) })
+	running.Go(func() { s.checkSlowClock(ctx) })
+	running.Go(func() { s.fetchWatermark(ctx) })
+
+	defer s.Standing.begin(cluster, joined.Incarnation, lease.Held)()
+	s.current.Store(in)
+	defer s.current.Store(nil)
+	s.Log.Info("serving", "event", "server", "incarnation", joined.Incarnation)
+	ready()
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, lease *registry.Lease) (*tabletgroup.Lane, error) {
+	c := tabletgroup.Config{
+		Owner:       in.owner,
+		Leased:      lease.Held,
+		Late:        s.late,
+		Closed:      in.closed.of,
+		Creator:     in.creator,
+		Catalog:     s.catalog,
+		Env:         tablet.NewEnv(s.cache, s.watermark.micros),
+		Clock:       s.time,
+		Version:     s.clusterVersion,
+		Logger:      s.Log,
+		BufferBytes: s.BufferBytes,
+		LogBytes:    s.LogBytes,
+		Workers:     min(max(runtime.GOMAXPROCS(0)/4, 2), 8),
+	}
+	c.Env.WatermarkFor, c.Env.OverdueFor = s.watermark.forAges, s.overdueFor
+	c.Env.Memtables.PackBytes = s.PackBytes
+	c.FlushCatalog = s.flushCatalog
+	if id == ids.CatalogLane {
+		c.BufferBytes, c.LogBytes, c.Workers = catalogBufferBytes, catalogLogBytes, 2
+		c.Vital = true
+		c.Env.Fine = true // A swap decodes a block for each of its rows, and a recovery swaps every row twice.
+	}
+	c.Replay = replay.NewWorker(ctx, replay.Config{
+		Lane: id, Pool: s.Pool, Log: s.Log,
+		Read: func(ctx context.Context, segment wal.Segment, each func(ids.Position, []byte) error) error {
+			return s.readSegment(ctx, in, segment, each)
+		},
+		Now:       func() int64 { return s.time.Now().Micros },
+		PileBytes: c.BufferBytes / 2,
+		Cores:     max(min(runtime.GOMAXPROCS(0), maxReplayCores, int((s.BufferBytes+s.CacheBytes)/replayCoreBytes)), 2),
+	})
+	var err error
+	c.Log, err = wal.Open(ctx, wal.Config{
+		Log:          ids.Log{Writer: in.owner.Incarnation, Lane: id},
+		Files:        s.files,
+		Creator:      in.creator,
+		Registry:     s.Registry,
+		SegmentBytes: min(c.LogBytes/segmentsInLog, maxSegmentBytes),
+		Logger:       s.Log,
+		Masters:      s.masters,
+		Filler:       replay.Filler(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return tabletgroup.New(ctx, c), nil
+}
+
+// readSegment is wal.Read for a replay, whose plan may be older than the giving up of a hole.
+func (s *server) readSegment(ctx context.Context, in *incarnation, segment wal.Segment, each func(ids.Position, []byte) error) error {
+	next := segment.First
+	err := wal.Read(ctx, s.files, segment, func(position ids.Position, record []byte) error {
+		err := each(position, record)
+		if err == nil {
+			next++
+		}
+		return err
+	})
+	if err == nil {
+		return nil
+	}
+	now, _ := s.Registry.Segments(ctx, ids.Log{Writer: segment.File.Writer, Lane: segment.Lane}) // After an error the read is repeated.
+	if !slices.ContainsFunc(now, func(n wal.Segment) bool { return n.File == segment.File && n.GivenUp != 0 && n.GivenUp <= next }) {
+		return err
+	}
+	if segment.Lane == ids.CatalogLane { // The later segments have been given up too, and only a new plan says so.
+		in.lanes[ids.CatalogLane].Log.Close()
+		return err
+	}
+	return nil
+}
+
+// incarnation returns the present one, or errs.NotServing.
+func (s *server) incarnation() (*incarnation, error) {
+	in := s.current.Load()
+	if in == nil {
+		return nil, errs.New(errs.NotServing, "%s has not joined the cluster yet, or is waiting for three storage nodes", s.Name)
+	}
+	return in, nil
+}
+
+func (in *incarnation) load() wire.Load {
+	a, b := in.lanes[ids.DataLane].Load(), in.lanes[ids.CatalogLane].Load()
+	return wire.Load{
+		Tablets:        a.Tablets + b.Tablets,
+		CatalogTablets: b.Tablets,
+		WritesPerS:     a.WritesPerS + b.WritesPerS,
+		ReadsPerS:      a.ReadsPerS + b.ReadsPerS,
+		StoredBytes:    a.StoredBytes + b.StoredBytes,
+		BucketBytes:    a.BucketBytes,
+		TieringBytes:   a.TieringBytes,
+		BufferBytes:    a.BufferBytes + b.BufferBytes,
+		LogBytes:       a.LogBytes + b.LogBytes,
+		MostFiles:      max(a.MostFiles, b.MostFiles),
+		DebtBytes:      a.DebtBytes + b.DebtBytes,
+		MergedBytes:    a.MergedBytes + b.MergedBytes,
+		Throttled:      a.Throttled + b.Throttled,
+		Flushing:       a.Flushing || b.Flushing,
+
+		UnflushedBytes:    a.UnflushedBytes + b.UnflushedBytes,
+		ReadCells:         a.ReadCells + b.ReadCells,
+		ReadMemtableCells: a.ReadMemtableCells + b.ReadMemtableCells,
+	}
+}

@@ -1,0 +1,53 @@
+package tabletserver
+
+import (
+	"context"
+
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/observe/metrics"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
+)
+
+// export lets Prometheus and the console see into the server.
+func (s *server) export(calls *rpc.Server) {
+	timed := metrics.NewCalls(s.Metrics, "tern_call")
+	calls.Observe = timed.ObserveNative
+	metrics.AtScrape(s.Metrics, s.measure)
+	handle(s, calls, control.TakePulse, func(_ context.Context, in *incarnation, mark *uint64) (*control.Pulse, error) {
+		p := &control.Pulse{Writes: timed.Times(string(wire.Write)), Reads: timed.Times(string(wire.Read)), Heat: tabletgroup.Heat(in.lanes[:]...)}
+		p.Events, p.Mark = s.events.Since(*mark, control.MaxEvents)
+		for _, l := range in.lanes {
+			p.Replays = append(p.Replays, l.Replay.Progress()...)
+		}
+		return p, nil
+	})
+	handle(s, calls, control.Examine, func(_ context.Context, in *incarnation, at *wire.Location) (*wire.Condition, error) {
+		return in.lanes[at.Table.Lane()].Examine(at)
+	})
+}
+
+func (s *server) measure(report metrics.Report) {
+	var l wire.Load
+	in := s.current.Load()
+	if in != nil {
+		l = in.load()
+	}
+	report("tern_server_joined", "1 while the server is a member of the cluster.", metrics.Flag(in != nil))
+	report("tern_server_tablets", "Tablets held.", float64(l.Tablets))
+	report("tern_server_throttled_tablets", "Tablets whose writers are being slowed.", float64(l.Throttled))
+	report("tern_server_writes_per_second", "Cells written.", l.WritesPerS)
+	report("tern_server_reads_per_second", "Reads begun.", l.ReadsPerS)
+	report("tern_server_stored_bytes", "One copy of the tablets' files.", float64(l.StoredBytes))
+	report("tern_server_bucket_bytes", "The part of the stored bytes that is in the bucket.", float64(l.BucketBytes))
+	report("tern_server_tiering_bytes", "Stored bytes that are due to move to or from the bucket.", float64(l.TieringBytes))
+	report("tern_server_buffer_bytes", "Memory for writes that are in no file.", float64(l.BufferBytes))
+	report("tern_server_buffer_limit_bytes", "The buffered bytes at which writes wait.", float64(s.BufferBytes))
+	report("tern_server_flushing", "1 while memtables are being written to files.", metrics.Flag(l.Flushing))
+	report("tern_server_log_bytes", "Log that a recovery would replay.", float64(l.LogBytes))
+	report("tern_server_log_limit_bytes", "The most log that a recovery should have to replay.", float64(s.LogBytes))
+	report("tern_server_most_files", "The most files that a read could touch.", float64(l.MostFiles))
+	report("tern_server_debt_bytes", "Input of the compactions that are due.", float64(l.DebtBytes))
+	report("tern_server_merged_bytes_total", "Output of compactions.", float64(l.MergedBytes))
+}

@@ -1,0 +1,134 @@
+package scanreply_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/scanreply"
+)
+
+// spans is a cursor that yields a list.
+type spans []block.Span
+
+func (s *spans) Next() (next block.Span, err error) {
+	if len(*s) == 0 {
+		return next, io.EOF
+	}
+	next, *s = (*s)[0], (*s)[1:]
+	return next, nil
+}
+
+func (s *spans) Close() {}
+
+func appendCells(cells []cell.Cell, s block.Span) []cell.Cell {
+	for i := s.From; i < s.To; i++ {
+		cells = append(cells, cell.Cell{})
+		s.Block.Cell(i, &cells[len(cells)-1])
+	}
+	return cells
+}
+
+func opened(t *testing.T, encoded []byte) *block.Block {
+	b := new(block.Block)
+	if err := b.Decode(bytes.Clone(encoded)); err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+// sendSpans checks that an answer has the cells of a list, and returns how many the caller had to decode.
+// The answer must be the same whether or not their blocks are borrowed.
+func sendSpans(t *testing.T, list spans) (decoded int) {
+	var want []cell.Cell
+	for _, s := range list {
+		want = appendCells(want, s)
+	}
+	borrowed := sendCursor(t, &borrower{spans: list}, want)
+	decoded = sendCursor(t, &list, want)
+	if borrowed != decoded {
+		t.Errorf("the caller decoded %d cells of borrowed blocks, and %d of others", borrowed, decoded)
+	}
+	return decoded
+}
+
+// borrower yields a list in one buffer, which it overwrites for each span.
+type borrower struct {
+	spans
+	buffer []byte
+	block  block.Block
+}
+
+func (b *borrower) Next() (block.Span, error) {
+	clear(b.buffer)
+	s, err := b.spans.Next()
+	if err != nil {
+		return s, err
+	}
+	b.buffer = append(b.buffer[:0], s.Block.Encoded()...)
+	err = b.block.OpenBorrowed(b.buffer)
+	if err == nil {
+		err = b.block.LoadRows()
+	}
+	return block.Span{Block: &b.block, From: s.From, To: s.To}, err
+}
+
+func sendCursor(t *testing.T, cur block.Cursor, want []cell.Cell) (decoded int) {
+	var got []cell.Cell
+	var short *block.Block
+	err := scanreply.Stream(cur, &wire.ReadRequest{Ranges: keys.Set{tablet}}, nil, tablet, make([]byte, scanreply.ScratchBytes), func(chunk *wire.Chunk) error {
+		for _, part := range chunk.Parts {
+			b := short
+			if len(part.Block) > 0 {
+				b = opened(t, part.Block)
+				if decoded += b.Len(); part.To < b.Len() {
+					short = b
+				}
+			}
+			got = appendCells(got, block.Span{Block: b, From: part.From, To: part.To})
+		}
+		return nil
+	})
+	if err != nil || !same(got, want) {
+		t.Fatalf("got %d cells and %v, which are not the %d wanted", len(got), err, len(want))
+	}
+	return decoded
+}
+
+func TestABlockThatLateRowsCutIntoIsSentOnce(t *testing.T) {
+	const blocks, rows, between = 40, 300, 20
+	late := block.Span{Block: opened(t, storedBlock(rows)), From: 7, To: 8}
+	list := spans{{Block: opened(t, storedBlock(rows)), To: rows}}
+	for range blocks {
+		b := opened(t, storedBlock(rows))
+		for from := 0; from < rows; from += between {
+			list = append(list, block.Span{Block: b, From: from, To: from + between}, late)
+		}
+	}
+	if got, want := sendSpans(t, list), rows+blocks*(rows+rows/between); got != want {
+		t.Errorf("the caller decoded %d cells, not %d", got, want)
+	}
+}
+
+func TestLayersInterleavedAnyhowComeOutWhole(t *testing.T) {
+	const rows = 100
+	r := testkit.Rand(t)
+	for range 50 {
+		var list spans
+		layers := make([]block.Span, 1+r.IntN(3))
+		for range 200 {
+			s := &layers[r.IntN(len(layers))]
+			if s.Block == nil || s.To == rows {
+				*s = block.Span{Block: opened(t, storedBlock(rows))}
+			}
+			s.From, s.To = s.To, min(rows, s.To+1+r.IntN(rows*2/3))
+			list = append(list, *s)
+		}
+		sendSpans(t, list)
+	}
+}

@@ -1,0 +1,58 @@
+package tabletserver
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// unreadFor is how long after an incarnation has ended its gateway may still be reading what came before. That
+// matters if the process's clock stood still with it, so that it knows of no pause.
+const unreadFor = 500 * time.Millisecond
+
+// Standing tells a server's gateway in which incarnation's name it acts. The zero value is ready.
+type Standing struct {
+	now atomic.Pointer[standing]
+}
+
+type standing struct {
+	id       ids.Incarnation // Zero between two.
+	leased   func() bool
+	instance string    // Of the latest that has begun.
+	ended    time.Time // When the one before did.
+}
+
+// Since returns the incarnation that answers for a request which came at a time or later. It fails with errs.Fenced
+// if the request may have been sent to one that has ended, and with errs.Busy while there is none that is sure of its lease.
+func (s *Standing) Since(came time.Time) (ids.Incarnation, error) {
+	now := s.now.Load()
+	switch {
+	case now != nil && came.Before(now.ended.Add(unreadFor)):
+		return 0, errs.New(errs.Fenced, "the gateway's server has lost its lease since the request came")
+	case now == nil || now.id == 0 || !now.leased():
+		return 0, errs.New(errs.Busy, "the gateway's server has not joined the cluster, or cannot renew its lease")
+	}
+	return now.id, nil
+}
+
+// Instance returns wire.InstanceOf the server's cluster, once it has joined one.
+func (s *Standing) Instance() (string, error) {
+	now := s.now.Load()
+	if now == nil {
+		return "", errs.New(errs.Busy, "the gateway's server has not joined the cluster yet")
+	}
+	return now.instance, nil
+}
+
+// begin notes a new incarnation, and returns what notes its end.
+func (s *Standing) begin(cluster string, id ids.Incarnation, leased func() bool) (end func()) {
+	next := &standing{id: id, leased: leased, instance: wire.InstanceOf(cluster)}
+	if last := s.now.Load(); last != nil {
+		next.ended = last.ended
+	}
+	s.now.Store(next)
+	return func() { s.now.Store(&standing{instance: next.instance, ended: time.Now()}) }
+}

@@ -1,0 +1,416 @@
+package tabletgroup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/compaction"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// A drop of rows pauses its tablet's writes for a moment, flushes it, and may cut its slices short, which spoils
+// any merge of them that is running. One does no harm. Of a burst, the drops must do
+// the waiting, and not the tablet's reads and writes.
+const (
+	// After a drop, a tablet serves this many times as long as it stood still.
+	servedPerStop  = 9
+	longestRespite = time.Second
+	// maxDropBytes bounds the dropped ranges in a tablet's row. From compaction.MaxDropBytes
+	// on, the oldest slices are rewritten to be rid of some.
+	maxDropBytes = 2 * compaction.MaxDropBytes
+	// maxStuckDropBytes takes its place while they cannot be rewritten, or if that needs the bucket of a tiered table.
+	maxStuckDropBytes = 16 * maxDropBytes
+	// maxCutSlices is how many slices drops may cut a tablet into, while the cluster has
+	// servers of an earlier version. Each can add one for every layer.
+	maxCutSlices = 128
+)
+
+// dropping is what a tablet remembers of its last drop. The change lock guards it.
+type dropping struct {
+	unmerged bool // No merge has been committed since.
+}
+
+// A write that was given up before a drop must not bring a row back, and its sender calls it off only with its next write.
+// So a drop counts as an arrival. But drops can come faster than a distant writer can take a reading and use it, so
+// at first it counts only for its own rows.
+const (
+	maxRecentDrops = 64
+	recentFor      = 2 * time.Second // Then one refusal is cheaper than looking at every row.
+)
+
+type recentDrop struct {
+	rows    keys.Range
+	arrived uint64
+	at      time.Time
+}
+
+// noteDrop needs Lane.mu.
+func (h *held) noteDrop(rows keys.Range, arrived uint64) {
+	for len(h.recentDrops) >= maxRecentDrops || len(h.recentDrops) > 0 && time.Since(h.recentDrops[0].at) > recentFor {
+		h.arrived = max(h.arrived, h.recentDrops[0].arrived)
+		h.recentDrops = slices.Delete(h.recentDrops, 0, 1)
+	}
+	h.recentDrops = append(h.recentDrops, recentDrop{keys.Range{Start: bytes.Clone(rows.Start), End: bytes.Clone(rows.End)}, arrived, time.Now()})
+}
+
+// lastArrival needs Lane.mu.
+func (h *held) lastArrival() uint64 {
+	if n := len(h.recentDrops); n > 0 {
+		return h.recentDrops[n-1].arrived
+	}
+	return h.arrived
+}
+
+// arrivalFor returns the arrival against which an attempt to write the part's cells is to be checked. It needs Lane.mu.
+func (p *part) arrivalFor(cells *block.Block, terms *late.Terms) uint64 {
+	for _, d := range slices.Backward(p.recentDrops) {
+		if d.arrived <= terms.Arrivals {
+			break
+		} else if time.Since(d.at) > recentFor || slices.ContainsFunc(p.cells, func(i int32) bool { return d.rows.Contains(cells.Row(int(i))) }) {
+			return d.arrived
+		}
+	}
+	return p.arrived
+}
+
+// waitingDrop is one order to drop rows, at one tablet. All that wait at a tablet are committed together, by whichever
+// first gets its change lock. They name the same epoch, and the master has compared each ticket with the row
+// of that epoch. So this is as if they had landed in the order of their tickets, with no write in between.
+//
+// An order to call drops off waits with them, and counts as the last. By itself it would void their orders at any moment.
+type waitingDrop struct {
+	callsOff     bool // It has no rows and no terms.
+	at           *held
+	epoch        uint64
+	rows         keys.Range
+	ticket       ids.Ticket
+	terms        *late.Terms
+	allReadDrops bool
+	written      time.Duration // That of its tablet, when its rows were withheld.
+
+	err   error // Nil if it was carried out. Whoever takes it from the tablet sets this, and then closes ended.
+	ended chan struct{}
+}
+
+func (d *waitingDrop) apply(c tablet.Contents) tablet.Contents {
+	if d.callsOff {
+		return c
+	} else if d.allReadDrops {
+		return c.Without(d.rows)
+	}
+	return c.CutOut(d.rows)
+}
+
+func (d *waitingDrop) end(err error) {
+	d.err = err
+	close(d.ended)
+}
+
+var errDropsAhead = errs.New(errs.Busy, "a tablet has had many ranges dropped, and must catch up")
+
+// refuseDrop says why a locked tablet cannot go from one contents to another just now, if it cannot.
+func (l *Lane) refuseDrop(h *held, now, then tablet.Contents) error {
+	// A merge may need the drop first: to get room on full disks, or to be rid of a file that cannot be read.
+	canMerge := !l.Log.OutOfRoom() && !h.merging.failed.Load()
+	starvesMerging := canMerge && h.dropping.unmerged && compaction.Depth(then) > compaction.MaxDepth
+	if starvesMerging || len(then.Slices) > max(len(now.Slices), maxCutSlices) {
+		return errDropsAhead
+	}
+	stuck := !canMerge || h.merging.failing.Load() || h.tieringFails.Load()
+	limit := maxDropBytes
+	if stuck || now.Tiered() && now.BucketBytes() > 0 {
+		limit = maxStuckDropBytes
+	}
+	switch {
+	case compaction.DropBytes(then) <= max(compaction.DropBytes(now), limit):
+		return nil
+	case len(then.Slices) < len(now.Slices): // It may take the very slice that cannot be read.
+		return nil
+	case stuck:
+		return errs.New(errs.Precondition,
+			"a tablet has had too many ranges dropped while its files cannot be rewritten: tern status says why they cannot")
+	}
+	return errDropsAhead
+}
+
+// DropRows deletes a range from the tablets without rewriting their slices. It records
+// the ticket in the same commit. The master has compared it with the rows of these epochs.
+func (l *Lane) DropRows(
+	ctx context.Context, tablets []wire.Location, rows keys.Range, ticket ids.Ticket, terms *late.Terms, allReadDrops bool,
+) ([]int, error) {
+	defer l.Late.Follow(terms)()
+	return l.awaitCommit(ctx, tablets, waitingDrop{rows: rows, ticket: ticket, terms: terms, allReadDrops: allReadDrops})
+}
+
+// CallOffDrops voids the orders that are on their way, by a new epoch. The ticket keeps a master from giving earlier drops new ones.
+func (l *Lane) CallOffDrops(ctx context.Context, tablets []wire.Location, ticket ids.Ticket) ([]int, error) {
+	return l.awaitCommit(ctx, tablets, waitingDrop{callsOff: true, ticket: ticket})
+}
+
+// awaitCommit has a copy of an order wait at each tablet.
+func (l *Lane) awaitCommit(ctx context.Context, tablets []wire.Location, order waitingDrop) (done []int, failure error) {
+	drops := make([]*waitingDrop, len(tablets))
+	var respite time.Duration
+	l.mu.Lock()
+	for i := range tablets {
+		if h := l.find(&tablets[i]); h != nil {
+			order.at, order.epoch, order.ended = h, tablets[i].Epoch, make(chan struct{})
+			drops[i] = new(order)
+			h.waitingDrops = append(h.waitingDrops, drops[i])
+			respite = max(respite, time.Until(h.respiteEnds))
+		}
+	}
+	l.mu.Unlock()
+	if failure = backoff.Sleep(ctx, respite); failure == nil {
+		_, failure = l.each(ctx, tablets, func(batch []*held) error { return l.commitDrops(ctx, batch) })
+	}
+	drops = l.withdraw(drops)
+	for i, d := range drops {
+		if d == nil {
+			continue
+		}
+		if <-d.ended; d.err == nil {
+			done = append(done, i)
+		} else if !errs.Is(failure, errs.Unknown) {
+			failure = d.err
+		}
+	}
+	if len(done) == len(tablets) {
+		return done, nil
+	}
+	return done, failure
+}
+
+// withdraw takes back the drops that still wait, and puts nil in their places.
+func (l *Lane) withdraw(drops []*waitingDrop) []*waitingDrop {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, d := range drops {
+		if d == nil {
+			continue
+		}
+		if at := slices.Index(d.at.waitingDrops, d); at >= 0 {
+			d.at.waitingDrops, drops[i] = slices.Delete(d.at.waitingDrops, at, at+1), nil
+		}
+	}
+	return drops
+}
+
+// takeDrops returns the drops that a locked tablet can carry out now. It ends those that it refuses.
+func (l *Lane) takeDrops(h *held) (taken []*waitingDrop) {
+	l.mu.Lock()
+	var waiting []*waitingDrop
+	if !time.Now().Before(h.respiteEnds) { // Otherwise they came during the last commit. The master orders them again.
+		h.waitingDrops = slices.DeleteFunc(h.waitingDrops, func(d *waitingDrop) bool {
+			due := d.epoch == h.row.Load().Epoch
+			if due {
+				waiting = append(waiting, d)
+			}
+			return due
+		})
+	}
+	l.mu.Unlock()
+	then := h.data.Contents()
+	for _, d := range waiting {
+		next := d.apply(then)
+		if err := cmp.Or(l.Late.Check(d.terms, 0), l.refuseDrop(h, then, next)); err != nil && !d.callsOff {
+			d.end(err)
+		} else {
+			taken, then = append(taken, d), next
+		}
+	}
+	return taken
+}
+
+// A sender that is killed cannot call its drop off, and somebody else may then write the rows. So a drop is committed only
+// if its caller was still waiting after the tablet's last write. If that is not known yet, the drop waits for a renewal.
+// Meanwhile its rows take no writes, or it could wait for ever. The tablet's other rows do.
+type withheld struct {
+	rows         keys.Set
+	firstRefusal time.Time
+}
+
+// senderPoll is how often a drop looks for its renewal.
+const senderPoll = 5 * time.Millisecond
+
+var errBeingDropped = errs.New(errs.Busy, "a row is about to be dropped: try again")
+
+// refuses needs Lane.mu.
+func (w *withheld) refuses(cells *block.Block, indexes []int32) bool {
+	found := slices.ContainsFunc(indexes, func(i int32) bool {
+		return slices.ContainsFunc(w.rows, func(r keys.Range) bool { return r.Contains(cells.Row(int(i))) })
+	})
+	if found && w.firstRefusal.IsZero() {
+		w.firstRefusal = time.Now()
+	}
+	return found
+}
+
+// withhold refuses writes to the rows of the drops, whose tablets are locked, until release is called.
+func (l *Lane) withhold(drops map[*held][]*waitingDrop) (release func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for h, waiting := range drops {
+		if h.written == 0 {
+			h.written = l.Late.Elapsed()
+		}
+		var rows []keys.Range
+		for _, d := range realDrops(waiting) {
+			rows, d.written = append(rows, d.rows), h.written
+		}
+		h.withheld = &withheld{rows: keys.NewSet(rows...)}
+	}
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for h := range drops {
+			h.withheld = nil
+		}
+	}
+}
+
+// awaitSenders returns when each drop is known to be wanted, or has run out and been given that as its error.
+func (l *Lane) awaitSenders(ctx context.Context, drops []*waitingDrop) error {
+	for _, d := range drops {
+		for !l.Late.WantedSince(d.terms, d.written) && l.Late.Check(d.terms, 0) == nil {
+			if backoff.Sleep(ctx, senderPoll) != nil {
+				return errDropsAhead
+			}
+		}
+	}
+	for _, d := range drops {
+		d.err = l.Late.Check(d.terms, 0)
+		if d.err == nil && !l.Late.WantedSince(d.terms, d.written) { // It had run out, and an old renewal has come since.
+			d.err = errDropsAhead
+		}
+	}
+	return nil
+}
+
+// realDrops leaves out the orders that call drops off.
+func realDrops(orders []*waitingDrop) []*waitingDrop {
+	return slices.DeleteFunc(slices.Clone(orders), func(d *waitingDrop) bool { return d.callsOff })
+}
+
+// measureDrops finds the sizes that will be left, which tell the master which files to vacate. That may mean waiting for
+// storage, so it comes before the stop. Those that are not found are guessed.
+func (l *Lane) measureDrops(ctx context.Context, batch []*held, drops map[*held][]*waitingDrop) map[*held]tablet.Contents {
+	measured := map[*held]tablet.Contents{}
+	for _, h := range batch {
+		if len(realDrops(drops[h])) == 0 {
+			continue
+		}
+		contents := h.data.Contents()
+		l.hurryLogExpiry(contents)
+		then := contents
+		for _, d := range drops[h] {
+			then = d.apply(then)
+		}
+		measured[h], _ = l.Env.MeasurePart(ctx, contents, then)
+	}
+	return measured
+}
+
+// commitDrops carries out the drops that wait at locked tablets.
+func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
+	var all []*waitingDrop
+	drops := map[*held][]*waitingDrop{}
+	for _, h := range batch {
+		drops[h] = l.takeDrops(h)
+		all = append(all, drops[h]...)
+	}
+	defer func() {
+		for _, d := range all {
+			d.end(cmp.Or(d.err, err))
+		}
+	}()
+	batch = slices.DeleteFunc(slices.Clone(batch), func(h *held) bool { return len(drops[h]) == 0 })
+	if err := l.quieten(batch, false); err != nil {
+		return err
+	}
+	measured := l.measureDrops(ctx, batch, drops)
+	release := l.withhold(drops)
+	defer release()
+	if err := l.awaitSenders(ctx, all); err != nil {
+		return err
+	}
+	for _, h := range batch {
+		before := len(drops[h])
+		drops[h] = slices.DeleteFunc(drops[h], func(d *waitingDrop) bool { return d.err != nil })
+		if len(drops[h]) < before {
+			delete(measured, h)
+		}
+	}
+	batch = slices.DeleteFunc(batch, func(h *held) bool { return len(drops[h]) == 0 })
+	wanted := slices.DeleteFunc(slices.Clone(all), func(d *waitingDrop) bool { return d.err != nil })
+	if len(wanted) == 0 {
+		return nil
+	}
+	edit := func(r *revision) {
+		r.next.Epoch++
+		for _, d := range drops[r.held] {
+			r.next.Ticket = max(r.next.Ticket, d.ticket)
+		}
+		for _, d := range realDrops(drops[r.held]) {
+			r.next.Contents = d.apply(r.next.Contents.WithDropTime(d.rows, r.data.Horizon()))
+		}
+		for i, s := range measured[r.held].Slices { // Flushes have only added others after these.
+			r.next.Contents.Slices[i].Bytes = s.Bytes
+		}
+	}
+	l.mu.Lock()
+	for _, d := range realDrops(wanted) {
+		d.at.noteDrop(d.rows, l.Late.Arrive())
+	}
+	l.mu.Unlock()
+	began := time.Now()
+	// Reads go on throughout. Nobody is told of the drop before they see it.
+	err = l.whilePaused(batch, pausing{commit: func(revisions []revision, _ *attempt) error {
+		// Writes have stopped, so any that is made after the terms run out follows the drop.
+		overdue := false
+		for _, d := range wanted {
+			d.err = l.Late.Check(d.terms, 0)
+			overdue = overdue || d.err != nil
+		}
+		if overdue {
+			return cmp.Or(l.publishFlush(revisions), error(errDropsAhead))
+		}
+		return l.publishEdited(revisions, edit)
+	}})
+	if err != nil {
+		return err
+	}
+	l.beginRespite(batch, began)
+	for _, d := range realDrops(wanted) {
+		d.at.dropping.unmerged = true
+	}
+	// The commit may have landed before the row was taken, and its answer been lost.
+	// No other order does harm if the master then gives it to the new owner.
+	if slices.ContainsFunc(batch, func(h *held) bool { return h.gone }) {
+		return errs.New(errs.Unknown, "%s lost a tablet while it was dropping rows", l.Owner.Name)
+	}
+	return nil
+}
+
+// beginRespite follows a drop whose pause began at a time. The wait of writes to withheld rows counts too.
+func (l *Lane) beginRespite(batch []*held, began time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, h := range batch {
+		stood := time.Since(began)
+		if first := h.withheld.firstRefusal; !first.IsZero() {
+			stood = max(stood, time.Since(first))
+		}
+		h.respiteEnds = time.Now().Add(min(servedPerStop*stood, longestRespite))
+	}
+}

@@ -1,0 +1,213 @@
+// Package tabletgroup serves a set of tablets that share one log and one memory
+// budget. A table server has two lanes: one for the catalog and one for the rest.
+//
+// # Writing
+//
+// A write is appended to the log and applied to its tablets' buffers in one step,
+// under Lane.mu, so buffers are in log order. It then waits for the log with no
+// lock held. Readers see only as far as the log is durable. If the log fails, the
+// whole lane is abandoned, so nothing is ever undone.
+//
+// # Reading
+//
+// A server cannot know by itself that it has not been replaced: its clock may
+// have stood still. So no answer leaves before the log has been confirmed, that
+// is, before two storage nodes have said after the request came that this
+// incarnation is not fenced. A tablet gets a new owner only when its old one is
+// fenced, or has shut its gate and handed it over.
+//
+// # Changing
+//
+// Whatever else happens to a tablet takes its change lock, commits one
+// conditional write to the catalog, and only then shows in memory. That write is
+// always seen through to its outcome, whether or not anyone still waits for it.
+//
+// # Where things are
+//
+//	a write        write.go, admit.go, request.go, record.go, stamp.go, closed.go; txn.go if it must read first
+//	a read         read.go
+//	any change     layout.go has the tablets and their locks, change.go the commit, pause.go the gates
+//	on request     open.go and recover.go, orders.go, handover.go, split.go, drop.go
+//	unasked        pack.go, flush.go, compact.go, tiering.go, propose.go; their files are made in output.go
+//	for the master measure.go, offer.go
+package tabletgroup
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/cluster/replay"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/observe/bgerror"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/files"
+	"github.com/terntables/tern/internal/storage/wal"
+	"github.com/terntables/tern/internal/tabletserver/pacing"
+)
+
+// Config is what a lane is made of.
+type Config struct {
+	Owner   wire.Owner
+	Leased  func() bool // Whether the owner's lease holds.
+	Late    *late.Guard
+	Log     *wal.Writer
+	Creator *files.Creator
+	Catalog *catalog.Client
+	Env     *tablet.Env
+	Clock   *clock.Follower
+	Version func() registry.Version // The cluster's. A format that came with a later one must not be written.
+	Replay  *replay.Worker
+	Logger  *slog.Logger
+
+	// Closed, unless it is nil, returns a test for the families of a table that are being dropped, or nil if none is.
+	Closed func(ids.Table) func(*schema.Family) bool
+	// FlushCatalog returns once every commit that was made before the call is in the catalog's files.
+	FlushCatalog func(context.Context) error
+
+	BufferBytes int64 // Writes wait while the memtables hold more: see charge.
+	LogBytes    int64 // Tablets are flushed so that recovery need replay no more.
+	Workers     int   // How many flushes, compactions and packings of memtables run at once, of each.
+	Vital       bool  // It is the catalog's, and may use the last room on the storage nodes.
+}
+
+// Lane is safe for concurrent use.
+type Lane struct {
+	Config
+	ctx context.Context // Ends with the owner's incarnation.
+
+	// mu is the commit lock. It orders writes, and is held to change the layout
+	// or a gate. It is never held across I/O.
+	mu          sync.Mutex
+	layout      atomic.Pointer[layout]
+	locked      map[rowID]*rowLock // The rows that transactions hold or wait for.
+	bulkyTurn   time.Time          // When takeBulkyTurn last gave a turn, or began a series.
+	stamps      recentStamps
+	history     late.History
+	claims      map[rowID]bool // The tablets, by start key, on their way into the layout.
+	departed    map[*held]bool // The tablets that have left, and whose rows perhaps only the catalog's log has.
+	flushed     ids.Position   // No tablet needs the log up to here.
+	expireLogAt time.Time      // Unless it is zero, all that the log then has expires.
+
+	pauses laneHistory
+	queue  late.Queue
+
+	inFlight      *semaphore.Weighted // Bytes of writes between decoding and answering.
+	claimedDisk   atomic.Int64        // The same, of those that came while the storage nodes were short of room.
+	refusedDisk   atomic.Int64        // The size of a write that must wait until unflushed cells have left it room there.
+	memtableLimit atomic.Int64        // BufferBytes, or less while the process is short of memory.
+	packQueue     chan *held
+	flushDue      notify.Signal
+	compactDue    notify.Signal
+	rowsDue       notify.Signal
+	roomMade      notify.Broadcast // After every flush, and every packing of a memtable.
+
+	merges  atomic.Int32 // How many rounds of background compaction are running.
+	hurried atomic.Bool  // Their backlog is long, or writers are being held back.
+	pacer   *pacing.Pacer
+
+	tieringTurn *semaphore.Weighted // Of one. It is taken before any tablet is reserved for a compaction.
+
+	flushes atomic.Int32 // How many are running.
+	advice  atomic.Pointer[Advice]
+	delayed atomic.Int64 // Bytes of the writes that throttles are holding.
+	totals  atomic.Pointer[totals]
+	trouble bgerror.Board
+
+	readCells, readMemtableCells atomic.Int64 // As in wire.Load.
+}
+
+// New returns a lane with no tablets, which lasts as long as ctx.
+func New(ctx context.Context, c Config) *Lane {
+	l := &Lane{
+		Config:     c,
+		ctx:        ctx,
+		locked:     map[rowID]*rowLock{},
+		claims:     map[rowID]bool{},
+		departed:   map[*held]bool{},
+		inFlight:   semaphore.NewWeighted(maxInFlightBytes),
+		packQueue:  make(chan *held, maxQueuedPacks),
+		flushDue:   notify.NewSignal(),
+		compactDue: notify.NewSignal(),
+		rowsDue:    notify.NewSignal(),
+		pacer:      pacing.New(),
+
+		tieringTurn: semaphore.NewWeighted(1),
+	}
+	l.Env.Memtables.Limit = c.BufferBytes
+	l.memtableLimit.Store(c.BufferBytes)
+	l.layout.Store(&layout{})
+	l.totals.Store(&totals{})
+	l.Advise(Advice{Settings: wire.DefaultSettings()})
+	return l
+}
+
+// Run does the lane's background work until the lane ends.
+func (l *Lane) Run() {
+	var running sync.WaitGroup
+	for range l.Workers {
+		running.Go(l.packInBackground)
+	}
+	running.Go(l.flushInBackground)
+	running.Go(l.compactInBackground)
+	running.Go(l.splitInBackground)
+	if !l.Vital {
+		running.Go(l.tierInBackground)
+		running.Go(l.logRowsInBackground)
+	}
+	running.Go(l.trimInBackground)
+	running.Go(l.measureInBackground)
+	running.Wait()
+}
+
+// Advice is what the master tells a lane.
+type Advice struct {
+	wire.Settings
+	MeanLoad float64 // Of all servers.
+}
+
+// Advise replaces the lane's advice.
+func (l *Lane) Advise(a Advice) {
+	l.advice.Store(&a)
+	l.pacer.SetLimit(a.CompactionBytesPerS)
+}
+
+// available refuses requests while there is reason to think that they are in vain.
+//
+// When etcd is away, all leases lapse together and no tablet moves. Clients are not sent
+// to look each one up, for as long as the storage nodes have no fence for this incarnation.
+func (l *Lane) available() error {
+	ended := l.ctx.Err() != nil || l.Log.Err() != nil
+	if !ended && l.Leased() {
+		return nil
+	}
+	kind := errs.NotServing
+	if !ended && l.Log.InTouch() {
+		kind = errs.Busy
+	}
+	return errs.New(kind, "%s has lost its lease, or cannot renew it", l.Owner.Name)
+}
+
+// confirmed waits for proof that the lane was not fenced when c was asked for.
+func (l *Lane) confirmed(ctx context.Context, c wal.Confirmation) error {
+	if err := c.Wait(ctx); err != nil {
+		return errs.New(errs.NotServing, "%s cannot confirm that it still has its tablets: %w", l.Owner.Name, err)
+	}
+	return nil
+}
+
+func (l *Lane) notServing() error {
+	return errs.New(errs.NotServing, "%s does not serve that row just now", l.Owner.Name)
+}

@@ -1,0 +1,124 @@
+package tabletgroup
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/observe/heat"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/split"
+)
+
+// totals is what the last period showed of the whole lane.
+type totals struct {
+	writesPerS, readsPerS float64
+	throttled             int
+	judging               bool // A tablet has become too busy, and its keys are being sampled.
+	notes                 []string
+}
+
+// maxObstacles bounds the notes about tablets that splitting cannot help.
+const maxObstacles = 3
+
+func (l *Lane) measureInBackground() {
+	for last := time.Now(); backoff.Sleep(l.ctx, split.Period) == nil; {
+		now := time.Now()
+		l.measure(now.Sub(last))
+		last = now
+	}
+}
+
+func (l *Lane) measure(elapsed time.Duration) {
+	var t totals
+	piece := l.advice.Load().pieceLoad()
+	backlog, tablets := l.backlog(elapsed)
+	for h := range l.all() {
+		h.meter.EndPeriod(elapsed)
+		t.writesPerS += h.meter.Rates().WritesPerS
+		t.readsPerS += h.meter.Rates().ReadsPerS
+		judging, note := h.meter.Watch(h.keys, piece)
+		if t.judging = t.judging || judging; note != "" && len(t.notes) < maxObstacles {
+			t.notes = append(t.notes, note)
+		}
+		if l.adjustThrottle(h, backlog, tablets, elapsed) {
+			t.throttled++
+		}
+	}
+	if t.throttled > 0 {
+		t.notes = append(t.notes, fmt.Sprintf(
+			"compaction is %v behind, so writes to %d tablets are being slowed: add servers, or check the disks and `tern settings`",
+			backlog.Lately.Round(time.Second), t.throttled))
+	}
+	l.totals.Store(&t)
+}
+
+// Load sums up the lane's tablets.
+func (l *Lane) Load() wire.Load {
+	t, size := l.totals.Load(), l.Env.Memtables.Size()
+	load := wire.Load{
+		WritesPerS: t.writesPerS, ReadsPerS: t.readsPerS,
+		BufferBytes: size.Memory, UnflushedBytes: size.Written, LogBytes: l.Log.BytesAfter(l.flushedThrough()),
+		Flushing: l.flushes.Load() > 0, MergedBytes: l.pacer.Written(),
+		ReadCells: l.readCells.Load(), ReadMemtableCells: l.readMemtableCells.Load(),
+	}
+	for h := range l.all() {
+		if h.throttle.Load() != nil || l.atWall(h) { // The totals may be of a moment before it reached the wall.
+			load.Throttled++
+		}
+		n := h.currentNeed()
+		load.Tablets++
+		load.StoredBytes += h.row.Load().Bytes
+		load.BucketBytes += h.row.Load().BucketBytes
+		load.TieringBytes += h.misplaced.Load()
+		load.MostFiles = max(load.MostFiles, n.depth)
+		load.DebtBytes += n.bytes
+	}
+	return load
+}
+
+// note records how some background work went.
+func (l *Lane) note(chore string, err error) {
+	if l.ctx.Err() == nil {
+		l.trouble.Report(l.Logger, chore, err)
+	}
+}
+
+// Notes returns what a person should know about the lane.
+func (l *Lane) Notes() []string { return slices.Concat(l.trouble.Notes(), l.totals.Load().notes) }
+
+// Heat returns a sample of the tablets of some lanes, with their loads.
+func Heat(lanes ...*Lane) []heat.Band {
+	tables := layout{}
+	for _, l := range lanes {
+		maps.Copy(tables, *l.layout.Load())
+	}
+	var all []*held
+	for _, table := range slices.Sorted(maps.Keys(tables)) {
+		all = append(all, tables[table].tablets...)
+	}
+	loads := make([]float32, len(all))
+	for i, h := range all {
+		loads[i] = float32(h.meter.Load())
+		if loads[i] == 0 && h.meter.Unused() < 2*split.Period {
+			loads[i] = heat.Unmeasured
+		}
+	}
+	return heat.Sample(loads, func(i int) []byte { return wire.CatalogKey(all[i].table, all[i].keys.Start) })
+}
+
+// Examine tells how a tablet is doing.
+func (l *Lane) Examine(at *wire.Location) (*wire.Condition, error) {
+	h := l.find(at)
+	if h == nil {
+		return nil, l.notServing()
+	}
+	need := h.currentNeed()
+	size, _ := h.data.Buffered()
+	return &wire.Condition{
+		Load: h.meter.Load(), BufferBytes: size.Memory, Depth: int(h.merging.depth.Load()), DebtBytes: need.bytes,
+		Merging: h.merging.running(), Throttled: h.throttle.Load() != nil,
+	}, nil
+}

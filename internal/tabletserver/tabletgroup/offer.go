@@ -1,0 +1,93 @@
+package tabletgroup
+
+import (
+	"cmp"
+	"iter"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/terntables/tern/internal/cluster/balance"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+const (
+	// offers is how many busy tablets, and how many others, the master is told of.
+	offers = 24
+	// coldShare is the share of a full tablet under which two cold ones merge.
+	coldShare = 8
+)
+
+// Busyness returns the sum of the tablets' loads.
+func (l *Lane) Busyness() (load float64) {
+	for h := range l.all() {
+		load += float64(h.meter.Expected())
+	}
+	return load
+}
+
+// Offers yields the busiest tablets and a random few of the others, or more. It leaves
+// out those about to split, and those that cannot afford the flushes of a move. It
+// yields none for the second that it takes to tell if a newly hot tablet can split:
+// its neighbours need to leave only if it cannot.
+func (l *Lane) Offers(more int) iter.Seq2[wire.Location, balance.Weight] {
+	type offer struct {
+		*held
+		load int64
+	}
+	var all []offer
+	judging := l.totals.Load().judging
+	for h := range l.all() {
+		if !judging && h.gate.Load() != nil && !h.splitting.running.Load() && h.currentNeed().depth <= pressingDepth {
+			all = append(all, offer{h, h.meter.Expected()})
+		}
+	}
+	if len(all)-2*offers > more {
+		slices.SortFunc(all, func(a, b offer) int { return cmp.Compare(b.load, a.load) })
+		all = append(all[:offers], some(all[offers:], offers+more)...)
+	}
+	return func(yield func(wire.Location, balance.Weight) bool) {
+		for _, o := range all {
+			at := o.row.Load().Location
+			if !yield(at, balance.Weight{Load: float64(o.load), Bytes: at.Bytes, Tablets: 1}) {
+				return
+			}
+		}
+	}
+}
+
+// some returns up to n of the items, at random. It reorders them.
+func some[T any](items []T, n int) []T {
+	n = min(n, len(items))
+	for i := range n {
+		j := i + rand.IntN(len(items)-i)
+		items[i], items[j] = items[j], items[i]
+	}
+	return items[:n]
+}
+
+func (l *Lane) cold(h *held) bool {
+	advice := l.advice.Load()
+	return h.meter.Unused() >= advice.MergeAfter && h.gate.Load() != nil &&
+		h.size() < advice.TabletBytes/coldShare/2
+}
+
+// SomeCold returns a few of the small, unused tablets that have a right neighbour.
+func (l *Lane) SomeCold() []wire.Location {
+	var found []wire.Location
+	for h := range l.all() {
+		if len(h.keys.End) > 0 && l.cold(h) {
+			found = append(found, h.row.Load().Location)
+		}
+	}
+	return some(found, offers)
+}
+
+// Cold returns the indexes of the tablets that are here, small and unused.
+func (l *Lane) Cold(tablets []wire.Location) (cold []int) {
+	for i := range tablets {
+		if h := l.find(&tablets[i]); h != nil && l.cold(h) {
+			cold = append(cold, i)
+		}
+	}
+	return cold
+}

@@ -1,0 +1,114 @@
+package tabletgroup
+
+import (
+	"context"
+	"time"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/storage/wal"
+)
+
+// Snapshot is one tablet, with every write to it that had been acknowledged when
+// the snapshot was taken, provided that Confirm succeeds.
+type Snapshot struct {
+	Tablet keys.Range
+	Stats  sstable.ReadStats // Of its scans.
+
+	lane         *Lane
+	held         *held
+	view         *tablet.View
+	confirmation wal.Confirmation
+	leaving      *leaving // Unless nil, the catalog has yet to confirm the snapshot.
+}
+
+// leaving is the state of a tablet whose gate is shut until a commit has ended. That lasts for as long as the catalog
+// cannot write, as on full disks. But nobody can write the tablet until its row has changed. So a read may be
+// answered from here if the catalog, asked after the read has come, still has the same version of the row.
+type leaving struct {
+	version uint64
+	horizon int64 // What comes after the commit may know of no later one.
+	since   time.Time
+}
+
+const (
+	// readLeavingAfter is far longer than the catalog takes as a rule. Until then readers wait, and follow the tablet.
+	readLeavingAfter = time.Second
+	// askCatalogTimeout lets a reader look for the tablet elsewhere.
+	askCatalogTimeout = 500 * time.Millisecond
+)
+
+// Snapshot returns the tablet that holds key or, if before is set, the keys just
+// below it; key is then the end of a range. The snapshot must be closed.
+func (l *Lane) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, error) {
+	if err := l.available(); err != nil {
+		return nil, err
+	}
+	find := tablets.holding
+	if before {
+		find = tablets.holdingJustBelow
+	}
+	h := find(l.tablets(table), key)
+	if h == nil {
+		return nil, l.notServing()
+	}
+	gate := h.gate.Load()
+	var leaving *leaving
+	if gate == nil {
+		if leaving = h.leaving.Load(); leaving == nil || time.Since(leaving.since) < readLeavingAfter {
+			return nil, l.notServing()
+		}
+	}
+	view := h.data.DurableView(l.Log.Durable)
+	if view == nil {
+		return nil, l.notServing()
+	}
+	if h.gate.Load() != gate {
+		view.Close()
+		return nil, l.notServing()
+	}
+	if leaving != nil {
+		view.HoldAt(leaving.horizon)
+	}
+	h.meter.Read(key)
+	return &Snapshot{Tablet: h.keys, lane: l, held: h, view: view, confirmation: l.Log.Confirm(), leaving: leaving}, nil
+}
+
+// Scan returns a cursor, to be closed before the snapshot is. Its reads are added to s.Stats.
+func (s *Snapshot) Scan(ctx context.Context, set keys.Set, o tablet.ScanOptions) block.Cursor {
+	o.Stats = &s.Stats
+	return s.view.ScanForClient(ctx, set, o)
+}
+
+// CountRead adds a finished read, which saw so many cells, to the lane's Load.
+func (s *Snapshot) CountRead(cells int64) {
+	s.lane.readCells.Add(cells)
+	s.lane.readMemtableCells.Add(s.view.MemtableCells())
+}
+
+// Confirm must succeed before anything that was read is told to anyone. The
+// storage nodes were asked when the snapshot was taken, so it seldom waits.
+func (s *Snapshot) Confirm(ctx context.Context) error {
+	if s.leaving != nil {
+		asking, cancel := context.WithTimeout(ctx, askCatalogTimeout)
+		defer cancel()
+		rows, err := s.lane.Catalog.Rows(asking, s.held.table, keys.Single(s.Tablet.Start), catalog.Skip{Bodies: true})
+		if err != nil || len(rows) != 1 || rows[0].Owner != s.lane.Owner || rows[0].Version != s.leaving.version {
+			return s.lane.notServing()
+		}
+		s.leaving = nil
+	}
+	return s.lane.confirmed(ctx, s.confirmation)
+}
+
+// Close lets go of the tablet's files and buffers.
+func (s *Snapshot) Close() {
+	s.view.Close()
+	if s.held.data.PackDue() {
+		s.lane.packSoon(s.held)
+	}
+}

@@ -1,0 +1,197 @@
+package tabletgroup
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/prefetch"
+	"github.com/terntables/tern/internal/cluster/replay"
+	"github.com/terntables/tern/internal/lsm/memtable"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/storage/wal"
+)
+
+// cellOverheadBytes is about what a buffer adds to each cell.
+const cellOverheadBytes = 32
+
+// cellBytesPerLogByte is the most that a record's compression saves it of the limits on a segment and on the log.
+// A recovery decodes every record that is left, flushed or not, and each segment on one core.
+const cellBytesPerLogByte = 16
+
+// record is what goes into the log in one step, with its cells shared out among tablets.
+type record struct {
+	table   ids.Table
+	cells   *block.Block
+	encoded []byte
+	parts   []part
+	rows    []late.Row
+
+	urgency wal.Urgency
+
+	tablets tablets
+	partOf  []int32 // For each of tablets, one more than its index in parts, or zero.
+}
+
+// part is the cells of a record that go to one tablet.
+type part struct {
+	*held
+	gate    *gate // Under which the cells were checked.
+	cells   []int32
+	bytes   int   // About what they will take in the buffer.
+	stamped bool  // Some put may ask for the server's time.
+	stamp   int64 // The least that its tablet may be given.
+	due     memtable.Due
+}
+
+func (rec *record) reset(table ids.Table, ts tablets) {
+	for i := range rec.parts {
+		rec.parts[i] = part{cells: rec.parts[i].cells[:0]}
+	}
+	*rec = record{
+		table: table, urgency: rec.urgency, tablets: ts, parts: rec.parts[:0], rows: rec.rows[:0],
+		partOf: slices.Grow(rec.partOf[:0], len(ts))[:len(ts)],
+	}
+	clear(rec.partOf)
+}
+
+// addPart gives one of rec.tablets a part, unless it has one.
+func (rec *record) addPart(index int) {
+	if rec.partOf[index] == 0 {
+		h := rec.tablets[index]
+		n := len(rec.parts)
+		rec.parts = slices.Grow(rec.parts, 1)[:n+1]
+		rec.parts[n] = part{held: h, gate: h.writeGate(), cells: rec.parts[n].cells[:0]}
+		rec.partOf[index] = int32(n + 1)
+	}
+}
+
+// partAt returns the part that addPart has made. It is valid until the next addPart.
+func (rec *record) partAt(index int) *part { return &rec.parts[rec.partOf[index]-1] }
+
+func (p *part) add(from, to int) {
+	for i := from; i < to; i++ {
+		p.cells = append(p.cells, int32(i))
+	}
+}
+
+// seal ends the gathering of parts.
+func (rec *record) seal(cells *block.Block, encoded []byte) {
+	rec.cells, rec.encoded = cells, encoded
+	rec.parts = slices.DeleteFunc(rec.parts, func(p part) bool { return len(p.cells) == 0 })
+}
+
+func (rec *record) gatesStand() bool {
+	return !slices.ContainsFunc(rec.parts, func(p part) bool { return p.held.gate.Load() != p.gate })
+}
+
+// checkTerms refuses a record that its sender may have given up. The caller holds l.mu until it has committed it.
+func (l *Lane) checkTerms(rec *record, terms *late.Terms, turn *late.Turn) error {
+	for i := range rec.parts {
+		if p := &rec.parts[i]; p.withheld != nil && p.withheld.refuses(rec.cells, p.cells) {
+			return errBeingDropped
+		}
+	}
+	if terms != nil {
+		var arrived uint64
+		for i := range rec.parts {
+			arrived = max(arrived, rec.parts[i].arrivalFor(rec.cells, terms))
+		}
+		if err := l.Late.Check(terms, arrived); err != nil {
+			return err
+		}
+	}
+	return l.history.Add(turn, rec.rows)
+}
+
+// commit appends a record to the log and applies it. The caller holds l.mu, and
+// has seen that the gates stand.
+func (l *Lane) commit(rec *record) ids.Position {
+	if slices.ContainsFunc(rec.parts, func(p part) bool { return p.stamped }) {
+		return l.commitStamped(rec)
+	}
+	return l.append(rec, 0, clock.Instant{})
+}
+
+// append is commit once the timestamp has been chosen. That is zero if no put asks for one.
+func (l *Lane) append(rec *record, stamp int64, now clock.Instant) ids.Position {
+	l.logRows(rec)
+	l.padLog(rec)
+	logged := replay.Record{Table: rec.table, Now: stamp}
+	var header [replay.HeaderBytes]byte
+	pos := l.Log.AppendWith(rec.urgency, logged.AppendHeader(header[:0]), rec.encoded)
+	if surplus := (rec.cells.Size()+rec.cells.Len()*cellOverheadBytes)/cellBytesPerLogByte - len(rec.encoded); surplus > 0 {
+		l.Log.Weigh(int64(surplus))
+	}
+	rec.apply(pos, min(l.Log.Durable(), pos-1), stamp, now)
+	elapsed := l.Late.Elapsed()
+	for i := range rec.parts {
+		rec.parts[i].written = elapsed
+	}
+	return pos
+}
+
+const (
+	// minPaddingBytes is too little to be worth a record.
+	minPaddingBytes = 4 << 10
+	maxPaddingBytes = 1 << 20 // Of one record.
+)
+
+// padding has no zeros, which would cost the write a second sync.
+var padding = sync.OnceValue(func() []byte { return bytes.Repeat([]byte{0xff}, maxPaddingBytes) })
+
+// padLog makes up for a record's compression while the storage nodes are short of room. They keep as much room
+// for flushes as the logs take, and only they see all servers' logs. But a file may be as large as the cells.
+func (l *Lane) padLog(rec *record) {
+	if l.Vital || l.Log.MaxWrite() == 0 {
+		return
+	}
+	var ofNoTable replay.Record
+	for left := rec.cells.Size() - len(rec.encoded); left >= minPaddingBytes; left -= maxPaddingBytes {
+		l.Log.AppendWith(wal.Unhurried, ofNoTable.AppendHeader(nil), padding()[:min(left, maxPaddingBytes)])
+	}
+}
+
+// apply puts a record into its tablets' buffers.
+func (rec *record) apply(pos, durable ids.Position, stamp int64, now clock.Instant) {
+	replay.Stamp(rec.cells, stamp)
+	for i := range rec.parts {
+		rec.prefetchAfter(i)
+		p := &rec.parts[i]
+		p.clock.Raise(stamp, now)
+		p.due = p.data.Apply(pos, durable, rec.cells, p.cells)
+		p.meter.Wrote(len(p.cells), p.bytes, func() []byte { return rec.cells.Row(int(p.cells[rand.IntN(len(p.cells))])) })
+	}
+}
+
+// prefetchAfter starts to fetch the memory of the parts that are applied soon after part i.
+func (rec *record) prefetchAfter(i int) {
+	const distance = 3 // So many parts take longer than a cache miss.
+	if next := i + 2*distance; next < len(rec.parts) {
+		p := &rec.parts[next]
+		p.data.PrefetchSelf()
+		prefetch.ForWrite(prefetch.Of(&p.meter), 1)
+	}
+	if next := i + distance; next < len(rec.parts) {
+		rec.parts[next].data.Prefetch()
+	}
+}
+
+// afterCommit does what need not be done under l.mu, while the log is synced.
+func (l *Lane) afterCommit(rec *record, durable ids.Position) {
+	for _, p := range rec.parts {
+		if p.due.Tidy {
+			go p.data.Tidy(durable)
+		}
+		if p.due.Pack {
+			l.packSoon(p.held)
+		}
+	}
+	if l.charged() > l.flushAbove() {
+		l.flushDue.Raise()
+	}
+}

@@ -1,0 +1,280 @@
+package tabletgroup
+
+import (
+	"bytes"
+	"sync"
+	"unsafe"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/prefetch"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/wal"
+)
+
+// pooledBytes is the size of the largest write whose memory is used again.
+const pooledBytes = 4 << 20
+
+// write is a request on its way into the log.
+type write struct {
+	table   ids.Table
+	encoded []byte
+	cells   block.Block
+	entries []entry
+	rows    []late.Row // Of each entry.
+	// careful has the rows whose entries need a row lock: because a transaction
+	// has the row, or because one of them must read before it writes.
+	careful map[string]bool
+	// pushedBack has the tablets that take no more just now.
+	pushedBack map[*held]error
+	doubt      timeDoubt
+	closed     closed
+
+	record  record          // The other entries that are accepted.
+	some    block.Block     // Their cells, unless those are all.
+	stamped []stampedColumn // Their puts that ask for the server's time.
+}
+
+type entry struct {
+	from, to int // Its cells.
+	tablet   int // In the tablets that classify was given.
+	err      error
+	leftOut  bool // See wire.WriteRequest.Entries.
+}
+
+var writes = sync.Pool{New: func() any { return &write{careful: map[string]bool{}} }}
+
+func (w *write) recycle() {
+	if w.cells.Size() <= pooledBytes {
+		w.cells.Reset()
+		w.encoded, w.pushedBack, w.closed = nil, nil, nil
+		w.record.reset(0, nil)
+		clear(w.careful)
+		writes.Put(w)
+	}
+}
+
+func (w *write) load(request *wire.WriteRequest) error {
+	if err := w.cells.Load(); err != nil {
+		return errs.New(errs.Invalid, "malformed write: %w", err)
+	}
+	w.table, w.encoded, w.entries = request.Table, request.Cells, w.entries[:0]
+	w.record.urgency = urgencyOf(request)
+	at, n := 0, w.cells.Len()
+	for _, size := range request.Entries {
+		leftOut := size < 0
+		if size = max(size, -size); size < 1 || size > n-at {
+			return errs.New(errs.Invalid, "malformed write: an entry is empty, or runs past the last cell")
+		}
+		w.entries = append(w.entries, entry{from: at, to: at + size, leftOut: leftOut})
+		at += size
+	}
+	if len(request.Entries) > 0 && at < n {
+		return errs.New(errs.Invalid, "malformed write: some cells belong to no entry")
+	}
+	for ; at < n; at++ {
+		w.entries = append(w.entries, entry{from: at, to: at + 1})
+	}
+	w.rows = w.rows[:0]
+	for i := range w.entries {
+		w.rows = append(w.rows, late.RowOf(w.table, w.cells.Row(w.entries[i].from)))
+	}
+	return nil
+}
+
+var errLeftOut = errs.New(errs.Invalid, "the entry was not asked for")
+
+func urgencyOf(request *wire.WriteRequest) wal.Urgency {
+	switch {
+	case request.Urgent:
+		return wal.Urgent
+	case request.Unhurried:
+		return wal.Unhurried
+	}
+	return wal.Normal
+}
+
+// classify finds each entry refused, careful or plain, and gathers the plain ones.
+func (w *write) classify(routes *router, notServing func() error) {
+	w.record.reset(w.table, routes.tablets)
+	w.route(routes)
+	var elsewhere error
+	// The client sends again what is refused for now. So a row's later entries must be refused with it, or they would be applied first.
+	var putOff map[string]error
+	var told errs.Refusals
+	whole := true
+	for i := range w.entries {
+		e := &w.entries[i]
+		switch {
+		case e.err != nil:
+		case putOff != nil && putOff[string(w.cells.Row(e.from))] != nil:
+			e.err = putOff[string(w.cells.Row(e.from))]
+		case e.tablet >= 0 && w.record.partAt(e.tablet).gate != nil:
+			if e.err = w.check(e, w.record.partAt(e.tablet)); (w.doubt != timeDoubt{} || w.closed != nil) && errs.Is(e.err, errs.Busy) {
+				if putOff == nil {
+					putOff = map[string]error{}
+				}
+				putOff[string(w.cells.Row(e.from))] = e.err
+			}
+		default:
+			if elsewhere == nil {
+				elsewhere = notServing()
+			}
+			e.err = elsewhere
+		}
+		if e.err != nil {
+			e.err, whole = told.Share(e.err), false
+		}
+	}
+
+	// The client's bytes are logged as they came, unless they are padded beyond what was admitted.
+	whole = whole && len(w.careful) == 0 && len(w.encoded) <= w.cells.Size()+(w.cells.Len()+1)*cellOverheadBytes
+	w.some.Reset()
+	w.stamped = w.stamped[:0]
+	for i, e := range w.entries {
+		from := e.from
+		if !whole {
+			if e.err != nil || w.careful[string(w.cells.Row(e.from))] {
+				continue
+			}
+			from = w.some.Len()
+			w.some.AddSpan(block.Span{Block: &w.cells, From: e.from, To: e.to})
+		}
+		p := w.record.partAt(e.tablet)
+		p.add(from, from+e.to-e.from)
+		w.record.rows = append(w.record.rows, w.rows[i])
+		if p.stamped {
+			w.addStamped(e)
+		}
+	}
+	if whole {
+		w.record.seal(&w.cells, w.encoded)
+	} else {
+		w.record.seal(&w.some, w.some.Encode(nil, block.Fast))
+	}
+}
+
+// route checks each entry's key, finds its tablet, and gives that a part of the record. With thousands of
+// tablets nearly every step is a cache miss, so each pass prefetches what the next one needs.
+func (w *write) route(routes *router) {
+	for i := range w.entries {
+		e := &w.entries[i]
+		row := w.cells.Row(e.from)
+		e.tablet, e.err = -1, schema.CheckRowKey(row)
+		if e.leftOut {
+			e.err = errLeftOut
+		}
+		if e.err == nil {
+			e.tablet = routes.index(row)
+		}
+		if e.tablet >= 0 {
+			prefetch.Line(prefetch.Of(routes.tablets[e.tablet]) + prefetch.Address(unsafe.Offsetof(held{}.gate)))
+		}
+	}
+	for i := range w.entries {
+		if index := w.entries[i].tablet; index >= 0 {
+			w.record.addPart(index)
+		}
+	}
+	for i := range w.record.parts {
+		p := &w.record.parts[i]
+		prefetch.Line(prefetch.Of(p.gate))
+		prefetch.Line(prefetch.Of(&p.merging.depth))
+		prefetch.Line(prefetch.Of(&p.throttle))
+	}
+}
+
+func (w *write) check(e *entry, p *part) error {
+	if err := w.pushedBack[p.held]; err != nil {
+		return err
+	}
+	row := w.cells.Row(e.from)
+	var c cell.Cell
+	size := 0
+	for i := e.from; i < e.to; i++ {
+		w.cells.Cell(i, &c)
+		if i > e.from && !bytes.Equal(c.Row, row) {
+			return errs.New(errs.Invalid, "malformed write: one entry has cells of two rows")
+		}
+		if err := p.gate.families.Check(&c); err != nil {
+			return err
+		}
+		if err := w.closed.check(p.gate.families, &c); err != nil {
+			return err
+		}
+		if err := w.doubt.check(p.gate.families, &c, c.Timestamp == cell.ServerTime); err != nil {
+			return err
+		}
+		size += c.Size()
+		if c.Kind == cell.Put {
+			p.stamped = p.stamped || c.Timestamp == cell.ServerTime
+		} else if c.Kind == cell.Add || tablet.NeedsPrepare(p.gate.families, &c) {
+			w.careful[string(row)] = true
+		}
+	}
+	p.bytes += size + (e.to-e.from)*cellOverheadBytes
+	return checkRowSize(size)
+}
+
+func checkRowSize(size int) error {
+	if size > cell.MaxRowBytes {
+		return errs.New(errs.Invalid, "the write to one row has %d bytes: cut it into writes of %d or fewer", size, cell.MaxRowBytes)
+	}
+	return nil
+}
+
+// markLocked makes careful the plain rows that a transaction has, if there are any.
+func (w *write) markLocked(locked map[rowID]*rowLock) (found bool) {
+	if len(locked) == 0 {
+		return false
+	}
+	for i := range w.record.cells.Len() {
+		if row := w.record.cells.Row(i); locked[rowID{w.table, string(row)}] != nil {
+			w.careful[string(row)], found = true, true
+		}
+	}
+	return found
+}
+
+// carefulRows returns the accepted entries of each careful row.
+func (w *write) carefulRows() (rows [][]*entry) {
+	if len(w.careful) == 0 {
+		return nil
+	}
+	index := map[string]int{}
+	for i := range w.entries {
+		e := &w.entries[i]
+		if row := string(w.cells.Row(e.from)); e.err == nil && w.careful[row] {
+			if _, seen := index[row]; !seen {
+				index[row], rows = len(rows), append(rows, nil)
+			}
+			rows[index[row]] = append(rows[index[row]], e)
+		}
+	}
+	return rows
+}
+
+func (w *write) reply() *wire.WriteReply {
+	reply := new(wire.WriteReply)
+	var index map[string]int // Of Failures, by message.
+	for i, e := range w.entries {
+		if e.err == nil {
+			continue
+		}
+		if index == nil {
+			index = map[string]int{}
+		}
+		at, seen := index[e.err.Error()]
+		if !seen {
+			at, index[e.err.Error()] = len(reply.Failures), len(reply.Failures)
+			reply.Failures = append(reply.Failures, wire.Failure{Error: errs.From(e.err)})
+		}
+		reply.Failures[at].Entries = append(reply.Failures[at].Entries, i)
+	}
+	return reply
+}

@@ -1,0 +1,83 @@
+package tabletgroup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+// router finds the tablet of a row faster than tablets.index, which takes two cache misses
+// for each step of its search. It searches one array of words instead.
+type router struct {
+	tablets tablets
+	// All start keys but the first have prefix. words has the 8 bytes after it of each of those.
+	prefix []byte
+	words  []uint64
+	// ends has the same of each tablet's end key, or zero if that lacks the prefix.
+	ends []uint64
+}
+
+func newRouter(ts tablets) *router {
+	r := &router{tablets: ts}
+	if len(ts) < 2 {
+		return r
+	}
+	second, last := ts[1].keys.Start, ts[len(ts)-1].keys.Start
+	r.prefix = second[:keys.Shared(second, last)]
+	r.ends = make([]uint64, len(ts))
+	for i, h := range ts {
+		if i > 0 {
+			r.words = append(r.words, firstWord(h.keys.Start[len(r.prefix):]))
+		}
+		if rest, ok := bytes.CutPrefix(h.keys.End, r.prefix); ok {
+			r.ends[i] = firstWord(rest)
+		}
+	}
+	return r
+}
+
+// firstWord pads a key with zeros. So a smaller word means a smaller key, and equal words leave it open.
+func firstWord(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	var word [8]byte
+	copy(word[:], key)
+	return binary.BigEndian.Uint64(word[:])
+}
+
+// countBelow returns how many of one or more sorted words are less than word. It has no branch that
+// depends on them: rows come in no order, so the processor would guess half of those wrongly.
+func countBelow(words []uint64, word uint64) int {
+	base := 0
+	for n := len(words); n > 1; n -= n / 2 {
+		_, below := bits.Sub64(words[base+n/2-1], word, 0)
+		base += n / 2 & -int(below)
+	}
+	_, below := bits.Sub64(words[base], word, 0)
+	return base + int(below)
+}
+
+// index is r.tablets.index.
+func (r *router) index(row []byte) int {
+	rest, hasPrefix := bytes.CutPrefix(row, r.prefix)
+	if !hasPrefix || len(r.words) == 0 {
+		return r.tablets.index(row)
+	}
+	word := firstWord(rest)
+	i := countBelow(r.words, word)
+	if i < len(r.words) && r.words[i] == word {
+		// Tablet i starts below the row, unless it is the first. Those up to end may do so.
+		end := i + 1
+		for step := 1; end < len(r.words) && r.words[end] == word; step *= 2 {
+			end = min(end+step, len(r.words))
+		}
+		i += r.tablets[i+1 : end+1].startingAfter(row)
+	}
+	if (i == 0 || word >= r.ends[i]) && !r.tablets[i].keys.Contains(row) {
+		return -1
+	}
+	return i
+}

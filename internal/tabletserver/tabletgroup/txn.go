@@ -1,0 +1,474 @@
+package tabletgroup
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/update"
+)
+
+const (
+	// fewWaiters may wait for a row that is held for long, if their calls have no more than bulkyBytes.
+	fewWaiters = 16
+	bulkyBytes = 256 << 10
+	// bulkyTurnEvery is how often one larger call may wait too. It then holds its room for a tenth of the time at most.
+	bulkyTurnEvery = 10 * maxDelay
+	// bulkyTurnLapses is how long a turn is kept for a caller that tries again.
+	bulkyTurnLapses = time.Minute
+)
+
+type rowID struct {
+	table ids.Table
+	row   string
+}
+
+// rowLock is granted in order of arrival, unless some writes are owed a turn. Its fields are guarded by Lane.mu.
+type rowLock struct {
+	held   chan struct{} // Held by sending.
+	users  int           // Those who hold it or wait.
+	since  time.Time     // When its holder got it.
+	places places
+	lapse  *time.Timer // Forgets a lock that only its places have kept. Usually nil.
+}
+
+// Txn reads some rows and then writes them, with no other write to them between.
+//
+// It reads writes that are not durable yet, and gives up its locks as soon as
+// its own record is queued. So updates of one hot row share an fsync. The price
+// is that nothing it has read may be told to anyone before Commit succeeds.
+type Txn struct {
+	terms *late.Terms // Of the request that it serves. Nil if that has none.
+	turn  *late.Turn  // Nil unless it serves a client.
+
+	fingerprint Fingerprint // Nil unless it serves a client.
+	callBytes   int         // For which its call holds room while it waits.
+
+	lane   *Lane
+	table  ids.Table
+	locks  []rowID
+	began  time.Time
+	opened map[*held]opened
+	seen   ids.Position // The views hold nothing later.
+	queued ids.Position // Of its own record, once it has one.
+
+	doubt   timeDoubt
+	closed  closed
+	stamped bool // Its caller has taken the timestamps of its cells from Row.Now.
+}
+
+type opened struct {
+	gate *gate
+	view *tablet.View
+}
+
+// NewTxn returns a transaction that must be closed.
+func (l *Lane) NewTxn(table ids.Table) *Txn {
+	return &Txn{lane: l, table: table, began: time.Now(), opened: map[*held]opened{}, doubt: l.timeDoubt(), closed: l.closedIn(table)}
+}
+
+// Update returns a client's transaction on one row, which it has locked. Call end when the request is answered.
+func (l *Lane) Update(ctx context.Context, table ids.Table, row []byte, terms *late.Terms, fingerprint Fingerprint) (_ *Txn, end func(), _ error) {
+	turn, err := l.queue.Await(ctx, l.Late, terms, []late.Row{late.RowOf(table, row)}, maxDelay)
+	if err != nil {
+		return nil, nil, err
+	}
+	tx := l.NewTxn(table)
+	tx.terms, tx.turn, tx.fingerprint = terms, turn, fingerprint
+	end = func() {
+		tx.Close()
+		turn.Leave()
+	}
+	if err := tx.Lock(ctx, row); err != nil {
+		end()
+		return nil, nil, err
+	}
+	return tx, end, nil
+}
+
+// Lock takes the rows that the transaction may read and write, and a snapshot
+// of those that are served here. It is called once.
+//
+// A client's transaction holds room that writes to other rows need, and may share its call with them. So it
+// waits only until maxDelay after NewTxn. For a row whose holder has already had it so long, only a few small ones wait at all, and now and then a large one.
+// Those that are refused keep a place, or a caller who sends one slow update after another would always get the row again.
+func (tx *Txn) Lock(ctx context.Context, rows ...[]byte) error {
+	l := tx.lane
+	if err := l.available(); err != nil {
+		return err
+	}
+	rows = slices.CompactFunc(slices.SortedFunc(slices.Values(rows), bytes.Compare), bytes.Equal)
+	for _, row := range rows {
+		if err := tx.lockRow(ctx, rowID{tx.table, string(row)}); err != nil {
+			return err
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, row := range rows {
+		if h := l.tablets(tx.table).holding(row); h != nil && h.writeGate() != nil && tx.opened[h].view == nil {
+			tx.opened[h] = opened{h.gate.Load(), h.data.View(tablet.Latest)}
+		}
+	}
+	tx.seen = l.Log.Last()
+	return nil
+}
+
+func (tx *Txn) lockRow(ctx context.Context, id rowID) error {
+	l := tx.lane
+	l.mu.Lock()
+	lock := l.locked[id]
+	if lock == nil {
+		lock = &rowLock{held: make(chan struct{}, 1)}
+		l.locked[id] = lock
+	}
+	lock.users++
+	if lock.users == 1 {
+		lock.since = time.Now()
+		if !lock.places.any() {
+			lock.held <- struct{}{}
+			tx.locks = append(tx.locks, id)
+			l.mu.Unlock()
+			return nil
+		}
+	}
+	since, crowded := lock.since, lock.users > 1+fewWaiters
+	l.mu.Unlock()
+
+	got := tx.await(ctx, lock, time.Since(since) > maxDelay, crowded)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	slow := !got && time.Since(lock.since) >= maxDelay
+	if tx.fingerprint != nil && (slow || lock.places.any()) {
+		l.mu.Unlock()
+		write := tx.fingerprint() // It reads all of a write, which may be large.
+		l.mu.Lock()
+		if got && !lock.places.take(write) {
+			got, lock.since = false, time.Now() // Or a series of refusals would pass for one slow hold.
+			<-lock.held
+		}
+		if !got {
+			lock.places.keep(write, tx.callBytes)
+		}
+	}
+	if !got {
+		l.leave(id)
+		return errs.New(errs.Busy, "the row is busy with other writes")
+	}
+	tx.locks = append(tx.locks, id)
+	return nil
+}
+
+// await reports whether it has got a lock.
+func (tx *Txn) await(ctx context.Context, lock *rowLock, heldForLong, crowded bool) bool {
+	select {
+	case lock.held <- struct{}{}:
+		return true
+	default:
+	}
+	if tx.table != ids.Catalog {
+		if heldForLong && (crowded || tx.callBytes > bulkyBytes && !tx.lane.takeBulkyTurn()) {
+			return false
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, maxDelay-time.Since(tx.began))
+		defer cancel()
+	}
+	select {
+	case lock.held <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// takeBulkyTurn reports whether a large call may wait for a row that is held for long. The first to ask only begins the series of turns.
+func (l *Lane) takeBulkyTurn() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	idle := time.Since(l.bulkyTurn)
+	if idle < bulkyTurnEvery {
+		return false
+	}
+	l.bulkyTurn = time.Now()
+	return idle < bulkyTurnLapses
+}
+
+// leave needs l.mu.
+func (l *Lane) leave(id rowID) {
+	l.locked[id].users--
+	l.forget(id)
+}
+
+// forget needs l.mu. It deletes a lock that nobody uses, once its last owed place has lapsed.
+func (l *Lane) forget(id rowID) {
+	lock := l.locked[id]
+	if lock == nil || lock.users > 0 {
+		return
+	}
+	if lock.places.owed.prune(); len(lock.places.owed) == 0 {
+		delete(l.locked, id)
+	} else if lock.lapse == nil {
+		lock.lapse = time.AfterFunc(placeKept, func() {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			lock.lapse = nil
+			l.forget(id)
+		})
+	}
+}
+
+// unlock needs Lane.mu.
+func (tx *Txn) unlock() {
+	for _, id := range tx.locks {
+		lock := tx.lane.locked[id]
+		<-lock.held
+		if lock.places.any() {
+			lock.places.released(time.Since(lock.since))
+		}
+		if lock.users > 1 {
+			lock.since = time.Now()
+		}
+		tx.lane.leave(id)
+	}
+	tx.locks = nil
+}
+
+// Close ends the transaction.
+func (tx *Txn) Close() {
+	l := tx.lane
+	if len(tx.locks) > 0 {
+		l.mu.Lock()
+		tx.unlock()
+		l.mu.Unlock()
+	}
+	if tx.queued <= l.Log.Durable() {
+		tx.closeViews()
+		return
+	}
+	// The caller has given up, but the write will land, and until then its views must hold
+	// the horizon back: see tablet.View.Prepare. The buffers' limit bounds such writes.
+	go func() {
+		_ = l.Log.Wait(l.ctx, tx.queued) // If that fails, the lane answers no more reads.
+		tx.closeViews()
+	}()
+}
+
+func (tx *Txn) closeViews() {
+	for _, o := range tx.opened {
+		o.view.Close()
+	}
+}
+
+// Row is a locked row.
+type Row struct {
+	key []byte
+	tx  *Txn
+	h   *held
+	opened
+}
+
+// Row returns one of the locked rows, or errs.NotServing.
+func (tx *Txn) Row(key []byte) (Row, error) {
+	for h, o := range tx.opened {
+		if h.keys.Contains(key) {
+			return Row{key, tx, h, o}, nil
+		}
+	}
+	return Row{}, tx.lane.notServing()
+}
+
+// OnlyValue returns a copy of the value in a locked row, or nil if it has none. It is for
+// rows whose puts all go to one cell and timestamp, so that a buffer's hides every file's.
+func (tx *Txn) OnlyValue(ctx context.Context, key []byte) ([]byte, error) {
+	row, err := tx.Row(key)
+	if err != nil {
+		return nil, err
+	}
+	if value, err := firstValue(row.view.Unflushed(ctx, key)); value != nil || err != nil {
+		row.h.meter.Read(key)
+		return value, err
+	}
+	return firstValue(row.Cells(ctx, nil))
+}
+
+func firstValue(cells block.Cursor) ([]byte, error) {
+	defer cells.Close()
+	for c, err := range block.Cells(cells) {
+		if err != nil {
+			return nil, err
+		}
+		return append([]byte{}, c.Value...), nil
+	}
+	return nil, nil
+}
+
+// Tablet returns the range of the tablet that holds the row.
+func (r Row) Tablet() keys.Range { return r.h.keys }
+
+// Families returns the table's families.
+func (r Row) Families() schema.Families { return r.gate.families }
+
+// Cells returns a cursor, to be closed before the transaction is. Wanted is as in
+// tablet.ScanOptions.
+func (r Row) Cells(ctx context.Context, wanted *cell.Bounds) block.Cursor {
+	r.h.meter.Read(r.key)
+	return r.view.ScanForClient(ctx, keys.Set{keys.Single(r.key)}, tablet.ScanOptions{Wanted: wanted})
+}
+
+// Now returns the server's time for the row.
+func (r Row) Now() int64 {
+	r.tx.stamped = true
+	return r.now()
+}
+
+func (r Row) now() int64 {
+	r.tx.lane.mu.Lock()
+	defer r.tx.lane.mu.Unlock()
+	return r.h.clock.Next(r.tx.lane.now())
+}
+
+// Commit writes cells to the locked rows, all or none, and waits until they are
+// durable. With no cells it waits until what was read can be trusted.
+func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
+	l := tx.lane
+	if len(cells) > 0 {
+		size := 0
+		for i := range cells {
+			size += cells[i].Size()
+		}
+		release, err := l.admit(ctx, size)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	pos, err := tx.append(ctx, cells)
+	tx.turn.Pass()
+	if err != nil && !errs.KindOf(err).Final() {
+		return err
+	}
+	if unsure := l.settle(ctx, max(pos, tx.seen), pos != 0); unsure != nil {
+		return unsure
+	}
+	return err
+}
+
+// Logged returns the last record that a transaction which has committed wrote or can have read.
+func (tx *Txn) Logged() wire.LogMark {
+	return wire.LogMark{Writer: tx.lane.Owner.Incarnation, Position: max(tx.queued, tx.seen)}
+}
+
+// append queues the cells, if any, and gives up the locks. Its errors are refusals.
+func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (pos ids.Position, err error) {
+	l := tx.lane
+	var rec record
+	stamped, err := tx.awaitNewStamp(ctx, cells)
+	if err == nil && len(cells) > 0 {
+		if rec, err = tx.gather(ctx, cells); err == nil {
+			for _, refusal := range l.awaitThrottles(ctx, &rec) {
+				err = refusal // It cannot be divided.
+			}
+		}
+		if err == nil {
+			err = l.available()
+		}
+	}
+	l.mu.Lock()
+	if err == nil && !rec.gatesStand() {
+		err = l.notServing()
+	}
+	if err == nil && len(cells) > 0 {
+		err = l.checkTerms(&rec, tx.terms, tx.turn)
+	}
+	if err == nil && len(cells) > 0 {
+		pos = l.commit(&rec)
+		tx.queued = pos
+		l.noteStamps(stamped)
+	}
+	tx.unlock()
+	l.mu.Unlock()
+	l.afterCommit(&rec, l.Log.Durable())
+	return pos, err
+}
+
+func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) (record, error) {
+	rec := record{table: tx.table, cells: new(block.Block)}
+	for len(cells) > 0 {
+		n := 1
+		for n < len(cells) && bytes.Equal(cells[n].Row, cells[0].Row) {
+			n++
+		}
+		row, err := tx.Row(cells[0].Row)
+		if err != nil {
+			return rec, err
+		}
+		prepared, err := row.prepare(ctx, cells[:n])
+		if err != nil {
+			return rec, err
+		}
+		at := slices.IndexFunc(rec.parts, func(p part) bool { return p.held == row.h })
+		if at < 0 {
+			// The record's time tells a new owner how far Row.Now had come.
+			at, rec.parts = len(rec.parts), append(rec.parts, part{held: row.h, gate: row.gate, stamped: true})
+		}
+		rec.parts[at].add(rec.cells.Len(), rec.cells.Len()+len(prepared))
+		for i := range prepared {
+			rec.cells.Add(&prepared[i])
+			rec.parts[at].bytes += prepared[i].Size() + cellOverheadBytes
+		}
+		rec.rows = append(rec.rows, late.RowOf(tx.table, row.key))
+		cells = cells[n:]
+	}
+	if size := rec.cells.Size(); size > block.MaxBytes { // No heir could read it.
+		return rec, errs.New(errs.Invalid, "with the deletes that its family's rule calls for, the write has %d bytes: cut it into several", size)
+	}
+	rec.encoded = rec.cells.Encode(nil, block.Fast)
+	return rec, nil
+}
+
+// prepare checks and completes the mutations of one row.
+func (r Row) prepare(ctx context.Context, cells []cell.Cell) ([]cell.Cell, error) {
+	size, reads, adds, now := 0, false, false, r.now()
+	for i := range cells {
+		c := &cells[i]
+		if err := r.Families().Check(c); err != nil {
+			return nil, err
+		}
+		if err := r.tx.closed.check(r.Families(), c); err != nil {
+			return nil, err
+		}
+		if err := r.tx.doubt.check(r.Families(), c, r.tx.stamped || c.Timestamp == cell.ServerTime); err != nil {
+			return nil, err
+		}
+		if c.Kind == cell.Put && c.Timestamp == cell.ServerTime {
+			c.Timestamp = now
+		}
+		size += c.Size()
+		reads, adds = reads || tablet.NeedsPrepare(r.Families(), c), adds || c.Kind == cell.Add
+	}
+	if err := checkRowSize(size); err != nil || !reads && !adds {
+		return cells, err
+	}
+	cells, err := r.view.Prepare(ctx, cells)
+	if err == nil && adds { // Second, so that it sees the deletes of what has expired.
+		stored := r.Cells(ctx, update.AddedTo(cells))
+		defer stored.Close()
+		cells, err = update.Accumulate(stored, r.Families(), cells)
+	}
+	if err != nil {
+		return nil, errs.New(errs.Busy, "the row cannot be read just now: %w", err)
+	}
+	return cells, nil
+}

@@ -1,0 +1,10 @@
+module github.com/terntables/tern/test/browser
+
+go 1.26.8
+
+require github.com/chromedp/chromedp v0.25.0
+
+require (
+	github.com/chromedp/cdproto v0.162.7 // indirect
+	github.com/go-json-experiment/json v0.0.0-20260213210345-44df1a37e875 // indirect
+)

@@ -1,0 +1,163 @@
+package e2e
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	api "github.com/terntables/tern"
+	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/late"
+)
+
+// consoleRevokedRelay passes connections on to an address, until ctx ends.
+func consoleRevokedRelay(ctx context.Context, t *testing.T, to string) string {
+	l, err := net.Listen("tcp", testkit.Addr(t))
+	must(t, err)
+	context.AfterFunc(ctx, func() { _ = l.Close() })
+	go func() {
+		for in, err := l.Accept(); err == nil; in, err = l.Accept() {
+			out, err := net.Dial("tcp", to)
+			if err != nil {
+				_ = in.Close()
+				continue
+			}
+			context.AfterFunc(ctx, func() { _, _ = in.Close(), out.Close() })
+			go func() { _, _ = io.Copy(out, in) }()
+			go func() { _, _ = io.Copy(in, out) }()
+		}
+	}()
+	return l.Addr().String()
+}
+
+// A master that has lost etcd keeps its old tokens, and nobody fences it. Its row browser reads with the
+// master's own certificate, so the servers, which know of the revocation, never judge the token.
+func TestBugConsoleServesRevokedToken(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	reader, first := r.token("leaked", api.Grants{Read: []string{rigTable}}), r.node("master-1")
+	linked, cut := context.WithCancel(r.ctx)
+	defer cut()
+	standby := local.Node{Name: "standby", HTTP: testkit.Addr(t)}
+	tern(t, "master", "--name", standby.Name, "--listen", testkit.Addr(t), "--http", standby.HTTP,
+		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
+	browse := func() string {
+		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+standby.HTTP+"/api/rows?table="+rigTable, nil)
+		r.must(err)
+		request.Header.Set("Authorization", "Bearer "+reader.Token)
+		response, err := new(http.Transport{TLSClientConfig: reader.TLS, DisableKeepAlives: true}).RoundTrip(request)
+		if err != nil {
+			return err.Error()
+		}
+		defer func() { _ = response.Body.Close() }()
+		body, _ := io.ReadAll(response.Body)
+		return string(body)
+	}
+	r.must(r.client.Table(rigTable).Put(r.ctx, []byte("a"), "f", nil, []byte("before")))
+	eventually(t, "the standby shows rows", func() bool { return strings.Contains(browse(), "before") })
+
+	cut()
+	r.must(r.client.RevokeToken(r.ctx, "leaked"))
+	time.Sleep(20 * time.Second) // Four leases.
+	r.must(r.client.Table(rigTable).Put(r.ctx, []byte("b"), "f", nil, []byte("written-after-the-revocation")))
+	if page := browse(); strings.Contains(page, "written-after-the-revocation") {
+		t.Errorf("20 s after it was revoked, the token reads %s", page)
+	}
+}
+
+// Such a master still judges by its own copy who may see its metrics and profiles.
+func TestBugCutOffMasterShowsMetricsToRevokedToken(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	admin, first := r.token("leaked", api.Grants{Admin: []string{"*"}}), r.node("master-1")
+	linked, cut := context.WithCancel(r.ctx)
+	defer cut()
+	standby := local.Node{Name: "standby", HTTP: testkit.Addr(t)}
+	tern(t, "master", "--name", standby.Name, "--listen", testkit.Addr(t), "--http", standby.HTTP, "--pprof",
+		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
+	scraper := r.token("scraper", api.Grants{Monitor: true})
+	shows := func(token, page string) bool {
+		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+standby.HTTP+page, nil)
+		r.must(err)
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := new(http.Transport{TLSClientConfig: admin.TLS, DisableKeepAlives: true}).RoundTrip(request)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}
+	eventually(t, "the standby shows its metrics", func() bool { return shows(admin.Token, "/metrics") && shows(scraper.Token, "/metrics") })
+
+	cut()
+	r.must(r.client.RevokeToken(r.ctx, "leaked"))
+	time.Sleep(10 * time.Second) // Two leases.
+	for _, page := range []string{"/metrics", "/debug/pprof/"} {
+		if shows(admin.Token, page) {
+			t.Errorf("10 s after it was revoked, the token is shown %s", page)
+		}
+	}
+	if !shows(scraper.Token, "/metrics") {
+		t.Error("a scraper's sound token has stopped working, so this master looks down")
+	}
+}
+
+// B90. The master has lost etcd, but the leader can judge the token.
+func TestBugCutOffMasterRefusesASoundAdminToken(t *testing.T) {
+	testkit.Slow(t)
+	soundTokenAtCutOffMaster(t, func(*rig) {})
+}
+
+// B90: tokens are to go on working while etcd is down. The table server can judge them.
+func TestBugMasterWithNoLeaderRefusesASoundAdminToken(t *testing.T) {
+	testkit.Slow(t)
+	soundTokenAtCutOffMaster(t, func(r *rig) { r.kill("master-1") })
+}
+
+func soundTokenAtCutOffMaster(t *testing.T, also func(*rig)) {
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	admin, first := r.token("sound", api.Grants{Admin: []string{"*"}}), r.node("master-1")
+	leaked := r.token("leaked", api.Grants{Admin: []string{"*"}})
+	linked, cut := context.WithCancel(r.ctx)
+	defer cut()
+	standby := local.Node{Name: "standby", HTTP: testkit.Addr(t)}
+	tern(t, "master", "--name", standby.Name, "--listen", testkit.Addr(t), "--http", standby.HTTP, "--pprof",
+		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
+	statusFor := func(token, page string) int {
+		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+standby.HTTP+page, nil)
+		r.must(err)
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := new(http.Transport{TLSClientConfig: admin.TLS, DisableKeepAlives: true}).RoundTrip(request)
+		if err != nil {
+			return 0
+		}
+		_ = response.Body.Close()
+		return response.StatusCode
+	}
+	status := func(page string) int { return statusFor(admin.Token, page) }
+	eventually(t, "the standby shows its metrics", func() bool {
+		return status("/metrics") == http.StatusOK && statusFor(leaked.Token, "/metrics") == http.StatusOK
+	})
+	eventually(t, "the standby has started, and so knows the leader", func() bool { return status("/healthz") == http.StatusOK })
+
+	cut()
+	r.must(r.client.RevokeToken(r.ctx, "leaked"))
+	eventually(t, "the server has heard of the revocation", func() bool {
+		_, err := late.Ask.Call(r.ctx, r.poolOf(leaked), r.node("server-1").Addr, &rpc.None{})
+		return errs.Is(err, errs.Unauthenticated)
+	})
+	also(r)
+	time.Sleep(10 * time.Second) // Two leases.
+	for _, page := range []string{"/metrics", "/debug/pprof/"} {
+		if got := status(page); got != http.StatusOK {
+			t.Errorf("a sound token is answered with %d at %s", got, page)
+		}
+	}
+	if statusFor(leaked.Token, "/debug/pprof/") == http.StatusOK {
+		t.Error("a token that was revoked after the cut is shown the profiles")
+	}
+}

@@ -1,0 +1,195 @@
+// Check strikes a cluster under load, and judges what its clients were told against the list of promises. See README.md.
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+var (
+	work        = flag.String("work", "", "the folder with the programs and the disks")
+	outDir      = flag.String("out", "", "the folder for the record and the logs")
+	seed        = flag.Uint64("seed", 1, "decides the order of the faults, and their victims")
+	length      = flag.Duration("for", 0, "how long to deal faults; 0 deals each once")
+	only        = flag.String("only", "", "deal only the faults whose names match this pattern")
+	part        = flag.Int("part", 0, "deal only the faults of faults.go (1), or of known.go (2)")
+	rate        = flag.Int("rate", 20000, "readings a second of test/outside; 0 leaves it out")
+	serverFlags = flag.String("server-flags", "", "more flags for the servers")
+	settings    = flag.String("settings", "", "flags for tern settings")
+)
+
+func main() {
+	flag.Parse()
+	verdicts, err1 := os.Create(filepath.Join(*outDir, "verdict.txt"))
+	zip, err2 := os.Create(filepath.Join(*outDir, "record.jsonl.gz"))
+	pattern, err3 := regexp.Compile(*only)
+	if err := errors.Join(err1, err2, err3); err != nil {
+		log.Print("NO VERDICT: ", err)
+		os.Exit(3)
+	}
+	go keepRecord(zip)
+	ledger.report = io.MultiWriter(os.Stdout, verdicts)
+	log.SetOutput(ledger.report)
+	log.SetFlags(log.Ltime | log.Lmicroseconds | log.LUTC)
+	log.Printf("seed %d, part %d, only %q, rate %d, servers %q, settings %q; times in the record count from %s", *seed, *part, *only, *rate, *serverFlags, *settings, clock(0))
+	chosen := func(parts ...[]*fault) []*fault {
+		if *part == 1 || *part == 2 {
+			parts = parts[*part-1 : *part]
+		}
+		return slices.DeleteFunc(slices.Concat(parts...), func(f *fault) bool { return !pattern.MatchString(f.name) })
+	}
+
+	layOut()
+	found()
+	connect()
+	createTables()
+	settle()
+	must(46, append([]string{"settings"}, strings.Fields(*settings)...)...)
+	running, stop := context.WithCancel(context.Background())
+	var load sync.WaitGroup
+	for _, job := range []func(context.Context){
+		visitRows, auditRows, backUpRows, writeTall, writeWide, readSeries, changeAge, cycleTables, newcomers, reshape, overwriteRows, auditLatestRows, stampInBulk,
+	} {
+		load.Go(func() { job(running) })
+	}
+	endOutside := startOutside()
+	sleep(12)
+
+	dice, round := rand.New(rand.NewPCG(*seed, 0)), chosen(faults, knownFaults)
+	for until := now() + *length; len(round) > 0; {
+		dice.Shuffle(len(round), func(i, j int) { round[i], round[j] = round[j], round[i] })
+		for _, f := range round {
+			if *length == 0 || now() < until {
+				strike(f, dice.Uint64())
+			}
+		}
+		if now() >= until {
+			break
+		}
+	}
+	strike(faults[slices.IndexFunc(faults, func(f *fault) bool { return f.name == "power cut of all" })], 0)
+	endOutside()
+	for _, f := range chosen(lastFaults, lastKnownFaults) {
+		auditAll()
+		strike(f, dice.Uint64())
+	}
+	stop()
+	load.Wait()
+	auditAll()
+	awaitSound()
+	conclude()
+}
+
+func auditAll() {
+	audit(rowsTable, "audit", 0, 0)
+	auditLatest()
+	for _, s := range allSeries {
+		insist("reading "+s.name, s.read)
+	}
+}
+
+// The promises that each violation of test/outside breaks.
+var outsideKinds = map[string][]int{
+	"missing-row": {1, 3, 5}, "not-linearizable": {3, 15}, "undecided": {3}, "torn-row": {4}, "garbled-row": {18}, "misordered-row": {5},
+	"repeated-row": {5}, "invented-row": {5}, "refused-write-applied": {12}, "wrong-error": {7}, "dropped-row-is-back": {26},
+	"wrong-table": {28}, "never-done": {46},
+}
+
+// startOutside runs the project's own check on the cluster. The function that it returns ends that, and takes over its verdict.
+func startOutside() (finish func()) {
+	if *rate == 0 {
+		return func() {}
+	}
+	cmd := exec.Command(filepath.Join(*work, "outside"), "-seed", fmt.Sprint(*seed), "-for", (*length + 40*time.Minute).String(),
+		"-rate", fmt.Sprint(*rate), "-devices", "1000", "-age", "120h", "-faults", filepath.Join(*outDir, "faults.txt"),
+		"-masters", joined(nodes[1:5], (*node).addr), "-bigtable", joined(members("server"), func(n *node) string { return n.ip + ":8086" }))
+	file, err1 := os.Create(filepath.Join(*outDir, "outside.log"))
+	pipe, err2 := cmd.StdoutPipe()
+	cmd.Stderr = file
+	if err := errors.Join(err1, err2, cmd.Start()); err != nil {
+		giveUp("%v", err)
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		kind := regexp.MustCompile(`VIOLATION at \S+ (?:\S+: )??([a-z]+(?:-[a-z]+)+|undecided): `)
+		for lines := bufio.NewScanner(io.TeeReader(pipe, file)); lines.Scan(); {
+			line := lines.Text()
+			switch _, from, late := strings.Cut(line, "OVER THE LIMIT from "); {
+			case strings.Contains(line, "VIOLATION"):
+				v := violation{p(7), now(), "test/outside: " + line}
+				if m := kind.FindStringSubmatch(line); m != nil && outsideKinds[m[1]] != nil {
+					v.promises = outsideKinds[m[1]]
+				}
+				report(v)
+			case late:
+				v := violation{p(10), now(), "test/outside (waits of row, batch, scan, checker): " + line}
+				if strings.Contains(line, "packets") {
+					v.promises = p(41)
+				} else if strings.Fields(line)[1] == stall {
+					v.promises = p(40)
+				}
+				began, _ := time.Parse("15:04:05.000", from)
+				zero, _ := time.Parse("15:04:05.000", clock(0))
+				v.at = (began.Sub(zero)+24*time.Hour)%(24*time.Hour) + time.Second
+				report(v)
+			case strings.HasPrefix(line, "The longest stall"), strings.HasPrefix(line, "The longest outage"), strings.HasPrefix(line, "seed "):
+				log.Print("test/outside: ", line)
+			}
+		}
+	}()
+	return func() {
+		_ = cmd.Process.Signal(syscall.SIGUSR1)
+		<-done
+		if _ = cmd.Wait(); cmd.ProcessState.ExitCode() < 0 || cmd.ProcessState.ExitCode() > 2 {
+			judgeRows()
+			giveUp("test/outside ended with %v: see outside.log", cmd.ProcessState)
+		}
+	}
+}
+
+func sleep(seconds float64) { time.Sleep(time.Duration(seconds * float64(time.Second))) }
+
+// rest waits, and reports whether the load still runs.
+func rest(running context.Context, d time.Duration) bool {
+	select {
+	case <-running.Done():
+	case <-time.After(d):
+	}
+	return running.Err() == nil
+}
+
+func within(limit time.Duration, done func() bool) bool {
+	for until := now() + limit; !done(); time.Sleep(50 * time.Millisecond) {
+		if now() > until {
+			return false
+		}
+	}
+	return true
+}
+
+// together runs job(0) up to job(n-1) at once.
+func together(n int, job func(i int)) {
+	var all sync.WaitGroup
+	for i := range n {
+		all.Go(func() { job(i) })
+	}
+	all.Wait()
+}
+
+func pick[T any](from ...T) T { return from[rand.IntN(len(from))] }

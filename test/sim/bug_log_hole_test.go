@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/storage/storefmt"
+	"github.com/terntables/tern/internal/storage/wal"
+)
+
+// zeroEverywhere damages every copy of a file, from a share of its length on.
+func (st *stage) zeroEverywhere(file ids.File, from float64) {
+	for _, store := range st.stores {
+		store.Disk().Damage(func(name string, data []byte) []byte {
+			if parsed, ours := storefmt.ParseName(name); ours && parsed.File == file {
+				data = slices.Clone(data)
+				clear(data[int(from*float64(len(data))):])
+			}
+			return data
+		})
+	}
+}
+
+func (st *stage) segmentsOf(writer ids.Incarnation, lane ids.Lane) []wal.Segment {
+	segments, err := st.registry.Segments(st.ctx, ids.Log{Writer: writer, Lane: lane})
+	st.must(err)
+	return segments
+}
+
+// The second half of a segment in the middle of a log has no copy. Only a person gives that up, and nothing else is lost.
+func TestBugAHoleInALogLeavesNoWayBack(t *testing.T) {
+	t.Run("every copy is damaged", func(t *testing.T) { holeInALog(t, false) })
+	t.Run("one is on a node that is gone", func(t *testing.T) { holeInALog(t, true) })
+}
+
+func holeInALog(t *testing.T, nodeGone bool) {
+	s := calm()
+	s.rate, s.LogBytes = 1, 1<<20
+	onStage(t, s, func(st *stage) {
+		writer := st.rows(notes)[0].Owner.Incarnation
+		st.put("a", "before")
+		for i := 0; len(st.segmentsOf(writer, ids.DataLane)) < 3; i++ {
+			st.put(fmt.Sprint("b", i), noise(4<<10))
+		}
+		st.put("c", "after")
+		st.put("z", "after")
+		time.Sleep(3 * time.Second) // For the third copy.
+		st.zeroEverywhere(st.segmentsOf(writer, ids.DataLane)[1].File, 0.5)
+		if nodeGone {
+			defer st.stores[0].kill()()
+		}
+		st.owner.kill()()
+		time.Sleep(serviceLimit)
+		if value, err := get(st.within(5*time.Second), st.admin, "a"); err == nil {
+			st.t.Errorf("a tablet with a hole in its log answers %q", value)
+		}
+		if nodeGone {
+			if st.admin.AcceptLoss(st.within(serviceLimit), st.owner.Name) == nil {
+				st.t.Error("records were given up that a node which is away might have")
+			}
+			st.must(st.admin.ForgetStore(st.within(serviceLimit), st.stores[0].Name))
+			time.Sleep(time.Second)
+		}
+		st.must(st.admin.AcceptLoss(st.within(serviceLimit), st.owner.Name))
+		st.expect("a", "before")
+		st.expect("c", "after")
+		st.expect("z", "after")
+	})
+}
+
+// holeInTheCatalogsLog kills the catalog's server, whose first segment has no copy. The notes a, d and z have been written.
+func (st *stage) holeInTheCatalogsLog() {
+	roots, err := st.registry.Roots(st.ctx)
+	st.must(err)
+	st.must(st.order(st.within(serviceLimit), control.Order{Verb: control.Flush}, roots[0].Location))
+	writer := roots[0].Location.Owner.Incarnation
+	roll := func() { // The rows of a table with long keys fill a segment.
+		for n := len(st.segmentsOf(writer, ids.CatalogLane)); len(st.segmentsOf(writer, ids.CatalogLane)) == n; {
+			var cuts [][]byte
+			for range 100 {
+				cuts = append(cuts, []byte(noise(2000)))
+			}
+			name := fmt.Sprint("filler", time.Now().UnixMilli())
+			st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: name, Families: []tern.Family{{Name: "f"}}}, cuts...))
+		}
+	}
+	st.put("a", "flushed")
+	st.must(st.admin.Flush(st.within(serviceLimit), notes))
+	st.must(st.admin.Split(st.within(serviceLimit), notes, []byte("c")))
+	roll()
+	st.put("d", "flushed later")
+	st.must(st.admin.Flush(st.within(serviceLimit), notes))
+	st.put("z", "logged")
+	time.Sleep(3 * time.Second)
+	st.zeroEverywhere(st.segmentsOf(writer, ids.CatalogLane)[0].File, 0)
+	st.cataloger.kill()()
+	time.Sleep(serviceLimit)
+}
+
+// The hole has the commits of a flush and a split. The running servers' rows take their place.
+func TestBugAHoleInTheCatalogsLogLeavesNoWayBack(t *testing.T) {
+	s := calm()
+	s.rate = 1
+	onStage(t, s, func(st *stage) {
+		st.holeInTheCatalogsLog()
+		st.must(st.admin.AcceptLoss(st.within(serviceLimit), st.cataloger.Name))
+		st.expect("a", "flushed")
+		st.expect("d", "flushed later")
+		st.expect("z", "logged")
+	})
+}
+
+// Once the tables whose rows it had are dropped, the file must leave the catalog, or that could never be compacted again.
+func TestALostFileLeavesTheCatalogWithItsTables(t *testing.T) {
+	s := calm()
+	s.rate = 1
+	onStage(t, s, func(st *stage) {
+		root := func() catalog.Row {
+			roots, err := st.registry.Roots(st.ctx)
+			st.must(err)
+			row, err := catalog.Decode[catalog.Row](roots[0].Stored)
+			st.must(err)
+			return row
+		}
+		create := func(name string) {
+			st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: name, Families: []tern.Family{{Name: "f"}}}))
+		}
+		flush := func() {
+			st.must(st.order(st.within(serviceLimit), control.Order{Verb: control.Flush}, root().Location))
+		}
+		flush()
+		sound := len(root().Contents.Slices)
+		for _, name := range []string{"one", "two", "three"} {
+			create(name)
+		}
+		flush()
+		lost := root().Contents.Slices[sound].Section.File
+		create("later")
+		st.put("a", "kept")
+		st.must(st.admin.Table("later").Put(st.within(serviceLimit), []byte("a"), "f", nil, []byte("kept")))
+		st.zeroEverywhere(lost, 0)
+		st.cataloger.kill()()
+		st.owner.kill()()
+		st.expect("a", "kept") // Tables that have no row in that file are recovered meanwhile.
+		for _, name := range []string{"two", "three", "one"} {
+			st.must(st.admin.DropTable(st.within(serviceLimit), name))
+		}
+		if slices.Contains(slices.Collect(root().Contents.Files()), lost) {
+			st.t.Error("the catalog still needs the lost file")
+		}
+		st.expect("a", "kept")
+		if row, err := st.admin.Table("later").Get(st.within(serviceLimit), []byte("a")); err != nil || len(row.Cells) != 1 {
+			st.t.Errorf("a later table has %v, %v", row, err)
+		}
+	})
+}

@@ -1,0 +1,132 @@
+// Mutants shows that the simulation's checks can fail. It plants each bug
+// in its own build of package sim, and requires that the tests notice. The source is
+// replaced only for the compiler, so Tern has no switch that turns a safeguard off.
+//
+// Run it from the module's root. With arguments, it plants only the bugs so named.
+//
+//	go run ./test/sim/mutants
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// schedulesToTry is as many as the tests run on 32 cores. The vault gets a quarter, and its
+	// rarest bug shows in about one of 15. The run ends at the first failure.
+	schedulesToTry = 2048
+	// controlSchedules are enough to show that schedules do not fail by themselves.
+	controlSchedules = 30
+	// coresPerMutant is about as many as a build keeps busy, and building takes most of the time.
+	coresPerMutant = 4
+)
+
+// complaint is the first thing that a failed test says.
+var complaint = regexp.MustCompile(`--- FAIL: .*\n\s+\w+_test\.go:\d+: (.{1,120})`)
+
+func main() {
+	if err := control(); err != nil {
+		fmt.Println("FAILED:", err)
+		os.Exit(1)
+	}
+	var planting errgroup.Group
+	planting.SetLimit((runtime.GOMAXPROCS(0) + coresPerMutant - 1) / coresPerMutant)
+	planted := 0
+	for _, m := range mutants {
+		if len(os.Args) > 1 && !slices.Contains(os.Args[1:], m.name) {
+			continue
+		}
+		planted++
+		planting.Go(func() error {
+			var report strings.Builder
+			err := m.try(&report)
+			if err != nil {
+				fmt.Fprintln(&report, "  FAILED:", err)
+			}
+			fmt.Printf("%s\n%s", m.name, &report)
+			return err
+		})
+	}
+	if planting.Wait() != nil || planted == 0 {
+		os.Exit(1)
+	}
+}
+
+// control requires that the tests pass when there is no bug to catch.
+func control() error {
+	var tests []string
+	for _, m := range mutants {
+		tests = append(tests, m.caughtBy...)
+	}
+	pattern := "^(" + strings.Join(tests, "|") + ")$"
+	if out, err := exec.Command("go", "test", "./test/sim", "-run", pattern, "-failfast", "-runs", fmt.Sprint(controlSchedules)).CombinedOutput(); err != nil {
+		return fmt.Errorf("the tests fail with no bug planted: %w\n%s", err, out)
+	}
+	return nil
+}
+
+func (m mutant) try(report *strings.Builder) (err error) {
+	folder, err := os.MkdirTemp("", "tern-mutant-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(folder)) }()
+	tests, err := m.build(folder)
+	if err != nil {
+		return err
+	}
+	for _, test := range m.caughtBy {
+		out, err := exec.Command(tests, "-test.run", "^"+test+"$", "-test.failfast", "-test.timeout", "5m", "-runs", fmt.Sprint(schedulesToTry)).CombinedOutput()
+		if err == nil {
+			return fmt.Errorf("%s does not catch it", test)
+		}
+		// A panic or a timeout would say nothing of the checks.
+		said := complaint.FindSubmatch(out)
+		if said == nil {
+			return fmt.Errorf("%s failed, but not by a check: %w\n%s", test, err, out)
+		}
+		fmt.Fprintf(report, "  caught by %s: %s\n", test, said[1])
+	}
+	return nil
+}
+
+// plant returns the mutant's file, with the bug in it.
+func (m mutant) plant(root string) ([]byte, error) {
+	source, err := os.ReadFile(filepath.Join(root, m.file))
+	if err != nil {
+		return nil, err
+	}
+	if n := bytes.Count(source, []byte(m.old)); n != 1 {
+		return nil, fmt.Errorf("%s has %q %d times, not once: bring test/sim/mutants/mutants.go up to date", m.file, m.old, n)
+	}
+	return []byte(strings.Replace(string(source), m.old, m.new, 1)), nil
+}
+
+// build returns the path of a test program that has the bug.
+func (m mutant) build(folder string) (string, error) {
+	source, err := m.plant(".")
+	if err != nil {
+		return "", err
+	}
+	planted, overlay, tests := filepath.Join(folder, "planted.go"), filepath.Join(folder, "overlay.json"), filepath.Join(folder, "sim.test")
+	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{m.file: planted}})
+	if err := errors.Join(err, os.WriteFile(planted, source, 0o600), os.WriteFile(overlay, replacements, 0o600)); err != nil {
+		return "", err
+	}
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", tests, "./test/sim").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("it does not build: %w\n%s", err, out)
+	}
+	return tests, nil
+}

@@ -1,0 +1,185 @@
+package main
+
+// mutant is a bug, and the tests of package sim that must each catch it.
+type mutant struct {
+	name     string
+	file     string // From the module's root.
+	old, new string // The file has old exactly once.
+	caughtBy []string
+}
+
+const (
+	schedules = "TestSchedules"
+	fencing   = "TestAReplacedServerAcknowledgesNothingAndAnswersNothing"
+	offered   = "TestAnOwnerThatHasOfferedATabletAnswersNothingUntilItKnows"
+	twoSyncs  = "TestTheAnswerToAWriteComesAfterTwoSyncs"
+)
+
+var mutants = []mutant{
+	{
+		"skip the fsync", "internal/storage/store/segment.go",
+		"a.file.Sync()", "nil",
+		[]string{twoSyncs, schedules},
+	},
+	{
+		"acknowledge after one copy", "internal/storage/wal/writer.go",
+		"w.witnessed(open)",
+		"slices.MaxFunc(open.replicas, func(a, b *replica) int { return int(a.synced - b.synced) }).synced",
+		[]string{twoSyncs},
+	},
+	{
+		"skip the fence", "internal/storage/store/segment.go",
+		"s.fences.raise(r.Name.File.Writer)", "",
+		[]string{fencing},
+	},
+	{
+		"skip the read confirmation", "internal/tabletserver/tabletgroup/read.go",
+		"s.lane.confirmed(ctx, s.confirmation)", "nil",
+		[]string{fencing},
+	},
+	{
+		"release a tablet that has served since its last flush", "internal/tabletserver/tabletgroup/pause.go",
+		"if !inTime {", "if !inTime && false {",
+		[]string{"TestWhatATabletTakesBetweenTwoStopsSurvivesItsServer", "TestASlowSpellDelaysAChangeAndNotItsTablet"},
+	},
+	{
+		"take writes during a last flush", "internal/tabletserver/tabletgroup/layout.go",
+		"g != nil && !g.readOnly", "g != nil",
+		[]string{"TestASlowSpellDelaysAChangeAndNotItsTablet"},
+	},
+	{
+		"serve again when the receiver does not answer, without asking the catalog", "internal/tabletserver/tabletgroup/handover.go",
+		"if refusal == nil {", "if refusal != nil {\nreturn errTooSlow\n} else {",
+		[]string{"TestAClaimThatComesAfterTheOwnerHasGivenUpChangesNothing", offered},
+	},
+	{
+		"answer reads of a tablet that has been offered", "internal/tabletserver/tabletgroup/handover.go",
+		"l.shutGates(batch) // Invariant 1.", "",
+		[]string{offered},
+	},
+	{
+		"keep the epoch of a tablet that was offered in vain", "internal/tabletserver/tabletgroup/handover.go",
+		"revisions[i].next.Epoch++", "_ = i",
+		[]string{"TestAnOfferThatIsPassedOverLeavesTheTabletWhereClientsFindIt"},
+	},
+	{
+		"forget a dead receiver whose claim may land", "internal/master/filegc/collector.go",
+		"|| offered[id] ||", "||",
+		[]string{"TestADeadReceiversLateClaimStrandsNothing"},
+	},
+	{
+		"trust masters whose records have gone back", "internal/meta/timeline/timeline.go",
+		"return seen.Revision <= ended.Last && seen.Tick <= ended.Tick && ended.hasStamp(seen)", "return ended.Last > 0",
+		[]string{"TestMastersOnOldDisksChangeNothing"},
+	},
+	{
+		"drop the version condition", "internal/meta/catalog/row.go",
+		"if head.Version != edit.Expect {", "if head.Version != edit.Expect && false {",
+		[]string{"TestAReplacedServersLateCommitsChangeNothing"},
+	},
+	{
+		"ignore the ticket of a drop of rows", "internal/master/servermgr/orders.go",
+		"if row.Ticket > drop.Ticket {", "if false {",
+		[]string{"TestALateDropSparesRowsWrittenAfterItsRepeat"},
+	},
+	{
+		"lose a ticket in a merge", "internal/tabletserver/tabletgroup/split.go",
+		"row.Ticket = max(row.Ticket, other.Ticket)", "",
+		[]string{"TestALateDropSparesRowsWrittenAfterItsRepeat"},
+	},
+	{
+		"call off a drop without a new epoch", "internal/tabletserver/tabletgroup/drop.go",
+		"r.next.Epoch++\n", "r.next.Epoch += uint64(min(len(realDrops(drops[r.held])), 1))\n",
+		[]string{"TestACancelledDropTakesNobodysNextWrite"},
+	},
+	{
+		"drop rows that were written after the sender had died", "internal/rpc/late/limit.go",
+		"return g.latest(t).wanted >= elapsed", "return true",
+		[]string{"TestBugAKilledSendersDropTakesAnotherClientsNextWrite"},
+	},
+	{
+		"write a row that was written after the sender had died", "internal/rpc/late/history.go",
+		"if t.wanted != 0 && ", "if false && ",
+		[]string{"TestBugAKilledSendersWriteUndoesAnotherClientsNext"},
+	},
+	{
+		"apply an attempt that has been called off", "internal/rpc/late/guard.go",
+		"case calledOff:", "case calledOff && false:",
+		[]string{"TestACancelledWriteNeverUndoesItsClientsNext"},
+	},
+	{
+		"apply an attempt that is older than its tablet's arrival", "internal/rpc/late/guard.go",
+		"case t.Arrivals < arrived:", "case false:",
+		[]string{"TestACancelledWriteNeverUndoesItsClientsNext"},
+	},
+	{
+		"apply an attempt that has run out", "internal/rpc/late/guard.go",
+		"case until <= time.Since(g.began):", "case until < 0 && false:",
+		[]string{"TestAChangeThatHasEndedAsUnknownUndoesNobodysNext"},
+	},
+	{
+		"apply what a fenced gateway has sent", "internal/rpc/late/guard.go",
+		"case t.Gateway != 0 && !g.runs(t.Gateway):", "case false:",
+		[]string{"TestTheReceiverRefusesWhatAFencedGatewayHasSent"},
+	},
+	{
+		"collect while a backup is taken", "internal/master/filegc/collector.go",
+		"return r.Backup != nil &&", "return false &&",
+		[]string{"TestABackupBehindTheCollectorsBackKeepsItsFiles"},
+	},
+	{
+		"copy from what has been deleted", "internal/master/tables/backups.go",
+		"(now.ID != source.ID || now.Stage != source.Stage)", "now.ID != source.ID",
+		[]string{"TestARestoreFailsIfItsBackupIsDeletedMeanwhile"},
+	},
+	{
+		"back up without flushing", "internal/master/tables/backups.go",
+		"control.Order{Verb: control.Flush}", "control.Order{Verb: control.Probe}",
+		[]string{"TestTheVaultThroughSchedules"},
+	},
+	{
+		"add to a sum without locking its row", "internal/tabletserver/tabletgroup/txn.go",
+		"tx.lockRow(ctx, rowID{tx.table, string(row)})", "tx.lockRow(ctx, rowID{tx.table, string(row) + string(rune(l.Log.Last()%2))})",
+		[]string{"TestTheVaultThroughSchedules"},
+	},
+	{
+		"stamp cells by the server's own clock", "internal/tabletserver/control.go",
+		"s.time.Observe(request.Time)", "",
+		[]string{"TestAServersWrongClockLosesNoVersion"},
+	},
+	{
+		"repeat a timestamp that is ahead", "internal/base/clock/sequence.go",
+		"next += step", "",
+		[]string{"TestAServersWrongClockLosesNoVersion"},
+	},
+	{
+		"share a timestamp that is ahead with the whole batch", "internal/tabletserver/tabletgroup/stamp.go",
+		"most-least <= sharedLead", "true",
+		[]string{"TestAWatermarkInTheFutureRefusesWritesUntilItIsSetBack"},
+	},
+	{
+		"share a timestamp that is ahead in a recovery", "internal/cluster/replay/knife.go",
+		"stamp <= k.now", "true",
+		[]string{"TestAWatermarkInTheFutureRefusesWritesUntilItIsSetBack"},
+	},
+	{
+		"expire cells by the machines' clocks", "internal/master/clustertime/judge.go",
+		"return min(j.Proven, j.clocks) }", "return j.clocks }",
+		[]string{"TestALeapOfEveryClockDeletesNothing", "TestALoneMachineThatBootsFarAheadDeletesNothing"},
+	},
+	{
+		"take the first machines to boot for the cluster", "internal/master/clustertime/clustertime.go",
+		"if !store.Lost() {", "if store.Running() {",
+		[]string{"TestTheFirstMachinesToBootCannotMoveTheWatermark"},
+	},
+	{
+		"close a log in doubt that a tablet needs", "internal/master/servermgr/unused.go",
+		"err != nil || owns", "err != nil && owns",
+		[]string{"TestALogThatATabletNeedsStaysInDoubt"},
+	},
+	{
+		"resume a scan one row late", "internal/client/read.go",
+		"rest := keys.Range{Start: row}", "rest := keys.Range{Start: keys.After(row)}",
+		[]string{"TestAScanWhoseAnswerBreaksOffAnywhereIsExact"},
+	},
+}

@@ -1,0 +1,273 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/storage/disk"
+	"github.com/terntables/tern/internal/storage/storefmt"
+	"github.com/terntables/tern/test/sim/world"
+)
+
+// restartOnDisk starts a storage node on another disk, and returns the one that it had.
+func restartOnDisk(n *node, d *disk.Memory) (had *disk.Memory) {
+	restart, had := n.kill(), n.Disk()
+	n.SwapDisk(d)
+	restart()
+	return had
+}
+
+// awaitNeed waits until the status does, or does not, ask a person for something.
+func (st *stage) awaitNeed(text string, wanted bool) {
+	st.t.Helper()
+	st.eventually(serviceLimit, func(ctx context.Context) error {
+		status, err := st.admin.Status(ctx)
+		if err == nil && strings.Contains(strings.Join(status.Needs, "\n"), text) != wanted {
+			err = fmt.Errorf("waiting for %q to be %v, the status needs %q", text, wanted, status.Needs)
+		}
+		return err
+	})
+}
+
+func TestTwoStandInsTakeNothingUntilTheyAreRefilled(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("z", "flushed")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		st.put("a", "logged")
+		st.awaitRepair()
+		allow := st.always(world.Lose, step(nil, "store.mend", nil))
+		own := []*disk.Memory{restartOnDisk(st.stores[0], disk.NewMemory()), restartOnDisk(st.stores[1], disk.NewMemory())}
+		st.awaitNeed("forget-disk "+st.stores[1].Name, true)
+		if st.admin.Flush(st.within(30*time.Second), notes) == nil {
+			st.t.Error("a volume with two stand-ins has taken a file")
+		}
+		allow()
+		st.put("b", "after the refill")
+		st.awaitNeed("forget-disk", false)
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		st.awaitRepair()
+
+		// Now it is the nodes' first disks that stand in.
+		restartOnDisk(st.stores[0], own[0])
+		restartOnDisk(st.stores[1], own[1])
+		st.put("c", "after the return")
+		st.awaitRepair()
+		st.blackout(nil)()
+		for row, want := range map[string]string{"z": "flushed", "a": "logged", "b": "after the refill", "c": "after the return"} {
+			st.expect(row, want)
+		}
+	})
+}
+
+func TestOneStandInStopsNoWrite(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "flushed")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		defer st.always(world.Lose, step(nil, "store.mend", nil))()
+		restartOnDisk(st.stores[0], disk.NewMemory())
+		time.Sleep(10 * time.Second)
+		defer st.stores[1].kill()()
+		st.put("a", "on the stand-in and a sound member")
+		st.awaitNeed("forget-disk", false)
+	})
+}
+
+func TestThreeStandInsWaitUntilAPersonGivesADiskUp(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "logged")
+		if st.admin.ForgetDisk(st.within(serviceLimit), st.stores[0].Name) == nil {
+			st.t.Error("a disk that nothing waits for has been given up")
+		}
+		restart := all(st.stores[0].kill(), st.stores[1].kill(), st.stores[2].kill())
+		for _, n := range st.stores {
+			n.SwapDisk(disk.NewMemory())
+		}
+		restart()
+		if put(st.within(2*time.Minute), st.admin, "b", "meanwhile") == nil {
+			st.t.Error("three stand-ins have acknowledged a write")
+		}
+		st.awaitNeed("forget-disk "+st.stores[2].Name, true)
+		st.must(st.admin.ForgetDisk(st.within(serviceLimit), st.stores[2].Name))
+		st.awaitNeed("forget-disk", false)
+		st.put("b", "after the disks were given up")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		st.expect("a", "logged") // The server had it in memory.
+	})
+}
+
+// A bad rollout takes the nodes in turn, and is quicker than their repair.
+func TestNodesThatLoseTheirFoldersInTurnTakeNoFlush(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("z", "flushed")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		st.put("a", "logged")
+		st.awaitRepair()
+		allow := st.always(world.Lose, step(nil, "store.mend", nil))
+		var own []*disk.Memory
+		for _, n := range st.stores {
+			own = append(own, restartOnDisk(n, disk.NewMemory()))
+			time.Sleep(10 * time.Second)
+		}
+		time.Sleep(2 * time.Minute)
+		for i, n := range st.stores {
+			restartOnDisk(n, own[i])
+		}
+		allow()
+		st.put("b", "afterwards")
+		st.awaitRepair()
+		st.blackout(nil)()
+		st.expect("z", "flushed")
+		st.expect("a", "logged")
+	})
+}
+
+// moveToOtherFolders is a bad rollout that waits for each node's repair, and is then undone on all at once.
+func (st *stage) moveToOtherFolders() (other []*disk.Memory) {
+	var own []*disk.Memory
+	st.put("z", "flushed")
+	st.must(st.admin.Flush(st.within(serviceLimit), notes))
+	st.put("a", "logged")
+	for _, n := range st.stores {
+		st.awaitRepair()
+		own = append(own, restartOnDisk(n, disk.NewMemory()))
+		time.Sleep(30 * time.Second)
+	}
+	st.put("b", "meanwhile")
+	time.Sleep(2 * time.Minute)
+	return emptyFoldersRestart(st, own...)
+}
+
+// Nothing is lost while the other folders exist. Nor is anything deleted from the first disks, which may be all that is left.
+func TestNodesThatWereRefilledOnOtherFoldersAskForThem(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		other := st.moveToOtherFolders()
+		var had [][]string
+		for _, n := range st.stores {
+			had = append(had, namesOn(n))
+		}
+		st.awaitNeed("is not on the disk that held its files", true)
+		time.Sleep(3 * time.Minute)
+		st.blackout(nil)()
+		if got, err := get(st.within(2*time.Minute), st.admin, "b"); err == nil && got != "meanwhile" {
+			st.t.Errorf("a row is %q", got)
+		}
+		for i, n := range st.stores {
+			for _, name := range had[i] {
+				if _, isData := storefmt.ParseName(name); isData && !slices.Contains(namesOn(n), name) {
+					st.t.Errorf("%s has been deleted from the first disk of %s", name, n.Name)
+				}
+			}
+		}
+		emptyFoldersRestart(st, other...)
+		for row, want := range map[string]string{"z": "flushed", "a": "logged", "b": "meanwhile"} {
+			st.expect(row, want)
+		}
+	})
+}
+
+// The other folders were a container's own, and went with it.
+func TestBugNodesThatWereRefilledOnOtherFoldersLoseEarlierWrites(t *testing.T) {
+	if testkit.KnownBug(t, 3) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		st.moveToOtherFolders()
+		st.blackout(nil)()
+		st.expect("z", "flushed")
+		st.expect("a", "logged")
+	})
+}
+
+// rollOut tells a storage node to stop, and starts it on another disk. It returns the one that it had.
+func rollOut(n *node, d *disk.Memory) (had *disk.Memory) {
+	defer n.terminate()()
+	time.Sleep(2 * time.Second)
+	return restartOnDisk(n, d)
+}
+
+// A rollout stops each node in order, and goes on whatever happens. Then it is undone on all at once, and its folders are thrown away.
+func TestBugARolloutToOtherFoldersLosesWrites(t *testing.T) {
+	for name, between := range map[string]time.Duration{"at once": 0, "quickly": 3 * time.Second, "with time for each refill": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				acknowledged := map[string]string{"z": "flushed", "a": "logged"}
+				st.put("z", "flushed")
+				st.must(st.admin.Flush(st.within(serviceLimit), notes))
+				st.put("a", "logged")
+				st.awaitRepair()
+				own := make([]*disk.Memory, len(st.stores))
+				var rolling sync.WaitGroup
+				for i, n := range st.stores {
+					if rolling.Go(func() { own[i] = rollOut(n, disk.NewMemory()) }); between > 0 {
+						time.Sleep(between)
+						if row := fmt.Sprint("b", i); put(st.within(time.Second), st.admin, row, "meanwhile") == nil {
+							acknowledged[row] = "meanwhile"
+						}
+						_ = st.admin.Flush(st.within(time.Second), notes)
+					}
+				}
+				rolling.Wait()
+				time.Sleep(time.Minute)
+				status, err := st.admin.Status(st.within(serviceLimit))
+				if st.must(err); !strings.Contains(strings.Join(status.Needs, "\n"), "waits, since it was stopped on a working disk") {
+					st.t.Errorf("the status needs %q", status.Needs)
+				}
+				emptyFoldersRestart(st, own...)
+				time.Sleep(st.latency) // A node whose power goes at the very instant of its start would count as one that has stopped by itself.
+				st.blackout(nil)()
+				for row, want := range acknowledged {
+					st.expect(row, want)
+				}
+				st.awaitRepair()
+			})
+		})
+	}
+}
+
+// Disks are replaced on purpose. Each after the first takes a person's word for the one before, and no write waits for that.
+func TestDisksAreReplacedInTurnAtAPersonsWord(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "before")
+		for i, n := range st.stores {
+			rollOut(n, disk.NewMemory())
+			if i > 0 {
+				st.awaitNeed("forget-disk "+st.stores[i-1].Name, true)
+				st.put("b", n.Name)
+				st.must(st.admin.ForgetDisk(st.within(serviceLimit), st.stores[i-1].Name))
+			}
+			time.Sleep(5 * time.Second)
+			st.awaitRepair()
+		}
+		st.blackout(nil)()
+		st.expect("a", "before")
+		st.expect("b", st.stores[2].Name)
+	})
+}
+
+// Only a second node that leaves a working disk for a new folder waits.
+func TestRestartsCrashesAndMistakesThatAreUndoneNeedNoPerson(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "before")
+		settle := func() { time.Sleep(10 * time.Second); st.awaitRepair() }
+		own := rollOut(st.stores[0], disk.NewMemory())
+		settle()
+		rollOut(st.stores[1], st.stores[1].Disk())
+		settle()
+		restartOnDisk(st.stores[1], disk.NewMemory()) // It has crashed since it was last stopped in order.
+		settle()
+		rollOut(st.stores[0], own)
+		settle()
+		rollOut(st.stores[2], disk.NewMemory())
+		settle()
+		if st.diary.count("stopped on a working disk") > 0 {
+			st.t.Error("a node has waited for a person")
+		}
+		st.expect("a", "before")
+	})
+}
