@@ -44,7 +44,7 @@ type Schema struct {
 	// that is only scanned. A read of one row then fetches a block from every file that may have it.
 	NoBloomFilters bool `json:"no_bloom_filters,omitempty"`
 	// TierAfter, unless it is zero, keeps the table's files on the storage nodes until their cells are
-	// this old, and then moves them to the cluster's bucket. Every family needs an age limit. See docs/tiering.md.
+	// this old, and then moves them to the cluster's bucket. Every family needs an age limit. See docs/operating/tiering.md.
 	TierAfter time.Duration `json:"tier_after_ns,omitempty"`
 }
 
@@ -231,7 +231,7 @@ type (
 	Status = wire.Status
 	// Collection counts what the last round of file collection read and deleted.
 	Collection = wire.Collection
-	// Settings govern splitting, balancing, merging and pushback: see docs/tablets.md.
+	// Settings govern splitting, balancing, merging and pushback: see docs/operating/tablets.md.
 	Settings = wire.Settings
 	// MasterStatus is the Name and Addr of a master, and whether it is Up.
 	MasterStatus = wire.MasterStatus

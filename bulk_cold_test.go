@@ -12,7 +12,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire/wiretest"
 )
 
-// docs/client.md: "A slow server delays only its own rows of a bulk writer." Here the writer
+// docs/using/client.md: "A slow server delays only its own rows of a bulk writer." Here the writer
 // belongs to a new client, and writes the same rows again, as with one wide row for each device.
 func TestBugColdBulkWriterWaitsForAnotherServer(t *testing.T) {
 	for name, warm := range map[string]bool{"the tablets are known": true, "the client is new": false} {

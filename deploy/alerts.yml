@@ -1,5 +1,5 @@
 # Prometheus alert rules for one Tern cluster, whose nodes are all scraped by a job named tern.
-# docs/operations.md has an entry for each, and docs/monitoring.md explains the metrics.
+# docs/operating/operations.md has an entry for each, and docs/operating/monitoring.md explains the metrics.
 groups:
   - name: tern
     rules:

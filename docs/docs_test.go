@@ -138,7 +138,7 @@ func TestNamedTestsAndIdentifiersExist(t *testing.T) {
 func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
 	marked := regexp.MustCompile(`func (Test\w+)\(t \*testing.T\) \{\n(?:\t.*\n)*?\tif testkit\.KnownBug\(t, (\d+)\)`)
 	rows := map[string]string{}
-	for _, row := range regexp.MustCompile(`(?m)^\| \[?B(\d+).*`).FindAllStringSubmatch(read(t, "README.md"), -1) {
+	for _, row := range regexp.MustCompile(`(?m)^\| \[?B(\d+).*`).FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
 		rows[row[1]] = row[0]
 	}
 	open := map[string]bool{}
@@ -147,23 +147,23 @@ func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
 			name, bug := test[1], test[2]
 			open[bug] = true
 			if !strings.Contains(rows[bug], "`"+name+"`") {
-				t.Errorf("the README's known issues do not name %s under B%s", name, bug)
+				t.Errorf("the known issues do not name %s under B%s", name, bug)
 			}
 		}
 	}
 	for bug := range rows {
 		if !open[bug] {
-			t.Errorf("the README has B%s as a known issue, and no test is expected to fail for it", bug)
+			t.Errorf("B%s is a known issue, and no test is expected to fail for it", bug)
 		}
 	}
 }
 
 func TestEveryKnownFailureHasATest(t *testing.T) {
 	const known = 35
-	text := read(t, "docs/failures.md")
+	text := read(t, "docs/developing/failures.md")
 	for n := 1; n <= known; n++ {
 		if !regexp.MustCompile(fmt.Sprintf("(?m)^\\| %d \\|.*`\\w+\\.Test\\w+`", n)).MatchString(text) {
-			t.Errorf("docs/failures.md names no test for failure %d", n)
+			t.Errorf("docs/developing/failures.md names no test for failure %d", n)
 		}
 	}
 }

@@ -6,7 +6,7 @@ A general store can be tuned for ever in every direction. We needed one job to j
 
 A fleet of devices sends readings, keyed by device and time. Each must be stored durably, while dashboards scan one
 device's last day. **The number is readings a second on a fixed set of cores, with one day scan for each 400 writes,
-while scans stay under 10 ms and write batches under 50 ms at the 99th percentile.** [docs/workload.md](../docs/workload.md)
+while scans stay under 10 ms and write batches under 50 ms at the 99th percentile.** [docs/workload.md](../docs/developing/workload.md)
 defines it exactly.
 
 The target is one customer: 40 million devices that report every 20 s, so 2 million writes and 5,000 scans a second,

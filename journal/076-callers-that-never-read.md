@@ -20,7 +20,7 @@ On the busy cores the last design gave 1,229 MiB, and 49, 16 and 125 rounds. Go'
 Plain limits, with no eviction, were not built: those who stall would get all of them.
 
 ## Choice
-One small package, `budget`, serves connections, requests, reads and answers in both protocols; [limits.md](../docs/limits.md)
+One small package, `budget`, serves connections, requests, reads and answers in both protocols; [limits.md](../docs/using/limits.md)
 has the numbers and the gaps. Room is taken when a request's length is known and before it is read. A caller that stalls loses
 its connection, but only when somebody else needs the room.
 

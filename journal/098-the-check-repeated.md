@@ -55,7 +55,7 @@ started again each time, and was running when each fault struck.
 
 ## What the check does not cover
 
-[chaos.md](../docs/chaos.md) has a check for each of the five promises, and lists some gaps. These are promised too, and it does not
+[chaos.md](../docs/developing/chaos.md) has a check for each of the five promises, and lists some gaps. These are promised too, and it does not
 check them:
 
 - That a write has two copies, in different domains, *when it is acknowledged*, and that only one server writes. It sees only what

@@ -5,7 +5,7 @@ The timetable has since been replaced: see [450](450-a-write-queue-for-each-serv
 ## Problem
 
 An unsorted batch of 1,000 rows has ten for each of 96 servers, and two for each of 490. A call costs as much CPU as 60 rows, and a log
-append, which is three syncs, as much as 550 ([sizing](../docs/sizing.md)). On one machine, the same rows cost 3 CPU-seconds a million
+append, which is three syncs, as much as 550 ([sizing](../docs/operating/sizing.md)). On one machine, the same rows cost 3 CPU-seconds a million
 on 6 servers, and 12 to 15 on 96. Small calls were shared only beyond four to a server, and small records never waited for company.
 
 ## Options

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[The model](../docs/sizing.md) turns unit costs into machines. We set it against runs that it had not seen, and measured what it takes as given.
+[The model](../docs/operating/sizing.md) turns unit costs into machines. We set it against runs that it had not seen, and measured what it takes as given.
 
 ## Options
 

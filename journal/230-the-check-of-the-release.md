@@ -25,7 +25,7 @@ the last commit checked is f8689d0.
 | No stall is over 1 s. | tally, doubling | **missed:** 1.6 s behind a frozen master, 1.02 s in a doubling |
 | Recovery takes at most 60 s, even if a machine never returns from a power cut. | chaos, tally | **missed once:** about 61 s |
 
-*Chaos* is [`tern bench chaos`](../docs/chaos.md). *Tally* is `bench/tally` of 621312b, since removed. It sends 500 additions a second, each to
+*Chaos* is [`tern bench chaos`](../docs/developing/chaos.md). *Tally* is `bench/tally` of 621312b, since removed. It sends 500 additions a second, each to
 a digit of its own, so that a scan shows how often each was applied. It reshapes its table, backs it up about once a second, and restores
 and judges every backup. It also forges a lost and a doubled addition, and must catch both.
 

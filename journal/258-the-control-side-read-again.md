@@ -32,7 +32,7 @@ values. The calls already went one way, but for the roster's "there may be orpha
 `PutTable` returns the record that it wrote, and nobody reads one again. A member that rejoins waits until its peers list its new identity, for
 5 s at most, and the retry is gone.
 
-The master is eight packages under a small one ([the list](../docs/architecture.md#the-master)). The call that went upwards is now a `wake.Broadcast`.
+The master is eight packages under a small one ([the list](../docs/design/architecture.md#the-master)). The call that went upwards is now a `wake.Broadcast`.
 Lists of tables and the row at a key moved down to `registry` and `catalog`. The keeper fills in the status itself, and lost four types that were
 only copied into others. `node/pages` and `node/witness` are apart.
 

@@ -16,7 +16,7 @@ rule that had been set and lifted, and a backup that had been given no end got i
 The second (`onLatest`). The client was reading the definition anyway, for its ID. Each refusal means that another change was made, so some caller always gets on:
 `sim.TestChangesMadeAtOnceAreAllMade`. A backup's version now rises with its expiry.
 
-**Drops of rows are left as they are,** and the same experiment does lose a row to one. [The guarantees](../docs/guarantees.md#the-promises) say so. A count of drops in etcd would make
+**Drops of rows are left as they are,** and the same experiment does lose a row to one. [The guarantees](../docs/design/guarantees.md#the-promises) say so. A count of drops in etcd would make
 every drop of a table conflict with every other. Naming the epoch of the first tablet would stop a call that is late on its way, but not one that waits at the master. Neither was built.
 
 ## Wrong guesses

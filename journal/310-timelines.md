@@ -37,7 +37,7 @@ cluster, and its first timeline is voted on like any other, which is how a stora
 names the cluster, so connections need no second identity.
 
 Storage nodes in a majority of the failure domains must consent, 3 s after the proposal unless all have, and one objection is enough to refuse. To wait for all would break the 60 s limit whenever one stays off
-after a power cut. The price is in [docs/masters.md](../docs/masters.md#what-this-does-not-catch). Another is that masters now serve nothing, not even
+after a power cut. The price is in [docs/masters.md](../docs/operating/masters.md#what-this-does-not-catch). Another is that masters now serve nothing, not even
 `tern status`, until most storage nodes run or have been given up by `tern forget-store`; they say so instead.
 
 All 22 accidents are now survived. The simulation's random schedules restart the masters on their own, on empty and on old disks.

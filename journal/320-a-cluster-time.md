@@ -17,7 +17,7 @@ These were weighed on paper. Only the last was built.
 ## Choice
 The last. The leader carries a proven time forward by its uptime, and stores both in etcd. The kernel's boot ID and `CLOCK_BOOTTIME` make that
 good across restarts and suspensions, so a stopped `tern up` needs no person. Every node's clock is read once a second. Storage nodes vote too, and count
-while they are down: they are the only machines that etcd remembers through a power cut. [docs/time.md](../docs/time.md) has the rules.
+while they are down: they are the only machines that etcd remembers through a power cut. [docs/time.md](../docs/operating/time.md) has the rules.
 
 **There are two times, because the two mistakes differ.** A watermark that is too late in time deletes data, so it needs proof. A timestamp that is too
 early makes its cell expire too soon, and one that is too late deletes nothing. So timestamps follow a likely leap, up to 180 days, while the watermark waits.

@@ -84,7 +84,7 @@ Both are fixed: `TestInitOnAStrayMaster`, `e2e.TestAWaitingMasterTellsTheHolderO
 - **An outside etcd** restored as it is, with Tern running and with it off.
 - **Upgrades** from 54a231f: power cuts with three mixes of versions, going back and forward again, and the old program on an empty or old master's folder beside new stores.
 - **Clocks.** Three that disagree after a power cut. One wrong and one machine off. Ten years ahead for 20 s, three times. A wrong one through a recovery. A lone machine that wakes 100 days later. 1970 confirmed, and then set right.
-  Two cases went as [time.md](../docs/time.md) says. Two of three clocks a year ahead for over 30 s, across a change of leader, expired the cells. With most machines booting in 1970, writes under an age rule now wait for a person.
+  Two cases went as [time.md](../docs/operating/time.md) says. Two of three clocks a year ahead for over 30 s, across a change of leader, expired the cells. With most machines booting in 1970, writes under an age rule now wait for a person.
 - **Late drops of rows,** with the leader or a server frozen. **Garbage at every port,** also of nodes that wait.
 - **Random sequences under load,** of about 140 s each. Twelve had old or wiped masters, and kills at random moments of a start: one found the old member ID above.
   Eight more mixed stores' accidents, recoveries, splits, drains and backups, and all passed.

@@ -52,7 +52,7 @@ A leading master of 54a231f then recovered no tablet of any table, for the 40 s 
 | change | verdict |
 | --- | --- |
 | `TestSchedules` ran 27/22 as many seeds, for five more kinds of fault. | Single faults were no rarer, but pairs were, by 19%. The factor is now squared. Triples stay 19% rarer. |
-| It allows timestamps to be ahead if every clock was wrong as after an outage, and the leader has changed. | Looser, by what [time.md](../docs/time.md) admits. It applied in none of 150 schedules. The watermark's check is unchanged. |
+| It allows timestamps to be ahead if every clock was wrong as after an outage, and the leader has changed. | Looser, by what [time.md](../docs/operating/time.md) admits. It applied in none of 150 schedules. The watermark's check is unchanged. |
 | An import had eight days to end in windows, and not two. | Looser. After two days, all but the window written last must again be whole. |
 | Overwritten rows were followed for 37 days, and not 400. | Looser. Both are run. |
 | `Depth` overlooks four slices, which loosened two tests that did not change. | They count slices themselves. |

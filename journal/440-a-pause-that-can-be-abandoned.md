@@ -35,7 +35,7 @@ Only 2 was built. The others were judged on paper.
 
 ## Choice
 
-Option 2, with three more rules that merges, drops and changes of families share ([tablets.md](../docs/tablets.md#pauses)). A rehearsal comes first. Reads go on during the last flush.
+Option 2, with three more rules that merges, drops and changes of families share ([tablets.md](../docs/operating/tablets.md#pauses)). A rehearsal comes first. Reads go on during the last flush.
 A step that takes over 250 ms is abandoned. The limit doubles every 3 s while all attempts miss it, or a drain on slow disks would never end. The master repeats the order, so no lock is
 held between attempts. The hook by which a file told of its wait for etcd is gone, and so is the separate timeout for calling the receiver. The invariants are above `lane.HandOver`.
 

@@ -20,7 +20,7 @@ For the third. These were weighed, not measured.
 The second, for tiered tables only. A wrong cut costs a read of the bucket and never a row. For the first two, the catalog's bounds now use the fact that every row has the anchor,
 which the footer's bounds cannot. For the fourth, deletes are read only if an older slice of the same rows has wanted cells.
 
-A range from `truck-7#FROM` to `truck-8#` still reads the bucket, since `truck-70#` lies in it. [The page on tiering](../docs/tiering.md#scans-of-recent-rows) lists the rest.
+A range from `truck-7#FROM` to `truck-8#` still reads the bucket, since `truck-70#` lies in it. [The page on tiering](../docs/operating/tiering.md#scans-of-recent-rows) lists the rest.
 
 The tiered run of 370 missed two limits, and was made before the last change of policy in [362](362-history-on-a-cluster.md). We ran the same command again, once before
 these changes and those of [470](470-windows-for-wide-rows.md) and [471](471-a-bound-for-dropped-rows.md), and once after. Both had 8 cores that also ran tests, and their folders in memory.

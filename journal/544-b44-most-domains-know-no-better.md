@@ -46,7 +46,7 @@ then stayed off, and would leave the bug for any snapshot within a lease of the 
 
 ## Review of 2 January 2027
 
-By argument only, and it stands, also for the test's own case. [The guarantees](../docs/guarantees.md#how-long-a-request-can-wait) promise service within 60 s of when most masters and most failure domains run again,
+By argument only, and it stands, also for the test's own case. [The guarantees](../docs/design/guarantees.md#how-long-a-request-can-wait) promise service within 60 s of when most masters and most failure domains run again,
 whatever failed before. So the narrower rule would break a promise after kills and a power cut alone.
 
 Assume that promise, and that a restored disk bears no sign of it. In one history the first machine fails, power is cut 8 s later, and the third never returns. In the other the second and third go on,

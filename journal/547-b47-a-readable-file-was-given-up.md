@@ -10,7 +10,7 @@ A storage node mended a sorted file only from one whole copy. Only log segments 
 If no source is whole, the node reads all copies side by side, its own too, and takes each byte that two agree on. Where none agree, as when only two copies are left, it tries both, and
 the trailer's checksum decides. The result is checked against the trailer again before it replaces anything.
 
-Having the tablets rewrite the file would not have mended a backup's. It is still the cure if two copies are left and differ in over four places, so [storage.md](../docs/storage.md) now says to try `tern compact` before dropping anything.
+Having the tablets rewrite the file would not have mended a backup's. It is still the cure if two copies are left and differ in over four places, so [storage.md](../docs/operating/storage.md) now says to try `tern compact` before dropping anything.
 
 ## Test
 `TestBugScriptReadableFileIsGivenUp`, on real processes, and `TestASortedFileIsPiecedTogether`.

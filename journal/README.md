@@ -1,7 +1,7 @@
 # The journal
 
 Why Tern is built as it is. An entry has a problem, the options with what was measured, the choice, and the guesses that were wrong.
-It is true of the time when it was written: [docs/](../docs/architecture.md) says how things are now. A new entry needs a line here.
+It is true of the time when it was written: [docs/](../docs/design/architecture.md) says how things are now. A new entry needs a line here.
 The reports of checks, and the list of bugs, are records and have a form of their own.
 
 ## Beginnings

@@ -13,7 +13,7 @@ import org.apache.hadoop.hbase.regionserver.BloomType;
 import org.apache.hadoop.hbase.regionserver.ConstantSizeRegionSplitPolicy;
 import org.apache.hadoop.hbase.util.Bytes;
 
-/** The fleet workload of docs/workload.md, through the HBase client. Started by `run`. */
+/** The fleet workload of docs/developing/workload.md, through the HBase client. Started by `run`. */
 public final class Fleet {
   static final long EPOCH = 1_800_000_000_000L, SECOND = 1_000_000_000L;
   static final int WRITERS = 16, BATCH = 1000, IN_FLIGHT = 4, DAY_ROWS = 4320, CYCLE_MS = 20_000;

@@ -1,4 +1,4 @@
-// Sizing prints the tables of docs/sizing.md, or the same for another customer.
+// Sizing prints the tables of docs/operating/sizing.md, or the same for another customer.
 package main
 
 import (

@@ -13,7 +13,7 @@ const (
 	cpuPerScan         = 753e-6
 )
 
-// Unit sizes: docs/sizing.md says where each is from.
+// Unit sizes: docs/operating/sizing.md says where each is from.
 const (
 	bytesPerRow      = 16.4
 	rewrites         = 3.0

@@ -51,8 +51,8 @@ func TestTheModelAgreesWithMeasuredRuns(t *testing.T) {
 }
 
 func TestThePageShowsWhatTheModelSays(t *testing.T) {
-	page, err := os.ReadFile("../../docs/sizing.md")
+	page, err := os.ReadFile("../../docs/operating/sizing.md")
 	if err != nil || !strings.Contains(string(page), table(900e12, 2e6, 5000)) || !strings.Contains(string(page), priceTable(900e12, 2e6, 5000)) {
-		t.Errorf("docs/sizing.md is out of date (%v): paste in what `go run ./bench/sizing` prints", err)
+		t.Errorf("docs/operating/sizing.md is out of date (%v): paste in what `go run ./bench/sizing` prints", err)
 	}
 }

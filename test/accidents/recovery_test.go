@@ -94,7 +94,7 @@ func awaitSavedRecords(c *cluster) {
 	}))
 }
 
-// Two masters of three are destroyed. The third is recovered at a new address, as docs/masters.md says.
+// Two masters of three are destroyed. The third is recovered at a new address, as docs/operating/masters.md says.
 func TestRecoveryFromOneMasterOfThree(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{masters: 3, masterFlags: []string{"--collect-every", "1s"}})

@@ -48,7 +48,7 @@ func TestUpgradeAllAtOnce(t *testing.T) {
 	})
 }
 
-// Three machines are upgraded in turn, as docs/operations.md says. The cluster serves after each.
+// Three machines are upgraded in turn, as docs/operating/operations.md says. The cluster serves after each.
 func TestUpgradeMachineByMachine(t *testing.T) {
 	withOneAndThreeMasters(t, func(t *testing.T, masters []string) {
 		c := newCluster(t, setup{masters: len(masters), servers: 3, binary: oldBinary(t)})

@@ -13,7 +13,7 @@ import (
 	"github.com/terntables/tern/test/clustertest"
 )
 
-// docs/limits.md lets a slow predicate hold up the other writes to its row. But those wait with their share
+// docs/using/limits.md lets a slow predicate hold up the other writes to its row. But those wait with their share
 // of the room that all the server's writes need, and so the server takes no write to any table.
 func TestBugRowLockStarvesServer(t *testing.T) {
 	testkit.Slow(t)

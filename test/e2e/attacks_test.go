@@ -128,7 +128,7 @@ func TestAttacksByFloodsOfStrangersKeepNobodyOut(t *testing.T) {
 	for _, flood := range []struct {
 		local.Node
 		flag        string
-		sent, holds int // The latter is by docs/limits.md.
+		sent, holds int // The latter is by docs/using/limits.md.
 	}{
 		{server, "--listen", 8600, 8192}, {server, "--bigtable", 4500, 4096}, {master, "--http", 1000, 512},
 		{r.node("store-1"), "--listen", 500, 8192}, {master, "--etcd-listen", 500, 500}, {master, "--peer-listen", 500, 500},

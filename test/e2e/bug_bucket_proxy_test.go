@@ -30,7 +30,7 @@ func bucketProxyWithin(r *rig, limit time.Duration, try func(context.Context) er
 }
 
 // The store is away, and the proxy in front of it has no route for the host: it answers "404 page not found".
-// docs/bucket.md says that a recovery goes on, and puts its files on the storage nodes.
+// docs/operating/bucket.md says that a recovery goes on, and puts its files on the storage nodes.
 func TestBugBucketThatAnswers404StopsRecovery(t *testing.T) {
 	testkit.Slow(t)
 	r, store := newBucketRig(t, local.Options{Servers: 2})
@@ -67,7 +67,7 @@ func TestBugAnyAnswer200CountsAsStored(t *testing.T) {
 	}
 }
 
-// The link to the store carries 64 KiB a second for each request. docs/bucket.md says that a store
+// The link to the store carries 64 KiB a second for each request. docs/operating/bucket.md says that a store
 // slower than 4 s for each MiB counts as away, and that a recovery then goes on.
 func TestBugBucketThatCrawlsStopsRecovery(t *testing.T) {
 	testkit.Slow(t)

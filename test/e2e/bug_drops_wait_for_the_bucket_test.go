@@ -14,7 +14,7 @@ import (
 	"github.com/terntables/tern/internal/storage/s3/s3test"
 )
 
-// docs/tiering.md, "While the bucket is down": drops of ranges go on.
+// docs/operating/tiering.md, "While the bucket is down": drops of ranges go on.
 func TestBugDropsWaitForTheBucket(t *testing.T) {
 	testkit.Slow(t)
 	for name, fault := range map[string]s3test.Fault{"the bucket is up": nil, "the bucket is down": s3test.Drop} {

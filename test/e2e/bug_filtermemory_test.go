@@ -11,7 +11,7 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
-// A client may not exhaust a node's memory (docs/security.md), and docs/limits.md says how much a server
+// A client may not exhaust a node's memory (docs/operating/security.md), and docs/using/limits.md says how much a server
 // may hold. This filter has about a hundred parts, and is put to a row of one cell of one byte. It doubles
 // that cell 21 times, and hands the copies down through 18 interleaves, each of which keeps two lists of them.
 // The test makes four such reads at once. A server admits 256.
@@ -54,7 +54,7 @@ func TestBugFilterMemory(t *testing.T) {
 	}
 	running.Wait()
 	if peak := peakMemory(t, server.PID); peak > statedBytes {
-		t.Fatalf("%d reads of one cell took the server from %d MiB to %d MiB, and docs/limits.md promises %d MiB",
+		t.Fatalf("%d reads of one cell took the server from %d MiB to %d MiB, and docs/using/limits.md promises %d MiB",
 			reads, calm>>20, peak>>20, statedBytes>>20)
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
-// docs/guarantees.md: a request waits at most "one second, while the row's server runs".
+// docs/design/guarantees.md: a request waits at most "one second, while the row's server runs".
 // Writes that wait for a frozen server keep the gateway's budget of large requests, so nobody else's can get in.
 func TestBugWaitingWritesShutOutHealthyTablets(t *testing.T) {
 	testkit.Slow(t)

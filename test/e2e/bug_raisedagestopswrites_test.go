@@ -14,8 +14,8 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
-// Raising an age limit rewrites nothing (docs/compaction.md), and no request waits for over a second
-// (docs/guarantees.md). Here a table holds a day of readings, and its limit goes from one day to 318.
+// Raising an age limit rewrites nothing (docs/design/compaction.md), and no request waits for over a second
+// (docs/design/guarantees.md). Here a table holds a day of readings, and its limit goes from one day to 318.
 // Each tablet gets at most 50 small rows a second. All settings are the defaults.
 func TestBugRaisedAgeStopsWrites(t *testing.T) {
 	testkit.Slow(t)

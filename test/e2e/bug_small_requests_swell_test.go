@@ -26,7 +26,7 @@ import (
 )
 
 // swellStrike has some callers send requests for half a minute. It kills the server once that has taken twice
-// the memory which docs/limits.md states, so that the test cannot take the machine with it.
+// the memory which docs/using/limits.md states, so that the test cannot take the machine with it.
 func swellStrike(t *testing.T, families []public.Family, callers int, prepare func(local.Node, *public.Client) func(context.Context)) {
 	cluster, err := local.Start(t.Context(), local.Options{
 		Binary: binary(t), Dir: t.TempDir(), Servers: 1, ServerArgs: []string{"--buffer-bytes=64MiB", "--cache-bytes=64MiB"},
@@ -123,7 +123,7 @@ func TestBugReadsOfLargeCellsAreNotBounded(t *testing.T) {
 		t.Cleanup(pool.Close)
 		table, err := wire.Describe.Call(t.Context(), pool, server.Addr, &wire.TableName{Name: "t"})
 		must(t, err)
-		// These callers send and never read, which is the case that docs/limits.md gives a figure for.
+		// These callers send and never read, which is the case that docs/using/limits.md gives a figure for.
 		return func(ctx context.Context) {
 			request := &wire.ReadRequest{Table: table.ID, Ranges: keys.Set{keys.Single(siegeKey(rand.IntN(cells)))}}
 			call, err := wire.Read.Open(ctx, pool, server.Addr, request)

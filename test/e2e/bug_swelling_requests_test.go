@@ -32,7 +32,7 @@ import (
 )
 
 // Each test here lets a few small requests loose on a server with 64 MiB of buffer and of cache, and holds it to
-// statedBytes, which is what docs/limits.md promises. It may refuse them. They do not run in parallel, since each may take 3.5 GB.
+// statedBytes, which is what docs/using/limits.md promises. It may refuse them. They do not run in parallel, since each may take 3.5 GB.
 
 func swellRig(t *testing.T) (*rig, local.Node) {
 	r := newRig(struct{ testing.TB }{t}, local.Options{Secure: true, Servers: 1, ServerArgs: []string{"--buffer-bytes=64MiB", "--cache-bytes=64MiB"}})

@@ -14,7 +14,7 @@ import (
 // chaosPatience is above the sum of the limits that a chaos run sets itself, so that it gets to give its own verdict.
 const chaosPatience = 8 * time.Minute
 
-// TestChaos is the short form of docs/chaos.md. If it fails, fix the system: do
+// TestChaos is the short form of docs/developing/chaos.md. If it fails, fix the system: do
 // not change the seeds, the faults or the time.
 func TestChaos(t *testing.T) {
 	t.Parallel()

@@ -21,7 +21,7 @@ import (
 // The flood is more than the master may have files. etcd by itself would take them
 // all, and after that never accept a peer again.
 func TestAttacksByFloodsAtEtcdLeaveAMasterItsFiles(t *testing.T) {
-	const mayOpen, sent, holds = 1500, 2000, 1024 // The last is by docs/limits.md.
+	const mayOpen, sent, holds = 1500, 2000, 1024 // The last is by docs/using/limits.md.
 	for _, flag := range []string{"--etcd-listen", "--peer-listen"} {
 		t.Run(flag, func(t *testing.T) {
 			r := newRig(t, local.Options{Secure: true, Servers: 1})

@@ -33,7 +33,7 @@ func (h host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 func TestAttacksByHandshakesAreRationedForTheirHostAlone(t *testing.T) {
-	const burst, perSecond = 200, 10 // By docs/limits.md.
+	const burst, perSecond = 200, 10 // By docs/using/limits.md.
 	r := newRig(t, local.Options{Secure: true, Servers: 1})
 	defer r.bystand()()
 	folder, err := certs.Open(filepath.Join(r.Dir, "certs", "localhost"), slog.Default())

@@ -1,5 +1,5 @@
 // Package e2e tests the tern program as its users run it: real processes, real
-// sockets and real folders. It knows only what docs/cli.md says.
+// sockets and real folders. It knows only what docs/using/cli.md says.
 package e2e
 
 import (

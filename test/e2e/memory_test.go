@@ -30,7 +30,7 @@ import (
 )
 
 const (
-	// statedBytes is what docs/limits.md promises for the buffer and cache given below.
+	// statedBytes is what docs/using/limits.md promises for the buffer and cache given below.
 	statedBytes = (64<<20+64<<20)*3/2 + 1<<30 + 512<<20
 
 	siegeTime   = 12 * time.Second

@@ -143,7 +143,7 @@ func TestATokenFollowsItsTablesNameAndNeedsNoMaster(t *testing.T) {
 func TestGooglesClientWithTLSAndAToken(t *testing.T) {
 	r := newRig(t, local.Options{Secure: true, Servers: 2})
 	c := r.token("google", api.Grants{Admin: []string{"mine"}})
-	options := []option.ClientOption{ // As in docs/security.md.
+	options := []option.ClientOption{ // As in docs/operating/security.md.
 		option.WithEndpoint(r.node("server-1").Bigtable),
 		option.WithTokenSource(oauth2.StaticTokenSource(&oauth2.Token{AccessToken: c.Token})),
 		option.WithGRPCDialOption(grpc.WithTransportCredentials(credentials.NewTLS(c.TLS))),

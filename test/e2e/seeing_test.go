@@ -51,9 +51,9 @@ func TestAlertsAndDocumentsNameTheMetricsThatExist(t *testing.T) {
 			t.Errorf("an alert names %s, which no node has", name)
 		}
 	}
-	manual := read(t, "../../docs/monitoring.md")
+	manual := read(t, "../../docs/operating/monitoring.md")
 	for _, name := range slices.Compact(have) {
-		contains(t, "docs/monitoring.md", manual, "`"+regexp.MustCompile(`_(bucket|sum|count)$`).ReplaceAllString(name, "")+"`")
+		contains(t, "docs/operating/monitoring.md", manual, "`"+regexp.MustCompile(`_(bucket|sum|count)$`).ReplaceAllString(name, "")+"`")
 	}
 }
 

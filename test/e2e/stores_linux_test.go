@@ -146,7 +146,7 @@ func BenchmarkRebuild(b *testing.B) {
 	}
 }
 
-// BenchmarkRebuildOfManyFiles checks the repair time of docs/sizing.md, which is for
+// BenchmarkRebuildOfManyFiles checks the repair time of docs/operating/sizing.md, which is for
 // volumes of so many files that no one of them matters.
 func BenchmarkRebuildOfManyFiles(b *testing.B) {
 	const stores, tables, files, fileBytes = 24, 100, 8, 1 << 20

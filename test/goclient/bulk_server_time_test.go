@@ -8,7 +8,7 @@ import (
 	"github.com/terntables/tern"
 )
 
-// docs/time.md: "Two writes to a cell that are a millisecond or more apart get different timestamps, and so are two versions."
+// docs/operating/time.md: "Two writes to a cell that are a millisecond or more apart get different timestamps, and so are two versions."
 func TestBugBulkServerTimeLosesVersions(t *testing.T) {
 	for name, c := range map[string]struct {
 		rows int

@@ -8,7 +8,7 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
-// docs/bigtable.md: "A cell stops being returned within about a second of expiring." Reads go on while no master leads.
+// docs/using/bigtable.md: "A cell stops being returned within about a second of expiring." Reads go on while no master leads.
 func TestBugNothingExpiresWithoutALeader(t *testing.T) {
 	testkit.Slow(t)
 	for _, way := range []string{"the master runs", "the master dies"} {

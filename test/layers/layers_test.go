@@ -127,7 +127,7 @@ func TestTheWorldIsReachedThroughSeams(t *testing.T) {
 }
 
 func TestTheArchitecturePageHasEveryPackageAboveItsImports(t *testing.T) {
-	page, err := os.ReadFile("../../docs/architecture.md")
+	page, err := os.ReadFile("../../docs/design/architecture.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -90,7 +90,7 @@ func stopRetries(ctx context.Context, method string, req, reply any, cc *grpc.Cl
 	return err
 }
 
-// fromGoogle translates the error of one attempt, by the table in docs/bigtable.md.
+// fromGoogle translates the error of one attempt, by the table in docs/using/bigtable.md.
 func fromGoogle(err error) error {
 	switch status.Code(err) {
 	case codes.OK:

@@ -60,7 +60,7 @@ func key(to []byte, device, n int) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(to, uint64(device)), uint64(millis(n)))
 }
 
-// value is ten numbers that vary about as much as those in docs/workload.md.
+// value is ten numbers that vary about as much as those in docs/developing/workload.md.
 func (l *ledger) value(to *[80]byte, device, reading int) []byte {
 	b, n := mix(l.seed<<32+uint64(device)), uint64(reading)
 	h := mix(b + n)

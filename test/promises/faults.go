@@ -421,7 +421,7 @@ func recoverFromLeader(leader *node) {
 	}
 }
 
-// recoverFrom follows docs/masters.md, "Recovering from one folder". All masters have been stopped.
+// recoverFrom follows docs/operating/masters.md, "Recovering from one folder". All masters have been stopped.
 func recoverFrom(n *node, flags ...string) { tryFolder(n, false, flags...) }
 
 // tryFolder is recoverFrom, but returns false if a folder that is behind has been refused as an old copy.
@@ -545,7 +545,7 @@ func strayStore(b *blow) {
 	if !within(20*time.Second, serves) {
 		broken(56, "the real master has not served for 20 s after its restart: %v", command("status", "--timeout", "2s"))
 	}
-	kill(store) // The cure in docs/masters.md.
+	kill(store) // The cure in docs/operating/masters.md.
 	store.replaceFolder("none")
 	kill(next)
 	revive(members("")...)

@@ -16,7 +16,7 @@ import (
 	"time"
 )
 
-// The promises of docs/promises.md that a run can put to the test.
+// The promises of docs/developing/promises.md that a run can put to the test.
 var promises = map[int]string{
 	1: "acknowledged writes survive", 2: "they are on two machines", 3: "reads see them", 4: "rows are atomic", 5: "scans are exact",
 	6: "fencing", 7: "no wrong answer", 10: "recovery in 60 s", 12: "refused is never applied", 13: "unknown is at most once",

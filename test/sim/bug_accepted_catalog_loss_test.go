@@ -12,7 +12,7 @@ import (
 	"github.com/terntables/tern/internal/storage/wal"
 )
 
-// The end of the catalog's log is lost with two storage nodes, and a person accepts that, as docs/storage.md says to.
+// The end of the catalog's log is lost with two storage nodes, and a person accepts that, as docs/operating/storage.md says to.
 // It had one record: a flush by a server that has come to no harm. That server then takes a write. Its next commit
 // is a conflict, so it forgets the tablet, with that write in it, and stays the tablet's owner in the catalog.
 func TestBugAnAcceptedLossOfTheCatalogsLogStrandsLiveTablets(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"github.com/terntables/tern/internal/storage/storefmt"
 )
 
-// Two files of a tablet have no sound copy left, so its compactions fail and it comes to refuse writes. docs/storage.md
+// Two files of a tablet have no sound copy left, so its compactions fail and it comes to refuse writes. docs/operating/storage.md
 // says to drop the keys of each. The second drop waits for a compaction, and that fails on the file which it is to remove.
 func TestBugTheDropOfALostFilesKeysWaitsForEver(t *testing.T) {
 	testkit.Slow(t)

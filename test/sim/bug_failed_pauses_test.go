@@ -8,7 +8,7 @@ import (
 )
 
 // Every flush asks etcd, and here the owner gets its answers too late, though it keeps its lease. So no move can end.
-// docs/tablets.md lets each pause grow, but has the tablet serve for a second before the next.
+// docs/operating/tablets.md lets each pause grow, but has the tablet serve for a second before the next.
 func TestBugPausesThatFailFollowWithoutARest(t *testing.T) {
 	const slow = 3 * time.Second
 	onStage(t, calm(), func(st *stage) {

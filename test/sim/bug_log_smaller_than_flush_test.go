@@ -61,7 +61,7 @@ func TestBugLogSmallerThanItsFlushStopsRecovery(t *testing.T) {
 	})
 }
 
-// To drop the table is the way out that docs/storage.md gives.
+// To drop the table is the way out that docs/operating/storage.md gives.
 func TestBugRecoveryThatCannotWriteStopsTheDropOfItsTable(t *testing.T) {
 	testkit.Slow(t)
 	onStage(t, smallLogSetting(), func(st *stage) {

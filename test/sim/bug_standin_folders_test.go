@@ -9,7 +9,7 @@ import (
 )
 
 // The storage nodes are restarted with a wrong path for their folders, while the servers run on. No client
-// writes meanwhile. Two minutes later they are started on their own disks again, as docs/storage.md says.
+// writes meanwhile. Two minutes later they are started on their own disks again, as docs/operating/storage.md says.
 func TestBugStandInFoldersSwallowEarlierWrites(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		st.put("a", "acknowledged before the mistake")

@@ -9,7 +9,7 @@ import (
 	"github.com/terntables/tern/test/sim/world"
 )
 
-// docs/guarantees.md says that the limit of one second covers "a connection that stands still while others to the same server work".
+// docs/design/guarantees.md says that the limit of one second covers "a connection that stands still while others to the same server work".
 // Here one message is held up: the catalog write of a paused tablet. The catalog answers every other call at once.
 func TestBugOneStuckConnectionPausesATablet(t *testing.T) {
 	for name, change := range map[string]func(context.Context, *stage) error{

@@ -19,7 +19,7 @@ import (
 	"github.com/terntables/tern/test/sim/world"
 )
 
-// These are scenarios from docs/failures.md, and the bugs of journal/060.
+// These are scenarios from docs/developing/failures.md, and the bugs of journal/060.
 
 // cramped is a calm cluster whose servers have little memory and a short log.
 func cramped() setting {

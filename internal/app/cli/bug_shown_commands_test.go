@@ -41,7 +41,7 @@ func TestBugReplacingAMasterRewritesOtherAddresses(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the page is for GNU sed")
 	}
-	page, err := os.ReadFile("../../../docs/operations.md")
+	page, err := os.ReadFile("../../../docs/operating/operations.md")
 	testkit.Check(t, err)
 	shown := regexp.MustCompile(`(?m)^sed -i (.*) /etc/tern/tern.env$`).FindSubmatch(page)
 	if shown == nil {

@@ -131,7 +131,7 @@ func waysIn(m *local.Manifest) string {
   Console           http://%s/
 `, gateway, seed, console)
 	}
-	return fmt.Sprintf(`  Bigtable clients  %s, with TLS and a token: see docs/security.md
+	return fmt.Sprintf(`  Bigtable clients  %s, with TLS and a token: see docs/operating/security.md
   Go client         tern.Credentials{...}.Connect(ctx, %q)
   Console           https://%s/ (any name, and a token for the password)
   Authority         %s

@@ -28,7 +28,7 @@ func Slow(t *testing.T) {
 	}
 }
 
-// KnownBug marks a top-level test as expected to fail, because of an open bug in the README's known issues:
+// KnownBug marks a top-level test as expected to fail, because of an open bug in docs/known-issues.md:
 //
 //	if testkit.KnownBug(t, 17) {
 //		return

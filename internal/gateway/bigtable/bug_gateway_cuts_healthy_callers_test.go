@@ -46,7 +46,7 @@ func cutOffDial(t *testing.T, u *user, bytesPerS int, dials *atomic.Int64) *user
 		}))
 }
 
-// docs/bigtable.md: Google's Go client "is given rows whole, up to 256 MiB". docs/limits.md: a caller that reads at
+// docs/using/bigtable.md: Google's Go client "is given rows whole, up to 256 MiB". docs/using/limits.md: a caller that reads at
 // 8 MiB/s is not cut off. This one reads at 100 MiB/s, which is a gigabit link.
 func TestBugScanNeverPassesALargeRow(t *testing.T) {
 	testkit.Slow(t)
@@ -68,7 +68,7 @@ func TestBugScanNeverPassesALargeRow(t *testing.T) {
 	}
 }
 
-// A program that leaves its scans early has done nothing wrong, and holds nothing. docs/limits.md: "With room to spare nobody is cut off".
+// A program that leaves its scans early has done nothing wrong, and holds nothing. docs/using/limits.md: "With room to spare nobody is cut off".
 func TestBugCancelledScansLeakTheGatewaysBudget(t *testing.T) {
 	testkit.Slow(t)
 	u := serve(t, clustertest.Start(t, clustertest.Options{Servers: 1}).Seeds())

@@ -17,8 +17,8 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire/wiretest"
 )
 
-// docs/bigtable.md: "While a tablet moves, recovers or pushes back, a write waits. It gives up after 30 seconds".
-// docs/tablets.md says instead that stock clients retry. Google's Go client does not retry a write with the server's time.
+// docs/using/bigtable.md: "While a tablet moves, recovers or pushes back, a write waits. It gives up after 30 seconds".
+// docs/operating/tablets.md says instead that stock clients retry. Google's Go client does not retry a write with the server's time.
 func TestBugPushbackIsNotWaitedOut(t *testing.T) {
 	cluster := wiretest.Start(t)
 	var refused atomic.Bool

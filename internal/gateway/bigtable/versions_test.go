@@ -40,7 +40,7 @@ func (l *heldLink) hold(on bool) error {
 	return err
 }
 
-// docs/time.md: two writes to a cell that are a millisecond or more apart are two versions, however long they are held up.
+// docs/operating/time.md: two writes to a cell that are a millisecond or more apart are two versions, however long they are held up.
 func TestPutsThatReachTheGatewayTogetherAreVersions(t *testing.T) {
 	t.Parallel()
 	const puts = 100

@@ -59,7 +59,7 @@ func BenchmarkCachedRead(b *testing.B) {
 }
 
 // BenchmarkIndexMemory weighs each kind of piece but the blocks, as the cache holds it,
-// for a section of the old history of 33 devices. docs/sizing.md uses the figures.
+// for a section of the old history of 33 devices. docs/operating/sizing.md uses the figures.
 func BenchmarkIndexMemory(b *testing.B) {
 	const devices, days, day = 33, 20, 4320
 	var f file

@@ -8,7 +8,7 @@ import (
 	"github.com/terntables/tern/internal/meta/registry"
 )
 
-// docs/guarantees.md: unless most clocks agree on a wrong time for 30 s, a cell expires early by 2 s, or by a tenth of the time for which they are wrong.
+// docs/design/guarantees.md: unless most clocks agree on a wrong time for 30 s, a cell expires early by 2 s, or by a tenth of the time for which they are wrong.
 func TestBugClocksThatAreWrongForASecondAtAFailoverExpireCells(t *testing.T) {
 	j := resume(registry.Time{Watermark: start, Proven: start, At: clock.Uptime{Boot: "first"}, Agreed: true}, clock.Uptime{Boot: "second"})
 	wrong := start + (4 * time.Minute).Microseconds()

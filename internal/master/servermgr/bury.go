@@ -42,7 +42,7 @@ func (r *Roster) TakeCensus(ctx context.Context) (Census, error) {
 	return c, err
 }
 
-// Orphan reports whether a tablet may be given to a server: rule 3 of docs/architecture.md.
+// Orphan reports whether a tablet may be given to a server: rule 3 of docs/design/architecture.md.
 func (c Census) Orphan(row *catalog.Row) bool {
 	return c.gone(row.Owner.Incarnation) && c.gone(row.Replay.Writer)
 }

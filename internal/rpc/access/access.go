@@ -1,6 +1,6 @@
 // Package access decides who may do what. It does no I/O: package secure finds out
 // who is calling, package wire says what each call needs, and package authz puts
-// the two together. docs/security.md has the threat model.
+// the two together. docs/operating/security.md has the threat model.
 package access
 
 import (

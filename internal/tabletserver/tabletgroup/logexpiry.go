@@ -1,7 +1,7 @@
 package tabletgroup
 
 // A deleted cell is still in the log, in the record that wrote it. A quiet server would keep that segment for ever. So records
-// expire: their segment is closed, the tablets that need it are flushed, and it is trimmed. docs/compaction.md has the bounds.
+// expire: their segment is closed, the tablets that need it are flushed, and it is trimmed. docs/design/compaction.md has the bounds.
 
 import (
 	"time"

@@ -1,4 +1,4 @@
-"""Uses both of Google's Python clients with TLS and a token, as docs/security.md says.
+"""Uses both of Google's Python clients with TLS and a token, as docs/operating/security.md says.
 
 Arguments: the address of a gateway. The token may do anything to the table "mine".
 """

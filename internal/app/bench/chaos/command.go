@@ -1,6 +1,6 @@
 // Package chaos is `tern bench chaos`, which checks Tern's promises while nodes
 // fail under load. It was written from the documents, without reading the code that
-// it checks, and uses only what any client or operator could. See docs/chaos.md.
+// it checks, and uses only what any client or operator could. See docs/developing/chaos.md.
 //
 // Package traffic makes the calls, history records them, faults does the damage,
 // and verdict judges the record.
@@ -48,7 +48,7 @@ func Command(connect scenario.Connect) *cobra.Command {
 		Use:   "chaos",
 		Short: "Break a cluster under load, and check every answer against the promises",
 		Long: `Record every call of clients of both APIs while nodes are killed, paused and damaged
-and tablets split, move and merge. Then check the record, as docs/chaos.md describes.
+and tablets split, move and merge. Then check the record, as docs/developing/chaos.md describes.
 After a violation it exits with 1, and keeps the folder with the logs and the record.
 
 It starts a cluster of its own unless one is named. To a cluster that is named it

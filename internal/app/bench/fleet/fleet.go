@@ -1,4 +1,4 @@
-// Package fleet defines the workload of docs/workload.md: what a fleet of devices
+// Package fleet defines the workload of docs/developing/workload.md: what a fleet of devices
 // sends and in what order, what dashboards ask for, and what they must get back.
 //
 // Everything follows from a seed by arithmetic. The package has no clock, does no

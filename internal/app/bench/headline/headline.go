@@ -66,7 +66,7 @@ func Command(connect scenario.Connect) *cobra.Command {
 		Long: `Write a day of a fleet's readings flat out, go on at a fixed rate while dashboards
 scan devices' last days, and wait for merging to end. Every cell of every scan is
 checked, and at the end so is every reading of the chatty devices, which dashboards
-do not scan. docs/workload.md defines the traffic and each figure.
+do not scan. docs/developing/workload.md defines the traffic and each figure.
 
 It starts a cluster of its own, and removes it afterwards, unless one is named by
 --cluster, --masters or TERN_CLUSTER. At full size it needs 28 cores and 30 GB of disk.`,

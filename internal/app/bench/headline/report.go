@@ -14,7 +14,7 @@ const (
 	batchP99Limit = 50 * time.Millisecond
 )
 
-// result is the result of `tern bench fleet`. docs/workload.md defines each
+// result is the result of `tern bench fleet`. docs/developing/workload.md defines each
 // key. Results of different versions are compared by them: add, but never change.
 type result struct {
 	OK         bool   `json:"ok"`

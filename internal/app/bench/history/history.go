@@ -105,7 +105,7 @@ func Command(connect scenario.Connect) *cobra.Command {
 		Short: "Run a table past its age rule, with days shrunk to seconds",
 		Long: `Write a fleet's readings for 400 days under a rule that keeps them for 318, and measure what
 compaction rewrites and how much is stored. Some readings are late, and some devices are deleted.
-Every answer is checked. It takes 18 minutes and 6 GB of disk. docs/workload.md has more.`,
+Every answer is checked. It takes 18 minutes and 6 GB of disk. docs/developing/workload.md has more.`,
 		Example: `  tern bench history --json
   tern bench history --day-seconds 0.5 --flushes-per-day 8 --readings-per-day 160`,
 	}

@@ -4,7 +4,7 @@ import (
 	"github.com/terntables/tern/internal/app/bench/report"
 )
 
-// Report is the result of a run. docs/workload.md defines its keys.
+// Report is the result of a run. docs/developing/workload.md defines its keys.
 type Report struct {
 	OK       bool   `json:"ok"`
 	Seed     uint64 `json:"seed"`

@@ -52,7 +52,7 @@ func Command(connect scenario.Connect) *cobra.Command {
 		Short: "Send a flood of writes into one tablet of a running fleet",
 		Long: `Run a fleet and its dashboards on six servers, and bring on line a batch of new devices
 whose rows all fall in one tablet. Report how soon it is split and spread, and the
-longest that any write waits. Every new row is read back. docs/workload.md has more.`,
+longest that any write waits. Every new row is read back. docs/developing/workload.md has more.`,
 		Example: `  tern bench hot-range
   tern bench hot-range --arrival rising --json`,
 	}

@@ -16,7 +16,7 @@ const (
 	evenFor    = time.Second
 )
 
-// result is the result of `tern bench hot-range`. docs/workload.md defines each key.
+// result is the result of `tern bench hot-range`. docs/developing/workload.md defines each key.
 type result struct {
 	OK       bool   `json:"ok"`
 	Scenario string `json:"scenario"`

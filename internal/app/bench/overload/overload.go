@@ -61,7 +61,7 @@ func Command(connect scenario.Connect) *cobra.Command {
 		Use:   "overload",
 		Short: "Starve compaction under a running fleet, and see what readers and writers get",
 		Long: `Run a fleet and its dashboards, hold compaction to a tenth of what their writes need,
-and then release it. Every answer is checked. docs/workload.md has more.
+and then release it. Every answer is checked. docs/developing/workload.md has more.
 
 On a cluster that it is given, this slows the compaction of every table while it runs.`,
 		Example: `  tern bench overload --json

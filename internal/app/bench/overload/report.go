@@ -7,7 +7,7 @@ import (
 	"github.com/terntables/tern/internal/app/bench/report"
 )
 
-// result is the result of `tern bench overload`. docs/workload.md defines each key.
+// result is the result of `tern bench overload`. docs/developing/workload.md defines each key.
 type result struct {
 	OK       bool   `json:"ok"`
 	Scenario string `json:"scenario"`

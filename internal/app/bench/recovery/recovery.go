@@ -73,7 +73,7 @@ func Command(connect scenario.Connect) *cobra.Command {
 		Short: "Kill a server that has many tablets and a long log, and time their return",
 		Long: `Give one server many tablets and a long unflushed log, and kill it while the
 others take traffic. Time how long it is until every tablet has answered a read
-rightly, and then check every acknowledged row. docs/workload.md has the details.
+rightly, and then check every acknowledged row. docs/developing/workload.md has the details.
 
 It starts a cluster of its own, unless one is named by --cluster, --masters or
 TERN_CLUSTER. Then it loads the server named by --victim, says that it is ready,

@@ -10,7 +10,7 @@ import (
 	"github.com/terntables/tern/internal/tabletserver"
 )
 
-// result is the result of `tern bench recovery`. docs/workload.md defines each key.
+// result is the result of `tern bench recovery`. docs/developing/workload.md defines each key.
 type result struct {
 	OK         bool   `json:"ok"`
 	Scenario   string `json:"scenario"`

@@ -19,7 +19,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/certs"
 )
 
-// result is the result of the scale scenario. docs/workload.md defines each key.
+// result is the result of the scale scenario. docs/developing/workload.md defines each key.
 type result struct {
 	OK       bool   `json:"ok"`
 	Scenario string `json:"scenario"`

@@ -60,7 +60,7 @@ func Command(connect scenario.Connect) *cobra.Command {
 		Long: `Make a table of many tablets, and write to all of them while dashboards scan some
 devices' last days. Under that load, start a crowd of clients, check the cluster, and
 kill a server, the leading master, and many nodes at once. Then kill every node, time
-a cold start, and check every acknowledged row. docs/workload.md has the details.
+a cold start, and check every acknowledged row. docs/developing/workload.md has the details.
 
 It starts a cluster of its own, unless one is named by --cluster or TERN_CLUSTER. Then
 it says what to kill, and waits for you to do so; and up to 16 load generators can share

@@ -66,7 +66,7 @@ func (c *lateCopyConn) Close() error {
 	return c.Conn.Close()
 }
 
-// docs/cli.md: "Of two lines for one cell and timestamp, the later wins."
+// docs/using/cli.md: "Of two lines for one cell and timestamp, the later wins."
 func TestBugImportsLateCopyUndoesALaterLine(t *testing.T) {
 	r := newRig(t)
 	job := r.job("t", CSV)

@@ -1,6 +1,6 @@
 // Package translate says what Google's messages mean in Tern's terms, and puts Tern's
 // answers and errors into theirs. It has no I/O. Whatever Tern cannot do is refused,
-// never ignored: docs/bigtable.md has the list.
+// never ignored: docs/using/bigtable.md has the list.
 //
 // A function called ToX makes one of our things, and FromX one of Google's.
 package translate

@@ -21,7 +21,7 @@ import (
 	"github.com/terntables/tern/internal/app/local"
 )
 
-// Kind is a kind of fault. docs/chaos.md describes each.
+// Kind is a kind of fault. docs/developing/chaos.md describes each.
 type Kind string
 
 // The kinds.

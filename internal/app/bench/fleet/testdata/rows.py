@@ -1,4 +1,4 @@
-"""Writes rows.txt: the tidy rows of docs/workload.md, worked out apart from the Go code."""
+"""Writes rows.txt: the tidy rows of docs/developing/workload.md, worked out apart from the Go code."""
 import hashlib
 import struct
 
