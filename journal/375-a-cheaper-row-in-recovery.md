@@ -58,7 +58,7 @@ they had only 6 to 9 of the cores, and do not show whether the goal is met. Work
 At about 16 bytes a row, three copies of the new files are 10 GB, so a disk that holds all three would have to write 650 MB/s.
 
 On a machine that ran nothing else, in turn with 54a231f, it then took 20.5, 15.5 and 15.7 s against 22.6 and 24.1. So the goal of 15 s is missed narrowly, and once widely.
-[bench/](../bench/README.md#a-full-server) has those runs.
+[bench/](781-record-of-runs-up-to-82e4e8d6.md#a-full-server) has those runs.
 
 In a profile at 10 GB, much of what is left is waiting for memory: copies 13%, the gather 11%, clearing new memory 6%. Encoding is still 23%.
 

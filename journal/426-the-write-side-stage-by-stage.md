@@ -50,7 +50,7 @@ Merging packed runs 25 times sooner gave 17.3, and packing with the fast encodin
 
 ## Choice
 
-The first list. In turn with 54a231f on a quiet machine, the headline took 3.8, 3.2 and 3.6 s per million, against 3.8, 3.9 and 3.6 ([bench/](../bench/README.md#the-headline)). That version also had
+The first list. In turn with 54a231f on a quiet machine, the headline took 3.8, 3.2 and 3.6 s per million, against 3.8, 3.9 and 3.6 ([bench/](781-record-of-runs-up-to-82e4e8d6.md#the-headline)). That version also had
 the first of that day's changes to scans. The ratio of the medians is 0.94, and the ranges overlap. **The goal is missed.**
 
 Messy rows still take 13% more CPU than in 54a231f. Scans are half of a table server's work there. Late rows lie in the blocks of newer runs, so the server decodes those blocks and encodes the answer again.

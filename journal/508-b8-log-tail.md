@@ -83,7 +83,7 @@ A holder whose mark is beyond the end that a seal has found counts as a loss, an
 
 **The cost is a second sync, in series, for every sync of a log.** It overwrites 12 bytes in place. A write waits for both.
 In `sim.TestSharesOfWideBatchesShareSyncsAndLoneWritersDoNotWait`, 240 batches took 47 syncs for each copy, where 30 were allowed. That test now allows 30 for the log, and as many for its mark.
-The fleet still keeps up with 2 million readings a second: [the runs](../bench/README.md#what-the-fixes-since-7b6468c-cost). Each segment has one more file, which earlier versions leave alone.
+The fleet still keeps up with 2 million readings a second: [the runs](781-record-of-runs-up-to-82e4e8d6.md#what-the-fixes-since-7b6468c-cost). Each segment has one more file, which earlier versions leave alone.
 A segment that an earlier version wrote has no mark, and is judged as before. So is one whose mark is destroyed too, or goes back with it: that is what is left.
 
 After the loss, [B33](533-b33-a-client-followed-a-copy.md)'s check kept the running clients from the whole cluster. That was right, and stays: a log had been sealed before a place that had been acknowledged to them.

@@ -4,6 +4,23 @@ Why Tern is built as it is. An entry has a problem, the options with what was me
 It is true of the time when it was written: [docs/](../docs/design/architecture.md) says how things are now. A new entry needs a line here.
 The reports of checks, and the list of bugs, are records and have a form of their own.
 
+## Twelve to read first
+
+| decision | entry |
+| --- | --- |
+| One job measures everything | [001](001-the-main-job.md) |
+| Bigtable's protocol for compatibility, and a native one for speed | [003](003-two-protocols.md) |
+| Storage nodes fence a server, and no clock does | [006](006-lessons-on-fencing.md) |
+| One block format, by column, from the client to the disk | [010](010-an-encoding-for-each-column.md) |
+| Whom a recovery believes about the end of a log | [020](020-a-witness-is-a-memory.md) |
+| A dead server's log is sorted once, by all its heirs | [090](090-recovery-is-a-merge-sort.md) |
+| The master keeps no map of tablets | [008](008-a-master-without-memory.md) |
+| A hot range splits and spreads by itself | [072](072-splitting-and-spreading-a-hot-range.md) |
+| Time windows, chosen with no hint | [360](360-time-windows.md) |
+| A scan keeps no state on the server | [031](031-answers-are-blocks.md) |
+| A change that comes late undoes no later one | [304](304-changes-that-come-late.md) |
+| Timelines show that the masters have gone back | [310](310-timelines.md) |
+
 ## Beginnings
 
 - [001](001-the-main-job.md) The job that everything is measured by, and the target
@@ -157,6 +174,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [046](046-figures-that-cannot-flatter.md) Figures that cannot flatter
 - [115](115-making-the-variants-bite.md) Making the workload's variants bite
 - [097](097-the-fleet-on-separate-machines.md) The workload on separate machines
+- [781](781-record-of-runs-up-to-82e4e8d6.md) Benchmark runs up to 82e4e8d6
 
 ## Large clusters
 
@@ -218,6 +236,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [194](194-following-the-operations-page.md) Following the operations page on separate machines
 - [180](180-a-heat-map-of-a-million-tablets.md) A heat map of a million tablets
 - [181](181-an-event-is-a-log-line.md) An event is a log line
+- [780](780-record-of-changes-up-to-82e4e8d6.md) Every change between 7b6468c and 82e4e8d6
 
 ## Testing
 
@@ -251,7 +270,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 
 ## Bugs, by number
 
-Each entry says how the bug showed, its cause, the fix, the test and the cost. The README's known issues have those that are open.
+Each entry says how the bug showed, its cause, the fix, the test and the cost. The [known issues](../docs/known-issues.md) have those that are open.
 
 - [504](504-b4-described-rule-not-in-force.md) B4: a rule was described before it was in force
 - [513](513-b13-dropped-table-still-served.md) B13: a table that "did not exist" was still served

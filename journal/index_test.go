@@ -28,7 +28,7 @@ func TestTheIndexNamesEveryEntryAndNoOther(t *testing.T) {
 }
 
 func TestEveryDecisionHasItsFourParts(t *testing.T) {
-	records := regexp.MustCompile(`the-check|bugs-found`)
+	records := regexp.MustCompile(`the-check|bugs-found|record-of`)
 	bug := regexp.MustCompile(`^\d+-b\d+-`)
 	entries, _ := fs.Glob(os.DirFS("."), "[0-9]*.md")
 	for _, entry := range slices.DeleteFunc(entries, records.MatchString) {
