@@ -16,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -62,6 +63,7 @@ func idleCluster(tb testing.TB) (table *Table, stored []byte) {
 		from := slices.IndexFunc(tablets, func(l wire.Location) bool { return l.Range.Contains(r.Key) })
 		return &wire.LocateReply{Tablets: tablets[from:]}, nil
 	})
+	late.NewGuard(&s, nil)
 	wire.Write.Handle(&s, func(context.Context, *wire.WriteRequest) (*wire.WriteReply, error) { return nil, nil })
 	wire.Read.Handle(&s, func(_ context.Context, _ *wire.ReadRequest, peer *rpc.Peer) error {
 		peer.SendLast(answer)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
@@ -80,12 +79,9 @@ func (c *Client) DropTable(ctx context.Context, name string) error {
 	return onlyError(toLeader(confirming(ctx), c, wire.DropTable, &wire.TableName{Name: name, ID: table.ID}, once))
 }
 
-type confirmingKey struct{}
-
 // confirming returns the context for a drop of a table or a family. Its terms are renewed, and the master commits it only on a renewal.
-// It is not sent to a master that would commit it on arrival.
 func confirming(ctx context.Context) context.Context {
-	return late.WithLimit(context.WithValue(ctx, confirmingKey{}, true), &late.Limit{Length: dropLimit})
+	return late.WithLimit(ctx, &late.Limit{Length: dropLimit})
 }
 
 // ListTables returns the definition of every table.
@@ -137,16 +133,13 @@ func (c *Client) DropRows(ctx context.Context, name string, r keys.Range) error 
 // dropOnce takes a ticket and sends one drop with it. Once it has returned, that can take no later write.
 func (c *Client) dropOnce(ctx context.Context, table *schema.Table, r keys.Range, length time.Duration) (*wire.DropRowsReply, error) {
 	ticket, err := toLeader(ctx, c, wire.DropTicket, &wire.TableName{Name: table.Name}, repeatable)
-	if errs.Is(err, errs.Unimplemented) { // In a rolling upgrade the leader may be too old to issue tickets.
-		ticket, err = new(ids.Ticket), nil
-	}
 	if err != nil {
 		return nil, err
 	}
 	request, limit := &wire.DropRowsRequest{Name: table.Name, ID: table.ID, Range: r, Ticket: *ticket}, &late.Limit{Length: length}
 	reply, err := toLeader(late.WithLimit(ctx, limit), c, wire.DropRows, request, once)
 	if err != nil {
-		if !errs.KindOf(err).Refused() && *ticket != 0 {
+		if !errs.KindOf(err).Refused() {
 			c.doubts.add(table.ID, r, *ticket)
 			c.outlastDrop(request, limit.Ends)
 		}

@@ -57,19 +57,11 @@ func sendChange[Request, Reply any](
 		found, _ = c.senders.LoadOrStore(addr, new(late.Sender))
 	}
 	sender := found.(*late.Sender)
-	read, drops := sender.Read, ctx.Value(confirmingKey{}) != nil
-	if drops {
-		read = sender.ReadVersion
-	}
 	for overdue, resumes := 0, 0; overdue < attemptsAtOnce; {
 		var heard *late.Heard
-		heard, err = read(func() (*late.Reading, error) { return watched(ctx, c, addr, late.Ask, &rpc.None{}, hopeless) })
+		heard, err = sender.Read(func() (*late.Reading, error) { return watched(ctx, c, addr, late.Ask, &rpc.None{}, hopeless) })
 		if err != nil {
 			return nil, nil, harmless(err)
-		}
-		if drops && !heard.Confirms { // Every master that has it also drops in two phases.
-			return nil, nil, errs.New(errs.Precondition,
-				"nothing was dropped, since the master at %s is of an earlier version, and the drop could take later writes: finish the upgrade first", addr)
 		}
 		if p := promptness(ctx); p != nil && takesLaterWrites(string(method)) {
 			if err := p.callerWaits(ctx); err != nil {

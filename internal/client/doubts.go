@@ -133,7 +133,7 @@ func (t *Table) callOffDrops(ctx context.Context, m *locate.Map, n int, row func
 			within = keys.Range{}
 		} else if errs.Is(err, errs.Precondition) { // The master has given up waiting, which says nothing against the write.
 			return errs.New(errs.Unreachable, "%w: %v", errWaitedOut, err)
-		} else if err != nil && !errs.Is(err, errs.Unimplemented) { // In a rolling upgrade some nodes cannot.
+		} else if err != nil {
 			return err
 		}
 		c.doubts.settle(m.Table(), within, d.ticket)

@@ -121,7 +121,7 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 	if request.Time.Micros != 0 { // An older master sends none.
 		s.time.Observe(request.Time)
 	}
-	if request.Version > s.clusterVersion() { // A poll may be late, or from an older master.
+	if request.Version > s.clusterVersion() { // A poll may be late.
 		s.version.Store(int64(request.Version))
 	}
 	advice := tabletgroup.Advice{Settings: request.Settings, MeanLoad: request.MeanLoad}
@@ -241,7 +241,7 @@ func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.O
 	case order.Verb == control.Alter:
 		return l.Alter(ctx, tablets, order.Table)
 	case order.Verb == control.DropRows:
-		return l.DropRows(ctx, tablets, order.Range, order.Ticket, order.Terms, order.AllReadDrops)
+		return l.DropRows(ctx, tablets, order.Range, order.Ticket, order.Terms)
 	case order.Verb == control.CallOff:
 		return l.CallOffDrops(ctx, tablets, order.Ticket)
 	case order.Verb == control.Release && order.Direct:

@@ -122,19 +122,6 @@ func TestUpgradeOfACopyDeletesNothingFromTheBucket(t *testing.T) {
 	mustSay(c, "this may be a copy", "status")
 }
 
-// A cluster whose server runs through the master's upgrade is no copy.
-func TestRollingUpgradeDoesNotStopCollectionInTheBucket(t *testing.T) {
-	testkit.Slow(t)
-	c, bucket := newBucketCluster(t, setup{binary: oldBinary(t)})
-	c.binary = currentBinary(t)
-	c.flags["server1"] = []string{"--lease", "60s"} // It outlasts the master's restart on a slow machine too.
-	for _, node := range []string{"store1", "store2", "store3", "server1", "master1"} {
-		c.restart(node)
-		c.mustServe()
-	}
-	mustCollect(c, bucket)
-}
-
 // A clone of whole machines has the original's IDs, paths and inodes. Here the same folders stand in for it, and their snapshots for the original.
 func TestBugAnExactCloneDeletesTheOriginalsFilesFromTheBucket(t *testing.T) {
 	testkit.Slow(t)

@@ -1,7 +1,6 @@
 package accidents
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -9,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -21,7 +19,6 @@ import (
 	"github.com/terntables/tern/internal/meta/etcd"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
-	"github.com/terntables/tern/internal/storage/storerpc"
 )
 
 // acceptLossLagRecover destroys the only master's disk in a power cut, and recovers from its snapshot. The storage nodes get back
@@ -116,69 +113,6 @@ func TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
 	acceptLossWithNoCopy(newCluster(t, setup{}))
-}
-
-// B20. A storage node of an earlier version cannot say what it has saved, so no delete may count on its copy.
-func TestBugAcceptLossWhileTheSavingNodesAreOfAnEarlierVersion(t *testing.T) {
-	testkit.Slow(t)
-	c := newCluster(t, setup{binary: oldBinary(t)})
-	if !savesRecords(c.binary) {
-		t.Skip("the storage nodes of that version save no copy of the records")
-	}
-	c.binary = currentBinary(t)
-	for _, node := range c.members {
-		if !slices.Contains(threeStores, node) {
-			c.restart(node)
-		}
-	}
-	c.mustServe()
-	acceptLossWithNoCopy(c)
-}
-
-// savesRecords reports whether a program's storage nodes keep a copy of the masters' records. That came with recover-master.
-func savesRecords(binary string) bool {
-	return exec.Command(binary, "recover-master", "--help").Run() == nil
-}
-
-// saysWhatItSaved reports whether a program's storage nodes answer storerpc.AwaitSaved, which is so if it has that name in it.
-func saysWhatItSaved(t *testing.T, binary string) bool {
-	program, err := os.ReadFile(binary)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return bytes.Contains(program, []byte(storerpc.AwaitSaved))
-}
-
-// B20. Deletes wait for old storage nodes only if those keep a copy and cannot say how late it is. The status then says so, and upgrading two of them ends the wait.
-func TestUpgradeOfTwoSavingNodesLetsDeletesGoOn(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, setup{binary: oldBinary(t)})
-	held := savesRecords(c.binary) && !saysWhatItSaved(t, c.binary)
-	c.binary = currentBinary(t)
-	c.restart("master1")
-	c.restart("store1")
-	c.restart("server1")
-	c.mustServe()
-	c.fill("t")
-	c.must("flushing", c.within(patience, func() error { return c.tern("compact", "t") }))
-	before, err := filepath.Glob(filepath.Join(c.dir("store3"), "data", "*.sorted"))
-	c.must("listing the files", err)
-	c.write("t", 10)
-	c.must("compacting", c.within(patience, func() error { return c.tern("compact", "t") }))
-	if held {
-		mustSay(c, "upgrade it next", "status")
-		if gone := missing(before); len(gone) > 0 {
-			t.Errorf("deleted on the word of one saving node: %q", gone)
-		}
-		c.restart("store2")
-	}
-	c.must("deleting", c.within(patience, func() error {
-		if len(missing(before)) == 0 {
-			return errors.New("no file has been deleted")
-		}
-		return nil
-	}))
-	c.mustServe()
 }
 
 func acceptLossWithNoCopy(c *cluster) {

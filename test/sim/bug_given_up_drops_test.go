@@ -190,7 +190,7 @@ func TestACommittedDropOfATableOrAFamilyOutlastsItsRenewals(t *testing.T) {
 	}
 }
 
-// B40. A client of an earlier version sends no terms, or renews none. If its drop were committed, the tablets would not hear of it in time.
+// B40. A client sends no terms, or renews none. If its drop were committed, the tablets would not hear of it in time.
 func TestBugAnEarlierClientsDropOfAFamilyTakesALaterWrite(t *testing.T) {
 	for version, change := range map[string]func(request map[any]any){
 		"no terms": func(request map[any]any) { delete(request, termsKey) },

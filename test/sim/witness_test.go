@@ -14,7 +14,7 @@ func (st *stage) enlist(stores int) {
 	lease, err := st.registry.NewLease(ctx, time.Minute)
 	st.must(err)
 	for i := len(st.stores); i < stores; i++ {
-		st.must(st.registry.PutStore(ctx, lease, registry.Store{Name: fmt.Sprint("far", i), Lost: true, Pins: true, Votes: true}))
+		st.must(st.registry.PutStore(ctx, lease, registry.Store{Name: fmt.Sprint("far", i), Lost: true, Pins: true}))
 	}
 	lease.Release()
 	time.Sleep(time.Second)

@@ -261,9 +261,8 @@ func (m *masterNode) memberConfig(ctx context.Context, f *datadir.Folder) (_ etc
 	}
 	member.Waiting = m.reportWaits(*m.outdated)
 	member.Fatal = func(why error) { m.replaceProcess(ctx, why) }
-	var counter registry.VoteCounter
 	member.Rejoining = func(ctx context.Context, others kv.Store) error {
-		err := mayCatchUp(ctx, registry.New(others), label, f.Path, &counter)
+		err := mayCatchUp(ctx, registry.New(others), label, f.Path)
 		if err == nil {
 			m.Log.Info("the other masters have a quorum: catching up from them")
 		}
@@ -318,11 +317,8 @@ func (m *masterNode) reportWaits(outdated error) func(why error) {
 
 // mayCatchUp returns nil if a master can give up its own data for that of the others, and lose nothing by it.
 // If the error is not final, it should ask again.
-func mayCatchUp(ctx context.Context, others *registry.Registry, own datadir.Label, path string, counter *registry.VoteCounter) error {
+func mayCatchUp(ctx context.Context, others *registry.Registry, own datadir.Label, path string) error {
 	theirs, err := others.Identity(ctx)
-	if err == nil && (own.Cluster == "" || own.Cluster == theirs.Cluster) && theirs.Holds(own.Seen()) {
-		_ = counter.Count(ctx, others, theirs) // The next call sees the result, or counts again.
-	}
 	switch {
 	case err != nil:
 		return err

@@ -159,13 +159,10 @@ type Order struct {
 	Keys    [][]byte
 	// Terms say until when a DropRows may be applied, if its client has set a late.Limit.
 	Terms *late.Terms `cbor:",omitempty"`
-	// AllReadDrops, for a DropRows, says that the cluster's version allows a tablet.Drop.
-	AllReadDrops bool `cbor:",omitempty"`
 	// To is the next server of the tablets of a Release, if they have one. It opens them under Table.
 	To wire.Owner `cbor:",omitzero"`
 	// Direct has the owner hand the tablets over to To itself, so that they wait for no master. It says errs.Unreachable
 	// if To did not answer Prepare in time. Without Direct the rows are left with no owner, and the caller opens them.
-	// It waits for cluster version 2, since earlier collectors do not heed WritingReply.Receivers. Earlier servers call To themselves.
 	Direct bool `cbor:",omitempty"`
 	// Optional says that a Release can wait, and is not worth a long pause.
 	Optional bool `cbor:",omitempty"`

@@ -1,15 +1,12 @@
 package bigtable
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"os/exec"
 	"reflect"
 	"runtime/debug"
 	"slices"
@@ -155,44 +152,6 @@ func (c hookedConn) Write(p []byte) (int, error) {
 // The writes have left the gateway, some in shared calls, and are held up for less than an attempt lasts.
 func TestBugWritesOnTheirWayFromAGatewayOutliveAnUnheardCancellation(t *testing.T) {
 	writesGivenUpOnTheirWay(t, clustertest.Start(t, clustertest.Options{}).Seeds())
-}
-
-// B40. The same, from a gateway of this version to the servers of another. It needs TERN_OLD_BINARY, built from 7b6468c.
-func TestBugServersOfAnEarlierVersionApplyWritesThatWereGivenUp(t *testing.T) {
-	program := os.Getenv("TERN_OLD_BINARY")
-	if program == "" {
-		t.Skip("set TERN_OLD_BINARY to an earlier build of tern")
-	}
-	// It is started outside the expected failure, which would hide that it did not start.
-	seed := os.Getenv(oldSeedVariable)
-	if seed == "" {
-		seed = startOldCluster(t, program)
-		t.Setenv(oldSeedVariable, seed)
-	}
-	if testkit.KnownBug(t, 40) {
-		return
-	}
-	writesGivenUpOnTheirWay(t, []string{seed})
-}
-
-// oldSeedVariable passes the cluster's address to the process in which testkit.KnownBug runs the test.
-const oldSeedVariable = "TERN_TEST_OLD_SEED"
-
-func startOldCluster(t *testing.T, program string) (seed string) {
-	var complaints strings.Builder
-	up := exec.Command(program, "up", "--dir", t.TempDir(), "--port", "0", "--servers", "1")
-	up.Stderr = &complaints
-	lines := bufio.NewScanner(must(up.StdoutPipe())(t))
-	testkit.Check(t, up.Start())
-	t.Cleanup(func() { _ = up.Process.Signal(os.Interrupt); _ = up.Wait() })
-	for lines.Scan() {
-		if _, seed, found := strings.Cut(lines.Text(), `tern.Connect(ctx, "`); found {
-			return strings.TrimSuffix(seed, `")`)
-		}
-	}
-	err := up.Wait()
-	t.Fatalf("the earlier version did not start (%v): %s", err, complaints.String())
-	return ""
 }
 
 func writesGivenUpOnTheirWay(t *testing.T, seeds []string) {

@@ -92,9 +92,6 @@ type Contents struct {
 	// TierAfter is the table's setting, in microseconds.
 	TierAfter int64 `cbor:"10,keyasint,omitempty"`
 
-	// KeepPlain keeps a long list of slices from being packed, for nodes that could not read that. It is not stored.
-	KeepPlain bool `cbor:"-"`
-
 	unread []byte // If not nil, no other field is set: see Unread.
 }
 

@@ -66,15 +66,6 @@ func (c Contents) Without(r keys.Range) Contents {
 	return c.withSlices(kept)
 }
 
-// CutOut is Without for a cluster in which some server knows nothing of Drops. Slices
-// with keys on both sides of r become two.
-func (c Contents) CutOut(r keys.Range) Contents {
-	if r.Empty() {
-		return c
-	}
-	return c.withSlices(cut(c.Slices, subtract(keys.Set{{}}, r)...))
-}
-
 // dropsWithin returns the parts of the drops that lie in r.
 func dropsWithin(drops []Drop, r keys.Range) (within []Drop) {
 	for _, d := range drops {

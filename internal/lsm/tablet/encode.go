@@ -37,7 +37,7 @@ func (c Contents) Packed() bool {
 	if c.unread != nil {
 		return isPacked(c.unread)
 	}
-	return len(c.Drops) > 0 || len(c.Slices) > maxPlainSlices && c.Retention() > 0 && !c.KeepPlain
+	return len(c.Drops) > 0 || len(c.Slices) > maxPlainSlices && c.Retention() > 0
 }
 
 func isPacked(encoded []byte) bool {
@@ -58,8 +58,7 @@ func (c Contents) MarshalCBOR() ([]byte, error) {
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (c *Contents) UnmarshalCBOR(encoded []byte) (err error) {
-	wasPacked := isPacked(encoded)
-	if wasPacked {
+	if isPacked(encoded) {
 		var packed []byte
 		if err := cbor.Unmarshal(encoded, &packed); err != nil {
 			return err
@@ -68,10 +67,5 @@ func (c *Contents) UnmarshalCBOR(encoded []byte) (err error) {
 			return err
 		}
 	}
-	if err := cbor.Unmarshal(encoded, (*plainContents)(c)); err != nil {
-		return err
-	}
-	// Whoever passes the contents on, or copies them to a backup, keeps the format that their owner chose.
-	c.KeepPlain = !wasPacked && len(c.Slices) > maxPlainSlices
-	return nil
+	return cbor.Unmarshal(encoded, (*plainContents)(c))
 }

@@ -394,11 +394,19 @@ func (h *history) alter() {
 	}
 }
 
+// cutOut drops a range as cluster version 1 did, whose catalog rows still open. Slices with keys on both sides of r become two.
+func cutOut(c Contents, r keys.Range) Contents {
+	if r.Empty() {
+		return c
+	}
+	return c.withSlices(cut(c.Slices, subtract(keys.Set{{}}, r)...))
+}
+
 func (h *history) dropRange() {
 	r := h.keyRange()
 	maps.DeleteFunc(h.model, func(row string, _ []cell.Cell) bool { return r.Contains([]byte(row)) })
 	for _, t := range h.tablets {
-		t.Install(pick(h, Contents.Without, Contents.Without, Contents.CutOut)(h.stop(t), r), nil)
+		t.Install(pick(h, Contents.Without, Contents.Without, cutOut)(h.stop(t), r), nil)
 	}
 }
 

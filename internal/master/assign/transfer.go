@@ -17,7 +17,6 @@ import (
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/servermgr"
 	"github.com/terntables/tern/internal/meta/catalog"
-	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -99,9 +98,8 @@ func (a *Assigner) handOver(ctx context.Context, m Move, rows []catalog.Row) ([]
 // that answers the master promptly are they left with no owner, which is a pause that cannot be abandoned.
 func (a *Assigner) orderRelease(ctx context.Context, m Move, rows []catalog.Row) (left []catalog.Row, err error) {
 	to := wire.Owner{Incarnation: m.To.Incarnation, Name: m.To.Name, Addr: m.To.Addr}
-	order := control.Order{Verb: control.Release, Table: m.Table, To: to, Optional: m.Optional}
-	order.Direct = a.Version() >= registry.PackedRows // No master of the first version can lead again.
-	for try := 0; try < 2 && order.Direct; try++ {
+	order := control.Order{Verb: control.Release, Table: m.Table, To: to, Optional: m.Optional, Direct: true}
+	for range 2 {
 		left, err = a.roster.Order(ctx, rows, order)
 		if len(left) < len(rows) || !errs.Is(err, errs.Unreachable) || !a.answersPromptly(ctx, to, rows[0].Location) {
 			return left, err

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/storerpc"
@@ -50,6 +49,6 @@ func (c *Collector) agrees(ctx context.Context, asked heardFrom) bool {
 		ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 		defer cancel()
 		_, err := storerpc.Vouch.Call(ctx, c.Pool, n.Addr, &storerpc.VouchRequest{To: n.To, Timeline: uint64(asked.timeline)})
-		return err == nil || errs.Is(err, errs.Unimplemented) // An earlier version can only show that it runs.
+		return err == nil
 	})
 }

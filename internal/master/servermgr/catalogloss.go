@@ -129,7 +129,7 @@ func (r *Roster) heldRows(ctx context.Context, census Census, log ids.Log) (_ []
 			rows, err := Ask(ctx, r, census.Unsealed[i], control.Held, unserved)
 			if err == nil {
 				held[i], said[i] = *rows, true
-			} else if r.Find(census.Unsealed[i]) != nil && !errs.Is(err, errs.Unimplemented) { // An older server cannot say.
+			} else if r.Find(census.Unsealed[i]) != nil {
 				return err
 			}
 			return nil
@@ -363,9 +363,6 @@ func (r *Roster) restoreRow(row catalog.Row, held registry.Held) error {
 	}
 	if last := old[len(old)-1]; !bytes.Equal(last.Range.End, row.Range.End) {
 		next = append(next, part(last, keys.Range{Start: row.Range.End, End: last.Range.End}))
-	}
-	for _, n := range next {
-		n.Contents.KeepPlain = r.Version() < registry.PackedRows
 	}
 	change := catalog.Replace(old, next)
 	for i, n := range next { // So no log has a later version of these keys, should there be another loss.

@@ -33,7 +33,7 @@ import (
 func (t *Manager) commitDrop(ctx context.Context, was, next registry.Table, families []string) (_ registry.Table, err error) {
 	if !late.Renewed(ctx) {
 		return next, errs.New(errs.Precondition,
-			"nothing was dropped, since this client or gateway is of an earlier version, whose drops can take later writes: upgrade it, or use the new tern command")
+			"nothing was dropped, since the request has no renewable deadline, and so could take later writes: use Tern's Go client or the tern command")
 	}
 	if err := t.closing.Take(ctx, was.Name); err != nil {
 		return next, err
@@ -53,10 +53,7 @@ func (t *Manager) commitDrop(ctx context.Context, was, next registry.Table, fami
 	if err == nil {
 		err = late.AwaitCaller(waiting)
 	}
-	if errs.Is(err, errs.Unimplemented) {
-		return next, errs.New(errs.Precondition,
-			"nothing was dropped, since a server is of an earlier version, and the drop could take later writes: finish the upgrade first: %w", err)
-	} else if err != nil {
+	if err != nil {
 		return next, errs.New(errs.Busy,
 			"nothing was dropped, since every server and then the caller must answer first (tern status says which servers do not): %w", err)
 	}
@@ -76,13 +73,12 @@ func droppedFamilies(before, after schema.Families) (names []string) {
 }
 
 // tellOfClosing returns once every incarnation has read the Closings, has been fenced, or will read them before it takes a tablet.
-// It fails with errs.Unimplemented if one is of an earlier version, and so cannot refuse the writes.
 func (t *Manager) tellOfClosing(ctx context.Context) error {
 	census, err := t.roster.TakeCensus(ctx)
 	if err != nil {
 		return err
 	}
-	return backoff.While(ctx, func(err error) bool { return !errs.Is(err, errs.Unimplemented) }, func() error {
+	return backoff.Until(ctx, func() error {
 		now, err := t.roster.TakeCensus(ctx)
 		if err != nil {
 			return err

@@ -9,7 +9,6 @@ import (
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/servermgr"
-	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -42,7 +41,7 @@ func (t *Manager) DropRows(ctx context.Context, request *wire.DropRowsRequest) (
 	}
 	t.turns.arrived(ticket)
 	t.turns.await(ctx, request.Name, ticket)
-	order := control.Order{Verb: control.DropRows, Ticket: ticket, AllReadDrops: t.Version() >= registry.PackedRows}
+	order := control.Order{Verb: control.DropRows, Ticket: ticket}
 	overtaken, err := t.orderTable(ctx, request.Name, request.ID, request.Range, order)
 	if stopped, ok := errors.AsType[*servermgr.Stopped](err); ok {
 		return &wire.DropRowsReply{Overtaken: stopped.Left, Stalled: !stopped.Progressed, Slow: stopped.Working}, nil
@@ -50,7 +49,7 @@ func (t *Manager) DropRows(ctx context.Context, request *wire.DropRowsRequest) (
 	if err != nil {
 		return nil, err
 	}
-	if len(overtaken) > 0 && request.Ticket == 0 { // An older client would take the reply for success.
+	if len(overtaken) > 0 && request.Ticket == 0 { // A caller that took no ticket would take the reply for success.
 		return nil, lead.Halfway(errs.New(errs.Busy, "another drop of rows overtook this one: repeat it"))
 	}
 	if len(overtaken) > 0 {
@@ -75,9 +74,7 @@ func (t *Manager) CallOffDrops(ctx context.Context, request *wire.DropRowsReques
 		return nil, err
 	}
 	_, err = t.roster.OrderAll(ctx, table.ID, request.Range, control.Order{Verb: control.CallOff, Ticket: ticket + 1})
-	if errs.Is(err, errs.Invalid) {
-		return nil, errs.New(errs.Unimplemented, "a server is too old to call off drops: %w", err)
-	} else if err != nil { // If the table is being dropped, the next attempt hears of it.
+	if err != nil { // If the table is being dropped, the next attempt hears of it.
 		return nil, errs.New(errs.Busy, "calling off a drop of rows that ended as unknown: %w", err)
 	}
 	return nil, nil

@@ -41,6 +41,12 @@ func Start(term *lead.Term, members kv.Members, servers *registry.Mirror[registr
 	if err != nil {
 		return nil, err
 	}
+	if version < registry.Oldest { // Its timeline was proposed by a master of an earlier version.
+		if err := m.AsLeader.RaiseVersion(m.Ctx, registry.Oldest); err != nil {
+			return nil, err
+		}
+		version = registry.Oldest
+	}
 	m.SetVersion(version)
 	if version < registry.Latest {
 		m.Repeat("raising the cluster's version", checkEvery, m.check)

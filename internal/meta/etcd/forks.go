@@ -131,9 +131,6 @@ func (p *ports) beginClaims(ctx context.Context, server *etcdserver.EtcdServer, 
 		if m.ID != own.ID {
 			if _, err := p.compare(ctx, server, m); err != nil {
 				server.GoAttach(func() { p.keepComparing(context.WithoutCancel(ctx), server, m) })
-				if called, out := p.keepOut(server, m.ID); out {
-					server.GoAttach(func() { p.awaitAbsentee(context.WithoutCancel(ctx), server, m.ID, called, c.Log) })
-				}
 			}
 		}
 	})

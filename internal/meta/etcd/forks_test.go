@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"math"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
@@ -19,7 +18,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -29,9 +27,6 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/kv"
 )
-
-// notServed, as a delay, has the members answer comparisons as 7b6468c does.
-const notServed time.Duration = -1
 
 // trioWithALooseCable has a third member that can be cut off from the others, in both directions.
 // Once the cable is mended, each comparison of claims is delayed.
@@ -44,9 +39,6 @@ func trioWithALooseCable(t *testing.T, delay time.Duration) (_ *trio, cut func(b
 		proxy := &httputil.ReverseProxy{FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
 			if mended.Load() && r.In.URL.Path == claimPath {
 				_ = backoff.Sleep(r.In.Context(), delay)
-				if delay == notServed {
-					r.Out.URL.Path = "/unknown"
-				}
 			}
 			if mended.Load() && delay != 0 && r.In.URL.Path == callbackPath { // No comparison may go round the proxy.
 				r.Out.URL.Path = "/unknown"
@@ -185,138 +177,6 @@ func TestBugOldMembersUseATermAgainAndClaimLater(t *testing.T) {
 	}
 	c.write(0, 1)
 	c.mustNotBeStuck(0, 1)
-}
-
-// B114: members of an earlier version compare nothing, and take the requests of one that has forked. It must answer no client.
-func TestBugAMemberAnswersAcrossAForkFromAnEarlierVersion(t *testing.T) {
-	testkit.Slow(t)
-	t.Parallel()
-	c := useATermAgainAndClaimLater(t, notServed, (*trio).twoKeepNobodyOut)
-	client, err := Dial([]string{c.configs[2].ListenClient}, nil)
-	must(t, err)
-	defer client.Close()
-	for stuck := false; !stuck; {
-		select {
-		case <-c.members[2].Stuck(): // It is asked once more, since it may be slow to stop.
-			stuck = true
-		case <-c.ctx.Done():
-			t.Fatal("it does not start again")
-		default:
-		}
-		if e, err := client.Get(c.ctx, "missed"); err == nil && e.Revision == 0 {
-			t.Fatal("the third member denies a key that the others have committed")
-		}
-	}
-	c.write(0, 1)
-	c.mustNotBeStuck(0, 1)
-}
-
-// Each member takes the others for an earlier version. Leaders change under writes, and after a compaction at the last revision.
-func TestMembersOfAnEarlierVersionWithOneHistoryAgree(t *testing.T) {
-	testkit.Slow(t)
-	t.Parallel()
-	c := restartTwoWithoutTheThird(t, false, notServed)
-	client, err := Dial([]string{c.configs[2].ListenClient}, nil)
-	must(t, err)
-	defer client.Close()
-	answerUnderEachLeader := func() {
-		for i := range c.members {
-			c.lead(i)
-			must(t, backoff.Until(c.ctx, func() error { _, err := client.Get(c.ctx, "missed"); return err }))
-		}
-	}
-	writing, stop := context.WithCancel(c.ctx)
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
-		for writing.Err() == nil {
-			_, _ = c.members[0].inProcess().Txn(writing, nil, kv.Op{Key: "k", Value: []byte("v")})
-		}
-	}()
-	defer func() { stop(); <-written }()
-	answerUnderEachLeader()
-	stop()
-	<-written
-	c.write(2, 1)
-	_, err = client.etcd().Compact(c.ctx, c.members[2].etcd.Server.KV().Rev())
-	must(t, err)
-	answerUnderEachLeader()
-	c.mustNotBeStuck(0, 1, 2)
-}
-
-// B114: the member that hung is itself of an earlier version, and so answers with no check, as this call in its process does.
-func TestBugOldMembersOfAnEarlierVersionUseATermAgain(t *testing.T) {
-	testkit.Slow(t)
-	t.Parallel()
-	c := useATermAgainAndClaimLater(t, notServed, (*trio).thirdHoldsNothingBack)
-	c.thirdMustNotDeny("missed")
-	c.write(0, 1)
-	c.mustNotBeStuck(0, 1)
-}
-
-// What is left of B114: such a member is awake while the others start.
-func TestBugAMemberOfAnEarlierVersionWakesDuringAStart(t *testing.T) {
-	testkit.Slow(t)
-	if testkit.KnownBug(t, 114) {
-		return
-	}
-	c := useATermAgainAndClaimLater(t, notServed, (*trio).thirdHoldsNothingBack)
-	c.stop(0, 1)
-	c.start(0, 1)
-	c.thirdMustNotDeny("missed")
-}
-
-// thirdHoldsNothingBack has that member answer clients as an earlier version does, until it next agrees with the others.
-func (c *trio) thirdHoldsNothingBack() { c.members[2].ports.agreement.passed.Store(math.MaxUint64) }
-
-// twoKeepNobodyOut has the first two members take the third's messages, as an earlier version does.
-func (c *trio) twoKeepNobodyOut() {
-	for _, m := range c.members[:2] {
-		m.ports.absentees.mu.Lock()
-		m.ports.absentees.admit(m.etcd.Server, c.members[2].etcd.Server.MemberID())
-		m.ports.absentees.mu.Unlock()
-	}
-}
-
-// A member that has missed the others' starts, and has their history, is let in again and makes a quorum.
-func TestAnAbsentMemberWithOneHistoryIsAdmitted(t *testing.T) {
-	testkit.Slow(t)
-	for name, how := range map[string]struct {
-		delay  time.Duration
-		before func(*trio)
-	}{
-		"of this version":         {0, func(*trio) {}},
-		"of an earlier version":   {notServed, (*trio).thirdHoldsNothingBack},
-		"that answers no client":  {notServed, func(c *trio) { c.members[2].admitted.Store(false) }},
-		"that makes clients wait": {notServed, func(*trio) {}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c, cut := trioWithALooseCable(t, how.delay)
-			restartTwo := func() { c.stop(0, 1); c.start(0, 1); c.write(0, 5) }
-			restartTwo()
-			c.write(2, 1)
-			cut(true)
-			restartTwo()
-			restartTwo()
-			_, err := c.members[0].etcd.Server.Compact(c.ctx, &etcdserverpb.CompactionRequest{Revision: c.members[0].etcd.Server.KV().Rev()})
-			must(t, err)
-			absentees := &c.members[1].ports.absentees
-			absentees.mu.Lock()
-			out := len(absentees.out)
-			absentees.mu.Unlock()
-			if out != 1 {
-				t.Fatalf("%d members are kept out", out)
-			}
-			must(t, c.members[1].Confirm())
-			how.before(c)
-			c.stop(0) // The other two need each other.
-			cut(false)
-			c.write(2, 1)
-			c.members[2].admitted.Store(true)
-			c.mustNotBeStuck(1, 2)
-		})
-	}
 }
 
 // B114: a member served without a claim if its database was full for a moment.
@@ -611,39 +471,5 @@ func TestALogIsReadAfterAnyIndex(t *testing.T) {
 		if entries, err := readLogAfter(dir, index); err != nil || uint64(len(entries)) != last-index || entries[0].GetIndex() != index+1 {
 			t.Errorf("after index %d it has %v (%v)", index, entries, err)
 		}
-	}
-}
-
-// B114: a watch at such a member had the events of its side of the fork.
-func TestBugAWatchCrossesAForkFromAnEarlierVersion(t *testing.T) {
-	testkit.Slow(t)
-	t.Parallel()
-	c := useATermAgainAndClaimLater(t, notServed, (*trio).twoKeepNobodyOut)
-	client, err := Dial([]string{c.configs[2].ListenClient}, nil)
-	must(t, err)
-	defer client.Close()
-	sound := c.members[0].etcd.Server
-	watching, stop := context.WithCancel(c.ctx)
-	defer stop()
-	go func() {
-		select {
-		case <-c.members[2].Stuck():
-			_ = backoff.Sleep(watching, time.Second) // It may be slow to stop.
-		case <-watching.Done():
-		}
-		stop()
-	}()
-	for watching.Err() == nil {
-		for changes := range client.Watch(watching, "k", 1) {
-			for _, e := range changes {
-				theirs, err := sound.Range(c.ctx, &etcdserverpb.RangeRequest{Key: []byte(e.Key), Revision: int64(e.Revision)})
-				if err != nil || len(theirs.Kvs) == 0 || theirs.Kvs[0].ModRevision != int64(e.Revision) {
-					t.Fatalf("the third member tells of a change at revision %d that the others have not made (%v)", e.Revision, err)
-				}
-			}
-		}
-	}
-	if c.ctx.Err() != nil {
-		t.Fatal("it does not start again")
 	}
 }

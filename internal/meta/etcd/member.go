@@ -137,7 +137,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	logger := zap.New(core, zap.WithPanicHook(fatalHook{c, zapcore.WriteThenPanic}), zap.WithFatalHook(fatalHook{c, zapcore.WriteThenFatal}))
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger.Named("etcd"))
 	options := append(survivingRemoval(), m.checkingRequirements()...)
-	cfg.GRPCAdditionalServerOptions = append(options, choosingLeaseIDs(), m.awaitingAgreement(), m.holdingWatches(), grpc.InTapHandle(m.gate))
+	cfg.GRPCAdditionalServerOptions = append(options, choosingLeaseIDs(), grpc.InTapHandle(m.gate))
 	cfg.InitialClusterToken = cmp.Or(how.token, cfg.InitialClusterToken)
 	added := how.addedTo != ""
 	if added {
@@ -189,7 +189,6 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	claiming, stop := m.untilStopping(starting)
 	defer stop()
 	m.ports.beginClaims(claiming, m.etcd.Server, m.inProcess(), c, fromOwnData && !how.keepsVote, reportStuck)
-	m.etcd.Server.GoAttach(func() { m.keepAgreeing(context.WithoutCancel(ctx), reportStuck) })
 	m.admitted.Store(claiming.Err() == nil) // If not, the caller hears from Stuck, Stopped or its own context.
 	return m, discard(c.asideDir())
 }

@@ -22,7 +22,6 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/terntables/tern/internal/base/backoff"
-	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/rpc/certs"
 )
 
@@ -37,8 +36,6 @@ type ports struct {
 	client, peer net.Listener
 	runs         *runs
 	forks        forks
-	absentees    absentees
-	agreement    agreement
 	callbacks    callbacks
 	stopPolls    func()
 	releasePair  func() // Frees the certificate with which the member calls its peers.
@@ -70,7 +67,6 @@ func (c MemberConfig) listen(ctx context.Context) (*ports, error) {
 	}
 	p := &ports{certs: c.Certs, peerHost: peerHost, client: client, peer: peer, runs: c.loadRuns(), releasePair: func() {}, stopPolls: func() {}}
 	p.neverLeads.Store(c.NeverLeads)
-	p.agreement.wanted = notify.NewSignal()
 	return p, nil
 }
 
@@ -166,7 +162,7 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			p.serveClaim(w, r, e.Server)
 			return
 		}
-		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && (p.absentees.refuse(w, r, e.Server) || p.refuseForked(w, r, e.Server)) {
+		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && p.refuseForked(w, r, e.Server) {
 			return
 		}
 		if p.neverLeads.Load() && (r.URL.Path == rafthttp.RaftPrefix || strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix)) {
@@ -177,14 +173,24 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			if p.withhold(w, r, e.Server) {
 				return
 			}
-			p.agreement.noteStream(r, e.Server)
 			defer cutOnRemoval(w, r, e.Server)()
 		}
-		if p.unconfirmed.Load() && strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) {
+		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && (p.unconfirmed.Load() || removedWithoutQuorum(r, e.Server)) {
 			w = withoutRemovals{w}
 		}
 		raft.ServeHTTP(w, r)
 	})
+}
+
+// removedWithoutQuorum reports whether only this member's word says that the caller has been removed. It may be across a fork.
+func removedWithoutQuorum(r *http.Request, server *etcdserver.EtcdServer) bool {
+	from, _ := strconv.ParseUint(r.Header.Get("X-Server-From"), 16, 64)
+	if !server.IsIDRemoved(from) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), time.Second)
+	defer cancel()
+	return server.LinearizableReadNotify(ctx) != nil
 }
 
 // cutOnRemoval ends the writes to a Raft stream once its reader has been removed from the cluster, until the result is called.

@@ -37,9 +37,6 @@ func TestAMemberThatHasBeenRemovedRefusesToSayHowItIs(t *testing.T) {
 func TestBugAMemberThatHungStopsARestoredOne(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	if testkit.KnownBug(t, 141) {
-		return
-	}
 	c, cut := trioWithALooseCable(t, 0)
 	c.stop(0, 1, 2)
 	for _, config := range c.configs[:2] {

@@ -98,7 +98,7 @@ func recordStores(t *testing.T, masters *Registry, a, b, c string) {
 	names := [Copies]string{a, b, c}
 	ops := []kv.Op{put(volumesPrefix+"1", Volume{ID: 1, Stores: names})}
 	for _, name := range names {
-		s := Store{Name: name, Domain: name, Votes: true}
+		s := Store{Name: name, Domain: name}
 		ops = append(ops, put(storesPrefix+name, s), put(runningPrefix+name, s))
 	}
 	_, err := masters.kv.Txn(t.Context(), nil, ops...)
@@ -162,8 +162,8 @@ func TestBugACopyCountsInFullBesideARestoredOutsideEtcd(t *testing.T) {
 // B44. The domain that is off may know better, until it runs or is declared lost.
 func TestACopyIsInDoubtUntilEveryDomainRunsOrIsLost(t *testing.T) {
 	for name, end := range map[string]kv.Op{
-		"runs":    put(runningPrefix+"off", Store{Name: "off", Domain: "off", Votes: true}),
-		"is lost": put(storesPrefix+"off", Store{Name: "off", Domain: "off", Votes: true, Lost: true}),
+		"runs":    put(runningPrefix+"off", Store{Name: "off", Domain: "off"}),
+		"is lost": put(storesPrefix+"off", Store{Name: "off", Domain: "off", Lost: true}),
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			masters, node, check := followOnACopy(t)
@@ -219,7 +219,7 @@ func TestBugAnOverdueDomainEndsTheDoubtOfACopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		masters, node, check := followOnACopy(t)
 		recordStores(t, masters, "was down", "copy", "off")
-		off := Store{Name: "off", Domain: "off", Votes: true, Lost: true, Overdue: true}
+		off := Store{Name: "off", Domain: "off", Lost: true, Overdue: true}
 		_, err := masters.kv.Txn(t.Context(), nil, put(storesPrefix+"off", off), kv.Op{Key: runningPrefix + "off"})
 		testkit.Check(t, err)
 		time.Sleep(time.Hour)

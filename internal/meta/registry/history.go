@@ -38,6 +38,7 @@ func newTimelineID() timeline.ID {
 // Identity is which cluster the masters' records are of, and how far they go, as of one revision.
 type Identity struct {
 	Cluster string
+	Version Version
 	timeline.History
 	Revision kv.Revision
 	Tick     kv.Revision // As in timeline.Position. It was read just before the rest.
@@ -82,7 +83,8 @@ func (r *Registry) Identity(ctx context.Context) (Identity, error) {
 	record := byKey[historyKey]
 	i := Identity{Revision: revision, Tick: tick, Stamp: byKey[stampKey].Revision, unchanged: kv.Unchanged{Key: historyKey, Revision: record.Revision}}
 	i.Quiet = quietOf(byKey[stampKey])
-	if i.Cluster, err = decodeCluster(byKey[clusterKey]); err != nil {
+	c, err := decodeCluster(byKey[clusterKey])
+	if i.Cluster, i.Version = c.ID, c.Format; err != nil {
 		return i, err
 	}
 	if record.Revision == 0 {
@@ -138,6 +140,7 @@ func (r *Registry) found(ctx context.Context, id string, needsStores bool) error
 }
 
 // Propose ends the current timeline and proposes another. A recovery also holds back all deletes.
+// A cluster of an earlier version is raised to Oldest.
 // It fails with errs.NotServing until the cluster has been founded.
 func (r *Registry) Propose(ctx context.Context, cause timeline.Cause) error {
 	old, err := r.Identity(ctx)
@@ -157,11 +160,14 @@ func (r *Registry) propose(ctx context.Context, old Identity, cause timeline.Cau
 	if cause == timeline.Restart {
 		cause = old.CauseOfRestart(time.Now())
 	}
-	var hold []kv.Op
+	var also []kv.Op
 	if cause != timeline.Restart {
-		hold = append(hold, put(deletesHeldKey, "the masters were recovered from one folder"))
+		also = append(also, put(deletesHeldKey, "the masters were recovered from one folder"))
 	}
-	return r.replaceHistory(ctx, old, old.Propose(newTimelineID(), cause, int64(old.Tick)).Stamped(int64(old.Stamp), old.Quiet), hold...)
+	if old.Version < Oldest { // In the same write: one of its own could make old records seem to reach a revision that they have lost.
+		also = append(also, put(clusterKey, cluster{ID: old.Cluster, Format: Oldest}))
+	}
+	return r.replaceHistory(ctx, old, old.Propose(newTimelineID(), cause, int64(old.Tick)).Stamped(int64(old.Stamp), old.Quiet), also...)
 }
 
 // passOver records that a confirmed timeline has gone on without what a storage node has seen.
@@ -208,12 +214,8 @@ func (r *Registry) votes(ctx context.Context) (voters []timeline.Voter, votes []
 	if err != nil {
 		return nil, nil, err
 	}
-	running, err := list[Store](ctx, r, runningPrefix)
-	if err != nil {
-		return nil, nil, err
-	}
 	votes, err = list[timeline.Vote](ctx, r, votesPrefix)
-	return votersOf(stores, volumes, running), votes, err
+	return votersOf(stores, volumes), votes, err
 }
 
 // everyDomainRuns reports whether each failure domain that a vote would wait for has a storage node whose lease holds. One that
@@ -236,12 +238,11 @@ func (r *Registry) everyDomainRuns(ctx context.Context) bool {
 	return len(running) > 0 && !slices.ContainsFunc(voters, func(v timeline.Voter) bool { return v.Awaited(true) && !heard[v.Domain] })
 }
 
-func votersOf(stores []Store, volumes []Volume, running []Store) (voters []timeline.Voter) {
+func votersOf(stores []Store, volumes []Volume) (voters []timeline.Voter) {
 	for _, s := range stores {
 		holdsFiles := slices.ContainsFunc(volumes, func(v Volume) bool { return slices.Contains(v.Stores[:], s.Name) })
 		if holdsFiles {
-			old := !s.Votes && slices.ContainsFunc(running, func(r Store) bool { return r.Name == s.Name })
-			voters = append(voters, timeline.Voter{Name: s.Name, Domain: s.Domain, Lost: s.Lost, Overdue: s.Overdue, RunsOldVersion: old})
+			voters = append(voters, timeline.Voter{Name: s.Name, Domain: s.Domain, Lost: s.Lost, Overdue: s.Overdue})
 		}
 	}
 	return voters

@@ -43,21 +43,22 @@ func (r *Registry) ClusterID(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return decodeCluster(e)
+	c, err := decodeCluster(e)
+	return c.ID, err
 }
 
 var errUnfounded = errs.New(errs.NotServing, "the masters have no cluster: found one with 'tern init', or give them back their folders")
 
-func decodeCluster(e kv.Entry) (id string, _ error) {
+func decodeCluster(e kv.Entry) (cluster, error) {
 	if e.Revision == 0 {
-		return "", errUnfounded
+		return cluster{}, errUnfounded
 	}
 	c, err := decode[cluster](e)
 	if err == nil && (c.Format < FirstVersion || c.Format > Latest) {
 		err = errs.New(errs.Precondition,
 			"the cluster has version %d, and this program knows only those up to %d: upgrade this node", c.Format, Latest)
 	}
-	return c.ID, err
+	return c, err
 }
 
 // generationShift leaves each generation a million million revisions.

@@ -252,6 +252,9 @@ func (r *Registry) restore(ctx context.Context, on Identity, voters []timeline.V
 		from = attempt{Generation: chosen.At.Generation, FolderAlone: earlier.FolderAlone}
 		list := chosen.timelines()
 		want = maps.Clone(chosen.Values)
+		if value, saved := want[clusterKey]; saved {
+			want[clusterKey] = atLeastOldest(value)
+		}
 		want[restoredKey] = string(put(restoredKey, list[max(len(list)-maxRestored, 0):]).Value)
 	}
 	latest, err := awaitHolders(on, want, chosen.At, votes)
@@ -284,7 +287,7 @@ var errNoCopy = errors.New("this master has no records of its own, and no storag
 // It reports whether the latest copy was on offer: all that were to save one have voted, or most have and no node has a stamp beyond at.
 func awaitHolders(on Identity, values map[string]string, at point, votes []timeline.Vote) (latest bool, _ error) {
 	stores, volumes := valuesUnder[Store](values, storesPrefix), valuesUnder[Volume](values, volumesPrefix)
-	voters := votersOf(stores, volumes, nil)
+	voters := votersOf(stores, volumes)
 	if len(voters) == 0 {
 		return true, nil
 	}
@@ -348,7 +351,7 @@ func (r *Registry) ProposeWithoutRecords(ctx context.Context, id string) error {
 		return r.propose(ctx, old, timeline.AcceptedLoss)
 	}
 	next := timeline.History{Ordered: time.Now().Unix()}.Propose(newTimelineID(), timeline.AcceptedLoss, 0)
-	return r.replaceHistory(ctx, old, next, put(clusterKey, cluster{ID: id, Format: FirstVersion}), put(deletesHeldKey, "the masters have no records"))
+	return r.replaceHistory(ctx, old, next, put(clusterKey, cluster{ID: id, Format: Oldest}), put(deletesHeldKey, "the masters have no records"))
 }
 
 // report tells a person what a recovery from these records has lost. They are zero if it had only the folder.

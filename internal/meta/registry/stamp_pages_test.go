@@ -224,24 +224,6 @@ func TestAStampThatAnEarlierVersionHandsOnRaisesNoAlarm(t *testing.T) {
 	}
 }
 
-// What is left of B21: servers of an earlier version file no pages.
-func TestBugManyWritersOfAnEarlierVersionHideALostStamp(t *testing.T) {
-	if testkit.KnownBug(t, 21) {
-		return
-	}
-	restored, lost := stamper(t), mustStamp(t, stamper(t))
-	raiseRevision(t, restored, 10)
-	for range timeline.RecentWriters + 1 {
-		last, err := restored.kv.Get(t.Context(), stampKey)
-		testkit.Check(t, err)
-		_, err = restored.kv.Txn(t.Context(), nil, put(stampKey, stampRecord{Quiet: quietOf(last), Mark: timeline.NewMark()}))
-		testkit.Check(t, err)
-	}
-	if holds(t, restored, lost) {
-		t.Error("the records pass for having the lost stamp")
-	}
-}
-
 // B21: a new storage node of an earlier version has pinned nothing, and has stopped before it wrote its record.
 // It then looks like one that joined after a snapshot.
 func TestBugAnUpgradedNodeWithoutARecordObjects(t *testing.T) {
@@ -252,21 +234,6 @@ func TestBugAnUpgradedNodeWithoutARecordObjects(t *testing.T) {
 	testkit.Check(t, joined(t, recordsOf(r), FollowerConfig{
 		Name: "store", Votes: true, Cluster: "CLUSTER", Seen: seen, Unpinned: true, Remember: func(string, timeline.Position) error { return nil },
 	}).follower.Waiting())
-}
-
-// Also left of B21: a server of an earlier version cannot ask the masters for a node that is behind.
-func TestBugAnEarlierVersionChecksForNoNode(t *testing.T) {
-	if testkit.KnownBug(t, 21) {
-		return
-	}
-	r := stamper(t)
-	node := storeOn(t, recordsOf(r), "store", newStore(t, r, "store"))
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel() // Neither its checks nor its disk run.
-	stamp := stampAfterRestarts(t, r, timeline.RecentWriters+2)[timeline.RecentWriters+1]
-	if err := node.Remember(ctx, stamp); node.follower.told.Load() == nil {
-		t.Error(err)
-	}
 }
 
 // latePins holds back the next write of a pin, and tells its caller that it had no answer.

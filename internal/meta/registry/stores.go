@@ -51,8 +51,7 @@ type Store struct {
 	Pins bool `json:",omitzero"`
 	// Witnesses says that the node bears witness to the logs of others, which earlier versions did not.
 	Witnesses bool `json:",omitzero"`
-	// Votes says that the node votes on timelines, which earlier versions did not.
-	Votes   bool    `json:",omitzero"`
+	// Version is that of the program that last ran on it.
 	Version Version `json:",omitzero"`
 	// Lost says that others are to take the node's place. If it returns, that is undone.
 	Lost bool `json:",omitzero"`

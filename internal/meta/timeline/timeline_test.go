@@ -76,10 +76,10 @@ func TestARevisionThatOthersHaveRaisedHidesNoLoss(t *testing.T) {
 	}
 }
 
-// voters are named by their domain and a digit. Those in capitals run an old version, and those with a 0 are lost.
+// voters are named by their domain and a digit. Those with a 0 are lost.
 func voters(names string) (all []Voter) {
 	for name := range strings.FieldsSeq(names) {
-		all = append(all, Voter{Name: name, Domain: strings.ToLower(name[:1]), RunsOldVersion: name[0] < 'a', Lost: name[1] == '0'})
+		all = append(all, Voter{Name: name, Domain: name[:1], Lost: name[1] == '0'})
 	}
 	return all
 }
@@ -109,8 +109,6 @@ func TestTally(t *testing.T) {
 		{"but it may vote", Restart, "a1 b1 c0", "a1? b1 c0", 0, Confirmed},
 		{"records from before the storage nodes", Restart, "", "", time.Hour, Proposed},
 		{"records in which all are lost", Restart, "a0 b0 c0", "", time.Hour, Proposed},
-		{"a lease from before the restart", Restart, "A1 B1 C1", "", leaseWait - 1, Proposed},
-		{"old versions that run", Restart, "a1 B1 C1", "", leaseWait, Confirmed},
 		{"a recovery needs a majority too", Recovery, three, "a1", time.Hour, Proposed},
 		{"a loss is not accepted with one", AcceptedLoss, three, "a1", time.Hour, Proposed},
 		{"unless a person gives up another", AcceptedLoss, three, "a1 b1!", minorityWait, Confirmed},

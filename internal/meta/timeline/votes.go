@@ -14,8 +14,6 @@ const (
 	ObjectionWait = 5 * time.Second
 	// enoughToSkipWait is as many storage nodes as a new cluster needs.
 	enoughToSkipWait = 3
-	// leaseWait is longer than a storage node's lease, so one whose lease still holds then is running.
-	leaseWait = 8 * time.Second
 )
 
 // Voter is a storage node that has files.
@@ -23,8 +21,6 @@ type Voter struct {
 	Name, Domain string
 	Lost         bool // Nobody waits for it, but its vote counts.
 	Overdue      bool // It is Lost by its absence alone.
-	// RunsOldVersion says that it cannot vote, and that its lease holds. To run is then all the consent that it can give.
-	RunsOldVersion bool
 }
 
 // Awaited reports whether the node's word is waited for. Old records can declare the node that knows
@@ -60,12 +56,10 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 	besideCopy := h.Cause != AcceptedLoss && slices.ContainsFunc(votes, func(v Vote) bool { return v.Copied })
 	for _, voter := range voters {
 		i := slices.IndexFunc(votes, func(v Vote) bool { return v.Node == voter.Name })
-		runs := voter.RunsOldVersion && waited >= leaseWait
 		switch {
-		case runs || i >= 0 && !votes[i].Empty:
+		case i >= 0 && !votes[i].Empty:
 			domains[voter.Domain], consenting[voter.Domain] = true, true
-			checked = checked || runs
-			if i < 0 || !votes[i].Copied || h.Cause == AcceptedLoss {
+			if !votes[i].Copied || h.Cause == AcceptedLoss {
 				original[voter.Domain] = true
 			}
 		case voter.Awaited(besideCopy):

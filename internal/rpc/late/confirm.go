@@ -10,7 +10,7 @@ import (
 // renewalPoll is how often work that waits looks at its renewals.
 const renewalPoll = 5 * time.Millisecond
 
-// Renewed reports whether the sender of the work renews its terms. Those of earlier versions may not.
+// Renewed reports whether the sender of the work renews its terms.
 func Renewed(ctx context.Context) bool { return ctx.Value(workKey{}) != nil }
 
 // WithoutStop returns the context for the rest of some work that has been committed, and must be finished whether or not it is renewed.

@@ -58,7 +58,7 @@ func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
 
 // Read returns the answer to Ask.
 func (g *Guard) Read() Reading {
-	return Reading{Life: g.life, Elapsed: time.Since(g.began), Arrivals: g.arrivals.Load(), Confirms: true}
+	return Reading{Life: g.life, Elapsed: time.Since(g.began), Arrivals: g.arrivals.Load()}
 }
 
 // Elapsed is the clock that terms refer to.

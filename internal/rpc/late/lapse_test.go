@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
@@ -123,20 +122,6 @@ func TestOneStallOfManySmallCallsDoesNotLengthenTheLapse(t *testing.T) {
 			trips.note(began)
 		}
 		testkit.Equal(t, "the lapse", trips.lapse(), shortLapse)
-	})
-}
-
-// B123. It would not refuse an attempt that has lapsed.
-func TestAnAttemptAtAnOlderNodeIsWaitedOutInFull(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := new(Sender)
-		h, err := s.Read(func() (*Reading, error) { return &Reading{Life: 1}, nil })
-		testkit.Check(t, err)
-		a, err := s.Begin(h, 16*slowBytes, t.Context())
-		testkit.Check(t, err)
-		if a.Outlast(t.Context(), errs.New(errs.Unknown, "reset"), unheard); !a.RanOut() {
-			t.Error("it has not run out")
-		}
 	})
 }
 

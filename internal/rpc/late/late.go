@@ -34,10 +34,9 @@ const CallOff = rpc.Method[Terms, rpc.None]("call-off")
 
 // Reading is a moment in the life of a node's process.
 type Reading struct {
-	Life     uint64        `cbor:"1,keyasint"`           // Chosen at random when it starts. Zero stands for a node that has no guard.
-	Elapsed  time.Duration `cbor:"2,keyasint"`           // Since then.
-	Arrivals uint64        `cbor:"3,keyasint"`           // How often tablets have come to it.
-	Confirms bool          `cbor:"4,keyasint,omitempty"` // It checks Lapses, and answers Confirm.
+	Life     uint64        `cbor:"1,keyasint"` // Chosen at random when it starts.
+	Elapsed  time.Duration `cbor:"2,keyasint"` // Since then.
+	Arrivals uint64        `cbor:"3,keyasint"` // How often tablets have come to it.
 }
 
 // Terms say until when an attempt may be applied.
@@ -73,7 +72,7 @@ type Name struct {
 	Until time.Duration // The receiver's Elapsed at which it runs out.
 }
 
-// Carrier is embedded in each request that can have terms. Older clients send none, and older nodes ignore them.
+// Carrier is embedded in each request that can have terms.
 type Carrier struct {
 	Terms *Terms `cbor:"20,keyasint,omitempty" json:"-"`
 }

@@ -84,36 +84,3 @@ func TestAGuardThatCannotCallOffRefusesTheCaller(t *testing.T) {
 		testkit.Check(t, g.Admit(&attempt(t.Context(), t, s, g).Terms))
 	})
 }
-
-func TestAnOlderNodeIsSentChangesUntilItIsUpgraded(t *testing.T) {
-	s := new(Sender)
-	h, err := s.Read(func() (*Reading, error) { return nil, errs.New(errs.Unimplemented, "no such method") })
-	testkit.Check(t, err)
-	a, err := s.Begin(h, 0, t.Context())
-	testkit.Check(t, err)
-	g := newGuard()
-	if err = g.Admit(&a.Terms); !Overdue(err) {
-		t.Fatalf("the upgraded node answers %v", err)
-	}
-	a.End(err)
-	if a = attempt(t.Context(), t, s, g); a.Life != g.life {
-		t.Error("the sender has not asked again")
-	}
-}
-
-// B40. A master that is rolled back to 7b6468c ignores terms, so it would not refuse a drop that trusted the reading of the one before it.
-func TestTheVersionOfANodeIsNeverRemembered(t *testing.T) {
-	var s Sender
-	for _, current := range []bool{false, true, false} {
-		h, err := s.ReadVersion(func() (*Reading, error) {
-			if !current {
-				return nil, errs.New(errs.Unimplemented, "no such method")
-			}
-			return new(newGuard().Read()), nil
-		})
-		testkit.Check(t, err)
-		if h.Confirms != current {
-			t.Fatalf("Confirms is %v, and should be %v", h.Confirms, current)
-		}
-	}
-}

@@ -69,7 +69,7 @@ func (s *Sender) Read(ask func() (*Reading, error)) (*Heard, error) {
 	}
 	h, err := s.readAnew(ask)
 	s.mu.Lock()
-	unsure := err == nil && h.Confirms && h.took > window && s.trips.lapse() == shortLapse
+	unsure := err == nil && h.took > window && s.trips.lapse() == shortLapse
 	s.mu.Unlock()
 	if unsure { // A second tells a slow link from a stall. That is quicker than attempts that run out.
 		return s.readAnew(ask)
@@ -77,20 +77,9 @@ func (s *Sender) Read(ask func() (*Reading, error)) (*Heard, error) {
 	return h, err
 }
 
-// ReadVersion is Read for a caller that needs Confirms. It always asks, since the node may have been upgraded or rolled back.
-func (s *Sender) ReadVersion(ask func() (*Reading, error)) (*Heard, error) {
-	s.mu.Lock()
-	s.reading = nil
-	s.mu.Unlock()
-	return s.Read(ask)
-}
-
 func (s *Sender) readAnew(ask func() (*Reading, error)) (*Heard, error) {
 	began := time.Now()
 	r, err := ask()
-	if errs.Is(err, errs.Unimplemented) { // If it is upgraded meanwhile, it refuses the Life of zero.
-		r, err = new(Reading), nil
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -176,17 +165,17 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 		}
 		a.extra = max(a.extra, shared)
 	}
-	if lapse := s.trips.lapse(); h.Confirms && lapse > 2*(window+confirmEvery) { // Small calls take longer than a window.
+	if lapse := s.trips.lapse(); lapse > 2*(window+confirmEvery) { // Small calls take longer than a window.
 		a.extra = max(a.extra, lapse-window)
 	}
 	a.ends = a.began.Add(window + a.extra + time.Duration(bytes)*time.Second/slowBytes)
-	if a.Patient = h.Confirms && bytes <= smallBytes; a.Patient && h.resumes {
+	if a.Patient = bytes <= smallBytes; a.Patient && h.resumes {
 		a.ends = a.ends.Add(maxFirm)
 	}
 	if !deadline.IsZero() && deadline.Before(a.ends) {
 		a.ends = deadline
 	}
-	if lapses := a.began.Add(s.trips.lapse()); h.Confirms && a.ends.Sub(lapses) > unconfirmedExtra {
+	if lapses := a.began.Add(s.trips.lapse()); a.ends.Sub(lapses) > unconfirmedExtra {
 		a.lapses, a.Lapses = lapses, max(h.elapsedBy(lapses), 1)
 	}
 	for name, life := range s.abandoned {

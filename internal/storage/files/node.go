@@ -32,8 +32,6 @@ type Node struct {
 	// Witnesses says that it answers storerpc.Witness.
 	Witnesses bool
 
-	savesNothing bool // Its program is from before the saved copies of the masters' records.
-
 	client   *Client
 	standing atomic.Pointer[standing]
 	suspect  atomic.Bool // While it is set, a goroutine is probing the node.
@@ -66,7 +64,7 @@ func (n *Node) update(condition *registry.Condition, lost bool) {
 }
 
 func newNode(c *Client, s registry.Store) *Node {
-	return &Node{Node: storerpc.NodeOf(s), Domain: s.Domain, Run: s.Run, Witnesses: s.Witnesses, client: c, savesNothing: s.Version < registry.PackedRows}
+	return &Node{Node: storerpc.NodeOf(s), Domain: s.Domain, Run: s.Run, Witnesses: s.Witnesses, client: c}
 }
 
 // Running reports whether the node's lease holds.

@@ -6,7 +6,6 @@ package files
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -32,7 +31,6 @@ func (c *Client) AwaitSaved(ctx context.Context, stamp timeline.Position) {
 
 // BeforeDelete comes between the change to the records that frees files, and their deletion.
 // It fails unless two copies, or all that are not lost, have that change: a recovery from the older ones would need those files.
-// A node of an earlier version that keeps a copy cannot say how late that is, and so counts as one that lacks the change.
 func (c *Client) BeforeDelete(ctx context.Context) error {
 	stamp, err := c.registry.Stamp(ctx)
 	if err == nil && stamp.Timeline != 0 {
@@ -50,9 +48,6 @@ func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bo
 	defer func() { time.AfterFunc(vouchLinger, cancel) }()
 	answers, asked, left := make(chan error, len(volume.Nodes)), 0, 0
 	for _, n := range volume.Nodes {
-		if n.savesNothing {
-			continue
-		}
 		if !n.Lost() {
 			left++
 		}
@@ -60,9 +55,6 @@ func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bo
 			asked++
 			go func() {
 				_, err := storerpc.AwaitSaved.Call(calling, c.pool, n.Addr, &storerpc.AwaitSavedRequest{To: n.To, Stamp: stamp, Now: now})
-				if errs.Is(err, errs.Unimplemented) {
-					err = fmt.Errorf("%s is of an earlier version, and cannot say what it has saved: upgrade it next", n.Name)
-				}
 				answers <- err
 			}()
 		}

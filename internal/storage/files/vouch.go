@@ -114,9 +114,6 @@ func (c *Client) CheckSuccessor(ctx context.Context, next uint64) error {
 	}
 	err := c.askVouchers(ctx, vouchTimeout, func(ctx context.Context, n *Node) error {
 		_, err := storerpc.Vouch.Call(ctx, c.pool, n.Addr, &storerpc.VouchRequest{To: n.To, Timeline: next})
-		if errs.Is(err, errs.Unimplemented) {
-			return errs.New(errs.NotServing, "it is of a version that cannot vouch")
-		}
 		return err
 	})
 	if err == nil {
@@ -221,16 +218,13 @@ func (c *Client) SilentVouchers(call func(addrs []string) (silent []bool)) (miss
 	return missed
 }
 
-// Remember has the node write a stamp to its disk. One of an earlier version cannot, and that is no error.
+// Remember has the node write a stamp to its disk.
 func (n *Node) Remember(ctx context.Context, stamp timeline.Position) error {
 	const checks = 4 // For a node that misses etcd. After those it must ask the masters itself.
 	request := storerpc.RememberRequest{To: n.To, Stamp: stamp}
 	for attempt := 0; ; attempt++ {
 		request.Checks = attempt <= checks
 		reply, err := storerpc.Remember.Call(ctx, n.client.pool, n.Addr, &request)
-		if errs.Is(err, errs.Unimplemented) {
-			return nil
-		}
 		if err != nil || reply.Ask.Timeline == 0 {
 			return err
 		}
@@ -261,7 +255,7 @@ func (c *Client) askVouchers(ctx context.Context, timeout time.Duration, ask fun
 	for range nodes {
 		select {
 		case a := <-answers:
-			if a.err == nil || errs.Is(a.err, errs.Unimplemented) { // An earlier version can only show that it runs.
+			if a.err == nil {
 				vouching[a.node.Domain] = true
 			} else {
 				failed = a

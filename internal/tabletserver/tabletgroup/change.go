@@ -27,14 +27,6 @@ func (h *held) revise() revision {
 	return r
 }
 
-// replacement is catalog.Replace, in a format that every node reads.
-func (l *Lane) replacement(old []catalog.Row, next []*catalog.Row) catalog.Change {
-	for _, row := range next {
-		row.Contents.KeepPlain = l.Version() < registry.PackedRows
-	}
-	return catalog.Replace(old, next)
-}
-
 // commitRows makes changes to the catalog. If it fails, either none was made, or
 // the lane has ended: it no longer knows its rows, and leaves them to recovery.
 func (l *Lane) commitRows(changes []catalog.Change) ([]catalog.Outcome, error) {
@@ -82,7 +74,7 @@ func (l *Lane) tryPublish(revisions []revision) (lost []*held, _ error) {
 	changes := make([]catalog.Change, len(revisions))
 	for i := range revisions {
 		r := &revisions[i]
-		changes[i] = l.replacement([]catalog.Row{*r.row.Load()}, []*catalog.Row{&r.next})
+		changes[i] = catalog.Replace([]catalog.Row{*r.row.Load()}, []*catalog.Row{&r.next})
 	}
 	outcomes, err := l.commitRows(changes)
 	if err != nil {
@@ -128,7 +120,7 @@ func (l *Lane) reshape(batch []*held, next []*catalog.Row) (applied bool, _ erro
 	for i, h := range batch {
 		old[i] = *h.row.Load()
 	}
-	outcomes, err := l.commitRows([]catalog.Change{l.replacement(old, next)})
+	outcomes, err := l.commitRows([]catalog.Change{catalog.Replace(old, next)})
 	switch {
 	case err != nil:
 		return false, err

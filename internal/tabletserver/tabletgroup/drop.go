@@ -30,9 +30,6 @@ const (
 	maxDropBytes = 2 * compaction.MaxDropBytes
 	// maxStuckDropBytes takes its place while they cannot be rewritten, or if that needs the bucket of a tiered table.
 	maxStuckDropBytes = 16 * maxDropBytes
-	// maxCutSlices is how many slices drops may cut a tablet into, while the cluster has
-	// servers of an earlier version. Each can add one for every layer.
-	maxCutSlices = 128
 )
 
 // dropping is what a tablet remembers of its last drop. The change lock guards it.
@@ -89,14 +86,13 @@ func (p *part) arrivalFor(cells *block.Block, terms *late.Terms) uint64 {
 //
 // An order to call drops off waits with them, and counts as the last. By itself it would void their orders at any moment.
 type waitingDrop struct {
-	callsOff     bool // It has no rows and no terms.
-	at           *held
-	epoch        uint64
-	rows         keys.Range
-	ticket       ids.Ticket
-	terms        *late.Terms
-	allReadDrops bool
-	written      time.Duration // That of its tablet, when its rows were withheld.
+	callsOff bool // It has no rows and no terms.
+	at       *held
+	epoch    uint64
+	rows     keys.Range
+	ticket   ids.Ticket
+	terms    *late.Terms
+	written  time.Duration // That of its tablet, when its rows were withheld.
 
 	err   error // Nil if it was carried out. Whoever takes it from the tablet sets this, and then closes ended.
 	ended chan struct{}
@@ -105,10 +101,8 @@ type waitingDrop struct {
 func (d *waitingDrop) apply(c tablet.Contents) tablet.Contents {
 	if d.callsOff {
 		return c
-	} else if d.allReadDrops {
-		return c.Without(d.rows)
 	}
-	return c.CutOut(d.rows)
+	return c.Without(d.rows)
 }
 
 func (d *waitingDrop) end(err error) {
@@ -123,7 +117,7 @@ func (l *Lane) refuseDrop(h *held, now, then tablet.Contents) error {
 	// A merge may need the drop first: to get room on full disks, or to be rid of a file that cannot be read.
 	canMerge := !l.Log.OutOfRoom() && !h.merging.failed.Load()
 	starvesMerging := canMerge && h.dropping.unmerged && compaction.Depth(then) > compaction.MaxDepth
-	if starvesMerging || len(then.Slices) > max(len(now.Slices), maxCutSlices) {
+	if starvesMerging {
 		return errDropsAhead
 	}
 	stuck := !canMerge || h.merging.failing.Load() || h.tieringFails.Load()
@@ -146,10 +140,10 @@ func (l *Lane) refuseDrop(h *held, now, then tablet.Contents) error {
 // DropRows deletes a range from the tablets without rewriting their slices. It records
 // the ticket in the same commit. The master has compared it with the rows of these epochs.
 func (l *Lane) DropRows(
-	ctx context.Context, tablets []wire.Location, rows keys.Range, ticket ids.Ticket, terms *late.Terms, allReadDrops bool,
+	ctx context.Context, tablets []wire.Location, rows keys.Range, ticket ids.Ticket, terms *late.Terms,
 ) ([]int, error) {
 	defer l.Late.Follow(terms)()
-	return l.awaitCommit(ctx, tablets, waitingDrop{rows: rows, ticket: ticket, terms: terms, allReadDrops: allReadDrops})
+	return l.awaitCommit(ctx, tablets, waitingDrop{rows: rows, ticket: ticket, terms: terms})
 }
 
 // CallOffDrops voids the orders that are on their way, by a new epoch. The ticket keeps a master from giving earlier drops new ones.

@@ -87,7 +87,7 @@ func (l *Lane) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*cat
 		row.Owner, row.Epoch = l.Owner, row.Epoch+1
 		edit(&row)
 		next[i] = row
-		changes[i] = l.replacement(rows[i:i+1], []*catalog.Row{&next[i]})
+		changes[i] = catalog.Replace(rows[i:i+1], []*catalog.Row{&next[i]})
 	}
 	outcomes, err := l.commitRows(changes)
 	for i, outcome := range outcomes {
