@@ -14,12 +14,8 @@ package accidents
 
 import (
 	"flag"
-	"fmt"
-	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"sync"
 	"testing"
 
 	"github.com/terntables/tern/internal/base/testkit"
@@ -29,30 +25,17 @@ import (
 // mostly waits, so a small machine can run this many too.
 const defaultParallel = "12"
 
-var buildDir string
-
 func TestMain(m *testing.M) {
 	err := flag.Set("test.parallel", defaultParallel) // The command line is parsed later, and overrides this.
 	if err != nil {
 		panic(err)
 	}
-	buildDir, err = os.MkdirTemp("", "tern-accidents-")
-	if err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(buildDir) }()
+	defer testkit.RemoveProgram()
 	m.Run()
 }
 
 // currentBinary returns the path of the program under test.
-func currentBinary(t *testing.T) string {
-	t.Helper()
-	if path := os.Getenv("TERN_BINARY"); path != "" {
-		return existing(t, path)
-	}
-	testkit.Check(t, buildOnce())
-	return filepath.Join(buildDir, "tern")
-}
+func currentBinary(t *testing.T) string { return testkit.Program(t) }
 
 // existing returns the absolute path of a file. Its stat makes go test's cached result depend on the file.
 func existing(t *testing.T, path string) string {
@@ -63,25 +46,3 @@ func existing(t *testing.T, path string) string {
 	testkit.Check(t, err)
 	return path
 }
-
-var buildOnce = sync.OnceValue(func() error {
-	// A stat of each source file makes go test's cached result depend on it.
-	err := filepath.WalkDir("../..", func(path string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-		case entry.IsDir() && (entry.Name() == ".git" || entry.Name() == "tern-data"):
-			err = fs.SkipDir
-		case filepath.Ext(path) == ".go" || entry.Name() == "go.mod":
-			_, err = os.Stat(path)
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	out, err := exec.Command("go", "build", "-o", buildDir, "../../cmd/tern").CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("building tern: %w\n%s", err, out)
-	}
-	return nil
-})

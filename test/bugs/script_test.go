@@ -15,17 +15,15 @@ import (
 // cannotJudge is a script's exit code if it could not set its case up. It exits with 1 if the bug shows.
 const cannotJudge = 2
 
-// runScript runs a script on the program that TERN_BINARY names, or else on a new build.
+func TestMain(m *testing.M) {
+	defer testkit.RemoveProgram()
+	m.Run()
+}
+
+// runScript runs a script on the program under test.
 func runScript(t *testing.T, name string) {
 	t.Helper()
-	program := os.Getenv("TERN_BINARY")
-	if program == "" {
-		program = filepath.Join(t.TempDir(), "tern")
-		output, err := exec.Command("go", "build", "-buildvcs=false", "-o", program, "../../cmd/tern").CombinedOutput()
-		if err != nil {
-			t.Fatalf("%v: %s", err, output)
-		}
-	}
+	program := testkit.Program(t)
 	log, err := os.Create(filepath.Join(t.TempDir(), "log")) // With a pipe, Run would wait for the script's children too.
 	testkit.Check(t, err)
 	defer func() { _ = log.Close() }()

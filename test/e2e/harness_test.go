@@ -8,65 +8,27 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // patience is how long anything may take. It only keeps a test from hanging.
 const patience = 2 * time.Minute
 
-var binDir string
-
 func TestMain(m *testing.M) {
-	var err error
-	if binDir, err = os.MkdirTemp("", "tern-e2e-"); err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(binDir) }()
+	defer testkit.RemoveProgram()
 	m.Run()
 }
 
-var buildOnce = sync.OnceValue(func() error {
-	// Looking at the sources tells go test that its cached result depends on them.
-	err := filepath.WalkDir("../..", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && (entry.Name() == ".git" || entry.Name() == "tern-data") {
-			return fs.SkipDir
-		}
-		if err == nil && filepath.Ext(path) == ".go" {
-			_, err = os.Stat(path)
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	args := []string{"build", "-o", binDir}
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		args = append(args, "-race")
-	}
-	if out, err := exec.Command("go", append(args, "../../cmd/tern")...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%w\n%s", err, out)
-	}
-	return nil
-})
-
-func binary(t *testing.T) string {
-	t.Helper()
-	if err := buildOnce(); err != nil {
-		t.Fatal("building tern:", err)
-	}
-	return filepath.Join(binDir, "tern")
-}
+func binary(t *testing.T) string { return testkit.Program(t) }
 
 // process is a program that a test has started. It is killed when the test ends.
 type process struct {

@@ -17,6 +17,7 @@ import (
 
 	api "github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 const rigTable = "rows"
@@ -37,8 +38,7 @@ func newRig(t testing.TB, o local.Options) *rig {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	t.Cleanup(cancel)
 	r := &rig{TB: t, ctx: ctx}
-	r.must(buildOnce())
-	o.Binary, o.Dir = filepath.Join(binDir, "tern"), t.TempDir()
+	o.Binary, o.Dir = testkit.Program(t), t.TempDir()
 	o.MasterArgs = append(o.MasterArgs, "--collect-every=500ms")
 	var err error
 	r.Cluster, err = local.Start(ctx, o)
