@@ -1,10 +1,12 @@
 package tern
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -155,21 +157,43 @@ func (c *Client) DropTable(ctx context.Context, table string) error {
 	return classifiedWrite(c.inner.DropTable(ctx, table))
 }
 
+// maxKeyDrops is how many single keys DropRows drops as ranges. Each drop is a write to the catalog, and takes over 10 ms.
+const maxKeyDrops = 16
+
 // DropRows deletes all the rows of a set, a range and a tablet at a time: after
-// an error, some may be gone. It suits a few large ranges; for single rows, use
-// [DeleteRow]. If ctx is cancelled, it returns once the drop can take no later
-// write, which may take about a second.
+// an error, some may be gone. It suits a few large ranges. If the set has many
+// single keys, those are deleted by one batch of [DeleteRow]. If ctx is cancelled,
+// it returns once the drop can take no later write, which may take about a second.
 func (c *Client) DropRows(ctx context.Context, table string, rows RowSet) error {
 	ranges, err := rows.set()
 	if err != nil {
 		return err
 	}
-	for i, r := range ranges {
-		if err := c.inner.DropRows(ctx, table, r); err != nil && i > 0 {
+	var deletes Batch
+	for _, r := range ranges {
+		if r.IsSingle() {
+			deletes.Add(r.Start, DeleteRow())
+		}
+	}
+	begun := false
+	if deletes.Len() > maxKeyDrops {
+		// The first key is still dropped, which checks the table and the caller's right to drop from it.
+		first := slices.IndexFunc(ranges, keys.Range.IsSingle)
+		if err := c.inner.DropRows(ctx, table, ranges[first]); err != nil {
+			return classifiedWrite(err)
+		}
+		if failures := c.inner.Table(table).Write(ctx, &deletes.cells, deletes.entries); failures != nil {
+			return classified(partly(cmp.Or(failures...)))
+		}
+		ranges, begun = slices.DeleteFunc(slices.Clone(ranges), keys.Range.IsSingle), true
+	}
+	for _, r := range ranges {
+		if err := c.inner.DropRows(ctx, table, r); err != nil && begun {
 			return classified(partly(err))
 		} else if err != nil {
 			return classifiedWrite(err)
 		}
+		begun = true
 	}
 	return nil
 }

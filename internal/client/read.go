@@ -264,14 +264,15 @@ func (s *scan) first(rest *keys.Range) (locate.Place, bool) {
 
 func (s *scan) send(ctx context.Context, m *locate.Map, server *locate.Server, start locate.Place, window keys.Range) *leg {
 	q := &s.query
-	request := &wire.ReadRequest{Table: m.Table(), Ranges: q.Ranges.Intersect(window), Reverse: q.Reverse, Filter: q.Filter, Once: q.Once}
-	if over := len(request.Ranges) - maxLegRanges; over > 0 && q.Reverse {
-		request.Ranges = request.Ranges[over:]
-		window.Start = request.Ranges[0].Start
+	ranges := q.Ranges.Overlapping(window)
+	if over := len(ranges) - maxLegRanges; over > 0 && q.Reverse {
+		ranges = ranges[over:]
+		window.Start = ranges[0].Start
 	} else if over > 0 {
-		request.Ranges = request.Ranges[:maxLegRanges]
-		window.End = request.Ranges[maxLegRanges-1].End
+		ranges = ranges[:maxLegRanges]
+		window.End = ranges[maxLegRanges-1].End
 	}
+	request := &wire.ReadRequest{Table: m.Table(), Ranges: ranges.Intersect(window), Reverse: q.Reverse, Filter: q.Filter, Once: q.Once}
 	if q.Limit > 0 {
 		request.Limit = q.Limit - s.rows
 	}

@@ -4,6 +4,7 @@ package keys
 import (
 	"bytes"
 	"slices"
+	"sort"
 )
 
 // Range holds the keys k with Start <= k < End. No row has the empty key, so an
@@ -101,20 +102,20 @@ func NewSet(ranges ...Range) Set {
 	return set
 }
 
+// Overlapping returns the ranges of s that have keys in r, uncut, as a subslice of s.
+func (s Set) Overlapping(r Range) Set {
+	if r.Empty() {
+		return nil
+	}
+	s = s[sort.Search(len(s), func(i int) bool { return Below(r.Start, s[i].End) }):]
+	return s[:sort.Search(len(s), func(i int) bool { return !Below(s[i].Start, r.End) })]
+}
+
 // Intersect returns the part of s that lies in r.
 func (s Set) Intersect(r Range) Set {
-	first, _ := slices.BinarySearchFunc(s, r.Start, func(have Range, start []byte) int {
-		if Below(start, have.End) {
-			return 1
-		}
-		return -1
-	})
 	var out Set
-	for _, have := range s[first:] {
-		if have = have.Intersect(r); have.Empty() {
-			break
-		}
-		out = append(out, have)
+	for _, have := range s.Overlapping(r) {
+		out = append(out, have.Intersect(r))
 	}
 	return out
 }
