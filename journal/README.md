@@ -416,3 +416,6 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [641](641-b141-a-master-that-hung-stops-a-restored-one.md) B141: a master that hung through a restore stops a restored one
 - [642](642-b142-a-malformed-poll-crashed-a-server.md) B142: a malformed poll crashed a server
 - [643](643-b143-a-deadline-hid-the-refusals.md) B143: a write that ran out of time did not say that it had been refused
+- [657](657-b157-stale-names-stopped-a-client.md) B157: a few seconds of stale DNS stopped a client for good
+- [658](658-b158-a-write-hung-after-a-new-address.md) B158: a write hung for 150 s if its server returned at a new address
+- [665](665-b165-many-keys-took-quadratic-time.md) B165: reads and drops of many keys took far longer than their size needs

@@ -82,13 +82,19 @@ func watched[Request, Reply any](
 }
 
 // answers reports whether a node is alive. All who wait for it share one probe.
+// If another process has taken its address, the calls to the former one are broken off.
 func (c *Client) answers(addr string) bool {
 	_, err, _ := c.probing.Do(addr, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 		defer cancel()
 		return wire.Describe.Call(ctx, c.pool, addr, &wire.TableName{}) // Refused at once, and in few bytes.
 	})
-	return err == nil || errs.KindOf(err).Refused() && !errs.Is(err, errs.Unreachable)
+	c.pool.CutStale(addr)
+	alive := err == nil || errs.KindOf(err).Refused() && !errs.Is(err, errs.Unreachable)
+	if !alive {
+		c.pool.Recheck(addr) // The idle connections may all lead to a machine that has gone.
+	}
+	return alive
 }
 
 // judgeWrite is slow to give up, since that leaves the outcome unknown: the

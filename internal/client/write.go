@@ -392,10 +392,15 @@ func (w *write) newPart(to destination) *part {
 // were refused for now or did not fit.
 func (w *write) settle(p *part) {
 	refused := 0
+	misdirected := false
 	for i := 0; i < len(p.entries) && (p.err != nil || p.failures != nil); i++ {
 		e, err := p.entries[i], p.errorOf(i)
 		if err == nil {
 			continue
+		}
+		if !misdirected && errs.Is(err, errs.NotServing) {
+			misdirected = true
+			w.table.client.pool.Misdirected(p.server.Addr)
 		}
 		if w.ctx.Err() == nil {
 			blame(p.tablets, p.server, locate.Place{Key: w.cells.Row(e.from)}, err)

@@ -159,6 +159,9 @@ func (c *Call) Recv() ([]byte, error) {
 		if err := codec.Unmarshal(payload, remote); err != nil {
 			return nil, c.broken(err)
 		}
+		if remote.Kind == errs.NotServing || remote.Kind == errs.Unimplemented {
+			c.pool.Misdirected(c.addr)
+		}
 		return nil, remote
 	}
 	return nil, errs.New(errs.Unknown, "%s sent a frame of unknown type %d", c.addr, t)

@@ -86,6 +86,11 @@ type conn struct {
 	calls    int64        // The call frames that have been begun on it.
 	heard    atomic.Int64 // The bytes that have come.
 	resets   atomic.Bool  // Its latest call is a client's. See abandon.
+
+	// Set at the caller's end, before the first call: see identity.go.
+	endpoints *endpoints
+	endpoint  *endpoint
+	stale     atomic.Bool // It leads to a process that is no longer at its address.
 }
 
 func newConn(socket net.Conn) *conn {

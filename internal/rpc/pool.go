@@ -21,6 +21,8 @@ type Pool struct {
 	greets   bool // See NewGatewayPool.
 	timeline atomic.Pointer[poolTimeline]
 
+	endpoints endpoints // Its lock is taken after mu.
+
 	mu     sync.Mutex            // Guards the fields below.
 	idle   map[string][]idleConn // By address, longest idle first.
 	idlers int                   // How many those are.
@@ -39,7 +41,7 @@ type idleConn struct {
 
 // NewPool returns a pool with no connections.
 func NewPool(network Network) *Pool {
-	return &Pool{network: network, idle: map[string][]idleConn{}, queues: map[string]*queue{}}
+	return &Pool{network: network, idle: map[string][]idleConn{}, queues: map[string]*queue{}, endpoints: endpoints{byAddr: map[string]*endpoint{}}}
 }
 
 // NewGatewayPool is NewPool for a gateway, which has admitted its callers by budgets of its own.
@@ -74,7 +76,7 @@ func (p *Pool) getIdle(addr string) *conn {
 	for c := p.pop(addr, time.Time{}); c != nil; c = p.pop(addr, time.Time{}) {
 		// A request sent down a connection whose peer has died would have an
 		// unknown outcome. Looking first makes it a plain refusal.
-		if !hungUp(c.Conn) {
+		if !c.stale.Load() && !hungUp(c.Conn) {
 			return c
 		}
 		_ = c.Close()
@@ -122,7 +124,7 @@ func (p *Pool) evict(over int) bool {
 func (p *Pool) put(addr string, c *conn) {
 	c.shed()
 	p.mu.Lock()
-	if p.closed || !c.retires.IsZero() && time.Now().After(c.retires) {
+	if p.closed || c.stale.Load() || !c.retires.IsZero() && time.Now().After(c.retires) {
 		p.mu.Unlock()
 		_ = c.Close()
 		return

@@ -113,6 +113,9 @@ func (p *Pool) dial(ctx context.Context, addr string) (c *conn, err error) {
 	} else {
 		c, err = p.dialVia(ctx, via, addr)
 	}
+	if err == nil {
+		p.endpoints.add(addr, c)
+	}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()

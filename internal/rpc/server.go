@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
@@ -113,6 +114,7 @@ type port struct {
 	*Server
 	connections, clientRequests, nodeRequests, elements, answers, memory *budget.Budget
 
+	process processID
 	heap    *budget.Heap
 	records sync.Map // From label to *record, of sessions that run.
 }
@@ -120,6 +122,7 @@ type port struct {
 func newPort(s *Server) *port {
 	return &port{
 		Server:         s,
+		process:        processID(rand.Uint64() | 1),
 		connections:    budget.New("connections", maxConnections),
 		clientRequests: budget.New("large requests", maxRequestBytes),
 		nodeRequests:   budget.New("large requests", maxRequestBytes),

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 )
@@ -46,7 +47,7 @@ func (c *Call) sayTimeline(method string) error {
 	return c.writeCall(string(InTimeline), &id)
 }
 
-// readOwnFrame skips the answers to the calls that went ahead of this one. They say nothing, and older nodes refuse them.
+// readOwnFrame skips the answers to the calls that went ahead of this one. They say only which process answers.
 func (c *Call) readOwnFrame() (frameType, []byte, error) {
 	for {
 		kind, payload, err := c.conn.readFrame()
@@ -57,13 +58,16 @@ func (c *Call) readOwnFrame() (frameType, []byte, error) {
 			c.answersAhead = 0
 			return kind, payload, nil
 		}
-		c.answersAhead--
+		if c.answersAhead--; kind == frameReply {
+			c.conn.identify(payload)
+		}
 	}
 }
 
 func (s *Server) handleTimeline() {
 	InTimeline.Handle(s, func(_ context.Context, id *uint64, peer *Peer) error {
 		peer.session.timeline = *id
+		peer.SendLast(binary.LittleEndian.AppendUint64(nil, uint64(peer.session.port.process)))
 		return nil
 	})
 }
