@@ -73,7 +73,7 @@ func strangersFill(t *testing.T, calls []byte) {
 	server := r.node("server-1")
 	calm := strangersFillMemory(server.PID)
 	if calm == 0 {
-		t.Skip("this system does not tell a process's memory")
+		lacksMemoryReading(t, server.PID)
 	}
 	config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}} //nolint:gosec // A stranger has no ca.crt.
 	dialer := tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: 10 * time.Second, Control: func(_, _ string, c syscall.RawConn) error {

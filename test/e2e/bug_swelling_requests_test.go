@@ -62,7 +62,7 @@ func swellUntil(ctx context.Context, r *rig, n local.Node, callers, requestBytes
 	r.Helper()
 	calm := swellPeak(n.PID)
 	if calm == 0 {
-		r.Skip("this system does not tell a process's memory")
+		lacksMemoryReading(r, n.PID)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

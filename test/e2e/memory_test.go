@@ -47,10 +47,19 @@ func noise(seed, size int) []byte {
 
 func siegeKey(i int) []byte { return fmt.Appendf(nil, "row-%07d", i) }
 
+// lacksMemoryReading ends the test. It skips only where no process has a reading: elsewhere the node has died.
+func lacksMemoryReading(t testing.TB, pid int) {
+	t.Helper()
+	if _, err := os.Stat("/proc/self/status"); err != nil {
+		t.Skip("this system does not tell a process's memory")
+	}
+	t.Fatalf("process %d has ended", pid)
+}
+
 func peakMemory(t *testing.T, pid int) int64 {
 	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	if err != nil {
-		t.Skip("this system does not tell a process's memory:", err)
+		lacksMemoryReading(t, pid)
 	}
 	kib, err := strconv.ParseInt(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(text)[1]), 10, 64)
 	must(t, err)

@@ -48,8 +48,10 @@ func KnownBug(t *testing.T, number int) bool {
 		t.Logf("B%d failed as expected (%v):\n%s", number, err, lastLines(output, knownBugLines))
 	case bytes.Contains(output, []byte("--- PASS: "+t.Name()+" ")):
 		t.Logf("B%d is open, but did not show in this run", number)
-	default:
+	case bytes.Contains(output, []byte("--- SKIP: "+t.Name()+" ")):
 		t.Skipf("B%d could not be tried:\n%s", number, lastLines(output, knownBugLines))
+	default:
+		t.Errorf("the test of B%d gave no verdict:\n%s", number, lastLines(output, knownBugLines))
 	}
 	return true
 }
