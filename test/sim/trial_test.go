@@ -29,8 +29,9 @@ import (
 )
 
 var (
-	runs  = flag.Int("runs", 0, "how many schedules to run, and how many blows to deal; by default it depends on the cores")
-	trace = flag.Bool("trace", false, "put every message, etcd call and disk call into the diary, and print it even if all is well")
+	runs        = flag.Int("runs", 0, "how many schedules to run, and how many blows to deal; by default it depends on the cores")
+	fixedBudget = flag.Int("budget", 0, "the budget of random trials, in place of one by the cores; unlike -runs, it changes no seed and leaves out no fixed fault")
+	trace       = flag.Bool("trace", false, "put every message, etcd call and disk call into the diary, and print it even if all is well")
 )
 
 // These are on the fake clock, and are the limits of `tern bench chaos`.
@@ -63,6 +64,9 @@ func TestMain(m *testing.M) {
 func budget() int {
 	if *runs > 0 {
 		return *runs
+	}
+	if *fixedBudget > 0 {
+		return *fixedBudget
 	}
 	if hurried() {
 		return runsPerCore * runtime.GOMAXPROCS(0) / slowdown

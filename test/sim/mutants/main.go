@@ -3,6 +3,7 @@
 // replaced only for the compiler, so Tern has no switch that turns a safeguard off.
 //
 // Run it from the module's root. With arguments, it plants only the bugs so named.
+// The name "none" is the control, in which the tests must pass, and -list prints all the names.
 //
 //	go run ./test/sim/mutants
 package main
@@ -31,21 +32,34 @@ const (
 	controlSchedules = 30
 	// coresPerMutant is about as many as a build keeps busy, and building takes most of the time.
 	coresPerMutant = 4
+	controlName    = "none"
+	// hangLimit is long, since .ci/run gives a simulation only the time that nothing else wants.
+	hangLimit = "30m"
 )
 
 // complaint is the first thing that a failed test says.
 var complaint = regexp.MustCompile(`--- FAIL: .*\n\s+\w+_test\.go:\d+: (.{1,120})`)
 
 func main() {
-	if err := control(); err != nil {
-		fmt.Println("FAILED:", err)
-		os.Exit(1)
+	if slices.Equal(os.Args[1:], []string{"-list"}) {
+		fmt.Println(controlName)
+		for _, m := range mutants {
+			fmt.Println(m.name)
+		}
+		return
+	}
+	named := func(name string) bool { return len(os.Args) == 1 || slices.Contains(os.Args[1:], name) }
+	if named(controlName) {
+		if err := control(); err != nil {
+			fmt.Println("FAILED:", err)
+			os.Exit(1)
+		}
 	}
 	var planting errgroup.Group
 	planting.SetLimit((runtime.GOMAXPROCS(0) + coresPerMutant - 1) / coresPerMutant)
 	planted := 0
 	for _, m := range mutants {
-		if len(os.Args) > 1 && !slices.Contains(os.Args[1:], m.name) {
+		if !named(m.name) {
 			continue
 		}
 		planted++
@@ -59,7 +73,7 @@ func main() {
 			return err
 		})
 	}
-	if planting.Wait() != nil || planted == 0 {
+	if planting.Wait() != nil || planted == 0 && !named(controlName) {
 		os.Exit(1)
 	}
 }
@@ -71,7 +85,8 @@ func control() error {
 		tests = append(tests, m.caughtBy...)
 	}
 	pattern := "^(" + strings.Join(tests, "|") + ")$"
-	if out, err := exec.Command("go", "test", "./test/sim", "-run", pattern, "-failfast", "-runs", fmt.Sprint(controlSchedules)).CombinedOutput(); err != nil {
+	run := exec.Command("go", "test", "./test/sim", "-run", pattern, "-failfast", "-timeout", hangLimit, "-runs", fmt.Sprint(controlSchedules))
+	if out, err := run.CombinedOutput(); err != nil {
 		return fmt.Errorf("the tests fail with no bug planted: %w\n%s", err, out)
 	}
 	return nil
@@ -88,11 +103,11 @@ func (m mutant) try(report *strings.Builder) (err error) {
 		return err
 	}
 	for _, test := range m.caughtBy {
-		out, err := exec.Command(tests, "-test.run", "^"+test+"$", "-test.failfast", "-test.timeout", "5m", "-runs", fmt.Sprint(schedulesToTry)).CombinedOutput()
+		out, err := exec.Command(tests, "-test.run", "^"+test+"$", "-test.failfast", "-test.timeout", hangLimit, "-runs", fmt.Sprint(schedulesToTry)).CombinedOutput()
 		if err == nil {
 			return fmt.Errorf("%s does not catch it", test)
 		}
-		// A panic or a timeout would say nothing of the checks.
+		// A panic would say nothing of the checks.
 		said := complaint.FindSubmatch(out)
 		if said == nil {
 			return fmt.Errorf("%s failed, but not by a check: %w\n%s", test, err, out)
@@ -125,7 +140,7 @@ func (m mutant) build(folder string) (string, error) {
 	if err := errors.Join(err, os.WriteFile(planted, source, 0o600), os.WriteFile(overlay, replacements, 0o600)); err != nil {
 		return "", err
 	}
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", tests, "./test/sim").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", overlay, "-o", tests, "./test/sim").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("it does not build: %w\n%s", err, out)
 	}
 	return tests, nil

@@ -1,0 +1,58 @@
+package main
+
+import "time"
+
+// A class says how a job shares the machine.
+type class int
+
+const (
+	// timed jobs have leases and deadlines by the real clock. Each is confined to a set of cores that has room for it.
+	timed class = iota
+	// build jobs give way to the timed ones. Others wait for them.
+	build
+	// simulated jobs have a fake clock, and get only the time that nothing else wants.
+	simulated
+	// alone jobs run last, with nothing beside them.
+	alone
+)
+
+type outcome int
+
+const (
+	pending outcome = iota
+	running
+	passed
+	skipped
+	failed
+	notRun // What it needs has failed, or the run was interrupted.
+)
+
+// A job is one process: a test, a check, or a preparation for others.
+type job struct {
+	name  string // Begins with its step.
+	step  string
+	class class
+	needs []*job
+
+	dir     string
+	argv    []string
+	env     []string
+	test    string // The Go test whose verdict the output must have, if any.
+	threads int    // Its GOMAXPROCS. Zero leaves it as many as its cores.
+
+	expected cost
+
+	outcome outcome
+	why     string // Of the outcome. Of one that passed, it names the subtests that were skipped.
+	began   time.Time
+	took    cost
+	log     string // The file with its output.
+}
+
+// A result is what running a job adds to it.
+type result struct {
+	outcome outcome
+	why     string
+	took    cost
+	log     string
+}

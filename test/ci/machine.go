@@ -1,0 +1,85 @@
+package main
+
+const (
+	// setSize is how many cores a timed job may use. One that floods its server can then starve only its own set.
+	setSize = 8
+	// A timed job is charged more than its average, since it comes in bursts, and something even if it only waits.
+	burstiness  = 1.5
+	leastCharge = 0.25
+	// Jobs that give way are started up to this many times the cores, so that none idles when some of them wait.
+	overbooking = 1.25
+	// A simulation that takes more CPU seconds than this gets a thread for each core, lest it end last.
+	wideSimulation = 200
+	memoryMargin   = 1.25
+)
+
+// A machine keeps account of what the running jobs are expected to use.
+type machine struct {
+	cores             []int
+	sets              []*pool // For timed jobs.
+	builds, simulated *pool   // Each has all the cores.
+	memory, usedMiB   int
+	jobs              int
+}
+
+type pool struct {
+	cores    []int
+	capacity float64
+	load     float64
+	jobs     int
+}
+
+// A place is a running job's share of the machine.
+type place struct {
+	pool    *pool
+	load    float64
+	memory  int
+	threads int // Zero leaves it as many as the pool has cores.
+}
+
+func newMachine(cores []int, memory int) *machine {
+	all := overbooking * float64(len(cores))
+	m := &machine{cores: cores, memory: memory, builds: &pool{cores: cores, capacity: all}, simulated: &pool{cores: cores, capacity: all}}
+	for i, n := 0, max(1, len(cores)/setSize); i < n; i++ {
+		set := cores[i*len(cores)/n : (i+1)*len(cores)/n]
+		m.sets = append(m.sets, &pool{cores: set, capacity: float64(len(set))})
+	}
+	return m
+}
+
+// admit finds room for a job, if there is any. One that is too large for the machine has room when nothing competes with it.
+func (m *machine) admit(j *job) (place, bool) {
+	p := place{memory: int(memoryMargin * float64(j.expected.memory)), threads: j.threads}
+	switch j.class {
+	case timed:
+		p.pool = m.sets[0]
+		for _, set := range m.sets {
+			if set.capacity-set.load > p.pool.capacity-p.pool.load {
+				p.pool = set
+			}
+		}
+		p.load = leastCharge + burstiness*j.expected.cores()
+	case simulated:
+		// Its seconds depend on what it gave way to, and so say little. Most have one trial, which keeps one core busy.
+		p.pool, p.load, p.threads = m.simulated, min(max(j.expected.cores(), 1), fewThreads), fewThreads
+		if j.expected.cpu > wideSimulation && j.threads == 0 {
+			p.threads = 0
+		}
+	case build, alone:
+		p.pool, p.load = m.builds, min(max(j.expected.cores(), 1), fewThreads)
+	}
+	if p.pool.jobs > 0 && p.pool.load+p.load > p.pool.capacity || m.jobs > 0 && (m.usedMiB+p.memory > m.memory || j.class == alone) {
+		return place{}, false
+	}
+	m.account(p, 1)
+	return p, true
+}
+
+func (m *machine) release(p place) { m.account(p, -1) }
+
+func (m *machine) account(p place, sign int) {
+	p.pool.load += float64(sign) * p.load
+	p.pool.jobs += sign
+	m.usedMiB += sign * p.memory
+	m.jobs += sign
+}

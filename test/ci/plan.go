@@ -1,0 +1,250 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/terntables/tern/internal/base/testkit"
+)
+
+var allSteps = strings.Fields("format build vet lint test accidents bugs python alerts browser outside mutants compat race")
+
+// prepare is the step of the jobs that run only because others need them.
+const prepare = "prepare"
+
+// Packages that the plan treats specially.
+const (
+	simulation = "test/sim"
+	accidents  = "test/accidents"
+	e2e        = "test/e2e"
+	bench      = "internal/app/bench"
+	mutants    = "test/sim/mutants"
+	s3test     = "internal/storage/s3/s3test"
+)
+
+// fewThreads is for a simulation that is one of many at a time, and for the race detector, which slows down with more.
+const fewThreads = 4
+
+type planner struct {
+	options
+
+	work     string
+	prepared map[string]*job
+}
+
+// plan returns the jobs that the options select, each after those that it needs, and the names of all that there are.
+func plan(o options, work string) (jobs []*job, all []string, err error) {
+	p := planner{o, work, map[string]*job{}}
+	packages, err := listPackages()
+	if err != nil {
+		return nil, nil, err
+	}
+	planted, err := p.mutants()
+	if err != nil {
+		return nil, nil, err
+	}
+	candidates := slices.Concat(p.checks(), planted)
+	for _, pkg := range packages {
+		for _, t := range pkg.tests {
+			for _, step := range stepsOf(pkg, t) {
+				candidates = append(candidates, p.test(step, pkg, t))
+			}
+		}
+	}
+	for _, j := range candidates {
+		all = append(all, j.name)
+		if o.selects(j) {
+			jobs = withNeeds(jobs, j)
+			for range o.count - 1 {
+				again := *j
+				jobs = append(jobs, &again)
+			}
+		}
+	}
+	if len(jobs) == 0 {
+		return nil, nil, errors.New("no test matches")
+	}
+	for name := range p.prepared {
+		all = append(all, name)
+	}
+	for _, link := range jobs { // One command compiles just the packages that are linked, and what they share only once.
+		if strings.HasPrefix(link.name, prepare+" link") {
+			link.needs[0].argv = append(link.needs[0].argv, link.argv[len(link.argv)-1])
+		}
+	}
+	return jobs, all, nil
+}
+
+func withNeeds(jobs []*job, j *job) []*job {
+	for _, need := range j.needs {
+		if !slices.Contains(jobs, need) {
+			jobs = withNeeds(jobs, need)
+		}
+	}
+	return append(jobs, j)
+}
+
+// stepsOf returns the steps that run a test.
+func stepsOf(pkg goPackage, t goTest) []string {
+	switch {
+	case t.slow:
+		return []string{"bugs"}
+	case pkg.dir == accidents:
+		return []string{"accidents"}
+	case pkg.dir == e2e && strings.Contains(t.name, "Python"):
+		return []string{"python"}
+	}
+	return []string{"test", "race"}
+}
+
+func (p planner) test(step string, pkg goPackage, t goTest) *job {
+	race := step == "race"
+	link, program := p.link(pkg.dir, race)
+	j := &job{
+		name: step + " " + pkg.dir + " " + t.name, step: step, needs: []*job{link}, dir: pkg.dir, test: t.name,
+		argv: []string{program, "-test.v", "-test.paniconexit0", "-test.run=^" + t.name + "$"},
+		env:  []string{"TERN_SLOW=1"},
+	}
+	if race {
+		j.env = []string{"TERN_SLOW="}
+		if pkg.dir != e2e && pkg.dir != bench { // Those start whole clusters of processes.
+			j.threads = fewThreads
+		}
+	}
+	if pkg.dir == simulation {
+		j.class = simulated
+		if !race {
+			j.argv = append(j.argv, fmt.Sprint("-budget=", p.trials))
+		}
+	}
+	if pkg.uses["Program"] {
+		tern, path := p.program(race)
+		j.needs, j.env = append(j.needs, tern), append(j.env, "TERN_BINARY="+path)
+		if given := os.Getenv("TERN_BINARY"); given != "" && !race {
+			j.env[len(j.env)-1] = "TERN_BINARY=" + absolute(given)
+		}
+	}
+	if pkg.uses["EarlierProgram"] && pkg.dir == accidents || t.calls["EarlierProgram"] {
+		j.needs = append(j.needs, p.earlierPrograms()...)
+	}
+	if pkg.imports[s3test] {
+		j.needs = append(j.needs, p.task("fetch_s3"))
+	}
+	if !slices.Equal(p.steps, []string{"test"}) && pkg.uses["Program"] { // The README's command needs only Go.
+		j.needs = append(j.needs, p.task("install_tools"))
+	}
+	if (step == "python" || step == "bugs") && strings.Contains(t.name, "Python") {
+		python := filepath.Join(cacheDir(), "python", "bin", "python")
+		j.needs, j.env = append(j.needs, p.task("install_python")), append(j.env, "PYTHON="+python, "PYTHON_WITH_BIGTABLE="+python)
+	}
+	return j
+}
+
+// checks returns the jobs that are not tests of this module. Each is a function of .ci/tasks.
+func (p planner) checks() []*job {
+	check := func(step string, c class, needs ...*job) *job {
+		return &job{name: step, step: step, class: c, needs: needs, argv: []string{"bash", ".ci/tasks", step}}
+	}
+	tern, _ := p.program(false) // After it, most of what the others would each compile is in Go's cache.
+	return []*job{
+		check("format", build),
+		check("build", build, tern),
+		check("vet", build, tern),
+		check("lint", build, tern, p.task("fetch_linter")),
+		check("alerts", build),
+		check("browser", timed, tern, p.task("install_browser")),
+		check("outside", build, tern),
+		check("compat", alone, p.task("install_compat", tern)),
+	}
+}
+
+// mutants returns a job for each planted bug, and one that shows that their tests pass without any.
+func (p planner) mutants() (jobs []*job, err error) {
+	if !slices.Contains(p.steps, "mutants") && !p.record {
+		return nil, nil
+	}
+	program := filepath.Join(p.work, "mutants")
+	if _, err := output("go", "build", "-o", program, "./"+mutants); err != nil {
+		return nil, err
+	}
+	names, err := output(program, "-list")
+	link, _ := p.link(simulation, false)
+	for name := range strings.Lines(string(names)) {
+		name = strings.TrimSpace(name)
+		jobs = append(jobs, &job{name: "mutants " + name, step: "mutants", class: simulated, needs: []*job{link}, argv: []string{program, name}})
+	}
+	return jobs, err
+}
+
+// preparation returns the one job of that name.
+func (p planner) preparation(name string, argv []string, needs ...*job) *job {
+	name = prepare + " " + name
+	if p.prepared[name] == nil {
+		p.prepared[name] = &job{name: name, step: prepare, class: build, argv: argv, needs: needs}
+	}
+	return p.prepared[name]
+}
+
+func (p planner) task(name string, needs ...*job) *job {
+	return p.preparation(name, []string{"bash", ".ci/tasks", name}, needs...)
+}
+
+func (p planner) earlierPrograms() (jobs []*job) {
+	tern, _ := p.program(false)
+	self, _ := os.Executable()
+	for _, commit := range testkit.EarlierCommits {
+		jobs = append(jobs, p.preparation("program of "+commit, []string{self, buildEarlier, commit}, tern))
+	}
+	return jobs
+}
+
+// goJob returns a preparation that runs go, with or without the race detector.
+func (p planner) goJob(name string, race bool, verb string, args []string, needs ...*job) *job {
+	if !race {
+		return p.preparation(name, append([]string{"go", verb}, args...), needs...)
+	}
+	j := p.preparation(name+" with -race", append([]string{"go", verb, "-race"}, args...), append(needs, p.task("install_compiler"))...)
+	j.env = []string{"CGO_ENABLED=1"}
+	return j
+}
+
+// noDebugInfo halves the time to link. Stack traces do not need it.
+const noDebugInfo = "-ldflags=-w"
+
+func (p planner) program(race bool) (j *job, path string) {
+	path = filepath.Join(p.programs(race), "tern")
+	return p.goJob("program", race, "build", []string{noDebugInfo, "-o", path, "./cmd/tern"}, p.compile(race)), path
+}
+
+func (p planner) link(dir string, race bool) (j *job, path string) {
+	path = filepath.Join(p.programs(race), dir, "package.test")
+	return p.goJob("link "+dir, race, "test", []string{"-c", "-vet=off", noDebugInfo, "-o", path, "./" + dir}, p.compile(race)), path
+}
+
+// compile fills Go's cache. With -e it leaves an error to the link of the package that has it.
+func (p planner) compile(race bool) *job {
+	return p.goJob("compile", race, "list", []string{"-e", "-export", "-test", "-deps", "-f", "{{if false}}{{end}}", "./cmd/tern"})
+}
+
+func (p planner) programs(race bool) string {
+	if race {
+		return filepath.Join(p.work, "race")
+	}
+	return filepath.Join(p.work, "plain")
+}
+
+func cacheDir() string {
+	cache, _ := os.UserCacheDir()
+	return filepath.Join(cache, "tern")
+}
+
+func absolute(path string) string {
+	if whole, err := filepath.Abs(path); err == nil {
+		return whole
+	}
+	return path
+}

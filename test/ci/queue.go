@@ -1,0 +1,92 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+const progressEvery = 30 * time.Second
+
+// runQueue gives each job an outcome. It goes on after a failure.
+func runQueue(ctx context.Context, jobs []*job, m *machine, run func(context.Context, *job, place) result, r *report) {
+	type ending struct {
+		job   *job
+		place place
+		result
+	}
+	waiting, endings := inOrder(jobs), make(chan ending)
+	ticker := time.NewTicker(progressEvery)
+	defer ticker.Stop()
+	for {
+		waiting = slices.DeleteFunc(waiting, func(j *job) bool {
+			ready, hindrance := j.ready()
+			if ctx.Err() != nil {
+				hindrance = "the run was interrupted"
+			}
+			if hindrance != "" {
+				j.outcome, j.why = notRun, hindrance
+				return true
+			}
+			if !ready {
+				return false
+			}
+			p, ok := m.admit(j)
+			if ok {
+				j.outcome, j.began = running, time.Now()
+				go func() { endings <- ending{j, p, run(ctx, j, p)} }()
+			}
+			return ok
+		})
+		if m.jobs == 0 {
+			if len(waiting) == 0 {
+				return
+			}
+			continue // What they need has just been given up.
+		}
+		select {
+		case e := <-endings:
+			m.release(e.place)
+			e.job.outcome, e.job.why, e.job.took, e.job.log = e.outcome, e.why, e.took, e.log
+			r.ended(e.job)
+		case <-ticker.C:
+			r.progress()
+		}
+	}
+}
+
+// ready tells whether all that the job needs is done, or else why it never will be.
+func (j *job) ready() (ready bool, hindrance string) {
+	ready = true
+	for _, need := range j.needs {
+		switch need.outcome {
+		case failed:
+			return false, need.name + " failed"
+		case notRun:
+			return false, need.why
+		case pending, running:
+			ready = false
+		}
+	}
+	return ready, ""
+}
+
+// inOrder puts first the jobs that hold up the end for longest, themselves or through those that need them.
+// In its argument, each job comes after those that it needs.
+func inOrder(jobs []*job) []*job {
+	urgency := map[*job]float64{}
+	for _, j := range slices.Backward(jobs) {
+		// A job that needs many cores finds room only while the queue is young, or when it is empty.
+		urgency[j] += max(j.expected.seconds, j.expected.cpu)
+		for _, need := range j.needs {
+			urgency[need] = max(urgency[need], urgency[j])
+		}
+	}
+	for _, j := range jobs {
+		if j.class == alone {
+			urgency[j] = -1
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(jobs), func(a, b *job) int { return cmp.Compare(urgency[b], urgency[a]) })
+}
