@@ -48,10 +48,14 @@ type Schema struct {
 	// TierAfter, unless it is zero, keeps the table's files on the storage nodes until their cells are
 	// this old, and then moves them to the cluster's bucket. Every family needs an age limit. See docs/operating/tiering.md.
 	TierAfter time.Duration `json:"tier_after_ns,omitempty"`
+	// Instance is the Bigtable instance under which the table was made, as projects/P/instances/I, and the
+	// only one that shows it. A table that [Client.CreateTable] makes belongs to none, whatever is given here.
+	Instance string `json:"instance,omitempty"`
 }
 
 func schemaOf(t *schema.Table) Schema {
 	s := Schema{Name: t.Name, Families: make([]Family, len(t.Families)), Protected: t.Protected, NoBloomFilters: t.NoBloomFilters, TierAfter: t.TierAfter}
+	s.Instance = string(t.Instance)
 	for i, f := range t.Families {
 		s.Families[i] = Family{Name: f.Name, Rule: ownRule(f.Rule), Aggregate: f.Aggregate}
 	}

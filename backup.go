@@ -24,6 +24,9 @@ type Backup struct {
 
 	Bytes   int64 `json:"bytes"` // Of one copy, shared or not.
 	Tablets int64 `json:"tablets"`
+
+	// Instance is as in [Schema]. A backup that this package takes or copies belongs where its source does.
+	Instance string `json:"instance,omitempty"`
 }
 
 func backupOf(b *schema.Backup) Backup {
@@ -31,7 +34,7 @@ func backupOf(b *schema.Backup) Backup {
 		return Backup{}
 	}
 	out := Backup{
-		Name: b.Name, Table: b.Table, CopyOf: b.CopyOf, Bytes: b.Bytes, Tablets: b.Tablets,
+		Name: b.Name, Table: b.Table, CopyOf: b.CopyOf, Bytes: b.Bytes, Tablets: b.Tablets, Instance: string(b.Instance),
 		Started: time.UnixMicro(b.Started).UTC(), Ended: time.UnixMicro(b.Ended).UTC(),
 	}
 	if b.Expires != 0 {

@@ -29,7 +29,10 @@ func (c *Client) describe(ctx context.Context, request *wire.TableName) (table *
 		table, err = locate.Ask(ctx, c.directory, wire.Describe, request)
 		return err
 	})
-	return table, err
+	if err != nil {
+		return nil, err
+	}
+	return table, instanceOf(ctx).CheckTable(table)
 }
 
 // CreateTable makes a table.
@@ -90,7 +93,7 @@ func (c *Client) ListTables(ctx context.Context) ([]schema.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return *tables, nil
+	return slices.DeleteFunc(*tables, func(t schema.Table) bool { return !instanceOf(ctx).Shows(t.Instance) }), nil
 }
 
 // dropLimit is how long the orders of a drop may be applied after their last renewal. A drop whose outcome is unknown waits

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -21,7 +22,11 @@ func (c *Client) CreateBackup(ctx context.Context, r *wire.CreateBackupRequest) 
 
 // Backup describes one backup.
 func (c *Client) Backup(ctx context.Context, name string) (*schema.Backup, error) {
-	return toLeader(ctx, c, wire.GetBackup, &wire.BackupName{Name: name}, repeatable)
+	b, err := toLeader(ctx, c, wire.GetBackup, &wire.BackupName{Name: name}, repeatable)
+	if err != nil {
+		return nil, err
+	}
+	return b, instanceOf(ctx).CheckBackup(b)
 }
 
 // ListBackups describes them all, in order of name.
@@ -30,7 +35,7 @@ func (c *Client) ListBackups(ctx context.Context) ([]schema.Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	return *backups, nil
+	return slices.DeleteFunc(*backups, func(b schema.Backup) bool { return !instanceOf(ctx).Shows(b.Instance) }), nil
 }
 
 // ExpireBackup sets when a backup will be deleted, in microseconds. Zero is never.
@@ -55,7 +60,11 @@ func (c *Client) RestoreTable(ctx context.Context, r *wire.RestoreTableRequest) 
 }
 
 func (c *Client) describeBackup(ctx context.Context, name string) (*schema.Table, error) {
-	return toLeader(ctx, c, wire.GetBackupTable, &wire.BackupName{Name: name}, repeatable)
+	table, err := toLeader(ctx, c, wire.GetBackupTable, &wire.BackupName{Name: name}, repeatable)
+	if err != nil {
+		return nil, err
+	}
+	return table, instanceOf(ctx).CheckTable(table)
 }
 
 // BackupTable returns the table that holds a backup, and that table's tablets.

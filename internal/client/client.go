@@ -90,6 +90,9 @@ func WithTable(ctx context.Context, id ids.Table) context.Context {
 // open returns the map of the table. Its errors are refusals.
 func (t *Table) open(ctx context.Context) (*locate.Map, error) {
 	m, err := t.openByName(ctx)
+	if err == nil {
+		m, err = t.ofInstance(ctx, m)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +122,7 @@ func (t *Table) openByName(ctx context.Context) (*locate.Map, error) {
 			if err != nil {
 				return nil, err
 			}
-			m, _ := c.maps.LoadOrStore(t.name, locate.NewMap(c.directory, table.ID))
+			m, _ := c.maps.LoadOrStore(t.name, c.newMap(table))
 			return m, nil
 		})
 		select {

@@ -78,6 +78,7 @@ type description struct {
 
 	NoBloomFilters bool   `json:"no_bloom_filters,omitempty"`
 	TierAfter      string `json:"tier_after,omitempty"`
+	Instance       string `json:"instance,omitempty"`
 }
 
 type familyDescription struct {
@@ -88,6 +89,7 @@ type familyDescription struct {
 
 func describe(s tern.Schema) description {
 	d := description{Name: s.Name, Families: make([]familyDescription, len(s.Families)), Protected: s.Protected, NoBloomFilters: s.NoBloomFilters}
+	d.Instance = s.Instance
 	for i, f := range s.Families {
 		d.Families[i] = familyDescription{f.Name, formatRule(f.Rule), f.Aggregate.String()}
 	}
@@ -145,6 +147,9 @@ func (a *app) describeCommand() *cobra.Command {
 			}
 			if d.TierAfter != "" {
 				out.printf("\nIts files move to the bucket after %s.\n", d.TierAfter)
+			}
+			if d.Instance != "" {
+				out.printf("\nBigtable clients reach it only through %s.\n", d.Instance)
 			}
 			if d.Protected {
 				out.printf("\nThe table is protected from being dropped.\n")

@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -85,6 +86,8 @@ type Tablet struct {
 
 // Map caches the locations of one table's tablets. It is safe for concurrent use.
 type Map struct {
+	Instance schema.Instance // That the table belongs to. It is set before the map is used.
+
 	directory *Directory
 	table     ids.Table
 	turns     chan struct{} // Held, by sending, for a look-up.

@@ -42,7 +42,7 @@ func (s *adminServer) CreateTable(ctx context.Context, req *adminpb.CreateTableR
 	if err != nil {
 		return nil, err
 	}
-	return translate.FromTable(req.Parent, t, adminpb.Table_SCHEMA_VIEW), nil
+	return translate.FromTable(create.Instance, t, adminpb.Table_SCHEMA_VIEW), nil
 }
 
 func (s *adminServer) describe(ctx context.Context, name string) (translate.TablePath, *schema.Table, error) {
@@ -50,7 +50,7 @@ func (s *adminServer) describe(ctx context.Context, name string) (translate.Tabl
 	if err != nil {
 		return path, nil, err
 	}
-	t, err := s.client.Describe(ctx, path.ID)
+	t, err := s.client.Describe(client.WithInstance(ctx, path.Instance), path.ID)
 	return path, t, err
 }
 
@@ -69,11 +69,16 @@ func (s *adminServer) ListTables(ctx context.Context, req *adminpb.ListTablesReq
 	if err := translate.CheckListTables(req); err != nil {
 		return nil, err
 	}
-	tables, err := s.client.ListTables(ctx)
+	tables, err := s.client.ListTables(client.WithInstance(ctx, schema.Instance(req.Parent)))
 	if err != nil {
 		return nil, err
 	}
 	return translate.FromTables(tables, req), nil
+}
+
+// changing returns the context for a change to a table or a backup of an instance.
+func changing(ctx context.Context, instance schema.Instance) (context.Context, context.CancelFunc) {
+	return client.Promptly(client.WithInstance(ctx, instance), admission.CallerWaits)
 }
 
 // alter makes a change to the table with the given full name.
@@ -83,7 +88,7 @@ func (s *adminServer) alter(ctx context.Context, name string, change wire.AlterT
 		return nil, err
 	}
 	change.Name = path.ID
-	ctx, cancel := client.Promptly(ctx, admission.CallerWaits)
+	ctx, cancel := changing(ctx, path.Instance)
 	defer cancel()
 	t, err := s.client.AlterTable(ctx, &change)
 	if err != nil {
@@ -129,7 +134,7 @@ func (s *adminServer) DeleteTable(ctx context.Context, req *adminpb.DeleteTableR
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := client.Promptly(ctx, admission.CallerWaits)
+	ctx, cancel := changing(ctx, path.Instance)
 	defer cancel()
 	return &emptypb.Empty{}, s.client.DropTable(ctx, path.ID)
 }
@@ -143,7 +148,7 @@ func (s *adminServer) DropRowRange(ctx context.Context, req *adminpb.DropRowRang
 	if err != nil || rows == nil {
 		return &emptypb.Empty{}, err
 	}
-	ctx, cancel := client.Promptly(ctx, admission.CallerWaits)
+	ctx, cancel := changing(ctx, path.Instance)
 	defer cancel()
 	if deadline, ok := ctx.Deadline(); ok { // The caller's own deadline is earlier, by the time that its request took.
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-admission.ReplyTime(deadline)))

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/gateway/bigtable/admission"
 	"github.com/terntables/tern/internal/gateway/bigtable/translate"
 )
 
@@ -53,7 +52,7 @@ func (s *adminServer) GetBackup(ctx context.Context, req *adminpb.GetBackupReque
 	if err != nil {
 		return nil, err
 	}
-	b, err := s.client.Backup(ctx, id)
+	b, err := s.client.Backup(client.WithInstance(ctx, cluster.Instance), id)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +65,7 @@ func (s *adminServer) ListBackups(ctx context.Context, req *adminpb.ListBackupsR
 	if err := cmp.Or(clusterErr, err); err != nil {
 		return nil, err
 	}
-	all, err := s.client.ListBackups(ctx)
+	all, err := s.client.ListBackups(client.WithInstance(ctx, cluster.Instance))
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +81,7 @@ func (s *adminServer) UpdateBackup(ctx context.Context, req *adminpb.UpdateBacku
 	if err := cmp.Or(err, translate.CheckMask(req.Backup, req.UpdateMask.GetPaths(), "expire_time")); err != nil {
 		return nil, err
 	}
-	ctx, cancel := client.Promptly(ctx, admission.CallerWaits)
+	ctx, cancel := changing(ctx, cluster.Instance)
 	defer cancel()
 	b, err := s.client.Backup(ctx, id)
 	if err != nil {
@@ -99,11 +98,11 @@ func (s *adminServer) UpdateBackup(ctx context.Context, req *adminpb.UpdateBacku
 }
 
 func (s *adminServer) DeleteBackup(ctx context.Context, req *adminpb.DeleteBackupRequest) (*emptypb.Empty, error) {
-	_, id, err := translate.ParseBackupPath(req.Name)
+	cluster, id, err := translate.ParseBackupPath(req.Name)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := client.Promptly(ctx, admission.CallerWaits)
+	ctx, cancel := changing(ctx, cluster.Instance)
 	defer cancel()
 	return &emptypb.Empty{}, s.client.DeleteBackup(ctx, id)
 }
@@ -118,7 +117,7 @@ func (s *adminServer) RestoreTable(ctx context.Context, req *adminpb.RestoreTabl
 	if err != nil {
 		return nil, err
 	}
-	t := translate.FromTable(req.Parent, made, adminpb.Table_SCHEMA_VIEW)
+	t := translate.FromTable(restore.Instance, made, adminpb.Table_SCHEMA_VIEW)
 	return done(t.Name, t, &adminpb.RestoreTableMetadata{
 		Name: t.Name, SourceType: adminpb.RestoreSourceType_BACKUP, Progress: completed(start),
 		SourceInfo: &adminpb.RestoreTableMetadata_BackupInfo{BackupInfo: translate.InfoOf(translate.FromBackup(cluster, made.Backup))},

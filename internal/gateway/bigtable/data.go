@@ -64,7 +64,7 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 	if q.Filter != nil && featuresOf(ctx).LastScannedRowResponses {
 		w.ReportProgress(q.Ranges, q.Reverse)
 	}
-	seen, err := s.client.Table(table).Read(ctx, q, w)
+	seen, err := s.client.Table(table.ID).Read(client.WithInstance(ctx, table.Instance), q, w)
 	if err != nil || req.RequestStatsView != bigtablepb.ReadRowsRequest_REQUEST_STATS_FULL {
 		return err
 	}
@@ -102,7 +102,7 @@ func (s *dataServer) SampleRowKeys(req *bigtablepb.SampleRowKeysRequest, stream 
 	if err != nil {
 		return err
 	}
-	tablets, err := s.client.Table(table).Sizes(stream.Context())
+	tablets, err := s.client.Table(table.ID).Sizes(client.WithInstance(stream.Context(), table.Instance))
 	if err != nil {
 		return err
 	}
@@ -151,7 +151,7 @@ func (s *dataServer) mutateRows(stream grpc.ServerStream) error {
 
 // checkTable tells a table that is missing or closed to the caller, which fails a
 // call, from a missing family, which fails an entry.
-func (s *dataServer) checkTable(ctx context.Context, table string, written []error) error {
+func (s *dataServer) checkTable(ctx context.Context, table translate.TablePath, written []error) error {
 	all := func(kind errs.Kind) bool {
 		return len(written) > 0 && !slices.ContainsFunc(written, func(err error) bool { return !errs.Is(err, kind) })
 	}
@@ -162,7 +162,7 @@ func (s *dataServer) checkTable(ctx context.Context, table string, written []err
 	}
 	ctx, cancel := context.WithTimeout(ctx, admission.Patience(ctx))
 	defer cancel()
-	if _, err := s.client.Describe(ctx, table); errs.Is(err, errs.NotFound) {
+	if _, err := s.client.Describe(client.WithInstance(ctx, table.Instance), table.ID); errs.Is(err, errs.NotFound) {
 		return err
 	}
 	return nil
@@ -188,7 +188,7 @@ func (s *dataServer) CheckAndMutateRow(
 		return nil, err
 	}
 	defer cancel()
-	matched, err := s.client.Table(table).CheckAndMutate(ctx, req.RowKey, predicate, then, otherwise)
+	matched, err := s.client.Table(table.ID).CheckAndMutate(client.WithInstance(ctx, table.Instance), req.RowKey, predicate, then, otherwise)
 	return &bigtablepb.CheckAndMutateRowResponse{PredicateMatched: matched}, err
 }
 
@@ -208,6 +208,6 @@ func (s *dataServer) ReadModifyWriteRow(
 		return nil, err
 	}
 	defer cancel()
-	cells, err := s.client.Table(table).Modify(ctx, req.RowKey, steps)
+	cells, err := s.client.Table(table.ID).Modify(client.WithInstance(ctx, table.Instance), req.RowKey, steps)
 	return &bigtablepb.ReadModifyWriteRowResponse{Row: translate.FromCells(req.RowKey, cells)}, err
 }

@@ -19,19 +19,19 @@ import (
 var errSlowServer = errs.New(errs.Busy, "not sent: the server of a row keeps writes waiting, and the gateway has no room for the write to wait")
 
 // write returns nil, or one slot for each entry of b.
-func (s *dataServer) write(ctx context.Context, name string, b *rowcodec.Batch) []error {
+func (s *dataServer) write(ctx context.Context, path translate.TablePath, b *rowcodec.Batch) []error {
 	if b.Len() == 0 {
 		return nil
 	}
 	cells, entries := b.Cells()
-	table := s.client.Table(name)
+	table := s.client.Table(path.ID)
 	// Those of the entries that have failed, or of all if failures is nil.
 	owners := func(failures []error) map[owner]bool {
 		found := map[owner]bool{}
 		first := 0
 		for i := range b.Len() {
 			if failures == nil || failures[i] != nil {
-				found[owner{name, table.ServerOf(cells.Row(first))}] = true
+				found[owner{path.ID, table.ServerOf(cells.Row(first))}] = true
 			}
 			if entries == nil {
 				first++
@@ -49,7 +49,7 @@ func (s *dataServer) write(ctx context.Context, name string, b *rowcodec.Batch) 
 		return slices.Repeat([]error{err}, b.Len())
 	}
 	defer cancel()
-	failures := table.WriteWith(ctx, cells, entries, client.WriteOptions{Relayed: true, Patient: true})
+	failures := table.WriteWith(client.WithInstance(ctx, path.Instance), cells, entries, client.WriteOptions{Relayed: true, Patient: true})
 	madeWay := errors.Is(context.Cause(ctx), admission.ErrMadeWay)
 	if madeWay && failures != nil {
 		s.slow.add(owners(failures))

@@ -8,6 +8,9 @@ type Backup struct {
 	Table  string // That it was taken of.
 	CopyOf string `json:",omitempty"` // The backup that it was copied from, if any.
 
+	// Instance is the one that the backup belongs to. The others are those under which Table and CopyOf were named.
+	Instance, TableInstance, CopyOfInstance Instance `json:",omitempty"`
+
 	// It holds every write acknowledged before Started, and none sent after Ended.
 	Started, Ended int64
 	// Horizon is the cluster's at the end. What had expired by then is not in it.

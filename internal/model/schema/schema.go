@@ -27,6 +27,8 @@ type Table struct {
 	Version   uint64 // Raised by every change.
 	Families  Families
 	Protected bool `json:",omitempty"` // Neither the table nor a family may be dropped.
+	// Instance is the one that the table belongs to. For a table that holds a backup, see Backup.Instance.
+	Instance Instance `cbor:",omitempty" json:",omitempty"`
 	// NoBloomFilters leaves them out of the sorted files that are written from now on.
 	NoBloomFilters bool `cbor:",omitempty" json:",omitempty"`
 	// TierAfter, unless it is zero, keeps cells on the storage nodes until they are this old, and

@@ -50,6 +50,7 @@ type CreateTableRequest struct {
 	Families  []schema.Change
 	Cuts      Cuts // In any order.
 	Protected bool
+	Instance  schema.Instance `cbor:",omitempty"` // That it is to belong to.
 
 	NoBloomFilters bool          `cbor:",omitempty"`
 	TierAfter      time.Duration `cbor:",omitempty"`

@@ -57,6 +57,8 @@ type CreateBackupRequest struct {
 	late.Carrier
 	Name, Table, CopyOf string
 	Expires             int64 // As in schema.Backup.
+	// SourceInstance must show the source. The backup belongs to Instance or, if that is empty, to the source's.
+	Instance, SourceInstance schema.Instance `cbor:",omitempty"`
 }
 
 // ExpireBackupRequest says when a backup is to be deleted.
@@ -72,6 +74,8 @@ type ExpireBackupRequest struct {
 type RestoreTableRequest struct {
 	late.Carrier
 	Name, Backup string
+	// SourceInstance must show the backup. The table belongs to Instance.
+	Instance, SourceInstance schema.Instance `cbor:",omitempty"`
 	// KeepRules lets the cells go on expiring. Otherwise the families have no rules,
 	// and the table shows all that the backup holds, however old that now is.
 	KeepRules bool

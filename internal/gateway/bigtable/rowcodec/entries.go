@@ -69,7 +69,7 @@ func (r *Request) decodeEntry(encoded []byte) error {
 }
 
 // Table says what is wrong with the request as a whole, or else names its table.
-func (r *Request) Table() (string, error) {
+func (r *Request) Table() (translate.TablePath, error) {
 	return translate.CheckMutateRows(&r.MutateRowsRequest, r.entries, r.mutations)
 }
 

@@ -34,7 +34,7 @@ func ToCreateTable(req *adminpb.CreateTableRequest) (*wire.CreateTableRequest, e
 	if err := checkTableFeatures(req.Table); err != nil {
 		return nil, err
 	}
-	out := &wire.CreateTableRequest{Name: req.TableId, Protected: req.Table.GetDeletionProtection()}
+	out := &wire.CreateTableRequest{Name: req.TableId, Instance: schema.Instance(req.Parent), Protected: req.Table.GetDeletionProtection()}
 	families := req.Table.GetColumnFamilies()
 	for _, name := range slices.Sorted(maps.Keys(families)) {
 		change, err := toChange(schema.Create, name, families[name])
@@ -201,7 +201,7 @@ func fromRules(rules []schema.Rule) []*adminpb.GcRule {
 }
 
 // FromTable shows t as a table of the given instance.
-func FromTable(instance string, t *schema.Table, view adminpb.Table_View) *adminpb.Table {
+func FromTable(instance schema.Instance, t *schema.Table, view adminpb.Table_View) *adminpb.Table {
 	out := &adminpb.Table{Name: TablePath{instance, t.Name}.String()}
 	if view == adminpb.Table_SCHEMA_VIEW || view == adminpb.Table_FULL {
 		out.Granularity, out.DeletionProtection = adminpb.Table_MILLIS, t.Protected
@@ -260,7 +260,7 @@ func FromTables(tables []schema.Table, req *adminpb.ListTablesRequest) *adminpb.
 		tables, page.NextPageToken = tables[:size], tables[size-1].Name
 	}
 	for i := range tables {
-		page.Tables = append(page.Tables, FromTable(req.Parent, &tables[i], req.View))
+		page.Tables = append(page.Tables, FromTable(schema.Instance(req.Parent), &tables[i], req.View))
 	}
 	return page
 }

@@ -19,11 +19,14 @@ const (
 	maxCopyLife   = 30 * 24 * time.Hour
 )
 
-// ClusterPath is a cluster's full name. Every cluster has the same backups.
-type ClusterPath struct{ instance, id string }
+// ClusterPath is a cluster's full name. All clusters of an instance have the same backups.
+type ClusterPath struct {
+	Instance schema.Instance
+	id       string
+}
 
 func (p ClusterPath) backup(id string) string {
-	return p.instance + "/clusters/" + p.id + "/backups/" + id
+	return string(p.Instance) + "/clusters/" + p.id + "/backups/" + id
 }
 
 // ParseClusterPath reads projects/P/instances/I/clusters/C, whatever P, I and C are.
@@ -35,7 +38,7 @@ func ParseClusterPath(name string) (ClusterPath, error) {
 	if id == "-" { // All of them.
 		id = clusterID
 	}
-	return ClusterPath{instance, id}, nil
+	return ClusterPath{schema.Instance(instance), id}, nil
 }
 
 // ParseBackupPath reads a backup's full name.
@@ -53,7 +56,10 @@ func ToCreateBackup(req *adminpb.CreateBackupRequest, now time.Time) (ClusterPat
 	cluster, clusterErr := ParseClusterPath(req.Parent)
 	table, tableErr := ParseTablePath(req.Backup.GetSourceTable())
 	expires, err := toExpiry(req.Backup.GetExpireTime(), now, maxBackupLife)
-	create := &wire.CreateBackupRequest{Name: req.BackupId, Table: table.ID, Expires: expires}
+	if table.Instance != cluster.Instance {
+		err = invalid("a backup must be in the instance of its table, %s: take it there, and copy it", table.Instance)
+	}
+	create := &wire.CreateBackupRequest{Name: req.BackupId, Table: table.ID, Expires: expires, Instance: cluster.Instance, SourceInstance: table.Instance}
 	return cluster, create, cmp.Or(clusterErr, schema.CheckBackupName(req.BackupId), tableErr, err)
 }
 
@@ -62,7 +68,7 @@ func ToCopyBackup(req *adminpb.CopyBackupRequest, now time.Time) (_ ClusterPath,
 	cluster, clusterErr := ParseClusterPath(req.Parent)
 	from, id, sourceErr := ParseBackupPath(req.SourceBackup)
 	expires, err := toExpiry(req.ExpireTime, now, maxCopyLife)
-	create := &wire.CreateBackupRequest{Name: req.BackupId, CopyOf: id, Expires: expires}
+	create := &wire.CreateBackupRequest{Name: req.BackupId, CopyOf: id, Expires: expires, Instance: cluster.Instance, SourceInstance: from.Instance}
 	return cluster, create, from.backup(id), cmp.Or(clusterErr, schema.CheckBackupName(req.BackupId), sourceErr, err)
 }
 
@@ -70,7 +76,7 @@ func ToCopyBackup(req *adminpb.CopyBackupRequest, now time.Time) (_ ClusterPath,
 func ToRestoreTable(req *adminpb.RestoreTableRequest) (ClusterPath, *wire.RestoreTableRequest, error) {
 	cluster, backup, err := ParseBackupPath(req.GetBackup())
 	err = cmp.Or(CheckInstance(req.Parent), schema.CheckTableName(req.TableId), err)
-	restore := &wire.RestoreTableRequest{Name: req.TableId, Backup: backup}
+	restore := &wire.RestoreTableRequest{Name: req.TableId, Backup: backup, Instance: schema.Instance(req.Parent), SourceInstance: cluster.Instance}
 	if paths := req.UpdateMask.GetPaths(); len(paths) > 0 {
 		err = cmp.Or(err, CheckMask(req.Table, paths, "deletion_protection"))
 		restore.Protected = req.Table.GetDeletionProtection()
@@ -104,16 +110,17 @@ func fromMicros(micros int64) *timestamppb.Timestamp {
 	return timestamppb.New(time.UnixMicro(micros))
 }
 
-// FromBackup shows b as a backup in the given cluster.
+// FromBackup shows b as a backup in the given cluster. What belongs to an instance is named in that one.
 func FromBackup(cluster ClusterPath, b *schema.Backup) *adminpb.Backup {
+	in := func(i schema.Instance) ClusterPath { return ClusterPath{cmp.Or(i, cluster.Instance), cluster.id} }
 	out := &adminpb.Backup{
-		Name: cluster.backup(b.Name), SourceTable: TablePath{cluster.instance, b.Table}.String(),
+		Name: in(b.Instance).backup(b.Name), SourceTable: TablePath{in(b.TableInstance).Instance, b.Table}.String(),
 		StartTime: fromMicros(b.Started), EndTime: fromMicros(b.Ended), ExpireTime: fromMicros(b.Expires),
 		SizeBytes: b.Bytes, State: adminpb.Backup_READY, BackupType: adminpb.Backup_STANDARD,
 		EncryptionInfo: &adminpb.EncryptionInfo{}, // There is none, but Google's Go client crashes without this.
 	}
 	if b.CopyOf != "" {
-		out.SourceBackup = cluster.backup(b.CopyOf)
+		out.SourceBackup = in(b.CopyOfInstance).backup(b.CopyOf)
 	}
 	return out
 }

@@ -28,10 +28,13 @@ func CheckInstance(name string) error {
 	return nil
 }
 
-// TablePath is a table's full name. Tern has one set of tables, and goes by ID.
-type TablePath struct{ Instance, ID string }
+// TablePath is a table's full name. No two tables of a cluster have one ID, whatever their instances.
+type TablePath struct {
+	Instance schema.Instance
+	ID       string
+}
 
-func (p TablePath) String() string { return p.Instance + "/tables/" + p.ID }
+func (p TablePath) String() string { return string(p.Instance) + "/tables/" + p.ID }
 
 // ParseTablePath reads what String writes.
 func ParseTablePath(name string) (TablePath, error) {
@@ -40,7 +43,7 @@ func ParseTablePath(name string) (TablePath, error) {
 	if i < 0 || CheckInstance(name[:i]) != nil {
 		return TablePath{}, invalid("bad table name %.200q: write projects/PROJECT/instances/INSTANCE/tables/TABLE", name)
 	}
-	p := TablePath{Instance: name[:i], ID: name[i+len(separator):]}
+	p := TablePath{Instance: schema.Instance(name[:i]), ID: name[i+len(separator):]}
 	return p, schema.CheckTableName(p.ID)
 }
 
@@ -50,16 +53,15 @@ type dataRequest interface {
 	GetAuthorizedViewName() string
 }
 
-// TableOf returns the ID of the table that req is about.
-func TableOf(req dataRequest) (string, error) {
+// TableOf returns the name of the table that req is about.
+func TableOf(req dataRequest) (TablePath, error) {
 	if req.GetAuthorizedViewName() != "" {
-		return "", Unsupported("authorized views")
+		return TablePath{}, Unsupported("authorized views")
 	}
 	if read, ok := req.(interface{ GetMaterializedViewName() string }); ok && read.GetMaterializedViewName() != "" {
-		return "", Unsupported("materialized views")
+		return TablePath{}, Unsupported("materialized views")
 	}
-	p, err := ParseTablePath(req.GetTableName())
-	return p.ID, err
+	return ParseTablePath(req.GetTableName())
 }
 
 // checkKnown refuses a message with a field that is newer than our protos. To

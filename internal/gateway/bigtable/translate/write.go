@@ -47,7 +47,7 @@ func ToCells(dst []cell.Cell, e Entry) ([]cell.Cell, error) {
 
 // CheckMutateRows returns the table of a request whose entries have been taken out
 // and counted, or says what is wrong with it as a whole.
-func CheckMutateRows(req *bigtablepb.MutateRowsRequest, entries, mutations int) (table string, err error) {
+func CheckMutateRows(req *bigtablepb.MutateRowsRequest, entries, mutations int) (table TablePath, err error) {
 	table, err = TableOf(req)
 	if err = cmp.Or(checkKnown(req.ProtoReflect()), err); err == nil && mutations == 0 {
 		err = errNoMutations
