@@ -44,3 +44,13 @@ func (t *Table) ofInstance(ctx context.Context, m *locate.Map) (*locate.Map, err
 	t.client.maps.CompareAndSwap(t.name, m, later)
 	return later, nil
 }
+
+// ChangeInstances changes the names under which gateways take calls.
+func (c *Client) ChangeInstances(ctx context.Context, change *wire.InstancesChange) error {
+	again := idempotent
+	if len(change.Remove) > 0 { // A second attempt would not find the name.
+		again = once
+	}
+	_, err := toLeader(ctx, c, wire.ChangeInstances, change, again)
+	return err
+}

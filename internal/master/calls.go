@@ -24,6 +24,7 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.RevokeToken, self, (*leader).revokeToken)
 	handle(m, calls, wire.Check, self, (*leader).check)
 	handle(m, calls, wire.GetSettings, self, (*leader).getSettings)
+	handle(m, calls, wire.ChangeInstances, self, (*leader).changeInstances)
 	handle(m, calls, wire.SetSettings, self, (*leader).setSettings)
 	handle(m, calls, wire.Drain, self, (*leader).drain)
 	handle(m, calls, wire.RemoveMaster, self, (*leader).removeMaster)

@@ -49,6 +49,9 @@ func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (
 			s.Tables++
 		}
 	}
+	if s.Instances, err = l.Registry.Instances(ctx); err != nil {
+		return nil, err
+	}
 	if s.Masters, err = l.masters(ctx); err != nil {
 		return nil, err
 	}

@@ -56,8 +56,7 @@ type incarnation struct {
 
 // live joins the cluster and serves. It returns why that has ended.
 func (s *server) live(ctx context.Context, ready func()) error {
-	cluster, err := s.Registry.ClusterID(ctx)
-	if err != nil {
+	if _, err := s.Registry.ClusterID(ctx); err != nil { // It also refuses a version that this program does not know.
 		return fmt.Errorf("reading the cluster's ID: %w", err)
 	}
 	lease, err := s.Registry.NewLease(ctx, s.LeaseTTL)
@@ -119,7 +118,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 	running.Go(func() { s.checkSlowClock(ctx) })
 	running.Go(func() { s.fetchWatermark(ctx) })
 
-	defer s.Standing.begin(cluster, joined.Incarnation, lease.Held)()
+	defer s.Standing.begin(joined.Incarnation, lease.Held)()
 	s.current.Store(in)
 	defer s.current.Store(nil)
 	s.Log.Info("serving", "event", "server", "incarnation", joined.Incarnation)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
-	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // unreadFor is how long after an incarnation has ended its gateway may still be reading what came before. That
@@ -19,10 +18,9 @@ type Standing struct {
 }
 
 type standing struct {
-	id       ids.Incarnation // Zero between two.
-	leased   func() bool
-	instance string    // Of the latest that has begun.
-	ended    time.Time // When the one before did.
+	id     ids.Incarnation // Zero between two.
+	leased func() bool
+	ended  time.Time // When the one before did.
 }
 
 // Since returns the incarnation that answers for a request which came at a time or later. It fails with errs.Fenced
@@ -38,21 +36,12 @@ func (s *Standing) Since(came time.Time) (ids.Incarnation, error) {
 	return now.id, nil
 }
 
-// Instance returns wire.InstanceOf the server's cluster, once it has joined one.
-func (s *Standing) Instance() (string, error) {
-	now := s.now.Load()
-	if now == nil {
-		return "", errs.New(errs.Busy, "the gateway's server has not joined the cluster yet")
-	}
-	return now.instance, nil
-}
-
 // begin notes a new incarnation, and returns what notes its end.
-func (s *Standing) begin(cluster string, id ids.Incarnation, leased func() bool) (end func()) {
-	next := &standing{id: id, leased: leased, instance: wire.InstanceOf(cluster)}
+func (s *Standing) begin(id ids.Incarnation, leased func() bool) (end func()) {
+	next := &standing{id: id, leased: leased}
 	if last := s.now.Load(); last != nil {
 		next.ended = last.ended
 	}
 	s.now.Store(next)
-	return func() { s.now.Store(&standing{instance: next.instance, ended: time.Now()}) }
+	return func() { s.now.Store(&standing{ended: time.Now()}) }
 }

@@ -94,7 +94,7 @@ environment, as $TERN_MASTERS and so on.`,
 		a.drainCommand(), a.forgetStoreCommand(), a.forgetDiskCommand(), a.removeMasterCommand(), a.acceptLossCommand(), a.confirmTimeCommand(),
 		a.recoverMasterCommand(), a.confirmRecoveryCommand(),
 		a.tabletsCommand(), a.splitCommand(), a.moveCommand(), a.mergeCommand(), a.flushCommand(), a.compactCommand(), a.settingsCommand())
-	addGroup(root, "Keep strangers out:", certsCommand(), a.tokenCommand())
+	addGroup(root, "Keep strangers out:", certsCommand(), a.tokenCommand(), a.instanceCommand())
 	addGroup(root, "Try it:", demo.Command(a.connect), bench.Command(a.connectIfNamed))
 	root.AddCommand(a.versionCommand())
 	return root

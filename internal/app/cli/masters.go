@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/app/node/bootstrap"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/secure"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 func (a *app) initCommand() *cobra.Command {
@@ -50,7 +51,10 @@ take no orders from a cluster that is not their own.`,
 		if err != nil {
 			return err
 		}
-		out.either(map[string]string{"cluster": cluster}, func() { out.printf("Founded cluster %s.\n", cluster) })
+		instance := wire.InstanceOf(cluster)
+		out.either(map[string]string{"cluster": cluster, "instance": instance}, func() {
+			out.printf("Founded cluster %s.\nBigtable clients must name the instance %s, or one that you add with 'tern instance add'.\n", cluster, instance)
+		})
 		return nil
 	})
 }

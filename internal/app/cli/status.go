@@ -27,7 +27,7 @@ func (a *app) statusCommand() *cobra.Command {
 			return err
 		}
 		status.Servers, status.Stores, status.Notes = orEmpty(status.Servers), orEmpty(status.Stores), orEmpty(status.Notes)
-		status.Needs = orEmpty(status.Needs)
+		status.Needs, status.Instances.Names = orEmpty(status.Needs), orEmpty(status.Instances.Names)
 		out.either(status, func() { out.status(status, *all) })
 		return nil
 	})
@@ -46,9 +46,7 @@ func (o *output) status(s *tern.Status, all bool) {
 	}
 	o.printf("\n")
 	o.totals(s)
-	if all && s.Instance != "" {
-		o.printf("Bigtable clients that name the instance %s reach no other cluster.\n", s.Instance)
-	}
+	o.instances(s, all)
 	if all {
 		o.printf("\n")
 		o.nodes(s)

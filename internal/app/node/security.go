@@ -21,7 +21,6 @@ import (
 	"github.com/terntables/tern/internal/rpc/certs"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/secure"
-	"github.com/terntables/tern/internal/tabletserver"
 )
 
 // openCerts makes all that the node opens from now on speak TLS, if it has a folder of them.
@@ -76,7 +75,7 @@ func (n *node) followTokens(reg *registry.Registry) {
 
 // judgingHost is an admission.Judge.
 type judgingHost struct {
-	*tabletserver.Standing
+	gatewayHost
 	keyring *authz.Keyring
 }
 

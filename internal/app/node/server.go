@@ -10,9 +10,11 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/bigtable"
+	"github.com/terntables/tern/internal/gateway/bigtable/admission"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver"
 )
 
@@ -47,7 +49,7 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 		// The gateway outlives ctx, and so serves while tablets are handed over.
 		standing := new(tabletserver.Standing)
 		stopGateway := n.background(func(ctx context.Context) {
-			if err := n.serveGateway(ctx, gateway, standing); err != nil {
+			if err := n.serveGateway(ctx, gateway, reg, standing); err != nil {
 				n.healthy.Store(false)
 				n.Log.Error("the Bigtable gateway has stopped", "error", err)
 			}
@@ -75,14 +77,32 @@ func (n *node) leaveIfNoStores(ctx context.Context, reg *registry.Registry) {
 	}
 }
 
-func (n *node) serveGateway(ctx context.Context, l net.Listener, standing *tabletserver.Standing) error {
+// gatewayHost is an admission.Host.
+type gatewayHost struct {
+	*tabletserver.Standing
+	*admission.Instances
+}
+
+func (n *node) serveGateway(ctx context.Context, l net.Listener, reg *registry.Registry, standing *tabletserver.Standing) error {
+	host := gatewayHost{standing, &admission.Instances{Read: reg.Instances}}
+	follow := func() error {
+		cluster, err := reg.ClusterID(ctx)
+		if err == nil {
+			host.Own = wire.InstanceOf(cluster)
+			host.Lately, err = reg.FollowInstances(ctx)
+		}
+		return err
+	}
+	if backoff.Until(ctx, follow) != nil { // The node is stopping.
+		return nil
+	}
 	timed := metrics.NewCalls(n.metrics, "tern_bigtable_call")
 	if n.certs == nil {
 		pool := rpc.NewGatewayPool(rpc.TCP{})
 		defer pool.Close()
-		return bigtable.ServeTLS(ctx, l, nil, bigtable.Always(client.New(pool, []string{n.addr})), standing, n.Log, timed)
+		return bigtable.ServeTLS(ctx, l, nil, bigtable.Always(client.New(pool, []string{n.addr})), host, n.Log, timed)
 	}
 	d := &deputies{node: n}
 	defer d.dismiss(func(string) bool { return true })
-	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, judgingHost{standing, &n.keyring}, n.Log, timed)
+	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, judgingHost{host, &n.keyring}, n.Log, timed)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/timeline"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (
@@ -117,26 +118,32 @@ func (r *Registry) replaceHistory(ctx context.Context, old Identity, next timeli
 
 // Found gives empty records a cluster, whose first timeline is proposed. It may be repeated with
 // the same ID, and it replaces a founding that was refused. Otherwise it fails with errs.Exists.
-func (r *Registry) Found(ctx context.Context, id string) error { return r.found(ctx, id, false) }
-
-// FoundWithStores is Found, but the timeline is confirmed only when three storage nodes with empty folders have agreed.
-func (r *Registry) FoundWithStores(ctx context.Context, id string) error {
-	return r.found(ctx, id, true)
+func (r *Registry) Found(ctx context.Context, id string) error {
+	return r.FoundAs(ctx, id, Founding{})
 }
 
-func (r *Registry) found(ctx context.Context, id string, needsStores bool) error {
+// Founding modifies Found.
+type Founding struct {
+	// NeedsStores has the timeline confirmed only when three storage nodes with empty folders have agreed.
+	NeedsStores bool
+	// AnyInstance has the cluster take Bigtable calls under any name, and not only under its own.
+	AnyInstance bool
+}
+
+// FoundAs is Found with options.
+func (r *Registry) FoundAs(ctx context.Context, id string, o Founding) error {
 	old, err := r.Identity(ctx)
 	switch {
 	case errors.Is(err, errUnfounded):
-	case err == nil && old.Cluster == id && old.State == timeline.Proposed && old.NeedsStores && !needsStores:
+	case err == nil && old.Cluster == id && old.State == timeline.Proposed && old.NeedsStores && !o.NeedsStores:
 	case err != nil || old.Cluster == id:
 		return err
 	case !old.FoundingRefused():
 		return errs.New(errs.Exists, "the masters already have cluster %s", old.Cluster)
 	}
 	first := timeline.Found(newTimelineID())
-	first.NeedsStores = needsStores
-	return r.replaceHistory(ctx, old, first, put(clusterKey, cluster{ID: id, Format: Latest}))
+	first.NeedsStores = o.NeedsStores
+	return r.replaceHistory(ctx, old, first, put(clusterKey, cluster{ID: id, Format: Latest}), put(instancesKey, wire.Instances{Any: o.AnyInstance}))
 }
 
 // Propose ends the current timeline and proposes another. A recovery also holds back all deletes.

@@ -66,6 +66,7 @@ func TestGoldenKeys(t *testing.T) {
 	check(r.PutStore(ctx, lease, Store{Name: "a", Domain: "rack-1", Addr: "a:1", Disk: "D", Run: 3, IntactSince: 2, Replaced: []KnownDisk{{Disk: "C", IntactSince: 1, Count: 7}}, Condition: Condition{Fill: 40}}))
 	check(term.SetDraining(ctx, "d", true))
 	check(term.PutSettings(ctx, wire.Settings{Automatic: true, TabletBytes: 1, MergeAfter: 2, CompactionBytesPerS: 3, Pushback: true}))
+	must(term.ChangeInstances(ctx, wire.InstancesChange{Add: []string{"fleet"}}))
 	check(r.PutCount(ctx, "a", 12))
 	check(term.AddVolumes(ctx, []Volume{{ID: 1, Stores: [Copies]string{"a", "b", "c"}, Former: "d"}}))
 	rule := schema.Rule{Union: []schema.Rule{{MaxVersions: 2}, {MaxAge: time.Hour}}}
@@ -74,6 +75,8 @@ func TestGoldenKeys(t *testing.T) {
 	backup := &schema.Backup{Name: "b", Table: "t", CopyOf: "a", Started: 1, Ended: 2, Horizon: 3, Expires: 4, Bytes: 5, Tablets: 6}
 	sums := schema.Families{{Name: "s", Born: 1, Aggregate: schema.Sum}}
 	must(term.PutTable(ctx, Table{Stage: Kept, Table: schema.Table{ID: 10, Name: schema.BackupTable("b"), Version: 1, Families: sums, Backup: backup}}))
+	owned := &schema.Backup{Name: "c", Instance: "projects/p/instances/a", TableInstance: "projects/p/instances/b", CopyOfInstance: "projects/p/instances/c"}
+	must(term.PutTable(ctx, Table{Stage: Ready, Table: schema.Table{ID: 11, Name: "u", Version: 1, Instance: "projects/p/instances/d", Backup: owned}}))
 	token := access.Token{Name: "ingest", Created: time.Unix(1_800_000_000, 0).UTC()}
 	token.Grants = access.Grants{Read: []string{"t"}, Write: []string{"*"}, Admin: []string{"u"}, Monitor: true}
 	check(term.AddToken(ctx, Token{token, access.HashOf("secret")}))
@@ -132,7 +135,7 @@ func FuzzValues(f *testing.F) {
 		r := New(store)
 		for _, err := range []error{
 			second(r.Events(ctx)), second(r.ClusterID(ctx)), second(r.Time(ctx)), second(r.Roots(ctx)), second(r.Tables(ctx)), second(r.Servers(ctx)),
-			second(r.Identity(ctx)),
+			second(r.Identity(ctx)), second(r.Instances(ctx)),
 			second(r.Incarnations(ctx)), second(r.AllSegments(ctx)), second(r.MirrorLeader(ctx)), second(r.MirrorStores(ctx)),
 			second(r.MirrorRunningStores(ctx)), second(r.MirrorVolumes(ctx)), second(r.Tokens(ctx)), second(r.Bucket(ctx)), second(r.Settings(ctx)),
 		} {

@@ -28,6 +28,7 @@ type Status struct {
 	Notes    []string       `json:"notes"`   // What a person should know, if anything.
 	Needs    []string       `json:"needs"`   // Those of the notes that a person should act on.
 
+	Instances  Instances  `json:"instances"` // The names that are taken besides Instance.
 	Collection Collection `json:"collection"`
 }
 

@@ -41,9 +41,9 @@ type Bigtable struct {
 	buffers sync.Pool // Of *message, for answers.
 }
 
-// DialBigtable returns a store for a table whose rows have the given columns.
-func DialBigtable(addrs []string, credentials tern.Credentials, table string, columns []string) (*Bigtable, error) {
-	b := &Bigtable{table: "projects/bench/instances/bench/tables/" + table, columns: columns}
+// DialBigtable returns a store for a table whose rows have the given columns. The instance is given by its ID.
+func DialBigtable(addrs []string, credentials tern.Credentials, instance, table string, columns []string) (*Bigtable, error) {
+	b := &Bigtable{table: "projects/bench/instances/" + instance + "/tables/" + table, columns: columns}
 	b.buffers.New = func() any { return new(message) }
 	for range connsPerServer {
 		for _, addr := range addrs {

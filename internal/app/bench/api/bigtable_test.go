@@ -98,7 +98,7 @@ func serve(t *testing.T, p *peer, shape fleet.Shape) *Bigtable {
 	pb.RegisterBigtableServer(server, p)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	store, err := DialBigtable([]string{listener.Addr().String()}, tern.Credentials{}, "t", shape.Columns())
+	store, err := DialBigtable([]string{listener.Addr().String()}, tern.Credentials{}, "i", "t", shape.Columns())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -131,7 +131,11 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 		if len(rig.Gateways) == 0 {
 			return nil, errors.New("--api bigtable needs the servers' Bigtable addresses: name the cluster by its cluster.json")
 		}
-		bigtable, err := api.DialBigtable(rig.Gateways, rig.Credentials, r.table, r.shape.Columns())
+		status, err := rig.Client.Status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		bigtable, err := api.DialBigtable(rig.Gateways, rig.Credentials, status.Instance, r.table, r.shape.Columns())
 		if err != nil {
 			return nil, err
 		}

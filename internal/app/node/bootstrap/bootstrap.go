@@ -22,6 +22,7 @@ type request struct {
 	Cluster string // The ID of the cluster to found. If it is empty, the master only reports.
 	// NeedsStores is false from earlier versions.
 	NeedsStores bool
+	AnyInstance bool
 }
 
 type stage uint8
@@ -101,11 +102,8 @@ func (m *Master) answer(ctx context.Context, order *request) (*reply, error) {
 // found founds a cluster, unless its ID is empty, and completes the reply.
 func found(ctx context.Context, reg *registry.Registry, order *request, r *reply) error {
 	if order.Cluster != "" {
-		begin := reg.Found
-		if order.NeedsStores {
-			begin = reg.FoundWithStores
-		}
-		if err := begin(ctx, order.Cluster); err != nil && !errs.Is(err, errs.Exists) {
+		founding := registry.Founding{NeedsStores: order.NeedsStores, AnyInstance: order.AnyInstance}
+		if err := reg.FoundAs(ctx, order.Cluster, founding); err != nil && !errs.Is(err, errs.Exists) {
 			return err
 		}
 	}

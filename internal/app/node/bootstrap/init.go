@@ -21,6 +21,8 @@ const callTimeout = 5 * time.Second
 type Options struct {
 	// WithoutStores founds the cluster even if no storage node runs. The caller must know that none has data.
 	WithoutStores bool
+	// AnyInstance is as in registry.Founding.
+	AnyInstance bool
 	// Allow, if not nil, can stop a founding before it begins.
 	Allow func() error
 }
@@ -51,7 +53,7 @@ func Init(ctx context.Context, pool *rpc.Pool, addrs []string, o Options) (clust
 		addrs = addrs[i : i+1]
 	}
 	return cluster, backoff.Insist(ctx, func() error {
-		masters, err := askAll(ctx, pool, addrs, &request{Cluster: cluster, NeedsStores: !o.WithoutStores})
+		masters, err := askAll(ctx, pool, addrs, &request{Cluster: cluster, NeedsStores: !o.WithoutStores, AnyInstance: o.AnyInstance})
 		if err != nil {
 			return err
 		}

@@ -1,31 +1,104 @@
 package admission
 
 import (
+	"context"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/gateway/bigtable/translate"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-// checkInstance refuses a request that names another cluster, which may have had this address before.
-func (s *Server) checkInstance(request any) error {
-	for _, name := range namesIn(request) {
-		_, rest, _ := strings.Cut(name, "/instances/")
-		instance, _, _ := strings.Cut(rest, "/")
-		if s.Host == nil || !wire.NamesACluster(instance) {
-			continue
+const (
+	// rereadEvery bounds the reads of etcd that stray callers can cause, and rereadPatience how long they wait for one.
+	rereadEvery    = 100 * time.Millisecond
+	rereadPatience = time.Second
+)
+
+// Instances refuses calls under names that the cluster does not take. They may be meant for one that had its address before.
+type Instances struct {
+	Own    string                // wire.InstanceOf the cluster.
+	Lately func() wire.Instances // It may lag.
+	Read   func(context.Context) (wire.Instances, error)
+
+	rereading singleflight.Group
+	last      atomic.Pointer[reading]
+}
+
+// reading is what one Read gave, or else Lately.
+type reading struct {
+	wire.Instances
+	began time.Time
+}
+
+// CheckInstance reads the names again before it refuses one, so a name works as soon as it has been added.
+func (s *Instances) CheckInstance(instance schema.Instance) error {
+	if s.Lately().Takes(instance, s.Own) || s.since(time.Now()).Takes(instance, s.Own) {
+		return nil
+	}
+	// Not NotFound, which a caller would take to be about its table. The message leaves out Own, or a stray caller might be given that.
+	return errs.New(errs.Precondition, "the cluster at this address does not take calls for %s: check the address. "+
+		"If it is right, use a name from 'tern instance list', or add this one with 'tern instance add'", instance)
+}
+
+// since returns a reading that began at a time or later.
+func (s *Instances) since(asked time.Time) *reading {
+	for {
+		if last := s.last.Load(); last != nil && !last.began.Before(asked) {
+			return last
 		}
-		own, err := s.Host.Instance()
-		if err != nil {
-			return err
-		} else if instance != own {
-			// Not NotFound, which a caller would take to be about its table.
-			return errs.New(errs.Precondition, "instance %s is another cluster than the one at this address: check the address", instance)
+		_, _, _ = s.rereading.Do("", func() (any, error) {
+			s.reread()
+			return nil, nil
+		})
+	}
+}
+
+func (s *Instances) reread() {
+	if last := s.last.Load(); last != nil {
+		time.Sleep(time.Until(last.began.Add(rereadEvery)))
+	}
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), rereadPatience)
+	defer cancel()
+	instances, err := s.Read(ctx)
+	if err != nil {
+		instances = s.Lately()
+	}
+	s.last.Store(&reading{instances, began})
+}
+
+// checkInstances leaves a malformed name to the handler, which says what is wrong with it.
+func (s *Server) checkInstances(request any) error {
+	for _, name := range namesIn(request) {
+		if instance := instanceIn(name); s.Host != nil && instance != "" {
+			if err := s.Host.CheckInstance(instance); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// instanceIn returns the instance that a full name begins with, or "".
+func instanceIn(name string) schema.Instance {
+	rest, more := name, false
+	for range 4 { // The parts of projects/P/instances/I.
+		_, rest, more = strings.Cut(rest, "/")
+	}
+	if more {
+		name = name[:len(name)-len(rest)-1]
+	}
+	if name == "" || translate.CheckInstance(name) != nil {
+		return ""
+	}
+	return schema.Instance(name)
 }
 
 // namesIn returns the full names of what a request is about. Some are empty.

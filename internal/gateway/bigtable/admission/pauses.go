@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/late"
 )
 
@@ -36,8 +37,8 @@ var ErrStoodStill = errors.New("the gateway has stood still, and the request may
 type Host interface {
 	// Since returns its incarnation; or errs.Fenced if one has ended since a time; or another refusal while it is not sure of its lease.
 	Since(time.Time) (ids.Incarnation, error)
-	// Instance returns wire.InstanceOf its cluster.
-	Instance() (string, error)
+	// CheckInstance is that of its cluster's Instances.
+	CheckInstance(schema.Instance) error
 }
 
 // pulse notices when the process has stood still.

@@ -64,7 +64,7 @@ func (c *call) RecvMsg(message any) error {
 	if err := decode(whole.ReadOnlyData(), message.(proto.Message)); err != nil {
 		return err
 	}
-	if err := c.server.checkInstance(message); err != nil {
+	if err := c.server.checkInstances(message); err != nil {
 		return err
 	}
 	if request, ok := message.(*bigtablepb.ReadRowsRequest); ok && c.read != nil {
