@@ -144,6 +144,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [215](215-only-the-drops-wait.md) In a burst of drops, only the drops wait
 - [264](264-drops-of-tables-take-turns.md) Drops of tables take turns
 - [263](263-the-gateway-in-four-and-one-of-each-helper.md) The gateway in four packages, and one of each helper
+- [740](740-a-cluster-takes-only-its-own-instance-names.md) A cluster founded by `tern init` takes only its own instance names
 
 ## Speed
 
@@ -419,3 +420,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [657](657-b157-stale-names-stopped-a-client.md) B157: a few seconds of stale DNS stopped a client for good
 - [658](658-b158-a-write-hung-after-a-new-address.md) B158: a write hung for 150 s if its server returned at a new address
 - [665](665-b165-many-keys-took-quadratic-time.md) B165: reads and drops of many keys took far longer than their size needs
+- [646](646-b146-instances-shared-their-tables.md) B146: all instances shared their tables
