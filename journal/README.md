@@ -420,4 +420,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [657](657-b157-stale-names-stopped-a-client.md) B157: a few seconds of stale DNS stopped a client for good
 - [658](658-b158-a-write-hung-after-a-new-address.md) B158: a write hung for 150 s if its server returned at a new address
 - [665](665-b165-many-keys-took-quadratic-time.md) B165: reads and drops of many keys took far longer than their size needs
+- [645](645-b145-commands-deleted-a-protected-tables-data.md) B145: commands deleted a protected table's data
 - [646](646-b146-instances-shared-their-tables.md) B146: all instances shared their tables

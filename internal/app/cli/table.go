@@ -47,7 +47,7 @@ func (a *app) createCommand() *cobra.Command {
   tern table create usage bytes=sum:age=90d peak=max`,
 	}
 	cutTexts := cmd.Flags().StringArray("cut", nil, "start a tablet at this `KEY`; may be repeated")
-	protected := cmd.Flags().Bool("protected", false, "refuse to drop the table or a family")
+	protected := cmd.Flags().Bool("protected", false, protectedUsage)
 	filters := cmd.Flags().Bool("bloom-filters", true, bloomFiltersUsage)
 	tierText := cmd.Flags().String("tier-after", "off", tierAfterUsage)
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
@@ -152,73 +152,11 @@ func (a *app) describeCommand() *cobra.Command {
 				out.printf("\nBigtable clients reach it only through %s.\n", d.Instance)
 			}
 			if d.Protected {
-				out.printf("\nThe table is protected from being dropped.\n")
+				out.printf("\nThe table is protected from being dropped, and commands that would delete its data need --force.\n")
 			}
 		})
 		return nil
 	})
-}
-
-func (a *app) alterCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "alter TABLE",
-		Short: "Add, change or drop a table's families",
-		Long:  "Change a table: all that is asked, or nothing. Drops come first, then additions, then new rules.\n\n" + ruleHelp,
-		Example: `  tern table alter readings --add alerts:versions=10 --set r:age=90d
-  tern table alter readings --protected=false --drop alerts`,
-	}
-	flags := cmd.Flags()
-	add := flags.StringArray("add", nil, "add a `FAMILY[:RULE]`")
-	set := flags.StringArray("set", nil, "give a family a new rule, as `FAMILY:RULE`")
-	drop := flags.StringArray("drop", nil, "drop a `FAMILY` and all its cells")
-	protected := flags.Bool("protected", false, "refuse to drop the table or a family")
-	filters := flags.Bool("bloom-filters", true, bloomFiltersUsage)
-	tierText := flags.String("tier-after", "", tierAfterUsage+"; or off")
-	return a.parsingCommand(cmd, func(args []string) (action, error) {
-		changes, err := familyChanges(*drop, *add, *set)
-		if flags.Changed("protected") {
-			changes = append(changes, tern.SetProtected(*protected))
-		}
-		if flags.Changed("bloom-filters") {
-			changes = append(changes, tern.SetBloomFilters(*filters))
-		}
-		if err == nil && flags.Changed("tier-after") {
-			var tierAfter time.Duration
-			tierAfter, err = parseTierAfter(*tierText)
-			changes = append(changes, tern.SetTierAfter(tierAfter))
-		}
-		if err == nil && len(changes) == 0 {
-			err = errors.New("nothing to change: give --add, --set, --drop, --protected, --bloom-filters or --tier-after")
-		}
-		return func(ctx context.Context, c *tern.Client, out *output) error {
-			return out.done(c.AlterTable(ctx, args[0], changes...), "Altered table %s.", args[0])
-		}, err
-	})
-}
-
-func familyChanges(drop, add, set []string) (changes []tern.Change, _ error) {
-	for _, name := range drop {
-		changes = append(changes, tern.DropFamily(name))
-	}
-	added, err1 := parseEach(add, parseFamily)
-	for _, f := range added {
-		changes = append(changes, tern.AddAggregateFamily(f.Name, f.Aggregate, f.Rule))
-	}
-	changed, err2 := parseEach(set, func(text string) (tern.Family, error) {
-		if name, _, hasRule := strings.Cut(text, ":"); strings.Contains(name, "=") {
-			return tern.Family{}, fmt.Errorf("--set %s: only a family's rule can be changed, so write FAMILY:RULE", text)
-		} else if !hasRule {
-			return tern.Family{}, fmt.Errorf("--set %s gives no rule: write %[1]s:never to keep every version", text)
-		}
-		return parseFamily(text)
-	})
-	for i, f := range changed {
-		if err2 == nil && slices.ContainsFunc(changed[:i], func(other tern.Family) bool { return other.Name == f.Name }) {
-			err2 = fmt.Errorf(`--set gives family %s two rules: join them with "or" or "and"`, f.Name)
-		}
-		changes = append(changes, tern.SetRule(f.Name, f.Rule))
-	}
-	return changes, errors.Join(err1, err2)
 }
 
 func (a *app) dropRowsCommand() *cobra.Command {
@@ -228,6 +166,7 @@ func (a *app) dropRowsCommand() *cobra.Command {
 		Example: "  tern table drop-rows readings --prefix truck-7#\n  tern table drop-rows readings --all",
 	}
 	parseRows, all := addRange(cmd), cmd.Flags().Bool("all", false, "drop every row")
+	force := addForce(cmd)
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		rows, err := parseRows()
 		if err == nil {
@@ -237,6 +176,9 @@ func (a *app) dropRowsCommand() *cobra.Command {
 			err = errors.New("say which rows to drop: give --prefix, or --start and --end, or else --all")
 		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {
+			if err := checkUnprotected(ctx, c, args[0], *force); err != nil {
+				return err
+			}
 			return out.done(c.DropRows(ctx, args[0], tern.Range(rows.Start, rows.End)), "Dropped the rows.")
 		}, err
 	})

@@ -111,6 +111,7 @@ func (a *app) deleteCommand() *cobra.Command {
 		Example: `  tern delete readings truck-7#0900
   tern delete readings truck-7#0900 r:fuel`,
 	}
+	force := addForce(cmd)
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		key, keyErr := keys.Unescape(args[1])
 		deletes, err := parseEach(args[2:], parseDelete)
@@ -118,6 +119,9 @@ func (a *app) deleteCommand() *cobra.Command {
 			deletes = append(deletes, tern.DeleteRow())
 		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {
+			if err := checkUnprotected(ctx, c, args[0], *force); err != nil {
+				return err
+			}
 			return out.done(c.Table(args[0]).Apply(ctx, key, deletes...), "Deleted.")
 		}, errors.Join(keyErr, err)
 	})
