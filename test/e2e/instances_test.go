@@ -82,10 +82,10 @@ func TestAClusterFoundedByInitTakesOnlyItsOwnInstanceNames(t *testing.T) {
 	run := func(command string) *process { return tern(t, append(strings.Fields(command), "--masters", master)...) }
 	start("master", "m", "--dir", t.TempDir(), "--listen", master, "--etcd-listen", clients, "--peer-listen", testkit.Addr(t))
 	own := decode[map[string]string](t, run("init --without-stores --json").succeeds())["instance"]
-	run("instance add early").succeeds() // As a script would, before any other node runs.
 	for _, name := range []string{"a", "b", "c"} {
 		start("store", name, "--dir", t.TempDir(), "--listen", testkit.Addr(t), "--etcd", clients, "--domain", name)
 	}
+	run("instance add early").succeeds() // Before any server runs.
 	serve := func() *process {
 		return start("server", "s", "--listen", testkit.Addr(t), "--etcd", clients, "--bigtable", gateway)()
 	}
