@@ -7,7 +7,7 @@ import (
 )
 
 type (
-	// Instances, in a [Status], says under which instance names the cluster takes Bigtable calls besides its own:
+	// Instances in a [Status] says under which instance names the cluster takes Bigtable calls besides its own:
 	// those in Names, or Any. A name is an instance's ID, in whichever project, or projects/P/instances/I.
 	Instances = wire.Instances
 	// InstancesChange has names to Add and to Remove, and sets Any unless that is nil.

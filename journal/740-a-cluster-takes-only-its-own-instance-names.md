@@ -16,7 +16,7 @@
 
 ## Choice
 
-`tern init` writes an empty list in the transaction that founds the cluster, so there is no moment at which it is open. `tern up` writes "any", since it listens on loopback and stands in for Google's emulator.
+`tern init` writes the list, which is empty without `--instance`, in the transaction that founds the cluster, so there is no moment at which it is open. `tern up` writes "any", since it listens on loopback and stands in for Google's emulator.
 No record means an upgraded cluster, which takes any, and whose status says so. The storage nodes' copy of the records has the list.
 
 Each gateway follows the list by a watch. Before it refuses a name it reads the list again, at most ten times a second, so a script can add a name and use it at once.
@@ -27,6 +27,7 @@ The refusal leaves out the cluster's own name, or the owner of a stray client mi
 ## Wrong guess
 
 Entry 543 held that to refuse other names would stop every program written for Bigtable. It stops them only until one command has been run, and not at all after `tern up`.
+`tern instance add` was to be the only way, but masters answer no command until storage nodes run, which a script that founds with `--without-stores` cannot wait for.
 The gateway first took the cluster's ID from what its node had last seen, which is empty whenever the last check of the masters has failed.
 
 ## Tests

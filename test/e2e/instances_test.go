@@ -81,11 +81,11 @@ func TestAClusterFoundedByInitTakesOnlyItsOwnInstanceNames(t *testing.T) {
 	}
 	run := func(command string) *process { return tern(t, append(strings.Fields(command), "--masters", master)...) }
 	start("master", "m", "--dir", t.TempDir(), "--listen", master, "--etcd-listen", clients, "--peer-listen", testkit.Addr(t))
-	own := decode[map[string]string](t, run("init --without-stores --json").succeeds())["instance"]
+	run("init --without-stores --instance a/b").fails("bad instance name")
+	own := decode[map[string]string](t, run("init --without-stores --instance early --json").succeeds())["instance"]
 	for _, name := range []string{"a", "b", "c"} {
 		start("store", name, "--dir", t.TempDir(), "--listen", testkit.Addr(t), "--etcd", clients, "--domain", name)
 	}
-	run("instance add early").succeeds() // Before any server runs.
 	serve := func() *process {
 		return start("server", "s", "--listen", testkit.Addr(t), "--etcd", clients, "--bigtable", gateway)()
 	}

@@ -31,9 +31,14 @@ take no orders from a cluster that is not their own.`,
 	}
 	timeout := cmd.Flags().Duration("timeout", time.Minute, "give up after this long")
 	withoutStores := cmd.Flags().Bool("without-stores", false, "do not wait for storage nodes: you know that none has data")
+	names := cmd.Flags().StringSlice("instance", nil, "take Bigtable calls under this `NAME` too; may be repeated (see 'tern instance --help')")
 	return a.plainCommand(cmd, func(ctx context.Context, out *output, _ []string) error {
 		if a.cluster != "" {
 			return errors.New("a cluster that has a cluster.json has already been founded: name new masters with --masters")
+		}
+		instances, err := wire.Instances{}.Changed(wire.InstancesChange{Add: *names})
+		if err != nil {
+			return err
 		}
 		credentials, err := a.credentials.load(tern.Credentials{})
 		if err != nil {
@@ -47,13 +52,13 @@ take no orders from a cluster that is not their own.`,
 		defer pool.Close()
 		ctx, cancel := context.WithTimeout(ctx, *timeout)
 		defer cancel()
-		cluster, err := bootstrap.Init(ctx, pool, masters, bootstrap.Options{WithoutStores: *withoutStores})
+		cluster, err := bootstrap.Init(ctx, pool, masters, bootstrap.Options{WithoutStores: *withoutStores, Instances: instances})
 		if err != nil {
 			return err
 		}
 		instance := wire.InstanceOf(cluster)
 		out.either(map[string]string{"cluster": cluster, "instance": instance}, func() {
-			out.printf("Founded cluster %s.\nBigtable clients must name the instance %s, or one that you add with 'tern instance add'.\n", cluster, instance)
+			out.printf("Founded cluster %s.\nBigtable clients must name the instance %s, or one from --instance or 'tern instance add'.\n", cluster, instance)
 		})
 		return nil
 	})

@@ -56,7 +56,8 @@ func expiries(table tern.Schema, rules []tern.Family) (lines []string) {
 		if len(lost) == 0 {
 			continue
 		}
-		line := fmt.Sprintf("In family %s, the change from %s to %s expires, for good, %s.", f.Name, formatRule(f.Rule), formatRule(rules[i].Rule), strings.Join(lost, ", and "))
+		line := fmt.Sprintf("In family %s, the change from %s to %s expires, for good, %s.",
+			f.Name, formatRule(f.Rule), formatRule(rules[i].Rule), strings.Join(lost, ", and "))
 		if byAge && f.Aggregate != 0 {
 			line += fmt.Sprintf(" A %v is as old as its timestamp, however lately it was added to: those of 'tern add' without --timestamp date from 1970.", f.Aggregate)
 		}

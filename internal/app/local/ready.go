@@ -64,7 +64,7 @@ func (c *Cluster) found(ctx context.Context) error {
 	}
 	var refusal error
 	err := await(ctx, slices.Collect(maps.Values(c.processes)), func(ctx context.Context) error {
-		_, err := bootstrap.Init(ctx, pool, masters, bootstrap.Options{WithoutStores: true, AnyInstance: true, Allow: c.storesAreNew})
+		_, err := bootstrap.Init(ctx, pool, masters, bootstrap.Options{WithoutStores: true, Instances: wire.Instances{Any: true}, Allow: c.storesAreNew})
 		if errs.Is(err, errs.Precondition) {
 			refusal = err
 		} else if !errs.Is(err, errs.Exists) || !c.founded() { // A master that has data may yet turn out to have no cluster.

@@ -126,8 +126,8 @@ func (r *Registry) Found(ctx context.Context, id string) error {
 type Founding struct {
 	// NeedsStores has the timeline confirmed only when three storage nodes with empty folders have agreed.
 	NeedsStores bool
-	// AnyInstance has the cluster take Bigtable calls under any name, and not only under its own.
-	AnyInstance bool
+	// Instances are the cluster's first. A repeated founding leaves them as they are.
+	Instances wire.Instances
 }
 
 // FoundAs is Found with options.
@@ -143,7 +143,7 @@ func (r *Registry) FoundAs(ctx context.Context, id string, o Founding) error {
 	}
 	first := timeline.Found(newTimelineID())
 	first.NeedsStores = o.NeedsStores
-	return r.replaceHistory(ctx, old, first, put(clusterKey, cluster{ID: id, Format: Latest}), put(instancesKey, wire.Instances{Any: o.AnyInstance}))
+	return r.replaceHistory(ctx, old, first, put(clusterKey, cluster{ID: id, Format: Latest}), put(instancesKey, o.Instances))
 }
 
 // Propose ends the current timeline and proposes another. A recovery also holds back all deletes.

@@ -19,7 +19,7 @@ func TestAnUpgradedClusterTakesAnyInstanceUntilToldOtherwise(t *testing.T) {
 		}
 	}
 	want("when new", false)
-	_ = r.FoundAs(ctx, "ANOTHER", Founding{AnyInstance: true})
+	_ = r.FoundAs(ctx, "ANOTHER", Founding{Instances: wire.Instances{Any: true}})
 	want("after a second founding was tried", false)
 
 	must(store.Txn(ctx, nil, kv.Op{Key: instancesKey})) // Earlier versions wrote none.

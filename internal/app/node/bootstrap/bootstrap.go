@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // initMethod is answered by every master, from the moment that it starts. It may be repeated.
@@ -22,7 +23,7 @@ type request struct {
 	Cluster string // The ID of the cluster to found. If it is empty, the master only reports.
 	// NeedsStores is false from earlier versions.
 	NeedsStores bool
-	AnyInstance bool
+	Instances   wire.Instances
 }
 
 type stage uint8
@@ -102,7 +103,7 @@ func (m *Master) answer(ctx context.Context, order *request) (*reply, error) {
 // found founds a cluster, unless its ID is empty, and completes the reply.
 func found(ctx context.Context, reg *registry.Registry, order *request, r *reply) error {
 	if order.Cluster != "" {
-		founding := registry.Founding{NeedsStores: order.NeedsStores, AnyInstance: order.AnyInstance}
+		founding := registry.Founding{NeedsStores: order.NeedsStores, Instances: order.Instances}
 		if err := reg.FoundAs(ctx, order.Cluster, founding); err != nil && !errs.Is(err, errs.Exists) {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // callTimeout outlasts one call to etcd, which a master may make before it answers.
@@ -21,8 +22,8 @@ const callTimeout = 5 * time.Second
 type Options struct {
 	// WithoutStores founds the cluster even if no storage node runs. The caller must know that none has data.
 	WithoutStores bool
-	// AnyInstance is as in registry.Founding.
-	AnyInstance bool
+	// Instances is as in registry.Founding.
+	Instances wire.Instances
 	// Allow, if not nil, can stop a founding before it begins.
 	Allow func() error
 }
@@ -53,7 +54,7 @@ func Init(ctx context.Context, pool *rpc.Pool, addrs []string, o Options) (clust
 		addrs = addrs[i : i+1]
 	}
 	return cluster, backoff.Insist(ctx, func() error {
-		masters, err := askAll(ctx, pool, addrs, &request{Cluster: cluster, NeedsStores: !o.WithoutStores, AnyInstance: o.AnyInstance})
+		masters, err := askAll(ctx, pool, addrs, &request{Cluster: cluster, NeedsStores: !o.WithoutStores, Instances: o.Instances})
 		if err != nil {
 			return err
 		}
