@@ -506,7 +506,7 @@ func found() {
 	first := named("master-0")
 	first.member = true
 	first.start()
-	if command("init", "--without-stores") != nil { // Earlier versions lack the flag.
+	if command("init", "--without-stores", "--instance", "i") != nil && command("init", "--without-stores") != nil { // Earlier versions lack the flags.
 		must(55, "init")
 	}
 	within(time.Minute, first.healthy)
