@@ -12,7 +12,9 @@ type Threshold struct {
 	Age      time.Duration
 }
 
-func (t Threshold) covers(other Threshold) bool { return t.Versions <= other.Versions && t.Age <= other.Age }
+func (t Threshold) covers(other Threshold) bool {
+	return t.Versions <= other.Versions && t.Age <= other.Age
+}
 
 // ExpiresBeyond returns the ways in which r expires versions that old keeps. It returns none if r keeps all that old does.
 func (r Rule) ExpiresBeyond(old Rule) []Threshold {
