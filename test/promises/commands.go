@@ -1,15 +1,19 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
 
+	adminpb "cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/terntables/tern"
+	"google.golang.org/grpc"
 )
 
 // This file has the requests that need no fault to go wrong. A command may refuse, but what it confirms must be so.
@@ -17,7 +21,7 @@ import (
 // importFrom pipes the output of a shell's command into tern import.
 func importFrom(table, producer string) error {
 	cmd := exec.Command("bash", "-c", fmt.Sprintf(`{ %s; } | "$0" import %s - --format csv`, producer, table), filepath.Join(*work, "tern"))
-	cmd.Env = append(os.Environ(), "TERN_MASTERS="+joined(members("master"), (*node).addr))
+	cmd.Env = operatorsEnvironment()
 	out, err := cmd.CombinedOutput()
 	record("command", map[string]any{"Args": cmd.Args, "Said": string(out), "Err": text(err)})
 	return err
@@ -89,9 +93,56 @@ func tryCommands() {
 				broken(26, "drop-rows of the prefixes a and b succeeded, and left {%s}", keysOf(table))
 			}
 		},
+		tryOtherInstances,
+		func() {
+			table := tableWith("f", "a")
+			administer("protecting "+table, nil, func(ctx context.Context, c *tern.Client) error {
+				return c.AlterTable(ctx, table, tern.SetProtected(true))
+			})
+			for _, args := range [][]string{{"table", "drop-rows", table, "--all"}, {"delete", table, "a"}, {"table", "alter", table, "--set", "f:age=1s"}} {
+				if err := command(args...); err == nil || !strings.Contains(err.Error(), "--force") {
+					broken(81, "tern %s, on a protected table, did not ask for --force: %v", args, err)
+				}
+			}
+			if sleep(3); keysOf(table) != "a" {
+				broken(81, "the protected table %s has lost its row", table)
+			}
+		},
 	}
 	together(len(tries), func(i int) { tries[i]() })
-	count("rounds of commands", 33, 73)
+	count("rounds of commands", 33, 73, 80, 81)
+}
+
+// tryOtherInstances makes a table through the Bigtable API, and tries to change it under an instance that the cluster takes, and under one that it does not.
+func tryOtherInstances() {
+	const own, other, stranger = "projects/p/instances/i", "projects/p/instances/staging", "projects/p/instances/stranger"
+	conn, err := grpc.NewClient("passthrough:///"+members("server")[0].gateway(), gatewayOptions()...)
+	if err != nil {
+		giveUp("%v", err)
+	}
+	defer conn.Close()
+	ctx, cancel := limited(patience)
+	defer cancel()
+	admin, data, table := adminpb.NewBigtableTableAdminClient(conn), pb.NewBigtableClient(conn), fmt.Sprint("commands-", serial.Add(1))
+	put := func(instance, table, row string) error {
+		o := &op{Row: row, Mutations: []mutation{{Verb: "put", cell: cell{"all", "a", 1, "x"}}}}
+		_, err := data.MutateRow(ctx, &pb.MutateRowRequest{TableName: instance + "/tables/" + table, RowKey: []byte(row), Mutations: o.entry().Mutations})
+		return err
+	}
+	must(80, "instance", "add", "staging")
+	_, err = admin.CreateTable(ctx, &adminpb.CreateTableRequest{Parent: own, TableId: table, Table: &adminpb.Table{ColumnFamilies: map[string]*adminpb.ColumnFamily{"all": {}}}})
+	if err := errors.Join(err, put(own, table, "own")); err != nil {
+		broken(80, "a table cannot be made and written under the cluster's own instance: %v", err)
+		return
+	}
+	if put(stranger, latestTable, "stranger") == nil {
+		broken(80, "a write under %s was taken", stranger)
+	}
+	written := put(other, table, "other")
+	_, deleted := admin.DeleteTable(ctx, &adminpb.DeleteTableRequest{Name: other + "/tables/" + table})
+	if written == nil || deleted == nil || keysOf(table) != "own" {
+		broken(80, "under another instance a write to %s was told %v, and its deletion %v", table, written, deleted)
+	}
 }
 
 // overflowPattern reads with a valid pattern whose size, if every repeat is multiplied out, is 1<<64. Any answer will do, but no crash.

@@ -65,14 +65,16 @@ func (b *blow) outlast() {
 }
 
 // probe writes to rows all over a table, and reads all of it.
-func probe() error {
+func probe() error { return probeWith(anyClient(), rowsTable) }
+
+func probeWith(c *tern.Client, name string) error {
 	ctx, cancel := limited(5 * time.Second)
 	defer cancel()
 	var batch tern.Batch
 	for i := range 256 {
 		batch.Add(fmt.Appendf(nil, "%02x/probe", i), tern.DeleteRow())
 	}
-	table := anyClient().Table(rowsTable)
+	table := c.Table(name)
 	if err := table.Write(ctx, &batch); err != nil {
 		return err
 	}
@@ -514,7 +516,10 @@ func found() {
 		n.member = true
 	}
 	replaceByCopy(first, named("master-1"))
-	addMasters()
+	if addMasters(); *secure {
+		createToken()
+	}
+	_ = command("instance", "add", "i") // Earlier versions lack the command, and take any name.
 }
 
 // strayStore has a storage node wake together with a master that was replaced. The real master must survive its next restart.
@@ -563,7 +568,9 @@ func strike(f *fault, seed uint64) {
 	sleep(f.seconds)
 	revive(members("")...)
 	ended := now()
-	settle()
+	if settle(); slices.ContainsFunc(lapsesSoFar(), func(l lapse) bool { return l.from >= b.began }) {
+		readsGoOn()
+	}
 	if b.after != nil {
 		b.after()
 	}
@@ -627,10 +634,11 @@ func awaitServed() (leader *node) {
 
 // awaitSound waits for every copy to be in place. Until then the loss of another disk need not be survived.
 func awaitSound() {
-	if err := command("check", "--wait", "120s"); err != nil {
+	if err := awaitRefilled(); err != nil {
 		broken(47, "%v", err)
 		wrecked()
 	}
+	confirmDisks()
 }
 
 var wrecking sync.Mutex

@@ -19,7 +19,6 @@ import (
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/terntables/tern"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 )
 
@@ -146,11 +145,11 @@ func leaveGateway(b *blow, fenced bool) {
 	var mute, speak atomic.Bool
 	conns := make([]*grpc.ClientConn, 8)
 	for i := range conns {
-		conn, err := grpc.NewClient("passthrough:///"+n.ip+":8086", grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDisableRetry(),
+		conn, err := grpc.NewClient("passthrough:///"+n.gateway(), gatewayOptions(
 			grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 				c, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 				return mutableConn{c, []*atomic.Bool{&mute, &speak}[i%2]}, err
-			}))
+			}))...)
 		if err != nil {
 			giveUp("%v", err)
 		}
@@ -383,8 +382,7 @@ func damageTails(b *blow, damage func([]byte) []byte) {
 	cut := time.Now()
 	cutPower(members("")...)
 	damaged.powerOn()
-	logs, _ := filepath.Glob(filepath.Join(damaged.dir(), "*", "*.log[0-9]*"))
-	for _, path := range logs {
+	for _, path := range damaged.logs() {
 		if info, err := os.Stat(path); err == nil && info.Size() > 0 && cut.Sub(info.ModTime()) < 5*time.Second {
 			data, err := os.ReadFile(path)
 			if err != nil || os.WriteFile(path, damage(data), 0o644) != nil {

@@ -27,7 +27,9 @@ var (
 	seed        = flag.Uint64("seed", 1, "decides the order of the faults, and their victims")
 	length      = flag.Duration("for", 0, "how long to deal faults; 0 deals each once")
 	only        = flag.String("only", "", "deal only the faults whose names match this pattern")
-	part        = flag.Int("part", 0, "deal only the faults of faults.go (1), or of known.go (2)")
+	parts       = flag.String("parts", "12", "the digits of the parts whose faults are dealt: some of 1 and 2, or some of 3, 4 and 5")
+	secure      = flag.Bool("tls", false, "use TLS and a token, in parts 4 and 5")
+	oldProgram  = flag.String("old", "", "the program of an earlier version, for part 4")
 	rate        = flag.Int("rate", 20000, "readings a second of test/outside; 0 leaves it out")
 	serverFlags = flag.String("server-flags", "", "more flags for the servers")
 	settings    = flag.String("settings", "", "flags for tern settings")
@@ -46,12 +48,18 @@ func main() {
 	ledger.report = io.MultiWriter(os.Stdout, verdicts)
 	log.SetOutput(ledger.report)
 	log.SetFlags(log.Ltime | log.Lmicroseconds | log.LUTC)
-	log.Printf("seed %d, part %d, only %q, rate %d, servers %q, settings %q; times in the record count from %s", *seed, *part, *only, *rate, *serverFlags, *settings, clock(0))
-	chosen := func(parts ...[]*fault) []*fault {
-		if *part == 1 || *part == 2 {
-			parts = parts[*part-1 : *part]
+	log.Printf("seed %d, parts %s, TLS %v, only %q, rate %d, servers %q, settings %q; times in the record count from %s",
+		*seed, *parts, *secure, *only, *rate, *serverFlags, *settings, clock(0))
+	if !regexp.MustCompile(map[bool]string{false: `^([12]+|[345]+)$`, true: `^[45]+$`}[*secure]).MatchString(*parts) {
+		giveUp("parts 1 and 2 have one cluster, and parts 3 to 5 another. Only parts 4 and 5 can have TLS")
+	}
+	chosen := func(byPart ...[]*fault) (some []*fault) {
+		for i, part := range byPart {
+			if strings.Contains(*parts, fmt.Sprint(i+1)) {
+				some = append(some, part...)
+			}
 		}
-		return slices.DeleteFunc(slices.Concat(parts...), func(f *fault) bool { return !pattern.MatchString(f.name) })
+		return slices.DeleteFunc(some, func(f *fault) bool { return !pattern.MatchString(f.name) })
 	}
 
 	layOut()
@@ -63,14 +71,15 @@ func main() {
 	running, stop := context.WithCancel(context.Background())
 	var load sync.WaitGroup
 	for _, job := range []func(context.Context){
-		visitRows, auditRows, backUpRows, writeTall, writeWide, readSeries, changeAge, cycleTables, newcomers, reshape, overwriteRows, auditLatestRows, stampInBulk,
+		visitRows, auditRows, backUpRows, writeTall, writeWide, readSeries, changeAge, cycleTables, newcomers,
+		reshape, overwriteRows, auditLatestRows, stampInBulk, overwriteDrafts,
 	} {
 		load.Go(func() { job(running) })
 	}
 	endOutside := startOutside()
 	sleep(12)
 
-	dice, round := rand.New(rand.NewPCG(*seed, 0)), chosen(faults, knownFaults)
+	dice, round := rand.New(rand.NewPCG(*seed, 0)), chosen(faults, knownFaults, clockFaults, diskFaults, addressFaults)
 	for until := now() + *length; len(round) > 0; {
 		dice.Shuffle(len(round), func(i, j int) { round[i], round[j] = round[j], round[i] })
 		for _, f := range round {
@@ -84,7 +93,7 @@ func main() {
 	}
 	strike(faults[slices.IndexFunc(faults, func(f *fault) bool { return f.name == "power cut of all" })], 0)
 	endOutside()
-	for _, f := range chosen(lastFaults, lastKnownFaults) {
+	for _, f := range chosen(lastFaults, lastKnownFaults, lastClockFaults) {
 		auditAll()
 		strike(f, dice.Uint64())
 	}
@@ -117,7 +126,10 @@ func startOutside() (finish func()) {
 	}
 	cmd := exec.Command(filepath.Join(*work, "outside"), "-seed", fmt.Sprint(*seed), "-for", (*length + 40*time.Minute).String(),
 		"-rate", fmt.Sprint(*rate), "-devices", "1000", "-age", "120h", "-faults", filepath.Join(*outDir, "faults.txt"),
-		"-masters", joined(nodes[1:5], (*node).addr), "-bigtable", joined(members("server"), func(n *node) string { return n.ip + ":8086" }))
+		"-masters", joined(nodes[1:5], (*node).addr), "-bigtable", joined(members("server"), (*node).gateway))
+	if *secure {
+		cmd.Args = append(cmd.Args, "-ca", certsOf("ca.crt"), "-token-file", tokenFile())
+	}
 	file, err1 := os.Create(filepath.Join(*outDir, "outside.log"))
 	pipe, err2 := cmd.StdoutPipe()
 	cmd.Stderr = file

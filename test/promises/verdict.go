@@ -23,12 +23,14 @@ var promises = map[int]string{
 	14: "errors are refused or unknown", 15: "conditional writes", 16: "aggregates", 17: "deletes", 18: "versions", 19: "filters and row sets",
 	20: "order in batches and bulk writers", 21: "calls end with their contexts", 23: "Bigtable's codes", 25: "ScanCells", 26: "drops of rows",
 	27: "repeated drops", 28: "the truth about tables", 29: "changes of families", 30: "backups", 33: "imports", 34: "no early expiry",
-	35: "expired cells go in time", 36: "servers' timestamps", 40: "no stall over 1 s", 41: "nor when packets are lost",
+	35: "expired cells go in time", 36: "servers' timestamps", 37: "wrong clocks", 38: "the lag is shown and ended",
+	40: "no stall over 1 s", 41: "nor when packets are lost",
 	42: "without a leader or a quorum", 43: "partial cuts", 44: "new clients", 45: "no errors from restarts and drains",
 	46: "no crash or hang", 47: "one lost disk", 48: "stores on empty folders", 49: "disks that hang, fail or fill", 50: "a full cluster",
 	53: "a master catches up", 54: "old and empty masters", 55: "init", 56: "a replaced master", 57: "recover-master",
-	58: "replacing masters", 60: "drains", 73: "commands and the status", 74: "expired cells stay gone",
-	75: "abandoned attempts undo nothing",
+	58: "replacing masters", 60: "drains", 63: "earlier versions are refused", 73: "commands and the status", 74: "what is gone stays gone",
+	75: "abandoned attempts undo nothing", 76: "no read waits for the time", 77: "disks replaced in turn", 78: "copied folders",
+	79: "new addresses, names and paths", 80: "instances", 81: "protected tables",
 }
 
 var ledger = struct {
@@ -111,7 +113,7 @@ func report(v violation) {
 	}
 	all := slices.Clone(v.promises)
 	for _, promise := range more {
-		ofData, ofAccident := promise == 2 || promise == 6, promise >= 47 && promise <= 60
+		ofData, ofAccident := promise == 2 || promise == 6 || promise == 37, promise >= 47 && promise <= 60 || promise >= 77
 		if first := v.promises[0]; (first == 1 || first == 3) && (ofData || ofAccident) || first == 7 && ofAccident {
 			all = append(all, promise)
 		}
@@ -133,6 +135,15 @@ func begin(b *blow) {
 	ledger.Lock()
 	defer ledger.Unlock()
 	ledger.blows = append(ledger.blows, b)
+}
+
+func lastBlowBegan() time.Duration {
+	ledger.Lock()
+	defer ledger.Unlock()
+	if len(ledger.blows) == 0 {
+		return 0
+	}
+	return ledger.blows[len(ledger.blows)-1].began
 }
 
 // finish adds a blow to the file of faults, by which test/outside judges the waits.
