@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
@@ -43,6 +44,11 @@ type Segment struct {
 	// GivenUp, unless it is zero, is the first record that a replay leaves out, with all after it
 	// in this segment. Only tern accept-loss sets it, once the log is sealed.
 	GivenUp ids.Position `json:",omitempty"`
+}
+
+// LeavesOut reports whether the writer went on without one of the holders. Both others then have every acknowledged record.
+func (s Segment) LeavesOut() bool {
+	return slices.ContainsFunc(s.Holders[:], func(h Holder) bool { return h.Run == 0 })
 }
 
 func writerPrefix(id ids.Incarnation) string { return numbered(segmentsPrefix, id) + "/" }

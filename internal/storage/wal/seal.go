@@ -60,6 +60,8 @@ const (
 // fault, so the third's copy is kept until it has been looked at. The nodes that may have notes of such a write must be heard too: see hearWitnesses.
 // A node whose disk cannot read its copy counts as one that stays away, once an attempt
 // with that disk has failed or has run for unreadableAfter. So does one that the other two cannot reach.
+//
+// If the writer left a node out, that is the one fault. The end then needs both other disks, or one node that has not restarted.
 func Seal(ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation) error {
 	return seal(ctx, reg, sealer{files: fc}, incarnation)
 }
@@ -172,6 +174,7 @@ type testimony struct {
 	acknowledged int64 // Zero unless it is a witness.
 	marked       int64 // As in storerpc.FenceReply.
 	wentBack     bool  // Its disk has been found empty or old since the segment began.
+	returned     bool  // It went back to a sound disk that it had had before the segment began.
 	unreadable   bool  // As in storerpc.FenceReply.
 	missing      bool  // As in storerpc.FenceReply.
 	absent       bool  // It did not answer, and is no longer to be waited for.
@@ -227,6 +230,9 @@ func (s *sealer) seal(ctx context.Context) (ending, error) {
 		if t.err != nil && !t.unused {
 			err = fmt.Errorf("%w; bring back storage node %q (%w)", err, t.node.Name, t.err)
 		}
+	}
+	if errs.Is(err, errs.Corrupt) {
+		err = fmt.Errorf("%w; if no better copy will return, tern accept-loss ends the log here", err)
 	}
 	return end, err
 }
@@ -310,6 +316,7 @@ func (s *sealer) fence(ctx context.Context, t testimony) testimony {
 	reply, err := storerpc.Fence.Call(ctx, s.files.Pool(), t.node.Addr, &storerpc.FenceRequest{To: t.node.To, Name: s.name})
 	if t.err = err; err == nil && !t.unused {
 		t.wentBack = t.node.Disk != t.holder.Disk || reply.IntactSince > t.holder.Run
+		t.returned = t.wentBack && reply.IntactSince < t.holder.Run
 		t.marked = reply.Marked
 		if t.witness = reply.Run == t.holder.Run; t.witness {
 			t.acknowledged = reply.Acknowledged
@@ -396,12 +403,15 @@ func (s *sealer) readCopies(ctx context.Context, sources []testimony) (storefmt.
 
 // countLosses counts the holders that may have had the record after an end, which was found from some sources.
 // It also says what is wrong with their copies. One that was cut short is known to have lost only what the others
-// had, so it counts only while some other disk is missing.
+// had, so it counts only while some other disk is missing. One that the writer left out counts too: with one more loss,
+// a single disk would have to be believed. That is accepted only of a person who has taken a node off a wrong folder.
 func countLosses(holders, sources []testimony, known registry.Progress, end storefmt.End) (losses int, harms string) {
 	for i, t := range holders {
 		source := slices.IndexFunc(sources, func(s testimony) bool { return s.node == t.node })
 		switch {
 		case t.mayHaveMore():
+		case t.unused && count(holders, func(t testimony) bool { return t.returned }) == 0:
+			harms += fmt.Sprintf(", and %q was down when it was written", t.node.Name)
 		case max(t.acknowledged, t.marked, known.Synced[i]) >= end.Next, known.CutShort[i] && count(holders, testimony.mayHaveMore) > 0:
 			harms += fmt.Sprintf(", and %q has lost bytes that it had synced", t.node.Name)
 		case !t.witness && source >= 0 && end.Damaged&(1<<source) != 0:
