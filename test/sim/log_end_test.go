@@ -107,7 +107,7 @@ func TestALogThatLeftANodeOutIsNotEndedOnOneRestartedDisk(t *testing.T) {
 	})
 }
 
-// Each of these leaves two disks, or a node that remembers what it has acknowledged.
+// Each of these leaves two disks, or a node that knows how much it has acknowledged.
 func TestALogThatLeftANodeOutRecoversWithoutAPerson(t *testing.T) {
 	for name, fault := range map[string]func(st *stage, bootSecond func()){
 		"that node stays off through a power cut": func(st *stage, _ func()) { st.blackout(nil)() },
@@ -115,6 +115,12 @@ func TestALogThatLeftANodeOutRecoversWithoutAPerson(t *testing.T) {
 			restart := st.owner.kill()
 			st.stores[2].powerOff(nil)
 			all(bootSecond, restart)()
+		},
+		"the others are stopped in order, and one never starts again": func(st *stage, bootSecond func()) {
+			restart := st.stores[0].terminate()
+			st.stores[2].terminate()
+			time.Sleep(3 * time.Second)
+			all(st.blackout(nil), bootSecond, restart)()
 		},
 		"that node has returned before a power cut that destroys another": func(st *stage, bootSecond func()) {
 			bootSecond()

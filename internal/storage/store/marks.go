@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"strings"
+	"time"
 
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/internal/storage/storefmt"
@@ -17,11 +18,13 @@ import (
 // own, which says how much of it has been synced. The mark rises after the segment's sync, so no power cut leaves it
 // ahead, and is synced before the writer is answered, so it covers all that the node has acknowledged.
 //
-// The file has two slots that are written in turn, since a power cut may tear one.
+// The file has two slots that are written in turn, since a power cut may tear one. A third says that the mark is final.
 const (
 	markSlots     = 2
 	markSlotApart = 512
 	markSlotBytes = 12
+	// finishTimeout is how long a disk that hangs holds up a node that is stopping.
+	finishTimeout = time.Second
 )
 
 func markName(segment storefmt.Name) string {
@@ -32,6 +35,7 @@ func markName(segment storefmt.Name) string {
 type mark struct {
 	file   disk.File
 	raised int64 // How often.
+	bytes  int64 // The latest.
 }
 
 func markSlot(bytes uint64) []byte {
@@ -43,27 +47,49 @@ func (m *mark) raise(bytes int64) error {
 	if _, err := m.file.WriteAt(markSlot(uint64(bytes)), m.raised%markSlots*markSlotApart); err != nil {
 		return err
 	}
-	m.raised++
+	m.raised, m.bytes = m.raised+1, bytes
 	return m.file.Sync()
 }
 
-// readMark returns the higher of the sound slots, or zero.
-func readMark(folder disk.FS, name string) (bytes int64, _ error) {
+// finish says that the mark will rise no further. A disk that undoes its last syncs undoes this one first, so a seal can believe
+// a mark that is final as it does a node that has not restarted. If this fails, the seal needs the other copy.
+func (m *mark) finish() {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if _, err := m.file.WriteAt(markSlot(uint64(m.bytes)), markSlots*markSlotApart); err == nil {
+			_ = m.file.Sync()
+		}
+	}()
+	select {
+	case <-done:
+	case <-time.After(finishTimeout):
+	}
+}
+
+// marked is what the mark of an earlier run says.
+type marked struct {
+	bytes int64
+	final bool
+}
+
+// readMark returns the highest of the sound slots, or zero.
+func readMark(folder disk.FS, name string) (m marked, _ error) {
 	f, err := folder.Open(name)
 	if err != nil {
-		return 0, err
+		return m, err
 	}
 	defer func() { _ = f.Close() }()
-	for i := range int64(markSlots) {
+	for i := range int64(markSlots + 1) {
 		slot := make([]byte, markSlotBytes)
 		if _, err := f.ReadAt(slot, i*markSlotApart); err != nil && !errors.Is(err, io.EOF) {
-			return bytes, err
+			return m, err
 		}
 		if n := binary.LittleEndian.Uint64(slot); string(slot) == string(markSlot(n)) {
-			bytes = max(bytes, int64(n))
+			m = marked{max(m.bytes, int64(n)), i == markSlots}
 		}
 	}
-	return bytes, nil
+	return m, nil
 }
 
 // learnMarks reads those of earlier runs, so that a fence waits for no I/O. It needs the inventory.
@@ -75,11 +101,11 @@ func (s *store) learnMarks(ctx context.Context, entries []disk.Entry) error {
 		if !ok || !name.Segment || markName(name) != e.Name {
 			continue
 		}
-		bytes, err := readMark(s.FS, e.Name)
+		m, err := readMark(s.FS, e.Name)
 		if err != nil {
 			s.Log.Warn("cannot read how much of a log this node had synced", "file", e.Name, "error", err)
 		}
-		if s.marks[name] = bytes; !s.inventory.has(name) {
+		if s.marks[name] = m; !s.inventory.has(name) {
 			leftOver[name] = true
 		}
 	}

@@ -85,7 +85,11 @@ func (s *store) append(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.
 	if err := a.acknowledge(0); err != nil {
 		return err
 	}
-	return a.run(ctx)
+	err = a.run(ctx)
+	if r.LeavesOut {
+		a.mark.finish()
+	}
+	return err
 }
 
 func (s *store) admitToSegment(ctx context.Context, r *storerpc.WriteRequest) error {
@@ -252,7 +256,7 @@ func (s *store) fence(_ context.Context, r *storerpc.FenceRequest) (*storerpc.Fe
 	}
 	unreadable := s.hung.Load() || s.sealing[r.Name].unreadable()
 	reply := &storerpc.FenceReply{Run: s.self.Run, IntactSince: s.self.IntactSince, Unreadable: unreadable, Missing: !s.inventory.has(r.Name)}
-	reply.Marked, reply.Noted = s.marks[r.Name], s.notes.Of(r.Name)
+	reply.Marked, reply.Final, reply.Noted = s.marks[r.Name].bytes, s.marks[r.Name].final, s.notes.Of(r.Name)
 	if seg := s.segments[r.Name]; seg != nil {
 		reply.Acknowledged = seg.acknowledged
 	}

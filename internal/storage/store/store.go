@@ -88,7 +88,7 @@ type store struct {
 
 	mu       sync.Mutex                   // Guards the fields below, and the segments. Never held across I/O.
 	segments map[storefmt.Name]*segment   // Those written in this run, until they are deleted.
-	marks    map[storefmt.Name]int64      // The high-water marks of earlier runs.
+	marks    map[storefmt.Name]marked     // The high-water marks of earlier runs.
 	sealing  map[storefmt.Name]*readWatch // The segments that a fence has named, until they are deleted.
 	arriving map[storefmt.Name]origin     // Sorted files that are being written.
 }
@@ -110,7 +110,7 @@ func Run(ctx context.Context, c Config) error {
 		changed:    notify.NewSignal(),
 		syncs:      metrics.NewDurations(c.Metrics, "tern_store_log_sync_seconds", "How long the disk took to sync a log."),
 		segments:   map[storefmt.Name]*segment{},
-		marks:      map[storefmt.Name]int64{},
+		marks:      map[storefmt.Name]marked{},
 		sealing:    map[storefmt.Name]*readWatch{},
 		arriving:   map[storefmt.Name]origin{},
 	}

@@ -97,6 +97,8 @@ type WriteRequest struct {
 	Name     storefmt.Name
 	Run      registry.Run // For a segment: any other run of the node refuses.
 	Priority Priority     // For a sorted file.
+	// LeavesOut says that the segment has only two copies. The node then makes its high-water mark final when the stream ends.
+	LeavesOut bool `cbor:",omitempty"`
 }
 
 // ReadRequest asks for a range of a file.
@@ -123,6 +125,7 @@ type FenceReply struct {
 	Unreadable   bool         // Its disk hangs, or reads of the segment have failed or waited for seconds.
 	Missing      bool         // It has no file for the segment, not even an empty one.
 	Marked       int64        `cbor:",omitempty"` // An earlier run had synced so many bytes, by its high-water mark.
+	Final        bool         `cbor:",omitempty"` // That run never acknowledged more, whatever the disk has undone since.
 	// Noted is what the node has borne witness to, and has yet to tell the registry. Earlier versions do not say.
 	Noted [registry.Copies]int64
 }

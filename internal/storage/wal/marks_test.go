@@ -99,6 +99,9 @@ func TestPowerCutsAmidBusyLogsAndTheirSealsAreNoDoubt(t *testing.T) {
 				})
 			}
 			for _, n := range f.Nodes {
+				n.Freeze() // Or a log would have the time to leave out the first that goes.
+			}
+			for _, n := range f.Nodes {
 				n.Crash(random)
 			}
 			for i, log := range logs {

@@ -61,7 +61,8 @@ const (
 // A node whose disk cannot read its copy counts as one that stays away, once an attempt
 // with that disk has failed or has run for unreadableAfter. So does one that the other two cannot reach.
 //
-// If the writer left a node out, that is the one fault. The end then needs both other disks, or one node that has not restarted.
+// If the writer left a node out, that is the one fault. The end then needs both other disks, or one node that has not restarted
+// or that saw the writer's stream end.
 func Seal(ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation) error {
 	return seal(ctx, reg, sealer{files: fc}, incarnation)
 }
@@ -173,6 +174,7 @@ type testimony struct {
 	witness      bool
 	acknowledged int64 // Zero unless it is a witness.
 	marked       int64 // As in storerpc.FenceReply.
+	final        bool  // The same.
 	wentBack     bool  // Its disk has been found empty or old since the segment began.
 	returned     bool  // It went back to a sound disk that it had had before the segment began.
 	unreadable   bool  // As in storerpc.FenceReply.
@@ -317,7 +319,7 @@ func (s *sealer) fence(ctx context.Context, t testimony) testimony {
 	if t.err = err; err == nil && !t.unused {
 		t.wentBack = t.node.Disk != t.holder.Disk || reply.IntactSince > t.holder.Run
 		t.returned = t.wentBack && reply.IntactSince < t.holder.Run
-		t.marked = reply.Marked
+		t.marked, t.final = reply.Marked, reply.Final
 		if t.witness = reply.Run == t.holder.Run; t.witness {
 			t.acknowledged = reply.Acknowledged
 		}
@@ -404,13 +406,14 @@ func (s *sealer) readCopies(ctx context.Context, sources []testimony) (storefmt.
 // countLosses counts the holders that may have had the record after an end, which was found from some sources.
 // It also says what is wrong with their copies. One that was cut short is known to have lost only what the others
 // had, so it counts only while some other disk is missing. One that the writer left out counts too: with one more loss,
-// a single disk would have to be believed. That is accepted only of a person who has taken a node off a wrong folder.
+// a single disk would have to be believed. That is safe if its mark is final, and is accepted if a person has taken the other node off a wrong folder.
 func countLosses(holders, sources []testimony, known registry.Progress, end storefmt.End) (losses int, harms string) {
+	oneIsEnough := slices.ContainsFunc(holders, func(t testimony) bool { return t.final && t.marked < end.Next || t.returned })
 	for i, t := range holders {
 		source := slices.IndexFunc(sources, func(s testimony) bool { return s.node == t.node })
 		switch {
 		case t.mayHaveMore():
-		case t.unused && count(holders, func(t testimony) bool { return t.returned }) == 0:
+		case t.unused && !oneIsEnough:
 			harms += fmt.Sprintf(", and %q was down when it was written", t.node.Name)
 		case max(t.acknowledged, t.marked, known.Synced[i]) >= end.Next, known.CutShort[i] && count(holders, testimony.mayHaveMore) > 0:
 			harms += fmt.Sprintf(", and %q has lost bytes that it had synced", t.node.Name)
