@@ -17,7 +17,7 @@ func TestImportAndExportResume(t *testing.T) {
 	c.run("table create t f --cut 1 --cut 2 --cut 3")
 	lines := []string{"key,f:v\n", "a bad line\n"}
 	for i := range rows {
-		lines = append(lines, fmt.Sprintf("%05d,\\xff%040d\n", i, i))
+		lines = append(lines, fmt.Sprintf("%05d,\\xff-%040d\n", i, i))
 	}
 	source, progress := filepath.Join(dir, "in.csv"), filepath.Join(dir, "in.csv.t.progress")
 
@@ -60,7 +60,7 @@ func TestImportAndExportResume(t *testing.T) {
 	stamp := decode[struct{ Cells []struct{ Timestamp int64 } }](t, exported[0]).Cells[0].Timestamp
 	equal(t, "the rows", len(exported), rows-1)
 	for i, line := range exported {
-		if want := fmt.Sprintf(`{"key":"%05d","cells":[{"family":"f","qualifier":"v","timestamp":%d,"value":"\\xff%040d"}]}`+"\n", i+1, stamp, i+1); line != want {
+		if want := fmt.Sprintf(`{"key":"%05d","cells":[{"family":"f","qualifier":"v","timestamp":%d,"value":"\\xff-%040d"}]}`+"\n", i+1, stamp, i+1); line != want {
 			t.Fatalf("got %swant %s", line, want)
 		}
 	}
@@ -133,8 +133,27 @@ func TestATimestampInAnotherUnitIsNotTakenForMicroseconds(t *testing.T) {
 	equal(t, "the rows", c.run("scan t --json"), `{"key":"a","cells":[{"family":"f","qualifier":"v","timestamp":1800000000000000,"value":"1"}]}`+"\n")
 
 	// An export may hold any timestamp, and must come back as it was.
-	exported := c.tern("import", "t", file("cells.csv", "key,family,qualifier,timestamp,value\nb,f,v,1800000000,1\n"))
-	exported.succeeds()
-	contains(t, "the warning", exported.stderr.String(), "1 cell", "microseconds")
+	cells := file("cells.csv", "key,family,qualifier,timestamp,value\nb,f,v,1800000000,1\n")
+	c.tern("import", "t", cells).fails("cells.csv:2:", "--time-unit")
+	c.run("import t %s --time-unit us", cells)
 	contains(t, "the row", c.run("get t b --json"), `"timestamp":1800000000,`)
+	for _, format := range []string{"csv", "jsonl"} {
+		c.run("table create %s f", format)
+		c.run("import %s %s", format, file("export."+format, c.run("export t - --format %s", format)))
+		equal(t, "the copy", c.run("scan %s --json", format), c.run("scan t --json"))
+	}
+}
+
+func TestAnImportsCountsAreThoseOfTheTable(t *testing.T) {
+	t.Parallel()
+	c, path := up(t, t.TempDir(), "--servers", "1"), filepath.Join(t.TempDir(), "in.tsv")
+	c.run("table create t f")
+	text := "key\ttimestamp\tf:v\n" + strings.Repeat("a\t2027-01-08 10:00\tC:\\x64\n", 2) +
+		"b\t1799398800\tfirst\nb\t1799398800000ms\tsecond\nc\t1\t\"12 inch\nd\t1\tswallowed\n"
+	must(t, os.WriteFile(path, []byte(text), 0o600))
+	p := c.tern("import", "t", path, "--literal", "--time-zone", "Europe/Berlin", "--time-unit", "s", "--json")
+	p.fails("in.tsv:5: it replaces a value of line 4", "replaced 1 cell", "2 bad lines")
+	equal(t, "the counts", p.stdout.String(), `{"bad_lines":2,"cells":2,"repeated":1,"replaced":1}`+"\n")
+	const row = `{"key":"%s","cells":[{"family":"f","qualifier":"v","timestamp":1799398800000000,"value":"%s"}]}` + "\n"
+	equal(t, "the rows", c.run("scan t --json"), fmt.Sprintf(row+row, "a", `C:\\x5cx64`, "b", "second"))
 }

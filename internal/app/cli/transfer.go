@@ -30,10 +30,10 @@ func addJob(cmd *cobra.Command) func(args []string) (transfer.Job, error) {
 		if args[1] != standardStream {
 			job.ProgressFile = cmp.Or(job.ProgressFile, args[1]+"."+filepath.Base(job.Table)+".progress")
 		}
-		switch strings.ToLower(cmp.Or(*format, strings.TrimPrefix(filepath.Ext(args[1]), "."))) {
-		case "csv":
+		switch kind := strings.ToLower(cmp.Or(*format, strings.TrimPrefix(filepath.Ext(args[1]), "."))); {
+		case kind == "csv", kind == "tsv" && cmd.Name() == "import": // The header shows the separator.
 			job.Format = transfer.CSV
-		case "jsonl", "ndjson", "json":
+		case kind == "jsonl", kind == "ndjson", kind == "json":
 			job.Format = transfer.JSONLines
 		default:
 			return job, fmt.Errorf("cannot tell the format of the file %q: give --format csv or --format jsonl, or a name that ends so", args[1])
@@ -52,8 +52,8 @@ func (a *app) importCommand() *cobra.Command {
 		Long: `Write the rows of a file, or of the standard input if FILE is -, to a table that has their families.
 
 It takes what 'tern export' writes, and also CSV with a header such as
-key,timestamp,r:speed,r:fuel. A bad line is reported by its number and left out.
-The other lines are written, and the exit code is then 1.
+key,timestamp,r:speed,r:fuel. A line that is malformed, or could mean two things, is reported
+by its number and left out. The other lines are written, and the exit code is then 1.
 
 Each line is written as soon as it arrives. When interrupted, the import first writes
 the lines that it has read, says how far it came, and exits with 1. So it does if a pipe
@@ -64,15 +64,26 @@ ends in the middle of a line, which is not written.`,
 	}
 	parseJob := addJob(cmd)
 	literal := cmd.Flags().Bool("literal", false, `take \xNN for four characters, and not for a byte`)
+	escaped := cmd.Flags().Bool("escaped", false, `take \xNN for a byte, even where it could be text`)
+	cmd.MarkFlagsMutuallyExclusive("literal", "escaped")
+	unit := cmd.Flags().String("time-unit", "", "the `UNIT` of timestamps that are bare numbers: s, ms, us or ns")
+	zone := cmd.Flags().String("time-zone", "", "the `ZONE` of timestamps that name none, such as UTC, Europe/Berlin or +02:00")
 	when := cmd.Flags().String("timestamp", "", "the `TIME` of cells that have none, such as 2027-01-15T08:00:00Z or 1800000000s "+
 		"(default: when the import began, or for - when each line is read)")
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		job, jobErr := parseJob(args)
 		timestamp, err := parseTimestamp(*when)
+		times, timesErr := transfer.NewTimes(*unit, *zone)
+		im := &transfer.Import{Job: job, Times: times, Timestamp: timestamp}
+		if *literal {
+			im.Escapes = transfer.Literal
+		} else if *escaped {
+			im.Escapes = transfer.Escaped
+		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {
-			job.Client = c
-			return runImport(ctx, &transfer.Import{Job: job, Literal: *literal, Timestamp: timestamp}, args[1], out)
-		}, errors.Join(jobErr, err)
+			im.Client = c
+			return runImport(ctx, im, args[1], out)
+		}, errors.Join(jobErr, err, timesErr)
 	})
 }
 
@@ -105,15 +116,16 @@ func runImport(ctx context.Context, im *transfer.Import, path string, out *outpu
 		im.OnPushback = func(why error) { _, _ = fmt.Fprintf(above, "waiting: %v\n", why) }
 		return im.Run(ctx, in)
 	})
-	if odd := int(im.OddTimestamps.Load()); odd > 0 {
-		_, _ = fmt.Fprintf(os.Stderr, "warning: the timestamps of %s are before 1974 or after 5137. "+
-			"A number without s, ms or ns after it is taken for microseconds.\n", count(odd, "cell"))
-	}
 	if err != nil {
 		return err
 	}
-	expired := int(im.Expired.Load())
-	cells, bad := int(im.Cells.Load())-expired, int(im.BadLines.Load())
+	return reportImport(im, in.Name(), out)
+}
+
+// reportImport counts as imported only the cells that the table can be expected to have.
+func reportImport(im *transfer.Import, name string, out *output) (err error) {
+	expired, repeated, replaced := int(im.Expired.Load()), int(im.Repeats.Same), int(im.Repeats.Replaced)
+	cells, bad := int(im.Cells.Load())-expired-repeated-replaced, int(im.BadLines.Load())
 	counts := map[string]int{"cells": cells, "bad_lines": bad}
 	if bad > 0 {
 		err = fmt.Errorf("left out %s, listed above; the others were imported", count(bad, "bad line"))
@@ -122,7 +134,24 @@ func runImport(ctx context.Context, im *transfer.Import, path string, out *outpu
 		counts["expired"] = expired
 		err = errors.Join(err, fmt.Errorf("%s cannot be read, being older than the family's age limit; the others were imported", count(expired, "cell")))
 	}
-	out.either(counts, func() { out.printf("Imported %s.\n", count(cells, "cell")) })
+	for _, lines := range im.Repeats.Examples {
+		_, _ = fmt.Fprintf(os.Stderr, "%s:%d: it replaces a value of line %d, which has the same key, column and timestamp\n", name, lines[1], lines[0])
+	}
+	if replaced > 0 {
+		counts["replaced"] = replaced
+		err = errors.Join(err, fmt.Errorf("later lines replaced %s, having the same key, column and timestamp: "+
+			"to keep them all, give each reading a key or a time of its own", count(replaced, "cell")))
+	}
+	var notes string
+	if repeated > 0 {
+		counts["repeated"] = repeated
+		notes += " Not counted: " + count(repeated, "exact repeat") + "."
+	}
+	if n := int(im.Repeats.Unchecked); n > 0 {
+		counts["unchecked"] = n
+		notes += fmt.Sprintf(" The last %s may include repeats, since %v.", count(n, "cell"), im.Repeats.WhyUnchecked)
+	}
+	out.either(counts, func() { out.printf("Imported %s.%s\n", count(cells, "cell"), notes) })
 	return err
 }
 

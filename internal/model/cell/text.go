@@ -32,9 +32,9 @@ func ParseTimestamp(text string) (micros int64, err error) {
 	return 0, fmt.Errorf("bad timestamp %.64q: give microseconds since 1970, or a later time such as 2027-01-15T08:00:00Z", text)
 }
 
-// OddTimestamp reports whether n is a likely time in seconds, milliseconds or nanoseconds. As
+// oddTimestamp reports whether n is a likely time in seconds, milliseconds or nanoseconds. As
 // microseconds it is before 1974 or after 5137. Small numbers, which may count versions, are not odd.
-func OddTimestamp(n int64) bool { return n >= 1e8 && n < 1e14 || n >= 1e17 }
+func oddTimestamp(n int64) bool { return n >= 1e8 && n < 1e14 || n >= 1e17 }
 
 // CheckTimestampUnit refuses an odd timestamp that is written without a unit.
 func CheckTimestampUnit(text string) error {
@@ -42,7 +42,7 @@ func CheckTimestampUnit(text string) error {
 	var unit string
 	var meant time.Time
 	switch {
-	case err != nil, !OddTimestamp(n):
+	case err != nil, !oddTimestamp(n):
 		return nil
 	case n < 1e11:
 		unit, meant = "s", time.Unix(n, 0)

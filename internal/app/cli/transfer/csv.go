@@ -2,21 +2,15 @@ package transfer
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
 )
 
 // cellHeader begins a CSV file that has a line for each cell.
-const (
-	cellHeader = "key,family,qualifier,timestamp,value"
-	cellFields = 5
-)
+const cellHeader = "key,family,qualifier,timestamp,value"
 
 func appendCSV(out []byte, row tern.Row) []byte {
 	from := len(out)
@@ -28,8 +22,10 @@ func appendCSV(out []byte, row tern.Row) []byte {
 		}
 		out = append(append(append(out, ','), c.Family...), ',')
 		out = append(appendField(out, c.Qualifier), ',')
-		out = append(strconv.AppendInt(out, int64(c.Timestamp), 10), ',')
-		out = append(appendField(out, c.Value), '\n')
+		if out = strconv.AppendInt(out, int64(c.Timestamp), 10); needsUnit(int64(c.Timestamp)) {
+			out = append(out, "us"...)
+		}
+		out = append(appendField(append(out, ','), c.Value), '\n')
 	}
 	return out
 }
@@ -66,8 +62,14 @@ func closingQuote(text []byte) int {
 	}
 }
 
+// dialect is how a CSV file sets its fields apart. Its header shows that.
+type dialect struct {
+	separator byte
+	padded    bool // Spaces around a field are not part of it.
+}
+
 // endsInQuotes reports whether a line ends within a quoted field, given whether it begins in one.
-func endsInQuotes(line []byte, quoted bool) bool {
+func (d dialect) endsInQuotes(line []byte, quoted bool) bool {
 	if !quoted {
 		line, quoted = bytes.CutPrefix(line, []byte(`"`))
 	}
@@ -79,14 +81,15 @@ func endsInQuotes(line []byte, quoted bool) bool {
 			}
 			line = line[end+1:]
 		}
-		if _, line, quoted = bytes.Cut(line, []byte(`,"`)); !quoted {
+		if _, line, quoted = bytes.Cut(line, []byte{d.separator, '"'}); !quoted {
 			return false
 		}
 	}
 }
 
-// appendFields cuts a record at its commas. A field with nothing in it, not even quotes, is nil.
-func appendFields(fields [][]byte, record []byte) ([][]byte, error) {
+// appendFields cuts a record at its separators, and may overwrite it. A field with nothing in it, not even quotes, is nil.
+func (d dialect) appendFields(fields [][]byte, record []byte) ([][]byte, error) {
+	separator := []byte{d.separator}
 	for more := true; more; {
 		var field, after []byte
 		if rest, quoted := bytes.CutPrefix(record, []byte(`"`)); quoted {
@@ -94,89 +97,44 @@ func appendFields(fields [][]byte, record []byte) ([][]byte, error) {
 			if end < 0 {
 				return nil, fmt.Errorf("field %d opens a quote that nothing closes", len(fields)+1)
 			}
-			if after, record, more = bytes.Cut(rest[end+1:], []byte(",")); len(after) > 0 {
+			if after, record, more = bytes.Cut(rest[end+1:], separator); len(d.trim(after)) > 0 {
 				return nil, fmt.Errorf("field %d goes on after its closing quote: double each quote within it", len(fields)+1)
 			}
 			field = append(rest[:0], bytes.ReplaceAll(rest[:end], []byte(`""`), []byte(`"`))...)
-		} else if field, record, more = bytes.Cut(record, []byte(",")); len(field) == 0 {
-			field = nil
+		} else {
+			field, record, more = bytes.Cut(record, separator)
+			if field = d.trim(field); len(field) == 0 {
+				field = nil
+			} else if field[0] == '"' {
+				return nil, fmt.Errorf("field %d has spaces before its quote, which may or may not be part of it: remove them", len(fields)+1)
+			}
 		}
 		fields = append(fields, field)
 	}
 	return fields, nil
 }
 
-// csvParser returns the parser of the lines that follow a header.
-func csvParser(header []byte, blank entries) (parser, error) {
-	fields, err := appendFields(nil, header)
-	if err != nil {
-		return nil, err
+func (d dialect) trim(field []byte) []byte {
+	if d.padded {
+		return bytes.Trim(field, " ")
 	}
-	parse := parseCellLine
-	if len(fields) != cellFields || string(bytes.Join(fields, []byte(","))) != cellHeader {
-		if parse, err = rowLineParser(fields, blank); err != nil {
-			return nil, err
-		}
-	}
-	return func(e *entries, record []byte) (key []byte, err error) {
-		if e.fields, err = appendFields(e.fields[:0], record); err != nil {
-			return nil, err
-		}
-		if len(e.fields) != len(fields) {
-			return nil, fmt.Errorf("it has %d fields, and the header %d", len(e.fields), len(fields))
-		}
-		return e.fields[0], parse(e, e.fields)
-	}, nil
+	return field
 }
 
-func parseCellLine(e *entries, fields [][]byte) error {
-	qualifier, err := e.unescape(fields[2])
-	if err != nil {
-		return err
+// joinsWholeLines reports whether a record of so many fields is several lines that each have as many,
+// as when one stray quote closes another. Two lines with a comma each are ordinary text.
+func (d dialect) joinsWholeLines(record []byte, fields int) bool {
+	if bytes.IndexByte(record, '\n') < 0 {
+		return false
 	}
-	return e.put(fields[1], qualifier, fields[3], fields[4])
-}
-
-// rowLineParser is for a file whose header names the table's columns.
-func rowLineParser(header [][]byte, blank entries) (func(*entries, [][]byte) error, error) {
-	errForm := errors.New("the header must be 'key', perhaps 'timestamp', and FAMILY:QUALIFIER for each other field, as in " +
-		"'key,r:speed,r:fuel'; or else '" + cellHeader + "'")
-	first := 1
-	if len(header) > 1 && string(header[1]) == "timestamp" {
-		first++
+	lines := 0
+	for line := range bytes.Lines(record) {
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		if lines++; bytes.Count(line, []byte{d.separator}) != fields-1 {
+			return false
+		}
 	}
-	if string(header[0]) != "key" || len(header) == first {
-		return nil, errForm
-	}
-	var columns [][2][]byte
-	for _, name := range header[first:] {
-		family, qualifier, ok := bytes.Cut(name, []byte(":"))
-		if !ok {
-			return nil, errForm
-		}
-		qualifier, err := blank.unescape(qualifier)
-		if err == nil {
-			err = blank.put(family, qualifier, nil, make([]byte, 8)) // Any family can hold that.
-		}
-		if err != nil {
-			return nil, err
-		}
-		if slices.ContainsFunc(columns, func(c [2][]byte) bool { return bytes.Equal(c[0], family) && bytes.Equal(c[1], qualifier) }) {
-			return nil, fmt.Errorf("the header has %s:%s twice", family, keys.Escape(qualifier))
-		}
-		columns = append(columns, [2][]byte{family, qualifier})
-	}
-	return func(e *entries, fields [][]byte) (err error) {
-		var timestamp []byte
-		if first > 1 {
-			timestamp = fields[1]
-			err = cell.CheckTimestampUnit(string(timestamp)) // No export has this layout.
-		}
-		for i, value := range fields[first:] {
-			if value != nil && err == nil {
-				err = e.put(columns[i][0], columns[i][1], timestamp, value)
-			}
-		}
-		return err
-	}, nil
+	return lines > 2 || fields > 2
 }

@@ -1,133 +1,206 @@
 package transfer
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/maphash"
+	"slices"
+	"strconv"
 	"time"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/model/cell"
-	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
+)
+
+var (
+	errNotText   = errors.New("it is not UTF-8 text: save the file as UTF-8, or convert it with iconv")
+	errBlankTime = errors.New("its timestamp is empty: fill it in, or give such lines a time with --timestamp")
 )
 
 // parser puts the cells of a record, and returns its key as written. It may overwrite the record.
 type parser func(e *entries, record []byte) (key []byte, err error)
 
 // entries is the writes that some records stand for. It checks all that a server would,
-// here where a fault still has a line number.
+// here where a fault still has a line number. It knows no format: a parser calls put.
 type entries struct {
 	families  schema.Families
-	literal   bool
+	escapes   Escapes
+	times     Times
 	timestamp tern.Timestamp // For cells that have none.
+	fixedTime bool           // The user chose it, so it also fills in a timestamp that was left empty.
 	now       tern.Timestamp // When the records were read.
-	stream    bool           // Whether to list the cells that are given timestamp.
 
-	writes    []write
+	records []line
+	stamped bool  // Some cell has been given timestamp.
+	tooOld  error // By that, it has expired.
+
+	// The lines have slices of these.
 	mutations []tern.Mutation
 	unstamped []unstamped
-	cells     int64
-	odd       int64 // See Import.OddTimestamps.
-	expired   int64 // See Import.Expired.
-	stamped   bool  // Some cell has been given timestamp.
-	tooOld    error // By that, it has expired.
+	prints    []fingerprint
 
 	// Of the record in hand.
-	fields      [][]byte
-	puts, bytes int
+	line  line
+	bytes int
+	// asExported says that an export could have written it. A parser clears that before it reads text or times.
+	asExported bool
+	fields     [][]byte
+	columns    []uint64
+	lastTime   []byte // What was last read as a time, so that a line's is parsed once.
+	lastMicros int64
 }
 
-// write has the mutations from the end of the write before it.
-type write struct {
-	key []byte
-	end int
+// line is a record that has been parsed.
+type line struct {
+	record
+	why error // It is left out. The fields below are then of no use.
+
+	key            []byte
+	row            uint64 // A hash of key, which is the same in every run.
+	mutations      []tern.Mutation
+	unstamped      []unstamped   // The cells whose timestamp the import chooses.
+	prints         []fingerprint // The others, less those that have expired.
+	cells, expired int32
+	timing         timing
+}
+
+func (e *entries) addAll(parse parser, text []byte, records []record) {
+	e.records, e.mutations = make([]line, 0, len(records)), make([]tern.Mutation, 0, len(records))
+	for _, r := range records {
+		e.line = line{record: r}
+		e.line.why = e.add(parse, text[r.from:r.to])
+		e.records = append(e.records, e.line)
+	}
 }
 
 // add takes all of a record, or none of it.
 func (e *entries) add(parse parser, record []byte) error {
-	before, odd, expired := len(e.mutations), e.odd, e.expired
-	listed := len(e.unstamped)
-	e.puts, e.bytes = 0, 0
+	if !utf8.Valid(record) {
+		return errNotText
+	}
+	e.mutations, e.unstamped, e.prints = unusedPart(e.mutations), unusedPart(e.unstamped), unusedPart(e.prints)
+	e.bytes, e.asExported, e.lastTime = 0, true, nil
 	key, err := parse(e, record)
 	if err == nil {
 		key, err = e.unescape(key)
 	}
-	switch n := len(e.mutations) - before; {
+	switch n := len(e.mutations); {
 	case err != nil:
 	case n == 0:
 		err = errors.New("it has no cells")
 	case n > cell.MaxMutations || e.bytes+n*len(key) > cell.MaxRowBytes:
 		err = fmt.Errorf("it has over %d cells or %d bytes: spread the row over several lines", cell.MaxMutations, cell.MaxRowBytes)
+	case e.repeatsAColumn():
+		err = errors.New("it has two values for one column, and no timestamps to tell them apart")
 	default:
 		err = schema.CheckRowKey(key)
 	}
-	if err != nil {
-		e.mutations, e.odd, e.expired = e.mutations[:before], odd, expired
-		e.unstamped = e.unstamped[:listed]
-		return err
+	l := &e.line
+	l.key, l.row, l.mutations, l.unstamped, l.prints = key, xxhash.Sum64(key), e.mutations, e.unstamped, e.prints
+	return err
+}
+
+// unusedPart returns an empty slice for the next line, so that many lines share an allocation.
+func unusedPart[T any](last []T) []T {
+	const linesAtOnce, most = 256, 4096
+	if cap(last)-len(last) < len(last) {
+		return make([]T, 0, min(linesAtOnce*len(last), most))
 	}
-	for i := listed; i < len(e.unstamped); i++ {
-		e.unstamped[i].identify(key)
+	return last[len(last):]
+}
+
+func (e *entries) repeatsAColumn() bool {
+	e.columns = e.columns[:0]
+	for i := range e.unstamped {
+		e.columns = append(e.columns, e.unstamped[i].column)
 	}
-	e.writes, e.cells = append(e.writes, write{key, len(e.mutations)}), e.cells+int64(e.puts)
-	return nil
+	slices.Sort(e.columns)
+	return len(slices.Compact(e.columns)) < len(e.unstamped)
 }
 
 // put takes the timestamp and the value as they are written.
 func (e *entries) put(family, qualifier, timestamp, value []byte) (err error) {
 	c := cell.Cell{Kind: cell.Put, Family: family, Qualifier: qualifier, Timestamp: int64(e.timestamp)}
 	if c.Value, err = e.unescape(value); err == nil && len(timestamp) > 0 {
-		c.Timestamp, err = cell.ParseTimestamp(string(timestamp))
-		if cell.OddTimestamp(c.Timestamp) && cell.CheckTimestampUnit(string(timestamp)) != nil {
-			e.odd++
-		}
+		c.Timestamp, err = e.readTime(timestamp)
 	}
 	f, ts := e.families.Find(family), tern.Timestamp(c.Timestamp)
 	if err == nil && f != nil && f.Aggregate != schema.Plain {
-		if c.Kind = cell.Add; len(c.Value) != 8 {
-			err = fmt.Errorf("family %q keeps a %v: give its values as 8 bytes, big-endian", family, f.Aggregate)
+		if c.Kind = cell.Add; len(c.Value) != 8 || len(value) == 8 && e.mayBeDecimal(value) {
+			err = fmt.Errorf(`family %q keeps a %v: give its values as 8 bytes, big-endian, such as \x00\x00\x00\x00\x00\x00\x00\x07`, family, f.Aggregate)
 		}
 	}
 	if err = cmp.Or(err, e.families.Check(&c)); err != nil {
 		return err
 	}
 	e.stamped = e.stamped || len(timestamp) == 0
-	if f.Rule.Expired(0, c.Timestamp, int64(e.now)) {
-		if len(timestamp) > 0 {
-			e.expired++
-		} else if e.tooOld == nil {
-			e.tooOld = fmt.Errorf("%w, by the age limit of family %s: theirs is %s. Import the rest with a later --timestamp, or from the standard input",
-				errTooOld, f.Name, ts.Time().UTC().Format(time.RFC3339))
-		}
+	expired := f.Rule.Expired(0, c.Timestamp, int64(e.now))
+	if expired && len(timestamp) > 0 {
+		e.line.expired++
+	} else if expired && e.tooOld == nil {
+		e.tooOld = fmt.Errorf("%w, by the age limit of family %s: theirs is %s. Import the rest with a later --timestamp, or from the standard input",
+			errTooOld, f.Name, ts.Time().UTC().Format(time.RFC3339))
 	}
-	e.puts, e.bytes = e.puts+1, e.bytes+c.Size()
+	e.line.cells, e.bytes = e.line.cells+1, e.bytes+c.Size()
 	if c.Kind == cell.Add {
 		e.bytes += c.Size()
 	}
-	put := unstamped{at: len(e.mutations), family: f, qualifier: qualifier, value: c.Value}
-	if e.stream && len(timestamp) == 0 {
+	put := unstamped{at: len(e.mutations), column: 3*xxhash.Sum64(family) + xxhash.Sum64(qualifier), family: f, qualifier: qualifier, value: c.Value}
+	if len(timestamp) == 0 && !e.fixedTime {
 		e.unstamped = append(e.unstamped, put)
+	} else if !expired {
+		e.prints = append(e.prints, fingerprint{column: put.column, timestamp: ts, value: xxhash.Sum64(c.Value)})
 	}
 	e.mutations = put.appendTo(e.mutations, ts)
 	return nil
 }
 
-// unstamped is a cell less its timestamp.
-type unstamped struct {
-	at               int    // Of its first mutation.
-	column           uint64 // A hash of its row, family and qualifier.
-	family           *schema.Family
-	qualifier, value []byte
+func (e *entries) readTime(text []byte) (micros int64, err error) {
+	if bytes.Equal(text, e.lastTime) {
+		return e.lastMicros, nil
+	}
+	if micros, err = e.times.parse(string(text), e.asExported); err == nil {
+		e.lastTime, e.lastMicros = text, micros
+	}
+	return micros, err
 }
 
-var columnSeed = maphash.MakeSeed()
+// mayBeDecimal is for an aggregate's value of eight characters, which would else be taken for the bytes of a huge number.
+func (e *entries) mayBeDecimal(value []byte) bool {
+	_, err := strconv.ParseFloat(string(value), 64)
+	return e.escapes != Escaped && (!e.asExported || err == nil)
+}
 
-func (u *unstamped) identify(row []byte) {
-	parts := [...]uint64{maphash.Bytes(columnSeed, row), maphash.String(columnSeed, u.family.Name), maphash.Bytes(columnSeed, u.qualifier)}
-	u.column = maphash.Comparable(columnSeed, parts)
+// good yields the lines that are to be written.
+func (e *entries) good(yield func(*line) bool) {
+	for i := range e.records {
+		if e.records[i].why == nil && !yield(&e.records[i]) {
+			return
+		}
+	}
+}
+
+// enter adds the good lines to a ledger, and counts their cells.
+func (e *entries) enter(written *ledger) (cells, expired int64) {
+	for l := range e.good {
+		written.add(l)
+		cells, expired = cells+int64(l.cells), expired+int64(l.expired)
+	}
+	return cells, expired
+}
+
+// unstamped is a cell less its timestamp.
+type unstamped struct {
+	at               int    // Of its first mutation, among its line's.
+	column           uint64 // A hash of its family and qualifier, which is the same in every run.
+	family           *schema.Family
+	qualifier, value []byte
 }
 
 func (u *unstamped) appendTo(mutations []tern.Mutation, ts tern.Timestamp) []tern.Mutation {
@@ -138,12 +211,4 @@ func (u *unstamped) appendTo(mutations []tern.Mutation, ts tern.Timestamp) []ter
 	// The delete makes it safe to repeat.
 	n := int64(binary.BigEndian.Uint64(u.value))
 	return append(mutations, tern.DeleteVersions(name, u.qualifier, ts, ts+1), tern.Add(name, u.qualifier, ts, n))
-}
-
-// unescape overwrites text.
-func (e *entries) unescape(text []byte) ([]byte, error) {
-	if e.literal {
-		return text, nil
-	}
-	return keys.AppendUnescaped(text[:0], text)
 }

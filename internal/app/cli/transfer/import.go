@@ -37,27 +37,27 @@ const (
 // Import writes the records of a text to a table.
 //
 // Chunks of the text are parsed side by side, and then given to one BulkWriter in
-// their order, so of two lines for one cell the later wins. Every cell has a timestamp
+// their order, so of two lines for one cell and timestamp the later wins. Every cell has a timestamp
 // that is in the progress file before the cell is sent. Writing a stretch of the text again therefore
 // changes nothing, which is what makes it safe to resend and to resume.
 type Import struct {
 	Job
-	Literal   bool           // Whether \xNN is just those four characters.
+	Escapes   Escapes
+	Times     Times
 	Timestamp tern.Timestamp // For cells that have none. ServerTime means the start of the job, or else see Stream.
 	// Stream makes ServerTime mean the time at which each line is read.
 	Stream bool
 	// Pipe says that the input is no regular file. A last line without its line end is then an error.
 	Pipe bool
-	// OnBad hears of each record that is left out, in order, and again in a run that resumes.
+	// OnBad hears of the lines that are left out, in order, and again in a run that resumes.
 	OnBad func(firstLine, lastLine int64, why error)
 	// OnPushback, if set, is told now and then why a server makes the writes wait. It may run beside OnBad.
 	OnPushback func(why error)
 
 	// How far it has come, over all its runs. Expired counts those of Cells that had expired by their own timestamps.
 	Bytes, Cells, Expired, BadLines atomic.Int64
-	// OddTimestamps counts the cells of this run whose timestamps may be in another unit. They
-	// are taken for microseconds only in the layouts of an export, which can hold any number.
-	OddTimestamps atomic.Int64
+	// Repeats is set when Run returns nil. It is of all the runs.
+	Repeats Repeats
 }
 
 // backlog is the chunks that have been read, and not yet taken to be written.
@@ -76,20 +76,28 @@ type chunk struct {
 
 	parsed chan struct{} // Closed once the fields below are set.
 	entries
-	bad []badRecord
 	err error // The text cannot be read on.
 }
 
-type badRecord struct {
-	record
-	why error
+// job is what a run that resumes must repeat.
+func (im *Import) job() string {
+	job := fmt.Sprintf("import %s to %s, literal %t, timestamp %d", im.Format, im.Table, im.Escapes == Literal, im.Timestamp)
+	if im.Escapes == Escaped {
+		job += ", escaped"
+	}
+	if im.Times.Unit != "" {
+		job += ", unit " + im.Times.Unit
+	}
+	if im.Times.Zone != nil {
+		job += ", zone " + im.Times.Zone.String()
+	}
+	return job
 }
 
 // Run returns nil once every record has been either acknowledged or given to OnBad. If ctx
 // ends, it still writes the whole records that it has read, and its error says how far it came.
 func (im *Import) Run(ctx context.Context, in io.Reader) error {
-	job := fmt.Sprintf("import %s to %s, literal %t, timestamp %d", im.Format, im.Table, im.Literal, im.Timestamp)
-	fresh := checkpoint{Job: job, Timestamp: im.Timestamp}
+	fresh := checkpoint{Job: im.job(), Timestamp: im.Timestamp}
 	if im.Timestamp == tern.ServerTime {
 		fresh.Timestamp = tern.At(time.Now().Truncate(time.Millisecond)) // As Bigtable's clients expect.
 	}
@@ -102,7 +110,7 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	if err != nil {
 		return err
 	}
-	blank := entries{literal: im.Literal, timestamp: earlier.Timestamp, stream: im.stampsAsItReads()}
+	blank := entries{escapes: im.Escapes, times: im.Times, timestamp: earlier.Timestamp, fixedTime: im.Timestamp != tern.ServerTime}
 	for _, f := range table.Families {
 		blank.families = append(blank.families, schema.Family{Name: f.Name, Aggregate: f.Aggregate, Rule: f.Rule})
 	}
@@ -127,9 +135,13 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	})
 	read := &backlog{chunks: make(chan *chunk, readAheadBytes/chunkOverheadBytes), room: semaphore.NewWeighted(readAheadBytes)}
 	go im.readChunks(writing, text, parse, blank, earlier, read)
-	err = im.writeChunks(writing, read, writer, earlier)
+	written := newLedger(im.Pipe)
+	defer written.close()
+	err = im.writeChunks(writing, read, writer, earlier, written)
 	if err = cmp.Or(err, writer.Close()); err != nil {
 		err = cmp.Or(context.Cause(writing), err)
+	} else {
+		im.Repeats, err = written.repeats(writing)
 	}
 	if why := retried.Load(); why != nil && errors.Is(err, errUnwritten) {
 		err = fmt.Errorf("%w: the last refusal was: %w", err, *why)
@@ -184,25 +196,16 @@ func (im *Import) parser(text *cutter, blank entries) (parser, error) {
 	if im.Format == JSONLines {
 		return parseJSON, nil
 	}
-	header, records, err := text.cut(0)
-	for err == nil && len(records) == 0 {
-		header, records, err = text.cut(0)
-	}
-	if errors.Is(err, io.EOF) {
-		return nil, errors.New("there is no header: a CSV file begins with the names of its fields")
-	}
+	h, err := readHeader(text, blank)
 	if err != nil {
 		return nil, err
 	}
-	parse, err := csvParser(header[records[0].from:records[0].to], blank)
-	if err != nil {
-		err = fmt.Errorf("line %d: %w", records[0].first, err)
-	}
-	return parse, err
+	text.dialect = h.dialect
+	return h.parse, nil
 }
 
 // readChunks sends chunks in order, each while it is being parsed. Those that an earlier
-// run dealt with are only checksummed, unless there are bad lines to tell of again.
+// run dealt with are parsed too, since what a line means depends on the lines before it.
 func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, blank entries, earlier checkpoint, to *backlog) {
 	stamps := stamper{earlier: earlier.Stamps, families: blank.families}
 	for {
@@ -224,17 +227,9 @@ func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, bl
 			c.timestamp = stamps.next(began, c.now)
 			to.stamps.add(stamp{Bytes: c.bytes, Timestamp: c.timestamp})
 		}
-		if c.bytes <= earlier.Bytes && earlier.BadLines == 0 {
-			records = nil
-		}
 		go func() {
 			defer close(c.parsed)
-			c.writes, c.mutations = make([]write, 0, len(records)), make([]tern.Mutation, 0, len(records))
-			for _, r := range records {
-				if err := c.add(parse, text[r.from:r.to]); err != nil {
-					c.bad = append(c.bad, badRecord{r, err})
-				}
-			}
+			c.addAll(parse, text, records)
 		}()
 		c.room = min(int64(len(text))+chunkOverheadBytes, readAheadBytes)
 		if to.room.Acquire(ctx, c.room) != nil {
@@ -254,10 +249,11 @@ var (
 )
 
 // writeChunks writes nothing until it has passed what the earlier run did, and found it unchanged.
-func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.BulkWriter, earlier checkpoint) error {
+func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.BulkWriter, earlier checkpoint, written *ledger) error {
 	now, saved, passed := earlier, earlier, earlier.Bytes == 0
 	var lines int64 // Before the chunk in hand.
-	recent := versions{resumable: earlier}
+	var order sequence
+	recent := versions{latest: map[uint64]version{}, resumable: earlier, stream: im.stampsAsItReads()}
 	im.Cells.Store(earlier.Cells)
 	im.Expired.Store(earlier.Expired)
 	for tick := time.Tick(saveEvery); ; {
@@ -292,12 +288,14 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.B
 				return im.stopAt(&chunk{lines: lines, err: c.tooOld}, writer, now)
 			}
 			lines = c.lines
+			order.judge(&c.entries)
 			im.report(c)
+			cells, expired := c.enter(written)
+			recent.separateAll(&c.entries, now, !passed)
 			if passed {
-				recent.separate(&c.entries, now)
 				err = im.write(c, writer, &saved, read.stamps.take(c))
-				now.Expired = im.Expired.Add(c.expired)
-				now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(c.cells), im.BadLines.Load()
+				now.Expired = im.Expired.Add(expired)
+				now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(cells), im.BadLines.Load()
 			}
 			passed = c.bytes >= earlier.Bytes
 		}
@@ -311,8 +309,12 @@ func (im *Import) write(c *chunk, writer *tern.BulkWriter, saved *checkpoint, st
 	if err := im.saveStamps(saved, stamps); err != nil {
 		return err
 	}
-	im.OddTimestamps.Add(c.odd)
-	return c.writeTo(writer)
+	for l := range c.good {
+		if err := writer.Add(l.key, l.mutations...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // stopAt writes and records all that came before the chunk at which the input broke off.
@@ -326,21 +328,21 @@ func (im *Import) stopAt(c *chunk, writer *tern.BulkWriter, now checkpoint) erro
 	return fmt.Errorf("%w. It is complete up to line %d, and nothing after that was written", c.err, c.lines)
 }
 
+// report tells of a chunk's bad lines. Those that are bad for an earlier line's sake are told of together.
 func (im *Import) report(c *chunk) {
-	for _, b := range c.bad {
-		im.OnBad(b.first, b.last, b.why)
+	for i := 0; i < len(c.records); i++ {
+		l := &c.records[i]
+		if l.why == nil || l.passedOver() {
+			continue
+		}
+		last := l.last
+		im.BadLines.Add(l.last - l.first + 1)
+		for errors.Is(l.why, errUnderOtherHeader) && i+1 < len(c.records) && errors.Is(c.records[i+1].why, errUnderOtherHeader) {
+			i++
+			last = c.records[i].last
+			im.BadLines.Add(last - c.records[i].first + 1)
+		}
+		im.OnBad(l.first, last, l.why)
 	}
 	im.Bytes.Store(c.bytes)
-	im.BadLines.Add(int64(len(c.bad)))
-}
-
-func (e *entries) writeTo(writer *tern.BulkWriter) error {
-	from := 0
-	for _, w := range e.writes {
-		if err := writer.Add(w.key, e.mutations[from:w.end]...); err != nil {
-			return err
-		}
-		from = w.end
-	}
-	return nil
 }

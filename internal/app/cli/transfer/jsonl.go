@@ -29,6 +29,9 @@ func appendJSON(out []byte, row tern.Row) []byte {
 			out = append(append(out, `{"family":"`...), c.Family...)
 			out = appendString(append(out, `","qualifier":"`...), c.Qualifier)
 			out = strconv.AppendInt(append(out, `","timestamp":`...), int64(c.Timestamp), 10)
+			if needsUnit(int64(c.Timestamp)) {
+				out = append(out, `,"unit":"us"`...)
+			}
 			out = append(appendString(append(out, `,"value":"`...), c.Value), `"},`...)
 		}
 		out = append(out[:len(out)-1], "]}\n"...)
@@ -38,36 +41,70 @@ func appendJSON(out []byte, row tern.Row) []byte {
 
 func appendString(out, raw []byte) []byte { return appendQuoted(out, raw, `\\x`, `\"`) }
 
+// scalar is a JSON string, or a number or a boolean as it is written.
+type scalar struct {
+	text []byte
+	kind jsontext.Kind // Zero if the member is absent.
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (s *scalar) UnmarshalJSONFrom(from *jsontext.Decoder) error {
+	raw, err := from.ReadValue()
+	if err != nil {
+		return err
+	}
+	switch s.kind = raw.Kind(); s.kind {
+	case '"':
+		s.text, err = jsontext.AppendUnquote([]byte{}, raw)
+	case '0', 't', 'f':
+		s.text = bytes.Clone(raw)
+	case 'n':
+	default:
+		err = errors.New("not a scalar")
+	}
+	return err
+}
+
 // parseJSON uses the second version of package json. The first would take the last of
 // two values for one name, and put U+FFFD for bytes that are not UTF-8, without a word.
 func parseJSON(e *entries, line []byte) (key []byte, err error) {
 	var row struct {
-		Key   string `json:"key"`
+		Key   scalar `json:"key"`
 		Cells []struct {
-			Family    string         `json:"family"`
-			Qualifier string         `json:"qualifier"`
-			Timestamp jsontext.Value `json:"timestamp"`
-			Value     *string        `json:"value"`
+			Family    string `json:"family"`
+			Qualifier scalar `json:"qualifier"`
+			Timestamp scalar `json:"timestamp"`
+			Unit      string `json:"unit"`
+			Value     scalar `json:"value"`
 		} `json:"cells"`
 	}
+	line = bytes.TrimPrefix(line, []byte(byteOrderMark)) // Files may have been joined.
 	if err := json.Unmarshal(line, &row, json.RejectUnknownMembers(true)); err != nil {
+		const form = `each line must be one whole object like {"key":"K","cells":[{"family":"F","qualifier":"Q","value":"V"}]}`
 		if wrong, ok := errors.AsType[*json.SemanticError](err); ok {
-			return nil, fmt.Errorf(`each line must be like {"key":"K","cells":[{"family":"F","qualifier":"Q","value":"V"}]}, and this differs at %.64q`,
-				cmp.Or(wrong.JSONPointer, "/"))
+			return nil, fmt.Errorf("%s, and this differs at %.64q", form, cmp.Or(wrong.JSONPointer, "/"))
 		}
-		return nil, err
+		return nil, fmt.Errorf("%s: %w", form, err)
 	}
 	for i, c := range row.Cells {
-		if c.Value == nil {
+		timestamp := bytes.TrimSpace(c.Timestamp.text)
+		switch {
+		case c.Value.text == nil:
 			return nil, fmt.Errorf("cell %d has no value", i+1)
+		case len(timestamp) == 0 && c.Timestamp.kind != 0 && !e.fixedTime:
+			return nil, errBlankTime
+		case c.Unit != "" && (timeUnits[c.Unit] == 0 || c.Timestamp.kind != '0'):
+			return nil, fmt.Errorf("the unit of cell %d must be s, ms, us or ns, and follow a number", i+1)
 		}
-		qualifier, err := e.unescape([]byte(c.Qualifier))
+		timestamp = append(timestamp, c.Unit...)
+		e.asExported = e.asExported && c.Timestamp.kind == '0' && c.Value.kind == '"'
+		qualifier, err := e.unescape(c.Qualifier.text)
 		if err == nil {
-			err = e.put([]byte(c.Family), qualifier, bytes.Trim(c.Timestamp, `"`), []byte(*c.Value))
+			err = e.put([]byte(c.Family), qualifier, timestamp, c.Value.text)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	return []byte(row.Key), nil
+	return row.Key.text, nil
 }

@@ -55,7 +55,7 @@ func TestTheEndOfAPipeIsNotBelievedIfASignalFollows(t *testing.T) {
 
 func TestAHeaderWithQuotedCommasIsRefused(t *testing.T) {
 	for _, text := range []string{`"key,family,qualifier,timestamp,value"` + "\na\n", `key,"family,qualifier",timestamp,value` + "\na,f,1,v\n"} {
-		if e, bad := parseAll(CSV, []byte(text)); bad != 1 || len(e.writes) != 0 {
+		if good, bad := parseAll(CSV, []byte(text)); bad != 1 || len(good) != 0 {
 			t.Errorf("%q was taken", text)
 		}
 	}

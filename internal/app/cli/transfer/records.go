@@ -33,8 +33,9 @@ type record struct {
 // cutter cuts its input into chunks of whole records. It never waits for input while it
 // holds a whole record, so where the chunks end depends on how the input arrives.
 type cutter struct {
-	in  io.Reader
-	csv bool
+	in      io.Reader
+	csv     bool
+	dialect dialect
 	// pipe says that the input also ends if its producer dies, perhaps in the middle of a line.
 	pipe bool
 	// Once interrupt has ended, the end of the input is not believed: the same signal may
@@ -54,7 +55,7 @@ type cutter struct {
 }
 
 func newCutter(interrupt, reading context.Context, in io.Reader, format Format) *cutter {
-	return &cutter{in: in, csv: format == CSV, interrupt: interrupt, reading: reading}
+	return &cutter{in: in, csv: format == CSV, dialect: dialect{separator: ','}, interrupt: interrupt, reading: reading}
 }
 
 // cut returns the whole records and blank lines that have arrived, and waits if there are
@@ -109,7 +110,7 @@ func (c *cutter) nextEnd(from int) (end int, found bool) {
 }
 
 func (c *cutter) endLine() {
-	c.quoted = c.csv && endsInQuotes(c.pending[c.afterMark(c.line):c.searched], c.quoted)
+	c.quoted = c.csv && c.dialect.endsInQuotes(c.pending[c.afterMark(c.line):c.searched], c.quoted)
 	c.line = c.searched
 	c.joined++
 }
@@ -127,7 +128,7 @@ func (c *cutter) appendRecord(records []record, from, to int) []record {
 	r := record{from: c.afterMark(from), first: c.lines + 1, last: c.lines + c.joined}
 	r.to = r.from + len(bytes.TrimSuffix(bytes.TrimSuffix(c.pending[r.from:to], []byte("\n")), []byte("\r")))
 	c.lines, c.joined = r.last, 0
-	if r.to == r.from {
+	if len(bytes.TrimLeft(c.pending[r.from:r.to], " \t\r")) == 0 {
 		return records
 	}
 	return append(records, r)

@@ -65,18 +65,29 @@ func (s *stamper) next(bytes int64, now tern.Timestamp) tern.Timestamp {
 // maxStandstill is how long one stamp is used after the clock has been set back. It bounds what versions holds.
 const maxStandstill = 10 * time.Millisecond
 
-// versions keeps apart the lines of a stream that are for one cell and have one stamp, as those do that have waited in a
-// pipe. Each is a microsecond later than the one before. That depends on the stamps alone, and not on where chunks end.
+// maxVersionedRows bounds what versions holds for a named input, at about 50 MB.
+const maxVersionedRows = 1 << 20
+
+// versions keeps apart the lines that are for one cell and would have one stamp, as those of a file do, and those that have waited in
+// a pipe. Each is a microsecond later than the one before. That depends on the text and the stamps alone, and not on where chunks end.
 type versions struct {
-	latest  map[uint64]tern.Timestamp // By unstamped.column.
-	highest tern.Timestamp            // Of those.
-	// resumable is the latest point from which a run can go on without latest.
+	latest  map[uint64]version // By a hash of the row.
+	highest tern.Timestamp     // Of those.
+	floor   tern.Timestamp     // Of a named input: later than any row that has been forgotten.
+	// resumable is the latest point from which a stream can go on without latest. A named input is always gone through again.
 	resumable checkpoint
+	stream    bool
+}
+
+// version is the latest timestamp that the lines of a row have been given.
+type version struct {
+	timestamp tern.Timestamp
+	columns   uint64 // A bit for each column that has a cell at it. Two that share a bit only cost a microsecond.
 }
 
 // toSave returns the furthest point up to now from which a run would write the same versions, with its stamps.
 func (v *versions) toSave(now checkpoint, stamps []stamp) checkpoint {
-	if len(v.latest) > 0 {
+	if v.stream && len(v.latest) > 0 {
 		now = v.resumable
 	}
 	now.Stamps = stampsBeyond(stamps, now.Bytes)
@@ -91,24 +102,47 @@ func (v *versions) toSaveAtEnd(now checkpoint, stamps []stamp) checkpoint {
 	return v.toSave(now, stamps)
 }
 
-// separate takes the entries of the chunk that begins at a point.
-func (v *versions) separate(e *entries, begins checkpoint) {
-	if e.timestamp > v.highest {
+// separateAll takes the entries of the chunk that begins at a point, and that an earlier run may have dealt with.
+func (v *versions) separateAll(e *entries, at checkpoint, dealtWith bool) {
+	if v.stream && dealtWith {
+		return
+	}
+	if v.stream && e.timestamp > v.highest {
 		clear(v.latest)
 	}
 	if len(v.latest) == 0 {
-		v.resumable = begins
+		v.resumable = at
 	}
-	if v.latest == nil {
-		v.latest = map[uint64]tern.Timestamp{}
+	for l := range e.good {
+		v.separate(e, l)
 	}
-	for _, u := range e.unstamped {
-		ts := e.timestamp
-		if latest, found := v.latest[u.column]; found && latest >= ts {
-			ts = latest + 1
-			u.appendTo(e.mutations[:u.at], ts) // In place.
+}
+
+// separate gives one timestamp to the cells of a line that have none.
+func (v *versions) separate(e *entries, l *line) {
+	if len(l.unstamped) == 0 {
+		return
+	}
+	if !v.stream && len(v.latest) == maxVersionedRows {
+		clear(v.latest)
+		v.floor = v.highest - v.highest%1000 + 1000
+	}
+	var columns uint64
+	for i := range l.unstamped {
+		columns |= 1 << (l.unstamped[i].column % 64)
+	}
+	next := version{max(e.timestamp, v.floor), columns}
+	if last, found := v.latest[l.row]; found && last.timestamp >= next.timestamp {
+		if next.timestamp = last.timestamp; last.columns&columns != 0 {
+			next.timestamp++
+		} else {
+			next.columns |= last.columns
 		}
-		v.latest[u.column], v.highest = ts, max(v.highest, ts)
+	}
+	v.latest[l.row], v.highest = next, max(v.highest, next.timestamp)
+	for i := 0; i < len(l.unstamped) && next.timestamp != e.timestamp; i++ {
+		u := &l.unstamped[i]
+		u.appendTo(l.mutations[:u.at], next.timestamp) // In place.
 	}
 }
 

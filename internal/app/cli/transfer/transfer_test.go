@@ -145,30 +145,30 @@ func TestBadLinesAreNamedAndTheRestImported(t *testing.T) {
 	line := func(cells string) string { return `{"key":"a","cells":[` + cells + "]}\n" }
 	for i, c := range []struct {
 		format     Format
-		literal    bool
+		escapes    Escapes
 		text, want string
 		bad        string
 	}{
-		{CSV, false, "\ufeff\"key\",f:a,g:\r\n1,x,\r\n\r\n2,\"\",5\" disk\n1,later,", `1 f:a@7=later|2 f:a@7=|2 g:@7=5" disk`, ""},
-		{CSV, false, "key,timestamp,f:a\n1,1970-01-01T00:00:01Z,\"x,\"\"\r\n\ny\"\n2,soon,x\n3,,x\n", "1 f:a@1000000=x,\"\r\n\ny|3 f:a@7=x", "5"},
-		{CSV, false, "key,f:a,f:b\n1,x\n2,x,y,z\n,x,y\n4,,\n5,x,\\xz\n6,\"x\"y,z\n7,x,\n8,\"x,\n9,x,y\n", "7 f:a@7=x", "2 3 4 5 6 7 9-10"},
-		{CSV, false, "key,sum:\n1,11111111\n1,22222222\n2,3\n", "1 sum:@7=22222222", "4"},
-		{CSV, true, "key,f:\\x41\n\\xz,\\x41\n", `\xz f:\x41@7=\x41`, ""},
-		{CSV, false, cellHeader + "\n1,h,,,x\n2,f,,-1,x\n" + strings.Repeat("k", 4097) + ",f,,,\n4,f,,,", "4 f:@7=", "2 3 4"},
-		{JSONLines, false, line(`{"family":"f","value":"x"},{"family":"h","value":"x"}`) + line(``) + "\n[]\n{\n" + line(`{"family":"f"}`) +
-			line(`{"family":"f","value":1}`) + line(`{"family":"f","value":"x","colour":"red"}`) + line(`{"family":"f","value":"x","value":"y"}`) +
+		{CSV, Cautious, "\ufeff\"key\",f:a,g:\r\n1,x,\r\n\r\n2,\"\",5\" disk\n1,later,", `1 f:a@7=later|2 f:a@7=|2 g:@7=5" disk`, ""},
+		{CSV, Cautious, "key,timestamp,f:a\n1,1970-01-01T00:00:01Z,\"x,\"\"\r\n\ny\"\n2,soon,x\n3,,x\n", "1 f:a@1000000=x,\"\r\n\ny|3 f:a@7=x", "5"},
+		{CSV, Cautious, "key,f:a,f:b\n1,x\n2,x,y,z\n,x,y\n4,,\n5,x,\\xz\n6,\"x\"y,z\n7,x,\n8,\"x,\n9,x,y\n", "7 f:a@7=x", "2 3 4 5 6 7 9-10"},
+		{CSV, Escaped, "key,sum:\n1,11111111\n1,22222222\n2,3\n", "1 sum:@7=22222222", "4"},
+		{CSV, Literal, "key,f:\\x41\n\\xz,\\x41\n", `\xz f:\x41@7=\x41`, ""},
+		{CSV, Cautious, cellHeader + "\n1,h,,,x\n2,f,,-1,x\n" + strings.Repeat("k", 4097) + ",f,,,\n4,f,,,", "4 f:@7=", "2 3 4"},
+		{JSONLines, Cautious, line(`{"family":"f","value":"x"},{"family":"h","value":"x"}`) + line(``) + "\n[]\n{\n" + line(`{"family":"f"}`) +
+			line(`{"family":"f","value":[1]}`) + line(`{"family":"f","value":"x","colour":"red"}`) + line(`{"family":"f","value":"x","value":"y"}`) +
 			line(`{"family":"f","value":"`+"\xff"+`"}`) + line(`{"family":"f","value":"\ud800"}`) + line(`{"family":"f","value":"x","timestamp":1.5}`) +
 			"{}" + line(`{"family":"f","value":"x"}`) + line(`{"family":"g","value":"\u017c","timestamp":"1970-01-01T00:00:01Z"},{"family":"g","value":""}`),
 			"a g:@1000000=ż|a g:@7=", "1 2 4 5 6 7 8 9 10 11 12 13"},
 	} {
-		im := &Import{Job: r.job(fmt.Sprint("t", i), c.format), Literal: c.literal, Timestamp: 7}
+		im := &Import{Job: r.job(fmt.Sprint("t", i), c.format), Escapes: c.escapes, Timestamp: 7}
 		bad, err := r.importText(im, c.text)
 		if got := strings.Join(r.cells(im.Table), "|"); err != nil || got != c.want || strings.Join(bad, " ") != c.bad {
 			t.Errorf("case %d: got %q and bad lines %v, %v; want %q and %s", i, got, bad, err, c.want, c.bad)
 		}
 	}
 	job := r.job("headers", CSV)
-	for _, header := range []string{"", "key", "1,x", "key,speed", "key,h:a", "key,f:a,f:\\x61", "key,f:a,timestamp"} {
+	for _, header := range []string{"", "key", "1,x", "key,speed", "key,h:a", "key,f:a,f:\\x61", "key,f:a,timestamp,timestamp", "key,f:a,value"} {
 		if _, err := r.importText(&Import{Job: job}, header); err == nil {
 			t.Errorf("the header %q was taken", header)
 		}
@@ -234,23 +234,27 @@ func TestAJobDoesNotGoOnWithALaterTableOfTheSameName(t *testing.T) {
 }
 
 // parseAll reads text as an import does.
-func parseAll(format Format, text []byte) (e entries, bad int) {
-	e.families = schema.Families{{Name: "f"}}
+func parseAll(format Format, text []byte) (good []line, bad int) {
+	e := entries{families: schema.Families{{Name: "f"}}}
 	from := newCutter(context.Background(), context.Background(), bytes.NewReader(text), format)
 	parse, err := (&Import{Job: Job{Format: format}}).parser(from, e)
 	if err != nil {
-		return e, 1
+		return nil, 1
 	}
 	for err == nil {
 		var records []record
 		text, records, err = from.cut(chunkBytes)
-		for _, r := range records {
-			if e.add(parse, text[r.from:r.to]) != nil {
+		chunk := e
+		chunk.addAll(parse, text, records)
+		for _, l := range chunk.records {
+			if l.why != nil {
 				bad++
+			} else {
+				good = append(good, l)
 			}
 		}
 	}
-	return e, bad
+	return good, bad
 }
 
 func TestRecordsDoNotDependOnHowTheInputArrives(t *testing.T) {
@@ -289,8 +293,8 @@ func FuzzLines(f *testing.F) {
 			if schema.CheckRowKey(key) != nil || len(qualifier) > cell.MaxQualifierBytes {
 				continue
 			}
-			if e, bad := parseAll(format, text); bad > 0 || len(e.writes) != 1 || show(e.writes[0].key, e.mutations[0]) != show(key, tern.Put("f", qualifier, 1, value)) {
-				t.Errorf("%q came back as %v", text, e)
+			if good, bad := parseAll(format, text); bad > 0 || len(good) != 1 || show(good[0].key, good[0].mutations[0]) != show(key, tern.Put("f", qualifier, 1, value)) {
+				t.Errorf("%q came back as %v", text, good)
 			}
 		}
 	})
