@@ -235,6 +235,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [192](192-taking-nodes-out.md) Taking nodes out
 - [193](193-defaults-and-versions.md) Defaults, the environment, and versions
 - [720](720-no-node-of-an-earlier-version.md) No node of an earlier version runs beside this one
+- [750](750-a-week-after-a-reboot.md) A bucket's older files stay for a week after a reboot
 - [194](194-following-the-operations-page.md) Following the operations page on separate machines
 - [180](180-a-heat-map-of-a-million-tablets.md) A heat map of a million tablets
 - [181](181-an-event-is-a-log-line.md) An event is a log line

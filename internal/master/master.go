@@ -92,6 +92,7 @@ type Config struct {
 	LeaseTTL     time.Duration
 	CollectEvery time.Duration // The least time between two rounds of collection.
 	LostAfter    time.Duration // How long a storage node may be away before others take its place.
+	BucketHold   time.Duration // See filegc.DefaultHold.
 	// Bucket, unless it is empty, is the URL under which the cluster is to keep sorted files.
 	Bucket string
 	// Place differs between this master and one that runs on a copy of its records: see datadir.Place.
@@ -141,6 +142,7 @@ func Run(ctx context.Context, c Config) error {
 	c.LeaseTTL = cmp.Or(c.LeaseTTL, DefaultLeaseTTL)
 	c.CollectEvery = cmp.Or(c.CollectEvery, DefaultCollectEvery)
 	c.LostAfter = cmp.Or(c.LostAfter, DefaultLostAfter)
+	c.BucketHold = cmp.Or(c.BucketHold, filegc.DefaultHold)
 	c.Clock = clock.OrProcess(c.Clock)
 	m := &master{Config: c}
 	m.Log = m.events.Tap(c.Log, c.Name)
@@ -186,6 +188,7 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 	err := backoff.Steps(ctx,
 		func() error { return m.notePlace(ctx) },
 		func() (err error) { m.files, err = files.NewClient(ctx, m.Registry, m.Pool, m.Log); return err },
+		func() error { return m.noteBoot(ctx) },
 		func() (err error) { m.catalog, err = catalog.NewClient(ctx, m.Registry, m.Pool); return err },
 		func() (err error) {
 			m.late, err = discovery.NewGuard(ctx, calls, m.Registry, m.Pool, m.files.HasNodeAt)
@@ -222,11 +225,13 @@ func (m *master) watchTimeline(ctx context.Context) {
 }
 
 // keepPlaceNoted records the master's place in each timeline, as soon as that is known to be no copy's.
+// It also vouches for the masters that reboot meanwhile.
 func (m *master) keepPlaceNoted(ctx context.Context) {
 	for backoff.Sleep(ctx, timelineCheckEvery) == nil {
 		if m.Registry.Timeline() != m.notedIn {
 			_ = m.notePlace(ctx)
 		}
+		_ = m.noteBoot(ctx)
 	}
 }
 
@@ -235,6 +240,17 @@ func (m *master) notePlace(ctx context.Context) error {
 	noted, err := m.Registry.NotePlace(ctx, m.Name, m.Place)
 	if noted {
 		m.notedIn = in
+	}
+	return err
+}
+
+func (m *master) boot() registry.Boot {
+	return registry.Boot{Master: m.Name, ID: m.Clock.Uptime().Boot, Embedded: m.Members != nil}
+}
+
+func (m *master) noteBoot(ctx context.Context) (err error) {
+	if m.files.BucketURL() != "" {
+		_, _, err = m.Registry.NoteBoot(ctx, m.boot())
 	}
 	return err
 }
@@ -318,7 +334,7 @@ func (l *leader) start(servers *registry.Mirror[registry.Server], drains *regist
 	l.tables = tables.Start(l.Term, l.roster, l.assigner)
 	l.keeper = replication.New(l.AsLeader, l.Files, l.master.LostAfter, l.roster.Draining, l.Log)
 	l.Go(func() { l.keeper.Run(l.Ctx) })
-	l.collector = filegc.Start(l.Term, l.roster, l.keeper, l.master.CollectEvery)
+	l.collector = filegc.Start(l.Term, l.roster, l.keeper, filegc.Config{Pause: l.master.CollectEvery, Boot: l.master.boot(), Hold: l.master.BucketHold})
 	l.Repeat("reading the settings", settingsEvery, l.readSettings)
 
 	l.allServed.Store(new(time.Now()))

@@ -1,10 +1,13 @@
 package accidents
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -122,26 +125,66 @@ func TestUpgradeOfACopyDeletesNothingFromTheBucket(t *testing.T) {
 	mustSay(c, "this may be a copy", "status")
 }
 
-// A clone of whole machines has the original's IDs, paths and inodes. Here the same folders stand in for it, and their snapshots for the original.
-func TestBugAnExactCloneDeletesTheOriginalsFilesFromTheBucket(t *testing.T) {
-	testkit.Slow(t)
-	if testkit.KnownBug(t, 11) {
-		return
-	}
-	c, bucket := newBucketCluster(t, setup{})
+// reboot has the nodes that start from now on see a new boot of their machines.
+func reboot(c *cluster) {
+	program, dir := c.binary, c.t.TempDir()
+	id, wrapper := filepath.Join(dir, "boot_id"), filepath.Join(dir, "tern")
+	script := fmt.Sprintf("#!/bin/sh\nexec unshare -rm sh -c 'mount --bind %s /proc/sys/kernel/random/boot_id && exec \"$@\"' sh %s \"$@\"\n", id, program)
+	testkit.Check(c.t, os.WriteFile(id, []byte(rand.Text()+"\n"), 0o600))
+	c.must("writing the wrapper", exec.Command("sh", "-c", `printf %s "$1" >"$2" && chmod +x "$2"`, "sh", script, wrapper).Run()) // A file that this process has open cannot be run.
+	c.binary = wrapper
+}
+
+// startExactClone stops a cluster, and starts a clone that then needs none of the files that it returns. A clone of whole
+// machines has the original's IDs, paths and inodes. Here the same folders stand in for it, and their snapshots for the original.
+func startExactClone(c *cluster, bucket *s3test.Server) (needed []string) {
 	c.powerCut()
 	c.snapshot("master1", "store1", "store2", "store3")
-	needed := slices.Collect(maps.Keys(bucket.Files(".sorted")))
+	needed = slices.Collect(maps.Keys(bucket.Files(".sorted")))
 	c.start(c.members...)
 	c.must("reading", c.within(patience, c.verifyTables))
 	for backup := range c.backups {
 		c.must("deleting a backup", c.tern("backup", "delete", backup))
+		delete(c.backups, backup)
 	}
 	c.must("compacting", c.tern("compact", "t"))
+	return needed
+}
+
+func awaitDeletion(c *cluster, files []string) {
+	c.must("collecting the older files", c.within(patience, func() error {
+		if len(missing(files)) == 0 {
+			return errors.New("all are still there")
+		}
+		return nil
+	}))
+}
+
+// B11. What the clone writes itself is collected as ever, and a person can end the wait.
+func TestACloneThatBootsKeepsTheOriginalsFiles(t *testing.T) {
+	testkit.Slow(t)
+	c, bucket := newBucketCluster(t, setup{})
+	reboot(c)
+	needed := startExactClone(c, bucket)
+	mustSay(c, "Every master has rebooted", "status")
+	c.powerCut() // A restart is no way round it.
+	c.mustServe()
+	awaitDeletion(c, makeGarbage(c, bucket))
 	c.wait(5 * time.Second)
 	if gone := missing(needed); len(gone) > 0 {
-		t.Errorf("the original's files have been deleted: %v", gone)
+		t.Fatalf("the original's files have been deleted: %v", gone)
 	}
+	mustSay(c, "Nothing needs a person", "status")
+	c.must("claiming", c.tern("confirm-recovery", "--claim-bucket"))
+	awaitDeletion(c, needed)
+}
+
+// This is the documented limit. Such a clone is in every way a cluster that has only been restarted, which must collect.
+func TestAnExactCloneThatNeedsNoBootDeletesTheFilesOfASilentOriginal(t *testing.T) {
+	testkit.Slow(t)
+	c, bucket := newBucketCluster(t, setup{})
+	awaitDeletion(c, startExactClone(c, bucket))
+	c.must("reading", c.within(patience, c.verifyTables))
 }
 
 // A copy is started with recover-master, as one that has only one master's folder must be. Its status asks for

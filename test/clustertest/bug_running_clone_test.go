@@ -22,10 +22,12 @@ import (
 )
 
 // startWithBucket returns a cluster whose table "t" has files in a bucket, which has been marked.
-func startWithBucket(t *testing.T) (*rig, *s3test.Server) {
+func startWithBucket(t *testing.T) (*rig, *s3test.Server) { return startWithHold(t, 0) }
+
+func startWithHold(t *testing.T, hold time.Duration) (*rig, *s3test.Server) {
 	t.Parallel()
 	bucket := s3test.Start(t)
-	r := startAlone(t, clustertest.Options{Servers: 1, CollectEvery: 100 * time.Millisecond})
+	r := startAlone(t, clustertest.Options{Servers: 1, CollectEvery: 100 * time.Millisecond, BucketHold: hold})
 	r.must(files.AdoptBucket(r.ctx, r.Registry, bucket.URL))
 	table := r.create("t")
 	r.eventually(func() error {

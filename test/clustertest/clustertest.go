@@ -38,6 +38,7 @@ type Options struct {
 	BufferBytes, LogBytes, CacheBytes int64
 	PackBytes                         int64
 	CollectEvery, LostAfter           time.Duration
+	BucketHold                        time.Duration
 
 	// AfterTxn, if not nil, is called when etcd has applied a transaction, and before its caller learns so.
 	AfterTxn func(ctx context.Context, ops []kv.Op)
@@ -165,7 +166,7 @@ func (o Options) RunMaster(ctx context.Context, p Parts) error {
 	return master.Run(ctx, master.Config{
 		Serve: func(ctx context.Context, calls *rpc.Server) { calls.Serve(ctx, p.Listener) },
 		Name:  p.Name, Addr: p.Listener.Addr().String(), Registry: p.Registry, Pool: p.Pool, Notes: p.Notes,
-		CollectEvery: o.CollectEvery, LostAfter: o.LostAfter, Clock: p.Clock, Log: p.Log, Ready: p.Ready,
+		CollectEvery: o.CollectEvery, LostAfter: o.LostAfter, BucketHold: o.BucketHold, Clock: p.Clock, Log: p.Log, Ready: p.Ready,
 	})
 }
 

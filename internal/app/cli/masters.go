@@ -109,6 +109,7 @@ func (a *app) confirmRecoveryCommand() *cobra.Command {
 		Long: `Say that the cluster is as it should be, after 'tern recover-master' or when 'tern status' asks for it. The masters then delete every
 file that their records do not name. If the folder was an old one, THIS CANNOT BE UNDONE.
 A cluster that may be a copy of another still deletes nothing from its bucket, until you give --claim-bucket. Nor does one whose bucket takes no writes.
+That flag also ends the week for which the bucket's older files stay after every master has rebooted.
 Never give that in a copy whose original is needed: the copy would delete the original's files there.`,
 		Example: "  tern confirm-recovery",
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -95,6 +96,10 @@ func (o *output) bucket(s *tern.Status) {
 		due += v.TieringBytes
 	}
 	o.printf("Sorted files: %s on the storage nodes, and %s in %s.\n", size(stored-inBucket), size(inBucket), s.Bucket)
+	if c := s.Collection; c.HeldBytes > 0 {
+		o.printf("Every master has rebooted, so %s of garbage stays in the bucket for %s more of running. If no clone of these machines\n"+
+			"will ever need it, tern confirm-recovery --claim-bucket deletes it now.\n", size(c.HeldBytes), count(int(c.HeldFor/time.Hour)+1, "hour"))
+	}
 	if due > 0 {
 		o.printf("Tables that are tiered by age have %s to move.\n", size(due))
 	}

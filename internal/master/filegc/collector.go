@@ -67,9 +67,18 @@ const (
 	rivalPauses = 3
 )
 
+// Config is what a collector knows of its master.
+type Config struct {
+	Pause time.Duration // The least time between two rounds.
+	Boot  registry.Boot
+	Hold  time.Duration // See DefaultHold.
+}
+
 // Collector is safe for concurrent use.
 type Collector struct {
 	*lead.Term
+	Config
+	began  time.Time
 	roster *servermgr.Roster
 	keeper *replication.Keeper
 	last   atomic.Pointer[wire.Collection]
@@ -82,20 +91,20 @@ type Collector struct {
 	heard   map[heardFrom]bool // Only collect uses it.
 	unheard atomic.Pointer[[]string]
 
-	pause time.Duration
 	// condemned says since when files in the bucket have been found to be garbage. Only collect uses it.
 	condemned map[ids.File]time.Time
 }
 
 // Start collects for the rest of the term, with at least a pause between two rounds.
-func Start(term *lead.Term, servers *servermgr.Roster, k *replication.Keeper, pause time.Duration) *Collector {
-	c := &Collector{Term: term, roster: servers, keeper: k, heard: map[heardFrom]bool{}, pause: pause, condemned: map[ids.File]time.Time{}}
+func Start(term *lead.Term, servers *servermgr.Roster, k *replication.Keeper, config Config) *Collector {
+	c := &Collector{Term: term, Config: config, began: time.Now(), roster: servers, keeper: k, heard: map[heardFrom]bool{}, condemned: map[ids.File]time.Time{}}
 	c.last.Store(new(wire.Collection))
-	c.Repeat("collecting garbage", pause, c.collect)
-	c.Repeat("looking for a clone of the cluster", pause, func(ctx context.Context) error { // A round may be held, or rest for minutes.
+	c.Repeat("collecting garbage", c.Pause, c.collect)
+	c.Repeat("looking for a clone of the cluster", c.Pause, func(ctx context.Context) error { // A round may be held, or rest for minutes.
 		c.Files.WatchBucket(ctx)
 		return nil
 	})
+	c.countDownHold()
 	return c
 }
 
@@ -113,6 +122,9 @@ func (c *Collector) Waiting() error {
 // ClaimBucket is that person's word that it is this cluster's.
 func (c *Collector) ClaimBucket(ctx context.Context) error {
 	err := c.Files.ClaimBucket(ctx)
+	if err == nil {
+		err = c.Registry.EndHold(ctx, c.Boot)
+	}
 	if err == nil {
 		c.claimed.Store(true)
 		c.copied.Store(nil)
@@ -191,8 +203,12 @@ func (c *Collector) collect(ctx context.Context) error {
 func (c *Collector) collectSpan(ctx context.Context, span replication.Span, round *wire.Collection) error {
 	listed, sizes, err := c.keeper.List(ctx, span)
 	marked := time.Now()
+	var hold registry.Hold
+	var holdKnown bool
 	if err == nil && span.InBucket() {
-		err = c.markBucket(ctx) // Whoever wrote those files has left a mark or a notice before.
+		if hold, holdKnown, err = c.hold(ctx); err == nil {
+			err = c.markBucket(ctx) // Whoever wrote those files has left a mark or a notice before.
+		}
 	}
 	if err != nil {
 		return err
@@ -219,7 +235,12 @@ func (c *Collector) collectSpan(ctx context.Context, span replication.Span, roun
 
 	unused, err := c.unused(ctx, candidates, c.sparseFiles(span, sizes, needed))
 	if err == nil && span.InBucket() {
-		unused = c.uncontested(span, unused, marked)
+		unused = slices.DeleteFunc(c.uncontested(span, unused, marked), func(f ids.File) bool {
+			if hold.Keeps(f) {
+				round.HeldBytes, round.HeldFor = round.HeldBytes+sizes[f], hold.Left
+			}
+			return !holdKnown || hold.Keeps(f)
+		})
 	}
 	if err == nil && len(unused) > 0 {
 		err = c.secureRows(ctx, needed)
@@ -242,7 +263,7 @@ func (c *Collector) collectSpan(ctx context.Context, span replication.Span, roun
 func (c *Collector) uncontested(span replication.Span, garbage []ids.File, checked time.Time) (old []ids.File) {
 	now, since := time.Now(), make(map[ids.File]time.Time, len(garbage))
 	for _, f := range garbage {
-		if since[f] = cmp.Or(c.condemned[f], now); checked.Sub(since[f]) >= rivalPauses*c.pause {
+		if since[f] = cmp.Or(c.condemned[f], now); checked.Sub(since[f]) >= rivalPauses*c.Pause {
 			old = append(old, f)
 		}
 	}

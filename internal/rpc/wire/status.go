@@ -47,6 +47,9 @@ type Collection struct {
 	Bytes   int64         `json:"bytes"` // Of one copy of those files, the deleted ones included.
 	Deleted int           `json:"deleted"`
 	Took    time.Duration `json:"took_ns"`
+	// HeldBytes of garbage stay in the bucket for HeldFor more of running, since every master has rebooted.
+	HeldBytes int64         `json:"held_bytes,omitempty"`
+	HeldFor   time.Duration `json:"held_for_ns,omitempty"`
 }
 
 // MasterStatus describes a master. Only one that is up has an address.

@@ -1,0 +1,126 @@
+package registry
+
+// This file tells when a cluster may be a clone of whole machines, which Home cannot tell from the original.
+//
+// A clone of disks has to boot. So a master that has not rebooted knows that its cluster is no clone, and vouches for
+// those that have. If none is left to do so, the files that the bucket had until then are kept for a time: see Hold.
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/timeline"
+)
+
+const bootsKey = root + "boots"
+
+// Hold keeps the bucket's older files, which the original of a clone would need. Its zero value keeps none.
+type Hold struct {
+	Through ids.Incarnation // The last that may have written before the masters booted.
+	Left    time.Duration   // Of the time for which a master leads.
+}
+
+// Keeps reports whether a file in the bucket must stay, even as garbage.
+func (h Hold) Keeps(f ids.File) bool { return h.Left > 0 && f.Writer <= h.Through }
+
+// Boot is one run of a master's machine.
+type Boot struct {
+	Master, ID string
+	Embedded   bool // The masters embed etcd, so they cannot all restart without beginning a timeline.
+}
+
+type boots struct {
+	// Known and New have, by a master's name, the boot of its machine. Nobody has vouched for the new ones.
+	Known, New map[string]string
+	Timeline   timeline.ID // The last in which a known boot ran.
+	Hold       Hold        `json:",omitzero"`
+}
+
+// NoteBoot records the boot in which a master runs. If that is known, it vouches for the other masters' boots.
+func (r *Registry) NoteBoot(ctx context.Context, boot Boot) (_ Hold, known bool, _ error) {
+	_, marked, err := get[Mark](ctx, r, markKey)
+	if err != nil {
+		return Hold{}, false, err
+	}
+	b, err := r.changeBoots(ctx, func(b *boots, now Identity, _ kv.Revision) {
+		if b.knows(boot) || marked == 0 { // Without a mark, the cluster has yet to use its bucket.
+			b.accept(boot, now)
+		} else {
+			b.New[boot.Master] = boot.ID
+		}
+	})
+	return b.Hold, err == nil && b.knows(boot), err
+}
+
+// HoldOlderFiles is for a leader whose boot has been noted, and that nobody has vouched for. The boot is then known.
+func (r *Registry) HoldOlderFiles(ctx context.Context, boot Boot, length time.Duration) (Hold, error) {
+	b, err := r.changeBoots(ctx, func(b *boots, now Identity, noted kv.Revision) {
+		if boot.Embedded && b.Timeline != now.Current { // This leaves out servers that were quicker to start than the masters.
+			noted = kv.Revision(now.Began())
+		}
+		if !b.knows(boot) {
+			b.Hold = Hold{Through: max(ids.Incarnation(r.idAt(noted)), b.Hold.Through), Left: length}
+		}
+		b.accept(boot, now)
+	})
+	return b.Hold, err
+}
+
+// EndHold records a person's word that the cluster is no clone.
+func (r *Registry) EndHold(ctx context.Context, boot Boot) error {
+	_, err := r.changeBoots(ctx, func(b *boots, now Identity, _ kv.Revision) {
+		b.Hold = Hold{}
+		b.accept(boot, now)
+	})
+	return err
+}
+
+// ShortenHold counts the time that has passed since the hold was seen, unless it has changed meanwhile. So no time counts twice.
+func (r *Registry) ShortenHold(ctx context.Context, seen Hold, passed time.Duration) (Hold, error) {
+	b, err := r.changeBoots(ctx, func(b *boots, _ Identity, _ kv.Revision) {
+		if b.Hold == seen && passed >= seen.Left {
+			b.Hold = Hold{}
+		} else if b.Hold == seen {
+			b.Hold.Left -= passed
+		}
+	})
+	return b.Hold, err
+}
+
+func (b *boots) knows(boot Boot) bool { return b.Known[boot.Master] == boot.ID }
+
+func (b *boots) accept(boot Boot, now Identity) {
+	maps.Copy(b.Known, b.New)
+	clear(b.New)
+	b.Known[boot.Master], b.Timeline = boot.ID, now.Current
+}
+
+// changeBoots writes only if there is a change. It tells change when the record was last written.
+func (r *Registry) changeBoots(ctx context.Context, change func(b *boots, now Identity, written kv.Revision)) (boots, error) {
+	now, err := r.Identity(ctx)
+	if err != nil {
+		return boots{}, err
+	}
+	for {
+		old, revision, err := get[boots](ctx, r, bootsKey)
+		if err != nil {
+			return boots{}, err
+		}
+		b := boots{Known: map[string]string{}, New: map[string]string{}, Timeline: old.Timeline, Hold: old.Hold}
+		maps.Copy(b.Known, old.Known)
+		maps.Copy(b.New, old.New)
+		change(&b, now, revision)
+		if maps.Equal(b.Known, old.Known) && maps.Equal(b.New, old.New) && b.Timeline == old.Timeline && b.Hold == old.Hold {
+			return b, nil
+		}
+		if revision, err = r.kv.Txn(ctx, []kv.Unchanged{now.unchanged, {Key: bootsKey, Revision: revision}}, put(bootsKey, b)); err != nil || revision != 0 {
+			return b, err
+		}
+		if now, err = r.Identity(ctx); err != nil { // Another master was quicker.
+			return boots{}, err
+		}
+	}
+}
