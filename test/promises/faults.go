@@ -519,7 +519,6 @@ func found() {
 	if addMasters(); *secure {
 		createToken()
 	}
-	_ = command("instance", "add", "i") // Earlier versions lack the command, and take any name.
 }
 
 // strayStore has a storage node wake together with a master that was replaced. The real master must survive its next restart.
