@@ -79,7 +79,7 @@ func moveFolders(b *blow, some ...*node) {
 	b.after = carriesOn
 }
 
-// carriesOn demands that each client that was connected all along reaches every server again.
+// carriesOn demands that each client that was connected all along reaches every server again, and that every gateway takes writes.
 func carriesOn() {
 	spread(members("server"))
 	until := now() + time.Minute
@@ -87,6 +87,15 @@ func carriesOn() {
 		var err error
 		if !within(until-now(), func() bool { err = probeWith(c, latestTable); return err == nil }) {
 			broken(79, "a minute after the cluster served again, client %d does not: %v", i, err)
+		}
+	}
+	for i, gateway := range gateways {
+		var err error
+		if !within(until-now(), func() bool {
+			err = mutateRow(gateway, &op{Row: "probe", Mutations: []mutation{{Verb: "row"}}})
+			return err == nil
+		}) {
+			broken(79, "a minute after the cluster served again, gateway %d does not: %v", i+1, err)
 		}
 	}
 	needsNobody(79)

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 )
 
 // This file makes each node's process see a machine of its own: a boot ID, an uptime, a wall clock, a host name and a certificate.
@@ -106,6 +107,7 @@ func security(machine string) string {
 		return "--certs=" + certsOf(machine)
 	}
 	return "--insecure"
+	"google.golang.org/grpc/keepalive"
 }
 
 // client is what the check's clients present. It is empty without TLS.
@@ -131,6 +133,9 @@ func createToken() {
 
 // gatewayOptions are those of every connection to a Bigtable port.
 func gatewayOptions(more ...grpc.DialOption) []grpc.DialOption {
+	if zoned() { // Or gRPC keeps a connection to an address that nobody has any more until TCP gives up, in 15 minutes.
+		more = append(more, grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Hour, Timeout: 20 * time.Second}))
+	}
 	if more = append(more, grpc.WithDisableRetry()); !*secure {
 		return append(more, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	}
