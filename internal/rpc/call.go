@@ -224,6 +224,9 @@ func (c *Call) broken(err error) error {
 	if IsNoRoom(err) {
 		return err
 	}
+	if errors.Is(err, ErrEarlierVersion) {
+		return errs.New(errs.Unreachable, "%s: %w", c.addr, err)
+	}
 	return errs.New(errs.Unknown, "no answer from %s: %w", c.addr, c.cause(err))
 }
 

@@ -27,7 +27,6 @@ const (
 	// MaxFrameBytes leaves room for the largest write to one row.
 	MaxFrameBytes = 320 << 20
 
-	version     = 1
 	headerBytes = 10
 	// Frames up to this size are copied together and cost one read.
 	smallBytes = 16 << 10
@@ -113,6 +112,10 @@ func sizeOf(parts [][]byte) (size int) {
 }
 
 func (c *conn) writeFrame(t frameType, parts ...[]byte) error {
+	return c.writeFrameOf(version, t, parts...)
+}
+
+func (c *conn) writeFrameOf(version byte, t frameType, parts ...[]byte) error {
 	size := sizeOf(parts)
 	if size > MaxFrameBytes {
 		return errs.New(errs.Invalid, "a message of %d bytes is over the limit of %d: send less at once", size, MaxFrameBytes)
@@ -188,7 +191,9 @@ func (c *conn) readHeader() (header, error) {
 	if err != nil {
 		return header{}, unexpected(err)
 	}
-	if b[0] != version {
+	if b[0] == earlierVersion {
+		return header{}, ErrEarlierVersion
+	} else if b[0] != version {
 		return header{}, errs.New(errs.Corrupt,
 			"the peer does not speak version %d of Tern's protocol: check the address, and both ends' versions", version)
 	}

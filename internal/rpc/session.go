@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -341,10 +342,14 @@ func (s *session) sayGoodbye(why error) {
 		why = errs.New(errs.Unreachable, "not sent, because the node has stopped")
 	} else if evicted {
 		why = errs.New(errs.Busy, "the node is short of room, and has closed a connection that kept it waiting: try again")
-	} else if !errs.Is(why, errs.Corrupt) && !errs.Is(why, errs.Unauthenticated) {
+	} else if !errs.Is(why, errs.Corrupt) && !errs.Is(why, errs.Unauthenticated) && !errors.Is(why, ErrEarlierVersion) {
 		return
 	}
 	s.release()
 	_ = s.SetWriteDeadline(time.Now().Add(goodbyeTimeout))
+	if errors.Is(why, ErrEarlierVersion) {
+		s.refuseEarlierCaller()
+		return
+	}
 	_ = s.writeFrame(frameGoodbye, codec.Marshal(errs.From(why)))
 }

@@ -133,7 +133,7 @@ func (p *Pool) putLabelled(addr string, c *conn) {
 	call := p.newCall(ctx, addr, c)
 	defer call.Close()
 	if call.writeLabel() == nil {
-		_, _ = call.Recv() // An older node refuses.
+		_, _ = call.Recv()
 	}
 }
 

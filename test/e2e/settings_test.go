@@ -79,7 +79,7 @@ func TestLaterVersionsAreRefusedByName(t *testing.T) {
 		_, err = conn.Write([]byte{2, 1, 0, 0, 0, 0, 0, 0, 0, 0})
 		must(t, err)
 		answer, _ := io.ReadAll(conn)
-		contains(t, n.Name, string(answer), "version 1 of Tern's protocol")
+		contains(t, n.Name, string(answer), "version 2 of Tern's protocol")
 		must(t, conn.Close())
 	}
 

@@ -1,0 +1,24 @@
+package rpc
+
+import (
+	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/errs"
+)
+
+// Each frame begins with the protocol's version, so neither end acts on a byte from a peer that has another.
+const (
+	version = 2
+	// earlierVersion is that of the programs of cluster versions 1 and 2.
+	earlierVersion = 1
+)
+
+// ErrEarlierVersion is in the error of a call to a node of such a program. The node has refused the call.
+var ErrEarlierVersion = errs.New(errs.Unreachable, "it runs an earlier version of Tern, which this one does not talk to: "+
+	"stop every node of the cluster, and then start them all with the new program")
+
+// refuseEarlierCaller says goodbye in a frame that the caller can read. The refusal is final, so that a client reports it at once.
+func (s *session) refuseEarlierCaller() {
+	why := errs.New(errs.Precondition, "the cluster runs a later version of Tern than this program: "+
+		"install the new tern command, or rebuild the program with the new Go client")
+	_ = s.writeFrameOf(earlierVersion, frameGoodbye, codec.Marshal(why))
+}
