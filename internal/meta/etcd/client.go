@@ -30,15 +30,17 @@ const callTimeout = 3 * time.Second
 
 // Client is a kv.Store.
 type Client struct {
-	current  atomic.Pointer[clientv3.Client] // Of the members that answer: see steer.
-	tls      *tls.Config
-	follows  atomic.Bool
-	required atomic.Pointer[kv.Requirement]
-	found    chan []string            // Has the voters' addresses for steer. Nil if that does not run.
-	voters   atomic.Pointer[[]string] // Nil, or those that etcd last listed.
-	slow     notify.Signal
-	stop     context.CancelFunc
-	steering sync.WaitGroup
+	current   atomic.Pointer[clientv3.Client] // Of the members that answer: see steer.
+	tls       *tls.Config
+	belongs   atomic.Pointer[func(context.Context, kv.Store) bool] // Nil until Follow.
+	clusterID atomic.Uint64                                        // Zero, or etcd's as of its last list of members.
+	vetted    sync.Map                                             // By address: the memberOf that has passed vet there.
+	required  atomic.Pointer[kv.Requirement]
+	found     chan []string            // Has the voters' addresses for steer. Nil if that does not run.
+	voters    atomic.Pointer[[]string] // Nil, or those that etcd last listed.
+	slow      notify.Signal
+	stop      context.CancelFunc
+	steering  sync.WaitGroup
 }
 
 func (c *Client) etcd() *clientv3.Client { return c.current.Load() }

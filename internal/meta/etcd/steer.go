@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/meta/kv"
 )
 
@@ -36,9 +37,10 @@ func (c *Client) begin(ctx context.Context) (context.Context, context.CancelFunc
 	return ctx, func() { alarm.Stop(); cancel() }
 }
 
-// Follow makes the client use the members that etcd has from now on, and not only those
-// that it was given. They can then all be replaced while it runs.
-func (c *Client) Follow() { c.follows.Store(true) }
+// Follow makes the client use the members that etcd has from now on, and not only those that it was given. They can
+// then all be replaced while it runs. But an address that etcd advertises, such as localhost:2379, may lead to another
+// etcd here, and two with default settings have the same IDs. So belongs must first find the caller's own records there.
+func (c *Client) Follow(belongs func(context.Context, kv.Store) bool) { c.belongs.Store(&belongs) }
 
 func (c *Client) members(ctx context.Context) ([]*etcdserverpb.Member, error) {
 	ctx, cancel := c.begin(ctx)
@@ -47,6 +49,7 @@ func (c *Client) members(ctx context.Context) ([]*etcdserverpb.Member, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.clusterID.Store(list.Header.GetClusterId())
 	return list.Members, nil
 }
 
@@ -54,7 +57,7 @@ func (c *Client) members(ctx context.Context) ([]*etcdserverpb.Member, error) {
 // so that a slow answer delays no roll call, and a stream of roll calls does not keep it from asking.
 func (c *Client) followVoters(ctx context.Context) {
 	for pause := kv.FollowEvery; backoff.Sleep(ctx, pause) == nil; {
-		if !c.follows.Load() {
+		if c.belongs.Load() == nil {
 			continue
 		}
 		members, err := c.members(ctx)
@@ -84,6 +87,7 @@ func (c *Client) Voters() []string {
 func (c *Client) Try(ctx context.Context, addrs []string) {
 	known := c.Voters()
 	if unknown := without(addrs, known); len(unknown) > 0 {
+		c.clusterID.Store(0) // A recovery may have given them another.
 		select {
 		case c.found <- slices.Sorted(slices.Values(slices.Concat(known, unknown))):
 		case <-ctx.Done():
@@ -117,7 +121,7 @@ func (c *Client) steer(ctx context.Context, given []string) {
 			}
 			voters = latest
 		case <-recheck:
-			if len(c.answering(ctx, without(voters, used))) == 0 {
+			if len(c.answering(ctx, given, without(voters, used))) == 0 {
 				recheck = time.After(rollCallEvery)
 				continue
 			}
@@ -152,20 +156,51 @@ func without(addrs, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return slices.Contains(others, addr) })
 }
 
-// rollCall returns an address for each voter that answers, or all if there is no choice.
+// rollCall returns an address for each voter that answers, or all that may be used if there is no choice.
 func (c *Client) rollCall(ctx context.Context, given, voters []string) []string {
 	all := slices.Concat(given, without(voters, given))
 	if len(all) == 1 {
 		return all
 	}
-	if present := c.answering(ctx, all); len(present) > 0 {
+	if present := c.answering(ctx, given, all); len(present) > 0 {
 		return present
 	}
-	return all
+	return slices.DeleteFunc(all, func(addr string) bool {
+		_, vetted := c.vetted.Load(addr)
+		return !vetted && !slices.Contains(given, addr)
+	})
 }
 
-// answering returns one of the addresses for each member that answers in good time.
-func (c *Client) answering(ctx context.Context, all []string) (present []string) {
+// memberOf names a member of some etcd cluster.
+type memberOf struct{ cluster, member uint64 }
+
+// vet reports whether the member that has answered at an address is of the client's own etcd. Only reads reach one that is not.
+func (c *Client) vet(ctx context.Context, addr string, answered memberOf) bool {
+	if known, _ := c.vetted.Load(addr); known == answered {
+		return true
+	}
+	belongs, own := c.belongs.Load(), c.clusterID.Load()
+	if c.vetted.Delete(addr); belongs == nil || own != 0 && own != answered.cluster {
+		return false
+	}
+	connection, err := c.connect([]string{addr})
+	if err != nil {
+		return false
+	}
+	defer func() { _ = connection.Close() }()
+	there := &Client{slow: notify.NewSignal()}
+	there.current.Store(connection)
+	if !(*belongs)(kv.Unchecked(ctx), there) {
+		return false
+	}
+	c.vetted.Store(addr, answered)
+	return true
+}
+
+// answering returns one of the addresses for each member that answers in good time, and was given or passes vet.
+func (c *Client) answering(ctx context.Context, given, all []string) (present []string) {
+	vetting, stop := context.WithTimeout(ctx, callTimeout) // That is done once for a member, and says nothing of its speed.
+	defer stop()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began, patience := time.Now(), time.AfterFunc(slowAfter, cancel)
@@ -176,8 +211,10 @@ func (c *Client) answering(ctx context.Context, all []string) (present []string)
 	for i, addr := range all {
 		calls.Go(func() {
 			if status, err := c.etcd().Status(ctx, addr); err == nil && !status.IsLearner {
-				answered[i] = status.Header.MemberId
 				firstAnswer()
+				if slices.Contains(given, addr) || c.vet(vetting, addr, memberOf{status.Header.ClusterId, status.Header.MemberId}) {
+					answered[i] = status.Header.MemberId
+				}
 			}
 		})
 	}

@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/kv"
 )
 
 // lateWriter holds back all that is written, for longer than slowAfter.
@@ -58,11 +60,63 @@ func TestAClientWhoseCallsAreAllSlowLearnsTheMembers(t *testing.T) {
 	client, err := Dial([]string{slowProxy(t, addr)}, nil)
 	must(t, err)
 	defer client.Close()
-	client.Follow()
+	client.Follow(func(context.Context, kv.Store) bool { return true })
 	for began := time.Now(); !slices.Contains(client.etcd().Endpoints(), addr); {
 		if time.Since(began) > time.Minute {
 			t.Fatal("the client still knows only the address that it was given")
 		}
 		_, _ = client.Get(t.Context(), "/key") // It fails if the client changes its connection meanwhile.
+	}
+}
+
+// B149: the member advertises an address at which another etcd answers, which may even have the same IDs, or a copy of the records.
+func TestAClientUsesNoOtherEtcdAtAnAdvertisedAddress(t *testing.T) {
+	for name, other := range map[string]struct{ sameIDs, sameRecords bool }{"empty": {}, "with the same IDs": {sameIDs: true}, "a copy": {sameRecords: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			addr, otherAddr, peer := testkit.Addr(t), testkit.Addr(t), testkit.Addr(t)
+			start := func(addr, peer, token string) kv.Store {
+				m, err := StartMember(t.Context(), MemberConfig{
+					Name: "m", Dir: t.TempDir(), ListenClient: addr, AdvertiseClient: otherAddr, ListenPeer: testkit.Addr(t),
+					Peers: map[string]string{"m": peer}, Founding: func() string { return token },
+				})
+				must(t, err)
+				t.Cleanup(m.Close)
+				return m.inProcess()
+			}
+			write := func(s kv.Store, key string) error {
+				_, err := s.Txn(t.Context(), nil, kv.Op{Key: key, Value: []byte("v")})
+				return err
+			}
+			must(t, write(start(addr, peer, "ours"), "/cluster"))
+			stranger := start(otherAddr, peer, map[bool]string{true: "ours", false: "theirs"}[other.sameIDs])
+			if other.sameRecords {
+				must(t, write(stranger, "/cluster"))
+			}
+			client, err := Dial([]string{addr}, nil)
+			must(t, err)
+			defer client.Close()
+			client.Follow(func(ctx context.Context, there kv.Store) bool {
+				e, _ := there.Get(ctx, "/cluster")
+				return e.Revision != 0
+			})
+			must(t, backoff.Until(t.Context(), func() error {
+				if len(client.Voters()) == 0 {
+					return io.EOF
+				}
+				return nil
+			}))
+			for range 30 {
+				must(t, write(client, "/key"))
+				time.Sleep(100 * time.Millisecond)
+			}
+			// With the same IDs, the stranger would be used only while the given member does not answer.
+			if present := client.rollCall(t.Context(), []string{testkit.Addr(t)}, client.Voters()); slices.Contains(present, otherAddr) {
+				t.Errorf("without its own member the client would use %v", present)
+			}
+			if e, err := stranger.Get(t.Context(), "/key"); err != nil || e.Revision != 0 {
+				t.Errorf("the other etcd has %+v (%v)", e, err)
+			}
+		})
 	}
 }

@@ -47,6 +47,12 @@ func (r *Registry) ClusterID(ctx context.Context) (string, error) {
 	return c.ID, err
 }
 
+// HasCluster reports whether a store has records of the node's own cluster. It reports false until the node has one.
+func (f *Follower) HasCluster(ctx context.Context, store kv.Store) bool {
+	id, err := New(store).ClusterID(ctx)
+	return err == nil && id == f.last.Load().cluster
+}
+
 var errUnfounded = errs.New(errs.NotServing, "the masters have no cluster: found one with 'tern init', or give them back their folders")
 
 func decodeCluster(e kv.Entry) (cluster, error) {
