@@ -109,11 +109,14 @@ type webAttack struct {
 	body         []byte
 }
 
+// raftPath is where a master takes the messages of Raft.
+const raftPath = "/tern/3/raft"
+
 func (r *rig) webAttacks() (attacks []webAttack) {
 	const site = "http://evil.example"
 	for _, path := range []string{
 		"/", "/api/tables", "/metrics", "/pages", "/witness", // Tern's.
-		"/members", "/version", "/health", "/debug/vars", "/raft/probing", "/downgrade/enabled", // etcd's.
+		"/members", "/version", "/health", "/debug/vars", raftPath + "/probing", "/downgrade/enabled", // etcd's.
 	} {
 		attacks = append(attacks,
 			webAttack{"a read under a rebound name", "GET", path, true, nil, nil},
@@ -141,7 +144,7 @@ func (r *rig) webAttacks() (attacks []webAttack) {
 		// A port that skipped what it does not understand would come to these calls.
 		{"/", nativeCall(string(wire.DropRows), wire.DropRowsRequest{Name: rigTable})},
 		{bigtablepb.Bigtable_MutateRow_FullMethodName, grpcCalls(bigtablepb.Bigtable_MutateRow_FullMethodName, write, 1, 1<<20)},
-		{"/raft", forged},
+		{raftPath, forged},
 	} {
 		attacks = append(attacks,
 			webAttack{"a form", "POST", post.path, false, map[string]string{"Origin": site, "Content-Type": "text/plain"}, post.body},
@@ -173,7 +176,7 @@ func (r *rig) forgeHeartbeat() (headers map[string]string, body []byte) {
 	headers = map[string]string{"X-Etcd-Cluster-ID": cluster, "X-Server-Version": version.EtcdServer, "X-Min-Cluster-Version": "3.0.0"}
 
 	// The forgery is good enough: from a node, the same message is accepted. Raft ignores it for its old term.
-	request, err := http.NewRequestWithContext(r.ctx, http.MethodPost, certs.Scheme(config)+"://"+addr+"/raft", bytes.NewReader(heartbeat(members[0].ID, 1)))
+	request, err := http.NewRequestWithContext(r.ctx, http.MethodPost, certs.Scheme(config)+"://"+addr+raftPath, bytes.NewReader(heartbeat(members[0].ID, 1)))
 	r.must(err)
 	for name, value := range headers {
 		request.Header.Set(name, value)

@@ -29,8 +29,8 @@ import (
 
 const (
 	// callbackPath answers a GET with a callback, or with nothing after pollFor. A POST has the
-	// answer in its body, and the ID and the status in its query. Earlier versions do not serve it.
-	callbackPath = "/tern/callback"
+	// answer in its body, and the ID and the status in its query.
+	callbackPath = peerPrefix + "/callback"
 	// pollFor is less than the time after which the peer port ends a silent connection.
 	pollFor = 3 * time.Second
 	// pollPause follows a poll that has failed. It is about an election's length.
@@ -122,7 +122,7 @@ func (c *callbacks) serve(w http.ResponseWriter, request *http.Request, server *
 }
 
 // ask gets a page from another member's peer port. If that fails or is slow, it also leaves the question for the member's latest
-// run to fetch. It returns errNotServed if the member is of a version that has no such page.
+// run to fetch.
 func (p *ports) ask(ctx context.Context, other *membership.Member, path string) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -163,16 +163,11 @@ func (p *ports) ask(ctx context.Context, other *membership.Member, path string) 
 	return nil, failure
 }
 
-func (a *peerAnswer) decisive() bool {
-	return a.err == nil && (a.status == http.StatusOK || a.status == http.StatusNotFound)
-}
+func (a *peerAnswer) decisive() bool { return a.err == nil && a.status == http.StatusOK }
 
 func (a *peerAnswer) result() ([]byte, error) {
-	switch {
-	case a.err != nil || a.status == http.StatusOK:
+	if a.err != nil || a.status == http.StatusOK {
 		return a.body, a.err
-	case a.status == http.StatusNotFound:
-		return nil, errNotServed
 	}
 	return nil, fmt.Errorf("another member answers %d: %.200s", a.status, a.body)
 }

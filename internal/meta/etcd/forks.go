@@ -39,10 +39,10 @@ import (
 // term was used again. So a member that is behind a claim first compares the end of its log with the claimant's.
 
 const (
-	// claimPath takes the caller's claim and past in its query, and answers with a comparison. Earlier versions do not serve it.
-	claimPath = "/tern/claim"
-	// entriesPath takes an index in its query, and answers with a few of loggedEntry from there on. Earlier versions do not serve it.
-	entriesPath = "/tern/entries"
+	// claimPath takes the caller's claim and past in its query, and answers with a comparison.
+	claimPath = peerPrefix + "/claim"
+	// entriesPath takes an index in its query, and answers with a few of loggedEntry from there on.
+	entriesPath = peerPrefix + "/entries"
 	// mostEntries is many times what a start adds to the log before its claim.
 	mostEntries = 64
 	// mostLogParts is more than any cluster has members, each of which is behind at one index.
@@ -58,7 +58,7 @@ type claim struct {
 	ID        types.ID
 	Run, Term uint64
 	Revision  int64
-	Index     uint64 // Of its entry, or a later one that was also committed by that term. Earlier versions give none.
+	Index     uint64 // Of its entry, or a later one that was also committed by that term.
 }
 
 type loggedEntry struct {
@@ -66,7 +66,7 @@ type loggedEntry struct {
 	Sum         string
 }
 
-// past sums up the claims that a member's run has up to a revision. It is zero if the member does not serve, or is of an earlier version.
+// past sums up the claims that a member's run has up to a revision. It is zero if the member does not serve.
 type past struct {
 	ID       types.ID
 	Run      uint64
@@ -253,15 +253,11 @@ func (p *ports) compare(ctx context.Context, server *etcdserver.EtcdServer, othe
 	return true, err
 }
 
-// exchange returns nothing from a member that makes no comparisons.
 func (p *ports) exchange(ctx context.Context, other *membership.Member, own past) (theirs comparison, _ error) {
 	claimed, _ := json.Marshal(p.forks.claim()) // Numbers and strings cannot fail.
 	summed, _ := json.Marshal(own)
 	query := url.Values{"claim": {string(claimed)}, "past": {string(summed)}}
 	answer, err := p.ask(ctx, other, claimPath+"?"+query.Encode())
-	if errors.Is(err, errNotServed) {
-		return theirs, nil
-	}
 	if err == nil {
 		err = json.Unmarshal(answer, &theirs)
 	}
@@ -350,8 +346,6 @@ func (p *ports) lacks(ctx context.Context, server *etcdserver.EtcdServer, c clai
 		return false, err
 	case term > c.Term || got.Header.Revision >= c.Revision:
 		return true, nil
-	case c.Index == 0:
-		return false, nil
 	case applied >= c.Index:
 		return true, nil
 	}

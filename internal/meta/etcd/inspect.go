@@ -9,6 +9,8 @@ import (
 	"hash/crc32"
 	"os"
 	"runtime/debug"
+	"slices"
+	"strings"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -177,6 +179,37 @@ func storedMembers(dir string) (members []peer, _ error) {
 		})
 	})
 	return members, err
+}
+
+// StoredValues returns the values of the keys with some prefixes in a stopped member's database, which may lack the last
+// changes in the log. It changes nothing. It returns none if the data is damaged, or is of a member at another address.
+func (c MemberConfig) StoredValues(prefixes ...string) map[string][]byte {
+	if !c.hasData() || c.damage() != nil {
+		return nil
+	}
+	members, _ := storedMembers(c.Dir) // damage has read them.
+	if !slices.ContainsFunc(members, func(m peer) bool { return hostPort(m.PeerURLs[0]) == c.Peers[c.Name] }) {
+		return nil
+	}
+	db, err := bbolt.Open(datadir.ToBackendFileName(c.Dir), 0o600, &bbolt.Options{ReadOnly: true, Timeout: callTimeout})
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = db.Close() }()
+	values := map[string][]byte{}
+	_ = db.View(func(tx *bbolt.Tx) error { // damage has read all this too.
+		return tx.Bucket(schema.Key.Name()).ForEach(func(at, stored []byte) error {
+			var pair mvccpb.KeyValue
+			err := proto.Unmarshal(stored, &pair)
+			if key := string(pair.Key); mvcc.IsTombstone(at) {
+				delete(values, key)
+			} else if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
+				values[key], err = withoutSum(key, pair.Value)
+			}
+			return err
+		})
+	})
+	return values
 }
 
 // storedID returns the ID of the member that wrote a sound log.

@@ -51,8 +51,6 @@ type MemberConfig struct {
 
 	Name string
 	Dir  string
-	// Place tells Dir from a copy of it, here or on another machine.
-	Place string
 
 	ListenClient, ListenPeer string
 	AdvertiseClient          string
@@ -126,10 +124,12 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 		return nil, err
 	}
 	how, err := c.prepare(ctx)
+	if err == nil {
+		err = os.MkdirAll(c.Dir, 0o700) // A member that rejoins has put it aside, and notes the others' runs there before etcd starts.
+	}
 	if err != nil {
 		return nil, err
 	}
-	c.notePlace()
 	m, cfg := &Member{config: c, stuck: make(chan struct{}), logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}, c.embedded()
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{NameKey: "name", MessageKey: "message"})
 	lines := slog.NewLogLogger(cmp.Or(c.Log, slog.Default()).Handler(), slog.LevelError).Writer()

@@ -135,6 +135,9 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			http.Error(w, "this port is for masters, which must call it by its name in --peers, localhost or an IP address", http.StatusForbidden)
 			return
 		}
+		if refuseEarlier(w, r) {
+			return
+		}
 		if r.URL.Path == statusPath {
 			serveStatus(w)
 			return
@@ -155,7 +158,7 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			p.runs.serve(w, r, e.Server)
 			return
 		}
-		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && p.runs.refuse(w, r, e.Server, p.certs) {
+		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && p.runs.refuse(w, r, e.Server) {
 			return
 		}
 		if r.URL.Path == claimPath {

@@ -46,8 +46,6 @@ func Recover(ctx context.Context, name, dir string, mayBeEmpty bool, change func
 		// Without the change, a lone member would pass for one that never had peers.
 		return "", errors.Join(err, discard(dir), rename(backup, dir))
 	}
-	// The data begins anew here, and the next start notes that. If the file stays, the member only rejoins once.
-	_ = os.Remove(c.placeFile())
 	return backup, nil
 }
 

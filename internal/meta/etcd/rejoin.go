@@ -44,7 +44,7 @@ const (
 	// electionWait is how long the others have to choose a leader. This member
 	// may have been the last one.
 	electionWait = 3 * time.Second
-	// leaderAttempts is how often a member looks for the leader before it gives up its vote. One of an earlier version is never found.
+	// leaderAttempts is how often a member looks for the leader before it gives up its vote.
 	leaderAttempts = 3
 	// applyWait is how long a peer on a busy machine has to apply a change of members.
 	applyWait = 5 * time.Second

@@ -202,12 +202,6 @@ func TestAnEntryOfTheSameTermWithOtherDataIsAnotherHistory(t *testing.T) {
 // A member hangs, and a copy of its folder is started at its address, on another machine. The first then wakes.
 // It helped the leader commit a write, which the copy and the third member later did without.
 func TestBugACopyOfAHungMemberSharesItsVote(t *testing.T) { // Not parallel: a process has only one raftStatus.
-	copyAHungMember(t, func(copied *MemberConfig) { copied.Place = "another machine" })
-}
-
-// The same, but the machine is cloned whole, with its ID and the addresses of its network cards.
-func TestBugAnExactCloneOfAHungMemberSharesItsVote(t *testing.T) {
-	testkit.Slow(t)
 	copyAHungMember(t, func(*MemberConfig) {})
 }
 
@@ -215,7 +209,7 @@ func TestBugAnExactCloneOfAHungMemberSharesItsVote(t *testing.T) {
 func TestBugACopyThatFindsNoQuorumSharesAHungMembersVote(t *testing.T) {
 	testkit.Slow(t)
 	copyAHungMember(t, func(copied *MemberConfig) {
-		copied.Place, copied.Peers = "another machine", map[string]string{copied.Name: copied.ListenPeer}
+		copied.Peers = map[string]string{copied.Name: copied.ListenPeer}
 	})
 }
 

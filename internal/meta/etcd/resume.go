@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,7 +20,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/terntables/tern/internal/base/atomicfile"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/rpc/certs"
@@ -37,12 +34,11 @@ import (
 //   - Its last request that Raft would keep is in the leader's log too. Raft compares only terms, and old members may have used a term again.
 //     That is not needed if it is so far behind that every leader will replace its log with a snapshot.
 //   - A majority refuses its earlier runs (runs.go). The original of a copy may only hang, and would wake with the same identity.
-//     Members of an earlier version refuse nobody, and count only if its folder is where it began.
 
-// A member's peer port serves these. Earlier versions do not.
+// A member's peer port serves these.
 const (
-	statusPath = "/tern/raft-status" // Its raftStatus.
-	entryPath  = "/tern/raft-entry/" // Followed by an index: the entrySum there, if the log still has it.
+	statusPath = peerPrefix + "/raft-status" // Its raftStatus.
+	entryPath  = peerPrefix + "/raft-entry/" // Followed by an index: the entrySum there, if the log still has it.
 )
 
 // snapshotOnlyAfter is more entries than any member keeps in memory, even just after its start.
@@ -156,26 +152,11 @@ func (c MemberConfig) askLeader(ctx context.Context, members []*etcdserverpb.Mem
 	return leader, its
 }
 
-func (c MemberConfig) placeFile() string { return filepath.Join(c.Dir, "place") }
-
-// notePlace records where the member's data began, unless it says so already. If that fails, the member rejoins when it next returns.
-func (c MemberConfig) notePlace() {
-	if !exists(c.placeFile()) {
-		_ = os.MkdirAll(c.Dir, 0o700)
-		_ = atomicfile.Write(c.placeFile(), []byte(c.Place), 0o600)
-	}
-}
-
 // keepVote prepares the member's own data for a start among members that have just committed a write. After an error it must rejoin.
 func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Member) (plan startPlan, _ error) {
 	if c.mustRejoin || c.NeverLeads || !c.hasData() || c.hasAside() {
 		return plan, fmt.Errorf("the last start from %s did not succeed", c.Dir)
 	}
-	began, err := os.ReadFile(c.placeFile())
-	if err != nil { // An earlier version wrote the folder, and the others take all of its runs for one.
-		return plan, fmt.Errorf("%s may be a copy of a folder that is still in use", c.Dir)
-	}
-	moved := string(began) != c.Place
 	if err := c.damage(); err != nil {
 		return plan, err
 	}
@@ -191,7 +172,7 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 		current = append(current, peer{ID: m.ID, PeerURLs: m.PeerURLs, IsLearner: m.IsLearner})
 	}
 	plan.run = c.nextRun(ctx, current)
-	if _, majority := c.tellOthers(ctx, peerTimeout, current, plan.run, !moved); !majority {
+	if _, majority := c.tellOthers(ctx, peerTimeout, current, plan.run); !majority {
 		return plan, errors.New("most members have not heard that this run replaces the earlier ones")
 	}
 	first, entries, err := readLog(datadir.ToWALDir(c.Dir))
@@ -238,9 +219,6 @@ func (c MemberConfig) keepVote(ctx context.Context, members []*etcdserverpb.Memb
 	plan.keepsVote = true
 	if changed || last+etcdserver.DefaultSnapshotCatchUpEntries < status.Commit {
 		plan.gone, plan.missedFrom = c.goneFrom(members), last+1
-	}
-	if moved {
-		_ = atomicfile.Write(c.placeFile(), []byte(c.Place), 0o600) // If that fails, it has moved at its next return too.
 	}
 	return plan, discard(c.checkpointDir()) // The others' records are confirmed, so nothing may go back to it.
 }

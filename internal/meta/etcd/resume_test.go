@@ -77,7 +77,6 @@ func TestBugARecoveredCopyGivesUpItsVote(t *testing.T) { // Not parallel: a proc
 	c.stop(0)
 	_, err := Recover(c.ctx, first.Name, first.Dir, false, func(kv.Store) error { return nil })
 	must(t, err)
-	first.Place, c.configs[0].Place = "another machine", "another machine"
 	c.start(0)
 	for i := 1; i < 3; i++ {
 		c.configs[i].Founding, c.configs[i].Join = nil, true
@@ -218,12 +217,9 @@ func TestOneOfFiveRejoinsIfAnotherIsBehind(t *testing.T) { // Not parallel: a pr
 	}
 }
 
-// What is left of B68: a member whose folder is of an earlier version.
-func TestBugAFolderOfAnEarlierVersionGivesUpItsVote(t *testing.T) {
+// B68: a member whose folder is of an earlier version, which numbered no runs.
+func TestBugAFolderOfAnEarlierVersionGivesUpItsVote(t *testing.T) { // Not parallel: a process has only one raftStatus.
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 68) {
-		return
-	}
 	c := planTrio(t, nil)
 	c.start(0, 1)
 	c.start(2) // The raftStatus is now this member's.
@@ -231,7 +227,7 @@ func TestBugAFolderOfAnEarlierVersionGivesUpItsVote(t *testing.T) {
 	c.write(0, 1)
 	before := c.members[0].etcd.Server.MemberID()
 	c.stop(0)
-	must(t, os.Remove(c.configs[0].placeFile()))
+	must(t, os.RemoveAll(c.configs[0].loadRuns().path))
 	c.start(0)
 	if c.members[0].etcd.Server.MemberID() != before {
 		t.Error("it has given up its vote, and rejoined")

@@ -3,7 +3,6 @@ package etcd
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -36,10 +35,10 @@ import (
 //
 // etcd lets us add nothing to Raft's requests, but sends the member's own peer URL with each. The number is that URL's fragment.
 // A member also sends on the streams that others open to it, so it accepts one only if the caller knows of no later run.
-// A member that founds a cluster, is new to one, or is of an earlier version sends none, and counts as run 0.
+// A member that founds a cluster, or is new to one, sends none, and counts as run 0.
 
 // runPath is followed by a member's ID and the number of a run, which is noted. The answer is the highest that is known.
-const runPath = "/tern/run/"
+const runPath = peerPrefix + "/run/"
 
 // thisMember stands for a member's own ID in its runs.
 const thisMember = "self"
@@ -85,22 +84,10 @@ func (r *runs) serve(w http.ResponseWriter, request *http.Request, server *etcds
 }
 
 // refuse answers a request of Raft, and returns true, if it comes from a run that another has replaced.
-func (r *runs) refuse(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer, folder *certs.Folder) bool {
+func (r *runs) refuse(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer) bool {
 	sender, run := senderOf(request, server)
 	if sender == nil || run == r.note(sender.ID.String(), run) {
 		return false
-	}
-	if run == 0 {
-		ctx, cancel := context.WithTimeout(request.Context(), peerTimeout)
-		defer cancel()
-		_, err := tellRun(ctx, folder, sender.PeerURLs[0], uint64(sender.ID), 0)
-		if errors.Is(err, errNotServed) { // The member has gone back to an earlier version.
-			return false
-		}
-		if err != nil { // It may have, and be starting.
-			http.Error(w, "a later run of this member is known", http.StatusServiceUnavailable)
-			return true
-		}
 	}
 	code := http.StatusForbidden
 	if strings.HasPrefix(request.URL.Path, rafthttp.RaftStreamPrefix) {
@@ -120,9 +107,6 @@ func (p *ports) withhold(w http.ResponseWriter, request *http.Request, server *e
 	ctx, cancel := context.WithTimeout(request.Context(), peerTimeout)
 	defer cancel()
 	answer, err := p.ask(ctx, caller, fmt.Sprintf("%s%s/0", runPath, server.MemberID()))
-	if errors.Is(err, errNotServed) {
-		return false
-	}
 	if known, malformed := strconv.ParseUint(string(answer), 10, 64); err == nil && malformed == nil && known <= p.runs.own {
 		return false
 	}
@@ -143,17 +127,12 @@ func senderOf(request *http.Request, server *etcdserver.EtcdServer) (_ *membersh
 	return sender, run
 }
 
-var errNotServed = errors.New("it is of a version that does not answer this question")
-
 func tellRun(ctx context.Context, folder *certs.Folder, peerURL string, id, run uint64) (highest uint64, _ error) {
 	response, err := certs.Get(ctx, folder.Node(), hostPort(peerURL), fmt.Sprintf("%s%x/%d", runPath, id, run))
 	if err != nil {
 		return 0, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode == http.StatusNotFound {
-		return 0, errNotServed
-	}
 	answer, err := io.ReadAll(io.LimitReader(response.Body, maxMembersBytes))
 	if err != nil {
 		return 0, err
@@ -163,8 +142,7 @@ func tellRun(ctx context.Context, folder *certs.Folder, peerURL string, id, run 
 
 // tellOthers tells the other members of a run. It returns the
 // highest that any knows, and whether a majority of all members now refuses the earlier ones.
-// With trustOld, members of an earlier version count towards that.
-func (c MemberConfig) tellOthers(ctx context.Context, patience time.Duration, members []peer, run uint64, trustOld bool) (highest uint64, majority bool) {
+func (c MemberConfig) tellOthers(ctx context.Context, patience time.Duration, members []peer, run uint64) (highest uint64, majority bool) {
 	id, _ := storedID(c.Dir)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -179,7 +157,7 @@ func (c MemberConfig) tellOthers(ctx context.Context, patience time.Duration, me
 		mu.Lock()
 		defer mu.Unlock()
 		highest = max(highest, known)
-		if !p.IsLearner && (err == nil && known == run || trustOld && errors.Is(err, errNotServed)) {
+		if !p.IsLearner && err == nil && known == run {
 			told++
 		}
 	})
@@ -213,7 +191,7 @@ func (c MemberConfig) askRuns(ctx context.Context, members []*etcdserverpb.Membe
 func (c MemberConfig) nextRun(ctx context.Context, members []peer) uint64 {
 	const spread = 1000 // Two copies of one disk are unlikely to take the same number, even if their clocks are behind.
 	own := c.loadRuns()
-	known, _ := c.tellOthers(ctx, dialTimeout, members, 0, false)
+	known, _ := c.tellOthers(ctx, dialTimeout, members, 0)
 	last := max(known, own.note(thisMember, 0), uint64(max(time.Now().UnixMicro(), 0)))
 	return own.note(thisMember, last+1+rand.Uint64N(spread))
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"expvar"
-	"fmt"
 	"io"
 	"log"
 	"net/http"
@@ -54,13 +53,13 @@ func TestOnlyEarlierRunsAreRefused(t *testing.T) {
 		request, recorder := httptest.NewRequestWithContext(c.ctx, http.MethodGet, rafthttp.RaftStreamPrefix+"/message", nil), httptest.NewRecorder()
 		request.Header.Set("X-Server-From", id.String())
 		request.Header.Set("X-PeerURLs", caller+run)
-		runs.refuse(recorder, request, c.members[1].etcd.Server, nil)
+		runs.refuse(recorder, request, c.members[1].etcd.Server)
 		return recorder.Code
 	}
 	for _, step := range []struct {
 		run  string
 		want int
-	}{{"", http.StatusOK}, {"#7", http.StatusOK}, {"#7", http.StatusOK}, {"#6", http.StatusGone}, {"", http.StatusServiceUnavailable}, {"#8", http.StatusOK}} {
+	}{{"", http.StatusOK}, {"#7", http.StatusOK}, {"#7", http.StatusOK}, {"#6", http.StatusGone}, {"", http.StatusGone}, {"#8", http.StatusOK}} {
 		if got := answer(c.configs[1].loadRuns(), step.run); got != step.want { // Each step reads the file, as after a restart.
 			t.Errorf("run %q is answered with %d, and not with %d", step.run, got, step.want)
 		}
@@ -70,17 +69,6 @@ func TestOnlyEarlierRunsAreRefused(t *testing.T) {
 	if answer(c.configs[1].loadRuns(), "#9") != http.StatusOK || c.configs[1].loadRuns().note(id.String(), 0) != 8 {
 		t.Error("a copy at another address counts as a run")
 	}
-	caller = c.configs[0].peerURL()
-
-	earlierVersion := &http.Server{Addr: c.configs[0].ListenPeer, Handler: http.NotFoundHandler(), ReadHeaderTimeout: peerTimeout}
-	go func() { _ = earlierVersion.ListenAndServe() }()
-	defer func() { _ = earlierVersion.Close() }()
-	must(t, backoff.Until(c.ctx, func() error {
-		if got := answer(c.configs[1].loadRuns(), ""); got != http.StatusOK {
-			return fmt.Errorf("a member of an earlier version is answered with %d", got)
-		}
-		return nil
-	}))
 }
 
 // B116: a member hangs, and a copy of its folder runs for a while. The original then has its address back, but cannot call out.
