@@ -76,7 +76,7 @@ func TestLaterVersionsAreRefusedByName(t *testing.T) {
 	for _, n := range c.nodes {
 		conn, err := net.Dial("tcp", n.Addr)
 		must(t, err)
-		_, err = conn.Write([]byte{2, 1, 0, 0, 0, 0, 0, 0, 0, 0})
+		_, err = conn.Write([]byte{3, 1, 0, 0, 0, 0, 0, 0, 0, 0})
 		must(t, err)
 		answer, _ := io.ReadAll(conn)
 		contains(t, n.Name, string(answer), "version 2 of Tern's protocol")
@@ -89,7 +89,7 @@ func TestLaterVersionsAreRefusedByName(t *testing.T) {
 	c.rerun("store-1").fails("identity.2.", "knows only format 1")
 
 	c.kill("master-1")
-	const label = `{"Format":2,"Owner":"master master-1"}`
+	const label = `{"Format":3,"Owner":"master master-1"}`
 	must(t, os.WriteFile(filepath.Join(c.node("master-1").Dir, "LABEL"), fmt.Appendf(nil, "%s\n%08x\n", label, crc32.ChecksumIEEE([]byte(label))), 0o600))
-	c.rerun("master-1").fails("format 2", "knows only 1")
+	c.rerun("master-1").fails("format 3", "knows only those up to 2")
 }

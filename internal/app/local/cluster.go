@@ -140,6 +140,9 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context, o Options) error {
+	if err := c.folder.Upgrade(); err != nil {
+		return err
+	}
 	if err := os.Remove(c.ManifestPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -80,6 +80,9 @@ func (m *masterNode) runWithOutsideEtcd(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := m.upgradeOutsideEtcd(ctx, store); err != nil {
+		return err
+	}
 	m.answerCalls(ctx)
 	m.init.Running(registry.New(store))
 	// Nobody can tell here whether that etcd has been restored from a snapshot.
@@ -101,6 +104,9 @@ func (m *masterNode) runWithOwnEtcd(ctx context.Context) error {
 	label := f.Label()
 	config, err := m.memberConfig(ctx, f)
 	if err != nil {
+		return err
+	}
+	if err := m.upgradeMaster(ctx, f, config); err != nil {
 		return err
 	}
 	if label.Cluster == "" {
@@ -235,7 +241,7 @@ func proposeTimeline(ctx context.Context, store kv.Store) error {
 func (m *masterNode) memberConfig(ctx context.Context, f *datadir.Folder) (_ etcd.MemberConfig, err error) {
 	c, label := m.config, f.Label()
 	member := etcd.MemberConfig{
-		Name: m.Name, Dir: etcdDir(f), Place: f.Place(), Peers: c.Peers, Join: c.Join, Certs: m.certs, Log: m.Log,
+		Name: m.Name, Dir: etcdDir(f), Peers: c.Peers, Join: c.Join, Certs: m.certs, Log: m.Log,
 		Founding: func() string { return m.foundingOrder(f) },
 		Resumed:  proposeTimeline, NeverLeads: *m.outdated != nil,
 	}
@@ -322,6 +328,8 @@ func mayCatchUp(ctx context.Context, others *registry.Registry, own datadir.Labe
 	switch {
 	case err != nil:
 		return err
+	case theirs.Joinable() != nil:
+		return errs.New(errs.Precondition, "%w", theirs.Joinable())
 	case theirs.State != timeline.Confirmed && own.Cluster != "" && own.Cluster != theirs.Cluster:
 		return errs.New(errs.NotServing, "'tern init' has been run on other masters, for %w: give them back their folders. %s",
 			etcd.ErrAnotherCluster, theirs.Objection)
@@ -369,6 +377,9 @@ func RecoverMaster(ctx context.Context, r Recovery) (name, backup string, err er
 	cluster := cmp.Or(r.Cluster, labelled)
 	if labelled != "" && labelled != cluster {
 		return "", "", fmt.Errorf("the folder %s belongs to cluster %s, and not to %s: name another folder", r.Dir, labelled, cluster)
+	}
+	if err := f.Upgrade(); err != nil {
+		return "", "", err
 	}
 	mayBeEmpty := r.AcceptLoss && cluster != ""
 	backup, err = etcd.Recover(ctx, name, etcdDir(f), mayBeEmpty, func(own kv.Store) error {

@@ -21,6 +21,7 @@ import (
 	"github.com/terntables/tern/internal/app/node/authz"
 	"github.com/terntables/tern/internal/app/node/pages"
 	"github.com/terntables/tern/internal/app/node/tuning"
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/meta/etcd"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -95,6 +96,13 @@ func run(ctx context.Context, c Config, role func(context.Context, *node) error)
 	c.Log.Info("starting", "version", Version(), "cores", runtime.GOMAXPROCS(0), "memory_mib", tuning.Memory()>>20)
 	for {
 		err := runOnce(ctx, c, role)
+		if errors.Is(err, registry.ErrEarlierVersion) {
+			c.Log.Error("waiting for the rest of the upgrade", "why", err)
+			if backoff.Sleep(ctx, upgradeRest) == nil {
+				continue
+			}
+			err = nil
+		}
 		again := errors.Is(err, registry.ErrStartAgain)
 		if ctx.Err() != nil && (err == nil || again || errors.Is(err, ctx.Err())) {
 			c.Log.Info("stopped")
@@ -192,7 +200,10 @@ func (n *node) dial() (kv.Store, error) {
 	n.atClose(client.Close)
 	n.etcdClient = client
 	if !n.embedsEtcd.Load() { // A master keeps to its own member.
-		client.Follow()
+		client.Follow(func(ctx context.Context, there kv.Store) bool {
+			follower := n.follower.Load()
+			return follower != nil && follower.HasCluster(ctx, there)
+		})
 	}
 	return client, nil
 }

@@ -30,6 +30,9 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 		if err != nil {
 			return err
 		}
+		if err := n.upgradeStore(ctx, f); err != nil {
+			return err
+		}
 		fs, err := disk.Open(filepath.Join(f.Path, "data"))
 		if err != nil {
 			return err

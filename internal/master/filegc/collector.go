@@ -135,9 +135,6 @@ func (c *Collector) ClaimBucket(ctx context.Context) error {
 func (c *Collector) markBucket(ctx context.Context) error {
 	claimed := c.claimed.Load()
 	err := c.Files.MarkBucket(ctx)
-	if errors.Is(err, files.ErrMayBeCopy) && c.claimAfterUpgrade(ctx) {
-		err = c.Files.MarkBucket(ctx)
-	}
 	if claimed && err == nil {
 		c.claimed.Store(false)
 	} else if claimed && errors.Is(err, files.ErrUnmarked) {
@@ -152,23 +149,6 @@ func (c *Collector) markBucket(ctx context.Context) error {
 		c.copied.Store(nil)
 	}
 	return err
-}
-
-// claimAfterUpgrade is for masters that have no places on record. The cluster is no copy if a server has run since before they started.
-func (c *Collector) claimAfterUpgrade(ctx context.Context) (claimed bool) {
-	home, err := c.Registry.Home(ctx)
-	if err != nil || !home.Unrecorded {
-		return false
-	}
-	for _, server := range c.roster.All() {
-		// A server that reports no version may also answer a copy's master.
-		if server.Version != 0 && home.Predates(uint64(server.Incarnation)) {
-			if _, err := servermgr.Ask(ctx, c.roster, server.Incarnation, control.Writing, rpc.None{}); err == nil {
-				return c.Registry.ClaimBucket(ctx, home, 0) == nil
-			}
-		}
-	}
-	return false
 }
 
 // collect makes one round, a span of volumes at a time.

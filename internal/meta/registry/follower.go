@@ -230,6 +230,8 @@ func (f *Follower) check(ctx context.Context, s standing) standing {
 		s.err = fmt.Errorf("check that they run, that 'tern init' has been run, and that --etcd has their --etcd-listen addresses: %w", err)
 	case err != nil:
 		s.err = err
+	case !f.Tallies && s.followed.Current == 0 && masters.Joinable() != nil:
+		s.err = masters.Joinable()
 	case f.stuckWithAStray(s, masters):
 		s.err = fmt.Errorf("%w, or a stray master answers, on which 'tern init' has not succeeded. %s", ErrStartAgain, masters.Objection)
 	case masters.FoundingRefused():

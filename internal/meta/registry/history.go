@@ -172,7 +172,7 @@ func (r *Registry) propose(ctx context.Context, old Identity, cause timeline.Cau
 		also = append(also, put(deletesHeldKey, "the masters were recovered from one folder"))
 	}
 	if old.Version < Oldest { // In the same write: one of its own could make old records seem to reach a revision that they have lost.
-		also = append(also, put(clusterKey, cluster{ID: old.Cluster, Format: Oldest}))
+		also = append(also, put(clusterKey, cluster{ID: old.Cluster, Format: Oldest}), barEarlierMasters())
 	}
 	return r.replaceHistory(ctx, old, old.Propose(newTimelineID(), cause, int64(old.Tick)).Stamped(int64(old.Stamp), old.Quiet), also...)
 }

@@ -28,8 +28,6 @@ type home struct {
 type Home struct {
 	Current timeline.ID
 	Owns    bool // The current timeline is known to be no copy's.
-	// Unrecorded says that only earlier versions, which noted no places, have used the bucket.
-	Unrecorded bool
 
 	stored    home
 	history   timeline.History
@@ -56,18 +54,12 @@ func (r *Registry) Home(ctx context.Context) (Home, error) {
 	// it in this timeline has taken it already. A recovery may only have restored the mark.
 	taken := revision == 0 && int64(marked) > now.Began() && now.Cause != timeline.AcceptedLoss
 	h.Owns = stored.Timeline == now.Current || marked == 0 || taken
-	h.Unrecorded = !h.Owns && revision == 0
 	return h, nil
 }
 
 // Foreign reports whether the timeline that a notice in the bucket names is a copy's, of which no person has been told.
 func (h Home) Foreign(copied timeline.ID) bool {
 	return copied != 0 && copied != h.stored.Copy && !h.history.Includes(copied)
-}
-
-// Predates reports whether an ID was issued before the current timeline.
-func (h Home) Predates(id uint64) bool {
-	return id <= h.history.Generation<<generationShift+uint64(h.history.Began())
 }
 
 // NotePlace records where a master runs, and reports true, unless the cluster may be a copy.

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	leaderKey   = root + "leader"
+	leaderKey   = root + "elected"
 	settingsKey = root + "settings"
 	// A key here, held by a master's lease, says that it is running.
 	mastersPrefix = root + "masters/"

@@ -44,7 +44,7 @@ var (
 	// unsavedKeys are prefixes of keys that are leased, or belong to one timeline or one etcd. A restore leaves them alone.
 	unsavedKeys = []string{
 		clusterKey + "/", votesPrefix, offersPrefix, restoringKey, deletesHeldKey, sequenceKey, eventsPrefix, pagesPrefix, pinsPrefix,
-		leaderKey, mastersPrefix, serversPrefix, runningPrefix, heldPrefix, heldRowsPrefix, closingPrefix, receiptsPrefix, stoppedPrefix, swapKey,
+		earlierLeaderKey, leaderKey, mastersPrefix, serversPrefix, runningPrefix, heldPrefix, heldRowsPrefix, closingPrefix, receiptsPrefix, stoppedPrefix, swapKey,
 	}
 	// routineKeys are prefixes of keys that change every second. An older value of one is still true.
 	routineKeys = []string{horizonKey, timeKey, countsPrefix}

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/terntables/tern/internal/meta/kv"
@@ -40,8 +41,11 @@ func (t *Term) RaiseVersion(ctx context.Context, to Version) error {
 	if revision == 0 {
 		return fmt.Errorf("raising the cluster's version: %w", errUnfounded)
 	}
-	c.Format = to
-	return t.commit(ctx, []kv.Unchanged{{Key: clusterKey, Revision: revision}}, put(clusterKey, c))
+	ops := []kv.Op{put(clusterKey, cluster{ID: c.ID, Format: to})}
+	if c.Format < Oldest {
+		ops = append(ops, barEarlierMasters())
+	}
+	return t.commit(ctx, []kv.Unchanged{{Key: clusterKey, Revision: revision}}, ops...)
 }
 
 // atLeastOldest returns the value of clusterKey with a version that earlier programs refuse. A damaged one stays as it is.
@@ -52,4 +56,43 @@ func atLeastOldest(value string) string {
 	}
 	c.Format = Oldest
 	return string(put(clusterKey, c).Value)
+}
+
+// earlierLeaderKey is the leaderKey of the versions before Oldest.
+const earlierLeaderKey = root + "leader"
+
+// barEarlierMasters takes their post for good. That ends the term of one that leads, and one that was frozen never begins
+// another. An outside etcd cannot tell them from other callers, and version 1 reads the cluster's version only when it starts.
+func barEarlierMasters() kv.Op {
+	return put(earlierLeaderKey, Leader{Name: "a master of a later version", Version: Oldest})
+}
+
+// ErrEarlierVersion says why a node does not join a cluster whose version is before Oldest.
+var ErrEarlierVersion = errors.New("this upgrade cannot be done one node at a time: stop every master, storage node and server of the cluster, " +
+	"and then start them all with the new program")
+
+// Joinable fails with ErrEarlierVersion until a master of this program has raised the cluster's version.
+func (i Identity) Joinable() error {
+	if i.Version >= Oldest {
+		return nil
+	}
+	return fmt.Errorf("the masters run an earlier version of Tern (the cluster has version %d), and %w", i.Version, ErrEarlierVersion)
+}
+
+// RunningPrefixes begin the keys that running nodes hold by their leases. Each value is a RunningNode.
+var RunningPrefixes = []string{mastersPrefix, runningPrefix, serversPrefix}
+
+// RunningNode is what the records of all three roles have in common, in every version.
+type RunningNode struct{ Name, Addr string }
+
+// RunningNodes returns the masters, storage nodes and servers whose leases hold.
+func (r *Registry) RunningNodes(ctx context.Context) (all []RunningNode, _ error) {
+	for _, prefix := range RunningPrefixes {
+		nodes, err := list[RunningNode](kv.Unchecked(ctx), r, prefix)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, nodes...)
+	}
+	return all, nil
 }

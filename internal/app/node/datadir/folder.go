@@ -116,7 +116,16 @@ func (f *Folder) NoteFounding(cluster string) error {
 	return f.relabel(label)
 }
 
+// Upgrade makes earlier programs refuse the folder. It must come before any other change to it.
+func (f *Folder) Upgrade() error {
+	if err := f.relabel(f.label); err != nil {
+		return fmt.Errorf("upgrading %s: %w", f.LabelPath(), err)
+	}
+	return nil
+}
+
 func (f *Folder) relabel(label Label) error {
+	label.Earlier = false
 	if label == f.label {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
 
@@ -73,16 +74,32 @@ func TestDamagedLabelIsReplacedNotBelieved(t *testing.T) {
 var goldenLabel = Label{Owner: "store store-1", Cluster: "7HQ2", Revision: 412}
 
 func TestGoldenLabel(t *testing.T) {
-	data, err := os.ReadFile("testdata/LABEL")
-	if err != nil {
-		t.Fatal(err)
-	}
+	data := testkit.Golden(t, "testdata/LABEL-2", goldenLabel.encode())
 	if got, err := decodeLabel(data); err != nil || got != goldenLabel {
 		t.Errorf("read %+v, %v; want %+v", got, err, goldenLabel)
 	}
 	if got := goldenLabel.encode(); !bytes.Equal(got, data) {
 		t.Errorf("wrote %q, want %q", got, data)
 	}
+}
+
+func TestALabelOfFormat1StaysUntilTheFolderIsUpgraded(t *testing.T) {
+	earlier, err := os.ReadFile("testdata/LABEL")
+	testkit.Check(t, err)
+	path := t.TempDir()
+	testkit.Check(t, os.WriteFile(path+"/LABEL", earlier, 0o600))
+	f := claim(t, path, goldenLabel.Owner)
+	defer f.Release()
+	want := goldenLabel
+	want.Earlier = true
+	got, err := ReadLabel(path)
+	testkit.Check(t, err)
+	testkit.Equal(t, "the label after a claim", got, want)
+
+	testkit.Check(t, f.Upgrade())
+	got, err = ReadLabel(path)
+	testkit.Check(t, err)
+	testkit.Equal(t, "the label after the upgrade", got, goldenLabel)
 }
 
 func FuzzLabel(f *testing.F) {
@@ -93,6 +110,7 @@ func FuzzLabel(f *testing.F) {
 		if err != nil {
 			return
 		}
+		label.Earlier = false
 		if again, err := decodeLabel(label.encode()); err != nil || again != label {
 			t.Errorf("%+v came back as %+v, %v", label, again, err)
 		}

@@ -12,11 +12,16 @@ import (
 
 const (
 	labelName   = "LABEL"
-	labelFormat = 1
+	labelFormat = 2
+	// earlierFormat has the same fields. The programs that wrote it refuse any other, and so cannot misread what this one has stored.
+	earlierFormat = 1
 )
 
 // Label says whose a folder is.
 type Label struct {
+	// Earlier says that a program of cluster version 1 or 2 wrote the label, and can still use the folder. See Folder.Upgrade.
+	Earlier bool `json:"-"`
+
 	Owner   string // Such as "store store-1".
 	Cluster string // Empty until the owner has first reached its cluster.
 	// Founding is the cluster that a master was told to found, until it has reached it.
@@ -54,9 +59,9 @@ func decodeLabel(data []byte) (Label, error) {
 	if !bytes.Equal(checksum, checksumLine(line)) || json.Unmarshal(line, &stored) != nil {
 		return Label{}, errs.New(errs.Corrupt, "the label is damaged")
 	}
-	if stored.Format != labelFormat {
+	if stored.Earlier = stored.Format == earlierFormat; stored.Format != labelFormat && !stored.Earlier {
 		return Label{}, errs.New(errs.Precondition,
-			"the label has format %d and this program knows only %d: run the version that made it", stored.Format, labelFormat)
+			"the label has format %d and this program knows only those up to %d: run the version that made it", stored.Format, labelFormat)
 	}
 	return stored.Label, nil
 }
