@@ -115,16 +115,6 @@ func TestAMovedClusterAndItsOriginalBothWaitForAPerson(t *testing.T) {
 	mustCollect(c, bucket)
 }
 
-// Earlier versions noted no places. A copy of their folders is held to be one all the same.
-func TestUpgradeOfACopyDeletesNothingFromTheBucket(t *testing.T) {
-	testkit.Slow(t)
-	c, _ := newBucketCluster(t, setup{binary: oldBinary(t)})
-	c.powerCut()
-	c.binary = currentBinary(t)
-	c.mustServe()
-	mustSay(c, "this may be a copy", "status")
-}
-
 // reboot has the nodes that start from now on see a new boot of their machines.
 func reboot(c *cluster) {
 	program, dir := c.binary, c.t.TempDir()

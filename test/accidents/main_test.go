@@ -6,7 +6,6 @@
 //
 //	go test ./test/accidents                                 # the program in this tree
 //	TERN_BINARY=/path/to/tern go test ./test/accidents       # any other build
-//	TERN_OLD_BINARY=/path/to/tern go test ./test/accidents   # also upgrades from that build
 //
 // The fixed waits in these tests say how long a mistake lasts. Most are long enough for a
 // lease to expire (5 s) or for two rounds of file collection (10 s each). Do not shorten them.
@@ -14,8 +13,6 @@ package accidents
 
 import (
 	"flag"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/terntables/tern/internal/base/testkit"
@@ -36,13 +33,3 @@ func TestMain(m *testing.M) {
 
 // currentBinary returns the path of the program under test.
 func currentBinary(t *testing.T) string { return testkit.Program(t) }
-
-// existing returns the absolute path of a file. Its stat makes go test's cached result depend on the file.
-func existing(t *testing.T, path string) string {
-	t.Helper()
-	path, err := filepath.Abs(path)
-	testkit.Check(t, err)
-	_, err = os.Stat(path)
-	testkit.Check(t, err)
-	return path
-}

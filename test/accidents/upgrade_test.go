@@ -1,9 +1,13 @@
 package accidents
 
+// These tests stop a cluster of an earlier program, and start this one on its folders. Nobody runs a command to help it.
+
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -11,14 +15,52 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
-// oldBinary returns the version to upgrade from, and skips the test if none is given.
-func oldBinary(t *testing.T) string {
-	t.Helper()
-	path := os.Getenv("TERN_OLD_BINARY")
-	if path == "" {
-		t.Skip("set TERN_OLD_BINARY to an earlier build of tern")
+// fillRich makes a table with several tablets, versions, a rule of each kind, deletes and a dropped range, partly in
+// files and partly in a log. It returns a function that checks that a scan still gives the very same cells.
+func fillRich(c *cluster) (mustBeTheSame func()) {
+	c.t.Helper()
+	c.createTable("rich", "f:versions=2", "aged:age=30d")
+	put := func(value string, rows ...string) {
+		for _, row := range rows {
+			c.must("a write", c.tern("put", "rich", row, "f:q="+value, "aged:q="+value))
+		}
 	}
-	return existing(t, path)
+	put("first", "a", "deleted", "dropped", "m", "z")
+	c.must("flushing", c.tern("flush", "rich"))
+	put("second", "a", "m")
+	for _, step := range [][]string{{"table", "drop-rows", "rich", "--prefix", "dropped"}, {"split", "rich", "k"}, {"delete", "rich", "deleted"}} {
+		c.must(fmt.Sprint(step), c.within(patience, func() error { return c.tern(step...) }))
+	}
+	put("third", "a", "n")
+	scan := func() string {
+		c.t.Helper()
+		out, err := c.run(patience, nil, "scan", "rich", "--json", "--versions", "10")
+		c.must("a scan", err)
+		return string(out)
+	}
+	before := scan()
+	if !strings.Contains(before, "third") || strings.Contains(before, "dropped") || strings.Contains(before, "deleted") {
+		c.t.Fatalf("the earlier program has\n%s", before)
+	}
+	return func() {
+		c.t.Helper()
+		if now := scan(); now != before {
+			c.t.Fatalf("the table had\n%s\nand now has\n%s", before, now)
+		}
+	}
+}
+
+// copyOut copies the backup of table "t" to a place. It returns a function that makes a table of that copy.
+func copyOut(c *cluster, place string) (copyIn func()) {
+	c.t.Helper()
+	c.must("copying a backup out", c.tern("backup", "copy-out", "t-backup", place))
+	return func() {
+		c.t.Helper()
+		c.must("verifying the copy", c.tern("backup", "verify", place))
+		c.must("copying it in", c.tern("backup", "copy-in", place, "copied"))
+		c.acked["copied"] = c.backups["t-backup"]
+		c.mustServe()
+	}
 }
 
 // mustSurviveUpgrade adds data, gives file collection two rounds, and checks old and new data.
@@ -28,16 +70,104 @@ func mustSurviveUpgrade(c *cluster) {
 	c.fill("new")
 	c.wait(22 * time.Second)
 	c.must("tern check", c.within(patience, c.check))
+	c.must("tern status", c.within(patience, func() error { return c.tern("status") })) // It fails if anything needs a person.
 	c.mustSurvive()
 }
 
-// Every node is killed, and the new version starts with the same flags. Nobody runs `tern init`.
-func TestUpgradeAllAtOnce(t *testing.T) {
+func TestUpgradeAfterACrashOf54a231f(t *testing.T)  { upgradeAfterACrash(t, "54a231f") }
+func TestUpgradeAfterACrashOf7b6468c(t *testing.T)  { upgradeAfterACrash(t, "7b6468c") }
+func TestUpgradeAfterACrashOf82e4e8d6(t *testing.T) { upgradeAfterACrash(t, "82e4e8d6") }
+
+// Every node is killed, and so every log is unsealed. Afterwards the earlier program gets neither the folders nor an answer.
+func upgradeAfterACrash(t *testing.T, commit string) {
 	withOneAndThreeMasters(t, func(t *testing.T, masters []string) {
-		c := newCluster(t, setup{masters: len(masters), binary: oldBinary(t)})
+		earlier := testkit.EarlierProgram(t, commit)
+		c := newCluster(t, setup{masters: len(masters), servers: 2, binary: earlier})
 		c.fillAcrossRestart()
+		mustBeTheSame, copyIn := fillRich(c), copyOut(c, c.dir("copy"))
+		c.write("t", 3)
 		c.powerCut()
 		c.binary = currentBinary(t)
+		c.mustServe()
+		mustBeTheSame()
+		copyIn()
+
+		c.binary = earlier
+		for _, command := range [][]string{{"put", "rich", "old", "f:q=1"}, {"scan", "rich"}, {"table", "drop", "rich"}} {
+			if err := c.tern(command...); err == nil || !strings.Contains(err.Error(), "rebuild the program") {
+				t.Errorf("the earlier tern %s gave %v", command[0], err)
+			}
+		}
+		c.powerCut()
+		for _, node := range []string{"master1", "store1"} {
+			before := folderState(c, node)
+			c.start(node)
+			c.awaitExit(node)
+			mustLog(c, node, "the label has format 2")
+			mustBeUnchanged(c, node, before)
+		}
+		c.binary = currentBinary(t)
+		mustSurviveUpgrade(c)
+		c.must("compacting", c.within(patience, func() error { return c.tern("compact", "rich") }))
+		mustBeTheSame()
+	})
+}
+
+func TestUpgradeWithABucketFrom54a231f(t *testing.T)  { upgradeWithABucket(t, "54a231f") }
+func TestUpgradeWithABucketFrom7b6468c(t *testing.T)  { upgradeWithABucket(t, "7b6468c") }
+func TestUpgradeWithABucketFrom82e4e8d6(t *testing.T) { upgradeWithABucket(t, "82e4e8d6") }
+
+// The nodes are stopped in good order. The files, and a copy of a backup, are in a bucket.
+func upgradeWithABucket(t *testing.T, commit string) {
+	c, bucket := newBucketCluster(t, setup{binary: testkit.EarlierProgram(t, commit)})
+	mustBeTheSame, copyIn := fillRich(c), copyOut(c, bucket.URL+"/copy")
+	mustCollect(c, bucket)
+	c.stop("server1")
+	c.stop(c.members...)
+	c.binary = currentBinary(t)
+	c.mustServe()
+	mustBeTheSame()
+	copyIn()
+	if commit != "82e4e8d6" { // The others noted no places, so these folders could as well be a copy on which the upgrade is tried out.
+		garbage := makeGarbage(c, bucket)
+		mustSay(c, "confirm-recovery --claim-bucket", "status")
+		c.wait(3 * time.Second)
+		if gone := missing(garbage); len(gone) > 0 {
+			t.Errorf("a cluster that may be a copy has deleted %q", gone)
+		}
+		c.must("claiming the bucket", c.tern("confirm-recovery", "--claim-bucket"))
+	}
+	mustCollect(c, bucket)
+	c.mustSurvive()
+	mustBeTheSame()
+}
+
+func TestUpgradeKilledAtEveryStepFrom54a231f(t *testing.T)  { upgradeKilledAtEveryStep(t, "54a231f") }
+func TestUpgradeKilledAtEveryStepFrom7b6468c(t *testing.T)  { upgradeKilledAtEveryStep(t, "7b6468c") }
+func TestUpgradeKilledAtEveryStepFrom82e4e8d6(t *testing.T) { upgradeKilledAtEveryStep(t, "82e4e8d6") }
+
+// The new program is killed again and again, each time a little later, until it has had time to recover every tablet.
+// Most rounds spare some nodes, so that the others meet them at another step.
+func upgradeKilledAtEveryStep(t *testing.T, commit string) {
+	withOneAndThreeMasters(t, func(t *testing.T, masters []string) {
+		random := rand.New(rand.NewPCG(testkit.Seed(t), 0))
+		c := newCluster(t, setup{masters: len(masters), servers: 2, binary: testkit.EarlierProgram(t, commit)})
+		c.fillAcrossRestart()
+		mustBeTheSame := fillRich(c)
+		c.powerCut()
+		c.binary = currentBinary(t)
+		for life := 10 * time.Millisecond; life < 8*time.Second; life += life / 5 {
+			c.start(c.members...)
+			c.wait(life + time.Duration(random.Int64N(int64(life/5))))
+			all := random.IntN(3) == 0
+			for _, node := range c.members {
+				if all || random.IntN(3) > 0 {
+					c.crash(node)
+				}
+			}
+		}
+		c.mustServe()
+		mustBeTheSame()
 		mustSurviveUpgrade(c)
 	})
 }
@@ -46,7 +176,7 @@ func TestUpgradeAllAtOnce(t *testing.T) {
 // `tern init`. The stores' folders are still as the old version left them.
 func TestUpgradeWithEmptyMasters(t *testing.T) {
 	withOneAndThreeMasters(t, func(t *testing.T, masters []string) {
-		c := newCluster(t, setup{masters: len(masters), binary: oldBinary(t)})
+		c := newCluster(t, setup{masters: len(masters), binary: testkit.EarlierProgram(t, "54a231f")})
 		c.fillAcrossRestart()
 		c.powerCut()
 		c.binary = currentBinary(t)
@@ -60,10 +190,29 @@ func TestUpgradeWithEmptyMasters(t *testing.T) {
 	})
 }
 
+// The master's folder is lost at the upgrade. The records come from the copies that the earlier storage nodes saved.
+func TestUpgradeWithoutTheMastersFolder(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{binary: testkit.EarlierProgram(t, "82e4e8d6")})
+	c.snapshot("master1")
+	c.fill("t")
+	awaitSavedRecords(c)
+	c.powerCut()
+	c.rollBack("master1")
+	c.binary = currentBinary(t)
+	out, err := c.command(c.ctx, "recover-master", c.dir("master1"), "--accept-loss").CombinedOutput()
+	c.must("recovering: "+string(out), err)
+	c.mustSurvive()
+}
+
+func TestUpgradeOfTernUpFrom54a231f(t *testing.T)  { upgradeOfTernUp(t, "54a231f") }
+func TestUpgradeOfTernUpFrom7b6468c(t *testing.T)  { upgradeOfTernUp(t, "7b6468c") }
+func TestUpgradeOfTernUpFrom82e4e8d6(t *testing.T) { upgradeOfTernUp(t, "82e4e8d6") }
+
 // The new version's `tern up` runs on a folder that the old version's made.
-func TestUpgradeTernUp(t *testing.T) {
+func upgradeOfTernUp(t *testing.T, commit string) {
 	withOneAndThreeMasters(t, func(t *testing.T, masters []string) {
-		c := newRig(t, oldBinary(t))
+		c := newRig(t, testkit.EarlierProgram(t, commit))
 		up(c, "--masters", fmt.Sprint(len(masters)))
 		c.fill("t")
 		c.fill("u")
@@ -78,6 +227,14 @@ func TestUpgradeTernUp(t *testing.T) {
 		c.powerCut() // On Linux the nodes die with `tern up`.
 		up(c)
 		c.mustServe()
+
+		c.stop("up")
+		c.binary = testkit.EarlierProgram(t, commit)
+		before := folderState(c, "up")
+		c.spawn("up", "up", "--dir", c.dir("up"), "--port", "0")
+		c.awaitExit("up")
+		mustLog(c, "up", "the label has format 2")
+		mustBeUnchanged(c, "up", before)
 	})
 }
 

@@ -1,0 +1,290 @@
+package accidents
+
+// These tests have nodes of two programs at once. An earlier one is kept out, and a later one rolls in.
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/registry"
+)
+
+// rightSteps is what a node says to somebody who upgrades one at a time.
+const rightSteps = "stop every master, storage node and server of the cluster, and then start them all with the new program"
+
+// folderState returns, by path, the time and a digest of all that is in a node's folder.
+func folderState(c *cluster, node string) map[string]string {
+	c.t.Helper()
+	state := map[string]string{}
+	c.must("reading a folder", filepath.WalkDir(c.dir(node), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		info, err := entry.Info()
+		var data []byte
+		if err == nil && !entry.IsDir() {
+			data, err = os.ReadFile(path)
+		}
+		if err == nil {
+			state[path] = fmt.Sprintf("%v %x", info.ModTime(), sha256.Sum256(data))
+		}
+		return err
+	}))
+	return state
+}
+
+func mustBeUnchanged(c *cluster, node string, before map[string]string) {
+	c.t.Helper()
+	if now := folderState(c, node); !maps.Equal(now, before) {
+		maps.DeleteFunc(now, func(path, state string) bool { return before[path] == state })
+		c.t.Fatalf("the folder of %s has changed, in %q", node, slices.Sorted(maps.Keys(now)))
+	}
+}
+
+func TestTheOldRollingStepsFrom54a231f(t *testing.T)  { theOldRollingSteps(t, "54a231f") }
+func TestTheOldRollingStepsFrom7b6468c(t *testing.T)  { theOldRollingSteps(t, "7b6468c") }
+func TestTheOldRollingStepsFrom82e4e8d6(t *testing.T) { theOldRollingSteps(t, "82e4e8d6") }
+
+// An operator restarts one node of each role with the new program, reads its log, and goes back.
+// Later somebody restarts them all in turn, and reads nothing. That ends as a stop of all would.
+func theOldRollingSteps(t *testing.T, commit string) {
+	withOneAndThreeMasters(t, func(t *testing.T, masters []string) {
+		earlier, current := testkit.EarlierProgram(t, commit), currentBinary(t)
+		c := newCluster(t, setup{masters: len(masters), servers: 2, binary: earlier})
+		c.fill("t")
+		for _, node := range []string{"master1", "store1", "server1"} {
+			c.stop(node)
+			var before map[string]string
+			if node != "server1" {
+				before = folderState(c, node)
+			}
+			c.binary = current
+			c.start(node)
+			mustLog(c, node, rightSteps)
+			if len(masters) > 1 {
+				mustSay(c, "stop every node of the cluster", "status")
+				c.binary = earlier
+				c.mustServe()
+			}
+			c.wait(3 * time.Second)
+			c.stop(node)
+			if before != nil {
+				mustBeUnchanged(c, node, before)
+			}
+			c.binary = earlier
+			c.mustServe()
+		}
+		c.binary = current
+		for _, node := range c.members {
+			c.restart(node)
+			c.wait(time.Second)
+		}
+		c.mustSurvive()
+	})
+}
+
+// The whole cluster was stopped in good order, so the master's records name no running node. Only its machine has the new program.
+func TestAMasterAmongEarlierPeersLeavesItsFolderAlone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{masters: 3, binary: testkit.EarlierProgram(t, "82e4e8d6")})
+	c.fill("t")
+	c.stop("server1")
+	c.stop(threeStores...)
+	c.stop(threeMasters...)
+	c.without("master1")
+	c.mustServe()
+	before := folderState(c, "master1")
+	c.binary = currentBinary(t)
+	c.start("master1")
+	mustLog(c, "master1", rightSteps)
+	c.stop("master1")
+	mustBeUnchanged(c, "master1", before)
+
+	c.wipe("master1") // With a new disk it does not catch up from them either.
+	c.launch("master1", c.flags["master1"]...)
+	mustLog(c, "master1", "the masters run an earlier version")
+}
+
+func TestNodesThatSleptThroughAnUpgradeFrom54a231f(t *testing.T) {
+	nodesThatSleptThroughAnUpgrade(t, "54a231f")
+}
+func TestNodesThatSleptThroughAnUpgradeFrom7b6468c(t *testing.T) {
+	nodesThatSleptThroughAnUpgrade(t, "7b6468c")
+}
+func TestNodesThatSleptThroughAnUpgradeFrom82e4e8d6(t *testing.T) {
+	nodesThatSleptThroughAnUpgrade(t, "82e4e8d6")
+}
+
+// B21, B114. One node of each role is frozen while the others are upgraded, and then wakes.
+func nodesThatSleptThroughAnUpgrade(t *testing.T, commit string) {
+	t.Parallel()
+	c := newCluster(t, setup{masters: 3, servers: 2, binary: testkit.EarlierProgram(t, commit)})
+	c.fillAcrossRestart()
+	sleepers := []string{"master3", "store3", "server2"}
+	c.signal(syscall.SIGSTOP, sleepers...)
+	c.without(sleepers...)
+	c.crash(c.members...)
+	c.binary = currentBinary(t)
+	c.mustServe()
+	c.signal(syscall.SIGCONT, sleepers...)
+	load := c.startLoad("busy")
+	c.wait(12 * time.Second)
+	load.mustProgress()
+	load.stop()
+	c.mustServe()
+
+	c.crash("master2") // The member that has woken must not stand in for it.
+	if err := c.within(10*time.Second, func() error { _, err := c.run(3*time.Second, nil, "table", "create", "mixed", "f"); return err }); err == nil {
+		t.Fatal("masters of two versions have made a quorum")
+	}
+	c.mustNotAnswerWrongly()
+
+	c.crash(sleepers...)
+	c.members = append(c.members, sleepers...)
+	c.mustServeThroughEachMaster(threeMasters...)
+	c.must("tern check", c.within(patience, c.check))
+	c.mustSurvive()
+}
+
+func TestAnUpgradeWithAnOutsideEtcdFrom54a231f(t *testing.T) {
+	anUpgradeWithAnOutsideEtcd(t, "54a231f")
+}
+func TestAnUpgradeWithAnOutsideEtcdFrom7b6468c(t *testing.T) {
+	anUpgradeWithAnOutsideEtcd(t, "7b6468c")
+}
+func TestAnUpgradeWithAnOutsideEtcdFrom82e4e8d6(t *testing.T) {
+	anUpgradeWithAnOutsideEtcd(t, "82e4e8d6")
+}
+
+// A new master waits for the earlier nodes that it can reach. An earlier one that was frozen must never lead, though etcd obeys it.
+func anUpgradeWithAnOutsideEtcd(t *testing.T, commit string) {
+	t.Parallel()
+	earlier := testkit.EarlierProgram(t, commit)
+	c := newRig(t, earlier)
+	startOutsideEtcd(c)
+	c.members = slices.Concat([]string{"master1"}, threeStores, []string{"server1"})
+	c.useMasters("master1")
+	c.flags["master1"] = []string{"--etcd", c.addr("master1", "--etcd-listen")}
+	c.flags["master2"] = c.flags["master1"]
+	c.start(append(c.members, "master2")...)
+	if c.hasInit() {
+		c.must("founding the cluster", c.within(patience, func() error { return c.tern("init") }))
+	}
+	c.must("starting the cluster", c.within(patience, c.check))
+	c.fill("t")
+	read := func(key string) (value string) {
+		withEtcd(c, func(ctx context.Context, etcd *clientv3.Client) error {
+			got, err := etcd.Get(ctx, key)
+			if err == nil && len(got.Kvs) > 0 {
+				value = string(got.Kvs[0].Value)
+			}
+			return err
+		})
+		return value
+	}
+
+	before := read("/tern/cluster")
+	c.binary = currentBinary(t)
+	c.restart("master1")
+	mustLog(c, "master1", rightSteps)
+	testkit.Equal(t, "the cluster's record", read("/tern/cluster"), before)
+	c.binary = earlier
+	c.useMasters("master2")
+	c.mustServe()
+
+	c.signal(syscall.SIGSTOP, "master2")
+	c.crash(c.members...)
+	c.binary = currentBinary(t)
+	c.useMasters("master1")
+	c.mustServe()
+	c.crash("master1")
+	c.signal(syscall.SIGCONT, "master2")
+	c.wait(12 * time.Second)
+	for _, key := range []string{"/tern/leader", "/tern/elected"} {
+		if leader := read(key); strings.Contains(leader, "master2") {
+			t.Fatalf("%s is %s", key, leader)
+		}
+	}
+	c.mustServe()
+	c.fill("u")
+	c.mustSurvive()
+}
+
+// nextProgram builds this one as if it had the next cluster version.
+func nextProgram(t *testing.T) string {
+	t.Helper()
+	source, err := filepath.Abs("../../internal/meta/registry/version.go")
+	testkit.Check(t, err)
+	text, err := os.ReadFile(source)
+	testkit.Check(t, err)
+	dir := t.TempDir()
+	changed, overlay, program := filepath.Join(dir, "version.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tern")
+	testkit.Check(t, os.WriteFile(changed, regexp.MustCompile(`(?m)^\tLatest = \w+$`).ReplaceAll(text, []byte("$0 + 1")), 0o600))
+	replacements, err := json.Marshal(map[string]map[string]string{"Replace": {source: changed}})
+	testkit.Check(t, err)
+	testkit.Check(t, os.WriteFile(overlay, replacements, 0o600))
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "../../cmd/tern").CombinedOutput(); err != nil {
+		t.Fatalf("building the next version: %v\n%s", err, out)
+	}
+	return program
+}
+
+// Under load, one node at a time gets the next version. The cluster's waits for the last, even while that one is down.
+// After that a node of this version neither joins nor, if it was only frozen, gets a tablet.
+func TestTheNextVersionRollsIn(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("an accident takes up to a minute")
+	}
+	next := nextProgram(t)
+	c := newCluster(t, setup{masters: 3, servers: 3})
+	c.fill("t")
+	load := c.startLoad("busy")
+	c.stop("master3")
+	c.signal(syscall.SIGSTOP, "server3")
+	c.without("master3", "server3")
+	c.binary = next
+	for _, node := range c.members {
+		c.restart(node)
+		c.mustServe()
+		load.mustProgress()
+	}
+	c.wait(12 * time.Second) // The version would have risen by now.
+	mustSay(c, fmt.Sprintf("stays at version %d until these nodes run with version %d: master3", registry.Latest, registry.Latest+1), "status")
+
+	c.members = append(c.members, "master3")
+	c.start("master3")
+	c.must("raising the version", c.within(patience, func() error {
+		if !strings.Contains(c.log("master1")+c.log("master2")+c.log("master3"), "raised the cluster's version") {
+			return fs.ErrNotExist
+		}
+		return nil
+	}))
+	load.mustProgress()
+	load.stop()
+	c.signal(syscall.SIGCONT, "server3")
+	c.binary = currentBinary(t)
+	c.start("server4")
+	for _, node := range []string{"server3", "server4"} {
+		mustLog(c, node, "upgrade this node")
+	}
+	c.binary = next
+	c.crash("server1", "server2")
+	c.mustSurvive()
+}
