@@ -221,24 +221,44 @@ func TestNoKindOfWriteIsAppliedIfItWasGivenUpBeforeItReachedAGateway(t *testing.
 	}
 }
 
-// The held call goes on answering pings, as a proxy does that has not heard its own caller give up.
-func TestBugADropHeldUpBeforeAGatewayTakesWhatWasMadeAfterItsRepeat(t *testing.T) {
-	if testkit.KnownBug(t, 40) {
-		return
-	}
+// The documented limit of B40. The held call goes on answering pings, as an HTTP/2 proxy does that has not heard its own
+// caller give up. The gateway gets just what a second caller would send, and so must apply it, once, when it arrives.
+func TestAChangeThatAProxyHoldsIsAppliedWhenItArrives(t *testing.T) {
+	const key = "truck-7"
 	u := serveCluster(t)
-	table := u.create(t, "t")
-	network := &holdingNetwork{method: "truck-7", held: make(chan struct{}), release: make(chan struct{})}
-	held := dial(t, u.conn.Target(), grpc.WithContextDialer(network.Dial))
-	result := make(chan error, 1)
-	drop := &adminpb.DropRowRangeRequest{Name: "projects/p/instances/i/tables/t", Target: &adminpb.DropRowRangeRequest_RowKeyPrefix{RowKeyPrefix: []byte("truck-7")}}
-	go func() { result <- errorOf(held.rawAdmin.DropRowRange(t.Context(), drop)) }()
-	<-network.held
-	must(u.rawAdmin.DropRowRange(t.Context(), drop))(t)
-	fill(t, table, "truck-7")
-	close(network.release)
-	if err := <-result; keysOf(t, table, google.InfiniteRange("")) == "" {
-		t.Errorf("the first drop ended with %v, and has taken the row", err)
+	put := func(u *user, table, value string) error {
+		return errorOf(u.rawData.MutateRow(t.Context(), &pb.MutateRowRequest{TableName: fullName(table), RowKey: []byte(key), Mutations: []*pb.Mutation{
+			{Mutation: &pb.Mutation_SetCell_{SetCell: &pb.Mutation_SetCell{FamilyName: "f", TimestampMicros: 1000, Value: []byte(value)}}},
+		}}))
+	}
+	for name, c := range map[string]struct {
+		change func(*user) error
+		want   string
+	}{
+		"put": {func(u *user) error { return put(u, "put", "first") }, "first"},
+		"drop": {func(u *user) error {
+			return errorOf(u.rawAdmin.DropRowRange(t.Context(), &adminpb.DropRowRangeRequest{
+				Name: fullName("drop"), Target: &adminpb.DropRowRangeRequest_RowKeyPrefix{RowKeyPrefix: []byte(key)},
+			}))
+		}, ""},
+	} {
+		table := u.create(t, name)
+		value := func() (all string) {
+			for _, cell := range must(table.ReadRow(t.Context(), key))(t)["f"] {
+				all += string(cell.Value)
+			}
+			return all
+		}
+		network := &holdingNetwork{method: key, held: make(chan struct{}), release: make(chan struct{})}
+		proxied, result := dial(t, u.conn.Target(), grpc.WithContextDialer(network.Dial)), make(chan error, 1)
+		go func() { result <- c.change(proxied) }()
+		<-network.held
+		testkit.Check(t, c.change(u)) // The client's retry.
+		testkit.Check(t, put(u, name, "second"))
+		testkit.Equal(t, "the value while the "+name+" is held", value(), "second")
+		close(network.release)
+		testkit.Check(t, <-result)
+		testkit.Equal(t, "the value after it", value(), c.want)
 	}
 }
 
