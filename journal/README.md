@@ -236,6 +236,8 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [193](193-defaults-and-versions.md) Defaults, the environment, and versions
 - [720](720-no-node-of-an-earlier-version.md) No node of an earlier version runs beside this one
 - [750](750-a-week-after-a-reboot.md) A bucket's older files stay for a week after a reboot
+- [721](721-refusing-earlier-nodes.md) How earlier nodes are refused, and what somebody who rolls is told
+- [722](722-what-is-left-of-b40-and-b68.md) What is left of B40 and B68 are limits
 - [194](194-following-the-operations-page.md) Following the operations page on separate machines
 - [180](180-a-heat-map-of-a-million-tablets.md) A heat map of a million tablets
 - [181](181-an-event-is-a-log-line.md) An event is a log line
@@ -420,6 +422,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [641](641-b141-a-master-that-hung-stops-a-restored-one.md) B141: a master that hung through a restore stops a restored one
 - [642](642-b142-a-malformed-poll-crashed-a-server.md) B142: a malformed poll crashed a server
 - [643](643-b143-a-deadline-hid-the-refusals.md) B143: a write that ran out of time did not say that it had been refused
+- [649](649-b149-nodes-used-another-etcd.md) B149: nodes shared their calls between two different etcds
 - [657](657-b157-stale-names-stopped-a-client.md) B157: a few seconds of stale DNS stopped a client for good
 - [658](658-b158-a-write-hung-after-a-new-address.md) B158: a write hung for 150 s if its server returned at a new address
 - [665](665-b165-many-keys-took-quadratic-time.md) B165: reads and drops of many keys took far longer than their size needs
