@@ -129,60 +129,54 @@ func (p *ports) serveHTTP(l net.Listener, handler http.Handler) {
 
 // peerHandler has all that is served at the peer port.
 func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
-	raft := etcdhttp.NewPeerHandler(e.GetLogger(), e.Server)
+	own := etcdhttp.NewPeerHandler(e.GetLogger(), e.Server)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if p.certs == nil && (fromBrowser(r) || certs.Rebound(r, p.peerHost)) {
 			http.Error(w, "this port is for masters, which must call it by its name in --peers, localhost or an IP address", http.StatusForbidden)
 			return
 		}
-		if refuseEarlier(w, r) {
-			return
-		}
-		if r.URL.Path == statusPath {
+		switch page := r.URL.Path; {
+		case refuseEarlier(w, r):
+		case page == statusPath:
 			serveStatus(w)
-			return
-		}
-		if strings.HasPrefix(r.URL.Path, entryPath) {
+		case strings.HasPrefix(page, entryPath):
 			serveEntry(w, r, e.Config().Dir)
-			return
-		}
-		if r.URL.Path == callbackPath {
+		case page == callbackPath:
 			p.callbacks.serve(w, r, e.Server)
-			return
-		}
-		if r.URL.Path == entriesPath {
+		case page == entriesPath:
 			p.forks.serveEntries(w, r, e.Server)
-			return
-		}
-		if strings.HasPrefix(r.URL.Path, runPath) {
+		case strings.HasPrefix(page, runPath):
 			p.runs.serve(w, r, e.Server)
-			return
-		}
-		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && p.runs.refuse(w, r, e.Server) {
-			return
-		}
-		if r.URL.Path == claimPath {
+		case page == claimPath:
 			p.serveClaim(w, r, e.Server)
-			return
+		case strings.HasPrefix(page, rafthttp.RaftPrefix):
+			p.serveRaft(w, r, e.Server, own)
+		default:
+			own.ServeHTTP(w, r)
 		}
-		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && p.refuseForked(w, r, e.Server) {
-			return
-		}
-		if p.neverLeads.Load() && (r.URL.Path == rafthttp.RaftPrefix || strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix)) {
-			http.Error(w, "this master waits for one with newer records", http.StatusServiceUnavailable)
-			return
-		}
-		if strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) {
-			if p.withhold(w, r, e.Server) {
-				return
-			}
-			defer cutOnRemoval(w, r, e.Server)()
-		}
-		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && (p.unconfirmed.Load() || removedWithoutQuorum(r, e.Server)) {
-			w = withoutRemovals{w}
-		}
-		raft.ServeHTTP(w, r)
 	})
+}
+
+// serveRaft passes a request on to etcd's handler, unless its sender must not be heard.
+func (p *ports) serveRaft(w http.ResponseWriter, r *http.Request, server *etcdserver.EtcdServer, raft http.Handler) {
+	if p.runs.refuse(w, r, server) || p.refuseForked(w, r, server) {
+		return
+	}
+	stream := strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix)
+	if p.neverLeads.Load() && (stream || r.URL.Path == rafthttp.RaftPrefix) {
+		http.Error(w, "this master waits for one with newer records", http.StatusServiceUnavailable)
+		return
+	}
+	if stream {
+		if p.withhold(w, r, server) {
+			return
+		}
+		defer cutOnRemoval(w, r, server)()
+	}
+	if p.unconfirmed.Load() || removedWithoutQuorum(r, server) {
+		w = withoutRemovals{w}
+	}
+	raft.ServeHTTP(w, r)
 }
 
 // removedWithoutQuorum reports whether only this member's word says that the caller has been removed. It may be across a fork.
