@@ -2,6 +2,7 @@ package rowcodec
 
 import (
 	"bytes"
+	"unicode/utf8"
 	"unsafe"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
@@ -177,7 +178,7 @@ func (w *rowWriter) commitRow() {
 
 func (w *rowWriter) addCell(c *cell.Cell) error {
 	label, value := c.Label()
-	for from := 0; from == 0 || from < len(value); from += responseBytes {
+	for from, more := 0, true; more; {
 		if err := w.makeRoom(); err != nil {
 			return err
 		}
@@ -189,14 +190,28 @@ func (w *rowWriter) addCell(c *cell.Cell) error {
 		if from == 0 {
 			w.describe(s, c, label)
 		}
-		to := min(from+responseBytes, len(value))
+		to := chunkEnd(value, from)
 		s.chunk.Value = w.keep(value[from:to])
-		if to < len(value) {
+		if from, more = to, to < len(value); more {
 			s.chunk.ValueSize = int32(len(value))
 		}
 	}
 	w.cells++
 	return nil
+}
+
+// chunkEnd cuts no UTF-8 character in two. The protocol allows that, but Node's client decodes each chunk by itself.
+func chunkEnd(value []byte, from int) int {
+	most := from + responseBytes
+	if most >= len(value) {
+		return len(value)
+	}
+	for end := most; end > most-utf8.UTFMax; end-- {
+		if utf8.RuneStart(value[end]) {
+			return end
+		}
+	}
+	return most
 }
 
 // describe fills in a cell's first chunk, leaving out what the cell before had too.

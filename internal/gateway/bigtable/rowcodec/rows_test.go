@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/protobuf/proto"
@@ -98,4 +99,28 @@ func TestProgressOnlyAdvances(t *testing.T) {
 		testkit.Check(t, w.Whole(&keys.Range{End: []byte(end)}))
 	}
 	testkit.Equal(t, "reverse", strings.Join(*words, " "), "d/f:x! past-c")
+}
+
+// B147. Node's client decodes each chunk by itself.
+func TestALargeValueIsCutBetweenCharacters(t *testing.T) {
+	for _, unit := range []string{"é", "漢", "🚚", "\x80"} {
+		for shift := range utf8.UTFMax {
+			value := []byte(strings.Repeat("a", shift) + strings.Repeat(unit, 3*responseBytes))
+			var joined []byte
+			w := &rowWriter{maxRowBytes: SplitRowBytes, response: new(response), send: func(r *pb.ReadRowsResponse) error {
+				for _, c := range r.Chunks {
+					if utf8.Valid(value) && !utf8.Valid(c.Value) || len(c.Value) > responseBytes {
+						t.Errorf("%q after %d bytes: the chunk at %d has %d bytes, or is no text", unit, shift, len(joined), len(c.Value))
+					}
+					joined = append(joined, c.Value...)
+				}
+				return nil
+			}}
+			b := new(block.Block)
+			b.Add(&cell.Cell{Kind: cell.Put, Row: []byte("a"), Family: []byte("f"), Value: value})
+			testkit.Check(t, w.Cells(block.Span{Block: b, To: 1}))
+			testkit.Check(t, w.Whole(nil))
+			testkit.Equal(t, "the value arrives whole", string(joined) == string(value), true)
+		}
+	}
 }
