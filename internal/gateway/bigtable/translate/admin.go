@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -20,8 +21,10 @@ import (
 const (
 	// maxRuleBytes is Bigtable's limit on an encoded expiry rule.
 	maxRuleBytes = 500
-	// maxPage is the most tables or backups in one answer.
+	// maxPage is the most backups in one answer, and as many as a cluster can have.
 	maxPage = 1000
+	// maxPageBytes keeps a page of tables, with its token, within the 4 MiB that stock clients take.
+	maxPageBytes = 4<<20 - 1<<10
 	// clusterID is what the one cluster is called where the API needs a name.
 	clusterID = "tern"
 )
@@ -252,15 +255,20 @@ func CheckListTables(req *adminpb.ListTablesRequest) error {
 
 // FromTables sorts tables, and returns the page of them that req asks for. A token
 // is the last name given, so tables that come and go shift no others.
+// A page is as long as it can be, since Google's Go and Python clients read only the first.
 func FromTables(tables []schema.Table, req *adminpb.ListTablesRequest) *adminpb.ListTablesResponse {
 	tables = slices.DeleteFunc(tables, func(t schema.Table) bool { return t.Name <= req.PageToken })
 	slices.SortFunc(tables, func(a, b schema.Table) int { return strings.Compare(a.Name, b.Name) })
 	page := new(adminpb.ListTablesResponse)
-	if size := min(cmp.Or(int(req.PageSize), maxPage), maxPage); len(tables) > size {
-		tables, page.NextPageToken = tables[:size], tables[size-1].Name
-	}
+	bytes := 0
 	for i := range tables {
-		page.Tables = append(page.Tables, FromTable(schema.Instance(req.Parent), &tables[i], req.View))
+		table := FromTable(schema.Instance(req.Parent), &tables[i], req.View)
+		bytes += protowire.SizeTag(1) + protowire.SizeBytes(proto.Size(table))
+		if i > 0 && (i == int(req.PageSize) || bytes > maxPageBytes) {
+			page.NextPageToken = tables[i-1].Name
+			break
+		}
+		page.Tables = append(page.Tables, table)
 	}
 	return page
 }

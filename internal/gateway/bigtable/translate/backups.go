@@ -19,6 +19,10 @@ const (
 	maxCopyLife   = 30 * 24 * time.Hour
 )
 
+// never is shown as the expiry of a backup that has none. Clients require a time, and scripts delete what is due.
+// It leaves a day for time zones, since Python knows no later year.
+var never = time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC).UnixMicro()
+
 // ClusterPath is a cluster's full name. All clusters of an instance have the same backups.
 type ClusterPath struct {
 	Instance schema.Instance
@@ -115,7 +119,7 @@ func FromBackup(cluster ClusterPath, b *schema.Backup) *adminpb.Backup {
 	in := func(i schema.Instance) ClusterPath { return ClusterPath{cmp.Or(i, cluster.Instance), cluster.id} }
 	out := &adminpb.Backup{
 		Name: in(b.Instance).backup(b.Name), SourceTable: TablePath{in(b.TableInstance).Instance, b.Table}.String(),
-		StartTime: fromMicros(b.Started), EndTime: fromMicros(b.Ended), ExpireTime: fromMicros(b.Expires),
+		StartTime: fromMicros(b.Started), EndTime: fromMicros(b.Ended), ExpireTime: fromMicros(cmp.Or(b.Expires, never)),
 		SizeBytes: b.Bytes, State: adminpb.Backup_READY, BackupType: adminpb.Backup_STANDARD,
 		EncryptionInfo: &adminpb.EncryptionInfo{}, // There is none, but Google's Go client crashes without this.
 	}
