@@ -63,6 +63,12 @@ func compilePattern(ctx context.Context, pattern []byte, budget int) (matcher, i
 	if err != nil {
 		return nil, 0, err
 	}
+	if respelt := foldOnlyASCII(expr); respelt != expr {
+		expr = respelt
+		if parsed, err = syntax.Parse(expr, syntax.Perl); err != nil {
+			return nil, 0, err
+		}
+	}
 	size := parsing + sizeOf(parsed)
 	if size > budget {
 		return nil, 0, errors.New("it is too large once its repeats are counted, and its groups other than (?:...)")

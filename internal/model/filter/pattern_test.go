@@ -51,7 +51,11 @@ func FuzzPatternAgreesWithGo(f *testing.F) {
 			_ = Check(new(text(ValueRegex, pattern)))
 			return
 		}
-		agree(t, pattern, pattern, subject, pattern, "")
+		subjects := []string{subject, pattern, ""}
+		if mayFold.MatchString(pattern) { // Go folds beyond ASCII, so there it can judge only ASCII subjects.
+			subjects = slices.DeleteFunc(subjects, func(s string) bool { return !isASCII([]byte(s)) })
+		}
+		agree(t, pattern, pattern, subjects...)
 	})
 }
 
@@ -68,6 +72,8 @@ func randomPattern(r *rand.Rand, depth int) (pattern, spelling string) {
 			b := a
 			if a == `\C` {
 				b = `[\x00-\xff]`
+			} else if a == "(?i:\xe9)" { // Only ASCII folds.
+				b = "\xe9"
 			} else if depth > 0 && r.IntN(5) == 0 {
 				a, b = randomPattern(r, depth-1)
 				a, b = "(?:"+a+")", "(?:"+b+")"
