@@ -94,7 +94,9 @@ func (m Stream[Request]) Handle(s *Server, f func(context.Context, *Request, *Pe
 // accept parses a request, and sees that its caller may make it.
 func accept[Request any](ctx context.Context, method string, payload []byte, peer *Peer) (context.Context, *Request, error) {
 	request := new(Request)
-	if err := codec.Unmarshal(payload, request); err != nil {
+	if err := codec.Unmarshal(payload, request); codec.OverLimit(err) {
+		return nil, nil, errs.New(errs.Invalid, "the %s request has a filter or a rule that is nested too deeply, or too long a list (%w)", method, err)
+	} else if err != nil {
 		return nil, nil, errs.New(errs.Invalid, "malformed %s request: %w; check that both ends run the same version", method, err)
 	}
 	ctx, err := peer.session.authorize(ctx, method, request)

@@ -3,6 +3,7 @@ package codec
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
@@ -32,6 +33,11 @@ func MarshalTo(buffer *bytes.Buffer, v any) { must(buffer, cbor.MarshalToBuffer(
 
 // Unmarshal decodes data into v, which then shares no memory with data.
 func Unmarshal(data []byte, v any) error { return decoding.Unmarshal(data, v) }
+
+// OverLimit reports whether Unmarshal failed because its data is nested too deeply, or has too long a list.
+func OverLimit(err error) bool {
+	return errors.As(err, new(*cbor.MaxNestedLevelError)) || errors.As(err, new(*cbor.MaxArrayElementsError)) || errors.As(err, new(*cbor.MaxMapPairsError))
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {

@@ -17,6 +17,17 @@ import (
 // minRetryDelay is advised when the refusal itself gave no longer advice.
 const minRetryDelay = 50 * time.Millisecond
 
+// maxStatusBytes bounds a message. It can take over four times that in a call's trailers, and gRPC's C library takes only 8 KiB of those.
+const maxStatusBytes = 1 << 10
+
+// shortened cuts the middle out of a long message, since its reason may come before or after what it quotes.
+func shortened(message string) string {
+	if len(message) > maxStatusBytes {
+		message = message[:maxStatusBytes/2] + " [...] " + message[len(message)-maxStatusBytes/2:]
+	}
+	return strings.ToValidUTF8(message, "?")
+}
+
 // StatusOf is the one place where errors get their codes. Nil gives nil, or OK.
 //
 // Stock clients retry both ABORTED and UNAVAILABLE, when they hold a request to
@@ -29,10 +40,16 @@ func StatusOf(err error) *status.Status {
 	}
 	// Not errors.As: a status wrapped in one of our errors is about another call.
 	if own, ok := err.(interface{ GRPCStatus() *status.Status }); ok {
-		return own.GRPCStatus()
+		s := own.GRPCStatus()
+		if len(s.Message()) <= maxStatusBytes {
+			return s
+		}
+		cut := s.Proto()
+		cut.Message = shortened(cut.Message)
+		return status.FromProto(cut)
 	}
 	e := errs.From(err)
-	s := status.New(codeOf(e), strings.ToValidUTF8(e.Message, "?"))
+	s := status.New(codeOf(e), shortened(e.Message))
 	if e.Kind.Retryable() {
 		advice := &errdetails.RetryInfo{RetryDelay: durationpb.New(max(e.RetryAfter, minRetryDelay))}
 		if advised, err := s.WithDetails(advice); err == nil {
