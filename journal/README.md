@@ -428,3 +428,9 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [665](665-b165-many-keys-took-quadratic-time.md) B165: reads and drops of many keys took far longer than their size needs
 - [645](645-b145-commands-deleted-a-protected-tables-data.md) B145: commands deleted a protected table's data
 - [646](646-b146-instances-shared-their-tables.md) B146: all instances shared their tables
+- [647](647-b147-node-damaged-long-text.md) B147: Node's client returned damaged text for values over 64 KiB
+- [650](650-b150-a-backup-without-expiry-counted-as-expired.md) B150: a backup that never expires was listed as expired
+- [651](651-b151-stock-clients-listed-a-thousand-tables.md) B151: stock clients listed only 1,000 tables
+- [652](652-b152-case-was-folded-above-ascii.md) B152: `(?i)` folded bytes above 127
+- [654](654-b154-dump-wrote-other-rows-and-fewer-versions.md) B154: `Dump.java` wrote other rows, and fewer versions, than it was asked for
+- [666](666-b166-long-refusals-lost-their-reason.md) B166: a long refusal lost its code, and a deep filter's blamed the version
