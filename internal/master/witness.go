@@ -13,9 +13,6 @@ import (
 	"github.com/terntables/tern/internal/storage/witness"
 )
 
-// maxNoting is small, since etcd has the same disk, and may be slow for that very reason.
-const maxNoting = 2
-
 // bearWitness has the master keep notes for logs whose writers etcd has failed, as in an election. It returns what hands them in.
 // A master that cannot only leaves those writes without a witness.
 func (m *master) bearWitness(ctx context.Context, calls *rpc.Server) (handIn func()) {
@@ -26,7 +23,7 @@ func (m *master) bearWitness(ctx context.Context, calls *rpc.Server) (handIn fun
 	if backoff.Until(ctx, func() (err error) { fates, err = m.Registry.MirrorIncarnations(ctx); return err }) != nil {
 		return func() {}
 	}
-	book := witness.New(m.Notes, m.Registry, maxNoting, func(_ any, failures ...error) error { return errors.Join(failures...) })
+	book := witness.New(m.Notes, m.Registry, func(_ any, failures ...error) error { return errors.Join(failures...) })
 	storerpc.Witness.Handle(calls, func(ctx context.Context, r *storerpc.WitnessRequest) (*rpc.None, error) {
 		err := book.Keep(ctx, r.Name, r.Synced)
 		alive := func(in registry.Incarnation) bool { return in.ID == r.Name.File.Writer && in.Fate == registry.Alive }
@@ -35,12 +32,9 @@ func (m *master) bearWitness(ctx context.Context, calls *rpc.Server) (handIn fun
 		}
 		return nil, err
 	})
-	return func() {
-		entries, err := m.Notes.List()
-		if err != nil {
-			m.Log.Warn("cannot read the notes of earlier runs", "error", err)
-		}
-		book.Load(entries)
-		book.KeepHandingIn(ctx)
+	entries, err := m.Notes.List()
+	if err := errors.Join(err, book.Load(entries)); err != nil {
+		m.Log.Warn("cannot read the notes of earlier runs", "error", err)
 	}
+	return func() { book.KeepHandingIn(ctx) }
 }

@@ -9,9 +9,6 @@ import (
 	"github.com/terntables/tern/internal/storage/storerpc"
 )
 
-// maxNoting bounds the threads that a disk which hangs can hold.
-const maxNoting = 32
-
 // witness keeps a note, or tells the registry at once. After a restart the node hands in its notes before it answers
 // any call. A fence reports those of this run.
 func (s *store) witness(ctx context.Context, r *storerpc.WitnessRequest) (*rpc.None, error) {

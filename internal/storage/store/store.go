@@ -114,7 +114,7 @@ func Run(ctx context.Context, c Config) error {
 		sealing:    map[storefmt.Name]*readWatch{},
 		arriving:   map[storefmt.Name]origin{},
 	}
-	s.notes = witness.New(c.FS, c.Registry, maxNoting, s.diskFailed)
+	s.notes = witness.New(c.FS, c.Registry, s.diskFailed)
 	err := s.start(ctx)
 	if err == nil {
 		serving.Go(func() { s.server().Serve(ctx, c.Listener) })
@@ -192,7 +192,9 @@ func (s *store) start(ctx context.Context) error {
 	if err := s.learnMarks(ctx, entries); err != nil {
 		return err
 	}
-	s.notes.Load(entries)
+	if err := s.notes.Load(entries); err != nil {
+		s.Log.Warn("cannot read the notes of earlier runs", "error", err)
+	}
 	if err := s.insist(ctx, func() error { return s.notes.HandIn(ctx) }); err != nil {
 		return err
 	}

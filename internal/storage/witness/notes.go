@@ -1,14 +1,10 @@
 // Package witness is how a node bears witness to a log of which it has no copy. A note says how much of a segment its holders
-// had synced, at a time when the writer could not tell the registry. The node keeps it until it has done so itself.
+// had synced, at a time when one of them lagged. The node keeps it until it has told the registry.
 package witness
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,139 +19,122 @@ import (
 )
 
 const (
-	noteFormat = "witness.%d.%d.%d.%s"
-	// handInEvery spares a registry that is slow, which is why there are notes.
+	// handInEvery spares the registry. A seal counts on it being short, when it passes over a silent witness that has its lease.
 	handInEvery = time.Second
 	// handInTimeout keeps one call that is lost from holding up the next.
 	handInTimeout = 5 * time.Second
 )
 
-// note is kept as the name of an empty file.
-type note struct {
-	segment storefmt.Name
-	synced  [registry.Copies]int64
-}
+// notes says, for some segments, how many bytes each holder has synced.
+type notes map[storefmt.Name][registry.Copies]int64
 
-func (n note) name() string {
-	return fmt.Sprintf(noteFormat, n.synced[0], n.synced[1], n.synced[2], n.segment.String())
-}
-
-func parseNote(name string) (n note, ok bool) {
-	var segment string
-	_, _ = fmt.Sscanf(name, noteFormat, &n.synced[0], &n.synced[1], &n.synced[2], &segment)
-	n.segment, ok = storefmt.ParseName(segment)
-	return n, ok && n.segment.Segment && n.name() == name
-}
-
-// supersedes reports whether n says all that another note does, and more.
-func (n note) supersedes(other note) bool {
-	for i := range n.synced {
-		if n.synced[i] < other.synced[i] {
-			return false
-		}
+func (n notes) add(segment storefmt.Name, synced [registry.Copies]int64) {
+	for i, known := range n[segment] {
+		synced[i] = max(synced[i], known)
 	}
-	return n.segment == other.segment && n != other
+	n[segment] = synced
 }
 
 // Book is the notes in one folder. It is safe for concurrent use.
 type Book struct {
-	folder   disk.FS
 	registry *registry.Registry
-	failed   func(what any, failures ...error) error
-	noting   *semaphore.Weighted
 	noted    notify.Signal // There are notes to hand in.
 
-	mu    sync.Mutex    // Never held across I/O.
-	notes map[note]bool // Those on the disk.
+	// turn guards the two fields below, and is held across I/O. So a disk that hangs holds up one thread.
+	turn    *semaphore.Weighted
+	journal journal
+	saved   uint64 // The calls of Keep up to this one are durable.
+
+	mu      sync.Mutex // Guards the fields below. Never held across I/O.
+	held    notes      // Those that the registry may lack.
+	unsaved notes      // Those that the journal lacks.
+	asked   uint64     // Counts the calls of Keep.
 }
 
-// New returns a book that writes up to atOnce notes at a time. The results of the disk's calls pass through failed, nil ones too.
-func New(folder disk.FS, reg *registry.Registry, atOnce int64, failed func(what any, failures ...error) error) *Book {
-	return &Book{folder: folder, registry: reg, failed: failed, noting: semaphore.NewWeighted(atOnce), noted: notify.NewSignal(), notes: map[note]bool{}}
-}
-
-// Load finds the notes of earlier runs among the folder's entries.
-func (b *Book) Load(entries []disk.Entry) {
-	for _, e := range entries {
-		if n, ok := parseNote(e.Name); ok {
-			b.add(n)
-		}
+// New returns an empty book. The results of the disk's calls pass through failed, nil ones too.
+func New(folder disk.FS, reg *registry.Registry, failed func(what any, failures ...error) error) *Book {
+	return &Book{
+		registry: reg, noted: notify.NewSignal(), turn: semaphore.NewWeighted(1),
+		journal: journal{folder: folder, failed: failed}, held: notes{}, unsaved: notes{},
 	}
 }
 
-func (b *Book) add(n note) {
-	b.mu.Lock()
-	b.notes[n] = true
-	b.mu.Unlock()
-	b.noted.Raise()
+// Load reads the notes of earlier runs among the folder's entries. It comes before any other call.
+// After an error the book has those that could be read.
+func (b *Book) Load(entries []disk.Entry) error {
+	defer b.noted.Raise()
+	return b.journal.load(entries, b.held)
 }
 
-// Keep returns once a note is durable.
+// Keep returns once a note is durable. All that come during one sync share the next.
 func (b *Book) Keep(ctx context.Context, segment storefmt.Name, synced [registry.Copies]int64) error {
 	if !segment.Segment {
 		return errs.New(errs.Invalid, "%v is no segment of a log", segment)
 	}
-	if err := b.noting.Acquire(ctx, 1); err != nil {
+	b.mu.Lock()
+	b.held.add(segment, synced)
+	b.unsaved.add(segment, synced)
+	b.asked++
+	mine := b.asked
+	b.mu.Unlock()
+	defer b.noted.Raise()
+
+	if err := b.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer b.noting.Release(1)
-	n := note{segment, synced}
-	f, err := b.folder.Edit(n.name())
-	if err != nil {
-		return b.failed(n.name(), err)
+	defer b.turn.Release(1)
+	if b.saved >= mine {
+		return nil
 	}
-	err = b.failed(n.name(), f.Close(), b.folder.SyncNames())
-	if b.add(n); err != nil {
-		return err
+	b.mu.Lock()
+	batch, upTo, save := b.unsaved, b.asked, b.journal.append
+	if b.unsaved = (notes{}); !b.journal.takesMore(len(b.held)) {
+		batch, save = maps.Clone(b.held), b.journal.replace
 	}
-	for _, other := range b.held() {
-		if n.supersedes(other) {
-			b.drop(other)
-		}
+	b.mu.Unlock()
+	err := save(batch)
+	if err == nil {
+		b.saved = upTo
 	}
-	return nil
+	return err
 }
 
 // Of returns what the notes say of a segment. One that is no longer kept has reached the registry.
-func (b *Book) Of(segment storefmt.Name) (synced [registry.Copies]int64) {
-	for _, n := range b.held() {
-		if n.segment == segment {
-			for i := range synced {
-				synced[i] = max(synced[i], n.synced[i])
-			}
-		}
-	}
-	return synced
-}
-
-func (b *Book) held() []note {
+func (b *Book) Of(segment storefmt.Name) [registry.Copies]int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.Collect(maps.Keys(b.notes))
+	return b.held[segment]
 }
 
-// drop leaves what it fails to remove to the next start.
-func (b *Book) drop(n note) {
-	b.mu.Lock()
-	delete(b.notes, n)
-	b.mu.Unlock()
-	if err := b.folder.Remove(n.name()); !errors.Is(err, fs.ErrNotExist) {
-		_ = b.failed(n.name(), err)
-	}
-}
-
-// HandIn tells the registry of all notes.
+// HandIn tells the registry of all notes, and removes the journal unless more have come.
 func (b *Book) HandIn(ctx context.Context) error {
-	for _, n := range b.held() {
+	b.mu.Lock()
+	due := maps.Clone(b.held)
+	b.mu.Unlock()
+	for segment, synced := range due {
 		attempt, cancel := context.WithTimeout(ctx, handInTimeout)
 		err := backoff.While(attempt, func(err error) bool { return errs.Is(err, errs.Busy) }, func() error {
-			_, err := b.registry.AddProgress(attempt, registry.Segment{File: n.segment.File, Lane: n.segment.Lane}, registry.Progress{Synced: n.synced})
+			_, err := b.registry.AddProgress(attempt, registry.Segment{File: segment.File, Lane: segment.Lane}, registry.Progress{Synced: synced})
 			return err
 		})
 		if cancel(); err != nil {
 			return err
 		}
-		b.drop(n)
+		b.mu.Lock()
+		if b.held[segment] == synced {
+			delete(b.held, segment)
+		}
+		b.mu.Unlock()
+	}
+	if !b.turn.TryAcquire(1) { // That call of Keep asks for another round.
+		return nil
+	}
+	defer b.turn.Release(1)
+	b.mu.Lock()
+	empty := len(b.held) == 0
+	b.mu.Unlock()
+	if empty {
+		b.journal.clear()
 	}
 	return nil
 }

@@ -1,0 +1,167 @@
+package witness
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/storage/disk"
+	"github.com/terntables/tern/internal/storage/storefmt"
+)
+
+// The format is in docs/formats/store.md.
+const (
+	journalName = "witness.%d.notes"
+	// namedNote is how cluster version 2 kept a note: as the name of an empty file.
+	namedNote = "witness.%d.%d.%d.%s"
+
+	recordVersion = 1
+	// recordBytes divides a sector, so a power cut tears no record that was synced before.
+	recordBytes = 64
+	checksumAt  = recordBytes - 4
+	// A file is replaced at fileBytes, unless half of it is still needed.
+	fileBytes = 256 << 10
+)
+
+// journal is an append-only file of notes, and the files that it has yet to replace. It is not safe for concurrent use.
+type journal struct {
+	folder disk.FS
+	failed func(what any, failures ...error) error
+
+	names  []string // All its files. The last is the one that is open, if any is.
+	number uint64   // Of the latest.
+	open   bool     // The last has all notes that are needed, and no write to it has failed.
+	size   int64    // Of that file.
+}
+
+func encode(batch notes) []byte {
+	data := make([]byte, 0, len(batch)*recordBytes)
+	for segment, synced := range batch {
+		record := make([]byte, recordBytes)
+		record[0], record[1] = recordVersion, byte(segment.Lane)
+		binary.LittleEndian.PutUint32(record[4:], uint32(segment.File.Volume))
+		binary.LittleEndian.PutUint64(record[8:], uint64(segment.File.Writer))
+		binary.LittleEndian.PutUint64(record[16:], segment.File.Seq)
+		for i, bytes := range synced {
+			binary.LittleEndian.PutUint64(record[24+8*i:], uint64(bytes))
+		}
+		binary.LittleEndian.PutUint32(record[checksumAt:], crc32.ChecksumIEEE(record[:checksumAt]))
+		data = append(data, record...)
+	}
+	return data
+}
+
+// decode passes over records that are torn or damaged. Each stands alone.
+func decode(data []byte, into notes) error {
+	for record := range slices.Chunk(data, recordBytes) {
+		if len(record) < recordBytes || binary.LittleEndian.Uint32(record[checksumAt:]) != crc32.ChecksumIEEE(record[:checksumAt]) {
+			continue
+		}
+		if record[0] != recordVersion {
+			return fmt.Errorf("it has format version %d, and this program knows only %d: run the version that wrote it", record[0], recordVersion)
+		}
+		file := ids.File{
+			Volume: ids.Volume(binary.LittleEndian.Uint32(record[4:])),
+			Writer: ids.Incarnation(binary.LittleEndian.Uint64(record[8:])),
+			Seq:    binary.LittleEndian.Uint64(record[16:]),
+		}
+		var synced [registry.Copies]int64
+		for i := range synced {
+			synced[i] = int64(binary.LittleEndian.Uint64(record[24+8*i:]))
+		}
+		into.add(storefmt.Segment(file, ids.Lane(record[1])), synced)
+	}
+	return nil
+}
+
+func parseNamedNote(name string) (segment storefmt.Name, synced [registry.Copies]int64, ok bool) {
+	var rest string
+	_, _ = fmt.Sscanf(name, namedNote, &synced[0], &synced[1], &synced[2], &rest)
+	segment, ok = storefmt.ParseName(rest)
+	return segment, synced, ok && segment.Segment && fmt.Sprintf(namedNote, synced[0], synced[1], synced[2], rest) == name
+}
+
+// load leaves alone a file that it cannot read, so that a later start may.
+func (j *journal) load(entries []disk.Entry, into notes) (failures error) {
+	for _, e := range entries {
+		var number uint64
+		_, _ = fmt.Sscanf(e.Name, journalName, &number)
+		if segment, synced, ok := parseNamedNote(e.Name); ok {
+			into.add(segment, synced)
+			j.names = append(j.names, e.Name)
+		} else if fmt.Sprintf(journalName, number) == e.Name {
+			j.number = max(j.number, number)
+			if err := j.read(e, into); err != nil {
+				failures = errors.Join(failures, fmt.Errorf("reading %s: %w", e.Name, err))
+			} else {
+				j.names = append(j.names, e.Name)
+			}
+		}
+	}
+	return failures
+}
+
+func (j *journal) read(e disk.Entry, into notes) error {
+	f, err := j.folder.Open(e.Name)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = f.Close() }()
+	data, err := io.ReadAll(io.NewSectionReader(f, 0, e.Bytes))
+	return errors.Join(err, decode(data, into))
+}
+
+// takesMore reports whether append may be called, while so many notes are needed.
+func (j *journal) takesMore(needed int) bool {
+	return j.open && j.size < max(fileBytes, 2*int64(needed)*recordBytes)
+}
+
+// append is not to be called again after an error: a later sync might pass over what was lost.
+func (j *journal) append(batch notes) error {
+	name, data := j.names[len(j.names)-1], encode(batch)
+	f, err := j.folder.Edit(name)
+	if err == nil {
+		_, err = f.WriteAt(data, j.size)
+		err = errors.Join(err, f.Sync(), f.Close())
+	}
+	j.open, j.size = err == nil, j.size+int64(len(data))
+	return j.failed(name, err)
+}
+
+// replace begins a new file with all the notes that are needed, and removes the others once that is durable.
+func (j *journal) replace(all notes) error {
+	j.number++
+	name, earlier := fmt.Sprintf(journalName, j.number), j.names
+	j.names, j.size = []string{name}, 0
+	err := j.append(all)
+	if err == nil {
+		err = j.failed(name, j.folder.SyncNames())
+	}
+	if err != nil {
+		j.clear()
+		j.names = earlier
+		return err
+	}
+	j.remove(earlier)
+	return nil
+}
+
+func (j *journal) clear() {
+	j.remove(j.names)
+	j.names, j.open = nil, false
+}
+
+// remove leaves what it fails to remove to the next start.
+func (j *journal) remove(names []string) {
+	for _, name := range names {
+		if err := j.folder.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+			_ = j.failed(name, err)
+		}
+	}
+}
