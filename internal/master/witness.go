@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
@@ -13,28 +14,41 @@ import (
 	"github.com/terntables/tern/internal/storage/witness"
 )
 
-// bearWitness has the master keep notes for logs whose writers etcd has failed, as in an election. It returns what hands them in.
-// A master that cannot only leaves those writes without a witness.
+// bearWitness has the master keep notes for logs whose writers etcd has failed, as in an election, and tell them to seals.
+// It returns what hands them in. A master that cannot only leaves those writes without a witness.
 func (m *master) bearWitness(ctx context.Context, calls *rpc.Server) (handIn func()) {
-	if m.Notes == nil {
-		return func() {}
-	}
-	var fates *registry.Mirror[registry.Incarnation]
-	if backoff.Until(ctx, func() (err error) { fates, err = m.Registry.MirrorIncarnations(ctx); return err }) != nil {
-		return func() {}
-	}
 	book := witness.New(m.Notes, m.Registry, func(_ any, failures ...error) error { return errors.Join(failures...) })
-	storerpc.Witness.Handle(calls, func(ctx context.Context, r *storerpc.WitnessRequest) (*rpc.None, error) {
-		err := book.Keep(ctx, r.Name, r.Synced)
-		alive := func(in registry.Incarnation) bool { return in.ID == r.Name.File.Writer && in.Fate == registry.Alive }
-		if err == nil && !slices.ContainsFunc(fates.All(), alive) { // The note may come too late for the seal.
-			err = errs.New(errs.NotServing, "incarnation %d is not known to be alive", r.Name.File.Writer)
-		}
-		return nil, err
+	var fenced sync.Map // Its keys are incarnations.
+	storerpc.Fence.Handle(calls, func(_ context.Context, r *storerpc.FenceRequest) (*storerpc.FenceReply, error) {
+		fenced.Store(r.Name.File.Writer, nil)
+		return &storerpc.FenceReply{Noted: book.Of(r.Name), Masters: m.countMembers()}, nil
 	})
+	var fates *registry.Mirror[registry.Incarnation]
+	if m.Notes == nil || backoff.Until(ctx, func() (err error) { fates, err = m.Registry.MirrorIncarnations(ctx); return err }) != nil {
+		return func() {}
+	}
 	entries, err := m.Notes.List()
 	if err := errors.Join(err, book.Load(entries)); err != nil {
 		m.Log.Warn("cannot read the notes of earlier runs", "error", err)
 	}
+	storerpc.Witness.Handle(calls, func(ctx context.Context, r *storerpc.WitnessRequest) (*storerpc.WitnessReply, error) {
+		if err := book.Keep(ctx, r.Name, r.Synced); err != nil {
+			return nil, err
+		}
+		writer := r.Name.File.Writer
+		alive := func(in registry.Incarnation) bool { return in.ID == writer && in.Fate == registry.Alive }
+		if _, late := fenced.Load(writer); late || !slices.ContainsFunc(fates.All(), alive) { // The note may come too late for the seal.
+			return nil, errs.New(errs.NotServing, "incarnation %d is not known to be alive", writer)
+		}
+		return &storerpc.WitnessReply{Masters: m.countMembers()}, nil
+	})
 	return func() { book.KeepHandingIn(ctx) }
+}
+
+// countMembers returns zero with an outside etcd.
+func (m *master) countMembers() int {
+	if m.Members == nil {
+		return 0
+	}
+	return len(m.Members.Names())
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -141,29 +140,6 @@ func TestBugAWholeDiskUndoesSyncsDuringAnElection(t *testing.T) {
 		for _, m := range st.masters {
 			m.Disk().Damage(func(name string, data []byte) []byte { t.Errorf("%s is left on %v", name, m); return data })
 		}
-	})
-}
-
-// Each master shares a machine with a storage node. The second machine is frozen, and the first one's disk undoes its master's note too.
-func TestBugAWholeDiskUndoesSyncsThatOnlyTwoMachinesKnewOf(t *testing.T) {
-	if testkit.KnownBug(t, 8) {
-		return
-	}
-	s := calm()
-	s.Masters = 3
-	onStage(t, s, func(st *stage) {
-		var mend func()
-		st.undoLastSyncsUntil(func() {
-			mend = all(st.masters[1].freeze(), st.always(world.Lose, func(s world.Step) bool { return s.To == st.Etcd }))
-			st.put("a", "acknowledged")
-		}, func() {
-			mend()
-			disk := st.masters[0].Disk().Mount()
-			for _, name := range namesOn(st.masters[0]) {
-				st.must(disk.Remove(name))
-			}
-			time.AfterFunc(40*time.Second, st.masters[2].powerOff(nil))
-		})
 	})
 }
 

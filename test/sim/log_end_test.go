@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/storage/disk"
+	"github.com/terntables/tern/test/sim/world"
 )
 
 // openSegment returns the record of the segment that the owner's writes go to.
@@ -21,17 +21,22 @@ func (st *stage) openSegment() registry.Segment {
 	return segments[len(segments)-1]
 }
 
-// requireWaitFor checks that the row is not served, and that the status has some words about why.
-func (st *stage) requireWaitFor(row, words string) {
+// requireWaitFor checks that a row is not served, and that the status names the node. It returns what the status advises.
+func (st *stage) requireWaitFor(row string, n *node) (advice string) {
 	st.t.Helper()
 	if got, err := get(st.within(2*time.Minute), st.admin, row); err == nil {
 		st.t.Fatalf("row %q is served as %q while the end of its log is in doubt", row, got)
 	}
 	status, err := st.admin.Status(st.within(serviceLimit))
 	st.must(err)
-	if said := strings.Join(slices.Concat(status.Needs, status.Notes), "\n"); !strings.Contains(said, words) {
-		st.t.Errorf("the status does not say %q:\n%s", words, said)
+	for _, need := range status.Needs {
+		what, advice, _ := strings.Cut(need, ": ")
+		if names, ok := strings.CutPrefix(what, "recovery waits for "); ok && slices.Contains(strings.Split(names, ", "), n.Name) {
+			return advice
+		}
 	}
+	st.t.Fatalf("the status does not say that the recovery waits for %v: %q", n, status.Needs)
+	return ""
 }
 
 // acceptLossesUntilServed does what the status asks of a person when the ends of logs are in doubt.
@@ -80,7 +85,7 @@ func TestALogThatLeftANodeOutIsNotEndedOnOneRestartedDisk(t *testing.T) {
 		onStage(t, calm(), func(st *stage) {
 			boot := st.undoAWriteOfTwoMachines()
 			time.Sleep(10 * time.Minute) // It is declared lost meanwhile.
-			st.requireWaitFor("a", fmt.Sprintf("bring back storage node %q", st.stores[2].Name))
+			st.requireWaitFor("a", st.stores[2])
 			boot()
 			st.expect("a", "acknowledged")
 		})
@@ -91,7 +96,7 @@ func TestALogThatLeftANodeOutIsNotEndedOnOneRestartedDisk(t *testing.T) {
 			st.undoAWriteOfTwoMachines()()
 			own := third.Disk()
 			st.restartElsewhere(third, usualPlace, disk.NewMemory())
-			st.requireWaitFor("a", fmt.Sprintf("the disk of %q came back empty", third.Name))
+			st.requireWaitFor("a", third)
 			st.restartElsewhere(third, usualPlace, own)
 			st.expect("a", "acknowledged")
 		})
@@ -99,7 +104,9 @@ func TestALogThatLeftANodeOutIsNotEndedOnOneRestartedDisk(t *testing.T) {
 	t.Run("a person accepts the loss", func(t *testing.T) {
 		onStage(t, calm(), func(st *stage) {
 			st.undoAWriteOfTwoMachines()
-			st.requireWaitFor("a", "tern accept-loss")
+			if advice := st.requireWaitFor("a", st.stores[2]); !strings.Contains(advice, "tern accept-loss") {
+				t.Errorf("the status advises: %s", advice)
+			}
 			st.must(st.admin.ForgetStore(st.within(serviceLimit), st.stores[2].Name))
 			st.acceptLossesUntilServed("a")
 			st.expect("a", "old")
@@ -139,6 +146,54 @@ func TestALogThatLeftANodeOutRecoversWithoutAPerson(t *testing.T) {
 				}
 				fault(st, boot)
 				st.expect("a", "acknowledged")
+			})
+		})
+	}
+}
+
+// The documented limit. Each of three machines has a master and a storage node. The second has just frozen when the power goes,
+// the first one's disk undoes its last second, and the third stays off. The two that are left then hold the same bytes whether or
+// not there was a write. Without one they must serve, so with one they do too. The third's return shows what was left out.
+func TestAWriteThatOnlyTwoMachinesKnewOfIsKeptAndReportedIfOneUndoesIt(t *testing.T) {
+	s := calm()
+	s.Masters = 3
+	for name, written := range map[string]bool{"with a write": true, "without": false} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, s, func(st *stage) {
+				st.put("a", "old")
+				time.Sleep(5 * time.Second)
+				before := map[string][]byte{}
+				st.stores[0].Disk().Damage(func(name string, data []byte) []byte { before[name] = data; return data })
+				mend := all(st.masters[1].freeze(), st.stores[1].freeze(), st.always(world.Lose, func(s world.Step) bool { return s.To == st.Etcd }))
+				if written {
+					st.put("a", "acknowledged")
+				}
+				bootThird := all(st.stores[2].powerOff(nil), st.masters[2].powerOff(nil))
+				restore := st.blackout(nil)
+				mend()
+				st.stores[0].Disk().Damage(func(name string, _ []byte) []byte { return before[name] })
+				for _, name := range namesOn(st.masters[0]) {
+					st.must(st.masters[0].Disk().Mount().Remove(name))
+				}
+				restore()
+
+				reader, err := st.connect(st.within(serviceLimit))
+				st.must(err)
+				defer reader.Close()
+				if got, err := get(st.within(serviceLimit), reader, "a"); got != "old" || err != nil {
+					t.Fatalf("without the third machine the row is %q: %v", got, err)
+				}
+				if got, err := get(st.within(10*time.Second), st.admin, "a"); (err != nil) != written {
+					t.Errorf("the client from before the power cut reads %q: %v", got, err)
+				}
+				bootThird()
+				time.Sleep(2 * time.Minute)
+				status, err := reader.Status(st.within(serviceLimit))
+				st.must(err)
+				kept := slices.ContainsFunc(namesOn(st.stores[2]), func(name string) bool { return strings.HasSuffix(name, ".kept") })
+				if told := strings.Contains(strings.Join(status.Notes, "\n"), "more records of a log"); kept != written || told != written {
+					t.Errorf("the third node has %q, and the status says %q", namesOn(st.stores[2]), status.Notes)
+				}
 			})
 		})
 	}

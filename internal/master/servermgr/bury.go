@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/catalog"
@@ -182,6 +184,22 @@ func (r *Roster) InDoubt(id ids.Incarnation) error {
 	stuck, _ := r.unsealed.Load(id)
 	err, _ := stuck.(error)
 	return err
+}
+
+// noteAwaitedStores names every storage node that a seal waits for. The board of troubles has only the latest seal's.
+func (r *Roster) noteAwaitedStores(s *wire.Status) {
+	var stores []string
+	var advice string
+	for _, stuck := range r.unsealed.Range {
+		err, _ := stuck.(error)
+		if stores = append(stores, wal.Awaited(err)...); errs.Is(err, errs.Corrupt) {
+			advice = ", and then tern accept-loss on the servers that tern check names"
+		}
+	}
+	if slices.Sort(stores); len(stores) > 0 {
+		s.Need(fmt.Sprintf("recovery waits for %s: start each on its own disk. If one is gone for good, run tern forget-store on it%s",
+			strings.Join(slices.Compact(stores), ", "), advice))
+	}
 }
 
 // AcceptLoss closes the logs of a server that bury has failed to, which then goes on. If there are none, it gives up the holes in its sealed logs.

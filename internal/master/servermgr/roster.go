@@ -178,6 +178,7 @@ func (r *Roster) Tablets() (tablets int) {
 // NoteTroubles adds what is going wrong in the background, here and on the servers.
 func (r *Roster) NoteTroubles(s *wire.Status) {
 	s.Need(r.Trouble.Notes()...)
+	r.noteAwaitedStores(s)
 	for _, m := range r.All() {
 		if why := r.whyShunned(m); why != "" {
 			s.Need(fmt.Sprintf("%s is cut off, and gets no tablets (%s): check its network and firewall", m.Name, why))

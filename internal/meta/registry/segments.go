@@ -33,8 +33,12 @@ type Segment struct {
 	Lane    ids.Lane
 	Holders [Copies]Holder // Never changes.
 	First   ids.Position
-	// Witnesses names the storage nodes that the writer asks first to keep notes of its progress. Earlier versions name none.
+	// Witnesses names the storage nodes that the writer asks to keep notes of its progress.
 	Witnesses [Copies]string `json:",omitzero"`
+	// OnlyNamed says that it asks no others. Earlier versions did, and nobody knows of a segment that was adopted.
+	OnlyNamed bool `json:",omitzero"`
+	// Masters says that it may ask the masters too.
+	Masters bool `json:",omitzero"`
 
 	// Closed says that the fields below are set, and will never change.
 	Closed bool

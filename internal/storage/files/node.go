@@ -29,8 +29,6 @@ type Node struct {
 	storerpc.Node
 	Domain string
 	Run    registry.Run
-	// Witnesses says that it answers storerpc.Witness.
-	Witnesses bool
 
 	client   *Client
 	standing atomic.Pointer[standing]
@@ -46,12 +44,13 @@ type Node struct {
 type standing struct {
 	condition     registry.Condition
 	running, lost bool
+	overdue       bool      // As in registry.Store.
 	awaySince     time.Time // Zero while the node runs with a disk that works.
 }
 
 // update takes a nil condition for a node that is not running.
-func (n *Node) update(condition *registry.Condition, lost bool) {
-	next := &standing{running: condition != nil, lost: lost && condition == nil}
+func (n *Node) update(condition *registry.Condition, lost, overdue bool) {
+	next := &standing{running: condition != nil, lost: lost && condition == nil, overdue: overdue}
 	if next.running {
 		next.condition = *condition
 	}
@@ -64,7 +63,7 @@ func (n *Node) update(condition *registry.Condition, lost bool) {
 }
 
 func newNode(c *Client, s registry.Store) *Node {
-	return &Node{Node: storerpc.NodeOf(s), Domain: s.Domain, Run: s.Run, Witnesses: s.Witnesses, client: c}
+	return &Node{Node: storerpc.NodeOf(s), Domain: s.Domain, Run: s.Run, client: c}
 }
 
 // Running reports whether the node's lease holds.
@@ -72,6 +71,12 @@ func (n *Node) Running() bool { return n.standing.Load().running }
 
 // Lost reports whether the node has been declared lost, and has not returned.
 func (n *Node) Lost() bool { return n.standing.Load().lost }
+
+// Forgotten reports whether the node is Lost on a person's word, and not by its absence alone.
+func (n *Node) Forgotten() bool {
+	standing := n.standing.Load()
+	return standing.lost && !standing.overdue
+}
 
 // Condition returns what the node says of its disk. It is zero unless the node runs.
 func (n *Node) Condition() registry.Condition { return n.standing.Load().condition }

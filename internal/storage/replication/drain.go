@@ -52,6 +52,9 @@ func (k *Keeper) Held(ctx context.Context, name string) (held wire.Drainage, _ e
 		if e, found := logs.entries[storefmt.Segment(seg.File, seg.Lane)]; found && (!seg.Closed || seg.Bytes > 0) {
 			held.Files, held.Bytes = held.Files+1, held.Bytes+e.Bytes
 		}
+		if !seg.Closed && slices.Contains(seg.Witnesses[:], name) { // A seal may need its notes. The log is about to name another.
+			held.Files++
+		}
 	}
 	return held, nil
 }

@@ -5,18 +5,17 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/registry"
-	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/storage/storerpc"
 )
 
 // witness keeps a note, or tells the registry at once. After a restart the node hands in its notes before it answers
 // any call. A fence reports those of this run.
-func (s *store) witness(ctx context.Context, r *storerpc.WitnessRequest) (*rpc.None, error) {
+func (s *store) witness(ctx context.Context, r *storerpc.WitnessRequest) (*storerpc.WitnessReply, error) {
 	if !r.Name.Segment {
 		return nil, errs.New(errs.Invalid, "%v is no segment of a log", r.Name)
 	}
 	if !r.Keep {
-		return nil, s.Registry.Witness(ctx, registry.Segment{File: r.Name.File, Lane: r.Name.Lane}, registry.Progress{Synced: r.Synced})
+		return new(storerpc.WitnessReply), s.Registry.Witness(ctx, registry.Segment{File: r.Name.File, Lane: r.Name.Lane}, registry.Progress{Synced: r.Synced})
 	}
 	if err := s.notes.Keep(ctx, r.Name, r.Synced); err != nil {
 		return nil, err
@@ -24,5 +23,5 @@ func (s *store) witness(ctx context.Context, r *storerpc.WitnessRequest) (*rpc.N
 	if s.fences.dead(r.Name.File.Writer) {
 		return nil, fenced(r.Name.File.Writer) // The note may come too late for the seal.
 	}
-	return nil, nil
+	return new(storerpc.WitnessReply), nil
 }

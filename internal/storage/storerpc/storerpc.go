@@ -35,7 +35,7 @@ const (
 	// it names. That writer must have been declared dead in the registry.
 	Fence = rpc.Method[FenceRequest, FenceReply]("store.fence")
 	// Witness succeeds once the registry knows how much of a segment its holders have synced, or is sure to be told.
-	Witness = rpc.Method[WitnessRequest, rpc.None]("store.witness")
+	Witness = rpc.Method[WitnessRequest, WitnessReply]("store.witness")
 	// Verify fails with errs.Corrupt or errs.NotFound unless the copy is sound.
 	// List shows the verdict from then on.
 	Verify = rpc.Method[CopyRequest, rpc.None]("store.verify")
@@ -126,8 +126,10 @@ type FenceReply struct {
 	Missing      bool         // It has no file for the segment, not even an empty one.
 	Marked       int64        `cbor:",omitempty"` // An earlier run had synced so many bytes, by its high-water mark.
 	Final        bool         `cbor:",omitempty"` // That run never acknowledged more, whatever the disk has undone since.
-	// Noted is what the node has borne witness to, and has yet to tell the registry. Earlier versions do not say.
+	// Noted is what the node has borne witness to, and has yet to tell the registry.
 	Noted [registry.Copies]int64
+	// Masters is as in WitnessReply. A master answers a fence with only this and Noted.
+	Masters int `cbor:",omitempty"`
 }
 
 // WitnessRequest is from the writer of a segment.
@@ -137,6 +139,12 @@ type WitnessRequest struct {
 	Synced [registry.Copies]int64 // As in registry.Progress.
 	// Keep has the node answer once its own disk has that, and tell the registry when it can. Otherwise it tells the registry first.
 	Keep bool
+}
+
+// WitnessReply says that a note is safe.
+type WitnessReply struct {
+	// Masters is, from a master that embeds etcd, how many there are, running or not.
+	Masters int `cbor:",omitempty"`
 }
 
 // AsSynced is a Limit for an open segment: as much as this run of the node has synced.

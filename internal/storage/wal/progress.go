@@ -59,46 +59,6 @@ func (l *link) progress() (Segment, registry.Progress) {
 	return l.record, now
 }
 
-// hearWitnesses is for a seal that goes on without a holder's disk. If another disk has undone a record that only those two had, then
-// only a note tells of it. So the nodes that may have one must answer, and the registry is told what they say. None is in that
-// holder's own failure domain, so the loss of one domain holds up no seal.
-func (s *sealer) hearWitnesses(ctx context.Context, holders []testimony) error {
-	gone := slices.IndexFunc(holders, testimony.mayHaveMore)
-	if gone < 0 {
-		return nil
-	}
-	var answering []*files.Node
-	for _, t := range holders {
-		if t.err == nil {
-			answering = append(answering, t.node)
-		}
-	}
-	named := s.segment.Witnesses != [registry.Copies]string{} // If none is, the writer may have asked any.
-	nodes := slices.DeleteFunc(slices.Clone(s.files.View().Nodes), func(n *files.Node) bool {
-		return !n.Witnesses || n.Lost() || n.Domain == holders[gone].node.Domain || holds(s.segment, n) ||
-			named && !slices.Contains(s.segment.Witnesses[:], n.Name)
-	})
-	return errors.Join(parallel.Map(listsAtOnce, nodes, func(n *files.Node) error {
-		attempt, cancel := context.WithTimeout(ctx, fenceTimeout)
-		defer cancel()
-		reply, err := storerpc.Fence.Call(attempt, s.files.Pool(), n.Addr, &storerpc.FenceRequest{To: n.To, Name: s.name})
-		if ctx.Err() == nil {
-			files.NoteAnswers(append(slices.Clip(answering), n), func(other *files.Node) bool { return other != n || err == nil })
-		}
-		switch {
-		case err == nil && reply.Noted != [registry.Copies]int64{}:
-			_, err = s.registry.AddProgress(ctx, s.segment, registry.Progress{Synced: reply.Noted})
-		case err == nil:
-		case n.Running() && n.OutOfReach() > 0: // It has kept its lease all the while, so it reaches the registry itself.
-			return nil
-		default:
-			err = errs.New(errs.Unreachable, "storage node %q may be the only witness of its last records: bring that back, "+
-				"or wait until it is declared lost, or run tern forget-store on it (%v)", n.Name, err)
-		}
-		return err
-	})...)
-}
-
 // findCuts returns the segment's progress, having added which of the disks that are to be believed lack bytes
 // that they had synced. It must come before any mend, which may put back just those bytes and not the later ones.
 func (s *sealer) findCuts(ctx context.Context, holders []testimony) (registry.Progress, error) {

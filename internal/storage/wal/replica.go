@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
@@ -38,17 +39,24 @@ var errBehind = errors.New("it is too far behind the other copies of the log")
 
 // link is a segment of the chain while it is being written.
 type link struct {
-	ctx      context.Context
-	cancel   context.CancelFunc // Hangs up on all replicas.
-	replicas []*replica         // Fixed. There are two or three.
+	ctx       context.Context
+	cancel    context.CancelFunc // Hangs up on all replicas.
+	replicas  []*replica         // Fixed. There are two or three.
+	witnesses []*witness         // Fixed. There are none unless there are three replicas.
+	// namesFit is the latest view by which the segment names the right witnesses.
+	namesFit atomic.Pointer[files.View]
 
 	// Guarded by Writer.mu.
 	record       Segment
 	queuedBytes  int64     // Given to the replicas.
 	queuedAt     time.Time // Of the last record.
 	durableBytes int64     // Of whole records that have been acknowledged.
-	toldBytes    int64     // A witness knows that two copies have these.
 	surplus      int64     // From Writer.Weigh.
+	// Two copies have had the awaited bytes since then. Once those have a third copy or a witness, later ones take their place.
+	awaited      int64
+	awaitedSince time.Time
+	// unwitnessedUntil is set when no witness was to be had. Two copies are enough until then.
+	unwitnessedUntil time.Time
 }
 
 // replica is one node's copy of a link. It has two streams to the node, so that a
@@ -61,6 +69,7 @@ type replica struct {
 	cancel   context.CancelFunc
 	sendMore notify.Signal
 	pinging  sync.WaitGroup // Counts those who are sending on pings.
+	lostAt   atomic.Pointer[time.Time]
 
 	// Guarded by Writer.mu.
 	pings   *rpc.Call // Nil unless that stream is open.
@@ -111,6 +120,13 @@ func (l *link) count(matches func(*replica) bool) (n int) {
 	return n
 }
 
+func (l *link) nodes() (nodes []*files.Node) {
+	for _, r := range l.replicas {
+		nodes = append(nodes, r.node)
+	}
+	return nodes
+}
+
 func (r *replica) live() bool { return r.ctx.Err() == nil }
 
 // lose gives the replica up, or the whole log if the reason is a fence.
@@ -120,6 +136,7 @@ func (r *replica) lose(reason error) {
 	} else if r.live() {
 		r.node.Suspect(reason)
 	}
+	r.lostAt.CompareAndSwap(nil, new(time.Now()))
 	r.cancel()
 	r.writer.review.Raise()
 }

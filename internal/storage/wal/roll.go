@@ -18,7 +18,7 @@ const (
 	// reviewEvery is how soon the writer notices a stall, or a node that is back.
 	reviewEvery = 100 * time.Millisecond
 	// stallAfter is how long a node may owe an answer before the writer looks for
-	// another. While the other two answer, no write is waiting on this.
+	// another, or leaves it out. While the other two answer, no write is waiting on this.
 	stallAfter = 2 * time.Second
 	// createTimeout is how long two nodes may take to create a segment.
 	createTimeout = 10 * time.Second
@@ -67,7 +67,7 @@ func (w *Writer) MayRoll() bool {
 }
 
 // due reports whether the segment is full or has an expired record, has no quorum, has fewer good copies than
-// another could, or counts on a node that is out of new writes or has left the volume.
+// another could, counts on a node that is down, is out of new writes or has left the volume, or wants other witnesses.
 func (w *Writer) due(open *link) bool {
 	view, limit := w.config.Files.View(), w.config.SegmentBytes
 	if view.Full {
@@ -82,6 +82,7 @@ func (w *Writer) due(open *link) bool {
 	// A roll stores the pending records twice. So while room is short and they are many, it waits, unless they cannot go on here.
 	waits := (view.Full || view.MaxWrite > 0) && open.queuedBytes-open.durableBytes > max(view.MaxWrite/8, ShortBytes/2)
 	good, file := open.count((*replica).responsive), open.record.File // MayRoll's caller may meet the roll that closes the record.
+	down := open.count((*replica).down)
 	w.mu.Unlock()
 	if waits && good >= registry.Quorum {
 		return false
@@ -90,7 +91,8 @@ func (w *Writer) due(open *link) bool {
 	excused := open.count(func(r *replica) bool { return r.node.Excused() || !slices.Contains(volume.Nodes[:], r.node) })
 	return full || open.count((*replica).live) < registry.Quorum ||
 		good < registry.Copies && view.MostHealthy() > max(good, registry.Quorum-1) ||
-		excused > 0 && view.MostHealthy() >= registry.Quorum
+		excused+down > 0 && view.MostHealthy() >= registry.Quorum ||
+		open.wantsOtherWitnesses(view) && view.MostHealthy() == registry.Copies
 }
 
 // giveUpIfCutOff ends a log that has long had no quorum although, by the registry, a
@@ -129,6 +131,15 @@ func (w *Writer) responsive() bool {
 }
 
 func (r *replica) responsive() bool { return r.live() && !r.suspectIfStalled() }
+
+// down reports whether the node has failed the log for stallAfter. A segment that leaves it out needs no witness, but is then
+// sealed only with both other disks. So that is not done at once, or the machines of one power cut would leave each other out.
+func (r *replica) down() bool {
+	if lost := r.lostAt.Load(); lost != nil {
+		return time.Since(*lost) > stallAfter
+	}
+	return r.suspectIfStalled()
+}
 
 func (r *replica) suspectIfStalled() bool {
 	overdue := func(owed time.Time) bool { return !owed.IsZero() && time.Since(owed) > stallAfter }
@@ -207,9 +218,8 @@ func (w *Writer) createSegment() (*link, error) {
 
 func (w *Writer) newLink(volume files.Volume) *link {
 	l := &link{record: Segment{File: w.config.Creator.NameSegment(volume.ID), Lane: w.config.Log.Lane}}
-	l.record.Witnesses = nameWitnesses(w.config.Files.View(), volume.Nodes[:])
 	l.ctx, l.cancel = context.WithCancel(w.ctx)
-	// Leaving out a node that is down, and saying so, spares a recovery from ever
+	// Leaving out a node that is down, and saying so, spares writes and a recovery from ever
 	// having to wait for it.
 	leaveOut := -1
 	if volume.Healthy() == registry.Quorum {
@@ -224,6 +234,7 @@ func (w *Writer) newLink(volume files.Volume) *link {
 			l.replicas = append(l.replicas, r)
 		}
 	}
+	w.appointWitnesses(l)
 	for _, r := range l.replicas {
 		r.start()
 	}

@@ -230,7 +230,9 @@ func (s *sealer) seal(ctx context.Context) (ending, error) {
 	}
 	for _, t := range heard {
 		if t.err != nil && !t.unused {
-			err = fmt.Errorf("%w; bring back storage node %q (%w)", err, t.node.Name, t.err)
+			err = awaited{t.node.Name, fmt.Errorf("%w; bring back storage node %q (%w)", err, t.node.Name, t.err)}
+		} else if t.wentBack {
+			err = awaited{t.node.Name, err}
 		}
 	}
 	if errs.Is(err, errs.Corrupt) {

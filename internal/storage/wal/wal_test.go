@@ -446,12 +446,15 @@ func TestLargeRecord(t *testing.T) {
 	big := bytes.Repeat(payload(20), 20_000)
 	f.must(f.writer.Wait(f.ctx, f.writer.Append(big[:5], nil, big[5:])))
 	f.seal()
-	f.must(wal.Read(f.ctx, f.Client(), f.segments()[0], func(_ ids.Position, record []byte) error {
-		if big = bytes.TrimPrefix(big, record); len(big) > 0 {
-			return errors.New("it came back changed")
-		}
-		return nil
-	}))
+	for _, seg := range f.segments() { // A node that is slow with it makes the log roll.
+		f.must(wal.Read(f.ctx, f.Client(), seg, func(_ ids.Position, record []byte) error {
+			if !bytes.Equal(record, big) {
+				return errors.New("it came back changed")
+			}
+			big = nil
+			return nil
+		}))
+	}
 	if len(big) > 0 {
 		t.Fatal("it did not come back")
 	}

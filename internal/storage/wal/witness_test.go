@@ -2,6 +2,7 @@ package wal_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/storage/store/storetest"
+	"github.com/terntables/tern/internal/storage/storefmt"
+	"github.com/terntables/tern/internal/storage/wal"
 )
 
 // holdUp stops the writer's transactions on some keys. It tells when the first has come.
@@ -49,7 +52,7 @@ func inBothClusters(t *testing.T, test func(f *fixture, write func() error)) {
 	})
 }
 
-// startBesideSilentNode adds a node in a fourth domain, which has a lease and no volume, and never answers.
+// startBesideSilentNode adds a node in a fourth domain, which has a lease and no volume that is in use, and never answers.
 // So the registry is the only witness, and the writer waits for it however long the machine stalls.
 func startBesideSilentNode(t *testing.T) *fixture {
 	f := start(t, 3, large)
@@ -57,10 +60,18 @@ func startBesideSilentNode(t *testing.T) *fixture {
 	lease, err := f.Registry.NewLease(f.ctx, time.Minute)
 	f.must(err)
 	t.Cleanup(lease.Release)
-	f.must(f.Registry.PutStore(f.ctx, lease, registry.Store{Name: "silent", Domain: "silent", Addr: f.NewAddr(), Run: 1, Witnesses: true}))
+	f.must(f.Registry.PutStore(f.ctx, lease, registry.Store{Name: "silent", Domain: "silent", Addr: f.NewAddr(), Run: 1}))
+	members := [registry.Copies]string{f.Nodes[0].Name, f.Nodes[1].Name, "silent"}
+	f.must(f.Term.AddVolumes(f.ctx, []registry.Volume{{ID: 1000, Stores: members, Unstamped: true}}))
 	f.eventually(func() error {
-		if n := f.files.View().Node("silent"); n == nil || !n.Running() {
-			return errors.New("the writer has not heard of the fourth node")
+		if segments := f.segments(); segments[len(segments)-1].Witnesses[0] != "silent" {
+			return errors.New("the log does not name the fourth node")
+		}
+		return nil
+	})
+	f.eventually(func() error { // The tests want a log of one segment.
+		if f.must(f.writer.Trim(f.ctx, 0)); len(f.segments()) > 1 {
+			return errors.New("the first segment is still there")
 		}
 		return nil
 	})
@@ -141,7 +152,7 @@ func TestBugASealGoesOnWithoutTheOnlyWitnesses(t *testing.T) {
 	f.checkLog()
 }
 
-func TestASealWaitsForNamedWitnessesOnlyAndUntilTheyAreLost(t *testing.T) {
+func TestASealWaitsForNamedWitnessesOnlyAndUntilTheyAreForgotten(t *testing.T) {
 	f := besideWitnesses(t)
 	f.cutPowerForGood(func() {})
 	f.Nodes[3].Start()
@@ -150,5 +161,38 @@ func TestASealWaitsForNamedWitnessesOnlyAndUntilTheyAreLost(t *testing.T) {
 	}
 	f.must(f.keeper.Forget(f.ctx, f.Nodes[4].Name))
 	f.must(f.trySeal())
+	f.checkLog()
+}
+
+// A writer of cluster version 2 asked any node if its segment named none. That node kept the note as the name of a file.
+func TestANoteOfAnEarlierVersionIsFoundOnANodeThatTheSegmentDoesNotName(t *testing.T) {
+	f := besideWitnesses(t)
+	f.etcd.down.Store(true)
+	before := map[string][]byte{}
+	f.Nodes[0].Disk.Damage(func(name string, data []byte) []byte { before[name] = data; return data })
+	f.Nodes[1].Freeze()
+	f.write(1)
+	seg, synced := f.segments()[0], f.writer.BytesAfter(0)
+	f.Nodes[3].Crash(nil)
+	f.Nodes[4].Crash(nil)
+	f.cutPowerForGood(func() {
+		f.Nodes[0].Disk.Damage(func(name string, _ []byte) []byte { return before[name] })
+		for _, named := range f.Nodes[3:5] {
+			named.Disk.Damage(func(string, []byte) []byte { return nil })
+			named.Start()
+		}
+		folder := f.Nodes[5].Disk.Mount()
+		_, err := folder.Edit(fmt.Sprintf("witness.%d.0.%d.%v", synced, synced, storefmt.Segment(seg.File, seg.Lane)))
+		f.must(errors.Join(err, folder.SyncNames()))
+		seg.Witnesses, seg.OnlyNamed = [registry.Copies]string{}, false
+		f.must(f.Registry.AdoptSegment(f.ctx, seg.File.Seq, nil, seg))
+	})
+	if err := f.trySeal(); !slices.Contains(wal.Awaited(err), f.Nodes[5].Name) {
+		t.Fatalf("the seal does not wait for the node with the note: %v", err)
+	}
+	f.Nodes[5].Start()
+	f.wantKind(f.trySeal(), errs.Corrupt)
+	f.Nodes[2].Start()
+	f.eventually(f.trySeal)
 	f.checkLog()
 }

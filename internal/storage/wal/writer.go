@@ -55,7 +55,7 @@ type Writer struct {
 	giveUp  context.CancelCauseFunc
 	running sync.WaitGroup
 	review  notify.Signal // Asks the roller to look at the open segment.
-	lagging notify.Signal // Says that two copies have records that lack a third witness.
+	alarm   *time.Timer   // Rings when it is time to turn to a witness.
 
 	asked atomic.Uint64 // Counts the calls of Confirm.
 
@@ -80,8 +80,7 @@ type Writer struct {
 	// refusedSince is when a segment first lost its quorum for want of room. It is zero
 	// if a record has become durable since.
 	refusedSince time.Time
-	// unwitnessed is set for a while after no witness was to be had. Two copies are then enough.
-	unwitnessed bool
+	alarmAt      time.Time // Zero unless the alarm is set.
 }
 
 // closedSegment is a segment with the surplus that it had as a link.
@@ -96,7 +95,7 @@ func Open(ctx context.Context, config Config) (*Writer, error) {
 	if config.SegmentBytes <= 0 {
 		config.SegmentBytes = defaultSegmentBytes
 	}
-	w := &Writer{config: config, review: notify.NewSignal(), lagging: notify.NewSignal()}
+	w := &Writer{config: config, review: notify.NewSignal(), alarm: time.NewTimer(math.MaxInt64)}
 	w.ctx, w.giveUp = context.WithCancelCause(context.WithoutCancel(ctx))
 	detach := context.AfterFunc(ctx, func() { w.giveUp(ctx.Err()) })
 	first := w.roll(nil)
@@ -107,7 +106,7 @@ func Open(ctx context.Context, config Config) (*Writer, error) {
 	w.running.Go(func() { w.keepRolling(first) })
 	w.running.Go(w.giveUpIfCutOff)
 	w.running.Go(w.tellProgress)
-	w.running.Go(w.callWitness)
+	w.running.Go(w.answerAlarm)
 	return w, nil
 }
 
@@ -219,7 +218,7 @@ func (w *Writer) least(value func(*link) int64) int64 {
 	return lowest
 }
 
-// acknowledge makes durable the pending records that two copies have synced.
+// acknowledge makes durable the pending records that two copies have synced, and that need no further witness.
 func (w *Writer) acknowledge() {
 	synced := w.least(func(open *link) int64 {
 		return w.witnessed(open) - open.durableBytes

@@ -1,0 +1,90 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/storage/files"
+	"github.com/terntables/tern/internal/storage/storerpc"
+)
+
+// hearWitnesses is for a seal that goes on without a holder's disk. If another disk has undone a record that only those two had, then
+// only a note tells of it. So those who may have one must answer, and the registry is told what they say. None is needed in that
+// holder's own failure domain, so the loss of one domain holds up no seal.
+func (s *sealer) hearWitnesses(ctx context.Context, holders []testimony) error {
+	gone := slices.IndexFunc(holders, testimony.mayHaveMore)
+	if gone < 0 {
+		return nil
+	}
+	var answering []*files.Node
+	for _, t := range holders {
+		if t.err == nil {
+			answering = append(answering, t.node)
+		}
+	}
+	nodes := slices.DeleteFunc(slices.Clone(s.files.View().Nodes), func(n *files.Node) bool {
+		return n.Domain == holders[gone].node.Domain || !mayHaveNotes(s.segment, n)
+	})
+	failures := parallel.Map(listsAtOnce, nodes, func(n *files.Node) error { return s.hearNode(ctx, n, answering) })
+	if s.segment.Masters {
+		failures = append(failures, s.hearMasters(ctx))
+	}
+	return errors.Join(failures...)
+}
+
+// mayHaveNotes reports whether a seal needs a node's notes. Only a person gives up those of a named witness. A segment
+// that does not say whom its writer asked may have notes anywhere, and must not wait for every node that was ever lost.
+func mayHaveNotes(seg Segment, n *files.Node) bool {
+	if seg.OnlyNamed || seg.Witnesses != [registry.Copies]string{} {
+		return slices.Contains(seg.Witnesses[:], n.Name) && !n.Forgotten()
+	}
+	return !n.Lost() && !slices.ContainsFunc(seg.Holders[:], func(h registry.Holder) bool { return h.Name == n.Name })
+}
+
+func (s *sealer) hearNode(ctx context.Context, n *files.Node, answering []*files.Node) error {
+	attempt, cancel := context.WithTimeout(ctx, fenceTimeout)
+	defer cancel()
+	reply, err := storerpc.Fence.Call(attempt, s.files.Pool(), n.Addr, &storerpc.FenceRequest{To: n.To, Name: s.name})
+	if ctx.Err() == nil {
+		files.NoteAnswers(append(slices.Clip(answering), n), func(other *files.Node) bool { return other != n || err == nil })
+	}
+	switch {
+	case err == nil:
+		return s.handIn(ctx, reply)
+	case n.Running() && n.OutOfReach() > 0: // It has kept its lease all the while, so it reaches the registry itself.
+		return nil
+	}
+	return awaited{n.Name, errs.New(errs.Unreachable, "storage node %q may be the only witness of its last records: bring that back, "+
+		"or if it is gone for good, run tern forget-store %s (%v)", n.Name, n.Name, err)}
+}
+
+// hearMasters hears most masters, of which one has any note that most of them kept.
+func (s *sealer) hearMasters(ctx context.Context) error {
+	running, err := s.registry.Masters(ctx)
+	if err != nil {
+		return err
+	}
+	attempt, cancel := context.WithTimeout(ctx, fenceTimeout)
+	defer cancel()
+	replies, err := askMostMasters(running, func(addr string) (*storerpc.FenceReply, error) {
+		return storerpc.Fence.Call(attempt, s.files.Pool(), addr, &storerpc.FenceRequest{Name: s.name})
+	}, func(reply *storerpc.FenceReply) int { return reply.Masters })
+	if err != nil {
+		return errs.New(errs.Unreachable, "a master may be the only witness of its last records, and %w", err)
+	}
+	for _, reply := range replies {
+		err = errors.Join(err, s.handIn(ctx, reply))
+	}
+	return err
+}
+
+func (s *sealer) handIn(ctx context.Context, reply *storerpc.FenceReply) (err error) {
+	if reply.Noted != [registry.Copies]int64{} {
+		_, err = s.registry.AddProgress(ctx, s.segment, registry.Progress{Synced: reply.Noted})
+	}
+	return err
+}

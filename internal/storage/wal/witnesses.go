@@ -1,0 +1,109 @@
+package wal
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/storage/files"
+)
+
+// This file decides which storage nodes bear witness to a segment, and whose notes are enough.
+
+// outsideWitnesses is how many nodes outside the holders' domains a segment names. The sooner of them is enough.
+const outsideWitnesses = 2
+
+// elsewhere stands for a failure domain that has no holder.
+const elsewhere = -1
+
+// besideWhich returns the index of the holder in whose failure domain a node is, or elsewhere.
+func besideWhich(holders []*files.Node, n *files.Node) int {
+	return slices.IndexFunc(holders, func(h *files.Node) bool { return h.Domain == n.Domain })
+}
+
+// fitWitnesses returns the nodes that run and are in some volume. One that is in none is being drained, and will not be there for a seal.
+func fitWitnesses(view *files.View) map[*files.Node]bool {
+	fit := make(map[*files.Node]bool, len(view.Nodes))
+	for _, volume := range view.Volumes {
+		for _, n := range volume.Nodes {
+			fit[n] = n.Away() == 0
+		}
+	}
+	return fit
+}
+
+// chooseWitnesses picks at random the only nodes that a writer will ask, and that a seal may have to wait for:
+// two outside the holders' domains, or else one beside each holder.
+func chooseWitnesses(view *files.View, holders []*files.Node) []*files.Node {
+	var outside, beside []*files.Node
+	fit := fitWitnesses(view)
+	for _, i := range rand.Perm(len(view.Nodes)) {
+		switch n := view.Nodes[i]; {
+		case !fit[n] || slices.ContainsFunc(holders, func(h *files.Node) bool { return h.Name == n.Name }):
+		case besideWhich(holders, n) == elsewhere:
+			outside = append(outside, n)
+		case besideWhich(beside, n) == elsewhere:
+			beside = append(beside, n)
+		}
+	}
+	if len(outside) > 0 {
+		return outside[:min(len(outside), outsideWitnesses)]
+	}
+	return beside
+}
+
+// covered returns up to where some witnesses answer for the records that one holder lacks. A note must be found though the whole
+// domain of either other holder is away. So it takes one witness in another domain than theirs, or one in each.
+func covered(witnesses []*witness, laggard int, noted func(*witness) int64) int64 {
+	var alone int64
+	var beside [registry.Copies]int64
+	for _, wit := range witnesses {
+		if wit.beside == elsewhere || wit.beside == laggard {
+			alone = max(alone, noted(wit))
+		} else {
+			beside[wit.beside] = max(beside[wit.beside], noted(wit))
+		}
+	}
+	beside[laggard] = math.MaxInt64
+	return max(alone, slices.Min(beside[:]))
+}
+
+// enough reports whether those of the witnesses that match could answer for records that one holder lacks.
+func enough(witnesses []*witness, laggard int, matches func(*witness) bool) bool {
+	return covered(witnesses, laggard, func(wit *witness) int64 {
+		if matches(wit) {
+			return 1
+		}
+		return 0
+	}) > 0
+}
+
+// mustHaveWitness reports whether the named nodes would be enough even without a holder's whole domain. If not, one ordinary
+// fault can take that holder and every witness, etcd included, and writes must not stall for it.
+func mustHaveWitness(witnesses []*witness, laggard int) bool {
+	return enough(witnesses, laggard, func(wit *witness) bool { return wit.rank == namedNode && wit.beside != laggard })
+}
+
+// wantsOtherWitnesses reports whether a segment names a node that is unfit, for which a seal might
+// wait in vain, or fewer than it could.
+func (l *link) wantsOtherWitnesses(view *files.View) bool {
+	if len(l.replicas) < registry.Copies || l.namesFit.Load() == view {
+		return false
+	}
+	fit, named := fitWitnesses(view), 0
+	for _, wit := range l.witnesses {
+		if wit.rank != namedNode {
+			continue
+		}
+		if !fit[view.Node(wit.name)] {
+			return true
+		}
+		named++
+	}
+	if len(chooseWitnesses(view, l.nodes())) > named {
+		return true
+	}
+	l.namesFit.Store(view)
+	return false
+}
