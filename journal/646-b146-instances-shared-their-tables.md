@@ -29,3 +29,6 @@ can pass the check. The three calls that name their source at the master are che
 ## Cost
 
 A program that makes a table under one name and uses it under another must now give one name. A call carries one more value in its context. Speed: not measured.
+
+Google's suites pass unchanged, but for the part `go`, which failed on a machine with a load of 165 to 320 on 24 cores. `TestIntegration_Admin` has 2 s in all, and so has one more test that failed once.
+In four alternating runs of that part, 82e4e8d6 and this version each failed it three times. Alone, in five alternating runs, it always passed: in 1.25 to 1.65 s at 82e4e8d6, and 1.23 to 1.57 s here.
