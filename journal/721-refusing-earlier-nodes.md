@@ -35,6 +35,9 @@ A server that ran through the masters' upgrade used to prove the first case. Non
 | `TestUpgradeEndsWithTheLastNode`, `TestUpgradeWhileAnOldServerIsPaused` (720) | `TestTheNextVersionRollsIn`, which builds this program with `Latest + 1` and rolls it in under load |
 | the other mixed tests (720) | `TestTheOldRollingStepsFrom…`, `TestNodesThatSleptThroughAnUpgradeFrom…`, `TestAnUpgradeWithAnOutsideEtcdFrom…` |
 
+Each refusal was taken out once. With Raft on its old paths, `TestNodesThatSleptThroughAnUpgradeFrom82e4e8d6` found a quorum of two versions.
+With the leader's old key, a frozen master of 54a231f led again in `TestAnUpgradeWithAnOutsideEtcdFrom54a231f`. Those of the two later commits did not, since they read the version each second.
+
 ## Wrong guesses
 
 That the database's leased records are enough to find the old nodes. After an orderly stop it has none, and a machine that boots with the new

@@ -34,3 +34,6 @@ In `runs_test.go`, a run without a number after a numbered one is now told that 
 ## Wrong guesses
 
 That B40's remnant was harmless because linearizable.
+
+That the `place` file could simply go. Writing it also made the member's folder again after a rejoin had put it aside, and without that the notes of the others' runs were not
+stored. `TestBugAMemberThatRejoinsForgetsTheOthersRuns` caught it.

@@ -238,6 +238,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [750](750-a-week-after-a-reboot.md) A bucket's older files stay for a week after a reboot
 - [721](721-refusing-earlier-nodes.md) How earlier nodes are refused, and what somebody who rolls is told
 - [722](722-what-is-left-of-b40-and-b68.md) What is left of B40 and B68 are limits
+- [723](723-etcd-in-three-packages.md) etcd in three packages, and its tricks in one file
 - [194](194-following-the-operations-page.md) Following the operations page on separate machines
 - [180](180-a-heat-map-of-a-million-tablets.md) A heat map of a million tablets
 - [181](181-an-event-is-a-log-line.md) An event is a log line

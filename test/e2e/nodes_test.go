@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/terntables/tern/internal/base/testkit"
-	"github.com/terntables/tern/internal/meta/etcd"
+	"github.com/terntables/tern/internal/meta/etcd/embedded"
 )
 
 func TestEachNodeRestartsByItsArgv(t *testing.T) {
@@ -145,7 +145,7 @@ func TestLoneMasterRefusesAnEmptyOrOldFolder(t *testing.T) {
 func TestNodesWithAnOutsideEtcd(t *testing.T) {
 	t.Parallel()
 	clients, peer := testkit.Addr(t), testkit.Addr(t)
-	member, err := etcd.StartMember(t.Context(), etcd.MemberConfig{
+	member, err := embedded.StartMember(t.Context(), embedded.MemberConfig{
 		Name: "outside", Dir: filepath.Join(t.TempDir(), "etcd"), ListenClient: clients, AdvertiseClient: clients,
 		ListenPeer: peer, Peers: map[string]string{"outside": peer}, Founding: func() string { return "outside" },
 	})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/meta/etcd"
+	"github.com/terntables/tern/internal/meta/etcd/embedded"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
 )
@@ -24,7 +25,7 @@ func (c *cluster) restartAfterANightOff() *cluster {
 	c.up.stops(syscall.SIGTERM)
 	flag := func(name string) string { return master.Argv[slices.Index(master.Argv, name)+1] }
 	clients, peer := flag("--etcd-listen"), flag("--peer-listen")
-	member, err := etcd.StartMember(t.Context(), etcd.MemberConfig{
+	member, err := embedded.StartMember(t.Context(), embedded.MemberConfig{
 		Name: master.Name, Dir: filepath.Join(master.Dir, "etcd"),
 		ListenClient: clients, AdvertiseClient: clients, ListenPeer: peer, Peers: map[string]string{master.Name: peer},
 	})

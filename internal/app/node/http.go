@@ -14,7 +14,7 @@ import (
 	"github.com/terntables/tern/internal/app/console"
 	"github.com/terntables/tern/internal/app/node/pages"
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/meta/etcd"
+	"github.com/terntables/tern/internal/meta/etcd/embedded"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
 
@@ -63,7 +63,7 @@ func (n *node) mountConsole() {
 
 func (n *node) gather() ([]*dto.MetricFamily, error) {
 	if n.embedsEtcd.Load() {
-		return prometheus.Gatherers{n.metrics, prometheus.GathererFunc(etcd.Metrics)}.Gather()
+		return prometheus.Gatherers{n.metrics, prometheus.GathererFunc(embedded.Metrics)}.Gather()
 	}
 	return n.metrics.Gather()
 }

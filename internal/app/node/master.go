@@ -19,7 +19,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/master"
-	"github.com/terntables/tern/internal/meta/etcd"
+	"github.com/terntables/tern/internal/meta/etcd/embedded"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
@@ -121,8 +121,8 @@ func (m *masterNode) runWithOwnEtcd(ctx context.Context) error {
 	m.answerCalls(ctx)
 
 	m.Log.Info("starting etcd", "clients", config.AdvertiseClient, "peers", config.Peers)
-	member, err := etcd.StartMember(ctx, config)
-	if err != nil && etcd.DiskIsFull(err.Error()) {
+	member, err := embedded.StartMember(ctx, config)
+	if err != nil && embedded.DiskIsFull(err.Error()) {
 		m.replaceProcess(ctx, fmt.Errorf("the disk of %s is full: %w", f.Path, err))
 	}
 	if err != nil {
@@ -172,7 +172,7 @@ func (m *masterNode) openNotes(f *datadir.Folder) disk.FS {
 }
 
 // stopWith stops the node if its member stops, unless the result is called first.
-func (m *masterNode) stopWith(member *etcd.Member) (cancel func()) {
+func (m *masterNode) stopWith(member *embedded.Member) (cancel func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	m.atClose(cancel)
 	go func() {
@@ -193,7 +193,7 @@ func (m *masterNode) stopWith(member *etcd.Member) (cancel func()) {
 }
 
 // rollBack undoes a start that the storage nodes have refused, so that a master with newer data can lead the next.
-func (m *masterNode) rollBack(ctx context.Context, member *etcd.Member, why error) error {
+func (m *masterNode) rollBack(ctx context.Context, member *embedded.Member, why error) error {
 	m.Log.Error("undoing the start of etcd, and waiting for a master with newer records", "why", why)
 	_ = backoff.Sleep(ctx, refusalLinger)
 	if err := member.RollBack(); err != nil {
@@ -238,9 +238,9 @@ func proposeTimeline(ctx context.Context, store kv.Store) error {
 	})
 }
 
-func (m *masterNode) memberConfig(ctx context.Context, f *datadir.Folder) (_ etcd.MemberConfig, err error) {
+func (m *masterNode) memberConfig(ctx context.Context, f *datadir.Folder) (_ embedded.MemberConfig, err error) {
 	c, label := m.config, f.Label()
-	member := etcd.MemberConfig{
+	member := embedded.MemberConfig{
 		Name: m.Name, Dir: etcdDir(f), Peers: c.Peers, Join: c.Join, Certs: m.certs, Log: m.Log,
 		Founding: func() string { return m.foundingOrder(f) },
 		Resumed:  proposeTimeline, NeverLeads: *m.outdated != nil,
@@ -311,7 +311,7 @@ func (m *masterNode) reportWaits(outdated error) func(why error) {
 	return func(why error) {
 		if outdated != nil {
 			why = fmt.Errorf("it waits for a master with newer records than its own: %w", outdated)
-			why = etcd.Summarized(why, "its folder is an old copy, and a master with newer records must start")
+			why = embedded.Summarized(why, "its folder is an old copy, and a master with newer records must start")
 		}
 		m.waiting.Store(&why)
 		if time.Now().After(next) {
@@ -332,13 +332,13 @@ func mayCatchUp(ctx context.Context, others *registry.Registry, own datadir.Labe
 		return errs.New(errs.Precondition, "%w", theirs.Joinable())
 	case theirs.State != timeline.Confirmed && own.Cluster != "" && own.Cluster != theirs.Cluster:
 		return errs.New(errs.NotServing, "'tern init' has been run on other masters, for %w: give them back their folders. %s",
-			etcd.ErrAnotherCluster, theirs.Objection)
+			embedded.ErrAnotherCluster, theirs.Objection)
 	case theirs.State != timeline.Confirmed:
 		return errs.New(errs.NotServing, "the storage nodes have not confirmed that the other masters' records are up to date. %s", theirs.Objection)
 	case own.Cluster != "" && own.Cluster != theirs.Cluster:
 		return errs.New(errs.Precondition, "the folder %s belongs to %w (%s, and the other masters' is %s): "+
 			"check --peers, and stop any master on which 'tern init' was run by mistake. Keep this folder: it may have the only records of its cluster",
-			path, etcd.ErrAnotherCluster, own.Cluster, theirs.Cluster)
+			path, embedded.ErrAnotherCluster, own.Cluster, theirs.Cluster)
 	case !theirs.Holds(own.Seen()):
 		return errs.New(errs.Precondition, "the folder %s has newer records than the other masters: it has %s. "+
 			"Stop them, and see 'tern recover-master --help'; or give its records up, by moving the folder aside. Keep it until you have checked every table",
@@ -382,7 +382,7 @@ func RecoverMaster(ctx context.Context, r Recovery) (name, backup string, err er
 		return "", "", err
 	}
 	mayBeEmpty := r.AcceptLoss && cluster != ""
-	backup, err = etcd.Recover(ctx, name, etcdDir(f), mayBeEmpty, func(own kv.Store) error {
+	backup, err = embedded.Recover(ctx, name, etcdDir(f), mayBeEmpty, func(own kv.Store) error {
 		switch records := registry.New(own); {
 		case mayBeEmpty:
 			return records.ProposeWithoutRecords(ctx, cluster)

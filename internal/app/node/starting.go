@@ -6,7 +6,7 @@ import (
 	"errors"
 
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/meta/etcd"
+	"github.com/terntables/tern/internal/meta/etcd/embedded"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -52,7 +52,7 @@ func (m *masterNode) waitSummary() string {
 	case follower != nil && follower.Stalled():
 		return "storage nodes in most failure domains must confirm this master's records: start them, or run 'tern forget-store' with --certs"
 	case follower == nil && waiting != nil:
-		return "this master waits, since " + etcd.Summary(*waiting)
+		return "this master waits, since " + embedded.Summary(*waiting)
 	}
 	return "it is starting"
 }

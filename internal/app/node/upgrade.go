@@ -16,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/meta/etcd"
+	"github.com/terntables/tern/internal/meta/etcd/embedded"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
@@ -36,7 +37,7 @@ const (
 )
 
 // upgradeMaster readies the folder of a master that embeds etcd.
-func (m *masterNode) upgradeMaster(ctx context.Context, f *datadir.Folder, member etcd.MemberConfig) error {
+func (m *masterNode) upgradeMaster(ctx context.Context, f *datadir.Folder, member embedded.MemberConfig) error {
 	if !f.Label().Earlier {
 		return nil
 	}

@@ -1,5 +1,5 @@
-// Package etcd implements kv.Store over an etcd cluster, and runs a member of
-// one inside this process. No other package imports etcd.
+// Package etcd implements kv.Store over an etcd cluster. Package embedded runs a member of one inside
+// this process, and package offline reads and edits a stopped member's files. No other package imports etcd.
 package etcd
 
 import (
@@ -25,8 +25,8 @@ import (
 	"github.com/terntables/tern/internal/meta/kv"
 )
 
-// callTimeout outlasts an election, and ends a call to a member that is frozen.
-const callTimeout = 3 * time.Second
+// CallTimeout outlasts an election, and ends a call to a member that is frozen.
+const CallTimeout = 3 * time.Second
 
 // Client is a kv.Store.
 type Client struct {
@@ -43,7 +43,8 @@ type Client struct {
 	steering  sync.WaitGroup
 }
 
-func (c *Client) etcd() *clientv3.Client { return c.current.Load() }
+// Raw returns the client of etcd that is in use just now.
+func (c *Client) Raw() *clientv3.Client { return c.current.Load() }
 
 // Dial returns a client of the members at the given host:port addresses. It
 // does not wait for them. The settings for TLS may be nil.
@@ -60,18 +61,25 @@ func Dial(endpoints []string, config *tls.Config) (*Client, error) {
 	return c, nil
 }
 
+// Over returns a client that makes every call through one of etcd's own. It needs no Close.
+func Over(through *clientv3.Client) *Client {
+	c := &Client{slow: notify.NewSignal()}
+	c.current.Store(through)
+	return c
+}
+
 func (c *Client) connect(endpoints []string) (*clientv3.Client, error) {
 	// gRPC's own delays, from a second up to two minutes, would hold up a node
 	// that starts a moment before the masters, or outlives them.
 	reconnect := grpc.WithConnectParams(grpc.ConnectParams{
 		Backoff:           grpcbackoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.2, Jitter: 0.2, MaxDelay: time.Second},
-		MinConnectTimeout: callTimeout,
+		MinConnectTimeout: CallTimeout,
 	})
 	made, err := clientv3.New(clientv3.Config{
 		Endpoints:            endpoints,
 		TLS:                  c.tls,
 		DialKeepAliveTime:    10 * time.Second, // The least that gRPC allows.
-		DialKeepAliveTimeout: callTimeout,
+		DialKeepAliveTimeout: CallTimeout,
 		DialOptions:          append(c.sendingRequirement(), reconnect),
 		Logger:               zap.NewNop(),
 	})
@@ -92,8 +100,8 @@ func (c *Client) read(ctx context.Context, key string, options ...clientv3.OpOpt
 	ctx, cancel := c.begin(ctx)
 	defer cancel()
 	for {
-		used := c.etcd()
-		if reply, err := used.Get(ctx, key, options...); err == nil || used == c.etcd() {
+		used := c.Raw()
+		if reply, err := used.Get(ctx, key, options...); err == nil || used == c.Raw() {
 			return reply, err
 		}
 	}
@@ -138,14 +146,14 @@ func (c *Client) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.O
 	for _, op := range ops {
 		switch {
 		case op.Value != nil:
-			thens = append(thens, clientv3.OpPut(op.Key, withSum(op.Key, op.Value), clientv3.WithLease(clientv3.LeaseID(op.Lease))))
+			thens = append(thens, clientv3.OpPut(op.Key, WithSum(op.Key, op.Value), clientv3.WithLease(clientv3.LeaseID(op.Lease))))
 		case op.Prefix:
 			thens = append(thens, clientv3.OpDelete(op.Key, clientv3.WithPrefix()))
 		default:
 			thens = append(thens, clientv3.OpDelete(op.Key))
 		}
 	}
-	reply, err := c.etcd().Txn(ctx).If(ifs...).Then(thens...).Commit()
+	reply, err := c.Raw().Txn(ctx).If(ifs...).Then(thens...).Commit()
 	if err != nil || !reply.Succeeded {
 		return 0, c.failed(err)
 	}
@@ -160,8 +168,8 @@ func (c *Client) Watch(ctx context.Context, prefix string, after kv.Revision) it
 		defer cancel()
 		// If steer ends the watch, it goes on from where it was.
 		next := int64(after) + 1
-		for used := (*clientv3.Client)(nil); used != c.etcd() && ctx.Err() == nil; {
-			used = c.etcd()
+		for used := (*clientv3.Client)(nil); used != c.Raw() && ctx.Err() == nil; {
+			used = c.Raw()
 			for reply := range used.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(next)) {
 				if reply.Err() != nil {
 					break
@@ -194,7 +202,7 @@ func changesOf(events []*clientv3.Event) (changes []kv.Entry, err error) {
 func (c *Client) Grant(ctx context.Context, ttl time.Duration) (kv.Lease, error) {
 	ctx, cancel := c.begin(ctx)
 	defer cancel()
-	reply, err := c.etcd().Grant(ctx, int64(math.Ceil(ttl.Seconds())))
+	reply, err := c.Raw().Grant(ctx, int64(math.Ceil(ttl.Seconds())))
 	if err != nil {
 		return 0, c.failed(err)
 	}
@@ -205,7 +213,7 @@ func (c *Client) Grant(ctx context.Context, ttl time.Duration) (kv.Lease, error)
 func (c *Client) Renew(ctx context.Context, lease kv.Lease) error {
 	ctx, cancel := c.begin(ctx)
 	defer cancel()
-	_, err := c.etcd().KeepAliveOnce(ctx, clientv3.LeaseID(lease))
+	_, err := c.Raw().KeepAliveOnce(ctx, clientv3.LeaseID(lease))
 	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
 		return errs.New(errs.NotFound, "the lease has expired or was revoked")
 	}
@@ -216,7 +224,7 @@ func (c *Client) Renew(ctx context.Context, lease kv.Lease) error {
 func (c *Client) Revoke(ctx context.Context, lease kv.Lease) error {
 	ctx, cancel := c.begin(ctx)
 	defer cancel()
-	_, err := c.etcd().Revoke(ctx, clientv3.LeaseID(lease))
+	_, err := c.Raw().Revoke(ctx, clientv3.LeaseID(lease))
 	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
 		return nil
 	}
@@ -224,11 +232,12 @@ func (c *Client) Revoke(ctx context.Context, lease kv.Lease) error {
 }
 
 func entry(pair *mvccpb.KeyValue) (kv.Entry, error) {
-	value, err := withoutSum(string(pair.Key), pair.Value)
+	value, err := WithoutSum(string(pair.Key), pair.Value)
 	return kv.Entry{Key: string(pair.Key), Value: value, Revision: kv.Revision(pair.ModRevision)}, err
 }
 
-func failed(err error) error {
+// Failed names etcd in an error, which may be nil.
+func Failed(err error) error {
 	if err == nil {
 		return nil
 	}

@@ -1,46 +1,68 @@
 package etcd
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/terntables/tern/internal/base/backoff"
 )
 
-// nameOf gives the address of a member that has been added, and has never started.
-func nameOf(m *membership.Member) string { return cmp.Or(m.Name, m.PeerURLs[0]) }
+// A member that returns uses these calls to find out whether the others go on without it, and to join them again.
 
-// Names implements kv.Members.
-func (m *Member) Names() (names []string) {
-	for _, member := range m.etcd.Server.Cluster().Members() {
-		names = append(names, nameOf(member))
-	}
-	slices.Sort(names)
-	return names
-}
+const (
+	// ElectionWait is how long members have to choose a leader.
+	ElectionWait = 3 * time.Second
+	// NoKey never exists. To delete it adds an entry to the log, changes no revision, and works even in a full database.
+	NoKey = "\x00"
+)
 
-// Remove implements kv.Members.
-func (m *Member) Remove(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+// Members lists them, as a quorum has them.
+func (c *Client) Members(ctx context.Context) ([]*etcdserverpb.Member, error) {
+	ctx, cancel := c.begin(ctx)
 	defer cancel()
-	for _, member := range m.etcd.Server.Cluster().Members() {
-		if nameOf(member) == name {
-			_, err := m.etcd.Server.RemoveMember(ctx, uint64(member.ID))
-			return failed(err)
-		}
+	list, err := c.Raw().MemberList(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	c.clusterID.Store(list.Header.GetClusterId())
+	return list.Members, nil
 }
 
-// readdress lets a lone member change its peer address, as it must before others can
-// join one that began on loopback.
-func (m *Member) readdress(ctx context.Context, peerURL string) error {
-	members := m.etcd.Server.Cluster().Members()
-	if len(members) > 1 || slices.Contains(members[0].PeerURLs, peerURL) {
-		return nil
+// Commits reports whether the members can commit a write. It first waits for a read, since etcd
+// repeats that after an election, whereas a write that went to the last leader only times out.
+func (c *Client) Commits(ctx context.Context) bool {
+	electing, cancel := context.WithTimeout(ctx, ElectionWait)
+	defer cancel()
+	if backoff.Until(electing, func() error { _, err := c.Members(electing); return err }) != nil {
+		return false
 	}
-	members[0].PeerURLs = []string{peerURL}
-	_, err := m.etcd.Server.UpdateMember(ctx, *members[0])
-	return failed(err)
+	writing, cancel := context.WithTimeout(ctx, 2*CallTimeout) // A second attempt outlasts another election.
+	defer cancel()
+	return backoff.Until(writing, func() error {
+		ctx, cancel := c.begin(writing)
+		defer cancel()
+		_, err := c.Raw().Delete(ctx, NoKey)
+		return err
+	}) == nil
+}
+
+// ReplaceWithLearner removes the member at a peer URL, if there is one, and adds a learner there. It returns all members.
+func (c *Client) ReplaceWithLearner(ctx context.Context, peerURL string) ([]*etcdserverpb.Member, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	members, err := c.Members(ctx)
+	if i := slices.IndexFunc(members, func(m *etcdserverpb.Member) bool { return slices.Contains(m.PeerURLs, peerURL) }); i >= 0 {
+		_, err = c.Raw().MemberRemove(ctx, members[i].ID)
+	}
+	if err != nil {
+		return nil, Failed(err)
+	}
+	added, err := c.Raw().MemberAddAsLearner(ctx, []string{peerURL})
+	if err != nil {
+		return nil, Failed(err)
+	}
+	return added.Members, nil
 }

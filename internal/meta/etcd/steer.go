@@ -3,13 +3,13 @@ package etcd
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/terntables/tern/internal/base/backoff"
-	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/meta/kv"
 )
 
@@ -32,7 +32,7 @@ const (
 
 // begin returns the context for one call.
 func (c *Client) begin(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	alarm := time.AfterFunc(slowAfter, c.slow.Raise)
 	return ctx, func() { alarm.Stop(); cancel() }
 }
@@ -42,17 +42,6 @@ func (c *Client) begin(ctx context.Context) (context.Context, context.CancelFunc
 // etcd here, and two with default settings have the same IDs. So belongs must first find the caller's own records there.
 func (c *Client) Follow(belongs func(context.Context, kv.Store) bool) { c.belongs.Store(&belongs) }
 
-func (c *Client) members(ctx context.Context) ([]*etcdserverpb.Member, error) {
-	ctx, cancel := c.begin(ctx)
-	defer cancel()
-	list, err := c.etcd().MemberList(ctx)
-	if err != nil {
-		return nil, err
-	}
-	c.clusterID.Store(list.Header.GetClusterId())
-	return list.Members, nil
-}
-
 // followVoters sends the voters' addresses to c.found, every kv.FollowEvery until ctx ends. It runs beside steer,
 // so that a slow answer delays no roll call, and a stream of roll calls does not keep it from asking.
 func (c *Client) followVoters(ctx context.Context) {
@@ -60,7 +49,7 @@ func (c *Client) followVoters(ctx context.Context) {
 		if c.belongs.Load() == nil {
 			continue
 		}
-		members, err := c.members(ctx)
+		members, err := c.Members(ctx)
 		if err != nil {
 			pause = rollCallEvery
 			continue
@@ -99,7 +88,7 @@ func (c *Client) Try(ctx context.Context, addrs []string) {
 func voterAddrs(members []*etcdserverpb.Member) (addrs []string) {
 	for _, m := range members {
 		if !m.IsLearner && len(m.ClientURLs) > 0 {
-			addrs = append(addrs, hostPort(m.ClientURLs[0]))
+			addrs = append(addrs, HostPort(m.ClientURLs[0]))
 		}
 	}
 	slices.Sort(addrs)
@@ -109,7 +98,7 @@ func voterAddrs(members []*etcdserverpb.Member) (addrs []string) {
 // steer runs until ctx ends, and then closes the connections.
 func (c *Client) steer(ctx context.Context, given []string) {
 	closeOld := func() {}
-	defer func() { closeOld(); _ = c.etcd().Close() }()
+	defer func() { closeOld(); _ = c.Raw().Close() }()
 	c.steering.Go(func() { c.followVoters(ctx) })
 	var recheck <-chan time.Time // Set while a voter is left out.
 	for used, voters := given, slices.Sorted(slices.Values(given)); ; {
@@ -141,7 +130,7 @@ func (c *Client) steer(ctx context.Context, given []string) {
 				closeOld()
 				closeOld = sync.OnceFunc(func() { _ = old.Close() })
 				if len(without(used, present)) == 0 {
-					time.AfterFunc(callTimeout, closeOld)
+					time.AfterFunc(CallTimeout, closeOld)
 				} else {
 					closeOld()
 				}
@@ -188,9 +177,7 @@ func (c *Client) vet(ctx context.Context, addr string, answered memberOf) bool {
 		return false
 	}
 	defer func() { _ = connection.Close() }()
-	there := &Client{slow: notify.NewSignal()}
-	there.current.Store(connection)
-	if !(*belongs)(kv.Unchecked(ctx), there) {
+	if !(*belongs)(kv.Unchecked(ctx), Over(connection)) {
 		return false
 	}
 	c.vetted.Store(addr, answered)
@@ -199,7 +186,7 @@ func (c *Client) vet(ctx context.Context, addr string, answered memberOf) bool {
 
 // answering returns one of the addresses for each member that answers in good time, and was given or passes vet.
 func (c *Client) answering(ctx context.Context, given, all []string) (present []string) {
-	vetting, stop := context.WithTimeout(ctx, callTimeout) // That is done once for a member, and says nothing of its speed.
+	vetting, stop := context.WithTimeout(ctx, CallTimeout) // That is done once for a member, and says nothing of its speed.
 	defer stop()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -210,7 +197,7 @@ func (c *Client) answering(ctx context.Context, given, all []string) (present []
 	var calls sync.WaitGroup
 	for i, addr := range all {
 		calls.Go(func() {
-			if status, err := c.etcd().Status(ctx, addr); err == nil && !status.IsLearner {
+			if status, err := c.Raw().Status(ctx, addr); err == nil && !status.IsLearner {
 				firstAnswer()
 				if slices.Contains(given, addr) || c.vet(vetting, addr, memberOf{status.Header.ClusterId, status.Header.MemberId}) {
 					answered[i] = status.Header.MemberId
@@ -226,3 +213,6 @@ func (c *Client) answering(ctx context.Context, given, all []string) (present []
 	}
 	return present
 }
+
+// HostPort returns the address in one of a member's URLs.
+func HostPort(url string) string { return url[strings.LastIndex(url, "/")+1:] }

@@ -1,4 +1,4 @@
-package etcd
+package etcd_test
 
 import (
 	"context"
@@ -10,21 +10,23 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/etcd"
+	"github.com/terntables/tern/internal/meta/etcd/embedded"
 	"github.com/terntables/tern/internal/meta/kv"
 )
 
-// lateWriter holds back all that is written, for longer than slowAfter.
+// lateWriter holds back all that is written, for longer than etcd.SlowAfter.
 type lateWriter struct{ io.Writer }
 
 func (w lateWriter) Write(p []byte) (int, error) {
-	time.Sleep(slowAfter + 50*time.Millisecond)
+	time.Sleep(etcd.SlowAfter + 50*time.Millisecond)
 	return w.Writer.Write(p)
 }
 
 // slowProxy returns an address from which the answers of target come late.
 func slowProxy(t *testing.T, target string) string {
 	l, err := new(net.ListenConfig).Listen(t.Context(), "tcp", testkit.Addr(t))
-	must(t, err)
+	testkit.Check(t, err)
 	t.Cleanup(func() { _ = l.Close() })
 	relay := func(caller net.Conn) {
 		defer func() { _ = caller.Close() }()
@@ -52,16 +54,16 @@ func slowProxy(t *testing.T, target string) string {
 func TestAClientWhoseCallsAreAllSlowLearnsTheMembers(t *testing.T) {
 	t.Parallel()
 	addr, peer := testkit.Addr(t), testkit.Addr(t)
-	member, err := StartMember(t.Context(), MemberConfig{
-		Name: "m", Dir: t.TempDir(), ListenClient: addr, AdvertiseClient: addr, ListenPeer: peer, Peers: map[string]string{"m": peer}, Founding: now,
+	member, err := embedded.StartMember(t.Context(), embedded.MemberConfig{
+		Name: "m", Dir: t.TempDir(), ListenClient: addr, AdvertiseClient: addr, ListenPeer: peer, Peers: map[string]string{"m": peer}, Founding: func() string { return "test" },
 	})
-	must(t, err)
+	testkit.Check(t, err)
 	defer member.Close()
-	client, err := Dial([]string{slowProxy(t, addr)}, nil)
-	must(t, err)
+	client, err := etcd.Dial([]string{slowProxy(t, addr)}, nil)
+	testkit.Check(t, err)
 	defer client.Close()
 	client.Follow(func(context.Context, kv.Store) bool { return true })
-	for began := time.Now(); !slices.Contains(client.etcd().Endpoints(), addr); {
+	for began := time.Now(); !slices.Contains(client.Raw().Endpoints(), addr); {
 		if time.Since(began) > time.Minute {
 			t.Fatal("the client still knows only the address that it was given")
 		}
@@ -76,42 +78,45 @@ func TestAClientUsesNoOtherEtcdAtAnAdvertisedAddress(t *testing.T) {
 			t.Parallel()
 			addr, otherAddr, peer := testkit.Addr(t), testkit.Addr(t), testkit.Addr(t)
 			start := func(addr, peer, token string) kv.Store {
-				m, err := StartMember(t.Context(), MemberConfig{
+				m, err := embedded.StartMember(t.Context(), embedded.MemberConfig{
 					Name: "m", Dir: t.TempDir(), ListenClient: addr, AdvertiseClient: otherAddr, ListenPeer: testkit.Addr(t),
 					Peers: map[string]string{"m": peer}, Founding: func() string { return token },
 				})
-				must(t, err)
+				testkit.Check(t, err)
 				t.Cleanup(m.Close)
-				return m.inProcess()
+				direct, err := etcd.Dial([]string{addr}, nil)
+				testkit.Check(t, err)
+				t.Cleanup(direct.Close)
+				return direct
 			}
 			write := func(s kv.Store, key string) error {
 				_, err := s.Txn(t.Context(), nil, kv.Op{Key: key, Value: []byte("v")})
 				return err
 			}
-			must(t, write(start(addr, peer, "ours"), "/cluster"))
+			testkit.Check(t, write(start(addr, peer, "ours"), "/cluster"))
 			stranger := start(otherAddr, peer, map[bool]string{true: "ours", false: "theirs"}[other.sameIDs])
 			if other.sameRecords {
-				must(t, write(stranger, "/cluster"))
+				testkit.Check(t, write(stranger, "/cluster"))
 			}
-			client, err := Dial([]string{addr}, nil)
-			must(t, err)
+			client, err := etcd.Dial([]string{addr}, nil)
+			testkit.Check(t, err)
 			defer client.Close()
 			client.Follow(func(ctx context.Context, there kv.Store) bool {
 				e, _ := there.Get(ctx, "/cluster")
 				return e.Revision != 0
 			})
-			must(t, backoff.Until(t.Context(), func() error {
+			testkit.Check(t, backoff.Until(t.Context(), func() error {
 				if len(client.Voters()) == 0 {
 					return io.EOF
 				}
 				return nil
 			}))
 			for range 30 {
-				must(t, write(client, "/key"))
+				testkit.Check(t, write(client, "/key"))
 				time.Sleep(100 * time.Millisecond)
 			}
 			// With the same IDs, the stranger would be used only while the given member does not answer.
-			if present := client.rollCall(t.Context(), []string{testkit.Addr(t)}, client.Voters()); slices.Contains(present, otherAddr) {
+			if present := client.RollCall(t.Context(), []string{testkit.Addr(t)}, client.Voters()); slices.Contains(present, otherAddr) {
 				t.Errorf("without its own member the client would use %v", present)
 			}
 			if e, err := stranger.Get(t.Context(), "/key"); err != nil || e.Revision != 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/etcd"
+	"github.com/terntables/tern/internal/meta/etcd/embedded"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
 )
@@ -26,7 +27,7 @@ func must[T any](v T, err error) func(*testing.T) T {
 
 func startEtcd(t *testing.T) kv.Store {
 	client, peer := testkit.Addr(t), testkit.Addr(t)
-	member := must(etcd.StartMember(t.Context(), etcd.MemberConfig{
+	member := must(embedded.StartMember(t.Context(), embedded.MemberConfig{
 		Name: "m", Dir: t.TempDir(), ListenClient: client, AdvertiseClient: client, ListenPeer: peer, Peers: map[string]string{"m": peer},
 		Founding: func() string { return "test" },
 	}))(t)

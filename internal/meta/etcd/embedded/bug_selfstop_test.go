@@ -1,0 +1,39 @@
+package embedded
+
+import (
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"github.com/terntables/tern/internal/meta/etcd"
+	"github.com/terntables/tern/internal/meta/kv"
+)
+
+// B126: a member that has been removed stops by itself, without Member.Close, and must not close its database under the calls that have passed its gate.
+func TestBugAMemberThatStopsByItselfPanicsInACall(t *testing.T) {
+	config := loneConfig(t)
+	member, err := StartMember(t.Context(), config)
+	must(t, err)
+	defer member.Close()
+	store, err := etcd.Dial([]string{config.ListenClient}, nil)
+	must(t, err)
+	defer store.Close()
+	_, err = store.Raw().Put(t.Context(), "key", "value")
+	must(t, err)
+	member.etcd.Server.Backend().ForceCommit() // Or the key would be read from memory.
+	store.Require(kv.Requirement{Key: "key", Revision: 1})
+
+	// The call passes the gate with its headers, and then waits for its request.
+	conn, request := store.Raw().ActiveConnection(), &etcdserverpb.RangeRequest{Key: []byte("key")}
+	call, err := conn.NewStream(t.Context(), new(grpc.StreamDesc), etcdserverpb.KV_Range_FullMethodName)
+	must(t, err)
+	_, err = etcdserverpb.NewKVClient(conn).Range(t.Context(), request) // It follows those headers.
+	must(t, err)
+
+	member.etcd.Server.HardStop()
+	_ = call.SendMsg(request)
+	if call.RecvMsg(new(etcdserverpb.RangeResponse)) == nil {
+		t.Error("a member that has stopped answered a read")
+	}
+}

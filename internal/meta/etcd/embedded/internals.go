@@ -1,0 +1,183 @@
+package embedded
+
+import (
+	"context"
+	"expvar"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/terntables/tern/internal/meta/etcd"
+	"github.com/terntables/tern/internal/meta/etcd/offline"
+)
+
+// This file has all that rests on the insides of etcd and not on its API: lines of its log, words of its panics, its goroutines,
+// and what it passes on unread. Each cures a real failure, and any new version of etcd may undo it without a sign. So
+// TestEtcdIsTheVersionThatTheTricksWereCheckedWith fails when that changes. Add no more.
+
+// Raft's paths are variables of etcd. They go under peerPrefix.
+func init() {
+	for _, prefix := range []*string{&rafthttp.RaftPrefix, &rafthttp.ProbingPrefix, &rafthttp.RaftStreamPrefix, &rafthttp.RaftSnapshotPrefix} {
+		*prefix = peerPrefix + *prefix
+	}
+}
+
+// A leader that wakes from a freeze finds that every lease has run out, since they were
+// renewed with its successor. Before it revokes them, etcd makes sure that it still leads,
+// but not if its clock has ticked lately, as it does on waking. The revocations then reach
+// the new leader, and every server is fenced: see journal/242.
+//
+// etcd has no setting for that check. All that it lets us see of the moment is a line in
+// its log, and so that is where we make the check ourselves.
+const (
+	uncheckedLine = "The member is active, skip checking leadership"
+	revoker       = ".revokeExpiredLeases"
+)
+
+// reprieve is a log that ends the goroutine which is about to revoke leases, unless it may.
+// Leases that have indeed run out are found again, by whoever leads.
+type reprieve struct {
+	zapcore.Core
+	mayRevoke func() bool
+}
+
+func (reprieve) Enabled(zapcore.Level) bool { return true }
+
+func (r reprieve) With(fields []zapcore.Field) zapcore.Core {
+	return reprieve{r.Core.With(fields), r.mayRevoke}
+}
+
+func (r reprieve) Check(line zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if line.Message == uncheckedLine && revoking() && !r.mayRevoke() {
+		return checked.AddCore(line, zapcore.NewNopCore()).After(line, zapcore.WriteThenGoexit)
+	}
+	return r.Core.Check(line, checked)
+}
+
+// revoking tells that goroutine from those that renew leases, which log the same line.
+func revoking() bool {
+	var callers [8]uintptr
+	for frames := runtime.CallersFrames(callers[:runtime.Callers(2, callers[:])]); ; {
+		frame, more := frames.Next()
+		if found := strings.Contains(frame.Function, revoker); found || !more {
+			return found
+		}
+	}
+}
+
+// A member that has been removed serves on for a second. If a call then has it look itself
+// up, as the one by which clients see who answers does, etcd panics with these words.
+const notAmongMembers = "failed to find local ID in cluster members"
+
+// survivingRemoval turns that panic, which leaves no lock held, into a refusal.
+func survivingRemoval() []grpc.ServerOption {
+	refuse := func(err *error) {
+		if p := recover(); p == notAmongMembers {
+			*err = status.Error(codes.Unavailable, "this member has been removed")
+		} else if p != nil {
+			panic(p)
+		}
+	}
+	return []grpc.ServerOption{
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (_ any, err error) {
+			defer refuse(&err)
+			return handle(ctx, request)
+		}),
+		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) (err error) {
+			defer refuse(&err)
+			return handle(server, stream)
+		}),
+	}
+}
+
+// fatalHook runs when etcd has logged a line after which it would panic or exit. It tells
+// MemberConfig.Fatal of the causes that are no bug, and leaves the others to etcd.
+type fatalHook struct {
+	config    MemberConfig
+	otherwise zapcore.CheckWriteHook
+}
+
+func (h fatalHook) OnWrite(line *zapcore.CheckedEntry, fields []zapcore.Field) {
+	if cause := h.explain(line.Message, fields); cause != nil && h.config.Fatal != nil {
+		h.config.Fatal(cause)
+	}
+	h.otherwise.OnWrite(line, fields)
+}
+
+// explain goes by words, since etcd and its libraries do not always wrap errors.
+func (h fatalHook) explain(message string, fields []zapcore.Field) error {
+	for _, field := range fields {
+		if err, ok := field.Interface.(error); ok {
+			message += ": " + err.Error()
+		}
+	}
+	switch {
+	case DiskIsFull(message):
+		return fmt.Errorf("the disk of %s is full (%s): make room, and this master goes on", h.config.Dir, message)
+	case strings.HasPrefix(message, "tocommit("):
+		return fmt.Errorf("%s lacks records that etcd's leader had stored in it, so it is an old copy, and must catch up", h.config.Dir)
+	}
+	return nil
+}
+
+// DiskIsFull reports whether a message of etcd says so.
+func DiskIsFull(message string) bool {
+	return strings.Contains(message, syscall.ENOSPC.Error()) || strings.Contains(message, syscall.EDQUOT.Error())
+}
+
+// choosingLeaseIDs gives each lease an ID with a checksum: see offline.NewLeaseID.
+// It is in the member, and not in the client, because an outside etcd may be too old for negative IDs.
+func choosingLeaseIDs() grpc.ServerOption {
+	const shortestLease = 1 // In seconds. etcd would lengthen a shorter one, to one and a half of its election timeouts.
+	return grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		if grant, ok := request.(*etcdserverpb.LeaseGrantRequest); ok {
+			grant.TTL = max(grant.TTL, shortestLease)
+			if grant.ID <= 0 {
+				grant.ID = offline.NewLeaseID(grant.TTL)
+			}
+		}
+		return handle(ctx, request)
+	})
+}
+
+// sendRun has the member name its run in Raft's requests. etcd lets us add nothing to
+// those, but sends the member's own peer URL with each. The number is that URL's fragment.
+func sendRun(cfg *embed.Config, run uint64) {
+	cfg.AdvertisePeerUrls[0].Fragment = strconv.FormatUint(run, 10)
+}
+
+// senderOf returns the member from which a request of Raft comes, or nil, and its run.
+func senderOf(request *http.Request, server *etcdserver.EtcdServer) (_ *membership.Member, run uint64) {
+	id, _ := types.IDFromString(request.Header.Get("X-Server-From"))
+	sender := server.Cluster().Member(id)
+	from, number, _ := strings.Cut(request.Header.Get("X-PeerURLs"), "#")
+	// A copy of the cluster at other addresses has the same IDs, and may call here while it replays its log. It replaces nobody.
+	if sender == nil || etcd.HostPort(from) != etcd.HostPort(sender.PeerURLs[0]) {
+		return nil, 0
+	}
+	run, _ = strconv.ParseUint(number, 10, 64)
+	return sender, run
+}
+
+// serveStatus gives that of the member which this process started last. etcd offers no other way to it.
+func serveStatus(w http.ResponseWriter) {
+	if status := expvar.Get("raft.status"); status != nil {
+		_, _ = io.WriteString(w, status.String())
+	}
+}

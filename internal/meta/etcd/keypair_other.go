@@ -1,8 +1,0 @@
-//go:build !linux
-
-package etcd
-
-import "github.com/terntables/tern/internal/rpc/certs"
-
-// keptPair has no file to offer here, so etcd reads the folder's own.
-func keptPair(*certs.Folder) (name string, release func()) { return "", func() {} }

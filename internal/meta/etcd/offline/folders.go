@@ -1,0 +1,102 @@
+package offline
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// Exists reports whether there is a file or a folder at a path.
+func Exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// Discard removes a folder, if it exists. A crash leaves all of it under its name, or none.
+func Discard(dir string) error {
+	trash := dir + ".trash"
+	if err := os.RemoveAll(trash); err != nil || !Exists(dir) {
+		return err
+	}
+	if err := Rename(dir, trash); err != nil {
+		return err
+	}
+	return os.RemoveAll(trash)
+}
+
+// Rename is durable.
+func Rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return SyncPath(filepath.Dir(to))
+}
+
+// SyncPath syncs a file or a folder. It is a variable because a test cannot cut the power.
+var SyncPath = func(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// CopyFolder makes a durable copy, which has its name only once it is whole.
+func CopyFolder(from, to string) error {
+	partial := to + ".partial"
+	if err := os.RemoveAll(partial); err != nil {
+		return err
+	}
+	var made []string
+	err := filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || strings.HasSuffix(path, ".tmp") { // Such a file is only space for the next part of the log.
+			return err
+		}
+		target := filepath.Join(partial, strings.TrimPrefix(path, from))
+		made = append(made, target)
+		if entry.IsDir() {
+			return os.Mkdir(target, 0o700)
+		}
+		return copySparsely(path, target)
+	})
+	for _, path := range made {
+		err = errors.Join(err, SyncPath(path))
+	}
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(partial))
+	}
+	return Rename(partial, to)
+}
+
+// copySparsely leaves holes for zeros. Most of a file of etcd's log is 64 MB of them.
+func copySparsely(from, to string) (err error) {
+	const chunkBytes = 256 << 10
+	in, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = in.Close() }()
+	out, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, out.Close()) }()
+	chunk, zeros := make([]byte, chunkBytes), make([]byte, chunkBytes)
+	for offset := int64(0); ; {
+		n, err := in.Read(chunk)
+		if errors.Is(err, io.EOF) {
+			return out.Truncate(offset)
+		}
+		if err == nil && !bytes.Equal(chunk[:n], zeros[:n]) {
+			_, err = out.WriteAt(chunk[:n], offset)
+		}
+		if err != nil {
+			return err
+		}
+		offset += int64(n)
+	}
+}
