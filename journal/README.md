@@ -379,6 +379,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [571](571-b71-a-first-start-could-not-be-repeated.md) B71: a first start that was cut short could not be repeated
 - [606](606-b106-commands-and-sentences-that-were-untrue.md) B106: commands and sentences in the documents that were not true
 - [644](644-b144-an-import-stored-what-its-file-did-not-say.md) B144: an import stored what its file did not say, and miscounted
+- [653](653-b153-a-copy-did-not-sync-its-name.md) B153: `backup copy-out` did not sync its new folder's name
 - [543](543-b43-another-cluster-took-bigtable-writes.md) B43: Another cluster at the address that a Bigtable client calls took its writes
 - [595](595-b95-one-still-connection-stopped-a-tablet.md) B95: One connection to the catalog that stood still stopped a tablet for 5 s
 - [568](568-b68-a-restarted-master-gave-up-its-vote.md) B68: A master that restarted gave up its vote

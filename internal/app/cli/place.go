@@ -4,7 +4,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -51,19 +50,10 @@ func (dir folderPlace) Get(_ context.Context, name string, limit int) ([]byte, e
 
 func (dir folderPlace) Put(_ context.Context, name string, data []byte) error {
 	path := filepath.Join(string(dir), name)
-	err := os.MkdirAll(filepath.Dir(path), 0o700)
-	if err == nil {
-		err = atomicfile.Write(path, data, 0o666)
+	if err := atomicfile.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
 	}
-	for range strings.Count(name, "/") + 1 { // Its name must be durable too, and those of its folders.
-		if path = filepath.Dir(path); err == nil {
-			var f *os.File
-			if f, err = os.Open(path); err == nil {
-				err = errors.Join(f.Sync(), f.Close())
-			}
-		}
-	}
-	return err
+	return atomicfile.Write(path, data, 0o666)
 }
 
 // bucketPlace waits out a failure only once the bucket has answered: before that, the
