@@ -109,6 +109,23 @@ func TestTokensFromTheCommandLine(t *testing.T) {
 	eventually(t, "the token is refused", func() bool { return as(ingest, "put", "later", "k", "f:q=v").exitCode() != 0 })
 }
 
+func TestATokensFileIsPrivateAndOutlivesARepeatedCommand(t *testing.T) {
+	r, dir := newRig(t, local.Options{Secure: true, Servers: 1}), t.TempDir()
+	shell := func(args string) *process {
+		return start(t, dir, nil, "/bin/sh", "-c", `umask 022; exec "$0" --cluster "$1" `+args, binary(t), r.Dir)
+	}
+	shell("token create a --monitor --out a.token").succeeds()
+	shell("token create a --monitor --out a.token").fails("already")
+	shell("token create b --monitor --out absent/b.token").fails("absent")
+	shell("token create b --monitor > b.token").succeeds()
+	for _, name := range []string{"a.token", "b.token"} {
+		info, err := os.Stat(filepath.Join(dir, name))
+		r.must(err)
+		equal(t, "the rights on "+name, info.Mode().Perm(), 0o600)
+		tern(t, "status", "--masters", r.Seeds()[0], "--ca", r.CA, "--token-file", filepath.Join(dir, name)).succeeds()
+	}
+}
+
 func TestATokenFollowsItsTablesNameAndNeedsNoMaster(t *testing.T) {
 	r := newRig(t, local.Options{Secure: true, Servers: 2})
 	table := r.connectAs(r.token("user", api.Grants{Read: []string{rigTable}, Write: []string{rigTable}})).Table(rigTable)

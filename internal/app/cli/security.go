@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/atomicfile"
 	"github.com/terntables/tern/internal/rpc/certs"
 )
 
@@ -64,7 +67,7 @@ func (a *app) createTokenCommand() *cobra.Command {
 		Short: "Make a token, and print it this once",
 		Long: `Make a token and print it. The cluster keeps only its hash, so it cannot be shown again.
 The tables need not exist yet. '*' is every table; admin rights on it also run the cluster.`,
-		Example: "  tern token create ingest --write readings\n  tern token create dashboards --read readings,alarms\n" +
+		Example: "  tern token create ingest --write readings --out ingest.token\n  tern token create dashboards --read readings,alarms\n" +
 			"  tern token create prometheus --monitor",
 	}
 	var g tern.Grants
@@ -73,13 +76,44 @@ The tables need not exist yet. '*' is every table; admin rights on it also run t
 	cmd.Flags().StringSliceVar(&g.Admin, "admin", nil, "`TABLES` that it may read, write, create, alter and drop")
 	cmd.Flags().BoolVar(&g.Monitor, "monitor", false, "let it see metrics and the cluster's status")
 	cmd.MarkFlagsOneRequired("read", "write", "admin", "monitor")
+	file := cmd.Flags().String("out", "", "put it in this `FILE`, which only you can read, and which stays as it is if no token is made")
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
+		if *file != "" {
+			return out.done(createTokenIn(ctx, c, args[0], g, *file), "Put the token %s in %s.", args[0], *file)
+		}
+		keepPrivate(cmd.OutOrStdout())
 		secret, err := c.CreateToken(ctx, args[0], g)
 		if err == nil {
 			out.either(map[string]string{"name": args[0], "token": secret}, func() { out.printf("%s\n", secret) })
 		}
 		return err
 	})
+}
+
+func createTokenIn(ctx context.Context, c *tern.Client, name string, g tern.Grants, path string) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() { // It would be replaced, and not written to.
+		return fmt.Errorf("%s is not a plain file: name another, or leave out --out to print the token", path)
+	}
+	secret, err := c.CreateToken(ctx, name, g)
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Write(path, []byte(secret+"\n"), 0o600); err != nil { // Nobody has the token, so its name can be used again.
+		if failure := c.RevokeToken(ctx, name); failure != nil {
+			return fmt.Errorf("%w. Revoke the token %s before you try again (%w)", err, name, failure)
+		}
+		return err
+	}
+	return nil
+}
+
+// keepPrivate takes others' rights off an empty file, as a shell makes for the standard output. One with content may be a log.
+func keepPrivate(out io.Writer) {
+	if f, ok := out.(*os.File); ok {
+		if info, err := f.Stat(); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+			_ = f.Chmod(info.Mode().Perm() &^ 0o077) // It may be another user's, who has then chosen its rights.
+		}
+	}
 }
 
 func (a *app) listTokensCommand() *cobra.Command {
