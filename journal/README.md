@@ -394,6 +394,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [612](612-b112-a-cancelled-write-lands-over-another-clients.md) B112: A cancelled write can land over another client's later write
 - [613](613-b113-a-failover-believes-wrong-clocks.md) B113: clocks that are wrong together at a failover expire cells up to five minutes early
 - [615](615-b115-a-flush-took-its-logs-room.md) B115: a flush took the room that its own log record needed
+- [662](662-b162-free-space-was-256-times-too-large.md) B162: free space was 256 times too large on some file systems
 - [614](614-b114-old-masters-used-a-term-again.md) B114: Masters on old disks used a Raft term again
 - [616](616-b116-a-copy-shared-a-hung-masters-vote.md) B116: A copy of a hung master's folder shared its vote
 - [617](617-b117-etcds-log-is-not-bounded-in-bytes.md) B117: etcd's log is not bounded in bytes

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/terntables/tern/internal/base/atomicfile"
+	"github.com/terntables/tern/internal/base/freespace"
 )
 
 // folder is the real FS. It finds files from the open directory and never by its path, at which
@@ -150,7 +151,7 @@ func (f *folder) FreeBytes() (int64, error) {
 		}
 		return nil
 	})
-	return int64(stat.Bavail) * int64(stat.Bsize), err //nolint:unconvert // The type differs between systems.
+	return freespace.Of(&stat), err
 }
 
 func linked(dir *os.File) bool {

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/sys/unix"
+
+	"github.com/terntables/tern/internal/base/freespace"
 )
 
 // spareBytes is what a new member needs beside its log and its database.
@@ -37,7 +39,7 @@ func (c MemberConfig) checkRoom() error {
 	if unix.Statfs(filepath.Dir(c.Dir), &stat) != nil {
 		return nil //nolint:nilerr // etcd will say what is wrong with the folder.
 	}
-	free := int64(stat.Bavail) * int64(stat.Bsize) //nolint:unconvert // The type differs between systems.
+	free := freespace.Of(&stat)
 	needed := wal.SegmentSizeBytes + spareBytes
 	if database, err := os.Stat(datadir.ToBackendFileName(c.Dir)); err == nil {
 		needed += 2 * database.Size() // The leader's snapshot, and its growth.
