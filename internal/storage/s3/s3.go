@@ -11,8 +11,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"crypto/rand"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"net/url"
@@ -102,10 +104,15 @@ func (b *Bucket) Try(ctx context.Context) error {
 	if _, err := b.Unfinished(ctx); err != nil {
 		return err
 	}
+	inParts := name + "-" + rand.Text() // Masters that try at once must not end each other's uploads.
+	if err := b.tryParts(ctx, inParts); err != nil {
+		_ = b.Delete(ctx, []string{name, inParts})
+		return fmt.Errorf("large files need uploads in parts: %w", err)
+	}
 	// A store that keeps folders may fail to remove one that another master is writing in.
 	const deletes = 6
 	for i := 1; ; i++ {
-		if err := b.Delete(ctx, []string{name}); err == nil || i == deletes || backoff.Sleep(ctx, probeEvery) != nil {
+		if err := b.Delete(ctx, []string{name, inParts}); err == nil || i == deletes || backoff.Sleep(ctx, probeEvery) != nil {
 			return err
 		}
 	}

@@ -240,3 +240,25 @@ func TestAnUploadThatWasNotStoredFails(t *testing.T) {
 		})
 	}
 }
+
+// B164
+func TestATrialFindsAStoreThatRefusesAnyStepOfAnUploadInParts(t *testing.T) {
+	server, b := start(t)
+	if left, err := b.Unfinished(t.Context()); len(left)+len(server.Files("")) > 0 || err != nil {
+		t.Errorf("a trial has left %v and %v: %v", left, server.Files(""), err)
+	}
+	for _, step := range [][2]string{{"POST", "uploads"}, {"PUT", "uploadId"}, {"POST", "uploadId"}, {"DELETE", "uploadId"}} {
+		server.Set(func(w http.ResponseWriter, r *http.Request, pass func(http.ResponseWriter)) {
+			if r.Method == step[0] && r.URL.Query().Has(step[1]) {
+				http.Error(w, "<Error><Code>NotImplemented</Code></Error>", http.StatusNotImplemented)
+			} else {
+				pass(w)
+			}
+		})
+		b, err := s3.Open(server.URL + "/another")
+		testkit.Check(t, err)
+		if err := b.Try(t.Context()); !strings.Contains(fmt.Sprint(err), "uploads in parts") {
+			t.Errorf("without %v: %v", step, err)
+		}
+	}
+}

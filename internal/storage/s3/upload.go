@@ -124,6 +124,25 @@ func (u *Upload) complete() error {
 	return b.explain("writing", u.name, err)
 }
 
+// tryParts finishes one upload in parts, and gives up another.
+func (b *Bucket) tryParts(ctx context.Context, name string) error {
+	part := []byte{'\n'}
+	finished, dropped := b.Upload(ctx, name), b.Upload(ctx, name)
+	defer finished.Close()
+	defer dropped.Close()
+	finished.filling, finished.sent, finished.bytes = part, []byte{}, 1 // As if a part had gone before.
+	if err := finished.Finish(); err != nil {
+		if finished.id != "" {
+			_ = b.Abort(ctx, name, finished.id)
+		}
+		return err
+	}
+	if err := dropped.send(part); err != nil {
+		return b.explain("writing", name, err)
+	}
+	return b.Abort(ctx, name, dropped.id)
+}
+
 // Unfinished returns the names of the uploads in parts that are under way or were given
 // up, by their IDs. No listing shows those, and yet they take room until Abort.
 func (b *Bucket) Unfinished(ctx context.Context) (map[string]string, error) {
