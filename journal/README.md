@@ -346,6 +346,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [523](523-b23-accept-loss-took-stale-records.md) B23: An accepted loss did not wait for the nodes with the latest records
 - [603](603-b103-a-failed-delete.md) B103: a delete that failed on one node stopped collection, or made a repair endless
 - [664](664-b164-a-bucket-without-uploads-in-parts.md) B164: a bucket that refused uploads in parts was adopted for good
+- [663](663-b163-a-versioned-bucket-kept-everything.md) B163: a bucket with versioning never got its room back
 - [608](608-b108-found-by-reading.md) B108: a huge volume, a slow check, and samples without unflushed rows
 - [607](607-b107-a-recovery-revived-revoked-tokens.md) B107: A recovery from a folder alone made revoked tokens good again
 - [655](655-b155-tokens-were-readable-by-all.md) B155: the manual's steps left tokens readable by all

@@ -43,6 +43,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/replication"
+	"github.com/terntables/tern/internal/storage/s3"
 	"github.com/terntables/tern/internal/storage/storefmt"
 	"github.com/terntables/tern/internal/storage/wal"
 )
@@ -83,6 +84,7 @@ type Collector struct {
 	keeper *replication.Keeper
 	last   atomic.Pointer[wire.Collection]
 	copied atomic.Pointer[error] // Nil, or the files.ErrMayBeCopy of the last attempt at the bucket.
+	kept   atomic.Pointer[error] // Nil, or s3.ErrKeepsDeleted with its advice.
 	lost   losses
 
 	// claimed lets deletes go on without a mark, from a person's claim until the next mark arrives. It is not stored, since a clone would inherit it.
@@ -104,8 +106,19 @@ func Start(term *lead.Term, servers *servermgr.Roster, k *replication.Keeper, co
 		c.Files.WatchBucket(ctx)
 		return nil
 	})
+	c.Repeat("asking whether the bucket has versioning", c.Pause, c.checkVersioning)
 	c.countDownHold()
 	return c
+}
+
+// checkVersioning keeps what it knew while the store is away, which others report.
+func (c *Collector) checkVersioning(ctx context.Context) error {
+	if err := c.Files.CheckVersioning(ctx); err == nil {
+		c.kept.Store(nil)
+	} else if errors.Is(err, s3.ErrKeepsDeleted) {
+		c.kept.Store(&err)
+	}
+	return nil
 }
 
 // Last describes the latest round that went to the end.

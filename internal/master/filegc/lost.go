@@ -42,8 +42,11 @@ func (c *Collector) noteLosses(span replication.Span, sizes, needed map[ids.File
 	c.lost.twice = now
 }
 
-// AddTo asks for a person while a file that is needed has no sound copy.
+// AddTo asks for a person while a file that is needed has no sound copy, or the bucket keeps what is deleted.
 func (c *Collector) AddTo(s *wire.Status) {
+	if why := c.kept.Load(); why != nil {
+		s.Need((*why).Error())
+	}
 	c.lost.mu.Lock()
 	defer c.lost.mu.Unlock()
 	count, example := 0, ""

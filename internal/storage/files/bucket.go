@@ -148,6 +148,14 @@ func (c *Client) WatchBucket(ctx context.Context) {
 	}
 }
 
+// CheckVersioning is that of s3.Bucket. Each mark deletes an object, so it tells before there is any garbage.
+func (c *Client) CheckVersioning(ctx context.Context) error {
+	if b, _ := c.Bucket(); b != nil {
+		return b.objects.CheckVersioning(ctx)
+	}
+	return nil
+}
+
 // mark returns the one in the bucket, or zero.
 func (b *Bucket) mark(ctx context.Context) (found registry.Mark, _ error) {
 	text, err := b.objects.Get(ctx, markName, 0, maxMarkBytes)

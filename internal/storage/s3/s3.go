@@ -21,6 +21,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -52,6 +53,8 @@ type Bucket struct {
 	// A store that is full or read-only can still be read, so these are apart.
 	reads, writes gate
 	hedge         backoff.Hedge
+
+	hides atomic.Bool // The last delete only hid its objects, as in a bucket with versioning.
 }
 
 // Open takes s3://BUCKET/PREFIX for Amazon's S3, and http(s)://HOST/BUCKET/PREFIX for
@@ -234,6 +237,9 @@ func (b *Bucket) Delete(ctx context.Context, names []string) error {
 			for result := range results {
 				if result.Err != nil && minio.ToErrorResponse(result.Err).Code != minio.NoSuchKey {
 					return result.Err
+				}
+				if result.Err == nil {
+					b.hides.Store(result.DeleteMarker)
 				}
 			}
 			return ctx.Err()

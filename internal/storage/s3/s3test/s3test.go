@@ -21,6 +21,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
 const (
@@ -59,13 +62,34 @@ type period struct {
 // Start starts a server, and gives this process and its children the keys.
 func Start(t testing.TB) *Server {
 	t.Helper()
+	return start(t)
+}
+
+// StartVersionable is Start for a test that calls SetVersioning.
+func StartVersionable(t testing.TB) *Server {
+	t.Helper()
+	return start(t, "--versioning-dir", t.TempDir())
+}
+
+// SetVersioning takes "Enabled" or "Suspended".
+func (s *Server) SetVersioning(ctx context.Context, status string) error {
+	host := strings.TrimSuffix(strings.TrimPrefix(s.URL, "http://"), "/"+bucket)
+	client, err := minio.New(host, &minio.Options{Creds: credentials.NewStaticV4(keyID, Secret, "")})
+	if err != nil {
+		return err
+	}
+	return client.SetBucketVersioning(ctx, bucket, minio.BucketVersioningConfiguration{Status: status})
+}
+
+func start(t testing.TB, flags ...string) *Server {
+	t.Helper()
 	for _, variable := range Env() {
 		name, value, _ := strings.Cut(variable, "=")
 		_ = os.Setenv(name, value) // Not t.Setenv: these never differ, and so do for parallel tests.
 	}
 	root := t.TempDir()
 	s := &Server{Dir: filepath.Join(root, "objects", bucket)}
-	socket, err := run(t, root, s.Dir)
+	socket, err := run(t, root, s.Dir, flags)
 	if err != nil {
 		t.Fatal("starting versitygw:", err)
 	}
@@ -92,7 +116,7 @@ func Start(t testing.TB) *Server {
 	return s
 }
 
-func run(t testing.TB, root, dir string) (socket string, _ error) {
+func run(t testing.TB, root, dir string, flags []string) (socket string, _ error) {
 	path, err := binary()
 	if err != nil {
 		return "", err
@@ -110,7 +134,8 @@ func run(t testing.TB, root, dir string) (socket string, _ error) {
 	}
 	// The server ends when its input does, and so also if the test is killed.
 	cmd := exec.Command("sh", "-c", `"$@" & read -r _; kill -9 $!; wait`, "sh",
-		path, "--port", socket, "--access", keyID, "--secret", Secret, "--quiet", "--keep-alive", "posix", "--sidecar", sidecar, filepath.Dir(dir))
+		path, "--port", socket, "--access", keyID, "--secret", Secret, "--quiet", "--keep-alive", "posix", "--sidecar", sidecar)
+	cmd.Args = append(append(cmd.Args, flags...), filepath.Dir(dir))
 	input, err := cmd.StdinPipe()
 	if err != nil {
 		return "", err
