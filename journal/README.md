@@ -350,6 +350,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [608](608-b108-found-by-reading.md) B108: a huge volume, a slow check, and samples without unflushed rows
 - [607](607-b107-a-recovery-revived-revoked-tokens.md) B107: A recovery from a folder alone made revoked tokens good again
 - [655](655-b155-tokens-were-readable-by-all.md) B155: the manual's steps left tokens readable by all
+- [661](661-b161-a-renewal-locked-clients-out.md) B161: renewing certificates locked clients out, or made a new authority unannounced
 - [567](567-b67-masters-refused-two-peers.md) B67: Masters refused the --peers that remove-master asked for
 - [528](528-b28-any-answer-200-counted-as-stored.md) B28: A flush to the bucket took any answer with status 200 for a stored object
 - [545](545-b45-second-lost-member-was-never-replaced.md) B45: A volume's second lost member was never replaced

@@ -70,6 +70,11 @@ func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (
 	if held != "" {
 		s.Need(held + ". Nothing is deleted until you have checked the tables, and run tern confirm-recovery")
 	}
+	complaints, err := l.Registry.Complaints(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.Need(slices.Sorted(slices.Values(complaints))...)
 	if domains := l.collector.Unheard(); len(domains) > 0 {
 		s.Notes = append(s.Notes, fmt.Sprintf("no garbage is collected until these failure domains have checked the masters' records, or are declared lost: %.200s",
 			strings.Join(domains, ", ")))

@@ -253,6 +253,24 @@ func TestCertificatesAreReplacedWithoutARestart(t *testing.T) {
 	contains(t, "its log", r.logOf("server-1"), "using a new certificate", "going on with the one before")
 }
 
+// B161
+func TestARenewalInTheWrongFolderIsToldOfUntilItIsMended(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	right, wrong := filepath.Join(r.Dir, "certs"), t.TempDir()
+	status := func() string { return tern(t, "status", "--all", "--cluster", r.Dir).succeeds() }
+	contains(t, "the output", tern(t, "certs", "--dir", wrong, "localhost").succeeds(), "new authority", wrong)
+	for _, file := range []string{certs.NodeFile, certs.AuthorityFile} {
+		r.must(os.Rename(filepath.Join(wrong, "localhost", file), filepath.Join(right, "localhost", file)))
+		eventually(t, "every node tells of "+file, func() bool { return strings.Count(status(), file) == len(r.Nodes) })
+		contains(t, "the status", status(), "NEEDS A PERSON", "store-1 goes on with its earlier certificate")
+		renewed := tern(t, "certs", "--dir", right, "localhost,db1.test").succeeds()
+		equal(t, "a renewal speaks of a new authority", strings.Contains(renewed, "new authority"), false)
+		eventually(t, "no node complains", func() bool { return !strings.Contains(status(), "certificate") })
+	}
+	contains(t, "a renewal by one name", tern(t, "certs", "--dir", right, "localhost").succeeds(), "for localhost,db1.test,")
+	contains(t, "one with --only", tern(t, "certs", "--dir", right, "localhost", "--only").succeeds(), "for localhost, for")
+}
+
 func TestAWaitingMasterTellsTheHolderOfATokenWhy(t *testing.T) {
 	r := newRig(t, local.Options{Secure: true, Servers: 1})
 	client := r.connectAs(r.token("user", api.Grants{Monitor: true}))

@@ -26,23 +26,34 @@ func certsCommand() *cobra.Command {
 A MACHINE is all the names and IP addresses by which it is reached, with commas between.
 
 The first run makes the authority. Later runs on the same --dir add machines, or renew
-their certificates, which running nodes take up by themselves. Clients need ` + certs.AuthorityFile + `.
+their certificates, with the names that they had. Running nodes take those up. Clients need ` + certs.AuthorityFile + `.
 Keep ` + certs.AuthorityKeyFile + ` off the cluster: whoever has it, or a machine's folder, can do anything.`,
 		Example: "  tern certs 10.0.0.1 10.0.0.2 10.0.0.3\n  tern certs --dir /secrets/tern db4.example.com,10.0.0.4",
 		Args:    asInUse,
 	}
 	dir := cmd.Flags().String("dir", "tern-certs", "the authority's `FOLDER`, in which those of the machines are made")
 	days := cmd.Flags().Uint16("days", certs.DefaultDays, "how long the machines' certificates last")
+	only := cmd.Flags().Bool("only", false, "leave out the names that a machine's earlier certificate had beside those given")
 	cmd.RunE = func(cmd *cobra.Command, machines []string) error {
 		if *days == 0 {
 			return errors.New("--days must be at least 1")
 		}
-		for _, machine := range machines {
-			made, err := certs.Issue(*dir, strings.Split(machine, ","), int(*days))
+		_, absent := os.Stat(filepath.Join(*dir, certs.AuthorityFile))
+		for i, machine := range machines {
+			hosts := strings.Split(machine, ",")
+			if !*only {
+				hosts = append(hosts, certs.EarlierHosts(*dir, hosts)...)
+			}
+			made, err := certs.Issue(*dir, hosts, int(*days))
 			if err != nil {
 				return err
 			}
-			_, _ = fmt.Fprintf(cmd.OutOrStdout(), "%s is for %s, for %s\n", made, machine, count(int(*days), "day"))
+			if i == 0 && absent != nil {
+				whole, _ := filepath.Abs(*dir)
+				_, _ = fmt.Fprintf(cmd.OutOrStdout(), "Made a new authority in %s. A cluster that has another will refuse these certificates:\n"+
+					"to renew one or to add a machine, give --dir the folder with that cluster's %s.\n", whole, certs.AuthorityKeyFile)
+			}
+			_, _ = fmt.Fprintf(cmd.OutOrStdout(), "%s is for %s, for %s\n", made, strings.Join(hosts, ","), count(int(*days), "day"))
 		}
 		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is for clients\n", filepath.Join(*dir, certs.AuthorityFile))
 		return err

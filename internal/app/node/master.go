@@ -265,6 +265,9 @@ func (m *masterNode) memberConfig(ctx context.Context, f *datadir.Folder) (_ emb
 	if len(member.Peers) == 0 {
 		member.Peers = map[string]string{m.Name: member.ListenPeer}
 	}
+	if m.certs != nil { // A renewal must not lose a name of its etcd that the certificate has now.
+		_, _ = m.certs.Require(hostOf(member.AdvertiseClient)), m.certs.Require(hostOf(member.Peers[m.Name]))
+	}
 	member.Waiting = m.reportWaits(*m.outdated)
 	member.Fatal = func(why error) { m.replaceProcess(ctx, why) }
 	member.Rejoining = func(ctx context.Context, others kv.Store) error {

@@ -52,7 +52,7 @@ func (n *node) guardCalls() error {
 	if n.certs == nil {
 		return nil
 	}
-	if err := n.certs.Covers(hostOf(n.addr)); err != nil {
+	if err := n.certs.Require(hostOf(n.addr)); err != nil {
 		return fmt.Errorf("%w: name that host to 'tern certs', or give --advertise one that is in the certificate", err)
 	}
 	admit := n.keyring.Admit
@@ -68,6 +68,7 @@ func (n *node) followTokens(reg *registry.Registry) {
 		return
 	}
 	n.background(func(ctx context.Context) { n.keyring.FollowTokens(ctx, reg) })
+	n.background(func(ctx context.Context) { n.watchCerts(ctx, reg) })
 	if !n.onlyForNodes {
 		n.background(func(ctx context.Context) { n.keyring.FollowTables(ctx, reg) })
 	}

@@ -43,7 +43,7 @@ const (
 var (
 	// unsavedKeys are prefixes of keys that are leased, or belong to one timeline or one etcd. A restore leaves them alone.
 	unsavedKeys = []string{
-		clusterKey + "/", votesPrefix, offersPrefix, restoringKey, deletesHeldKey, sequenceKey, eventsPrefix, pagesPrefix, pinsPrefix,
+		clusterKey + "/", votesPrefix, offersPrefix, restoringKey, deletesHeldKey, sequenceKey, eventsPrefix, pagesPrefix, pinsPrefix, complaintsPrefix,
 		earlierLeaderKey, leaderKey, mastersPrefix, serversPrefix, runningPrefix, heldPrefix, heldRowsPrefix, closingPrefix, receiptsPrefix, stoppedPrefix, swapKey,
 	}
 	// routineKeys are prefixes of keys that change every second. An older value of one is still true.

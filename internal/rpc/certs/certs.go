@@ -4,6 +4,7 @@ package certs
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -46,9 +47,11 @@ type Folder struct {
 	log      *slog.Logger
 	current  atomic.Pointer[tls.Certificate] // The last that was fit for use.
 
-	mu   sync.Mutex // Held from when a change is seen until it is in use.
-	seen *[]byte    // What the file last held, fit or not.
-	fit  []byte     // What it held for current.
+	mu     sync.Mutex // Held from when a change is seen until it is in use.
+	seen   *[]byte    // What the file last held, fit or not.
+	fit    []byte     // What it held for current.
+	unfit  error      // Why what it last held is not in use, or nil.
+	needed []string   // The hosts that a certificate must cover: see Require.
 }
 
 // Open fails unless the folder holds a certificate that its authority accepts now.
@@ -70,21 +73,30 @@ func (f *Folder) reload() (changed bool, _ error) {
 	if f.seen != nil && bytes.Equal(*f.seen, data) {
 		return false, nil
 	}
-	if f.seen = &data; err != nil {
-		return true, err
+	var pair *tls.Certificate
+	if f.seen = &data; err == nil {
+		pair, err = verify(data, f.trusting.RootCAs, f.needed)
 	}
+	if f.unfit = err; err == nil {
+		f.current.Store(pair)
+		f.fit = data
+	}
+	return true, err
+}
+
+// verify takes the content of a NodeFile.
+func verify(data []byte, roots *x509.CertPool, hosts []string) (*tls.Certificate, error) {
 	pair, err := tls.X509KeyPair(data, data)
 	if err != nil {
-		return true, err
+		return nil, err
 	}
 	chain := x509.NewCertPool()
 	chain.AppendCertsFromPEM(data)
-	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: f.trusting.RootCAs, Intermediates: chain}); err != nil {
-		return true, err
+	_, err = pair.Leaf.Verify(x509.VerifyOptions{Roots: roots, Intermediates: chain})
+	for _, host := range hosts {
+		err = cmp.Or(err, pair.Leaf.VerifyHostname(host))
 	}
-	f.current.Store(&pair)
-	f.fit = data
-	return true, nil
+	return &pair, err
 }
 
 func (f *Folder) certificate() *tls.Certificate {
@@ -109,6 +121,38 @@ func (f *Folder) Expires() time.Time { return f.certificate().Leaf.NotAfter }
 
 // Covers fails unless others who know this machine by that name will accept it.
 func (f *Folder) Covers(host string) error { return f.certificate().Leaf.VerifyHostname(host) }
+
+// Require is Covers for a name that the node gives to others. From now on, a certificate that lacks it is not taken up.
+func (f *Folder) Require(host string) error {
+	f.certificate()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	err := f.current.Load().Leaf.VerifyHostname(host)
+	if err == nil {
+		f.needed = append(f.needed, host)
+	}
+	return err
+}
+
+// Trouble says why the node could not rejoin its cluster with what is in the folder now, or returns nil.
+func (f *Folder) Trouble() error {
+	f.certificate()
+	f.mu.Lock()
+	unfit, inUse := f.unfit, f.fit
+	f.mu.Unlock()
+	if unfit != nil {
+		return fmt.Errorf("%s is of no use (%w)", filepath.Join(f.Dir, NodeFile), unfit)
+	}
+	authority := filepath.Join(f.Dir, AuthorityFile)
+	next, err := Trusting(authority)
+	if err == nil {
+		_, err = verify(inUse, next.RootCAs, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("%s does not accept the certificate that is in use (%w)", authority, err)
+	}
+	return nil
+}
 
 // Anonymous returns the settings of a caller that shows no certificate.
 func (f *Folder) Anonymous() *tls.Config { return f.trusting.Clone() }

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/base/atomicfile"
@@ -34,6 +35,50 @@ const (
 
 var validHost = regexp.MustCompile(`^[a-zA-Z0-9][-_.a-zA-Z0-9]{0,252}$`)
 
+// loopback is in every certificate.
+var loopback = []string{"localhost", "127.0.0.1", "::1"}
+
+// EarlierHosts returns what the last certificate of a machine named beside some hosts and loopback. That is
+// the one in the first host's folder, or else the only one that names that host: several may share a balancer's name.
+func EarlierHosts(dir string, hosts []string) (others []string) {
+	named := hostsIn(filepath.Join(dir, hosts[0]))
+	if named == nil {
+		machines, _ := os.ReadDir(dir) // Issue says what is wrong with it.
+		for _, machine := range machines {
+			if its := hostsIn(filepath.Join(dir, machine.Name())); hasHost(its, hosts[0]) && named != nil {
+				return nil
+			} else if hasHost(its, hosts[0]) {
+				named = its
+			}
+		}
+		if hasHost(loopback, hosts[0]) {
+			return nil
+		}
+	}
+	return slices.DeleteFunc(named, func(host string) bool { return hasHost(hosts, host) || hasHost(loopback, host) })
+}
+
+// hostsIn returns nil if the folder has no certificate.
+func hostsIn(machineDir string) []string {
+	path := filepath.Join(machineDir, NodeFile)
+	pair, err := tls.LoadX509KeyPair(path, path)
+	if err != nil {
+		return nil
+	}
+	hosts := slices.Clone(pair.Leaf.DNSNames)
+	for _, ip := range pair.Leaf.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts
+}
+
+func hasHost(hosts []string, host string) bool {
+	if ip := net.ParseIP(host); ip != nil {
+		host = ip.String()
+	}
+	return slices.ContainsFunc(hosts, func(other string) bool { return strings.EqualFold(other, host) })
+}
+
 // Issue makes or renews the folder of a machine that is known by some names and IP
 // addresses, within the folder of an authority, which it makes first if need be.
 func Issue(dir string, hosts []string, days int) (machineDir string, _ error) {
@@ -41,7 +86,7 @@ func Issue(dir string, hosts []string, days int) (machineDir string, _ error) {
 		Subject: pkix.Name{CommonName: "Tern node"}, KeyUsage: x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	for _, host := range slices.Concat(hosts, []string{"localhost", "127.0.0.1", "::1"}) {
+	for _, host := range slices.Concat(hosts, loopback) {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
 		} else if validHost.MatchString(host) {
