@@ -107,7 +107,6 @@ func security(machine string) string {
 		return "--certs=" + certsOf(machine)
 	}
 	return "--insecure"
-	"google.golang.org/grpc/keepalive"
 }
 
 // client is what the check's clients present. It is empty without TLS.
