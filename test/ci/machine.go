@@ -4,7 +4,7 @@ const (
 	// setSize is how many cores a timed job may use. One that floods its server can then starve only its own set.
 	setSize = 8
 	// A timed job is charged more than its average, since it comes in bursts, and something even if it only waits.
-	burstiness  = 1.5
+	burstiness  = 2
 	leastCharge = 0.25
 	// Jobs that give way are started up to this many times the cores, so that none idles when some of them wait.
 	overbooking = 1.25
@@ -60,7 +60,7 @@ func (m *machine) admit(j *job) (place, bool) {
 		}
 		p.load = leastCharge + burstiness*j.expected.cores()
 	case simulated:
-		// Its seconds depend on what it gave way to, and so say little. Most have one trial, which keeps one core busy.
+		// Most have one trial, which keeps one core busy.
 		p.pool, p.load, p.threads = m.simulated, min(max(j.expected.cores(), 1), fewThreads), fewThreads
 		if j.expected.cpu > wideSimulation && j.threads == 0 {
 			p.threads = 0

@@ -72,13 +72,20 @@ func (j *job) ready() (ready bool, hindrance string) {
 	return ready, ""
 }
 
+// length counts CPU time too, since a job that needs many cores finds room only while the queue is young, or when it is empty.
+func (j *job) length() float64 {
+	if j.class == simulated { // Its seconds depend on what it gave way to.
+		return j.expected.cpu
+	}
+	return max(j.expected.seconds, j.expected.cpu)
+}
+
 // inOrder puts first the jobs that hold up the end for longest, themselves or through those that need them.
 // In its argument, each job comes after those that it needs.
 func inOrder(jobs []*job) []*job {
 	urgency := map[*job]float64{}
 	for _, j := range slices.Backward(jobs) {
-		// A job that needs many cores finds room only while the queue is young, or when it is empty.
-		urgency[j] += max(j.expected.seconds, j.expected.cpu)
+		urgency[j] += j.length()
 		for _, need := range j.needs {
 			urgency[need] = max(urgency[need], urgency[j])
 		}
