@@ -281,11 +281,11 @@ func (c MemberConfig) othersHaveQuorum(ctx context.Context, m *Member) bool {
 	return others != nil
 }
 
-func (m *Member) gate(ctx context.Context, _ *tap.Info) (context.Context, error) {
+func (m *Member) gate(ctx context.Context, call *tap.Info) (context.Context, error) {
 	if !m.admitted.Load() || m.stopping() {
 		return nil, status.Error(codes.Unavailable, "this member is starting or stopping")
 	}
-	return ctx, nil
+	return ctx, refuseEarlierLease(call)
 }
 
 func (m *Member) stopping() bool {

@@ -8,6 +8,11 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/meta/etcd"
 	"github.com/terntables/tern/internal/meta/etcd/offline"
@@ -60,4 +65,14 @@ func (c MemberConfig) StoredValues(prefixes ...string) map[string][]byte {
 	}
 	values, _ := offline.Values(c.Dir, prefixes...) // And these.
 	return values
+}
+
+// refuseEarlierLease keeps a server or a storage node of such a version from registering again when it wakes: version 1 reads
+// the cluster's version only when it starts. Every other call stays open, for etcd's own tools.
+func refuseEarlierLease(call *tap.Info) error {
+	forLease := call.FullMethodName == etcdserverpb.Lease_LeaseGrant_FullMethodName || call.FullMethodName == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName
+	if forLease && len(call.Header.Get(etcd.CallerHeader)) == 0 {
+		return status.Error(codes.FailedPrecondition, "the masters run a later version of Tern, and give this program no lease: upgrade this node")
+	}
+	return nil
 }
