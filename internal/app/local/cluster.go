@@ -140,9 +140,6 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context, o Options) error {
-	if err := c.folder.Upgrade(); err != nil {
-		return err
-	}
 	if err := os.Remove(c.ManifestPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -151,6 +148,9 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 		return err
 	}
 	if err := l.reservePorts(ctx, &c.ports, o.Port); err != nil {
+		return err
+	}
+	if err := c.folder.Upgrade(); err != nil {
 		return err
 	}
 	if err := saveJSON(filepath.Join(c.Dir, layoutName), l); err != nil {
