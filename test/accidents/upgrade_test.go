@@ -3,6 +3,8 @@ package accidents
 // These tests stop a cluster of an earlier program, and start this one on its folders. Nobody runs a command to help it.
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -70,7 +72,13 @@ func mustSurviveUpgrade(c *cluster) {
 	c.fill("new")
 	c.wait(22 * time.Second)
 	c.must("tern check", c.within(patience, c.check))
-	c.must("tern status", c.within(patience, func() error { return c.tern("status") })) // It fails if anything needs a person.
+	c.must("tern status", c.within(patience, func() error {
+		status, err := c.run(commandLimit, nil, "status")
+		if err == nil && strings.Contains(string(status), "NEEDS A PERSON") {
+			err = errors.New(string(status))
+		}
+		return err
+	}))
 	c.mustSurvive()
 }
 
@@ -111,6 +119,56 @@ func upgradeAfterACrash(t *testing.T, commit string) {
 		c.must("compacting", c.within(patience, func() error { return c.tern("compact", "rich") }))
 		mustBeTheSame()
 	})
+}
+
+func TestUpgradeOfAFleetFrom54a231f(t *testing.T)  { upgradeOfAFleet(t, "54a231f") }
+func TestUpgradeOfAFleetFrom7b6468c(t *testing.T)  { upgradeOfAFleet(t, "7b6468c") }
+func TestUpgradeOfAFleetFrom82e4e8d6(t *testing.T) { upgradeOfAFleet(t, "82e4e8d6") }
+
+// A table has time windows in files, and long logs. The power is cut during another import, so those logs may end in a torn record.
+func upgradeOfAFleet(t *testing.T, commit string) {
+	t.Parallel()
+	const devices, hours = 100, 50 * 24
+	c := newCluster(t, setup{servers: 2, binary: testkit.EarlierProgram(t, commit)})
+	readings := func(name string, firstDevice, count int) string {
+		var csv bytes.Buffer
+		csv.WriteString("key,timestamp,r:v\n")
+		for i := range count * hours {
+			at := c.began.Add(-time.Duration(i%hours) * time.Hour).UTC()
+			fmt.Fprintf(&csv, "device%04d#%d,%s,%d\n", firstDevice+i/hours, at.Unix(), at.Format(time.RFC3339), rand.Int64())
+		}
+		path := filepath.Join(c.root, name+".csv")
+		testkit.Check(t, os.WriteFile(path, csv.Bytes(), 0o600))
+		return path
+	}
+	c.createTable("fleet", "r:age=60d", "--cut", "device0050", "--cut", "device0150")
+	c.createTable("torn", "r", "--cut", "device0100")
+	for _, step := range [][]string{{"import", "fleet", readings("old", 0, devices)}, {"compact", "fleet"}, {"import", "fleet", readings("new", devices, devices)}} {
+		_, err := c.run(patience, nil, step...)
+		c.must(step[0], err)
+	}
+	before, err := c.run(patience, nil, "scan", "fleet", "--json")
+	c.must("a scan", err)
+	testkit.Equal(t, "the rows", bytes.Count(before, []byte("\n")), 2*devices*hours)
+	c.spawn("import", append(c.locator, "import", "torn", readings("torn", 0, 5*devices))...)
+	c.must("importing", c.within(patience, func() error { return c.tern("get", "torn", fmt.Sprint("device0000#", c.began.Unix())) }))
+	c.powerCut()
+
+	c.binary = currentBinary(t)
+	mustBeTheSame := func() {
+		c.start(c.members...)
+		var now []byte
+		c.must("a scan", c.within(patience, func() (err error) { now, err = c.run(patience, nil, "scan", "fleet", "--json"); return err }))
+		if !bytes.Equal(now, before) {
+			t.Fatalf("the table had %d bytes, and now has %d others", len(before), len(now))
+		}
+		c.must("a read", c.tern("get", "torn", fmt.Sprint("device0000#", c.began.Unix())))
+	}
+	mustBeTheSame()
+	c.must("compacting", c.within(patience, func() error { return c.tern("compact", "fleet") }))
+	c.powerCut()
+	mustBeTheSame()
+	c.must("tern check", c.within(patience, c.check))
 }
 
 func TestUpgradeWithABucketFrom54a231f(t *testing.T)  { upgradeWithABucket(t, "54a231f") }

@@ -162,6 +162,66 @@ func nodesThatSleptThroughAnUpgrade(t *testing.T, commit string) {
 	c.mustSurvive()
 }
 
+// Version 1 reads the cluster's version only when it starts. Such a server registered again, and no table could be dropped.
+func TestSleepersOfVersion1GetNoLease(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{servers: 2, binary: testkit.EarlierProgram(t, "54a231f")})
+	c.fill("t")
+	c.signal(syscall.SIGSTOP, "store3", "server2")
+	c.without("store3", "server2")
+	c.crash(c.members...)
+	c.binary = currentBinary(t)
+	c.mustServe()
+	c.createTable("d", "f")
+	c.signal(syscall.SIGCONT, "store3", "server2")
+	mustLog(c, "server2", "upgrade this node")
+	c.wait(6 * time.Second)
+	status, err := c.run(commandLimit, nil, "status")
+	if c.must("tern status", err); !strings.Contains(string(status), "store3 is down: start it again") || strings.Contains(string(status), "too old") {
+		t.Errorf("a sleeper holds a lease:\n%s", status)
+	}
+	c.must("dropping a table", c.tern("table", "drop", "d"))
+	c.mustSurvive()
+}
+
+// Certificates and tokens stay good, and every refusal works through TLS.
+func TestUpgradeWithTLS(t *testing.T) {
+	for _, commit := range testkit.EarlierCommits {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			earlier, certs := testkit.EarlierProgram(t, commit), t.TempDir()
+			testkit.Check(t, exec.Command(earlier, "certs", "--dir", certs, "127.0.0.1").Run())
+			c := newCluster(t, setup{masters: 3, binary: earlier, env: []string{"TERN_CERTS=" + filepath.Join(certs, "127.0.0.1")}})
+			c.fill("t")
+			token, err := c.run(commandLimit, nil, "token", "create", "reader", "--read", "t")
+			c.must("making a token", err)
+			scan := func(program string) (string, error) {
+				cmd := exec.CommandContext(c.ctx, program, append(c.locator, "--ca", filepath.Join(certs, "ca.crt"), "scan", "t")...)
+				cmd.Env = []string{"TERN_TOKEN=" + strings.TrimSpace(string(token))}
+				out, err := cmd.CombinedOutput()
+				return string(out), err
+			}
+
+			c.binary = currentBinary(t)
+			for _, node := range []string{"master1", "store1"} {
+				c.stop(node)
+				before := folderState(c, node)
+				c.start(node)
+				mustLog(c, node, rightSteps)
+				mustBeUnchanged(c, node, before)
+			}
+			c.powerCut()
+			c.mustServe()
+			if out, err := scan(c.binary); err != nil || !strings.Contains(out, rowValue(c.acked["t"][0])) {
+				t.Errorf("a scan with the old token gave %v: %s", err, out)
+			}
+			if out, err := scan(earlier); err == nil || !strings.Contains(out, "rebuild the program") {
+				t.Errorf("a scan by the earlier program gave %v: %s", err, out)
+			}
+		})
+	}
+}
+
 func TestAnUpgradeWithAnOutsideEtcdFrom54a231f(t *testing.T) {
 	anUpgradeWithAnOutsideEtcd(t, "54a231f")
 }
