@@ -156,7 +156,7 @@ func TestACloneThatBootsKeepsTheOriginalsFiles(t *testing.T) {
 	c, bucket := newBucketCluster(t, setup{})
 	reboot(c)
 	needed := startExactClone(c, bucket)
-	mustSay(c, "Every master has rebooted", "status")
+	mustSay(c, "of garbage stays in the bucket", "status")
 	c.powerCut() // A restart is no way round it.
 	c.mustServe()
 	awaitDeletion(c, makeGarbage(c, bucket))
@@ -167,6 +167,20 @@ func TestACloneThatBootsKeepsTheOriginalsFiles(t *testing.T) {
 	mustSay(c, "Nothing needs a person", "status")
 	c.must("claiming", c.tern("confirm-recovery", "--claim-bucket"))
 	awaitDeletion(c, needed)
+}
+
+// An upgrade is often tried on a clone, and the earlier program has left no boots to tell by.
+func TestACloneThatIsUpgradedKeepsTheOriginalsFiles(t *testing.T) {
+	testkit.Slow(t)
+	c, bucket := newBucketCluster(t, setup{binary: testkit.EarlierProgram(t, "82e4e8d6")})
+	c.powerCut()
+	c.binary = currentBinary(t)
+	needed := startExactClone(c, bucket)
+	mustSay(c, "of garbage stays in the bucket", "status")
+	awaitDeletion(c, makeGarbage(c, bucket))
+	if gone := missing(needed); len(gone) > 0 {
+		t.Fatalf("the original's files have been deleted: %v", gone)
+	}
 }
 
 // This is the documented limit. Such a clone is in every way a cluster that has only been restarted, which must collect.
