@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} fails writes, or has damaged a file. Check it, or replace it."
 
+      - alert: TernFolderUnconfirmed
+        expr: tern_cluster_unconfirmed_folder == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.store }} runs on a folder that was found empty or outdated. Start it on its own disk, or run tern forget-disk."
+
       - alert: TernDiskFilling
         expr: tern_store_used_bytes / tern_store_size_bytes > 0.8
         for: 15m

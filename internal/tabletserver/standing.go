@@ -27,13 +27,23 @@ type standing struct {
 // if the request may have been sent to one that has ended, and with errs.Busy while there is none that is sure of its lease.
 func (s *Standing) Since(came time.Time) (ids.Incarnation, error) {
 	now := s.now.Load()
-	switch {
-	case now != nil && came.Before(now.ended.Add(unreadFor)):
+	if now != nil && came.Before(now.ended.Add(unreadFor)) {
 		return 0, errs.New(errs.Fenced, "the gateway's server has lost its lease since the request came")
-	case now == nil || now.id == 0 || !now.leased():
-		return 0, errs.New(errs.Busy, "the gateway's server has not joined the cluster, or cannot renew its lease")
+	}
+	if err := now.unleased(); err != nil {
+		return 0, err
 	}
 	return now.id, nil
+}
+
+// Unleased fails with errs.Busy while the server has no incarnation that is sure of its lease.
+func (s *Standing) Unleased() error { return s.now.Load().unleased() }
+
+func (s *standing) unleased() error {
+	if s == nil || s.id == 0 || !s.leased() {
+		return errs.New(errs.Busy, "the gateway's server has not joined the cluster, or cannot renew its lease")
+	}
+	return nil
 }
 
 // begin notes a new incarnation, and returns what notes its end.

@@ -87,6 +87,8 @@ func TestAMovedClusterAndItsOriginalBothWaitForAPerson(t *testing.T) {
 	c.snapshot(disks...)
 	c.unmount(disks...)
 	c.rollBack(disks...)
+	c.start(c.members...)
+	confirmCopy(c)
 	c.mustServe()
 	mustSay(c, "this may be a copy", "status")
 	c.fill("u")

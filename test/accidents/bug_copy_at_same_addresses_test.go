@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,6 +62,7 @@ func TestBugAServerFollowsAFreshCopyAtTheSameAddresses(t *testing.T) {
 	c.crash(disks...)
 	c.rollBack(disks...)
 	c.start(disks...)
+	confirmCopy(c)
 	c.must("stopping the server", c.within(30*time.Second, func() error {
 		if c.running("server1") {
 			return errors.New("it runs")
@@ -71,12 +73,8 @@ func TestBugAServerFollowsAFreshCopyAtTheSameAddresses(t *testing.T) {
 	c.mustServe()
 }
 
-// A client that has seen nothing cannot tell a copy from a restore.
-func TestBugANewClientFollowsACopyAtTheSameAddresses(t *testing.T) {
-	testkit.Slow(t)
-	if testkit.KnownBug(t, 33) {
-		return
-	}
+// B33. A client that has seen nothing cannot tell a copy from a restore, so the copy serves nobody until a person says which it is.
+func TestACopyAtTheSameAddressesServesOnlyOnceConfirmed(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{})
 	c.fill("t")
@@ -84,13 +82,45 @@ func TestBugANewClientFollowsACopyAtTheSameAddresses(t *testing.T) {
 	c.write("t", 10)
 	c.powerCut()
 
-	copied.addrs = maps.Clone(c.addrs)
+	copied.addrs, copied.flags["master1"] = maps.Clone(c.addrs), nil
 	copied.useMasters("master1")
-	copied.start(copied.members...)
-	copied.mustServe()
-	if err := c.verifyTable("t", c.acked["t"]); errors.Is(err, errWrongAnswer) {
-		t.Errorf("a new client of the original has read from the copy: %v", err)
+	for range 2 { // No restart makes it an original.
+		copied.powerCut()
+		copied.start(copied.members...)
+		mustSay(copied, "run 'tern confirm-recovery'", "status", "--timeout", "1s")
+		if err := c.verifyTable("t", c.acked["t"]); err == nil || errors.Is(err, errWrongAnswer) {
+			t.Errorf("a new client of the original has read from the copy: %v", err)
+		}
 	}
+	confirmCopy(copied)
+	copied.mustSurvive()
+}
+
+// The limit of B33. Images keep times of birth and serial numbers, so the nodes and a new client see what they would after a power cut.
+func TestImagesOfAllDisksServeAsAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	c.snapshot("master1", "store1", "store2", "store3")
+	before := slices.Clone(c.acked["t"])
+	c.write("t", 10)
+	c.powerCut()
+	for _, store := range threeStores {
+		rollBackInPlace(c, store)
+	}
+	c.rollBack("master1")
+	c.start(c.members...)
+	c.must("reading the images' rows", c.within(patience, func() error { return c.verifyTable("t", before) }))
+	if err := c.verifyTable("t", c.acked["t"]); !errors.Is(err, errWrongAnswer) {
+		t.Errorf("the rows that were written after the images: %v", err)
+	}
+}
+
+// confirmCopy waits until the masters ask whether their copy of a cluster is meant, and says so.
+func confirmCopy(c *cluster) {
+	c.t.Helper()
+	mustSay(c, "run 'tern confirm-recovery'", "status", "--timeout", "1s")
+	c.must("confirming the copy", c.tern("confirm-recovery"))
 }
 
 func mustNotFollowACopy(t *testing.T, age time.Duration) {

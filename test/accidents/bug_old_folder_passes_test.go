@@ -1,6 +1,7 @@
 package accidents
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,20 +23,47 @@ func TestBugMostDomainsKnowNoBetter(t *testing.T) {
 	mustSay(c, "folder is a copy", "status", "--timeout", "1s")
 }
 
-// The same with a snapshot of a whole disk, whose files keep their times of birth.
+// The same with a snapshot of a whole disk, whose files keep their times of birth. The records show that the first machine was down.
 func TestBugMostDomainsKnowNoBetterAfterADiskIsPutBack(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 44) {
-		return
-	}
 	t.Parallel()
 	c := mostDomainsWillKnowNoBetter(t)
-	kept := filepath.Join(c.root, "seen")
-	testkit.Check(t, os.Rename(seenFile(c, "store2"), kept))
-	c.rollBack("master2", "store2")
-	testkit.Check(t, os.Rename(kept, seenFile(c, "store2")))
+	c.rollBack("master2")
+	rollBackInPlace(c, "store2")
 	c.without("master3", "store3")
 	mastersBugNeverWrong(c, 25*time.Second)
+	mustSay(c, "these have not: store3", "status", "--timeout", "1s")
+}
+
+// The limit of B44. The first machine fails just as the second's disk is snapshotted, which is later rolled back in place. These two disks are
+// those of a plain power cut, so they serve without the third machine. When that returns it stays out, and nothing more is deleted.
+func TestADiskThatIsRolledBackInPlaceIsFoundOutWhenTheThirdMachineReturns(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	c.signal(syscall.SIGSTOP, "master1") // So that no lease ends before the snapshot.
+	c.crash("store1")
+	c.snapshot("master1", "store2")
+	before, backups := maps.Clone(c.acked), maps.Clone(c.backups)
+	c.fill("u")
+	c.powerCut()
+	rollBackInPlace(c, "store2")
+	c.rollBack("master1")
+	c.acked, c.backups = before, backups
+	c.without("store3")
+	c.mustServe()
+	c.start("store3")
+	mustSay(c, "store3 at "+c.addr("store3", "--listen")+" has seen", "status")
+	mustSay(c, "confirm-recovery", "status")
+}
+
+// rollBackInPlace is rollBack as by a snapshot of a storage node's disk, which keeps times of birth.
+func rollBackInPlace(c *cluster, store string) {
+	c.t.Helper()
+	kept := filepath.Join(c.root, "seen")
+	testkit.Check(c.t, os.Rename(seenFile(c, store), kept))
+	c.rollBack(store)
+	testkit.Check(c.t, os.Rename(kept, seenFile(c, store)))
 }
 
 // B44. A node on a moved folder runs, so to start it again or to forget it is bad advice. It is the node that is off that must be forgotten.
@@ -66,17 +94,27 @@ func TestBugAMasterThatWakesGivesUpTheDomainThatKnowsBetter(t *testing.T) {
 	mustSay(c, "given up with 'tern forget-store'", "status")
 }
 
-// The same, but the third storage node starts on an empty folder, and its lease ends the copy's doubt.
+// The same, but the third storage node starts on an empty folder, whose lease must not end the copy's doubt.
 func TestBugAnEmptyFolderEndsTheDoubtOfACopy(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 44) {
-		return
-	}
 	t.Parallel()
 	c := masterWillWakeBesideACopy(t)
 	c.unmount("store3")
 	c.signal(syscall.SIGCONT, "master1")
 	mastersBugNeverWrong(c, patience)
+	mustSay(c, "forget-disk store3", "status")
+}
+
+// The same, but a spare node could take the third's place.
+func TestASpareNodeDoesNotEndTheDoubtOfACopy(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := masterWillWakeBesideACopy(t)
+	c.without("store3")
+	c.members = append(c.members, "store4")
+	c.signal(syscall.SIGCONT, "master1")
+	mastersBugNeverWrong(c, patience)
+	mustSay(c, "start store3, or run tern forget-store", "status", "--all")
 }
 
 func masterWillWakeBesideACopy(t *testing.T) *cluster {

@@ -21,6 +21,8 @@ func TestBugServerNeverJoinsAfterAFullRestore(t *testing.T) {
 	c.wait(8 * time.Second)
 	c.crash(disks...)
 	c.rollBack(disks...)
+	c.start(disks...)
+	confirmCopy(c)
 	c.mustServe()
 }
 
@@ -36,6 +38,7 @@ func TestBugServerThatIsLeftBehindExitsWithTheReason(t *testing.T) {
 	c.crash(disks...)
 	c.rollBack(disks...)
 	c.start(disks...)
+	confirmCopy(c)
 	c.awaitExit("server1")
 	mustLog(c, "server1", "If the whole cluster has been restored, start it again")
 	unit, err := os.ReadFile("../../deploy/tern@.service")

@@ -9,11 +9,12 @@ import (
 	"time"
 )
 
-// copyCluster returns a stopped copy of a cluster that has one master. It has the same names, and other addresses.
+// copyCluster returns a stopped copy of a cluster that has one master. It has the same names, and other addresses. It is meant to serve.
 func copyCluster(original *cluster) *cluster {
 	c := newRig(original.t, original.binary)
 	c.members = slices.Clone(original.members)
 	c.useMasters("master1")
+	c.flags["master1"] = []string{"--confirm-copy"}
 	c.acked = maps.Clone(original.acked)
 	for table, rows := range c.acked {
 		c.acked[table] = slices.Clone(rows)

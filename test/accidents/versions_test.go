@@ -141,6 +141,11 @@ func nodesThatSleptThroughAnUpgrade(t *testing.T, commit string) {
 	c.without(sleepers...)
 	c.crash(c.members...)
 	c.binary = currentBinary(t)
+	if commit != "82e4e8d6" { // B44: nothing shows that the other two folders are no copies.
+		c.start(c.members...)
+		mustSay(c, "these have not: store3", "status", "--timeout", "1s")
+		c.must("giving it up", c.within(patience, func() error { return c.tern("forget-store", "store3") }))
+	}
 	c.mustServe()
 	c.signal(syscall.SIGCONT, sleepers...)
 	load := c.startLoad("busy")

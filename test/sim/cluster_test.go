@@ -39,11 +39,7 @@ type cluster struct {
 	remembered sync.Map // From a storage node's name to the last timeline.Position that it has synced.
 
 	shrunk atomic.Int64 // Unless it is zero, the capacity of the storage nodes that start from now on.
-
-	places sync.Map // From a storage node's name to where its folder is at its next start, unless that is the usual place.
 }
-
-const usualPlace = "/data"
 
 // program is what a node runs.
 type program func(context.Context, clustertest.Parts, *world.Process) error
@@ -127,10 +123,9 @@ func (c *cluster) runStore(ctx context.Context, p clustertest.Parts, on *world.P
 		if s.domain != nil {
 			domain = s.domain(p.Name)
 		}
-		place, _ := c.places.LoadOrStore(p.Name, usualPlace)
 		return store.Run(ctx, store.Config{
 			Name: p.Name, Domain: domain, Addr: p.Name, Listener: p.Listener, FS: folder, Registry: p.Registry, Pool: p.Pool, Log: p.Log,
-			Clock: p.Clock, Capacity: cmp.Or(c.shrunk.Load(), s.capacity), Orderly: true, Place: place.(string),
+			Clock: p.Clock, Capacity: cmp.Or(c.shrunk.Load(), s.capacity), Replaceable: s.replaceable,
 		})
 	})
 	if err != nil {

@@ -76,6 +76,7 @@ func (st *stage) undoAWriteOfTwoMachines() (bootThird func()) {
 	}
 	st.restartEtcd(etcd)
 	all(boot...)()
+	st.excuse(st.stores[2]) // The second was down, so the masters would wait for the third before any log did.
 	return bootThird
 }
 
@@ -95,9 +96,9 @@ func TestALogThatLeftANodeOutIsNotEndedOnOneRestartedDisk(t *testing.T) {
 			third := st.stores[2]
 			st.undoAWriteOfTwoMachines()()
 			own := third.Disk()
-			st.restartElsewhere(third, usualPlace, disk.NewMemory())
+			restartOnDisk(third, disk.NewMemory())
 			st.requireWaitFor("a", third)
-			st.restartElsewhere(third, usualPlace, own)
+			restartOnDisk(third, own)
 			st.expect("a", "acknowledged")
 		})
 	})

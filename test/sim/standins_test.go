@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/internal/storage/storefmt"
 	"github.com/terntables/tern/test/sim/world"
@@ -35,8 +33,20 @@ func (st *stage) awaitNeed(text string, wanted bool) {
 	})
 }
 
+// confirmFolders runs tern forget-disk on storage nodes, once each has registered on its present folder.
+func (st *stage) confirmFolders(nodes ...*node) {
+	st.t.Helper()
+	for _, n := range nodes {
+		st.awaitNeed("forget-disk "+n.Name, true)
+		st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.ForgetDisk(ctx, n.Name) })
+	}
+}
+
+// The disks are replaceable, so that only the refill is waited for.
 func TestTwoStandInsTakeNothingUntilTheyAreRefilled(t *testing.T) {
-	onStage(t, calm(), func(st *stage) {
+	s := calm()
+	s.replaceable = true
+	onStage(t, s, func(st *stage) {
 		st.put("z", "flushed")
 		st.must(st.admin.Flush(st.within(serviceLimit), notes))
 		st.put("a", "logged")
@@ -74,7 +84,7 @@ func TestOneStandInStopsNoWrite(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		defer st.stores[1].kill()()
 		st.put("a", "on the stand-in and a sound member")
-		st.awaitNeed("forget-disk", false)
+		st.awaitNeed("take no writes", false)
 	})
 }
 
@@ -92,8 +102,7 @@ func TestThreeStandInsWaitUntilAPersonGivesADiskUp(t *testing.T) {
 		if put(st.within(2*time.Minute), st.admin, "b", "meanwhile") == nil {
 			st.t.Error("three stand-ins have acknowledged a write")
 		}
-		st.awaitNeed("forget-disk "+st.stores[2].Name, true)
-		st.must(st.admin.ForgetDisk(st.within(serviceLimit), st.stores[2].Name))
+		st.confirmFolders(st.stores...)
 		st.awaitNeed("forget-disk", false)
 		st.put("b", "after the disks were given up")
 		st.must(st.admin.Flush(st.within(serviceLimit), notes))
@@ -127,7 +136,7 @@ func TestNodesThatLoseTheirFoldersInTurnTakeNoFlush(t *testing.T) {
 	})
 }
 
-// moveToOtherFolders is a bad rollout that waits for each node's repair, and is then undone on all at once.
+// moveToOtherFolders is a bad rollout that waits for each node's repair, and is then undone on all at once. The nodes' disks must be replaceable.
 func (st *stage) moveToOtherFolders() (other []*disk.Memory) {
 	var own []*disk.Memory
 	st.put("z", "flushed")
@@ -145,7 +154,9 @@ func (st *stage) moveToOtherFolders() (other []*disk.Memory) {
 
 // Nothing is lost while the other folders exist. Nor is anything deleted from the first disks, which may be all that is left.
 func TestNodesThatWereRefilledOnOtherFoldersAskForThem(t *testing.T) {
-	onStage(t, calm(), func(st *stage) {
+	s := calm()
+	s.replaceable = true
+	onStage(t, s, func(st *stage) {
 		other := st.moveToOtherFolders()
 		var had [][]string
 		for _, n := range st.stores {
@@ -168,106 +179,5 @@ func TestNodesThatWereRefilledOnOtherFoldersAskForThem(t *testing.T) {
 		for row, want := range map[string]string{"z": "flushed", "a": "logged", "b": "meanwhile"} {
 			st.expect(row, want)
 		}
-	})
-}
-
-// The other folders were a container's own, and went with it.
-func TestBugNodesThatWereRefilledOnOtherFoldersLoseEarlierWrites(t *testing.T) {
-	if testkit.KnownBug(t, 3) {
-		return
-	}
-	onStage(t, calm(), func(st *stage) {
-		st.moveToOtherFolders()
-		st.blackout(nil)()
-		st.expect("z", "flushed")
-		st.expect("a", "logged")
-	})
-}
-
-// rollOut tells a storage node to stop, and starts it on another disk. It returns the one that it had.
-func rollOut(n *node, d *disk.Memory) (had *disk.Memory) {
-	defer n.terminate()()
-	time.Sleep(2 * time.Second)
-	return restartOnDisk(n, d)
-}
-
-// A rollout stops each node in order, and goes on whatever happens. Then it is undone on all at once, and its folders are thrown away.
-func TestBugARolloutToOtherFoldersLosesWrites(t *testing.T) {
-	for name, between := range map[string]time.Duration{"at once": 0, "quickly": 3 * time.Second, "with time for each refill": time.Minute} {
-		t.Run(name, func(t *testing.T) {
-			onStage(t, calm(), func(st *stage) {
-				acknowledged := map[string]string{"z": "flushed", "a": "logged"}
-				st.put("z", "flushed")
-				st.must(st.admin.Flush(st.within(serviceLimit), notes))
-				st.put("a", "logged")
-				st.awaitRepair()
-				own := make([]*disk.Memory, len(st.stores))
-				var rolling sync.WaitGroup
-				for i, n := range st.stores {
-					if rolling.Go(func() { own[i] = rollOut(n, disk.NewMemory()) }); between > 0 {
-						time.Sleep(between)
-						if row := fmt.Sprint("b", i); put(st.within(time.Second), st.admin, row, "meanwhile") == nil {
-							acknowledged[row] = "meanwhile"
-						}
-						_ = st.admin.Flush(st.within(time.Second), notes)
-					}
-				}
-				rolling.Wait()
-				time.Sleep(time.Minute)
-				status, err := st.admin.Status(st.within(serviceLimit))
-				if st.must(err); !strings.Contains(strings.Join(status.Needs, "\n"), "waits, since it was stopped on a working disk") {
-					st.t.Errorf("the status needs %q", status.Needs)
-				}
-				emptyFoldersRestart(st, own...)
-				time.Sleep(st.latency) // A node whose power goes at the very instant of its start would count as one that has stopped by itself.
-				st.blackout(nil)()
-				for row, want := range acknowledged {
-					st.expect(row, want)
-				}
-				st.awaitRepair()
-			})
-		})
-	}
-}
-
-// Disks are replaced on purpose. Each after the first takes a person's word for the one before, and no write waits for that.
-func TestDisksAreReplacedInTurnAtAPersonsWord(t *testing.T) {
-	onStage(t, calm(), func(st *stage) {
-		st.put("a", "before")
-		for i, n := range st.stores {
-			rollOut(n, disk.NewMemory())
-			if i > 0 {
-				st.awaitNeed("forget-disk "+st.stores[i-1].Name, true)
-				st.put("b", n.Name)
-				st.must(st.admin.ForgetDisk(st.within(serviceLimit), st.stores[i-1].Name))
-			}
-			time.Sleep(5 * time.Second)
-			st.awaitRepair()
-		}
-		st.blackout(nil)()
-		st.expect("a", "before")
-		st.expect("b", st.stores[2].Name)
-	})
-}
-
-// Only a second node that leaves a working disk for a new folder waits.
-func TestRestartsCrashesAndMistakesThatAreUndoneNeedNoPerson(t *testing.T) {
-	onStage(t, calm(), func(st *stage) {
-		st.put("a", "before")
-		settle := func() { time.Sleep(10 * time.Second); st.awaitRepair() }
-		own := rollOut(st.stores[0], disk.NewMemory())
-		settle()
-		rollOut(st.stores[1], st.stores[1].Disk())
-		settle()
-		restartOnDisk(st.stores[1], disk.NewMemory()) // It has crashed since it was last stopped in order.
-		settle()
-		rollOut(st.stores[0], own)
-		settle()
-		rollOut(st.stores[2], disk.NewMemory())
-		settle()
-		if st.diary.count("stopped on a working disk") > 0 {
-			st.t.Error("a node has waited for a person")
-		}
-		st.expect("a", "before")
 	})
 }

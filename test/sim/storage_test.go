@@ -182,7 +182,9 @@ func TestAClusterThatBootsOnceWithoutTwoDisksIsWholeAfterTheNextBoot(t *testing.
 
 // Each of the owner's logs is in doubt, and only the one with its tablets must stay so.
 func TestALogThatATabletNeedsStaysInDoubt(t *testing.T) {
-	onStage(t, calm(), func(st *stage) {
+	s := calm()
+	s.replaceable = true // Or else the catalog too would wait for the two empty folders.
+	onStage(t, s, func(st *stage) {
 		hasten := st.always(world.Late, step(st.stores[2].Host, "sync", nil))
 		st.put("a", "acknowledged")
 		// The catalog's server lives on, so the catalog can be searched. The master waits for the nodes.

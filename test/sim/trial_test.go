@@ -112,6 +112,8 @@ type setting struct {
 	tablets tern.Settings
 	machine string // If it is "HOST:", every node's address has that host.
 
+	replaceable bool // The storage nodes run with --replaceable-disks.
+
 	capacity int64 // Of each storage node. Zero is no limit.
 	noSpare  bool  // Full storage nodes say that logs may take nothing of their reserves.
 	// saveRecords, if not nil, is given each copy of the masters' records that a storage node would write to its disk.

@@ -97,13 +97,11 @@ Its copies are then rebuilt on other nodes. If it does come back, it is used aga
 func (a *app) forgetDiskCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "forget-disk NAME",
-		Short: "Give up the disk that a storage node had before",
-		Long: `Let volumes take writes again, when 'tern status' says that a running storage node is not on the disk
-that held its files, and that disk is gone for good. The node's present folder then counts as its own.
-IF THE DISK STILL EXISTS, START THE NODE ON IT INSTEAD. What only the missing disks had cannot be read.
-
-It also confirms the new folder of a node that was stopped on a working disk, or had its folder in another place.
-Until then no other node may do the same.`,
+		Short: "Confirm a storage node's new folder, and give up the disk that it had before",
+		Long: `Say that the folder which a storage node runs on is meant, after its disk has been replaced or put back.
+Until then the folder is unconfirmed: it is refilled and used, but never trusted alone, and 'tern status' asks for this.
+IF THE EARLIER DISK STILL EXISTS, AND THE NODE LEFT IT BY MISTAKE, START THE NODE ON IT INSTEAD.
+Run 'tern check --wait' first: what only the earlier disks had cannot be read afterwards.`,
 		Example: "  tern forget-disk store-2",
 	}
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {

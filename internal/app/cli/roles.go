@@ -93,6 +93,7 @@ Masters with empty folders wait until 'tern init' founds a cluster on them.`,
 	flags.DurationVar(&c.LeaseTTL, "lease", master.DefaultLeaseTTL, "how long a silent leader keeps its post")
 	flags.DurationVar(&c.CollectEvery, "collect-every", master.DefaultCollectEvery, "how often to delete the files that nothing needs")
 	flags.DurationVar(&c.LostAfter, "lost-after", master.DefaultLostAfter, "how long a storage node may be away before its copies are rebuilt on others")
+	flags.BoolVar(&c.ConfirmCopy, "confirm-copy", false, "serve from a copy of all the cluster's folders without waiting for tern confirm-recovery")
 	flags.StringVar(&c.Bucket, "bucket", "", local.BucketUsage)
 	for _, embedding := range []string{"dir", "etcd-listen", "peers", "join", "peer-listen", "witnesses"} {
 		cmd.MarkFlagsMutuallyExclusive("etcd", embedding)
@@ -145,6 +146,8 @@ A cluster needs storage nodes in at least three failure domains.`,
 	cmd.Flags().StringVar(&c.Domain, "domain", "", "a `NAME` shared by the nodes that may fail together (default: the advertised host)")
 	cmd.Flags().Var(sizeFlag{&c.Capacity}, "capacity", "the most to store (default: as much as the disk has room for)")
 	cmd.Flags().Var(sizeFlag{&c.RepairRate}, "repair-rate", "the most that repairs copy to this node each second")
+	cmd.Flags().BoolVar(&c.ReplaceableDisks, "replaceable-disks", false,
+		"confirm a new folder once it is refilled, with no tern forget-disk; a rollout onto wrong folders can then lose data")
 	return roleCommand(cmd, &c.Config, local.StorePort, local.StoreHTTPPort, func(ctx context.Context) error {
 		c.Dir = dir()
 		return node.RunStore(ctx, c)

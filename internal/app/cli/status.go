@@ -125,6 +125,9 @@ func (o *output) nodes(s *tern.Status) {
 		if state != "up" {
 			state = strings.ToUpper(state)
 		}
+		if v.Unconfirmed {
+			state += ", UNCONFIRMED"
+		}
 		if !v.Up {
 			return fmt.Sprintf("%s\t%s\t%s\t%s\t-\t-", v.Name, v.Addr, v.Domain, state)
 		}

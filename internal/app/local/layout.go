@@ -191,6 +191,7 @@ func (l *layout) nodes(o Options) []Node {
 				if o.Bucket != "" {
 					n.Argv = append(n.Argv, "--bucket", o.Bucket)
 				}
+				n.Argv = append(n.Argv, "--confirm-copy") // Whoever runs tern up names the one folder that is the whole cluster.
 				n.Argv = append(n.Argv, o.MasterArgs...)
 			case Server:
 				n.Argv = slices.Concat(n.Argv, []string{"--etcd", strings.Join(etcd, ",")}, sizes, o.ServerArgs)

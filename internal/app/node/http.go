@@ -68,12 +68,15 @@ func (n *node) gather() ([]*dto.MetricFamily, error) {
 	return n.metrics.Gather()
 }
 
-// isHealthy is true too of a node that has nothing wrong with it, and waits for others to vote.
-func (n *node) isHealthy() bool { return n.healthy.Load() || n.stalled() }
+// isHealthy reports whether the node serves: it has joined, is not stopping, follows the cluster's timeline, and its folder is not in doubt.
+func (n *node) isHealthy() bool {
+	follower, refusal := n.follower.Load(), n.refusal.Load()
+	return n.healthy.Load() && (follower == nil || !follower.Barred()) && (refusal == nil || (*refusal)() == nil)
+}
 
 func (n *node) healthz(w http.ResponseWriter, _ *http.Request) {
 	if !n.isHealthy() {
-		http.Error(w, "starting or stopping", http.StatusServiceUnavailable)
+		http.Error(w, "not serving: it is starting or stopping, or waits for other nodes", http.StatusServiceUnavailable)
 		return
 	}
 	_, _ = io.WriteString(w, "ok\n")

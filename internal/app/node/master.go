@@ -33,6 +33,10 @@ type MasterConfig struct {
 	LeaseTTL, CollectEvery, LostAfter time.Duration
 	Bucket                            string
 
+	// ConfirmCopy lets a copy of the whole cluster serve with no tern confirm-recovery. It is off by default, because a copy at the original's
+	// addresses then gives that one's clients old data. Turn it on where a person names the copy to start it, as with tern up: journal 730.
+	ConfirmCopy bool
+
 	// The rest is for the etcd member that a master embeds if Etcd is empty.
 
 	Dir                    string
@@ -89,7 +93,7 @@ func (m *masterNode) runWithOutsideEtcd(ctx context.Context) error {
 	if err := proposeTimeline(ctx, store); err != nil {
 		return err
 	}
-	reg, err := m.await(ctx, m.follow(store, registry.FollowerConfig{Tallies: true}))
+	reg, err := m.await(ctx, m.follow(store, registry.FollowerConfig{Tallies: true, CopyMeant: m.config.ConfirmCopy}))
 	if err != nil {
 		return err
 	}
@@ -139,6 +143,7 @@ func (m *masterNode) runWithOwnEtcd(ctx context.Context) error {
 
 	follower := m.follow(store, registry.FollowerConfig{
 		Tallies: true, Cluster: label.Cluster, Seen: label.Seen(), Remember: f.Remember, TurnedAway: member.TurnedAway,
+		OwnFolder: f.IsOwn(), CopyMeant: m.config.ConfirmCopy,
 	})
 	watching := m.stopWith(member)
 	reg, err := m.await(ctx, follower)

@@ -65,8 +65,9 @@ type node struct {
 	certs    *certs.Folder // Nil without TLS.
 	keyring  authz.Keyring
 	healthy  atomic.Bool
-	served   atomic.Bool             // It has been healthy.
-	stop     context.CancelCauseFunc // Ends the context of the role.
+	refusal  atomic.Pointer[func() error] // Nil, or says why the role does not serve just now.
+	served   atomic.Bool                  // It has been healthy.
+	stop     context.CancelCauseFunc      // Ends the context of the role.
 
 	embedsEtcd atomic.Bool
 	follower   atomic.Pointer[registry.Follower]                // Nil until the node has an etcd to ask.
@@ -189,6 +190,12 @@ func (n *node) ready() {
 	n.healthy.Store(true)
 	n.served.Store(true)
 	n.Log.Info("ready", "addr", n.addr, "http", n.HTTP)
+}
+
+// readyUnless is ready for a role that can run without serving.
+func (n *node) readyUnless(refusal func() error) {
+	n.refusal.Store(&refusal)
+	n.ready()
 }
 
 // dial returns a client of etcd, which lasts until the node closes.

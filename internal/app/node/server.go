@@ -54,10 +54,11 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 				n.Log.Error("the Bigtable gateway has stopped", "error", err)
 			}
 		})
+		ready := func() { n.readyUnless(standing.Unleased) }
 		return tabletserver.Run(ctx, tabletserver.Config{
 			Name: n.Name, Addr: n.addr, Listener: n.listener, Registry: reg, Pool: n.pool,
 			LeaseTTL: c.LeaseTTL, BufferBytes: c.BufferBytes, CacheBytes: c.CacheBytes, LogBytes: c.LogBytes,
-			MemoryLimit: limit, Metrics: n.metrics, Log: n.Log, Ready: n.ready, Clock: machineClock(),
+			MemoryLimit: limit, Metrics: n.metrics, Log: n.Log, Ready: ready, Clock: machineClock(),
 			Standing: standing, HandedOver: stopGateway,
 		})
 	})

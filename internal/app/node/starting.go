@@ -7,6 +7,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/etcd/embedded"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -49,6 +50,8 @@ func (m *masterNode) waitSummary() string {
 	switch {
 	case follower != nil && follower.Refused() != nil:
 		return "a storage node has refused this master's records"
+	case follower != nil && errors.Is(follower.Waiting(), registry.ErrMayBeACopy):
+		return "this cluster may be a copy of another: if it is meant to serve, run 'tern confirm-recovery' with --certs"
 	case follower != nil && follower.Stalled():
 		return "storage nodes in most failure domains must confirm this master's records: start them, or run 'tern forget-store' with --certs"
 	case follower == nil && waiting != nil:
@@ -57,7 +60,8 @@ func (m *masterNode) waitSummary() string {
 	return "it is starting"
 }
 
-// callsWithoutStores lets a person end the wait for storage nodes with `tern forget-store`. No master leads, so each names itself.
+// callsWithoutStores lets a person end the wait for storage nodes with `tern forget-store`, and that of a copy with `tern confirm-recovery`.
+// No master leads, so each names itself.
 func (m *masterNode) callsWithoutStores() *rpc.Server {
 	calls := &rpc.Server{Next: func() (*rpc.Server, error) { return nil, m.notServing() }}
 	wire.GetDirectory.Handle(calls, func(context.Context, *rpc.None) (*wire.Directory, error) {
@@ -67,6 +71,13 @@ func (m *masterNode) callsWithoutStores() *rpc.Server {
 		// The client asks again, until a master leads and declares the node lost.
 		_ = m.follower.Load().Excuse(ctx, store.Name)
 		return nil, m.notServing()
+	})
+	wire.ConfirmRecovery.Handle(calls, func(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
+		err := m.follower.Load().ConfirmCopy(ctx)
+		if errs.Is(err, errs.NotServing) {
+			err = m.notServing()
+		}
+		return nil, err
 	})
 	return calls
 }

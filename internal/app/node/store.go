@@ -19,6 +19,7 @@ type StoreConfig struct {
 	Domain string // By default, the advertised host.
 
 	Capacity, RepairRate int64 // As in store.Config.
+	ReplaceableDisks     bool  // See store.Config.Replaceable.
 }
 
 // RunStore runs a storage node until ctx ends.
@@ -38,7 +39,7 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 			return err
 		}
 		n.atClose(func() { _ = fs.Close() })
-		remembered, err := store.FollowerConfig(fs, func(name string) string { return f.Birth(filepath.Join("data", name)) })
+		remembered, err := store.FollowerConfig(fs, func(name string) string { return f.Origin(filepath.Join("data", name)) })
 		if err != nil {
 			return err
 		}
@@ -49,8 +50,7 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 			n.Log.Info("this node's folder belongs to a cluster", "cluster-id", remembered.Cluster)
 		}
 		if remembered.Copied {
-			n.Log.Warn("this node's folder is a copy, and may be old: it serves once the masters have restarted and confirmed their records, " +
-				"or after 15 s if every failure domain runs or is declared lost")
+			n.Log.Warn("this node's folder is a copy, and may be old: it serves once the other storage nodes have vouched for the masters")
 		}
 		records := &savedRecords{path: filepath.Join(f.Path, savedRecordsName)}
 		remembered.Saved, remembered.Earlier = records.latest, records.earlier
@@ -63,10 +63,9 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 		})
 		return store.Run(ctx, store.Config{
 			Name: n.Name, Domain: cmp.Or(c.Domain, hostOf(n.addr)), Addr: n.addr,
-			Listener: n.listener, FS: fs, Registry: reg, Pool: n.pool, Log: n.Log, Ready: n.ready,
+			Listener: n.listener, FS: fs, Registry: reg, Pool: n.pool, Log: n.Log, Ready: n.readyUnless,
 			Capacity: c.Capacity, RepairRate: c.RepairRate, Metrics: n.metrics, Clock: machineClock(),
-			Volatile: disk.Volatile(filepath.Join(f.Path, "data")), Place: disk.Place(filepath.Join(f.Path, "data")),
-			Orderly: true, EtcdMembers: n.etcdClient.Voters,
+			Replaceable: c.ReplaceableDisks, EtcdMembers: n.etcdClient.Voters,
 		})
 	})
 }

@@ -12,13 +12,18 @@ import (
 // Write is os.WriteFile, except that a reader, even after a crash, finds either all the
 // old content or all the new, and the new once Write has succeeded. A path must have one writer at a time.
 func Write(path string, data []byte, mode fs.FileMode) error {
+	return WriteKnowing(path, func(string) []byte { return data }, mode)
+}
+
+// WriteKnowing is Write for content that tells of its own file. That exists, under another name in the same folder, when content is called.
+func WriteKnowing(path string, content func(draft string) []byte, mode fs.FileMode) error {
 	draft := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".draft")
 	_ = os.Remove(draft) // One that a crash has left may have another mode. If it stays, the next step says so.
 	f, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(data)
+	_, err = f.Write(content(draft))
 	if err = errors.Join(err, sync(f), f.Close()); err != nil {
 		return err
 	}

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,9 +64,14 @@ type FollowerConfig struct {
 	Unpinned bool
 	// Copied says that the node's folder is not the one in which it wrote Seen, but a copy, which may be old.
 	Copied bool
-	// CaughtUp must be set if Copied is. It is called when that doubt ends, and only then may Remember erase the sign of it.
+	// Unmarked says that an earlier version wrote Seen, and left no sign by which to tell a copy. The folder is doubted like one.
+	Unmarked bool
+	// CaughtUp must be set if one of those is. It is called when that doubt ends, and only then may Remember erase the sign of it. It ends when
+	// the node sees a timeline confirmed, by Registry.CaughtUp, or if after copyDoubt every failure domain runs.
 	CaughtUp func()
-	// Remember writes them to that disk. It is nil for a node that has none. It may fail or hang.
+	// Disk is the identity of a storage node's folder, if it has one.
+	Disk string
+	// Remember writes Cluster and Seen to that disk. It is nil for a node that has none. It may fail or hang.
 	Remember func(cluster string, seen timeline.Position) error
 	// Saved, if not nil, returns the last copy that the node has from Registry.SaveRecords, or nil.
 	Saved func() []byte
@@ -85,6 +88,10 @@ type FollowerConfig struct {
 
 	Votes   bool // As a storage node does.
 	Tallies bool // As a master does.
+	// OwnFolder says that a master's folder is the very one in which it wrote Seen.
+	OwnFolder bool
+	// CopyMeant has a master say for a person that a copy of the whole cluster is to serve.
+	CopyMeant bool
 	// TurnedAway, if not nil, names a storage node of another cluster that has called this master's etcd since a moment, or returns "".
 	TurnedAway func(since time.Time) string
 
@@ -102,6 +109,7 @@ type Follower struct {
 	required requirement
 	created  time.Time
 
+	vouched atomic.Bool // Registry.CaughtUp has been called.
 	recheck notify.Signal
 	checked notify.Broadcast // Raised after each check, and when told or written changes.
 	begun   atomic.Int64     // Counts the checks.
@@ -125,7 +133,7 @@ type standing struct {
 	cluster  string
 	seen     timeline.Position
 	pinned   pinned
-	copied   bool // As FollowerConfig.Copied, until the node has caught up.
+	copied   bool // As FollowerConfig.Copied or Unmarked, until the node has caught up.
 
 	err error // Why the check did not find the node's timeline confirmed.
 	// barred says that the masters have answered, and have no timeline for the node. It outlasts checks that get no answer.
@@ -150,7 +158,7 @@ func NewFollower(store kv.Store, c FollowerConfig) *Follower {
 	if c.Votes {
 		f.required.voter = c.Name
 	}
-	f.last.Store(&standing{cluster: c.Cluster, seen: c.Seen, copied: c.Copied, barred: true, err: errors.New("the masters have not answered yet")})
+	f.last.Store(&standing{cluster: c.Cluster, seen: c.Seen, copied: c.Copied || c.Unmarked, barred: true, err: errors.New("the masters have not answered yet")})
 	return f
 }
 
@@ -317,7 +325,7 @@ func (f *Follower) follow(ctx context.Context, s standing, masters Identity) sta
 		f.entries.Store(masters.Current, true)
 		f.Entered(masters.Current)
 	}
-	if s.copied && (s.proposal == masters.Current || time.Since(s.steady) >= copyDoubt && f.raw.everyDomainRuns(ctx)) {
+	if s.copied && (s.proposal == masters.Current || f.vouched.Load() || time.Since(s.steady) >= copyDoubt && f.raw.everyDomainRuns(ctx)) {
 		s.copied = false
 		f.CaughtUp()
 	}
@@ -409,7 +417,8 @@ func (f *Follower) consider(ctx context.Context, s *standing, masters Identity) 
 	}
 	s.undecided = f.Votes || f.Tallies
 	if f.Votes && !s.voted {
-		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == "", Copied: s.copied}
+		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == "", Disk: f.Disk}
+		vote.Copied, vote.Unmarked = s.copied && f.Copied, s.copied && f.Unmarked
 		if masters.Cause == timeline.AcceptedLoss && f.Saved != nil && !vote.Empty {
 			if err := f.offerAll(ctx, masters, &vote); err != nil {
 				return err
@@ -431,6 +440,9 @@ func (f *Follower) tally(ctx context.Context, s *standing, masters Identity) err
 	if err != nil {
 		return err
 	}
+	if votes, err = f.remarkOnCopies(ctx, s, masters, votes); err != nil {
+		return err
+	}
 	waited := time.Since(s.proposedAt)
 	if masters.Cause == timeline.AcceptedLoss {
 		// Only the nodes that vote are overruled, and only their copies are used. So wait while more are arriving.
@@ -447,24 +459,20 @@ func (f *Follower) tally(ctx context.Context, s *standing, masters Identity) err
 	if masters.NeedsStores {
 		return ErrNeedsStores
 	}
+	if len(missing) == 0 && masters.AwaitsPerson(votes) {
+		return ErrMayBeACopy
+	}
 	if len(missing) == 0 && masters.Cause == timeline.AcceptedLoss && len(masters.Past) == 0 {
 		return errNoCopy
 	}
-	if len(missing) == 0 && masters.Cause != timeline.Founding {
+	if len(missing) == 0 && masters.Cause != timeline.Founding && !timeline.OnlyCopies(votes) {
 		return errors.New("at least one storage node must run, to check the masters' records")
 	}
 	if len(missing) == 0 {
 		return errors.New("storage nodes have a few seconds to object to the masters' records")
 	}
-	if slices.ContainsFunc(votes, func(v timeline.Vote) bool { return v.Copied }) {
-		return fmt.Errorf("%w. A node whose folder is a copy counts only if every domain agrees", errMissingVotes(missing))
-	}
-	return errMissingVotes(missing)
-}
-
-func errMissingVotes(missing []string) error {
-	return fmt.Errorf("storage nodes in most failure domains must confirm that the masters' records are up to date, and these have not: %.200s. "+
-		"Start them on their own disks, or run 'tern forget-store' on those that are gone for good", strings.Join(missing, ", "))
+	doubts, _ := masters.Doubts(voters, votes)
+	return errMissingVotes(missing, doubts)
 }
 
 func (f *Follower) confirm(ctx context.Context, masters Identity, next timeline.History, voters []timeline.Voter, votes []timeline.Vote) error {
@@ -555,10 +563,13 @@ func (f *Follower) Await(ctx context.Context) (*Registry, error) {
 // Waiting says why the node does not follow the masters just now, or returns nil.
 func (f *Follower) Waiting() error { return f.last.Load().err }
 
+// Barred reports whether the masters have no timeline for the node. Masters that merely do not answer change nothing.
+func (f *Follower) Barred() bool { return f.last.Load().barred }
+
 // Stalled reports whether this master or storage node has done its part in a vote, and waited some seconds for the others.
 func (f *Follower) Stalled() bool {
 	s := f.last.Load()
-	return s.undecided && time.Since(s.proposedAt) > timeline.ObjectionWait
+	return s.undecided && (time.Since(s.proposedAt) > timeline.ObjectionWait || errors.Is(s.err, ErrMayBeACopy))
 }
 
 // Excuse consents to the proposed timeline for a storage node that a person has given up on.

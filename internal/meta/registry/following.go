@@ -135,12 +135,6 @@ func (r *Registry) Vouch(id uint64) error {
 	return nil
 }
 
-func (f *Follower) errCopied() error {
-	return errs.New(errs.NotServing, "the folder of %s is a copy, and counts only after %v, "+
-		"once every failure domain runs or is given up with 'tern forget-store'",
-		f.Name, copyDoubt)
-}
-
 // FromEarlierGeneration reports whether an ID was issued before the latest recovery. The records may never have heard of it.
 func (r *Registry) FromEarlierGeneration(id uint64) bool { return id>>generationShift < r.generation }
 

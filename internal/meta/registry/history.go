@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -167,6 +168,12 @@ func (r *Registry) propose(ctx context.Context, old Identity, cause timeline.Cau
 	if cause == timeline.Restart {
 		cause = old.CauseOfRestart(time.Now())
 	}
+	if old.State == timeline.Confirmed {
+		var err error
+		if old.Lapsed, err = r.lapsedDomains(ctx); err != nil {
+			return err
+		}
+	}
 	var also []kv.Op
 	if cause != timeline.Restart {
 		also = append(also, put(deletesHeldKey, "the masters were recovered from one folder"))
@@ -175,6 +182,23 @@ func (r *Registry) propose(ctx context.Context, old Identity, cause timeline.Cau
 		also = append(also, put(clusterKey, cluster{ID: old.Cluster, Format: Oldest}), barEarlierMasters())
 	}
 	return r.replaceHistory(ctx, old, old.Propose(newTimelineID(), cause, int64(old.Tick)).Stamped(int64(old.Stamp), old.Quiet), also...)
+}
+
+// lapsedDomains returns the failure domains in which no storage node holds a lease. If none does anywhere, it returns none: the
+// nodes were stopped before the masters, or etcd is an outside one that ran on, and no domain was away for longer than the others.
+func (r *Registry) lapsedDomains(ctx context.Context) (lapsed []string, _ error) {
+	ctx = kv.Unchecked(ctx)
+	running, err := list[Store](ctx, r, runningPrefix)
+	if err != nil || len(running) == 0 {
+		return nil, err
+	}
+	stores, err := list[Store](ctx, r, storesPrefix)
+	for _, s := range stores {
+		if !slices.Contains(lapsed, s.Domain) && !slices.ContainsFunc(running, func(other Store) bool { return other.Domain == s.Domain }) {
+			lapsed = append(lapsed, s.Domain)
+		}
+	}
+	return lapsed, err
 }
 
 // passOver records that a confirmed timeline has gone on without what a storage node has seen.
@@ -202,7 +226,7 @@ func (r *Registry) vote(ctx context.Context, on Identity, v timeline.Vote) error
 	// Calls go to the masters in turn. With one attempt in each check, the vote could reach the same stray master every time.
 	const attempts = 3
 	for range attempts {
-		revision, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{on.unchanged}, put(votesPrefix+v.Node, v))
+		revision, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{on.unchanged}, put(votesPrefix+cmp.Or(v.Node, "+"+string(v.Remark)), v))
 		if err != nil || revision != 0 {
 			return err
 		}
@@ -226,7 +250,7 @@ func (r *Registry) votes(ctx context.Context) (voters []timeline.Voter, votes []
 }
 
 // everyDomainRuns reports whether each failure domain that a vote would wait for has a storage node whose lease holds. One that
-// knows of later records renews none. It reports false if it cannot tell.
+// knows of later records renews none. One that is Behind does not count, since it would not know. It reports false if it cannot tell.
 func (r *Registry) everyDomainRuns(ctx context.Context) bool {
 	voters, _, err := r.votes(ctx)
 	if err != nil {
@@ -236,9 +260,14 @@ func (r *Registry) everyDomainRuns(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
+	stores, err := list[Store](ctx, r, storesPrefix)
+	if err != nil {
+		return false
+	}
 	heard := map[string]bool{}
 	for _, v := range voters {
-		if slices.ContainsFunc(running, func(s Store) bool { return s.Name == v.Name }) {
+		behind := slices.ContainsFunc(stores, func(s Store) bool { return s.Name == v.Name && s.Behind })
+		if !behind && slices.ContainsFunc(running, func(s Store) bool { return s.Name == v.Name }) {
 			heard[v.Domain] = true
 		}
 	}
@@ -249,7 +278,7 @@ func votersOf(stores []Store, volumes []Volume) (voters []timeline.Voter) {
 	for _, s := range stores {
 		holdsFiles := slices.ContainsFunc(volumes, func(v Volume) bool { return slices.Contains(v.Stores[:], s.Name) })
 		if holdsFiles {
-			voters = append(voters, timeline.Voter{Name: s.Name, Domain: s.Domain, Lost: s.Lost, Overdue: s.Overdue})
+			voters = append(voters, timeline.Voter{Name: s.Name, Domain: s.Domain, Lost: s.Lost, Overdue: s.Overdue, Disk: s.ConfirmedDisk()})
 		}
 	}
 	return voters

@@ -293,7 +293,7 @@ func awaitHolders(on Identity, values map[string]string, at point, votes []timel
 	}
 	next, missing := on.Tally(voters, votes, timeline.ObjectionWait)
 	if next.State != timeline.Confirmed {
-		return false, errMissingVotes(missing)
+		return false, errMissingVotes(missing, nil)
 	}
 	saving, _ := decode[Volume](kv.Entry{Value: []byte(values[numbered(volumesPrefix, SavingVolume)])})
 	var informed int

@@ -33,6 +33,8 @@ type Segment struct {
 	Lane    ids.Lane
 	Holders [Copies]Holder // Never changes.
 	First   ids.Position
+	// Unconfirmed marks the holders whose folders were, when the segment began. Those alone acknowledge none of its records.
+	Unconfirmed [Copies]bool `json:",omitzero"`
 	// Witnesses names the storage nodes that the writer asks to keep notes of its progress.
 	Witnesses [Copies]string `json:",omitzero"`
 	// OnlyNamed says that it asks no others. Earlier versions did, and nobody knows of a segment that was adopted.

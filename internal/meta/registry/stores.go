@@ -41,12 +41,12 @@ type Store struct {
 	IntactSince Run `json:",omitzero"`
 	// Replaced are disks that the node ran on earlier, and that a seal or a volume may yet need.
 	Replaced []KnownDisk `json:",omitempty"`
-	// Lasting says that its folder is not known to go with its container or at a reboot. Earlier versions did not say.
-	Lasting bool `json:",omitzero"`
-	// Place says where its folder is: see disk.Place. Earlier versions did not say.
-	Place string `json:",omitzero"`
-	// Undone is the last folder that the node tried out in a Swap, and went back from. To start on it again is to start on a new one.
-	Undone string `json:",omitzero"`
+	// Left, unless it is empty, is the node's last confirmed folder, and Disk is unconfirmed: see folders.go. PutStore sets it.
+	Left string `json:",omitzero"`
+	// Behind says that an unconfirmed folder has yet to learn from other nodes that these masters are the cluster's.
+	Behind bool `json:",omitzero"`
+	// Replaceable says that an unconfirmed folder is to be confirmed once it has been refilled.
+	Replaceable bool `json:",omitzero"`
 	// Pins says that the node pins a page of stamps, which earlier versions did not.
 	Pins bool `json:",omitzero"`
 	// Witnesses says that the node bears witness to the logs of others, which earlier versions did not.
@@ -123,7 +123,14 @@ func (r *Registry) PutStore(ctx context.Context, lease *Lease, s Store) error {
 		return errs.New(errs.Precondition,
 			"another storage node named %q has started at %s: give each node a name of its own", s.Name, old.Addr)
 	}
-	done, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, put(key, s), lease.put(runningPrefix+s.Name, s))
+	var ops []kv.Op
+	if old.Run != s.Run {
+		if ops, err = r.adoptSwap(ctx, &old); err != nil {
+			return err
+		}
+	}
+	s = s.succeeding(old)
+	done, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, append(ops, put(key, s), lease.put(runningPrefix+s.Name, s))...)
 	if err == nil && done == 0 {
 		err = errs.New(errs.Unknown, "the record of storage node %q changed meanwhile", s.Name)
 	}

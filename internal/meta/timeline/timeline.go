@@ -76,7 +76,7 @@ type Ended struct {
 	Tick       int64 `json:",omitzero"` // its last Position.Tick,
 	Stamp      int64 `json:",omitzero"` // and its last Position.Stamp, or 1 for none. Zero if an earlier version has written the History.
 	Quiet      Quiet `json:",omitzero"`
-	// Copied says that only copies of the storage nodes' folders confirmed its successor. It may have gone on in the originals.
+	// Copied says that only copies of the folders confirmed its successor. It may have gone on in the originals.
 	Copied bool `json:",omitzero"`
 }
 
@@ -101,6 +101,9 @@ type History struct {
 	NeedsStores bool `json:",omitzero"`
 	// Unheard has the failure domains without whose consent Current was Confirmed. They may know better.
 	Unheard []string `json:",omitempty"`
+	// Lapsed has, until Current is Confirmed, the failure domains that held no lease when the last timeline ended, while others did.
+	// They know nothing of how long the others went on.
+	Lapsed []string `json:",omitempty"`
 
 	Past    []Ended `json:",omitempty"` // Oldest first.
 	Dropped int64   `json:",omitzero"`  // The last revision of the latest timeline that has left Past.

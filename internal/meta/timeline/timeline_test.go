@@ -202,12 +202,64 @@ func TestCopiesOfFoldersCountOnlyIfEveryDomainAgrees(t *testing.T) {
 		for name := range strings.FieldsSeq(c.votes) {
 			votes = append(votes, Vote{Node: name[:2], Timeline: 3, Copied: name[2:] == "c", Excused: name[2:] == "x"})
 		}
+		votes = append(votes, Vote{Timeline: 3, Remark: MasterCopied}, Vote{Timeline: 3, Remark: CopyMeant})
 		h, _ := restarted(founded(), 2, 101).Propose(3, c.cause, 0).StoredAt(201).Tally(voters(c.voters), votes, time.Minute)
 		if (h.State == Confirmed) != c.confirmed {
 			t.Errorf("%v: it is %s", c, h.State)
 		}
 		if h = restarted(h, 4, 301); c.confirmed && (h.Continues(1, 50) == c.copied || h.Continues(2, 150) == c.copied || !h.Continues(3, 250)) {
 			t.Errorf("%v: the past is %v", c, h.Past)
+		}
+	}
+}
+
+// B44. The third domain is silent, and may know better than a node that could have forgotten, or was down.
+func TestADoubtfulConsentCountsOnlyIfEveryDomainAgrees(t *testing.T) {
+	for name, c := range map[string]struct {
+		vote     Vote
+		lapsed   []string
+		doubtful bool
+	}{
+		"its confirmed folder":     {Vote{Disk: "own"}, nil, false},
+		"an unconfirmed folder":    {Vote{Disk: "other"}, nil, true},
+		"an earlier version's":     {Vote{Disk: "own", Unmarked: true}, nil, true},
+		"its domain was down":      {Vote{Disk: "own"}, []string{"b"}, true},
+		"the silent one was down":  {Vote{Disk: "own"}, []string{"c"}, false},
+		"a person has given it up": {Vote{Excused: true}, []string{"b"}, false},
+	} {
+		h := restarted(founded(), 2, 101).Propose(3, Restart, 0).StoredAt(201)
+		h.Lapsed, c.vote.Node, c.vote.Timeline = c.lapsed, "b1", 3
+		all := voters("a1 b1 c1")
+		all[1].Disk = "own"
+		votes := []Vote{{Node: "a1", Timeline: 3}, c.vote}
+		if next, missing := h.Tally(all, votes, time.Minute); (next.State != Confirmed) != c.doubtful || c.doubtful && missing[0] != "c1" {
+			t.Errorf("%s: the timeline is %s, and waits for %v", name, next.State, missing)
+		}
+		if next, _ := h.Tally(all, append(votes, Vote{Node: "c1", Timeline: 3}), 0); next.State != Confirmed || next.Lapsed != nil {
+			t.Errorf("%s: with every domain's consent the history is %+v", name, next)
+		}
+	}
+}
+
+// B33. Every storage node is on a copy of its folder.
+func TestOnlyACopyOfTheMastersTooWaitsForAPerson(t *testing.T) {
+	for _, c := range []struct {
+		remarks           []Remark
+		waited            time.Duration
+		confirmed, copied bool
+	}{
+		{nil, 0, false, false}, // A master may yet remark.
+		{nil, minorityWait, true, false},
+		{[]Remark{MasterCopied}, time.Hour, false, false},
+		{[]Remark{MasterCopied, CopyMeant}, 0, true, true},
+	} {
+		votes := []Vote{{Node: "a1", Timeline: 3, Copied: true}, {Node: "b1", Timeline: 3, Copied: true}, {Node: "c1", Timeline: 3, Copied: true}}
+		for _, remark := range c.remarks {
+			votes = append(votes, Vote{Timeline: 3, Remark: remark})
+		}
+		h, _ := restarted(founded(), 2, 101).Propose(3, Restart, 0).StoredAt(201).Tally(voters("a1 b1 c1"), votes, c.waited)
+		if (h.State == Confirmed) != c.confirmed || h.CopiedSince(2) != c.copied {
+			t.Errorf("%v: the history is %+v", c, h)
 		}
 	}
 }

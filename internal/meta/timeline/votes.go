@@ -19,24 +19,90 @@ const (
 // Voter is a storage node that has files.
 type Voter struct {
 	Name, Domain string
-	Lost         bool // Nobody waits for it, but its vote counts.
-	Overdue      bool // It is Lost by its absence alone.
+	Lost         bool   // Nobody waits for it, but its vote counts.
+	Overdue      bool   // It is Lost by its absence alone.
+	Disk         string // The identity of its confirmed folder.
 }
 
 // Awaited reports whether the node's word is waited for. Old records can declare the node that knows
-// better overdue, so beside a copy of a folder only a person can give it up.
-func (v Voter) Awaited(besideCopy bool) bool { return !v.Lost || besideCopy && v.Overdue }
+// better overdue, so beside a folder that may have forgotten something only a person can give it up.
+func (v Voter) Awaited(besideDoubt bool) bool { return !v.Lost || besideDoubt && v.Overdue }
 
 // Vote is a storage node's consent to a proposed timeline. An objection is no vote: it refuses the timeline at once.
 type Vote struct {
 	Node     string
 	Timeline ID
 	Seen     Position
-	Empty    bool `json:",omitzero"` // The node has an empty folder, and so knows nothing.
-	Copied   bool `json:",omitzero"` // The node has started on a copy of its folder, and so may have forgotten what it knew.
-	Excused  bool `json:",omitzero"` // A person has given up on the node, and cast the vote for it.
-	Offers   bool `json:",omitzero"` // The node has offered its copy of the records, for an AcceptedLoss,
-	Earlier  int  `json:",omitzero"` // and so many more, of earlier generations.
+	Empty    bool   `json:",omitzero"` // The node has an empty folder, and so knows nothing.
+	Copied   bool   `json:",omitzero"` // The node has started on a copy of its folder, and so may have forgotten what it knew.
+	Unmarked bool   `json:",omitzero"` // An earlier version wrote the folder, and left no sign by which to tell a copy.
+	Disk     string `json:",omitzero"` // The folder's identity.
+	Excused  bool   `json:",omitzero"` // A person has given up on the node, and cast the vote for it.
+	Offers   bool   `json:",omitzero"` // The node has offered its copy of the records, for an AcceptedLoss,
+	Earlier  int    `json:",omitzero"` // and so many more, of earlier generations.
+
+	Remark Remark `json:",omitzero"` // Set, instead of Node, in what is no storage node's vote.
+}
+
+// Remark is what others add to a vote in which all storage nodes are on copies of their folders.
+type Remark string
+
+// The remarks.
+const (
+	// MasterCopied says that a master is not known to be on its own folder either. The whole cluster may be a copy, whose original went on.
+	MasterCopied Remark = "master-copied"
+	// CopyMeant is a person's word that such a copy is to serve.
+	CopyMeant Remark = "copy-meant"
+)
+
+func remarked(votes []Vote, r Remark) bool {
+	return slices.ContainsFunc(votes, func(v Vote) bool { return v.Remark == r })
+}
+
+// OnlyCopies reports whether some storage nodes have voted from copies of their folders, and none from an original.
+func OnlyCopies(votes []Vote) bool {
+	return slices.ContainsFunc(votes, func(v Vote) bool { return v.Copied }) && !slices.ContainsFunc(votes, Vote.fromOriginal)
+}
+
+// AwaitsPerson reports whether the votes are those of a copy of the whole cluster, which no person has confirmed or recovered.
+func (h History) AwaitsPerson(votes []Vote) bool {
+	return h.Cause == Restart && OnlyCopies(votes) && remarked(votes, MasterCopied) && !remarked(votes, CopyMeant)
+}
+
+// doubt says why the voter's folder may have forgotten a later history, or returns "".
+func (v Vote) doubt(of Voter) string {
+	switch {
+	case v.Empty || v.Excused:
+	case v.Copied:
+		return "its folder is a copy"
+	case v.Unmarked:
+		return "an earlier version wrote its folder, which may be a copy"
+	case v.Disk != "" && of.Disk != "" && v.Disk != of.Disk:
+		return "its folder is unconfirmed"
+	}
+	return ""
+}
+
+// Doubts says of each voter whose consent counts only if every failure domain agrees why that is so. forgetful says that a folder is the reason for one.
+func (h History) Doubts(voters []Voter, votes []Vote) (why map[string]string, forgetful bool) {
+	why = map[string]string{}
+	heard := map[string]bool{}
+	for _, voter := range voters {
+		heard[voter.Domain] = heard[voter.Domain] || slices.ContainsFunc(votes, func(v Vote) bool { return v.Node == voter.Name })
+	}
+	// A domain that answers with empty folders has lost what it knew, so there is nothing to wait for.
+	silence := slices.Contains(slices.Collect(maps.Values(heard)), false)
+	for _, voter := range voters {
+		i := slices.IndexFunc(votes, func(v Vote) bool { return v.Node == voter.Name })
+		switch {
+		case i < 0 || h.Cause == AcceptedLoss:
+		case votes[i].doubt(voter) != "":
+			why[voter.Name], forgetful = votes[i].doubt(voter), true
+		case silence && slices.Contains(h.Lapsed, voter.Domain) && !votes[i].Empty && !votes[i].Excused:
+			why[voter.Name] = "its failure domain was down before the masters stopped"
+		}
+	}
+	return why, forgetful
 }
 
 func (v Vote) fromOriginal() bool { return v.Node != "" && !v.Empty && !v.Copied && !v.Excused }
@@ -46,29 +112,29 @@ func (v Vote) fromOriginal() bool { return v.Node != "" && !v.Empty && !v.Copied
 //
 // A majority of the failure domains must consent: one machine's disks go back together, however many they are, and an
 // empty disk speaks for none. That holds for an accepted loss too: two majorities share a domain, so no generation is given twice.
-// Unless a loss is accepted, a domain that has only copies of its folders counts only if no domain is missing: those may know better.
+// A domain whose every consent is in doubt counts only if no domain is missing, since those may know better: see Doubts.
 // At least one node must have voted itself, unless the cluster is new.
 func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ History, missing []string) {
 	votes = slices.DeleteFunc(slices.Clone(votes), func(v Vote) bool { return v.Timeline != h.Current })
 	checked := h.Cause == Founding || slices.ContainsFunc(votes, func(v Vote) bool { return !v.Excused && v.Node != "" })
 	domains, consenting, silent := map[string]bool{}, map[string]bool{}, false
-	original := map[string]bool{} // Those of consenting that do not rest on copies.
-	besideCopy := h.Cause != AcceptedLoss && slices.ContainsFunc(votes, func(v Vote) bool { return v.Copied })
+	informed := map[string]bool{} // Those of consenting that are not in doubt.
+	doubts, besideDoubt := h.Doubts(voters, votes)
 	for _, voter := range voters {
 		i := slices.IndexFunc(votes, func(v Vote) bool { return v.Node == voter.Name })
 		switch {
 		case i >= 0 && !votes[i].Empty:
 			domains[voter.Domain], consenting[voter.Domain] = true, true
-			if !votes[i].Copied || h.Cause == AcceptedLoss {
-				original[voter.Domain] = true
+			if doubts[voter.Name] == "" {
+				informed[voter.Domain] = true
 			}
-		case voter.Awaited(besideCopy):
+		case voter.Awaited(besideDoubt):
 			domains[voter.Domain] = true
 			missing = append(missing, voter.Name)
 		}
-		silent = silent || i < 0 && voter.Awaited(besideCopy)
+		silent = silent || i < 0 && voter.Awaited(besideDoubt)
 	}
-	enough := len(original) > len(domains)/2 || len(consenting) == len(domains)
+	enough := len(informed) > len(domains)/2 || len(consenting) == len(domains)
 	switch {
 	case h.NeedsStores:
 		enough = len(slices.DeleteFunc(slices.Clone(votes), func(v Vote) bool { return v.Excused })) >= enoughToSkipWait
@@ -80,10 +146,13 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 	if h.Cause == AcceptedLoss { // The nodes with the latest records may be newer than the folder, and so not among the voters.
 		enough = enough && waited >= minorityWait
 	}
-	if !enough || !checked {
+	if h.Cause == Restart && OnlyCopies(votes) && !remarked(votes, MasterCopied) { // Every master needs time to make its remark.
+		enough = enough && waited >= minorityWait
+	}
+	if !enough || !checked || h.AwaitsPerson(votes) {
 		return h, missing
 	}
-	h.Unheard, h.NeedsStores = nil, false
+	h.Unheard, h.Lapsed, h.NeedsStores = nil, nil, false
 	for _, domain := range slices.Sorted(maps.Keys(domains)) {
 		if !consenting[domain] {
 			h.Unheard = append(h.Unheard, domain)
@@ -94,8 +163,7 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 
 func (h History) confirm(votes []Vote) History {
 	h.State = Confirmed
-	copied := slices.ContainsFunc(votes, func(v Vote) bool { return v.Copied })
-	if last := len(h.Past) - 1; last >= 0 && copied && !slices.ContainsFunc(votes, Vote.fromOriginal) {
+	if last := len(h.Past) - 1; last >= 0 && OnlyCopies(votes) && (h.Cause != Restart || remarked(votes, MasterCopied)) {
 		h.Past = slices.Clone(h.Past)
 		h.Past[last].Copied = true
 	}

@@ -108,11 +108,13 @@ type Condition struct {
 
 // StoreStatus is what a storage node last reported.
 type StoreStatus struct {
-	Name      string `json:"name"`
-	Domain    string `json:"domain"`
-	Addr      string `json:"addr"`
-	Up        bool   `json:"up"`
-	State     string `json:"state"` // One of up, full, failing, down and lost.
-	UsedBytes int64  `json:"used_bytes"`
-	FreeBytes int64  `json:"free_bytes"`
+	Name   string `json:"name"`
+	Domain string `json:"domain"`
+	Addr   string `json:"addr"`
+	Up     bool   `json:"up"`
+	State  string `json:"state"` // One of up, full, failing, down and lost.
+	// Unconfirmed says that its folder was found empty or outdated, and awaits tern forget-disk.
+	Unconfirmed bool  `json:"unconfirmed,omitempty"`
+	UsedBytes   int64 `json:"used_bytes"`
+	FreeBytes   int64 `json:"free_bytes"`
 }

@@ -90,12 +90,12 @@ func (c *Client) publish(stores, running []registry.Store, volumes []registry.Vo
 	for _, s := range stores {
 		n := old.Node(s.Name)
 		if n != nil && n.Run != s.Run {
-			n.update(nil, false, false)
+			n.retire()
 		}
 		if n == nil || n.Run != s.Run {
 			n = newNode(c, s)
 		}
-		n.update(runs[s.Run], s.Lost, s.Overdue)
+		n.update(runs[s.Run], s)
 		next.Nodes = append(next.Nodes, n)
 	}
 	for _, record := range volumes {

@@ -83,8 +83,12 @@ type upload struct {
 
 func (c *Client) newCopies(ctx context.Context, volume Volume, name ids.File, priority storerpc.Priority) *copies {
 	w := &copies{ctx: ctx, client: c, name: name, members: volume.Nodes, priority: priority, progress: notify.NewSignal()}
-	spare := volume.Healthy() >= registry.Quorum
+	leftOut := volume.LeftOut()
+	spare := leftOut == nil && volume.Healthy() >= registry.Quorum
 	for _, node := range volume.Nodes {
+		if node == leftOut {
+			continue
+		}
 		if spare && node.Excused() {
 			spare = false
 			continue
@@ -153,7 +157,7 @@ func (w *copies) awaitDurable() error {
 			return err
 		}
 		replaced := func(u *upload) bool { return !slices.Contains(volume.Stores[:], u.node.Name) }
-		if len(slices.DeleteFunc(durable, replaced)) >= registry.Quorum {
+		if weigh(slices.DeleteFunc(durable, replaced)) >= registry.Quorum {
 			return nil
 		}
 		w.uploads = slices.DeleteFunc(w.uploads, replaced)
@@ -192,24 +196,32 @@ func (w *copies) enqueue() error {
 	return nil
 }
 
-// awaitQuorum waits until two uploads are ready, or two have failed.
+func weigh(uploads []*upload) int {
+	var weight Weight
+	for _, u := range uploads {
+		weight.Add(u.node.Unconfirmed())
+	}
+	return weight.Copies()
+}
+
+// awaitQuorum waits until two uploads are ready, or too many have failed. They count by their Weight.
 func (w *copies) awaitQuorum(ready func(*upload) bool) error {
 	for w.ctx.Err() == nil {
 		var failures []error
-		count := 0
+		var done, hopeful Weight
 		for _, u := range w.uploads {
 			if cause := context.Cause(u.ctx); errs.Is(cause, errs.Fenced) {
 				return cause
 			} else if cause != nil && !errors.Is(cause, errDurable) {
 				failures = append(failures, fmt.Errorf("on %q: %w", u.node.Name, cause))
-			} else if ready(u) {
-				count++
+			} else if hopeful.Add(u.node.Unconfirmed()); ready(u) {
+				done.Add(u.node.Unconfirmed())
 			}
 		}
-		if count >= registry.Quorum {
+		if done.Copies() >= registry.Quorum {
 			return nil
 		}
-		if len(w.uploads)-len(failures) < registry.Quorum {
+		if hopeful.Copies() < registry.Quorum {
 			return errs.New(errs.Unreachable, "too few storage nodes took file %v: %w", w.name, errors.Join(failures...))
 		}
 		select {

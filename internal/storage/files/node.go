@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -29,6 +30,8 @@ type Node struct {
 	storerpc.Node
 	Domain string
 	Run    registry.Run
+	// Replaceable is as in registry.Store.
+	Replaceable bool
 
 	client   *Client
 	standing atomic.Pointer[standing]
@@ -44,13 +47,16 @@ type Node struct {
 type standing struct {
 	condition     registry.Condition
 	running, lost bool
-	overdue       bool      // As in registry.Store.
+	forgotten     bool      // It is lost on a person's word.
+	unconfirmed   bool      // As in registry.Store,
+	behind        bool      // and so is this.
 	awaySince     time.Time // Zero while the node runs with a disk that works.
 }
 
 // update takes a nil condition for a node that is not running.
-func (n *Node) update(condition *registry.Condition, lost, overdue bool) {
-	next := &standing{running: condition != nil, lost: lost && condition == nil, overdue: overdue}
+func (n *Node) update(condition *registry.Condition, record registry.Store) {
+	next := &standing{running: condition != nil, lost: record.Lost && condition == nil, unconfirmed: record.Unconfirmed(), behind: record.Behind}
+	next.forgotten = next.lost && !record.Overdue
 	if next.running {
 		next.condition = *condition
 	}
@@ -63,7 +69,7 @@ func (n *Node) update(condition *registry.Condition, lost, overdue bool) {
 }
 
 func newNode(c *Client, s registry.Store) *Node {
-	return &Node{Node: storerpc.NodeOf(s), Domain: s.Domain, Run: s.Run, client: c}
+	return &Node{Node: storerpc.NodeOf(s), Domain: s.Domain, Run: s.Run, Replaceable: s.Replaceable, client: c}
 }
 
 // Running reports whether the node's lease holds.
@@ -72,11 +78,22 @@ func (n *Node) Running() bool { return n.standing.Load().running }
 // Lost reports whether the node has been declared lost, and has not returned.
 func (n *Node) Lost() bool { return n.standing.Load().lost }
 
-// Forgotten reports whether the node is Lost on a person's word, and not by its absence alone.
-func (n *Node) Forgotten() bool {
-	standing := n.standing.Load()
-	return standing.lost && !standing.overdue
+// retire is for a run that a later one has followed.
+func (n *Node) retire() {
+	last := *n.standing.Load()
+	last.condition, last.running, last.lost, last.forgotten = registry.Condition{}, false, false, false
+	last.awaySince = cmp.Or(last.awaySince, time.Now())
+	n.standing.Store(&last)
 }
+
+// Forgotten reports whether the node is Lost on a person's word, and not by its absence alone.
+func (n *Node) Forgotten() bool { return n.standing.Load().forgotten }
+
+// Unconfirmed reports whether the node's folder is: see registry.Store. Once it is false, it stays so for this run.
+func (n *Node) Unconfirmed() bool { return n.standing.Load().unconfirmed }
+
+// Behind reports whether the node's folder is unconfirmed, and takes no log yet: see registry.Store.
+func (n *Node) Behind() bool { return n.standing.Load().behind }
 
 // Condition returns what the node says of its disk. It is zero unless the node runs.
 func (n *Node) Condition() registry.Condition { return n.standing.Load().condition }

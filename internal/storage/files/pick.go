@@ -26,7 +26,7 @@ func (c *Client) Pick(ctx context.Context) (Volume, error) {
 		return slices.ContainsFunc(v.Volumes, func(v Volume) bool { return !v.Suspended() && !v.Unstamped })
 	})
 	if err != nil && len(c.View().Volumes) > 0 {
-		return Volume{}, errs.New(errs.Unreachable, "two nodes of every volume run on other disks than their own (%w): see tern status", err)
+		return Volume{}, errs.New(errs.Unreachable, "two nodes of every volume run on other folders than their own (%w): see tern status", err)
 	} else if err != nil {
 		return Volume{}, errs.New(errs.Unreachable,
 			"there is no volume yet (%w): start %d storage nodes in different failure domains", err, registry.Copies)

@@ -41,7 +41,7 @@ func (v *View) findStandIns() {
 		}
 	}
 	for i, volume := range v.Volumes {
-		v.Volumes[i].suspended = volume.count(v.StandsIn) >= registry.Quorum
+		v.Volumes[i].suspended = volume.members(v.StandsIn) >= registry.Quorum || volume.members((*Node).Behind) >= registry.Quorum || volume.AllUnconfirmed()
 	}
 }
 
@@ -161,16 +161,54 @@ func standIns(record registry.Volume, nodes []*Node) (found []*Node) {
 
 // Suspended reports whether the volume is to take no new file or segment. One stand-in is a repair. But two
 // could acknowledge a file alone, which would be gone once their nodes are back on their own disks.
+// A volume is also suspended if two members are Behind, or all are unconfirmed: see Weight.
 func (v Volume) Suspended() bool { return v.suspended }
 
-// Healthy counts the healthy nodes. A suspended volume has none.
+// AllUnconfirmed reports whether no member runs on its confirmed folder.
+func (v Volume) AllUnconfirmed() bool { return v.members((*Node).Unconfirmed) == registry.Copies }
+
+// LeftOut returns a member that takes no new file or segment, because it is Behind, or nil.
+func (v Volume) LeftOut() *Node {
+	if i := slices.IndexFunc(v.Nodes[:], (*Node).Behind); i >= 0 {
+		return v.Nodes[i]
+	}
+	return nil
+}
+
+// Weight counts the copies that some nodes have or could take, as they count towards an acknowledgement. The zero value is ready.
+//
+// Invariant: all that is acknowledged is on a confirmed folder. So unconfirmed folders alone count as one copy, however many they are.
+type Weight struct {
+	nodes     int
+	confirmed bool
+}
+
+// Add counts a folder in.
+func (w *Weight) Add(unconfirmed bool) { w.nodes, w.confirmed = w.nodes+1, w.confirmed || !unconfirmed }
+
+// Copies returns the count.
+func (w Weight) Copies() int {
+	if !w.confirmed {
+		return min(w.nodes, 1)
+	}
+	return w.nodes
+}
+
+// Healthy returns the Weight of the healthy nodes. A suspended volume has none.
 func (v Volume) Healthy() int { return v.count((*Node).Healthy) }
 
-// count counts the members that match and can be written to.
-func (v Volume) count(matches func(*Node) bool) (count int) {
-	if v.Suspended() {
-		return 0
+// count returns the Weight of the members that match and can be written to.
+func (v Volume) count(matches func(*Node) bool) int {
+	var weight Weight
+	for _, n := range v.Nodes {
+		if !v.Suspended() && !n.Behind() && matches(n) {
+			weight.Add(n.Unconfirmed())
+		}
 	}
+	return weight.Copies()
+}
+
+func (v Volume) members(matches func(*Node) bool) (count int) {
 	for _, n := range v.Nodes {
 		if matches(n) {
 			count++

@@ -79,10 +79,19 @@ func (c *Client) CheckTimeline(ctx context.Context) error {
 }
 
 func (c *Client) askForTimeline(ctx context.Context) error {
-	return c.askVouchers(ctx, vouchTimeout, func(ctx context.Context, n *Node) error {
-		_, err := storerpc.Vouch.Call(ctx, c.pool, n.Addr, &storerpc.VouchRequest{To: n.To, Timeline: c.pool.Timeline()})
-		return err
-	})
+	return c.askVouchers(ctx, vouchTimeout, c.vouchForTimeline)
+}
+
+func (c *Client) vouchForTimeline(ctx context.Context, n *Node) error {
+	_, err := storerpc.Vouch.Call(ctx, c.pool, n.Addr, &storerpc.VouchRequest{To: n.To, Timeline: c.pool.Timeline()})
+	return err
+}
+
+// CheckAuthority is CheckTimeline for a caller that is about to give a folder a say: as a new member of a volume, or as one that
+// may have forgotten a later timeline. Nodes that a person has given up are not waited for, and a cluster without volumes passes.
+func (c *Client) CheckAuthority(ctx context.Context) error {
+	nodes, needed := c.View().vouchersBut((*Node).Forgotten)
+	return c.askSome(ctx, nodes, needed, vouchTimeout, c.vouchForTimeline)
 }
 
 // succession is a timeline, and the one that the storage nodes have left it for.
@@ -237,6 +246,10 @@ func (n *Node) Remember(ctx context.Context, stamp timeline.Position) error {
 // askVouchers fails with errs.NotServing unless a call succeeds on nodes in half of the failure domains.
 func (c *Client) askVouchers(ctx context.Context, timeout time.Duration, ask func(context.Context, *Node) error) error {
 	nodes, needed := c.View().vouchers()
+	return c.askSome(ctx, nodes, needed, timeout, ask)
+}
+
+func (c *Client) askSome(ctx context.Context, nodes []*Node, needed int, timeout time.Duration, ask func(context.Context, *Node) error) error {
 	if needed == 0 {
 		return nil
 	}
@@ -274,10 +287,16 @@ func (c *Client) askVouchers(ctx context.Context, timeout time.Duration, ask fun
 // vouchers returns the nodes to ask about the timeline, and in how many failure domains they must agree. Nodes
 // that have been declared lost count until their volumes have moved: a master that has been replaced loses them all.
 func (v *View) vouchers() (nodes []*Node, needed int) {
+	return v.vouchersBut(func(*Node) bool { return false })
+}
+
+func (v *View) vouchersBut(excused func(*Node) bool) (nodes []*Node, needed int) {
 	inVolume := map[*Node]bool{}
 	for _, volume := range v.Volumes {
 		for _, n := range volume.Nodes {
-			inVolume[n] = true
+			if !excused(n) {
+				inVolume[n] = true
+			}
 		}
 	}
 	rank := map[*Node]int{}

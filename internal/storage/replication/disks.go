@@ -5,16 +5,18 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/files"
+	"github.com/terntables/tern/internal/storage/storefmt"
 )
 
 // A volume's record names the disk on which each member holds its files. A member that starts on another
 // disk is a stand-in until it has been refilled, or a person has given the named disk up. With two stand-ins
-// the volume is suspended: see files.Volume.Suspended.
+// the volume is suspended: see files.Volume.Suspended. To be refilled does not confirm a folder: see registry.Store.Left.
 
 // withDisks names the present disks of the members that a volume has gained.
 func withDisks(view *files.View, before, after registry.Volume) registry.Volume {
@@ -26,12 +28,12 @@ func withDisks(view *files.View, before, after registry.Volume) registry.Volume 
 	return after
 }
 
-// suspendedBy counts, for each node, the suspended volumes in which it is a stand-in.
+// suspendedBy counts, for each node, the volumes that are suspended while it is a stand-in or on an unconfirmed folder.
 func suspendedBy(view *files.View) map[*files.Node]int {
 	volumes := map[*files.Node]int{}
 	for _, v := range view.Volumes {
 		for _, n := range v.Nodes {
-			if v.Suspended() && view.StandsIn(n) {
+			if v.Suspended() && (view.StandsIn(n) || n.Unconfirmed()) {
 				volumes[n]++
 			}
 		}
@@ -39,15 +41,30 @@ func suspendedBy(view *files.View) map[*files.Node]int {
 	return volumes
 }
 
-// awaitsDisks reports whether a volume is suspended, and no member runs from which it could be refilled. It then
-// keeps its members, because a new one would pass for a sound one.
+// newcomers returns a test of whether a node may join a volume. No volume is to gain a second unconfirmed member.
+func newcomers(view *files.View) func(*files.Node) bool {
+	suspended, unconfirmed := suspendedBy(view), 0
+	for _, n := range view.Nodes {
+		if n.Unconfirmed() && !n.Lost() {
+			unconfirmed++
+		}
+	}
+	return func(n *files.Node) bool {
+		return suspended[n] == 0 && !n.Behind() && (!n.Unconfirmed() || unconfirmed == 1)
+	}
+}
+
+// awaitsDisks reports whether a volume is suspended, and no member runs from which it could be refilled, or none is confirmed.
+// It then keeps its members, because a new one would pass for a sound one.
 func awaitsDisks(v files.Volume) bool {
 	standIns := v.StandIns()
-	return v.Suspended() && !slices.ContainsFunc(v.Nodes[:], func(n *files.Node) bool { return n.Running() && !slices.Contains(standIns, n) })
+	sound := func(n *files.Node) bool { return n.Running() && !slices.Contains(standIns, n) }
+	return v.AllUnconfirmed() || v.Suspended() && !slices.ContainsFunc(v.Nodes[:], sound)
 }
 
 // filledDisks returns the disks that hold a volume's files. A stand-in is among them once it lacks nothing that
 // the other nodes could give it. One of those must be a sound member, and all that are not gone must have been listed.
+// Members that are all back on their confirmed folders need no sound one: between them they have all that was acknowledged.
 func (k *Keeper) filledDisks(d *dossier, v files.Volume, subjects []*subject) [registry.Copies]string {
 	standIns, soundMembers, unheard := v.StandIns(), 0, 0
 	for i, n := range v.Keepers() {
@@ -59,13 +76,15 @@ func (k *Keeper) filledDisks(d *dossier, v files.Volume, subjects []*subject) [r
 			soundMembers++
 		}
 	}
+	allBack := !slices.ContainsFunc(v.Nodes[:], (*files.Node).Unconfirmed) &&
+		!slices.ContainsFunc(d.listings[:registry.Copies], func(l listing) bool { return l.err != nil })
 	disks, doomed := v.Disks, *k.doomed.Load()
 	for i, n := range v.Nodes {
 		if slices.Contains(standIns, n) {
 			lacks := func(s *subject) bool {
 				return s.copies[i].fault != "" && s.sound() > 0 && !s.writing && !doomed[s.name.File]
 			}
-			filled := soundMembers > 0 && unheard == 0 && d.listings[i].err == nil && !slices.ContainsFunc(subjects, lacks)
+			filled := (soundMembers > 0 || allBack) && unheard == 0 && d.listings[i].err == nil && !d.lacksOpen[i] && !slices.ContainsFunc(subjects, lacks)
 			if !k.refilled(n, v.ID, filled) {
 				continue
 			}
@@ -73,6 +92,39 @@ func (k *Keeper) filledDisks(d *dossier, v files.Volume, subjects []*subject) [r
 		disks[i] = n.Disk
 	}
 	return disks
+}
+
+// refillOpenSegments copies the open segments of a suspended volume to its stand-ins, and says for which members that has failed.
+// Elsewhere a writer closes a segment that has lost a copy, and a repair follows. Here it may have no volume to go on in.
+func (k *Keeper) refillOpenSegments(ctx context.Context, d *dossier, v files.Volume, segments []registry.Segment) (failed [registry.Copies]bool) {
+	if !v.Suspended() {
+		return failed
+	}
+	for _, target := range v.StandIns() {
+		i := slices.Index(v.Nodes[:], target)
+		failed[i] = d.listings[i].err != nil
+		for _, seg := range segments {
+			// A seal must find a holder's own disk as it is, with any sign of a loss.
+			ownDisk := slices.ContainsFunc(seg.Holders[:], func(h registry.Holder) bool { return h.Disk == target.Disk })
+			if failed[i] || seg.Closed || seg.File.Volume != v.ID || ownDisk {
+				continue
+			}
+			s := &subject{name: storefmt.Segment(seg.File, seg.Lane), first: seg.First, bytes: storefmt.NoLimit}
+			var holders []*files.Node
+			for j, l := range d.listings {
+				if _, found := l.entries[s.name]; found && j != i {
+					holders = append(holders, d.nodes[j])
+				}
+			}
+			if len(holders) > 0 {
+				copying, cancel := context.WithTimeout(ctx, longestRest) // The round waits for it.
+				_, err := k.mend(copying, s, target, holders)
+				cancel()
+				failed[i] = err != nil && !errs.Is(err, errs.Corrupt) // What is damaged in all copies cannot be waited for.
+			}
+		}
+	}
+	return failed
 }
 
 // refill is the volumes in which one run of a stand-in has been found to lack nothing.
@@ -102,7 +154,24 @@ func (k *Keeper) refilled(n *files.Node, volume ids.Volume, filled bool) bool {
 	return all
 }
 
-// ForgetDisk gives up the disks that a node had before, if a volume is suspended for them or it has left one that worked.
+// confirmReplaceable confirms the refilled folders of the nodes that ask for that. One that is Behind could give masters that have been
+// replaced their say again. So it waits until every node that could know better has answered, or a person has given that up.
+func (k *Keeper) confirmReplaceable(ctx context.Context, s *stock) {
+	for _, n := range s.view.Nodes {
+		if !n.Replaceable || !n.Unconfirmed() || !n.Running() || s.view.StandsIn(n) {
+			continue
+		}
+		unheard := func(other *files.Node) bool { return s.usage[other.Name] == nil && !other.Forgotten() }
+		if n.Behind() && slices.ContainsFunc(s.view.Volumes, func(v files.Volume) bool { return slices.ContainsFunc(v.Nodes[:], unheard) }) {
+			continue
+		}
+		if k.term.ConfirmFolder(ctx, n.Name, n.Disk) == nil {
+			k.log.Info("confirmed a storage node's new folder", "event", "repair", "store", n.Name, "why", "it is refilled, and the node has --replaceable-disks")
+		}
+	}
+}
+
+// ForgetDisk confirms the folder that a node runs on. If a volume is suspended for the node's earlier disks, it stops waiting for them.
 func (k *Keeper) ForgetDisk(ctx context.Context, name string) error {
 	defer k.roundDue.Raise()
 	view := k.files.View()
@@ -110,22 +179,15 @@ func (k *Keeper) ForgetDisk(ctx context.Context, name string) error {
 	if n == nil {
 		return errs.New(errs.NotFound, "there is no storage node %.128q: tern status --all lists them", name)
 	}
-	swapped, err := k.term.ConfirmSwap(ctx, name)
-	if err != nil {
-		return err
-	}
-	if swapped && (!n.Running() || suspendedBy(view)[n] == 0) {
-		k.log.Warn("took a storage node's new folder to be meant", "event", "admin", "store", name, "why", "tern forget-disk")
-		return nil
-	}
 	if !n.Running() {
 		return errs.New(errs.Precondition, "storage node %q is not running: start it on the disk that it is to keep", name)
 	}
-	if suspendedBy(view)[n] == 0 {
-		return errs.New(errs.Precondition, "no volume waits for an earlier disk of storage node %q", name)
+	suspends := suspendedBy(view)[n] > 0
+	if !suspends && !n.Unconfirmed() {
+		return errs.New(errs.Precondition, "the folder of storage node %q is confirmed, and no volume waits for an earlier one", name)
 	}
 	for _, v := range view.Volumes {
-		if !slices.Contains(v.StandIns(), n) {
+		if !suspends || !slices.Contains(v.StandIns(), n) {
 			continue
 		}
 		next := v.Record()
@@ -134,16 +196,29 @@ func (k *Keeper) ForgetDisk(ctx context.Context, name string) error {
 			return err
 		}
 	}
-	k.log.Warn("gave up a storage node's earlier disk", "event", "admin", "store", name, "why", "tern forget-disk")
-	return nil
+	for retry := new(backoff.Backoff); ; {
+		err := k.term.ConfirmFolder(ctx, name, n.Disk)
+		if err == nil {
+			k.log.Warn("confirmed a storage node's folder, and gave up its earlier ones", "event", "admin", "store", name, "why", "tern forget-disk")
+		}
+		if !errs.Is(err, errs.Busy) || retry.Wait(ctx) != nil {
+			return err
+		}
+	}
 }
 
-func reportStandIns(to *wire.Status, view *files.View) {
-	volumes := suspendedBy(view)
-	for _, n := range view.Nodes {
-		if volumes[n] > 0 {
-			to.Need(fmt.Sprintf("%s is not on the disk that held its files, nor is another node of %d of its volumes, which take no writes "+
-				"until they are refilled from a third: start it on its own disk, or if that is gone for good, run tern forget-disk %[1]s", n.Name, volumes[n]))
-		}
+// reportFolder says what a node's folder waits for, if anything. It is given in how many volumes that stops writes.
+func reportFolder(to *wire.Status, n *files.Node, suspends int) {
+	advice := fmt.Sprintf("start it on its own disk, or if that is gone for good, run tern forget-disk %s", n.Name)
+	switch {
+	case suspends > 0:
+		to.Need(fmt.Sprintf("%s is not on the disk that held its files, nor is another node of %d of its volumes, which take no writes meanwhile: %s",
+			n.Name, suspends, advice))
+	case n.Behind():
+		to.Need(fmt.Sprintf("%s is on an unconfirmed folder, and takes no writes until the storage nodes that are down are back: start those. Or %s", n.Name, advice))
+	case n.Unconfirmed() && n.Replaceable:
+		to.Tell(n.Name + " is on a new folder, which is confirmed once it has been refilled")
+	case n.Unconfirmed():
+		to.Need(fmt.Sprintf("%s is on an unconfirmed folder, which was found empty or outdated, so that writes may stop at the next fault: %s", n.Name, advice))
 	}
 }

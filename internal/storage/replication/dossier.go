@@ -37,6 +37,8 @@ const (
 type dossier struct {
 	nodes    []*files.Node // The members come first.
 	listings []listing     // One for each node.
+	// lacksOpen says of each member whether refillOpenSegments has failed for it.
+	lacksOpen [registry.Copies]bool
 }
 
 // listing is what one node holds, unless err is set.

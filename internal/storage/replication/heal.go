@@ -46,6 +46,7 @@ func (k *Keeper) keepHealing(ctx context.Context) {
 	for backoff.Sleep(ctx, askedRest) == nil {
 		s := k.takeStock(ctx)
 		k.findCutOff(ctx, s)
+		k.confirmReplaceable(ctx, s)
 		k.rearrange(ctx, s)
 		began := time.Now()
 		k.startJobs(ctx, s, &jobs)
@@ -63,11 +64,19 @@ func (k *Keeper) startJobs(ctx context.Context, s *stock, jobs *sync.WaitGroup) 
 	if err != nil {
 		return
 	}
+	var all []registry.Segment
+	if slices.ContainsFunc(s.view.Volumes, files.Volume.Suspended) {
+		if all, err = k.term.AllSegments(ctx); err != nil {
+			return
+		}
+	}
 	parallel.Each(maxCalls, s.view.Volumes, func(_ int, v files.Volume) {
 		if !k.begin(v.ID) {
 			return
 		}
-		j := k.plan(k.compile(ctx, s, v), v, segments[v.ID])
+		d := k.compile(ctx, s, v)
+		d.lacksOpen = k.refillOpenSegments(ctx, d, v, all)
+		j := k.plan(d, v, segments[v.ID])
 		jobs.Go(func() {
 			defer k.end(v.ID)
 			k.work(ctx, j)
@@ -78,7 +87,7 @@ func (k *Keeper) startJobs(ctx context.Context, s *stock, jobs *sync.WaitGroup) 
 // plan looks at every file that is there, needed or not. Healing therefore goes on
 // when the catalog cannot be read, and covers files that are yet to be committed.
 func (k *Keeper) plan(d *dossier, v files.Volume, segments []registry.Segment) *job {
-	j := &job{volume: v, strays: map[*files.Node][]storefmt.Name{}, settled: v.Former != nil}
+	j := &job{volume: v, strays: map[*files.Node][]storefmt.Name{}, settled: v.Former != nil && !v.AllUnconfirmed()}
 	for i, n := range v.Keepers() {
 		if d.listings[i].err != nil && (i < registry.Copies || !k.gone(n)) {
 			j.settled = false
@@ -93,7 +102,7 @@ func (k *Keeper) plan(d *dossier, v files.Volume, segments []registry.Segment) *
 			if !s.writing && (s.uneven || slices.ContainsFunc(v.Nodes[:], s.wants)) {
 				j.repairs = append(j.repairs, s)
 			}
-		case s.whole() && !s.writing:
+		case s.whole() && !s.writing && !v.AllUnconfirmed(): // Or else a stray may be the only copy on a confirmed folder.
 			for i := registry.Copies; i < len(d.nodes); i++ {
 				if _, found := d.listings[i].entries[s.name]; found {
 					j.strays[d.nodes[i]] = append(j.strays[d.nodes[i]], s.name)

@@ -46,6 +46,8 @@ type Keeper struct {
 
 	inFailedRepair sync.Map // Its keys are the names of nodes: see findCutOff.
 
+	unvouched atomic.Pointer[time.Time] // Nil, or when mayChangeMembers was last called, and failed.
+
 	roundDue notify.Signal
 	latest   atomic.Pointer[stock]
 	doomed   atomic.Pointer[map[ids.File]bool] // By the latest Delete, and so not worth repairing.
@@ -95,9 +97,9 @@ func (k *Keeper) Run(ctx context.Context) {
 // fails, since its IDs are taken.
 func (k *Keeper) addVolumes(ctx context.Context, view *files.View) bool {
 	var members []member
-	standIns := suspendedBy(view)
+	mayJoin := newcomers(view)
 	for _, n := range view.Nodes {
-		if n.OutOfReach() == 0 && !n.Condition().Full && !k.draining(n.Name) && standIns[n] == 0 {
+		if n.OutOfReach() == 0 && !n.Condition().Full && !k.draining(n.Name) && mayJoin(n) {
 			members = append(members, member{n.Name, n.Domain})
 		}
 	}
@@ -106,6 +108,9 @@ func (k *Keeper) addVolumes(ctx context.Context, view *files.View) bool {
 		existing[i] = v.Record()
 	}
 	planned := planVolumes(members, existing)
+	if len(planned) > 0 && !k.mayChangeMembers(ctx) {
+		return true
+	}
 	for i := range planned {
 		planned[i] = withDisks(view, registry.Volume{}, planned[i])
 		planned[i].Unstamped = len(existing) > 0 || i >= kv.MaxOps-1 // The first are there before any log, and so before its stamp.
@@ -118,6 +123,16 @@ func (k *Keeper) addVolumes(ctx context.Context, view *files.View) bool {
 		k.log.Info("added volumes", "count", len(batch), "stores", len(members))
 	}
 	return len(planned) > 0
+}
+
+// mayChangeMembers keeps a master that has been replaced from giving the say of the nodes that know better to spare ones.
+func (k *Keeper) mayChangeMembers(ctx context.Context) bool {
+	if k.files.CheckAuthority(ctx) != nil {
+		k.unvouched.Store(new(time.Now()))
+		return false
+	}
+	k.unvouched.Store(nil)
+	return true
 }
 
 // openVolumes reports whether any were unstamped. A row that names a file outlasts records that have lost the file's volume.
@@ -166,7 +181,7 @@ func (k *Keeper) gone(n *files.Node) bool { return n.Lost() || n.OutOfReach() > 
 // rearrange declares nodes lost, and changes the members of volumes.
 func (k *Keeper) rearrange(ctx context.Context, s *stock) {
 	var places []place
-	standIns := suspendedBy(s.view)
+	mayJoin := newcomers(s.view)
 	for _, n := range s.view.Nodes {
 		p := place{member: member{n.Name, n.Domain}, gone: k.gone(n), running: n.Running()}
 		p.draining = k.draining(n.Name)
@@ -175,7 +190,7 @@ func (k *Keeper) rearrange(ctx context.Context, s *stock) {
 			k.log.Warn("a storage node has stayed away, and is declared lost", "store", n.Name, "away", n.Away().Round(time.Second), "drained", p.draining)
 		}
 		if u := s.usage[n.Name]; u != nil {
-			p.size, p.open = u.UsedBytes+u.FreeBytes, n.OutOfReach() == 0 && !n.Condition().Full && !p.draining && standIns[n] == 0
+			p.size, p.open = u.UsedBytes+u.FreeBytes, n.OutOfReach() == 0 && !n.Condition().Full && !p.draining && mayJoin(n)
 		}
 		places = append(places, p)
 	}
@@ -183,7 +198,11 @@ func (k *Keeper) rearrange(ctx context.Context, s *stock) {
 	for i, v := range s.view.Volumes {
 		volumes[i] = load{v.Record(), s.volumes[v.ID].bytes}
 	}
-	for _, m := range planMoves(places, volumes) {
+	moves := planMoves(places, volumes)
+	if len(moves) > 0 && !k.mayChangeMembers(ctx) {
+		return
+	}
+	for _, m := range moves {
 		if v, _ := s.view.Volume(m.from.ID); awaitsDisks(v) {
 			continue
 		}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/meta/registry"
@@ -16,22 +16,16 @@ import (
 // statusPatience keeps a status within the second that any request may take.
 const statusPatience = 750 * time.Millisecond
 
+// copyPatience is longer than a node on a copy of its folder takes to catch up, if all others run.
+const copyPatience = 30 * time.Second
+
 // Status adds the file service to a cluster's status. It asks every storage node how it
 // is, and one that does not answer in time is down.
 func (k *Keeper) Status(ctx context.Context, to *wire.Status) {
 	ctx, cancel := context.WithTimeout(ctx, statusPatience)
 	defer cancel()
-	var swap registry.Swap
-	var reading sync.WaitGroup
-	if slices.ContainsFunc(k.files.View().Nodes, func(n *files.Node) bool { return !n.Running() }) {
-		reading.Go(func() { swap, _ = k.term.Swap(ctx) })
-	}
 	s := k.takeStockOf(ctx, math.MaxInt) // One that had to wait its turn would seem down.
 	k.report(to, s.view, s, func(n *files.Node) bool { return s.usage[n.Name] != nil })
-	reading.Wait()
-	if n := s.view.Node(swap.Waiting); n != nil && !n.Running() {
-		to.Need(swap.Advice())
-	}
 }
 
 // Glance is Status without asking. It goes by the nodes' leases, and by the sizes of the latest round.
@@ -47,6 +41,13 @@ func (k *Keeper) report(to *wire.Status, view *files.View, sizes *stock, answers
 			named[n] = true
 		}
 	}
+	suspends := suspendedBy(view)
+	var away []string // The nodes that a person could start or give up.
+	for _, n := range view.Nodes {
+		if named[n] && !n.Forgotten() && (!n.Running() || n.Behind()) {
+			away = append(away, n.Name)
+		}
+	}
 	for _, n := range view.Nodes {
 		if n.Lost() && !named[n] {
 			continue
@@ -56,10 +57,13 @@ func (k *Keeper) report(to *wire.Status, view *files.View, sizes *stock, answers
 			to.Tell(fmt.Sprintf("%s is drained: tern drain %[1]s says if it is empty yet", n.Name))
 		}
 		state, note := k.describe(n, answers(n), sizes.refusal[n.Name])
-		if note != "" {
+		if sizes.refusal[n.Name] != nil && len(away) == 0 && n.OutOfReach() < copyPatience {
+			to.Tell(n.Name + " " + note) // A copy catches up by itself while all domains run.
+		} else if note != "" {
 			to.Need(n.Name + " " + note)
 		}
-		store := wire.StoreStatus{Name: n.Name, Domain: n.Domain, Addr: n.Addr, State: state, Up: state != "down" && state != "lost"}
+		reportFolder(to, n, suspends[n])
+		store := wire.StoreStatus{Name: n.Name, Domain: n.Domain, Addr: n.Addr, State: state, Up: state != "down" && state != "lost", Unconfirmed: n.Unconfirmed()}
 		if usage := sizes.usage[n.Name]; usage != nil {
 			store.UsedBytes, store.FreeBytes = usage.UsedBytes, usage.FreeBytes
 		}
@@ -69,7 +73,11 @@ func (k *Keeper) report(to *wire.Status, view *files.View, sizes *stock, answers
 		to.Need(fmt.Sprintf(
 			"nothing can be stored until storage nodes run in 3 failure domains, and they are in %d: start more, each with its own --name and --domain", len(domains)))
 	}
-	reportStandIns(to, view)
+	lost := func(name string) bool { return view.Node(name).Lost() }
+	if at := k.unvouched.Load(); at != nil && time.Since(*at) < 2*longestRest && slices.ContainsFunc(away, lost) {
+		to.Need(fmt.Sprintf("no storage node takes another's place while most failure domains are away: start %.200s, "+
+			"or run tern forget-store on those that are gone for good", strings.Join(away, ", ")))
+	}
 	k.reportTails(to)
 	if view.Full {
 		to.Need("the cluster is full, and refuses writes: drop tables or rows, or add storage nodes")

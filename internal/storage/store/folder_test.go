@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -71,15 +72,19 @@ func TestAFolderIsACopyUntilItsNodeHasFollowedTheMasters(t *testing.T) {
 		copied, follows, catchesUp bool
 	}{
 		{"1-1", false, true, false}, // An earlier version wrote the name.
+		{"1-1", false, true, true},
 		{"1-1", false, true, false},
 		{"", false, false, false},
 		{"2-2", true, false, false},
 		{"2-2", true, true, false},
 		{"2-2", true, true, true},
 		{"2-2", false, false, false},
+		{"2-2+volume1", false, true, false}, // The device has begun to tell its serial number.
+		{"2-2", false, false, false},
+		{"2-2+volume2", true, false, false},
 	} {
 		c, err := FollowerConfig(folder, func(string) string { return start.born })
-		if testkit.Check(t, err); c.Copied != start.copied || c.Seen != seen || c.Unpinned {
+		if testkit.Check(t, err); c.Copied != start.copied || c.Unmarked != (i < 2) || c.Seen != seen || c.Unpinned {
 			t.Errorf("start %d: copied is %t, unpinned is %t, and it has seen %v", i, c.Copied, c.Unpinned, c.Seen)
 		}
 		if start.catchesUp {
@@ -88,6 +93,24 @@ func TestAFolderIsACopyUntilItsNodeHasFollowedTheMasters(t *testing.T) {
 		if start.follows {
 			seen.Revision++
 			testkit.Check(t, c.Remember("", seen))
+		}
+	}
+}
+
+// B159. Only the file that both copies have shows which was written last.
+func TestOfTwoCountsTheHigherHoldsOnlyIfItsCopyCameLast(t *testing.T) {
+	for last, remaining := range map[count]int{0: 2, 7: 2, 12: 1} {
+		s := &store{Config: Config{FS: disk.NewMemory().Mount()}}
+		for _, c := range []count{7, 12} {
+			testkit.Check(t, touch(s.FS, c.name(), nil))
+		}
+		if last != 0 { // Earlier versions wrote none.
+			last.writeLast(s.FS)
+		}
+		settled := s.settleCounts([]count{7, 12})
+		entries, err := s.FS.List()
+		if testkit.Check(t, err); len(settled) != remaining || settled[remaining-1] != 12 || !slices.Equal(readCounts(entries), settled) {
+			t.Errorf("with %d written last, the counts are %v, and on the disk %v", last, settled, readCounts(entries))
 		}
 	}
 }

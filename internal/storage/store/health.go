@@ -170,7 +170,8 @@ func (s *store) condition(told registry.Condition) registry.Condition {
 // reassess brings the node's record up to date, and reports whether it has changed.
 func (s *store) reassess(record *registry.Store) bool {
 	was, is := record.Condition, s.condition(record.Condition)
-	record.Condition = is
+	wasBehind := record.Behind
+	record.Condition, record.Behind = is, s.behind.Load()
 	s.full.Store(is.Full)
 	s.maxWrite.Store(is.MaxWrite)
 	switch room := s.space(); {
@@ -185,5 +186,5 @@ func (s *store) reassess(record *registry.Store) bool {
 	case is.Failure == "" && was.Failure != "":
 		s.Log.Info("the disk works again")
 	}
-	return is != was
+	return is != was || record.Behind != wasBehind
 }

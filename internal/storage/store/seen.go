@@ -19,7 +19,7 @@ const seenFormat = "seen.%d.%x.%d.%d.%d.%d"
 // pinnedSuffix ends the name unless an earlier version wrote it, which pinned no page of stamps.
 const pinnedSuffix = ".pinned"
 
-// bornInfix goes before the time at which that file was made. It is only ever renamed, so one that was made at another time is a copy.
+// bornInfix goes before that file's disk.Origin. It is only ever renamed, so one that has another is a copy.
 const bornInfix = ".born-"
 
 func seenName(p timeline.Position, born string) string {
@@ -30,26 +30,23 @@ func seenName(p timeline.Position, born string) string {
 	return name + pinnedSuffix
 }
 
-// isCopy reports whether the file of a name was made at another time than the name says. If either is unknown, it is not.
-func isCopy(name, born string) bool {
-	said := birthIn(name)
-	return said != "" && born != "" && said != born
-}
-
 func birthIn(name string) string {
 	_, said, _ := strings.Cut(strings.TrimSuffix(name, pinnedSuffix), bornInfix)
 	return said
 }
 
 // FollowerConfig returns what a storage node's folder remembers of the masters, and the way to add to that.
-// birth returns when a file of the folder was made, or "" if that is unknown.
+// birth returns the disk.Origin of a file of the folder.
 func FollowerConfig(folder disk.FS, birth func(name string) string) (registry.FollowerConfig, error) {
 	c := registry.FollowerConfig{Votes: true}
 	current := seenName(c.Seen, "")
+	hasBirths := false
 	entries, err := folder.List()
 	for _, e := range entries {
 		if rest, ok := strings.CutPrefix(e.Name, identityPrefix+folderFormat+"."); ok {
-			c.Cluster, _, _ = strings.Cut(rest, ".")
+			c.Cluster, rest, _ = strings.Cut(rest, ".")
+			c.Disk, _, _ = strings.Cut(rest, ".")
+			hasBirths = birth(e.Name) != ""
 		}
 		var p timeline.Position
 		fields, _ := fmt.Sscanf(e.Name, seenFormat, &p.Generation, &p.Timeline, &p.Revision, &p.Tick, &p.Stamp, &p.Mark)
@@ -60,23 +57,29 @@ func FollowerConfig(folder disk.FS, birth func(name string) string) (registry.Fo
 	if c.Cluster == "" { // The node stopped before it took part in that cluster.
 		c.Seen = timeline.Position{}
 	}
-	c.Copied = c.Cluster != "" && isCopy(current, birth(current))
+	c.Copied = c.Cluster != "" && disk.IsCopy(birthIn(current), birth(current))
+	c.Unmarked = hasBirths && birthIn(current) == ""
 	var caughtUp atomic.Bool
 	c.CaughtUp = func() { caughtUp.Store(true) }
 	c.Remember = func(_ string, p timeline.Position) error { // The cluster is in the folder's identity.
-		born := birth(current)
-		if c.Copied && !caughtUp.Load() { // It is still a copy if it restarts.
-			born = birthIn(current)
+		next := func() string {
+			if (c.Copied || c.Unmarked) && !caughtUp.Load() { // It is still in doubt if it restarts.
+				return seenName(p, birthIn(current))
+			}
+			return seenName(p, birth(current))
 		}
-		next := seenName(p, born)
-		err := folder.Rename(current, next)
-		if errors.Is(err, fs.ErrNotExist) {
-			err = touch(folder, next, nil)
+		name := next()
+		err := folder.Rename(current, name)
+		if errors.Is(err, fs.ErrNotExist) { // The file must exist before its name can say where it is from.
+			if err = touch(folder, current, nil); err == nil {
+				name = next()
+				err = folder.Rename(current, name)
+			}
 		}
 		if err != nil {
 			return err
 		}
-		current = next
+		current = name
 		return folder.SyncNames()
 	}
 	return c, err

@@ -48,13 +48,14 @@ type Config struct {
 	Clock    clock.Machine // May be nil.
 	Log      *slog.Logger
 
-	Ready      func() // Called once the node is serving and registered.
-	Capacity   int64  // The most bytes to hold. Zero is as many as the disk has room for.
-	RepairRate int64  // Bytes a second that repairs may copy to this node. Zero is the default.
-	Volatile   bool   // FS goes with its container or at a reboot: see disk.Volatile.
-	Place      string // Where FS is: see disk.Place.
-	Orderly    bool   // The context of Run ends only if the node is told to stop. Some tests end it to stand for a crash.
-	Metrics    prometheus.Registerer
+	// Ready is called once the node is registered. It is given a function that says why the node does not serve just then, or returns nil.
+	Ready      func(refusal func() error)
+	Capacity   int64 // The most bytes to hold. Zero is as many as the disk has room for.
+	RepairRate int64 // Bytes a second that repairs may copy to this node. Zero is the default.
+	// Replaceable has the masters confirm a new folder of this node once it is refilled. That lets disks be replaced unattended. It is off by
+	// default, because a rollout onto wrong folders then loses data. Turn it on where machines are routinely replaced with their disks: journal 730.
+	Replaceable bool
+	Metrics     prometheus.Registerer
 
 	EtcdMembers func() []string // If not nil, answers wire.EtcdMembers.
 }
@@ -62,7 +63,7 @@ type Config struct {
 type store struct {
 	Config
 	self      registry.Store
-	backOn    string // The disk that it had left in a registry.Swap, if this run is back on that.
+	behind    atomic.Bool // As in registry.Store.
 	fences    *fences
 	inventory *inventory
 	notes     *witness.Book
@@ -122,14 +123,11 @@ func Run(ctx context.Context, c Config) error {
 		serving.Go(func() { s.notes.KeepHandingIn(ctx) })
 		err = s.stayRegistered(ctx, func() {
 			serving.Go(func() { s.watchDisk(ctx) })
-			serving.Go(func() { s.endSwap(ctx) })
+			serving.Go(func() { s.keepCatchingUp(ctx) })
 			if c.Ready != nil {
-				c.Ready()
+				c.Ready(s.refusal)
 			}
 		})
-		if c.Orderly && ctx.Err() != nil {
-			s.noteStop(ctx)
-		}
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -142,7 +140,7 @@ func (s *store) start(ctx context.Context) error {
 	var cluster string
 	var before registry.Store
 	s.self = registry.Store{
-		Name: s.Name, Domain: s.Domain, Addr: s.Addr, Lasting: !s.Volatile, Place: s.Place,
+		Name: s.Name, Domain: s.Domain, Addr: s.Addr, Replaceable: s.Replaceable,
 		Pins: true, Witnesses: true, Version: registry.Latest,
 	}
 	err := s.insist(ctx, func() (err error) {
@@ -176,14 +174,6 @@ func (s *store) start(ctx context.Context) error {
 	if s.self.Disk, err = claimFolder(s.FS, cluster, s.Name); err != nil {
 		return err
 	}
-	// Once refilled, this folder would count as the node's disk. A rollout that did so to every node would lose all data with its containers.
-	if s.Volatile && before.Lasting && s.self.Disk != before.Disk {
-		return errs.New(errs.Precondition, "storage node %q last ran on a disk, and this folder is in memory or is a container's own: "+
-			"mount its disk, or a new one. If this folder is meant, start the node under a new --name with an empty folder", s.Name)
-	}
-	if err := s.awaitAdmission(ctx, before); err != nil {
-		return err
-	}
 	entries, err := s.FS.List()
 	if err != nil {
 		return err
@@ -201,7 +191,11 @@ func (s *store) start(ctx context.Context) error {
 	if err := s.measure(); err != nil {
 		return err
 	}
-	return s.recognizeDisk(ctx, before, count(counted), readCounts(entries))
+	if err := s.recognizeDisk(ctx, before, count(counted), s.settleCounts(readCounts(entries))); err != nil {
+		return err
+	}
+	s.beginCatchingUp(ctx, before)
+	return nil
 }
 
 // namesakeWait is how long a start waits to hear from the node's last address, if that was another.
@@ -271,8 +265,8 @@ func (s *store) keepRecord(lease *registry.Lease, record *registry.Store, record
 func (s *store) server() *rpc.Server {
 	server := &rpc.Server{Observe: metrics.NewCalls(s.Metrics, "tern_call").ObserveNative, CheckCaller: s.Registry.CheckCaller}
 	metrics.AtScrape(s.Metrics, s.report)
-	stream(s, server, storerpc.Append, s.append)
-	stream(s, server, storerpc.Ping, s.ping)
+	stream(s, server, storerpc.Append, unlessBehind(s, s.append))
+	stream(s, server, storerpc.Ping, unlessBehind(s, s.ping))
 	stream(s, server, storerpc.Put, s.put)
 	stream(s, server, storerpc.Read, s.read)
 	method(s, server, storerpc.Fence, s.fence)
@@ -314,7 +308,7 @@ func (s *store) isNode(ctx context.Context, addr string) bool {
 }
 
 func (s *store) vouch(_ context.Context, request *storerpc.VouchRequest) (*rpc.None, error) {
-	return nil, s.Registry.Vouch(request.Timeline)
+	return nil, cmp.Or(s.errBehind(), s.Registry.Vouch(request.Timeline))
 }
 
 func (s *store) remember(ctx context.Context, request *storerpc.RememberRequest) (*storerpc.RememberReply, error) {

@@ -62,6 +62,8 @@ type link struct {
 // replica is one node's copy of a link. It has two streams to the node, so that a
 // ping never waits behind records. When either breaks, the replica is lost for good.
 type replica struct {
+	unconfirmed bool // As the segment's record says.
+
 	writer   *Writer
 	link     *link
 	node     *files.Node
@@ -104,20 +106,25 @@ func (l *link) enqueue(record storefmt.Record) {
 // said before it was lost still counts.
 func (l *link) quorum(value func(*replica) int64) int64 {
 	var values [registry.Copies]int64
+	var confirmed int64 // The most that a confirmed folder has reached: see files.Weight.
 	for i, r := range l.replicas {
-		values[i] = value(r)
-	}
-	slices.Sort(values[:])
-	return values[len(values)-registry.Quorum]
-}
-
-func (l *link) count(matches func(*replica) bool) (n int) {
-	for _, r := range l.replicas {
-		if matches(r) {
-			n++
+		if values[i] = value(r); !r.unconfirmed {
+			confirmed = max(confirmed, values[i])
 		}
 	}
-	return n
+	slices.Sort(values[:])
+	return min(values[len(values)-registry.Quorum], confirmed)
+}
+
+// count returns the files.Weight of the replicas that match.
+func (l *link) count(matches func(*replica) bool) int {
+	var weight files.Weight
+	for _, r := range l.replicas {
+		if matches(r) {
+			weight.Add(r.unconfirmed)
+		}
+	}
+	return weight.Copies()
 }
 
 func (l *link) nodes() (nodes []*files.Node) {

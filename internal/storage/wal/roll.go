@@ -221,8 +221,8 @@ func (w *Writer) newLink(volume files.Volume) *link {
 	l.ctx, l.cancel = context.WithCancel(w.ctx)
 	// Leaving out a node that is down, and saying so, spares writes and a recovery from ever
 	// having to wait for it.
-	leaveOut := -1
-	if volume.Healthy() == registry.Quorum {
+	leaveOut := slices.Index(volume.Nodes[:], volume.LeftOut())
+	if leaveOut < 0 && volume.Healthy() == registry.Quorum {
 		leaveOut = slices.IndexFunc(volume.Nodes[:], func(n *files.Node) bool { return !n.Healthy() })
 	}
 	for i, node := range volume.Nodes {
@@ -230,6 +230,8 @@ func (w *Writer) newLink(volume files.Volume) *link {
 		if i != leaveOut {
 			l.record.Holders[i].Run = node.Run
 			r := &replica{writer: w, link: l, node: node, sendMore: notify.NewSignal(), appendOwed: time.Now()}
+			r.unconfirmed = node.Unconfirmed()
+			l.record.Unconfirmed[i] = r.unconfirmed
 			r.ctx, r.cancel = context.WithCancel(l.ctx)
 			l.replicas = append(l.replicas, r)
 		}

@@ -125,6 +125,10 @@ func sealLog(ctx context.Context, reg *registry.Registry, s sealer, log ids.Log)
 	}
 	seg := segments[len(segments)-1]
 	s.registry, s.segment, s.name = reg, seg, storefmt.Segment(seg.File, seg.Lane)
+	if volume, known := s.files.View().Volume(seg.File.Volume); known && volume.AllUnconfirmed() && !s.atALoss {
+		// The end could be a record that no confirmed folder has.
+		return errs.New(errs.Unreachable, "sealing segment %v: all its storage nodes run on unconfirmed folders, which tern status names", s.name)
+	}
 	end, err := s.seal(ctx)
 	// Only an attempt that has fenced the writer can fail with errs.Corrupt.
 	if errs.Is(err, errs.Corrupt) && s.unused != nil && s.unused(ctx, log) {
@@ -363,6 +367,9 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (ending, error
 			return nil
 		}
 		losses, harms := countLosses(holders, fenced, known, end)
+		if s.onlyUnconfirmedWentBack(holders) {
+			losses--
+		}
 		if allHeard && losses < registry.Quorum {
 			return cmp.Or(s.stillSound(ctx, holders), witnessAway)
 		}
@@ -427,6 +434,18 @@ func countLosses(holders, sources []testimony, known registry.Progress, end stor
 		losses++
 	}
 	return losses, harms
+}
+
+// onlyUnconfirmedWentBack reports whether two holders have gone back from folders that were unconfirmed to their earlier ones. They count as one loss,
+// since nothing was acknowledged without the third.
+func (s *sealer) onlyUnconfirmedWentBack(holders []testimony) bool {
+	left := 0
+	for i, t := range holders {
+		if t.returned && s.segment.Unconfirmed[i] {
+			left++
+		}
+	}
+	return left == registry.Quorum
 }
 
 // stillSound is for an end that rests on what the disks lack. They were read after

@@ -27,8 +27,9 @@ const ReleaseWait = 2 * time.Second
 type Folder struct {
 	Path string
 
-	lock  *os.File
-	label Label // As on the disk.
+	lock   *os.File
+	serial string // Of its device.
+	label  Label  // As on the disk.
 }
 
 // Claim makes the folder if need be, locks it, and labels it as the owner's. It
@@ -42,6 +43,7 @@ func Claim(ctx context.Context, path, owner string) (*Folder, error) {
 		return nil, err
 	}
 	f := &Folder{Path: path, lock: lock}
+	f.serial = f.device()
 	if err := f.claim(ctx, owner); err != nil {
 		f.Release()
 		return nil, err
@@ -87,7 +89,7 @@ func (f *Folder) claim(ctx context.Context, owner string) error {
 	case errors.Is(err, fs.ErrNotExist), errs.Is(err, errs.Corrupt):
 		// A node must be able to come back with a damaged disk. The label only
 		// guards against mistakes: the data beside it has checks of its own.
-		return f.relabel(Label{Owner: owner})
+		return f.relabel(Label{Owner: owner}, false)
 	case err != nil:
 		return fmt.Errorf("%s: %w", f.LabelPath(), err)
 	case f.label.Owner != owner:
@@ -106,30 +108,36 @@ func (f *Folder) LabelPath() string { return filepath.Join(f.Path, labelName) }
 func (f *Folder) Remember(cluster string, seen timeline.Position) error {
 	return f.relabel(Label{
 		Owner: f.label.Owner, Cluster: cluster, Revision: seen.Revision, Timeline: seen.Timeline, Generation: seen.Generation, Tick: seen.Tick,
-	})
+	}, true)
 }
 
 // NoteFounding records that the owner is about to found a cluster. Remember forgets that.
 func (f *Folder) NoteFounding(cluster string) error {
 	label := f.label
 	label.Founding = cluster
-	return f.relabel(label)
+	return f.relabel(label, false)
 }
 
 // Upgrade makes earlier programs refuse the folder. It must come before any other change to it.
 func (f *Folder) Upgrade() error {
-	if err := f.relabel(f.label); err != nil {
+	if err := f.relabel(f.label, false); err != nil {
 		return fmt.Errorf("upgrading %s: %w", f.LabelPath(), err)
 	}
 	return nil
 }
 
-func (f *Folder) relabel(label Label) error {
-	label.Earlier = false
-	if label == f.label {
+// relabel gives the label an Origin only if it marks. So a copy does not become the owner's own folder until the owner has followed its cluster there.
+func (f *Folder) relabel(label Label, marks bool) error {
+	if label.Origin, label.Earlier = f.label.Origin, false; label == f.label {
 		return nil
 	}
-	if err := atomicfile.Write(f.LabelPath(), label.encode(), 0o666); err != nil {
+	encode := func(draft string) []byte {
+		if label.Origin = ""; marks {
+			label.Origin = f.Origin(filepath.Base(draft))
+		}
+		return label.encode()
+	}
+	if err := atomicfile.WriteKnowing(f.LabelPath(), encode, 0o666); err != nil {
 		return err
 	}
 	f.label = label

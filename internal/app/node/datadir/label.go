@@ -31,6 +31,8 @@ type Label struct {
 	Timeline   timeline.ID `json:",omitzero"`
 	Generation uint64      `json:",omitzero"`
 	Tick       int64       `json:",omitzero"`
+	// Origin is the disk.Origin of the file that holds the label, as it was written.
+	Origin string `json:",omitzero"`
 }
 
 // Seen returns how far the owner had seen the masters' records go.

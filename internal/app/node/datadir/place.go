@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/terntables/tern/internal/storage/disk"
 )
 
 // Place returns a digest of the machine, the folder's path, and its identity in the file system. It outlasts
@@ -22,10 +24,15 @@ func (f *Folder) Place() string {
 	return place(path, fmt.Sprint(stat.Ino), birth(path))
 }
 
-// Birth returns when a file in the folder was made, in digits and a dash, or "" if the file system does not know.
-// A rename keeps that, and so does a snapshot of a whole disk. No program that copies files can.
-func (f *Folder) Birth(name string) string {
-	return strings.ReplaceAll(birth(filepath.Join(f.Path, name)), " ", "-")
+// Origin returns the disk.Origin of a file in the folder, in a form that can be part of a file's name.
+// A rename keeps that, and so does a disk that is rolled back in place. No program that copies files can.
+func (f *Folder) Origin(name string) string {
+	return disk.Origin(strings.ReplaceAll(birth(filepath.Join(f.Path, name)), " ", "-"), f.serial)
+}
+
+// IsOwn reports whether the label is the very file that a node of some cluster wrote. It is false if an earlier version did.
+func (f *Folder) IsOwn() bool {
+	return f.label.Cluster != "" && f.label.Origin != "" && !disk.IsCopy(f.label.Origin, f.Origin(labelName))
 }
 
 // PlaceWithout is Place for a master that has no folder, and keeps its records at some addresses.

@@ -125,7 +125,7 @@ func (n *Node) Start() {
 	ready, stopped := make(chan struct{}), make(chan error, 1)
 	config := store.Config{
 		Name: n.Name, Domain: n.Name, Addr: listener.Addr().String(), Listener: gatedListener{listener, &n.gate},
-		FS: n.Disk.Mount(), Registry: c.Registry, Pool: c.Pool, Log: quiet, Capacity: n.Capacity, Ready: func() { close(ready) },
+		FS: n.Disk.Mount(), Registry: c.Registry, Pool: c.Pool, Log: quiet, Capacity: n.Capacity, Ready: func(func() error) { close(ready) },
 	}
 	if n.Wrap != nil {
 		config.FS = n.Wrap(config.FS)

@@ -1,0 +1,161 @@
+package accidents
+
+// In these, storage nodes start on other folders: wrong ones, new ones, and copies of their own.
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/base/testkit"
+)
+
+// mustNeedNobody waits until the status asks for no person.
+func mustNeedNobody(c *cluster) {
+	c.t.Helper()
+	mustSay(c, "Nothing needs a person", "status")
+}
+
+// B3. Under load, a rollout gives each node a wrong folder, and waits for its refill. It is undone on all at once, and its folders are thrown away.
+func TestARolloutToWrongFoldersLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	load := c.startLoad("load")
+	for i, store := range threeStores {
+		if i == 1 {
+			c.stop(store)
+		} else {
+			c.crash(store)
+		}
+		c.unmount(store)
+		c.start(store)
+		mustSay(c, "forget-disk "+store, "status")
+		if i < 2 {
+			c.must("the refill", c.within(patience, c.check))
+			load.mustProgress()
+			c.must("a flush", c.tern("flush", "load"))
+		}
+	}
+	if c.put(5*time.Second, "t") == nil {
+		t.Error("three wrong folders have acknowledged a write")
+	}
+	c.crash(threeStores...)
+	c.remount(threeStores...)
+	c.mustServe()
+	load.mustProgress()
+	load.stop()
+	c.mustSurvive()
+	mustNeedNobody(c)
+}
+
+func TestReplaceableDisksNeedNobody(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{storeFlags: []string{"--replaceable-disks"}})
+	c.fill("t")
+	load := c.startLoad("load")
+	for i, store := range threeStores {
+		c.crash(store)
+		c.wipe(store)
+		c.start(store)
+		c.must("confirming "+store, c.within(patience, func() error {
+			if strings.Count(c.log("master1"), "confirmed a storage node's new folder") <= i {
+				return errors.New("the master has not")
+			}
+			return nil
+		}))
+		load.mustProgress()
+	}
+	load.stop()
+	c.mustSurvive()
+	mustNeedNobody(c)
+}
+
+// B159. The folders are copied while the cluster serves, and again once it has stopped, by a program that deletes nothing.
+func TestFoldersThatAreCopiedInTwoPassesNeedNobody(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	c.snapshot(threeStores...)
+	c.wait(2 * time.Second)
+	c.fill("u")
+	c.wait(2 * time.Second)
+	c.stop("server1")
+	c.stop(threeStores...)
+	c.stop("master1")
+	for _, store := range threeStores {
+		c.copyDir(c.dir(store)+"/.", c.snapshotDir(store))
+	}
+	c.rollBack(threeStores...)
+	c.mustServe()
+	mustNeedNobody(c)
+	c.mustSurvive()
+}
+
+// The server and its clients run on, while the master restarts on its own folder and all storage nodes on copies.
+func TestCopiedStorageFoldersUnderTheSameMastersNeedNobody(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	load := c.startLoad("load")
+	c.crash("master1", "store1", "store2", "store3")
+	c.snapshot(threeStores...)
+	c.rollBack(threeStores...)
+	c.start("master1", "store1", "store2", "store3")
+	load.mustProgress()
+	mustRun(c, "server1")
+	load.stop()
+	mustNeedNobody(c)
+	c.mustSurvive()
+}
+
+// B160. A node on a copy of its folder is healthy only when it serves, and until then no other is safe to stop.
+func TestAMovedStoreIsHealthyOnlyWhenItServes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	c.stop("store1", "store3")
+	c.snapshot("store1")
+	c.rollBack("store1")
+	c.start("store1")
+	mustSay(c, "the folder of store1 is a copy", "status")
+	if mastersBugHealthy(c, "store1") == nil {
+		t.Error("a node that refuses every call is healthy")
+	}
+	mustSay(c, "store1 is down", "safe-to-stop", "store2")
+	c.start("store3")
+
+	for _, store := range []string{"store2", "store3"} {
+		_, err := c.run(patience, nil, "safe-to-stop", store, "--wait", "50s")
+		c.must("waiting for the others", err)
+		c.stop(store)
+		c.write("t", 1)
+		c.snapshot(store)
+		c.rollBack(store)
+		c.start(store)
+		c.must(fmt.Sprint(store, " being healthy"), c.within(patience, func() error { return mastersBugHealthy(c, store) }))
+		if out, err := c.run(probeLimit, nil, "status"); err != nil || strings.Contains(string(out), "is a copy") {
+			t.Errorf("%s is healthy, and the status says: %s (%v)", store, out, err)
+		}
+	}
+	c.mustSurvive()
+}
+
+// The same volumes are mounted elsewhere, and the nodes have new addresses.
+func TestTheSameFoldersAtNewAddressesNeedNobody(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	c.powerCut()
+	for _, node := range append([]string{"master1"}, threeStores...) {
+		testkit.Check(t, os.Rename(c.dir(node), c.dir(node)+".elsewhere"))
+		c.flags[node] = append(c.flags[node], "--dir", c.dir(node)+".elsewhere")
+		delete(c.addrs, [2]string{node, "--listen"})
+	}
+	c.useMasters("master1")
+	c.mustSurvive()
+	mustNeedNobody(c)
+}
