@@ -82,6 +82,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [082](082-getting-out-of-a-full-cluster.md) Getting out of a full cluster
 - [084](084-how-long-one-bad-node-stalls-a-write.md) How long one bad node stalls a write
 - [277](277-late-is-not-silent.md) Late is not silent: reads that kept trying a node that was off
+- [730](730-unconfirmed-folders.md) A folder that may have forgotten something has no authority until it is confirmed
 
 ## Masters, etcd and tablets
 
@@ -432,6 +433,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [649](649-b149-nodes-used-another-etcd.md) B149: nodes shared their calls between two different etcds
 - [657](657-b157-stale-names-stopped-a-client.md) B157: a few seconds of stale DNS stopped a client for good
 - [658](658-b158-a-write-hung-after-a-new-address.md) B158: a write hung for 150 s if its server returned at a new address
+- [659](659-b159-a-copy-in-two-passes.md) B159: a folder that was copied in two passes passed for an old one
+- [660](660-b160-healthy-while-refusing.md) B160: `/healthz` was ok while a moved storage node refused every call
 - [665](665-b165-many-keys-took-quadratic-time.md) B165: reads and drops of many keys took far longer than their size needs
 - [645](645-b145-commands-deleted-a-protected-tables-data.md) B145: commands deleted a protected table's data
 - [646](646-b146-instances-shared-their-tables.md) B146: all instances shared their tables
