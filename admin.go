@@ -1,11 +1,11 @@
 package tern
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -166,30 +166,26 @@ const maxKeyDrops = 16
 
 // DropRows deletes all the rows of a set, a range and a tablet at a time: after
 // an error, some may be gone. It suits a few large ranges. If the set has many
-// single keys, those are deleted by one batch of [DeleteRow]. If ctx is cancelled,
-// it returns once the drop can take no later write, which may take about a second.
+// single keys, those are deleted by one batch of [DeleteRow], unless the cluster
+// is full. If ctx is cancelled, it returns once the drop can take no later write,
+// which may take about a second.
 func (c *Client) DropRows(ctx context.Context, table string, rows RowSet) error {
 	ranges, err := rows.set()
 	if err != nil {
 		return err
 	}
-	var deletes Batch
-	for _, r := range ranges {
-		if r.IsSingle() {
-			deletes.Add(r.Start, DeleteRow())
-		}
-	}
+	singles := slices.DeleteFunc(slices.Clone(ranges), func(r keys.Range) bool { return !r.IsSingle() })
 	begun := false
-	if deletes.Len() > maxKeyDrops {
+	if len(singles) > maxKeyDrops {
 		// The first key is still dropped, which checks the table and the caller's right to drop from it.
-		first := slices.IndexFunc(ranges, keys.Range.IsSingle)
-		if err := c.inner.DropRows(ctx, table, ranges[first]); err != nil {
+		if err := c.inner.DropRows(ctx, table, singles[0]); err != nil {
 			return classifiedWrite(err)
 		}
-		if failures := c.inner.Table(table).Write(ctx, &deletes.cells, deletes.entries); failures != nil {
-			return classified(partly(cmp.Or(failures...)))
+		refused, err := c.deleteRows(ctx, table, singles[1:])
+		if err != nil {
+			return classified(partly(err))
 		}
-		ranges, begun = slices.DeleteFunc(slices.Clone(ranges), keys.Range.IsSingle), true
+		ranges, begun = append(slices.DeleteFunc(slices.Clone(ranges), keys.Range.IsSingle), refused...), true
 	}
 	for _, r := range ranges {
 		if err := c.inner.DropRows(ctx, table, r); err != nil && begun {
@@ -200,6 +196,24 @@ func (c *Client) DropRows(ctx context.Context, table string, rows RowSet) error 
 		begun = true
 	}
 	return nil
+}
+
+// deleteRows deletes single keys by one batch, and returns those that were refused. A drop may still
+// take those: a full cluster refuses every write, and drops are the way out of that.
+func (c *Client) deleteRows(ctx context.Context, table string, singles []keys.Range) (refused []keys.Range, _ error) {
+	var deletes Batch
+	for _, r := range singles {
+		deletes.Add(r.Start, DeleteRow())
+	}
+	for i, err := range c.inner.Table(table).Write(ctx, &deletes.cells, deletes.entries) {
+		if err == nil {
+			continue
+		} else if !errs.KindOf(err).Refused() || ctx.Err() != nil {
+			return nil, err
+		}
+		refused = append(refused, singles[i])
+	}
+	return refused, nil
 }
 
 // Flush writes what the servers hold of a table in memory to sorted files.

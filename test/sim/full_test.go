@@ -128,3 +128,32 @@ func TestALogThatIsNoLongerNeededKeepsNoLargeWriteOut(t *testing.T) {
 		})
 	})
 }
+
+// B165. A full cluster refuses every write, row deletes too, and tells its users to drop rows.
+func TestManyKeysAreDroppedFromAFullCluster(t *testing.T) {
+	onStage(t, smallDisks(), func(st *stage) {
+		st.createBulk()
+		var keys [][]byte
+		for i := range 40 {
+			keys = append(keys, fmt.Appendf(nil, "k%02d", i))
+			st.put(string(keys[i]), "to be dropped")
+		}
+		st.put("a", "kept")
+		for column, refusals := 0, 0; refusals < 10; column++ { // The first few pass, as the logs are flushed.
+			err := st.putBulk(st.within(serviceLimit), st.owner, column, 128<<10)
+			if refusals++; err == nil {
+				refusals = 0
+			} else if time.Sleep(time.Second); column > 1000 {
+				st.must(err)
+			}
+		}
+		if err := st.admin.Table(notes).Apply(st.within(serviceLimit), keys[1], tern.DeleteRow()); !strings.Contains(fmt.Sprint(err), "are full") {
+			st.must(fmt.Errorf("the cluster is not full: a delete was answered with %w", err))
+		}
+		st.must(st.admin.DropRows(st.within(serviceLimit), notes, tern.Keys(keys...)))
+		for _, key := range keys {
+			st.expect(string(key), "")
+		}
+		st.expect("a", "kept")
+	})
+}
