@@ -478,3 +478,30 @@ func TestBugARottenPieceWithoutAnIndexIsKept(t *testing.T) {
 	}
 	r.must(r.CopyOut(r.ctx, "b", &tern.Copy{Place: p}))
 }
+
+// B145. A run without the rules ended before it had tidied up, and its table has been protected since.
+func TestACopyThatIsRunAgainGivesAProtectedTableNoRules(t *testing.T) {
+	t.Parallel()
+	r, p := newRig(t), newPlace()
+	r.must(r.CreateTable(r.ctx, tern.Schema{Name: "t", Families: []tern.Family{{Name: "f", Rule: tern.Rule{MaxVersions: 1}}}}))
+	r.backUp("t", "b")
+	r.must(r.CopyOut(r.ctx, "b", &tern.Copy{Place: p}))
+	var draft string
+	p.before = func(string) error {
+		tables, err := r.ListTables(r.ctx)
+		draft = tables[0].Name // It sorts before its ledger and t.
+		return err
+	}
+	r.must(r.CopyIn(r.ctx, "u", &tern.Copy{Place: p, Workers: 1}, tern.RestoreOptions{}))
+	p.before = nil
+	r.backUp("u", draft) // The last thing that a run deletes.
+	r.must(r.AlterTable(r.ctx, "u", tern.SetProtected(true)))
+	r.must(r.Table("u").Apply(r.ctx, []byte("a"), tern.Put("f", nil, 1, []byte("older")), tern.Put("f", nil, 2, []byte("newer"))))
+	want := r.dump("u")
+
+	if err := r.CopyIn(r.ctx, "u", &tern.Copy{Place: p}, tern.RestoreOptions{KeepRules: true}); !errors.Is(err, tern.ErrPrecondition) {
+		t.Errorf("the run with the rules ended with %v", err)
+	}
+	r.same("u", want)
+	r.must(r.CopyIn(r.ctx, "u", &tern.Copy{Place: p}, tern.RestoreOptions{}))
+}

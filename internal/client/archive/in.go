@@ -63,6 +63,10 @@ func (j *Job) In(ctx context.Context, c *client.Client, table string, keepRules 
 		}
 	}
 	if err == nil && keepRules && !a.hasRules(found) { // An older master has restored it, or a run without the rules.
+		if found.Protected {
+			return errs.New(errs.Precondition,
+				"table %q is in, and has been protected since, so it was not given rules that may expire its cells: finish the job without them", table)
+		}
 		_, err = c.AlterTable(ctx, &wire.AlterTableRequest{Name: table, Changes: a.changes(schema.Update)})
 	}
 	if err == nil {
