@@ -152,3 +152,16 @@ func callsToInstance(r *rig, id string) map[string]error {
 	_, results["DeleteTable"] = admin.DeleteTable(ctx, &adminpb.DeleteTableRequest{Name: table})
 	return results
 }
+
+// B146.
+func TestARestoreSaysThatItsTableLeavesTheInstance(t *testing.T) {
+	r := newRig(t, local.Options{Servers: 1})
+	wantCalls(t, r, "fleet", codes.OK) // Which makes a table.
+	run := func(command string) string {
+		return tern(t, append(strings.Fields(command), "--masters", r.node("master-1").Addr)...).succeeds()
+	}
+	run("backup create made monday")
+	contains(t, "the restore", run("backup restore monday again"), "projects/p/instances/fleet", "every Bigtable instance")
+	run("backup create again tuesday")
+	equal(t, "the restore of a backup of no instance", run("backup restore tuesday third"), "Restored table third, with no expiry rules.\n")
+}
