@@ -15,3 +15,8 @@ func TestAWriteEndsSoonIfItsServerReturnsAtANewAddress(t *testing.T) {
 	testkit.Slow(t)
 	runScript(t, "server-returns-at-a-new-address.sh")
 }
+
+func TestNodesOutlastStaleNamesOfStorageNodes(t *testing.T) {
+	testkit.Slow(t)
+	runScript(t, "stores-swap-addresses.sh")
+}

@@ -1,9 +1,13 @@
 package bigtable
 
 import (
+	"context"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -179,5 +183,49 @@ func TestAnIDPassesFromOneInstanceToAnother(t *testing.T) {
 		wantCode(t, "the other's write", write(stranger), codes.NotFound)
 		must(elsewhere.rawAdmin.DeleteTable(t.Context(), &adminpb.DeleteTableRequest{Name: owner + "/tables/trips"}))(t)
 		owner, stranger = stranger, owner
+	}
+}
+
+// Each instance writes its own name without a pause, through a gateway that is told of no drop.
+func TestNoCallCrossesOverWhileAnIDPassesBetweenInstances(t *testing.T) {
+	seeds := clustertest.Start(t, clustertest.Options{}).Seeds()
+	u, elsewhere := serve(t, seeds), serve(t, seeds)
+	ctx, cancel := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer cancel()
+	both, appended := []string{instance, otherInstances[0]}, make([]atomic.Int64, 2)
+	for i, in := range slices.Repeat(both, 3) {
+		callers.Go(func() {
+			table, own := in+"/tables/trips", fmt.Sprint(i%2)
+			set := &pb.Mutation_SetCell{FamilyName: "f", TimestampMicros: -1, Value: []byte(own)}
+			for ctx.Err() == nil {
+				_, _ = u.rawData.MutateRow(ctx, &pb.MutateRowRequest{TableName: table, RowKey: []byte("a"), Mutations: []*pb.Mutation{{Mutation: &pb.Mutation_SetCell_{SetCell: set}}}})
+				rule := &pb.ReadModifyWriteRule{FamilyName: "f", Rule: &pb.ReadModifyWriteRule_AppendValue{AppendValue: []byte(own)}}
+				_, err := u.rawData.ReadModifyWriteRow(ctx, &pb.ReadModifyWriteRowRequest{TableName: table, RowKey: []byte("b"), Rules: []*pb.ReadModifyWriteRule{rule}})
+				responses, _ := drain(u.rawData.ReadRows(ctx, &pb.ReadRowsRequest{TableName: table}))
+				for _, response := range responses {
+					for _, chunk := range response.Chunks {
+						if strings.Trim(string(chunk.Value), own) != "" {
+							t.Errorf("%s, which writes %s, has read %.20q", in, own, chunk.Value)
+							return
+						}
+					}
+				}
+				if err == nil && len(responses) > 0 {
+					appended[i%2].Add(1)
+				}
+			}
+		})
+	}
+	for round := 0; round < 20 && !t.Failed(); round++ {
+		owner := round % 2
+		testkit.Check(t, elsewhere.createIn(t, both[owner], "trips"))
+		for before, began := appended[owner].Load(), time.Now(); appended[owner].Load() < before+6 && !t.Failed(); time.Sleep(time.Millisecond) {
+			if time.Since(began) > time.Minute {
+				t.Fatalf("in round %d, the gateway keeps the owner from its table", round)
+			}
+		}
+		must(elsewhere.rawAdmin.DeleteTable(ctx, &adminpb.DeleteTableRequest{Name: both[owner] + "/tables/trips"}))(t)
 	}
 }
