@@ -268,6 +268,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [380](380-the-check-of-the-new-engine.md) The check of the new engine: no wrong answer, a second passed on a crowded machine, and one fault in upgrades
 - [460](460-the-check-on-eleven-machines.md) The check on eleven machines: no wrong answer, stalls of up to 2.3 s, and two faults in new fixes
 - [341](341-the-check-of-new-accidents.md) The check of new accidents: what failed after the first fixes, and what held
+- [790](790-the-check-of-instances-protection-and-addresses.md) The check of instances, protection and addresses: drops on a full cluster, and rules from a repeated copy
 - [162](162-other-peoples-tests.md) Other people's tests, while tablets split and move
 - [285](285-tests-that-fail-by-chance.md) Tests that fail by chance
 - [336](336-why-the-siege-test-failed.md) Why the siege test failed on a busy machine: send buffers hid stalled readers, and the gateway's connections were strangers
