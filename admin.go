@@ -271,6 +271,10 @@ type (
 	// Status names the Leader, counts Tables, Tablets and those Unserved, and
 	// lists Servers, Stores and any Notes for a person. Needs has those to be acted on.
 	Status = wire.Status
+	// Overdue lists the Cells and Backups that have outlived their limits.
+	Overdue = wire.Overdue
+	// OverdueCells are those of a Table and Family, under a MaxAge, with timestamps From one time Until another.
+	OverdueCells = wire.OverdueCells
 	// Collection counts what the last round of file collection read and deleted.
 	Collection = wire.Collection
 	// Settings govern splitting, balancing, merging and pushback: see docs/operating/tablets.md.
@@ -314,10 +318,25 @@ func (c *Client) AcceptLoss(ctx context.Context, server string) error {
 	return classifiedWrite(c.inner.AcceptLoss(ctx, server))
 }
 
-// ConfirmTime makes the cluster go by its machines' clocks, after a leap that it cannot explain.
-// It is refused unless half of them are within ten minutes of now. What has expired by then is deleted for good.
+// ConfirmTime makes timestamps follow the machines' clocks, after a move that is too large to follow by itself.
+// It is refused unless half of them are within ten minutes of now. It deletes nothing.
 func (c *Client) ConfirmTime(ctx context.Context, now time.Time) error {
-	return classifiedWrite(c.inner.ConfirmTime(ctx, now.UnixMicro()))
+	_, err := c.inner.ConfirmTime(ctx, &wire.ConfirmTimeRequest{Micros: now.UnixMicro()})
+	return classifiedWrite(err)
+}
+
+// Overdue returns what ExpireOverdue would delete. Age counts only while the cluster runs,
+// so cells and backups outlive their limits after an outage, or after the clocks were set.
+func (c *Client) Overdue(ctx context.Context, now time.Time) (*Overdue, error) {
+	overdue, err := c.inner.ConfirmTime(ctx, &wire.ConfirmTimeRequest{Micros: now.UnixMicro(), DryRun: true})
+	return overdue, classified(err)
+}
+
+// ExpireOverdue is ConfirmTime, and then deletes for good every cell and backup that has expired by its timestamp alone.
+// That includes young cells that were stamped by a slow clock.
+func (c *Client) ExpireOverdue(ctx context.Context, now time.Time) (*Overdue, error) {
+	overdue, err := c.inner.ConfirmTime(ctx, &wire.ConfirmTimeRequest{Micros: now.UnixMicro(), Expire: true})
+	return overdue, classifiedWrite(err)
 }
 
 // ClaimBucket lets a cluster that may be a copy delete files from its bucket. Any other cluster that needs them loses them.

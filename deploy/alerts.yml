@@ -125,7 +125,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: The machines' clocks have leapt, and cells do not expire by them. Run tern status, which says what to do.
+          summary: The machines' clocks have leapt, and timestamps do not follow them. Run tern status, which says what to do.
 
       - alert: TernNeedsAPerson
         expr: tern_cluster_needs > 0

@@ -235,6 +235,9 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [040](040-a-cluster-on-one-machine.md) A cluster on one machine
 - [192](192-taking-nodes-out.md) Taking nodes out
 - [193](193-defaults-and-versions.md) Defaults, the environment, and versions
+- [700](700-age-counts-while-the-cluster-runs.md) An age limit counts while the cluster runs (B25, B38, B131, B139)
+- [701](701-record-of-the-tests-of-time.md) The tests that changed with it
+- [702](702-what-is-left-of-b42.md) What is left of B42 is a limit
 - [720](720-no-node-of-an-earlier-version.md) No node of an earlier version runs beside this one
 - [750](750-a-week-after-a-reboot.md) A bucket's older files stay for a week after a reboot
 - [721](721-refusing-earlier-nodes.md) How earlier nodes are refused, and what somebody who rolls is told
@@ -431,6 +434,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [641](641-b141-a-master-that-hung-stops-a-restored-one.md) B141: a master that hung through a restore stops a restored one
 - [642](642-b142-a-malformed-poll-crashed-a-server.md) B142: a malformed poll crashed a server
 - [643](643-b143-a-deadline-hid-the-refusals.md) B143: a write that ran out of time did not say that it had been refused
+- [648](648-b148-an-overwritten-value-returned.md) B148: an overwritten value returned when the time went back
 - [649](649-b149-nodes-used-another-etcd.md) B149: nodes shared their calls between two different etcds
 - [657](657-b157-stale-names-stopped-a-client.md) B157: a few seconds of stale DNS stopped a client for good
 - [658](658-b158-a-write-hung-after-a-new-address.md) B158: a write hung for 150 s if its server returned at a new address

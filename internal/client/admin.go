@@ -218,9 +218,9 @@ func (c *Client) AcceptLoss(ctx context.Context, server string) error {
 	return onlyError(toLeader(ctx, c, wire.AcceptLoss, &wire.NodeName{Name: server}, once))
 }
 
-// ConfirmTime says that the machines' clocks are right, if they are near a time.
-func (c *Client) ConfirmTime(ctx context.Context, micros int64) error {
-	return onlyError(toLeader(ctx, c, wire.ConfirmTime, &wire.ConfirmTimeRequest{Micros: micros}, idempotent))
+// ConfirmTime says that the machines' clocks are right, if they are near a time. It returns what ending the lag of expiry deletes.
+func (c *Client) ConfirmTime(ctx context.Context, request *wire.ConfirmTimeRequest) (*wire.Overdue, error) {
+	return toLeader(ctx, c, wire.ConfirmTime, request, idempotent)
 }
 
 // ClaimBucket says that no other cluster needs the files in the bucket. It is never resent, since a second one could pass over another copy's notice.

@@ -28,6 +28,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/cluster/discovery"
 	"github.com/terntables/tern/internal/master/assign"
@@ -51,6 +52,7 @@ import (
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/replication"
+	"github.com/terntables/tern/internal/storage/wal"
 )
 
 // What the zero values in a Config stand for.
@@ -324,6 +326,7 @@ func (m *master) stand(ctx context.Context) error {
 // start sets the parts to work, each after those that it uses.
 func (l *leader) start(servers *registry.Mirror[registry.Server], drains *registry.Mirror[string]) {
 	l.roster = servermgr.Start(l.Term, servers, drains)
+	l.time.CountAsFenced(func(id ids.Incarnation) bool { return wal.OnlyInDoubt(l.roster.InDoubt(id)) })
 	l.Go(func() {
 		if blind := partition.Watch(l.roster, l.master.Name); blind {
 			l.resign(errBlind)

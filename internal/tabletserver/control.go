@@ -26,7 +26,7 @@ import (
 func (s *server) handleControl(calls *rpc.Server) {
 	control.HandleReach(calls, s.Pool)
 	control.HandleRelay(calls, s.Pool)
-	wire.HandleReadClock(calls, s.Clock)
+	wire.ReadClock.Handle(calls, s.readClock)
 	handle(s, calls, control.Poll, s.report)
 	handle(s, calls, control.Open, s.open)
 	handle(s, calls, control.Prepare, s.prepare)
@@ -118,9 +118,7 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 	if err := in.admission.admit(ctx); err != nil { // Now, so that no tablet has to wait for it.
 		return nil, err
 	}
-	if request.Time.Micros != 0 { // An older master sends none.
-		s.time.Observe(request.Time)
-	}
+	s.time.Observe(request.Time)
 	if request.Version > s.clusterVersion() { // A poll may be late.
 		s.version.Store(int64(request.Version))
 	}
@@ -193,7 +191,10 @@ func (s *server) open(ctx context.Context, in *incarnation, request *control.Ope
 		}
 		request.Watermark = &published
 	}
-	s.watermark.learn(request.Watermark)
+	s.learn(*request.Watermark)
+	if s.time.Standing().Run-request.Watermark.Run > watermarkStale.Microseconds() { // See tabletgroup.Config.RefreshTime.
+		s.refreshWatermark(ctx)
+	}
 	return nil, in.lanes[request.Rows[0].Table.Lane()].Open(request.Rows, tables, request.Plan, request.Heir)
 }
 

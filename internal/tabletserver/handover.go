@@ -25,7 +25,7 @@ func (s *server) handOverTo(in *incarnation, l *tabletgroup.Lane, order *control
 	return l.HandOver(order.Tablets, tabletgroup.Receiver{
 		Prepare: func(ctx context.Context) error { return control.CallPrepare(ctx, s.Pool, to, order.Tablets[0]) },
 		Open: func(ctx context.Context, rows []catalog.Row) error {
-			request := control.OpenRequest{Tables: []schema.Table{order.Table}, Rows: rows, Watermark: new(s.watermark.newest())}
+			request := control.OpenRequest{Tables: []schema.Table{order.Table}, Rows: rows, Watermark: new(s.newestWatermark())}
 			_, err := control.Open.Call(ctx, s.Pool, to.Addr, &control.For[control.OpenRequest]{Incarnation: to.Incarnation, Request: request})
 			return err
 		},

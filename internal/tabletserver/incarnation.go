@@ -113,10 +113,6 @@ func (s *server) live(ctx context.Context, ready func()) error {
 	}
 
 	running.Go(func() { s.keepWatermarkMoving(ctx, in) })
-	running.Go(func() { s.watermark.noteArrivals(ctx) })
-	running.Go(func() { s.followUnheardSteps(ctx) })
-	running.Go(func() { s.checkSlowClock(ctx) })
-	running.Go(func() { s.fetchWatermark(ctx) })
 
 	defer s.Standing.begin(joined.Incarnation, lease.Held)()
 	s.current.Store(in)
@@ -135,7 +131,7 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 		Closed:      in.closed.of,
 		Creator:     in.creator,
 		Catalog:     s.catalog,
-		Env:         tablet.NewEnv(s.cache, s.watermark.micros),
+		Env:         tablet.NewEnv(s.cache, nil),
 		Clock:       s.time,
 		Version:     s.clusterVersion,
 		Logger:      s.Log,
@@ -143,7 +139,7 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 		LogBytes:    s.LogBytes,
 		Workers:     min(max(runtime.GOMAXPROCS(0)/4, 2), 8),
 	}
-	c.Env.WatermarkFor, c.Env.OverdueFor = s.watermark.forAges, s.overdueFor
+	c.Env.Time, c.RefreshTime = s.time, s.refreshWatermark
 	c.Env.Memtables.PackBytes = s.PackBytes
 	c.FlushCatalog = s.flushCatalog
 	if id == ids.CatalogLane {

@@ -85,7 +85,7 @@ type server struct {
 	cache     *sstable.Cache
 	catalog   *catalog.Client
 	late      *late.Guard
-	watermark watermark
+	watermark *registry.Mirror[registry.WatermarkPart] // It feeds time.
 	time      *clock.Follower
 	events    event.Log
 	gone      departures
@@ -141,6 +141,7 @@ func Run(ctx context.Context, c Config) error {
 		running.Go(func() { s.governMemory(life) })
 	}
 	running.Go(func() { s.watchVolumes(life) })
+	running.Go(func() { s.followWatermark(life) })
 	s.handleData(&calls)
 	s.handleCatalog(&calls)
 	s.handleControl(&calls)
@@ -205,7 +206,7 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 			return err
 		},
 		func() (err error) { s.masters, err = s.Registry.MirrorMasters(ctx); return err },
-		func() (err error) { s.watermark.published, err = s.Registry.MirrorWatermark(ctx); return err },
+		func() (err error) { s.watermark, err = s.Registry.MirrorWatermark(ctx); return err },
 		func() error {
 			timeline := discovery.Timeline{Check: s.files.CheckTimeline, Successor: s.files.CheckSuccessor, InDoubt: s.files.Unvouched, Stale: s.stale}
 			timeline.Anchor = s.files.AnchorTable
@@ -241,41 +242,4 @@ func (s *server) handOver(ctx context.Context) {
 		}
 	}
 	s.Log.Warn("stopping with tablets that nobody took over; they will be recovered from the log", "tablets", last)
-}
-
-// watermark is the GC watermark, as the newest publication that the server has heard of.
-type watermark struct {
-	published *registry.Mirror[registry.Watermark]
-	told      atomic.Pointer[registry.Watermark] // The newest that came with tablets. It may be ahead of published.
-	heard     atomic.Pointer[arrival]            // The latest of published.
-	fetched   atomic.Pointer[arrival]            // By fetchWatermark, with the moment at which it asked.
-	corrected atomic.Pointer[correction]
-	amended   atomic.Pointer[amendment]
-	stores    atomic.Pointer[storesTime]
-	clocks    atomic.Pointer[clocksTime]
-}
-
-func (w *watermark) newest() (newest registry.Watermark) {
-	if told := w.told.Load(); told != nil {
-		newest = *told
-	}
-	for _, published := range w.published.All() {
-		if published.Revision > newest.Revision {
-			newest = published
-		}
-	}
-	return newest
-}
-
-func (w *watermark) micros() int64 { return w.newest().Micros }
-
-func (w *watermark) forAges(ages []time.Duration) int64 { return w.newest().ForAges(ages) }
-
-func (w *watermark) learn(news *registry.Watermark) {
-	for {
-		old := w.told.Load()
-		if old != nil && old.Revision >= news.Revision || w.told.CompareAndSwap(old, news) {
-			return
-		}
-	}
 }

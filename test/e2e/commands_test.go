@@ -224,7 +224,7 @@ func TestOnlyATimeThatTheClocksShowCanBeConfirmed(t *testing.T) {
 	c := up(t, t.TempDir(), "--servers", "1")
 	c.tern("confirm-time", "now").fails("bad time")
 	c.tern("confirm-time", time.Now().AddDate(1, 0, 0).Format(time.RFC3339)).fails("no machine's clock is near")
-	contains(t, "confirm-time", c.run("confirm-time %s", time.Now().Format(time.RFC3339)), "expire by the machines' clocks")
+	contains(t, "confirm-time", c.run("confirm-time %s", time.Now().Format(time.RFC3339)), "follow the machines' clocks")
 }
 
 func TestAnInterruptedCommandSaysSo(t *testing.T) {

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"regexp"
@@ -11,14 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/base/clock"
+	goclient "github.com/terntables/tern"
 	"github.com/terntables/tern/internal/meta/etcd"
 	"github.com/terntables/tern/internal/meta/etcd/embedded"
 	"github.com/terntables/tern/internal/meta/kv"
-	"github.com/terntables/tern/internal/meta/registry"
 )
 
-// restartAfterANightOff stops a cluster, changes its records to say that it last ran
+// restartAfterANightOff stops a cluster, changes its records to say that cluster version 2 last ran
 // twelve hours ago and before a reboot, and starts it again.
 func (c *cluster) restartAfterANightOff() *cluster {
 	t, master := c.t, c.node("master-1")
@@ -33,9 +31,8 @@ func (c *cluster) restartAfterANightOff() *cluster {
 	store, err := etcd.Dial([]string{clients}, nil)
 	must(t, err)
 	then := time.Now().Add(-12 * time.Hour).UnixMicro()
-	record, err := json.Marshal(registry.Time{Proven: then, At: clock.Uptime{Boot: "yesterday's"}})
-	must(t, err)
-	_, err = store.Txn(t.Context(), nil, kv.Op{Key: "/tern/time", Value: record}, kv.Op{Key: "/tern/horizon", Value: fmt.Append(nil, then)})
+	record := fmt.Appendf(nil, `{"Proven":%d,"At":{"Boot":"yesterday's"}}`, then)
+	_, err = store.Txn(t.Context(), nil, kv.Op{Key: "/tern/time", Value: record}, kv.Op{Key: "/tern/horizon/steps"}, kv.Op{Key: "/tern/horizon", Value: fmt.Append(nil, then)})
 	must(t, err)
 	store.Close()
 	member.Close()
@@ -45,21 +42,30 @@ func (c *cluster) restartAfterANightOff() *cluster {
 	return next
 }
 
-func TestUpAfterANightOffAsksForTheTimeOnlyIfSomethingExpires(t *testing.T) {
+func TestUpAfterANightOffNeedsNoPersonAndTellsOfTheLag(t *testing.T) {
 	t.Parallel()
 	c := up(t, t.TempDir(), "--servers", "1")
 	c.run("table create kept f")
 
 	c = c.restartAfterANightOff()
-	equal(t, "tern up asks for a person", strings.Contains(c.up.stdout.String(), "NEEDS"), false)
-	contains(t, "the status", c.run("status"), "Nothing needs a person", "can wait")
-	c.run("check --wait 100s")
+	equal(t, "tern up speaks of the time", strings.Contains(c.up.stdout.String(), "confirm-time"), false)
 	c.run("table create aging f:age=1h")
 
 	c = c.restartAfterANightOff()
-	contains(t, "tern up", c.up.stdout.String(), "NEEDS A PERSON", "was off for 12h")
-	c.run("put aging row f:v=today")
-	c.run("%s", regexp.MustCompile(`confirm-time \S+`).FindString(c.up.stdout.String()))
+	equal(t, "tern up asks for a person", strings.Contains(c.up.stdout.String(), "NEEDS"), false)
+	contains(t, "tern up", c.up.stdout.String(), "expire up to 12h")
+	contains(t, "the status", c.run("status"), "Nothing needs a person", "expire up to 12h")
+	c.run("put aging new f:v=today")
+	client, err := goclient.Connect(t.Context(), c.node("master-1").Addr)
+	must(t, err)
+	defer client.Close()
+	must(t, client.Table("aging").Apply(t.Context(), []byte("old"), goclient.Put("f", nil, goclient.At(time.Now().Add(-12*time.Hour)), []byte("yesterday"))))
 	c.run("check --wait 100s")
-	contains(t, "the row", c.run("get aging row"), "today")
+
+	command := regexp.MustCompile(`confirm-time --expire \S+`).FindString(c.up.stdout.String())
+	contains(t, "the list", c.run("%s", command), "Would delete the cells of table aging, family f", "Nothing has been changed")
+	contains(t, "the rows", c.run("scan aging"), "today", "yesterday")
+	contains(t, "the list", c.run("%s --yes", command), "Deleted the cells of table aging, family f")
+	eventually(t, "the overdue cell has gone", func() bool { return !strings.Contains(c.run("scan aging"), "yesterday") })
+	contains(t, "the row", c.run("get aging new"), "today")
 }

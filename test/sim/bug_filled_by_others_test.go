@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -120,9 +119,6 @@ func TestBugAChangeOfRulesStopsReadsWhenOthersFillTheDisks(t *testing.T) {
 }
 
 func TestBugAReadOfACellThatExpiresWhileAMoveWaitsForRoomWaitsToo(t *testing.T) {
-	if testkit.KnownBug(t, 131) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		st.whileAChangeWaitsForRoom(func(ctx context.Context) error { return st.admin.Move(ctx, notes, []byte("a"), st.receiver.Name) }, func() {
 			if got, err := get(st.within(15*time.Second), st.admin, "a"); err != nil || got != "" {

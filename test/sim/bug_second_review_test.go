@@ -35,7 +35,7 @@ func TestBugALeapIsForgottenWhenItsMachineIsReplaced(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Minute)
-		v.requireBackup(false) // So the watermark has followed.
+		v.requireTimeAhead()
 		v.requireVersions()
 	})
 }

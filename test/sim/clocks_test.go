@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -148,13 +147,15 @@ func TestALeapOfEveryClockDeletesNothing(t *testing.T) {
 		for _, by := range []time.Duration{tenYears, time.Hour, -time.Hour} {
 			t.Run(fmt.Sprint(name, " ", by), func(t *testing.T) {
 				withClocks(t, s, func(v *versions) {
-					if s.machine == "" && by == time.Hour { // Timestamps follow machines that agree on a likely time.
+					if by == time.Hour { // Timestamps follow machines that agree on a likely time.
 						v.ahead = []string{"a", "z"}
 					}
 					defer skew(by, v.nodes()...)()
 					v.writeFor(3 * time.Second)
-					v.requireProblem("tern confirm-time")
-					v.awaitNeed("tern confirm-time")
+					if time.Sleep(40 * time.Second); by == tenYears {
+						v.requireProblem("tern confirm-time")
+						v.awaitNeed("tern confirm-time")
+					}
 
 					// Nor does it once every process has started again.
 					for _, n := range v.nodes() {
@@ -201,39 +202,19 @@ func TestTheFirstMachinesToBootCannotMoveTheWatermark(t *testing.T) {
 		var others []func()
 		for _, n := range v.nodes() {
 			if restore := n.powerOff(nil); slices.Contains(first, n) {
-				defer skew(tenYears, n)()
+				defer skew(100*day, n)()
 				restore()
 			} else {
 				others = append(others, restore)
 			}
 		}
 		time.Sleep(time.Minute)
+		if watermark, err := v.registry.Watermark(v.within(serviceLimit)); err != nil || watermark.Offset() > 0 {
+			t.Errorf("the time has moved: %+v, %v", watermark, err)
+		}
 		all(others...)()
 		v.awaitWrite()
 		v.writeFor(3 * time.Second)
-	})
-}
-
-func TestALoneMachineExpiresNothingAfterAnOutageUntilAPersonConfirmsTheTime(t *testing.T) {
-	onClocks(t, onOneMachine(), func(v *versions) {
-		restore := v.blackout(nil)
-		time.Sleep(day)
-		restore()
-		v.awaitWrite()
-		v.writeFor(3 * time.Second)
-		v.requireReadToWait("a") // It has versions that are a day old.
-		watermark, err := v.registry.Watermark(v.within(serviceLimit))
-		if v.must(err); time.Since(time.UnixMicro(watermark.Micros)) < day-time.Minute {
-			t.Error("the GC watermark has followed the clock")
-		}
-		v.requireProblem("tern confirm-time")
-		v.requireBackup(true)
-		if err := v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(-day)); !errors.Is(err, tern.ErrRefused) {
-			t.Errorf("the confirmation of a time that no clock has gave %v", err)
-		}
-
-		v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(time.Minute)))
-		v.awaitExpiry(time.Now().Add(-time.Hour))
 	})
 }
 
@@ -246,7 +227,8 @@ func TestMachinesThatAgreeAfterAnOutageNeedNoPerson(t *testing.T) {
 		restore()
 		v.awaitWrite()
 		v.writeFor(3 * time.Second)
-		v.awaitExpiry(time.Now().Add(-time.Hour))
+		v.verify()
+		v.awaitExpiry(time.Now().Add(-time.Hour), true)
 	})
 }
 
@@ -260,12 +242,13 @@ func TestWritesAfterAnOutageSurviveThoughTheClocksAreReadLate(t *testing.T) {
 		v.awaitWrite()
 		v.writeFor(time.Second)
 		hear()
-		v.writeFor(time.Second)
-		v.awaitExpiry(time.Now().Add(-time.Hour))
+		v.writeFor(3 * time.Second)
+		v.awaitRepair()
+		v.verify()
 	})
 }
 
-// Timestamps do not follow a leap of a year before the watermark does. The year is a skew, since sleeping through it takes too long.
+// Timestamps do not follow a leap of a year until a person confirms it. The year is a skew, since sleeping through it takes too long.
 func TestWritesAfterAYearsOutageSurviveTheProofOfTheTime(t *testing.T) {
 	const year = 365 * day
 	for name, c := range map[string]struct {
@@ -278,7 +261,6 @@ func TestWritesAfterAYearsOutageSurviveTheProofOfTheTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			onClocks(t, calm(), func(v *versions) {
-				v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: notes, Families: []tern.Family{{Name: "f"}}}))
 				restore := v.blackout(nil)
 				skew(c.bootsAt, v.nodes()...)
 				hear := func() {}
@@ -291,15 +273,10 @@ func TestWritesAfterAYearsOutageSurviveTheProofOfTheTime(t *testing.T) {
 				})
 				restore()
 
-				// A family with no age limit does not wait for the proof.
-				v.eventually(serviceLimit, func(ctx context.Context) error {
-					return v.admin.Table(notes).Apply(ctx, []byte("a"), tern.Put("f", nil, tern.ServerTime, nil))
-				})
-				v.requireBackup(true)
-
-				clear(v.acknowledged)
 				v.ahead = []string{"a", "z"}
 				appended := make(chan error)
+				_, err := v.admin.Table(versionsTable).Get(v.within(serviceLimit), []byte("b")) // An append is not sent again on a new connection.
+				v.must(err)
 				go func() {
 					_, err := v.admin.Table(versionsTable).Append(v.within(serviceLimit), []byte("b"), "f", nil, []byte("x"))
 					appended <- err
@@ -307,37 +284,12 @@ func TestWritesAfterAYearsOutageSurviveTheProofOfTheTime(t *testing.T) {
 				v.awaitWrite()
 				v.must(<-appended)
 				time.Sleep(time.Minute)
-				v.requireBackup(false)
+				v.confirmAhead(year)
+				v.requireTimeAhead()
 				v.requireVersions()
 				row, err := v.admin.Table(versionsTable).Get(v.within(serviceLimit), []byte("b"))
 				if v.must(err); len(row.Cells) == 0 {
 					t.Error("the cell that was appended to is gone")
-				}
-			})
-		})
-	}
-}
-
-func TestWritesSurviveALeapThatTurnsOutToBeRight(t *testing.T) {
-	for name, s := range map[string]setting{"one machine": onOneMachine(), "many": calm()} {
-		t.Run(name, func(t *testing.T) {
-			onClocks(t, s, func(v *versions) {
-				skew(time.Hour, v.nodes()...)
-				if time.Sleep(3 * time.Second); s.machine != "" {
-					time.Sleep(30 * time.Second)
-				}
-				clear(v.acknowledged)
-				v.writeFor(time.Second)
-				if s.machine != "" {
-					v.requireBackup(true)
-					v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(time.Hour)))
-				}
-				v.awaitRepair()
-				time.Sleep(5 * time.Second)
-				v.requireBackup(false)
-				row, err := v.admin.Table(versionsTable).Get(v.within(serviceLimit), []byte("a"))
-				if v.must(err); len(row.Cells) != len(v.acknowledged["a"]) {
-					t.Errorf("the row has %d versions, and %d were written since the leap", len(row.Cells), len(v.acknowledged["a"]))
 				}
 			})
 		})
@@ -374,22 +326,18 @@ func TestWritesThatIgnoreALeapThatIsRightGetTheirWholeAge(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			onClocks(t, c.setting, func(v *versions) {
 				c.happen(v)
-				clear(v.acknowledged)
 				v.ahead = []string{"a", "z"}
 				v.awaitWrite()
 				began := time.Now()
 				v.writeFor(3 * time.Second)
 				v.must(v.admin.Flush(v.within(serviceLimit), versionsTable))
 				v.writeFor(time.Second)
-				if c.setting.machine != "" {
-					v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(c.by)))
-				}
+				v.confirmAhead(c.by)
 				v.awaitRepair()
-				time.Sleep(5 * time.Second)
-				v.requireBackup(false)
+				v.writeFor(time.Second)
+				v.requireBackup(true)
 				v.requireVersions()
-				v.requireCount("a", len(v.acknowledged["a"])) // Those from before the leap have expired.
-				if name != "one machine leaps a year" {       // The rest takes long.
+				if name != "one machine leaps a year" { // The rest takes long.
 					return
 				}
 
@@ -423,14 +371,18 @@ func TestALoneMachineThatOnlyStoppedItsProcessesNeedsNoPerson(t *testing.T) {
 		all(restart...)()
 		v.awaitWrite()
 		v.writeFor(3 * time.Second)
-		v.awaitExpiry(time.Now().Add(-time.Hour))
+		v.awaitExpiry(time.Now().Add(-time.Hour), false)
 	})
 }
 
-// awaitExpiry requires that the backup and the versions from before a time go, that all
-// later versions stay, and that tern check then passes.
-func (v *versions) awaitExpiry(before time.Time) {
+// awaitExpiry requires that the backup and the versions from before a time go, that all later
+// versions stay, and that tern check passes. If endLag, that takes a person's word first.
+func (v *versions) awaitExpiry(before time.Time, endLag bool) {
 	v.t.Helper()
+	if endLag {
+		_, err := v.admin.ExpireOverdue(v.within(serviceLimit), time.Now())
+		v.must(err)
+	}
 	v.awaitRepair()
 	time.Sleep(5 * time.Second)
 	v.requireBackup(false)
@@ -445,35 +397,24 @@ func (v *versions) awaitExpiry(before time.Time) {
 	v.verify()
 }
 
-func TestAWatermarkInTheFutureRefusesWritesUntilItIsSetBack(t *testing.T) {
+func TestATabletThatIsAheadKeepsEveryVersionAndTakesNoOtherWithIt(t *testing.T) {
 	s := onOneMachine()
 	s.Servers = 2 // So one server recovers both tablets, from the same records.
 	onClocks(t, s, func(v *versions) {
 		// Row z is not written while a person has confirmed a wrong time, so only row a gets ahead.
 		v.must(v.admin.Move(v.within(serviceLimit), versionsTable, []byte("z"), v.ownerOf("a").Name))
 		undo := skew(tenYears, v.nodes()...)
-		v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(tenYears)))
+		_, err := v.admin.ExpireOverdue(v.within(serviceLimit), time.Now().Add(tenYears))
+		v.must(err)
 		time.Sleep(3 * time.Second)
 		clear(v.acknowledged)
 		v.ahead = []string{"a"}
 		v.must(v.write(v.within(serviceLimit), "a"))
 		v.must(v.admin.Flush(v.within(serviceLimit), versionsTable))
 		undo()
-		v.awaitNeed("behind", "tern confirm-time")
-		v.requireProblem("behind", "tern confirm-time")
-		time.Sleep(time.Second)
-		putNow := func() error {
-			return v.admin.Table(versionsTable).Apply(v.within(serviceLimit), []byte("b"), tern.Put("f", nil, tern.At(time.Now()), []byte("now")))
-		}
-		if err := putNow(); !errors.Is(err, tern.ErrRefused) {
-			t.Errorf("a write that would never be returned gave %v", err)
-		}
+		time.Sleep(3 * time.Second)
+		v.must(v.admin.Table(versionsTable).Apply(v.within(serviceLimit), []byte("b"), tern.Put("f", nil, tern.At(time.Now()), []byte("now"))))
 
-		v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now()))
-		time.Sleep(time.Second)
-		v.must(putNow())
-
-		// The tablet that is ahead keeps every version, and takes no other with it.
 		for range 2 {
 			v.writeFor(time.Second)
 			v.verify()
@@ -486,7 +427,7 @@ func TestAWatermarkInTheFutureRefusesWritesUntilItIsSetBack(t *testing.T) {
 		v.verify()
 		row, err := v.admin.Table(versionsTable).Get(v.within(serviceLimit), []byte("b"))
 		if v.must(err); len(row.Cells) != 1 {
-			t.Errorf("the cell that was written after the watermark was set back is %v", row.Cells)
+			t.Errorf("the cell that was written after the clocks were set back is %v", row.Cells)
 		}
 		v.awaitRepair()
 	})

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/test/sim/world"
 )
 
 // B38. Scans are refused in the middle of rows, blocks and answers, since the watermark is late.
@@ -35,9 +37,11 @@ func TestScansThatMeetOverdueCellsSkipAndRepeatNothing(t *testing.T) {
 				v.must(v.admin.Flush(v.within(serviceLimit), "readings"))
 			}
 		}
-		for _, n := range v.servers {
-			defer n.LagWatches(4 * time.Second)()
-		}
+		defer v.lagServers()()
+		servers := hostsOf(v.servers...)
+		defer (&stage{trial: v.trial}).always(world.Lose, func(s world.Step) bool { // Or they would fetch it.
+			return slices.Contains(servers, s.Host) && strings.Contains(s.On, "horizon")
+		})()
 		waited := 0
 		for until := time.Now().Add(50 * time.Second); time.Now().Before(until); time.Sleep(300 * time.Millisecond) {
 			var wanted []int

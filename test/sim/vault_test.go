@@ -16,6 +16,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/meta/registry"
 )
 
@@ -252,7 +253,7 @@ func (v *vault) settle() {
 	v.must(err)
 	stages := map[string]registry.Stage{}
 	for _, record := range records {
-		if stages[record.Name] = record.Stage; record.Spent(0) {
+		if stages[record.Name] = record.Stage; record.Spent(new(clock.Record)) {
 			v.t.Errorf("%s has been left %s", record.Name, record.Stage)
 		}
 	}

@@ -26,7 +26,7 @@ type versions struct {
 	writes       int
 	column       int                  // It changes after each failure, which may land late.
 	acknowledged map[string][]version // By row, oldest first.
-	ahead        []string             // The rows whose timestamps may be in the future.
+	ahead        []string             // The rows whose timestamps may be in the future, or beyond those that follow in other columns.
 }
 
 type version struct {
@@ -95,7 +95,10 @@ func (v *versions) requireVersions() {
 		row, err := v.admin.Table(versionsTable).Get(v.within(serviceLimit), []byte(key))
 		v.must(err)
 		var last tern.Timestamp
-		for _, w := range wanted {
+		for i, w := range wanted {
+			if i > 0 && w.column != wanted[i-1].column && slices.Contains(v.ahead, key) {
+				last = 0 // After the clocks have gone back, timestamps rise only within a column.
+			}
 			at := slices.IndexFunc(row.Cells, func(c tern.Cell) bool { return string(c.Value) == w.value })
 			if at < 0 {
 				v.must(fmt.Errorf("row %s has %d of its %d acknowledged versions, and lacks number %s", key, len(row.Cells), len(wanted), w.value))
@@ -116,7 +119,7 @@ func (tr *trial) requireWatermarkNotAhead() {
 	tr.t.Helper()
 	watermark, err := tr.registry.Watermark(tr.within(serviceLimit))
 	tr.must(err)
-	if lead := time.Until(time.UnixMicro(watermark.Micros)); lead > timeSlack {
+	if lead := time.Until(time.UnixMicro(watermark.ForAges([]time.Duration{versionsAge}))); lead > timeSlack {
 		tr.must(fmt.Errorf("the GC watermark is %v in the future", lead))
 	}
 }

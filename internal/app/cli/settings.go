@@ -22,6 +22,7 @@ func (a *app) settingsCommand() *cobra.Command {
 	flags.DurationVar(&given.MergeAfter, "merge-after", 0, "how long small neighbours go unused before they merge")
 	flags.Var(limitFlag{sizeFlag{&given.CompactionBytesPerS}}, "compaction-rate", "most that each server's compaction writes in a second; 0 for no limit")
 	flags.BoolVar(&given.Pushback, "pushback", false, "slow the writers to tablets whose compaction is behind")
+	flags.BoolVar(&given.TrustNTP, "trust-ntp", false, "count outages towards the age of cells if the kernels show NTP; a wrong time then deletes live cells")
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, _ []string) error {
 		s, err := c.Settings(ctx)
 		if err != nil {
@@ -33,14 +34,15 @@ func (a *app) settingsCommand() *cobra.Command {
 		take(flags.Changed("merge-after"), &s.MergeAfter, given.MergeAfter)
 		take(flags.Changed("compaction-rate"), &s.CompactionBytesPerS, given.CompactionBytesPerS)
 		take(flags.Changed("pushback"), &s.Pushback, given.Pushback)
+		take(flags.Changed("trust-ntp"), &s.TrustNTP, given.TrustNTP)
 		if *s != was {
 			if err := c.SetSettings(ctx, s); err != nil {
 				return err
 			}
 		}
 		out.either(s, func() {
-			out.printf("automatic        %t\ntablet-bytes     %s\nmerge-after      %v\ncompaction-rate  %s\npushback         %t\n",
-				s.Automatic, size(s.TabletBytes), s.MergeAfter, rateLimit(s.CompactionBytesPerS), s.Pushback)
+			out.printf("automatic        %t\ntablet-bytes     %s\nmerge-after      %v\ncompaction-rate  %s\npushback         %t\ntrust-ntp        %t\n",
+				s.Automatic, size(s.TabletBytes), s.MergeAfter, rateLimit(s.CompactionBytesPerS), s.Pushback, s.TrustNTP)
 		})
 		return nil
 	})

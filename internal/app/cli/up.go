@@ -86,7 +86,7 @@ func up(ctx context.Context, w io.Writer, o local.Options, demo bool) error {
 	return nil
 }
 
-// showNeeds prints what `tern status` would ask of a person, such as the time after a night switched off.
+// showNeeds prints what `tern status` would ask of a person and, after a night switched off, how late cells expire.
 func showNeeds(ctx context.Context, w io.Writer, cluster *local.Cluster) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
@@ -98,7 +98,15 @@ func showNeeds(ctx context.Context, w io.Writer, cluster *local.Cluster) {
 	for _, need := range lastingNeeds(ctx, client.Status) {
 		_, _ = fmt.Fprintf(w, "NEEDS A PERSON: %s\n\n", need)
 	}
+	if status, err := client.Status(ctx); err == nil && status.ExpiryLag > lagWorthTelling {
+		_, _ = fmt.Fprintf(w, "Cells and backups expire up to %v late, because age counts only while the cluster runs.\n"+
+			"To see what is overdue: tern confirm-time --expire %s\n\n",
+			status.ExpiryLag.Round(time.Second), time.Now().UTC().Format(time.RFC3339))
+	}
 }
+
+// lagWorthTelling is more than a reboot takes.
+const lagWorthTelling = 5 * time.Minute
 
 // settleTime is how long a need has to end by itself. The master may not yet have reached a node that has just started.
 const settleTime = 2 * time.Second

@@ -28,7 +28,4 @@ func (c kernelClock) Uptime() clock.Uptime {
 	return clock.Uptime{Boot: c.boot, Elapsed: time.Duration(elapsed.Nano())}
 }
 
-// Unset is false, since a Mac has a hardware clock.
-func (kernelClock) Unset() bool { return false }
-
 func (kernelClock) AwaitsNTP() bool { return false }

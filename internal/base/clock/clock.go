@@ -2,7 +2,7 @@
 //
 // A machine has two clocks. Its wall clock can be set to anything at any moment. Its
 // uptime only counts. The leading master compares the machines' wall clocks with one
-// another and with its uptime, and the result is the cluster time (see package
+// another and with its uptime, and publishes the result as a Record (see package
 // master/clustertime). A table server follows that with a Follower, and each of its
 // tablets chooses timestamps from it with a Sequence.
 //
@@ -24,9 +24,6 @@ type Machine interface {
 	Wall() int64
 	// Uptime may cost a system call.
 	Uptime() Uptime
-	// Unset reports whether the kernel shows that the wall clock has no source: neither NTP nor a clock that runs without power.
-	// It has then probably started from a saved time. It is false where that cannot be told, and may read some files.
-	Unset() bool
 	// AwaitsNTP reports whether the kernel shows that NTP has not set the wall clock. It is false where that cannot be told.
 	AwaitsNTP() bool
 }
@@ -62,7 +59,5 @@ type process struct {
 func (process) Wall() int64 { return time.Now().UnixMicro() }
 
 func (p process) Uptime() Uptime { return Uptime{Boot: p.boot, Elapsed: time.Since(p.began)} }
-
-func (process) Unset() bool { return false }
 
 func (process) AwaitsNTP() bool { return false }

@@ -17,8 +17,6 @@ type skewed struct {
 
 func (m *skewed) Wall() int64 { return time.Now().Add(m.by + m.suspended).UnixMicro() }
 
-func (*skewed) Unset() bool { return false }
-
 func (*skewed) AwaitsNTP() bool { return false }
 
 func (m *skewed) Uptime() Uptime {
@@ -37,7 +35,7 @@ func TestAFollowerGoesByTheMasterAndByElapsedTime(t *testing.T) {
 				t.Errorf("%s the follower is %v ahead, and should be %v", when, got, ahead)
 			}
 		}
-		f.Observe(Sample{Micros: time.Now().UnixMicro()})
+		f.Learn(Record{Run: time.Now().UnixMicro()}, 1)
 		for by, want := range map[time.Duration]time.Duration{time.Hour: 0, -time.Hour: 0, -time.Second: 0, time.Second: time.Second} {
 			m.by = by
 			time.Sleep(time.Minute)
@@ -45,38 +43,14 @@ func TestAFollowerGoesByTheMasterAndByElapsedTime(t *testing.T) {
 		}
 
 		m.by = time.Hour
-		late := Sample{Micros: time.Now().UnixMicro(), After: f.Elapsed()}
+		late := Sample{Run: time.Now().UnixMicro(), After: f.Elapsed()}
 		time.Sleep(time.Minute)
 		f.Observe(late)
 		expect("after a delayed sample", 0)
-		earlier := Sample{Micros: time.Now().Add(-time.Minute).UnixMicro(), After: f.Elapsed(), AtLeast: true}
-		f.Observe(earlier)
-		expect("after a lower bound", 0)
-		earlier.AtLeast = false
-		f.Observe(earlier)
+		f.Observe(Sample{Run: time.Now().Add(-time.Minute).UnixMicro(), After: f.Elapsed()})
 		expect("after the master has gone back", -time.Minute)
 		m.suspended = 10 * time.Hour
 		expect("after a suspension", 10*time.Hour-time.Minute)
-	})
-}
-
-func TestASuggestedTimeNeedsThisClockTooAndNeverReplacesAKnownOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const outage = 24 * time.Hour
-		sample := Sample{Micros: time.Now().UnixMicro(), AtLeast: true, Suggested: time.Now().Add(outage).UnixMicro()}
-		for _, c := range []struct {
-			wall, want time.Duration
-			known      bool
-		}{{wall: outage, want: outage}, {wall: 0}, {wall: 2 * outage}, {wall: outage, known: true}} {
-			f := NewFollower(&skewed{Machine: OrProcess(nil), by: c.wall})
-			if c.known {
-				f.Observe(Sample{Micros: sample.Micros})
-			}
-			f.Observe(sample)
-			if got := time.Until(time.UnixMicro(f.Now().Micros)); got != c.want {
-				t.Errorf("%+v: the follower is %v ahead", c, got)
-			}
-		}
 	})
 }
 
@@ -119,59 +93,21 @@ func TestABusySequenceGetsNoFurtherAheadAndAnIdleOneCatchesUp(t *testing.T) {
 	}
 }
 
-func TestAServerWhoseClockLeapsWaitsUntilTheMasterHasRecordedThat(t *testing.T) {
+func TestAFollowerTellsOfTimeThatItMissed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &skewed{Machine: OrProcess(nil)}
 		f := NewFollower(m)
-		expect := func(when string, unknown bool) {
-			t.Helper()
-			if f.Unknown() != unknown {
-				t.Errorf("%s, Unknown is %v", when, !unknown)
-			}
+		f.Learn(Record{Run: 1}, 1)
+		f.Observe(Sample{Run: time.Now().UnixMicro()})
+		m.suspended = time.Hour
+		f.Observe(Sample{Run: m.Wall()})
+		if s := f.Standing(); s.Slipped != 0 {
+			t.Errorf("neither the first poll nor a suspension is a slip, but the standing is %+v", s)
 		}
-		f.Observe(Sample{Micros: time.Now().UnixMicro()})
-		time.Sleep(time.Hour)
-		expect("an hour after the last sample", false)
-		m.by = time.Hour
-		expect("after the leap", true)
-		f.Observe(Sample{Micros: time.Now().UnixMicro(), CoveredFrom: time.Now().Add(time.Second).UnixMicro()})
-		expect("before the timestamps that are covered", true)
-		time.Sleep(time.Second)
-		expect("once they are covered", false)
+		woken := m.Wall() + time.Minute.Microseconds()
+		f.Observe(Sample{Run: woken})
+		if s := f.Standing(); s.Slipped != woken {
+			t.Errorf("after a pause the standing is %+v", s)
+		}
 	})
-}
-
-func TestTheCellsOfALeapGetTheirWholeAgeAndNoMore(t *testing.T) {
-	leaps := Leaps{{From: 1000, To: 1100, By: 5000}, {From: 7000, To: 7010, By: 300}}
-	for _, age := range []int64{10, 200, 20_000} {
-		ages := []time.Duration{time.Duration(age) * time.Microsecond}
-		// By timestamp, the watermark that expires a cell.
-		for stamp, due := range map[int64]int64{999: 999, 1000: 6000, 1099: 6099, 6200: 6200, 7005: 7305, 7400: 7400} {
-			expired := func(cluster int64) bool { return stamp < leaps.Watermark(cluster, ages)-age }
-			if expired(due+age) || !expired(due+age+1) {
-				t.Errorf("with an age limit of %d, the cell of %d does not expire just after %d", age, stamp, due+age)
-			}
-		}
-	}
-	ages, last := []time.Duration{10 * time.Microsecond, 700 * time.Microsecond}, int64(0)
-	for cluster := range int64(10_000) {
-		watermark := leaps.Watermark(cluster, ages)
-		if watermark < last || watermark > cluster {
-			t.Fatalf("at %d the table's watermark is %d, after %d", cluster, watermark, last)
-		}
-		last = watermark
-	}
-}
-
-// B139. The follower has known the time, but its machine may have been paused since.
-func TestBugAFollowerIgnoresAFarLaterSuggestionWithoutDoubt(t *testing.T) {
-	f := NewFollower(OrProcess(nil))
-	now := time.Now().UnixMicro()
-	f.Observe(Sample{Micros: now})
-	for _, ahead := range []time.Duration{time.Minute, time.Hour, 0} {
-		f.Observe(Sample{Micros: now, AtLeast: true, Suggested: now + ahead.Microseconds()})
-		if f.Unknown() != (ahead > LargeLeap) {
-			t.Errorf("with a suggestion %v ahead, Unknown is %v", ahead, f.Unknown())
-		}
-	}
 }

@@ -31,8 +31,8 @@ type ageChange struct {
 
 // changeOfAges reports false if the change does more, or if any rule has an intersection.
 // Under an intersection a cell's age and its rank decide together, and its rank
-// depends on slices that would no longer be judged with it.
-func changeOfAges(old, next schema.Families, horizon int64) (ageChange, bool) {
+// depends on slices that would no longer be judged with it. If the horizon goes back, that is like raising every age.
+func changeOfAges(old, next schema.Families, horizon int64, goesBack bool) (ageChange, bool) {
 	change := ageChange{safeFrom: math.MinInt64, raised: true}
 	for _, was := range old {
 		f := next.Find([]byte(was.Name))
@@ -42,6 +42,8 @@ func changeOfAges(old, next schema.Families, horizon int64) (ageChange, bool) {
 		if before, after := mergeiter.Cutoff(&was.Rule, 0, horizon), mergeiter.Cutoff(&f.Rule, 0, horizon); before != after {
 			change.safeFrom = max(change.safeFrom, before, after)
 			change.raised = change.raised && after < before && after != math.MinInt64
+		} else if goesBack {
+			change.safeFrom = max(change.safeFrom, before)
 		}
 	}
 	return change, true

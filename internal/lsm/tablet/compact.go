@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/lsm/mergeiter"
 	"github.com/terntables/tern/internal/model/block"
@@ -135,16 +136,19 @@ func (v *View) Compact(ctx context.Context, job Job, out Output) (Compacted, err
 		era = newer[0].Era
 	}
 
-	rules := c.rules(era, v.horizon)
+	rules := c.rules(era, clock.Horizon{Micros: v.horizon.Micros})
 	if v.hasDeletes(newer) {
 		// One of them may have lowered a rank before the cell grew old.
 		rules.RankedHorizon = last.Judged
-		if last.Judged > v.horizon { // The horizon has been set back since, so it says nothing.
+		if last.Judged > v.horizon.Micros { // An earlier version has set the horizon back since, so it says nothing.
 			rules.RankedHorizon = 0
 		}
 	}
 	keepDeletes := slices.ContainsFunc(inputs, func(s Slice) bool { return s.Deletes > 0 && overlaps(older, s.Range) })
 	done := Compacted{Inputs: inputs, r: v.t.r, era: era, horizon: rules.Horizon}
+	if era < c.Era {
+		done.horizon = c.retired(era).Horizon
+	}
 	section := sectionOptions{merging: true, noFilters: c.NoBloomFilters}
 	backfill, rewrites, deletedAt := int64(0), 0, int64(0)
 	for _, s := range inputs {
@@ -280,13 +284,13 @@ func (c Contents) WithCompacted(r keys.Range, done Compacted) (Contents, bool) {
 	if !found || len(job.Skip) > 0 && (c.Slices[job.From].Era != done.era || job.check(c.Slices) != nil) {
 		return c, false
 	}
-	if done.era > c.Era || done.horizon > c.rules(done.era, done.horizon).Horizon {
+	if done.era > c.Era || done.era < c.Era && done.horizon > c.retired(done.era).Horizon {
 		return c, false // It applied the rules of an era after that era's end.
 	}
 	outputs := cut(done.Outputs, r)
-	if !done.r.Covers(r) {
+	if !done.r.Covers(r) || done.era < c.Era {
 		for i := range outputs {
-			outputs[i].Judged = 0 // The tablet has been through Join.
+			outputs[i].Judged = 0 // As in Join and endEra.
 		}
 	}
 	for i := range outputs {

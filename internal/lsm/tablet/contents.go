@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/lsm/mergeiter"
 	"github.com/terntables/tern/internal/lsm/sstable"
@@ -92,17 +93,26 @@ type Contents struct {
 	// TierAfter is the table's setting, in microseconds.
 	TierAfter int64 `cbor:"10,keyasint,omitempty"`
 
+	// Reached is a horizon of the present era below which the tablet's never goes, even if the cluster's does: a file may
+	// lack a cell that had expired by then, and an older file have one that it overwrote. It is zero without an age limit.
+	// Steps is how many the cluster's time had then, and Ahead says that Reached was beyond the cluster's horizon. See Reach.
+	Reached clock.Horizon `cbor:"11,keyasint,omitzero"`
+	Steps   int           `cbor:"12,keyasint,omitempty"`
+	Ahead   bool          `cbor:"13,keyasint,omitempty"`
+
 	unread []byte // If not nil, no other field is set: see Unread.
 }
 
-// Era is a time during which no family was dropped and no rule was changed.
+// Era is a time during which no family was dropped, no rule was changed and the horizon did not go back.
 // Whatever had expired when it ended stays dead under all later rules.
 type Era struct {
 	Families schema.Families `cbor:"1,keyasint,omitempty"`
 	Dropped  []string        `cbor:"2,keyasint,omitempty"` // The families that ended with it.
 	Horizon  int64           `cbor:"3,keyasint,omitempty"` // When it ended.
-	// Raised says that it ended only because ages were raised. Its slices can be left to expire.
+	// Raised says that it ended only because ages were raised or the horizon went back. Its slices can be left to expire.
 	Raised bool `cbor:"4,keyasint,omitempty"`
+	// Leads completes Horizon, as in clock.Horizon.
+	Leads []clock.Lead `cbor:"5,keyasint,omitempty"`
 }
 
 // Valid reports whether the slices' eras keep their invariant.
@@ -144,12 +154,13 @@ func (c Contents) Restrict(r keys.Range) Contents {
 }
 
 // Join returns the contents of two stopped, flushed neighbours as one. It
-// refuses if their families differ, or until compaction has retired their eras.
+// refuses if their families or horizons differ, or until compaction has retired their eras.
 func Join(left, right Contents) (Contents, bool) {
-	if !left.Families.Equal(right.Families) || len(left.Retired)+len(right.Retired) > 0 {
+	if !left.Families.Equal(right.Families) || len(left.Retired)+len(right.Retired) > 0 || !left.Reached.Equal(right.Reached) {
 		return Contents{}, false
 	}
 	joined := Contents{Families: left.Families, Era: max(left.Era, right.Era), NoBloomFilters: left.NoBloomFilters, TierAfter: left.TierAfter}
+	joined.Reached, joined.Steps, joined.Ahead = left.Reached, left.Steps, left.Ahead
 	joined.Drops, joined.LastDrop = slices.Concat(left.Drops, right.Drops), max(left.LastDrop, right.LastDrop)
 	// The two sides share no key, so any interleaving reads the same. Going by
 	// age keeps slices of like size together, for compaction to find.
@@ -170,7 +181,7 @@ func Join(left, right Contents) (Contents, bool) {
 // NeedsEra reports whether going over to fs drops a family, changes a rule, or puts a new age limit beside others.
 // If so, the tablet must be stopped and flushed before WithFamilies.
 func (c Contents) NeedsEra(fs schema.Families) bool {
-	// After a leap of the clocks, a new age limit may hold the horizon further back. What has expired must stay so.
+	// Reached says nothing of a new age limit, whose horizon may be further back.
 	if ages := c.Families.AppendAges(nil); len(ages) > 0 && len(fs.AppendAges(ages)) > len(ages) {
 		return true
 	}
@@ -180,24 +191,35 @@ func (c Contents) NeedsEra(fs schema.Families) bool {
 	})
 }
 
-// WithFamilies returns c under new families. The horizon is the tablet's own,
-// taken after it stopped.
+// WithFamilies returns c under new families. An era that this ends does so at Reached or the horizon, whichever
+// is later. One of them must be the tablet's own, taken after it stopped.
 func (c Contents) WithFamilies(fs schema.Families, horizon int64) Contents {
 	if c.NeedsEra(fs) {
-		era := Era{Families: c.Families, Horizon: horizon}
-		for _, old := range c.Families {
-			if f := fs.Find([]byte(old.Name)); f == nil || f.Born != old.Born {
-				era.Dropped = append(era.Dropped, old.Name)
-			}
-		}
-		if change, ok := changeOfAges(c.Families, fs, horizon); ok {
-			c.Slices, era.Raised = change.promote(c.Slices, c.Era), change.raised
-		}
-		c.Retired = append(slices.Clip(c.Retired), era)
-		c.Era++
+		return c.endEra(fs, horizon)
 	}
 	c.Families = fs
 	return c.withSlices(c.Slices)
+}
+
+func (c Contents) endEra(next schema.Families, horizon int64) Contents {
+	end := c.reachedOr(horizon)
+	era := Era{Families: c.Families, Horizon: end.Micros, Leads: end.Leads}
+	for _, old := range c.Families {
+		if f := next.Find([]byte(old.Name)); f == nil || f.Born != old.Born {
+			era.Dropped = append(era.Dropped, old.Name)
+		}
+	}
+	if change, ok := changeOfAges(c.Families, next, end.Latest(), c.Ahead); ok {
+		c.Slices, era.Raised = change.promote(c.Slices, c.Era), change.raised
+	}
+	c.Retired = append(slices.Clip(c.Retired), era)
+	c.Era++
+	c.Families, c.Reached, c.Ahead = next, clock.Horizon{}, false
+	c = c.withSlices(c.Slices)
+	for i := range c.Slices {
+		c.Slices[i].Judged = 0 // The next era may begin at an earlier horizon.
+	}
+	return c
 }
 
 // WithFlushed returns c with the result of Frozen.Write as its newest slice.
@@ -227,7 +249,7 @@ func (c Contents) WithoutExpired(horizon int64) (Contents, bool) {
 func (c Contents) expired(s Slice, horizon int64) bool {
 	alive := func(family string) bool {
 		for era := s.Era; era <= c.Era; era++ {
-			if rules := c.rules(era, horizon); rules.Expired([]byte(family), 0, s.MaxTimestamp) {
+			if rules := c.rules(era, clock.Horizon{Micros: horizon}); rules.Expired([]byte(family), 0, s.MaxTimestamp) {
 				return false
 			}
 		}
@@ -238,15 +260,18 @@ func (c Contents) expired(s Slice, horizon int64) bool {
 
 // rules returns the rules of an era as they stood when it ended, or for the
 // present era as they stand at the horizon.
-func (c Contents) rules(era int, horizon int64) mergeiter.Rules {
-	rules := mergeiter.Rules{Families: c.Families, Horizon: horizon}
+func (c Contents) rules(era int, horizon clock.Horizon) mergeiter.Rules {
+	rules := mergeiter.Rules{Families: c.Families}
 	if era < c.Era {
-		e := c.Retired[len(c.Retired)-(c.Era-era)]
-		rules = mergeiter.Rules{Families: e.Families, Dropped: e.Dropped, Horizon: e.Horizon}
+		e := c.retired(era)
+		rules.Families, rules.Dropped, horizon = e.Families, e.Dropped, clock.Horizon{Micros: e.Horizon, Leads: e.Leads}
 	}
+	rules.Families, rules.Horizon = underOneHorizon(rules.Families, horizon)
 	rules.RankedHorizon = rules.Horizon
 	return rules
 }
+
+func (c Contents) retired(era int) *Era { return &c.Retired[len(c.Retired)-(c.Era-era)] }
 
 // needed returns the puts that decide which of the wanted ones are live. Where a
 // rule counts versions, or once did, that takes all the newer ones too.
@@ -289,9 +314,6 @@ func (s *Slice) columns(family []byte) keys.Range {
 func (c Contents) horizon() (h int64) {
 	for i := range c.Slices {
 		h = max(h, c.Slices[i].Judged)
-	}
-	for i := range c.Retired {
-		h = max(h, c.Retired[i].Horizon)
 	}
 	return h
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/lsm/memtable"
@@ -18,12 +19,9 @@ import (
 type Env struct {
 	// Fine is as for sstable.Writer. It is set before the first tablet is opened.
 	Fine bool
-	// WatermarkFor, unless it is nil, gives the horizon of a tablet with some age limits, which may be
-	// before the cluster's. It is set before the first tablet is opened.
-	WatermarkFor func(ages []time.Duration) int64
-	// OverdueFor, unless it is nil, gives the horizon that such a tablet would have by now if the watermark had gone on being
-	// published, or zero if it has. It is set before the first tablet is opened.
-	OverdueFor func(ages []time.Duration) int64
+	// Time, unless it is nil, gives the horizons in place of NewEnv's function. It is set before the first tablet
+	// is opened, and must have a record that is no older than that of any former owner of the tablets.
+	Time *clock.Follower
 
 	// Memtables counts those of all open tablets, frozen or not. One that the
 	// children of a split share is counted once.
@@ -36,16 +34,11 @@ type Env struct {
 	files map[ids.File]int // How many slices of live editions are in each file.
 }
 
-// NewEnv returns an Env whose tablets read through the cache. The function
-// gives the cluster's horizon in microseconds. It must be cheap, and no earlier than that
-// of any former owner of the tablets. If it goes back, so does every tablet's, and cells
-// that had expired but were not yet dropped are returned again.
+// NewEnv returns an Env whose tablets read through the cache. The function gives one horizon
+// for all, in microseconds, and never goes back. It may be nil if Time is to be set.
 func NewEnv(cache *sstable.Cache, horizon func() int64) *Env {
 	return &Env{cache: cache, horizon: horizon, files: map[ids.File]int{}}
 }
-
-// Watermark returns the cluster's horizon.
-func (e *Env) Watermark() int64 { return e.horizon() }
 
 // InUse returns the files that an open tablet or an open View may read.
 func (e *Env) InUse() []ids.File {
@@ -88,11 +81,12 @@ func (e *Env) measureSlice(ctx context.Context, c Contents, s *Slice) (int64, er
 // here, so that a read need not lock the Env.
 type edition struct {
 	Contents
+	ages []time.Duration // The limits in its families' rules.
 	refs atomic.Int64
 }
 
 func (e *Env) publish(c Contents) *edition {
-	ed := &edition{Contents: c}
+	ed := &edition{Contents: c, ages: c.Families.AppendAges(nil)}
 	ed.refs.Store(1)
 	e.countFiles(c, +1)
 	return ed

@@ -4,37 +4,49 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
-// overdueRetry is about how often the watermark is published.
-const overdueRetry = 250 * time.Millisecond
+const (
+	// overdueAfter is how long after its expiry a cell may still be returned.
+	overdueAfter = time.Second
+	// overdueRetry is about how often the watermark is published.
+	overdueRetry = 250 * time.Millisecond
+)
 
-// HoldAt is for a tablet that may go on elsewhere, or under other rules, from an earlier horizon. Its contents must not have changed since.
-// ScanForClient then treats a cell that has expired meanwhile as overdue.
-func (v *View) HoldAt(horizon int64) { v.reached, v.horizon = v.horizon, min(v.horizon, horizon) }
+// HoldAt is for a tablet whose era may be about to end at an earlier horizon. Its contents must not have changed since.
+// The view then shows the cells that have expired meanwhile, since they may be live in the next era.
+func (v *View) HoldAt(horizon clock.Horizon) {
+	v.horizon, v.held = v.horizon.Min(horizon, v.edition.ages), true
+}
 
-// refuseOverdue makes a cursor fail at a cell that has passed its age limit since the watermark stopped moving. To return the cell
-// would be wrong. So would hiding it, since only a published watermark keeps the next owner from bringing it back.
+// refuseOverdue makes a cursor fail at a cell that has passed its age limit since the watermark stopped moving, as while etcd has no quorum.
+// To return the cell would be wrong. So would hiding it, since only a published watermark keeps the next owner from bringing it back.
 func (v *View) refuseOverdue(cells block.Cursor, wanted *cell.Bounds) block.Cursor {
-	horizon := v.reached
-	if v.t.env.OverdueFor != nil {
-		horizon = max(horizon, v.t.clock.overdue())
-	}
-	if horizon <= v.horizon {
+	if v.t.env.Time == nil || len(v.edition.ages) == 0 || v.held {
 		return cells
 	}
-	return &overdueCursor{Cursor: cells, view: v, horizon: horizon, wanted: wanted}
+	published, late := v.t.env.Time.Late()
+	if late <= overdueAfter {
+		return cells
+	}
+	due, by := *published, (late - overdueAfter).Microseconds()
+	due.Run, due.Heard = due.Run+by, due.Heard+by
+	c := &overdueCursor{Cursor: cells, wanted: wanted}
+	c.families, c.horizon = underOneHorizon(v.edition.Families, due.Horizon(v.edition.ages))
+	return c
 }
 
 type overdueCursor struct {
 	block.Cursor
-	view    *View
-	horizon int64
-	wanted  *cell.Bounds
-	stopped bool // The next cell is overdue.
+	families schema.Families
+	horizon  int64
+	wanted   *cell.Bounds
+	stopped  bool // The next cell is overdue.
 
 	row, family, qualifier []byte // Of the last cell,
 	rank                   int    // and how many live versions came before it.
@@ -75,7 +87,7 @@ func (c *overdueCursor) Next() (block.Span, error) {
 
 // overdue must be given every cell, in order.
 func (c *overdueCursor) overdue(one *cell.Cell) bool {
-	rank, f := c.rankOf(one), c.view.edition.Families.Find(one.Family)
+	rank, f := c.rankOf(one), c.families.Find(one.Family)
 	if f == nil || !f.Rule.Expired(rank, one.Timestamp, c.horizon) || c.wanted != nil && c.wanted.Versions > 0 && rank >= c.wanted.Versions {
 		return false
 	}

@@ -29,19 +29,19 @@ func NeedsPrepare(fs schema.Families, c *cell.Cell) bool {
 // nothing else may be applied to the row until the result has been. The view
 // holds the tablet's horizon back, and must stay open until the write is durable.
 func (v *View) Prepare(ctx context.Context, mutations []cell.Cell) ([]cell.Cell, error) {
-	fs := v.edition.Families
+	if !slices.ContainsFunc(mutations, func(m cell.Cell) bool { return NeedsPrepare(v.edition.Families, &m) }) {
+		return mutations, nil
+	}
+	pin := v.pinner.pin(v.t.env, v.edition)
+	v.pins = append(v.pins, pin)
+	fs, horizon := underOneHorizon(v.edition.Families, *pin)
 	columns := columns{byName: map[string]map[string]*column{}, filled: map[string][]*column{}}
 	for i := range mutations {
 		if m := &mutations[i]; NeedsPrepare(fs, m) {
 			columns.add(m, &fs.Find(m.Family).Rule)
 		}
 	}
-	if len(columns.byName) == 0 {
-		return mutations, nil
-	}
-	horizon := v.t.clock.pin()
-	v.pins = append(v.pins, horizon)
-	row := v.scan(ctx, keys.Single(mutations[0].Row), ScanOptions{}, horizon)
+	row := v.scan(ctx, keys.Single(mutations[0].Row), ScanOptions{}, *pin)
 	defer row.Close()
 	for c, err := range block.Cells(row) {
 		if err != nil {

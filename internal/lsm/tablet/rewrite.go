@@ -53,7 +53,7 @@ func (t *Tablet) Freeze() *Frozen {
 // replayed, with deletes to come that were prepared long ago.
 func (t *Tablet) flushRules(c Contents) mergeiter.Rules {
 	rules := mergeiter.Rules{Families: c.Families}
-	rules.RankedHorizon, rules.Horizon = t.clock.peek()
+	rules.RankedHorizon, rules.Horizon = t.pins.peek(t.env, t.edition)
 	return rules
 }
 

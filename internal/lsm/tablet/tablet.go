@@ -16,8 +16,7 @@
 //
 //   - A delete of newer versions, which lowers its rank. View.Prepare puts an
 //     explicit delete of the expired versions in front of such a delete.
-//   - A horizon that goes back. A tablet's does not (see clock), unless the
-//     cluster's is found to be wrong and is set back for just that purpose.
+//   - A horizon that goes back. Within an era a tablet's does not: see Contents.Reach.
 //   - A change of rule or family. That ends an Era, and the slices of an old era
 //     are read through its rules, as they last stood, before the present ones.
 //
@@ -32,6 +31,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/prefetch"
 	"github.com/terntables/tern/internal/lsm/memtable"
@@ -43,12 +43,12 @@ import (
 // Contents, Horizon, Buffered, Tidy and Pack, but View returns nil, and
 // Apply and Install do nothing.
 type Tablet struct {
-	env   *Env
-	r     keys.Range
-	clock *clock // Shared with the other children of a split, for its pins.
+	env *Env
+	r   keys.Range
 
 	mu      sync.Mutex // Guards the fields below. Never held for long.
 	edition *edition
+	pins    *pins        // Shared with the other children of a split, until the rules change.
 	buffers []claim      // Oldest first. Replaced, never changed in place.
 	active  bool         // The last of buffers is not frozen.
 	durable ids.Position // The furthest that Apply, Tidy or Pack was told.
@@ -69,7 +69,7 @@ type claim struct {
 // Open returns a tablet with empty buffers. Whatever the log holds for it must
 // be applied before anything but Tidy and flushing is asked of it.
 func Open(env *Env, r keys.Range, c Contents) *Tablet {
-	return &Tablet{env: env, r: r, edition: env.publish(c), clock: &clock{env: env, last: c.horizon(), ages: c.Families.AppendAges(nil)}}
+	return &Tablet{env: env, r: r, edition: env.publish(c), pins: &pins{last: c.horizon()}}
 }
 
 // Close lets go of the tablet's files and buffers. Open views stay valid.
@@ -104,8 +104,15 @@ func (t *Tablet) Contents() Contents {
 	return t.edition.Contents
 }
 
-// Horizon returns the time against which the tablet judges age.
-func (t *Tablet) Horizon() int64 { return t.clock.advance() }
+// Horizon returns the time against which the tablet judges age. If its age limits have different ones, that is the earliest.
+func (t *Tablet) Horizon() int64 { return t.Horizons().Micros }
+
+// Horizons is Horizon for each of the tablet's age limits.
+func (t *Tablet) Horizons() clock.Horizon {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.pins.advance(t.env, t.edition)
+}
 
 // Apply copies the given cells of a loaded block, which have passed the schema's
 // checks, into the buffer. It is called once for each log record that touches
@@ -217,9 +224,11 @@ func (t *Tablet) Install(c Contents, flushed *Frozen) {
 	if t.closed {
 		return
 	}
-	t.clock.addAges(c.Families)
 	old := t.edition
 	t.edition = t.env.publish(c)
+	if c.Era != old.Era || !slices.Equal(t.edition.ages, old.ages) { // No write of its own is pinned, or none has an age limit.
+		t.pins = new(pins)
+	}
 	t.env.release(old)
 	if flushed != nil {
 		t.releaseBuffers(1 + slices.IndexFunc(t.buffers, func(b claim) bool { return b.Memtable == flushed.newest }))
@@ -239,7 +248,7 @@ func (t *Tablet) Split(ranges []keys.Range, contents []Contents) []*Tablet {
 	children := make([]*Tablet, len(ranges))
 	for i, r := range ranges {
 		children[i] = &Tablet{
-			env: t.env, r: r, clock: t.clock,
+			env: t.env, r: r, pins: t.pins,
 			edition: t.env.publish(contents[i]), buffers: shared, durable: t.durable,
 		}
 	}

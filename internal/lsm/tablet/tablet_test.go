@@ -408,7 +408,7 @@ func TestAReaderHasItsHorizonBeforeItAsksWhatIsDurable(t *testing.T) {
 	r.horizon.Store(1)
 	v := r.open(schema.Rule{}).DurableView(func() ids.Position { r.horizon.Store(2); return r.pos })
 	defer v.Close()
-	if v.horizon != 1 {
+	if v.horizon.Micros != 1 {
 		t.Errorf("the view has horizon %d, which is later than its records", v.horizon)
 	}
 }

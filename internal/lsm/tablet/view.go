@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/terntables/tern/internal/base/charge"
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/lsm/memtable"
 	"github.com/terntables/tern/internal/lsm/mergeiter"
@@ -26,9 +27,10 @@ type View struct {
 	t       *Tablet
 	edition *edition
 	buffers []memtable.Snapshot // Oldest first.
-	horizon int64
-	reached int64   // Unless zero, the horizon that the view had before HoldAt.
-	pins    []int64 // On the tablet's clock, by Prepare.
+	horizon clock.Horizon
+	held    bool // HoldAt has been called.
+	pinner  *pins
+	pins    []*clock.Horizon // In pinner, by Prepare.
 
 	memtableDeletes bool         // The memtables held a delete, even one that is not yet durable.
 	memtableCells   atomic.Int64 // See MemtableCells.
@@ -57,7 +59,7 @@ func (t *Tablet) DurableView(durable func() ids.Position) *View {
 		return nil
 	}
 	t.edition.refs.Add(1)
-	v := &View{t: t, edition: t.edition, horizon: t.clock.advance(), buffers: make([]memtable.Snapshot, len(t.buffers))}
+	v := &View{t: t, edition: t.edition, horizon: t.pins.advance(t.env, t.edition), pinner: t.pins, buffers: make([]memtable.Snapshot, len(t.buffers))}
 	upTo := max(durable(), t.durable)
 	// Tidy widens what buffers show from the oldest on, and a sibling's may be
 	// running. Going the other way, we cannot see a record without its forerunners.
@@ -84,7 +86,7 @@ func (v *View) Close() {
 		return
 	}
 	for _, h := range v.pins {
-		v.t.clock.unpin(h)
+		v.pinner.unpin(h)
 	}
 	v.t.env.release(v.edition)
 	v.edition = nil
@@ -132,15 +134,15 @@ func (v *View) Unflushed(ctx context.Context, row []byte) block.Cursor {
 	return mergeiter.New(ctx, appendBuffers(nil, v.buffers, keys.Single(row), ScanOptions{}), mergeiter.Options{Rules: c.rules(c.Era, v.horizon)})
 }
 
-// Stored yields the puts that some contents hold at the Env's horizon, with no tablet to
+// Stored yields the puts that some contents hold at the Env's horizon, or at their own if that is later, with no tablet to
 // serve them, and leaves the cache alone. It does not keep their files in use.
 func (e *Env) Stored(ctx context.Context, c Contents, r keys.Range) block.Cursor {
-	v := &View{t: &Tablet{env: e}, edition: &edition{Contents: c}, horizon: e.horizon()}
+	v := &View{t: &Tablet{env: e}, edition: &edition{Contents: c}, horizon: c.reachedOr(e.horizon())}
 	o := ScanOptions{Bulk: true, Account: charge.Of(ctx)}
 	return mergeiter.New(ctx, v.layers(ctx, c.Slices, c.Era, r, o), mergeiter.Options{Rules: c.rules(c.Era, v.horizon), Account: o.Account})
 }
 
-func (v *View) scan(ctx context.Context, r keys.Range, o ScanOptions, horizon int64) block.Cursor {
+func (v *View) scan(ctx context.Context, r keys.Range, o ScanOptions, horizon clock.Horizon) block.Cursor {
 	c := v.edition.Contents
 	o.Wanted, o.Account = c.needed(o.Wanted), charge.Of(ctx)
 	layers := v.layers(ctx, affecting(c.Slices, o.Wanted), c.Era, r, o)

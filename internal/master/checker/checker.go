@@ -68,7 +68,7 @@ func Run(
 		servers.NoteTroubles(&s)
 		c.Problems = append(c.Problems, s.Notes...)
 	}
-	if why := clocks.Doubt(tables); why != "" {
+	if why := clocks.Doubt(); why != "" {
 		c.problem("%s", why)
 	}
 	if err := c.checkAllFiles(ctx, unserved); err != nil {

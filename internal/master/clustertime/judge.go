@@ -1,331 +1,299 @@
 package clustertime
 
 import (
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/registry"
 )
 
-// These are in microseconds, like every time of day.
+// These are in microseconds, like every time of day and run count.
 const (
+	second    = int64(time.Second / time.Microsecond)
 	maxOffset = int64(clock.MaxOffset / time.Microsecond)
-	// smallLeap is the largest difference that is made up with nobody's word for it. It
-	// outlasts the reboot of a lone machine.
-	smallLeap = int64(clock.LargeLeap / time.Microsecond)
-	// longestOutage is the longest that a cluster is believed to have been switched off or
-	// frozen, for the choice of timestamps. It is less than the error of a mistyped year.
-	longestOutage = int64(180 * 24 * time.Hour / time.Microsecond)
+	// maxSilence is clock.MaxSilence.
+	maxSilence = int64(clock.MaxSilence / time.Microsecond)
+	// agreeWithin is how near their median most clocks must be for it to count.
+	agreeWithin = 5 * 60 * second
+	// agreeFor is how long they must be ahead of a running cluster. A timestamp that followed them in error would outrank later cells.
+	agreeFor = 30 * second
+	// leastMove is the least difference that is worth a step. A smaller one is drift, and the run count takes it up.
+	leastMove = second / 4
+	// driftDivisor bounds that to 200 parts in a million, twice the error of a poor crystal.
+	driftDivisor = 5000
+	// longestMove is the furthest that the time goes from where it has been, without a person. It is less than the error of a mistyped year.
+	longestMove = 180 * 24 * 3600 * second
+	// After an outage, timestamps wait votesWait for the clocks to be read, and for NTP until a machine has been up for ntpWithin.
+	votesWait = 10 * second
+	ntpWithin = 60 * second
 	// confirmWithin is how exactly a person must give the time.
-	confirmWithin = int64(10 * time.Minute / time.Microsecond)
+	confirmWithin = 10 * 60 * second
 )
 
-const (
-	// slewDivisor makes up a small leap by running the time a tenth faster or slower.
-	slewDivisor = 10
-	// agreeFor is how long the machines must agree on a large leap, or on the length of an outage. Clocks that are wrong
-	// together at boot have that long to be corrected by NTP.
-	agreeFor = 30 * time.Second
-)
+// maxWitnesses bounds a record that is written twice a second. The masters' machines come first.
+const maxWitnesses = 16
 
-// votes is what the machines' wall clocks said at one moment.
-type votes struct {
-	heard    []int64          // One for each machine that answered, in ascending order. Never empty.
-	machines int              // With those that did not.
-	latest   int64            // Of any one node, which may differ from its machine's vote.
-	byHost   map[string]int64 // The latest of each host that answered.
-	own      int64            // The leader's.
-	uptimes  []uptimeRange    // Of the nodes that answered, the leader first.
-	servers  []serverClock    // Of the table servers among those.
-	unset    bool             // No clock that has a source is near the median. See clock.Machine.Unset.
-}
-
-// near returns the votes that are at most so far from a time.
-func (v votes) near(micros, within int64) []int64 {
-	return slices.DeleteFunc(slices.Clone(v.heard), func(vote int64) bool { return abs(vote-micros) > within })
-}
-
-func (v votes) majority(n int) bool { return 2*n > v.machines }
-
-// median takes, of two middle votes, the one that is closer to a time.
-func median(sorted []int64, closeTo int64) int64 {
-	low, high := sorted[(len(sorted)-1)/2], sorted[len(sorted)/2]
-	if abs(high-closeTo) < abs(low-closeTo) {
-		return high
-	}
-	return low
-}
-
-func abs(n int64) int64 { return max(n, -n) }
-
-// judge decides what time it is. It does no I/O.
-//
-// Time is proven by elapsed time, by the agreement of most machines, or by a person. Only
-// proven time expires anything. A wall clock that differs from it can only hold the watermark
-// back, or move the timestamps that servers choose: see likely.
+// judge keeps the run count, and decides what to publish. It does no I/O.
 type judge struct {
 	registry.Time
+	published clock.Record // The latest that etcd is known to have.
 
-	inherited   bool          // The watermark is from a version that believed any clock, and has not been judged.
-	resuming    bool          // A Gap has begun, and the clocks have not yet said what time it is.
-	bootedSlow  bool          // While resuming, the clocks were earlier than the last timestamps.
-	seemSlow    bool          // The last votes say so, however few they are.
-	afterOutage bool          // The term began by resuming, even with its witnesses' word.
-	lastBoots   []string      // Of the machines that were surely running when the last leader published, as in uptimeRange.
-	lastNow     int64         // The cluster time when that leader last published.
-	firstNow    int64         // The cluster time when this term began.
-	earlierGap  bool          // The last term ended in a Gap.
-	voted       bool          // This term has weighed votes.
-	heldFor     time.Duration // How long the clocks have been a large leap ahead.
-	agreeingFor time.Duration // How long the machines have agreed on one leap that needs agreeFor.
-	setBacks    int           // How often the watermark has been set back.
+	run    int64 // The run count
+	uptime int64 // at this uptime of the leader's.
+	began  int64 // The run count when the term did.
 
-	// lastProven and lastWitnesses are from the last term: see suspectPaused.
-	lastProven    int64
-	lastWitnesses map[string]int64
-	// started is what Resumed would be if this term's outage had replaced it, until a time is adopted.
-	started registry.Suspicion
-	// origins has, for each host that this term has heard, its last clock less the leader's uptime.
-	origins map[string]int64
+	offset    int64 // What the next record is to have.
+	waitUntil int64 // Likewise.
+	differs   int64 // The run count since which the clocks have differed from the time, or zero.
+	ignored   int64 // How far they are from it, if that is too far to follow.
+	weighed   int64 // The run count at the last readings, or zero.
 
-	// The rest is as of the last votes, and advances with Proven.
-	clocks  int64 // Their median.
-	own     int64 // The leader's.
-	latest  int64 // Of any one node.
-	now     int64 // The cluster time. Invariant: it is at least Proven.
-	atLeast bool  // It may be much later than now.
-	quorum  bool  // Most of the machines were heard.
-	second  bool  // Another machine than the leader's was heard.
-	agreed  bool  // Most of the machines, and at least two, are near clocks.
-	unset   bool  // As in votes.
-	several bool  // There is more than one machine, so the clocks may yet prove a leap with no person.
+	// heard is clock.Record.Heard for each server that is not fenced, and slips its last clock.Standing.Slipped.
+	heard, slips map[ids.Incarnation]int64
+	// The next record gets a step of these kinds, unless it has one at this run count or later.
+	silenceAt, expireAt int64
 }
 
-// resume returns a judge that continues from what was last published.
-func resume(last registry.Time, at clock.Uptime) *judge {
-	j := &judge{Time: last, inherited: last.Proven == 0, earlierGap: last.Gap, lastBoots: runningAt(last), lastNow: last.Proven + last.Lead}
-	j.resuming = last.Uncounted.From != 0
-	j.lastProven, j.lastWitnesses = lastPublished(last), last.Witnesses
-	j.advance(at)
-	j.Proven = max(j.Proven, j.Watermark)
+// resume returns a judge that goes on from what was last published. The wall clock counts only in a new cluster.
+func resume(last clock.Record, t registry.Time, own reading) *judge {
+	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds(), offset: last.Offset(), slips: map[ids.Incarnation]int64{}}
+	if last.Run == 0 {
+		j.run, j.published.Heard = own.Wall, own.Wall
+	} else if last.Run-last.Heard > maxSilence { // The last leader may have fenced the silent server, and not lived to record that.
+		j.silenceAt = last.Run + 1
+	}
 	return j
 }
 
-// advance lets time pass until a reading of the uptime.
-func (j *judge) advance(to clock.Uptime) {
-	elapsed, known := to.Since(j.At)
-	j.At = to
-	j.Gap = j.Gap || !known
-	j.resuming = j.resuming || !known && !j.inherited
-	j.Proven += elapsed.Microseconds()
-	j.clocks += elapsed.Microseconds()
-	j.own += elapsed.Microseconds()
-	j.latest += elapsed.Microseconds()
-	j.now += elapsed.Microseconds()
+func (j *judge) now() int64 { return j.run + j.offset }
+
+// advance lets time pass until an uptime of the leader's.
+func (j *judge) advance(uptime time.Duration) {
+	j.run += max(uptime.Microseconds()-j.uptime, 0)
+	j.uptime = uptime.Microseconds()
 }
 
-// weigh takes votes that are as of j.At. The last were taken so long before.
-func (j *judge) weigh(v votes, after time.Duration) {
-	first := !j.voted
+// weigh takes a reading of every node, and the servers that are not fenced. trustNTP is the cluster's setting.
+func (j *judge) weigh(readings []reading, unfenced []ids.Incarnation, trustNTP bool) {
+	first, v := j.weighed == 0, j.votesOf(readings)
+	waited := j.run < j.waitUntil
+	witnessed := j.catchUp(readings, v, first, waited)
 	if first {
-		j.catchUp(v)
-		j.voted, j.afterOutage = true, j.resuming
+		j.began, j.Gap = max(j.run, j.published.Term+1), j.Gap || !witnessed && j.published.Run != 0
 	}
-	j.suspectPaused(v, first)
-	expected := j.clocks
-	j.clocks, j.own, j.latest = median(v.heard, j.Proven), v.own, v.latest
-	j.noteOrigins(v)
-	j.quorum = v.majority(len(v.heard))
-	j.several, j.second, j.unset = v.machines > 1, len(v.heard) > 1, v.unset
-	backers := len(v.near(j.clocks, maxOffset))
-	agreed := backers >= 2 && v.majority(backers)
-	j.agreed = agreed
-	steady := v.near(j.Proven, maxOffset)
-	leap := j.clocks - j.Proven
-	j.seemSlow = j.resuming && (leap < j.Lead-maxOffset || j.bootedTooSoon(v))
-	j.bootedSlow = j.bootedSlow || j.quorum && j.seemSlow
-	if j.afterOutage && !j.resuming && j.quorum && j.Resumed.From != 0 && j.bootedTooSoon(v) { // By a machine that has answered late.
-		j.Slow = true
-	}
+	j.hear(readings, unfenced, first)
 
-	if leap > smallLeap {
-		j.heldFor += after
+	waited = j.Gap && (first || waited)
+	if j.waitUntil = 0; waited && !v.quorum {
+		j.waitUntil = max(j.began+votesWait, j.run+v.ntpLeft)
+	}
+	if v.agreed {
+		j.follow(v, waited && trustNTP && j.Synced && v.synced)
 	} else {
-		j.heldFor = 0
+		j.differs, j.ignored = 0, 0
 	}
-	if abs(j.clocks-expected) > maxOffset { // What they agreed on was another time.
-		j.agreeingFor = 0
+	if !j.Gap && v.mostHeard {
+		j.Synced = v.synced && abs(v.median-j.now()) <= maxOffset
+	} else if j.Gap && !waited {
+		j.Synced = false
 	}
-	// While no time has gone unmeasured, one clock that has not leapt outweighs all that have.
-	if agreed && (j.Gap && leap > maxOffset || leap > smallLeap && len(steady) == 0) {
-		j.agreeingFor += after
-	} else {
-		j.agreeingFor = 0
-	}
+	j.recordWitnesses(readings)
+	j.weighed = j.run
+}
 
-	switch {
-	case j.inherited && j.Watermark == 0: // The cluster is new, so no time has gone unmeasured.
-		j.adopt(j.clocks)
-		j.resuming = v.unset // But such clocks may be as slow as after an outage.
-	case j.inherited && v.machines == 1 && leap < -smallLeap:
-		j.adopt(j.clocks)
-	case agreed && !j.Agreed && leap < 0: // The time has rested on one machine's word, and going back deletes nothing.
-		j.adopt(j.clocks)
-	case agreed && j.Gap && 0 <= leap && leap <= maxOffset, j.agreeingFor > agreeFor:
-		j.adopt(j.clocks)
-	case j.quorum && j.Gap && leap > maxOffset && j.clocks-j.witnessed(v) <= maxOffset: // A witness has answered late.
-		j.adopt(j.clocks)
-	case 2*len(steady) >= len(v.heard):
-		j.clocks = median(steady, j.Proven)
-		if j.quorum {
-			j.Proven = j.clocks
+// catchUp adds the time that other machines have run for and this leader has not counted: that since the last term, or
+// for which its own machine was paused. In case an uptime has leapt, it goes no further than the latest wall clock.
+// It reports whether any machine has run all along.
+func (j *judge) catchUp(readings []reading, v votes, first, waited bool) (witnessed bool) {
+	var run int64
+	for _, r := range readings {
+		run = max(run, j.witnessedBy(r))
+		if (first || waited) && r.heard && r.Server.Run > j.published.Run+maxOffset { // One that has just started has only that record to go by.
+			run = max(run, r.Server.Run+j.uptime-r.answered)
 		}
-		j.Gap = j.Gap && !v.majority(len(steady))
-	case j.quorum && abs(leap) <= smallLeap:
-		slew := after.Microseconds() / slewDivisor
-		j.Proven += min(max(leap, -slew), slew)
 	}
-	j.inherited = false
-	j.Agreed = j.Agreed || agreed && abs(j.clocks-j.Proven) <= maxOffset
-
-	j.chooseNow(v)
-	if first {
-		j.firstNow = j.now
+	if gain := min(run-j.run, v.latest-j.now()); gain > maxOffset/2 || first && gain > 0 {
+		if j.run += gain; !first { // The servers have been told of an earlier time.
+			j.silenceAt = j.run
+		}
 	}
-	j.suspect(v)
-	j.recordWitnesses(v)
+	return slices.ContainsFunc(readings, func(r reading) bool { return j.witnessedBy(r) != 0 })
 }
 
-// chooseNow sets the cluster time. It keeps the lead that it has over proven time until the
-// clocks go back, and judges each new leap from there: unconfirmed outages add up.
-func (j *judge) chooseNow(v votes) {
-	if !j.Gap && len(v.near(j.Proven, maxOffset)) > 0 {
-		j.Lead = 0
-	}
-	if j.quorum {
-		j.Lead = min(j.Lead, max(j.clocks-j.Proven, 0))
-	}
-	j.atLeast = j.Gap
-	if likely, ok := j.likely(v); ok && j.plausible(likely) {
-		j.Lead, j.atLeast = likely-j.Proven, false
-	}
-	j.now = j.Proven + j.Lead
-}
-
-// plausible reports whether one more outage could explain a time.
-func (j *judge) plausible(micros int64) bool {
-	return j.Proven <= micros && micros <= j.Proven+j.Lead+longestOutage
-}
-
-// sample returns the cluster time, for a server.
-func (j *judge) sample() clock.Sample {
-	s := clock.Sample{Micros: j.now, AtLeast: j.atLeast, Unknown: j.unknown(), Disputed: j.disputed()}
-	// A server that agrees may be on the leader's machine. So once others are heard, it is for them to back a large leap.
-	if j.atLeast && j.plausible(j.own) && (!j.second || j.own-j.now <= suspectLeap) {
-		s.Suggested = j.own
-	}
-	if pending := j.pending(); pending-j.Proven > maxOffset {
-		s.Pending = pending
-	}
-	return s
-}
-
-// pending returns a time that may have come without proof. A read waits for a cell that has expired by it.
-// Unless the clocks agree, that lasts until they are set, the lead is made up, or a person confirms the time.
-func (j *judge) pending() int64 {
-	unmeasured := j.atLeast && (j.afterOutage || j.earlierGap) // In a mere failover, one wrong clock must stop no read.
-	switch {
-	case j.Gap && j.agreed && j.clocks-j.Proven > maxOffset: // This lasts for agreeFor at most.
-		return j.clocks
-	case unmeasured && j.clocks < j.Proven-smallLeap: // The clocks are surely wrong, so nothing bounds the outage.
-		return max(j.latest, j.now+longestOutage)
-	case unmeasured: // Any one clock may be the right one.
-		return max(j.latest, j.now)
-	case j.held() && (!j.several || j.agreeingFor > 0): // Every uptime may have stood still.
-		return j.clocks
-	case j.Gap:
-		return j.now
+// witnessedBy returns the run count by a node's uptime, or zero if its machine is no witness.
+func (j *judge) witnessedBy(r reading) int64 {
+	if booted, known := j.Witnesses[r.boot()]; r.heard && known {
+		return booted + r.Uptime.Elapsed.Microseconds() + j.uptime - r.answered
 	}
 	return 0
 }
 
-// unknown reports whether an outage has left only a lower bound on the time, and the clocks
-// offer nothing better that is plausible. They may prove a much later time at any moment,
-// and cells that were stamped with the lower bound would then expire.
-func (j *judge) unknown() bool {
-	far := j.clocks < j.Proven-smallLeap || j.clocks > j.Proven+j.Lead+longestOutage
-	return j.atLeast && j.several && far
-}
-
-// likely returns a time that is not proven, but is good enough for timestamps. One that is
-// too late deletes nothing, whereas one that is too early makes its cell expire too soon.
-func (j *judge) likely(v votes) (micros int64, ok bool) {
-	backed := len(v.near(j.clocks, maxOffset)) >= 2
-	switch {
-	case j.Gap && backed, j.agreeingFor > 0, v.machines == 1 && j.heldFor > agreeFor:
-		return j.clocks, true
-	case j.Gap && j.quorum:
-		// If any clock is right, the earliest that is possible is not too late. But it may be alone in being wrong that
-		// way, and timestamps cannot come back from a leap. So where there are other machines, one must be near it.
-		i, _ := slices.BinarySearch(v.heard, j.Proven-maxOffset)
-		if i < len(v.heard) && (!j.several || v.heard[i]-j.Proven-j.Lead <= smallLeap || len(v.near(v.heard[i], suspectLeap)) >= 2) {
-			return v.heard[i], true
+// recordWitnesses replaces the maps, which a publication may be reading. It keeps a silent witness only while timestamps wait:
+// the time that one proves later may have passed before the cells that were stamped meanwhile, and must not add to their age.
+func (j *judge) recordWitnesses(readings []reading) {
+	next, servers, hosts := map[string]int64{}, map[string][]ids.Incarnation{}, map[string]bool{}
+	for _, r := range readings {
+		if _, listed := next[r.boot()]; r.heard && !listed && len(next) < maxWitnesses {
+			next[r.boot()] = j.run - (j.uptime - r.asked) - r.Uptime.Elapsed.Microseconds()
+		}
+		if _, listed := next[r.boot()]; listed && r.incarnation != 0 {
+			servers[r.boot()] = append(servers[r.boot()], r.incarnation)
+		}
+		if host := registry.HostOf(r.addr); !hosts[host] {
+			hosts[host] = r.heard
 		}
 	}
-	return 0, false
+	for _, boot := range slices.Sorted(maps.Keys(j.Witnesses)) {
+		host, _, _ := strings.Cut(boot, " ")
+		if heard, member := hosts[host]; member && !heard && j.waitUntil != 0 && len(next) < maxWitnesses {
+			next[boot] = j.Witnesses[boot]
+		}
+		if _, listed := next[boot]; listed { // A server that has died stays until it is fenced.
+			for _, id := range j.Servers[boot] {
+				if _, unfenced := j.heard[id]; unfenced && !slices.Contains(servers[boot], id) {
+					servers[boot] = append(servers[boot], id)
+				}
+			}
+		}
+	}
+	j.Witnesses, j.Servers = next, servers
 }
 
-// adopt takes a time as proven. Nothing else can move the watermark back.
-func (j *judge) adopt(micros int64) {
-	j.noteLeap(micros)
-	j.Proven, j.clocks, j.now = micros, micros, micros
-	j.Lead, j.Gap, j.atLeast = 0, false, false
-	j.heldFor, j.agreeingFor = 0, 0
-	j.Witnesses = nil // They may have been given a time that was wrong.
-	if j.Watermark > micros+maxOffset {
-		j.Watermark = micros
-		j.setBacks++
+// hear notes which servers have the time. One whose machine was paused wakes with its lease, and until
+// it is polled or fenced it chooses timestamps as if no time had passed. Such a silence goes into the record.
+func (j *judge) hear(readings []reading, unfenced []ids.Incarnation, first bool) {
+	next := map[ids.Incarnation]int64{}
+	for _, id := range unfenced {
+		if heard, known := j.heard[id]; known {
+			next[id] = heard
+		} else if first {
+			next[id] = j.published.Heard
+		} else {
+			next[id] = j.weighed
+		}
+	}
+	for id, heard := range j.heard {
+		if _, stays := next[id]; !stays {
+			if delete(j.slips, id); j.run-heard > maxSilence {
+				j.silenceAt = j.run
+			}
+		}
+	}
+	lastMove := j.published.Last(clock.Move)
+	for _, r := range readings {
+		asked := j.run - (j.uptime - r.asked)
+		if j.witnessedBy(r) >= j.run-maxOffset && first && lastMove <= j.published.Last(clock.Known) {
+			for _, id := range j.Servers[r.boot()] { // They may have died, but their machine was not paused.
+				if _, unfenced := next[id]; unfenced {
+					next[id] = asked
+				}
+			}
+		}
+		if _, unfenced := next[r.incarnation]; !unfenced || !r.heard {
+			continue
+		}
+		if r.Server.Slipped > max(j.slips[r.incarnation], j.published.Heard) {
+			j.slips[r.incarnation], j.silenceAt = r.Server.Slipped, j.run
+		}
+		if r.Server.Run >= asked-maxOffset && r.Server.Published >= lastMove {
+			next[r.incarnation] = asked
+		}
+	}
+	j.heard = next
+}
+
+// follow moves the time to that on which most clocks agree. If trusted, an outage counts as running.
+func (j *judge) follow(v votes, trusted bool) {
+	by := v.median - j.now()
+	if j.ignored = 0; !j.plausible(j.offset+by) && (j.Agreed || v.backers < 2) {
+		j.differs, j.ignored = 0, by
+		return
+	}
+	if j.differs == 0 {
+		j.differs = j.run
+	}
+	switch {
+	case abs(by) <= leastMove+v.blur:
+		if j.differs = 0; j.weighed != 0 {
+			drift := (j.run - j.weighed) / driftDivisor
+			j.run += min(max(by, -drift), drift)
+		}
+	case trusted && by > 0:
+		j.run, j.differs = j.run+by, 0
+		j.excuseServers()
+	case j.Gap || by < -maxOffset || j.run-j.differs >= agreeFor:
+		j.offset, j.differs = j.offset+by, 0
+	default:
+		return
+	}
+	j.Gap, j.Agreed = false, j.Agreed || v.backers >= 2
+}
+
+// plausible reports whether an offset is within longestMove of any that the cluster has had.
+func (j *judge) plausible(offset int64) bool {
+	near := func(s clock.Step) bool { return abs(offset-s.Offset) <= longestMove }
+	return near(clock.Step{}) || slices.ContainsFunc(j.published.Steps, near)
+}
+
+// excuseServers takes every server to have had the time until now.
+func (j *judge) excuseServers() {
+	for id := range j.heard {
+		j.heard[id] = j.run
 	}
 }
 
-// confirm adopts the time of the clocks that are near the one that a person gave, and
-// reports whether they are at least half of those heard. The person may have read the time off the one clock that is wrong.
-func (j *judge) confirm(v votes, given int64) bool {
-	right := v.near(given, confirmWithin)
+// confirmed returns the offset of the clocks that are near the time that a person gave, and whether they are at
+// least half of those heard. The person may have read the time off the one clock that is wrong.
+func (j *judge) confirmed(v votes, given int64) (offset int64, ok bool) {
+	right := near(v.heard, given, confirmWithin)
 	if 2*len(right) < len(v.heard) {
-		return false
+		return 0, false
 	}
-	j.latest, j.Suspicion.Ahead = v.latest, ""   // A person outweighs the clocks that are not heard.
-	j.suspectSinceResuming(median(right, given)) // The clocks may have been set since they were last read.
-	j.adopt(median(right, given))
-	j.Resumed, j.Uncounted, j.resuming, j.Unset = registry.Suspicion{}, registry.Suspicion{}, false, false
-	j.recordWitnesses(v)
-	return true
-}
-
-// record returns what the next leader goes on from. If this one never hears most clocks, those that it has heard must do.
-func (j *judge) record() registry.Time {
-	t := j.Time
-	if j.resuming && !j.quorum {
-		t.Slow, t.Unset = t.Slow || j.seemSlow, t.Unset || j.unset
+	if by := median(right, given) - j.now(); abs(by) > leastMove+v.blur {
+		return j.offset + by, true
 	}
-	return t
+	return j.offset, true
 }
 
-// raiseWatermark brings the watermark up to j.At.
-func (j *judge) raiseWatermark() {
-	j.Watermark = max(j.Watermark, j.due())
+// next returns the record that is to replace the one in etcd. Servers advance that while no master does.
+// A step takes its run count only here, so that no record with a later one can lack it.
+func (j *judge) next(old clock.Record) clock.Record {
+	if old.Run != 0 {
+		j.published = old
+	}
+	old = j.published
+	if gain := old.Run + 1 - j.run; gain > 0 { // That much of a move forward is explained after all.
+		j.run, j.offset = j.run+gain, max(j.offset-gain, min(j.offset, old.Offset()))
+	}
+	next := clock.Record{Run: j.run, Heard: j.run, Term: j.began, WaitUntil: j.waitUntil, History: old.History}
+	for _, heard := range j.heard {
+		next.Heard = min(next.Heard, heard)
+	}
+	if next.Heard < old.Heard || j.waitUntil != 0 { // A witness may yet show that the servers were behind.
+		next.Heard = old.Heard
+	}
+
+	add := func(kind clock.StepKind, offset int64) {
+		next.Steps = append(slices.Clip(next.Steps), clock.Step{Kind: kind, Run: next.Run, Heard: old.Heard, Offset: offset})
+	}
+	if j.silenceAt > old.Last(clock.Silence) {
+		j.silenceAt = min(j.silenceAt, next.Run)
+		add(clock.Silence, old.Offset())
+	}
+	if moved := old.Last(clock.Move); j.offset != old.Offset() {
+		add(clock.Move, j.offset)
+	} else if moved > old.Last(clock.Known) && next.Heard > moved {
+		add(clock.Known, j.offset)
+	}
+	if j.expireAt > old.Last(clock.Expire) {
+		j.expireAt = min(j.expireAt, next.Run)
+		add(clock.Expire, j.offset)
+	}
+	return next
 }
 
-// due returns the time by which cells may expire as of j.At.
-func (j *judge) due() int64 { return min(j.Proven, j.clocks) }
-
-// held reports whether the clocks are so far ahead that expiry is waiting for proof.
-func (j *judge) held() bool { return j.clocks-j.Proven > smallLeap }
-
-// disputed reports whether the clocks say that cells are expiring too soon, or that the
-// timestamps being chosen are far in the future.
-func (j *judge) disputed() bool {
-	return j.quorum && (j.Watermark-j.clocks > 2*maxOffset || j.Proven-j.clocks > smallLeap)
-}
+func abs(n int64) int64 { return max(n, -n) }

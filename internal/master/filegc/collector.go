@@ -320,7 +320,7 @@ func (c *Collector) survey(ctx context.Context, census servermgr.Census, span re
 
 // scan adds some tables to a survey.
 func (c *Collector) scan(ctx context.Context, tables []schema.Table, census servermgr.Census, span replication.Span, s *survey) error {
-	watermark := c.Time.Watermark()
+	watermark := c.Time.Record().Time()
 	for _, table := range tables {
 		for row, err := range c.Catalog.Scan(ctx, table.ID, keys.Range{}, catalog.Skip{}) {
 			if err != nil {

@@ -46,7 +46,7 @@ type Term struct {
 type ClusterTime interface {
 	Now() time.Time
 	Sample() clock.Sample
-	Watermark() int64
+	Record() *clock.Record
 }
 
 // Version returns the cluster's version. A format that came with a later one must not be written.

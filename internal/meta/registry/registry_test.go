@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -60,8 +62,9 @@ func TestGoldenKeys(t *testing.T) {
 	check(r.vote(ctx, must(r.Identity(ctx)), timeline.Vote{Node: "a", Timeline: recovered.Current}))
 	lease, term := lead(ctx, r, "master-1")
 	server := must(r.Join(ctx, lease, "server-1", "server-1:1"))
-	check(term.PutTime(ctx, Time{
-		Watermark: 1_800_000_000_000_000, Proven: 1_800_000_000_000_001, At: clock.Uptime{Boot: "B", Elapsed: 2}, Gap: true, Agreed: true,
+	moved := clock.History{Steps: []clock.Step{{Kind: clock.Move, Run: 5, Heard: 4, Offset: 3}}, Leaps: []clock.Leap{{From: 1, To: 2, By: 3}}}
+	check(term.PutTime(ctx, Watermark{}, clock.Record{Run: 1_800_000_000_000_000, Heard: 6, Term: 2, WaitUntil: 7, History: moved}, Time{
+		Witnesses: map[string]int64{"a B": 2}, Servers: map[string][]ids.Incarnation{"a B": {1}}, Gap: true, Agreed: true, Synced: true,
 	}))
 	check(r.PutStore(ctx, lease, Store{Name: "a", Domain: "rack-1", Addr: "a:1", Disk: "D", Run: 3, IntactSince: 2, Replaced: []KnownDisk{{Disk: "C", IntactSince: 1, Count: 7}}, Condition: Condition{Fill: 40}}))
 	check(term.SetDraining(ctx, "d", true))
@@ -134,7 +137,7 @@ func FuzzValues(f *testing.F) {
 		must(store.Txn(ctx, []kv.Unchanged{{Key: clusterKey}}, put(clusterKey, cluster{ID: "x", Format: Latest})))
 		r := New(store)
 		for _, err := range []error{
-			second(r.Events(ctx)), second(r.ClusterID(ctx)), second(r.Time(ctx)), second(r.Roots(ctx)), second(r.Tables(ctx)), second(r.Servers(ctx)),
+			second(r.Events(ctx)), second(r.ClusterID(ctx)), func() error { _, _, err := r.Time(ctx); return err }(), second(r.Roots(ctx)), second(r.Tables(ctx)), second(r.Servers(ctx)),
 			second(r.Identity(ctx)), second(r.Instances(ctx)),
 			second(r.Incarnations(ctx)), second(r.AllSegments(ctx)), second(r.MirrorLeader(ctx)), second(r.MirrorStores(ctx)),
 			second(r.MirrorRunningStores(ctx)), second(r.MirrorVolumes(ctx)), second(r.Tokens(ctx)), second(r.Bucket(ctx)), second(r.Settings(ctx)),
@@ -163,15 +166,15 @@ func TestOneMasterLeadsAndADeposedOneChangesNothing(t *testing.T) {
 		if time.Sleep(10 * ttl); len(next) > 0 {
 			t.Fatal("two masters lead")
 		}
-		check(old.PutTime(ctx, Time{Watermark: 10}))
+		check(putRun(ctx, old, 10))
 		lease.Release()
 		term := <-next
-		for _, err := range []error{old.PutTime(ctx, Time{Watermark: 20}), second(old.PutTable(ctx, Table{})), old.AddVolumes(ctx, []Volume{{ID: 1}})} {
+		for _, err := range []error{putRun(ctx, old, 20), second(old.PutTable(ctx, Table{})), old.AddVolumes(ctx, []Volume{{ID: 1}})} {
 			if !errs.Is(err, errs.Precondition) {
 				t.Errorf("the deposed master got %v", err)
 			}
 		}
-		if must(term.Watermark(ctx)).Micros != 10 {
+		if must(term.Watermark(ctx)).Run != 10 {
 			t.Error("the horizon moved")
 		}
 		began := time.Now()
@@ -203,10 +206,10 @@ func TestALatePublicationDoesNotSetTheWatermarkBack(t *testing.T) {
 	lease, term := lead(ctx, New(store), "a")
 	defer lease.Release()
 	store.armed = true
-	_ = term.PutTime(ctx, Time{Watermark: 5})
-	check(term.PutTime(ctx, Time{Watermark: 10}))
+	_ = putRun(ctx, term, 5)
+	check(putRun(ctx, term, 10))
 	store.land()
-	if got := must(term.Watermark(ctx)).Micros; got != 10 {
+	if got := must(term.Watermark(ctx)).Run; got != 10 {
 		t.Errorf("the watermark is %d", got)
 	}
 }
@@ -347,3 +350,43 @@ func TestStaleRecordsAreNotWrittenBack(t *testing.T) {
 }
 
 func second(_ any, err error) error { return err }
+
+func putRun(ctx context.Context, term *Term, run int64) error {
+	return term.PutTime(ctx, must(term.Watermark(ctx)), clock.Record{Run: run}, Time{})
+}
+
+func TestTheTimeOfEarlierVersionsBecomesARunCount(t *testing.T) {
+	const witnessed = `"Proven":50,"At":{"Boot":"a B","Elapsed":2000},"Agreed":true`
+	leaps := []clock.Leap{{From: 1, To: 2, By: 3}}
+	for name, c := range map[string]struct {
+		horizon, time string
+		leaps         []clock.Leap
+		want          Time
+	}{
+		"version 1":        {"50", "", nil, Time{}},
+		"with a leader":    {"50", `{` + witnessed + `}`, nil, Time{Agreed: true, Witnesses: map[string]int64{"a B": 48}}},
+		"with witnesses":   {"50", `{` + witnessed + `,"Witnesses":{"b C":7}}`, nil, Time{Agreed: true, Witnesses: map[string]int64{"b C": 7}}},
+		"after an outage":  {"50", `{` + witnessed + `,"Witnesses":{"b C":7},"Gap":true}`, nil, Time{Agreed: true, Gap: true}},
+		"in a leap":        {"50", `{` + witnessed + `,"Suspicion":{"From":9,"Ahead":"b"}}`, nil, Time{Agreed: true}},
+		"with a past leap": {`{"Micros":50,"Leaps":[{"From":1,"To":2,"By":3}]}`, "", leaps, Time{}},
+	} {
+		ctx, store := t.Context(), memkv.New()
+		must(store.Txn(ctx, nil, kv.Op{Key: horizonKey, Value: []byte(c.horizon)}))
+		if c.time != "" {
+			must(store.Txn(ctx, nil, kv.Op{Key: timeKey, Value: []byte(c.time)}))
+		}
+		r := New(store)
+		if got, found, err := r.Time(ctx); err != nil || found != (c.time != "") || !reflect.DeepEqual(got, c.want) {
+			t.Errorf("%s: the time is %+v, %v, %v", name, got, found, err)
+		}
+		for _, steps := range [][]clock.Step{nil, {{Kind: clock.Move}}, {{Kind: clock.Move}}} { // The leaps outlast every publication.
+			w := must(r.Watermark(ctx))
+			if w.Run != 50 || w.Heard != 50 || !slices.Equal(w.Leaps, c.leaps) {
+				t.Errorf("%s: the watermark is %+v", name, w)
+			}
+			next := w.Record
+			next.Steps = steps
+			must(r.AdvanceWatermark(ctx, w, next))
+		}
+	}
+}

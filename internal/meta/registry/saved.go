@@ -56,7 +56,7 @@ func hasAnyPrefix(key string, prefixes []string) bool {
 
 // significant reports whether a change to the entry makes a saved copy out of date.
 func significant(e kv.Entry) bool {
-	return !hasAnyPrefix(e.Key, unsavedKeys) && !hasAnyPrefix(e.Key, routineKeys)
+	return !hasAnyPrefix(e.Key, unsavedKeys) && (e.Key == stepsKey || !hasAnyPrefix(e.Key, routineKeys))
 }
 
 // point is a place in the records' history.

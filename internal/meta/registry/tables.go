@@ -3,7 +3,9 @@ package registry
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/kv"
@@ -38,11 +40,16 @@ type Table struct {
 	closing  kv.Revision // Of the Closing that its next PutTable commits, if any.
 }
 
+// Lifetime returns the age limit of a backup that expires. Like that of a cell, it counts while the cluster runs.
+func Lifetime(b *schema.Backup) time.Duration {
+	return max(time.UnixMicro(b.Expires).Sub(time.UnixMicro(b.Started)), 0)
+}
+
 // Spent reports whether the record is only in the way, unless somebody is at work
-// on it: it is half made, half dropped, or a backup that had expired by the horizon.
-func (t *Table) Spent(horizon int64) bool {
+// on it: it is half made, half dropped, or a backup that had expired by a record of the time.
+func (t *Table) Spent(r *clock.Record) bool {
 	if t.Stage == Kept {
-		return t.Backup.Expires != 0 && t.Backup.Expires <= horizon
+		return t.Backup.Expires != 0 && t.Backup.Expires-Lifetime(t.Backup).Microseconds() <= r.Cutoff(Lifetime(t.Backup))
 	}
 	return t.Stage != Ready
 }

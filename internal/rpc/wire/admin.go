@@ -36,7 +36,7 @@ const (
 	Drain        = rpc.Method[DrainRequest, Drainage]("drain") // Returns at once.
 	RemoveMaster = rpc.Method[NodeName, rpc.None]("remove-master")
 	AcceptLoss   = rpc.Method[NodeName, rpc.None]("accept-loss")
-	ConfirmTime  = rpc.Method[ConfirmTimeRequest, rpc.None]("confirm-time")
+	ConfirmTime  = rpc.Method[ConfirmTimeRequest, Overdue]("confirm-time")
 	GetStatus    = rpc.Method[rpc.None, Status]("status")
 
 	ConfirmRecovery = rpc.Method[rpc.None, rpc.None]("confirm-recovery")
@@ -145,6 +145,9 @@ type Settings struct {
 	// Pushback slows the writers to tablets whose merging is behind. Without it,
 	// reads are slowed instead.
 	Pushback bool `json:"pushback"`
+	// TrustNTP counts an outage towards the age of cells, if most kernels showed NTP before and after it. Expiry is then prompt.
+	// It is off because a wrong source of time would delete live cells. Turn it on if the sources are sure: see journal/700.
+	TrustNTP bool `json:"trust_ntp"`
 }
 
 // DefaultSettings are those of a new cluster.

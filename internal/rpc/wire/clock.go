@@ -5,56 +5,53 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/rpc"
 )
 
-// ReadClock returns a node's wall clock. Every kind of node answers it, to other nodes.
-const ReadClock = rpc.Method[ReadClockRequest, ClockReading]("clock.read")
+// ReadClock returns a node's clocks. Every kind of node answers it, to the leading master.
+const ReadClock = rpc.Method[rpc.None, ClockReading]("clock.read")
 
-// ReadClockRequest is empty when it comes from an older master.
-type ReadClockRequest struct {
-	Boot bool `cbor:",omitempty"` // The caller can read ClockReading.Boot.
-}
-
-// ClockReading is sent as a bare number unless it has Boot, since older nodes send and read only that.
+// ClockReading is a clock.Machine at one moment.
 type ClockReading struct {
-	Wall   int64         // In microseconds.
-	Boot   string        // As in clock.Uptime. Containers on one host have the same.
-	Uptime time.Duration `cbor:",omitempty"` // Since that boot. Older nodes leave it out.
-	Unset  bool          `cbor:",omitempty"` // As in clock.Machine. Older nodes leave it out too.
+	Wall      int64
+	Uptime    clock.Uptime
+	AwaitsNTP bool `cbor:",omitempty"`
+
+	// These are zero unless the node is a table server.
+	Incarnation ids.Incarnation `cbor:",omitempty"`
+	Server      clock.Standing  `cbor:",omitzero"`
 }
 
-type wholeClockReading ClockReading
-
-// MarshalCBOR implements cbor.Marshaler.
-func (r ClockReading) MarshalCBOR() ([]byte, error) {
-	if r.Boot == "" {
-		return codec.Marshal(r.Wall), nil
-	}
-	return codec.Marshal(wholeClockReading(r)), nil
+// ReadingOf reads a machine's clocks.
+func ReadingOf(machine clock.Machine) *ClockReading {
+	awaits := machine.AwaitsNTP() // First, or a time from before NTP's step could pass for one that is set.
+	return &ClockReading{Wall: machine.Wall(), Uptime: machine.Uptime(), AwaitsNTP: awaits}
 }
 
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (r *ClockReading) UnmarshalCBOR(data []byte) error {
-	if codec.Unmarshal(data, &r.Wall) == nil {
-		return nil
-	}
-	return codec.Unmarshal(data, (*wholeClockReading)(r))
-}
-
-// HandleReadClock answers ReadClock.
+// HandleReadClock answers ReadClock for a master or a storage node.
 func HandleReadClock(calls *rpc.Server, machine clock.Machine) {
-	ReadClock.Handle(calls, func(_ context.Context, request *ReadClockRequest) (*ClockReading, error) {
-		unset := request.Boot && machine.Unset() // First, or a time from before NTP's step could pass for one that is set.
-		reading := &ClockReading{Wall: machine.Wall(), Unset: unset}
-		if request.Boot {
-			uptime := machine.Uptime()
-			reading.Boot, reading.Uptime = uptime.Boot, uptime.Elapsed
-		}
-		return reading, nil
-	})
+	ReadClock.Handle(calls, func(context.Context, *rpc.None) (*ClockReading, error) { return ReadingOf(machine), nil })
 }
 
 // ConfirmTimeRequest is a person's word on the time of day.
-type ConfirmTimeRequest struct{ Micros int64 }
+type ConfirmTimeRequest struct {
+	Micros int64
+	Expire bool `cbor:",omitempty"` // End the lag of expiry too.
+	DryRun bool `cbor:",omitempty"` // Change nothing.
+}
+
+// Overdue is what the lag of expiry keeps, and ending it deletes.
+type Overdue struct {
+	Cells   []OverdueCells `json:"cells"`
+	Backups []string       `json:"backups"`
+}
+
+// OverdueCells are those of a family that an age limit covers, with timestamps from From until Until.
+type OverdueCells struct {
+	Table  string        `json:"table"`
+	Family string        `json:"family"`
+	MaxAge time.Duration `json:"max_age_ns"`
+	From   time.Time     `json:"from"`
+	Until  time.Time     `json:"until"`
+}

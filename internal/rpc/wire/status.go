@@ -28,7 +28,10 @@ type Status struct {
 	Notes    []string       `json:"notes"`   // What a person should know, if anything.
 	Needs    []string       `json:"needs"`   // Those of the notes that a person should act on.
 
-	Instances  Instances  `json:"instances"` // The names that are taken besides Instance.
+	Instances Instances `json:"instances"` // The names that are taken besides Instance.
+	// ExpiryLag is the most by which any cells or backups outlive their limits, after outages and moves of the clocks.
+	ExpiryLag time.Duration `json:"expiry_lag_ns"`
+
 	Collection Collection `json:"collection"`
 }
 

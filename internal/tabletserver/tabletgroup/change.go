@@ -74,6 +74,7 @@ func (l *Lane) tryPublish(revisions []revision) (lost []*held, _ error) {
 	changes := make([]catalog.Change, len(revisions))
 	for i := range revisions {
 		r := &revisions[i]
+		r.next.Contents = r.next.Contents.Reach(l.timeRecord())
 		changes[i] = catalog.Replace([]catalog.Row{*r.row.Load()}, []*catalog.Row{&r.next})
 	}
 	outcomes, err := l.commitRows(changes)

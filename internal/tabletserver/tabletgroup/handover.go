@@ -50,7 +50,7 @@ func (l *Lane) HandOver(tablets []wire.Location, to Receiver, optional bool) (mo
 		rehearse: to.Prepare,
 		resumed:  func() { to.Resumed(nil) },
 		commit: func(revisions []revision, a *attempt) error {
-			l.shutGates(batch) // Invariant 1.
+			l.shutGates(batch, false) // Invariant 1.
 			offer := func(ctx context.Context) error { return to.Open(ctx, offeredRows(revisions)) }
 			refusal := a.withinLimit(offer)
 			if refusal == nil {
@@ -131,7 +131,7 @@ func (l *Lane) PrepareToOpen(ctx context.Context, at wire.Location) error {
 func (l *Lane) Release(ctx context.Context, tablets []wire.Location, optional bool) ([]int, error) {
 	return l.each(ctx, tablets[:l.oneFlush(tablets)], func(batch []*held) error {
 		return l.whilePaused(batch, pausing{optional: optional, commit: func(revisions []revision, _ *attempt) error {
-			l.shutGates(batch)
+			l.shutGates(batch, false)
 			return l.publishEdited(revisions, func(r *revision) { disown(&r.next) })
 		}})
 	})

@@ -68,9 +68,12 @@ type Config struct {
 	Catalog *catalog.Client
 	Env     *tablet.Env
 	Clock   *clock.Follower
-	Version func() registry.Version // The cluster's. A format that came with a later one must not be written.
-	Replay  *replay.Worker
-	Logger  *slog.Logger
+	// RefreshTime, unless it is nil, has Clock read its record from etcd, or gives up soon. A tablet's last owner answers reads
+	// again if a handover takes readLeavingAfter, and hides what has expired meanwhile. So the next must not go by an older record.
+	RefreshTime func(context.Context)
+	Version     func() registry.Version // The cluster's. A format that came with a later one must not be written.
+	Replay      *replay.Worker
+	Logger      *slog.Logger
 
 	// Closed, unless it is nil, returns a test for the families of a table that are being dropped, or nil if none is.
 	Closed func(ids.Table) func(*schema.Family) bool

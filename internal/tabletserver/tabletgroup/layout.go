@@ -33,6 +33,9 @@ type held struct {
 	// under Lane.mu, to a new pointer each time, so a request that finds the same
 	// gate twice knows that nothing has happened to the tablet in between.
 	gate atomic.Pointer[gate]
+	// floor is nil until it is first written.
+	floor     atomic.Pointer[floor]
+	rewinding atomic.Bool // rewindSoon has been called, and has not finished.
 	// leaving is set while the gate is shut for a commit.
 	leaving atomic.Pointer[leaving]
 	// logged is the last of its rows that the lane's log was given, at loggedAt. Both are set under Lane.mu.

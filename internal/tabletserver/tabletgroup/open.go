@@ -2,6 +2,7 @@ package tabletgroup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/cluster/replay"
@@ -36,7 +37,7 @@ func (l *Lane) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, plan 
 // takeOver points a row that has nothing to replay to this lane's log.
 func (l *Lane) takeOver(row *catalog.Row, table schema.Table) {
 	row.Replay = catalog.Replay{Writer: l.Owner.Incarnation, After: l.Log.Last()}
-	row.Adopt(table, l.Env.WatermarkFor(row.Contents.Families.AppendAges(nil)))
+	l.adopt(row, table)
 }
 
 // serve returns a tablet with an open gate, to be put into the layout.
@@ -56,6 +57,7 @@ func (l *Lane) holdForReplay(row *catalog.Row) *held {
 // claim commits rows that name this lane's owner, with an edit, and puts what open
 // makes of them into the layout.
 func (l *Lane) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*catalog.Row) *held) (claimed []*held, _ error) {
+	began := time.Now()
 	// Two claims of one row would be the same change, and both would succeed.
 	l.mu.Lock()
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row catalog.Row) bool {
@@ -90,6 +92,9 @@ func (l *Lane) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*cat
 		changes[i] = catalog.Replace(rows[i:i+1], []*catalog.Row{&next[i]})
 	}
 	outcomes, err := l.commitRows(changes)
+	if l.RefreshTime != nil && !l.Vital && time.Since(began) > readLeavingAfter/4 {
+		l.RefreshTime(l.ctx)
+	}
 	for i, outcome := range outcomes {
 		if row := next[i]; outcome == catalog.Applied {
 			claimed = append(claimed, open(&row))

@@ -87,14 +87,9 @@ func (l *Lane) FlushSome(ctx context.Context, tablets []wire.Location) ([]int, e
 func (l *Lane) Alter(ctx context.Context, tablets []wire.Location, table schema.Table) ([]int, error) {
 	return l.each(ctx, tablets, func(batch []*held) error {
 		batch = slices.DeleteFunc(slices.Clone(batch), func(h *held) bool { return h.row.Load().Schema >= table.Version })
-		edit := func(r *revision) { // Its own horizon may be held back by the new limits of a tablet that it was split from.
-			r.next.Adopt(table, max(r.data.Horizon(), l.Env.WatermarkFor(r.next.Contents.Families.AppendAges(nil))))
-		}
+		edit := func(r *revision) { l.adopt(&r.next, table) }
 		if slices.ContainsFunc(batch, func(h *held) bool { return h.data.Contents().NeedsEra(table.Families) }) {
-			return l.whilePaused(batch, pausing{commit: func(revisions []revision, _ *attempt) error {
-				l.shutGates(batch) // No read may judge by a later horizon than the old rules end with.
-				return l.publishEdited(revisions, edit)
-			}})
+			return l.endEra(batch, edit)
 		}
 		revisions := make([]revision, len(batch))
 		for i, h := range batch {

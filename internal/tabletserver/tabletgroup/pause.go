@@ -261,14 +261,18 @@ func (l *Lane) stopWrites(batch []*held) {
 	}
 }
 
-// shutGates is for tablets that take no writes, and whose rows are about to be given away or to get other rules.
-func (l *Lane) shutGates(batch []*held) {
+// shutGates is for tablets that take no writes, and whose rows are about to be given away or, if endsEra, to begin another era.
+func (l *Lane) shutGates(batch []*held, endsEra bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, h := range batch {
 		h.gate.Store(nil)
 		if !l.Vital { // The rows of the catalog's own tablets take no room on the storage nodes.
-			h.leaving.Store(&leaving{version: h.row.Load().Version, horizon: h.data.Horizon(), since: time.Now()})
+			state := &leaving{version: h.row.Load().Version, since: time.Now()}
+			if endsEra {
+				state.horizon = new(h.data.Horizons())
+			}
+			h.leaving.Store(state)
 		}
 	}
 }

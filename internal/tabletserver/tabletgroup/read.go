@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/lsm/sstable"
 	"github.com/terntables/tern/internal/lsm/tablet"
@@ -31,7 +32,7 @@ type Snapshot struct {
 // answered from here if the catalog, asked after the read has come, still has the same version of the row.
 type leaving struct {
 	version uint64
-	horizon int64 // What comes after the commit may know of no later one.
+	horizon *clock.Horizon // Unless nil, the commit ends an era, at this horizon or later.
 	since   time.Time
 }
 
@@ -71,8 +72,8 @@ func (l *Lane) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, er
 		view.Close()
 		return nil, l.notServing()
 	}
-	if leaving != nil {
-		view.HoldAt(leaving.horizon)
+	if leaving != nil && leaving.horizon != nil {
+		view.HoldAt(*leaving.horizon)
 	}
 	h.meter.Read(key)
 	return &Snapshot{Tablet: h.keys, lane: l, held: h, view: view, confirmation: l.Log.Confirm(), leaving: leaving}, nil

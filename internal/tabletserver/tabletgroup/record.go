@@ -31,7 +31,8 @@ type record struct {
 	parts   []part
 	rows    []late.Row
 
-	urgency wal.Urgency
+	urgency   wal.Urgency
+	notBefore int64 // The least timestamp that it may be given: see writeTime.
 
 	tablets tablets
 	partOf  []int32 // For each of tablets, one more than its index in parts, or zero.
@@ -42,9 +43,8 @@ type part struct {
 	*held
 	gate    *gate // Under which the cells were checked.
 	cells   []int32
-	bytes   int   // About what they will take in the buffer.
-	stamped bool  // Some put may ask for the server's time.
-	stamp   int64 // The least that its tablet may be given.
+	bytes   int  // About what they will take in the buffer.
+	stamped bool // Some put may ask for the server's time.
 	due     memtable.Due
 }
 

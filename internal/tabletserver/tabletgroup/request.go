@@ -32,7 +32,7 @@ type write struct {
 	careful map[string]bool
 	// pushedBack has the tablets that take no more just now.
 	pushedBack map[*held]error
-	doubt      timeDoubt
+	time       writeTime
 	closed     closed
 
 	record  record          // The other entries that are accepted.
@@ -102,6 +102,7 @@ func urgencyOf(request *wire.WriteRequest) wal.Urgency {
 // classify finds each entry refused, careful or plain, and gathers the plain ones.
 func (w *write) classify(routes *router, notServing func() error) {
 	w.record.reset(w.table, routes.tablets)
+	w.record.notBefore = w.time.micros
 	w.route(routes)
 	var elsewhere error
 	// The client sends again what is refused for now. So a row's later entries must be refused with it, or they would be applied first.
@@ -115,7 +116,7 @@ func (w *write) classify(routes *router, notServing func() error) {
 		case putOff != nil && putOff[string(w.cells.Row(e.from))] != nil:
 			e.err = putOff[string(w.cells.Row(e.from))]
 		case e.tablet >= 0 && w.record.partAt(e.tablet).gate != nil:
-			if e.err = w.check(e, w.record.partAt(e.tablet)); (w.doubt != timeDoubt{} || w.closed != nil) && errs.Is(e.err, errs.Busy) {
+			if e.err = w.check(e, w.record.partAt(e.tablet)); e.err != nil && errs.Is(e.err, errs.Busy) {
 				if putOff == nil {
 					putOff = map[string]error{}
 				}
@@ -207,11 +208,13 @@ func (w *write) check(e *entry, p *part) error {
 		if err := w.closed.check(p.gate.families, &c); err != nil {
 			return err
 		}
-		if err := w.doubt.check(p.gate.families, &c, c.Timestamp == cell.ServerTime); err != nil {
+		if err := w.time.check(p.held, &c, c.Timestamp == cell.ServerTime); err != nil {
 			return err
 		}
 		size += c.Size()
-		if c.Kind == cell.Put {
+		if c.NeedsStamp() && p.isAhead(w.time.micros) { // See Row.stampFor.
+			w.careful[string(row)] = true
+		} else if c.Kind == cell.Put {
 			p.stamped = p.stamped || c.Timestamp == cell.ServerTime
 		} else if c.Kind == cell.Add || tablet.NeedsPrepare(p.gate.families, &c) {
 			w.careful[string(row)] = true

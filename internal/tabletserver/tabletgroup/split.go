@@ -107,7 +107,12 @@ func (l *Lane) Merge(left, right wire.Location) (bool, error) {
 		return false, errs.New(errs.Invalid, "tablets %v and %v are not neighbours", left.Range, right.Range)
 	}
 	for _, at := range []wire.Location{left, right} {
-		// Only contents of a single era can be joined.
+		// Only contents of a single era and one horizon can be joined.
+		if h := l.find(&at); h != nil && h.data.Contents().Reach(l.timeRecord()).Ahead {
+			if err := l.rewind(h); err != nil {
+				return false, err
+			}
+		}
 		if h := l.find(&at); h != nil && len(h.data.Contents().Retired) > 0 {
 			if _, err := l.Compact(l.ctx, []wire.Location{at}); err != nil {
 				return false, err
@@ -131,7 +136,8 @@ func (l *Lane) Merge(left, right wire.Location) (bool, error) {
 
 // join replaces two paused tablets by one. It takes rows that have all of their cells. They serve reads until then.
 func (l *Lane) join(batch []*held, row, other catalog.Row) (bool, error) {
-	contents, ok := tablet.Join(row.Contents, other.Contents)
+	now := l.timeRecord()
+	contents, ok := tablet.Join(row.Contents.Reach(now), other.Contents.Reach(now))
 	if !ok || row.Schema != other.Schema {
 		return false, errs.New(errs.Busy, "the table's families are being changed")
 	}

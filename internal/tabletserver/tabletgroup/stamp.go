@@ -1,110 +1,109 @@
 package tabletgroup
 
 import (
-	"cmp"
-	"slices"
+	"context"
 
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
-	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 // sharedLead is how far a tablet's timestamps may be ahead of another's for the two to
 // share one, in microseconds. It covers what a move between two right clocks can cause.
 var sharedLead = clock.MaxOffset.Microseconds()
 
-// now returns the time from which timestamps are chosen. It is never before the GC
-// watermark, so no cell has expired when it gets its timestamp.
-func (l *Lane) now() clock.Instant {
-	now := l.Clock.Now()
-	now.Micros = max(now.Micros, l.Env.Watermark())
-	return now
-}
+// now returns the time from which timestamps are chosen.
+func (l *Lane) now() clock.Instant { return l.Clock.Now() }
 
 // commitStamped is commit for a record in which some put asks for the server's time.
 //
-// A record has one timestamp, and raises the sequence of each of its tablets to that, here
-// and in a recovery. So a tablet that is far ahead gets a record of its own.
+// A record has one timestamp, and raises the sequence of each of its tablets to that, here and in a recovery.
+// So a tablet that is far ahead shares no record in which it is stamped: see Row.stampFor.
 func (l *Lane) commitStamped(rec *record) ids.Position {
 	now := l.now()
-	least, most := cell.Forever, int64(0)
+	now.Micros = max(now.Micros, rec.notBefore)
+	stamp := now.Micros - now.Micros%1000
 	for i := range rec.parts {
-		p := &rec.parts[i]
-		if p.stamp = now.Micros - now.Micros%1000; p.stamped {
-			p.stamp = p.clock.Next(now)
+		if p := &rec.parts[i]; p.stamped {
+			stamp = max(stamp, p.clock.Next(now))
 		}
-		least, most = min(least, p.stamp), max(most, p.stamp)
 	}
-	if most-least <= sharedLead {
-		return l.append(rec, most, now)
-	}
-
-	var pos ids.Position
-	slices.SortFunc(rec.parts, func(a, b part) int { return cmp.Compare(a.stamp, b.stamp) })
-	for rest := rec.parts; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && rest[n].stamp-rest[0].stamp <= sharedLead {
-			n++
-		}
-		some := rec.only(rest[:n])
-		pos = l.append(some, rest[n-1].stamp, now)
-		for i := range n {
-			rest[i].due = some.parts[i].due
-		}
-		rest = rest[n:]
-	}
-	return pos
+	return l.append(rec, stamp, now)
 }
 
-// only returns a record of some of rec's parts. No row is in two parts, so each is still written atomically.
-func (rec *record) only(parts []part) *record {
-	some := &record{table: rec.table, cells: new(block.Block), parts: slices.Clone(parts), urgency: rec.urgency}
-	for i, p := range parts {
-		from := some.cells.Len()
-		for _, at := range p.cells {
-			some.cells.AddSpan(block.Span{Block: rec.cells, From: int(at), To: int(at) + 1})
-		}
-		some.parts[i].cells = nil
-		some.parts[i].add(from, some.cells.Len())
-	}
-	some.encoded = some.cells.Encode(nil, block.Fast)
-	return some
+// writeTime is the cluster's time when a write began. The write is checked against its record, and gets no
+// earlier timestamp. So if the time moves back meanwhile, its cells are still beyond every horizon from before the move.
+type writeTime struct {
+	lane   *Lane
+	record *clock.Record
+	micros int64
+	wait   bool
 }
 
-// timeDoubt is what is wrong with the cluster time, which is nearly always nothing. It keeps a write
-// from being acknowledged only to expire, or to hide later ones. It must be read before the write's timestamp is chosen.
-type timeDoubt struct {
-	watermark int64 // The GC watermark, if the machines' clocks say that it is in the future.
-	unknown   bool  // The server's time may be from before an outage or a leap.
-	unchecked bool  // It may be ahead, by a clock that NTP has yet to set.
+func (l *Lane) writeTime() writeTime {
+	now, record, wait := l.Clock.Read()
+	return writeTime{lane: l, record: record, micros: now.Micros, wait: wait}
 }
 
-func (l *Lane) timeDoubt() timeDoubt {
-	d := timeDoubt{unknown: l.Clock.Unknown(), unchecked: l.Clock.Unchecked()}
-	if l.Clock.Disputed() {
-		d.watermark = l.Env.Watermark()
-	}
-	return d
-}
+var (
+	errAwaitingClocks = errs.New(errs.Busy, "the clocks have not been read or set since a reboot: writes with the server's time wait for up to a minute")
+	errRewinding      = errs.New(errs.Busy, "the cluster's time has gone back, and the tablet is about to follow it")
+)
 
-// check refuses a valid mutation that might expire too soon. stamped says that the server chooses its timestamp.
-func (d timeDoubt) check(families schema.Families, c *cell.Cell, stamped bool) error {
-	if d == (timeDoubt{}) || c.Kind != cell.Put && c.Kind != cell.Add {
-		return nil
+// check puts off a valid mutation that the time does not allow just now. stamped says that the server chooses its timestamp.
+func (t *writeTime) check(h *held, c *cell.Cell, stamped bool) error {
+	timestamp := c.Timestamp
+	if timestamp == cell.ServerTime {
+		timestamp = t.micros - t.micros%1000
 	}
-	if stamped && d.unchecked {
-		return errs.New(errs.Busy, "the machine has just booted, and NTP has not set its clock: writes with the server's time wait for up to a minute")
-	}
-	rule := families.Find(c.Family).Rule
-	if stamped && d.unknown && rule.CountsAge() {
-		return errs.New(errs.Busy, "the cluster does not know the time after an outage or a leap, and the family has an age limit: tern status says more")
-	}
-	if !stamped && d.watermark != 0 && rule.Expired(0, c.Timestamp, d.watermark) {
-		return errs.New(errs.Precondition,
-			"the cell would expire at once, because the cluster's time is ahead of its machines' clocks: tern status says what to do")
+	switch {
+	case c.Kind != cell.Put && c.Kind != cell.Add:
+	case stamped && t.wait:
+		return errAwaitingClocks
+	case t.lane.isBelowFloor(h, t.record, timestamp):
+		return errRewinding
 	}
 	return nil
+}
+
+// isAhead reports whether a tablet has chosen timestamps that are well after a time, under clocks that have since been set back.
+func (h *held) isAhead(micros int64) bool { return h.clock.Last() > micros+sharedLead }
+
+// stampFor returns the timestamp for the puts of one row that ask for the server's time, and whether the tablet's sequence has chosen it.
+//
+// A tablet that is ahead does not pass its lead on to every row. It reads the columns, and goes beyond the time only as
+// far as it takes to follow their newest versions. Versions beyond its sequence have a client's timestamp, and are not followed.
+func (r Row) stampFor(ctx context.Context, cells []cell.Cell) (stamp int64, sequenced bool, _ error) {
+	if stamp, sequenced = r.now(); sequenced {
+		return stamp, true, nil
+	}
+	var wanted *cell.Bounds
+	last, columns := r.h.clock.Last(), map[string]bool{}
+	for i := range cells {
+		if c := &cells[i]; c.NeedsStamp() {
+			key := cell.ColumnKey(c.Family, c.Qualifier)
+			columns[string(key)] = true
+			wanted = new((cell.Bounds{From: stamp, Until: last + 1, Columns: keys.Single(key)}).Hull(wanted))
+		}
+	}
+	if wanted == nil {
+		return stamp, false, nil
+	}
+	stored := r.Cells(ctx, wanted)
+	defer stored.Close()
+	for c, err := range block.Cells(stored) {
+		if err != nil {
+			return 0, false, errs.New(errs.Busy, "the row cannot be read just now: %w", err)
+		}
+		if c.Timestamp >= stamp && c.Timestamp <= last && columns[string(cell.ColumnKey(c.Family, c.Qualifier))] {
+			stamp = c.Timestamp - c.Timestamp%1000 + 1000
+		}
+	}
+	r.tx.lane.mu.Lock()
+	defer r.tx.lane.mu.Unlock()
+	r.h.clock.Raise(stamp, r.tx.lane.now())
+	return stamp, stamp > last, nil
 }

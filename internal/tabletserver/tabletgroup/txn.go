@@ -62,7 +62,7 @@ type Txn struct {
 	seen   ids.Position // The views hold nothing later.
 	queued ids.Position // Of its own record, once it has one.
 
-	doubt   timeDoubt
+	time    writeTime
 	closed  closed
 	stamped bool // Its caller has taken the timestamps of its cells from Row.Now.
 }
@@ -74,7 +74,7 @@ type opened struct {
 
 // NewTxn returns a transaction that must be closed.
 func (l *Lane) NewTxn(table ids.Table) *Txn {
-	return &Txn{lane: l, table: table, began: time.Now(), opened: map[*held]opened{}, doubt: l.timeDoubt(), closed: l.closedIn(table)}
+	return &Txn{lane: l, table: table, began: time.Now(), opened: map[*held]opened{}, time: l.writeTime(), closed: l.closedIn(table)}
 }
 
 // Update returns a client's transaction on one row, which it has locked. Call end when the request is answered.
@@ -330,13 +330,19 @@ func (r Row) Cells(ctx context.Context, wanted *cell.Bounds) block.Cursor {
 // Now returns the server's time for the row.
 func (r Row) Now() int64 {
 	r.tx.stamped = true
-	return r.now()
+	now, _ := r.now()
+	return now
 }
 
-func (r Row) now() int64 {
+// now also reports whether the tablet's sequence has chosen the time. It has not if it is ahead.
+func (r Row) now() (micros int64, sequenced bool) {
 	r.tx.lane.mu.Lock()
 	defer r.tx.lane.mu.Unlock()
-	return r.h.clock.Next(r.tx.lane.now())
+	now := r.tx.lane.now()
+	if now.Micros = max(now.Micros, r.tx.time.micros); r.h.isAhead(now.Micros) {
+		return now.Micros - now.Micros%1000, false
+	}
+	return r.h.clock.Next(now), true
 }
 
 // Commit writes cells to the locked rows, all or none, and waits until they are
@@ -414,15 +420,19 @@ func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) (record, error) {
 		if err != nil {
 			return rec, err
 		}
-		prepared, err := row.prepare(ctx, cells[:n])
+		stamp, sequenced, err := row.stampFor(ctx, cells[:n])
+		if err != nil {
+			return rec, err
+		}
+		prepared, err := row.prepare(ctx, cells[:n], stamp)
 		if err != nil {
 			return rec, err
 		}
 		at := slices.IndexFunc(rec.parts, func(p part) bool { return p.held == row.h })
 		if at < 0 {
-			// The record's time tells a new owner how far Row.Now had come.
-			at, rec.parts = len(rec.parts), append(rec.parts, part{held: row.h, gate: row.gate, stamped: true})
+			at, rec.parts = len(rec.parts), append(rec.parts, part{held: row.h, gate: row.gate})
 		}
+		rec.parts[at].stamped = rec.parts[at].stamped || sequenced // The record's time tells a new owner how far the sequence had come.
 		rec.parts[at].add(rec.cells.Len(), rec.cells.Len()+len(prepared))
 		for i := range prepared {
 			rec.cells.Add(&prepared[i])
@@ -439,8 +449,8 @@ func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) (record, error) {
 }
 
 // prepare checks and completes the mutations of one row.
-func (r Row) prepare(ctx context.Context, cells []cell.Cell) ([]cell.Cell, error) {
-	size, reads, adds, now := 0, false, false, r.now()
+func (r Row) prepare(ctx context.Context, cells []cell.Cell, now int64) ([]cell.Cell, error) {
+	size, reads, adds := 0, false, false
 	for i := range cells {
 		c := &cells[i]
 		if err := r.Families().Check(c); err != nil {
@@ -449,7 +459,7 @@ func (r Row) prepare(ctx context.Context, cells []cell.Cell) ([]cell.Cell, error
 		if err := r.tx.closed.check(r.Families(), c); err != nil {
 			return nil, err
 		}
-		if err := r.tx.doubt.check(r.Families(), c, r.tx.stamped || c.Timestamp == cell.ServerTime); err != nil {
+		if err := r.tx.time.check(r.h, c, r.tx.stamped || c.Timestamp == cell.ServerTime); err != nil {
 			return nil, err
 		}
 		if c.Kind == cell.Put && c.Timestamp == cell.ServerTime {

@@ -45,7 +45,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 		return nil, err
 	}
 	defer turn.Leave()
-	w.doubt, w.closed = l.timeDoubt(), l.closedIn(w.table)
+	w.time, w.closed = l.writeTime(), l.closedIn(w.table)
 
 	last, err := l.writePlain(ctx, w, request.Terms, turn)
 	if err != nil {

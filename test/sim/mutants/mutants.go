@@ -12,6 +12,7 @@ const (
 	schedules = "TestSchedules"
 	fencing   = "TestAReplacedServerAcknowledgesNothingAndAnswersNothing"
 	offered   = "TestAnOwnerThatHasOfferedATabletAnswersNothingUntilItKnows"
+	oracle    = "TestExpiryUnderRandomClocks"
 	twoSyncs  = "TestTheAnswerToAWriteComesAfterTwoSyncs"
 )
 
@@ -54,7 +55,7 @@ var mutants = []mutant{
 	},
 	{
 		"answer reads of a tablet that has been offered", "internal/tabletserver/tabletgroup/handover.go",
-		"l.shutGates(batch) // Invariant 1.", "",
+		"l.shutGates(batch, false) // Invariant 1.", "",
 		[]string{offered},
 	},
 	{
@@ -143,8 +144,8 @@ var mutants = []mutant{
 		[]string{"TestTheVaultThroughSchedules"},
 	},
 	{
-		"stamp cells by the server's own clock", "internal/tabletserver/control.go",
-		"s.time.Observe(request.Time)", "",
+		"stamp cells by the server's own clock", "internal/base/clock/follower.go",
+		"now.Micros = least", "",
 		[]string{"TestAServersWrongClockLosesNoVersion"},
 	},
 	{
@@ -153,19 +154,49 @@ var mutants = []mutant{
 		[]string{"TestAServersWrongClockLosesNoVersion"},
 	},
 	{
-		"share a timestamp that is ahead with the whole batch", "internal/tabletserver/tabletgroup/stamp.go",
-		"most-least <= sharedLead", "true",
-		[]string{"TestAWatermarkInTheFutureRefusesWritesUntilItIsSetBack"},
+		"share a timestamp that is ahead with the whole batch", "internal/tabletserver/tabletgroup/request.go",
+		"c.NeedsStamp() && p.isAhead(w.time.micros)", "false",
+		[]string{"TestATabletThatIsAheadKeepsEveryVersionAndTakesNoOtherWithIt"},
 	},
 	{
-		"share a timestamp that is ahead in a recovery", "internal/cluster/replay/knife.go",
-		"stamp <= k.now", "true",
-		[]string{"TestAWatermarkInTheFutureRefusesWritesUntilItIsSetBack"},
+		"expire cells by the machines' clocks", "internal/base/clock/record.go",
+		"cutoff := from + least", "cutoff := from + max(least, r.Offset())",
+		[]string{"TestALeapOfEveryClockDeletesNothing", "TestFastClocksDeleteNothing", oracle},
 	},
 	{
-		"expire cells by the machines' clocks", "internal/master/clustertime/judge.go",
-		"return min(j.Proven, j.clocks) }", "return j.clocks }",
-		[]string{"TestALeapOfEveryClockDeletesNothing", "TestALoneMachineThatBootsFarAheadDeletesNothing"},
+		"take a move as known to every server at once", "internal/master/clustertime/judge.go",
+		" && r.Server.Published >= lastMove", "",
+		[]string{"TestWritesOfServersThatMissAMoveGetTheirWholeAge"},
+	},
+	{
+		"forget a server's silence", "internal/base/clock/record.go",
+		"s.Kind == Silence && s.Run >= start", "false",
+		[]string{"TestWritesOfPausedServersThatNoLeaderHeardOutliveAWitness", "TestBugWritesOfPausedServersAreLostToAWitness"},
+	},
+	{
+		"let a tablet's horizon go back with the time", "internal/lsm/tablet/horizon.go",
+		"max(r.Highest(age, c.Steps)+age.Microseconds(), c.Reached.For(age))", "r.Cutoff(age) + age.Microseconds()",
+		[]string{"TestNoCellReturnsWhenTheTimeGoesBack", oracle},
+	},
+	{
+		"take writes below a tablet's horizon", "internal/tabletserver/tabletgroup/stamp.go",
+		"case t.lane.isBelowFloor(h, t.record, timestamp):", "case timestamp < 0 && t.lane.isBelowFloor(h, t.record, timestamp):",
+		[]string{"TestNoCellReturnsWhenTheTimeGoesBack", oracle},
+	},
+	{
+		"give every age limit the longest lag", "internal/base/clock/record.go",
+		"if len(ages) == 1 {", "if len(ages) >= 1 {",
+		[]string{"TestAShortAgeLimitDoesNotWaitForALongOne", oracle},
+	},
+	{
+		"pass a tablet's lead on to new rows", "internal/tabletserver/tabletgroup/stamp.go",
+		"return h.clock.Last() > micros+sharedLead", "return false",
+		[]string{"TestNewRowsGetRightTimestampsOnceTheClocksAreRight"},
+	},
+	{
+		"stamp a column without reading it", "internal/tabletserver/tabletgroup/stamp.go",
+		"stamp = c.Timestamp - c.Timestamp%1000 + 1000", "",
+		[]string{"TestACellThatWasStampedUnderFastClocksOutranksAClientsLaterOne"},
 	},
 	{
 		"take the first machines to boot for the cluster", "internal/master/clustertime/clustertime.go",

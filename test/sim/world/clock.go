@@ -28,19 +28,6 @@ func (h *Host) Uptime() clock.Uptime {
 	return clock.Uptime{Boot: fmt.Sprint(machine, " ", kernel.boots), Elapsed: time.Since(kernel.booted)}
 }
 
-// Unset is part of clock.Machine.
-func (h *Host) Unset() bool {
-	h.world.mu.Lock()
-	defer h.world.mu.Unlock()
-	return h.unset
-}
-
-// UnsetClock makes the host one with no hardware clock, which NTP does not reach until undo is called.
-func (h *Host) UnsetClock() (undo func()) {
-	h.world.change(func() { h.unset = true })
-	return func() { h.world.change(func() { h.unset = false }) }
-}
-
 // AwaitsNTP is part of clock.Machine.
 func (h *Host) AwaitsNTP() bool {
 	h.world.mu.Lock()

@@ -196,7 +196,7 @@ type Host struct {
 	off, paused, deluded         int
 	slowNet, slowDisk, watchLags time.Duration
 	skew                         time.Duration
-	unset, noNTP                 bool
+	noNTP                        bool
 }
 
 // NewHost adds a machine with an empty disk.

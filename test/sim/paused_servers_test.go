@@ -3,31 +3,13 @@ package sim
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern"
 	"github.com/terntables/tern/test/sim/world"
 )
-
-// B139. After a day's outage only the servers' clocks are slow. They take writes before the leader, whose clock is right, has heard another.
-func TestBugWritesOfSlowServersBeforeTheVotesAreLost(t *testing.T) {
-	onClocks(t, calm(), func(v *versions) {
-		clear(v.acknowledged)
-		v.ahead = []string{"a", "z"}
-		v.rebootAndWrite(0, func() {
-			skew(day, slices.Concat(v.masters, v.stores)...)
-			hear := (&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
-			time.AfterFunc(30*time.Second, hear)
-		})
-		time.Sleep(35 * time.Second)
-		skew(day, v.servers...)
-		time.Sleep(40 * time.Second)
-		v.confirmAhead(day)
-		v.requireBackup(false) // So the watermark has followed.
-		v.requireVersions()
-	})
-}
 
 // pauseServers is an outage of a day in which some nodes are off, and the servers' clocks and uptimes stand still.
 // The servers believe in their leases throughout. It returns what boots the others.
@@ -48,7 +30,16 @@ func (v *versions) pauseServersInAPowerCut() (boot func()) {
 	return v.pauseServers(slices.Concat(v.masters, v.stores)...)
 }
 
-// B139. The same, but the servers' machines were only paused for that day, with their clocks and uptimes. So they have known the time.
+func (v *versions) requireVersionsADayLater() {
+	v.t.Helper()
+	time.Sleep(35 * time.Second)
+	skew(day, v.servers...)
+	time.Sleep(40 * time.Second)
+	v.confirmAhead(day)
+	v.requireVersions()
+}
+
+// B139. The servers' machines were paused for a day, with their clocks and uptimes. So they have known the time.
 func TestBugWritesOfPausedServersBeforeTheVotesAreLost(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		boot := v.pauseServersInAPowerCut()
@@ -58,16 +49,6 @@ func TestBugWritesOfPausedServersBeforeTheVotesAreLost(t *testing.T) {
 		v.writeFor(2 * time.Second)
 		v.requireVersionsADayLater()
 	})
-}
-
-func (v *versions) requireVersionsADayLater() {
-	v.t.Helper()
-	time.Sleep(35 * time.Second)
-	skew(day, v.servers...)
-	time.Sleep(40 * time.Second)
-	v.confirmAhead(day)
-	v.requireBackup(false) // So the watermark has followed.
-	v.requireVersions()
 }
 
 // B139. No message is lost, and the first writes come before any poll.
@@ -127,11 +108,8 @@ func TestBugWritesOfPausedServersAreLostToAWitness(t *testing.T) {
 	})
 }
 
-// What is left of B139. The servers' machines lose power before a leader has read their clocks, so it sees an ordinary outage.
+// B139. The servers' machines lose power before a leader has read their clocks, so it sees an ordinary outage.
 func TestBugWritesOfPausedServersThatNoLeaderHeardAreLost(t *testing.T) {
-	if testkit.KnownBug(t, 139) {
-		return
-	}
 	onClocks(t, calm(), func(v *versions) {
 		boot := v.pauseServersInAPowerCut()
 		hear := (&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil))
@@ -145,14 +123,47 @@ func TestBugWritesOfPausedServersThatNoLeaderHeardAreLost(t *testing.T) {
 	})
 }
 
-// What the fix of B139 costs. A cell from just before the pause has a timestamp that might be from just after it.
-func TestBugCellsFromJustBeforeAPauseOfTheServersExpireLate(t *testing.T) {
-	if testkit.KnownBug(t, 139) {
-		return
-	}
+// B139. The storage nodes' uptimes prove the day, and the servers that slept through it lose power before any leader has heard from them.
+func TestWritesOfPausedServersThatNoLeaderHeardOutliveAWitness(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
-		v.pauseServersInAPowerCut()()
+		boot := v.pauseServers(v.masters...)
+		for _, n := range v.stores {
+			n.SkewClock(day)
+			n.SkewUptime(day)
+		}
+		v.awaitWrite()
+		for _, n := range v.servers {
+			n.powerOff(nil)()
+		}
+		boot()
 		v.requireVersionsADayLater()
-		v.requireCount("a", 0)
 	})
+}
+
+// The servers keep their leases, but hear of a move neither from the leader nor from etcd, for three times a cell's age limit.
+func TestWritesOfServersThatMissAMoveGetTheirWholeAge(t *testing.T) {
+	for name, reachEtcd := range map[string]bool{"no poll": true, "no poll and no record": false} {
+		t.Run(name, func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				table := v.createAging(tern.Rule{MaxAge: time.Minute})
+				v.must(table.Put(v.within(serviceLimit), []byte("z"), "f", nil, nil))
+				st, servers := &stage{trial: v.trial}, hostsOf(v.servers...)
+				heal := st.always(world.Lose, func(s world.Step) bool {
+					return strings.Contains(s.What, "poll") || !reachEtcd && slices.Contains(servers, s.Host) && strings.Contains(s.On, "horizon")
+				})
+				for _, n := range v.servers {
+					if !reachEtcd {
+						heal = all(heal, n.LagWatches(4*time.Minute))
+					}
+				}
+				skew(day, v.nodes()...)
+				time.Sleep(3 * time.Minute)
+				err := table.Put(v.within(5*time.Second), []byte("a"), "f", nil, []byte("v"))
+				heal()
+				v.must(err)
+				time.Sleep(50 * time.Second)
+				v.requireValues(table, "a", "v")
+			})
+		})
+	}
 }

@@ -1,0 +1,76 @@
+package clock
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const s = int64(time.Second / time.Microsecond)
+
+func TestTheCutoffGoesByTheLeastOffsetOfTheLastAgeLimit(t *testing.T) {
+	const day = 86400 * s
+	forward := []Step{{Move, 1000 * s, 1000 * s, day}, {Known, 1005 * s, 1004 * s, day}}
+	for name, c := range map[string]struct {
+		steps      []Step
+		run, heard int64
+		want       int64 // For a limit of 100 s.
+	}{
+		"no step":                    {nil, 1050 * s, 1050 * s, 950 * s},
+		"a move within the limit":    {forward, 1050 * s, 1050 * s, 950 * s},
+		"until it was known":         {forward, 1105 * s, 1105 * s, 1005 * s},
+		"and no longer":              {forward, 1106 * s, 1106 * s, 1006*s + day},
+		"a move that is not known":   {forward[:1], 5000 * s, 5000 * s, 4900 * s},
+		"a move back":                {[]Step{{Move, 1000 * s, 1000 * s, -day}}, 1050 * s, 1050 * s, 950*s - day},
+		"a move that was taken back": {append(forward[:2:2], Step{Move, 1010 * s, 1010 * s, 0}), 1108 * s, 1108 * s, 1008 * s},
+		"a server that is silent":    {nil, 5000 * s, 1000 * s, 1000 * s},
+		"a silence within the limit": {[]Step{{Silence, 5000 * s, 1000 * s, 0}}, 5100 * s, 5100 * s, 1000 * s},
+		"a silence before the limit": {[]Step{{Silence, 5000 * s, 1000 * s, 0}}, 5101 * s, 5101 * s, 5001 * s},
+		"a person has ended the lag": {append(forward[:2:2], Step{Expire, 1010 * s, 1010 * s, day}), 1050 * s, 1050 * s, 950*s + day},
+	} {
+		r := Record{Run: c.run, Heard: c.heard, History: History{Steps: c.steps}}
+		if got := r.Cutoff(100 * time.Second); got != c.want {
+			t.Errorf("%s: the cutoff is %d s, and should be %d s", name, got/s, c.want/s)
+		}
+	}
+}
+
+// Highest must be exact: too low revives cells when a tablet moves, and too high deletes them.
+func TestHighestIsTheHighestCutoffOfAnyHistory(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		age := time.Duration(1+random.IntN(90)) * time.Second
+		r := Record{Run: 1e6 * s, Heard: 1e6 * s, History: History{Leaps: []Leap{{From: 1e6*s - 50*s, To: 1e6*s - 40*s, By: 30 * s}}}}
+		highest := r.Cutoff(age)
+		for range 200 {
+			r.Run += 1 + random.Int64N(5*s)
+			highest = max(highest, r.Cutoff(age))
+			step := Step{Kind: []StepKind{Move, Move, Known, Known, Silence, Expire}[random.IntN(6)], Run: r.Run, Heard: r.Heard, Offset: r.Offset()}
+			if step.Kind == Move {
+				step.Offset += random.Int64N(200*s) - 100*s
+			}
+			if random.IntN(8) == 0 {
+				r.Steps = append(r.Steps, step)
+			} else if random.IntN(8) == 0 {
+				r.Heard = r.Run
+			}
+			highest = max(highest, r.Cutoff(age))
+			if got := r.Highest(age, 0); got != highest {
+				t.Fatalf("seed %d: the highest cutoff for %v was %d, not %d, in %+v", seed, age, highest, got, r)
+			}
+			if r.Cutoff(age) > r.Time() {
+				t.Fatalf("seed %d: a new cell has expired by %+v", seed, r)
+			}
+		}
+	}
+}
+
+func TestTheCellsOfALeapGetTheirWholeAgeAndNoMore(t *testing.T) {
+	history := History{Leaps: []Leap{{From: 1000 * s, To: 1010 * s, By: 500 * s}}}
+	for run, want := range map[int64]int64{1050: 950, 1520: 1000, 1600: 1000, 1605: 1005, 1611: 1511} {
+		r := Record{Run: run * s, Heard: run * s, History: history}
+		if got := r.Cutoff(100 * time.Second); got != want*s {
+			t.Errorf("at %d s the cutoff is %d s, and should be %d s", run, got/s, want)
+		}
+	}
+}

@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/meta/kv"
+)
+
+// aging is a table with one family, f.
+const aging = "aging"
+
+func (v *versions) createAging(rule tern.Rule) *tern.Table {
+	v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: aging, Families: []tern.Family{{Name: "f", Rule: rule}}}))
+	return v.admin.Table(aging)
+}
+
+// requireValues requires that a row has just these, in order.
+func (v *versions) requireValues(table *tern.Table, key string, want ...string) {
+	v.t.Helper()
+	row, err := table.Get(v.within(serviceLimit), []byte(key))
+	v.must(err)
+	var got []string
+	for _, c := range row.Cells {
+		got = append(got, string(c.Value))
+	}
+	if !slices.Equal(got, want) {
+		v.must(fmt.Errorf("row %s has %q, and should have %q", key, got, want))
+	}
+}
+
+// switchOff cuts all power for so long, and waits until writes are taken again.
+func (v *versions) switchOff(d time.Duration) {
+	restore := v.blackout(nil)
+	time.Sleep(d)
+	restore()
+	v.awaitWrite()
+}
+
+func (v *versions) requireLag(want time.Duration) {
+	v.t.Helper()
+	status, err := v.admin.Status(v.within(serviceLimit))
+	v.must(err)
+	told := slices.ContainsFunc(status.Notes, hasAll([]string{"late", "tern confirm-time --expire"}))
+	if (status.ExpiryLag-want).Abs() > 2*time.Second || told != (want > 0) || len(status.Needs) > 0 {
+		v.must(fmt.Errorf("the status has a lag of %v for %v, and says %q", status.ExpiryLag, want, status.Notes))
+	}
+}
+
+// B38. An outage needs no person. A cell lives on for the rest of its age limit, and one that is written afterwards for no longer than that.
+func TestAnOutageDelaysExpiryByItsLength(t *testing.T) {
+	for name, s := range map[string]setting{"one machine": onOneMachine(), "many": calm()} {
+		t.Run(name, func(t *testing.T) {
+			onClocks(t, s, func(v *versions) {
+				table := v.createAging(tern.Rule{MaxAge: time.Minute})
+				v.must(table.Put(v.within(serviceLimit), []byte("before"), "f", nil, []byte("v")))
+				time.Sleep(20 * time.Second)
+				restore := v.blackout(nil)
+				time.Sleep(day)
+				restore()
+				back := time.Now()
+				v.awaitWrite()
+				served := time.Now()
+				v.awaitRepair()
+				time.Sleep(time.Until(back.Add(38 * time.Second)))
+				v.requireValues(table, "before", "v")
+				v.must(table.Put(v.within(serviceLimit), []byte("after"), "f", nil, []byte("v")))
+				written := time.Now()
+				time.Sleep(time.Until(served.Add(41 * time.Second)))
+				v.requireValues(table, "before")
+				time.Sleep(time.Until(written.Add(59 * time.Second)))
+				v.requireValues(table, "after", "v")
+				time.Sleep(2 * time.Second)
+				v.requireValues(table, "after")
+				v.verify() // The longer limit still has its cells from before the outage.
+				v.requireBackup(true)
+			})
+		})
+	}
+}
+
+// Each age limit has its own lag: in reads, through a change of rules, and in a backup.
+func TestAShortAgeLimitDoesNotWaitForALongOne(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		ctx, table := v.within(10*day), v.createAging(tern.Rule{MaxAge: time.Hour})
+		v.must(v.admin.AlterTable(ctx, aging, tern.AddFamily("g", tern.Rule{MaxAge: 5 * time.Second})))
+		v.must(table.Put(ctx, []byte("a"), "f", nil, []byte("long")))
+		v.switchOff(day)
+		time.Sleep(20 * time.Second)
+		v.must(table.Put(ctx, []byte("a"), "g", nil, []byte("short")))
+		v.must(v.admin.Flush(ctx, aging))
+		v.requireValues(table, "a", "long", "short")
+		time.Sleep(6 * time.Second)
+		v.requireValues(table, "a", "long")
+
+		_, err := v.admin.CreateBackup(ctx, "copy", aging, time.Time{})
+		v.must(err)
+		v.must(v.admin.RestoreTable(ctx, "restored", "copy", tern.RestoreOptions{}))
+		v.requireValues(v.admin.Table("restored"), "a", "long")
+		v.must(v.admin.AlterTable(ctx, aging, tern.SetRule("g", tern.Rule{MaxAge: day})))
+		v.requireValues(table, "a", "long")
+		v.must(v.admin.Compact(ctx, aging))
+		v.requireValues(table, "a", "long")
+	})
+}
+
+func TestAPersonEndsTheLagAfterSeeingWhatThatDeletes(t *testing.T) {
+	onClocks(t, onOneMachine(), func(v *versions) {
+		v.requireLag(0)
+		began := time.Now()
+		restore := v.blackout(nil)
+		time.Sleep(day)
+		restore()
+		v.awaitWrite()
+		v.requireLag(time.Since(began))
+		v.awaitRepair()
+		if _, err := v.admin.ExpireOverdue(v.within(serviceLimit), time.Now().Add(-day)); !errors.Is(err, tern.ErrRefused) {
+			t.Errorf("the confirmation of a time that no clock has gave %v", err)
+		}
+		overdue, err := v.admin.Overdue(v.within(serviceLimit), time.Now())
+		v.must(err)
+		if c := overdue.Cells; len(c) != 1 || c[0].Table != versionsTable || c[0].From.After(began.Add(-time.Minute)) ||
+			(time.Since(c[0].Until)-versionsAge).Abs() > 2*time.Second || !slices.Equal(overdue.Backups, []string{"kept"}) {
+			t.Errorf("what is overdue is %+v", overdue)
+		}
+		v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now()))
+		time.Sleep(15 * time.Second)
+		v.verify() // Neither has deleted anything.
+		v.requireBackup(true)
+
+		v.awaitExpiry(began.Add(time.Hour), true)
+		v.requireLag(0)
+		v.switchOff(0)
+		v.awaitExpiry(began.Add(time.Hour), false)
+	})
+}
+
+func TestTrustInNTPCountsAnOutageOnlyIfTheKernelsShowIt(t *testing.T) {
+	for name, c := range map[string]struct{ before, after bool }{"on both sides": {true, true}, "only before": {true, false}, "only after": {false, true}} {
+		t.Run(name, func(t *testing.T) {
+			s := calm()
+			s.tablets.TrustNTP = true
+			onClocks(t, s, func(v *versions) {
+				showNTP := func() {}
+				if !c.before {
+					showNTP = delayNTP(v.nodes()...)
+				}
+				time.Sleep(3 * time.Second)
+				restore := v.blackout(nil)
+				if showNTP(); !c.after {
+					delayNTP(v.nodes()...)
+				}
+				time.Sleep(day)
+				restore()
+				v.awaitWrite()
+				if c.before && c.after {
+					v.requireCount("a", 1)
+					v.awaitExpiry(time.Now().Add(-time.Hour), false)
+				}
+				v.verify()
+			})
+		})
+	}
+}
+
+// However many outages there have been, another brings no cell back, and a limit that is set later reaches back over all of them.
+func TestManyOutagesReviveAndLoseNothing(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		table := v.createAging(tern.Rule{})
+		v.createFleeting()
+		v.must(table.Put(v.within(serviceLimit), []byte("first"), "f", nil, []byte("v")))
+		for i := range 35 {
+			v.switchOff(time.Duration(1+i%16) * time.Hour)
+			time.Sleep(3 * time.Second)
+			v.requireFleeting(0, "after an outage")
+			v.putFleeting()
+			v.eventually(serviceLimit, func(ctx context.Context) error {
+				row, err := v.admin.Table(fleeting).Get(ctx, []byte("a"))
+				return cmp.Or(err, map[bool]error{true: errors.New("the cell has not expired")}[len(row.Cells) > 0])
+			})
+		}
+		v.must(v.admin.AlterTable(v.within(serviceLimit), aging, tern.SetRule("f", tern.Rule{MaxAge: time.Hour})))
+		v.requireValues(table, "first", "v")
+	})
+}
+
+// Cluster version 2 held the watermark back for cells whose timestamps had ignored a leap. The upgrade keeps those, and revives no other.
+func TestTheLeapsOfVersion2KeepTheirCells(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		table, now := v.createAging(tern.Rule{}), time.Now()
+		from := now.Add(-day)
+		for row, at := range map[string]time.Time{"expired": from.Add(-2 * time.Hour), "in the leap": from.Add(time.Second), "live": now} {
+			v.must(table.Apply(v.within(serviceLimit), []byte(row), tern.Put("f", nil, tern.At(at), []byte("v"))))
+		}
+		restore := v.blackout(nil)
+		horizon := fmt.Appendf(nil, `{"Micros":%d,"Leaps":[{"From":%d,"To":%d,"By":%d}]}`,
+			time.Now().UnixMicro(), from.UnixMicro(), from.Add(time.Minute).UnixMicro(), (day - 10*time.Minute).Microseconds())
+		record := fmt.Appendf(nil, `{"Proven":%d,"At":{"Boot":"earlier","Elapsed":1},"Agreed":true,"Course":7}`, time.Now().UnixMicro())
+		_, err := v.Store().Txn(v.ctx, nil, kv.Op{Key: "/tern/time", Value: record}, kv.Op{Key: "/tern/horizon", Value: horizon})
+		v.must(err)
+		time.Sleep(day)
+		restore()
+		v.awaitWrite()
+		v.must(v.admin.AlterTable(v.within(serviceLimit), aging, tern.SetRule("f", tern.Rule{MaxAge: time.Hour})))
+		for range 2 {
+			v.requireValues(table, "expired")
+			v.requireValues(table, "in the leap", "v")
+			v.requireValues(table, "live", "v")
+			v.switchOff(time.Hour)
+		}
+		v.verify()
+	})
+}
