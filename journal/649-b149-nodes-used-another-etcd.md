@@ -13,6 +13,8 @@ Nodes follow the addresses that etcd lists, so that all masters can be replaced.
 An address that was not given in `--etcd` is used only if its member has the etcd cluster ID of the list that named it, and the record of the node's own cluster.
 Neither is enough alone: two etcds with default settings share their IDs, and a restored snapshot shares the record. The verdict is kept for as long as the same member answers there.
 When nobody answers, the client falls back only on addresses that were given or have passed.
+At first that stranded a node which had slept through the replacement of all masters and a restart: the new master refused its roll call, for the old timeline, and so was never checked.
+`TestBugStoreThatMissedTheReplacementOfAllMastersIsStranded` caught it. Such addresses are now checked without the timeline.
 
 ## Test
 

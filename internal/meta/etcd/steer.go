@@ -154,10 +154,13 @@ func (c *Client) rollCall(ctx context.Context, given, voters []string) []string 
 	if present := c.answering(ctx, given, all); len(present) > 0 {
 		return present
 	}
-	return slices.DeleteFunc(all, func(addr string) bool {
+	trusted := func(addr string) bool {
 		_, vetted := c.vetted.Load(addr)
-		return !vetted && !slices.Contains(given, addr)
-	})
+		return vetted || slices.Contains(given, addr)
+	}
+	// Its own members refuse a client whose requirement is of a timeline that has ended. It must reach one to hear of the next.
+	c.answering(kv.Unchecked(ctx), given, slices.DeleteFunc(slices.Clone(all), trusted))
+	return slices.DeleteFunc(all, func(addr string) bool { return !trusted(addr) })
 }
 
 // memberOf names a member of some etcd cluster.
