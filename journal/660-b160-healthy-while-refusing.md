@@ -17,6 +17,7 @@ One node's health cannot say that another may stop, so `tern safe-to-stop NODE` 
 ## Test
 
 `accidents.TestAMovedStoreIsHealthyOnlyWhenItServes`, `cli.TestANodeIsSafeToStopOnlyIfTheOthersCanDoWithoutIt`.
+`e2e.TestLogInDoubtIsNeverGuessedAt` and `TestGivingUpALogThatIsInDoubt` no longer wait for the health of nodes that wait for a vote.
 
 ## Cost
 

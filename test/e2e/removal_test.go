@@ -77,7 +77,7 @@ func TestGivingUpALogThatIsInDoubt(t *testing.T) {
 	r.kill("store-2") // So store-1 must have the whole log.
 	r.write(1)
 	r.kill("master-1", "store-1", "store-3", "server-1")
-	r.restart("master-1", "store-1")
+	r.relaunch("master-1", "store-1")
 	for _, name := range []string{"new-1", "new-2"} {
 		tern(t, "store", "--name", name, "--domain", name, "--listen=127.0.0.1:0", "--http=127.0.0.1:0", "--etcd", flagOf(r.node("store-1"), "--etcd"))
 	}

@@ -104,11 +104,7 @@ func (r *rig) signal(signal syscall.Signal, names ...string) {
 // restart starts all the nodes before it waits for any, since they may need each other.
 func (r *rig) restart(names ...string) {
 	r.Helper()
-	ended, cancel := context.WithCancel(r.ctx)
-	cancel()
-	for _, name := range names {
-		_ = r.Restart(ended, name)
-	}
+	r.relaunch(names...)
 	for _, name := range names {
 		r.await(name+" is healthy", func() error {
 			if code, body := httpGet(r.node(name).HTTP, "/healthz"); code != 200 {
@@ -364,4 +360,13 @@ func (r *rig) count(name string) (count int) {
 		_, _ = fmt.Sscanf(filepath.Base(path), "count.%d", &count)
 	}
 	return count
+}
+
+// relaunch is restart for nodes that may have to wait for others before they serve.
+func (r *rig) relaunch(names ...string) {
+	ended, cancel := context.WithCancel(r.ctx)
+	cancel()
+	for _, name := range names {
+		_ = r.Restart(ended, name)
+	}
 }

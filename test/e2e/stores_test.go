@@ -145,10 +145,10 @@ func logInDoubt(t *testing.T, snapshot bool) {
 	servers := []string{"server-1", "server-2", "server-3"}
 	if snapshot {
 		r.keepingBirth("store-1", rollBack)
-		r.restart(append([]string{"master-1", "store-1", "store-2"}, servers...)...)
+		r.relaunch(append([]string{"master-1", "store-1", "store-2"}, servers...)...)
 	} else {
 		rollBack()
-		r.restart("master-1", "store-1", "store-2")
+		r.relaunch("master-1", "store-1", "store-2")
 	}
 	r.await("store-3 is forgotten", func() error { return r.client.ForgetStore(r.ctx, "store-3") })
 	if !snapshot {
