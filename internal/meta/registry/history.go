@@ -278,7 +278,9 @@ func votersOf(stores []Store, volumes []Volume) (voters []timeline.Voter) {
 	for _, s := range stores {
 		holdsFiles := slices.ContainsFunc(volumes, func(v Volume) bool { return slices.Contains(v.Stores[:], s.Name) })
 		if holdsFiles {
-			voters = append(voters, timeline.Voter{Name: s.Name, Domain: s.Domain, Lost: s.Lost, Overdue: s.Overdue, Disk: s.ConfirmedDisk()})
+			voters = append(voters, timeline.Voter{
+				Name: s.Name, Domain: s.Domain, Lost: s.Lost, Overdue: s.Overdue, Disk: s.Disk, Unconfirmed: s.Unconfirmed(),
+			})
 		}
 	}
 	return voters

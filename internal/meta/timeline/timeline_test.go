@@ -221,7 +221,8 @@ func TestADoubtfulConsentCountsOnlyIfEveryDomainAgrees(t *testing.T) {
 		doubtful bool
 	}{
 		"its confirmed folder":     {Vote{Disk: "own"}, nil, false},
-		"an unconfirmed folder":    {Vote{Disk: "other"}, nil, true},
+		"another folder":           {Vote{Disk: "other"}, nil, true},
+		"an unconfirmed folder":    {Vote{Disk: "own"}, nil, true},
 		"an earlier version's":     {Vote{Disk: "own", Unmarked: true}, nil, true},
 		"its domain was down":      {Vote{Disk: "own"}, []string{"b"}, true},
 		"the silent one was down":  {Vote{Disk: "own"}, []string{"c"}, false},
@@ -230,7 +231,7 @@ func TestADoubtfulConsentCountsOnlyIfEveryDomainAgrees(t *testing.T) {
 		h := restarted(founded(), 2, 101).Propose(3, Restart, 0).StoredAt(201)
 		h.Lapsed, c.vote.Node, c.vote.Timeline = c.lapsed, "b1", 3
 		all := voters("a1 b1 c1")
-		all[1].Disk = "own"
+		all[1].Disk, all[1].Unconfirmed = "own", name == "an unconfirmed folder"
 		votes := []Vote{{Node: "a1", Timeline: 3}, c.vote}
 		if next, missing := h.Tally(all, votes, time.Minute); (next.State != Confirmed) != c.doubtful || c.doubtful && missing[0] != "c1" {
 			t.Errorf("%s: the timeline is %s, and waits for %v", name, next.State, missing)

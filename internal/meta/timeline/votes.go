@@ -21,7 +21,8 @@ type Voter struct {
 	Name, Domain string
 	Lost         bool   // Nobody waits for it, but its vote counts.
 	Overdue      bool   // It is Lost by its absence alone.
-	Disk         string // The identity of its confirmed folder.
+	Disk         string // The identity of the folder on which it last started,
+	Unconfirmed  bool   // and whether that is unconfirmed.
 }
 
 // Awaited reports whether the node's word is waited for. Old records can declare the node that knows
@@ -77,7 +78,9 @@ func (v Vote) doubt(of Voter) string {
 		return "its folder is a copy"
 	case v.Unmarked:
 		return "an earlier version wrote its folder, which may be a copy"
-	case v.Disk != "" && of.Disk != "" && v.Disk != of.Disk:
+	case v.Disk != "" && of.Disk != "" && v.Disk != of.Disk: // Even a confirmed one lacks what the node has seen elsewhere.
+		return "it last ran on another folder"
+	case of.Unconfirmed:
 		return "its folder is unconfirmed"
 	}
 	return ""
