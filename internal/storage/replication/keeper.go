@@ -46,7 +46,8 @@ type Keeper struct {
 
 	inFailedRepair sync.Map // Its keys are the names of nodes: see findCutOff.
 
-	unvouched atomic.Pointer[time.Time] // Nil, or when mayChangeMembers was last called, and failed.
+	firstRefusal sync.Map                  // From a registry.Run to a time.Time: see refusesFor.
+	unvouched    atomic.Pointer[time.Time] // Nil, or when mayChangeMembers was last called, and failed.
 
 	roundDue notify.Signal
 	latest   atomic.Pointer[stock]

@@ -57,7 +57,7 @@ func (k *Keeper) report(to *wire.Status, view *files.View, sizes *stock, answers
 			to.Tell(fmt.Sprintf("%s is drained: tern drain %[1]s says if it is empty yet", n.Name))
 		}
 		state, note := k.describe(n, answers(n), sizes.refusal[n.Name])
-		if sizes.refusal[n.Name] != nil && len(away) == 0 && n.OutOfReach() < copyPatience {
+		if sizes.refusal[n.Name] != nil && len(away) == 0 && k.refusesFor(n) < copyPatience {
 			to.Tell(n.Name + " " + note) // A copy catches up by itself while all domains run.
 		} else if note != "" {
 			to.Need(n.Name + " " + note)
@@ -83,6 +83,12 @@ func (k *Keeper) report(to *wire.Status, view *files.View, sizes *stock, answers
 		to.Need("the cluster is full, and refuses writes: drop tables or rows, or add storage nodes")
 	}
 	k.reportRepairs(to)
+}
+
+// refusesFor returns how long ago a status first found that this run of a node refuses calls.
+func (k *Keeper) refusesFor(n *files.Node) time.Duration {
+	first, _ := k.firstRefusal.LoadOrStore(n.Run, time.Now())
+	return time.Since(first.(time.Time))
 }
 
 // describe returns a node's state, and the rest of a sentence about it.
