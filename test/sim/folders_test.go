@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -410,5 +411,33 @@ func TestAnOpenSegmentOutlivesTheDisksThatItWasWrittenTo(t *testing.T) {
 		st.confirmFolders(st.stores...)
 		st.acceptLossesUntilServed("b") // No disk that it was written to can tell where it ends.
 		st.expectAfterAPowerCut(acknowledged)
+	})
+}
+
+// B3. Under load, nodes change between their own folders, new ones and earlier wrong ones, at any speed. In the end the wrong ones are thrown away.
+func TestWrongFoldersUnderLoadLoseNothing(t *testing.T) {
+	s := calm()
+	r := rand.New(rand.NewPCG(s.seed, 3))
+	s.Stores, s.LostAfter = 3+r.IntN(3), pick(r, []time.Duration{20 * time.Second, time.Hour})
+	s.rate, s.crowd.Rest = 10, time.Second
+	simulate(t, s, func(tr *trial) {
+		tr.underLoad(func() {
+			folders := map[*node][]*disk.Memory{} // The node's own comes first.
+			for _, n := range tr.stores {
+				folders[n] = []*disk.Memory{n.Disk()}
+			}
+			for range 8 {
+				n := pick(r, tr.stores)
+				folders[n] = append(folders[n], disk.NewMemory())
+				restartOnDisk(n, pick(r, []*disk.Memory{folders[n][len(folders[n])-1], pick(r, folders[n])}))
+				time.Sleep(between(r, 0, pick(r, []time.Duration{100 * time.Millisecond, 5 * time.Second, 20 * time.Second})))
+				_ = tr.admin.Flush(tr.within(time.Second), tr.traffic.Ledger)
+			}
+			for _, n := range tr.stores {
+				restartOnDisk(n, folders[n][0])
+			}
+			tr.must(tr.traffic.AwaitService(tr.within(serviceLimit)))
+			tr.blackout(r)()
+		})
 	})
 }

@@ -29,6 +29,16 @@ var mutants = []mutant{
 		[]string{twoSyncs},
 	},
 	{
+		"let unconfirmed folders acknowledge a file", "internal/storage/files/view.go",
+		"w.confirmed || !unconfirmed", "true",
+		[]string{"TestWritesGoOnBesideTwoUnconfirmedFolders"},
+	},
+	{
+		"let unconfirmed folders acknowledge a record", "internal/storage/wal/replica.go",
+		"!r.unconfirmed", "true",
+		[]string{"TestTwoWrongFoldersAcknowledgeNothingAlone"},
+	},
+	{
 		"skip the fence", "internal/storage/store/segment.go",
 		"s.fences.raise(r.Name.File.Writer)", "",
 		[]string{fencing},
