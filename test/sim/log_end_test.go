@@ -91,17 +91,6 @@ func TestALogThatLeftANodeOutIsNotEndedOnOneRestartedDisk(t *testing.T) {
 			st.expect("a", "acknowledged")
 		})
 	})
-	t.Run("it returns on an empty disk first", func(t *testing.T) {
-		onStage(t, calm(), func(st *stage) {
-			third := st.stores[2]
-			st.undoAWriteOfTwoMachines()()
-			own := third.Disk()
-			restartOnDisk(third, disk.NewMemory())
-			st.requireWaitFor("a", third)
-			restartOnDisk(third, own)
-			st.expect("a", "acknowledged")
-		})
-	})
 	t.Run("a person accepts the loss", func(t *testing.T) {
 		onStage(t, calm(), func(st *stage) {
 			st.undoAWriteOfTwoMachines()
@@ -115,7 +104,7 @@ func TestALogThatLeftANodeOutIsNotEndedOnOneRestartedDisk(t *testing.T) {
 	})
 }
 
-// Each of these leaves two disks, or a node that knows how much it has acknowledged.
+// In each of these both holders answer in the end, or one knows how much it has acknowledged.
 func TestALogThatLeftANodeOutRecoversWithoutAPerson(t *testing.T) {
 	for name, fault := range map[string]func(st *stage, bootSecond func()){
 		"that node stays off through a power cut": func(st *stage, _ func()) { st.blackout(nil)() },
@@ -129,6 +118,23 @@ func TestALogThatLeftANodeOutRecoversWithoutAPerson(t *testing.T) {
 			st.stores[2].terminate()
 			time.Sleep(3 * time.Second)
 			all(st.blackout(nil), bootSecond, restart)()
+		},
+		"another node comes back from a power cut with an empty disk": func(st *stage, bootSecond func()) {
+			restore := st.blackout(nil)
+			st.stores[0].SwapDisk(disk.NewMemory())
+			all(restore, bootSecond)()
+		},
+		"another comes back with an old disk, and the last boots late": func(st *stage, bootSecond func()) {
+			old := st.stores[0].Disk().Clone()
+			for range 5 {
+				time.Sleep(time.Second)
+				st.put("a", "acknowledged")
+			}
+			bootThird, restore := st.stores[2].powerOff(nil), st.blackout(nil)
+			st.stores[0].SwapDisk(old)
+			all(restore, bootSecond)()
+			time.Sleep(40 * time.Second)
+			bootThird()
 		},
 		"that node has returned before a power cut that destroys another": func(st *stage, bootSecond func()) {
 			bootSecond()

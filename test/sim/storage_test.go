@@ -24,7 +24,6 @@ func TestBytesWhoseSyncFailedAreNoCopy(t *testing.T) {
 		hasten()
 		st.stores[0].SwapDisk(disk.NewMemory())
 		restore()
-		st.acceptLossesUntilServed("a") // The log has left the second node out, so only a person may end it on the third disk alone.
 		st.expect("a", "first")
 		st.expect("b", "second")
 	})

@@ -61,8 +61,7 @@ const (
 // A node whose disk cannot read its copy counts as one that stays away, once an attempt
 // with that disk has failed or has run for unreadableAfter. So does one that the other two cannot reach.
 //
-// If the writer left a node out, that is the one fault. The end then needs both other disks, or one node that has not restarted
-// or that saw the writer's stream end.
+// If the writer left a node out, neither of the others may stay away, unless the last has not restarted, or saw the writer's stream end.
 func Seal(ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation) error {
 	return seal(ctx, reg, sealer{files: fc}, incarnation)
 }
@@ -414,15 +413,17 @@ func (s *sealer) readCopies(ctx context.Context, sources []testimony) (storefmt.
 
 // countLosses counts the holders that may have had the record after an end, which was found from some sources.
 // It also says what is wrong with their copies. One that was cut short is known to have lost only what the others
-// had, so it counts only while some other disk is missing. One that the writer left out counts too: with one more loss,
-// a single disk would have to be believed. That is safe if its mark is final, and is accepted if a person has taken the other node off a wrong folder.
+// had, so it counts only while some other disk is missing. One that the writer left out counts while another is absent, which alone
+// could show that the last has undone its syncs; unless that one's mark is final. It does not count beside a disk that is
+// known to have lost data: nothing could end that doubt, which takes two bad disks.
 func countLosses(holders, sources []testimony, known registry.Progress, end storefmt.End) (losses int, harms string) {
-	oneIsEnough := slices.ContainsFunc(holders, func(t testimony) bool { return t.final && t.marked < end.Next || t.returned })
+	alone := count(holders, func(t testimony) bool { return t.absent }) > 0 &&
+		count(holders, func(t testimony) bool { return t.final && t.marked < end.Next }) == 0
 	for i, t := range holders {
 		source := slices.IndexFunc(sources, func(s testimony) bool { return s.node == t.node })
 		switch {
 		case t.mayHaveMore():
-		case t.unused && !oneIsEnough:
+		case t.unused && alone:
 			harms += fmt.Sprintf(", and %q was down when it was written", t.node.Name)
 		case max(t.acknowledged, t.marked, known.Synced[i]) >= end.Next, known.CutShort[i] && count(holders, testimony.mayHaveMore) > 0:
 			harms += fmt.Sprintf(", and %q has lost bytes that it had synced", t.node.Name)
