@@ -196,7 +196,9 @@ func flip(n *storetest.Node, fraction float64) {
 type flakyKV struct {
 	kv.Store
 	down, deaf, mute atomic.Bool
-	lost             atomic.Int32 // Transactions and answers.
+	// cutting is set from just before the writer's power is cut until that of the nodes has been.
+	cutting atomic.Bool
+	lost    atomic.Int32 // Transactions and answers.
 	// before, if it is set, is called with each transaction that is going to be applied.
 	before atomic.Pointer[func([]kv.Op)]
 }
@@ -209,7 +211,7 @@ type relayKV struct {
 }
 
 func (s *relayKV) Get(ctx context.Context, key string) (kv.Entry, error) {
-	if w := s.writer.Load(); w != nil && w.Err() == nil && s.writers.down.Load() && strings.Contains(key, "/counts/logs/") {
+	if w := s.writer.Load(); w != nil && (w.Err() == nil || s.writers.cutting.Load()) && s.writers.down.Load() && strings.Contains(key, "/counts/logs/") {
 		return kv.Entry{}, errFlaky
 	}
 	return s.Store.Get(ctx, key)

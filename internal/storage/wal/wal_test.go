@@ -498,10 +498,12 @@ func TestTrimSweepAndForget(t *testing.T) {
 
 // cutPowerForGood leaves the first two nodes running again, and the third lost.
 func (f *fixture) cutPowerForGood(meanwhile func()) {
+	f.etcd.cutting.Store(true)
 	f.writer.Close()
 	for _, n := range f.Nodes {
 		n.Crash(nil)
 	}
+	f.etcd.cutting.Store(false)
 	meanwhile()
 	f.Nodes[0].Start()
 	f.Nodes[1].Start()
