@@ -75,6 +75,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [024](024-volumes-and-whose-folder.md) Choosing volumes, and knowing whose folder it is
 - [080](080-healing-without-memory.md) Healing compares, and remembers nothing
 - [081](081-giving-up-on-a-witness.md) Sealing a log when one of its nodes never returns
+- [710](710-a-log-that-left-a-node-out.md) A log that has left a node out needs no witness
 - [330](330-a-disk-that-comes-back.md) A disk that comes back is believed again
 - [331](331-a-seal-does-not-wait-for-a-hung-disk.md) A seal does not wait a minute for a hung disk
 - [332](332-writes-larger-than-the-room-left.md) Writes that are larger than the room left
@@ -436,6 +437,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [643](643-b143-a-deadline-hid-the-refusals.md) B143: a write that ran out of time did not say that it had been refused
 - [648](648-b148-an-overwritten-value-returned.md) B148: an overwritten value returned when the time went back
 - [649](649-b149-nodes-used-another-etcd.md) B149: nodes shared their calls between two different etcds
+- [656](656-b156-writes-were-slow-with-a-node-down.md) B156: writes were up to a hundred times slower with a storage node or a zone down
 - [657](657-b157-stale-names-stopped-a-client.md) B157: a few seconds of stale DNS stopped a client for good
 - [658](658-b158-a-write-hung-after-a-new-address.md) B158: a write hung for 150 s if its server returned at a new address
 - [659](659-b159-a-copy-in-two-passes.md) B159: a folder that was copied in two passes passed for an old one
