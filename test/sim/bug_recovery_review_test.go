@@ -313,3 +313,27 @@ func TestBugALogFromAmpleTimesOutgrowsItsReserve(t *testing.T) {
 		st.must(err)
 	})
 }
+
+// B61 is a wait and no loss. Nothing is given up while there is no room, and with room every acknowledged row is served.
+func TestALogThatOutgrewItsReserveIsRecoveredOnceThereIsRoom(t *testing.T) {
+	testkit.Slow(t)
+	onStage(t, calm(), func(st *stage) {
+		acknowledged := smallLogFill(st)
+		st.shrunk.Store(smallLogSetting().capacity)
+		all(st.owner.kill(), st.stores[0].kill(), st.stores[1].kill(), st.stores[2].kill())()
+		if _, err := st.admin.Table(smallLogTable).Get(st.within(2*time.Minute), []byte("device-00000")); err == nil || acknowledged == 0 {
+			t.Fatalf("the %d rows have not outgrown the reserve", acknowledged)
+		}
+		st.shrunk.Store(0)
+		for _, n := range st.stores {
+			n.kill()()
+			time.Sleep(10 * time.Second)
+		}
+		for i := range acknowledged {
+			row, err := st.admin.Table(smallLogTable).Get(st.within(serviceLimit), fmt.Appendf(nil, "device-%05d", i))
+			if st.must(err); len(row.Cells) != 1 {
+				t.Fatalf("row %d has %d cells", i, len(row.Cells))
+			}
+		}
+	})
+}
