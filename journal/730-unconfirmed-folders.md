@@ -32,7 +32,7 @@ Such a segment also has no witness, so its end is more often in doubt.
   A segment records which holders were unconfirmed, and a seal counts two of those that have gone back as one loss.
 - **Vouching.** A new folder is `Behind`, and takes no log and vouches for nothing, until nodes in half of the domains have vouched after its start. Copies catch up in the same way, in milliseconds, where it took 15 s.
 - **Votes.** A copy, an unconfirmed folder, a folder with no time of birth from an earlier version, and a domain that had lapsed count only if every domain agrees.
-- **Copies** are told by the time of birth and by the disks' WWIDs or serial numbers. A master's label records both of its own file. If all storage nodes and some master are copies, the timeline waits for `tern confirm-recovery`.
+- **Copies** are told by the time of birth and by the disks' WWIDs or serial numbers. A master's label records both of its own file. If most failure domains and some master are copies, the timeline waits for `tern confirm-recovery`.
   `tern up` passes `--confirm-copy`, since its user names the one folder that is the whole cluster.
 - `--replaceable-disks` confirms a folder once it is refilled. It is off by default, because it gives up the protection against a rollout onto wrong folders.
 
@@ -53,6 +53,8 @@ and spare nodes while most domains are away. With two unconfirmed folders in a v
 - That the seal needed no change. After the third copy went to the second unconfirmed folder too, six of eight rollouts ended with a log in doubt, since two holders had gone back.
 - That a refill covers all that was acknowledged. Six disks were replaced in turn, and a write was lost: with three unconfirmed members the log could not roll, and only closed segments were repaired.
   The open segments of a suspended volume are now copied too (`sim.TestDisksThatAreReplacedUnattendedLoseNothing`, `TestAnOpenSegmentOutlivesTheDisksThatItWasWrittenTo`).
+- That one vote from an original shows a cluster to be no copy. That machine may have failed as the other two were copied, and those went on without it
+  (`accidents.TestCopiesOfTheMastersAndOfMostDomainsServeOnlyOnceConfirmed`).
 - That copied storage folders under the same masters needed nobody already. Running servers exited with 3, since the history called the cluster a copy.
 
 ## Tests that were replaced

@@ -69,7 +69,7 @@ func TestBugAServerFollowsAFreshCopyAtTheSameAddresses(t *testing.T) {
 		}
 		return nil
 	}))
-	mustLog(c, "server1", "has started on a copy of its folder")
+	mustLog(c, "server1", "have started on copies of their folders")
 	c.mustServe()
 }
 
@@ -94,6 +94,25 @@ func TestACopyAtTheSameAddressesServesOnlyOnceConfirmed(t *testing.T) {
 	}
 	confirmCopy(copied)
 	copied.mustSurvive()
+}
+
+// B44. The third machine fails as the others are copied. They go on, and are then restored. No domain is missing, and none knows better.
+func TestCopiesOfTheMastersAndOfMostDomainsServeOnlyOnceConfirmed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	disks := []string{"master1", "store1", "store2"}
+	c.crash("store3")
+	c.snapshot(disks...)
+	before := slices.Clone(c.acked["t"])
+	c.write("t", 10)
+	c.powerCut()
+	c.rollBack(disks...)
+	c.supervise(10*time.Second, c.members...)
+	c.mustNotAnswerWrongly()
+	c.acked["t"] = before
+	confirmCopy(c)
+	c.mustServe()
 }
 
 // The limit of B33. Images keep times of birth and serial numbers, so the nodes and a new client see what they would after a power cut.

@@ -108,7 +108,7 @@ func (a *app) confirmRecoveryCommand() *cobra.Command {
 		Short: "Say that a recovered, moved or restored cluster is as it should be",
 		Long: `Say that the cluster is as it should be, after 'tern recover-master' or when 'tern status' asks for it. The masters then delete every
 file that their records do not name. If the folder was an old one, THIS CANNOT BE UNDONE.
-If all the cluster's folders are copies, as after a move or a restore, it lets the cluster serve.
+If most of the cluster's folders are copies, as after a move or a restore, it lets the cluster serve.
 A cluster that may be a copy of another still deletes nothing from its bucket, until you give --claim-bucket. Nor does one whose bucket takes no writes.
 That flag also ends the week for which the bucket's older files stay after every master has rebooted.
 Never give that in a copy whose original is needed: the copy would delete the original's files there.`,

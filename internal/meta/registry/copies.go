@@ -15,13 +15,15 @@ import (
 )
 
 // ErrMayBeACopy says why masters wait for a person, although all storage nodes have agreed.
-var ErrMayBeACopy = errors.New("this cluster may be a copy, and lack what its original has taken since: every storage node's folder is a copy, " +
+var ErrMayBeACopy = errors.New("this cluster may be a copy, and lack what its original has taken since: most storage nodes' folders are copies, " +
 	"and a master is not on its own folder. If the cluster has been moved or restored, or this copy is meant to serve, run 'tern confirm-recovery'")
 
-// remarkOnCopies makes a master's remarks on a vote that has only copies, and returns the votes with them.
+// remarkOnCopies makes a master's remarks on a vote that has mostly copies, and returns the votes with them.
 // A master that has served in this run is no copy, whatever it started from.
-func (f *Follower) remarkOnCopies(ctx context.Context, s *standing, masters Identity, votes []timeline.Vote) ([]timeline.Vote, error) {
-	if !timeline.OnlyCopies(votes) {
+func (f *Follower) remarkOnCopies(
+	ctx context.Context, s *standing, masters Identity, voters []timeline.Voter, votes []timeline.Vote,
+) ([]timeline.Vote, error) {
+	if !timeline.MostlyCopies(voters, votes) {
 		return votes, nil
 	}
 	var remarks []timeline.Remark

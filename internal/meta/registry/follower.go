@@ -45,7 +45,8 @@ var (
 	ErrRefused = errors.New("a master refuses to serve from these records")
 	// ErrLeftBehind ends a server whose masters are a restore or a copy that lacks what it has seen. Only a person can tell which.
 	ErrLeftBehind    = errors.New("this server has seen more than its masters have, and stops so as not to take its clients to a copy of the cluster")
-	errCopiedFolders = errors.New("every storage node has started on a copy of its folder: if they have only been moved or restored, restart this node")
+	errCopiedFolders = errors.New("the masters and most storage nodes have started on copies of their folders: " +
+		"if they have only been moved or restored, restart this node")
 	// ErrNeedsStores says why a founding waits.
 	ErrNeedsStores = errors.New("a cluster is founded only when three storage nodes with empty folders have reached its masters: start them. " +
 		"If they have data, give the masters back their folders and their --peers. See 'tern init --help'")
@@ -440,7 +441,7 @@ func (f *Follower) tally(ctx context.Context, s *standing, masters Identity) err
 	if err != nil {
 		return err
 	}
-	if votes, err = f.remarkOnCopies(ctx, s, masters, votes); err != nil {
+	if votes, err = f.remarkOnCopies(ctx, s, masters, voters, votes); err != nil {
 		return err
 	}
 	waited := time.Since(s.proposedAt)
@@ -459,13 +460,13 @@ func (f *Follower) tally(ctx context.Context, s *standing, masters Identity) err
 	if masters.NeedsStores {
 		return ErrNeedsStores
 	}
-	if len(missing) == 0 && masters.AwaitsPerson(votes) {
+	if len(missing) == 0 && masters.AwaitsPerson(voters, votes) {
 		return ErrMayBeACopy
 	}
 	if len(missing) == 0 && masters.Cause == timeline.AcceptedLoss && len(masters.Past) == 0 {
 		return errNoCopy
 	}
-	if len(missing) == 0 && masters.Cause != timeline.Founding && !timeline.OnlyCopies(votes) {
+	if len(missing) == 0 && masters.Cause != timeline.Founding && !timeline.MostlyCopies(voters, votes) {
 		return errors.New("at least one storage node must run, to check the masters' records")
 	}
 	if len(missing) == 0 {

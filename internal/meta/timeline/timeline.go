@@ -76,7 +76,7 @@ type Ended struct {
 	Tick       int64 `json:",omitzero"` // its last Position.Tick,
 	Stamp      int64 `json:",omitzero"` // and its last Position.Stamp, or 1 for none. Zero if an earlier version has written the History.
 	Quiet      Quiet `json:",omitzero"`
-	// Copied says that only copies of the folders confirmed its successor. It may have gone on in the originals.
+	// Copied says that mostly copies of the folders confirmed its successor. It may have gone on in the originals.
 	Copied bool `json:",omitzero"`
 }
 

@@ -188,7 +188,7 @@ func TestCopiesOfFoldersCountOnlyIfEveryDomainAgrees(t *testing.T) {
 		{"a1 b1 c1", "a1 b1c", Restart, false, false},
 		{"a1 b1 c1", "a1c b1c", Recovery, false, false},
 		{"a1 b1 c1", "a1 b1c", AcceptedLoss, true, false},
-		{"a1 b1 c1", "a1 b1c c1c", Restart, true, false},
+		{"a1 b1 c1", "a1 b1c c1c", Restart, true, true},
 		{"a1 b1 c1", "a1 b1c c1x", Restart, true, false},
 		{"a1 b1 c0", "a1 b1c", Restart, true, false},
 		{"a1 b1 b2 c1", "a1 b1c b2", Restart, true, false},

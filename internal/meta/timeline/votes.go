@@ -45,7 +45,7 @@ type Vote struct {
 	Remark Remark `json:",omitzero"` // Set, instead of Node, in what is no storage node's vote.
 }
 
-// Remark is what others add to a vote in which all storage nodes are on copies of their folders.
+// Remark is what others add to a vote in which most failure domains are on copies of their folders.
 type Remark string
 
 // The remarks.
@@ -60,14 +60,25 @@ func remarked(votes []Vote, r Remark) bool {
 	return slices.ContainsFunc(votes, func(v Vote) bool { return v.Remark == r })
 }
 
-// OnlyCopies reports whether some storage nodes have voted from copies of their folders, and none from an original.
-func OnlyCopies(votes []Vote) bool {
-	return slices.ContainsFunc(votes, func(v Vote) bool { return v.Copied }) && !slices.ContainsFunc(votes, Vote.fromOriginal)
+// MostlyCopies reports whether the originals of the folders that have voted as copies could have gone on by themselves:
+// they are in most failure domains, or no node has voted from an original.
+func MostlyCopies(voters []Voter, votes []Vote) bool {
+	domains, copied, original := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, voter := range voters {
+		domains[voter.Domain] = true
+		if i := slices.IndexFunc(votes, func(v Vote) bool { return v.Node == voter.Name }); i >= 0 && votes[i].Copied {
+			copied[voter.Domain] = true
+		} else if i >= 0 && votes[i].fromOriginal() {
+			original[voter.Domain] = true
+		}
+	}
+	maps.DeleteFunc(copied, func(domain string, _ bool) bool { return original[domain] })
+	return len(copied) > len(domains)/2 || slices.ContainsFunc(votes, func(v Vote) bool { return v.Copied }) && !slices.ContainsFunc(votes, Vote.fromOriginal)
 }
 
-// AwaitsPerson reports whether the votes are those of a copy of the whole cluster, which no person has confirmed or recovered.
-func (h History) AwaitsPerson(votes []Vote) bool {
-	return h.Cause == Restart && OnlyCopies(votes) && remarked(votes, MasterCopied) && !remarked(votes, CopyMeant)
+// AwaitsPerson reports whether the votes may be those of a copy of the cluster, which no person has confirmed or recovered.
+func (h History) AwaitsPerson(voters []Voter, votes []Vote) bool {
+	return h.Cause == Restart && MostlyCopies(voters, votes) && remarked(votes, MasterCopied) && !remarked(votes, CopyMeant)
 }
 
 // doubt says why the voter's folder may have forgotten a later history, or returns "".
@@ -149,10 +160,10 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 	if h.Cause == AcceptedLoss { // The nodes with the latest records may be newer than the folder, and so not among the voters.
 		enough = enough && waited >= minorityWait
 	}
-	if h.Cause == Restart && OnlyCopies(votes) && !remarked(votes, MasterCopied) { // Every master needs time to make its remark.
+	if h.Cause == Restart && MostlyCopies(voters, votes) && !remarked(votes, MasterCopied) { // Every master needs time to make its remark.
 		enough = enough && waited >= minorityWait
 	}
-	if !enough || !checked || h.AwaitsPerson(votes) {
+	if !enough || !checked || h.AwaitsPerson(voters, votes) {
 		return h, missing
 	}
 	h.Unheard, h.Lapsed, h.NeedsStores = nil, nil, false
@@ -161,12 +172,12 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 			h.Unheard = append(h.Unheard, domain)
 		}
 	}
-	return h.confirm(votes), nil
+	return h.confirm(voters, votes), nil
 }
 
-func (h History) confirm(votes []Vote) History {
+func (h History) confirm(voters []Voter, votes []Vote) History {
 	h.State = Confirmed
-	if last := len(h.Past) - 1; last >= 0 && OnlyCopies(votes) && (h.Cause != Restart || remarked(votes, MasterCopied)) {
+	if last := len(h.Past) - 1; last >= 0 && MostlyCopies(voters, votes) && (h.Cause != Restart || remarked(votes, MasterCopied)) {
 		h.Past = slices.Clone(h.Past)
 		h.Past[last].Copied = true
 	}
