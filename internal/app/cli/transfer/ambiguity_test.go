@@ -98,6 +98,8 @@ func TestWhatIsAmbiguousIsABadLine(t *testing.T) {
 		{rows + `k,1,C:\logs\x64\a.log`, "", "--literal", 1},
 		{rows + `k,1,bin\x86`, "", "--literal", 1},
 		{rows + `k,1,\x00ff12`, "", "--literal", 1},
+		{rows + `k,1,C:\x01` + "\n" + `l,1,..\x01.log` + "\n" + `m,1,open d:\x0a1`, "", "--literal", 3},
+		{rows + `u:\x00\x07,1,user:\x01`, "u:\x00\x07 f:a@1=user:\x01", "", 0},
 		{rows + `D:\xdata,1,v`, "", "--literal", 1},
 		{rows + `k\x00,1,\xc3\xa9` + "\n" + `l,1,C:\logs\a.log`, "k\x00 f:a@1=é|" + `l f:a@1=C:\logs\a.log`, "", 0},
 		{cellHeader + "\n" + `k,f,a,1,D:\x64` + "\n" + `k,f,b,1,a\x86`, "k f:b@1=a\x86", "--literal", 1},
@@ -117,6 +119,14 @@ func TestWhatIsAmbiguousIsABadLine(t *testing.T) {
 		{rows + "a,1,\"12 inch\nb,1,15 inch\"\nc,1,y\n", "c f:a@1=y", "2-3: its quotes join lines", 2},
 		{"key,timestamp,f:a,f:b\na,1,x,y\nkey,timestamp,f:b,f:a\nb,1,y,x\nc,1,y,x\n\ufeffkey,timestamp,f:a,f:b\nd,1,x,\n",
 			"a f:a@1=x|a f:b@1=y|d f:a@1=x", "3-3: it is a second header, which differs from the first: import each part by itself\n4-5: it stands under", 3},
+		{"key,timestamp,f:a,f:b\nid,timestamp,f:b,f:a\nb,1,y,x\n", "", "2-2: it is a second header", 2},
+		{"key,timestamp,f:speed,f:fuel\ndevice,time,fuel,speed\nb,1,y,x\n", "", "2-2: it is a second header", 2},
+		{"key,f:a,f:b\nid,f:b,f:a\nb,y,x\n", "", "2-2: it is a second header", 2},
+		{"key,f:a,f:b\n,g:c,g:d\nb,y,x\n", "", "2-2: it is a second header", 2},
+		{"key,f:speed,f:fuel\nDevice,Fuel,Speed\nb,y,x\n", "", "2-2: it is a second header", 2},
+		{"key,f:a\nid,f:a\nb,y\n", "", "2-2: it is a second header", 2},
+		{cellHeader + "\nrow,family,value,time,qualifier\nb,f,x,1,a\n", "", "2-2: it is a second header", 2},
+		{"key,timestamp,f:speed,f:fuel\nk,1,fuel,speed\n", "k f:fuel@1=speed|k f:speed@1=fuel", "", 0},
 		{"key,timestamp,f:a,\na,1,x,\nb,1,x,y\n", "a f:a@1=x", "no name in the header", 1},
 	} {
 		im, format := new(Import), CSV
@@ -126,6 +136,40 @@ func TestWhatIsAmbiguousIsABadLine(t *testing.T) {
 		got, bad := r.outcome(im, fmt.Sprint("t", i), format, c.text)
 		if got != c.want || !strings.Contains(bad, c.bad) || im.BadLines.Load() != c.badLines {
 			t.Errorf("%q gave %q and %d bad lines: %s", c.text, got, im.BadLines.Load(), bad)
+		}
+	}
+}
+
+func TestValuesThatAreALittleLikeNamesAreNoHeader(t *testing.T) {
+	for _, text := range []string{
+		"key,f:a,f:b\nk,b,a\n", "key,f:speed\nk,speed\n", "key,f:a,f:b\nk,value,value\n", "key,f:a\nk,f:b\n",
+		"key,f:a,f:b\nf:ann,f:bob,f:eve\n", "key,f:a,f:b\nk,f:1,f:2\n",
+		"key,f:speed,f:fuel,f:note\nk,fuel,speed,low\n", cellHeader + "\nk,f,timestamp,,value\n",
+		"key,timestamp,f:a,f:b\nk,\"Fri, 08 Jan 2027 09:00:00 GMT\",f:b,f:a\n",
+	} {
+		if good, bad := parseAll(CSV, []byte(text)); len(good) != 1 || bad > 0 {
+			t.Errorf("%q has %d good lines and %d bad ones", text, len(good), bad)
+		}
+	}
+}
+
+// This is the documented limit. A script that means a path by one of these writes the very file that an export of the byte does, or that the manual shows.
+func TestAPathThatIsAlsoTheUsualSpellingOfAByteIsTheByteUnlessLiteral(t *testing.T) {
+	r := newRig(t)
+	from := r.job("from", CSV)
+	testkit.Check(t, r.client.Table("from").Apply(t.Context(), []byte("k"), tern.Put("f", []byte("a"), 1, []byte("bin\x86"))))
+	exported := cellHeader + "\n" + `k,f,a,1,bin\x86` + "\n"
+	if got := r.exportText(from, 1); got != exported {
+		t.Fatalf("the export is %q", got)
+	}
+	for i, c := range []struct{ text, asByte, asPath string }{
+		{exported, "bin\x86", `bin\x86`},
+		{"key,timestamp,f:a\n" + `k,1,truck-7\x00`, "truck-7\x00", `truck-7\x00`},
+	} {
+		for escapes, want := range map[Escapes]string{Cautious: c.asByte, Literal: c.asPath} {
+			if got, bad := r.outcome(&Import{Escapes: escapes}, fmt.Sprint("t", i, "-", escapes), CSV, c.text); got != "k f:a@1="+want {
+				t.Errorf("%q gave %q, and the bad lines %s", c.text, got, bad)
+			}
 		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 var (
 	// surelyBinary finds escapes that no path or word resembles.
 	surelyBinary = regexp.MustCompile(`\\x(0[[:xdigit:]]|5[cC]|ff|FF|[[:xdigit:]]{2}\\x)`)
+	// afterRoot finds one escape that may be a path's last name, as in C:\x01 or ..\x01.log.
+	afterRoot = regexp.MustCompile(`(^|[\s"'=])([[:alpha:]]:|\.\.?|%\w+%)\\x[[:xdigit:]]{2}[^\\]*$`)
 	// hexLiteral is how PostgreSQL writes bytes. Only its first would be taken for an escape.
 	hexLiteral = regexp.MustCompile(`^\\x([[:xdigit:]]{2}){2,}$`)
 )
@@ -51,7 +53,7 @@ func mayBePlain(text []byte, asExported bool) bool {
 		b := high<<4 | low
 		asExported = asExported && (b < '0' || b > '9') && (b|' ' < 'a' || b|' ' > 'z')
 	}
-	return !asExported && (!surelyBinary.Match(text) || hexLiteral.Match(text))
+	return !asExported && (!surelyBinary.Match(text) || hexLiteral.Match(text) || afterRoot.Match(text))
 }
 
 // hexDigit returns -1 for any other character.

@@ -225,7 +225,7 @@ func (h *header) checkFields(e *entries) error {
 	if !slices.ContainsFunc(e.fields, func(f []byte) bool { return len(f) > 0 }) {
 		return errEmptyRow
 	}
-	if isHeader(e) {
+	if isHeader(e) || h.isRenamed(e) {
 		if slices.EqualFunc(e.fields, h.names, func(f []byte, name string) bool { return string(f) == name }) {
 			return errSameHeader
 		}
@@ -258,4 +258,57 @@ func isHeader(e *entries) bool {
 		}
 	}
 	return named > 0
+}
+
+// isRenamed reports whether the record in hand is a header that calls the key something else, such as 'id,r:fuel,r:speed' or 'id,fuel,speed'.
+func (h *header) isRenamed(e *entries) bool {
+	field := func(name int) []byte {
+		if at := h.at[name]; at >= 0 && at < len(e.fields) {
+			return bytes.TrimSpace(e.fields[at])
+		}
+		return nil
+	}
+	when := field(timestampField)
+	if len(when) > 0 && when[0] >= '0' && when[0] <= '9' || e.families.Find(field(familyField)) != nil {
+		return false
+	}
+	if key := field(keyField); familyOf(key) != nil && !slices.Contains(h.names, string(key)) { // As in 'user:ann,user:bob'.
+		return false
+	}
+	var first []byte
+	var several, exact bool
+	others := 0
+	for _, f := range e.fields {
+		switch f = bytes.TrimSpace(f); {
+		case len(f) == 0:
+		case !h.mayBeName(e, f):
+			if others++; others > 1 && (len(when) == 0 || bytes.ContainsAny(when, " ,")) { // With one word for its time, the line is bad in any case.
+				return false
+			}
+		case first == nil:
+			first, exact = f, familyOf(f) != nil && slices.Contains(h.names, string(f))
+		default:
+			several = several || !bytes.EqualFold(f, first)
+		}
+	}
+	return several || exact
+}
+
+// mayBeName reports whether a field is like one in a header. A letter or two are likelier a value than a column's qualifier.
+func (h *header) mayBeName(e *entries, field []byte) bool {
+	if family := familyOf(field); family != nil {
+		return e.families.Find(family) != nil && (!isDigits(string(field[len(family)+1:])) || slices.Contains(h.names, string(field)))
+	}
+	return slices.ContainsFunc(fieldNames, func(name string) bool { return len(name) == len(field) && strings.EqualFold(name, string(field)) }) ||
+		len(field) > 2 && slices.ContainsFunc(h.columns, func(c headerColumn) bool {
+			return len(c.qualifier) == len(field) && bytes.EqualFold(c.qualifier, field)
+		})
+}
+
+// familyOf returns nil if a field has no colon.
+func familyOf(field []byte) []byte {
+	if family, _, isColumn := bytes.Cut(field, []byte(":")); isColumn {
+		return family
+	}
+	return nil
 }

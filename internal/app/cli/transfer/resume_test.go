@@ -1,0 +1,72 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
+)
+
+// Some runs break off. Half of those also lose their progress, as after a kill, so that the next sends their lines again.
+func TestAnImportWithRepeatedKeysResumesToWhatOneRunStores(t *testing.T) {
+	r, dice := newRig(t), testkit.Rand(t)
+	for layout, timestamp := range []string{"", "timestamp,"} {
+		header := "key," + timestamp + "f:a,f:b\n"
+		lines := []string{header}
+		for i := range 4000 {
+			when := ""
+			if timestamp != "" {
+				when = fmt.Sprint(dice.IntN(3), ",")
+			}
+			values := []string{"%d,", ",%d", "%d,same"}[dice.IntN(3)]
+			lines = append(lines, fmt.Sprintf("%0*d,%s"+values+"\n", chunkBytes/1000, dice.IntN(300), when, dice.IntN(2)*i))
+		}
+		lines[1500], lines[1600] = "key,"+timestamp+"f:b,f:a\n", header
+		text := strings.Join(lines, "")
+		run := func(job Job, in io.Reader) (*Import, error) {
+			im := &Import{Job: job, Timestamp: tern.ServerTime, OnBad: func(_, _ int64, _ error) {}}
+			return im, im.Run(t.Context(), in)
+		}
+		whole, err := run(r.job(fmt.Sprint("whole", layout), CSV), strings.NewReader(text))
+		testkit.Check(t, err)
+
+		job, broken := r.job(fmt.Sprint("resumed", layout), CSV), errors.New("the input broke off")
+		for part := range 7 {
+			before, _ := os.ReadFile(job.ProgressFile)
+			end := (part+1)*len(text)/8 + dice.IntN(len(text)/16)
+			if _, err := run(job, io.MultiReader(strings.NewReader(text[:end]), iotest.ErrReader(broken))); !errors.Is(err, broken) {
+				t.Fatal(err)
+			}
+			if job.Resume = true; part%2 == 1 {
+				testkit.Check(t, os.WriteFile(job.ProgressFile, before, 0o600))
+			}
+		}
+		resumed, err := run(job, strings.NewReader(text))
+		testkit.Check(t, err)
+
+		counts := func(im *Import) string { return fmt.Sprint(im.Cells.Load(), im.BadLines.Load(), im.Repeats) }
+		want, got := r.versions(whole.Table), r.versions(resumed.Table)
+		if stored := resumed.Cells.Load() - resumed.Repeats.Same - resumed.Repeats.Replaced; counts(resumed) != counts(whole) || stored != int64(len(got)) {
+			t.Errorf("%q: it counted %s and stored %d cells, and one run counted %s", header, counts(resumed), len(got), counts(whole))
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%q: its %d cells are not the %d of one run", header, len(got), len(want))
+		}
+	}
+}
+
+// versions is cells, with each timestamp counted from its millisecond.
+func (r rig) versions(table string) (all []string) {
+	for c, err := range r.client.Table(table).ScanCells(r.Context(), tern.All()) {
+		testkit.Check(r, err)
+		all = append(all, fmt.Sprintf("%s %s@%d=%s", c.Key, c.Qualifier, c.Timestamp%1000, c.Value))
+	}
+	return all
+}
