@@ -95,11 +95,14 @@ type Collector struct {
 
 	// condemned says since when files in the bucket have been found to be garbage. Only collect uses it.
 	condemned map[ids.File]time.Time
+	// nextSeqs has what the servers of this term have last said of their files' names. Only collect uses it.
+	nextSeqs map[ids.Incarnation]uint64
 }
 
 // Start collects for the rest of the term, with at least a pause between two rounds.
 func Start(term *lead.Term, servers *servermgr.Roster, k *replication.Keeper, config Config) *Collector {
 	c := &Collector{Term: term, Config: config, began: time.Now(), roster: servers, keeper: k, heard: map[heardFrom]bool{}, condemned: map[ids.File]time.Time{}}
+	c.nextSeqs = map[ids.Incarnation]uint64{}
 	c.last.Store(new(wire.Collection))
 	c.Repeat("collecting garbage", c.Pause, c.collect)
 	c.Repeat("looking for a clone of the cluster", c.Pause, func(ctx context.Context) error { // A round may be held, or rest for minutes.
@@ -175,11 +178,13 @@ func (c *Collector) collect(ctx context.Context) error {
 	var round wire.Collection
 	var rest time.Duration
 	var leftOver error
+	hold := &holding{held: map[ids.File]int64{}}
 	for _, span := range c.keeper.Spans(ctx) {
 		_ = backoff.Sleep(ctx, rest) // If ctx has ended, the next step says so.
 		began := time.Now()
-		err := c.collectSpan(ctx, span, &round)
+		err := c.collectSpan(ctx, span, &round, hold)
 		if errors.Is(err, files.ErrMayBeCopy) { // The status says so. The spans of the bucket come last.
+			hold.dueLeft = true // For all that this round can tell.
 			break
 		} else if errors.Is(err, replication.ErrLeftOver) {
 			leftOver = err
@@ -189,17 +194,19 @@ func (c *Collector) collect(ctx context.Context) error {
 		took := time.Since(began)
 		round.Took, rest = round.Took+took, min(restPerWork*min(took, time.Duration(max(round.Tablets, round.Files))*workPerTablet), longestRest)
 	}
+	for _, size := range hold.held {
+		round.HeldBytes, round.HeldFor = round.HeldBytes+size, hold.Left
+	}
 	c.last.Store(&round)
-	return cmp.Or(backoff.Sleep(ctx, rest), leftOver)
+	return cmp.Or(c.listDue(ctx, hold), backoff.Sleep(ctx, rest), leftOver)
 }
 
-func (c *Collector) collectSpan(ctx context.Context, span replication.Span, round *wire.Collection) error {
+func (c *Collector) collectSpan(ctx context.Context, span replication.Span, round *wire.Collection, hold *holding) error {
 	listed, sizes, err := c.keeper.List(ctx, span)
 	marked := time.Now()
-	var hold registry.Hold
 	var holdKnown bool
 	if err == nil && span.InBucket() {
-		if hold, holdKnown, err = c.hold(ctx); err == nil {
+		if holdKnown, err = c.readHold(ctx, hold); err == nil {
 			err = c.markBucket(ctx) // Whoever wrote those files has left a mark or a notice before.
 		}
 	}
@@ -228,11 +235,12 @@ func (c *Collector) collectSpan(ctx context.Context, span replication.Span, roun
 
 	unused, err := c.unused(ctx, candidates, c.sparseFiles(span, sizes, needed))
 	if err == nil && span.InBucket() {
+		if c.noteWriters(hold.Hold, census.Unsealed, writing); holdKnown {
+			c.holdBack(hold, unused, sizes)
+		}
 		unused = slices.DeleteFunc(c.uncontested(span, unused, marked), func(f ids.File) bool {
-			if hold.Keeps(f) {
-				round.HeldBytes, round.HeldFor = round.HeldBytes+sizes[f], hold.Left
-			}
-			return !holdKnown || hold.Keeps(f)
+			_, held := hold.held[f]
+			return held || !holdKnown
 		})
 	}
 	if err == nil && len(unused) > 0 {

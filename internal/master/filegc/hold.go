@@ -1,9 +1,14 @@
 package filegc
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/registry"
 )
 
@@ -15,9 +20,74 @@ const (
 	vouchPatience = 3 * time.Second
 	// longestHoldStep is the most of a hold that goes uncounted when the leader changes.
 	longestHoldStep = time.Minute
+	// ownSeqs is more files than a server makes during a hold, and a millionth of the Seqs with which one may begin.
+	ownSeqs = 1 << 28
+	// maxDueFiles keeps a registry.Due within 150 KB.
+	maxDueFiles = 8192
 )
 
-// hold returns what must stay in the bucket. Until that is known, known is false and all must.
+// holding applies the hold to one round's garbage.
+type holding struct {
+	registry.Hold // As it was last seen.
+	due           registry.Due
+	dueLeft       bool               // Some of those are still in the bucket.
+	held          map[ids.File]int64 // With their sizes.
+}
+
+// holdBack notes the garbage that must stay in the bucket.
+func (c *Collector) holdBack(h *holding, garbage []ids.File, sizes map[ids.File]int64) {
+	for _, f := range garbage {
+		due := h.due.Has(f)
+		if h.dueLeft = h.dueLeft || due; h.Left > 0 && !c.writtenSinceBoot(f, h.Hold) && (!due || h.Passed < h.due.At) {
+			h.held[f] = sizes[f]
+		}
+	}
+}
+
+// noteWriters takes the replies of askWriters.
+func (c *Collector) noteWriters(hold registry.Hold, writers []ids.Incarnation, replies []*control.WritingReply) {
+	if hold.Left == 0 {
+		clear(c.nextSeqs)
+	}
+	for i, reply := range replies {
+		if reply != nil {
+			c.nextSeqs[writers[i]] = reply.Next
+		}
+	}
+}
+
+// writtenSinceBoot reports whether a file is known to be this cluster's alone. A late incarnation does not show that, since
+// an original goes on giving out the same IDs as its clone. But each of their servers begins its Seqs at random.
+func (c *Collector) writtenSinceBoot(f ids.File, hold registry.Hold) bool {
+	next, heard := c.nextSeqs[f.Writer]
+	return f.Writer > hold.Through && heard && max(f.Seq, next)-min(f.Seq, next) < ownSeqs
+}
+
+// listDue follows a whole round. Once the last list has gone, it lists the largest garbage that is held, so
+// that a cluster which keeps rebooting still gets its room back, within two holds.
+func (c *Collector) listDue(ctx context.Context, h *holding) error {
+	if h.dueLeft || len(h.held) == 0 {
+		return nil
+	}
+	largest := slices.SortedFunc(maps.Keys(h.held), func(a, b ids.File) int { return cmp.Compare(h.held[b], h.held[a]) })
+	due := registry.Due{At: h.Passed + h.Left, Files: map[ids.Incarnation][]uint64{}}
+	for _, f := range largest[:min(len(largest), maxDueFiles)] {
+		due.Files[f.Writer] = append(due.Files[f.Writer], f.Seq)
+	}
+	for _, seqs := range due.Files {
+		slices.Sort(seqs)
+	}
+	return c.Registry.SetDue(ctx, due)
+}
+
+// readHold brings h up to date. Until the hold is known, all files must stay.
+func (c *Collector) readHold(ctx context.Context, h *holding) (known bool, err error) {
+	if h.Hold, known, err = c.hold(ctx); err == nil && h.Left > 0 && h.due.Files == nil {
+		h.due, err = c.Registry.Due(ctx)
+	}
+	return known, err
+}
+
 func (c *Collector) hold(ctx context.Context) (_ registry.Hold, known bool, _ error) {
 	hold, known, err := c.Registry.NoteBoot(ctx, c.Boot)
 	if err != nil || known || time.Since(c.began) < vouchPatience {

@@ -8,6 +8,7 @@ package registry
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
@@ -15,16 +16,42 @@ import (
 	"github.com/terntables/tern/internal/meta/timeline"
 )
 
-const bootsKey = root + "boots"
+const (
+	bootsKey = root + "boots"
+	dueKey   = root + "due"
+)
 
-// Hold keeps the bucket's older files, which the original of a clone would need. Its zero value keeps none.
+// Hold keeps the bucket's older files, which the original of a clone would need. It keeps none unless time is left.
 type Hold struct {
 	Through ids.Incarnation // The last that may have written before the masters booted.
 	Left    time.Duration   // Of the time for which a master leads.
+	Passed  time.Duration   // Of all holds so far.
 }
 
-// Keeps reports whether a file in the bucket must stay, even as garbage.
-func (h Hold) Keeps(f ids.File) bool { return h.Left > 0 && f.Writer <= h.Through }
+// Due lists files that were garbage under a hold. They wait for the end of that one alone: an original
+// from which the cluster is cloned at a later boot has them for garbage too.
+type Due struct {
+	At    time.Duration                // The Hold.Passed from which they may go.
+	Files map[ids.Incarnation][]uint64 // By their writers, the Seqs in order.
+}
+
+// Has reports whether a file is listed.
+func (d Due) Has(f ids.File) bool {
+	_, found := slices.BinarySearch(d.Files[f.Writer], f.Seq)
+	return found
+}
+
+// Due returns the latest list, or an empty one.
+func (r *Registry) Due(ctx context.Context) (Due, error) {
+	due, _, err := get[Due](ctx, r, dueKey)
+	return due, err
+}
+
+// SetDue replaces the list.
+func (r *Registry) SetDue(ctx context.Context, due Due) error {
+	_, err := r.kv.Txn(ctx, nil, put(dueKey, due))
+	return err
+}
 
 // Boot is one run of a master's machine.
 type Boot struct {
@@ -62,7 +89,7 @@ func (r *Registry) HoldOlderFiles(ctx context.Context, boot Boot, length time.Du
 			noted = kv.Revision(now.Began())
 		}
 		if !b.knows(boot) {
-			b.Hold = Hold{Through: max(ids.Incarnation(r.idAt(noted)), b.Hold.Through), Left: length}
+			b.Hold.Through, b.Hold.Left = max(ids.Incarnation(r.idAt(noted)), b.Hold.Through), length
 		}
 		b.accept(boot, now)
 	})
@@ -72,7 +99,7 @@ func (r *Registry) HoldOlderFiles(ctx context.Context, boot Boot, length time.Du
 // EndHold records a person's word that the cluster is no clone.
 func (r *Registry) EndHold(ctx context.Context, boot Boot) error {
 	_, err := r.changeBoots(ctx, func(b *boots, now Identity, _ kv.Revision) {
-		b.Hold = Hold{}
+		b.Hold.shorten(b.Hold.Left)
 		b.accept(boot, now)
 	})
 	return err
@@ -81,14 +108,14 @@ func (r *Registry) EndHold(ctx context.Context, boot Boot) error {
 // ShortenHold counts the time that has passed since the hold was seen, unless it has changed meanwhile. So no time counts twice.
 func (r *Registry) ShortenHold(ctx context.Context, seen Hold, passed time.Duration) (Hold, error) {
 	b, err := r.changeBoots(ctx, func(b *boots, _ Identity, _ kv.Revision) {
-		if b.Hold == seen && passed >= seen.Left {
-			b.Hold = Hold{}
-		} else if b.Hold == seen {
-			b.Hold.Left -= passed
+		if b.Hold == seen {
+			b.Hold.shorten(min(passed, seen.Left))
 		}
 	})
 	return b.Hold, err
 }
+
+func (h *Hold) shorten(by time.Duration) { h.Left, h.Passed = h.Left-by, h.Passed+by }
 
 func (b *boots) knows(boot Boot) bool { return b.Known[boot.Master] == boot.ID }
 
