@@ -273,6 +273,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [460](460-the-check-on-eleven-machines.md) The check on eleven machines: no wrong answer, stalls of up to 2.3 s, and two faults in new fixes
 - [341](341-the-check-of-new-accidents.md) The check of new accidents: what failed after the first fixes, and what held
 - [790](790-the-check-of-instances-protection-and-addresses.md) The check of instances, protection and addresses: drops on a full cluster, and rules from a repeated copy
+- [791](791-the-check-of-imports-and-clones.md) The check of imports and clones: two gaps in the hold on a bucket, paths, and second headers
 - [162](162-other-peoples-tests.md) Other people's tests, while tablets split and move
 - [285](285-tests-that-fail-by-chance.md) Tests that fail by chance
 - [336](336-why-the-siege-test-failed.md) Why the siege test failed on a busy machine: send buffers hid stalled readers, and the gateway's connections were strangers
