@@ -46,6 +46,7 @@ It costs promptness: after a week off with right clocks, a five-minute cell is s
 Each limit in [the manual](../docs/operating/time.md#limits) has two executions that look alike.
 
 - **Clocks ahead for a whole age limit.** The cluster runs on right clocks and a client writes yesterday's timestamp; or the clocks have been a day ahead all along and it writes today's. The first must expire on time.
+- **A client's timestamp under fast clocks, and then an outage.** The cell lives its limit in true time, but not in running time. The cluster sees the same if the clocks were right, the outage longer, and the cell a backfill.
 - **B42.** See [702](702-what-is-left-of-b42.md).
 - **A short pause.** The leader and a server die together at a failover, and the server's last cell must expire on time. In the other execution the server was paused for 20 s, stamped the same cell on waking, and then died.
   To keep it, every such failover would have to delay expiry. The line is drawn at 30 s.
@@ -57,3 +58,6 @@ Each limit in [the manual](../docs/operating/time.md#limits) has two executions 
 - The cutoff was first the earliest timestamp that a server could have chosen. After a wrong time was taken back, it then stood at the moment of the correction, and would have hidden any import of older cells for a whole age limit. The least offset has no such hole.
 - A witness that answered late added its day to the run count then, after cells had been stamped. `sim.TestAWitnessThatAnswersLateExpiresNoNewWrite` lost 44 of 45. A silent witness is now kept only while timestamps wait.
   By the same reasoning, a server that ran through an outage gives up its own count at a new leader's first word.
+- The oracle first required every client's cell to live its limit in running time. Six of its first 100 schedules failed that, each with a cell that was written under fast clocks and was days old in true time. That is the limit above, and such cells are now judged in true time.
+  A seventh showed that a failover began the 30 s before a move forward again. The record now carries them over.
+- The wait for NTP was first a minute for every cluster. One without NTP would then miss the minute's limit after each power cut. Several machines wait for 30 s, as before.

@@ -33,6 +33,7 @@ type probe struct {
 	offset        time.Duration // Of most clocks, when it was written.
 	byClient      bool
 	excused       bool // Its timestamp is a client's, and most clocks have been ahead for its whole age limit.
+	underFast     bool // Its timestamp is a client's, and the cluster's time may have been ahead of that. Its age then counts in true time.
 	gone          bool
 }
 
@@ -197,6 +198,9 @@ func (o *oracle) pause() {
 // failOver may delay no expiry.
 func (o *oracle) failOver() {
 	o.note("the masters restart", "")
+	if o.now().running < o.rightFrom.running { // The time follows the clocks only under a leader.
+		o.rightFrom.running = max(o.rightFrom.running, o.now().running+25*time.Second)
+	}
 	restart := (&stage{trial: o.trial}).killMasters()
 	o.probeFor(between(o.r, 0, 15*time.Second))
 	restart()
@@ -239,7 +243,7 @@ func (o *oracle) probeFor(d time.Duration) {
 // write makes a probe. One with the client's timestamp overwrites another value, which must never show.
 func (o *oracle) write(family string, byClient bool) {
 	key := fmt.Sprint(o.r.IntN(10), "/", len(o.probes))
-	p := &probe{family: family, value: "v", began: o.now(), offset: o.offset, byClient: byClient}
+	p := &probe{family: family, value: "v", began: o.now(), offset: o.offset, byClient: byClient, underFast: byClient && o.aheadSince != nil}
 	ctx, at := o.within(serviceLimit), tern.ServerTime
 	if byClient {
 		at = tern.At(o.trueTime())
@@ -276,15 +280,18 @@ func (o *oracle) read() {
 	for key, p := range o.probes {
 		age := oracleAges[p.family]
 		p.excused = p.excused || p.byClient && o.aheadSince != nil && ended.running-o.aheadSince.running >= age-earlySlack
-		late := o.lateness(p)
+		late, lived := o.lateness(p), ended.running-p.began.running
+		if p.underFast {
+			lived = ended.truth - p.began.truth
+		}
 		switch value, present := found[key]; {
 		case present && (p.gone || value != p.value):
 			o.must(fmt.Errorf("row %s has come back as %q: %+v", key, value, p))
 		case present && began.truth-p.ended.truth > age+late+lateSlack:
 			o.must(fmt.Errorf("row %s is %v old, and may be %v late: %+v", key, began.truth-p.ended.truth, late, p))
 		case present || p.gone:
-		case ended.running-p.began.running < age-earlySlack && !p.excused:
-			o.must(fmt.Errorf("row %s has gone after %v of running: %+v", key, ended.running-p.began.running, p))
+		case lived < age-earlySlack && !p.excused:
+			o.must(fmt.Errorf("row %s has gone after %v: %+v", key, lived, p))
 		default:
 			p.gone = true
 			o.tally.add(fmt.Sprint("cells that expired; prompt: ", late == 0, ", excused: ", p.excused), 1)

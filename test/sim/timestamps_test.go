@@ -209,3 +209,16 @@ func TestNewRowsGetRightTimestampsOnceTheClocksAreRight(t *testing.T) {
 		}
 	})
 }
+
+// A cluster with no NTP must still take every write well within a minute of a power cut.
+func TestSeveralMachinesWaitForNTPForHalfAMinute(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		delayNTP(v.nodes()...)
+		booted := time.Now()
+		v.switchOff(0)
+		if took := time.Since(booted); took < 30*time.Second || took > 33*time.Second {
+			t.Errorf("a write was taken %v after the boot", took)
+		}
+		v.verify()
+	})
+}

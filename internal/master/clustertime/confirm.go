@@ -30,7 +30,7 @@ func (s *Service) Confirm(ctx context.Context, request *wire.ConfirmTimeRequest)
 	v, before, record := j.votesOf(readings), j.now(), j.published
 	offset, ok := j.confirmed(v, request.Micros)
 	if ok && !request.DryRun {
-		j.offset, j.Gap, j.waitUntil, j.differs, j.ignored = offset, false, 0, 0, 0
+		j.offset, j.Gap, j.waitUntil, j.Differs, j.ignored = offset, false, 0, 0, 0
 	}
 	now := j.run + offset
 	s.mu.Unlock()

@@ -28,6 +28,7 @@ const (
 	// longestMove is the furthest that the time goes from where it has been, without a person. It is less than the error of a mistyped year.
 	longestMove = 180 * 24 * 3600 * second
 	// After an outage, timestamps wait votesWait for the clocks to be read, and for NTP until a machine has been up for ntpWithin.
+	// Among several machines the wait for NTP ends after agreeFor.
 	votesWait = 10 * second
 	ntpWithin = 60 * second
 	// confirmWithin is how exactly a person must give the time.
@@ -48,7 +49,6 @@ type judge struct {
 
 	offset    int64 // What the next record is to have.
 	waitUntil int64 // Likewise.
-	differs   int64 // The run count since which the clocks have differed from the time, or zero.
 	ignored   int64 // How far they are from it, if that is too far to follow.
 	weighed   int64 // The run count at the last readings, or zero.
 
@@ -93,8 +93,8 @@ func (j *judge) weigh(readings []reading, unfenced []ids.Incarnation, trustNTP b
 	}
 	if v.agreed {
 		j.follow(v, waited && trustNTP && j.Synced && v.synced)
-	} else {
-		j.differs, j.ignored = 0, 0
+	} else if v.quorum || !first {
+		j.Differs, j.ignored = 0, 0
 	}
 	if !j.Gap && v.mostHeard {
 		j.Synced = v.synced && abs(v.median-j.now()) <= maxOffset
@@ -210,23 +210,23 @@ func (j *judge) hear(readings []reading, unfenced []ids.Incarnation, first bool)
 func (j *judge) follow(v votes, trusted bool) {
 	by := v.median - j.now()
 	if j.ignored = 0; !j.plausible(j.offset+by) && (j.Agreed || v.backers < 2) {
-		j.differs, j.ignored = 0, by
+		j.Differs, j.ignored = 0, by
 		return
 	}
-	if j.differs == 0 {
-		j.differs = j.run
+	if j.Differs == 0 || abs(by-j.DiffersBy) > maxOffset {
+		j.Differs, j.DiffersBy = j.run, by
 	}
 	switch {
 	case abs(by) <= leastMove+v.blur:
-		if j.differs = 0; j.weighed != 0 {
+		if j.Differs = 0; j.weighed != 0 {
 			drift := (j.run - j.weighed) / driftDivisor
 			j.run += min(max(by, -drift), drift)
 		}
 	case trusted && by > 0:
-		j.run, j.differs = j.run+by, 0
+		j.run, j.Differs = j.run+by, 0
 		j.excuseServers()
-	case j.Gap || by < -maxOffset || j.run-j.differs >= agreeFor:
-		j.offset, j.differs = j.offset+by, 0
+	case j.Gap || by < -maxOffset || j.run-j.Differs >= agreeFor:
+		j.offset, j.Differs = j.offset+by, 0
 	default:
 		return
 	}

@@ -161,3 +161,17 @@ func TestHostsThatShareAKernelHaveOneVote(t *testing.T) {
 		t.Errorf("the votes are %+v", v)
 	}
 }
+
+func TestTheWaitForAMoveForwardOutlastsAFailoverButNotAnotherMove(t *testing.T) {
+	r := newRig(3)
+	r.offsets = []int64{day, day, day}
+	r.pass(20)
+	r.interrupt(10*second, false)
+	r.expect(t, day, day)
+
+	r.offsets = []int64{day + second, day + second, day + second}
+	r.pass(25)
+	r.offsets = []int64{2 * day, 2 * day, 2 * day}
+	r.pass(25)
+	r.expect(t, day, day)
+}
