@@ -19,8 +19,8 @@ import (
 const (
 	// hangLimit is how much longer than last time a timed job may take.
 	hangLimit = 20 * time.Minute
-	// wholeRun is longer than all the jobs take on wholeRunCores.
-	wholeRun, wholeRunCores = 30 * time.Minute, 32
+	// wholeRun is longer than all the jobs take on wholeRunCores, even if other programs take half of those.
+	wholeRun, wholeRunCores = time.Hour, 32
 	// quitLimit is how long a job has to print its goroutines or clean up, once it is told to end.
 	quitLimit = 10 * time.Second
 )

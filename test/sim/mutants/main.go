@@ -34,7 +34,7 @@ const (
 	coresPerMutant = 4
 	controlName    = "none"
 	// hangLimit is long, since .ci/run gives a simulation only the time that nothing else wants.
-	hangLimit = "30m"
+	hangLimit = "1h"
 )
 
 // complaint is the first thing that a failed test says.
