@@ -98,7 +98,8 @@ func (o *output) bucket(s *tern.Status) {
 	o.printf("Sorted files: %s on the storage nodes, and %s in %s.\n", size(stored-inBucket), size(inBucket), s.Bucket)
 	if c := s.Collection; c.HeldBytes > 0 {
 		o.printf("Since all masters were rebooted or upgraded, %s of garbage stays in the bucket for %s more of running.\n"+
-			"If no clone of these machines will ever need it, tern confirm-recovery --claim-bucket deletes it now.\n", size(c.HeldBytes), count(int(c.HeldFor/time.Hour)+1, "hour"))
+			"If no clone of these machines will ever need it, tern confirm-recovery --claim-bucket deletes it now.\n",
+			size(c.HeldBytes), count(int(c.HeldFor/time.Hour)+1, "hour"))
 	}
 	if due > 0 {
 		o.printf("Tables that are tiered by age have %s to move.\n", size(due))
