@@ -17,11 +17,12 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
-// fillRich makes a table with several tablets, versions, a rule of each kind, deletes and a dropped range, partly in
+// fillRich makes a table with several tablets, versions, a rule of each kind, deletes, an expired cell and a dropped range, partly in
 // files and partly in a log. It returns a function that checks that a scan still gives the very same cells.
 func fillRich(c *cluster) (mustBeTheSame func()) {
 	c.t.Helper()
-	c.createTable("rich", "f:versions=2", "aged:age=30d")
+	c.createTable("rich", "f:versions=2", "aged:age=30d", "brief:age=5s")
+	c.must("a write", c.tern("put", "rich", "expired", "brief:q=1"))
 	put := func(value string, rows ...string) {
 		for _, row := range rows {
 			c.must("a write", c.tern("put", "rich", row, "f:q="+value, "aged:q="+value))
@@ -41,6 +42,9 @@ func fillRich(c *cluster) (mustBeTheSame func()) {
 		return string(out)
 	}
 	before := scan()
+	for ; strings.Contains(before, "expired"); before = scan() {
+		c.wait(time.Second)
+	}
 	if !strings.Contains(before, "third") || strings.Contains(before, "dropped") || strings.Contains(before, "deleted") {
 		c.t.Fatalf("the earlier program has\n%s", before)
 	}

@@ -176,15 +176,26 @@ func TestSleepersOfVersion1GetNoLease(t *testing.T) {
 	c.without("store3", "server2")
 	c.crash(c.members...)
 	c.binary = currentBinary(t)
+	c.start(c.members...)
+	mustSay(c, "these have not: store3", "status", "--timeout", "1s") // B44: nothing shows that the other two folders are no copies.
+	c.must("giving it up", c.within(patience, func() error { return c.tern("forget-store", "store3") }))
 	c.mustServe()
 	c.createTable("d", "f")
 	c.signal(syscall.SIGCONT, "store3", "server2")
 	mustLog(c, "server2", "upgrade this node")
 	c.wait(6 * time.Second)
-	status, err := c.run(commandLimit, nil, "status")
-	if c.must("tern status", err); !strings.Contains(string(status), "store3 is down: start it again") || strings.Contains(string(status), "too old") {
-		t.Errorf("a sleeper holds a lease:\n%s", status)
-	}
+	withEtcd(c, func(ctx context.Context, etcd *clientv3.Client) error {
+		all, err := etcd.Get(ctx, "/tern/", clientv3.WithPrefix())
+		if err != nil {
+			return err
+		}
+		for _, pair := range all.Kvs {
+			if pair.Lease != 0 && regexp.MustCompile(`"Name":"(store3|server2)"`).Match(pair.Value) {
+				t.Errorf("a sleeper holds %s by a lease", pair.Key)
+			}
+		}
+		return nil
+	})
 	c.must("dropping a table", c.tern("table", "drop", "d"))
 	c.mustSurvive()
 }
