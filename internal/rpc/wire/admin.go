@@ -109,7 +109,7 @@ type DropRowsRequest struct {
 	Name  string
 	ID    ids.Table `cbor:",omitempty"` // As in TableName.
 	Range keys.Range
-	// Ticket is from DropTicket, and is for one request. Older clients send none, and the
+	// Ticket is from DropTicket, and is for one request. A caller may send none, and the
 	// master takes one for them when the request arrives.
 	Ticket ids.Ticket `cbor:",omitempty"`
 }

@@ -80,6 +80,6 @@ type RestoreTableRequest struct {
 	// and the table shows all that the backup holds, however old that now is.
 	KeepRules bool
 	Protected bool
-	// Changes are made before the table has any tablet. Older masters ignore them.
+	// Changes are made before the table has any tablet.
 	Changes []schema.Change `cbor:",omitempty"`
 }

@@ -45,7 +45,7 @@ type WriteRequest struct {
 // WriteReply acknowledges every entry that it does not list.
 type WriteReply struct {
 	Failures []Failure `cbor:"1,keyasint,omitempty"`
-	// Logged is the last of the write's records. Older servers leave it out.
+	// Logged is the last of the write's records.
 	Logged LogMark `cbor:"2,keyasint,omitzero"`
 }
 
@@ -69,7 +69,7 @@ type CheckAndMutateRequest struct {
 // CheckAndMutateReply says which list was applied.
 type CheckAndMutateReply struct {
 	Matched bool
-	Logged  LogMark `cbor:",omitzero"` // The last record that it wrote or can have read. Older servers leave it out.
+	Logged  LogMark `cbor:",omitzero"` // The last record that it wrote or can have read.
 }
 
 // ModifyRequest changes the newest values of some columns, in order and atomically.
@@ -119,7 +119,7 @@ type Chunk struct {
 	Rest *keys.Range `cbor:"3,keyasint,omitempty"`
 	// Stats, in the Last chunk, is what the answer cost.
 	Stats ReadStats `cbor:"4,keyasint,omitzero"`
-	// Logged is a durable record of the server's log, and the snapshot has no later one. Older servers leave it out.
+	// Logged is a durable record of the server's log, and the snapshot has no later one.
 	Logged LogMark `cbor:"5,keyasint,omitzero"`
 }
 

@@ -20,8 +20,7 @@ import (
 const initMethod = rpc.Method[request, reply]("master.init")
 
 type request struct {
-	Cluster string // The ID of the cluster to found. If it is empty, the master only reports.
-	// NeedsStores is false from earlier versions.
+	Cluster     string // The ID of the cluster to found. If it is empty, the master only reports.
 	NeedsStores bool
 	Instances   wire.Instances
 }
