@@ -256,9 +256,7 @@ func (w *Watcher) Measure(report metrics.Report) {
 	states := map[string]int{"up": 0, "full": 0, "failing": 0, "down": 0, "lost": 0}
 	for _, store := range s.Stores {
 		states[store.State]++
-		if store.Unconfirmed {
-			report("tern_cluster_unconfirmed_folder", "1 for each storage node whose folder awaits tern forget-disk.", 1, "store", store.Name)
-		}
+		report("tern_cluster_unconfirmed_folder", "1 if a storage node's folder awaits tern forget-disk.", metrics.Flag(store.Unconfirmed), "store", store.Name)
 	}
 	for state, n := range states {
 		report("tern_cluster_stores", "Storage nodes.", float64(n), "state", state)
