@@ -17,7 +17,8 @@ import (
 // bearWitness has the master keep notes for logs whose writers etcd has failed, as in an election, and tell them to seals.
 // It returns what hands them in. A master that cannot only leaves those writes without a witness.
 func (m *master) bearWitness(ctx context.Context, calls *rpc.Server) (handIn func()) {
-	book := witness.New(m.Notes, m.Registry, func(_ any, failures ...error) error { return errors.Join(failures...) })
+	// Notes need not linger here: the disks that have them are as a rule etcd's own.
+	book := witness.New(m.Notes, m.Registry, 0, func(_ any, failures ...error) error { return errors.Join(failures...) })
 	var fenced sync.Map // Its keys are incarnations.
 	storerpc.Fence.Handle(calls, func(_ context.Context, r *storerpc.FenceRequest) (*storerpc.FenceReply, error) {
 		fenced.Store(r.Name.File.Writer, nil)

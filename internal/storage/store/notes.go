@@ -2,11 +2,16 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/storage/storerpc"
 )
+
+// notesLinger is how long a note is kept once the registry has it. The masters may share the disks of
+// the two holders, and the registry then goes back with the one that undoes its last syncs.
+const notesLinger = 30 * time.Second
 
 // witness keeps a note, or tells the registry at once. After a restart the node hands in its notes before it answers
 // any call. A fence reports those of this run.

@@ -115,7 +115,7 @@ func Run(ctx context.Context, c Config) error {
 		sealing:    map[storefmt.Name]*readWatch{},
 		arriving:   map[storefmt.Name]origin{},
 	}
-	s.notes = witness.New(c.FS, c.Registry, s.diskFailed)
+	s.notes = witness.New(c.FS, c.Registry, notesLinger, s.diskFailed)
 	err := s.start(ctx)
 	if err == nil {
 		serving.Go(func() { s.server().Serve(ctx, c.Listener) })

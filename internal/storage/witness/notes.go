@@ -1,5 +1,5 @@
 // Package witness is how a node bears witness to a log of which it has no copy. A note says how much of a segment its holders
-// had synced, at a time when one of them lagged. The node keeps it until it has told the registry.
+// had synced, at a time when one of them lagged. The node keeps it until the registry has had it for a while.
 package witness
 
 import (
@@ -35,9 +35,16 @@ func (n notes) add(segment storefmt.Name, synced [registry.Copies]int64) {
 	n[segment] = synced
 }
 
+// receipt says that the registry has been told of a note.
+type receipt struct {
+	synced [registry.Copies]int64
+	at     time.Time
+}
+
 // Book is the notes in one folder. It is safe for concurrent use.
 type Book struct {
 	registry *registry.Registry
+	linger   time.Duration
 	noted    notify.Signal // There are notes to hand in.
 
 	// turn guards the two fields below, and is held across I/O. So a disk that hangs holds up one thread.
@@ -46,16 +53,19 @@ type Book struct {
 	saved   uint64 // The calls of Keep up to this one are durable.
 
 	mu      sync.Mutex // Guards the fields below. Never held across I/O.
-	held    notes      // Those that the registry may lack.
+	held    notes      // Those that the registry may lack, or lose.
 	unsaved notes      // Those that the journal lacks.
 	asked   uint64     // Counts the calls of Keep.
+
+	receipts map[storefmt.Name]receipt // Of notes that are held. Only HandIn uses it.
 }
 
-// New returns an empty book. The results of the disk's calls pass through failed, nil ones too.
-func New(folder disk.FS, reg *registry.Registry, failed func(what any, failures ...error) error) *Book {
+// New returns an empty book. It hands a note in again after linger, in case the registry has lost it, and only then drops it.
+// The results of the disk's calls pass through failed, nil ones too.
+func New(folder disk.FS, reg *registry.Registry, linger time.Duration, failed func(what any, failures ...error) error) *Book {
 	return &Book{
-		registry: reg, noted: notify.NewSignal(), turn: semaphore.NewWeighted(1),
-		journal: journal{folder: folder, failed: failed}, held: notes{}, unsaved: notes{},
+		registry: reg, linger: linger, noted: notify.NewSignal(), turn: semaphore.NewWeighted(1),
+		journal: journal{folder: folder, failed: failed}, held: notes{}, unsaved: notes{}, receipts: map[storefmt.Name]receipt{},
 	}
 }
 
@@ -106,12 +116,17 @@ func (b *Book) Of(segment storefmt.Name) [registry.Copies]int64 {
 	return b.held[segment]
 }
 
-// HandIn tells the registry of all notes, and removes the journal unless more have come.
+// HandIn sees to it that the registry has been told of all notes, and removes the journal once none is held. Calls must not overlap.
 func (b *Book) HandIn(ctx context.Context) error {
 	b.mu.Lock()
 	due := maps.Clone(b.held)
 	b.mu.Unlock()
 	for segment, synced := range due {
+		last := b.receipts[segment]
+		again := !last.at.IsZero() && last.synced == synced
+		if again && time.Since(last.at) < b.linger {
+			continue
+		}
 		attempt, cancel := context.WithTimeout(ctx, handInTimeout)
 		err := backoff.While(attempt, func(err error) bool { return errs.Is(err, errs.Busy) }, func() error {
 			_, err := b.registry.AddProgress(attempt, registry.Segment{File: segment.File, Lane: segment.Lane}, registry.Progress{Synced: synced})
@@ -120,9 +135,11 @@ func (b *Book) HandIn(ctx context.Context) error {
 		if cancel(); err != nil {
 			return err
 		}
+		b.receipts[segment] = receipt{synced, time.Now()}
 		b.mu.Lock()
-		if b.held[segment] == synced {
+		if again && b.held[segment] == synced {
 			delete(b.held, segment)
+			delete(b.receipts, segment)
 		}
 		b.mu.Unlock()
 	}
@@ -130,13 +147,16 @@ func (b *Book) HandIn(ctx context.Context) error {
 		return nil
 	}
 	defer b.turn.Release(1)
-	b.mu.Lock()
-	empty := len(b.held) == 0
-	b.mu.Unlock()
-	if empty {
+	if b.empty() {
 		b.journal.clear()
 	}
 	return nil
+}
+
+func (b *Book) empty() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.held) == 0
 }
 
 // KeepHandingIn calls HandIn whenever there are notes, until ctx ends.
@@ -147,7 +167,7 @@ func (b *Book) KeepHandingIn(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if b.HandIn(ctx) != nil {
+		if b.HandIn(ctx) != nil || !b.empty() {
 			b.noted.Raise()
 		}
 		_ = backoff.Sleep(ctx, handInEvery)

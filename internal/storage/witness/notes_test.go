@@ -35,7 +35,7 @@ func must(t *testing.T, err error) {
 
 func open(t *testing.T, folder disk.FS) *Book {
 	t.Helper()
-	book := New(folder, registry.New(memkv.New()), func(_ any, failures ...error) error { return errors.Join(failures...) })
+	book := New(folder, registry.New(memkv.New()), 0, func(_ any, failures ...error) error { return errors.Join(failures...) })
 	entries, err := folder.List()
 	must(t, errors.Join(err, book.Load(entries)))
 	return book
@@ -135,6 +135,7 @@ func TestNotesOfEarlierVersionsAreReadAndLeaveNoFileOnceHandedIn(t *testing.T) {
 	if want := (notes{segment(12): {100, 5, 95}, segment(13): {1, 2, 3}}); !maps.Equal(book.held, want) {
 		t.Errorf("the notes are %v, not %v", book.held, want)
 	}
+	must(t, book.HandIn(t.Context()))
 	must(t, book.HandIn(t.Context()))
 	if files, _ := bytesOn(d); files != 1 || len(book.held) > 0 {
 		t.Errorf("%d files and %d notes are left, where one file is no note", files, len(book.held))
