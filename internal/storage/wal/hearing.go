@@ -42,7 +42,7 @@ func mayHaveNotes(seg Segment, n *files.Node) bool {
 	if seg.OnlyNamed || seg.Witnesses != [registry.Copies]string{} {
 		return slices.Contains(seg.Witnesses[:], n.Name) && !n.Forgotten()
 	}
-	return !n.Lost() && !slices.ContainsFunc(seg.Holders[:], func(h registry.Holder) bool { return h.Name == n.Name })
+	return !n.Lost() && !holds(seg, n)
 }
 
 func (s *sealer) hearNode(ctx context.Context, n *files.Node, answering []*files.Node) error {
@@ -53,6 +53,9 @@ func (s *sealer) hearNode(ctx context.Context, n *files.Node, answering []*files
 		files.NoteAnswers(append(slices.Clip(answering), n), func(other *files.Node) bool { return other != n || err == nil })
 	}
 	switch {
+	case err == nil && n.Unconfirmed() && slices.Contains(s.segment.Witnesses[:], n.Name): // It was named on another folder.
+		return awaited{n.Name, errs.New(errs.Unreachable, "storage node %q may be the only witness of its last records, and has lost its folder: "+
+			"start it on its own disk, or if that is gone for good, run tern forget-disk %s", n.Name, n.Name)}
 	case err == nil:
 		return s.handIn(ctx, reply)
 	case n.Running() && n.OutOfReach() > 0: // It has kept its lease all the while, so it reaches the registry itself.

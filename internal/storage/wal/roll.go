@@ -280,7 +280,7 @@ func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 			return w.Err()
 		}
 	}
-	if w.anchorRoll(roll, next, old == nil) != nil {
+	if w.anchorRoll(roll, old, next) != nil {
 		return w.Err()
 	}
 
@@ -301,7 +301,7 @@ func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 // anchorRoll has two nodes of a segment remember that the records have it, before anything is acknowledged on
 // that segment alone. They then object to masters whose records have gone back to before the roll, and
 // would end the log without it. A node that cannot is given up. It fails only if the writer has.
-func (w *Writer) anchorRoll(roll *registry.Roll, l *link, first bool) error {
+func (w *Writer) anchorRoll(roll *registry.Roll, old, l *link) error {
 	var stamp timeline.Position
 	err := backoff.Until(w.ctx, func() (err error) {
 		stamp, err = w.config.Registry.Stamp(w.ctx)
@@ -324,8 +324,10 @@ func (w *Writer) anchorRoll(roll *registry.Roll, l *link, first bool) error {
 	} else if err != nil {
 		return err
 	}
-	if first { // A recovery finds later segments by itself, but only of a log that it knows.
+	if old == nil { // A recovery finds later segments by itself, but only of a log that it knows.
 		w.config.Files.AwaitSaved(w.ctx, stamp)
+	} else if l.record.LeavesOut() {
+		w.relieveWitnesses(old, l, stamp)
 	}
 	answers := make(chan bool, len(l.replicas))
 	for _, r := range l.replicas {

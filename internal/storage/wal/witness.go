@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/storefmt"
 	"github.com/terntables/tern/internal/storage/storerpc"
@@ -108,6 +110,24 @@ func (w *Writer) appointWitnesses(l *link) {
 			call: func(ctx context.Context, now registry.Progress) error { return w.tellMasters(ctx, seg, now) },
 		})
 	}
+}
+
+// relieveWitnesses has a segment's holders and witnesses remember the roll to one that leaves a node out. From then on only the
+// registry says that two copies have everything, and it may be on the same two disks. Writes go on meanwhile, with witnesses.
+func (w *Writer) relieveWitnesses(old, next *link, stamp timeline.Position) {
+	ctx, cancel := context.WithTimeout(w.ctx, witnessTimeout)
+	defer cancel()
+	var telling sync.WaitGroup
+	for _, n := range w.config.Files.View().Nodes {
+		if n.Answering() && (holds(old.record, n) || slices.Contains(old.record.Witnesses[:], n.Name)) && !holds(next.record, n) {
+			telling.Go(func() { _ = n.Remember(ctx, stamp) }) // One that fails hears of the roll from the registry, a little later.
+		}
+	}
+	telling.Wait()
+}
+
+func holds(seg Segment, n *files.Node) bool {
+	return slices.ContainsFunc(seg.Holders[:], func(h registry.Holder) bool { return h.Name == n.Name })
 }
 
 func (l *link) onTwo() int64 { return l.quorum(func(r *replica) int64 { return r.synced }) }

@@ -22,12 +22,12 @@ func besideWhich(holders []*files.Node, n *files.Node) int {
 	return slices.IndexFunc(holders, func(h *files.Node) bool { return h.Domain == n.Domain })
 }
 
-// fitWitnesses returns the nodes that run and are in some volume. One that is in none is being drained, and will not be there for a seal.
+// fitWitnesses returns the nodes that run on confirmed folders, and are in some volume. One that is in none is being drained, and will not be there for a seal.
 func fitWitnesses(view *files.View) map[*files.Node]bool {
 	fit := make(map[*files.Node]bool, len(view.Nodes))
 	for _, volume := range view.Volumes {
 		for _, n := range volume.Nodes {
-			fit[n] = n.Away() == 0
+			fit[n] = n.Away() == 0 && !n.Unconfirmed()
 		}
 	}
 	return fit
