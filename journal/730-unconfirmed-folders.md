@@ -55,6 +55,8 @@ and spare nodes while most domains are away. With two unconfirmed folders in a v
   The open segments of a suspended volume are now copied too (`sim.TestDisksThatAreReplacedUnattendedLoseNothing`, `TestAnOpenSegmentOutlivesTheDisksThatItWasWrittenTo`).
 - That one vote from an original shows a cluster to be no copy. That machine may have failed as the other two were copied, and those went on without it
   (`accidents.TestCopiesOfTheMastersAndOfMostDomainsServeOnlyOnceConfirmed`).
+- That a node without a lease is down. After a restart of an outside etcd, a running node was caught between two leases, and the masters waited for a dead one.
+  A node that has run on, and has the last tick or was in touch within 5 s, now counts (`sim.TestANodeThatIsOnlyBetweenTwoLeasesMakesAMajority`).
 - That copied storage folders under the same masters needed nobody already. Running servers exited with 3, since the history called the cluster a copy.
 
 ## Tests that were replaced

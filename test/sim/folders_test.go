@@ -441,3 +441,31 @@ func TestWrongFoldersUnderLoadLoseNothing(t *testing.T) {
 		})
 	})
 }
+
+// B44. The masters restart while one node is off, and another holds no lease. That one makes a majority only if it has kept up with them.
+func TestANodeThatIsOnlyBetweenTwoLeasesMakesAMajority(t *testing.T) {
+	for name, keepsUp := range map[string]bool{"it cannot get a lease": true, "it is paused": false} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				st.put("a", "before")
+				n := st.stores[0]
+				var end func()
+				if keepsUp {
+					end = st.always(world.Lose, func(s world.Step) bool { return s.Host == n.Host && (s.What == "grant" || s.What == "renew") })
+				} else {
+					end = n.Pause()
+				}
+				time.Sleep(20 * time.Second)
+				defer st.stores[2].powerOff(nil)()
+				st.restartEtcd(nil)
+				if history, err := st.registry.Identity(st.ctx); err != nil || !slices.Contains(history.Lapsed, n.Name) {
+					st.t.Fatalf("the domains %v have lapsed: %v", history.Lapsed, err)
+				}
+				end()
+				if _, err := st.admin.ListTables(st.within(serviceLimit)); (err == nil) != keepsUp {
+					st.t.Errorf("the masters' answer: %v", err)
+				}
+			})
+		})
+	}
+}

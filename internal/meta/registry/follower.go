@@ -34,6 +34,8 @@ const (
 	// copyDoubt is how long a node on a copy of its folder must follow a timeline that it did not see confirmed, before it asks who else does.
 	// A master that was restored with it gives etcd a quorum a moment before it ends that timeline, and leases that were restored have yet to run out.
 	copyDoubt = 15 * time.Second
+	// inTouchFor is as long as a storage node's lease. A node gives that up when etcd has been away, and may be caught before it has the next.
+	inTouchFor = 5 * time.Second
 	// complainEvery is how often a node repeats why it waits. It says nothing for the first second.
 	complainEvery = 5 * time.Second
 )
@@ -131,6 +133,7 @@ type standing struct {
 	followed Identity  // Zero until the node has followed a timeline in this run.
 	entered  time.Time // When it began to follow that one.
 	steady   time.Time // Since when every check has found that one to go on.
+	touched  time.Time // When one last did.
 	cluster  string
 	seen     timeline.Position
 	pinned   pinned
@@ -313,7 +316,7 @@ func (f *Follower) follow(ctx context.Context, s standing, masters Identity) sta
 	}
 	entering := s.followed.Current != masters.Current
 	s.followed, s.cluster, s.barred, s.err = masters, masters.Cluster, false, nil
-	s.replacedSince = time.Time{}
+	s.replacedSince, s.touched = time.Time{}, time.Now()
 	tick := int64(masters.Tick)
 	if s.seen.Generation == masters.Generation {
 		tick = max(tick, s.seen.Tick)
@@ -419,6 +422,7 @@ func (f *Follower) consider(ctx context.Context, s *standing, masters Identity) 
 	s.undecided = f.Votes || f.Tallies
 	if f.Votes && !s.voted {
 		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == "", Disk: f.Disk}
+		vote.InTouch = s.followed.Current != 0 && (s.seen.Tick >= int64(masters.Tick) || time.Since(s.touched) < inTouchFor)
 		vote.Copied, vote.Unmarked = s.copied && f.Copied, s.copied && f.Unmarked
 		if masters.Cause == timeline.AcceptedLoss && f.Saved != nil && !vote.Empty {
 			if err := f.offerAll(ctx, masters, &vote); err != nil {

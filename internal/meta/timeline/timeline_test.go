@@ -225,6 +225,7 @@ func TestADoubtfulConsentCountsOnlyIfEveryDomainAgrees(t *testing.T) {
 		"an unconfirmed folder":    {Vote{Disk: "own"}, nil, true},
 		"an earlier version's":     {Vote{Disk: "own", Unmarked: true}, nil, true},
 		"its domain was down":      {Vote{Disk: "own"}, []string{"b"}, true},
+		"it only lacked a lease":   {Vote{Disk: "own", InTouch: true}, []string{"b"}, false},
 		"the silent one was down":  {Vote{Disk: "own"}, []string{"c"}, false},
 		"a person has given it up": {Vote{Excused: true}, []string{"b"}, false},
 	} {

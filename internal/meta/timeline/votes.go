@@ -38,6 +38,7 @@ type Vote struct {
 	Copied   bool   `json:",omitzero"` // The node has started on a copy of its folder, and so may have forgotten what it knew.
 	Unmarked bool   `json:",omitzero"` // An earlier version wrote the folder, and left no sign by which to tell a copy.
 	Disk     string `json:",omitzero"` // The folder's identity.
+	InTouch  bool   `json:",omitzero"` // The node has run on, and followed the last timeline to its end, with or without a lease.
 	Excused  bool   `json:",omitzero"` // A person has given up on the node, and cast the vote for it.
 	Offers   bool   `json:",omitzero"` // The node has offered its copy of the records, for an AcceptedLoss,
 	Earlier  int    `json:",omitzero"` // and so many more, of earlier generations.
@@ -112,7 +113,7 @@ func (h History) Doubts(voters []Voter, votes []Vote) (why map[string]string, fo
 		case i < 0 || h.Cause == AcceptedLoss:
 		case votes[i].doubt(voter) != "":
 			why[voter.Name], forgetful = votes[i].doubt(voter), true
-		case silence && slices.Contains(h.Lapsed, voter.Domain) && !votes[i].Empty && !votes[i].Excused:
+		case silence && slices.Contains(h.Lapsed, voter.Domain) && !votes[i].Empty && !votes[i].Excused && !votes[i].InTouch:
 			why[voter.Name] = "its failure domain was down before the masters stopped"
 		}
 	}
