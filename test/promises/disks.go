@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -131,10 +132,11 @@ func bootLate(b *blow, late ...*node) {
 	b.after = func() { awaitSound(); auditAll() }
 }
 
-// judgeWait reports whether the status tells which of the absent machines to bring back.
+// judgeWait reports whether the status tells which of the absent machines the cluster waits for. It is not enough to say that they are down.
 func judgeWait(status string, absent []*node) bool {
+	awaited := strings.Join(regexp.MustCompile(`(waits? for|these have not|bring back).*`).FindAllString(status, -1), " ")
 	return slices.ContainsFunc(absent, func(n *node) bool {
-		return n.role != "server" && (strings.Contains(status, n.name) || strings.Contains(status, n.domain()))
+		return n.role != "server" && (strings.Contains(awaited, n.id) || strings.Contains(awaited, n.domain()))
 	})
 }
 
