@@ -103,6 +103,22 @@ func awaitRightTime() {
 	readsGoOn()
 }
 
+// stampsGoOn waits for the servers to choose timestamps again. After a reboot they may wait for NTP, which these machines lack.
+func stampsGoOn(since time.Duration) {
+	ctx, cancel := limited(max(since+time.Minute-now(), 5*time.Second))
+	defer cancel()
+	for {
+		err := anyClient().Table(stampedTable).Put(ctx, []byte("probe"), "all", nil, nil)
+		if err == nil {
+			return
+		}
+		if !rest(ctx, 50*time.Millisecond) {
+			broken(10, "a minute after the fault, a write with the server's time fails: %v", err)
+			return
+		}
+	}
+}
+
 var agingTables = []string{tallTable, wideTable, draftsTable}
 
 // readsGoOn reads every cell that can expire, as soon as all tablets are served.

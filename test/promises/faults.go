@@ -569,6 +569,7 @@ func strike(f *fault, seed uint64) {
 	ended := now()
 	if settle(); slices.ContainsFunc(lapsesSoFar(), func(l lapse) bool { return l.from >= b.began }) {
 		readsGoOn()
+		stampsGoOn(ended)
 	}
 	if b.after != nil {
 		b.after()

@@ -71,7 +71,7 @@ func (n *node) onMachine(program ...string) []string {
 	setUp := fmt.Sprintf(`mount --bind %s /proc/sys/kernel/random/boot_id; [ ! -e /etc/machine-id ] || mount --bind %s /etc/machine-id
 		echo %s > /proc/sys/kernel/hostname; CLOCK_OFFSET_FILE=%s exec "$@"`, n.file("boot"), n.file("id"), n.host, n.file("clock"))
 	return append([]string{"nsenter", "--net=/run/netns/" + n.name, "unshare", "--mount", "--propagation", "slave", "--uts",
-		"--time", fmt.Sprint("--boottime=-", n.bootedAt), "sh", "-ec", setUp, "sh"}, program...)
+		"--time", fmt.Sprint("--boottime=", -n.bootedAt), "sh", "-ec", setUp, "sh"}, program...)
 }
 
 // publishNames rewrites the run's own /etc/hosts, which Go's programs read again after five seconds.
