@@ -136,6 +136,9 @@ func bootLate(b *blow, late ...*node) {
 func judgeWait(status string, absent []*node) bool {
 	awaited := strings.Join(regexp.MustCompile(`(waits? for|these have not|bring back).*`).FindAllString(status, -1), " ")
 	return slices.ContainsFunc(absent, func(n *node) bool {
+		if n.role == "master" && strings.Contains(awaited, "a master with newer records") { // That wait is P54's, and only one master is absent.
+			return true
+		}
 		return n.role != "server" && (strings.Contains(awaited, n.id) || strings.Contains(awaited, n.domain()))
 	})
 }

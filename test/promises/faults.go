@@ -570,6 +570,7 @@ func strike(f *fault, seed uint64) {
 	if settle(); slices.ContainsFunc(lapsesSoFar(), func(l lapse) bool { return l.from >= b.began }) {
 		readsGoOn()
 		stampsGoOn(ended)
+		noteCounted(b.began)
 	}
 	if b.after != nil {
 		b.after()

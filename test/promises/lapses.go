@@ -21,6 +21,7 @@ type lapse struct {
 	from, to time.Duration
 	wrongBy  time.Duration // Zero for an outage.
 	allOff   time.Duration // When the last machine of an outage lost power.
+	counted  time.Duration // When servers chose timestamps again, if it came with a reboot. The cluster's time had moved by then.
 	expired  time.Duration // When a person ended its lag, or zero.
 }
 
@@ -30,7 +31,7 @@ type lapses []lapse
 func (all lapses) lag(at time.Duration) (lag time.Duration) {
 	since := at - longAge - lagMemory
 	for _, l := range slices.Backward(all) {
-		if l.from > at || l.to < since || l.expired != 0 && l.expired < at {
+		if l.from > at || max(l.to, l.counted) < since || l.expired != 0 && l.expired < at {
 			continue
 		}
 		if length := min(l.to, at) - l.from; l.wrongBy == 0 {
@@ -107,6 +108,17 @@ func noteServed(sent time.Duration) {
 		if l.wrongBy == 0 && l.to == never && sent > l.allOff {
 			lapsed.all[i].to = now()
 			record("outage over", clock(l.from))
+		}
+	}
+}
+
+// noteCounted is for the lapses that began since some time.
+func noteCounted(since time.Duration) {
+	lapsed.Lock()
+	defer lapsed.Unlock()
+	for i, l := range lapsed.all {
+		if l.from >= since {
+			lapsed.all[i].counted = now()
 		}
 	}
 }
