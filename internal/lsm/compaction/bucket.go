@@ -56,12 +56,13 @@ type Tiering struct {
 	Merge *tablet.Job
 }
 
-// PlanTiering takes the tablet's horizon. Like Pick, it can come to have work as time passes.
-func PlanTiering(c tablet.Contents, horizon int64) (t Tiering) {
+// PlanTiering takes the tablet's horizon and the cluster time. Like Pick, it can come to have work as time passes.
+// A slice's place goes by the time: it deletes nothing, and a lag of expiry would fill the storage nodes.
+func PlanTiering(c tablet.Contents, horizon, now int64) (t Tiering) {
 	if !c.Tiered() {
 		return t
 	}
-	cutoff := horizon - c.TierAfter
+	cutoff := now - c.TierAfter
 	for i := range c.Slices {
 		if c.Slices[i].InBucket() && !skippedSince(c.Slices, i, cutoff) {
 			t.Download = append(t.Download, i)
@@ -79,7 +80,7 @@ func PlanTiering(c tablet.Contents, horizon int64) (t Tiering) {
 	if whole.Score > 1 { // An upload takes slices out of Depth, so it must wait while reads are slow.
 		return t
 	}
-	unsettled := w.unsettled(horizon)
+	unsettled := w.unsettled(horizon, now)
 	for i := range c.Slices {
 		stays := c.Slices[i].InBucket() || slices.Contains(unsettled, i) || takes(local.Job, i) || takes(whole.Job, i)
 		if !stays && skippedSince(c.Slices, i, cutoff) && !surroundsRecentKeys(c.Slices, i, cutoff) {
@@ -122,13 +123,13 @@ func surroundsRecentKeys(list []tablet.Slice, i int, cutoff int64) bool {
 }
 
 // unsettled returns the slices on the storage nodes that are likely to be merged or cut soon.
-func (w windows) unsettled(horizon int64) []int {
+func (w windows) unsettled(horizon, now int64) []int {
 	groups := w.group()
 	unsettled := groups.backfill
 	for window, members := range groups.byWindow {
 		local := slices.DeleteFunc(members, func(i int) bool { return w.Slices[i].InBucket() })
 		_, written := w.measure(local)
-		ended := horizon-(window+1)*w.width > w.recentSpan
+		ended := now-(window+1)*w.width > w.recentSpan
 		whole := len(local) == 1 && window != groups.newest
 		quiet := horizon-written > w.recentSpan
 		if window == groups.newest && len(local) > 1 {

@@ -26,6 +26,7 @@ type tieredFleet struct {
 	env      *tablet.Env
 	bucketUp bool
 	uploaded int64 // In cells.
+	lag      int64 // Of the horizon behind the time.
 }
 
 type bucketFile struct{ *fleet }
@@ -36,7 +37,7 @@ func newTieredFleet(t *testing.T, tierAfter int64) *tieredFleet {
 	f := &tieredFleet{fleet: newFleet(t, keptRule)}
 	c := f.data.Contents()
 	c.TierAfter = tierAfter
-	f.env = tablet.NewEnv(sstable.NewCache(f, 0), func() int64 { return f.now })
+	f.env = tablet.NewEnv(sstable.NewCache(f, 0), func() int64 { return f.now - f.lag })
 	f.data = tablet.Open(f.env, keys.Range{}, c)
 	return f
 }
@@ -58,7 +59,7 @@ func (f *tieredFleet) withBucket(do func()) {
 func (f *tieredFleet) prepare() (done tablet.Compacted, ok bool) {
 	view := f.data.CompactionView()
 	defer view.Close()
-	plan := PlanTiering(view.Contents(), f.now)
+	plan := PlanTiering(view.Contents(), f.now-f.lag, f.now)
 	var err error
 	f.withBucket(func() {
 		switch {
@@ -158,6 +159,20 @@ func TestEachWindowIsUploadedOnceAndRecentScansNeverNeedIt(t *testing.T) {
 	}
 	if c := f.data.Contents(); c.Slices[0].MaxTimestamp < f.now-keptDays*day {
 		t.Error("a window in the bucket has outlived its cells")
+	}
+}
+
+// Expiry can lag by an outage or a clock's error for a whole age limit. The storage nodes have no room for that.
+func TestALagOfExpiryDelaysNoUpload(t *testing.T) {
+	t.Parallel()
+	f := newTieredFleet(t, 7*day)
+	f.lag = 30 * day
+	for today := range 45 {
+		f.live(1)
+		f.tier()
+		if local := f.daysOnNodes(); local > 7+8 {
+			t.Fatalf("on day %d the storage nodes have %.1f days", today, local)
+		}
 	}
 }
 

@@ -444,7 +444,7 @@ func (m *modelRun) start(t modelTablet) bool {
 	} else if Depth(c) > MaxDepth {
 		m.Fatalf("there is no plan at a depth of %d", Depth(c))
 	}
-	tiering := PlanTiering(c, m.now)
+	tiering := PlanTiering(c, m.now, m.now)
 	if tiering.Merge != nil {
 		wanted = append(wanted, startedJob{job: *tiering.Merge})
 	}

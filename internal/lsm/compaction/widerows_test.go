@@ -215,7 +215,7 @@ func TestWindowsOfWideRowsStayOutOfTheBucket(t *testing.T) {
 	c := f.data.Contents()
 	c.TierAfter = day
 	c.Slices[0].Suffix = &sstable.TimeSuffix{} // A sample can seem to show this.
-	if plan := PlanTiering(c, f.now); len(plan.Upload) > 0 {
+	if plan := PlanTiering(c, f.now, f.now); len(plan.Upload) > 0 {
 		t.Errorf("slices %v would be uploaded", plan.Upload)
 	}
 }

@@ -107,6 +107,15 @@ func (t *Tablet) Contents() Contents {
 // Horizon returns the time against which the tablet judges age. If its age limits have different ones, that is the earliest.
 func (t *Tablet) Horizon() int64 { return t.Horizons().Micros }
 
+// Now returns the cluster time as last published. The horizon may lag far behind it.
+func (t *Tablet) Now() int64 {
+	if t.env.Time == nil {
+		return t.env.horizon()
+	}
+	r, _ := t.env.Time.Record()
+	return r.Time()
+}
+
 // Horizons is Horizon for each of the tablet's age limits.
 func (t *Tablet) Horizons() clock.Horizon {
 	t.mu.Lock()

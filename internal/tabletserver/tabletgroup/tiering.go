@@ -113,7 +113,7 @@ func (l *Lane) tierAll() (tablets int, failure error) {
 
 // planTiering adds the vacating of objects to the policy's plan, and records how many bytes are in the wrong place.
 func (h *held) planTiering(c tablet.Contents) compaction.Tiering {
-	plan := compaction.PlanTiering(c, h.data.Horizon())
+	plan := compaction.PlanTiering(c, h.data.Horizon(), h.data.Now())
 	if leaving, due := compaction.Vacate(c, h.merging.toVacate(ids.Volume.InBucket)); due && plan.Merge == nil {
 		plan.Merge = &leaving.Job
 	}
