@@ -119,6 +119,9 @@ func (e *Env) writeSection(cells block.Cursor, rules mergeiter.Rules, out Output
 		Suffix: stats.Suffix, Backfill: stats.Spread,
 		Written: rules.Horizon, Judged: rules.RankedHorizon,
 	}
+	if len(rules.Families.AppendAges(nil)) == 0 { // The horizon of a first age limit may be earlier.
+		s.Judged = 0
+	}
 	times := 1 + stats.TimestampChanges/stats.Rows
 	if aging && times > 1 && !countVersions(rules.Families, stats.Families) {
 		s.TimesPerRow, s.Qualifiers = times, stats.Qualifiers
