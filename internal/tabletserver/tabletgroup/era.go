@@ -59,12 +59,12 @@ func floorOf(c tablet.Contents, r *clock.Record) *floor {
 
 // isBelowFloor reports whether a tablet must be rewound before it takes a cell with this timestamp. If so, it sees to that soon.
 // Most are never rewound: the cluster's horizon catches up, and no cell that is written meanwhile is that old.
-func (l *Lane) isBelowFloor(h *held, r *clock.Record, timestamp int64) bool {
-	if f := h.floor.Load(); f != nil && f.steps == len(r.Steps) && timestamp >= f.micros {
+func (l *Lane) isBelowFloor(h *held, g *gate, r *clock.Record, timestamp int64) bool {
+	if f := g.floor.Load(); f != nil && f.steps == len(r.Steps) && timestamp >= f.micros {
 		return false
 	}
 	f := floorOf(h.data.Contents(), r)
-	if h.floor.Store(f); timestamp >= f.micros {
+	if g.floor.Store(f); timestamp >= f.micros {
 		return false
 	}
 	// The write's record may be older than the tablet's last commit, and only so make it seem ahead.

@@ -32,10 +32,8 @@ type held struct {
 	// gate is nil while the tablet takes neither writes nor reads. It is set
 	// under Lane.mu, to a new pointer each time, so a request that finds the same
 	// gate twice knows that nothing has happened to the tablet in between.
-	gate atomic.Pointer[gate]
-	// floor is nil until it is first written.
-	floor     atomic.Pointer[floor]
-	rewinding atomic.Bool // rewindSoon has been called, and has not finished.
+	gate      atomic.Pointer[gate]
+	rewinding atomic.Bool // isBelowFloor has begun a rewind, which has not finished.
 	// leaving is set while the gate is shut for a commit.
 	leaving atomic.Pointer[leaving]
 	// logged is the last of its rows that the lane's log was given, at loggedAt. Both are set under Lane.mu.
@@ -76,6 +74,8 @@ type held struct {
 type gate struct {
 	families schema.Families
 	readOnly bool
+	// floor is nil until the first write. It depends on the tablet's age limits, and so lasts no longer than the gate.
+	floor atomic.Pointer[floor]
 }
 
 // writeGate returns the gate, or nil if the tablet takes no writes.

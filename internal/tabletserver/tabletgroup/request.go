@@ -208,7 +208,7 @@ func (w *write) check(e *entry, p *part) error {
 		if err := w.closed.check(p.gate.families, &c); err != nil {
 			return err
 		}
-		if err := w.time.check(p.held, &c, c.Timestamp == cell.ServerTime); err != nil {
+		if err := w.time.check(p.held, p.gate, &c, c.Timestamp == cell.ServerTime); err != nil {
 			return err
 		}
 		size += c.Size()

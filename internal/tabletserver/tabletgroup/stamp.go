@@ -54,7 +54,7 @@ var (
 )
 
 // check puts off a valid mutation that the time does not allow just now. stamped says that the server chooses its timestamp.
-func (t *writeTime) check(h *held, c *cell.Cell, stamped bool) error {
+func (t *writeTime) check(h *held, g *gate, c *cell.Cell, stamped bool) error {
 	timestamp := c.Timestamp
 	if timestamp == cell.ServerTime {
 		timestamp = t.micros - t.micros%1000
@@ -63,7 +63,7 @@ func (t *writeTime) check(h *held, c *cell.Cell, stamped bool) error {
 	case c.Kind != cell.Put && c.Kind != cell.Add:
 	case stamped && t.wait:
 		return errAwaitingClocks
-	case t.lane.isBelowFloor(h, t.record, timestamp):
+	case t.lane.isBelowFloor(h, g, t.record, timestamp):
 		return errRewinding
 	}
 	return nil

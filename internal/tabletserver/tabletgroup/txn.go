@@ -459,7 +459,7 @@ func (r Row) prepare(ctx context.Context, cells []cell.Cell, now int64) ([]cell.
 		if err := r.tx.closed.check(r.Families(), c); err != nil {
 			return nil, err
 		}
-		if err := r.tx.time.check(r.h, c, r.tx.stamped || c.Timestamp == cell.ServerTime); err != nil {
+		if err := r.tx.time.check(r.h, r.gate, c, r.tx.stamped || c.Timestamp == cell.ServerTime); err != nil {
 			return nil, err
 		}
 		if c.Kind == cell.Put && c.Timestamp == cell.ServerTime {

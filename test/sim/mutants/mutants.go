@@ -190,7 +190,7 @@ var mutants = []mutant{
 	},
 	{
 		"take writes below a tablet's horizon", "internal/tabletserver/tabletgroup/stamp.go",
-		"case t.lane.isBelowFloor(h, t.record, timestamp):", "case timestamp < 0 && t.lane.isBelowFloor(h, t.record, timestamp):",
+		"case t.lane.isBelowFloor(h, g, t.record, timestamp):", "case timestamp < 0 && t.lane.isBelowFloor(h, g, t.record, timestamp):",
 		[]string{"TestNoCellReturnsWhenTheTimeGoesBack", oracle},
 	},
 	{
