@@ -23,6 +23,7 @@ func (s *server) handOverTo(in *incarnation, l *tabletgroup.Lane, order *control
 	end := s.gone.begin(order.Tablets, to)
 	defer func() { end(moved) }()
 	return l.HandOver(order.Tablets, tabletgroup.Receiver{
+		Table:   order.Table,
 		Prepare: func(ctx context.Context) error { return control.CallPrepare(ctx, s.Pool, to, order.Tablets[0]) },
 		Open: func(ctx context.Context, rows []catalog.Row) error {
 			request := control.OpenRequest{Tables: []schema.Table{order.Table}, Rows: rows, Watermark: new(s.newestWatermark())}

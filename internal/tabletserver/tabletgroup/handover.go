@@ -3,10 +3,12 @@ package tabletgroup
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -16,6 +18,8 @@ const receiverLogTimeout = time.Second
 
 // Receiver is the server that tablets are handed over to.
 type Receiver struct {
+	// Table is the definition that it makes the tablets follow.
+	Table schema.Table
 	// Prepare has it call Lane.PrepareToOpen, and Open has it call Lane.Open.
 	Prepare func(context.Context) error
 	Open    func(context.Context, []catalog.Row) error
@@ -24,6 +28,12 @@ type Receiver struct {
 	// Resumed is called as soon as the pause is over, with the indexes of the tablets that the receiver
 	// probably serves. Each of those has, or soon will have, a higher epoch. It may be called again, or never.
 	Resumed func(moved []int)
+}
+
+// endsEra reports whether the receiver's claim brings a tablet a change of rules that it has not had.
+func (to Receiver) endsEra(h *held) bool {
+	row := h.row.Load()
+	return row.Schema < to.Table.Version && row.Contents.NeedsEra(to.Table.Families)
 }
 
 // HandOver moves up to a flush's worth of the tablets to another server, with nothing left to
@@ -50,7 +60,7 @@ func (l *Lane) HandOver(tablets []wire.Location, to Receiver, optional bool) (mo
 		rehearse: to.Prepare,
 		resumed:  func() { to.Resumed(nil) },
 		commit: func(revisions []revision, a *attempt) error {
-			l.shutGates(batch, false) // Invariant 1.
+			l.shutGates(batch, slices.ContainsFunc(batch, to.endsEra)) // Invariant 1.
 			offer := func(ctx context.Context) error { return to.Open(ctx, offeredRows(revisions)) }
 			refusal := a.withinLimit(offer)
 			if refusal == nil {
