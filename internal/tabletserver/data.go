@@ -111,6 +111,7 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 		cells := row.Cells(ctx, update.Modified(request.Steps))
 		defer cells.Close()
 		reply.Cells, err = update.Modify(cells, request.Row, request.Steps, row.Now(), charge.Of(ctx))
+		row.Follow(reply.Cells)
 		return reply.Cells, err
 	})
 	for i := range reply.Cells {

@@ -107,3 +107,23 @@ func (r Row) stampFor(ctx context.Context, cells []cell.Cell) (stamp int64, sequ
 	r.h.clock.Raise(stamp, r.tx.lane.now())
 	return stamp, stamp > last, nil
 }
+
+// Follow takes the puts of an increment or an append. Each has the timestamp Row.Now, or that of its column's newest version.
+// If that version is later only because the tablet is ahead, the put is moved beyond it, and so does not replace it.
+func (r Row) Follow(puts []cell.Cell) {
+	l := r.tx.lane
+	for i := range puts {
+		c := &puts[i]
+		if c.Timestamp <= r.tx.time.micros+sharedLead || c.Timestamp > r.h.clock.Last() {
+			continue
+		}
+		l.mu.Lock()
+		if now := l.now(); c.Timestamp > now.Micros+sharedLead {
+			// Only the sequence goes beyond its last, or a busy counter would take it further ahead.
+			if c.Timestamp += 1000 - c.Timestamp%1000; c.Timestamp > r.h.clock.Last() {
+				c.Timestamp, r.tx.raised = r.h.clock.Next(now), true
+			}
+		}
+		l.mu.Unlock()
+	}
+}

@@ -65,6 +65,7 @@ type Txn struct {
 	time    writeTime
 	closed  closed
 	stamped bool // Its caller has taken the timestamps of its cells from Row.Now.
+	raised  bool // Row.Follow has raised a tablet's sequence.
 }
 
 type opened struct {
@@ -432,7 +433,7 @@ func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) (record, error) {
 		if at < 0 {
 			at, rec.parts = len(rec.parts), append(rec.parts, part{held: row.h, gate: row.gate})
 		}
-		rec.parts[at].stamped = rec.parts[at].stamped || sequenced // The record's time tells a new owner how far the sequence had come.
+		rec.parts[at].stamped = rec.parts[at].stamped || sequenced || tx.raised // The record's time tells a new owner how far the sequence had come.
 		rec.parts[at].add(rec.cells.Len(), rec.cells.Len()+len(prepared))
 		for i := range prepared {
 			rec.cells.Add(&prepared[i])
