@@ -275,6 +275,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [790](790-the-check-of-instances-protection-and-addresses.md) The check of instances, protection and addresses: drops on a full cluster, and rules from a repeated copy
 - [791](791-the-check-of-imports-and-clones.md) The check of imports and clones: two gaps in the hold on a bucket, paths, and second headers
 - [792](792-the-check-of-the-logs-end.md) The check of the log's end: notes and rolls that etcd undoes, and a witness without its disk
+- [796](796-the-check-of-tablets-under-a-lag.md) The check of tablets under a lag: three races with a change of rules, appends, replay and tiering
 - [162](162-other-peoples-tests.md) Other people's tests, while tablets split and move
 - [285](285-tests-that-fail-by-chance.md) Tests that fail by chance
 - [336](336-why-the-siege-test-failed.md) Why the siege test failed on a busy machine: send buffers hid stalled readers, and the gateway's connections were strangers
