@@ -62,8 +62,17 @@ type oracle struct {
 // TestExpiryUnderRandomClocks checks every promise of docs/operating/time.md, while most clocks are set to anything,
 // machines reboot and pause, and tablets are rearranged.
 func TestExpiryUnderRandomClocks(t *testing.T) {
+	underOracle(t, budget()/16, func(o *oracle) []func() {
+		return []func(){o.setClocks, o.setClocks, o.reboot, o.reboot, o.pause, o.failOver, o.wrongClock, o.rearrange, o.rearrange}
+	})
+}
+
+// TestExpiryUnderRandomClocksAndUpsets adds changes of rules, backups, confirmations, and news of the time that does not arrive.
+func TestExpiryUnderRandomClocksAndUpsets(t *testing.T) { underOracle(t, budget()/32, (*oracle).upsets) }
+
+func underOracle(t *testing.T, count int, events func(*oracle) []func()) {
 	first, given := someSeed()
-	count := max(budget()/16, 1)
+	count = max(count, 1)
 	if given && *runs == 0 {
 		count = 1
 	}
@@ -77,20 +86,20 @@ func TestExpiryUnderRandomClocks(t *testing.T) {
 			s.seed = seed
 			simulate(t, s, func(tr *trial) {
 				o := &oracle{versions: tr.newVersions(), r: r, tally: &happened, began: time.Now(), probes: map[string]*probe{}}
-				o.run()
+				o.run(events)
 			})
 		})
 	}
 }
 
-func (o *oracle) run() {
+func (o *oracle) run(eventsOf func(*oracle) []func()) {
 	definition := tern.Schema{Name: aging}
 	for _, name := range slices.Sorted(maps.Keys(oracleAges)) {
 		definition.Families = append(definition.Families, tern.Family{Name: name, Rule: tern.Rule{MaxAge: oracleAges[name]}})
 	}
 	o.must(o.admin.CreateTable(o.within(serviceLimit), definition, []byte("5")))
 	o.table = o.admin.Table(aging)
-	events := []func(){o.setClocks, o.setClocks, o.reboot, o.reboot, o.pause, o.failOver, o.wrongClock, o.rearrange, o.rearrange}
+	events := eventsOf(o)
 	for range 10 {
 		o.probeFor(pick(o.r, []time.Duration{0, 5 * time.Second, 35 * time.Second, 70 * time.Second}))
 		pick(o.r, events)()
