@@ -327,6 +327,14 @@ func (m *master) stand(ctx context.Context) error {
 func (l *leader) start(servers *registry.Mirror[registry.Server], drains *registry.Mirror[string]) {
 	l.roster = servermgr.Start(l.Term, servers, drains)
 	l.time.CountAsFenced(func(id ids.Incarnation) bool { return wal.OnlyInDoubt(l.roster.InDoubt(id)) })
+	l.time.RelayBy(func(id ids.Incarnation) string {
+		if m := l.roster.Find(id); m != nil {
+			if via := m.Via(); via != nil {
+				return via.Addr
+			}
+		}
+		return ""
+	})
 	l.Go(func() {
 		if blind := partition.Watch(l.roster, l.master.Name); blind {
 			l.resign(errBlind)

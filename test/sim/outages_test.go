@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/test/sim/world"
 )
 
 // aging is a table with one family, f.
@@ -215,5 +217,62 @@ func TestTheLeapsOfVersion2KeepTheirCells(t *testing.T) {
 			v.switchOff(time.Hour)
 		}
 		v.verify()
+	})
+}
+
+// The clocks and NTP are right. But the servers end their wait for NTP, and stamp a cell, before a leader has told them of the outage.
+func TestTrustInNTPExpiresNoCellThatWasStampedAfterTheOutage(t *testing.T) {
+	for name, untold := range map[string]func(*stage) (end func()){
+		"no master leads": (*stage).killMasters,
+		"the news is lost": func(st *stage) func() {
+			polls := st.always(world.Lose, step(nil, "control.poll", nil))
+			publications := st.always(world.Lose, func(s world.Step) bool { return s.What == "txn" && strings.Contains(s.On, "horizon") })
+			return func() { publications(); time.Sleep(10 * time.Second); polls() }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := calm()
+			s.tablets.TrustNTP = true
+			onClocks(t, s, func(v *versions) {
+				table := v.createAging(tern.Rule{MaxAge: time.Hour})
+				time.Sleep(3 * time.Second)
+				restore, showNTP := v.blackout(nil), delayNTP(v.nodes()...)
+				skew(day, v.nodes()...)
+				restore()
+				v.eventually(serviceLimit, func(ctx context.Context) error { return table.Delete(ctx, []byte("a")) })
+				record, err := v.registry.Watermark(v.within(serviceLimit))
+				v.must(err)
+				time.Sleep(time.Duration(record.WaitUntil-record.Run)*time.Microsecond - 4*time.Second)
+				end := untold(&stage{trial: v.trial})
+				showNTP()
+				v.awaitPut(table, "a")
+				end()
+				time.Sleep(20 * time.Second)
+				v.requireValues(table, "a", "v")
+			})
+		})
+	}
+}
+
+// The limit for records that are put back. What is left of the cluster is the same as if the power had been cut when they were copied.
+func TestCellsThatExpiredSinceTheRecordsWereCopiedReturnUntilTheLagIsEnded(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		table := v.createAging(tern.Rule{MaxAge: time.Minute})
+		v.putAmongLastingCells(table, "a")
+		time.Sleep(20 * time.Second)
+		copied, err := v.Store().Get(v.ctx, "/tern/horizon")
+		v.must(err)
+		time.Sleep(42 * time.Second)
+		v.requireValues(table, "a")
+		restore := v.blackout(nil)
+		_, err = v.Store().Txn(v.ctx, nil, kv.Op{Key: copied.Key, Value: copied.Value})
+		v.must(err)
+		restore()
+		v.awaitWrite()
+		v.requireValues(table, "a", "v")
+		_, err = v.admin.ExpireOverdue(v.within(serviceLimit), time.Now())
+		v.must(err)
+		time.Sleep(time.Second)
+		v.requireValues(table, "a")
 	})
 }

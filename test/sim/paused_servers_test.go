@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -162,6 +163,56 @@ func TestWritesOfServersThatMissAMoveGetTheirWholeAge(t *testing.T) {
 				heal()
 				v.must(err)
 				time.Sleep(50 * time.Second)
+				v.requireValues(table, "a", "v")
+			})
+		})
+	}
+}
+
+// A server that the masters reach only through another is never fenced, so it must be heard that way.
+func TestAServerBehindARelayDelaysNoExpiry(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		table := v.createAging(tern.Rule{MaxAge: time.Minute})
+		for _, m := range v.masters {
+			defer v.Cut([]*world.Host{m.Host}, []*world.Host{v.servers[0].Host})()
+		}
+		v.awaitNeed(v.servers[0].Name, "calls it through")
+		v.awaitPut(table, "a")
+		time.Sleep(58 * time.Second)
+		v.requireValues(table, "a", "v")
+		time.Sleep(4 * time.Second)
+		v.requireValues(table, "a")
+	})
+}
+
+// B167. The servers' machines are paused for 20 s with their uptimes while no master leads, and stamp a cell on waking.
+func TestBugAShortPauseOfAServerShortensItsCellsLives(t *testing.T) {
+	if testkit.KnownBug(t, 167) {
+		return
+	}
+	const pause = 20 * time.Second
+	for name, c := range map[string]struct {
+		age  time.Duration
+		dies bool
+	}{"a short limit": {15 * time.Second, false}, "the server dies": {time.Minute, true}} {
+		t.Run(name, func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				table := v.createAging(tern.Rule{MaxAge: c.age})
+				v.awaitPut(table, "before")
+				restart := (&stage{trial: v.trial}).killMasters()
+				for _, n := range slices.Concat(v.masters, v.stores) {
+					n.SkewClock(pause)
+					n.SkewUptime(pause)
+				}
+				v.awaitPut(table, "a")
+				written := time.Now()
+				if skew(pause, v.servers...); c.dies {
+					for _, n := range v.servers {
+						n.powerOff(nil)()
+					}
+				}
+				restart()
+				time.Sleep(time.Until(written.Add(c.age - 3*time.Second)))
 				v.requireValues(table, "a", "v")
 			})
 		})

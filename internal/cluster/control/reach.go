@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // Reach has a server or a master call the nodes at some addresses, and say of each whether it stayed silent
@@ -82,7 +83,7 @@ func CallVia[Request, Reply any](
 // HandleRelay has a server answer CallVia.
 func HandleRelay(calls *rpc.Server, pool *rpc.Pool) {
 	relay.HandleLong(calls, func(ctx context.Context, r *relayRequest) (*relayReply, error) {
-		if !strings.HasPrefix(r.Method, "control.") || r.Method == string(relay) {
+		if !strings.HasPrefix(r.Method, "control.") && r.Method != string(wire.ReadClock) || r.Method == string(relay) {
 			return nil, errs.New(errs.Invalid, "malformed request: %.64q cannot be relayed", r.Method)
 		}
 		reply, err := rpc.Method[codec.Raw, codec.Raw](r.Method).Call(ctx, pool, r.Addr, &r.Request)

@@ -60,7 +60,8 @@ type judge struct {
 
 // resume returns a judge that goes on from what was last published. The wall clock counts only in a new cluster.
 func resume(last clock.Record, t registry.Time, own reading) *judge {
-	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds(), offset: last.Offset(), slips: map[ids.Incarnation]int64{}}
+	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds(), offset: last.Offset() + t.OldLead, slips: map[ids.Incarnation]int64{}}
+	j.Synced = j.Synced && !j.Gap // Servers may have ended their wait with no leader, and chosen timestamps since the outage.
 	if last.Run == 0 {
 		j.run, j.published.Heard = own.Wall, own.Wall
 	} else if last.Run-last.Heard > maxSilence { // The last leader may have fenced the silent server, and not lived to record that.
@@ -92,7 +93,9 @@ func (j *judge) weigh(readings []reading, unfenced []ids.Incarnation, trustNTP b
 		j.waitUntil = max(j.began+votesWait, j.run+v.ntpLeft)
 	}
 	if v.agreed {
-		j.follow(v, waited && trustNTP && j.Synced && v.synced)
+		if j.follow(v, waited && trustNTP && j.Synced && v.synced) {
+			j.excuseServers(readings, first)
+		}
 	} else if v.quorum || !first {
 		j.Differs, j.ignored = 0, 0
 	}
@@ -126,7 +129,11 @@ func (j *judge) catchUp(readings []reading, v votes, first, waited bool) (witnes
 
 // witnessedBy returns the run count by a node's uptime, or zero if its machine is no witness.
 func (j *judge) witnessedBy(r reading) int64 {
-	if booted, known := j.Witnesses[r.boot()]; r.heard && known {
+	booted, known := j.Witnesses[r.boot()]
+	if !known { // As Registry.Time names the leader's machine of a record that had no witnesses.
+		booted, known = j.Witnesses[r.Uptime.Boot]
+	}
+	if r.heard && known {
 		return booted + r.Uptime.Elapsed.Microseconds() + j.uptime - r.answered
 	}
 	return 0
@@ -206,12 +213,12 @@ func (j *judge) hear(readings []reading, unfenced []ids.Incarnation, first bool)
 	j.heard = next
 }
 
-// follow moves the time to that on which most clocks agree. If trusted, an outage counts as running.
-func (j *judge) follow(v votes, trusted bool) {
+// follow moves the time to that on which most clocks agree. If trusted, an outage counts as running, and it reports that one has.
+func (j *judge) follow(v votes, trusted bool) (counted bool) {
 	by := v.median - j.now()
 	if j.ignored = 0; !j.plausible(j.offset+by) && (j.Agreed || v.backers < 2) {
 		j.Differs, j.ignored = 0, by
-		return
+		return false
 	}
 	if j.Differs == 0 || abs(by-j.DiffersBy) > maxOffset {
 		j.Differs, j.DiffersBy = j.run, by
@@ -223,26 +230,29 @@ func (j *judge) follow(v votes, trusted bool) {
 			j.run += min(max(by, -drift), drift)
 		}
 	case trusted && by > 0:
-		j.run, j.Differs = j.run+by, 0
-		j.excuseServers()
+		j.run, j.Differs, counted = j.run+by, 0, true
 	case j.Gap || by < -maxOffset || j.run-j.Differs >= agreeFor:
 		j.offset, j.Differs = j.offset+by, 0
 	default:
-		return
+		return false
 	}
 	j.Gap, j.Agreed = false, j.Agreed || v.backers >= 2
+	return counted
 }
 
 // plausible reports whether an offset is within longestMove of any that the cluster has had.
 func (j *judge) plausible(offset int64) bool {
 	near := func(s clock.Step) bool { return abs(offset-s.Offset) <= longestMove }
-	return near(clock.Step{}) || slices.ContainsFunc(j.published.Steps, near)
+	return near(clock.Step{}) || near(clock.Step{Offset: j.offset}) || slices.ContainsFunc(j.published.Steps, near)
 }
 
-// excuseServers takes every server to have had the time until now.
-func (j *judge) excuseServers() {
+// excuseServers takes the servers that an outage has ended to have had the time until now. One that
+// has been waiting for the time must answer for itself, since its wait may end before it hears.
+func (j *judge) excuseServers(readings []reading, first bool) {
 	for id := range j.heard {
-		j.heard[id] = j.run
+		if first || !slices.ContainsFunc(readings, func(r reading) bool { return r.incarnation == id && r.Server.Run != 0 }) {
+			j.heard[id] = j.run
+		}
 	}
 }
 

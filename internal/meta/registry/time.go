@@ -123,11 +123,14 @@ type Time struct {
 	// Differs, unless it is zero, is the run count since which most clocks have been DiffersBy from the cluster time.
 	Differs   int64 `json:",omitzero"`
 	DiffersBy int64 `json:",omitzero"`
+	// OldLead is how far timestamps were ahead of the watermark, if cluster version 2 published last. It is the first offset.
+	OldLead int64 `json:"-"`
 }
 
 // timeOfVersion2 is what matters of timeKey as cluster version 2 wrote it. Its proven time is the run count.
 type timeOfVersion2 struct {
 	Proven    int64
+	Lead      int64
 	At        clock.Uptime // The leader's, when that time had come.
 	Suspicion struct{ From int64 }
 }
@@ -139,6 +142,7 @@ func (r *Registry) Time(ctx context.Context) (_ Time, found bool, _ error) {
 		timeOfVersion2
 	}](ctx, r, timeKey)
 	t, old := stored.Time, stored.timeOfVersion2
+	t.OldLead = old.Lead
 	switch {
 	case old.Proven == 0:
 	case t.Gap || old.Suspicion.From != 0: // Timestamps may be behind what its witnesses would prove.
