@@ -276,6 +276,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [791](791-the-check-of-imports-and-clones.md) The check of imports and clones: two gaps in the hold on a bucket, paths, and second headers
 - [792](792-the-check-of-the-logs-end.md) The check of the log's end: notes and rolls that etcd undoes, and a witness without its disk
 - [796](796-the-check-of-tablets-under-a-lag.md) The check of tablets under a lag: three races with a change of rules, appends, replay and tiering
+- [793](793-the-check-of-time.md) The check of time: old records, trust in NTP, a server behind a relay, and the limits
 - [162](162-other-peoples-tests.md) Other people's tests, while tablets split and move
 - [285](285-tests-that-fail-by-chance.md) Tests that fail by chance
 - [336](336-why-the-siege-test-failed.md) Why the siege test failed on a busy machine: send buffers hid stalled readers, and the gateway's connections were strangers
@@ -434,6 +435,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [637](637-b137-removing-the-leader-stranded-every-node.md) B137: removing the leading master stranded every node
 - [638](638-b138-old-records-lost-new-volumes.md) B138: old records lost new volumes, and the files in them
 - [639](639-b139-a-slow-boot-went-unnoticed.md) B139: writes after a slow boot were lost, depending on which machines were heard first
+- [667](667-b167-a-short-pause-shortens-a-cells-life.md) B167: a short pause of a server shortens the life of the cells that it stamps on waking
 - [640](640-b140-a-stale-count-of-throttled-tablets.md) B140: a server's report showed no tablet throttled while one refused writes
 - [641](641-b141-a-master-that-hung-stops-a-restored-one.md) B141: a master that hung through a restore stops a restored one
 - [642](642-b142-a-malformed-poll-crashed-a-server.md) B142: a malformed poll crashed a server
