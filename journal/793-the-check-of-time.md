@@ -36,4 +36,4 @@ The oracle keeps its own true time and running time, and reads nothing of the re
 ## What held
 
 By reading: the cutoff is monotone between moves back, across silences and late confirmations. A backup's expiry holds for copies and extensions. Version 2's leaps, suspicions and a watermark that stood still convert without loss.
-The list of steps is unbounded, and each read walks it. It gains two or three with an outage, and a few a minute only while most clocks keep being set.
+The list of steps is unbounded, and each read walks it. It gains two or three with an outage, and a few a minute only while the median clock keeps jumping.

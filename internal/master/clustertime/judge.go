@@ -60,7 +60,8 @@ type judge struct {
 
 // resume returns a judge that goes on from what was last published. The wall clock counts only in a new cluster.
 func resume(last clock.Record, t registry.Time, own reading) *judge {
-	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds(), offset: last.Offset() + t.OldLead, slips: map[ids.Incarnation]int64{}}
+	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds(), slips: map[ids.Incarnation]int64{}}
+	j.offset = last.Offset() + t.OldLead
 	j.Synced = j.Synced && !j.Gap // Servers may have ended their wait with no leader, and chosen timestamps since the outage.
 	if last.Run == 0 {
 		j.run, j.published.Heard = own.Wall, own.Wall
