@@ -68,7 +68,9 @@ func TestExpiryUnderRandomClocks(t *testing.T) {
 }
 
 // TestExpiryUnderRandomClocksAndUpsets adds changes of rules, backups, confirmations, and news of the time that does not arrive.
-func TestExpiryUnderRandomClocksAndUpsets(t *testing.T) { underOracle(t, budget()/32, (*oracle).upsets) }
+func TestExpiryUnderRandomClocksAndUpsets(t *testing.T) {
+	underOracle(t, budget()/32, (*oracle).upsets)
+}
 
 func underOracle(t *testing.T, count int, events func(*oracle) []func()) {
 	first, given := someSeed()
