@@ -45,6 +45,7 @@ type job struct {
 	outcome outcome
 	why     string // Of the outcome. Of one that passed, it names the subtests that were skipped.
 	began   time.Time
+	cores   []int
 	took    cost
 	log     string // The file with its output.
 }

@@ -34,7 +34,7 @@ func runQueue(ctx context.Context, jobs []*job, m *machine, run func(context.Con
 			}
 			p, ok := m.admit(j)
 			if ok {
-				j.outcome, j.began = running, time.Now()
+				j.outcome, j.began, j.cores = running, time.Now(), p.pool.cores
 				go func() { endings <- ending{j, p, run(ctx, j, p)} }()
 			}
 			return ok

@@ -46,7 +46,7 @@ func (r *report) clock() string {
 func (r *report) ended(j *job) {
 	switch {
 	case j.outcome == failed:
-		r.printf("%s FAIL %s (%.0f s): %s", r.clock(), j.name, j.took.seconds, j.log)
+		r.printf("%s FAIL %s (%.0f s on cores %d to %d): %s", r.clock(), j.name, j.took.seconds, slices.Min(j.cores), slices.Max(j.cores), j.log)
 	case j.outcome == passed && j.took.seconds >= worthALine:
 		r.printf("%s ok   %s (%.0f s)", r.clock(), j.name, j.took.seconds)
 	}
