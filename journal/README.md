@@ -456,3 +456,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [652](652-b152-case-was-folded-above-ascii.md) B152: `(?i)` folded bytes above 127
 - [654](654-b154-dump-wrote-other-rows-and-fewer-versions.md) B154: `Dump.java` wrote other rows, and fewer versions, than it was asked for
 - [666](666-b166-long-refusals-lost-their-reason.md) B166: a long refusal lost its code, and a deep filter's blamed the version
+- [668](668-b168-a-refused-write-left-the-sequence-unlogged.md) B168: after a refused write and a crash, a tablet that was ahead replaced a version

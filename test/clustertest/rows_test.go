@@ -3,6 +3,7 @@ package clustertest_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -83,11 +84,15 @@ func TestIncrementsAndPlainWritesToOneRowAreSerial(t *testing.T) {
 
 func TestServerTimestampsNeverGoBack(t *testing.T) {
 	r := start(t, tiny)
-	table, row, rows := r.create("t"), key(5), r.catalog()
+	table, row, column := r.create("t"), key(5), []byte("q")
 
-	// Leave the tablet as a server would whose clock was an hour ahead.
+	// Leave the tablet and a column as a server would whose clock was an hour ahead.
 	ahead := tern.At(time.Now().Add(time.Hour).Truncate(time.Millisecond))
-	r.rewriteRow(rows, "t", func(row *catalog.Row) { row.Clock = int64(ahead) })
+	var first tern.Batch
+	first.Put(row, "f", column, ahead, key(0))
+	r.must(table.Write(r.ctx, &first))
+	r.must(r.client.Flush(r.ctx, "t"))
+	r.rewriteRow(r.catalog(), "t", func(row *catalog.Row) { row.Clock = int64(ahead) })
 	for i, step := range []func(){
 		func() { r.move("t", row, r.Servers[0]) },
 		func() { r.kill(r.owner("t")) },
@@ -97,17 +102,18 @@ func TestServerTimestampsNeverGoBack(t *testing.T) {
 		func() { r.kill(r.owner("t")) },
 	} {
 		step()
-		r.must(table.Put(r.ctx, row, "f", key(i), nil))
+		r.must(table.Put(r.ctx, row, "f", column, key(i+1)))
 		got, err := table.Get(r.ctx, row)
 		r.must(err)
-		if len(got.Cells) != i+1 {
+		if len(got.Cells) != i+2 {
 			t.Fatalf("after step %d the row holds %v", i, got.Cells)
 		}
 		// Each is later than the one before, by the few milliseconds in which it was written.
+		slices.Reverse(got.Cells)
 		last := ahead
-		for _, c := range got.Cells {
-			if c.Timestamp <= last || c.Timestamp > last+10_000 {
-				t.Fatalf("after step %d, cell %s bears %d, and the one before it %d", i, c.Qualifier, c.Timestamp, last)
+		for n, c := range got.Cells[1:] {
+			if !bytes.Equal(c.Value, key(n+1)) || c.Timestamp <= last || c.Timestamp > last+10_000 {
+				t.Fatalf("after step %d, version %s bears %d, and the one before it %d", i, c.Value, c.Timestamp, last)
 			}
 			last = c.Timestamp
 		}

@@ -105,7 +105,7 @@ func (r Row) stampFor(ctx context.Context, cells []cell.Cell) (stamp int64, sequ
 	r.tx.lane.mu.Lock()
 	defer r.tx.lane.mu.Unlock()
 	r.h.clock.Raise(stamp, r.tx.lane.now())
-	return stamp, stamp > last, nil
+	return stamp, stamp >= last, nil // If they are equal, a write that was then refused may have raised it, and no record says so.
 }
 
 // Follow takes the puts of an increment or an append. Each has the timestamp Row.Now, or that of its column's newest version.
@@ -121,8 +121,9 @@ func (r Row) Follow(puts []cell.Cell) {
 		if now := l.now(); c.Timestamp > now.Micros+sharedLead {
 			// Only the sequence goes beyond its last, or a busy counter would take it further ahead.
 			if c.Timestamp += 1000 - c.Timestamp%1000; c.Timestamp > r.h.clock.Last() {
-				c.Timestamp, r.tx.raised = r.h.clock.Next(now), true
+				c.Timestamp = r.h.clock.Next(now)
 			}
+			r.tx.raised = r.tx.raised || c.Timestamp >= r.h.clock.Last() // As in stampFor.
 		}
 		l.mu.Unlock()
 	}
