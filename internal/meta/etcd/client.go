@@ -68,7 +68,7 @@ func Over(through *clientv3.Client) *Client {
 	return c
 }
 
-func (c *Client) connect(endpoints []string) (*clientv3.Client, error) {
+func (c *Client) connect(endpoints []string, options ...grpc.DialOption) (*clientv3.Client, error) {
 	// gRPC's own delays, from a second up to two minutes, would hold up a node
 	// that starts a moment before the masters, or outlives them.
 	reconnect := grpc.WithConnectParams(grpc.ConnectParams{
@@ -80,7 +80,7 @@ func (c *Client) connect(endpoints []string) (*clientv3.Client, error) {
 		TLS:                  c.tls,
 		DialKeepAliveTime:    10 * time.Second, // The least that gRPC allows.
 		DialKeepAliveTimeout: CallTimeout,
-		DialOptions:          append(c.sendingRequirement(), reconnect),
+		DialOptions:          append(append(c.sendingRequirement(), reconnect), options...),
 		Logger:               zap.NewNop(),
 	})
 	if err != nil {

@@ -2,12 +2,15 @@ package etcd
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/meta/kv"
@@ -123,7 +126,7 @@ func (c *Client) steer(ctx context.Context, given []string) {
 			recheck = time.After(rollCallEvery/2 + rollCallEvery) // After the pause below.
 		}
 		if !slices.Equal(present, used) {
-			if fresh, err := c.connect(present); err == nil {
+			if fresh, err := c.connect(present, c.guarding(without(present, given))...); err == nil {
 				old := c.current.Swap(fresh)
 				// Closing ends the calls that are stuck, and moves the watches. If no member has
 				// gone, none is stuck, and they may end by themselves unless one goes meanwhile.
@@ -171,8 +174,18 @@ func (c *Client) vet(ctx context.Context, addr string, answered memberOf) bool {
 	if known, _ := c.vetted.Load(addr); known == answered {
 		return true
 	}
-	belongs, own := c.belongs.Load(), c.clusterID.Load()
-	if c.vetted.Delete(addr); belongs == nil || own != 0 && own != answered.cluster {
+	own := c.clusterID.Load()
+	if c.vetted.Delete(addr); own != 0 && own != answered.cluster || !c.hasOwnRecords(ctx, addr) {
+		return false
+	}
+	c.vetted.Store(addr, answered)
+	return true
+}
+
+// hasOwnRecords asks the function that Follow was given, over a connection of its own.
+func (c *Client) hasOwnRecords(ctx context.Context, addr string) bool {
+	belongs := c.belongs.Load()
+	if belongs == nil {
 		return false
 	}
 	connection, err := c.connect([]string{addr})
@@ -180,15 +193,32 @@ func (c *Client) vet(ctx context.Context, addr string, answered memberOf) bool {
 		return false
 	}
 	defer func() { _ = connection.Close() }()
-	if !(*belongs)(kv.Unchecked(ctx), Over(connection)) {
-		return false
+	return (*belongs)(kv.Unchecked(ctx), Over(connection))
+}
+
+// guarding checks each new connection to the learned addresses before it carries a call. gRPC reconnects by itself, and
+// another etcd may have taken the address since it passed vet. If one takes it after the check, the connection has broken.
+func (c *Client) guarding(learned []string) []grpc.DialOption {
+	if len(learned) == 0 {
+		return nil
 	}
-	c.vetted.Store(addr, answered)
-	return true
+	return []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		if err != nil || !slices.Contains(learned, addr) || c.hasOwnRecords(ctx, addr) {
+			return conn, err
+		}
+		_ = conn.Close()
+		return nil, fmt.Errorf("the etcd at %s has not shown this cluster's records", addr)
+	})}
 }
 
 // answering returns one of the addresses for each member that answers in good time, and was given or passes vet.
 func (c *Client) answering(ctx context.Context, given, all []string) (present []string) {
+	asker, err := c.connect(given) // Status dials by itself, and must not wait for guarding.
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = asker.Close() }()
 	vetting, stop := context.WithTimeout(ctx, CallTimeout) // That is done once for a member, and says nothing of its speed.
 	defer stop()
 	ctx, cancel := context.WithCancel(ctx)
@@ -200,7 +230,7 @@ func (c *Client) answering(ctx context.Context, given, all []string) (present []
 	var calls sync.WaitGroup
 	for i, addr := range all {
 		calls.Go(func() {
-			if status, err := c.Raw().Status(ctx, addr); err == nil && !status.IsLearner {
+			if status, err := asker.Status(ctx, addr); err == nil && !status.IsLearner {
 				firstAnswer()
 				if slices.Contains(given, addr) || c.vet(vetting, addr, memberOf{status.Header.ClusterId, status.Header.MemberId}) {
 					answered[i] = status.Header.MemberId

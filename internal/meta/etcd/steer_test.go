@@ -125,3 +125,52 @@ func TestAClientUsesNoOtherEtcdAtAnAdvertisedAddress(t *testing.T) {
 		})
 	}
 }
+
+// B149: the advertised address leads to the client's own etcd at first. While that is down, another with the same IDs takes the address.
+func TestAClientUsesNoOtherEtcdThatTakesAnAddressWhichHadPassed(t *testing.T) {
+	t.Parallel()
+	given, advertised, peer := testkit.Addr(t), testkit.Addr(t), testkit.Addr(t)
+	start := func(dir, addr string) (*embedded.Member, kv.Store) {
+		m, err := embedded.StartMember(t.Context(), embedded.MemberConfig{
+			Name: "m", Dir: dir, ListenClient: addr, AdvertiseClient: advertised, ListenPeer: testkit.Addr(t),
+			Peers: map[string]string{"m": peer}, Founding: func() string { return "default" },
+		})
+		testkit.Check(t, err)
+		t.Cleanup(m.Close)
+		direct, err := etcd.Dial([]string{addr}, nil)
+		testkit.Check(t, err)
+		t.Cleanup(direct.Close)
+		return m, direct
+	}
+	write := func(s kv.Store, key string) error {
+		_, err := s.Txn(t.Context(), nil, kv.Op{Key: key, Value: []byte("v")})
+		return err
+	}
+	dir := t.TempDir()
+	own, direct := start(dir, advertised)
+	testkit.Check(t, write(direct, "/cluster"))
+	client, err := etcd.Dial([]string{given}, nil)
+	testkit.Check(t, err)
+	defer client.Close()
+	client.Follow(func(ctx context.Context, there kv.Store) bool {
+		e, _ := there.Get(ctx, "/cluster")
+		return e.Revision != 0
+	})
+	client.Try(t.Context(), []string{advertised})
+	testkit.Check(t, backoff.Until(t.Context(), func() error { return write(client, "/key") }))
+
+	own.Close()
+	for range 2 { // A roll call finds nobody.
+		_ = write(client, "/key")
+	}
+	_, stranger := start(t.TempDir(), advertised)
+	start(dir, given)
+	for range 60 {
+		_ = write(client, "/key")
+		time.Sleep(100 * time.Millisecond)
+	}
+	testkit.Check(t, write(client, "/last"))
+	if found, _, err := stranger.List(t.Context(), "/"); err != nil || len(found) > 0 {
+		t.Errorf("the other etcd has %+v (%v)", found, err)
+	}
+}
