@@ -54,13 +54,16 @@ func (c MemberConfig) EarlierPeers(ctx context.Context) map[string]string {
 }
 
 // StoredValues returns the values of the keys with some prefixes in a stopped member's database, which may lack the last
-// changes in the log. It changes nothing. It returns none if the data is damaged, or is of a member at another address.
+// changes in the log. It changes nothing. It returns none if the data is damaged, or if both the member's addresses have changed.
 func (c MemberConfig) StoredValues(prefixes ...string) map[string][]byte {
 	if !c.hasData() || c.damage() != nil {
 		return nil
 	}
 	members, _ := offline.Members(c.Dir) // damage has read them.
-	if !slices.ContainsFunc(members, func(m peer) bool { return etcd.HostPort(m.PeerURLs[0]) == c.Peers[c.Name] }) {
+	stayed := func(m peer) bool {
+		return etcd.HostPort(m.PeerURLs[0]) == c.Peers[c.Name] || len(m.ClientURLs) > 0 && etcd.HostPort(m.ClientURLs[0]) == c.AdvertiseClient
+	}
+	if !slices.ContainsFunc(members, stayed) {
 		return nil
 	}
 	values, _ := offline.Values(c.Dir, prefixes...) // And these.
