@@ -86,10 +86,12 @@ func (f *Folder) claim(ctx context.Context, owner string) error {
 
 	f.label, err = ReadLabel(f.Path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist), errs.Is(err, errs.Corrupt):
-		// A node must be able to come back with a damaged disk. The label only
-		// guards against mistakes: the data beside it has checks of its own.
+	case errors.Is(err, fs.ErrNotExist):
 		return f.relabel(Label{Owner: owner}, false)
+	case errs.Is(err, errs.Corrupt):
+		// A node must be able to come back with a damaged disk. The label only guards against mistakes: the data
+		// beside it has checks of its own. An earlier program would take the folder too, so Upgrade replaces the label.
+		f.label = Label{Owner: owner, Earlier: true}
 	case err != nil:
 		return fmt.Errorf("%s: %w", f.LabelPath(), err)
 	case f.label.Owner != owner:

@@ -66,8 +66,12 @@ func TestDamagedLabelIsReplacedNotBelieved(t *testing.T) {
 	}
 	f = claim(t, path, "store a")
 	defer f.Release()
-	if want := (Label{Owner: "store a"}); f.Label() != want {
+	if want := (Label{Owner: "store a", Earlier: true}); f.Label() != want {
 		t.Errorf("got %+v, want %+v", f.Label(), want)
+	}
+	testkit.Check(t, f.Upgrade())
+	if got, err := ReadLabel(path); err != nil || got != (Label{Owner: "store a"}) {
+		t.Errorf("the new label is %+v (%v)", got, err)
 	}
 }
 

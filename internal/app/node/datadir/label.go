@@ -19,7 +19,7 @@ const (
 
 // Label says whose a folder is.
 type Label struct {
-	// Earlier says that a program of cluster version 1 or 2 wrote the label, and can still use the folder. See Folder.Upgrade.
+	// Earlier says that a program of cluster version 1 or 2 wrote the label, or may have, and can still use the folder. See Folder.Upgrade.
 	Earlier bool `json:"-"`
 
 	Owner   string // Such as "store store-1".
