@@ -99,6 +99,39 @@ func theOldRollingSteps(t *testing.T, commit string) {
 	})
 }
 
+// The label does not say which version has used the folder. A lone master that took it for a new one's raised the cluster's version for good.
+func TestANodeWithADamagedLabelWaitsForTheRestOfTheUpgrade(t *testing.T) {
+	t.Parallel()
+	earlier, current := testkit.EarlierProgram(t, "82e4e8d6"), currentBinary(t)
+	c := newCluster(t, setup{binary: earlier})
+	c.fill("t")
+	nodes := []string{"master1", "store1"}
+	damage := func(node string) {
+		testkit.Check(t, os.WriteFile(filepath.Join(c.dir(node), "LABEL"), []byte("damaged"), 0o600))
+	}
+	for _, node := range nodes {
+		c.stop(node)
+		damage(node)
+		before := folderState(c, node)
+		c.binary = current
+		c.start(node)
+		mustLog(c, node, rightSteps)
+		c.stop(node)
+		mustBeUnchanged(c, node, before)
+		c.binary = earlier
+		c.mustServe()
+	}
+	c.binary = current
+	for range 2 { // The second time, the folders are this version's.
+		c.powerCut()
+		for _, node := range nodes {
+			damage(node)
+		}
+		c.mustServe()
+	}
+	c.mustSurvive()
+}
+
 // The whole cluster was stopped in good order, so the master's records name no running node. Only its machine has the new program.
 func TestAMasterAmongEarlierPeersLeavesItsFolderAlone(t *testing.T) {
 	t.Parallel()
@@ -248,22 +281,62 @@ func TestAnUpgradeWithAnOutsideEtcdFrom82e4e8d6(t *testing.T) {
 	anUpgradeWithAnOutsideEtcd(t, "82e4e8d6")
 }
 
-// A new master waits for the earlier nodes that it can reach. An earlier one that was frozen must never lead, though etcd obeys it.
-func anUpgradeWithAnOutsideEtcd(t *testing.T, commit string) {
-	t.Parallel()
-	earlier := testkit.EarlierProgram(t, commit)
-	c := newRig(t, earlier)
+// earlierClusterWithAnOutsideEtcd has filled the table "t". The other nodes run too, but are not among its members.
+func earlierClusterWithAnOutsideEtcd(t *testing.T, program string, others ...string) *cluster {
+	t.Helper()
+	c := newRig(t, program)
 	startOutsideEtcd(c)
 	c.members = slices.Concat([]string{"master1"}, threeStores, []string{"server1"})
 	c.useMasters("master1")
 	c.flags["master1"] = []string{"--etcd", c.addr("master1", "--etcd-listen")}
 	c.flags["master2"] = c.flags["master1"]
-	c.start(append(c.members, "master2")...)
+	c.start(slices.Concat(c.members, others)...)
 	if c.hasInit() {
 		c.must("founding the cluster", c.within(patience, func() error { return c.tern("init") }))
 	}
 	c.must("starting the cluster", c.within(patience, c.check))
 	c.fill("t")
+	return c
+}
+
+// An outside etcd gives anybody a lease, so these register again when they wake. They must get nothing, and hold nothing up.
+func TestSleepersOfVersion1WakeBesideAnOutsideEtcd(t *testing.T) {
+	t.Parallel()
+	c := earlierClusterWithAnOutsideEtcd(t, testkit.EarlierProgram(t, "54a231f"), "server2")
+	c.must("starting the second server", c.within(patience, func() error { return c.tern("move", "t", "", "server2") }))
+	c.write("t", 3)
+	c.signal(syscall.SIGSTOP, "store3", "server2")
+	c.without("store3")
+	c.crash(c.members...)
+	c.binary = currentBinary(t)
+	c.start(c.members...)
+	mustSay(c, "these have not: store3", "status", "--timeout", "1s") // B44: nothing shows that the other two folders are no copies.
+	c.must("giving it up", c.within(patience, func() error { return c.tern("forget-store", "store3") }))
+	c.mustServe()
+	load := c.startLoad("busy")
+	c.signal(syscall.SIGCONT, "store3", "server2")
+	mustSay(c, "server2 is too old", "status")
+	c.createTable("d", "f")
+	c.must("dropping a table", c.tern("table", "drop", "d"))
+	load.mustProgress()
+	load.stop()
+
+	c.createTable("e", "f")
+	c.crash("master1") // The next leader cannot tell that the server has no tablet, and first fences it.
+	c.mustServe()
+	_, err := c.run(patience, nil, "table", "drop", "e")
+	c.must("dropping a table under the next leader", err)
+
+	c.crash("store3", "server2")
+	c.members = append(c.members, "store3", "server2")
+	c.mustSurvive()
+}
+
+// A new master waits for the earlier nodes that it can reach. An earlier one that was frozen must never lead, though etcd obeys it.
+func anUpgradeWithAnOutsideEtcd(t *testing.T, commit string) {
+	t.Parallel()
+	earlier := testkit.EarlierProgram(t, commit)
+	c := earlierClusterWithAnOutsideEtcd(t, earlier, "master2")
 	read := func(key string) (value string) {
 		withEtcd(c, func(ctx context.Context, etcd *clientv3.Client) error {
 			got, err := etcd.Get(ctx, key)

@@ -153,7 +153,7 @@ func (r *Roster) WithoutUnused(ctx context.Context, incarnations []ids.Incarnati
 	servers, err := r.Registry.Servers(ctx)
 	unused := map[ids.Incarnation]bool{}
 	for _, s := range servers {
-		unused[s.Incarnation] = s.Use == registry.Unused
+		unused[s.Incarnation] = s.Use == registry.Unused || r.AsLeader.Shuns(s)
 	}
 	return slices.DeleteFunc(slices.Clone(incarnations), func(id ids.Incarnation) bool { return unused[id] }), err
 }

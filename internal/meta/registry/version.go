@@ -67,6 +67,12 @@ func barEarlierMasters() kv.Op {
 	return put(earlierLeaderKey, Leader{Name: "a master of a later version", Version: Oldest})
 }
 
+// Shuns reports whether a server is of a version before Oldest, and has joined during this term. Nobody can have given it a tablet.
+// An outside etcd lets one of version 1 register again when it wakes.
+func (t *Term) Shuns(s Server) bool {
+	return s.Version < Oldest && uint64(s.Incarnation) > t.idAt(t.lasts.Revision)
+}
+
 // ErrEarlierVersion says why a node does not join a cluster whose version is before Oldest.
 var ErrEarlierVersion = errors.New("this upgrade cannot be done one node at a time: stop every master, storage node and server of the cluster, " +
 	"and then start them all with the new program")
