@@ -277,6 +277,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [792](792-the-check-of-the-logs-end.md) The check of the log's end: notes and rolls that etcd undoes, and a witness without its disk
 - [796](796-the-check-of-tablets-under-a-lag.md) The check of tablets under a lag: three races with a change of rules, appends, replay and tiering
 - [793](793-the-check-of-time.md) The check of time: old records, trust in NTP, a server behind a relay, and the limits
+- [795](795-the-check-of-the-upgrade.md) The check of the upgrade: an address that changes hands, damaged labels, and why B68 is no limit
 - [162](162-other-peoples-tests.md) Other people's tests, while tablets split and move
 - [285](285-tests-that-fail-by-chance.md) Tests that fail by chance
 - [336](336-why-the-siege-test-failed.md) Why the siege test failed on a busy machine: send buffers hid stalled readers, and the gateway's connections were strangers

@@ -1,9 +1,11 @@
 package embedded
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net"
 	"net/http"
@@ -11,6 +13,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/testkit"
@@ -216,6 +220,41 @@ func TestOneOfFiveRejoinsIfAnotherIsBehind(t *testing.T) { // Not parallel: a pr
 	if oneOfFiveKeepsItsVote(t, true) {
 		t.Error("it has kept its vote")
 	}
+}
+
+// B68: once the others have committed a write without a member, each of the two has all that it may have forgotten.
+// With that write's place in the log it could vote safely at once, and give the one that is left a quorum.
+func TestBugAMemberThatMustCatchUpHasNoVoteMeanwhile(t *testing.T) {
+	testkit.Slow(t) // Not parallel: a process has only one raftStatus.
+	if testkit.KnownBug(t, 68) {
+		return
+	}
+	c := newTrio(t)
+	c.write(0, 1)
+	c.stop(0)
+	must(t, os.WriteFile(datadir.ToBackendFileName(c.configs[0].Dir), []byte("damaged"), 0o600))
+	c.configs[0].Log = slog.New(slog.NewTextHandler(onLine{"putting etcd's data aside", func() { c.stop(2) }}, nil))
+	ctx, cancel := context.WithTimeout(c.ctx, 15*time.Second)
+	defer cancel()
+	returned, err := StartMember(ctx, c.configs[0])
+	if err != nil {
+		t.Fatalf("two members of three run, and have no quorum: %v", err)
+	}
+	c.members[0] = returned
+	c.write(0, 1)
+}
+
+// onLine is a log that does something at each line with a text.
+type onLine struct {
+	text string
+	do   func()
+}
+
+func (o onLine) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(o.text)) {
+		o.do()
+	}
+	return len(line), nil
 }
 
 // B68: a member whose folder is of an earlier version, which numbered no runs.
