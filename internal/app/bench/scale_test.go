@@ -2,7 +2,9 @@ package bench_test
 
 import (
 	"os/exec"
+	"runtime"
 	"strconv"
+	"strings"
 	"testing"
 )
 
@@ -12,7 +14,19 @@ func TestScaleOnItsOwnCluster(t *testing.T) {
 	t.Parallel() // By far the longest, so it does not wait for room.
 	dir := t.TempDir()
 	result := lastLine(t, output(t, tern(t, tinyScale+" --servers 3 --stores 4 --dir", dir)))
-	wantPositive(t, result, "readings_per_s scan_p99_ms all_serving_s master_failover_s many_serving_s cold_recovered_s cold_written_s cold_start_s master_peak_gib etcd_mb rows")
+	wantPositive(t, result, "readings_per_s scan_p99_ms all_serving_s master_failover_s many_serving_s cold_recovered_s cold_written_s cold_start_s master_peak_gib etcd_mb rows reading_p99_ms")
+	// A node that is slow to answer leaves a phase without these, but hardly every phase.
+	seen := map[string]any{}
+	for _, phase := range result["phases"].([]any) {
+		for key, value := range phase.(map[string]any) {
+			if v, _ := value.(float64); v > 0 {
+				seen[key] = v
+			}
+		}
+	}
+	if wantPositive(t, seen, "syncs_per_s"); runtime.GOOS == "linux" {
+		wantPositive(t, seen, "server_cores store_cores client_cores")
+	}
 	if result["ok"] != true || result["lost"] != 0.0 || result["servers"] != 3.0 || result["tablets"] != 90.0 {
 		t.Errorf("got %v", result)
 	}
@@ -36,6 +50,38 @@ func TestScaleWithSeveralGenerators(t *testing.T) {
 	for _, other := range others {
 		if err := other.Wait(); err != nil || result["ok"] != true {
 			t.Errorf("got %v and %v", err, result)
+		}
+	}
+}
+
+func TestScaleVariants(t *testing.T) {
+	t.Parallel()
+	const small = tinyScale + " --trials=false --servers 3 --stores 3 --tablets 9 --watched 12 --rate 400 --batch 10 "
+	for _, c := range []struct{ flags, keys string }{
+		{"--disturb hiccups --api bigtable --writer-clients 2", "lasted_s"},
+		{"--disturb kill-server --writer-clients 2", "tablets_back_s"},
+		{"--disturb zone-down --domains 3 --writer-clients 17", "tablets_back_s"},
+	} {
+		t.Run(c.flags, func(t *testing.T) {
+			inParallel(t)
+			result := lastLine(t, output(t, tern(t, small+c.flags, "--dir", t.TempDir())))
+			disturb, _ := result["disturb"].(map[string]any)
+			wantPositive(t, disturb, c.keys)
+			if result["ok"] != true || result["phase"] != "disturbed" || disturb["calm"] == nil || disturb["disturbed"] == nil || result["cold_start_s"] != nil {
+				t.Errorf("got %v", result)
+			}
+		})
+	}
+}
+
+func TestScaleRefusesFlagsThatCannotWork(t *testing.T) {
+	for _, flags := range []string{
+		"--api thrift", "--disturb flood", "--domains 2", "--writer-clients -1", "--writer-clients 3 --parts 2",
+		"--faults --disturb hiccups", "--disturb zone-down --api bigtable",
+	} {
+		out, err := tern(t, tinyScale+" "+flags).Output()
+		if message, _ := lastLine(t, string(out))["error"].(string); err == nil || !strings.Contains(message, strings.Fields(flags)[0]) {
+			t.Errorf("%s: got %q, %v", flags, message, err)
 		}
 	}
 }

@@ -20,9 +20,6 @@ const (
 	mutateRowsMethod = "/google.bigtable.v2.Bigtable/MutateRows"
 	readRowsMethod   = "/google.bigtable.v2.Bigtable/ReadRows"
 
-	// connsPerServer spreads the bytes, gigabytes a second of them, over several
-	// of gRPC's reading and writing goroutines. It has one pair to a connection.
-	connsPerServer = 8
 	// windowBytes lets a whole day arrive without a pause for flow control.
 	windowBytes = 16 << 20
 	socketBytes = 256 << 10
@@ -41,23 +38,22 @@ type Bigtable struct {
 	buffers sync.Pool // Of *message, for answers.
 }
 
-// DialBigtable returns a store for a table whose rows have the given columns. The instance is given by its ID.
+// DialBigtable returns a store for a table whose rows have the given columns, with one connection
+// for each of addrs. The instance is given by its ID.
 func DialBigtable(addrs []string, credentials tern.Credentials, instance, table string, columns []string) (*Bigtable, error) {
 	b := &Bigtable{table: "projects/bench/instances/" + instance + "/tables/" + table, columns: columns}
 	b.buffers.New = func() any { return new(message) }
-	for range connsPerServer {
-		for _, addr := range addrs {
-			conn, err := DialGateway(addr, credentials,
-				grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
-				grpc.WithReadBufferSize(socketBytes), grpc.WithWriteBufferSize(socketBytes),
-				grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rawCodec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)))
-			if err != nil {
-				b.Close()
-				return nil, fmt.Errorf("dialling the Bigtable API at %s: %w", addr, err)
-			}
-			conn.Connect()
-			b.conns = append(b.conns, conn)
+	for _, addr := range addrs {
+		conn, err := DialGateway(addr, credentials,
+			grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
+			grpc.WithReadBufferSize(socketBytes), grpc.WithWriteBufferSize(socketBytes),
+			grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rawCodec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)))
+		if err != nil {
+			b.Close()
+			return nil, fmt.Errorf("dialling the Bigtable API at %s: %w", addr, err)
 		}
+		conn.Connect()
+		b.conns = append(b.conns, conn)
 	}
 	return b, nil
 }

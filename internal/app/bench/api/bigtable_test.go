@@ -185,10 +185,10 @@ func FuzzAnswers(f *testing.F) {
 		f.Fatal(err)
 	}
 	f.Add(seed)
-	f.Fuzz(func(_ *testing.T, data []byte) {
+	f.Fuzz(func(t *testing.T, data []byte) {
 		check := fleet.NewCheck(shape)
 		check.Begin(oneDevice.Device(0), fleet.DayRows)
 		_ = (&rowMerger{check: check}).takeResponse(new(message(data)))
-		_ = (&mutateBatch{outcomes: make([]outcome, 2)}).takeResults(new(message(data)))
+		_ = (&mutateBatch{outcomes: make([]outcome, 2)}).takeResults(t.Context(), new(message(data)))
 	})
 }

@@ -77,7 +77,7 @@ func (b *mutateBatch) Send(ctx context.Context) error {
 	var wait backoff.Backoff
 	for {
 		b.outcomes, b.advised = append(b.outcomes[:0], make([]outcome, len(b.bounds)-1)...), 0
-		err := b.store.call(ctx, mutateRowsMethod, b.request, b.takeResults)
+		err := b.store.call(ctx, mutateRowsMethod, b.request, func(response *message) error { return b.takeResults(ctx, response) })
 		switch {
 		case isRefusal(status.Code(err)):
 			b.advised = retryDelay(status.Convert(err))
@@ -121,8 +121,8 @@ func (b *mutateBatch) dropAcknowledged() {
 	b.request, b.bounds = request, bounds
 }
 
-func (b *mutateBatch) takeResults(response *message) error {
-	f := fields{rest: *response}
+func (b *mutateBatch) takeResults(ctx context.Context, response *message) error {
+	f, rows := fields{rest: *response}, 0
 	for f.next() {
 		if f.number != mutateResult {
 			continue
@@ -135,6 +135,7 @@ func (b *mutateBatch) takeResults(response *message) error {
 			return fmt.Errorf("MutateRows answered for entry %d of %d, which it should not have", index, len(b.outcomes))
 		case code == codes.OK:
 			b.outcomes[index] = acknowledged
+			rows++
 		case isRefusal(code):
 			b.outcomes[index] = refused
 			var entry pb.MutateRowsResponse_Entry
@@ -145,6 +146,7 @@ func (b *mutateBatch) takeResults(response *message) error {
 			return status.Error(code, string(text))
 		}
 	}
+	load.Acknowledge(ctx, rows)
 	return f.err
 }
 

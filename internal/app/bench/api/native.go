@@ -111,6 +111,7 @@ func (b *nativeBatch) Send(ctx context.Context) error {
 			return err
 		}
 		b.batch.Retain(func(i int) bool { return failed.Errors[i] != nil })
+		load.Acknowledge(ctx, rows-b.batch.Len())
 		b.store.answered(rows-b.batch.Len(), b.batch.Len(), sent)
 		if backoff.Sleep(ctx, tern.RetryAfter(err)) != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/terntables/tern/internal/app/bench/api"
+	"github.com/terntables/tern/internal/app/bench/disturb"
 	"github.com/terntables/tern/internal/app/bench/fleet"
 	"github.com/terntables/tern/internal/app/bench/load"
 	"github.com/terntables/tern/internal/app/bench/meter"
@@ -24,9 +25,6 @@ import (
 )
 
 const (
-	nativeAPI   = "native"
-	bigtableAPI = "bigtable"
-
 	// defaultScans is the rate of scans when there is no rate of writes to go by.
 	defaultScans = 200
 	// probeScans is the rate of native scans beside Bigtable ones, which cannot
@@ -52,7 +50,7 @@ type run struct {
 	table  string
 	shape  fleet.Shape
 	native *fileCounter
-	crews  []crew // Just one, unless a server is to be killed: the second has its devices.
+	crews  []disturb.Crew // Just one, unless a server is to be killed: the second has its devices.
 
 	record record
 }
@@ -83,7 +81,7 @@ It starts a cluster of its own, and removes it afterwards, unless one is named b
 		fmt.Sprintf("scans a second (default: one per %d readings, or %d with no fixed rate)", fleet.WritesPerScan, defaultScans))
 	flags.Float64Var(&r.idle, "idle", 10, "seconds of scans alone, after merging has ended")
 	flags.IntVar(&r.tablets, "tablets", 48, "equal ranges that the table is cut into beforehand")
-	flags.StringVar(&r.api, "api", nativeAPI, "native or bigtable")
+	flags.StringVar(&r.api, "api", scenario.NativeAPI, "native or bigtable")
 	flags.Int64Var(&r.startAt, "start-at", 0, "begin the steady phase at this Unix `TIME`, in step with other load generators")
 	r.addVariantFlags(flags)
 	return scenario.Command(cmd, connect, &r.Setup, r)
@@ -108,7 +106,7 @@ func (o *options) check() error {
 		scenario.CheckDevices("devices", o.devices), scenario.CheckDevices("tablets", o.tablets),
 		scenario.Within("rate", o.rate, 0, scenario.MaxRate), scenario.Within("scans", o.scans, 0, scenario.MaxRate),
 		scenario.Within("seconds", o.seconds, 0, scenario.MaxSeconds), scenario.Within("idle", o.idle, 0, scenario.MaxSeconds),
-		scenario.OneOf("api", o.api, nativeAPI, bigtableAPI))
+		scenario.OneOf("api", o.api, scenario.NativeAPI, scenario.BigtableAPI))
 }
 
 // Run implements scenario.Scenario.
@@ -127,15 +125,12 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 	native.ResendUnknown = r.disturb == killServer
 	r.native = &fileCounter{Store: native}
 	var store load.Store = r.native
-	if r.api == bigtableAPI {
-		if len(rig.Gateways) == 0 {
-			return nil, errors.New("--api bigtable needs the servers' Bigtable addresses: name the cluster by its cluster.json")
-		}
-		status, err := rig.Client.Status(ctx)
+	if r.api == scenario.BigtableAPI {
+		dial, err := rig.BigtableDialer(ctx, r.table, r.shape.Columns())
 		if err != nil {
 			return nil, err
 		}
-		bigtable, err := api.DialBigtable(rig.Gateways, rig.Credentials, status.Instance, r.table, r.shape.Columns())
+		bigtable, err := dial.All(rig)
 		if err != nil {
 			return nil, err
 		}
@@ -143,7 +138,7 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 		store = bigtable
 	}
 	writers := load.NewWriters(r.fleet, r.shape, store)
-	r.crews = []crew{{load.Dashboards{Store: store, Writers: writers, Pick: r.picker(), MaxAge: r.maxAge()}, 1}}
+	r.crews = []disturb.Crew{{Dashboards: load.Dashboards{Store: store, Writers: writers, Pick: r.picker(), MaxAge: r.maxAge()}, ScanShare: 1}}
 
 	if r.manyTablets {
 		b, err := rig.Backlog(ctx)

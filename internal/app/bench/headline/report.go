@@ -157,8 +157,7 @@ func (r *result) describeVariants(page *report.Page) {
 			report.YesNo(l.FilesPerRead), report.YesNo(l.Debt), report.YesNo(l.Memory), report.YesNo(l.Disk))
 	}
 	if d := r.Disturb; d != nil {
-		page.Line(d.Kind, "%s; it lasted %v s", d.What, d.LastedS)
-		page.Line("  p99, calm and then not", "batch %v and %v ms; scan %v and %v ms", d.Calm.BatchP99, d.Disturbed.BatchP99, d.Calm.ScanP99, d.Disturbed.ScanP99)
+		d.Describe(page)
 		return
 	}
 	for _, s := range r.Steps {

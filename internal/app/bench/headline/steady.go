@@ -11,12 +11,6 @@ import (
 	"github.com/terntables/tern/internal/app/bench/scenario"
 )
 
-// crew is the dashboards of the fleet, or of a part of it, with their writers.
-type crew struct {
-	load.Dashboards
-	scanShare float64
-}
-
 // step is what was seen in a stretch of the steady phase.
 type step struct {
 	rate     int64
@@ -63,11 +57,11 @@ func (r *run) runStep(ctx context.Context, name string, rate int64, length time.
 	s, stints, probes := &step{rate: rate, from: r.mark()}, make([]load.Stint, len(r.crews)), new(load.Scans)
 	for i, c := range r.crews {
 		jobs = append(jobs, func(ctx context.Context) (err error) {
-			stints[i], err = c.RunWithWriters(ctx, float64(rate), c.scanShare*r.scanRate(rate), length)
+			stints[i], err = c.RunWithWriters(ctx, float64(rate), c.ScanShare*r.scanRate(rate), length)
 			return err
 		})
 	}
-	if !r.writesOnly && r.api == bigtableAPI {
+	if !r.writesOnly && r.api == scenario.BigtableAPI {
 		native := r.crews[0].Dashboards
 		native.Store, native.Pick, native.OnWait = r.native, r.picker(), nil
 		jobs = append(jobs, func(ctx context.Context) (err error) { probes, err = native.Run(ctx, probeScans, length); return err })

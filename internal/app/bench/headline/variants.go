@@ -84,7 +84,7 @@ func (o *options) checkVariants() error {
 		return scenario.OneOf("disturb", o.disturb, disturbances...)
 	case disturbed && (stepped || o.long || o.writesOnly || !scheduled):
 		return errors.New("--disturb needs a fill, and one fixed --rate for some --seconds")
-	case o.disturb == killServer && o.api != nativeAPI:
+	case o.disturb == killServer && o.api != scenario.NativeAPI:
 		return errors.New("--disturb kill-server needs --api native")
 	case o.long && (stepped || o.cold || o.writesOnly || !scheduled):
 		return errors.New("--long needs one fixed --rate for some --seconds, and cannot be --cold or --writes-only")

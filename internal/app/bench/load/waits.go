@@ -24,22 +24,28 @@ type Waits struct {
 const longestWait = 24 * time.Hour
 
 // Add records one wait.
-func (w *Waits) Add(wait time.Duration) { w.add(wait, wait) }
+func (w *Waits) Add(wait time.Duration) { w.add(wait, wait, 1) }
 
-func (w *Waits) add(wait, fromSending time.Duration) {
+func (w *Waits) addMany(wait time.Duration, n int64) {
+	if n > 0 {
+		w.add(wait, wait, n)
+	}
+}
+
+func (w *Waits) add(wait, fromSending time.Duration, n int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.micros == nil {
 		w.micros = newHistogram()
 	}
 	w.worst, w.slowest = max(w.worst, wait), max(w.slowest, fromSending)
-	_ = w.micros.RecordValue(min(max(wait, 0), longestWait).Microseconds()) // It is in range.
+	_ = w.micros.RecordValues(min(max(wait, 0), longestWait).Microseconds(), n) // It is in range.
 }
 
 // since records a request that has just been answered, and tells a listener if there is one.
 func (w *Waits) since(due, sent time.Time, listener func(time.Time, time.Duration)) {
 	wait := time.Since(due)
-	w.add(wait, wait-sent.Sub(due))
+	w.add(wait, wait-sent.Sub(due), 1)
 	if listener != nil {
 		listener(due, wait)
 	}

@@ -38,6 +38,11 @@ type Writers struct {
 	Callers int
 	// Batch is how many readings a batch has.
 	Batch int
+	// Clients has, for each writer, the stores that take turns at its batches in place of the common
+	// one. A writer that has more than InFlight of them may have a batch unacknowledged in each.
+	Clients [fleet.Writers][]Store
+	// TimeReadings fills in Writes.ReadingWaits.
+	TimeReadings bool
 	// Over, if not nil, can end a run early, and one of their Dashboards too.
 	Over func() bool
 	// OnWait, if not nil, hears of each batch's wait.
@@ -57,7 +62,7 @@ type Writers struct {
 type writer struct {
 	stream *fleet.Stream
 	// Of the run under way. They are not shared with other writers, whose single writes would all wait for one lock.
-	waits, lateness Waits
+	waits, readingWaits, lateness Waits
 
 	clock atomic.Int64 // The simulated time of the next reading, or never.
 
@@ -90,7 +95,7 @@ func NewWritersOf(f fleet.Fleet, shape fleet.Shape, store Store, has func(fleet.
 // whole fleet. All readings before a simulated time, and no others, must be acknowledged.
 func (ws *Writers) Part(has func(fleet.Device) bool, at int64) *Writers {
 	part := NewWritersOf(ws.fleet, ws.shape, ws.store, has, at)
-	part.Callers = ws.Callers
+	part.Callers, part.Batch, part.Clients, part.TimeReadings = ws.Callers, ws.Batch, ws.Clients, ws.TimeReadings
 	return part
 }
 
@@ -136,6 +141,8 @@ type Writes struct {
 	Waits    Waits         // Of batches. Flat out, a batch is due when it is sent.
 	Lateness Waits         // How far the generator itself overslept.
 	Behind   bool          // Whether batches that were due had to be given up.
+
+	ReadingWaits Waits // From when its batch was due until each reading was acknowledged.
 }
 
 // Merge adds what other writers did at the same time.
@@ -143,6 +150,7 @@ func (w *Writes) Merge(other *Writes) {
 	w.Readings, w.Bytes = w.Readings+other.Readings, w.Bytes+other.Bytes
 	w.Elapsed, w.Behind = max(w.Elapsed, other.Elapsed), w.Behind || other.Behind
 	w.Waits.Merge(&other.Waits)
+	w.ReadingWaits.Merge(&other.ReadingWaits)
 	w.Lateness.Merge(&other.Lateness)
 }
 
@@ -195,11 +203,15 @@ func (ws *Writers) execute(ctx context.Context, r *run) (*Writes, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range ws.each {
 		if w := &ws.each[i]; !w.stream.Empty() {
-			rows, senders := ws.Batch, InFlight
+			stores := ws.Clients[i]
+			if len(stores) == 0 {
+				stores = []Store{ws.store}
+			}
+			rows, senders := ws.Batch, max(InFlight, len(stores))
 			if ws.Callers > 0 {
 				rows, senders = 1, (ws.Callers+i)/fleet.Writers
 			}
-			group.Go(func() error { return ws.write(ctx, group, w, r, rows, senders) })
+			group.Go(func() error { return ws.write(ctx, group, w, r, stores, rows, senders) })
 		}
 	}
 	err := group.Wait()
@@ -207,7 +219,8 @@ func (ws *Writers) execute(ctx context.Context, r *run) (*Writes, error) {
 		w := &ws.each[i]
 		r.result.Waits.Merge(&w.waits)
 		r.result.Lateness.Merge(&w.lateness)
-		w.waits, w.lateness = Waits{}, Waits{}
+		r.result.ReadingWaits.Merge(&w.readingWaits)
+		w.waits, w.readingWaits, w.lateness = Waits{}, Waits{}, Waits{}
 	}
 	after := ws.Acknowledged()
 	r.result.Tally = fleet.Tally{Readings: after.Readings - before.Readings, Bytes: after.Bytes - before.Bytes}
@@ -225,20 +238,26 @@ type parcel struct {
 
 // write is the loop of one writer. It makes each batch before that is due, and
 // hands it to one of its senders.
-func (ws *Writers) write(ctx context.Context, group *errgroup.Group, w *writer, r *run, rows, senders int) error {
+func (ws *Writers) write(ctx context.Context, group *errgroup.Group, w *writer, r *run, stores []Store, rows, senders int) error {
 	defer w.clock.Store(never)
 	alarm, err := ws.newAlarm(ctx)
 	if err != nil {
 		return err
 	}
 	defer alarm.close()
-	full, empty := make(chan parcel), make(chan Batch, senders+1)
+	// Each store has as many batches as the next. Unless each has a sender, one is to spare, for filling.
+	batches := senders
+	if len(stores) <= InFlight {
+		batches = (senders/len(stores) + 1) * len(stores)
+	}
+	full, empty := make(chan parcel), make(chan Batch, batches)
 	defer close(full)
+	for i := range batches {
+		empty <- stores[i%len(stores)].NewBatch()
+	}
 	for range senders {
-		empty <- ws.store.NewBatch()
 		group.Go(func() error { return ws.send(ctx, w, full, empty) })
 	}
-	empty <- ws.store.NewBatch()
 
 	end, row, origin := fleet.Position(never), fleet.NewRow(ws.shape), r.origin
 	if ws.Pushback > 0 && r.pace > 0 {
@@ -302,7 +321,12 @@ func (ws *Writers) send(ctx context.Context, w *writer, full <-chan parcel, empt
 		}
 		if p.tally.Bytes > 0 { // A run's last batch may find only readings held back.
 			call, cancel := context.WithTimeout(ctx, callTimeout+ws.Pushback)
-			err := p.Send(call)
+			var err error
+			if ws.TimeReadings {
+				err = p.sendTimed(call, &w.readingWaits)
+			} else {
+				err = p.Send(call)
+			}
 			cancel()
 			if err != nil {
 				return fmt.Errorf("writing a batch: %w", err)

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/app/bench/api"
 	"github.com/terntables/tern/internal/app/bench/fleet"
+	"github.com/terntables/tern/internal/app/bench/load"
 	"github.com/terntables/tern/internal/app/bench/report"
 	"github.com/terntables/tern/internal/app/bench/scenario"
 	"github.com/terntables/tern/internal/app/local"
@@ -44,13 +44,13 @@ const (
 )
 
 // probe reads the last reading of a device that is known to be acknowledged.
-func (r *run) probe(ctx context.Context, client *tern.Client, device int) error {
+func (r *run) probe(ctx context.Context, store load.Store, device int) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	d, check := r.Fleet.Device(device), fleet.NewCheck(r.Shape)
 	n := d.ReadingsBefore(r.Until)
 	start, end := check.BeginReadings(d, n, n-1, n)
-	if _, err := api.NewNative(client.Table(r.name), r.Shape.Columns()).Scan(ctx, start, end, check); err != nil {
+	if _, err := store.Scan(ctx, start, end, check); err != nil {
 		return fmt.Errorf("reading device %d: %w", device, err)
 	}
 	return check.End(n)
@@ -59,7 +59,7 @@ func (r *run) probe(ctx context.Context, client *tern.Client, device int) error 
 // probeAll has each of some clients probe its share of the devices.
 func (r *run) probeAll(ctx context.Context, clients []*tern.Client, devices []int) error {
 	return parallel.Times(ctx, probesAtOnce, len(devices), func(ctx context.Context, i int) error {
-		return r.probe(ctx, clients[i%len(clients)], devices[i])
+		return r.probe(ctx, r.native(clients[i%len(clients)]), devices[i])
 	})
 }
 
@@ -72,7 +72,7 @@ func (r *run) gatherCrowd(ctx context.Context) error {
 			if r.crowd[i], err = r.rig.Credentials.Connect(ctx, seeds...); err != nil {
 				return err
 			}
-			return r.probe(ctx, r.crowd[i], i*r.devices/r.clients)
+			return r.probe(ctx, r.native(r.crowd[i]), i*r.devices/r.clients)
 		}
 		if err := start(0); err != nil {
 			return err
@@ -243,7 +243,7 @@ func (r *run) coldStart(ctx context.Context) error {
 		stage("is said to be served", &r.result.ColdRecoveredS, restart),
 		stage("has taken a write", &r.result.ColdWrittenS, func(ctx context.Context) error { return r.touch(ctx, devices) }),
 		stage("has answered a read", &r.result.ColdStartS, func(ctx context.Context) error {
-			return parallel.Try(ctx, coldProbesAtOnce, devices, func(ctx context.Context, device int) error { return r.probe(ctx, r.rig.Client, device) })
+			return parallel.Try(ctx, coldProbesAtOnce, devices, func(ctx context.Context, device int) error { return r.probe(ctx, r.native(r.rig.Client), device) })
 		}))
 }
 
@@ -292,7 +292,7 @@ func (r *run) kill(ctx context.Context, names ...string) (time.Time, error) {
 	if err := backoff.Sleep(ctx, calmTime); err != nil {
 		return time.Time{}, err
 	}
-	if r.rig.Own == nil {
+	if r.killed = append(r.killed, names...); r.rig.Own == nil {
 		r.rig.Say("ready: kill %s now", strings.Join(names, " "))
 		return awaitPorts(ctx, slices.DeleteFunc(slices.Clone(r.rig.Manifest.Nodes), func(n local.Node) bool {
 			return n.Role == local.Store || !slices.Contains(names, n.Name)

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/app/bench/disturb"
 	"github.com/terntables/tern/internal/app/bench/load"
 	"github.com/terntables/tern/internal/app/bench/report"
 	"github.com/terntables/tern/internal/app/bench/scenario"
@@ -32,6 +32,11 @@ type result struct {
 	Batch    int    `json:"batch_rows"`
 	Rows     int64  `json:"rows"`
 	Lost     int64  `json:"lost"`
+
+	API           string `json:"api"`
+	WriterClients int    `json:"writer_clients"`
+	ServerCPUs    string `json:"server_cpus"`
+	ClientCPUs    string `json:"client_cpus"`
 
 	CreateS     report.Figure `json:"create_s"`
 	FlushS      report.Figure `json:"flush_s"`
@@ -61,12 +66,14 @@ type result struct {
 	ColdWrittenS    report.Figure `json:"cold_written_s"`
 	ColdStartS      report.Figure `json:"cold_start_s"`
 
-	Phases []*phaseResult `json:"phases"`
+	Phases  []*phaseResult  `json:"phases"`
+	Disturb *disturb.Report `json:"disturb,omitempty"`
 }
 
 func newResult(o *options) result {
 	return result{
 		Scenario: "scale", Seed: o.Seed, Tablets: o.tablets, Devices: o.devices, Watched: o.watched, Batch: o.batch, Clients: o.clients,
+		API: o.api, WriterClients: o.writerClients,
 		LookUpsPerDeath: report.Unmeasured, AllServingS: report.Unmeasured, MasterFailoverS: report.Unmeasured,
 		ManyRecoveredS: report.Unmeasured, ManyServingS: report.Unmeasured,
 		ColdRecoveredS: report.Unmeasured, ColdWrittenS: report.Unmeasured, ColdStartS: report.Unmeasured,
@@ -74,26 +81,37 @@ func newResult(o *options) result {
 }
 
 func (r *result) String() string {
-	var b strings.Builder
-	fmt.Fprintf(&b, "%d tablets on %d servers and %d storage nodes; %d of %d rows lost\n", r.Tablets, r.Servers, r.Stores, r.Lost, r.Rows)
+	var page report.Page
+	b := &page.Builder
+	fmt.Fprintf(b, "%d tablets on %d servers and %d storage nodes; %d of %d rows lost\n", r.Tablets, r.Servers, r.Stores, r.Lost, r.Rows)
 	for _, phase := range r.Phases {
-		fmt.Fprintln(&b, phase)
+		fmt.Fprintln(b, phase)
 	}
-	fmt.Fprintf(&b, "seconds to create: %v, to check: %v, for a new master: %v\nseconds until all serve, after one death: %v, many: %v, a cold start: %v\n",
+	if r.Disturb != nil {
+		r.Disturb.Describe(&page)
+	}
+	fmt.Fprintf(b, "seconds to create: %v, to check: %v, for a new master: %v\nseconds until all serve, after one death: %v, many: %v, a cold start: %v\n",
 		r.CreateS, r.CheckS, r.MasterFailoverS, r.AllServingS, r.ManyServingS, r.ColdStartS)
 	return b.String()
 }
 
-// phaseResult is what all the generators did in one phase, and what that cost the masters.
+// phaseResult is what all the generators did in one phase, and what that cost.
 type phaseResult struct {
 	Name         string        `json:"phase"`
 	Seconds      report.Figure `json:"phase_s"`
 	ReadingsPerS report.Figure `json:"readings_per_s"`
 	ScansPerS    report.Figure `json:"scans_per_s"`
 	report.Waits
+	ReadingP50     report.Figure `json:"reading_p50_ms"`
+	ReadingP99     report.Figure `json:"reading_p99_ms"`
 	LookUps        int64         `json:"look_ups"`
 	SlowestScans   []slowRequest `json:"slowest_scans"`
 	SlowestBatches []slowRequest `json:"slowest_batches"`
+
+	ServerCores report.Figure `json:"server_cores"` // Of the table servers and the storage nodes.
+	StoreCores  report.Figure `json:"store_cores"`  // The storage nodes' part of that.
+	ClientCores report.Figure `json:"client_cores"`
+	SyncsPerS   report.Figure `json:"syncs_per_s"`
 
 	// Each is that of the master which used most, with its member of etcd.
 	MasterCores    report.Figure `json:"master_cores"`
@@ -104,27 +122,38 @@ type phaseResult struct {
 
 // sumUp returns the time before which all readings are acknowledged.
 func (p *phaseResult) sumUp(shifts []shift) (acknowledged int64) {
-	var batches, scans load.Waits
+	var batches, readings, scans load.Waits
 	acknowledged = math.MaxInt64
 	for _, s := range shifts {
 		batches.Merge(s.Batches)
+		readings.Merge(s.ReadingWaits)
 		scans.Merge(s.Scans)
 		p.Seconds, p.LookUps = max(p.Seconds, report.Figure(s.Seconds)), p.LookUps+s.LookUps
 		p.ReadingsPerS += report.Figure(s.Readings) / report.Figure(s.Seconds)
 		p.ScansPerS += report.Figure(s.Scans.Summary().Count) / report.Figure(s.Seconds)
+		p.ClientCores += cpuFigure(s.CPUSeconds) / report.Figure(s.Seconds)
 		p.SlowestScans = slowest(append(p.SlowestScans, s.SlowestScans...))
 		p.SlowestBatches = slowest(append(p.SlowestBatches, s.SlowestBatches...))
 		acknowledged = min(acknowledged, s.Acknowledged)
 	}
 	p.Waits = report.NewWaits(&batches, &scans)
+	p.ReadingP50, p.ReadingP99, _, _ = report.Percentiles(readings.Summary())
 	return acknowledged
+}
+
+func cpuFigure(seconds *float64) report.Figure {
+	if seconds == nil {
+		return report.Unmeasured
+	}
+	return report.Figure(*seconds)
 }
 
 func (p *phaseResult) String() string {
 	return fmt.Sprintf("%s, %v s: %v readings a second (p50 %v, p99 %v, worst %v ms), %v scans (%v, %v, %v ms), %d look-ups; "+
+		"a reading's p99 %v ms; servers and storage nodes %v cores, %v syncs a second; clients %v cores; "+
 		"master %v cores, %v GiB; etcd %v writes a second, %v MB",
 		p.Name, p.Seconds, p.ReadingsPerS, p.BatchP50, p.BatchP99, p.BatchWorst, p.ScansPerS, p.ScanP50, p.ScanP99, p.ScanWorst, p.LookUps,
-		p.MasterCores, p.MasterPeakGiB, p.EtcdWritesPerS, p.EtcdMB)
+		p.ReadingP99, p.ServerCores, p.SyncsPerS, p.ClientCores, p.MasterCores, p.MasterPeakGiB, p.EtcdWritesPerS, p.EtcdMB)
 }
 
 // watchMasters reads the masters' metrics every second while a job runs.
@@ -141,7 +170,7 @@ func (r *run) watchMasters(ctx context.Context, p *phaseResult, job scenario.Job
 			rate := func(name string) report.Figure {
 				return (now[name] - first[i][name]) / report.Seconds(time.Since(began))
 			}
-			p.MasterCores, p.EtcdWritesPerS = max(p.MasterCores, rate("process_cpu_seconds_total")), max(p.EtcdWritesPerS, rate("etcd_debugging_mvcc_current_revision"))
+			p.MasterCores, p.EtcdWritesPerS = max(p.MasterCores, rate(cpuMetric)), max(p.EtcdWritesPerS, rate("etcd_debugging_mvcc_current_revision"))
 			p.MasterPeakGiB = max(p.MasterPeakGiB, now["process_resident_memory_bytes"]/(1<<30))
 			p.EtcdMB = max(p.EtcdMB, now["etcd_mvcc_db_total_size_in_bytes"]/1e6)
 		}
@@ -151,7 +180,7 @@ func (r *run) watchMasters(ctx context.Context, p *phaseResult, job scenario.Job
 	return scenario.Beside(ctx, time.Second, func(context.Context) error { look(); return nil }, job)
 }
 
-// scrape returns a node's gauges and counters, or none if it does not answer.
+// scrape returns a node's gauges, counters and the counts of its histograms, or none if it does not answer.
 func scrape(ctx context.Context, c tern.Credentials, addr string) map[string]report.Figure {
 	ctx, cancel := context.WithTimeout(ctx, pulseTimeout)
 	defer cancel()
@@ -171,7 +200,8 @@ func scrape(ctx context.Context, c tern.Credentials, addr string) map[string]rep
 	families, _ := parser.TextToMetricFamilies(response.Body)
 	values := map[string]report.Figure{}
 	for name, family := range families {
-		values[name] = report.Figure(family.Metric[0].GetGauge().GetValue() + family.Metric[0].GetCounter().GetValue())
+		m := family.Metric[0]
+		values[name] = report.Figure(m.GetGauge().GetValue() + m.GetCounter().GetValue() + float64(m.GetHistogram().GetSampleCount()))
 	}
 	return values
 }

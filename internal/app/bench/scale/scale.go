@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -16,8 +17,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/app/bench/api"
 	"github.com/terntables/tern/internal/app/bench/audit"
+	"github.com/terntables/tern/internal/app/bench/disturb"
 	"github.com/terntables/tern/internal/app/bench/fleet"
 	"github.com/terntables/tern/internal/app/bench/load"
 	"github.com/terntables/tern/internal/app/bench/report"
@@ -25,11 +26,12 @@ import (
 	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/meta/registry"
 )
 
 const (
-	// ownDomains is how many failure domains the scenario's own storage nodes are in.
-	ownDomains = 10
+	// maxWriterClients is well beyond the connections that one process can have.
+	maxWriterClients = 100_000
 	// headroom is the share of what a cluster takes flat out that it is then offered.
 	headroom = 0.8
 	// scansAtOnce is how many ranges a generator verifies at a time.
@@ -47,7 +49,10 @@ type options struct {
 	tablets, devices, watched int
 	rate, seconds             float64
 	batch, clients            int
+	writerClients, domains    int
+	api, disturb              string
 	trials, faults            bool
+	needsOwn                  bool // Some flag applies only to a cluster of its own.
 	team
 }
 
@@ -66,17 +71,23 @@ It starts a cluster of its own, unless one is named by --cluster or TERN_CLUSTER
 it says what to kill, and waits for you to do so; and up to 16 load generators can share
 the work, if each is given the same flags and --seed, and a --part of its own.`,
 		Example: `  tern bench scale --servers 12 --stores 9 --tablets 24000 --rate 100000
+  tern bench scale --faults=false --trials=false --rate 50000 --batch 100 --writer-clients 64
+  tern bench scale --trials=false --rate 50000 --domains 3 --disturb zone-down
   tern bench scale --cluster big.json --tablets 1200000 --seed 1 --parts 16 --part 0 --json`,
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&r.Servers, "servers", 12, "table servers, in a cluster of its own")
 	flags.IntVar(&r.Stores, "stores", 9, "storage nodes, in a cluster of its own")
+	flags.IntVar(&r.domains, "domains", 10, "failure domains, in a cluster of its own")
 	flags.IntVar(&r.tablets, "tablets", 24_000, "equal ranges that the table is cut into")
 	flags.IntVar(&r.devices, "devices", 0, "devices in the fleet (default: 100 for every 3 tablets)")
 	flags.IntVar(&r.watched, "watched", 0, "devices that have a day of history, and are scanned (default: 1 in 2,000)")
 	flags.Float64Var(&r.rate, "rate", 2_000_000, "readings a second, if the cluster can take a quarter more flat out")
 	flags.Float64Var(&r.seconds, "seconds", 60, "length of the steady phase")
 	flags.IntVar(&r.batch, "batch", load.BatchRows, "readings in a batch")
+	flags.IntVar(&r.writerClients, "writer-clients", 0, "spread the writing over `N` clients that share nothing (default: the dashboards' client writes)")
+	flags.StringVar(&r.api, "api", scenario.NativeAPI, "native or bigtable; bigtable implies --faults=false")
+	flags.StringVar(&r.disturb, "disturb", "", "what happens in the second half of the steady phase, in place of --faults: "+strings.Join(disturbances, ", "))
 	flags.IntVar(&r.clients, "clients", 1000, "clients in the crowd")
 	flags.BoolVar(&r.trials, "trials", true, "first find what the cluster can take flat out; if not, --rate is offered whatever it is")
 	flags.BoolVar(&r.faults, "faults", true, "go on, after the steady phase, to the crowd, the kills and the check")
@@ -103,13 +114,38 @@ func (o *options) Prepare(flags *pflag.FlagSet) error {
 	case o.batch < 1 || o.clients < 1:
 		return errors.New("--batch and --clients must be at least 1")
 	}
+	if err := o.checkVariants(flags); err != nil {
+		return err
+	}
 	o.Masters, o.PerNode = 3, map[string]local.NodeOptions{}
 	for i := range o.Stores {
-		o.PerNode["store-"+strconv.Itoa(i+1)] = local.NodeOptions{Args: []string{"--domain", "rack-" + strconv.Itoa(i%ownDomains+1)}}
+		o.PerNode["store-"+strconv.Itoa(i+1)] = local.NodeOptions{Args: []string{"--domain", domainName(i % o.domains)}}
 	}
 	return cmp.Or(scenario.CheckDevices("devices", o.devices), scenario.CheckDevices("tablets", o.tablets),
 		scenario.CheckRate("rate", o.rate), scenario.CheckSeconds("seconds", o.seconds))
 }
+
+// checkVariants also turns off the kills that the other flags leave no room for.
+func (o *options) checkVariants(flags *pflag.FlagSet) error {
+	o.needsOwn = o.disturb != "" || flags.Changed("domains")
+	noFaults := o.disturb != "" || o.api == scenario.BigtableAPI
+	switch {
+	case o.disturb != "" && !slices.Contains(disturbances, o.disturb):
+		return scenario.OneOf("disturb", o.disturb, disturbances...)
+	case noFaults && o.faults && flags.Changed("faults"):
+		return errors.New("--faults cannot go with --disturb or --api bigtable")
+	case o.disturb != "" && o.disturb != hiccups && (o.api != scenario.NativeAPI || o.Servers == 1):
+		return fmt.Errorf("--disturb %s needs --api native, and at least 2 --servers", o.disturb)
+	case o.parts > 1 && o.writerClients > 0 && o.writerClients < fleet.Writers:
+		return fmt.Errorf("--writer-clients counts those of all --parts, and must then be at least %d", fleet.Writers)
+	case o.domains < registry.Copies:
+		return fmt.Errorf("--domains must be at least %d, one for each copy", registry.Copies)
+	}
+	o.faults = o.faults && !noFaults
+	return cmp.Or(scenario.OneOf("api", o.api, scenario.NativeAPI, scenario.BigtableAPI), scenario.Within("writer-clients", o.writerClients, 0, maxWriterClients))
+}
+
+func domainName(i int) string { return "rack-" + strconv.Itoa(i+1) }
 
 // run is one generator's part in one run of the scale scenario.
 type run struct {
@@ -117,9 +153,12 @@ type run struct {
 	rig  *scenario.Rig
 	name string // Of the table.
 
-	audit.Table // Its Until holds for the readings of all the generators.
-	writers     *load.Writers
-	zipf        *fleet.Zipf
+	audit.Table                // Its Until holds for the readings of all the generators.
+	crews       []disturb.Crew // Just one, unless --disturb kills a server: the second has its devices.
+	retired     int64          // The readings that an earlier crew wrote.
+	writing     []*tern.Client // The native ones of --writer-clients.
+	closers     []func()       // Of all clients that connect made.
+	killed      []string       // The nodes, so far.
 	crowd       []*tern.Client
 	witness     witness // The store of the writers and the dashboards.
 
@@ -131,12 +170,23 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 	if rig.Manifest == nil || rig.Own != nil && r.parts > 1 {
 		return nil, errors.New("name the cluster by its cluster.json, with --cluster")
 	}
+	if r.needsOwn && rig.Own == nil {
+		return nil, errors.New("--disturb and --domains need a cluster of the benchmark's own: name none")
+	}
+	defer func() {
+		for _, closer := range r.closers {
+			closer()
+		}
+	}()
 	r.rig, r.name, r.Fleet = rig, fmt.Sprintf("bench-scale-%d", r.Seed), fleet.Fleet{Seed: r.Seed, Devices: r.devices}
 	r.Rows, r.table = rig.Client.Table(r.name), rig.Client.Table(r.name+"-team")
-	r.Shape, r.zipf = fleet.Tidy{Fleet: r.Fleet}, fleet.NewZipf(r.Fleet).Top(r.watched)
-	r.result = newResult(&r.options)
+	r.Shape, r.result = fleet.Tidy{Fleet: r.Fleet}, newResult(&r.options)
+	r.result.ServerCPUs, r.result.ClientCPUs = rig.ServerCPUs, rig.ClientCPUs
 	r.result.Servers, r.result.Stores = len(rig.Manifest.WithRole(local.Server)), len(rig.Manifest.WithRole(local.Store))
 	steps := []scenario.Job{r.create, r.fill}
+	if r.hasNewClients() {
+		steps = append(steps, r.connect)
+	}
 	if r.trials {
 		steps = append(steps, r.try)
 	}
@@ -149,6 +199,11 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 	r.leave(ctx)
 	return &r.result, nil
 }
+
+func (o *options) hasNewClients() bool { return o.writerClients > 0 || o.api != scenario.NativeAPI }
+
+// picker returns a new source of devices to scan.
+func (r *run) picker() func() fleet.Device { return fleet.NewZipf(r.Fleet).Top(r.watched).Next }
 
 // timed has the leader do a job while the others wait.
 func (r *run) timed(ctx context.Context, what string, seconds *report.Figure, job func() error) error {
@@ -177,10 +232,10 @@ func (r *run) create(ctx context.Context) error {
 // fill gives the watched devices their first day, and then every device a reading.
 // It flushes those, so that every tablet has a file.
 func (r *run) fill(ctx context.Context) error {
-	store, watched := api.NewNative(r.Rows, r.Shape.Columns()), map[int]bool{}
-	store.ResendUnknown, r.witness.Store = true, store
+	store, zipf, watched := r.native(r.rig.Client), fleet.NewZipf(r.Fleet).Top(r.watched), map[int]bool{}
+	r.witness.Store = store
 	for rank := range r.watched {
-		watched[r.zipf.Ranked(rank).ID] = true
+		watched[zipf.Ranked(rank).ID] = true
 	}
 	r.First = func(d fleet.Device) int64 {
 		if watched[d.ID] {
@@ -192,7 +247,7 @@ func (r *run) fill(ctx context.Context) error {
 	err := parallel.Times(ctx, callsAtOnce, to-from, func(ctx context.Context, i int) error {
 		batch, row := store.NewBatch(), fleet.NewRow(r.Shape)
 		for n := range int64(fleet.DayRows) {
-			r.Shape.Fill(row, r.zipf.Ranked(from+i), n)
+			r.Shape.Fill(row, zipf.Ranked(from+i), n)
 			batch.Add(row)
 		}
 		return batch.Send(ctx)
@@ -202,8 +257,9 @@ func (r *run) fill(ctx context.Context) error {
 	}
 	r.rig.Say("the watched devices have a day each")
 	mine := func(d fleet.Device) bool { return d.Writer()%r.parts == r.part }
-	r.writers = load.NewWritersOf(r.Fleet, r.Shape, &r.witness, mine, fleet.Epoch+fleet.Day)
-	r.writers.Batch, r.Until = r.batch, fleet.Epoch+fleet.Day+fleet.Cycle
+	writers := load.NewWritersOf(r.Fleet, r.Shape, &r.witness, mine, fleet.Epoch+fleet.Day)
+	writers.Batch, writers.TimeReadings, r.Until = r.batch, true, fleet.Epoch+fleet.Day+fleet.Cycle
+	r.crews = []disturb.Crew{{Dashboards: load.Dashboards{Store: &r.witness, Writers: writers, Pick: zipf.Next}, ScanShare: 1}}
 	if err := r.catchUp(ctx); err != nil {
 		return err
 	}
@@ -212,13 +268,13 @@ func (r *run) fill(ctx context.Context) error {
 
 // catchUp brings all generators to the same time.
 func (r *run) catchUp(ctx context.Context) error {
-	_, latest := r.writers.Times()
+	_, latest := r.times()
 	times, err := meet(ctx, &r.team, max(latest, r.Until))
 	if err != nil {
 		return err
 	}
 	r.Until = slices.Max(times)
-	if _, err := r.writers.FillUntil(ctx, r.Until); err != nil {
+	if err := r.fillUntil(ctx, r.Until); err != nil {
 		return err
 	}
 	_, err = meet(ctx, &r.team, true)
@@ -228,8 +284,9 @@ func (r *run) catchUp(ctx context.Context) error {
 // try lowers the rate to what the cluster is found to take with room to spare.
 func (r *run) try(ctx context.Context) (err error) {
 	var most *phaseResult
-	for _, r.writers.Batch = range slices.Compact([]int{load.BatchRows, r.batch}) {
-		if most, err = r.under(ctx, fmt.Sprintf("flat out, batches of %d", r.writers.Batch), 0, scenario.Wait(scenario.Duration(r.seconds/4))); err != nil {
+	writers := r.crews[0].Writers
+	for _, writers.Batch = range slices.Compact([]int{load.BatchRows, r.batch}) {
+		if most, err = r.under(ctx, fmt.Sprintf("flat out, batches of %d", writers.Batch), 0, scenario.Wait(scenario.Duration(r.seconds/4))); err != nil {
 			return err
 		}
 	}
@@ -237,81 +294,32 @@ func (r *run) try(ctx context.Context) (err error) {
 	return nil
 }
 
-// measure holds the rate.
+// measure is the steady phase.
 func (r *run) measure(ctx context.Context) error {
-	steady, err := r.under(ctx, "steady", r.rate, scenario.Wait(scenario.Duration(r.seconds)))
+	if r.disturb != "" {
+		return r.measureDisturbed(ctx)
+	}
+	if r.hasNewClients() {
+		if err := r.warm(ctx); err != nil {
+			return err
+		}
+	}
+	return r.hold(ctx, "steady", scenario.Wait(scenario.Duration(r.seconds)))
+}
+
+// warm lets the clients make their connections, and look up the last tablets.
+func (r *run) warm(ctx context.Context) error {
+	_, err := r.under(ctx, "warm", r.rate, scenario.Wait(scenario.Duration(r.seconds/4)))
+	return err
+}
+
+// hold holds the rate during a job, and makes that phase's figures the result's own.
+func (r *run) hold(ctx context.Context, name string, job scenario.Job) error {
+	steady, err := r.under(ctx, name, r.rate, job)
 	if err == nil {
 		r.result.AskedPerS, r.result.phaseResult = report.Figure(r.rate), *steady
 	}
 	return err
-}
-
-// shift is what one generator did in one phase.
-type shift struct {
-	Readings, LookUps int64
-	Seconds           float64
-	Batches, Scans    *load.Waits
-	Acknowledged      int64 // The time before which all its readings are.
-
-	SlowestScans, SlowestBatches []slowRequest
-}
-
-// under keeps the traffic going for as long as the leader takes over a job. At a
-// rate of 0 the writers go flat out, beside the scans of the rate that was asked for.
-func (r *run) under(ctx context.Context, name string, rate float64, job scenario.Job) (*phaseResult, error) {
-	_, latest := r.writers.Times() // A schedule starts from the writer that is furthest behind.
-	if _, err := r.writers.FillUntil(ctx, latest); err != nil {
-		return nil, err
-	}
-	var over atomic.Bool
-	r.writers.Over = over.Load
-	defer func() { r.writers.Over = nil }()
-	dashboards := load.Dashboards{Store: &r.witness, Writers: r.writers, Pick: r.zipf.Next}
-	phase, began, lookUps := &phaseResult{Name: name}, time.Now(), r.rig.Client.LookUps()
-	var did load.Stint
-	traffic := func(ctx context.Context) error {
-		return r.witness.beside(ctx, r.rig.Manifest.WithRole(local.Server), func(ctx context.Context) (err error) {
-			did, err = dashboards.RunWithWriters(ctx, rate, cmp.Or(rate, r.rate)/fleet.WritesPerScan, endless)
-			return err
-		})
-	}
-	err := scenario.Together(ctx, traffic, func(running context.Context) (err error) {
-		defer over.Store(true)
-		if r.leads() {
-			err = r.watchMasters(running, phase, job)
-		}
-		if err == nil {
-			_, err = meet(running, &r.team, true)
-		}
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	mine := shift{
-		Readings: did.Writes.Readings, LookUps: r.rig.Client.LookUps() - lookUps, Seconds: time.Since(began).Seconds(),
-		Batches: &did.Writes.Waits, Scans: &did.Scans.Waits,
-	}
-	mine.Acknowledged, _ = r.writers.Times()
-	mine.SlowestScans, mine.SlowestBatches = r.witness.testify()
-	shifts, err := meet(ctx, &r.team, mine)
-	if err != nil {
-		return nil, err
-	}
-	r.Until = phase.sumUp(shifts)
-	r.result.Phases = append(r.result.Phases, phase)
-	r.rig.Say("%v", phase)
-	r.tellStalls("scan", phase.SlowestScans)
-	r.tellStalls("batch", phase.SlowestBatches)
-	return phase, nil
-}
-
-func (r *run) tellStalls(kind string, requests []slowRequest) {
-	for _, s := range requests {
-		if s.TookMs > report.Millis(stall) {
-			r.rig.Say("  a %s took %v", kind, s)
-		}
-	}
 }
 
 // inspect runs a check, and waits for the new leader to make a round of collection.
@@ -354,7 +362,7 @@ func (r *run) verify(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	counts, err := meet(ctx, &r.team, [2]int64{r.writers.Acknowledged().Readings, found.Load()})
+	counts, err := meet(ctx, &r.team, [2]int64{r.acknowledged(), found.Load()})
 	r.result.Rows = int64(r.watched) * fleet.DayRows
 	r.result.Lost = r.result.Rows
 	for _, c := range counts {

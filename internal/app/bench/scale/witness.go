@@ -72,7 +72,15 @@ func (w *witness) Scan(ctx context.Context, start, end []byte, check *fleet.Chec
 }
 
 // NewBatch implements load.Store.
-func (w *witness) NewBatch() load.Batch { return witnessedBatch{w.Store.NewBatch(), w} }
+func (w *witness) NewBatch() load.Batch { return witnessed{w.Store, w}.NewBatch() }
+
+// witnessed is another store whose batches a witness follows.
+type witnessed struct {
+	load.Store
+	witness *witness
+}
+
+func (w witnessed) NewBatch() load.Batch { return witnessedBatch{w.Store.NewBatch(), w.witness} }
 
 type witnessedBatch struct {
 	load.Batch

@@ -1,0 +1,36 @@
+package load
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// receipt times the readings of one batch, each from when the batch was due.
+type receipt struct {
+	due   time.Time
+	waits *Waits
+	left  atomic.Int64 // The readings that have not been timed.
+}
+
+type receiptKey struct{}
+
+// Acknowledge is for a Batch that learns, during the Send that has ctx, that so many more of its rows
+// are acknowledged. Rows of which it says nothing count as acknowledged when Send returns.
+func Acknowledge(ctx context.Context, rows int) {
+	if r, ok := ctx.Value(receiptKey{}).(*receipt); ok {
+		r.left.Add(-int64(rows))
+		r.waits.addMany(time.Since(r.due), int64(rows))
+	}
+}
+
+// sendTimed is Send, which also adds the wait of each reading to waits.
+func (p parcel) sendTimed(ctx context.Context, waits *Waits) error {
+	r := &receipt{due: p.due, waits: waits}
+	r.left.Store(p.tally.Readings)
+	err := p.Send(context.WithValue(ctx, receiptKey{}, r))
+	if err == nil {
+		waits.addMany(time.Since(p.due), r.left.Load())
+	}
+	return err
+}

@@ -1,0 +1,133 @@
+package scale
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/app/bench/api"
+	"github.com/terntables/tern/internal/app/bench/fleet"
+	"github.com/terntables/tern/internal/app/bench/load"
+	"github.com/terntables/tern/internal/app/bench/scenario"
+	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+const (
+	// gatewaysEach is how many connections a writing Bigtable client has at least: the pool of Google's client for Go.
+	gatewaysEach = 4
+	// learnEvery is how many tablets apart a new client reads. It is a little less than one look-up tells of.
+	learnEvery = wire.MaxLocations * 7 / 8
+	// learnersAtOnce is how many clients do so at a time.
+	learnersAtOnce = 16
+)
+
+// clientsOf returns the numbers of the clients, of n in all, that send one writer's batches.
+func clientsOf(writer, n int) (clients []int) {
+	for c := writer % n; c < n; c += fleet.Writers {
+		clients = append(clients, c)
+	}
+	return clients
+}
+
+// gatewaysOf returns the addresses that one client of n connects to. Between them the clients use all, evenly.
+func gatewaysOf(client, n int, all []string) []string {
+	addrs := make([]string, max(gatewaysEach, (len(all)+n-1)/n))
+	for i := range addrs {
+		addrs[i] = all[(client*len(addrs)+i)%len(all)]
+	}
+	return addrs
+}
+
+func (r *run) native(client *tern.Client) *api.Native {
+	store := api.NewNative(client.Table(r.name), r.Shape.Columns())
+	store.ResendUnknown = true
+	return store
+}
+
+// connect moves the traffic from the client that filled the table to those that --api and --writer-clients ask for.
+func (r *run) connect(ctx context.Context) error {
+	open, learners := r.openNative, []load.Store(nil)
+	if r.api == scenario.BigtableAPI {
+		dial, err := r.rig.BigtableDialer(ctx, r.name, r.Shape.Columns())
+		if err != nil {
+			return err
+		}
+		keep := func(store *api.Bigtable, err error) (load.Store, error) {
+			if err == nil {
+				r.closers = append(r.closers, store.Close)
+			}
+			return store, err
+		}
+		if r.witness.Store, err = keep(dial.All(r.rig)); err != nil {
+			return err
+		}
+		from, to := r.share(len(r.rig.Gateways))
+		for _, addr := range r.rig.Gateways[from:to] {
+			gateway, err := keep(dial(addr))
+			if err != nil {
+				return err
+			}
+			learners = append(learners, gateway)
+		}
+		open = func(_ context.Context, c int) (load.Store, error) {
+			return keep(dial(gatewaysOf(c, r.writerClients, r.rig.Gateways)...))
+		}
+	}
+	opened := map[int]load.Store{}
+	for writer := r.part; writer < fleet.Writers && r.writerClients > 0; writer += r.parts {
+		for _, c := range clientsOf(writer, r.writerClients) {
+			if opened[c] == nil {
+				store, err := open(ctx, c)
+				if err != nil {
+					return fmt.Errorf("connecting writing client %d: %w", c, err)
+				}
+				if opened[c] = store; r.api == scenario.NativeAPI {
+					learners = append(learners, store)
+				}
+			}
+			clients := &r.crews[0].Writers.Clients[writer]
+			*clients = append(*clients, witnessed{opened[c], &r.witness})
+		}
+	}
+	if err := parallel.Try(ctx, learnersAtOnce, learners, r.learnTablets); err != nil {
+		return err
+	}
+	r.rig.Say("the clients have looked up the tablets")
+	_, err := meet(ctx, &r.team, true)
+	return err
+}
+
+func (r *run) openNative(ctx context.Context, _ int) (load.Store, error) {
+	client, err := r.rig.Credentials.Connect(ctx, r.rig.Manifest.Seeds()...)
+	if err != nil {
+		return nil, err
+	}
+	r.writing, r.closers = append(r.writing, client), append(r.closers, client.Close)
+	return r.native(client), nil
+}
+
+// lookUps returns how many the clients of the traffic have made.
+func (r *run) lookUps() int64 {
+	n := r.rig.Client.LookUps()
+	for _, client := range r.writing {
+		n += client.LookUps()
+	}
+	return n
+}
+
+// learnTablets has a new client, or the gateway behind it, look up nearly all tablets, as one that has run for
+// long would have. A look-up tells of the tablets after a key, so reads in falling order leave no gaps.
+func (r *run) learnTablets(ctx context.Context, store load.Store) error {
+	var devices []int
+	for tablet := 0; tablet < r.tablets; tablet += learnEvery {
+		devices = append(devices, tablet*r.devices/r.tablets)
+	}
+	for _, device := range slices.Backward(devices) {
+		if err := r.probe(ctx, store, device); err != nil {
+			return err
+		}
+	}
+	return nil
+}

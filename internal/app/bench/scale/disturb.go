@@ -1,0 +1,128 @@
+package scale
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/app/bench/disturb"
+	"github.com/terntables/tern/internal/app/bench/report"
+	"github.com/terntables/tern/internal/app/bench/scenario"
+	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/base/backoff"
+)
+
+const (
+	zoneDown = "zone-down"
+	hiccups  = "hiccups"
+
+	hiccupLength = 100 * time.Millisecond
+	hiccupEvery  = 2 * time.Second
+)
+
+var disturbances = []string{zoneDown, disturb.KillServer, hiccups}
+
+// measureDisturbed is the steady phase in two halves. The result's own figures are those of the second.
+func (r *run) measureDisturbed(ctx context.Context) error {
+	out := &disturb.Report{Kind: r.disturb, TabletsBackS: report.Unmeasured}
+	r.result.Disturb = out
+	harm := r.hiccup
+	switch r.disturb {
+	case zoneDown:
+		harm = func(ctx context.Context) error { <-ctx.Done(); return nil } // It is down already.
+	case disturb.KillServer:
+		victim, err := r.setVictimApart(ctx)
+		if err != nil {
+			return err
+		}
+		harm = func(context.Context) error { r.killed = append(r.killed, victim.Name); return victim.Kill(ctx, out) }
+	}
+	if err := r.warm(ctx); err != nil {
+		return err
+	}
+	half := scenario.Duration(r.seconds / 2)
+	return out.Halves(&r.crews[0], half, harm, func(disturbed bool, job scenario.Job) error {
+		whole := func(ctx context.Context) error { return scenario.Together(ctx, job, scenario.Wait(half)) }
+		if !disturbed {
+			return r.hold(ctx, "calm", whole)
+		}
+		// Every batch waits for the recovery. That has a phase of its own, so that the next starts with no backlog.
+		if r.disturb == zoneDown {
+			if _, err := r.under(ctx, "a zone dies", r.rate, r.killZone); err != nil {
+				return err
+			}
+		}
+		return r.hold(ctx, "disturbed", whole)
+	})
+}
+
+func (r *run) setVictimApart(ctx context.Context) (*disturb.Victim, error) {
+	if err := r.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	victim, err := disturb.ChooseVictim(ctx, r.rig, r.name)
+	if err != nil {
+		return nil, err
+	}
+	r.retired = r.acknowledged()
+	r.crews, err = victim.SetApart(r.crews[0], r.Fleet, r.Shape, r.Until, r.picker)
+	return victim, err
+}
+
+// killZone kills every node in the failure domain of the leading master. Each role's nodes are dealt to the domains in turn.
+func (r *run) killZone(ctx context.Context) error {
+	status, err := r.rig.Client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	tablets, err := r.rig.Client.Tablets(ctx, r.name)
+	if err != nil {
+		return err
+	}
+	zone := slices.IndexFunc(r.rig.Own.WithRole(local.Master), func(n local.Node) bool { return n.Name == status.Leader })
+	if zone < 0 {
+		return fmt.Errorf("the leader, %q, is none of the cluster's masters", status.Leader)
+	}
+	count := map[local.Role]int{}
+	for _, role := range []local.Role{local.Master, local.Server, local.Store} {
+		for i, n := range r.rig.Own.WithRole(role) {
+			if i%r.domains == zone {
+				r.killed = append(r.killed, n.Name)
+				count[role]++
+			}
+		}
+	}
+	tablets = slices.DeleteFunc(tablets, func(t tern.Tablet) bool { return !slices.Contains(r.killed, t.Server) })
+	out := r.result.Disturb
+	out.What = fmt.Sprintf("%s was down, with the leading master, %d storage nodes, and %d servers of %d tablets",
+		domainName(zone), count[local.Store], count[local.Server], len(tablets))
+	return out.Kill(ctx, r.rig, r.killed, r.name, tablets)
+}
+
+// hiccup stops one storage node after another, until ctx ends. Each time it takes
+// the one that has synced logs most often of late, since nobody misses an idle one.
+func (r *run) hiccup(ctx context.Context) error {
+	stores, stops := r.rig.Own.WithRole(local.Store), 0
+	for next := time.Now().Add(hiccupLength); ; next = next.Add(hiccupEvery) {
+		before := r.sampleAll(ctx, stores)
+		_ = backoff.Sleep(ctx, time.Until(next)) // The end of ctx is seen below.
+		after := r.sampleAll(ctx, stores)
+		if ctx.Err() != nil {
+			break
+		}
+		busiest, most := 0, report.Figure(0)
+		for i, now := range after {
+			if syncs := now.since(before[i], syncsMetric); syncs > most {
+				busiest, most = i, syncs
+			}
+		}
+		if err := disturb.Pause(ctx, r.rig, stores[busiest].Name, hiccupLength); err != nil {
+			return err
+		}
+		stops++
+	}
+	r.result.Disturb.What = fmt.Sprintf("the storage node with most syncs was stopped for %v every %v, %d times", hiccupLength, hiccupEvery, stops)
+	return nil
+}
