@@ -469,3 +469,27 @@ func TestANodeThatIsOnlyBetweenTwoLeasesMakesAMajority(t *testing.T) {
 		})
 	}
 }
+
+// B3. A record reaches the two wrong folders only, and its server dies. The log must not be ended after it while the third node is away.
+func TestALogIsNotEndedOnUnconfirmedFoldersAlone(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		acknowledged := st.flushedAndLogged()
+		var own []*disk.Memory
+		for _, n := range st.stores[:2] {
+			own = append(own, restartOnDisk(n, disk.NewMemory()))
+			st.settle()
+		}
+		st.put("b", "logged")
+		acknowledged["b"] = "logged"
+		boot := st.stores[2].kill()
+		if st.tryWrite(acknowledged, "c", time.Second) {
+			st.t.Error("two unconfirmed folders have acknowledged a write")
+		}
+		st.owner.kill()()
+		time.Sleep(time.Minute)
+		restartOnDisk(st.stores[0], own[0])
+		restartOnDisk(st.stores[1], own[1])
+		boot()
+		st.expectAfterAPowerCut(acknowledged)
+	})
+}

@@ -390,13 +390,26 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (ending, error
 		}
 	}
 	sources := append([]testimony{fenced[first]}, slices.Concat(fenced[:first], fenced[first+1:])...)
-	_, _, err = s.mendAny(ctx, sources[1:], sources, end.Bytes, func(second storefmt.End) error {
+	return end, s.copyEnd(ctx, sources, found)
+}
+
+// copyEnd makes the second copy of an end, which the first of the sources has. An end can lie beyond
+// all that was acknowledged, so it must get to a confirmed folder as a write does: see files.Weight.
+func (s *sealer) copyEnd(ctx context.Context, sources []testimony, end storefmt.End) error {
+	targets := sources[1:]
+	if !s.atALoss && sources[0].node.Unconfirmed() {
+		targets = slices.DeleteFunc(slices.Clone(targets), func(t testimony) bool { return t.node.Unconfirmed() })
+	}
+	if len(targets) == 0 {
+		return errs.New(errs.Unreachable, "its nodes that answer are all on unconfirmed folders, which tern status names")
+	}
+	_, _, err := s.mendAny(ctx, targets, sources, end.Bytes, func(second storefmt.End) error {
 		if second.Bytes == end.Bytes {
 			return nil
 		}
 		return errs.New(errs.Corrupt, "a second copy has only %d of %d bytes", second.Bytes, end.Bytes)
 	})
-	return end, err
+	return err
 }
 
 // readCopies returns where the copies of some nodes stop, and changes none of them.
