@@ -52,6 +52,7 @@ func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (
 	if s.Instances, err = l.Registry.Instances(ctx); err != nil {
 		return nil, err
 	}
+	s.OutsideEtcd = l.master.Members == nil
 	if s.Masters, err = l.masters(ctx); err != nil {
 		return nil, err
 	}

@@ -49,7 +49,7 @@ func safeToStop(s *tern.Status, node string) error {
 		return fmt.Errorf("no master, storage node or running server is named %.128q: tern status --all lists them", node)
 	}
 	others := slices.DeleteFunc(slices.Clone(s.Masters), func(m wire.MasterStatus) bool { return m.Name == node || !m.Up })
-	if master && len(others) <= len(s.Masters)/2 {
+	if master && (len(others) == 0 || !s.OutsideEtcd && len(others) <= len(s.Masters)/2) {
 		reasons = append(reasons, fmt.Sprintf("only %d of %s would run", len(others), count(len(s.Masters), "master")))
 	}
 	if server && len(s.Servers) == 1 {

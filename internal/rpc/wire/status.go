@@ -33,6 +33,8 @@ type Status struct {
 	ExpiryLag time.Duration `json:"expiry_lag_ns"`
 
 	Collection Collection `json:"collection"`
+	// OutsideEtcd says that the masters embed no etcd, so that any one of them is enough.
+	OutsideEtcd bool `json:"outside_etcd,omitempty"`
 }
 
 // Tell adds a note on something that the cluster sees to by itself.
