@@ -493,3 +493,27 @@ func TestALogIsNotEndedOnUnconfirmedFoldersAlone(t *testing.T) {
 		st.expectAfterAPowerCut(acknowledged)
 	})
 }
+
+// A seal has to wait, as for a witness that is gone. Meanwhile every disk that has the segment is replaced.
+func TestAnOpenSegmentThatAwaitsItsSealIsRefilled(t *testing.T) {
+	for _, replaceable := range []bool{false, true} {
+		t.Run(fmt.Sprint("replaceable ", replaceable), func(t *testing.T) {
+			s := calm()
+			s.replaceable = replaceable
+			onStage(t, s, func(st *stage) {
+				acknowledged := st.flushedAndLogged()
+				allow := st.always(world.Lose, step(nil, "store.fence", nil))
+				st.owner.kill()()
+				for _, n := range st.stores {
+					restartOnDisk(n, disk.NewMemory())
+					time.Sleep(time.Minute)
+				}
+				if allow(); !replaceable {
+					st.confirmFolders(st.stores...)
+				}
+				st.acceptLossesUntilServed("a") // No disk that it was written to can tell where it ends.
+				st.expectAfterAPowerCut(acknowledged)
+			})
+		})
+	}
+}

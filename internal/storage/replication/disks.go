@@ -94,19 +94,36 @@ func (k *Keeper) filledDisks(d *dossier, v files.Volume, subjects []*subject) [r
 	return disks
 }
 
-// refillOpenSegments copies the open segments of a suspended volume to its stand-ins, and says for which members that has failed.
-// Elsewhere a writer closes a segment that has lost a copy, and a repair follows. Here it may have no volume to go on in.
-func (k *Keeper) refillOpenSegments(ctx context.Context, d *dossier, v files.Volume, segments []registry.Segment) (failed [registry.Copies]bool) {
-	if !v.Suspended() {
-		return failed
+// strandedSegments returns the open segments that may stay open while the disks that have them are replaced. As a rule a writer closes a segment
+// that has lost a copy, and a repair follows. But in a suspended volume it may have nowhere to go on, and a dead writer's seal may have to wait.
+func (k *Keeper) strandedSegments(ctx context.Context, view *files.View) ([]registry.Segment, error) {
+	if !slices.ContainsFunc(view.Nodes, view.StandsIn) {
+		return nil, nil
 	}
+	open, err := k.openSegments(ctx, Everything())
+	if err != nil {
+		return nil, err
+	}
+	incarnations, err := k.term.Incarnations(ctx)
+	alive := map[ids.Incarnation]bool{}
+	for _, incarnation := range incarnations {
+		alive[incarnation.ID] = incarnation.Fate == registry.Alive
+	}
+	return slices.DeleteFunc(open, func(seg registry.Segment) bool {
+		v, _ := view.Volume(seg.File.Volume)
+		return alive[seg.File.Writer] && !v.Suspended()
+	}), err
+}
+
+// refillOpenSegments copies some open segments to their volume's stand-ins, and says for which members that has failed.
+func (k *Keeper) refillOpenSegments(ctx context.Context, d *dossier, v files.Volume, segments []registry.Segment) (failed [registry.Copies]bool) {
 	for _, target := range v.StandIns() {
 		i := slices.Index(v.Nodes[:], target)
 		failed[i] = d.listings[i].err != nil
 		for _, seg := range segments {
 			// A seal must find a holder's own disk as it is, with any sign of a loss.
 			ownDisk := slices.ContainsFunc(seg.Holders[:], func(h registry.Holder) bool { return h.Disk == target.Disk })
-			if failed[i] || seg.Closed || seg.File.Volume != v.ID || ownDisk {
+			if failed[i] || seg.File.Volume != v.ID || ownDisk {
 				continue
 			}
 			s := &subject{name: storefmt.Segment(seg.File, seg.Lane), first: seg.First, bytes: storefmt.NoLimit}

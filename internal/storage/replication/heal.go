@@ -60,22 +60,20 @@ func (k *Keeper) keepHealing(ctx context.Context) {
 
 // startJobs works on all volumes at once. Each node paces what is copied to it.
 func (k *Keeper) startJobs(ctx context.Context, s *stock, jobs *sync.WaitGroup) {
-	segments, err := k.closedSegments(ctx)
+	stranded, err := k.strandedSegments(ctx, s.view) // First, or a segment that closes meanwhile would be in neither list.
 	if err != nil {
 		return
 	}
-	var all []registry.Segment
-	if slices.ContainsFunc(s.view.Volumes, files.Volume.Suspended) {
-		if all, err = k.term.AllSegments(ctx); err != nil {
-			return
-		}
+	segments, err := k.closedSegments(ctx)
+	if err != nil {
+		return
 	}
 	parallel.Each(maxCalls, s.view.Volumes, func(_ int, v files.Volume) {
 		if !k.begin(v.ID) {
 			return
 		}
 		d := k.compile(ctx, s, v)
-		d.lacksOpen = k.refillOpenSegments(ctx, d, v, all)
+		d.lacksOpen = k.refillOpenSegments(ctx, d, v, stranded)
 		j := k.plan(d, v, segments[v.ID])
 		jobs.Go(func() {
 			defer k.end(v.ID)
