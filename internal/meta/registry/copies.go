@@ -15,8 +15,9 @@ import (
 )
 
 // ErrMayBeACopy says why masters wait for a person, although all storage nodes have agreed.
-var ErrMayBeACopy = errors.New("this cluster may be a copy, and lack what its original has taken since: most storage nodes' folders are copies, " +
-	"and a master is not on its own folder. If the cluster has been moved or restored, or this copy is meant to serve, run 'tern confirm-recovery'")
+var ErrMayBeACopy = errors.New("this cluster may be a copy, and lack what its original has taken since: half of the failure domains or more " +
+	"have copies of folders, and a master is not on its own folder. " +
+	"If the cluster has been moved or restored, or this copy is meant to serve, run 'tern confirm-recovery'")
 
 // remarkOnCopies makes a master's remarks on a vote that has mostly copies, and returns the votes with them.
 // A master that has served in this run is no copy, whatever it started from.

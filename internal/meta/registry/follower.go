@@ -47,7 +47,7 @@ var (
 	ErrRefused = errors.New("a master refuses to serve from these records")
 	// ErrLeftBehind ends a server whose masters are a restore or a copy that lacks what it has seen. Only a person can tell which.
 	ErrLeftBehind    = errors.New("this server has seen more than its masters have, and stops so as not to take its clients to a copy of the cluster")
-	errCopiedFolders = errors.New("the masters and most storage nodes have started on copies of their folders: " +
+	errCopiedFolders = errors.New("a master and many storage nodes have started on copies of their folders: " +
 		"if they have only been moved or restored, restart this node")
 	// ErrNeedsStores says why a founding waits.
 	ErrNeedsStores = errors.New("a cluster is founded only when three storage nodes with empty folders have reached its masters: start them. " +

@@ -194,6 +194,8 @@ func TestCopiesOfFoldersCountOnlyIfEveryDomainAgrees(t *testing.T) {
 		{"a1 b1 b2 c1", "a1 b1c b2", Restart, true, false},
 		{"a1 b1 c1 d1 e1", "a1 b1 c1c d1c", Restart, false, false},
 		{"a1 b1 c1 d1 e1", "a1 b1 c1 d1c", Restart, true, false},
+		{"a1 b1 c1 d1", "a1 b1 c1c d1c", Restart, true, true},
+		{"a1 a2 b1 b2 c1", "a1c a2 b1c b2 c1", Restart, true, true},
 		{"a1 b1 c1", "a1c b1c c1c", Restart, true, true},
 		{"a1 b1 c1", "a1c b1c c1x", Restart, true, true},
 		{"a1 b1 c1", "a1c b1c c1c", Recovery, true, false}, // A person has decided.

@@ -46,7 +46,7 @@ type Vote struct {
 	Remark Remark `json:",omitzero"` // Set, instead of Node, in what is no storage node's vote.
 }
 
-// Remark is what others add to a vote in which most failure domains are on copies of their folders.
+// Remark is what others add to a vote in which half of the failure domains have copies of their folders.
 type Remark string
 
 // The remarks.
@@ -62,19 +62,18 @@ func remarked(votes []Vote, r Remark) bool {
 }
 
 // MostlyCopies reports whether the originals of the folders that have voted as copies could have gone on by themselves:
-// they are in most failure domains, or no node has voted from an original.
+// they are in half of the failure domains, which is enough to vouch, or no node has voted from an original.
+// An original beside them proves nothing, even in their domains: its machine may have failed as they were copied.
 func MostlyCopies(voters []Voter, votes []Vote) bool {
-	domains, copied, original := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	domains, copied := map[string]bool{}, map[string]bool{}
 	for _, voter := range voters {
 		domains[voter.Domain] = true
-		if i := slices.IndexFunc(votes, func(v Vote) bool { return v.Node == voter.Name }); i >= 0 && votes[i].Copied {
+		if slices.ContainsFunc(votes, func(v Vote) bool { return v.Node == voter.Name && v.Copied }) {
 			copied[voter.Domain] = true
-		} else if i >= 0 && votes[i].fromOriginal() {
-			original[voter.Domain] = true
 		}
 	}
-	maps.DeleteFunc(copied, func(domain string, _ bool) bool { return original[domain] })
-	return len(copied) > len(domains)/2 || slices.ContainsFunc(votes, func(v Vote) bool { return v.Copied }) && !slices.ContainsFunc(votes, Vote.fromOriginal)
+	someCopy := slices.ContainsFunc(votes, func(v Vote) bool { return v.Copied })
+	return someCopy && (len(voters) > 0 && 2*len(copied) >= len(domains) || !slices.ContainsFunc(votes, Vote.fromOriginal))
 }
 
 // AwaitsPerson reports whether the votes may be those of a copy of the cluster, which no person has confirmed or recovered.
