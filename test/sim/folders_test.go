@@ -517,3 +517,58 @@ func TestAnOpenSegmentThatAwaitsItsSealIsRefilled(t *testing.T) {
 		})
 	}
 }
+
+// B44. One node has been down for a while when the others are stopped in order, as for a snapshot of their disks.
+func TestADomainThatWasDownBeforeAnOrderlyStopMakesNoMajority(t *testing.T) {
+	for why, downFirst := range map[string]bool{"it was down": true, "all ran": false} {
+		t.Run(why, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				acknowledged := st.flushedAndLogged()
+				var boots []func()
+				for i, n := range st.stores {
+					if boots = append(boots, n.terminate()); i == 0 && downFirst {
+						time.Sleep(time.Minute)
+					}
+				}
+				time.Sleep(time.Minute)
+				st.blackout(nil)()
+				time.Sleep(time.Second)
+				all(boots[0], boots[1])()
+				if _, err := st.admin.ListTables(st.within(time.Minute)); (err != nil) != downFirst {
+					st.t.Errorf("without %v, the masters answer: %v", st.stores[2], err)
+				}
+				boots[2]()
+				for row, want := range acknowledged {
+					st.expect(row, want)
+				}
+			})
+		})
+	}
+}
+
+// B44. An outside etcd is restored to a moment when one node was down. That node takes a lease in it before any master has started.
+func TestANodeThatWasDownMakesNoMajorityUntilALeaderHasSeenIt(t *testing.T) {
+	for why, seen := range map[string]bool{"it was seen": true, "no master ran": false} {
+		t.Run(why, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				st.put("a", "before")
+				boot := st.stores[0].kill()
+				time.Sleep(time.Minute)
+				lead := func() {}
+				if !seen {
+					lead = all(st.masters[0].kill(), st.masters[1].kill())
+				}
+				boot()
+				time.Sleep(time.Second)
+				bootThird := st.stores[2].kill()
+				st.restartEtcd(nil)
+				lead()
+				if _, err := st.admin.ListTables(st.within(time.Minute)); (err == nil) != seen {
+					st.t.Errorf("without %v, the masters answer: %v", st.stores[2], err)
+				}
+				bootThird()
+				st.expect("a", "before")
+			})
+		})
+	}
+}

@@ -118,6 +118,7 @@ func TestALogThatLeftANodeOutRecoversWithoutAPerson(t *testing.T) {
 			st.stores[2].terminate()
 			time.Sleep(3 * time.Second)
 			all(st.blackout(nil), bootSecond, restart)()
+			st.excuse(st.stores[2]) // The second was down, so the masters wait for the third. It is not declared lost, and the log must not wait.
 		},
 		"another node comes back from a power cut with an empty disk": func(st *stage, bootSecond func()) {
 			restore := st.blackout(nil)

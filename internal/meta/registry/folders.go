@@ -29,7 +29,7 @@ func (s Store) succeeding(old Store) Store {
 	if s.Left = old.ConfirmedDisk(); s.Left == s.Disk {
 		s.Left = ""
 	}
-	s.Behind = s.Behind && s.Unconfirmed()
+	s.Behind, s.Outlasted = s.Behind && s.Unconfirmed(), old.Outlasted
 	return s
 }
 

@@ -279,7 +279,7 @@ func votersOf(stores []Store, volumes []Volume) (voters []timeline.Voter) {
 		holdsFiles := slices.ContainsFunc(volumes, func(v Volume) bool { return slices.Contains(v.Stores[:], s.Name) })
 		if holdsFiles {
 			voters = append(voters, timeline.Voter{
-				Name: s.Name, Domain: s.Domain, Lost: s.Lost, Overdue: s.Overdue, Disk: s.Disk, Unconfirmed: s.Unconfirmed(),
+				Name: s.Name, Domain: s.Domain, Lost: s.Lost, Overdue: s.Overdue, Disk: s.Disk, Unconfirmed: s.Unconfirmed(), Outlasted: s.Outlasted,
 			})
 		}
 	}

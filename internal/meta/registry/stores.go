@@ -56,7 +56,10 @@ type Store struct {
 	// Lost says that others are to take the node's place. If it returns, that is undone.
 	Lost bool `json:",omitzero"`
 	// Overdue says that it is Lost by its absence alone, and that no person has given it up. Earlier versions did not say.
-	Overdue   bool      `json:",omitzero"`
+	Overdue bool `json:",omitzero"`
+	// Outlasted says that the node was down while others went on, and that no leading master has seen it since. Its lease
+	// cannot tell: all have ended after an orderly stop, and it may take a new one in records that were rolled back.
+	Outlasted bool      `json:",omitzero"`
 	Condition Condition `json:",omitzero"`
 }
 
@@ -150,6 +153,20 @@ func (t *Term) DeclareLost(ctx context.Context, name string, overdue bool) error
 	}
 	s.Lost, s.Overdue = true, overdue
 	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: revision}, {Key: runningPrefix + name}}, put(key, s))
+}
+
+// SetOutlasted changes that field for one run of a storage node. It fails with errs.Precondition if it is to be set while the node's lease holds.
+func (t *Term) SetOutlasted(ctx context.Context, name string, run Run, outlasted bool) error {
+	key := storesPrefix + name
+	s, revision, err := get[Store](ctx, t.Registry, key)
+	if err != nil || s.Run != run || s.Outlasted == outlasted {
+		return err
+	}
+	unchanged := []kv.Unchanged{{Key: key, Revision: revision}}
+	if s.Outlasted = outlasted; outlasted {
+		unchanged = append(unchanged, kv.Unchanged{Key: runningPrefix + name})
+	}
+	return t.commit(ctx, unchanged, put(key, s))
 }
 
 // Count returns what PutCount last recorded for a storage node, or zero.

@@ -23,6 +23,7 @@ type Voter struct {
 	Overdue      bool   // It is Lost by its absence alone.
 	Disk         string // The identity of the folder on which it last started,
 	Unconfirmed  bool   // and whether that is unconfirmed.
+	Outlasted    bool   // Others went on while it was down, and no leading master has seen it since.
 }
 
 // Awaited reports whether the node's word is waited for. Old records can declare the node that knows
@@ -112,7 +113,8 @@ func (h History) Doubts(voters []Voter, votes []Vote) (why map[string]string, fo
 		case i < 0 || h.Cause == AcceptedLoss:
 		case votes[i].doubt(voter) != "":
 			why[voter.Name], forgetful = votes[i].doubt(voter), true
-		case silence && slices.Contains(h.Lapsed, voter.Domain) && !votes[i].Empty && !votes[i].Excused && !votes[i].InTouch:
+		case !silence || votes[i].Empty || votes[i].Excused:
+		case voter.Outlasted || slices.Contains(h.Lapsed, voter.Domain) && !votes[i].InTouch:
 			why[voter.Name] = "its failure domain was down before the masters stopped"
 		}
 	}

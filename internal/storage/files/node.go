@@ -48,6 +48,7 @@ type standing struct {
 	condition     registry.Condition
 	running, lost bool
 	forgotten     bool      // It is lost on a person's word.
+	outlasted     bool      // As in registry.Store.
 	unconfirmed   bool      // As in registry.Store,
 	behind        bool      // and so is this.
 	awaySince     time.Time // Zero while the node runs with a disk that works.
@@ -56,7 +57,7 @@ type standing struct {
 // update takes a nil condition for a node that is not running.
 func (n *Node) update(condition *registry.Condition, record registry.Store) {
 	next := &standing{running: condition != nil, lost: record.Lost && condition == nil, unconfirmed: record.Unconfirmed(), behind: record.Behind}
-	next.forgotten = next.lost && !record.Overdue
+	next.forgotten, next.outlasted = next.lost && !record.Overdue, record.Outlasted
 	if next.running {
 		next.condition = *condition
 	}
@@ -88,6 +89,9 @@ func (n *Node) retire() {
 
 // Forgotten reports whether the node is Lost on a person's word, and not by its absence alone.
 func (n *Node) Forgotten() bool { return n.standing.Load().forgotten }
+
+// Outlasted is as in registry.Store.
+func (n *Node) Outlasted() bool { return n.standing.Load().outlasted }
 
 // Unconfirmed reports whether the node's folder is: see registry.Store. Once it is false, it stays so for this run.
 func (n *Node) Unconfirmed() bool { return n.standing.Load().unconfirmed }

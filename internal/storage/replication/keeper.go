@@ -80,6 +80,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { k.keepHealing(ctx) })
 	running.Go(func() { k.scrubOpen(ctx) })
+	running.Go(func() { k.keepNotingOutlasted(ctx) })
 	for ctx.Err() == nil {
 		view := k.files.View()
 		var again <-chan time.Time
