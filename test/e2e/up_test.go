@@ -83,6 +83,22 @@ func TestUpComesBackWithItsData(t *testing.T) {
 	}
 }
 
+func TestUpSaysWhatItsStartWaitsFor(t *testing.T) {
+	t.Parallel()
+	c := up(t, t.TempDir(), "--servers", "1")
+	c.up.stops(syscall.SIGTERM)
+	lost := []string{"store-1", "store-2"}
+	for _, name := range lost {
+		must(t, os.RemoveAll(c.node(name).Dir))
+	}
+	again := tern(t, "up", "--dir", c.dir, "--port", "0")
+	eventually(t, "tern up names the masters, and the nodes that they wait for", func() bool {
+		said := again.stderr.String()
+		return strings.Contains(said, "--masters "+c.node("master-1").Addr) && strings.Contains(said, strings.Join(lost, ", "))
+	})
+	again.stops(syscall.SIGTERM)
+}
+
 func TestNodesDoNotOutliveUp(t *testing.T) {
 	t.Parallel()
 	c := up(t, t.TempDir())

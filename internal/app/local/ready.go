@@ -27,6 +27,7 @@ const (
 	startTimeout = 2 * time.Minute
 	probeTimeout = 2 * time.Second
 	probeEvery   = 10 * time.Millisecond
+	reportEvery  = 10 * time.Second
 )
 
 // await repeats probe until it succeeds, or one of the processes ends.
@@ -107,7 +108,7 @@ func (c *Cluster) awaitServing(ctx context.Context) error {
 		}
 	}
 	var failure error
-	waiting := c.Nodes
+	waiting, nextReport := c.Nodes, time.Now().Add(reportEvery)
 	err := await(ctx, needed, func(ctx context.Context) error {
 		gone := slices.DeleteFunc(slices.Clone(masters), func(p *process) bool { return !p.ended() })
 		for _, p := range gone {
@@ -115,6 +116,10 @@ func (c *Cluster) awaitServing(ctx context.Context) error {
 				failure = p.failure()
 				return nil
 			}
+		}
+		if time.Now().After(nextReport) {
+			c.reportWait(ctx, pool)
+			nextReport = time.Now().Add(reportEvery)
 		}
 		for ; len(waiting) > 0; waiting = waiting[1:] {
 			if slices.Contains(gone, c.processes[waiting[0].Name]) {
@@ -132,6 +137,22 @@ func (c *Cluster) awaitServing(ctx context.Context) error {
 		return nil
 	})
 	return cmp.Or(failure, err)
+}
+
+// reportWait says what a start waits for. That may be a person, who has no cluster.json yet by which to find the masters.
+func (c *Cluster) reportWait(ctx context.Context, pool *rpc.Pool) {
+	var masters, reasons []string
+	for _, n := range c.WithRole(Master) {
+		masters = append(masters, n.Addr)
+	}
+	if status, err := c.status(ctx, pool); err != nil {
+		reasons = []string{err.Error()}
+	} else {
+		reasons = status.Needs
+	}
+	for _, why := range reasons {
+		c.log.Warn("not serving yet; until then, give commands --masters "+strings.Join(masters, ","), "why", why)
+	}
 }
 
 func failures(ended []*process) (err error) {
@@ -169,8 +190,8 @@ func (c *Cluster) Healthy(ctx context.Context, n Node) error {
 	return nil
 }
 
-// serving succeeds once the leading master knows all the servers, and the catalog has a home.
-func (c *Cluster) serving(ctx context.Context, pool *rpc.Pool) (*wire.Status, error) {
+// status fails until a master leads, and the catalog has a home.
+func (c *Cluster) status(ctx context.Context, pool *rpc.Pool) (*wire.Status, error) {
 	running := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.Role == Master && !c.processes[n.Name].ended() })
 	if running < 0 {
 		return nil, errors.New("no master is running")
@@ -182,7 +203,12 @@ func (c *Cluster) serving(ctx context.Context, pool *rpc.Pool) (*wire.Status, er
 	if directory.Leader == "" || len(directory.Catalog) == 0 {
 		return nil, errors.New("no master has taken charge")
 	}
-	status, err := wire.GetStatus.Call(ctx, pool, directory.Leader, &rpc.None{})
+	return wire.GetStatus.Call(ctx, pool, directory.Leader, &rpc.None{})
+}
+
+// serving succeeds once the leading master knows all the servers, and the catalog has a home.
+func (c *Cluster) serving(ctx context.Context, pool *rpc.Pool) (*wire.Status, error) {
+	status, err := c.status(ctx, pool)
 	if err != nil {
 		return nil, err
 	}
