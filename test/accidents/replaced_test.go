@@ -1,6 +1,7 @@
 package accidents
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -46,4 +47,36 @@ func TestLoneMasterWakesAfterItWasReplaced(t *testing.T) {
 	}
 	c.crash("master1")
 	c.mustSurvive()
+}
+
+// B44. The same, while two storage nodes are on wrong folders. Then they go back to their own, which know only the master that hung.
+func TestFoldersThatNodesGoBackToDoNotVouchForAReplacedMaster(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	for _, store := range threeStores[:2] {
+		c.crash(store)
+		c.unmount(store)
+		c.start(store)
+		mustSay(c, "forget-disk "+store, "status")
+		c.must("the refill", c.within(patience, c.check))
+	}
+	members := c.members
+	c.signal(syscall.SIGSTOP, "master1")
+	c.copyDir(c.dir("master1"), c.dir("master2"))
+	c.members = slices.Concat([]string{"master2", "server1"}, threeStores)
+	c.flags["master2"] = []string{"--name", "master1"}
+	c.useMasters("master2")
+	c.crash("store1", "store2", "store3", "server1")
+	c.mustServe()
+	c.fill("u")
+
+	c.crash(c.members...)
+	c.remount(threeStores[:2]...)
+	c.members = members
+	c.without("store3")
+	c.useMasters("master1")
+	c.signal(syscall.SIGCONT, "master1")
+	mastersBugNeverWrong(c, 10*time.Second)
+	mustSay(c, "these have not: store3", "status", "--timeout", "1s")
 }

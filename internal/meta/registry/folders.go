@@ -10,6 +10,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/timeline"
 )
 
 // Cluster version 2 wrote these keys.
@@ -31,6 +32,27 @@ func (s Store) succeeding(old Store) Store {
 	}
 	s.Behind, s.Outlasted = s.Behind && s.Unconfirmed(), old.Outlasted
 	return s
+}
+
+// BeforeGoingBack is called with the record that a starting node is about to put. If that takes the node back to its confirmed folder,
+// and half of the failure domains have unconfirmed ones, it ends the timeline. Their nodes may have left these masters for others, which
+// their confirmed folders would not know, and those could vouch by themselves. In the vote such a folder makes no majority.
+func (r *Registry) BeforeGoingBack(ctx context.Context, s Store) error {
+	old, err := r.Store(ctx, s.Name)
+	if err != nil || old.Left != s.Disk || r.follower == nil {
+		return err
+	}
+	voters, _, err := r.votes(ctx)
+	if err != nil || !timeline.MostlyUnconfirmed(voters) {
+		return err
+	}
+	if last := r.follower.last.Load(); last.proposal == last.followed.Current { // The node has taken part in the vote, from this folder.
+		return nil
+	}
+	if err := r.Propose(ctx, timeline.Restart); err != nil {
+		return err
+	}
+	return errs.New(errs.NotServing, "%s is back on its own folder, and the storage nodes must confirm the masters' records", s.Name)
 }
 
 // adoptSwap moves what cluster version 2 recorded of a node's folder into its record. It returns the deletions that complete that.

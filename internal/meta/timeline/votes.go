@@ -66,15 +66,26 @@ func remarked(votes []Vote, r Remark) bool {
 // they are in half of the failure domains, which is enough to vouch, or no node has voted from an original.
 // An original beside them proves nothing, even in their domains: its machine may have failed as they were copied.
 func MostlyCopies(voters []Voter, votes []Vote) bool {
-	domains, copied := map[string]bool{}, map[string]bool{}
+	copied := func(voter Voter) bool {
+		return slices.ContainsFunc(votes, func(v Vote) bool { return v.Node == voter.Name && v.Copied })
+	}
+	return inHalfOfTheDomains(voters, copied) ||
+		slices.ContainsFunc(votes, func(v Vote) bool { return v.Copied }) && !slices.ContainsFunc(votes, Vote.fromOriginal)
+}
+
+// MostlyUnconfirmed reports whether the nodes that are on unconfirmed folders could vouch by themselves.
+func MostlyUnconfirmed(voters []Voter) bool {
+	return inHalfOfTheDomains(voters, func(v Voter) bool { return v.Unconfirmed })
+}
+
+func inHalfOfTheDomains(voters []Voter, matches func(Voter) bool) bool {
+	domains, matching := map[string]bool{}, map[string]bool{}
 	for _, voter := range voters {
-		domains[voter.Domain] = true
-		if slices.ContainsFunc(votes, func(v Vote) bool { return v.Node == voter.Name && v.Copied }) {
-			copied[voter.Domain] = true
+		if domains[voter.Domain] = true; matches(voter) {
+			matching[voter.Domain] = true
 		}
 	}
-	someCopy := slices.ContainsFunc(votes, func(v Vote) bool { return v.Copied })
-	return someCopy && (len(voters) > 0 && 2*len(copied) >= len(domains) || !slices.ContainsFunc(votes, Vote.fromOriginal))
+	return len(matching) > 0 && 2*len(matching) >= len(domains)
 }
 
 // AwaitsPerson reports whether the votes may be those of a copy of the cluster, which no person has confirmed or recovered.

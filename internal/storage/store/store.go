@@ -194,6 +194,9 @@ func (s *store) start(ctx context.Context) error {
 	if err := s.recognizeDisk(ctx, before, count(counted), s.settleCounts(readCounts(entries))); err != nil {
 		return err
 	}
+	if err := s.insist(ctx, func() error { return s.Registry.BeforeGoingBack(ctx, s.self) }); err != nil {
+		return err
+	}
 	s.beginCatchingUp(ctx, before)
 	return nil
 }
