@@ -49,4 +49,4 @@ Both are upgrades from 7b6468c or before, which recorded nothing of where they r
 
 Nothing here ran under a fleet's load. The upgrades by hand had no bucket and no TLS, which the tests of `accidents` have.
 One run of these tests had almost no processor time, at a load of 700 on 24 cores. Eight tests of `accidents` and four of `embedded` failed there: all by timeouts, but for a repeated `tern init` and a port in use.
-At a load of 400, with fewer at once, ten of them passed unchanged. The other two, `tern up` from 54a231f and 7b6468c, were not run again.
+At a load of 400, with fewer at once, all twelve passed unchanged.
