@@ -11,6 +11,7 @@ Each test failed before its fix.
 | **A loss.** Version 1 had left the watermark in the future. If the clocks had no vote within 10 s, as while they wait for NTP, it was never set back, and every cell with an age limit expired. | The first leader waits for NTP, and at last goes by the clocks that it hears. | `TestAnUpgradeSetsBackAWatermarkInTheFutureThoughTheVotesAreLate` |
 | **A loss under `trust-ntp`,** with right clocks. The servers' wait ended while no master led, or before the news reached them. The outage was then added to the age of their new cells. | Only the first leader after an outage may count it, and a server that was waiting is not excused. | `TestTrustInNTPExpiresNoCellThatWasStampedAfterTheOutage` |
 | **Expiry stopped in every table** while the masters reached one server only through another. It was never fenced, and its clock was never read. | The reading takes the same detour. | `TestAServerBehindARelayDelaysNoExpiry` |
+| A read of a due cell waited up to 3 s when a server's watch began to lag, since the server stood by for others to advance the record. The oracle's new events found it once in 150 schedules. | A poll tells of the latest record, and a server that lacks it does not stand by. | `TestAReadDoesNotWaitLongWhenAWatchBeginsToLag` |
 | Version 2's lead of timestamps over the watermark was dropped. If it had added up to over 180 days, new rows were stamped that far behind until a person came. | It is the first offset. | `TestTimestampsKeepTheLeadThatTheyHadInVersion2` |
 | The witness that is made of 7b6468c's record has no host, and matched no machine. So that upgrade counted as an outage. | It matches by its boot. | `TestAnUpgradeFromARecordWithoutWitnessesDelaysNoExpiry` |
 

@@ -69,7 +69,7 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 	standBy := watermarkStale/3 + rand.N(watermarkStandBy)
 	for ctx.Err() == nil {
 		newest, patience := s.newestWatermark(), watermarkStale+standBy
-		if roots := s.catalog.Roots(); len(roots) > 0 && roots[0].Owner == in.owner {
+		if roots := s.catalog.Roots(); len(roots) > 0 && roots[0].Owner == in.owner || s.time.Superseded() {
 			patience = watermarkStale
 		} else if newest.Revision == mine {
 			patience = watermarkStale + watermarkStale/10

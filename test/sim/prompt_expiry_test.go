@@ -614,3 +614,23 @@ func TestBugNoServerAdvancesAWatermarkThatHasGoneBack(t *testing.T) {
 		})
 	}
 }
+
+// A server stands by for seconds before it advances a late record. If the polls show that only its watch is late, it fetches the record at once.
+func TestAReadDoesNotWaitLongWhenAWatchBeginsToLag(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		v.createFleeting()
+		for _, n := range v.servers {
+			v.must(v.admin.Move(v.within(serviceLimit), fleeting, []byte("a"), n.Name))
+			v.putFleeting()
+			time.Sleep(1500 * time.Millisecond)
+			undo := n.LagWatches(10 * time.Second)
+			time.Sleep(1600 * time.Millisecond)
+			began := time.Now()
+			if v.requireFleeting(0, "after it has expired"); time.Since(began) > time.Second {
+				t.Errorf("a read on %s took %v", n.Name, time.Since(began))
+			}
+			undo()
+			time.Sleep(11 * time.Second)
+		}
+	})
+}
