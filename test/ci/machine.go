@@ -4,7 +4,7 @@ const (
 	// setSize is how many cores a timed job may use. One that floods its server can then starve only its own set.
 	setSize = 8
 	// A timed job is charged more than its average, since it comes in bursts, and something even if it only waits.
-	burstiness  = 2
+	burstiness  = 1.75
 	leastCharge = 0.25
 	// Jobs that give way are started up to this many times the cores, so that none idles when some of them wait.
 	overbooking = 1.25
@@ -20,6 +20,9 @@ type machine struct {
 	builds, simulated *pool   // Each has all the cores.
 	memory, usedMiB   int
 	jobs              int
+	// reserved is the set that the first job without room waits for. Otherwise small jobs would
+	// take each place as it came free. The queue clears it before each pass.
+	reserved *pool
 }
 
 type pool struct {
@@ -52,13 +55,13 @@ func (m *machine) admit(j *job) (place, bool) {
 	p := place{memory: int(memoryMargin * float64(j.expected.memory)), threads: j.threads}
 	switch j.class {
 	case timed:
-		p.pool = m.sets[0]
-		for _, set := range m.sets {
-			if set.capacity-set.load > p.pool.capacity-p.pool.load {
-				p.pool = set
-			}
+		p.pool, p.load = m.roomiestSet(), leastCharge+burstiness*j.expected.cores()
+		if p.pool == nil {
+			return place{}, false
 		}
-		p.load = leastCharge + burstiness*j.expected.cores()
+		if m.reserved == nil && !p.pool.fits(p.load) {
+			m.reserved = p.pool
+		}
 	case simulated:
 		// Most have one trial, which keeps one core busy.
 		p.pool, p.load, p.threads = m.simulated, min(max(j.expected.cores(), 1), fewThreads), fewThreads
@@ -68,12 +71,23 @@ func (m *machine) admit(j *job) (place, bool) {
 	case build, alone:
 		p.pool, p.load = m.builds, min(max(j.expected.cores(), 1), fewThreads)
 	}
-	if p.pool.jobs > 0 && p.pool.load+p.load > p.pool.capacity || m.jobs > 0 && (m.usedMiB+p.memory > m.memory || j.class == alone) {
+	if !p.pool.fits(p.load) || m.jobs > 0 && (m.usedMiB+p.memory > m.memory || j.class == alone) {
 		return place{}, false
 	}
 	m.account(p, 1)
 	return p, true
 }
+
+func (m *machine) roomiestSet() (best *pool) {
+	for _, set := range m.sets {
+		if set != m.reserved && (best == nil || set.capacity-set.load > best.capacity-best.load) {
+			best = set
+		}
+	}
+	return best
+}
+
+func (p *pool) fits(load float64) bool { return p.jobs == 0 || p.load+load <= p.capacity }
 
 func (m *machine) release(p place) { m.account(p, -1) }
 

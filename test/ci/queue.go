@@ -20,6 +20,7 @@ func runQueue(ctx context.Context, jobs []*job, m *machine, run func(context.Con
 	ticker := time.NewTicker(progressEvery)
 	defer ticker.Stop()
 	for {
+		m.reserved = nil
 		waiting = slices.DeleteFunc(waiting, func(j *job) bool {
 			ready, hindrance := j.ready()
 			if ctx.Err() != nil {
@@ -72,7 +73,7 @@ func (j *job) ready() (ready bool, hindrance string) {
 	return ready, ""
 }
 
-// length counts CPU time too, since a job that needs many cores finds room only while the queue is young, or when it is empty.
+// length counts CPU time too, since a job that needs many cores waits longer for room.
 func (j *job) length() float64 {
 	if j.class == simulated { // Its seconds depend on what it gave way to.
 		return j.expected.cpu

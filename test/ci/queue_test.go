@@ -72,6 +72,19 @@ func TestFloodsShareNoCoresAndWaitersDo(t *testing.T) {
 	testkit.Equal(t, "the last waiter's start", jobs[39].began.Sub(jobs[0].began), 50*time.Second)
 }
 
+func TestSmallJobsDoNotKeepALongOneWaiting(t *testing.T) {
+	link := &job{name: "link", class: build, expected: cost{5, 5, 0}}
+	long := &job{name: "long", needs: []*job{link}, expected: cost{500, 1000, 0}}
+	jobs := []*job{link, long}
+	for i := range 300 {
+		jobs = append(jobs, &job{name: fmt.Sprint(i), expected: cost{float64(10 + i%7), 5, 0}})
+	}
+	pretend(t, "0-7", 1, jobs...)
+	if waited := long.began.Sub(link.began); waited > 16*time.Second {
+		t.Errorf("it began after %v", waited)
+	}
+}
+
 func TestJobsTooLargeForTheMachineRunOneAtATime(t *testing.T) {
 	a, b := &job{name: "a", expected: cost{10, 0, 30 << 10}}, &job{name: "b", class: simulated, expected: cost{10, 999, 30 << 10}}
 	testkit.Equal(t, "jobs that shared", len(pretend(t, "0-1", 18<<10, a, b)), 0)
