@@ -3,6 +3,7 @@ package accidents
 import (
 	"context"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -35,9 +36,7 @@ func TestAMasterHangsWhileTheOthersUndoTheirStart(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{masters: 3})
 	c.fill("t")
-	c.powerCut()
-	startFromOwnData(c, threeMasters...)
-	c.must("proposing a timeline", c.within(patience, func() error { return sameHistory(c) }))
+	restartMastersTogether(c)
 	c.wait(3 * time.Second)
 	c.signal(syscall.SIGSTOP, "master3")
 	c.crash("master1", "master2")
@@ -56,6 +55,30 @@ func TestAMasterHangsWhileTheOthersUndoTheirStart(t *testing.T) {
 	c.without("master1")
 	c.useMasters("master2", "master3")
 	c.mustSurvive()
+}
+
+// restartMastersTogether cuts the power, and brings the three masters to one proposed timeline. A master that joins
+// seconds after the other two rightly stops its etcd, and waits for the storage nodes. That is another case, so it begins again.
+func restartMastersTogether(c *cluster) {
+	const attempts = 3
+	leftOut := func() int {
+		return strings.Count(c.log("master1")+c.log("master2")+c.log("master3"), "have not confirmed that the other masters' records")
+	}
+	for range attempts {
+		c.powerCut()
+		before := leftOut()
+		startFromOwnData(c, threeMasters...)
+		c.must("proposing a timeline", c.within(patience, func() error {
+			if leftOut() > before {
+				return nil
+			}
+			return sameHistory(c)
+		}))
+		if leftOut() == before {
+			return
+		}
+	}
+	c.t.Fatalf("a master was left out in each of %d attempts", attempts)
 }
 
 // startFromOwnData has every master start etcd before any two can form a quorum. One that
