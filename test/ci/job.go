@@ -41,6 +41,7 @@ type job struct {
 	threads int    // Its GOMAXPROCS. Zero leaves it as many as its cores.
 
 	expected cost
+	ownCores bool // It is charged a whole set, whatever it uses.
 
 	outcome outcome
 	why     string // Of the outcome. Of one that passed, it names the subtests that were skipped.

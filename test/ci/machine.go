@@ -59,6 +59,9 @@ func (m *machine) admit(j *job) (place, bool) {
 		if p.pool == nil {
 			return place{}, false
 		}
+		if j.ownCores {
+			p.load = p.pool.capacity
+		}
 		if m.reserved == nil && !p.pool.fits(p.load) {
 			m.reserved = p.pool
 		}

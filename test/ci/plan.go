@@ -105,7 +105,7 @@ func (p planner) test(step string, pkg goPackage, t goTest) *job {
 	race := step == "race"
 	link, program := p.link(pkg.dir, race)
 	j := &job{
-		name: step + " " + pkg.dir + " " + t.name, step: step, needs: []*job{link}, dir: pkg.dir, test: t.name,
+		name: step + " " + pkg.dir + " " + t.name, step: step, needs: []*job{link}, dir: pkg.dir, test: t.name, ownCores: t.calls["OwnCores"],
 		argv: []string{program, "-test.v", "-test.paniconexit0", "-test.run=^" + t.name + "$"},
 		env:  []string{"TERN_SLOW=1"},
 	}

@@ -72,6 +72,14 @@ func TestFloodsShareNoCoresAndWaitersDo(t *testing.T) {
 	testkit.Equal(t, "the last waiter's start", jobs[39].began.Sub(jobs[0].began), 50*time.Second)
 }
 
+func TestAJobThatAsksForItsOwnCoresHasThem(t *testing.T) {
+	jobs := []*job{{name: "touchy", ownCores: true, expected: cost{20, 1, 0}}}
+	for i := range 100 {
+		jobs = append(jobs, &job{name: fmt.Sprint(i), expected: cost{float64(i), 1, 0}})
+	}
+	testkit.Equal(t, "jobs beside it", len(pretend(t, "0-15", 1, jobs...)["touchy"]), 0)
+}
+
 func TestSmallJobsDoNotKeepALongOneWaiting(t *testing.T) {
 	link := &job{name: "link", class: build, expected: cost{5, 5, 0}}
 	long := &job{name: "long", needs: []*job{link}, expected: cost{500, 1000, 0}}

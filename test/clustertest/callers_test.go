@@ -51,6 +51,7 @@ func (r *rig) throughGateway(table string) *google.Table {
 
 // Increments are the test, since no client may send one twice.
 func TestServersThatAreToldToStopHandOverUnnoticed(t *testing.T) {
+	testkit.OwnCores(t)
 	const tablets, step = 12, 100
 	r := startAlone(t, clustertest.Options{}) // A server that leaves gives its callers half a second to notice.
 	table := r.create("t", cuts(tablets, step)...)

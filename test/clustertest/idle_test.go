@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/lsm/compaction"
 	"github.com/terntables/tern/internal/model/block/blocktest"
@@ -70,6 +71,7 @@ func ranInOwnProcess(t *testing.T) bool {
 // The whole cluster shares this heap, so the test sees what is freed when the server and nothing else forgets
 // the tablets. It needs its own process: timers keep an earlier test's cluster in memory for some seconds.
 func TestAnIdleTabletCostsUnder8KiBAndNoGoroutine(t *testing.T) {
+	testkit.OwnCores(t)
 	if ranInOwnProcess(t) {
 		return
 	}

@@ -26,6 +26,7 @@ import (
 	api "github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/storage/s3"
 	"github.com/terntables/tern/internal/storage/s3/s3test"
 )
@@ -197,6 +198,7 @@ func TestWritersArePushedBackWhileTheBucketIsAway(t *testing.T) {
 const beforeTheStoreTimesOut = 4 * time.Second
 
 func TestReadsThatWaitForTheBucketLeaveRoomForOthers(t *testing.T) {
+	testkit.OwnCores(t)
 	const crowd = 300 // More than a server has places.
 	// Not in parallel: a gateway that is kept from its cores takes every read for one that has stalled.
 	r, store := newBucketRig(struct{ testing.TB }{t}, local.Options{Servers: 1})

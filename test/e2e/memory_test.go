@@ -22,6 +22,7 @@ import (
 
 	public "github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
@@ -151,6 +152,7 @@ func bigtableRound(ctx context.Context, client bigtablepb.BigtableClient, i int)
 }
 
 func TestThousandsThatNeverReadNeitherFillMemoryNorStarveOthers(t *testing.T) {
+	testkit.OwnCores(t)
 	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("the race detector multiplies memory")
 	}

@@ -52,3 +52,7 @@ func Seed(t testing.TB) uint64 {
 
 // Rand returns random numbers from a Seed.
 func Rand(t testing.TB) *rand.Rand { return rand.New(rand.NewPCG(Seed(t), 0)) }
+
+// OwnCores marks a test whose limits hold only if nothing keeps it from its cores. It does nothing itself:
+// .ci/run finds it in the test's own body, and runs no other test with a real clock on the same cores.
+func OwnCores(testing.TB) {}
