@@ -287,6 +287,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [382](382-three-tests-that-failed-by-chance.md) Three tests that failed by chance, two of them for bugs, and why the race detector was slow
 - [261](261-a-package-for-each-scenario.md) The benchmarks: a package for each scenario, and tests that do not mind a busy machine
 - [770](770-wrong-clocks-on-real-processes.md) Wrong clocks, reboots and lying disks on real processes
+- [760](760-one-queue-for-all-tests.md) One queue for all tests, and what a shared machine did to it
 
 ## Bugs, by number
 
