@@ -26,6 +26,14 @@ The busiest storage node hiccups. `fleet` and `scale` share the package `disturb
 
 A reading is timed when its API reports it. **On the native API that is an upper bound,** until the client tells of each server's answer: `load.Acknowledge` is where to report it.
 
+## What has been run
+
+**There is no baseline yet.** The largest run had 3 servers, 1,000 tablets and 20 clients, on a machine with a load average over 400, so its times say nothing.
+Measure d2cf9130 with the command in the workload's page. Its 256 clients need at least 15,360 open files with 60 servers, and 30,720 with 120.
+
+With a load average of 700, two cases of `TestScaleVariants` failed under the race detector, because their clusters did not start in two minutes.
+Two runs by hand had not started theirs after 100 s either. Later, one at a time and at 400, all passed.
+
 ## Wrong guesses
 
 - `fleet`'s search for the victim's devices compared each device with each of its tablets. That is 8 billion pairs here, so it is now a binary search.
