@@ -32,7 +32,8 @@ Each test failed before its fix.
 `requireVersions` still requires every version. Its order within a column is all that the manual promises once the clocks have gone back.
 
 The oracle keeps its own true time and running time, and reads nothing of the record. But it changed no rule, restored no backup, and lost no message.
-`TestExpiryUnderRandomClocksAndUpsets` adds those, with confirmations, restarts of servers and losses of etcd's quorum. It has no `trust-ntp` and no `--expire`.
+`TestExpiryUnderRandomClocksAndUpsets` adds those, with confirmations, restarts of servers and losses of etcd's quorum. Its first check of restores required every cell that a scan just after the backup returned. That failed once, since a server may return a cell for a second after it has expired.
+It now requires the cells that a scan returns 2 s later, and those that the oracle knows to be young. It has no `trust-ntp` and no `--expire`.
 
 ## What held
 

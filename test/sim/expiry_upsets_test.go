@@ -34,6 +34,8 @@ func (o *oracle) restore() {
 	name, before := fmt.Sprint("copy-", o.r.Uint32()), scan(aging)
 	_, err := o.admin.CreateBackup(o.within(serviceLimit), name, aging, time.Time{})
 	o.must(err)
+	made := o.now()
+	time.Sleep(lateSlack) // The table's server may return a cell for a second after the backup has taken it as expired.
 	after := scan(aging)
 	pick(o.r, []func(){o.setClocks, o.reboot})()
 	o.probeFor(4 * time.Second)
@@ -41,15 +43,18 @@ func (o *oracle) restore() {
 	keep := o.r.IntN(2) == 0
 	o.note("a backup is restored", fmt.Sprint("with its rules: ", keep))
 	o.must(o.admin.RestoreTable(o.within(serviceLimit), name, name, tern.RestoreOptions{KeepRules: keep}))
-	restored, now := scan(name), scan(aging)
+	restored := scan(name)
+	time.Sleep(lateSlack)
+	now := scan(aging)
 	for key, value := range restored {
 		if before[key] != value {
 			o.must(fmt.Errorf("row %s has come back as %q in a restore", key, value))
 		}
 	}
-	for key := range after {
-		if restored[key] == "" && (!keep || now[key] != "") {
-			o.must(fmt.Errorf("a restore lacks row %s", key))
+	for key, p := range o.probes {
+		young := before[key] != "" && !p.byClient && made.running-p.began.running < oracleAges[p.family]-earlySlack
+		if restored[key] == "" && (young || after[key] != "") && (!keep || now[key] != "") {
+			o.must(fmt.Errorf("a restore lacks row %s, of a backup at %+v: %+v", key, made, p))
 		}
 	}
 }
