@@ -36,4 +36,14 @@ The new faults were first run on programs without the fixes, to see that they sh
 
 ## Wrong guesses
 
-- That two runs could share eight cores. On four each, a fault took twice as long, and calls outlasted their contexts (P21).
+- That two runs could share eight cores. On four each, a fault took twice as long, and calls outlasted their contexts (P21). With Tern's default settings, two on the same eight do keep up.
+- That a stock gRPC client finds a gateway again at its new address. Without a keepalive timeout it waits for TCP to give up.
+- That a lag's span begins when the outage ends. It begins when the cluster's time moves, and without NTP that is 30 s later.
+- That a status which names an absent node says what the cluster waits for. It names every node that is down, so the judge looks only at what follows "waits for" and the like.
+
+## What it found
+
+Both were in new designs, and were fixed at once.
+
+- A log that had left a node out waited for good for a holder whose disk had undone a second, though the other holder was back with every record.
+- Without NTP, writes with the server's time waited for over a minute after each power cut, which is more than P10 allows.
