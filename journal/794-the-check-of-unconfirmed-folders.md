@@ -20,6 +20,8 @@ The cost is that two nodes which go back wait for the third domain, or for `tern
 A first draft of the fourth also marked a node that only lacked a lease, and failed `sim.TestANodeThatIsOnlyBetweenTwoLeasesMakesAMajority`. The leader now calls the node first.
 `accidents.TestARolloutToWrongFoldersLosesNothing` timed out once in a restore, at a load of 700 on 32 cores, where a backup had taken 23 s before any fault. It passed at a load of 580.
 
+The third's test first passed only while the woken master's lease still held. A master that had served neither named the nodes that a vote waited for, nor took `tern forget-store`. Now it does both.
+
 One test changed. In `sim.TestALogThatLeftANodeOutRecoversWithoutAPerson`, the case of an orderly stop required the majority that the fourth fix refuses.
 It now excuses the absent node from the masters' vote, as its neighbour does. The node is not declared lost, and the log must still recover by itself.
 

@@ -79,4 +79,5 @@ func TestFoldersThatNodesGoBackToDoNotVouchForAReplacedMaster(t *testing.T) {
 	c.signal(syscall.SIGCONT, "master1")
 	mastersBugNeverWrong(c, 10*time.Second)
 	mustSay(c, "these have not: store3", "status", "--timeout", "1s")
+	c.must("giving the third node up", c.within(patience, func() error { return c.tern("forget-store", "store3") }))
 }

@@ -17,11 +17,11 @@ func (m *masterNode) answerCalls(ctx context.Context) {
 	m.keyring.ExplainStart(m.waitSummary)
 	withoutStores := m.callsWithoutStores()
 	calls := &rpc.Server{Next: func() (*rpc.Server, error) {
+		if m.stalled() { // Also if it has served: a storage node or another master may have proposed the timeline.
+			return withoutStores, nil
+		}
 		if serving := m.serving.Load(); serving != nil {
 			return serving, nil
-		}
-		if m.stalled() {
-			return withoutStores, nil
 		}
 		return nil, m.notServing()
 	}}
