@@ -66,8 +66,8 @@ What still skips: a machine without root, Linux, `strace`, `/dev/shm` or the git
   The test now repeats that setup when the log shows this, and fails after three attempts. Its accident, limits and checks are the same.
 - Under the detector on crowded cores, each once and not explained for certain: `e2e.TestUpComesBackWithItsData` found a killed master's port still taken after 2 s,
   and `clustertest.TestAnIdleTabletCostsUnder8KiBAndNoGoroutine` measured 28 KB in a run that was starved to 195 s.
-- `e2e.TestReadsThatWaitForTheBucketLeaveRoomForOthers` missed its 4 s once under the detector. It had relied on running before its package's parallel tests, which means nothing in a process of its own.
-  It and three others of that kind, the idle tablet's among them, now call `testkit.OwnCores`.
+- `e2e.TestReadsThatWaitForTheBucketLeaveRoomForOthers` missed its 4 s under the detector. It had relied on running before its package's parallel tests, which means nothing in a process of its own.
+  It and three others of that kind, the idle tablet's among them, now call `testkit.OwnCores`. It failed once more beside a second run of CI. Then, with less load, its read took 0.2 to 0.6 s of the 3 s left, five times.
 - 32 process tests failed, nearly all by timeouts, in minutes when every fsync on the machine took seconds. Up to 180 threads waited in the kernel's write throttle (`rq_qos_wait`) while the disk was 14% busy.
   It began when other process tests were put at a much lower priority on saturated cores. Pausing the simulation did not end it. We suspect that starved threads held the throttle's slots.
   So only tests with a fake disk should run at idle priority. Afterwards 31 of them passed, and the other was the one with the late master.
@@ -77,3 +77,5 @@ What still skips: a machine without root, Linux, `strace`, `/dev/shm` or the git
 - That longest first is enough. Small tests took each place as it came free, and the nine-minute test of etcd's quota, which had to wait for its program, began after nine minutes. Hence the reserved set.
 - That `nice` puts one shell's work below another's. With the kernel's autogroups each session gets an equal share, and a run got 8 of 32 cores. In 18 minutes the simulation, which gets what is left, made 145 schedules.
 - That the simulation costs 5,900 CPU seconds. On crowded cores a schedule took 1.9, which makes 7,000 for `TestSchedules` alone. That was not measured on quiet ones.
+
+The costs in `.ci/costs.tsv` are from those crowded runs, and the few round ones, of simulations that were not finished, are extrapolated. `.ci/run -record` on a quiet machine replaces them.
