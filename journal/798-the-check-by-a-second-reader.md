@@ -23,6 +23,7 @@ Each is as strict about loss as before.
 | `witness.TestNotesOfEarlierVersionsAreReadAndLeaveNoFileOnceHandedIn` | Nothing. It has no linger, and does not assert that the note outlasts the first call. `sim.TestAWitnessOutlastsWhatEtcdUndoes` relies on that. |
 | `datadir.TestDamagedLabelIsReplacedNotBelieved` | Nothing. It now also reads the new label from the disk. |
 | The restore in `sim.TestExpiryUnderRandomClocksAndUpsets` | Cells that expire within 2 s of the backup, or of the scan of a restore with rules. That is P34's own allowance. Probes are never removed, so the new loop covers every row that the old one did. |
+| `sim.TestALogThatLeftANodeOutRecoversWithoutAPerson` | Nothing about loss: the write must still be read, with no node declared lost. But the case of an orderly stop now needs a person for the masters' vote, despite the test's name. [The promises](../docs/developing/promises.md#power-cuts-that-wait) list that wait. |
 
 ## The other fixes
 
