@@ -14,6 +14,7 @@ But the storage nodes that took the cell had uptimes that showed the pause, so a
 
 None yet. A storage node could send its uptime with each answer to an append, and the server could refuse to acknowledge a record whose timestamp that shows to be stale.
 Waiting for every silence would also keep the cell, but would return expired cells after each failover.
+[703](703-storage-nodes-uptimes-do-not-end-b167.md) tried the uptimes, and found cases that they leave.
 
 ## Test
 

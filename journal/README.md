@@ -241,6 +241,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [700](700-age-counts-while-the-cluster-runs.md) An age limit counts while the cluster runs (B25, B38, B131, B139)
 - [701](701-record-of-the-tests-of-time.md) The tests that changed with it
 - [702](702-what-is-left-of-b42.md) What is left of B42 is a limit
+- [703](703-storage-nodes-uptimes-do-not-end-b167.md) The storage nodes' uptimes narrow B167, and do not end it
 - [720](720-no-node-of-an-earlier-version.md) No node of an earlier version runs beside this one
 - [750](750-a-week-after-a-reboot.md) A bucket's older files stay for a week after a reboot
 - [721](721-refusing-earlier-nodes.md) How earlier nodes are refused, and what somebody who rolls is told
