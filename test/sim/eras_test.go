@@ -114,6 +114,28 @@ func TestAnAppendOnATabletThatIsAheadReplacesNoVersion(t *testing.T) {
 	})
 }
 
+// After a power cut an append is refused until the clocks have been read. Its first attempt raises the sequence, and logs nothing (B168).
+func TestAnAppendThatWasRefusedAtFirstIsFollowedAfterACrash(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		table := v.createAging(tern.Rule{})
+		setClocks := skew(day, v.nodes()...)
+		time.Sleep(40 * time.Second)
+		v.must(table.Put(v.within(serviceLimit), []byte("a"), "f", nil, []byte("x")))
+		setClocks()
+		time.Sleep(3 * time.Second)
+		restore := v.blackout(nil)
+		time.AfterFunc(6*time.Second, delayNTP(v.nodes()...))
+		restore()
+		time.Sleep(5 * time.Second)
+		v.requireValues(table, "a", "x") // So the append meets no broken connection.
+		_, err := table.Append(v.within(serviceLimit), []byte("a"), "f", nil, []byte("y"))
+		v.must(err)
+		v.switchOff(0)
+		v.must(table.Put(v.within(serviceLimit), []byte("a"), "f", nil, []byte("last")))
+		v.requireValues(table, "a", "last", "xy", "x")
+	})
+}
+
 // No rule among these expires one of a column's newest eraVersions before it is eraAge old.
 const eraAge, eraVersions = 15 * time.Second, 3
 
