@@ -40,7 +40,7 @@ func (s *server) readBackup(ctx context.Context, request *wire.ReadBackupRequest
 		if err != nil {
 			return err
 		}
-		row.Adopt(record.Table, record.Backup.Horizon) // It may have been behind its table.
+		row.AdoptBackup(record.Table)
 		cells := env.Stored(ctx, row.Contents, row.Range.Intersect(request.Range))
 		if more, err := sendBlocks(cells, peer); more || err != nil {
 			return err

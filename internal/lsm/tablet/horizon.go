@@ -32,6 +32,15 @@ func (c Contents) Rewound() Contents {
 	return c.endEra(c.Families, 0)
 }
 
+// InBackup is Reach for the contents of a backup, whose horizon stands still. Those of an earlier version have stored none.
+// They count as Ahead, since the cluster's horizon may have gone back at any time since.
+func (c Contents) InBackup(horizon int64) Contents {
+	if len(c.Families.AppendAges(nil)) > 0 {
+		c.Reached, c.Ahead = c.reachedOr(horizon), true
+	}
+	return c
+}
+
 // horizonAt takes the age limits of c.Families.
 func (c *Contents) horizonAt(r *clock.Record, ages []time.Duration) clock.Horizon {
 	if len(ages) == 0 {

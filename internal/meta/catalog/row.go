@@ -89,6 +89,13 @@ func (r *Row) Adopt(table schema.Table, horizon int64) {
 	}
 }
 
+// AdoptBackup gives a row of a backup the backup's definition, which it may have been behind, and its horizon.
+func (r *Row) AdoptBackup(kept schema.Table) {
+	r.Contents = r.Contents.InBackup(kept.Backup.Horizon)
+	r.Adopt(kept, kept.Backup.Horizon)
+	r.Contents = r.Contents.InBackup(kept.Backup.Horizon) // Again, for an era that has just begun.
+}
+
 // Change is a set of edits that are made together or not at all. Its rows must
 // lie in one tablet of the catalog.
 type Change struct {
