@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -42,7 +43,7 @@ type Table struct {
 
 // Lifetime returns the age limit of a backup that expires. Like that of a cell, it counts while the cluster runs.
 func Lifetime(b *schema.Backup) time.Duration {
-	return max(time.UnixMicro(b.Expires).Sub(time.UnixMicro(b.Started)), 0)
+	return max(time.UnixMicro(b.Expires).Sub(time.UnixMicro(cmp.Or(b.LivesFrom, b.Started))), 0)
 }
 
 // Spent reports whether the record is only in the way, unless somebody is at work

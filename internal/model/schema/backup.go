@@ -16,9 +16,18 @@ type Backup struct {
 	// Horizon is the cluster's at the end. What had expired by then is not in it.
 	Horizon int64
 	Expires int64 `json:",omitempty"` // When it will be deleted. Zero is never.
+	// LivesFrom is when Expires was set, if that was before Started: the clocks had been set back meanwhile.
+	LivesFrom int64 `json:",omitempty"`
 
 	Bytes   int64 // Of one copy of its slices, which it shares with tables and other backups.
 	Tablets int64
+}
+
+// SetExpiry takes the cluster time too.
+func (b *Backup) SetExpiry(expires, now int64) {
+	if b.Expires, b.LivesFrom = expires, 0; expires != 0 && now < b.Started {
+		b.LivesFrom = now
+	}
 }
 
 // backupPrefix begins no name that CheckTableName accepts.
