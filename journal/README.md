@@ -279,6 +279,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [791](791-the-check-of-imports-and-clones.md) The check of imports and clones: two gaps in the hold on a bucket, paths, and second headers
 - [792](792-the-check-of-the-logs-end.md) The check of the log's end: notes and rolls that etcd undoes, and a witness without its disk
 - [796](796-the-check-of-tablets-under-a-lag.md) The check of tablets under a lag: three races with a change of rules, appends, replay and tiering
+- [797](797-the-check-of-backups-under-wrong-clocks.md) The check of backups under wrong clocks: two restores that returned expired cells, and an early deletion
 - [793](793-the-check-of-time.md) The check of time: old records, trust in NTP, a server behind a relay, and the limits
 - [795](795-the-check-of-the-upgrade.md) The check of the upgrade: an address that changes hands, damaged labels, and why B68 is no limit
 - [794](794-the-check-of-unconfirmed-folders.md) The check of unconfirmed folders: seals, open segments, folders that nodes go back to, and orderly stops
