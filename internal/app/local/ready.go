@@ -145,7 +145,12 @@ func (c *Cluster) reportWait(ctx context.Context, pool *rpc.Pool) {
 	for _, n := range c.WithRole(Master) {
 		masters = append(masters, n.Addr)
 	}
-	if status, err := c.status(ctx, pool); err != nil {
+	var status *wire.Status
+	directory, err := c.directory(ctx, pool)
+	if err == nil { // A master that waits for a vote names itself, and refuses this call with the reason.
+		status, err = wire.GetStatus.Call(ctx, pool, directory.Leader, &rpc.None{})
+	}
+	if err != nil {
 		reasons = []string{err.Error()}
 	} else {
 		reasons = status.Needs
@@ -190,8 +195,10 @@ func (c *Cluster) Healthy(ctx context.Context, n Node) error {
 	return nil
 }
 
-// status fails until a master leads, and the catalog has a home.
-func (c *Cluster) status(ctx context.Context, pool *rpc.Pool) (*wire.Status, error) {
+var errNoLeader = errors.New("no master has taken charge")
+
+// directory fails until a master names a leader.
+func (c *Cluster) directory(ctx context.Context, pool *rpc.Pool) (*wire.Directory, error) {
 	running := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.Role == Master && !c.processes[n.Name].ended() })
 	if running < 0 {
 		return nil, errors.New("no master is running")
@@ -200,15 +207,22 @@ func (c *Cluster) status(ctx context.Context, pool *rpc.Pool) (*wire.Status, err
 	if err != nil {
 		return nil, err
 	}
-	if directory.Leader == "" || len(directory.Catalog) == 0 {
-		return nil, errors.New("no master has taken charge")
+	if directory.Leader == "" {
+		return nil, errNoLeader
 	}
-	return wire.GetStatus.Call(ctx, pool, directory.Leader, &rpc.None{})
+	return directory, nil
 }
 
 // serving succeeds once the leading master knows all the servers, and the catalog has a home.
 func (c *Cluster) serving(ctx context.Context, pool *rpc.Pool) (*wire.Status, error) {
-	status, err := c.status(ctx, pool)
+	directory, err := c.directory(ctx, pool)
+	if err != nil {
+		return nil, err
+	}
+	if len(directory.Catalog) == 0 {
+		return nil, errNoLeader
+	}
+	status, err := wire.GetStatus.Call(ctx, pool, directory.Leader, &rpc.None{})
 	if err != nil {
 		return nil, err
 	}
