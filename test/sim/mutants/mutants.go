@@ -65,7 +65,7 @@ var mutants = []mutant{
 	},
 	{
 		"answer reads of a tablet that has been offered", "internal/tabletserver/tabletgroup/handover.go",
-		"l.shutGates(batch, slices.ContainsFunc(batch, to.endsEra)) // Invariant 1.", "",
+		"l.shutGates(batch, slices.ContainsFunc(batch, to.endsEra)) // Invariant 1.", "_ = slices.ContainsFunc(batch, to.endsEra)",
 		[]string{offered},
 	},
 	{
