@@ -318,25 +318,41 @@ func TestAWitnessOutlastsWhatEtcdUndoes(t *testing.T) {
 // B8. A node that boots before its disk is mounted has an empty folder, which says nothing of what the disk has.
 func TestANodeOnAnEmptyFolderIsNotHeardAsAWitness(t *testing.T) {
 	onStage(t, threeZones(), func(st *stage) {
-		st.put("a", "old")
-		time.Sleep(5 * time.Second)
-		holders := st.holdersOfOwner()
-		witness, undo := st.witnessBeside(holders[0]), snapshot(holders[0], false)
-		mend := all(toEach(st.zoneOf(holders[1]), (*node).freeze), st.always(world.Lose, func(s world.Step) bool { return s.To == st.Etcd }))
-		st.put("a", "acknowledged")
-		boot, restore := toEach(st.zoneOf(holders[2]), switchOff), st.blackout(nil)
-		mend()
-		undo()
-		own := witness.Disk()
-		witness.SwapDisk(disk.NewMemory())
-		restore()
-		reader, err := st.connect(st.within(serviceLimit))
-		st.must(err)
-		st.admin = reader // The earlier one might notice the loss.
-		st.requireWaitFor("a", witness)
-		restartOnDisk(witness, own)
-		logTailRequire(st, boot, "a", "acknowledged")
+		st.bootWitnessOnEmptyFolder(func(*node) func() { return func() {} })
 	})
+}
+
+// B8. A witness that keeps its lease hands in its notes by itself, but not those on a disk that it lacks.
+func TestASealWaitsForAWitnessOnAnEmptyFolderThatItCannotReach(t *testing.T) {
+	onStage(t, threeZones(), func(st *stage) {
+		st.bootWitnessOnEmptyFolder(func(witness *node) func() {
+			return st.Cut(hostsOf(slices.Concat(st.masters, st.servers)...), hostsOf(witness))
+		})
+	})
+}
+
+// bootWitnessOnEmptyFolder requires that a recovery waits for the disk of a write's only witness, whatever fault that node has meanwhile.
+func (st *stage) bootWitnessOnEmptyFolder(meanwhile func(witness *node) (heal func())) {
+	st.put("a", "old")
+	time.Sleep(5 * time.Second)
+	holders := st.holdersOfOwner()
+	witness, undo := st.witnessBeside(holders[0]), snapshot(holders[0], false)
+	mend := all(toEach(st.zoneOf(holders[1]), (*node).freeze), st.always(world.Lose, func(s world.Step) bool { return s.To == st.Etcd }))
+	st.put("a", "acknowledged")
+	boot, restore := toEach(st.zoneOf(holders[2]), switchOff), st.blackout(nil)
+	mend()
+	undo()
+	own := witness.Disk()
+	witness.SwapDisk(disk.NewMemory())
+	restore()
+	heal := meanwhile(witness)
+	reader, err := st.connect(st.within(serviceLimit))
+	st.must(err)
+	st.admin = reader // The earlier one might notice the loss.
+	st.requireWaitFor("a", witness)
+	heal()
+	restartOnDisk(witness, own)
+	logTailRequire(st, boot, "a", "acknowledged")
 }
 
 // last returns the latest line that has some text.

@@ -53,7 +53,7 @@ func (s *sealer) hearNode(ctx context.Context, n *files.Node, answering []*files
 		files.NoteAnswers(append(slices.Clip(answering), n), func(other *files.Node) bool { return other != n || err == nil })
 	}
 	switch {
-	case err == nil && n.Unconfirmed() && slices.Contains(s.segment.Witnesses[:], n.Name): // It was named on another folder.
+	case (err == nil || n.Running()) && n.Unconfirmed() && slices.Contains(s.segment.Witnesses[:], n.Name): // It was named on another folder.
 		return awaited{n.Name, errs.New(errs.Unreachable, "storage node %q may be the only witness of its last records, and has lost its folder: "+
 			"start it on its own disk, or if that is gone for good, run tern forget-disk %s", n.Name, n.Name)}
 	case err == nil:
