@@ -136,6 +136,47 @@ func TestAnAppendThatWasRefusedAtFirstIsFollowedAfterACrash(t *testing.T) {
 	})
 }
 
+// Two refused appends raise the sequence by two steps, since the second follows a client's cell at the first step. Neither logs anything (B168).
+func TestAVersionBelowAnUnloggedSequenceIsFollowedAfterACrash(t *testing.T) {
+	a, b := []byte("a"), []byte("b")
+	for name, write := range map[string]func(context.Context, *tern.Table) error{
+		"put": func(ctx context.Context, table *tern.Table) error { return table.Put(ctx, a, "f", nil, []byte("xy")) },
+		"append": func(ctx context.Context, table *tern.Table) error {
+			_, err := table.Append(ctx, a, "f", nil, []byte("y"))
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				table := v.createAging(tern.Rule{})
+				setClocks := skew(day, v.nodes()...)
+				time.Sleep(40 * time.Second)
+				v.must(table.Put(v.within(serviceLimit), a, "f", nil, []byte("x")))
+				first, err := table.Get(v.within(serviceLimit), a)
+				v.must(err)
+				v.must(table.Apply(v.within(serviceLimit), b, tern.Put("f", nil, first.Cells[0].Timestamp+1000, []byte("client's"))))
+				setClocks()
+				time.Sleep(3 * time.Second)
+				restore := v.blackout(nil)
+				showNTP := delayNTP(v.nodes()...)
+				restore()
+				time.Sleep(5 * time.Second)
+				v.requireValues(table, "a", "x")
+				for _, row := range [][]byte{a, b} {
+					if _, err := table.Append(v.within(500*time.Millisecond), row, "f", nil, []byte("refused")); err == nil {
+						v.t.Fatal("an append is taken before the clocks have been read")
+					}
+				}
+				showNTP()
+				v.must(write(v.within(serviceLimit), table))
+				v.switchOff(0)
+				v.must(table.Put(v.within(serviceLimit), a, "f", nil, []byte("last")))
+				v.requireValues(table, "a", "last", "xy", "x")
+			})
+		})
+	}
+}
+
 // No rule among these expires one of a column's newest eraVersions before it is eraAge old.
 const eraAge, eraVersions = 15 * time.Second, 3
 

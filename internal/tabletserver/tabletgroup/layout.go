@@ -41,6 +41,8 @@ type held struct {
 	loggedAt ids.Position
 	// clock chooses the timestamps of its cells, under Lane.mu.
 	clock clock.Sequence
+	// loggedStamp is the latest of those that a record of this lane has carried, under Lane.mu. A refused write raises only clock.
+	loggedStamp int64
 	// arrived is from late.Guard.Arrive: since then no other server has had any of its keys, and no drop
 	// has begun but recentDrops. Both are guarded by Lane.mu.
 	arrived     uint64

@@ -163,6 +163,7 @@ func (rec *record) apply(pos, durable ids.Position, stamp int64, now clock.Insta
 		rec.prefetchAfter(i)
 		p := &rec.parts[i]
 		p.clock.Raise(stamp, now)
+		p.loggedStamp = max(p.loggedStamp, stamp)
 		p.due = p.data.Apply(pos, durable, rec.cells, p.cells)
 		p.meter.Wrote(len(p.cells), p.bytes, func() []byte { return rec.cells.Row(int(p.cells[rand.IntN(len(p.cells))])) })
 	}

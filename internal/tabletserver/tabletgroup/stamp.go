@@ -72,7 +72,7 @@ func (t *writeTime) check(h *held, g *gate, c *cell.Cell, stamped bool) error {
 // isAhead reports whether a tablet has chosen timestamps that are well after a time, under clocks that have since been set back.
 func (h *held) isAhead(micros int64) bool { return h.clock.Last() > micros+sharedLead }
 
-// stampFor returns the timestamp for the puts of one row that ask for the server's time, and whether the tablet's sequence has chosen it.
+// stampFor returns the timestamp for the puts of one row that ask for the server's time, and whether their record must log the tablet's sequence.
 //
 // A tablet that is ahead does not pass its lead on to every row. It reads the columns, and goes beyond the time only as
 // far as it takes to follow their newest versions. Versions beyond its sequence have a client's timestamp, and are not followed.
@@ -105,7 +105,7 @@ func (r Row) stampFor(ctx context.Context, cells []cell.Cell) (stamp int64, sequ
 	r.tx.lane.mu.Lock()
 	defer r.tx.lane.mu.Unlock()
 	r.h.clock.Raise(stamp, r.tx.lane.now())
-	return stamp, stamp >= last, nil // If they are equal, a write that was then refused may have raised it, and no record says so.
+	return stamp, stamp > r.h.loggedStamp, nil
 }
 
 // Follow takes the puts of an increment or an append. Each has the timestamp Row.Now, or that of its column's newest version.
@@ -123,7 +123,7 @@ func (r Row) Follow(puts []cell.Cell) {
 			if c.Timestamp += 1000 - c.Timestamp%1000; c.Timestamp > r.h.clock.Last() {
 				c.Timestamp = r.h.clock.Next(now)
 			}
-			r.tx.raised = r.tx.raised || c.Timestamp >= r.h.clock.Last() // As in stampFor.
+			r.tx.raised = r.tx.raised || c.Timestamp > r.h.loggedStamp
 		}
 		l.mu.Unlock()
 	}

@@ -65,7 +65,7 @@ type Txn struct {
 	time    writeTime
 	closed  closed
 	stamped bool // Its caller has taken the timestamps of its cells from Row.Now.
-	raised  bool // Row.Follow has raised or reached a tablet's sequence.
+	raised  bool // Row.Follow has gone beyond what the log has of a tablet's sequence.
 }
 
 type opened struct {
