@@ -284,6 +284,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [795](795-the-check-of-the-upgrade.md) The check of the upgrade: an address that changes hands, damaged labels, and why B68 is no limit
 - [794](794-the-check-of-unconfirmed-folders.md) The check of unconfirmed folders: seals, open segments, folders that nodes go back to, and orderly stops
 - [798](798-the-check-by-a-second-reader.md) The check by a second reader: changed tests, a silent witness on an empty folder, and B148 at the upgrade
+- [799](799-the-check-of-two-gaps-found-by-reading.md) The check of two gaps found by reading: a silent witness on an empty folder, and a sequence two steps beyond the log
 - [162](162-other-peoples-tests.md) Other people's tests, while tablets split and move
 - [285](285-tests-that-fail-by-chance.md) Tests that fail by chance
 - [336](336-why-the-siege-test-failed.md) Why the siege test failed on a busy machine: send buffers hid stalled readers, and the gateway's connections were strangers
