@@ -242,6 +242,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [701](701-record-of-the-tests-of-time.md) The tests that changed with it
 - [702](702-what-is-left-of-b42.md) What is left of B42 is a limit
 - [703](703-storage-nodes-uptimes-do-not-end-b167.md) The storage nodes' uptimes narrow B167, and do not end it
+- [704](704-old-backups-count-from-the-upgrade.md) An old backup that begins in the future counts its life from the upgrade
 - [720](720-no-node-of-an-earlier-version.md) No node of an earlier version runs beside this one
 - [750](750-a-week-after-a-reboot.md) A bucket's older files stay for a week after a reboot
 - [721](721-refusing-earlier-nodes.md) How earlier nodes are refused, and what somebody who rolls is told
@@ -445,6 +446,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [638](638-b138-old-records-lost-new-volumes.md) B138: old records lost new volumes, and the files in them
 - [639](639-b139-a-slow-boot-went-unnoticed.md) B139: writes after a slow boot were lost, depending on which machines were heard first
 - [667](667-b167-a-short-pause-shortens-a-cells-life.md) B167: a short pause of a server shortens the life of the cells that it stamps on waking
+- [669](669-b169-cells-return-at-the-upgrade-from-version-1.md) B169: expired cells and overwritten values return when the upgrade sets back version 1's watermark
+- [670](670-b170-cells-return-after-an-accepted-loss.md) B170: cells that had just expired return for 10 s after an accepted loss
 - [640](640-b140-a-stale-count-of-throttled-tablets.md) B140: a server's report showed no tablet throttled while one refused writes
 - [641](641-b141-a-master-that-hung-stops-a-restored-one.md) B141: a master that hung through a restore stops a restored one
 - [642](642-b142-a-malformed-poll-crashed-a-server.md) B142: a malformed poll crashed a server

@@ -2,18 +2,24 @@ package sim
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/test/sim/world"
 )
 
 // leaveOldTime replaces the records of the time by those of an earlier version. Version 1 had only the watermark.
 func (v *versions) leaveOldTime(watermark time.Time, record []byte) {
-	_, err := v.Store().Txn(v.ctx, nil, kv.Op{Key: "/tern/time", Value: record}, kv.Op{Key: "/tern/horizon", Value: fmt.Append(nil, watermark.UnixMicro())})
+	_, err := v.Store().Txn(v.ctx, nil, kv.Op{Key: "/tern/time", Value: record}, kv.Op{Key: "/tern/horizon", Value: fmt.Append(nil, watermark.UnixMicro())},
+		kv.Op{Key: "/tern/horizon/steps"})
 	v.must(err)
 }
 
@@ -85,8 +91,8 @@ func TestAnUpgradeFromARecordWithoutWitnessesDelaysNoExpiry(t *testing.T) {
 	})
 }
 
-// The limit that goes with setting a watermark back: the cluster sees the same if version 1 was right, and the clocks are slow.
-func TestSlowClocksAtTheUpgradeFromVersion1KeepWhatItHadHidden(t *testing.T) {
+// The cluster sees the same as if version 1 had left its watermark in the future.
+func TestWritesSurviveSlowClocksAtTheUpgradeFromVersion1(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		table := v.createAging(tern.Rule{MaxAge: time.Minute})
 		v.putAmongLastingCells(table, "a")
@@ -97,9 +103,101 @@ func TestSlowClocksAtTheUpgradeFromVersion1KeepWhatItHadHidden(t *testing.T) {
 		skew(-time.Hour, v.nodes()...)
 		restore()
 		v.awaitPut(table, "b")
-		v.requireValues(table, "a", "v")
 		v.requireValues(table, "b", "v")
 	})
+}
+
+// B169. Row a has expired under version 1, whose rows store no horizon, and the upgrade sets its watermark back.
+func TestBugCellsReturnWhenTheUpgradeSetsBackTheWatermark(t *testing.T) {
+	if testkit.KnownBug(t, 169) {
+		return
+	}
+	// Each returns the table, and how far the clocks are off before and after the upgrade.
+	for name, expire := range map[string]func(*versions) (table *tern.Table, before, after time.Duration){
+		"an expired cell under slow clocks": func(v *versions) (*tern.Table, time.Duration, time.Duration) {
+			table := v.createAging(tern.Rule{MaxAge: time.Minute})
+			v.putAmongLastingCells(table, "a")
+			time.Sleep(62 * time.Second)
+			return table, 0, -time.Hour
+		},
+		"an overwritten value under right clocks": func(v *versions) (*tern.Table, time.Duration, time.Duration) {
+			return v.overwriteAndOutlive(time.Hour, func() {
+				defer skew(day, v.nodes()...)()
+				_, err := v.admin.ExpireOverdue(v.within(serviceLimit), time.Now().Add(day))
+				v.must(err)
+				time.Sleep(time.Minute)
+			}), day, 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				v := st.newVersions()
+				table, before, after := expire(v)
+				v.requireValues(table, "a")
+				client, err := catalog.NewClient(st.within(serviceLimit), st.registry, st.pool)
+				st.must(err)
+				rows := st.rows(aging)
+				old := rows[0]
+				old.Contents.Reached, old.Contents.Steps, old.Contents.Ahead = clock.Horizon{}, 0, false
+				outcomes, err := client.Commit(st.within(serviceLimit), []catalog.Change{catalog.Replace(rows, []*catalog.Row{&old})})
+				if st.must(err); outcomes[0] != catalog.Applied {
+					st.must(fmt.Errorf("the tablet's row was not rewritten: %v", outcomes))
+				}
+				restore := v.blackout(nil)
+				v.leaveOldTime(time.Now().Add(before), nil)
+				skew(after, v.nodes()...)
+				restore()
+				v.awaitPut(table, "b")
+				v.requireValues(table, "a")
+			})
+		})
+	}
+}
+
+// An earlier version made a backup under fast clocks, and set its expiry once they were right. They leap again at the upgrade, or after it.
+func TestAnOldBackupThatWasMadeUnderFastClocksLivesUntilItsExpiry(t *testing.T) {
+	const life = 10 * time.Minute
+	for name, c := range map[string]struct {
+		fast, leapAfter time.Duration
+		version2        bool
+	}{
+		"version 1":                 {day, time.Minute, false},
+		"version 2":                 {life - time.Minute, time.Minute, true},
+		"version 1, at the upgrade": {day, 0, false},
+		"version 2, at the upgrade": {day, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				v, expires := st.newVersions(), time.Now().Add(life)
+				_, err := v.admin.CreateBackup(v.within(serviceLimit), "old", versionsTable, expires)
+				v.must(err)
+				backup, err := st.registry.Table(v.within(serviceLimit), schema.BackupTable("old"))
+				v.must(err)
+				backup.Backup.Started += c.fast.Microseconds()
+				stored, err := json.Marshal(backup)
+				v.must(err)
+
+				restore := v.blackout(nil)
+				_, err = v.Store().Txn(v.ctx, nil, kv.Op{Key: "/tern/tables/" + backup.Name, Value: stored})
+				v.must(err)
+				var record []byte
+				if c.version2 {
+					record = fmt.Appendf(nil, `{"Proven":%d,"At":{"Boot":"earlier","Elapsed":1}}`, time.Now().UnixMicro())
+				}
+				v.leaveOldTime(time.Now(), record)
+				if c.leapAfter == 0 {
+					skew(2*day, v.nodes()...)
+				} else {
+					time.AfterFunc(c.leapAfter, func() { skew(2*day, v.nodes()...) })
+				}
+				restore()
+				time.Sleep(time.Until(expires) - 5*time.Second)
+				v.requireBackup(true)
+				time.Sleep(2 * time.Minute)
+				v.requireBackup(false)
+			})
+		})
+	}
 }
 
 // putAmongLastingCells leaves a cell in a file that needs no compaction when it expires, so the tablet's row stores no later horizon.

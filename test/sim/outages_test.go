@@ -11,7 +11,10 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -254,7 +257,32 @@ func TestTrustInNTPExpiresNoCellThatWasStampedAfterTheOutage(t *testing.T) {
 	}
 }
 
-// The limit for records that are put back. What is left of the cluster is the same as if the power had been cut when they were copied.
+// B170. The storage nodes' copy of the time is 8 s old. The simulation restores no copy, so the test puts that key back itself.
+func TestBugCellsReturnAfterAnAcceptedLossThoughTheCopyIsRecent(t *testing.T) {
+	if testkit.KnownBug(t, 170) {
+		return
+	}
+	onClocks(t, calm(), func(v *versions) {
+		table := v.createAging(tern.Rule{MaxAge: time.Minute})
+		v.putAmongLastingCells(table, "a")
+		time.Sleep(54 * time.Second)
+		copied, err := v.Store().Get(v.ctx, "/tern/horizon")
+		v.must(err)
+		time.Sleep(8 * time.Second)
+		v.requireValues(table, "a")
+		var restore []func()
+		for _, n := range v.nodes() {
+			restore = append(restore, n.powerOff(nil))
+		}
+		_, err = v.Store().Txn(v.ctx, nil, kv.Op{Key: copied.Key, Value: copied.Value})
+		v.must(err)
+		v.RestartEtcd(nil, func(records kv.Store) { v.must(registry.New(records).Propose(v.ctx, timeline.AcceptedLoss)) })
+		all(restore...)()
+		v.requireValues(table, "a")
+	})
+}
+
+// The limit for records that are put back with no later copy. What is left of the cluster is the same as if the power had been cut when they were copied.
 func TestCellsThatExpiredSinceTheRecordsWereCopiedReturnUntilTheLagIsEnded(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		table := v.createAging(tern.Rule{MaxAge: time.Minute})
