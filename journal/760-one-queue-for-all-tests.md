@@ -36,7 +36,10 @@ A model of the queue, fed with the recorded costs, gave these seconds for the re
 ## Choice
 
 `test/ci`, with a multiple of 1.75, one reserved set, and no limit on the charge, so that a flood shares its cores with no other real-clock test. `compat` runs last and alone.
-With the simulation and `compat` we expect about 21 minutes. **That is an estimate:** no run had the machine to itself, and none was finished.
+
+One whole run, in a fresh clone of bc32d861 with warm caches and 32 cores almost to itself, took **23 min 19 s** and 35,000 CPU seconds. The real-clock tests ended after 15 minutes, the simulation after 21, and `compat` took 135 s.
+3,593 tests passed, 13 skipped under the race detector, and 3 failed for two causes that were no matter of timing: `tern up` did not name the nodes that a vote waited for, and a planted bug no longer built. Both are fixed.
+That run gave `.ci/costs.tsv`.
 
 ### The same tests and trials
 
@@ -76,6 +79,5 @@ What still skips: a machine without root, Linux, `strace`, `/dev/shm` or the git
 
 - That longest first is enough. Small tests took each place as it came free, and the nine-minute test of etcd's quota, which had to wait for its program, began after nine minutes. Hence the reserved set.
 - That `nice` puts one shell's work below another's. With the kernel's autogroups each session gets an equal share, and a run got 8 of 32 cores. In 18 minutes the simulation, which gets what is left, made 145 schedules.
-- That the simulation costs 5,900 CPU seconds. On crowded cores a schedule took 1.9, which makes 7,000 for `TestSchedules` alone. That was not measured on quiet ones.
-
-The costs in `.ci/costs.tsv` are from those crowded runs, and the few round ones, of simulations that were not finished, are extrapolated. `.ci/run -record` on a quiet machine replaces them.
+- That the plain simulation costs 5,900 CPU seconds. It took 10,900 on 32 busy cores, of which `TestSchedules` had 5,800. Twenty schedules took 34 with four threads, 32 with a quarter as many garbage collections, and 22 with one thread.
+  So processes of one thread would save a third, but they would try fewer interleavings, and we did not build that.
