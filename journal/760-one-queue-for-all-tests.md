@@ -41,6 +41,8 @@ One whole run, in a fresh clone of bc32d861 with warm caches and 32 cores almost
 3,593 tests passed, 13 skipped under the race detector, and 3 failed for two causes that were no matter of timing: `tern up` did not name the nodes that a vote waited for, and a planted bug no longer built. Both are fixed.
 That run gave `.ci/costs.tsv`.
 
+`.ci/run test` was not timed on a quiet machine. Its tests took 13,100 CPU seconds in that run, which is 6.8 minutes of 32 cores before any build, so from a cold clone expect eight or nine, and not the seven that we aimed at.
+
 ### The same tests and trials
 
 On one commit, the plan's names were compared with `-test.list` of every test program, and with the old script's search for slow tests. No name differed.
