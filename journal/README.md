@@ -448,6 +448,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [667](667-b167-a-short-pause-shortens-a-cells-life.md) B167: a short pause of a server shortens the life of the cells that it stamps on waking
 - [669](669-b169-cells-return-at-the-upgrade-from-version-1.md) B169: expired cells and overwritten values return when the upgrade sets back version 1's watermark
 - [670](670-b170-cells-return-after-an-accepted-loss.md) B170: cells that had just expired return for 10 s after an accepted loss
+- [671](671-b171-cells-expire-late-after-the-masters-are-recovered.md) B171: cells expire late after the masters are recovered
 - [640](640-b140-a-stale-count-of-throttled-tablets.md) B140: a server's report showed no tablet throttled while one refused writes
 - [641](641-b141-a-master-that-hung-stops-a-restored-one.md) B141: a master that hung through a restore stops a restored one
 - [642](642-b142-a-malformed-poll-crashed-a-server.md) B142: a malformed poll crashed a server

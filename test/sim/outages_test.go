@@ -282,6 +282,39 @@ func TestBugCellsReturnAfterAnAcceptedLossThoughTheCopyIsRecent(t *testing.T) {
 	})
 }
 
+// B171. The clocks are right, the servers and storage nodes stay up, and the masters are off for far less than clock.MaxSilence.
+func TestBugCellsExpireLateAfterTheMastersAreRecovered(t *testing.T) {
+	if testkit.KnownBug(t, 171) {
+		return
+	}
+	onClocks(t, calm(), func(v *versions) {
+		table := v.createAging(tern.Rule{MaxAge: time.Minute})
+		v.putAmongLastingCells(table, "a")
+		v.must(table.Put(v.within(serviceLimit), []byte("b"), "f", nil, []byte("v")))
+		written := time.Now()
+		v.must(table.Apply(v.within(serviceLimit), []byte("c"), tern.Put("f", nil, tern.At(written.Add(5*time.Second)), []byte("v"))))
+		var restore []func()
+		for _, n := range v.masters {
+			restore = append(restore, n.powerOff(nil))
+		}
+		copied, err := v.Store().Get(v.ctx, "/tern/horizon")
+		v.must(err)
+		time.Sleep(11 * time.Second)
+		v.ExpireLeases()
+		v.RestartEtcd(nil, func(records kv.Store) { // The simulated etcd outlives the masters, and the servers have advanced its record.
+			_, err := records.Txn(v.ctx, nil, kv.Op{Key: copied.Key, Value: copied.Value})
+			v.must(cmp.Or(err, registry.New(records).Propose(v.ctx, timeline.Recovery)))
+		})
+		all(restore...)()
+		v.awaitWrite()
+		time.Sleep(time.Until(written.Add(64 * time.Second)))
+		v.requireValues(table, "b")
+		v.requireValues(table, "c", "v")
+		time.Sleep(4 * time.Second)
+		v.requireValues(table, "c")
+	})
+}
+
 // The limit for records that are put back with no later copy. What is left of the cluster is the same as if the power had been cut when they were copied.
 func TestCellsThatExpiredSinceTheRecordsWereCopiedReturnUntilTheLagIsEnded(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
