@@ -15,3 +15,11 @@ The tidy job costs the same. It held both limits in all three runs, and the olde
 The messy job's median CPU is 10% higher, and the ranges overlap. It misses the limit on scans in both versions.
 
 A full server ran between the two, under a time limit of 170 s that was too short: five of its six runs gave no result.
+A second attempt lost its figures to a mistake in the command. In the third, every run kept up and every answer was right. The host was short of cores in the first run of 081363d5.
+
+| a full server | 82e4e8d6 | 081363d5 |
+| --- | --- | --- |
+| CPU seconds per million | 11.7, 10.3, 10.1 | 11.3, 10.7, 10.6 |
+| scan p99, ms | 9.6, 8.1, 7.4 | 12.6, 7.8, 7.6 |
+| batch p50, ms | 9.7, 8.5, 8.3 | 10.0, 8.6, 8.4 |
+| batch p99, ms | 21.7, 15.7, 14.2 | 35.3, 15.8, 14.7 |
