@@ -38,3 +38,8 @@ Two runs by hand had not started theirs after 100 s either. Later, one at a time
 
 - `fleet`'s search for the victim's devices compared each device with each of its tablets. That is 8 billion pairs here, so it is now a binary search.
 - `syncs_per_s` looked like a count of `fsync`. The storage nodes count a segment's sync and its mark's as one.
+
+## A first attempt at a baseline
+
+The command for a tenth of the customer (60 servers, 200,000 readings a second, 256 writing clients) ran six times at d2cf9130 on a quiet EPYC. A time limit of 143 s ended each after its `warm` phase, so **there is no baseline yet.** Allow about 400 s.
+That phase carried 79,000 to 95,000 readings a second, with a batch p99 of 9 to 11 s. In two runs whose host was short of cores it carried 36,000 to 42,000. It still made look-ups and connections, so it may understate the steady rate.

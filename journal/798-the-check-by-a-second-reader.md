@@ -41,3 +41,5 @@ No fault was found in these:
   The limit's test puts back one key by 42 s, so it shows the outcome, and not that the executions are alike.
 - **Slow clocks at the upgrade from version 1: it is a choice.** The two executions are alike, but one answer suits both: keep hidden what version 1 hid, and judge new cells afresh.
   That is what this version does when its own time goes back. Only the wish to bring back cells that version 1 had wrongly expired forces the return, and it causes the second fault above.
+
+The first fault was fixed in 41b6b70c. The second is B169, and what is left of the first limit is B170.
