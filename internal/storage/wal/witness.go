@@ -5,11 +5,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/storefmt"
 	"github.com/terntables/tern/internal/storage/storerpc"
@@ -38,6 +40,9 @@ const (
 	// 600 servers beside 400 nodes would do so 2,400 times a second.
 	registryPerStore     = progressPerStore / 10
 	longestRegistryPause = 250 * time.Millisecond
+	// rareWitnessCalls is how many of a segment's calls to a named node leave no new connection open.
+	// So a copy that lags for a moment does not add to the nodes that a server is connected to.
+	rareWitnessCalls = 3
 )
 
 // rank is the order in which witnesses are turned to.
@@ -84,9 +89,13 @@ func (w *Writer) appointWitnesses(l *link) {
 	}
 	for i, n := range chooseWitnesses(w.config.Files.View(), holders) {
 		l.record.Witnesses[i] = n.Name
+		var calls atomic.Int64
 		l.witnesses = append(l.witnesses, &witness{
 			rank: namedNode, name: n.Name, beside: besideWhich(holders, n),
 			call: func(ctx context.Context, now registry.Progress) error {
+				if calls.Add(1) <= rareWitnessCalls {
+					ctx = rpc.Rare(ctx)
+				}
 				return tell(ctx, cmp.Or(w.config.Files.View().Node(n.Name), n), now, true) // It may have restarted elsewhere.
 			},
 		})
