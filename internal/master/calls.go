@@ -1,6 +1,7 @@
 package master
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -93,7 +94,7 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 	method.HandleLong(calls, func(ctx context.Context, request *Request) (*Reply, error) {
 		l := m.leading.Load()
 		if l == nil {
-			return nil, errs.New(errs.NotServing, "%s is not the leading master", m.Name)
+			return nil, cmp.Or[error](m.hold.Refuse(request), errs.New(errs.NotServing, "%s is not the leading master", m.Name))
 		}
 		ctx, cancel := lead.Within(ctx, l.Ctx)
 		defer cancel()

@@ -113,6 +113,7 @@ type master struct {
 	late    *late.Guard
 	leading atomic.Pointer[leader]
 	events  event.Log
+	hold    clustertime.Hold
 	doubt   atomic.Pointer[error] // Nil, or why the storage nodes did not vouch for the timeline when last asked.
 	notedIn timeline.ID           // The timeline in which Place was last recorded. Only notePlace uses it.
 	blindAt time.Time             // When it last resigned with errBlind. It changes only between terms.
@@ -309,7 +310,7 @@ func (m *master) stand(ctx context.Context) error {
 	if l.upgrade, err = upgrade.Start(l.Term, m.Members, servers); err != nil {
 		return err
 	}
-	if l.time, err = clustertime.Start(l.Term, m.Name, m.Addr, m.Clock, servers); err != nil {
+	if l.time, err = clustertime.Start(l.Term, m.Name, m.Addr, m.Clock, servers, &m.hold); err != nil {
 		return err
 	}
 	l.Time = l.time

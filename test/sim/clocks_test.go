@@ -443,6 +443,8 @@ func TestAnUpgradeSetsBackAWatermarkInTheFuture(t *testing.T) {
 				_, err := v.Store().Txn(v.ctx, nil, kv.Op{Key: "/tern/time"}, kv.Op{Key: "/tern/horizon", Value: ahead})
 				v.must(err)
 				restore()
+				v.requireUpgradeHeld()
+				v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now()))
 				v.awaitWrite()
 			})
 		})

@@ -4,12 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/model/schema"
@@ -26,6 +26,20 @@ func (v *versions) leaveOldTime(watermark time.Time, record []byte) {
 func (v *versions) awaitPut(table *tern.Table, row string) {
 	v.t.Helper()
 	v.eventually(2*serviceLimit, func(ctx context.Context) error { return table.Put(ctx, []byte(row), "f", nil, []byte("v")) })
+}
+
+// requireUpgradeHeld checks that the status says what to do, and that neither a wrong time nor a dry run ends the wait.
+func (v *versions) requireUpgradeHeld() {
+	v.t.Helper()
+	wrongTime := v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(5*time.Hour))
+	_, dryRun := v.admin.Overdue(v.within(serviceLimit), time.Now())
+	time.Sleep(10 * time.Second)
+	_, status := v.admin.Status(v.within(serviceLimit))
+	for _, err := range []error{wrongTime, dryRun, status} {
+		if err == nil || !strings.Contains(err.Error(), "run tern confirm-time") {
+			v.must(fmt.Errorf("the upgrade does not wait for a word on the clocks: %v", err))
+		}
+	}
 }
 
 // The watermark is version 1's, and the first leader does not get most clocks' votes at once.
@@ -45,6 +59,8 @@ func TestAnUpgradeSetsBackAWatermarkInTheFutureThoughTheVotesAreLate(t *testing.
 				time.AfterFunc(25*time.Second, delay(v))
 				restore()
 				time.Sleep(40 * time.Second)
+				v.requireUpgradeHeld()
+				v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now()))
 				v.awaitPut(table, "after")
 				v.requireValues(table, "before", "v")
 				v.requireValues(table, "after", "v")
@@ -91,7 +107,7 @@ func TestAnUpgradeFromARecordWithoutWitnessesDelaysNoExpiry(t *testing.T) {
 	})
 }
 
-// The cluster sees the same as if version 1 had left its watermark in the future.
+// The cluster sees the same as if version 1 had left its watermark in the future, and the operator goes by the same slow clocks.
 func TestWritesSurviveSlowClocksAtTheUpgradeFromVersion1(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		table := v.createAging(tern.Rule{MaxAge: time.Minute})
@@ -102,16 +118,15 @@ func TestWritesSurviveSlowClocksAtTheUpgradeFromVersion1(t *testing.T) {
 		v.leaveOldTime(time.Now(), nil)
 		skew(-time.Hour, v.nodes()...)
 		restore()
+		v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now().Add(-time.Hour)))
 		v.awaitPut(table, "b")
 		v.requireValues(table, "b", "v")
 	})
 }
 
-// B169. Row a has expired under version 1, whose rows store no horizon, and the upgrade sets its watermark back.
-func TestBugCellsReturnWhenTheUpgradeSetsBackTheWatermark(t *testing.T) {
-	if testkit.KnownBug(t, 169) {
-		return
-	}
+// B169. Row a has expired under version 1, whose rows store no horizon, and the clocks are behind its watermark at the upgrade.
+// Once they are not, the upgrade goes on by itself.
+func TestNoCellReturnsAtTheUpgradeFromVersion1(t *testing.T) {
 	// Each returns the table, and how far the clocks are off before and after the upgrade.
 	for name, expire := range map[string]func(*versions) (table *tern.Table, before, after time.Duration){
 		"an expired cell under slow clocks": func(v *versions) (*tern.Table, time.Duration, time.Duration) {
@@ -145,8 +160,15 @@ func TestBugCellsReturnWhenTheUpgradeSetsBackTheWatermark(t *testing.T) {
 				}
 				restore := v.blackout(nil)
 				v.leaveOldTime(time.Now().Add(before), nil)
-				skew(after, v.nodes()...)
+				setRight := skew(after, v.nodes()...)
 				restore()
+				time.Sleep(serviceLimit)
+				if row, err := table.Get(v.within(serviceLimit), []byte("a")); err == nil && len(row.Cells) > 0 {
+					st.must(fmt.Errorf("a cell has returned: %v", row.Cells))
+				}
+				v.requireUpgradeHeld()
+				setRight()
+				skew(before, v.nodes()...)
 				v.awaitPut(table, "b")
 				v.requireValues(table, "a")
 			})
