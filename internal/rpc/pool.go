@@ -30,7 +30,7 @@ type Pool struct {
 	reaper *time.Timer           // Set while there are idle connections.
 	closed bool
 
-	relays  func() []string    // Nil unless SetRelays has been called.
+	tunnels func() []string    // Nil unless SetTunnels has been called.
 	detours map[string]*detour // By address.
 }
 

@@ -311,12 +311,12 @@ func (w *walk) invoke(conn *grpc.ClientConn, m protoreflect.MethodDescriptor) er
 	return stream.RecvMsg(dynamicpb.NewMessage(m.Output()))
 }
 
-func TestOnlyNodesAreRelayedToAStorageNode(t *testing.T) {
+func TestOnlyNodesAreTunnelledToAStorageNode(t *testing.T) {
 	r := newRig(t, local.Options{Secure: true})
 	store := r.Nodes[slices.IndexFunc(r.Nodes, func(n local.Node) bool { return n.Role == local.Store })]
 	node, admin := r.poolOf(r.AsNode()), r.poolOf(r.token("admin", grants["admin"]))
-	relayed := func(pool *rpc.Pool, via string) bool {
-		call, err := rpc.Relay.Open(r.ctx, pool, via, &store.Addr)
+	tunnelled := func(pool *rpc.Pool, via string) bool {
+		call, err := rpc.Tunnel.Open(r.ctx, pool, via, &store.Addr)
 		if err != nil {
 			return false
 		}
@@ -325,9 +325,9 @@ func TestOnlyNodesAreRelayedToAStorageNode(t *testing.T) {
 		return err == nil
 	}
 	for _, n := range r.Nodes {
-		eventually(t, n.Name+" relays a node", func() bool { return relayed(node, n.Addr) })
-		if relayed(admin, n.Addr) {
-			t.Errorf("%s has relayed a client to %s", n.Name, store.Name)
+		eventually(t, n.Name+" tunnels a node", func() bool { return tunnelled(node, n.Addr) })
+		if tunnelled(admin, n.Addr) {
+			t.Errorf("%s has tunnelled a client to %s", n.Name, store.Name)
 		}
 	}
 }

@@ -233,13 +233,13 @@ func TestMastersThatMissEveryServerAndEachOtherRecoverAServer(t *testing.T) {
 }
 
 // A storage node whose port is closed must not pass for the server that the leader calls through it.
-func TestTheDeathOfARelayFencesNoServer(t *testing.T) {
+func TestTheDeathOfATunnelFencesNoServer(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		before := st.incarnations()
 		defer st.sever(hostsOf(st.masters...), hostsOf(st.servers...))()
 		time.Sleep(serviceLimit)
-		for _, relay := range st.stores {
-			restart := relay.kill()
+		for _, tunnel := range st.stores {
+			restart := tunnel.kill()
 			time.Sleep(10 * time.Second)
 			restart()
 			time.Sleep(10 * time.Second)

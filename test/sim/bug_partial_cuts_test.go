@@ -75,7 +75,7 @@ func TestBugAClientThatMissesOneServerNeverReachesItsRows(t *testing.T) {
 	})
 }
 
-// The server has the catalog too, so the client knows of no other. Later it is the relays that it cannot reach.
+// The server has the catalog too, so the client knows of no other. Later it is the tunnels that it cannot reach.
 func TestAClientGoesThroughAMasterAndReturnsToTheDirectWay(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		ctx := st.within(5 * serviceLimit)
@@ -93,10 +93,10 @@ func TestAClientGoesThroughAMasterAndReturnsToTheDirectWay(t *testing.T) {
 			st.expect("a", value)
 		}
 		mend := st.sever(hostsOf(st.cataloger), own)
-		write("relayed", 20*time.Second)
+		write("tunnelled", 20*time.Second)
 		for range 70 {
 			time.Sleep(time.Second)
-			write("still relayed", time.Second)
+			write("still tunnelled", time.Second)
 		}
 		mend()
 		for range 100 {

@@ -70,13 +70,13 @@ type Directory struct {
 func NewDirectory(pool *rpc.Pool, seeds []string) *Directory {
 	d := &Directory{pool: pool, seeds: slices.Clone(seeds), clock: newClock(), servers: map[string]*Server{}}
 	if pool != nil {
-		pool.SetRelays(d.relays)
+		pool.SetTunnels(d.tunnels)
 	}
 	return d
 }
 
-// relays returns the nodes through which to reach a server that cannot be dialled. A gateway may know of no other but the leader.
-func (d *Directory) relays() []string {
+// tunnels returns the nodes through which to reach a server that cannot be dialled. A gateway may know of no other but the leader.
+func (d *Directory) tunnels() []string {
 	addrs := d.candidates()
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -130,13 +130,13 @@ func enforce(ctx context.Context, cat *catalog.Client, pool *rpc.Pool, table sch
 }
 
 // NewGuard returns the node's guard against late changes, which follows the servers' leases until ctx ends.
-// By the same leases, it has s relay clients to the servers that they cannot reach. It relays only nodes to storage nodes.
+// By the same leases, it has s tunnel clients to the servers that they cannot reach. It tunnels only nodes to storage nodes.
 func NewGuard(ctx context.Context, s *rpc.Server, reg *registry.Registry, pool *rpc.Pool, isStore func(addr string) bool) (*late.Guard, error) {
 	servers, err := reg.MirrorServers(ctx)
 	if err != nil {
 		return nil, err
 	}
-	s.HandleRelay(pool, func(ctx context.Context, addr string) bool {
+	s.HandleTunnel(pool, func(ctx context.Context, addr string) bool {
 		return slices.ContainsFunc(servers.All(), func(s registry.Server) bool { return s.Addr == addr }) ||
 			access.CallerOf(ctx).May(access.Node, access.All) && isStore(addr)
 	})

@@ -8,7 +8,7 @@
 // The same rounds find a server that misses a volume which others reach, and a leader that misses
 // what it needs. Such a leader makes way if another master reaches more. If none does, it works around
 // the cut: it calls a server through another, has a server seal logs, and moves the catalog. If it misses
-// storage nodes or most servers, it has its connections to those relayed by the nodes that it does reach.
+// storage nodes or most servers, it has its connections to those tunnelled by the nodes that it does reach.
 package partition
 
 import (
@@ -42,9 +42,9 @@ const (
 // seems to be the one, and otherwise false at the end of the term.
 // It goes by names, since a fenced server soon joins again, no better off than before.
 func Watch(servers *servermgr.Roster, self string) (blind bool) {
-	useRelays := sync.OnceFunc(func() {
+	useTunnels := sync.OnceFunc(func() {
 		servers.Log.Warn("connecting through other nodes to those that the masters cannot reach")
-		servers.Pool.SetRelays(func() []string { return relays(servers) })
+		servers.Pool.SetTunnels(func() []string { return tunnels(servers) })
 	})
 	var last round
 	var missedFor map[ids.Incarnation]int // For how many rounds in a row the leader has missed each server.
@@ -80,7 +80,7 @@ func Watch(servers *servermgr.Roster, self string) (blind bool) {
 		better, unknown := askOtherMasters(servers, self)
 		stranded := last.strandedCatalogers(missedFor, relayed(members))
 		if !better && (last.missesStorage || 2*(len(missedFor)-relayed(members)) > len(members)) {
-			useRelays() // They outlast a resignation, in case the next master does no better.
+			useTunnels() // They outlast a resignation, in case the next master does no better.
 		}
 		if better || unknown && len(stranded) == 0 && (2*len(missedFor) > len(members) || last.missesStorage && !aServerCanSeal(servers)) {
 			return true
@@ -91,12 +91,12 @@ func Watch(servers *servermgr.Roster, self string) (blind bool) {
 			}
 		}
 	}
-	servers.Pool.SetRelays(nil)
+	servers.Pool.SetTunnels(nil)
 	return false
 }
 
-// relays returns the servers and the storage nodes that the master can dial, in a random order.
-func relays(servers *servermgr.Roster) (addrs []string) {
+// tunnels returns the servers and the storage nodes that the master can dial, in a random order.
+func tunnels(servers *servermgr.Roster) (addrs []string) {
 	for _, m := range servers.All() {
 		addrs = append(addrs, m.Addr)
 	}

@@ -212,23 +212,23 @@ func (n missing) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return n.TCP.Dial(ctx, addr)
 }
 
-func TestARelayLendsNoAuthorityAndLeadsOnlyWhereItMay(t *testing.T) {
+func TestATunnelLendsNoAuthorityAndLeadsOnlyWhereItMay(t *testing.T) {
 	f, payload := newFolder(t), make([]byte, 1<<20)
 	_, _ = rand.Read(payload)
 	target, _ := answer(t, f.Node(), payload)
 	forbidden, _ := answer(t, f.Node(), payload)
-	var relay rpc.Server
-	relay.HandleRelay(poolOf(t, Credentials{TLS: f.Node()}), func(_ context.Context, addr string) bool { return addr == target })
+	var tunnel rpc.Server
+	tunnel.HandleTunnel(poolOf(t, Credentials{TLS: f.Node()}), func(_ context.Context, addr string) bool { return addr == target })
 	anybody := func(context.Context, *tls.ConnectionState, string) (rpc.Guarded, error) { return open{}, nil }
 	l := Listen(must(net.Listen("tcp", testkit.Addr(t))), f.Node(), anybody)
 	var running sync.WaitGroup
-	running.Go(func() { relay.Serve(t.Context(), l) })
+	running.Go(func() { tunnel.Serve(t.Context(), l) })
 	t.Cleanup(running.Wait)
 
 	try := func(token, addr string, limit time.Duration) (err error) {
 		pool := rpc.NewPool(Credentials{f.Anonymous(), token}.Over(missing{addrs: []string{target, forbidden}}))
 		defer pool.Close()
-		pool.SetRelays(func() []string { return []string{l.Addr().String()} })
+		pool.SetTunnels(func() []string { return []string{l.Addr().String()} })
 		for began := time.Now(); time.Since(began) < limit; time.Sleep(50 * time.Millisecond) {
 			if err = ask(t.Context(), pool, addr, payload); err == nil {
 				break

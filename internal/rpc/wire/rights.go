@@ -51,7 +51,7 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Known, Table: access.All}
 	case string(rpc.Label), string(rpc.Trace): // A label is a secret, and so its own authority.
 		return Need{Right: access.Known, Table: access.All}
-	case string(rpc.InTimeline), string(late.Ask), string(late.CallOff), string(late.Renew), string(late.Confirm), string(rpc.Relay):
+	case string(rpc.InTimeline), string(late.Ask), string(late.CallOff), string(late.Renew), string(late.Confirm), string(rpc.Tunnel):
 		return Need{Right: access.Known, Table: access.All}
 	case string(GetStatus):
 		return Need{Right: access.Monitor, Table: access.All}

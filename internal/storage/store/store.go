@@ -285,7 +285,7 @@ func (s *store) server() *rpc.Server {
 	method(s, server, storerpc.Vouch, s.vouch)
 	method(s, server, storerpc.Remember, s.remember)
 	method(s, server, storerpc.AwaitSaved, s.awaitSaved)
-	server.HandleRelay(s.Pool, s.isNode) // For masters that miss the other nodes.
+	server.HandleTunnel(s.Pool, s.isNode) // For masters that miss the other nodes.
 	if s.EtcdMembers != nil {
 		wire.EtcdMembers.Handle(server, func(context.Context, *rpc.None) (*[]string, error) { return new(s.EtcdMembers()), nil })
 	}
@@ -300,7 +300,7 @@ func (s *store) reach(ctx context.Context, request *storerpc.ReachRequest) (*sto
 	return &storerpc.ReachReply{Answered: err == nil}, nil
 }
 
-// isNode asks etcd each time. Relays are too rare for every storage node to follow all the others.
+// isNode asks etcd each time. Tunnels are too rare for every storage node to follow all the others.
 func (s *store) isNode(ctx context.Context, addr string) bool {
 	servers, _ := s.Registry.Servers(ctx)
 	if slices.ContainsFunc(servers, func(server registry.Server) bool { return server.Addr == addr }) {

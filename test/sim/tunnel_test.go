@@ -12,13 +12,13 @@ import (
 	"github.com/terntables/tern/test/sim/world"
 )
 
-// A busy client with short deadlines loses its packets to a server, and then each relay in turn fails it. No increment counts twice.
-func TestABusyClientFindsAnotherRelay(t *testing.T) {
-	for name, fail := range map[string]func(st *stage, client []*world.Host, relay *node) (mend func()){
-		"it is killed":         func(_ *stage, _ []*world.Host, relay *node) func() { relay.kill()(); return func() {} },
-		"the client misses it": func(st *stage, client []*world.Host, relay *node) func() { return st.sever(client, hostsOf(relay)) },
-		"it misses the server": func(st *stage, _ []*world.Host, relay *node) func() {
-			return st.sever(hostsOf(relay), hostsOf(st.owner))
+// A busy client with short deadlines loses its packets to a server, and then each tunnel in turn fails it. No increment counts twice.
+func TestABusyClientFindsAnotherTunnel(t *testing.T) {
+	for name, fail := range map[string]func(st *stage, client []*world.Host, tunnel *node) (mend func()){
+		"it is killed":         func(_ *stage, _ []*world.Host, tunnel *node) func() { tunnel.kill()(); return func() {} },
+		"the client misses it": func(st *stage, client []*world.Host, tunnel *node) func() { return st.sever(client, hostsOf(tunnel)) },
+		"it misses the server": func(st *stage, _ []*world.Host, tunnel *node) func() {
+			return st.sever(hostsOf(tunnel), hostsOf(st.owner))
 		},
 	} {
 		for _, deadline := range []time.Duration{300 * time.Millisecond, 5 * time.Second} {
@@ -28,12 +28,12 @@ func TestABusyClientFindsAnotherRelay(t *testing.T) {
 					defer client.Close()
 					own := st.clients[len(st.clients)-1:]
 					var mu sync.Mutex
-					var relay *node
+					var tunnel *node
 					defer st.Intercept(func(s world.Step) world.Fate {
-						if s.Host == own[0] && s.What == string(rpc.Relay) {
+						if s.Host == own[0] && s.What == string(rpc.Tunnel) {
 							mu.Lock()
 							defer mu.Unlock()
-							relay = st.nodeOn(s.To)
+							tunnel = st.nodeOn(s.To)
 						}
 						return world.Proceed
 					})()
@@ -65,10 +65,10 @@ func TestABusyClientFindsAnotherRelay(t *testing.T) {
 					defer st.Cut(hostsOf(st.owner), own)()
 					serve("after the cut")
 					mu.Lock()
-					first := relay
+					first := tunnel
 					mu.Unlock()
 					defer fail(st, own, first)()
-					serve("after its relay has failed")
+					serve("after its tunnel has failed")
 					if n, err := st.admin.Table(notes).Increment(st.within(serviceLimit), []byte("a"), "f", nil, 0); err != nil || n < least || n > most {
 						t.Errorf("the count is %d, and should be %d to %d: %v", n, least, most, err)
 					}

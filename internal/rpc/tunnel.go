@@ -13,19 +13,20 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 )
 
-// Relay asks a node to connect to the server at an address. After one empty message, the connection carries no more
+// Tunnel asks a node to connect to the server at an address. After one empty message, the connection carries no more
 // frames of its own: the node copies bytes both ways. TLS and the token go through it, so it lends no authority.
-const Relay = Stream[string]("relay")
+// Its name on the wire is what earlier clients send.
+const Tunnel = Stream[string]("relay")
 
 const (
-	// A client looks for a relay once its dials to an address have failed for relayAfter, and then tries one node
-	// each relayEvery. That is in the background, so a call to a dead server fails as soon as it ever did.
-	relayAfter = 2 * time.Second
-	relayEvery = time.Second
-	// relayLife is how long a relayed connection is used, and how often the direct way is tried meanwhile.
-	relayLife = 30 * time.Second
-	// maxRelays bounds the connections that a node relays. Each has two buffers of smallBytes.
-	maxRelays = 512
+	// A client looks for a tunnel once its dials to an address have failed for tunnelAfter, and then tries one node
+	// each tunnelEvery. That is in the background, so a call to a dead server fails as soon as it ever did.
+	tunnelAfter = 2 * time.Second
+	tunnelEvery = time.Second
+	// tunnelLife is how long a tunnelled connection is used, and how often the direct way is tried meanwhile.
+	tunnelLife = 30 * time.Second
+	// maxTunnels bounds the connections that a node tunnels. Each has two buffers of smallBytes.
+	maxTunnels = 512
 )
 
 // Layered is a Network that puts a layer, as TLS is, on the connections of another.
@@ -37,13 +38,13 @@ type Layered interface {
 	Layer(ctx context.Context, c net.Conn, addr string) (net.Conn, error)
 }
 
-// HandleRelay has s answer Relay for the addresses that are allowed. It dials as the pool does, but without its credentials.
-func (s *Server) HandleRelay(pool *Pool, allowed func(ctx context.Context, addr string) bool) {
+// HandleTunnel has s answer Tunnel for the addresses that are allowed. It dials as the pool does, but without its credentials.
+func (s *Server) HandleTunnel(pool *Pool, allowed func(ctx context.Context, addr string) bool) {
 	network := pool.network
 	if layered, ok := network.(Layered); ok {
 		network = layered.Under()
 	}
-	Relay.Handle(s, func(ctx context.Context, addr *string, peer *Peer) error {
+	Tunnel.Handle(s, func(ctx context.Context, addr *string, peer *Peer) error {
 		if !allowed(ctx, *addr) {
 			return errs.New(errs.NotServing, "no server is running at %.200q", *addr)
 		}
@@ -51,7 +52,7 @@ func (s *Server) HandleRelay(pool *Pool, allowed func(ctx context.Context, addr 
 		defer cancel()
 		far, err := network.Dial(ctx, *addr)
 		if err != nil {
-			return errs.New(errs.Unreachable, "the relay cannot reach it either: %w", err)
+			return errs.New(errs.Unreachable, "the node asked for a tunnel cannot reach it either: %w", err)
 		}
 		if err := peer.Send(); err != nil {
 			_ = far.Close()
@@ -60,7 +61,7 @@ func (s *Server) HandleRelay(pool *Pool, allowed func(ctx context.Context, addr 
 		peer.session.splice(far)
 		return nil
 	})
-	s.Limit(maxRelays, "relayed connections", string(Relay))
+	s.Limit(maxTunnels, "tunnelled connections", string(Tunnel))
 }
 
 // splice copies both ways until either connection ends, and then closes both.
@@ -78,28 +79,28 @@ func (s *session) splice(far net.Conn) {
 
 // detour is what a pool knows of an address that it has failed to dial. Pool.mu guards it.
 type detour struct {
-	via      string    // The relay, or empty.
-	due      time.Time // When to look for a relay or, if there is one, to try without it.
+	via      string    // The node that tunnels, or empty.
+	due      time.Time // When to look for a tunnel or, if there is one, to try without it.
 	attempts int
 	looking  bool
 }
 
-// SetRelays lets the pool go through another node to an address that it cannot dial. nodes returns some, the best first.
+// SetTunnels lets the pool go through another node to an address that it cannot dial. nodes returns some, the best first.
 // Nil ends that.
-func (p *Pool) SetRelays(nodes func() []string) {
+func (p *Pool) SetTunnels(nodes func() []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.relays, p.detours = nodes, map[string]*detour{}
+	p.tunnels, p.detours = nodes, map[string]*detour{}
 }
 
-// Misses reports whether the pool has relays, and has lately failed to dial an address directly.
+// Misses reports whether the pool has tunnels, and has lately failed to dial an address directly.
 func (p *Pool) Misses(addr string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.detours[addr] != nil
 }
 
-// dial goes through a relay if it knows one.
+// dial goes through a tunnel if it knows one.
 func (p *Pool) dial(ctx context.Context, addr string) (c *conn, err error) {
 	var via string
 	p.mu.Lock()
@@ -121,12 +122,12 @@ func (p *Pool) dial(ctx context.Context, addr string) (c *conn, err error) {
 	defer p.mu.Unlock()
 	reached := err == nil || errs.Is(err, errs.Unauthenticated)
 	switch d := p.detours[addr]; {
-	case p.relays == nil:
+	case p.tunnels == nil:
 	case via == "" && reached:
 		delete(p.detours, addr)
 	case via == "" && d == nil:
-		maps.DeleteFunc(p.detours, func(_ string, old *detour) bool { return time.Since(old.due) > 2*relayLife })
-		p.detours[addr] = &detour{due: time.Now().Add(relayAfter)}
+		maps.DeleteFunc(p.detours, func(_ string, old *detour) bool { return time.Since(old.due) > 2*tunnelLife })
+		p.detours[addr] = &detour{due: time.Now().Add(tunnelAfter)}
 	case via != "" && !reached && d != nil && d.via == via:
 		d.via, d.due = "", time.Now()
 	}
@@ -139,13 +140,13 @@ func (p *Pool) lookIfDue(addr string, d *detour) {
 		return
 	}
 	d.looking = true
-	relays, relayed, attempt := p.relays, d.via != "", d.attempts
+	tunnels, tunnelled, attempt := p.tunnels, d.via != "", d.attempts
 	go func() {
 		var c *conn
 		var via string
-		if relayed {
+		if tunnelled {
 			c, _ = p.dialDirectly(context.Background(), addr)
-		} else if nodes := slices.DeleteFunc(relays(), func(node string) bool { return node == addr }); len(nodes) > 0 {
+		} else if nodes := slices.DeleteFunc(tunnels(), func(node string) bool { return node == addr }); len(nodes) > 0 {
 			via = nodes[attempt%len(nodes)]
 			c, _ = p.dialVia(context.Background(), via, addr)
 		}
@@ -160,14 +161,14 @@ func (p *Pool) lookIfDue(addr string, d *detour) {
 		switch {
 		case c == nil:
 			d.attempts++
-		case relayed:
+		case tunnelled:
 			delete(p.detours, addr)
 		default:
 			d.via, d.attempts = via, 0
 		}
-		d.looking, d.due = false, time.Now().Add(relayEvery)
+		d.looking, d.due = false, time.Now().Add(tunnelEvery)
 		if d.via != "" {
-			d.due = time.Now().Add(relayLife)
+			d.due = time.Now().Add(tunnelLife)
 		}
 	}()
 }
@@ -181,7 +182,7 @@ func (p *Pool) dialVia(ctx context.Context, via, addr string) (*conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	call, err := p.begin(ctx, via, outer, string(Relay), &addr)
+	call, err := p.begin(ctx, via, outer, string(Tunnel), &addr)
 	if err != nil {
 		return nil, err
 	}
@@ -198,11 +199,11 @@ func (p *Pool) dialVia(ctx context.Context, via, addr string) (*conn, error) {
 		}
 	}
 	c := newConn(socket)
-	c.far, c.retires = outer.far, time.Now().Add(relayLife)
+	c.far, c.retires = outer.far, time.Now().Add(tunnelLife)
 	return c, nil
 }
 
-// socketOf returns what lies beneath TLS, of which a relayed connection has two layers.
+// socketOf returns what lies beneath TLS, of which a tunnelled connection has two layers.
 func socketOf(c net.Conn) net.Conn {
 	for {
 		layer, ok := c.(interface{ NetConn() net.Conn })
