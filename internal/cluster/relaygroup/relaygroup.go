@@ -1,0 +1,49 @@
+// Package relaygroup cuts the table servers into groups. A group shares a relay for wide batches, and a volume for its quiet logs.
+//
+// Every node makes the cut from its own copy of the roster, so nothing is stored and no master is needed. Two nodes may
+// disagree for a moment. That costs only efficiency: no promise rests on a group.
+package relaygroup
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/terntables/tern/internal/meta/registry"
+)
+
+// Size is the most servers that a group has on average. Larger groups save the writers' calls, and put more on one relay and one volume.
+const Size = 30
+
+// Count returns how many groups a cluster of so many running servers has.
+func Count(servers int) int { return max(1, (servers+Size-1)/Size) }
+
+// Of returns the group of the named server, from 0 to Count(servers)-1.
+//
+// It uses rendezvous hashing. So a server keeps its group through restarts, and a new group takes only its own members from the others.
+func Of(name string, servers int) (group int) {
+	var highest uint64
+	for g := range Count(servers) {
+		if weight := xxhash.Sum64String(name + "/" + strconv.Itoa(g)); weight > highest {
+			group, highest = g, weight
+		}
+	}
+	return group
+}
+
+// Cut returns the members of each group. The first is the group's relay, and the second its deputy.
+func Cut(roster []registry.Server) [][]registry.Server {
+	groups := make([][]registry.Server, Count(len(roster)))
+	for _, s := range roster {
+		g := Of(s.Name, len(roster))
+		groups[g] = append(groups[g], s)
+	}
+	for _, members := range groups {
+		slices.SortStableFunc(members, func(a, b registry.Server) int {
+			return cmp.Compare(xxhash.Sum64String(a.Name), xxhash.Sum64String(b.Name))
+		})
+	}
+	return groups
+}

@@ -1,0 +1,47 @@
+package relaygroup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/terntables/tern/internal/meta/registry"
+)
+
+func rosterOf(n int) (roster []registry.Server) {
+	for i := range n {
+		roster = append(roster, registry.Server{Name: fmt.Sprint("server-", i+1)})
+	}
+	return roster
+}
+
+func TestGroupsAreOfAboutOneSize(t *testing.T) {
+	for _, n := range []int{30, 60, 120, 600} {
+		groups := Cut(rosterOf(n))
+		if len(groups) != n/Size || len(slices.Concat(groups...)) != n {
+			t.Fatalf("%d servers make %d groups, with %d members", n, len(groups), len(slices.Concat(groups...)))
+		}
+		for g, members := range groups {
+			if len(members) < Size/2 || len(members) > Size*3/2 {
+				t.Errorf("of %d servers, group %d has %d", n, g, len(members))
+			}
+		}
+	}
+}
+
+func TestTheDeputyFollowsARelayAndNobodyElseMoves(t *testing.T) {
+	before := Cut(rosterOf(600))
+	after := Cut(slices.DeleteFunc(rosterOf(600), func(s registry.Server) bool { return s == before[3][0] }))
+	before[3] = before[3][1:]
+	if !slices.EqualFunc(before, after, slices.Equal) {
+		t.Errorf("the groups were %v, and are %v", before, after)
+	}
+}
+
+func TestANewGroupTakesOnlyItsOwnMembers(t *testing.T) {
+	for _, s := range rosterOf(600) {
+		if was, is := Of(s.Name, 600), Of(s.Name, 601); is != was && is != 20 {
+			t.Errorf("%s has moved from group %d to %d", s.Name, was, is)
+		}
+	}
+}
