@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -32,7 +33,7 @@ func (b *borrowed) UnmarshalBinary(data []byte) error {
 
 // receive gives the sink the answer to one call.
 func (s *scan) receive(l *leg) error {
-	s.short = nil
+	s.forgetBlocks()
 	l.call.Charge(s.memory.Account)
 	for hopeless := s.judge(l.server); ; {
 		s.chunk = chunk{Parts: s.chunk.Parts[:0]}
@@ -64,36 +65,62 @@ func (s *scan) receive(l *leg) error {
 	}
 }
 
+// decoded is the memory of one block of an answer.
+type decoded struct {
+	block.Block
+	charged bool // It has held a block of over largeBlockBytes.
+}
+
+func (s *scan) forgetBlocks() {
+	s.spare = append(s.spare, s.kept...)
+	s.kept = slices.Delete(s.kept, 0, len(s.kept))
+}
+
 // decode returns the block of a part.
-func (s *scan) decode(encoded []byte, to int) (*block.Block, error) {
-	if len(encoded) == 0 && s.short != nil {
-		return s.short, nil
+func (s *scan) decode(encoded []byte) (*decoded, error) {
+	if wire.IsKeptName(encoded) {
+		if b, found := s.kept.Take(encoded); found {
+			return b, nil
+		}
+		return nil, errs.New(errs.Corrupt, "an answer names a block that it has not sent")
 	}
-	b := &s.blocks[0]
-	if b == s.short {
-		b = &s.blocks[1]
+	if len(s.spare) == 0 {
+		s.spare = append(s.spare, new(decoded))
 	}
+	b := s.spare[len(s.spare)-1]
 	if err := b.Open(encoded); err != nil {
 		return nil, err
 	}
-	if s.fatal = s.memory.Fit(b.Size(), len(s.blocks)); s.fatal != nil {
+	if b.Size() > largeBlockBytes && !b.charged {
+		b.charged, s.charged = true, s.charged+1
+	}
+	if s.fatal = s.memory.Fit(b.Size(), max(s.charged, 2)); s.fatal != nil {
 		return nil, s.fatal
 	}
-	err := b.Load()
-	if to < b.Len() {
-		s.short = b
-	}
-	return b, err
+	s.spare, s.large = s.spare[:len(s.spare)-1], s.large || b.Size() > keptBlockBytes
+	return b, b.Load()
 }
 
 func (s *scan) give(encoded []byte, from, to int) error {
-	b, err := s.decode(encoded, to)
+	b, err := s.decode(encoded)
 	if err != nil {
 		return err
 	}
-	if s.large = s.large || b.Size() > keptBlockBytes; from < 0 || from >= to || to > b.Len() {
+	if min(from, to) < 0 || from == to || max(from, to) > b.Len() || from > to && !s.query.Reverse {
 		return errs.New(errs.Corrupt, "an answer names cells %d to %d of a block of %d", from, to, b.Len())
 	}
+	for span := range wire.PartSpans(&b.Block, from, to) {
+		if err := s.giveSpan(span.Block, span.From, span.To); err != nil {
+			return err
+		}
+	}
+	if dropped, found := s.kept.Keep(b, to, b.Len(), wire.MaxKeeps); found {
+		s.spare = append(s.spare, dropped)
+	}
+	return nil
+}
+
+func (s *scan) giveSpan(b *block.Block, from, to int) error {
 	if s.query.Limit > 0 {
 		last, open := s.lastRow, s.open
 		for i := from; i < to; i++ {
@@ -131,7 +158,7 @@ func (s *scan) finish(l *leg, hopeless judge) error {
 	_ = l.watch.stop(err)
 
 	if s.memory.Account != nil && s.memory.Large() {
-		s.blocks, s.short = [2]block.Block{}, nil
+		s.kept, s.spare, s.charged = nil, nil, 0
 		s.memory.Shed()
 	}
 	s.fatal = s.sink.Whole(rest)

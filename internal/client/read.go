@@ -28,6 +28,8 @@ const (
 	maxLegRanges = 1024
 	// keptBlockBytes is the size over which a block's memory is not worth pooling.
 	keptBlockBytes = 4 << 20
+	// largeBlockBytes is where a gateway begins to account for a block.
+	largeBlockBytes = 256 << 10
 )
 
 // Query says what to read.
@@ -75,7 +77,8 @@ type scan struct {
 	// Memory that is reused from scan to scan.
 	lastRow []byte // Of the last cell given.
 	chunk   chunk
-	blocks  [2]block.Block
+	kept    wire.Kept[*decoded]
+	spare   []*decoded
 }
 
 type scanState struct {
@@ -84,17 +87,17 @@ type scanState struct {
 	sink     Sink
 	multiGet bool
 
-	tablets *locate.Map  // Fixed once an answer has come: a scan is of one table.
-	rest    *keys.Range  // Every key before it has been dealt with. Nil if none is left.
-	rows    int64        // Given, counting one that is open. Kept only if there is a limit.
-	open    bool         // lastRow has been given, and is not known to be whole.
-	moved   bool         // rest has shrunk since the last failure.
-	ahead   []*leg       // Sent but not yet read, in order.
-	short   *block.Block // What an empty block stands for in this answer: see wire.Part.
+	tablets *locate.Map // Fixed once an answer has come: a scan is of one table.
+	rest    *keys.Range // Every key before it has been dealt with. Nil if none is left.
+	rows    int64       // Given, counting one that is open. Kept only if there is a limit.
+	open    bool        // lastRow has been given, and is not known to be whole.
+	moved   bool        // rest has shrunk since the last failure.
+	ahead   []*leg      // Sent but not yet read, in order.
 	silence time.Duration
 	stats   wire.ReadStats
 	fatal   error // Ends the scan whatever its kind.
 	large   bool
+	charged int           // How many blocks are.
 	memory  charge.Buffer // For blocks. Only a gateway's scans have an account.
 }
 
@@ -112,8 +115,11 @@ func (s *scan) release() {
 	if !s.large {
 		s.scanState = scanState{}
 		clear(s.chunk.Parts[:cap(s.chunk.Parts)])
-		s.blocks[0].Reset()
-		s.blocks[1].Reset()
+		s.forgetBlocks()
+		for _, b := range s.spare {
+			b.Reset()
+			b.charged = false
+		}
 		scans.Put(s)
 	}
 }
@@ -273,6 +279,7 @@ func (s *scan) send(ctx context.Context, m *locate.Map, server *locate.Server, s
 		window.End = ranges[maxLegRanges-1].End
 	}
 	request := &wire.ReadRequest{Table: m.Table(), Ranges: ranges.Intersect(window), Reverse: q.Reverse, Filter: q.Filter, Once: q.Once}
+	request.Keeps = wire.MaxKeeps
 	if q.Limit > 0 {
 		request.Limit = q.Limit - s.rows
 	}

@@ -21,12 +21,11 @@ import (
 )
 
 const (
-	// minPassCells is the shortest span that is passed on by itself. Shorter
-	// ones cost less to gather into a block than to handle one by one.
+	// Layers that take turns of under minPassCells on average cost less to gather into a block than to pass on span by span.
 	minPassCells = 16
-	// But gathering decodes the span's block, which its long spans never need. So what those
-	// have to spare, up to maxCredit, lets a few short ones pass too.
-	maxCredit = 4 * minPassCells
+	// But gathering decodes a block, which then cannot go to a client as it is. So what a layer's long turns
+	// have to spare, up to maxCredit, lets short ones pass too: those of late rows, as a rule.
+	maxCredit = 64 * minPassCells
 	// minTurnLayers is the fewest layers in which a guess at a source's place can save comparisons: see place.
 	minTurnLayers = 4
 	// gatherBytes is the size at which a gathered block is handed out.
@@ -66,7 +65,7 @@ func New(ctx context.Context, layers []Layer, o Options) block.Cursor {
 	m.safeFrom, m.ranked = o.safeFrom()
 	m.sources = slices.Grow(m.sources, len(layers))[:len(layers)]
 	for i, l := range layers {
-		m.sources[i] = source{Layer: l, age: Age(i + 1)}
+		m.sources[i] = source{Layer: l, age: Age(i + 1), credit: maxCredit}
 		m.dry = append(m.dry, &m.sources[i])
 	}
 	return &cursor{m: m}
@@ -106,6 +105,7 @@ type merger struct {
 	ready   []*source // Has cells left in its span. The one with the next row is last.
 	dry     []*source // Needs another span.
 	rivals  []*source // Scratch for mergeRow.
+	turn    *source   // The last from which cells were taken.
 
 	sieve Sieve
 	out   block.Block // Gathers the cells that are not passed on.
@@ -155,10 +155,11 @@ func (m *merger) next() (block.Span, error) {
 			err = m.mergeRow()
 		case clean == s.span.From:
 			err = m.sift(s, end)
-		case clean-s.span.From+s.credit < minPassCells && len(m.ready) > 1:
+		case m.creditAfter(s, clean) < minPassCells && len(m.ready) > 1:
+			s.credit = m.creditAfter(s, clean)
 			err = m.gather(s, clean)
 		case m.out.Len() == 0:
-			s.credit = min(max(s.credit+clean-s.span.From-minPassCells, 0), maxCredit)
+			s.credit = m.creditAfter(s, clean)
 			return m.take(s, clean), nil
 		default:
 			return block.Span{Block: &m.out, To: m.out.Len()}, nil
@@ -168,6 +169,15 @@ func (m *merger) next() (block.Span, error) {
 		}
 	}
 	return block.Span{Block: &m.out, To: m.out.Len()}, nil
+}
+
+// creditAfter returns what a source's credit will be once its cells before end have been taken.
+func (m *merger) creditAfter(s *source, end int) int {
+	credit := s.credit + end - s.span.From
+	if s != m.turn {
+		credit -= minPassCells
+	}
+	return min(max(credit, 0), maxCredit)
 }
 
 // refill returns io.EOF when all the layers have ended.
@@ -260,7 +270,7 @@ func (m *merger) before(a, b []byte) bool {
 // take removes the cells before end from the next source.
 func (m *merger) take(s *source, end int) block.Span {
 	span := block.Span{Block: s.span.Block, From: s.span.From, To: end}
-	s.span.From, m.ready = end, m.ready[:len(m.ready)-1]
+	s.span.From, m.ready, m.turn = end, m.ready[:len(m.ready)-1], s
 	m.place(s)
 	return span
 }

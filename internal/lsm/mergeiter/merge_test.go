@@ -120,8 +120,8 @@ func TestOnlyALayerOfLongSpansPassesItsShortOnes(t *testing.T) {
 		newer  func(row int) bool
 		passed int
 	}{
-		"two late rows, close together": {func(row int) bool { return row%100 == 50 || row%100 == 53 }, rows - rows/50},
-		"row about":                     {func(row int) bool { return row%2 == 1 }, 1}, // The last has no rival.
+		"two late rows, close together": {func(row int) bool { return row%100 == 50 || row%100 == 53 }, rows},
+		"row about":                     {func(row int) bool { return row%2 == 1 }, 136}, // Until the credit is spent.
 	} {
 		var older, newer []cell.Cell
 		for row := range rows {

@@ -96,6 +96,7 @@ type history struct {
 	// packing decides when memtables are packed. It is apart from Rand, so that a seed's
 	// writes, flushes and compactions are the same with packing and without.
 	packing *rand.Rand
+	reads   uint64 // Seeds each compareSent, for the same reason.
 
 	// Work that has begun, and is finished at some later step.
 	flushes     map[*Tablet]*Frozen
@@ -136,6 +137,7 @@ func TestTabletsAgreeWithAMap(t *testing.T) {
 
 func newHistory(t *testing.T, seed uint64) *history {
 	h := &history{rig: newRig(t, 256<<10), Rand: rand.New(rand.NewPCG(seed, 0)), model: model{}, flushes: map[*Tablet]*Frozen{}}
+	h.reads = seed << 32
 	h.rows, h.qualifiers = pick(h, 1, 3, 12, 150), pick(h, 1, 1, 3)
 	h.deletePercent, h.largePercent = pick(h, 0, 3, 25), pick(h, 0, 0, 10)
 	h.prefix = pick(h, "", "a prefix of more than sixteen bytes")
@@ -439,6 +441,11 @@ func (h *history) compare(v *View, m model, set keys.Set, reverse bool) {
 	var got []cell.Cell
 	h.each(v.Scan(h.Context(), set, ScanOptions{Reverse: reverse, Wanted: &b}), func(c *cell.Cell) { got = append(got, c.Clone()) })
 	h.agree(slices.DeleteFunc(got, outside), slices.DeleteFunc(slices.Clone(want), outside), b, reverse)
+
+	h.reads++
+	reads := *h
+	reads.Rand = rand.New(rand.NewPCG(h.reads, 2))
+	reads.compareSent(v, m, set)
 }
 
 func (h *history) agree(got, want []cell.Cell, scanned any, reverse bool) {

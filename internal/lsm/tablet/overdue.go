@@ -79,9 +79,10 @@ func (c *overdueCursor) Next() (block.Span, error) {
 		if c.stopped = c.overdue(&one); c.stopped && i == s.From {
 			return c.Next()
 		} else if c.stopped {
-			s.To, s.Private = i, true
+			s.To = i
 		}
 	}
+	s.Private = true // The block's other cells may be overdue.
 	return s, err
 }
 

@@ -25,6 +25,9 @@ type privateCursor struct {
 	// around is the result of View.stretchAt for some recent block, and mostly serves for the next.
 	around        keys.Range
 	found, intact bool
+
+	judged  block.Identity // The last block,
+	private bool           // and the verdict on it.
 }
 
 func (c *privateCursor) Next() (block.Span, error) {
@@ -32,12 +35,17 @@ func (c *privateCursor) Next() (block.Span, error) {
 	if err != nil || s.Private || s.To-s.From == s.Block.Len() || s.Block.Encoded() == nil {
 		return s, err
 	}
+	if s.Block.Identity() == c.judged {
+		s.Private = c.private
+		return s, nil
+	}
 	first, last := s.Block.Row(0), s.Block.Row(s.Block.Len()-1)
 	if !c.found || !c.around.Contains(first) {
 		c.around, c.intact = c.view.stretchAt(first)
 		c.found = true
 	}
 	s.Private = !c.intact || !c.around.Contains(last) || c.view.mayOverwrite(first, last, s.Block.Summary())
+	c.judged, c.private = s.Block.Identity(), s.Private
 	return s, nil
 }
 

@@ -47,7 +47,18 @@ type Block struct {
 	// Unless that range is empty, Load may leave out the values of the cells outside [narrowFrom, narrowTo).
 	narrowFrom, narrowTo int
 	borrowed             bool // See OpenBorrowed.
+
+	resets uint64
 }
+
+// Identity tells the cells that a Block holds from those that it held before a Reset or an Open.
+type Identity struct {
+	Block  *Block // Only for comparing.
+	resets uint64
+}
+
+// Identity needs no Load.
+func (b *Block) Identity() Identity { return Identity{b, b.resets} }
 
 type missing uint8
 
@@ -79,6 +90,7 @@ func (b *Block) Reset() {
 	b.count, b.size, b.missing = 0, 0, missingNothing
 	b.encoded, b.rest, b.borrowed = nil, nil, false
 	b.narrowFrom, b.narrowTo = 0, 0
+	b.resets++
 }
 
 // Len returns the number of cells.

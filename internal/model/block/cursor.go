@@ -13,7 +13,7 @@ import (
 type Span struct {
 	Block    *Block
 	From, To int
-	// Private says that the block's other cells may have been deleted, so a client must not be sent them.
+	// Private says that the block's other cells may be dead, so a client must not be sent any that is in no span.
 	Private bool
 }
 

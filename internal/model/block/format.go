@@ -168,6 +168,14 @@ func (b *Block) LoadRows() error {
 // Load need not decode the others' values. Those may then hold anything.
 func (b *Block) Narrow(from, to int) { b.narrowFrom, b.narrowTo = from, to }
 
+// Needed returns how many cells may be used, going by Narrow.
+func (b *Block) Needed() int {
+	if b.narrowFrom < b.narrowTo {
+		return b.narrowTo - b.narrowFrom
+	}
+	return b.count
+}
+
 // Load decodes whatever has not been decoded, and checks it against the header.
 // The cells' kinds are then known to be valid; the rest is as the sender chose.
 func (b *Block) Load() error {

@@ -104,6 +104,8 @@ type ReadRequest struct {
 	Limit   int64        `cbor:"4,keyasint,omitempty"` // In rows; zero means none.
 	Filter  *filter.Tree `cbor:"5,keyasint,omitempty"`
 	Once    bool         `cbor:"6,keyasint,omitempty"` // Add nothing to the server's cache.
+	// Keeps is how many blocks the caller keeps for later parts to name. Zero is one, and no part that runs backwards.
+	Keeps int `cbor:"7,keyasint,omitempty"`
 }
 
 // Chunk is a piece of the answer to a ReadRequest. All chunks of one answer come
@@ -137,17 +139,6 @@ func (c *Chunk) Pieces() [][]byte {
 		heads = codec.AppendHead(codec.AppendHead(heads[len(heads):], codec.Number, p.From), codec.Number, p.To)
 	}
 	return append(pieces, append(heads, fields[1:]...))
-}
-
-// Part is the cells [From, To) of an encoded block, often a block just as it is
-// stored in a sorted file. The other cells in it mean nothing.
-//
-// An empty Block stands for the latest one of this answer that came in a part with
-// To short of its end. So a block that other layers' rows cut into is sent once.
-type Part struct {
-	_        struct{} `cbor:",toarray"`
-	Block    []byte
-	From, To int
 }
 
 // ReadStats counts the work behind an answer.

@@ -1,7 +1,7 @@
 // Package scanreply turns the cells of one tablet into the answer to a read.
 //
 // Most cells of a long scan are never decoded here: a stored block that the
-// answer needs much of goes out as it is, with a note of which cells count, unless the others are private.
+// answer needs much of goes out as it is, with a note of which cells count, unless the others may be dead.
 package scanreply
 
 import (
@@ -37,10 +37,8 @@ const longSpanCells = 16
 func Stream(
 	cur block.Cursor, req *wire.ReadRequest, prog *filter.Program, tablet keys.Range, scratch []byte, send func(*wire.Chunk) error,
 ) error {
-	buffers := pool.Get().(*buffers)
-	defer buffers.release()
-	a := answer{request: req, program: prog, began: time.Now(), out: packer{buffers: buffers, send: send, scratch: scratch[:0]}}
-	a.out.unbroken = len(req.Ranges) == 1 && !req.Reverse
+	a := answer{request: req, program: prog, began: time.Now(), out: newPacker(req, scratch, send)}
+	defer a.out.release()
 	for {
 		span, err := cur.Next()
 		if err == io.EOF { // A wrapped EOF is a failure, not the end.
@@ -65,17 +63,24 @@ type answer struct {
 	request *wire.ReadRequest
 	program *filter.Program
 	began   time.Time
-	out     packer
+	out     *packer
 
 	seen   rowCounter // Before the filter.
 	passed rowCounter // After it. Kept only if there is a filter.
 	cells  int64      // Before the filter.
+
+	late  bool           // It has taken enoughTime.
+	timed block.Identity // The block at whose start that was last checked.
 }
 
 // take answers with as much of a span as is wanted. If that is not all, the
 // answer is complete, and take returns the key of the first row left out.
 func (a *answer) take(s block.Span) (next []byte, err error) {
 	for {
+		// A reverse scan has a span for each row, and only a new block or a filter can take long.
+		if identity := s.Block.Identity(); identity != a.timed || a.program != nil {
+			a.timed, a.late = identity, time.Since(a.began) >= enoughTime
+		}
 		end := a.seen.count(s, a.room())
 		a.cells += int64(end - s.From)
 		if end > s.From {
@@ -99,7 +104,7 @@ func (a *answer) take(s block.Span) (next []byte, err error) {
 // room returns how many more rows may begin, without risk of passing the limit.
 func (a *answer) room() int64 {
 	switch {
-	case a.seen.rows > 0 && (a.out.bytes >= enoughBytes || time.Since(a.began) >= enoughTime):
+	case a.seen.rows > 0 && (a.out.out.bytes >= enoughBytes || a.late):
 		return 0
 	case a.request.Limit <= 0:
 		return math.MaxInt64

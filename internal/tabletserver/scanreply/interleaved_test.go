@@ -2,7 +2,9 @@ package scanreply_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/terntables/tern/internal/base/testkit"
@@ -49,7 +51,7 @@ func sendSpans(t *testing.T, list spans) (decoded int) {
 	for _, s := range list {
 		want = appendCells(want, s)
 	}
-	borrowed := sendCursor(t, &borrower{spans: list}, want)
+	borrowed := sendCursor(t, &borrower{spans: list, copies: map[*block.Block]*block.Block{}}, want)
 	decoded = sendCursor(t, &list, want)
 	if borrowed != decoded {
 		t.Errorf("the caller decoded %d cells of borrowed blocks, and %d of others", borrowed, decoded)
@@ -57,39 +59,43 @@ func sendSpans(t *testing.T, list spans) (decoded int) {
 	return decoded
 }
 
-// borrower yields a list in one buffer, which it overwrites for each span.
+// borrower yields a list from buffers that it overwrites once their blocks have no more spans.
 type borrower struct {
 	spans
-	buffer []byte
-	block  block.Block
+	copies map[*block.Block]*block.Block
+	last   *block.Block
 }
 
 func (b *borrower) Next() (block.Span, error) {
-	clear(b.buffer)
+	if b.last != nil && !slices.ContainsFunc(b.spans, func(s block.Span) bool { return s.Block == b.last }) {
+		clear(b.copies[b.last].Encoded())
+	}
 	s, err := b.spans.Next()
 	if err != nil {
 		return s, err
 	}
-	b.buffer = append(b.buffer[:0], s.Block.Encoded()...)
-	err = b.block.OpenBorrowed(b.buffer)
-	if err == nil {
-		err = b.block.LoadRows()
+	if b.last = s.Block; b.copies[s.Block] == nil {
+		b.copies[s.Block] = new(block.Block)
+		err = errors.Join(b.copies[s.Block].OpenBorrowed(bytes.Clone(s.Block.Encoded())), b.copies[s.Block].LoadRows())
 	}
-	return block.Span{Block: &b.block, From: s.From, To: s.To}, err
+	s.Block = b.copies[s.Block]
+	return s, err
 }
 
 func sendCursor(t *testing.T, cur block.Cursor, want []cell.Cell) (decoded int) {
 	var got []cell.Cell
-	var short *block.Block
-	err := scanreply.Stream(cur, &wire.ReadRequest{Ranges: keys.Set{tablet}}, nil, tablet, make([]byte, scanreply.ScratchBytes), func(chunk *wire.Chunk) error {
+	var kept wire.Kept[*block.Block]
+	request := &wire.ReadRequest{Ranges: keys.Set{tablet}, Keeps: 2}
+	err := scanreply.Stream(cur, request, nil, tablet, make([]byte, scanreply.ScratchBytes), func(chunk *wire.Chunk) error {
 		for _, part := range chunk.Parts {
-			b := short
-			if len(part.Block) > 0 {
+			var b *block.Block
+			if wire.IsKeptName(part.Block) {
+				b, _ = kept.Take(part.Block)
+			} else {
 				b = opened(t, part.Block)
-				if decoded += b.Len(); part.To < b.Len() {
-					short = b
-				}
+				decoded += b.Len()
 			}
+			kept.Keep(b, part.To, b.Len(), request.Keeps)
 			got = appendCells(got, block.Span{Block: b, From: part.From, To: part.To})
 		}
 		return nil
@@ -102,12 +108,12 @@ func sendCursor(t *testing.T, cur block.Cursor, want []cell.Cell) (decoded int) 
 
 func TestABlockThatLateRowsCutIntoIsSentOnce(t *testing.T) {
 	const blocks, rows, between = 40, 300, 20
-	late := block.Span{Block: opened(t, storedBlock(rows)), From: 7, To: 8}
+	late := storedBlock(rows)
 	list := spans{{Block: opened(t, storedBlock(rows)), To: rows}}
 	for range blocks {
 		b := opened(t, storedBlock(rows))
 		for from := 0; from < rows; from += between {
-			list = append(list, block.Span{Block: b, From: from, To: from + between}, late)
+			list = append(list, block.Span{Block: b, From: from, To: from + between, Private: true}, block.Span{Block: opened(t, late), From: 7, To: 8})
 		}
 	}
 	if got, want := sendSpans(t, list), rows+blocks*(rows+rows/between); got != want {

@@ -2,171 +2,290 @@ package scanreply
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/terntables/tern/internal/model/block"
-	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (
-	// chunkBytes is when a chunk is sent, counting its blocks before compression. So
-	// the caller decodes one while we make the next, and a chunk stays within the
-	// receive buffer that a connection reuses.
-	chunkBytes = 512 << 10
-	// partBytes is about what a part takes in memory, without its block.
-	partBytes = 40
-	// gatherBytes is the size of the blocks made here, before compression.
-	gatherBytes = 128 << 10
-	// A stored block goes out as it is if one cell in this many is wanted. The
-	// caller then decodes cells in vain, but the server neither decodes nor encodes.
+	// A stored block whose other cells are known to be live goes out as it is if one cell in this
+	// many is wanted. The caller then decodes cells in vain, but the server neither decodes nor encodes.
 	passOneIn = 3
-	// rawBytes is the size under which compressing saves less than it costs.
-	rawBytes = 1 << 10
-	// keptBytes is the size over which buffers are not worth pooling.
-	keptBytes = 4 << 20
+	// maxQueuedBytes bounds the memory of the spans that wait for a block to be judged.
+	maxQueuedBytes = 512 << 10
+	// maxOpenBlocks is more than the layers of a usual tablet.
+	maxOpenBlocks = 64
 )
 
-// buffers is the memory that one answer leaves to the next.
-type buffers struct {
-	filtered  block.Block // What the filter has let through.
-	gathered  block.Block // Cells that follow all those in parts.
-	encoded   []byte      // Scratch for encoding those.
-	parts     []wire.Part
-	short     []byte // The block that an empty one stands for: see wire.Part.
-	shortCopy []byte // Holds short once its chunk has been sent, if that was in scratch.
-	large     bool
-}
-
-var pool = sync.Pool{New: func() any { return new(buffers) }}
-
-func (b *buffers) release() {
-	if !b.large {
-		b.filtered.Reset()
-		b.gathered.Reset()
-		clear(b.parts)
-		b.parts, b.short = b.parts[:0], nil
-		pool.Put(b)
-	}
-}
-
-// packer packs spans into chunks.
+// packer decides which stored blocks go out as they are.
+//
+// A client must not be sent a dead cell. If a block's spans are private, the only proof that it has none is that all its
+// cells are in the answer. Late rows of other layers cut such a block into many spans, so those wait in a queue, with
+// all that follows them, until the block's last cell has come or one is found missing.
 type packer struct {
-	*buffers
-	send           func(*wire.Chunk) error
-	scratch        []byte // Holds copies of blocks for the chunk that is being made.
-	shortInScratch bool   // short may be one of them.
-	bytes          int    // Of all the parts so far.
-	unsent         int    // Of those in parts, decoded or encoded, whichever is more.
+	out chunkWriter
 
-	unbroken bool // The answer is all the cells of one range, in rising order.
-	passing  bool // A stored block has gone out as it is.
+	open   []*storedBlock // Those of which more spans may come, the latest used first.
+	queue  []queuedSpan
+	queued int         // The bytes that the queue holds.
+	copies block.Block // The cells of the queued spans that have no stored block.
+
+	filtered block.Block // What the filter has let through.
+	spare    []*storedBlock
+}
+
+// storedBlock is an encoded block of which the answer has some cells.
+type storedBlock struct {
+	identity    block.Identity
+	encoded     []byte
+	cells, size int
+
+	reach    int // The most cells that the scan can yield of it.
+	wanted   int // Those that it has.
+	from, to int // These hold them all.
+	private  bool
+	closed   bool // It is not in open.
+	refused  bool // Its spans are copied, whatever follows.
+	spans    int  // In the queue.
+
+	number  int          // In the answer, once it has been sent.
+	decoded *block.Block // Only while queued spans of it are being copied.
+	own     []byte       // The memory of encoded, if the cursor's was borrowed.
+}
+
+// passesWith reports whether the block can go out as it is if the answer has so many of its cells.
+func (b *storedBlock) passesWith(wanted int) bool {
+	return !b.refused && (wanted == b.cells || !b.private && wanted*passOneIn >= b.cells)
+}
+
+func (b *storedBlock) undecided() bool {
+	return !b.closed && !b.passesWith(b.wanted) && b.passesWith(b.reach)
+}
+
+// queuedSpan is cells of a stored block or, if that is nil, of packer.copies. From and to are as in a wire.Part.
+type queuedSpan struct {
+	of       *storedBlock
+	from, to int
+}
+
+var (
+	packers       = sync.Pool{New: func() any { return new(packer) }}
+	decodedBlocks = sync.Pool{New: func() any { return new(block.Block) }}
+)
+
+func newPacker(request *wire.ReadRequest, scratch []byte, send func(*wire.Chunk) error) *packer {
+	p := packers.Get().(*packer)
+	p.out.start(request, scratch, send)
+	return p
+}
+
+func (p *packer) release() {
+	if p.out.large || len(p.queue) > 0 {
+		return
+	}
+	p.closeFrom(0)
+	p.out.start(nil, nil, nil)
+	p.filtered.Reset()
+	packers.Put(p)
 }
 
 func (p *packer) add(s block.Span) error {
-	p.large = p.large || s.Block.Size() > keptBytes
-	if stored := s.Block.Encoded(); stored != nil && !s.Private {
-		if again := bytes.Equal(stored, p.short); again || p.worthPassing(s) {
-			return p.pass(s, again)
+	p.out.large = p.out.large || s.Block.Size() > keptBytes
+	b := p.note(s)
+	// A large block is charged to the cursor, and so must not outlast its span.
+	if s.Block.Size() > chunkBytes {
+		if err := p.drain(0); err != nil {
+			return err
 		}
+		return p.write(b, s)
 	}
-	if err := s.Block.Load(); err != nil {
+	if len(p.queue) == 0 && (b == nil || !b.undecided() && !p.out.takesBackward()) {
+		return p.write(b, s)
+	}
+	if p.extendLast(b, s) {
+		return nil
+	}
+	if err := p.drain(maxQueuedBytes); err != nil {
 		return err
 	}
-	if s.Block.Size() <= chunkBytes {
-		p.gathered.AddSpan(s)
-		return p.sealIfFull()
+	return p.enqueue(b, s)
+}
+
+// note counts a span towards its block. It returns nil if that cannot go out as it is.
+func (p *packer) note(s block.Span) *storedBlock {
+	if s.Block.Encoded() == nil {
+		return nil
 	}
-	var c cell.Cell
-	for i := s.From; i < s.To; i++ {
-		s.Block.Cell(i, &c)
-		p.gathered.Add(&c)
-		if err := p.sealIfFull(); err != nil {
+	identity := s.Block.Identity()
+	if len(p.open) == 0 || p.open[0].identity != identity {
+		p.bringToFront(s.Block, identity)
+	}
+	b := p.open[0]
+	b.wanted, b.from, b.to = b.wanted+s.To-s.From, min(b.from, s.From), max(b.to, s.To)
+	if b.private = b.private || s.Private; !b.passesWith(max(b.reach, b.wanted)) {
+		return nil
+	}
+	return b
+}
+
+func (p *packer) bringToFront(stored *block.Block, identity block.Identity) {
+	if i := slices.IndexFunc(p.open, func(b *storedBlock) bool { return b.identity.Block == stored }); i >= 0 {
+		b := p.open[i]
+		if p.open = slices.Delete(p.open, i, i+1); b.identity == identity {
+			p.open = slices.Insert(p.open, 0, b)
+			return
+		}
+		b.closed = true // Its cursor has moved on.
+		p.recycle(b)
+	}
+	p.closeFrom(maxOpenBlocks - 1)
+	if len(p.spare) == 0 {
+		p.spare = append(p.spare, new(storedBlock))
+	}
+	b := p.spare[len(p.spare)-1]
+	*b = storedBlock{identity: identity, cells: stored.Len(), size: stored.Size(), reach: stored.Needed(), from: stored.Len(), own: b.own}
+	p.open, p.spare = slices.Insert(p.open, 0, b), p.spare[:len(p.spare)-1]
+}
+
+// closeFrom leaves at most n blocks open.
+func (p *packer) closeFrom(n int) {
+	for ; len(p.open) > n; p.open = p.open[:len(p.open)-1] {
+		b := p.open[len(p.open)-1]
+		b.closed = true
+		p.recycle(b)
+	}
+}
+
+// recycle lets go of what a block needs only for its queued spans, if it has none.
+func (p *packer) recycle(b *storedBlock) {
+	if b.spans > 0 {
+		return
+	}
+	if b.decoded != nil {
+		b.decoded.Reset()
+		decodedBlocks.Put(b.decoded)
+	}
+	p.queued -= len(b.encoded)
+	b.decoded, b.encoded = nil, nil
+	if cap(b.own) > maxQueuedBytes/maxOpenBlocks {
+		b.own = nil
+	}
+	if b.closed && len(p.spare) < maxOpenBlocks {
+		p.spare = append(p.spare, b)
+	}
+}
+
+// write sends a span that has nothing to wait for.
+func (p *packer) write(b *storedBlock, s block.Span) error {
+	if b == nil || !p.passes(b) {
+		return p.out.gather(s)
+	}
+	return p.out.pass(b, s.Block.Encoded(), s.Block.Borrowed(), s.From, s.To)
+}
+
+// passes judges a block for good. None is sent twice, so one that the caller has had to forget is copied from then on.
+func (p *packer) passes(b *storedBlock) bool {
+	b.refused = !b.passesWith(b.wanted) || b.number != 0 && !p.out.callerHas(b)
+	return !b.refused
+}
+
+// backward reports whether a span is to be sent as part of a series of rows in descending order.
+func (p *packer) backward(s block.Span) bool {
+	return p.out.takesBackward() && (s.To-s.From == 1 || bytes.Equal(s.Block.Row(s.From), s.Block.Row(s.To-1)))
+}
+
+// extendLast makes the last queued span take in s, if s goes on from it.
+func (p *packer) extendLast(b *storedBlock, s block.Span) bool {
+	if b == nil || len(p.queue) == 0 || p.queue[len(p.queue)-1].of != b {
+		return false
+	}
+	switch last := &p.queue[len(p.queue)-1]; {
+	case last.from < last.to && last.to == s.From:
+		last.to = s.To
+	case last.from > last.to && last.to == s.To && p.backward(s):
+		last.to = s.From
+	default:
+		return false
+	}
+	return true
+}
+
+func (p *packer) enqueue(b *storedBlock, s block.Span) error {
+	q := queuedSpan{b, s.From, s.To}
+	if b == nil || b.refused {
+		if err := s.Block.Load(); err != nil {
+			return err
+		}
+		q = queuedSpan{nil, p.copies.Len(), p.copies.Len() + s.To - s.From}
+		p.copies.AddSpan(s)
+	} else {
+		if p.backward(s) {
+			q.from, q.to = s.To, s.From
+		}
+		if b.spans++; b.spans == 1 {
+			if b.encoded = s.Block.Encoded(); s.Block.Borrowed() {
+				b.own = append(b.own[:0], b.encoded...)
+				b.encoded = b.own
+			}
+			p.queued += len(b.encoded)
+		}
+	}
+	p.queue, p.queued = append(p.queue, q), p.queued+partBytes
+	return nil
+}
+
+// drain sends the spans up to the first whose block is undecided; or all, if the queue holds over so many bytes.
+func (p *packer) drain(limit int) error {
+	all, sent := p.queued+p.copies.Size() > limit, 0
+	for _, q := range p.queue {
+		if !all && q.of != nil && q.of.undecided() {
+			break
+		}
+		if err := p.writeQueued(q); err != nil {
+			return err
+		}
+		sent++
+	}
+	if p.queue, p.queued = slices.Delete(p.queue, 0, sent), p.queued-sent*partBytes; len(p.queue) == 0 {
+		p.copies.Reset()
+	}
+	return nil
+}
+
+func (p *packer) writeQueued(q queuedSpan) error {
+	b := q.of
+	if b == nil {
+		return p.out.gather(block.Span{Block: &p.copies, From: q.from, To: q.to})
+	}
+	b.spans--
+	defer p.recycle(b)
+	if p.passes(b) {
+		return p.out.pass(b, b.encoded, len(b.own) > 0 && &b.own[0] == &b.encoded[0], q.from, q.to)
+	}
+	if b.decoded == nil { // Its later spans are copied as they come, so these bounds hold all that are queued.
+		b.decoded = decodedBlocks.Get().(*block.Block)
+		if err := b.decoded.Open(b.encoded); err != nil {
+			return err
+		}
+		b.decoded.Narrow(b.from, b.to)
+	}
+	if err := b.decoded.Load(); err != nil {
+		return err
+	}
+	for s := range wire.PartSpans(b.decoded, q.from, q.to) {
+		if err := p.out.gather(s); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// worthPassing reports whether enough of a stored block is wanted. In a long scan a span
-// that starts with its block is mostly cut short by a row of another layer, and goes on after it.
-func (p *packer) worthPassing(s block.Span) bool {
-	return (s.To-s.From)*passOneIn >= s.Block.Len() || p.unbroken && p.passing && s.From == 0
-}
-
-// pass adds a span of a stored block, which the caller may have already.
-func (p *packer) pass(s block.Span, again bool) error {
-	if err := p.seal(); err != nil {
-		return err
-	}
-	if again {
-		return p.addPart(nil, s)
-	}
-	p.passing = true
-	encoded := s.Block.Encoded()
-	if s.Block.Borrowed() {
-		encoded = p.keep(encoded)
-	}
-	if s.To < s.Block.Len() {
-		p.short, p.shortInScratch = encoded, s.Block.Borrowed()
-	}
-	return p.addPart(encoded, s)
-}
-
-// keep returns a copy that lasts until the chunk has been sent.
-func (p *packer) keep(encoded []byte) []byte {
-	start := len(p.scratch)
-	if start+len(encoded) > cap(p.scratch) {
-		return bytes.Clone(encoded)
-	}
-	p.scratch = append(p.scratch, encoded...)
-	return p.scratch[start:]
-}
-
-func (p *packer) sealIfFull() error {
-	if p.gathered.Size() < gatherBytes {
-		return nil
-	}
-	return p.seal()
-}
-
-// seal makes a part of the gathered cells.
-func (p *packer) seal() error {
-	if p.gathered.Len() == 0 {
-		return nil
-	}
-	defer p.gathered.Reset()
-	effort := block.Fast
-	if p.gathered.Size() < rawBytes {
-		effort = block.Raw
-	}
-	p.encoded = p.gathered.Encode(p.encoded[:0], effort)
-	return p.addPart(p.keep(p.encoded), block.Span{Block: &p.gathered, To: p.gathered.Len()})
-}
-
-// addPart is given the block of s, unless the caller has that.
-func (p *packer) addPart(encoded []byte, s block.Span) error {
-	p.parts = append(p.parts, wire.Part{Block: encoded, From: s.From, To: s.To})
-	if p.bytes += len(encoded) + partBytes; len(encoded) > 0 {
-		p.unsent += max(s.Block.Size(), len(encoded))
-	}
-	if p.unsent += partBytes; p.unsent < chunkBytes {
-		return nil
-	}
-	err := p.send(&wire.Chunk{Parts: p.parts})
-	clear(p.parts)
-	if p.shortInScratch {
-		p.shortCopy = append(p.shortCopy[:0], p.short...)
-		p.short, p.shortInScratch = p.shortCopy, false
-	}
-	p.parts, p.scratch, p.unsent = p.parts[:0], p.scratch[:0], 0
-	return err
-}
-
 func (p *packer) finish(rest *keys.Range, stats wire.ReadStats) error {
-	if err := p.seal(); err != nil {
+	if err := p.drain(0); err != nil {
 		return err
 	}
-	return p.send(&wire.Chunk{Parts: p.parts, Last: true, Rest: rest, Stats: stats})
+	return p.out.finish(rest, stats)
 }
