@@ -46,7 +46,8 @@ type Block struct {
 	summary Summary // As the header declares it; Load checks it.
 	// Unless that range is empty, Load may leave out the values of the cells outside [narrowFrom, narrowTo).
 	narrowFrom, narrowTo int
-	borrowed             bool // See OpenBorrowed.
+	valueField           field // See NarrowValues.
+	borrowed             bool  // See OpenBorrowed.
 
 	resets uint64
 }
@@ -89,7 +90,7 @@ func (b *Block) Reset() {
 	}
 	b.count, b.size, b.missing = 0, 0, missingNothing
 	b.encoded, b.rest, b.borrowed = nil, nil, false
-	b.narrowFrom, b.narrowTo = 0, 0
+	b.narrowFrom, b.narrowTo, b.valueField = 0, 0, field{}
 	b.resets++
 }
 

@@ -11,6 +11,7 @@ const maxNesting = 3
 type decoder struct {
 	reader
 	nesting int
+	field   field // Of the values, while they are being decoded.
 	spare   spareColumns
 
 	words, padding []byte
@@ -99,6 +100,7 @@ func (d *decoder) prefixed(c *column, count, room int) {
 	list, suffixes := d.spare.take(), d.spare.take()
 	defer d.spare.giveBack(2)
 	prefixes := d.list(&list.data, count)
+	d.field = field{} // A suffix has its bytes at other offsets, and lends them to later items.
 	if room -= d.column(suffixes, count, room); d.failed {
 		return
 	}

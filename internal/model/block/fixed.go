@@ -80,7 +80,11 @@ func looksBigEndian(words []uint64) bool {
 func (d *decoder) lanes(c *column, from, to int) {
 	whole := c.width &^ (wordBytes - 1)
 	for at := 0; at < whole && !d.failed; at += wordBytes {
-		d.numbers(c.data[at:], c.stride, c.count, from, to)
+		if d.field.needsLane(at) {
+			d.numbers(c.data[at:], c.stride, c.count, from, to)
+		} else {
+			d.skipNumbers(c.count)
+		}
 	}
 	if whole == c.width {
 		return

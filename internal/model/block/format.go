@@ -215,11 +215,13 @@ func (b *Block) loadColumns(d *decoder) {
 	for _, c := range [...]*column{&b.families, &b.qualifiers} {
 		room -= d.column(c, b.count, room)
 	}
+	d.field = b.valueField
 	if b.narrowFrom < b.narrowTo {
 		d.columnPart(&b.values, b.count, room, b.narrowFrom, b.narrowTo)
 	} else {
 		d.column(&b.values, b.count, room)
 	}
+	d.field = field{}
 	if b.summary.impliesTimestamps() {
 		var timestamp [timestampBytes]byte
 		binary.LittleEndian.PutUint64(timestamp[:], uint64(b.summary.MinTimestamp))
