@@ -37,14 +37,15 @@ func (s *server) handleData(calls *rpc.Server) {
 	wire.CheckAndMutate.Handle(calls, s.checkAndMutate)
 	wire.Modify.Handle(calls, s.modify)
 	wire.Read.Handle(calls, s.read)
+	wire.Reduce.Handle(calls, s.reduce)
 	wire.Forward.Handle(calls, s.gone.forward)
 	wire.Unflushed.Handle(calls, s.unflushed)
 	wire.ReadBackup.Handle(calls, s.readBackup)
 	calls.Limit(maxBackupReads, "reads of backups", string(wire.ReadBackup))
-	calls.Limit(maxReads, "reads", string(wire.Read))
+	calls.Limit(maxReads, "reads", string(wire.Read), string(wire.Reduce))
 	calls.Limit(maxReads, "updates", string(wire.CheckAndMutate), string(wire.Modify))
-	calls.Charge(string(wire.Read), string(wire.ReadBackup), string(wire.CheckAndMutate), string(wire.Modify), string(wire.Write))
-	calls.Supervise(superviseAfter, string(wire.Read), string(wire.ReadBackup), string(wire.CheckAndMutate), string(wire.Modify))
+	calls.Charge(string(wire.Read), string(wire.Reduce), string(wire.ReadBackup), string(wire.CheckAndMutate), string(wire.Modify), string(wire.Write))
+	calls.Supervise(superviseAfter, string(wire.Read), string(wire.Reduce), string(wire.ReadBackup), string(wire.CheckAndMutate), string(wire.Modify))
 }
 
 // dataLane keeps clients out of the catalog.

@@ -62,7 +62,7 @@ var allowed = map[string]string{
 	"label": bearers, "trace": bearers, "timeline": bearers, "elapsed": bearers, "call-off": bearers, "renew-terms": bearers, "confirm-terms": bearers, "relay": bearers,
 	"directory": bearers, "history": bearers, "list-tables": bearers, "describe": users, "locate": users, "forward": users, "status": monitors,
 	"unflushed": users,
-	"read":      readers, "write": writers, "check-and-mutate": updaters, "modify": updaters,
+	"read":      readers, "reduce": readers, "write": writers, "check-and-mutate": updaters, "modify": updaters,
 	"create-table": owners, "alter-table": owners, "drop-table": owners, "drop-rows": owners, "drop-ticket": owners,
 	"call-off-drops": owners,
 	"flush":          owners, "compact": owners, "split": owners, "move": owners, "merge": owners,

@@ -35,6 +35,8 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Write, ID: request.(*WriteRequest).Table}
 	case string(Read):
 		return Need{Right: access.Read, ID: request.(*ReadRequest).Table}
+	case string(Reduce):
+		return Need{Right: access.Read, ID: request.(*ReduceRequest).Table}
 	case string(CheckAndMutate):
 		return Need{Right: access.ReadWrite, ID: request.(*CheckAndMutateRequest).Table}
 	case string(Modify):

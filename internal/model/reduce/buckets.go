@@ -1,0 +1,146 @@
+package reduce
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/terntables/tern/internal/base/charge"
+	"github.com/terntables/tern/internal/base/errs"
+)
+
+// MaxBuckets bounds the buckets of a series that have any cell, and so its memory. A day by the second fits.
+const MaxBuckets = 100_000
+
+// Numbers beyond huge are added up apart, times hugeScale, so that no sum overflows.
+const (
+	huge      = 0x1p950
+	hugeScale = 0x1p-70
+)
+
+// Bucket sums up the cells of a stretch of time.
+type Bucket struct {
+	Start      int64 // In microseconds.
+	Count      int64 // The cells that hold a number.
+	NotNumbers int64 // The others.
+	Min, Max   float64
+
+	sum, hugeSum float64
+}
+
+func (b *Bucket) add(x float64) {
+	b.Count++
+	if x < b.Min {
+		b.Min = x
+	}
+	if x > b.Max {
+		b.Max = x
+	}
+	if x < huge && x > -huge {
+		b.sum += x
+	} else {
+		b.hugeSum += x * hugeScale
+	}
+}
+
+// Mean is for a bucket whose Count is not zero, as Min and Max are.
+func (b *Bucket) Mean() float64 {
+	n := float64(b.Count)
+	return min(max(b.sum/n+b.hugeSum/n/hugeScale, b.Min), b.Max) // Rounding could take it outside.
+}
+
+// Buckets is a set of buckets of one width.
+type Buckets struct {
+	list []Bucket
+	// places finds a bucket by its start. It is nil for as long as they have come in rising order, as one device's do.
+	places map[int64]int32
+	memory charge.Buffer
+}
+
+// NewBuckets returns an empty set, which is charged to the account unless that is nil.
+func NewBuckets(account *charge.Account) Buckets {
+	return Buckets{memory: charge.Buffer{Account: account}}
+}
+
+// bucketBytes is the size of a Bucket, in memory and encoded: its seven fields in order, each little-endian.
+const bucketBytes = 56
+
+// at returns the bucket with a start, and makes it if need be. The pointer is valid until the next call.
+func (s *Buckets) at(start int64) (*Bucket, error) {
+	n := len(s.list)
+	if n > 0 && s.list[n-1].Start == start {
+		return &s.list[n-1], nil
+	}
+	if s.places == nil && n > 0 && start < s.list[n-1].Start {
+		s.places = make(map[int64]int32, n)
+		for i := range s.list {
+			s.places[s.list[i].Start] = int32(i)
+		}
+	}
+	if i, ok := s.places[start]; ok {
+		return &s.list[i], nil
+	}
+	if n == MaxBuckets {
+		return nil, errs.New(errs.Invalid, "the series has over %d buckets: make them wider, or ask for a shorter time", MaxBuckets)
+	}
+	if n == cap(s.list) {
+		const copies = 4 // The list, its map, and the answer before and after it is framed.
+		more := min(max(3*n, 64), MaxBuckets-n)
+		if err := s.memory.Fit((n+more)*bucketBytes, copies); err != nil {
+			return nil, err
+		}
+		s.list = slices.Grow(s.list, more)
+	}
+	if s.places != nil {
+		s.places[start] = int32(n)
+	}
+	s.list = append(s.list, Bucket{Start: start, Min: math.Inf(1), Max: math.Inf(-1)})
+	return &s.list[n], nil
+}
+
+// Encode returns the set in the form that Merge takes.
+func (s *Buckets) Encode() []byte {
+	out := make([]byte, 0, len(s.list)*bucketBytes)
+	for i := range s.list {
+		b := &s.list[i]
+		for _, n := range [...]int64{b.Start, b.Count, b.NotNumbers} {
+			out = binary.LittleEndian.AppendUint64(out, uint64(n))
+		}
+		for _, x := range [...]float64{b.Min, b.Max, b.sum, b.hugeSum} {
+			out = binary.LittleEndian.AppendUint64(out, math.Float64bits(x))
+		}
+	}
+	return out
+}
+
+// Merge adds an encoded set.
+func (s *Buckets) Merge(encoded []byte) error {
+	if len(encoded)%bucketBytes != 0 {
+		return errs.New(errs.Corrupt, "an answer has %d bytes of buckets, which take %d each", len(encoded), bucketBytes)
+	}
+	for fields := range slices.Chunk(encoded, bucketBytes) {
+		whole := func(i int) int64 { return int64(binary.LittleEndian.Uint64(fields[8*i:])) }
+		float := func(i int) float64 { return math.Float64frombits(uint64(whole(i))) }
+		b, err := s.at(whole(0))
+		if err != nil {
+			return err
+		}
+		b.Count, b.NotNumbers = b.Count+whole(1), b.NotNumbers+whole(2)
+		b.Min, b.Max = min(b.Min, float(3)), max(b.Max, float(4))
+		b.sum, b.hugeSum = b.sum+float(5), b.hugeSum+float(6)
+	}
+	return nil
+}
+
+// Finish returns the buckets that have a number, oldest first, and how many cells of all
+// the buckets held none. The set is of no further use.
+func (s *Buckets) Finish() (buckets []Bucket, notNumbers int64) {
+	if s.places != nil {
+		slices.SortFunc(s.list, func(a, b Bucket) int { return cmp.Compare(a.Start, b.Start) })
+	}
+	for i := range s.list {
+		notNumbers += s.list[i].NotNumbers
+	}
+	return slices.DeleteFunc(s.list, func(b Bucket) bool { return b.Count == 0 }), notNumbers
+}

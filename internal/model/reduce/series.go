@@ -1,0 +1,111 @@
+package reduce
+
+import (
+	"cmp"
+
+	"github.com/terntables/tern/internal/base/charge"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/filter"
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+// Series asks for a column's numbers by bucket of cell timestamps. Every version counts. Times are in microseconds.
+type Series struct {
+	Family    string `cbor:"1,keyasint"`
+	Qualifier []byte `cbor:"2,keyasint,omitempty"`
+	Encoding  string `cbor:"3,keyasint,omitempty"` // See NumberAt.
+	Offset    int    `cbor:"4,keyasint,omitempty"`
+	Bucket    int64  `cbor:"5,keyasint"` // The width. Buckets count from 1970.
+	From      int64  `cbor:"6,keyasint,omitempty"`
+	Until     int64  `cbor:"7,keyasint,omitempty"` // Zero means no end.
+}
+
+// Check returns an errs.Invalid if the series is malformed.
+func (s *Series) Check() error {
+	switch {
+	case s.Family == "":
+		return errs.New(errs.Invalid, "a series needs a column: give its family and qualifier")
+	case len(s.Qualifier) > cell.MaxQualifierBytes:
+		return errs.New(errs.Invalid, "the qualifier has %d bytes, and the limit is %d", len(s.Qualifier), cell.MaxQualifierBytes)
+	case s.Bucket <= 0:
+		return errs.New(errs.Invalid, "a series needs the width of its buckets, such as an hour")
+	case s.From < 0 || s.Until < 0:
+		return errs.New(errs.Invalid, "a series cannot start or end before 1970")
+	case s.Until != 0 && s.From > s.Until:
+		return errs.New(errs.Invalid, "the series starts after its end: give the earlier time first")
+	}
+	_, err := NumberAt(s.Encoding, s.Offset)
+	return err
+}
+
+// Bounds returns the cells that can matter to the series, if it is taken of what a filter lets through. That may be nil.
+func (s *Series) Bounds(first *filter.Tree) *cell.Bounds {
+	return (&filter.Tree{Op: filter.Chain, Parts: []filter.Tree{
+		*cmp.Or(first, &filter.Tree{}),
+		{Op: filter.ColumnRange, Text: []byte(s.Family), Range: keys.Single(s.Qualifier)},
+		{Op: filter.TimeRange, From: s.From, Until: s.Until},
+	}}).Bounds()
+}
+
+// Bucketer is the Reducer of a Series.
+type Bucketer struct {
+	Buckets
+	family, qualifier  []byte
+	number             Number
+	width, from, until int64
+}
+
+// NewBucketer checks the series. The buckets are charged to the account, which may be nil.
+func NewBucketer(s *Series, account *charge.Account) (*Bucketer, error) {
+	if err := s.Check(); err != nil {
+		return nil, err
+	}
+	number, err := NumberAt(s.Encoding, s.Offset)
+	return &Bucketer{
+		Buckets: NewBuckets(account), family: []byte(s.Family), qualifier: s.Qualifier,
+		number: number, width: s.Bucket, from: s.From, until: cmp.Or(s.Until, cell.Forever),
+	}, err
+}
+
+// Begin implements Reducer.
+func (*Bucketer) Begin() {}
+
+// Add implements Reducer.
+func (r *Bucketer) Add(s block.Span) (err error) {
+	b := s.Block
+	if n := &r.number; n.width > 0 {
+		b.NarrowValues(n.offset, n.offset+n.width)
+	}
+	if err := b.Load(); err != nil {
+		return err
+	}
+	uniform := b.OneColumn()
+	if uniform && !b.InColumn(s.From, r.family, r.qualifier) {
+		return nil
+	}
+	var bucket *Bucket
+	var from, until int64 // The times that count in it.
+	for i := s.From; i < s.To; i++ {
+		if !uniform && !b.InColumn(i, r.family, r.qualifier) {
+			continue
+		}
+		if t := b.Timestamp(i); t < from || t >= until {
+			if t < r.from || t >= r.until {
+				continue
+			}
+			start := t - t%r.width
+			if bucket, err = r.at(start); err != nil {
+				return err
+			}
+			from, until = max(start, r.from), start+min(r.width, r.until-start)
+		}
+		if x, ok := r.number.In(b.PutValue(i)); ok {
+			bucket.add(x)
+		} else {
+			bucket.NotNumbers++
+		}
+	}
+	return nil
+}
