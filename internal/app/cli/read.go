@@ -7,24 +7,38 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 // selection is the flags that choose among a row's cells.
 type selection struct {
 	columns  []string
 	versions uint16
+	times    func() (from, until tern.Timestamp, _ error)
 }
 
 func addSelection(cmd *cobra.Command) *selection {
-	s := new(selection)
-	cmd.Flags().StringArrayVar(&s.columns, "column", nil, "show only this `FAMILY[:QUALIFIER]`; may be repeated")
-	cmd.Flags().Uint16Var(&s.versions, "versions", 0, "show only the newest `N` versions of each column")
+	s := &selection{times: addTimes(cmd)}
+	cmd.Flags().StringArrayVar(&s.columns, "column", nil, "take only this `FAMILY[:QUALIFIER]`; may be repeated")
+	cmd.Flags().Uint16Var(&s.versions, "versions", 0, "take only the newest `N` versions of each column")
 	return s
+}
+
+// addTimes adds the flags that choose cells by their timestamps, and returns the function that reads them.
+func addTimes(cmd *cobra.Command) func() (from, until tern.Timestamp, _ error) {
+	fromText := cmd.Flags().String("from", "", "take only cells of this `TIME` or later: RFC 3339, microseconds since 1970, or like now-1d")
+	untilText := cmd.Flags().String("to", "", "take only cells from before this `TIME`")
+	return func() (tern.Timestamp, tern.Timestamp, error) {
+		from, until, err := rowtext.ParseTimes(*fromText, *untilText, time.Now())
+		return tern.Timestamp(from), tern.Timestamp(until), err
+	}
 }
 
 func (s *selection) options() ([]tern.ReadOption, error) {
@@ -49,10 +63,14 @@ func (s *selection) options() ([]tern.ReadOption, error) {
 	} else if len(filters) > 1 {
 		options = append(options, tern.Where(tern.Interleave(filters...)))
 	}
+	from, until, timeErr := s.times()
+	if from > 0 || int64(until) < cell.Forever {
+		options = append(options, tern.Where(tern.Between(from, until)))
+	}
 	if s.versions > 0 {
 		options = append(options, tern.Where(tern.Newest(int(s.versions))))
 	}
-	return options, err
+	return options, errors.Join(err, timeErr)
 }
 
 // checkFamilies refuses a column of a family that the table lacks, which a read would just find empty.
@@ -111,6 +129,7 @@ func (a *app) scanCommand() *cobra.Command {
 		Short: "Read rows in key order",
 		Long:  "Read rows in key order. With --json, each row is a line of its own.",
 		Example: `  tern scan readings --prefix truck-7# --reverse --limit 10
+  tern scan readings --prefix truck-7# --from 2027-01-15T08:00:00Z --to now
   tern scan readings --start truck-7#0900 --end truck-7#1000 --json`,
 	}
 	flags := cmd.Flags()

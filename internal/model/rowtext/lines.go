@@ -1,0 +1,118 @@
+package rowtext
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+// The first lines of CSV. That of cells is as in an export.
+const (
+	CellHeader   = "key,family,qualifier,timestamp,value\n"
+	BucketHeader = "time,count,min,mean,max,not_numbers\n"
+)
+
+// RowEnd follows the last AppendCellJSON of a row.
+const RowEnd = "]}\n"
+
+// AppendCellJSON appends a cell to a row's line of JSON. The first begins the line.
+func AppendCellJSON(out []byte, c *cell.Cell, first bool) []byte {
+	if first {
+		out = append(appendString(append(out, `{"key":"`...), c.Row), `","cells":[`...)
+	} else {
+		out = append(out, ',')
+	}
+	out = appendString(append(out, `{"family":"`...), c.Family)
+	out = appendString(append(out, `","qualifier":"`...), c.Qualifier)
+	out = strconv.AppendInt(append(out, `","timestamp":`...), c.Timestamp, 10)
+	return append(appendString(append(out, `,"value":"`...), c.Value), `"}`...)
+}
+
+func appendString(out, raw []byte) []byte {
+	start := len(out)
+	if out = keys.AppendEscaped(out, raw, `\\x`); bytes.IndexByte(raw, '"') >= 0 {
+		out = append(out[:start], bytes.ReplaceAll(out[start:], []byte(`"`), []byte(`\"`))...)
+	}
+	return out
+}
+
+// AppendCellCSV appends a cell's line.
+func AppendCellCSV(out []byte, c *cell.Cell) []byte {
+	for _, raw := range [...][]byte{c.Row, c.Family, c.Qualifier} {
+		out = append(appendField(out, raw), ',')
+	}
+	out = append(strconv.AppendInt(out, c.Timestamp, 10), ',')
+	return append(appendField(out, c.Value), '\n')
+}
+
+var (
+	// formula finds where a spreadsheet could begin one. Some split lines at semicolons, whatever the quotation marks say.
+	formula      = regexp.MustCompile(`(^|;)[ "]*[-+=@]`)
+	signedNumber = regexp.MustCompile(`^-(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
+)
+
+// appendField writes as \xNN any character that could make text a formula.
+func appendField(out, raw []byte) []byte {
+	start := len(out)
+	out = keys.AppendEscaped(out, raw, `\x`)
+	suspect := len(raw) > 0 && bytes.IndexByte([]byte(`-+=@ "`), raw[0]) >= 0 || bytes.IndexByte(raw, ';') >= 0
+	if suspect && !signedNumber.Match(raw) {
+		out = append(out[:start], formula.ReplaceAllFunc(out[start:], func(found []byte) []byte {
+			last := len(found) - 1
+			return fmt.Appendf(slices.Clip(found[:last]), `\x%02x`, found[last])
+		})...)
+	}
+	if bytes.ContainsAny(raw, `",;`) {
+		quoted := bytes.ReplaceAll(out[start:], []byte(`"`), []byte(`""`))
+		out = append(append(append(out[:start], '"'), quoted...), '"')
+	}
+	return out
+}
+
+// Bucket is a line of a series.
+type Bucket struct {
+	Start             int64 // In microseconds.
+	Count, NotNumbers int64
+	Min, Mean, Max    float64
+}
+
+// AppendJSON appends the bucket's line.
+func (b *Bucket) AppendJSON(out []byte) []byte {
+	out = b.appendFields(append(out, `{"time":"`...), `","count":`, `,"min":`, `,"mean":`, `,"max":`)
+	if b.NotNumbers > 0 {
+		out = strconv.AppendInt(append(out, `,"not_numbers":`...), b.NotNumbers, 10)
+	}
+	return append(out, "}\n"...)
+}
+
+// AppendCSV appends the bucket's line.
+func (b *Bucket) AppendCSV(out []byte) []byte {
+	out = append(b.appendFields(out, ",", ",", ",", ","), ',')
+	return append(strconv.AppendInt(out, b.NotNumbers, 10), '\n')
+}
+
+func (b *Bucket) appendFields(out []byte, beforeCount, beforeMin, beforeMean, beforeMax string) []byte {
+	out = time.UnixMicro(b.Start).UTC().AppendFormat(out, time.RFC3339Nano)
+	out = strconv.AppendInt(append(out, beforeCount...), b.Count, 10)
+	out = appendNumber(append(out, beforeMin...), b.Min)
+	out = appendNumber(append(out, beforeMean...), b.Mean)
+	return appendNumber(append(out, beforeMax...), b.Max)
+}
+
+// appendNumber writes the fewest digits that give x back, and an exponent only where JavaScript would.
+func appendNumber(out []byte, x float64) []byte {
+	switch size := math.Abs(x); {
+	case size < 1<<53 && x == math.Trunc(x):
+		return strconv.AppendInt(out, int64(x), 10)
+	case size < 1e-6 || size >= 1e21:
+		return strconv.AppendFloat(out, x, 'e', -1, 64)
+	}
+	return strconv.AppendFloat(out, x, 'f', -1, 64)
+}
