@@ -122,7 +122,9 @@ func (r *request) encode(parts []*part) (row []byte) {
 	r.message.Cells = cells.Encode(r.message.Cells[:0], block.Fast)
 	r.message.Unhurried = !slices.ContainsFunc(parts, func(p *part) bool { return p.width < wideServers })
 	// A server would take many single writes for a batch, and keep them waiting. That would make the next call larger still.
-	r.message.Urgent = len(parts) > 1 && !slices.ContainsFunc(parts, func(p *part) bool { return p.write.entries > 1 || p.write.options.Batched })
+	r.message.Urgent = (len(parts) > 1 || parts[0].write.options.Separate) && !slices.ContainsFunc(parts, func(p *part) bool {
+		return p.write.entries > 1 && !p.write.options.Separate || p.write.options.Batched
+	})
 	r.entries = 0
 	for _, p := range parts {
 		p.offset = r.entries

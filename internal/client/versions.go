@@ -76,6 +76,9 @@ func (p *part) addStamps(e entry) bool {
 	made := interval{w.made, w.made}
 	if e.index < len(w.options.Made) {
 		made = interval{w.options.Made[e.index], w.options.Made[e.index]}
+	} else if w.options.Separate {
+		own := unknownMoment()
+		made = interval{own, own}
 	}
 	w.columns = w.columns[:0]
 	var c cell.Cell

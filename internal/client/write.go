@@ -46,6 +46,9 @@ type WriteOptions struct {
 	Made []Moment
 	// Relayed says that somebody else made the write, at a time that is not known. It may have been held up on its way here.
 	Relayed bool
+	// Separate says that each entry is another caller's single write, and must not wait for what holds up the others.
+	// So there is one attempt, with no look-up, and every entry that it does not settle is refused.
+	Separate bool
 }
 
 // WriteWith is Write with options.
@@ -69,6 +72,20 @@ func (t *Table) ServerOf(row []byte) *locate.Server {
 		return nil
 	}
 	tablet, _ := m.(*locate.Map).Cached(locate.Place{Key: row})
+	return tablet.Server
+}
+
+// SureServerOf is ServerOf, but returns nil if a write to the row would first have to make some other call.
+func (t *Table) SureServerOf(row []byte) *locate.Server {
+	found, ok := t.client.maps.Load(t.name)
+	if !ok {
+		return nil
+	}
+	m := found.(*locate.Map)
+	tablet, sure := m.Cached(locate.Place{Key: row})
+	if drops := t.client.doubts.of(m.Table()); !sure || drops.coversAny(1, func(int) []byte { return row }) {
+		return nil
+	}
 	return tablet.Server
 }
 
@@ -160,9 +177,13 @@ func (w *write) run() {
 			w.refusal = w.attempt()
 		}
 		queued = w.await()
-		endTurn()
+		if endTurn(); w.options.Separate {
+			gaveUp = cmp.Or[error](w.refusal, errLeftOver)
+		}
 	}
 }
+
+var errLeftOver = errs.New(errs.Busy, "not sent, because it could not share a call with the writes before it")
 
 // backOff returns nil when it is time for another attempt, and otherwise the error to give up with.
 func (w *write) backOff() error {
@@ -337,7 +358,13 @@ func longer(a, b error) error {
 func (w *write) route(ctx context.Context, m *locate.Map) error {
 	row := func(i int) []byte { return w.cells.Row(w.pending[i].from) }
 	w.servers = slices.Grow(w.servers[:0], len(w.pending))[:len(w.pending)]
-	return w.table.route(ctx, m, w.servers, row)
+	if !w.options.Separate {
+		return w.table.route(ctx, m, w.servers, row)
+	}
+	for _, i := range m.Route(w.servers, row) {
+		w.servers[i] = nil
+	}
+	return nil
 }
 
 func (t *Table) route(ctx context.Context, m *locate.Map, servers []*locate.Server, row func(int) []byte) error {
