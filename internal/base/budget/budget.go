@@ -200,6 +200,17 @@ func (b *Budget) TakeSoon(ctx context.Context, c *Caller, amount int64) error {
 	return err
 }
 
+// TryTake is Take for a caller that must not wait. The amount must be under half of the limit.
+func (b *Budget) TryTake(c *Caller, amount int64) bool { return b.tryTake(c, rankOf(c), amount) }
+
+// Pass moves part of what one caller has had from TryTake to another of the same rank.
+func (b *Budget) Pass(from, to *Caller, amount int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.add(from, rankOf(from), -amount)
+	b.add(to, rankOf(from), amount)
+}
+
 // Wanted reports whether somebody is waiting for room.
 func (b *Budget) Wanted() bool {
 	b.mu.Lock()
