@@ -184,7 +184,7 @@ func TestUnknownFieldsAreRefusedWhereverTheyAre(t *testing.T) {
 
 func TestOtherCallsSayThatTheyAreUnimplemented(t *testing.T) {
 	u := serveNothing(t)
-	methods := []string{adminpb.BigtableInstanceAdmin_ListInstances_FullMethodName, pb.Bigtable_ExecuteQuery_FullMethodName, pb.Bigtable_ReadChangeStream_FullMethodName}
+	methods := []string{adminpb.BigtableInstanceAdmin_CreateInstance_FullMethodName, pb.Bigtable_ExecuteQuery_FullMethodName, pb.Bigtable_ReadChangeStream_FullMethodName}
 	for _, service := range []grpc.ServiceDesc{pb.Bigtable_ServiceDesc, adminpb.BigtableTableAdmin_ServiceDesc} {
 		for _, m := range service.Methods {
 			if !slices.Contains(dataCalls, m.MethodName) && !slices.Contains(adminCalls, m.MethodName) {

@@ -64,6 +64,8 @@ func ServeTLS(
 	pool, slow := new(rowcodec.Pool), new(slowServers)
 	s.RegisterService(dataService(), admission.PerCaller(func(c *client.Client) any { return &dataServer{client: c, pool: pool, slow: slow} }))
 	s.RegisterService(only(adminpb.BigtableTableAdmin_ServiceDesc, adminCalls), admission.PerCaller(func(c *client.Client) any { return &adminServer{client: c} }))
+	s.RegisterService(only(adminpb.BigtableInstanceAdmin_ServiceDesc, instanceCalls),
+		admission.PerCaller(func(c *client.Client) any { return &instanceServer{client: c, host: host} }))
 	healthy := health.NewServer()
 	for name := range s.GetServiceInfo() {
 		healthy.SetServingStatus(name, grpc_health_v1.HealthCheckResponse_SERVING)
@@ -105,6 +107,6 @@ func only(service grpc.ServiceDesc, calls []string) *grpc.ServiceDesc {
 func unimplemented(_ any, stream grpc.ServerStream) error {
 	method, _ := grpc.MethodFromServerStream(stream)
 	return status.Errorf(codes.Unimplemented,
-		"Tern does not implement %.100s: it has no SQL, views, change streams, snapshots, IAM or instances",
+		"Tern does not implement %.100s: it has no SQL, views, change streams, snapshots or IAM, and only 'tern instance' changes its instances",
 		strings.ToValidUTF8(path.Base(method), "?"))
 }

@@ -47,6 +47,11 @@ func (s *Instances) CheckInstance(instance schema.Instance) error {
 		"If it is right, use a name from 'tern instance list', or add this one with 'tern instance add'", instance)
 }
 
+// Names returns the ID of the cluster's own instance, and which others it takes now.
+func (s *Instances) Names() (own string, others wire.Instances) {
+	return s.Own, s.since(time.Now()).Instances
+}
+
 // since returns a reading that began at a time or later.
 func (s *Instances) since(asked time.Time) *reading {
 	for {
@@ -116,6 +121,10 @@ func namesIn(request any) [2]string {
 		return [2]string{r.Parent, r.SourceBackup}
 	case *adminpb.RestoreTableRequest:
 		return [2]string{r.Parent, r.GetBackup()}
+	case *adminpb.ListClustersRequest:
+		return [2]string{strings.TrimSuffix(r.Parent, translate.EveryInstance)}
+	case *adminpb.ListAppProfilesRequest:
+		return [2]string{strings.TrimSuffix(r.Parent, translate.EveryInstance)}
 	case interface{ GetParent() string }:
 		return [2]string{r.GetParent()}
 	case interface{ GetName() string }:
