@@ -68,12 +68,18 @@ var allowed = map[string]string{
 	"flush":          owners, "compact": owners, "split": owners, "move": owners, "merge": owners,
 
 	"Check": bearers, "List": bearers, "Watch": bearers, "ServerReflectionInfo": bearers, "PingAndWarm": bearers, "ListTables": bearers,
+	"GetInstance": bearers, "ListInstances": bearers, "GetCluster": bearers, "ListClusters": bearers,
+	"GetAppProfile": bearers, "ListAppProfiles": bearers, "CreateAppProfile": bearers, "UpdateAppProfile": bearers, "DeleteAppProfile": bearers,
 	"GetTable": users, "SampleRowKeys": users, "GenerateConsistencyToken": users, "CheckConsistency": users,
 	"ReadRows": readers, "MutateRow": writers, "MutateRows": writers, "CheckAndMutateRow": updaters, "ReadModifyWriteRow": updaters,
 	"CreateTable": owners, "UpdateTable": owners, "DeleteTable": owners, "ModifyColumnFamilies": owners, "DropRowRange": owners,
 
 	"GET /healthz": everyone, "GET /metrics": monitors,
 	"GET /{$}": bearers, "GET /assets/": bearers, "GET /api/tables": bearers, "GET /api/rows": readers,
+
+	"/v1/": bearers, "GET /v1/openapi.yaml": bearers, "GET /v1/writes/{secret}": bearers, "POST /v1/writes/{secret}": bearers,
+	"GET /v1/tables/{table}/rows": readers, "GET /v1/tables/{table}/count": readers, "GET /v1/tables/{table}/series": readers,
+	"GET /v1/tables/{table}/latest": readers, "POST /v1/tables/{table}/latest": readers, "POST /v1/tables/{table}/rows": writers,
 }
 
 // samples are requests that the gateway finds nothing wrong with. An empty one will do for the rest.
@@ -234,6 +240,9 @@ func (w *walk) pages(n local.Node) {
 	for _, pattern := range append(strings.Split(strings.TrimSpace(patterns), "\n"), "GET /no/such/page") {
 		for caller, c := range w.callers {
 			got, body := w.visit(n, c, pattern)
+			if caller == "node" && strings.Contains(pattern, "/v1/tables/") { // As at the gateway, a certificate is worth nothing.
+				caller = "none"
+			}
 			w.judge(n, pattern, caller, cmp.Or(allowed[pattern], admins), got, body)
 			if reads := caller == "node" || slices.Contains(strings.Fields(readers), caller); pattern == "GET /api/tables" && strings.Contains(body, `"t"`) != reads {
 				w.Errorf("%q is shown the tables %s", caller, body)
@@ -244,7 +253,7 @@ func (w *walk) pages(n local.Node) {
 
 func (r *rig) visit(n local.Node, c api.Credentials, pattern string) (_ verdict, body string) {
 	method, path, _ := strings.Cut(pattern, "/")
-	path = regexp.MustCompile(`\{.*?\}`).ReplaceAllString(path, "")
+	path = regexp.MustCompile(`\{.*?\}`).ReplaceAllString(strings.NewReplacer("{table}", "t", "{secret}", "s").Replace(path), "")
 	url := certs.Scheme(c.TLS) + "://" + n.HTTP + "/" + path + "?table=t&seconds=" + map[bool]string{true: "0.01", false: "1"}[strings.HasSuffix(path, "/trace")]
 	request, err := http.NewRequestWithContext(r.ctx, strings.TrimSpace(method), url, nil)
 	r.must(err)

@@ -21,7 +21,7 @@ var (
 	fileService = strings.Fields("storage/disk storage/files storage/replication storage/witness storage/s3 storage/store storage/storefmt storage/storerpc storage/wal")
 	clientSide  = strings.Fields("tern client/archive client client/locate gateway/bigtable")
 	roles       = strings.Fields("master tabletserver storage/store")
-	program     = strings.Fields("app/bench app/cli app/console app/node/datadir app/local app/node")
+	program     = strings.Fields("app/bench app/cli app/console app/httpapi app/node/datadir app/local app/node")
 )
 
 // rules hold for imports through other packages too.

@@ -133,18 +133,21 @@ func lastingNeeds(ctx context.Context, ask func(context.Context) (*tern.Status, 
 
 func waysIn(m *local.Manifest) string {
 	gateway, seed, console := m.WithRole(local.Server)[0].Bigtable, m.Seeds()[0], m.WithRole(local.Master)[0].HTTP
+	api := m.WithRole(local.Server)[0].HTTP
 	if m.CA == "" {
 		return fmt.Sprintf(`  Bigtable clients  export BIGTABLE_EMULATOR_HOST=%s
   Go client         tern.Connect(ctx, %q)
+  HTTP API          http://%s/v1/openapi.yaml
   Console           http://%s/
-`, gateway, seed, console)
+`, gateway, seed, api, console)
 	}
 	return fmt.Sprintf(`  Bigtable clients  %s, with TLS and a token: see docs/operating/security.md
   Go client         tern.Credentials{...}.Connect(ctx, %q)
+  HTTP API          https://%s/v1/openapi.yaml
   Console           https://%s/ (any name, and a token for the password)
   Authority         %s
   An admin's token  %s
-`, gateway, seed, console, m.CA, m.TokenFile)
+`, gateway, seed, api, console, m.CA, m.TokenFile)
 }
 
 func runDemo(ctx context.Context, w io.Writer, cluster *local.Cluster) error {

@@ -12,8 +12,11 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/terntables/tern/internal/app/console"
+	"github.com/terntables/tern/internal/app/httpapi"
 	"github.com/terntables/tern/internal/app/node/pages"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/bigtable/admission"
 	"github.com/terntables/tern/internal/meta/etcd/embedded"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
@@ -59,6 +62,27 @@ func (n *node) mountConsole() {
 		}
 		return d.clientFor(r.Context(), pages.Token(r))
 	})
+}
+
+// mountAPI has the HTTP API act through the clients of a server's gateway, until ctx ends.
+func (n *node) mountAPI(ctx context.Context, clientFor admission.ClientFor) {
+	httpapi.Mount(ctx, n.site, func(r *http.Request) (*client.Client, error) {
+		if ctx.Err() != nil {
+			return nil, errs.New(errs.Unreachable, "this server is stopping: ask another")
+		}
+		return clientFor(r.Context(), pages.Token(r))
+	}, metrics.NewCalls(n.metrics, "tern_http_call"))
+	n.hasAPI.Store(true)
+}
+
+// notInAPI stands for the HTTP API until that is mounted, and afterwards for what it lacks.
+func (n *node) notInAPI(w http.ResponseWriter, _ *http.Request) {
+	if !n.hasAPI.Load() {
+		w.Header().Set("Retry-After", "1")
+		http.Error(w, "not serving: this server is starting, or waits for other nodes", http.StatusServiceUnavailable)
+		return
+	}
+	http.Error(w, "the API has no such path or method: see /v1/openapi.yaml", http.StatusNotFound)
 }
 
 func (n *node) gather() ([]*dto.MetricFamily, error) {

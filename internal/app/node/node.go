@@ -69,6 +69,7 @@ type node struct {
 	served   atomic.Bool                  // It has been healthy.
 	stop     context.CancelCauseFunc      // Ends the context of the role.
 
+	hasAPI     atomic.Bool
 	embedsEtcd atomic.Bool
 	follower   atomic.Pointer[registry.Follower]                // Nil until the node has an etcd to ask.
 	servers    atomic.Pointer[registry.Mirror[registry.Server]] // Of a master with TLS, once it has reached etcd.

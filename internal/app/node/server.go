@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/terntables/tern/internal/app/node/pages"
 	"github.com/terntables/tern/internal/app/node/tuning"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/client"
@@ -35,6 +36,7 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 		if c.BufferBytes+c.CacheBytes > limit {
 			n.Log.Warn("--buffer-bytes and --cache-bytes add up to more memory than there is: lower them, or leave them out")
 		}
+		n.site.HandleFunc(pages.API, n.notInAPI)
 		gateway, err := n.listen(ctx, "bigtable", c.Bigtable)
 		if err != nil {
 			return err
@@ -101,9 +103,12 @@ func (n *node) serveGateway(ctx context.Context, l net.Listener, reg *registry.R
 	if n.certs == nil {
 		pool := rpc.NewGatewayPool(rpc.TCP{})
 		defer pool.Close()
-		return bigtable.ServeTLS(ctx, l, nil, bigtable.Always(client.New(pool, []string{n.addr})), host, n.Log, timed)
+		always := bigtable.Always(client.New(pool, []string{n.addr}))
+		n.mountAPI(ctx, always)
+		return bigtable.ServeTLS(ctx, l, nil, always, host, n.Log, timed)
 	}
 	d := &deputies{node: n}
 	defer d.dismiss(func(string) bool { return true })
+	n.mountAPI(ctx, d.clientFor)
 	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, judgingHost{host, &n.keyring}, n.Log, timed)
 }

@@ -20,6 +20,9 @@ import (
 // Health is the one page that is open to strangers.
 const Health = "GET /healthz"
 
+// API begins the paths of the HTTP API. Its pages need access.Known, and bound their bodies themselves.
+const API = "/v1/"
+
 // rights has the pages that are not for the cluster's admins alone. Each right is needed on access.All.
 // A page that asks only for access.Known must look at access.CallerOf itself.
 var rights = map[string]access.Right{
@@ -80,7 +83,10 @@ func (s *Site) guarded() http.Handler {
 			if pattern != Health { // Which is quick, and says nothing of who asks.
 				defer attend(r)()
 			}
-			s.mux.ServeHTTP(w, r.WithContext(access.WithCaller(r.Context(), caller)))
+			if r = r.WithContext(access.WithCaller(r.Context(), caller)); !strings.Contains(pattern, API) {
+				r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
+			}
+			s.mux.ServeHTTP(w, r)
 		case errs.Is(err, errs.Unauthenticated):
 			w.Header().Set("WWW-Authenticate", `Basic realm="Tern: any name, and a token for the password"`)
 			http.Error(w, err.Error(), http.StatusUnauthorized)
@@ -111,7 +117,9 @@ func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
 		return caller, err
 	}
 	right, listed := rights[pattern]
-	if !listed {
+	if strings.Contains(pattern, API) {
+		right = access.Known
+	} else if !listed {
 		right = access.Admin
 	}
 	// A scraper must still see the masters that are left when most are down.

@@ -121,7 +121,7 @@ func (s *Site) Serve(ctx context.Context, l net.Listener) {
 		l = tls.NewListener(door, s.Certs.Node())
 	}
 	server := &http.Server{
-		Handler: http.MaxBytesHandler(s.guarded(), maxBodyBytes), ErrorLog: log.New(httpLog{s.Log}, "", 0),
+		Handler: s.guarded(), ErrorLog: log.New(httpLog{s.Log}, "", 0),
 		ReadHeaderTimeout: httpTimeout, IdleTimeout: httpTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			if encrypted, ok := c.(*tls.Conn); ok {

@@ -1,0 +1,143 @@
+package httpapi
+
+import (
+	"bytes"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/terntables/tern/internal/base/charge"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/rowtext"
+)
+
+const (
+	jsonLinesType = "application/x-ndjson"
+	csvType       = "text/csv; charset=utf-8"
+
+	// pieceBytes is how much of an answer is gathered before any is sent. A shorter one has a Content-Length, and a status that tells all.
+	pieceBytes = 128 << 10
+	// breakMark begins the last line of an answer that has broken off. Its quotation is never closed, so it is neither JSON nor CSV.
+	breakMark = `"tern: the answer broke off: `
+)
+
+// answer is the text that a read sends. No part of it can pass for the whole: HTTP's framing shows
+// a break, and for those who see only the text, it then ends in a line that does not parse.
+type answer struct {
+	call        *call
+	to          http.ResponseWriter
+	contentType string
+	streams     bool // The protocol can show that a body of unknown length has broken off.
+
+	text   []byte // Not yet sent.
+	begun  bool
+	memory charge.Buffer
+}
+
+// piece has room for an ordinary row beyond pieceBytes.
+type piece [pieceBytes + 16<<10]byte
+
+var pieces = sync.Pool{New: func() any { return new(piece) }}
+
+// sendIfFull is called between lines.
+func (a *answer) sendIfFull() error {
+	if len(a.text) < pieceBytes {
+		return nil
+	}
+	if !a.streams {
+		return invalid("an answer of over %d KiB needs HTTP/1.1, since HTTP/1.0 could not show that it had broken off: check any proxy", pieceBytes>>10)
+	}
+	// The end of the last line stays back, so that the text is cut within a line even if this process dies.
+	return a.send(len(a.text) - len("}\n"))
+}
+
+// send sends the first n bytes of the text.
+func (a *answer) send(n int) error {
+	if !a.begun {
+		a.to.Header().Set("Content-Type", a.contentType)
+		a.begun = true
+	}
+	err := a.call.transfer(a.to, n, func() error {
+		if _, err := a.to.Write(a.text[:n]); err != nil {
+			return err
+		}
+		return http.NewResponseController(a.to).Flush()
+	})
+	a.text = append(a.text[:0], a.text[n:]...)
+	return err
+}
+
+// finish is given the outcome of the read, and returns that of the page.
+func (a *answer) finish(err error) error {
+	switch {
+	case err != nil && !a.begun:
+		return err
+	case err != nil:
+		a.text = a.text[:bytes.IndexByte(a.text, '\n')+1] // The end of the line that has been begun.
+		a.text = append(a.text, breakMark+strings.NewReplacer(`"`, `'`, ";", ":", ",", "").Replace(keys.Escape([]byte(err.Error())))...)
+		_ = a.send(len(a.text)) // The first error matters more.
+		return brokenOff{err}
+	case !a.begun:
+		a.to.Header().Set("Content-Length", strconv.Itoa(len(a.text)))
+	}
+	if err := a.send(len(a.text)); err != nil {
+		return brokenOff{err}
+	}
+	return nil
+}
+
+// rowLines is a client.Sink that adds rows to an answer. A row is sent only once it is whole.
+type rowLines struct {
+	*answer
+	csv bool
+
+	rows  int64  // That are whole.
+	open  []byte // The key of the row that is not known to be whole, or empty.
+	start int    // Where its text begins.
+}
+
+// Cells implements client.Sink.
+func (l *rowLines) Cells(s block.Span) error {
+	const escapedBytes = len(`\\x00`)
+	var c cell.Cell
+	for i := s.From; i < s.To; i++ {
+		s.Block.Cell(i, &c)
+		first := !bytes.Equal(c.Row, l.open)
+		if first {
+			if err := l.Whole(nil); err != nil {
+				return err
+			}
+			l.open, l.start = append(l.open, c.Row...), len(l.text)
+		}
+		if err := l.memory.Fit(len(l.text)+escapedBytes*c.Size(), 2); err != nil { // Twice, while it grows.
+			return err
+		}
+		if l.csv {
+			l.text = rowtext.AppendCellCSV(l.text, &c)
+		} else {
+			l.text = rowtext.AppendCellJSON(l.text, &c, first)
+		}
+	}
+	return nil
+}
+
+// Whole implements client.Sink.
+func (l *rowLines) Whole(*keys.Range) error {
+	if len(l.open) == 0 {
+		return nil
+	}
+	if !l.csv {
+		l.text = append(l.text, rowtext.RowEnd...)
+	}
+	l.open, l.rows = l.open[:0], l.rows+1
+	return l.sendIfFull()
+}
+
+// Restart implements client.Sink.
+func (l *rowLines) Restart() error {
+	l.text, l.open = l.text[:l.start], l.open[:0]
+	return nil
+}

@@ -1,0 +1,172 @@
+// Package httpapi is the HTTP API that every table server has under /v1/. Like the Bigtable gateway it is a layer
+// over the native client, and acts with its caller's token. openapi.yaml defines it.
+//
+// Whoever mounts it must keep out strangers and the pages of other origins, as package pages does.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	_ "embed" // For the OpenAPI file.
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/terntables/tern/internal/base/budget"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/observe/metrics"
+	"github.com/terntables/tern/internal/rpc/access"
+)
+
+// maxBodyBytes is the most that one request may write.
+const maxBodyBytes = 16 << 20
+
+// What callers can make a server hold. Package budget says who has to make way.
+const (
+	// maxReads is under a server's own limit, which one API's stalled reads then cannot fill.
+	maxReads = 192
+	// maxWrites leaves some of the address's connections to its other pages.
+	maxWrites = 256
+	// maxRequestBytes bounds the bodies, from before they are read until they are answered. Parsed, they take a few times as much.
+	maxRequestBytes = 2 * maxBodyBytes
+	// maxChargedBytes bounds what reads hold of large rows and answers: see package charge.
+	maxChargedBytes = 128 << 20
+)
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// Mux is where the API's pages go.
+type Mux interface {
+	Handle(pattern string, handler http.Handler)
+}
+
+// ClientFor returns the client that acts for a caller, with no more rights than the caller has.
+type ClientFor func(*http.Request) (*client.Client, error)
+
+type api struct {
+	life      context.Context // Ends the writes, which outlast their requests.
+	clientFor ClientFor
+	timed     *metrics.Calls
+
+	reads, writes, requests, memory *budget.Budget
+
+	questions sync.Map // From secret to the *question that has been sent.
+}
+
+// Mount adds the API, whose writes end with ctx.
+func Mount(ctx context.Context, mux Mux, clientFor ClientFor, timed *metrics.Calls) {
+	a := &api{
+		life: ctx, clientFor: clientFor, timed: timed,
+		reads: budget.New("reads", maxReads), writes: budget.New("writes", maxWrites),
+		requests: budget.New("large requests", maxRequestBytes), memory: budget.New("reads of large rows", maxChargedBytes),
+	}
+	mux.Handle("GET /v1/openapi.yaml", a.handler("openapi", serveOpenAPI))
+	mux.Handle("GET /v1/tables/{table}/rows", a.handler("rows", a.reading(readRows)))
+	mux.Handle("GET /v1/tables/{table}/count", a.handler("count", a.reading(readCount)))
+	mux.Handle("GET /v1/tables/{table}/latest", a.handler("latest", a.reading(readLatest)))
+	mux.Handle("POST /v1/tables/{table}/latest", a.handler("latest", a.reading(readLatest)))
+	mux.Handle("GET /v1/tables/{table}/series", a.handler("series", a.reading(readSeries)))
+	mux.Handle("POST /v1/tables/{table}/rows", a.handler("write", a.beginWrite))
+	mux.Handle("GET "+confirmPath+"{secret}", a.handler("confirm", a.confirmWrite))
+	mux.Handle("POST "+confirmPath+"{secret}", a.handler("confirm", a.confirmWrite)) // As curl -X POST -L asks.
+}
+
+func serveOpenAPI(w http.ResponseWriter, _ *http.Request) error {
+	w.Header().Set("Content-Type", "application/yaml")
+	_, _ = w.Write(openAPI) // The caller has gone.
+	return nil
+}
+
+// page answers a request, or returns the error that is to be its answer.
+type page func(http.ResponseWriter, *http.Request) error
+
+// brokenOff is the error of a page that has sent part of its answer.
+type brokenOff struct{ error }
+
+func (a *api) handler(name string, serve page) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		header, began := w.Header(), time.Now()
+		header.Set("Cache-Control", "no-store")
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Cross-Origin-Resource-Policy", "same-origin")
+		header.Set("Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'")
+		err := serve(w, r)
+		if err == nil {
+			a.timed.Observe(name, time.Since(began), "")
+			return
+		}
+		a.timed.Observe(name, time.Since(began), verdictOf(err).code)
+		if _, begun := errors.AsType[brokenOff](err); begun {
+			panic(http.ErrAbortHandler) // The connection is closed with no last chunk.
+		}
+		sendProblem(w, err)
+	})
+}
+
+// deputy returns the client for a caller who needs a right on the request's table.
+func (a *api) deputy(r *http.Request, right access.Right) (*client.Client, error) {
+	if err := access.CallerOf(r.Context()).Check(right, r.PathValue("table")); err != nil {
+		return nil, err
+	}
+	return a.clientFor(r)
+}
+
+type verdict struct {
+	status int
+	code   string
+}
+
+var verdicts = map[errs.Kind]verdict{
+	errs.Unreachable:     {http.StatusServiceUnavailable, "unavailable"},
+	errs.NotServing:      {http.StatusServiceUnavailable, "unavailable"},
+	errs.Busy:            {http.StatusServiceUnavailable, "unavailable"},
+	errs.Invalid:         {http.StatusBadRequest, "invalid"},
+	errs.NotFound:        {http.StatusNotFound, "not_found"},
+	errs.Exists:          {http.StatusConflict, "conflict"},
+	errs.Precondition:    {http.StatusConflict, "conflict"},
+	errs.Unimplemented:   {http.StatusNotImplemented, "unimplemented"},
+	errs.Unauthenticated: {http.StatusUnauthorized, "unauthenticated"},
+	errs.Denied:          {http.StatusForbidden, "denied"},
+}
+
+func verdictOf(err error) verdict {
+	return cmp.Or(verdicts[errs.KindOf(err)], verdict{http.StatusBadGateway, "unknown"})
+}
+
+// problem is an error as JSON.
+type problem struct {
+	Line   int       `json:"line,omitempty"`
+	Code   string    `json:"code"`
+	Error  string    `json:"error,omitempty"`
+	Failed []problem `json:"failed,omitempty"`
+}
+
+func problemOf(err error) problem {
+	p := problem{Code: verdictOf(err).code, Error: err.Error()}
+	if some, ok := errors.AsType[*failedLines](err); ok {
+		p.Failed = some.lines
+	}
+	return p
+}
+
+func sendProblem(w http.ResponseWriter, err error) {
+	if errs.KindOf(err).Retryable() {
+		w.Header().Set("Retry-After", strconv.Itoa(1+int(errs.From(err).RetryAfter.Seconds())))
+	}
+	sendJSON(w, verdictOf(err).status, problemOf(err))
+}
+
+func sendJSON(w http.ResponseWriter, status int, value any) {
+	text, _ := json.Marshal(value) // The values have only strings and integers.
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)+1))
+	w.WriteHeader(status)
+	_, _ = w.Write(append(text, '\n')) // The caller has gone.
+}
+
+func invalid(format string, args ...any) error { return errs.New(errs.Invalid, format, args...) }
