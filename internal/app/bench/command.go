@@ -1,5 +1,5 @@
 // Package bench is `tern bench`. Each scenario is a package: headline (which is
-// `tern bench fleet`), hotrange, overload, recovery, scale, history and chaos.
+// `tern bench fleet`), hotrange, overload, recovery, scale, history, queries and chaos.
 //
 // All but chaos are put together from the same parts, which know nothing of them:
 //
@@ -20,6 +20,7 @@ import (
 	"github.com/terntables/tern/internal/app/bench/history"
 	"github.com/terntables/tern/internal/app/bench/hotrange"
 	"github.com/terntables/tern/internal/app/bench/overload"
+	"github.com/terntables/tern/internal/app/bench/queries"
 	"github.com/terntables/tern/internal/app/bench/recovery"
 	"github.com/terntables/tern/internal/app/bench/scale"
 	"github.com/terntables/tern/internal/app/bench/scenario"
@@ -35,6 +36,6 @@ func Command(connect scenario.Connect) *cobra.Command {
 		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(headline.Command(connect), hotrange.Command(connect), overload.Command(connect),
-		recovery.Command(connect), scale.Command(connect), history.Command(connect), chaos.Command(connect))
+		recovery.Command(connect), scale.Command(connect), history.Command(connect), queries.Command(connect), chaos.Command(connect))
 	return cmd
 }

@@ -1,0 +1,9 @@
+package load
+
+import "github.com/terntables/tern/internal/app/bench/fleet"
+
+// Readings returns how many of a device's first readings are all acknowledged, and how many have been sent. It may be called during a run.
+func (ws *Writers) Readings(d fleet.Device) (acknowledged, begun int64) {
+	w := &ws.each[d.Writer()]
+	return w.acknowledged(d), w.begun(d)
+}
