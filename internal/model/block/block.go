@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/terntables/tern/internal/model/cell"
 )
@@ -42,7 +43,8 @@ type Block struct {
 
 	// Set by Open, and dropped by any change to the cells.
 	encoded []byte
-	rest    []byte  // The part of encoded that holds the missing columns.
+	rest    []byte // The part of encoded that holds the missing columns.
+	version Version
 	summary Summary // As the header declares it; Load checks it.
 	// Unless that range is empty, Load may leave out the values of the cells outside [narrowFrom, narrowTo).
 	narrowFrom, narrowTo int
@@ -116,6 +118,16 @@ func (b *Block) Row(i int) []byte { return b.rows.at(i) }
 // before it, or Len if there is none. It needs LoadRows, and is quicker than comparing.
 func (b *Block) NextRepeat(i int) int { return b.rows.nextRepeat(i) }
 
+// RowEnd returns the first cell after i that is of another row, or else limit. It needs LoadRows.
+func (b *Block) RowEnd(i, limit int) int { return b.rows.runEnd(i, limit) }
+
+// NextRepeatBefore is NextRepeat, but returns limit if there is none before that.
+func (b *Block) NextRepeatBefore(i, limit int) int {
+	rows := b.rows
+	rows.count = limit
+	return rows.nextRepeat(i)
+}
+
 // Cell sets c to cell i. It needs Load.
 func (b *Block) Cell(i int, c *cell.Cell) {
 	c.Row = b.rows.at(i)
@@ -138,13 +150,43 @@ func (b *Block) Family(i int) []byte { return b.families.at(i) }
 func (b *Block) OneFamily() bool { return b.families.constant() }
 
 // ColumnRises reports whether cell i > 0 has a later family and qualifier than the one before it. It needs Load.
-func (b *Block) ColumnRises(i int) bool {
+func (b *Block) ColumnRises(i int) bool { return b.compareColumns(i-1, i) < 0 }
+
+func (b *Block) compareColumns(i, j int) int {
 	if !b.OneFamily() {
-		if order := bytes.Compare(b.families.at(i-1), b.families.at(i)); order != 0 {
-			return order < 0
+		if order := bytes.Compare(b.families.at(i), b.families.at(j)); order != 0 {
+			return order
 		}
 	}
-	return bytes.Compare(b.qualifiers.at(i-1), b.qualifiers.at(i)) < 0
+	x, y := b.qualifiers.at(i), b.qualifiers.at(j)
+	if len(x) > 0 && len(y) > 0 && x[0] != y[0] {
+		return int(x[0]) - int(y[0])
+	}
+	return bytes.Compare(x, y)
+}
+
+// SortPuts takes adjacent cells of one row. If they are puts to different columns, so that their order means nothing, it returns
+// them in the order of those, and true. It gives up if they need sorting and do not fit in room. It needs Load.
+func (b *Block) SortPuts(cells, room []int32) ([]int32, bool) {
+	rising := true
+	for n, i := range cells {
+		if b.kind(int(i)) != cell.Put {
+			return cells, false
+		}
+		rising = rising && (n == 0 || b.ColumnRises(int(i)))
+	}
+	if rising || len(cells) > cap(room) {
+		return cells, rising
+	}
+	sorted := room[:0]
+	for _, i := range cells {
+		at, found := slices.BinarySearchFunc(sorted, i, func(i, j int32) int { return b.compareColumns(int(i), int(j)) })
+		if found {
+			return cells, false
+		}
+		sorted = slices.Insert(sorted, at, i)
+	}
+	return sorted, true
 }
 
 // Timestamp returns that of cell i. It needs Load.
@@ -157,20 +199,33 @@ func (b *Block) kind(i int) cell.Kind { return cell.Kind(b.kinds.data[i*b.kinds.
 // Add appends a copy of c. An opened block needs Load first.
 func (b *Block) Add(c *cell.Cell) {
 	b.change()
-	if !b.rows.addFixed(c.Row) {
-		b.rows.add(c.Row)
-	}
+	b.rows.addKey(c.Row)
+	b.addBesideKey(c)
+}
+
+// AddToRow is Add for a cell that is known to be of the same row as the last.
+func (b *Block) AddToRow(c *cell.Cell) {
+	b.change()
+	b.rows.repeatLast()
+	b.addBesideKey(c)
+}
+
+func (b *Block) addBesideKey(c *cell.Cell) {
 	if !b.families.addRepeat(c.Family) {
-		b.families.add(c.Family)
+		b.families.addName(c.Family)
 	}
 	if !b.qualifiers.addRepeat(c.Qualifier) {
-		b.qualifiers.add(c.Qualifier)
+		b.qualifiers.addName(c.Qualifier)
 	}
 	if !b.values.addFixed(c.Value) {
 		b.values.add(c.Value)
 	}
 	b.timestamps.addWord(uint64(c.Timestamp))
-	b.kinds.add([]byte{byte(c.Kind)})
+	if b.count > 0 && b.kinds.stride == 0 && b.kind(0) == c.Kind {
+		b.kinds.count++
+	} else {
+		b.kinds.add([]byte{byte(c.Kind)})
+	}
 	b.count++
 	b.size += c.Size()
 }
@@ -180,8 +235,8 @@ func (b *Block) AddSpan(s Span) {
 	b.change()
 	s.Block.mustBeLoaded()
 	b.rows.addKeys(&s.Block.rows, s.From, s.To)
-	b.families.addRange(&s.Block.families, s.From, s.To)
-	b.qualifiers.addRange(&s.Block.qualifiers, s.From, s.To)
+	b.families.addNames(&s.Block.families, s.From, s.To)
+	b.qualifiers.addNames(&s.Block.qualifiers, s.From, s.To)
 	b.values.addRange(&s.Block.values, s.From, s.To)
 	b.timestamps.addRange(&s.Block.timestamps, s.From, s.To)
 	b.kinds.addRange(&s.Block.kinds, s.From, s.To)
@@ -233,6 +288,13 @@ func (s Span) Timestamps() (least, most int64, deletes bool) {
 	b := s.Block
 	times, stride := b.timestamps.data, b.timestamps.stride
 	allPuts := b.count > 0 && b.kinds.constant() && b.kind(0) == cell.Put
+	if allPuts && stride == timestampBytes {
+		for rest := times[s.From*stride : s.To*stride]; len(rest) >= timestampBytes; rest = rest[timestampBytes:] {
+			ts := int64(binary.LittleEndian.Uint64(rest))
+			least, most = min(least, ts), max(most, ts)
+		}
+		return least, most, false
+	}
 	for i := s.From; i < s.To; i++ {
 		if !allPuts && b.kind(i) != cell.Put {
 			deletes = true

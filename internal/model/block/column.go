@@ -25,13 +25,15 @@ type column struct {
 	// a copy of each: the cells of a row then share one key, which also makes them quick to compare.
 	scattered bool
 	saved     int // By how much data is shorter for it.
+
+	period, misses int // For addName: how far back it last found an item, and how many it has not found since.
 }
 
 type place struct{ from, to uint32 }
 
 func (c *column) reset() {
 	c.count, c.width, c.stride, c.scattered, c.saved = 0, 0, 0, false, 0
-	c.data, c.places = c.data[:0], c.places[:0]
+	c.data, c.places, c.period, c.misses = c.data[:0], c.places[:0], 0, 0
 }
 
 func (c *column) uneven() bool   { return len(c.places) > 0 }
@@ -68,7 +70,7 @@ func (c *column) place(i int) place {
 	return place{uint32(i * c.stride), uint32(i*c.stride + c.width)}
 }
 
-// addFixed and addRepeat are the usual cases of add, and small enough to be inlined. Each
+// addFixed and addRepeat are the usual cases of add. Each
 // reports whether it could add the item.
 func (c *column) addFixed(item []byte) bool {
 	if c.stride == 0 || len(item) != c.stride {
@@ -80,7 +82,7 @@ func (c *column) addFixed(item []byte) bool {
 }
 
 func (c *column) addRepeat(item []byte) bool {
-	if c.count == 0 || c.stride != 0 || len(c.places) > 0 || string(item) != string(c.data) {
+	if c.count == 0 || c.stride != 0 || len(c.places) > 0 || !sameName(item, c.data) {
 		return false
 	}
 	c.count++
@@ -129,6 +131,9 @@ func (c *column) addRange(src *column, from, to int) {
 				c.places = append(c.places, place{p.from + shift, p.to + shift})
 			}
 			c.data = append(c.data, src.data[src.places[from].from:src.places[to-1].to]...)
+		case c.uneven() && src.uneven():
+			c.addScattered(src.data, src.places[from:to])
+			return
 		case c.stride != 0 && c.stride == src.stride:
 			c.data = append(c.data, src.data[from*c.stride:to*c.stride]...)
 		case c.count > 0 && c.constant() && src.constant() && bytes.Equal(c.data, src.data):
@@ -139,33 +144,6 @@ func (c *column) addRange(src *column, from, to int) {
 		c.count += to - from
 		return
 	}
-}
-
-// addKeys is addRange, except that neighbours that share one key in src go on sharing it.
-func (c *column) addKeys(src *column, from, to int) {
-	if !src.scattered {
-		c.addRange(src, from, to)
-		return
-	}
-	for i := from; i < to; i++ {
-		if i > from && src.places[i] == src.places[i-1] {
-			c.repeatLast()
-		} else {
-			c.add(src.at(i))
-		}
-	}
-}
-
-// repeatLast appends the last item again. An uneven column does not copy it.
-func (c *column) repeatLast() {
-	if !c.uneven() {
-		c.add(c.at(c.count - 1))
-		return
-	}
-	last := c.places[c.count-1]
-	c.places = append(c.places, last)
-	c.scattered, c.saved = true, c.saved+int(last.to-last.from)
-	c.count++
 }
 
 // spread turns a constant column into a fixed one.

@@ -27,8 +27,8 @@ func (s Span) RowStart(i int) int {
 
 // SkipRow returns the first cell in s, from i on, that is not of the row; or else To.
 func (s Span) SkipRow(i int, row []byte) int {
-	for i < s.To && bytes.Equal(s.Block.Row(i), row) {
-		i++
+	if i < s.To && bytes.Equal(s.Block.Row(i), row) {
+		return s.Block.RowEnd(i, s.To)
 	}
 	return i
 }

@@ -2,15 +2,17 @@ package block
 
 import "sync"
 
-// maxNesting is how deep columns lie within columns: runs, prefixed, suffixes.
-const maxNesting = 3
+// maxNesting is how deep columns lie within columns: runs, prefixed, suffixes; or groups, templates, a dictionary, its items.
+var maxNesting = [...]int{Version1: 3, Version2: 3 + maxTemplates}
 
 // decoder reads columns from bytes that cannot be trusted. Every method is told
 // how many items to expect and how many bytes they may add up to, and checks
 // that before it allocates. The fields after the reader are scratch.
 type decoder struct {
 	reader
+	version Version
 	nesting int
+	holes   []filledHole
 	field   field // Of the values, while they are being decoded.
 	spare   spareColumns
 
@@ -25,7 +27,7 @@ var decoders = sync.Pool{New: func() any { return new(decoder) }}
 func (d *decoder) column(c *column, count, room int) int {
 	c.reset()
 	encoding := d.byte()
-	if d.nesting++; d.require(d.nesting <= maxNesting) {
+	if d.nesting++; d.require(d.nesting <= maxNesting[d.version] && (encoding <= asGroups || d.version >= Version2)) {
 		switch encoding {
 		case asConstant, asFixed, asLanes, asPlanes:
 			d.ofOneWidth(c, encoding, count, room)
@@ -37,6 +39,10 @@ func (d *decoder) column(c *column, count, room int) int {
 			d.runs(c, count, room)
 		case asGroups:
 			d.grouped(c, count, room)
+		case asDictionary:
+			d.dictionary(c, count, room)
+		case asTemplate:
+			d.byTemplate(c, count, room)
 		}
 	}
 	d.nesting--

@@ -9,7 +9,7 @@ import (
 	"github.com/terntables/tern/internal/model/keys"
 )
 
-// An encoded column starts with one of these. The last three hold other columns.
+// An encoded column starts with one of these. Those from asPrefixed on hold other columns.
 const (
 	asConstant = iota
 	asFixed
@@ -19,6 +19,8 @@ const (
 	asPrefixed
 	asRuns
 	asGroups
+	asDictionary // This and the next need Version2.
+	asTemplate
 )
 
 const (
@@ -38,8 +40,11 @@ const (
 
 // encoder chooses and writes the encodings of columns. Its fields are scratch.
 type encoder struct {
-	effort Effort
-	spare  spareColumns
+	effort             Effort
+	newest, usedNewest bool // The encodings of Version2 may be used, and may have been.
+	texts              [maxTemplates]textScratch
+	views              [maxGroups]column // Their data is that of another column.
+	spare              spareColumns
 	packer
 
 	numbers           []uint64
@@ -66,27 +71,34 @@ func (e *encoder) plain(c *column) bool { return e.effort == Raw || c.constant()
 
 // runs stores each run of equal items once, if that leaves out enough of them.
 func (e *encoder) runs(dst []byte, c *column, areKeys bool) []byte {
-	repeats := 0
-	for i := 0; !e.plain(c) && i < c.count && repeats*3 <= c.count; repeats++ {
-		i = c.nextRepeat(i + 1)
-	}
-	if repeats*3 <= c.count || e.plain(c) {
+	if e.plain(c) || c.nextRepeat(1) >= c.count-c.count/3 {
 		return e.column(dst, c, areKeys)
 	}
-	distinct := e.spare.take()
-	defer e.spare.giveBack(1)
+	distinct := e.view(0, c)
+	defer e.dropViews(1)
 	e.numbers = e.numbers[:0]
-	var previous []byte
-	for i := range c.count {
-		if item := c.at(i); i == 0 || !bytes.Equal(item, previous) {
-			previous = item
-			distinct.add(item)
-			e.numbers = append(e.numbers, 0)
+	for i, end := 0, 0; i < c.count; i = end {
+		if len(e.numbers)*3 >= 2*c.count {
+			return e.column(dst, c, areKeys)
 		}
-		e.numbers[distinct.count-1]++
+		end = c.runEnd(i, c.count)
+		distinct.share(c.place(i))
+		e.numbers = append(e.numbers, uint64(end-i))
 	}
 	dst = e.appendNumbers(appendInt(append(dst, asRuns), distinct.count), e.numbers, 0)
 	return e.column(dst, distinct, areKeys)
+}
+
+// view returns an empty column that can share the items of c.
+func (e *encoder) view(i int, c *column) *column {
+	e.views[i] = column{data: c.data, places: e.views[i].places[:0], saved: -len(c.data)}
+	return &e.views[i]
+}
+
+func (e *encoder) dropViews(n int) {
+	for i := range n {
+		e.views[i].data = nil
+	}
 }
 
 // cells encodes the three columns. If the cells belong to a few columns of their
@@ -105,6 +117,10 @@ func (e *encoder) label(families, qualifiers *column) bool {
 	e.labels, e.groups = resize(e.labels, families.count), 0
 	group := 0
 	for i := range e.labels {
+		if back := i - e.groups; i > 0 && qualifiers.place(i) == qualifiers.place(back) && families.place(i) == families.place(back) {
+			e.labels[i], group = e.labels[back], int(e.labels[back])
+			continue
+		}
 		family, qualifier := families.at(i), qualifiers.at(i)
 		// Rows mostly have the same columns, so start with the next group.
 		tried := 0
@@ -157,23 +173,36 @@ func (e *encoder) grouped(dst []byte, c *column) []byte {
 	if c.constant() {
 		return e.column(dst, c, false)
 	}
-	var groups [maxGroups]*column
 	for g := range e.groups {
-		groups[g] = e.spare.take()
+		e.view(g, c)
 	}
-	defer e.spare.giveBack(e.groups)
+	defer e.dropViews(e.groups)
 	for i, g := range e.labels {
-		groups[g].add(c.at(i))
+		e.views[g].share(c.place(i))
 	}
 	dst = append(dst, e.packedLabels...)
-	for _, group := range groups[:e.groups] {
-		dst = e.column(dst, group, false)
+	for g := range e.groups {
+		dst = e.column(dst, &e.views[g], false)
 	}
 	return dst
 }
 
 // column encodes any column that is not empty.
 func (e *encoder) column(dst []byte, c *column, areKeys bool) []byte {
+	return e.columnWith(dst, c, areKeys, maxTemplates)
+}
+
+// columnWith is column with at most so many templates.
+func (e *encoder) columnWith(dst []byte, c *column, areKeys bool, templates int) []byte {
+	start := len(dst)
+	if dst = e.text(dst, c, templates); len(dst) > start && (e.effort == Fast || len(dst)-start <= c.size()/3) {
+		return dst
+	}
+	return keepShorter(e.binary(dst, c, areKeys), start, len(dst))
+}
+
+// binary is column without the encodings for text.
+func (e *encoder) binary(dst []byte, c *column, areKeys bool) []byte {
 	if c.scattered {
 		gathered := e.spare.take()
 		defer e.spare.giveBack(1)

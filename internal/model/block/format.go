@@ -21,10 +21,19 @@ const (
 	Small
 )
 
+// Version is that of a block's format. A block has the earliest that can express it.
+type Version uint8
+
 const (
-	version       = 1
-	checksumBytes = 4
+	// Version1 is known to every program.
+	Version1 Version = 1
+	// Version2 adds templates and dictionaries, for text.
+	Version2 Version = 2
+	// Newest is the latest that this program knows.
+	Newest = Version2
 )
+
+const checksumBytes = 4
 
 // The flags of the header.
 const (
@@ -41,9 +50,12 @@ func (s Summary) hasPuts() bool { return s.MinTimestamp <= s.MaxTimestamp }
 // impliesTimestamps reports whether the column can be left out.
 func (s Summary) impliesTimestamps() bool { return !s.Deletes && s.MinTimestamp == s.MaxTimestamp }
 
-// Encode appends the block to dst. An opened block that is not fully loaded is
-// appended as it came.
-func (b *Block) Encode(dst []byte, e Effort) []byte {
+// Encode is EncodeUpTo for readers of Version1.
+func (b *Block) Encode(dst []byte, e Effort) []byte { return b.EncodeUpTo(dst, e, Version1) }
+
+// EncodeUpTo appends the block to dst, for readers that know a version; zero stands for the first.
+// An opened block that is not fully loaded is appended as it came.
+func (b *Block) EncodeUpTo(dst []byte, e Effort, known Version) []byte {
 	if b.missing != missingNothing {
 		return append(dst, b.encoded...)
 	}
@@ -51,7 +63,8 @@ func (b *Block) Encode(dst []byte, e Effort) []byte {
 	summary := b.Summary()
 	dst = b.appendHeader(dst, summary)
 	if b.count > 0 {
-		dst = b.appendColumns(dst, summary, e)
+		dst, known = b.appendColumns(dst, summary, e, known)
+		dst[start] = byte(known)
 	}
 	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
 }
@@ -67,7 +80,7 @@ func (b *Block) appendHeader(dst []byte, s Summary) []byte {
 	if s.hasPuts() {
 		flags |= flagPuts
 	}
-	dst = append(dst, version, flags)
+	dst = append(dst, byte(Version1), flags)
 	dst = appendInt(appendInt(dst, b.count), b.size)
 	if s.hasPuts() {
 		dst = binary.AppendVarint(dst, s.MinTimestamp)
@@ -76,21 +89,25 @@ func (b *Block) appendHeader(dst []byte, s Summary) []byte {
 	return dst
 }
 
-func (b *Block) appendColumns(dst []byte, s Summary, effort Effort) []byte {
+func (b *Block) appendColumns(dst []byte, s Summary, effort Effort, known Version) (_ []byte, needed Version) {
 	e := encoders.Get().(*encoder)
-	e.effort = effort
+	e.effort, e.newest, e.usedNewest = effort, known >= Version2, false
 	dst = e.keys(dst, &b.rows)
 	dst = e.cells(dst, &b.families, &b.qualifiers, &b.values)
+	e.newest = false // The other columns are no text.
 	if !s.impliesTimestamps() {
 		dst = e.times(dst, &b.timestamps)
 	}
 	if s.Deletes {
 		dst = e.column(dst, &b.kinds, false)
 	}
+	if needed = Version1; e.usedNewest {
+		needed = Version2
+	}
 	if b.size <= maxPooledBytes {
 		encoders.Put(e)
 	}
-	return dst
+	return dst, needed
 }
 
 // Verify checks the checksum of an encoded block, and nothing else.
@@ -110,8 +127,8 @@ func (b *Block) Open(encoded []byte) error {
 		return err
 	}
 	r := reader{rest: encoded[:len(encoded)-checksumBytes]}
-	if v := r.byte(); v != version {
-		return errs.New(errs.Corrupt, "block has format version %d, and this program knows only %d", v, version)
+	if b.version = Version(r.byte()); b.version < Version1 || b.version > Newest {
+		return errs.New(errs.Corrupt, "block has format version %d, and this program knows only 1 to %d", b.version, Newest)
 	}
 	flags, count, size, s := r.header()
 	if r.failed || flags&^knownFlags != 0 || size < count*timestampBytes {
@@ -121,6 +138,9 @@ func (b *Block) Open(encoded []byte) error {
 	b.encoded, b.rest, b.missing = encoded, r.rest, missingAll
 	return nil
 }
+
+// Version returns that of an opened block.
+func (b *Block) Version() Version { return b.version }
 
 // OpenBorrowed is Open for bytes that will be overwritten once the block has been
 // used. Whoever wants to keep what Encoded returns must copy it.
@@ -199,7 +219,7 @@ func (b *Block) Load() error {
 
 func (b *Block) decoder() *decoder {
 	d := decoders.Get().(*decoder)
-	d.reader = reader{rest: b.rest}
+	d.reader, d.version = reader{rest: b.rest}, b.version
 	return d
 }
 

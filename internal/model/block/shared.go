@@ -1,0 +1,172 @@
+package block
+
+import "slices"
+
+// The cells of a row have one key, and the rows of a table a few names of columns. This file builds
+// columns whose equal items share their bytes, so that they are compared and copied by their places alone.
+
+// share appends an item that the column has already.
+func (c *column) share(p place) {
+	c.places = append(c.places, p)
+	c.scattered, c.saved = true, c.saved+int(p.to-p.from)
+	c.count++
+}
+
+// scatterInPlace gives a column that is not empty a place for each item, and copies none.
+func (c *column) scatterInPlace() {
+	if c.uneven() {
+		return
+	}
+	size, places := c.size(), resize(c.places, c.count)
+	for i := range places {
+		places[i] = c.place(i)
+	}
+	c.places, c.width, c.stride = places, 0, 0
+	c.scatter(size, c.count)
+}
+
+// addKey is add for an item that may well be the last one again.
+func (c *column) addKey(item []byte) {
+	n := len(item)
+	if c.count > 0 && n > 0 {
+		if last := c.at(c.count - 1); len(last) == n && last[n-1] == item[n-1] && last[n/2-n/16] == item[n/2-n/16] && string(last) == string(item) {
+			c.repeatLast()
+			return
+		}
+	}
+	if !c.addFixed(item) {
+		if c.count > 1 && c.constant() {
+			c.scatterInPlace()
+		}
+		c.add(item)
+	}
+}
+
+// repeatLast appends the last item again.
+func (c *column) repeatLast() {
+	if c.constant() {
+		c.count++
+		return
+	}
+	c.scatterInPlace()
+	c.share(c.places[c.count-1])
+}
+
+// addKeys is addRange, except that neighbours that share one key in src go on sharing it.
+func (c *column) addKeys(src *column, from, to int) {
+	if !src.scattered && !src.constant() {
+		c.addRange(src, from, to)
+		return
+	}
+	for from < to {
+		end := src.runEnd(from, to)
+		c.addKey(src.at(from))
+		if repeats := end - from - 1; c.constant() {
+			c.count += repeats
+		} else if repeats > 0 {
+			c.scatterInPlace()
+			for p := c.places[c.count-1]; repeats > 0; repeats-- {
+				c.share(p)
+			}
+		}
+		from = end
+	}
+}
+
+// runEnd returns the first item after i that differs from it, or else limit.
+func (c *column) runEnd(i, limit int) int {
+	if c.constant() {
+		return limit
+	}
+	p := c.place(i)
+	item := c.data[p.from:p.to]
+	for i++; i < limit; i++ {
+		if next := c.place(i); next != p {
+			// Neighbours mostly differ in their lengths or near their ends.
+			if n := len(item); int(next.to-next.from) != n ||
+				n >= wordBytes && getWord(item, n-wordBytes) != getWord(c.data, int(next.to)-wordBytes) || string(item) != string(c.data[next.from:next.to]) {
+				break
+			}
+		}
+	}
+	return i
+}
+
+// sameName is bytes.Equal, without a call for the few bytes of a usual name.
+func sameName(a, b []byte) bool {
+	if len(a) != len(b) || len(a) > wordBytes {
+		return string(a) == string(b)
+	}
+	for i := range a {
+		if a[i] != b[i] {
+			return false
+		}
+	}
+	return true
+}
+
+// addName is add for an item that may well be one of the last few, and most likely as far back as the last was.
+func (c *column) addName(item []byte) {
+	if n := len(c.places); c.period > 0 {
+		if p := c.places[n-c.period]; sameName(c.data[p.from:p.to], item) {
+			c.share(p)
+			return
+		}
+	}
+	if c.addRepeat(item) {
+		return
+	}
+	// Names that have long been all different are data, and are looked for only now and then.
+	if c.misses++; c.misses <= 2*maxGroups || c.misses%maxGroups == 0 {
+		for back := 1; back <= min(c.count, maxGroups); back++ {
+			if string(c.at(c.count-back)) == string(item) {
+				c.scatterInPlace()
+				c.period, c.misses = back, 0
+				c.share(c.places[c.count-back])
+				return
+			}
+		}
+	}
+	c.add(item)
+}
+
+// addNames is addRange, except that items that share their bytes in src mostly go on sharing them.
+func (c *column) addNames(src *column, from, to int) {
+	if !src.scattered {
+		c.addRange(src, from, to)
+		return
+	}
+	c.places = slices.Grow(c.places, to-from)
+	for i := from; i < to; {
+		c.addName(src.at(i))
+		if i++; c.period == 0 || i-c.period < from {
+			continue
+		}
+		places, period, saved := c.places, c.period, 0
+		for ; i < to && src.places[i] == src.places[i-period]; i++ {
+			p := places[len(places)-period]
+			places, saved = append(places, p), saved+int(p.to-p.from)
+		}
+		c.places, c.count, c.saved = places, len(places), c.saved+saved
+	}
+}
+
+// addScattered appends copies of some items to an uneven column.
+func (c *column) addScattered(data []byte, items []place) {
+	const short = 32 // So many bytes are copied without a call.
+	at, size := len(c.data), 0
+	for _, p := range items {
+		size += int(p.to - p.from)
+	}
+	out, places := slices.Grow(c.data, size+short)[:at+size+short], slices.Grow(c.places, len(items))
+	for _, p := range items {
+		n := int(p.to - p.from)
+		if item := data[p.from:]; n <= short && len(item) >= short {
+			*(*[short]byte)(out[at:]) = *(*[short]byte)(item)
+		} else {
+			copy(out[at:], item[:n])
+		}
+		places, at = append(places, place{uint32(at), uint32(at + n)}), at+n
+	}
+	c.data, c.places, c.count = out[:at], places, len(places)
+}
