@@ -140,7 +140,7 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 		Workers:     min(max(runtime.GOMAXPROCS(0)/4, 2), 8),
 	}
 	c.Env.Time, c.RefreshTime = s.time, s.refreshWatermark
-	c.Env.Memtables.PackBytes = s.PackBytes
+	c.Env.Memtables.PackBytes, c.Env.Memtables.Blocks = s.PackBytes, s.blockVersion
 	c.FlushCatalog = s.flushCatalog
 	if id == ids.CatalogLane {
 		c.BufferBytes, c.LogBytes, c.Workers = catalogBufferBytes, catalogLogBytes, 2

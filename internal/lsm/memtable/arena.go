@@ -150,14 +150,17 @@ func (a *arena) size(at address) int {
 }
 
 func (a *arena) cell(at address, c *cell.Cell) {
-	p := a.from(at)
+	readBesideRow(a.from(at), c)
+	c.Row = a.row(at)
+}
+
+// readBesideRow sets all but the row of c to a stored cell, and returns how many bytes that takes.
+func readBesideRow(p []byte, c *cell.Cell) int {
 	c.Kind, c.Timestamp = cell.Kind(p[0]), int64(binary.LittleEndian.Uint64(p[10:]))
 	family := familyAt(p)
 	qualifier := family + int(p[1])
 	value := qualifier + int(binary.LittleEndian.Uint16(p[4:]))
 	end := value + int(binary.LittleEndian.Uint32(p[6:]))
-	c.Row, c.Family, c.Qualifier, c.Value = p[headerBytes:family], p[family:qualifier], p[qualifier:value], p[value:end]
-	if rowField(p) >= followerBit {
-		c.Row = a.row(at)
-	}
+	c.Family, c.Qualifier, c.Value = p[family:qualifier], p[qualifier:value], p[value:end]
+	return end
 }

@@ -72,6 +72,11 @@ func (h *heads) read(dst []entry) []entry {
 			dst[n] = e
 			n++
 		}
+		var followers []entry
+		if last := &dst[n-1]; last.followers() > 0 && rival > 0 && h.sameRow(last, &h.heap[rival].next[0]) {
+			followers = h.appendCells(make([]entry, 0, 1+last.followers()), *last) // The rival's cells may come among them.
+			*last, followers = followers[0], followers[1:]
+		}
 		top.next = top.next[taken:]
 		h.prefetchRows(top.next, max(rowsAhead-taken, 0))
 		if len(top.next) == 0 {
@@ -86,6 +91,7 @@ func (h *heads) read(dst []entry) []entry {
 		for i := 0; rival > 0 && h.first(rival, i); i, rival = rival, h.firstChild(rival) {
 			h.heap[i], h.heap[rival] = h.heap[rival], h.heap[i]
 		}
+		h.add(followers)
 	}
 	return dst[:n]
 }

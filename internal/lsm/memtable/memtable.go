@@ -53,6 +53,9 @@ const (
 	// out. So may one that has over half as many.
 	hotRowCells = 16
 
+	// maxSortedCells is the most puts to a row that Append will put in order, so that they need only one entry.
+	maxSortedCells = 32
+
 	markBytes  = 16
 	sliceBytes = 24
 )
@@ -163,31 +166,51 @@ func (m *Memtable) Append(pos, durable ids.Position, from *block.Block, cells []
 	}
 	m.last = pos
 	m.marks = append(m.marks, mark{pos, m.end})
-	var c cell.Cell
-	var leader *entry // Only of this record: a snapshot may hold the earlier ones.
-	var row []byte
 	written := 0
-	for _, i := range cells {
-		from.Cell(int(i), &c)
-		written += c.Size() + CellOverheadBytes
-		m.deletes = m.deletes || c.Kind != cell.Put
-		m.oldest = min(m.oldest, seconds(c.Timestamp))
-		if bytes.Equal(c.Row, row) && leader != nil && leader.followers() < maxFollowers && m.follow(leader.address(), &c) {
-			leader.ref += oneFollower
-			continue
+	for rest := cells; len(rest) > 0; {
+		n := 1
+		if first := int(rest[0]); len(rest) > 1 && rest[1] == rest[0]+1 {
+			for end := from.RowEnd(first, min(first+1+maxFollowers, from.Len())); n < min(len(rest), end-first) && int(rest[n]) == first+n; {
+				n++
+			}
 		}
-		if m.tail == nil && len(cells) == 1 { // It may be the only cell until the flush.
-			m.tail = make([]entry, 0, 1)
-		} else if len(m.tail) == cap(m.tail) {
-			m.replaceTail(m.tail, len(m.tail)*3/2)
-		}
-		m.tail = append(m.tail, m.entry(c.Row, m.add(&c)))
-		leader, row = &m.tail[len(m.tail)-1], c.Row
+		written, rest = written+m.appendRow(from, rest[:n], len(cells) == n), rest[n:]
 	}
 	m.unpackedCells += int32(len(cells))
 	m.tailCells += int32(len(cells))
 	grew := m.account(int64(written))
 	return Due{Tidy: m.tidyDue(), Pack: grew && m.dueForSize()}, m.hint()
+}
+
+// appendRow adds cells of one row, and returns their part of Size.Written.
+func (m *Memtable) appendRow(from *block.Block, cells []int32, alone bool) (written int) {
+	together := false
+	if len(cells) > 1 {
+		cells, together = from.SortPuts(cells, make([]int32, 0, maxSortedCells))
+	}
+	var c cell.Cell
+	var leader address
+	for n, i := range cells {
+		from.Cell(int(i), &c)
+		written += c.Size() + CellOverheadBytes
+		m.deletes = m.deletes || c.Kind != cell.Put
+		m.oldest = min(m.oldest, seconds(c.Timestamp))
+		at := m.end
+		if n == 0 || !m.follow(leader, &c) {
+			leader = m.add(&c)
+			at = leader
+		} else if together {
+			m.tail[len(m.tail)-1].ref += oneFollower
+			continue
+		}
+		if m.tail == nil && alone { // It may be the only row until the flush.
+			m.tail = make([]entry, 0, 1)
+		} else if len(m.tail) == cap(m.tail) {
+			m.replaceTail(m.tail, len(m.tail)*3/2)
+		}
+		m.tail = append(m.tail, m.entry(c.Row, at))
+	}
+	return written
 }
 
 // unshared reports whether nobody has a copy of the index.
@@ -329,7 +352,7 @@ func (m *Memtable) reindex(mergeBelow int) {
 
 	x.runs = slices.Clone(x.runs)
 	if cells >= minTailCells {
-		x.sortTail(cells)
+		x.sortTail()
 		x.prune(m.families, settled)
 	}
 	for x.mergeTier(mergeBelow) {
@@ -360,14 +383,14 @@ func (o *order) sorted(list []entry) []entry {
 	scratch := scratches.Get().(*[]entry)
 	*scratch = slices.Grow((*scratch)[:0], len(list))
 	o.sort(list, (*scratch)[:len(list)])
-	scratches.Put(scratch)
-	return o.withFollowers(list)
+	defer scratches.Put(scratch)
+	return o.interleave(list, *scratch)
 }
 
-// sortTail turns the tail, which has so many cells, into a run. If its rows shorten the shared
+// sortTail turns the tail into a run. If its rows shorten the shared
 // prefix, all the older runs are remade; that can happen only a few times.
-func (x *index) sortTail(cells int) {
-	old, run := len(x.prefix), append(entryPool.get(cells), x.tail...)
+func (x *index) sortTail() {
+	old, run := len(x.prefix), append(entryPool.get(len(x.tail)), x.tail...)
 	if !x.hasPrefix {
 		x.prefix = bytes.Clone(x.row(run[0].address())) // It outlives its chunk.
 	}
@@ -406,7 +429,12 @@ func (x *index) mergeTier(mergeBelow int) bool {
 			for _, run := range x.runs[from:] {
 				h.add(run)
 			}
-			x.runs = slices.Replace(x.runs, from, len(x.runs), h.read(entryPool.get(cells)[:cells]))
+			merged := h.read(entryPool.get(cells)[:cells])
+			for len(h.heap) > 0 { // A row that several runs had now has an entry for each cell.
+				merged = slices.Grow(merged, cells/4+1)
+				merged = merged[:len(merged)+len(h.read(merged[len(merged):cap(merged)]))]
+			}
+			x.runs = slices.Replace(x.runs, from, len(x.runs), merged)
 			return true
 		}
 	}
@@ -436,7 +464,7 @@ func (x *index) prune(families schema.Families, settled address) {
 		}
 		for ; i < len(run) && x.sameRow(&first, &run[i]); i++ {
 			e := run[i]
-			if x.cell(e.address(), &c); e.address() >= settled || sieve.Keep(&c, e.age()) {
+			if x.cell(e.address(), &c); e.address() >= settled || e.followers() > 0 || sieve.Keep(&c, e.age()) {
 				run[kept] = e
 				kept++
 			}

@@ -38,13 +38,15 @@ const (
 	addressShift = 16
 )
 
-// An entry of the tail stands for its cell's followers too, so that a row of many cells is
-// sorted as one. In a run each has an entry of its own.
+// An entry stands for its cell's followers too, so that a row of many cells is sorted and merged as one. They are all puts,
+// in rising order. Invariant: in a run, only the last entry of a row has followers.
 func (e *entry) followers() int { return int(uint8(e.ref / oneFollower)) }
 
 func (e *entry) address() address   { return address(e.ref >> addressShift) }
 func (e *entry) length() uint8      { return uint8(e.ref) }
-func (e *entry) age() mergeiter.Age { return mergeiter.Age(e.address()) + 1 }
+func (e *entry) age() mergeiter.Age { return ageAt(e.address()) }
+
+func ageAt(at address) mergeiter.Age { return mergeiter.Age(at) + 1 }
 
 // mayLackPrefix is true of every entry that order.entry gave the lowest or highest key.
 func (e *entry) mayLackPrefix() bool { return e.hi == e.lo && e.length() == clipped }
@@ -220,33 +222,38 @@ func (o *order) rekey(list []entry) {
 	}
 }
 
-// withFollowers makes a run of sorted entries of the tail, in their own memory if it has room.
-func (o *order) withFollowers(list []entry) []entry {
-	left, cells := len(list), len(list)
-	for i := range list {
-		cells += list[i].followers()
-	}
-	if cells == left {
-		return list
-	}
-	// Going backwards, we overwrite only what has been read. list[from:rowEnd] is the row so far.
-	list = slices.Grow(list, cells-left)[:cells]
-	for from, rowEnd := cells, cells; left > 0; {
-		left--
-		e := list[left]
-		if ahead := left - prefetchCells; ahead >= 0 {
-			o.prefetch(list[ahead : ahead+1])
-		}
-		from -= 1 + e.followers()
-		for i, at := 0, e.address(); i <= e.followers(); i, at = i+1, at+address(o.size(at)) {
-			list[from+i] = entry{e.hi, e.lo, uint64(at)<<addressShift | uint64(e.length())}
-		}
-		if left == 0 || !o.sameRow(&list[left-1], &e) {
-			slices.SortFunc(list[from:rowEnd], o.compareInRow)
-			rowEnd = from
-		}
+// appendCells appends an entry for each of the cells that e stands for.
+func (o *order) appendCells(list []entry, e entry) []entry {
+	for i, at := 0, e.address(); i <= e.followers(); i, at = i+1, at+address(o.size(at)) {
+		list = append(list, entry{e.hi, e.lo, uint64(at)<<addressShift | uint64(e.length())})
 	}
 	return list
+}
+
+// interleave makes a run of sorted entries of the tail, in their own memory if it has room. The cells of
+// a row that was written more than once get an entry each.
+func (o *order) interleave(list, scratch []entry) []entry {
+	first := slices.IndexFunc(list, func(e entry) bool { return e.followers() > 0 })
+	if first < 0 {
+		return list
+	}
+	for rest, run := append(scratch[:0], list[first:]...), list[:first]; ; {
+		n := 1
+		for rest[0].followers() > 0 && n < len(rest) && o.sameRow(&rest[0], &rest[n]) {
+			n++
+		}
+		if start := len(run); n == 1 {
+			run = append(run, rest[0])
+		} else {
+			for _, e := range rest[:n] {
+				run = o.appendCells(run, e)
+			}
+			slices.SortFunc(run[start:], o.compareInRow)
+		}
+		if rest = rest[n:]; len(rest) == 0 {
+			return run
+		}
+	}
 }
 
 func sharedPrefix(a, b []byte) []byte { return a[:keys.Shared(a, b)] }

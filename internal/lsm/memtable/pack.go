@@ -97,7 +97,8 @@ func (m *Memtable) Pack(ctx context.Context, fine bool) error {
 }
 
 func (m *Memtable) writeRun(ctx context.Context, layers []mergeiter.Layer, layout sstable.Layout) (*sstable.Resident, error) {
-	return sstable.NewResident(mergeiter.New(ctx, layers, mergeiter.Options{Rules: versionLimits(m.families), KeepDeletes: true}), layout)
+	cells := mergeiter.New(ctx, layers, mergeiter.Options{Rules: versionLimits(m.families), KeepDeletes: true})
+	return sstable.NewResident(cells, layout, m.budget.BlockVersion())
 }
 
 // runsFrom returns copies of the runs, with only the entries of the cells from an address on.
@@ -142,8 +143,8 @@ func (m *Memtable) dropBefore(start address) {
 	for _, run := range m.runs {
 		for i := range run {
 			run[i].ref -= uint64(shift) << addressShift
+			m.unpackedCells += int32(1 + run[i].followers())
 		}
-		m.unpackedCells += int32(len(run))
 	}
 	m.measureRuns()
 }

@@ -108,7 +108,7 @@ func (s *Snapshot) Samples(r keys.Range, n int) iter.Seq2[[]byte, int64] {
 			run = s.clip(run, r)
 			for part := range slices.Chunk(run, len(run)/n+1) {
 				at := part[0].address()
-				if !yield(s.row(at), int64(len(part))*int64(s.size(at))) {
+				if !yield(s.row(at), int64(len(part)*(1+part[0].followers()))*int64(s.size(at))) {
 					return
 				}
 			}
@@ -207,6 +207,8 @@ type scanner struct {
 	batchCells int     // The size of the next batch.
 	room       [maxBatchCells]entry
 
+	rowGoesOn bool // The next entry may be of the same row as the last.
+
 	sieve mergeiter.Sieve
 	out   block.Block
 	large bool // out has grown past maxPooledBytes.
@@ -244,13 +246,25 @@ func (sc *scanner) copyBatch() error {
 		if e.address() >= sc.limit {
 			continue
 		}
-		sc.cell(e.address(), &c)
-		alone := i > 0 && i+1 < len(sc.batch) && !tied(e, &sc.batch[i-1]) && !tied(e, &sc.batch[i+1])
-		if alone || sc.sieve.Keep(&c, e.age()) {
+		// A row that has only one entry hides none of its own cells.
+		alone := !sc.rowGoesOn
+		sc.rowGoesOn = i+1 == len(sc.batch) || sc.sameRow(e, &sc.batch[i+1])
+		alone = alone && !sc.rowGoesOn
+		c.Row = sc.row(e.address())
+		for n, at := 0, e.address(); n <= e.followers(); n++ {
+			age := ageAt(at)
+			at += address(readBesideRow(sc.from(at), &c))
+			if !alone && !sc.sieve.Keep(&c, age) {
+				continue
+			}
 			if err := sc.memory.Fit(len(c.Value), 2); err != nil { // Twice, while it grows.
 				return err
 			}
-			sc.out.Add(&c)
+			if alone && n > 0 {
+				sc.out.AddToRow(&c)
+			} else {
+				sc.out.Add(&c)
+			}
 		}
 	}
 	sc.batch = sc.batch[i:]

@@ -46,13 +46,13 @@ const maxPooledSectionBytes = 4 << 20
 
 // NewResident makes a section of the cells of a cursor, and closes the cursor. It
 // returns nil if there were no cells.
-func NewResident(cells block.Cursor, layout Layout) (*Resident, error) {
+func NewResident(cells block.Cursor, layout Layout, blocks block.Version) (*Resident, error) {
 	defer cells.Close()
 	r := &Resident{Layout: layout}
 	section := sectionBuffers.Get().(*bytes.Buffer)
 	section.Reset()
 	w := newWriter(section)
-	w.Merging, w.Fine, w.fast = true, layout.Fine, layout.Fast
+	w.Merging, w.Fine, w.fast, w.Blocks = true, layout.Fine, layout.Fast, blocks
 	w.stats.skip = math.MaxInt // Only compaction has a use for samples.
 	w.noTails = true
 	for span, err := range block.Spans(cells) {

@@ -26,6 +26,9 @@ const (
 	fineness = 8
 )
 
+// A key that shares breakBytes fewer with the one before than that did with its own begins a new series, such as a device's readings.
+const breakBytes = 4
+
 // partitionBlocks keeps a partition's filter to some tens of kilobytes, which a
 // point read may have to fetch, and the top index to a 64th of all the entries.
 const partitionBlocks = 64
@@ -40,6 +43,8 @@ type Writer struct {
 	Merging bool
 	// Fine asks for small blocks, for a table whose rows are read one at a time.
 	Fine bool
+	// Blocks is the latest format of blocks that all the section's readers know.
+	Blocks block.Version
 	// NoFilters leaves the Bloom filters out.
 	NoFilters bool
 	// BoundQualifiers asks for Stats.Qualifiers.
@@ -70,6 +75,10 @@ type Writer struct {
 	// The block being filled.
 	pendingBytes int // As weighed.
 	leastShared  int // The shortest prefix shared by two neighbours in it.
+	lastShared   int // That shared by the last two rows.
+	// continues says that it goes on with a series that had the block before to itself. Its end is then worth a small block:
+	// one that the next series shared could seldom be sent to a client as it is.
+	continues bool
 
 	*scratch
 }
@@ -105,25 +114,37 @@ func (w *Writer) Add(s block.Span) error {
 	}
 	b := s.Block
 	previous, uncopied := w.last.Row, s.From
-	for i := s.From; i < s.To; i++ {
-		row, size := b.Row(i), b.CellSize(i)
+	cut := func(i int) {
+		w.pending.AddSpan(block.Span{Block: b, From: uncopied, To: i})
+		uncopied = i
+		w.finishBlock(false)
+	}
+	for i := s.From; i < s.To; {
+		row, end := b.Row(i), b.RowEnd(i, s.To)
 		shared, ok := follows(row, previous)
-		if shared == sameRow {
+		if shared != sameRow && ok {
+			size := w.weigh(b.CellSize(i))
+			if !whole && w.shouldCut(shared, size) {
+				cut(i)
+			}
+			w.noteRow(row, previous, shared)
+			w.pendingBytes, i = w.pendingBytes+size, i+1
+		}
+		for ; i < end && ok; i++ {
 			ok = i > s.From && b.ColumnRises(i) || w.followsInRow(s, i)
-			size -= min(len(row), sharedKeyBytes)
-			w.noteTimestamp(s, i)
+			size := w.weigh(b.CellSize(i) - min(len(row), sharedKeyBytes))
+			if w.noteTimestamp(s, i); !whole && w.pendingBytes+size > targetBlockBytes && w.shouldCut(sameRow, size) {
+				cut(i)
+			}
+			if w.pendingBytes == 0 {
+				w.noteRow(row, row, sameRow)
+			}
+			w.pendingBytes += size
 		}
 		if !ok {
 			w.err = errs.New(errs.Invalid, "cell of row %s is repeated or out of order after row %s", keys.Quote(row), keys.Quote(previous))
 			return w.err
 		}
-		if !whole && w.shouldCut(shared, w.weigh(size)) {
-			w.pending.AddSpan(block.Span{Block: b, From: uncopied, To: i})
-			uncopied = i
-			w.finishBlock(false)
-		}
-		w.noteRow(row, previous, shared)
-		w.pendingBytes += w.weigh(size)
 		previous = row
 	}
 	w.stats.add(s)
@@ -148,11 +169,13 @@ func (w *Writer) takesWhole(s block.Span) bool {
 		return false
 	}
 	size := b.Size()
-	for i := b.NextRepeat(1); i < b.Len(); i = b.NextRepeat(i + 1) {
-		size -= min(len(b.Row(i)), sharedKeyBytes)
+	for i := b.NextRepeat(1); i < b.Len(); {
+		end := b.RowEnd(i-1, b.Len())
+		size, i = size-(end-i)*min(len(b.Row(i)), sharedKeyBytes), b.NextRepeat(end+1)
 	}
 	size = w.weigh(size)
-	return size >= minBlockBytes && size <= maxBlockBytes && (w.pendingBytes == 0 || w.pendingBytes >= minBlockBytes)
+	return size >= minBlockBytes && size <= maxBlockBytes &&
+		(w.pendingBytes == 0 || w.pendingBytes >= minBlockBytes || w.shouldCut(keys.Shared(b.Row(0), w.last.Row), 0))
 }
 
 // weigh returns what some bytes count for in the size of a block.
@@ -213,7 +236,7 @@ func (w *Writer) shouldCut(shared, cellBytes int) bool {
 	case w.pendingBytes >= targetBlockBytes:
 		return shared <= w.leastShared
 	default:
-		return w.pendingBytes >= minBlockBytes && shared < w.leastShared
+		return shared < w.leastShared && shared <= w.lastShared-breakBytes && (w.pendingBytes >= minBlockBytes || w.continues && w.pendingBytes > 0)
 	}
 }
 
@@ -228,10 +251,13 @@ func (w *Writer) noteRow(row, previous []byte, shared int) {
 	if !w.NoFilters && (shared != sameRow || len(w.hashes) == 0) {
 		w.hashes = append(w.hashes, hashRow(row))
 	}
-	w.leastShared = min(w.leastShared, shared)
 	if w.pendingBytes == 0 {
+		w.continues = w.written > 0 && min(shared, w.leastShared) > w.lastShared-breakBytes
 		w.leastShared = sameRow
+	} else {
+		w.leastShared = min(w.leastShared, shared)
 	}
+	w.lastShared = min(shared, len(row)+breakBytes)
 }
 
 // remember copies the last cell of a span to w.last.
@@ -251,7 +277,7 @@ func (w *Writer) finishBlock(only bool) {
 	if w.fast && w.pending.Size() < minBlockBytes { // A flush would copy a larger block to its file as it is.
 		effort = block.Fast
 	}
-	w.buf = w.pending.Encode(w.buf[:0], effort)
+	w.buf = w.pending.EncodeUpTo(w.buf[:0], effort, w.Blocks)
 	w.writeBlock(&w.pending, w.buf, only)
 	w.pending.Reset()
 }

@@ -96,6 +96,7 @@ func (e *Env) writeSection(cells block.Cursor, rules mergeiter.Rules, out Output
 	offset := out.Size()
 	w := e.cache.NewWriter(out, out.Name(), offset)
 	w.Merging, w.NoFilters, w.PartOf, w.Fine = o.merging, o.noFilters, o.partOf, e.Fine
+	w.Blocks = e.Memtables.BlockVersion()
 	aging := Contents{Families: rules.Families}.Retention() > 0
 	w.BoundQualifiers = aging
 	for span, err := range block.Spans(cells) {

@@ -22,7 +22,7 @@ const (
 	PackedRows Version = 2
 	// Oldest is the earliest version whose nodes can run beside this program. A master raises the cluster to it before it serves.
 	Oldest Version = 3
-	// Journals adds each storage node's journal. A cluster rolls to it from Oldest, one node at a time.
+	// Journals adds each storage node's journal, and blocks of block.Version2. A cluster rolls to it from Oldest, one node at a time.
 	Journals Version = 4
 	// Latest is this program's.
 	Latest = Journals

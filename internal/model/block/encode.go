@@ -77,13 +77,13 @@ func (e *encoder) runs(dst []byte, c *column, areKeys bool) []byte {
 	distinct := e.view(0, c)
 	defer e.dropViews(1)
 	e.numbers = e.numbers[:0]
-	for i, end := 0, 0; i < c.count; i = end {
+	for i := 0; i < c.count; {
 		if len(e.numbers)*3 >= 2*c.count {
 			return e.column(dst, c, areKeys)
 		}
-		end = c.runEnd(i, c.count)
+		end := c.runEnd(i, c.count)
 		distinct.share(c.place(i))
-		e.numbers = append(e.numbers, uint64(end-i))
+		e.numbers, i = append(e.numbers, uint64(end-i)), end
 	}
 	dst = e.appendNumbers(appendInt(append(dst, asRuns), distinct.count), e.numbers, 0)
 	return e.column(dst, distinct, areKeys)

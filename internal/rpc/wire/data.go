@@ -4,6 +4,7 @@ import (
 	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/filter"
 	"github.com/terntables/tern/internal/model/keys"
@@ -106,6 +107,8 @@ type ReadRequest struct {
 	Once    bool         `cbor:"6,keyasint,omitempty"` // Add nothing to the server's cache.
 	// Keeps is how many blocks the caller keeps for later parts to name. Zero is one, and no part that runs backwards.
 	Keeps int `cbor:"7,keyasint,omitempty"`
+	// Blocks is the latest format of blocks that the caller knows. Zero is the first.
+	Blocks block.Version `cbor:"8,keyasint,omitempty"`
 }
 
 // Chunk is a piece of the answer to a ReadRequest. All chunks of one answer come

@@ -25,7 +25,7 @@ const (
 // ScratchBytes is enough scratch for the blocks of a usual chunk.
 const ScratchBytes = 128 << 10
 
-// longSpanCells is enough to be worth a look through the rest of the block.
+// longSpanCells is enough for rows to be worth counting in bulk.
 const longSpanCells = 16
 
 // Stream sends the cells of cur that pass prog, which may be nil, up to the
@@ -168,12 +168,13 @@ func (c *rowCounter) count(s block.Span, room int64) (end int) {
 		end = s.SkipRow(end, c.last)
 	}
 	for end < s.To && left > 0 {
-		// In a long span, all the cells up to the next repeat are rows of their own.
-		rows := 1
-		if s.To-end >= longSpanCells {
-			rows = int(min(int64(min(b.NextRepeat(end+1), s.To)-end), left))
+		start := end
+		end, left = b.RowEnd(end, s.To), left-1
+		// After a row of one cell in a long span, look for the next repeat. All the cells before that row are rows of their own.
+		if end == start+1 && s.To-end >= longSpanCells && left >= longSpanCells {
+			rows := min(int64(b.NextRepeatBefore(end+1, s.To)-1-end), left)
+			end, left = end+int(rows), left-rows
 		}
-		end, left = s.SkipRow(end+rows, b.Row(end+rows-1)), left-int64(rows)
 	}
 	if end > s.From {
 		c.last, c.open = append(c.last[:0], b.Row(end-1)...), true

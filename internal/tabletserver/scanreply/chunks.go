@@ -120,7 +120,7 @@ func (w *chunkWriter) seal() error {
 	if w.gathered.Size() < rawBytes {
 		effort = block.Raw
 	}
-	w.encoded = w.gathered.Encode(w.encoded[:0], effort)
+	w.encoded = w.gathered.EncodeUpTo(w.encoded[:0], effort, w.request.Blocks)
 	return w.addPart(wire.Part{Block: w.copyOf(w.encoded), To: w.gathered.Len()}, w.gathered.Size())
 }
 

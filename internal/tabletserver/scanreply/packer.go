@@ -116,7 +116,7 @@ func (p *packer) add(s block.Span) error {
 
 // note counts a span towards its block. It returns nil if that cannot go out as it is.
 func (p *packer) note(s block.Span) *storedBlock {
-	if s.Block.Encoded() == nil {
+	if s.Block.Encoded() == nil || s.Block.Version() > max(p.out.request.Blocks, block.Version1) {
 		return nil
 	}
 	identity := s.Block.Identity()

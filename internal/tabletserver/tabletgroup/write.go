@@ -11,6 +11,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -25,6 +26,9 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	defer w.recycle()
 	if err := w.cells.Open(request.Cells); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed write: %w", err)
+	}
+	if v := w.cells.Version(); v != block.Version1 { // It is logged as it came, for any node to replay.
+		return nil, errs.New(errs.Invalid, "malformed write: its block has format version %d, not 1", v)
 	}
 	if n := w.cells.Len(); n > cell.MaxMutations {
 		return nil, errs.New(errs.Invalid, "the write has %d mutations: send at most %d at once", n, cell.MaxMutations)
