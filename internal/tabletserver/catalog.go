@@ -32,6 +32,7 @@ func (s *server) handleCatalog(calls *rpc.Server) {
 	s.locating = make(chan struct{}, runtime.GOMAXPROCS(0))
 	wire.Locate.Handle(calls, s.locate)
 	catalog.List.Handle(calls, s.list)
+	catalog.Get.Handle(calls, s.getRows)
 	catalog.Swap.Handle(calls, s.swap)
 }
 
@@ -60,7 +61,7 @@ func (s *server) list(ctx context.Context, request *catalog.ListRequest) (*catal
 		func(head *catalog.Head, stored []byte) bool {
 			if !request.Skip.Has(head) {
 				if request.Skip.Bodies {
-					stored = (&catalog.Row{Head: *head}).Encode()
+					stored = catalog.WithoutContents(stored)
 				}
 				reply.Stored, size = append(reply.Stored, slices.Clone(stored)), size+len(stored)
 			}

@@ -177,7 +177,8 @@ func (s *server) open(ctx context.Context, in *incarnation, request *control.Ope
 	for _, table := range request.Tables {
 		tables[table.ID] = table
 	}
-	if err := checkOpen(request, tables); err != nil {
+	lane, err := s.completeOpen(ctx, request, tables)
+	if err != nil {
 		return nil, err
 	}
 	if err := in.admission.admit(ctx); err != nil {
@@ -195,19 +196,32 @@ func (s *server) open(ctx context.Context, in *incarnation, request *control.Ope
 	if s.time.Standing().Run-request.Watermark.Run > watermarkStale.Microseconds() { // See tabletgroup.Config.RefreshTime.
 		s.refreshWatermark(ctx)
 	}
-	return nil, in.lanes[request.Rows[0].Table.Lane()].Open(request.Rows, tables, request.Plan, request.Heir)
+	return nil, in.lanes[lane].Open(request.Rows, tables, request.Plan, request.Heir)
 }
 
-func checkOpen(request *control.OpenRequest, tables map[ids.Table]schema.Table) error {
+// completeOpen reads the rows of which a request has only the outlines, checks the request, and returns the lane of its tablets.
+func (s *server) completeOpen(ctx context.Context, request *control.OpenRequest, tables map[ids.Table]schema.Table) (lane ids.Lane, err error) {
+	malformed := errs.New(errs.Invalid, "malformed request to open tablets")
+	switch {
+	case len(request.Rows) > 0:
+		lane = request.Rows[0].Table.Lane()
+	case len(request.Outlines) > 0:
+		lane = request.Outlines[0].Table.Lane()
+		if request.Rows, err = s.catalog.Complete(ctx, request.Outlines); err != nil {
+			return 0, err
+		}
+	default:
+		return 0, malformed
+	}
 	plan := request.Plan
 	unfit := func(row catalog.Row) bool {
 		return tables[row.Table].Version == 0 || !row.Valid() || !row.Contents.Valid() ||
-			row.Table.Lane() != request.Rows[0].Table.Lane() || (row.Replay.Writer != 0) != (plan != nil)
+			row.Table.Lane() != lane || (row.Replay.Writer != 0) != (plan != nil)
 	}
-	if len(request.Rows) == 0 || slices.ContainsFunc(request.Rows, unfit) || plan != nil && !plan.Valid(request.Heir) {
-		return errs.New(errs.Invalid, "malformed request to open tablets")
+	if slices.ContainsFunc(request.Rows, unfit) || plan != nil && !plan.Valid(request.Heir) {
+		return 0, malformed
 	}
-	return nil
+	return lane, nil
 }
 
 func (s *server) obey(ctx context.Context, in *incarnation, order *control.Order) (*control.OrderReply, error) {

@@ -137,34 +137,6 @@ func TestBugACatalogThatFreezesAtTheCommitStallsATablet(t *testing.T) {
 	})
 }
 
-// B83: the master holds the rows of all unserved tablets at once. Here each of 100 tablets of the catalog has one, and their
-// owner dies. If the master took those of 32 at a time, as it does for a change, some heir would be called four times.
-func TestBugTheMasterHoldsAllUnservedRowsAtOnce(t *testing.T) {
-	if testkit.KnownBug(t, 83) {
-		return
-	}
-	s := calm()
-	s.rate = 1
-	onStage(t, s, func(st *stage) {
-		st.spreadOverTheCatalog()
-		var toReceiver, toCataloger atomic.Int64
-		defer st.Intercept(func(s world.Step) world.Fate {
-			if step(st.master.Host, string(control.Open), st.receiver.Host)(s) {
-				toReceiver.Add(1)
-			} else if step(st.master.Host, string(control.Open), st.cataloger.Host)(s) {
-				toCataloger.Add(1)
-			}
-			return world.Proceed
-		})()
-		st.owner.kill()
-		time.Sleep(serviceLimit)
-		st.expect("z", "value")
-		if rounds := max(toReceiver.Load(), toCataloger.Load()); rounds < 4 {
-			st.t.Errorf("the rows of 101 tablets of the catalog were dealt out in %d rounds", rounds)
-		}
-	})
-}
-
 // spreadOverTheCatalog cuts the notes into over 100 tablets, and the catalog between their rows.
 func (st *stage) spreadOverTheCatalog() {
 	st.put("z", "value")

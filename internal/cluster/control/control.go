@@ -123,6 +123,8 @@ type Offer struct {
 type OpenRequest struct {
 	Tables []schema.Table // The definitions for Rows.
 	Rows   []catalog.Row
+	// Outlines, from cluster version 4 on, may take the place of Rows. The server then reads those from the catalog.
+	Outlines []catalog.Outline `cbor:",omitempty"`
 	// Plan is nil if there is nothing to replay. Otherwise all of Rows point to
 	// the plan's log, and are its bequests to Heir.
 	Plan *replay.Plan

@@ -99,8 +99,6 @@ type Contents struct {
 	Reached clock.Horizon `cbor:"11,keyasint,omitzero"`
 	Steps   int           `cbor:"12,keyasint,omitempty"`
 	Ahead   bool          `cbor:"13,keyasint,omitempty"`
-
-	unread []byte // If not nil, no other field is set: see Unread.
 }
 
 // Era is a time during which no family was dropped, no rule was changed and the horizon did not go back.
@@ -124,7 +122,7 @@ func (c Contents) Valid() bool {
 		}
 		era = c.Slices[i].Era
 	}
-	return 0 <= era && era <= c.Era && c.unread == nil
+	return 0 <= era && era <= c.Era
 }
 
 // Bytes estimates the stored size.

@@ -26,17 +26,10 @@ var (
 // plainContents is encoded field by field.
 type plainContents Contents
 
-// Unread returns contents that can only be encoded again. They take a quarter of the
-// memory, which matters to a master that holds every tablet's. They are not Valid.
-func Unread(encoded []byte) Contents { return Contents{unread: encoded} }
-
 // Packed reports whether c is encoded as a compressed byte string, and not as a map.
 // That keeps a long list of windows small. It also makes a program that knows nothing of Drops
 // refuse such contents, in the catalog or in a call. It would otherwise show the dropped rows.
 func (c Contents) Packed() bool {
-	if c.unread != nil {
-		return isPacked(c.unread)
-	}
 	return len(c.Drops) > 0 || len(c.Slices) > maxPlainSlices && c.Retention() > 0
 }
 
@@ -46,9 +39,6 @@ func isPacked(encoded []byte) bool {
 
 // MarshalCBOR implements cbor.Marshaler.
 func (c Contents) MarshalCBOR() ([]byte, error) {
-	if c.unread != nil {
-		return c.unread, nil
-	}
 	plain, err := cbor.Marshal(plainContents(c))
 	if err != nil || !c.Packed() {
 		return plain, err

@@ -23,7 +23,7 @@ func (o *opened) forget() {
 	o.versions = map[string]uint64{}
 }
 
-func (o *opened) add(rows []catalog.Row) {
+func (o *opened) add(rows []catalog.Outline) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for i := range rows {
@@ -32,11 +32,11 @@ func (o *opened) add(rows []catalog.Row) {
 }
 
 // without deletes the rows that have been opened, unless they have changed since.
-func (o *opened) without(rows []catalog.Row) []catalog.Row {
+func (o *opened) without(rows []catalog.Outline) []catalog.Outline {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.versions) == 0 {
 		return rows
 	}
-	return slices.DeleteFunc(rows, func(row catalog.Row) bool { return o.versions[string(row.Key())] == row.Version })
+	return slices.DeleteFunc(rows, func(row catalog.Outline) bool { return o.versions[string(row.Key())] == row.Version })
 }

@@ -8,14 +8,14 @@ import (
 )
 
 func TestASlowSearchDealsNoRowThatWasOpenedMeanwhile(t *testing.T) {
-	row := func(start string, version uint64) (r catalog.Row) {
+	row := func(start string, version uint64) (r catalog.Outline) {
 		r.Table, r.Range.Start, r.Version = 7, []byte(start), version
 		return r
 	}
-	found := func() []catalog.Row { return []catalog.Row{row("a", 1), row("b", 3), row("c", 1)} }
+	found := func() []catalog.Outline { return []catalog.Outline{row("a", 1), row("b", 3), row("c", 1)} }
 	var o opened
 	o.forget()
-	o.add([]catalog.Row{row("a", 1), row("b", 1)})
+	o.add([]catalog.Outline{row("a", 1), row("b", 1)})
 	if got := o.without(found()); !reflect.DeepEqual(got, found()[1:]) {
 		t.Errorf("it deals %v, and not the row that is an orphan again and the one that nobody opened", got)
 	}

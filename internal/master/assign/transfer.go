@@ -39,7 +39,7 @@ type Move struct {
 // Transfer takes tablets, which are in key order, from their one owner and gives them to another server.
 // If that would pause them for long, they stay. If it fails halfway, they are orphans like any others.
 func (a *Assigner) Transfer(ctx context.Context, m Move, rows ...catalog.Row) (err error) {
-	if err := anchorFor(a.Files.TableAnchor(ctx), m.Table, rows); err != nil {
+	if err := anchorFor(a.Files.TableAnchor(ctx), m.Table, outlines(rows)); err != nil {
 		return errs.New(errs.Busy, "%w", err)
 	}
 	to := m.To
@@ -50,7 +50,7 @@ func (a *Assigner) Transfer(ctx context.Context, m Move, rows ...catalog.Row) (e
 	to.Incoming.Add(int64(len(rows)))
 	defer func() {
 		to.Incoming.Add(-int64(len(rows)))
-		a.letGo(rows)
+		a.letGo(outlines(rows))
 		if err != nil && !errs.Is(err, errs.Busy) || a.orphans.Load() > 0 { // They may have been counted on their way.
 			a.Reassign()
 		}
@@ -59,6 +59,14 @@ func (a *Assigner) Transfer(ctx context.Context, m Move, rows ...catalog.Row) (e
 		left, err = a.handOver(ctx, m, left)
 	}
 	return err
+}
+
+func outlines(rows []catalog.Row) []catalog.Outline {
+	all := make([]catalog.Outline, len(rows))
+	for i := range rows {
+		all[i] = rows[i].Outline()
+	}
+	return all
 }
 
 // handOver moves as many of the tablets as their owner releases at once, and returns the rest.
@@ -78,7 +86,7 @@ func (a *Assigner) handOver(ctx context.Context, m Move, rows []catalog.Row) ([]
 		stranded, err = a.ownerless(ctx, table.ID, rows)
 	}
 	if err == nil {
-		err = a.open(ctx, to, control.OpenRequest{Tables: []schema.Table{table}, Rows: stranded})
+		err = a.open(ctx, to, control.OpenRequest{Tables: []schema.Table{table}, Outlines: outlines(stranded)})
 	}
 	if errs.Is(err, errs.Busy) {
 		err = errs.New(errs.Unknown, "%s may not have opened the tablet: %w", to.Name, err)
@@ -216,7 +224,7 @@ func (a *Assigner) takeAway(ctx context.Context, table schema.Table, rows []cata
 	var moving sync.WaitGroup
 	var putOff atomic.Bool
 	slots := make(chan struct{}, movesAtOnce)
-	heirs, shares := deal(servers, rows, len(servers), len(rows), 1)
+	heirs, shares := deal(servers, outlines(rows), len(servers), len(rows), 1)
 	for i, heir := range heirs {
 		for _, row := range shares[i] {
 			slots <- struct{}{}
@@ -225,7 +233,7 @@ func (a *Assigner) takeAway(ctx context.Context, table schema.Table, rows []cata
 				if heir.Incarnation == row.Owner.Incarnation || !heir.Answering() || heir.Report().Leaving {
 					return
 				}
-				if err := a.Transfer(ctx, Move{Table: table, To: heir, Why: why}, row); errs.Is(err, errs.Busy) {
+				if err := a.Transfer(ctx, Move{Table: table, To: heir, Why: why}, catalog.Row{Head: row.Head}); errs.Is(err, errs.Busy) {
 					putOff.Store(true)
 				}
 			})

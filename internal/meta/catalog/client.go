@@ -58,10 +58,8 @@ type ListRequest struct {
 type Skip struct {
 	Owners []ids.Incarnation // Sorted.
 	Schema uint64
-	// Bodies says that of the other rows only the heads are wanted.
+	// Bodies says that of the other rows only the outlines are wanted. A server of cluster version 3 sends only the heads.
 	Bodies bool `cbor:",omitempty"`
-	// Decoding says that the caller only passes the rows' contents on. They may be left tablet.Unread.
-	Decoding bool `cbor:"-"`
 	// Damage says that the caller does not wait for rows of which no copy is sound. It gets errs.Corrupt.
 	Damage bool `cbor:"-"`
 }
@@ -315,10 +313,6 @@ func (c *Client) readRoots(ctx context.Context, edits []Edit) ([]registry.Root, 
 // during the scan is yielded or skipped, or else the scan ends with an error.
 // That error is errs.NotFound if the table has no rows.
 func (c *Client) Scan(ctx context.Context, table ids.Table, r keys.Range, skip Skip) iter.Seq2[Row, error] {
-	decode := Decode[Row]
-	if skip.Decoding {
-		decode = decodeUnread
-	}
 	return func(yield func(Row, error) bool) {
 		for rest := r; ; {
 			page, err := c.list(ctx, &ListRequest{Table: table, Range: rest, Skip: skip})
@@ -327,7 +321,7 @@ func (c *Client) Scan(ctx context.Context, table ids.Table, r keys.Range, skip S
 				return
 			}
 			for _, stored := range page.Stored {
-				if row, err := decode(stored); !yield(row, err) || err != nil {
+				if row, err := Decode[Row](stored); !yield(row, err) || err != nil {
 					return
 				}
 			}
@@ -341,23 +335,23 @@ func (c *Client) Scan(ctx context.Context, table ids.Table, r keys.Range, skip S
 
 // Rows is Scan into a slice, with many of the catalog's tablets searched at once.
 func (c *Client) Rows(ctx context.Context, table ids.Table, r keys.Range, skip Skip) ([]Row, error) {
-	rows, damage, err := c.SoundRows(ctx, table, r, skip)
+	rows, damage, err := collect(ctx, c, table, r, skip, func(row *Row) Row { return *row })
 	if err := cmp.Or(err, damage); err != nil {
 		return nil, err
 	}
 	return rows, nil
 }
 
-// SoundRows is Rows, but leaves out the catalog's tablets that fail with errs.Corrupt, and returns one such failure.
-func (c *Client) SoundRows(ctx context.Context, table ids.Table, r keys.Range, skip Skip) (_ []Row, damage, _ error) {
+// collect keeps something of each row of a Scan. It leaves out the catalog's tablets that fail with errs.Corrupt, and returns one such failure.
+func collect[T any](ctx context.Context, c *Client, table ids.Table, r keys.Range, skip Skip, keep func(*Row) T) (_ []T, damage, _ error) {
 	parts := c.Parts(table, r)
-	found, failures := make([][]Row, len(parts)), make([]error, len(parts))
+	found, failures := make([][]T, len(parts)), make([]error, len(parts))
 	parallel.Each(callsAtOnce, parts, func(i int, part keys.Range) {
 		for row, err := range c.Scan(ctx, table, part, skip) {
 			if failures[i] = err; err != nil {
 				return
 			}
-			found[i] = append(found[i], row)
+			found[i] = append(found[i], keep(&row))
 		}
 	})
 	for i, err := range failures {

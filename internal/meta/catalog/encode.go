@@ -1,11 +1,8 @@
 package catalog
 
 import (
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/lsm/tablet"
 )
 
 // The first byte of a stored row is its format: see docs/formats/catalog.md.
@@ -41,27 +38,11 @@ func decode(stored []byte, into any) error {
 	return nil
 }
 
-// usualContentsBytes is more than a year of time windows takes.
-const usualContentsBytes = 8 << 10
-
-// decodeUnread is Decode, but the row's contents are tablet.Unread, unless they take less memory decoded.
-func decodeUnread(stored []byte) (Row, error) {
-	var v struct {
-		Row
-		Encoded cbor.RawMessage `cbor:"10,keyasint"` // It takes the place of Row.Contents.
+// WithoutContents returns a stored row with only its outline. One that cannot be read stays as it is, for its reader to report.
+func WithoutContents(stored []byte) []byte {
+	var o Outline
+	if decode(stored, &o) != nil {
+		return stored
 	}
-	err := decode(stored, &v)
-	v.Contents = tablet.Unread(v.Encoded)
-	if len(v.Encoded) > usualContentsBytes {
-		var decoded tablet.Contents
-		if codec.Unmarshal(v.Encoded, &decoded) == nil && mostlyFamilies(decoded, len(v.Encoded)) {
-			v.Contents = decoded
-		}
-	}
-	return v.Row, err
-}
-
-// mostlyFamilies reports whether contents are smaller decoded, when a table's rows share their families and the rest takes four times as much.
-func mostlyFamilies(c tablet.Contents, encodedBytes int) bool {
-	return 4*(len(codec.Marshal(c.Slices))+len(codec.Marshal(c.Drops))) < encodedBytes
+	return append([]byte{formatPlain}, codec.Marshal(&o)...)
 }

@@ -101,17 +101,8 @@ func TestAnEarlierVersionCannotTakeARowWithADropForOneWithout(t *testing.T) {
 	}
 }
 
-func TestUnreadContentsArePassedOnUnchanged(t *testing.T) {
-	for _, want := range []Row{goldenRow, rowWithADrop()} {
-		row, err := decodeUnread(want.Encode())
-		if err != nil || row.Contents.Valid() || !bytes.Equal(row.Encode(), want.Encode()) {
-			t.Errorf("%+v became %+v, %v", want, row, err)
-		}
-	}
-}
-
-// B88: a master holds the rows of all the tablets that it is assigning.
-func TestBugUnreadRowsEachHaveTheirOwnFamilies(t *testing.T) {
+// B88: a node holds thousands of rows at once.
+func TestDecodedRowsShareTheirFamilies(t *testing.T) {
 	want := goldenRow
 	want.Contents.Families = nil
 	for i := range schema.MaxFamilies {
@@ -120,7 +111,7 @@ func TestBugUnreadRowsEachHaveTheirOwnFamilies(t *testing.T) {
 	var rows [2]Row
 	for i := range rows {
 		var err error
-		if rows[i], err = decodeUnread(want.Encode()); err != nil || !bytes.Equal(rows[i].Encode(), want.Encode()) {
+		if rows[i], err = Decode[Row](want.Encode()); err != nil || !bytes.Equal(rows[i].Encode(), want.Encode()) {
 			t.Fatalf("the row has changed: %v", err)
 		}
 	}
