@@ -90,6 +90,7 @@ type server struct {
 	events    event.Log
 	gone      departures
 
+	stalls   stallMeter
 	locating chan struct{} // Held, by sending, while a look-up reads the catalog.
 
 	current atomic.Pointer[incarnation] // Nil between two.

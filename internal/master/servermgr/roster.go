@@ -40,6 +40,7 @@ type Member struct {
 	report    atomic.Pointer[control.Report] // The latest; nil before the first.
 	answering atomic.Bool                    // The last poll got through.
 	heard     atomic.Pointer[time.Time]      // When a poll last did, or else when the member was first seen.
+	stalled   atomic.Int64                   // The Report.Stalled that has been counted. Polls overlap.
 	route     atomic.Pointer[route]          // Never nil.
 
 	Incoming   atomic.Int64 // Tablets that are being given to it.
@@ -68,6 +69,7 @@ type Roster struct {
 	shunned  atomic.Pointer[map[string]string] // By name, how a server that has been fenced is still cut off.
 	unsealed sync.Map                          // By incarnation, the error that keeps a dead one from being sealed.
 	deaths   deaths
+	stalls   stallDetector
 	// MissesStorage says that the leader has lately missed a running storage node, which a seal may need.
 	MissesStorage atomic.Bool
 
@@ -82,6 +84,7 @@ func Start(term *lead.Term, servers *registry.Mirror[registry.Server], drains *r
 	r.resumeRestoring()
 	r.Go(func() { r.followServers(servers) })
 	r.Go(func() { r.buryTheDead(servers) })
+	r.Repeat("watching for servers that stall", time.Second, r.fenceStalling)
 	return r
 }
 
@@ -130,14 +133,16 @@ func (r *Roster) ReportEvery() time.Duration {
 	return min(max(PollEvery, pollPerServer*time.Duration(len(r.All()))), control.LongestHold)
 }
 
-// Willing returns the members that can be given tablets. Those that are being drained
+// Willing returns the members that can be given tablets. Those that are being drained, or keep stalling,
 // can only if there are no others.
 func (r *Roster) Willing() []*Member {
 	able := slices.DeleteFunc(slices.Clone(r.All()), func(m *Member) bool {
 		return !m.Answering() || m.Report().Leaving || r.whyShunned(m) != "" || r.tooOld(m)
 	})
-	if draining := func(m *Member) bool { return r.Draining(m.Name) }; slices.ContainsFunc(able, func(m *Member) bool { return !draining(m) }) {
-		return slices.DeleteFunc(able, draining)
+	for _, lastResort := range []func(*Member) bool{func(m *Member) bool { return r.Draining(m.Name) }, r.stalling} {
+		if slices.ContainsFunc(able, func(m *Member) bool { return !lastResort(m) }) {
+			able = slices.DeleteFunc(able, lastResort)
+		}
 	}
 	return able
 }
@@ -182,6 +187,10 @@ func (r *Roster) NoteTroubles(s *wire.Status) {
 	for _, m := range r.All() {
 		if why := r.whyShunned(m); why != "" {
 			s.Need(fmt.Sprintf("%s is cut off, and gets no tablets (%s): check its network and firewall", m.Name, why))
+			continue
+		}
+		if r.stalling(m) {
+			s.Need(m.Name + " keeps stalling, and gets no tablets until it has run steadily for a minute: check its machine for swapping or a lack of cores")
 			continue
 		}
 		if r.tooOld(m) {
@@ -258,6 +267,9 @@ func (r *Roster) watch(m *Member) {
 		}
 		if hold = 0; err == nil {
 			hold, retry = r.ReportEvery(), backoff.Backoff{}
+			if suspect, _ := r.stalls.state(m.Name); suspect { // A stall that ends within a hold is not seen.
+				hold = PollEvery
+			}
 		} else {
 			_ = retry.Wait(m.ctx)
 		}
@@ -283,6 +295,11 @@ func (r *Roster) Poll(m *Member, hold time.Duration) error {
 	}
 	m.report.Store(report)
 	m.heard.Store(new(time.Now()))
+	if last != nil && report.Stalled > last.Stalled {
+		if counted := time.Duration(m.stalled.Swap(int64(report.Stalled))); report.Stalled > counted {
+			r.stalls.add(m.Name, stall{time.Now(), report.Stalled - max(counted, last.Stalled)})
+		}
+	}
 	if last != nil && report.Releases > last.Releases {
 		r.News.Raise()
 	}
