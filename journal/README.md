@@ -119,6 +119,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 
 ## Recovery
 
+- [881](881-a-server-that-keeps-stalling.md) A server that keeps stalling is fenced
 - [090](090-recovery-is-a-merge-sort.md) Recovery is a merge sort, outside the buffers
 - [091](091-shuffle-or-shared-files.md) Shuffling a log among heirs, or sharing files
 - [092](092-waiting-for-a-slow-heir.md) A slow heir is waited for, and a silent one is not
@@ -184,6 +185,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 
 ## Large clusters
 
+- [880](880-the-master-holds-outlines.md) The master holds outlines, and new owners read their rows
 - [120](120-a-catalog-of-a-million-rows.md) A catalog of a million rows
 - [121](121-what-the-master-says-to-600-servers.md) What the master says to 600 servers
 - [122](122-a-slow-etcd-made-slower.md) A slow etcd, made slower

@@ -1,0 +1,31 @@
+# A server that keeps stalling is fenced
+
+## Problem
+
+A server that is stopped for 2 s of every 2.1 renews its lease of 5 s, and answers every check within the 2 s that they allow. Its requests waited 2 s for as long as that lasted, and the status showed nothing.
+Its tablets should move within 30 s.
+
+## Options
+
+- **The master times its polls.** A slow link or a busy master looks the same.
+- **Clients report slow servers.** One distant client could then fence any server.
+- **The server runs a fast timer.** That costs wake-ups on 600 idle servers.
+- **The server times the master's held poll,** which is nearly always open, and reports by how much it overslept.
+
+And once it is found:
+
+- **Move its tablets.** That needs flushes and commits from a process with a twentieth of its time, and each step is abandoned after 250 ms.
+- **Fence it.** Others do the work, at the price of one recovery.
+
+## Choice
+
+The server times itself, and is fenced once it has stood still for half of 16 s in four spells or more. It joins again, and gets tablets only as a last resort until it has had a steady minute.
+If over a tenth of the servers are unsteady, and more than one, the cause is taken to be shared and none is fenced: recoveries would add to an overload.
+
+With three servers and one tablet, on a busy machine, the row was read from another server after 13.0 and 12.6 s (`e2e.TestAServerThatKeepsStallingLosesItsTablets`).
+
+It does not see stalls of under 100 ms, or a machine that is paused with its monotonic clock. A new leader starts with no history.
+
+## Wrong guess
+
+That the simulation could test it. A paused node's timers go on there, so it never oversleeps.
