@@ -37,7 +37,7 @@ func (v *versions) requireUpgradeHeld() {
 	_, status := v.admin.Status(v.within(serviceLimit))
 	for _, err := range []error{wrongTime, dryRun, status} {
 		if err == nil || !strings.Contains(err.Error(), "run tern confirm-time") {
-			v.must(fmt.Errorf("the upgrade does not wait for a word on the clocks: %v", err))
+			v.must(fmt.Errorf("the upgrade does not wait for a word on the clocks: %w", err))
 		}
 	}
 }
