@@ -21,6 +21,7 @@ import (
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/tabletserver/scanreply"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 	"github.com/terntables/tern/internal/tabletserver/update"
 )
 
@@ -121,13 +122,13 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 	return reply, err
 }
 
-func fingerprintOf(parts ...any) tabletgroup.Fingerprint {
+func fingerprintOf(parts ...any) rowlock.Fingerprint {
 	return func() uint64 { return xxhash.Sum64(codec.Marshal(parts)) }
 }
 
 // updateRow writes what decide makes of a row, with no other write in between. It sets logged to its place in the log.
 func (s *server) updateRow(
-	ctx context.Context, table ids.Table, key []byte, terms *late.Terms, fingerprint tabletgroup.Fingerprint,
+	ctx context.Context, table ids.Table, key []byte, terms *late.Terms, fingerprint rowlock.Fingerprint,
 	logged *wire.LogMark, decide func(tabletgroup.Row) ([]cell.Cell, error),
 ) error {
 	if err := schema.CheckRowKey(key); err != nil {

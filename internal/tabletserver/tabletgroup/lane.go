@@ -56,6 +56,7 @@ import (
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/wal"
 	"github.com/terntables/tern/internal/tabletserver/pacing"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 )
 
 // Config is what a lane is made of.
@@ -95,17 +96,16 @@ type Lane struct {
 	// or a gate. It is never held across I/O.
 	mu          sync.Mutex
 	layout      atomic.Pointer[layout]
-	locked      map[rowID]*rowLock // The rows that transactions hold or wait for.
-	bulkyTurn   time.Time          // When takeBulkyTurn last gave a turn, or began a series.
 	stamps      recentStamps
 	history     late.History
-	claims      map[rowID]bool // The tablets, by start key, on their way into the layout.
-	departed    map[*held]bool // The tablets that have left, and whose rows perhaps only the catalog's log has.
-	flushed     ids.Position   // No tablet needs the log up to here.
-	expireLogAt time.Time      // Unless it is zero, all that the log then has expires.
+	claims      map[tabletID]bool // The tablets, by start key, on their way into the layout.
+	departed    map[*held]bool    // The tablets that have left, and whose rows perhaps only the catalog's log has.
+	flushed     ids.Position      // No tablet needs the log up to here.
+	expireLogAt time.Time         // Unless it is zero, all that the log then has expires.
 
-	pauses laneHistory
-	queue  late.Queue
+	rowLocks rowlock.Table
+	pauses   laneHistory
+	queue    late.Queue
 
 	inFlight      *semaphore.Weighted // Bytes of writes between decoding and answering.
 	claimedDisk   atomic.Int64        // The same, of those that came while the storage nodes were short of room.
@@ -137,8 +137,7 @@ func New(ctx context.Context, c Config) *Lane {
 	l := &Lane{
 		Config:     c,
 		ctx:        ctx,
-		locked:     map[rowID]*rowLock{},
-		claims:     map[rowID]bool{},
+		claims:     map[tabletID]bool{},
 		departed:   map[*held]bool{},
 		inFlight:   semaphore.NewWeighted(maxInFlightBytes),
 		packQueue:  make(chan *held, maxQueuedPacks),

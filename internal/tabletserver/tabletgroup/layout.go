@@ -72,6 +72,12 @@ type held struct {
 	tieringFails atomic.Bool // Its latest step to or from the bucket has failed.
 }
 
+// tabletID names a tablet by its table and its start key.
+type tabletID struct {
+	table ids.Table
+	start string
+}
+
 // gate lets requests through to a tablet.
 type gate struct {
 	families schema.Families

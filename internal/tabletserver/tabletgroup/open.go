@@ -61,7 +61,7 @@ func (l *Lane) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*cat
 	// Two claims of one row would be the same change, and both would succeed.
 	l.mu.Lock()
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row catalog.Row) bool {
-		id := rowID{row.Table, string(row.Range.Start)}
+		id := tabletID{row.Table, string(row.Range.Start)}
 		if l.claims[id] || len(l.tablets(row.Table).overlapping(row.Range)) > 0 {
 			return true
 		}
@@ -73,7 +73,7 @@ func (l *Lane) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*cat
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		for _, row := range rows {
-			delete(l.claims, rowID{row.Table, string(row.Range.Start)})
+			delete(l.claims, tabletID{row.Table, string(row.Range.Start)})
 		}
 		l.rearrange(nil, claimed)
 	}()

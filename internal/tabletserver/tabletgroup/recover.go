@@ -36,12 +36,12 @@ type inheritance struct {
 func (l *Lane) replayFor(claimed []*held, plan *replay.Plan, duty *replay.Duty, takeOver func(*catalog.Row)) error {
 	in := inheritance{Lane: l, tablets: map[int]*held{}, takeOver: takeOver}
 	in.bucketDeadline = sync.OnceValue(func() time.Time { return time.Now().Add(bucketPatience) })
-	byStart := map[rowID]*held{}
+	byStart := map[tabletID]*held{}
 	for _, h := range claimed {
-		byStart[rowID{h.table, string(h.keys.Start)}] = h
+		byStart[tabletID{h.table, string(h.keys.Start)}] = h
 	}
 	for i, b := range plan.Bequests {
-		if h := byStart[rowID{b.Table, string(b.Range.Start)}]; h != nil {
+		if h := byStart[tabletID{b.Table, string(b.Range.Start)}]; h != nil {
 			in.tablets[i] = h
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/wal"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 )
 
 // pooledBytes is the size of the largest write whose memory is used again.
@@ -231,15 +232,11 @@ func checkRowSize(size int) error {
 	return nil
 }
 
-// markLocked makes careful the plain rows that a transaction has, if there are any.
-func (w *write) markLocked(locked map[rowID]*rowLock) (found bool) {
-	if len(locked) == 0 {
-		return false
-	}
-	for i := range w.record.cells.Len() {
-		if row := w.record.cells.Row(i); locked[rowID{w.table, string(row)}] != nil {
-			w.careful[string(row)], found = true, true
-		}
+// markLocked makes careful the plain rows that a transaction has, if there are any. It needs Lane.mu until the
+// record is committed. A transaction that locks a row meanwhile takes its snapshot under Lane.mu, and so sees the record.
+func (w *write) markLocked(locks *rowlock.Table) (found bool) {
+	for row := range locks.InUse(w.table, w.record.cells) {
+		w.careful[string(row)], found = true, true
 	}
 	return found
 }

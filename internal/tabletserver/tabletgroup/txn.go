@@ -15,32 +15,9 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 	"github.com/terntables/tern/internal/tabletserver/update"
 )
-
-const (
-	// fewWaiters may wait for a row that is held for long, if their calls have no more than bulkyBytes.
-	fewWaiters = 16
-	bulkyBytes = 256 << 10
-	// bulkyTurnEvery is how often one larger call may wait too. It then holds its room for a tenth of the time at most.
-	bulkyTurnEvery = 10 * maxDelay
-	// bulkyTurnLapses is how long a turn is kept for a caller that tries again.
-	bulkyTurnLapses = time.Minute
-)
-
-type rowID struct {
-	table ids.Table
-	row   string
-}
-
-// rowLock is granted in order of arrival, unless some writes are owed a turn. Its fields are guarded by Lane.mu.
-type rowLock struct {
-	held   chan struct{} // Held by sending.
-	users  int           // Those who hold it or wait.
-	since  time.Time     // When its holder got it.
-	places places
-	lapse  *time.Timer // Forgets a lock that only its places have kept. Usually nil.
-}
 
 // Txn reads some rows and then writes them, with no other write to them between.
 //
@@ -51,13 +28,10 @@ type Txn struct {
 	terms *late.Terms // Of the request that it serves. Nil if that has none.
 	turn  *late.Turn  // Nil unless it serves a client.
 
-	fingerprint Fingerprint // Nil unless it serves a client.
-	callBytes   int         // For which its call holds room while it waits.
-
 	lane   *Lane
 	table  ids.Table
-	locks  []rowID
-	began  time.Time
+	waiter rowlock.Waiter
+	locks  []rowlock.ID
 	opened map[*held]opened
 	seen   ids.Position // The views hold nothing later.
 	queued ids.Position // Of its own record, once it has one.
@@ -75,17 +49,22 @@ type opened struct {
 
 // NewTxn returns a transaction that must be closed.
 func (l *Lane) NewTxn(table ids.Table) *Txn {
-	return &Txn{lane: l, table: table, began: time.Now(), opened: map[*held]opened{}, time: l.writeTime(), closed: l.closedIn(table)}
+	return &Txn{
+		lane: l, table: table, waiter: rowlock.Waiter{Began: time.Now()},
+		opened: map[*held]opened{}, time: l.writeTime(), closed: l.closedIn(table),
+	}
 }
 
 // Update returns a client's transaction on one row, which it has locked. Call end when the request is answered.
-func (l *Lane) Update(ctx context.Context, table ids.Table, row []byte, terms *late.Terms, fingerprint Fingerprint) (_ *Txn, end func(), _ error) {
+func (l *Lane) Update(
+	ctx context.Context, table ids.Table, row []byte, terms *late.Terms, fingerprint rowlock.Fingerprint,
+) (_ *Txn, end func(), _ error) {
 	turn, err := l.queue.Await(ctx, l.Late, terms, []late.Row{late.RowOf(table, row)}, maxDelay)
 	if err != nil {
 		return nil, nil, err
 	}
 	tx := l.NewTxn(table)
-	tx.terms, tx.turn, tx.fingerprint = terms, turn, fingerprint
+	tx.terms, tx.turn, tx.waiter.Fingerprint = terms, turn, fingerprint
 	end = func() {
 		tx.Close()
 		turn.Leave()
@@ -99,10 +78,6 @@ func (l *Lane) Update(ctx context.Context, table ids.Table, row []byte, terms *l
 
 // Lock takes the rows that the transaction may read and write, and a snapshot
 // of those that are served here. It is called once.
-//
-// A client's transaction holds room that writes to other rows need, and may share its call with them. So it
-// waits only until maxDelay after NewTxn. For a row whose holder has already had it so long, only a few small ones wait at all, and now and then a large one.
-// Those that are refused keep a place, or a caller who sends one slow update after another would always get the row again.
 func (tx *Txn) Lock(ctx context.Context, rows ...[]byte) error {
 	l := tx.lane
 	if err := l.available(); err != nil {
@@ -110,9 +85,11 @@ func (tx *Txn) Lock(ctx context.Context, rows ...[]byte) error {
 	}
 	rows = slices.CompactFunc(slices.SortedFunc(slices.Values(rows), bytes.Compare), bytes.Equal)
 	for _, row := range rows {
-		if err := tx.lockRow(ctx, rowID{tx.table, string(row)}); err != nil {
+		id := rowlock.ID{Table: tx.table, Row: string(row)}
+		if err := l.rowLocks.Lock(ctx, id, &tx.waiter); err != nil {
 			return err
 		}
+		tx.locks = append(tx.locks, id)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -125,135 +102,17 @@ func (tx *Txn) Lock(ctx context.Context, rows ...[]byte) error {
 	return nil
 }
 
-func (tx *Txn) lockRow(ctx context.Context, id rowID) error {
-	l := tx.lane
-	l.mu.Lock()
-	lock := l.locked[id]
-	if lock == nil {
-		lock = &rowLock{held: make(chan struct{}, 1)}
-		l.locked[id] = lock
-	}
-	lock.users++
-	if lock.users == 1 {
-		lock.since = time.Now()
-		if !lock.places.any() {
-			lock.held <- struct{}{}
-			tx.locks = append(tx.locks, id)
-			l.mu.Unlock()
-			return nil
-		}
-	}
-	since, crowded := lock.since, lock.users > 1+fewWaiters
-	l.mu.Unlock()
-
-	got := tx.await(ctx, lock, time.Since(since) > maxDelay, crowded)
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	slow := !got && time.Since(lock.since) >= maxDelay
-	if tx.fingerprint != nil && (slow || lock.places.any()) {
-		l.mu.Unlock()
-		write := tx.fingerprint() // It reads all of a write, which may be large.
-		l.mu.Lock()
-		if got && !lock.places.take(write) {
-			got, lock.since = false, time.Now() // Or a series of refusals would pass for one slow hold.
-			<-lock.held
-		}
-		if !got {
-			lock.places.keep(write, tx.callBytes)
-		}
-	}
-	if !got {
-		l.leave(id)
-		return errs.New(errs.Busy, "the row is busy with other writes")
-	}
-	tx.locks = append(tx.locks, id)
-	return nil
-}
-
-// await reports whether it has got a lock.
-func (tx *Txn) await(ctx context.Context, lock *rowLock, heldForLong, crowded bool) bool {
-	select {
-	case lock.held <- struct{}{}:
-		return true
-	default:
-	}
-	if tx.table != ids.Catalog {
-		if heldForLong && (crowded || tx.callBytes > bulkyBytes && !tx.lane.takeBulkyTurn()) {
-			return false
-		}
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, maxDelay-time.Since(tx.began))
-		defer cancel()
-	}
-	select {
-	case lock.held <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// takeBulkyTurn reports whether a large call may wait for a row that is held for long. The first to ask only begins the series of turns.
-func (l *Lane) takeBulkyTurn() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	idle := time.Since(l.bulkyTurn)
-	if idle < bulkyTurnEvery {
-		return false
-	}
-	l.bulkyTurn = time.Now()
-	return idle < bulkyTurnLapses
-}
-
-// leave needs l.mu.
-func (l *Lane) leave(id rowID) {
-	l.locked[id].users--
-	l.forget(id)
-}
-
-// forget needs l.mu. It deletes a lock that nobody uses, once its last owed place has lapsed.
-func (l *Lane) forget(id rowID) {
-	lock := l.locked[id]
-	if lock == nil || lock.users > 0 {
-		return
-	}
-	if lock.places.owed.prune(); len(lock.places.owed) == 0 {
-		delete(l.locked, id)
-	} else if lock.lapse == nil {
-		lock.lapse = time.AfterFunc(placeKept, func() {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			lock.lapse = nil
-			l.forget(id)
-		})
-	}
-}
-
-// unlock needs Lane.mu.
 func (tx *Txn) unlock() {
-	for _, id := range tx.locks {
-		lock := tx.lane.locked[id]
-		<-lock.held
-		if lock.places.any() {
-			lock.places.released(time.Since(lock.since))
-		}
-		if lock.users > 1 {
-			lock.since = time.Now()
-		}
-		tx.lane.leave(id)
+	if len(tx.locks) > 0 {
+		tx.lane.rowLocks.Unlock(tx.locks...)
+		tx.locks = nil
 	}
-	tx.locks = nil
 }
 
 // Close ends the transaction.
 func (tx *Txn) Close() {
 	l := tx.lane
-	if len(tx.locks) > 0 {
-		l.mu.Lock()
-		tx.unlock()
-		l.mu.Unlock()
-	}
+	tx.unlock()
 	if tx.queued <= l.Log.Durable() {
 		tx.closeViews()
 		return

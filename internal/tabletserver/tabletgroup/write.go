@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 )
 
 // carefulAtOnce bounds the rows of one write that are being read.
@@ -41,7 +42,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	if err := w.load(request); err != nil {
 		return nil, err
 	}
-	if request.Terms != nil && w.cells.Size() > bulkyBytes { // Its frame may be small, but it holds room here.
+	if request.Terms != nil && w.cells.Size() > rowlock.LargeCallBytes { // Its frame may be small, but it holds room here.
 		request.Terms.Patient = false
 	}
 	turn, err := l.queue.Await(ctx, l.Late, request.Terms, w.rows, maxDelay)
@@ -59,8 +60,8 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 		txns := make([]*Txn, len(rows))
 		for i := range txns {
 			txns[i] = l.NewTxn(w.table)
-			txns[i].terms, txns[i].turn, txns[i].callBytes = request.Terms, turn, w.cells.Size()
-			txns[i].fingerprint = func() uint64 { return w.fingerprint(rows[i][0]) }
+			txns[i].terms, txns[i].turn, txns[i].waiter.CallBytes = request.Terms, turn, w.cells.Size()
+			txns[i].waiter.Fingerprint = func() uint64 { return w.fingerprint(rows[i][0]) }
 			defer txns[i].Close()
 		}
 		careful := ctx
@@ -97,7 +98,7 @@ func (l *Lane) writePlain(ctx context.Context, w *write, terms *late.Terms, turn
 			return 0, err
 		}
 		l.mu.Lock()
-		if !w.record.gatesStand() || w.markLocked(l.locked) || l.markRestamped(w) {
+		if !w.record.gatesStand() || w.markLocked(&l.rowLocks) || l.markRestamped(w) {
 			l.mu.Unlock()
 			continue
 		}

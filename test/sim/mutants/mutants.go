@@ -150,7 +150,7 @@ var mutants = []mutant{
 	},
 	{
 		"add to a sum without locking its row", "internal/tabletserver/tabletgroup/txn.go",
-		"tx.lockRow(ctx, rowID{tx.table, string(row)})", "tx.lockRow(ctx, rowID{tx.table, string(row) + string(rune(l.Log.Last()%2))})",
+		"Row: string(row)}", "Row: string(row) + string(rune(l.Log.Last()%2))}",
 		[]string{"TestTheVaultThroughSchedules"},
 	},
 	{

@@ -1,4 +1,4 @@
-package tabletgroup
+package rowlock
 
 import (
 	"context"
@@ -13,24 +13,24 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 )
 
+var theRow = ID{ids.Catalog + 1, "row"}
+
 // holdRow takes a row, keeps it for some time, and lets it go.
-func holdRow(ctx context.Context, l *Lane, d time.Duration, bulky bool) error {
-	return holdRowAs(ctx, l, rand.Uint64(), d, bulky)
+func holdRow(ctx context.Context, l *Table, d time.Duration, large bool) error {
+	return holdRowAs(ctx, l, rand.Uint64(), d, large)
 }
 
 // holdRowAs is holdRow for one attempt at a write.
-func holdRowAs(ctx context.Context, l *Lane, write uint64, d time.Duration, bulky bool) error {
-	tx := &Txn{lane: l, table: ids.Catalog + 1, began: time.Now(), fingerprint: func() uint64 { return write }}
-	if bulky {
-		tx.callBytes = bulkyBytes + 1
+func holdRowAs(ctx context.Context, l *Table, write uint64, d time.Duration, large bool) error {
+	w := &Waiter{Began: time.Now(), Fingerprint: func() uint64 { return write }}
+	if large {
+		w.CallBytes = LargeCallBytes + 1
 	}
-	if err := tx.lockRow(ctx, rowID{tx.table, "row"}); err != nil {
+	if err := l.Lock(ctx, theRow, w); err != nil {
 		return err
 	}
 	_ = backoff.Sleep(ctx, d)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	tx.unlock()
+	l.Unlock(theRow)
 	return nil
 }
 
@@ -53,9 +53,9 @@ func TestBugVerySlowUpdatesOfARowStarveItsLargeWrites(t *testing.T) {
 func TestAWriteWaitsForSlowCallersInTurn(t *testing.T) {
 	for each, crowds := range map[time.Duration][]int{time.Second: {1, 3, fewWaiters + 4}, 3 * time.Second: {1, 3}, 25 * time.Second: {1, 3}} {
 		for _, callers := range crowds {
-			for _, bulky := range []bool{false, true} {
+			for _, large := range []bool{false, true} {
 				synctest.Test(t, func(t *testing.T) {
-					l := &Lane{locked: map[rowID]*rowLock{}}
+					l := new(Table)
 					ctx, cancel := context.WithCancel(t.Context())
 					var slow sync.WaitGroup
 					var updates atomic.Int64
@@ -70,10 +70,10 @@ func TestAWriteWaitsForSlowCallersInTurn(t *testing.T) {
 					time.Sleep(rand.N(3 * each))
 					within, stop := context.WithTimeout(ctx, time.Hour)
 					before := updates.Load()
-					err := insist(within, l, 0, bulky)
+					err := insist(within, l, 0, large)
 					// The write may come at the end of one update, and another may end as it goes.
 					if ahead := updates.Load() - before; err != nil || ahead > int64(2*callers+2) {
-						t.Errorf("with %d callers whose updates take %v, %d went ahead of a write (large: %v), which ended with %v", callers, each, ahead, bulky, err)
+						t.Errorf("with %d callers whose updates take %v, %d went ahead of a write (large: %v), which ended with %v", callers, each, ahead, large, err)
 					}
 					stop()
 					cancel()
@@ -86,11 +86,11 @@ func TestAWriteWaitsForSlowCallersInTurn(t *testing.T) {
 
 func TestThePlaceOfAWriteThatWasGivenUpLapses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &Lane{locked: map[rowID]*rowLock{}}
+		l := new(Table)
 		giveUpBehind := func(hold time.Duration) {
 			var running sync.WaitGroup
 			running.Go(func() { _ = holdRow(t.Context(), l, hold, false) })
-			time.Sleep(hold - maxDelay - time.Millisecond)
+			time.Sleep(hold - maxWait - time.Millisecond)
 			if holdRow(t.Context(), l, 0, false) == nil {
 				t.Error("it got a row that is held")
 			}
@@ -104,30 +104,30 @@ func TestThePlaceOfAWriteThatWasGivenUpLapses(t *testing.T) {
 		if holdRow(t.Context(), l, 0, false) == nil {
 			t.Error("the row was not kept")
 		}
-		time.Sleep(placeKept)
+		time.Sleep(reservationKept)
 		if err := holdRow(t.Context(), l, 0, false); err != nil {
 			t.Errorf("after the place has lapsed: %v", err)
 		}
 		giveUpBehind(time.Minute)
-		time.Sleep(2 * placeKept)
+		time.Sleep(2 * reservationKept)
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if len(l.locked) > 0 {
+		if len(l.locks) > 0 {
 			t.Error("the lock is still there")
 		}
 	})
 }
 
 // insist tries a write again as a client does.
-func insist(ctx context.Context, l *Lane, d time.Duration, bulky bool) error {
+func insist(ctx context.Context, l *Table, d time.Duration, large bool) error {
 	write := rand.Uint64()
-	return backoff.Until(ctx, func() error { return holdRowAs(ctx, l, write, d, bulky) })
+	return backoff.Until(ctx, func() error { return holdRowAs(ctx, l, write, d, large) })
 }
 
 // While they wait, they hold room that writes to other rows need.
 func TestLargeWritesWaitForAStuckRowATenthOfTheTimeAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &Lane{locked: map[rowID]*rowLock{}}
+		l := new(Table)
 		var running sync.WaitGroup
 		running.Go(func() { _ = holdRow(t.Context(), l, 2*time.Minute, false) })
 		time.Sleep(time.Second)
@@ -151,9 +151,9 @@ func TestLargeWritesWaitForAStuckRowATenthOfTheTimeAtMost(t *testing.T) {
 	})
 }
 
-func writeAmongSlowUpdates(t *testing.T, each time.Duration, bulky bool) {
+func writeAmongSlowUpdates(t *testing.T, each time.Duration, large bool) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &Lane{locked: map[rowID]*rowLock{}}
+		l := new(Table)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		var slow, others sync.WaitGroup
 		slow.Go(func() {
@@ -167,7 +167,7 @@ func writeAmongSlowUpdates(t *testing.T, each time.Duration, bulky bool) {
 		time.Sleep(time.Millisecond)
 		for range 8 {
 			others.Go(func() {
-				if err := insist(ctx, l, 0, bulky); err != nil {
+				if err := insist(ctx, l, 0, large); err != nil {
 					t.Error(err)
 				}
 			})
@@ -181,13 +181,13 @@ func writeAmongSlowUpdates(t *testing.T, each time.Duration, bulky bool) {
 // Those would keep writes to other rows waiting for room, or for a place among the updates.
 func TestNoLargeWriteAndNoCrowdWaitsForARowThatIsHeldForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &Lane{locked: map[rowID]*rowLock{}}
+		l := new(Table)
 		var running sync.WaitGroup
 		defer running.Wait()
 		running.Go(func() { _ = holdRow(t.Context(), l, time.Minute, false) })
 		time.Sleep(time.Second)
-		refusedAtOnce := func(bulky bool) {
-			if began := time.Now(); holdRow(t.Context(), l, 0, bulky) == nil || time.Since(began) > 0 {
+		refusedAtOnce := func(large bool) {
+			if began := time.Now(); holdRow(t.Context(), l, 0, large) == nil || time.Since(began) > 0 {
 				t.Errorf("it ended after %v", time.Since(began))
 			}
 		}
@@ -203,7 +203,7 @@ func TestNoLargeWriteAndNoCrowdWaitsForARowThatIsHeldForLong(t *testing.T) {
 // B89: writes that are sent away pass the lock from one to the next. That is no slow hold, and must begin no round.
 func TestBugRefusalsAtAHotRowBeginOneRoundAfterAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &Lane{locked: map[rowID]*rowLock{}}
+		l := new(Table)
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		defer running.Wait()
@@ -214,22 +214,20 @@ func TestBugRefusalsAtAHotRowBeginOneRoundAfterAnother(t *testing.T) {
 		for range 4 {
 			running.Go(func() {
 				for ctx.Err() == nil { // None is sent again.
-					tx := &Txn{lane: l, table: ids.Catalog + 1, began: time.Now()}
-					tx.fingerprint = func() uint64 { time.Sleep(10 * time.Millisecond); return rand.Uint64() }
-					if tx.lockRow(ctx, rowID{tx.table, "row"}) == nil {
+					w := &Waiter{Began: time.Now()}
+					w.Fingerprint = func() uint64 { time.Sleep(10 * time.Millisecond); return rand.Uint64() }
+					if l.Lock(ctx, theRow, w) == nil {
 						applied.Add(1)
-						l.mu.Lock()
-						tx.unlock()
-						l.mu.Unlock()
+						l.Unlock(theRow)
 						time.Sleep(time.Millisecond)
 					}
 				}
 			})
 		}
-		time.Sleep(2*slowHold + placeKept + maxDelay)
+		time.Sleep(2*slowHold + reservationKept + maxWait)
 		for range 20 {
 			before := applied.Load()
-			if time.Sleep(maxDelay); applied.Load() == before {
+			if time.Sleep(maxWait); applied.Load() == before {
 				t.Fatal("the row is kept again, though nobody has held it for long")
 			}
 		}
