@@ -92,7 +92,7 @@ func (l *Lane) tryPublish(revisions []revision) (lost []*held, _ error) {
 		r.merging.changed(r.next.Contents)
 	}
 	l.rowsDue.Raise()
-	l.roomMade.Raise()
+	l.admission.Freed()
 	l.compactDue.Raise()
 	return lost, nil
 }

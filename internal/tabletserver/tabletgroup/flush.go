@@ -33,9 +33,6 @@ const (
 	failurePause = 250 * time.Millisecond
 )
 
-// flushAbove leaves writers room for the time that a flush takes.
-func (l *Lane) flushAbove() int64 { return l.memtableLimit.Load() * 3 / 4 }
-
 // buffered returns the bytes of the tablet's unflushed cells, before compression.
 func (h *held) buffered() int64 {
 	size, _ := h.data.Buffered()
@@ -158,15 +155,12 @@ func (l *Lane) flushInBackground() {
 	finished := make(chan memtable.Size, l.Workers)
 	var workers int
 	var leaving memtable.Size // What the running flushes will free.
-	shortOfMemory := func() bool {
-		staying := l.Env.Memtables.Size().Minus(leaving)
-		return l.charge(staying) > l.flushAbove() || l.shortOfDisk(staying)
-	}
+	shortOfMemory := func() bool { return l.admission.NeedsFlush(l.Env.Memtables.Size().Minus(leaving)) }
 	check := time.NewTicker(flushCheck)
 	defer check.Stop()
 	for {
 		select {
-		case <-l.flushDue:
+		case <-l.admission.FlushDue():
 			if !shortOfMemory() {
 				continue
 			}
@@ -216,7 +210,7 @@ func (l *Lane) lockDueForFlush(shortOfMemory, alone bool) (batch []*held) {
 	var candidates []flushCandidate
 	for h := range l.all() {
 		if size, oldest := h.data.Buffered(); oldest != 0 && !l.tooDeepToFlush(h) {
-			candidates = append(candidates, flushCandidate{h, l.charge(size), size.Written, oldest})
+			candidates = append(candidates, flushCandidate{h, l.admission.Charge(size), size.Written, oldest})
 		}
 	}
 	var size flushSize
@@ -242,7 +236,7 @@ func (l *Lane) lockDueForFlush(shortOfMemory, alone bool) (batch []*held) {
 			return size.bytes < l.BufferBytes/8 && (len(batch) == 0 || c.charge >= candidates[0].charge/4)
 		})
 	}
-	take(func(c flushCandidate) bool { return c.written > l.flushAbove() })
+	take(func(c flushCandidate) bool { return c.written > l.admission.FlushAbove() })
 	if alone {
 		// Thousands that go idle one by one would otherwise get a file each.
 		idle := idleFlush

@@ -24,7 +24,7 @@
 //
 // # Where things are
 //
-//	a write        write.go, admit.go, request.go, record.go, stamp.go, closed.go; txn.go if it must read first
+//	a write        write.go, throttle.go, request.go, record.go, stamp.go, closed.go; txn.go if it must read first
 //	a read         read.go
 //	any change     layout.go has the tablets and their locks, change.go the commit, pause.go the gates
 //	on request     open.go and recover.go, orders.go, handover.go, split.go, drop.go
@@ -56,6 +56,7 @@ import (
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/wal"
 	"github.com/terntables/tern/internal/tabletserver/pacing"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 )
 
@@ -81,7 +82,7 @@ type Config struct {
 	// FlushCatalog returns once every commit that was made before the call is in the catalog's files.
 	FlushCatalog func(context.Context) error
 
-	BufferBytes int64 // Writes wait while the memtables hold more: see charge.
+	BufferBytes int64 // Writes wait while the memtables hold more: see admission.Controller.Charge.
 	LogBytes    int64 // Tablets are flushed so that recovery need replay no more.
 	Workers     int   // How many flushes, compactions and packings of memtables run at once, of each.
 	Vital       bool  // It is the catalog's, and may use the last room on the storage nodes.
@@ -107,15 +108,10 @@ type Lane struct {
 	pauses   laneHistory
 	queue    late.Queue
 
-	inFlight      *semaphore.Weighted // Bytes of writes between decoding and answering.
-	claimedDisk   atomic.Int64        // The same, of those that came while the storage nodes were short of room.
-	refusedDisk   atomic.Int64        // The size of a write that must wait until unflushed cells have left it room there.
-	memtableLimit atomic.Int64        // BufferBytes, or less while the process is short of memory.
-	packQueue     chan *held
-	flushDue      notify.Signal
-	compactDue    notify.Signal
-	rowsDue       notify.Signal
-	roomMade      notify.Broadcast // After every flush, and every packing of a memtable.
+	admission  *admission.Controller
+	packQueue  chan *held
+	compactDue notify.Signal
+	rowsDue    notify.Signal
 
 	merges  atomic.Int32 // How many rounds of background compaction are running.
 	hurried atomic.Bool  // Their backlog is long, or writers are being held back.
@@ -139,9 +135,7 @@ func New(ctx context.Context, c Config) *Lane {
 		ctx:        ctx,
 		claims:     map[tabletID]bool{},
 		departed:   map[*held]bool{},
-		inFlight:   semaphore.NewWeighted(maxInFlightBytes),
 		packQueue:  make(chan *held, maxQueuedPacks),
-		flushDue:   notify.NewSignal(),
 		compactDue: notify.NewSignal(),
 		rowsDue:    notify.NewSignal(),
 		pacer:      pacing.New(),
@@ -149,7 +143,11 @@ func New(ctx context.Context, c Config) *Lane {
 		tieringTurn: semaphore.NewWeighted(1),
 	}
 	l.Env.Memtables.Limit = c.BufferBytes
-	l.memtableLimit.Store(c.BufferBytes)
+	l.admission = admission.New(admission.Config{
+		Server: c.Owner.Name, Log: c.Log, Memtables: &c.Env.Memtables,
+		BucketFails: func() bool { return l.Creator.Refusal() != nil && !l.hasTiered() },
+		BufferBytes: c.BufferBytes, LogBytes: c.LogBytes, Vital: c.Vital,
+	})
 	l.layout.Store(&layout{})
 	l.totals.Store(&totals{})
 	l.Advise(Advice{Settings: wire.DefaultSettings()})
@@ -185,6 +183,9 @@ func (l *Lane) Advise(a Advice) {
 	l.advice.Store(&a)
 	l.pacer.SetLimit(a.CompactionBytesPerS)
 }
+
+// LimitMemtables puts a limit of at most BufferBytes in the place of that.
+func (l *Lane) LimitMemtables(bytes int64) { l.admission.LimitMemtables(bytes) }
 
 // available refuses requests while there is reason to think that they are in vain.
 //

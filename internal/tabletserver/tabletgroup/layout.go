@@ -232,7 +232,7 @@ func (l *Lane) rearrange(out, in []*held) {
 	}
 	l.layout.Store(&next)
 	l.rowsDue.Raise()
-	l.roomMade.Raise()
+	l.admission.Freed()
 	l.compactDue.Raise()
 }
 

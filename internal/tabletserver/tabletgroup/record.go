@@ -192,7 +192,5 @@ func (l *Lane) afterCommit(rec *record, durable ids.Position) {
 			l.packSoon(p.held)
 		}
 	}
-	if l.charged() > l.flushAbove() {
-		l.flushDue.Raise()
-	}
+	l.admission.Applied()
 }

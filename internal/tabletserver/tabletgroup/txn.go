@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 	"github.com/terntables/tern/internal/tabletserver/update"
 )
@@ -59,7 +60,7 @@ func (l *Lane) NewTxn(table ids.Table) *Txn {
 func (l *Lane) Update(
 	ctx context.Context, table ids.Table, row []byte, terms *late.Terms, fingerprint rowlock.Fingerprint,
 ) (_ *Txn, end func(), _ error) {
-	turn, err := l.queue.Await(ctx, l.Late, terms, []late.Row{late.RowOf(table, row)}, maxDelay)
+	turn, err := l.queue.Await(ctx, l.Late, terms, []late.Row{late.RowOf(table, row)}, admission.MaxDelay)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 )
 
@@ -45,7 +46,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	if request.Terms != nil && w.cells.Size() > rowlock.LargeCallBytes { // Its frame may be small, but it holds room here.
 		request.Terms.Patient = false
 	}
-	turn, err := l.queue.Await(ctx, l.Late, request.Terms, w.rows, maxDelay)
+	turn, err := l.queue.Await(ctx, l.Late, request.Terms, w.rows, admission.MaxDelay)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +68,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 		careful := ctx
 		if last != 0 { // Those entries may be other callers', and must not wait long for these.
 			var cancel context.CancelFunc
-			careful, cancel = context.WithTimeout(ctx, maxDelay)
+			careful, cancel = context.WithTimeout(ctx, admission.MaxDelay)
 			defer cancel()
 		}
 		last = max(last, l.writeCarefulRows(careful, txns, w, rows))
