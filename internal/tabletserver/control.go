@@ -21,6 +21,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/wal"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 )
 
 func (s *server) handleControl(calls *rpc.Server) {
@@ -232,7 +233,7 @@ func (s *server) obey(ctx context.Context, in *incarnation, order *control.Order
 		return nil, errs.New(errs.Invalid, "malformed order: it names no tablet")
 	}
 	done, err := s.carryOut(ctx, in, order)
-	return &control.OrderReply{Done: done, Error: errs.From(err), Advancing: errors.Is(err, tabletgroup.ErrMergingFirst)}, nil
+	return &control.OrderReply{Done: done, Error: errs.From(err), Advancing: errors.Is(err, maintenance.ErrMergingFirst)}, nil
 }
 
 func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.Order) ([]int, error) {

@@ -8,24 +8,11 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 )
-
-// revision is the next state of a tablet.
-type revision struct {
-	*held
-	next    catalog.Row
-	flushed *tablet.Frozen // The buffers that next has in a file, if any.
-}
-
-func (h *held) revise() revision {
-	r := revision{held: h, next: *h.row.Load()}
-	r.next.Clock = h.clock.Last()
-	return r
-}
 
 // commitRows makes changes to the catalog. If it fails, either none was made, or
 // the lane has ended: it no longer knows its rows, and leaves them to recovery.
@@ -63,37 +50,33 @@ func (l *Lane) giveUp(because error) {
 
 // publish commits revisions of locked tablets and installs them. It fails as
 // commitRows does.
-func (l *Lane) publish(revisions []revision) error {
+func (l *Lane) publish(revisions []maintenance.Revision) error {
 	lost, err := l.tryPublish(revisions)
 	l.abandon(lost)
 	return err
 }
 
 // tryPublish is publish, but returns the tablets whose rows somebody else has changed.
-func (l *Lane) tryPublish(revisions []revision) (lost []*held, _ error) {
+func (l *Lane) tryPublish(revisions []maintenance.Revision) (lost []*held, _ error) {
 	changes := make([]catalog.Change, len(revisions))
 	for i := range revisions {
 		r := &revisions[i]
-		r.next.Contents = r.next.Contents.Reach(l.timeRecord())
-		changes[i] = catalog.Replace([]catalog.Row{*r.row.Load()}, []*catalog.Row{&r.next})
+		r.Next.Contents = r.Next.Contents.Reach(l.timeRecord())
+		changes[i] = catalog.Replace([]catalog.Row{*r.Row()}, []*catalog.Row{&r.Next})
 	}
 	outcomes, err := l.commitRows(changes)
 	if err != nil {
 		return nil, err
 	}
 	for i, r := range revisions {
-		if outcomes[i] != catalog.Applied {
-			lost = append(lost, r.held)
-			continue
+		if outcomes[i] == catalog.Applied {
+			r.Install()
+		} else if !r.Gone {
+			lost = append(lost, l.heldOf(r.Tablet))
 		}
-		// The row is a copy: a pointer into r would keep the flushed memtables alive.
-		r.row.Store(new(r.next))
-		r.data.Install(r.next.Contents, r.flushed)
-		r.merging.changed(r.next.Contents)
 	}
 	l.rowsDue.Raise()
-	l.admission.Freed()
-	l.compactDue.Raise()
+	l.maintenance.Changed()
 	return lost, nil
 }
 
@@ -107,11 +90,11 @@ func (l *Lane) abandon(lost []*held) {
 	var ready []schema.Table
 	_ = backoff.Until(l.ctx, func() (err error) { ready, err = l.Catalog.Tables(l.ctx, registry.Ready); return err })
 	for _, table := range ready {
-		if slices.ContainsFunc(lost, func(h *held) bool { return h.table == table.ID }) {
+		if slices.ContainsFunc(lost, func(h *held) bool { return h.Table == table.ID }) {
 			l.giveUp(fmt.Errorf("the catalog's rows for table %q are not those that this server committed", table.Name))
 		}
 	}
-	l.Logger.Info("tablets are no longer this server's", "table", lost[0].table, "tablets", len(lost))
+	l.Logger.Info("tablets are no longer this server's", "table", lost[0].Table, "tablets", len(lost))
 	l.replace(lost, nil)
 }
 
@@ -119,7 +102,7 @@ func (l *Lane) abandon(lost []*held) {
 func (l *Lane) reshape(batch []*held, next []*catalog.Row) (applied bool, _ error) {
 	old := make([]catalog.Row, len(batch))
 	for i, h := range batch {
-		old[i] = *h.row.Load()
+		old[i] = *h.Row()
 	}
 	outcomes, err := l.commitRows([]catalog.Change{catalog.Replace(old, next)})
 	switch {

@@ -16,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 )
 
 // A drop of rows pauses its tablet's writes for a moment, flushes it, and may cut its slices short, which spoils
@@ -31,11 +32,6 @@ const (
 	// maxStuckDropBytes takes its place while they cannot be rewritten, or if that needs the bucket of a tiered table.
 	maxStuckDropBytes = 16 * maxDropBytes
 )
-
-// dropping is what a tablet remembers of its last drop. The change lock guards it.
-type dropping struct {
-	unmerged bool // No merge has been committed since.
-}
 
 // A write that was given up before a drop must not bring a row back, and its sender calls it off only with its next write.
 // So a drop counts as an arrival. But drops can come faster than a distant writer can take a reading and use it, so
@@ -115,12 +111,12 @@ var errDropsAhead = errs.New(errs.Busy, "a tablet has had many ranges dropped, a
 // refuseDrop says why a locked tablet cannot go from one contents to another just now, if it cannot.
 func (l *Lane) refuseDrop(h *held, now, then tablet.Contents) error {
 	// A merge may need the drop first: to get room on full disks, or to be rid of a file that cannot be read.
-	canMerge := !l.Log.OutOfRoom() && !h.merging.failed.Load()
-	starvesMerging := canMerge && h.dropping.unmerged && compaction.Depth(then) > compaction.MaxDepth
+	canMerge := !l.Log.OutOfRoom() && !h.CompactionFailedLately()
+	starvesMerging := canMerge && h.DroppedSinceCompaction && compaction.Depth(then) > compaction.MaxDepth
 	if starvesMerging {
 		return errDropsAhead
 	}
-	stuck := !canMerge || h.merging.failing.Load() || h.tieringFails.Load()
+	stuck := !canMerge || h.RewritesFail()
 	limit := maxDropBytes
 	if stuck || now.Tiered() && now.BucketBytes() > 0 {
 		limit = maxStuckDropBytes
@@ -206,7 +202,7 @@ func (l *Lane) takeDrops(h *held) (taken []*waitingDrop) {
 	var waiting []*waitingDrop
 	if !time.Now().Before(h.respiteEnds) { // Otherwise they came during the last commit. The master orders them again.
 		h.waitingDrops = slices.DeleteFunc(h.waitingDrops, func(d *waitingDrop) bool {
-			due := d.epoch == h.row.Load().Epoch
+			due := d.epoch == h.Row().Epoch
 			if due {
 				waiting = append(waiting, d)
 			}
@@ -214,7 +210,7 @@ func (l *Lane) takeDrops(h *held) (taken []*waitingDrop) {
 		})
 	}
 	l.mu.Unlock()
-	then := h.data.Contents()
+	then := h.Data.Contents()
 	for _, d := range waiting {
 		next := d.apply(then)
 		if err := cmp.Or(l.Late.Check(d.terms, 0), l.refuseDrop(h, then, next)); err != nil && !d.callsOff {
@@ -304,8 +300,8 @@ func (l *Lane) measureDrops(ctx context.Context, batch []*held, drops map[*held]
 		if len(realDrops(drops[h])) == 0 {
 			continue
 		}
-		contents := h.data.Contents()
-		l.hurryLogExpiry(contents)
+		contents := h.Data.Contents()
+		l.maintenance.HurryLogExpiry(contents)
 		then := contents
 		for _, d := range drops[h] {
 			then = d.apply(then)
@@ -350,16 +346,17 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 	if len(wanted) == 0 {
 		return nil
 	}
-	edit := func(r *revision) {
-		r.next.Epoch++
-		for _, d := range drops[r.held] {
-			r.next.Ticket = max(r.next.Ticket, d.ticket)
+	edit := func(r *maintenance.Revision) {
+		r.Next.Epoch++
+		h := l.heldOf(r.Tablet)
+		for _, d := range drops[h] {
+			r.Next.Ticket = max(r.Next.Ticket, d.ticket)
 		}
-		for _, d := range realDrops(drops[r.held]) {
-			r.next.Contents = d.apply(r.next.Contents.WithDropTime(d.rows, r.data.Horizon()))
+		for _, d := range realDrops(drops[h]) {
+			r.Next.Contents = d.apply(r.Next.Contents.WithDropTime(d.rows, r.Data.Horizon()))
 		}
-		for i, s := range measured[r.held].Slices { // Flushes have only added others after these.
-			r.next.Contents.Slices[i].Bytes = s.Bytes
+		for i, s := range measured[h].Slices { // Flushes have only added others after these.
+			r.Next.Contents.Slices[i].Bytes = s.Bytes
 		}
 	}
 	l.mu.Lock()
@@ -369,7 +366,7 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 	l.mu.Unlock()
 	began := time.Now()
 	// Reads go on throughout. Nobody is told of the drop before they see it.
-	err = l.whilePaused(batch, pausing{commit: func(revisions []revision, _ *attempt) error {
+	err = l.whilePaused(batch, pausing{commit: func(revisions []maintenance.Revision, _ *attempt) error {
 		// Writes have stopped, so any that is made after the terms run out follows the drop.
 		overdue := false
 		for _, d := range wanted {
@@ -377,7 +374,7 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 			overdue = overdue || d.err != nil
 		}
 		if overdue {
-			return cmp.Or(l.publishFlush(revisions), error(errDropsAhead))
+			return cmp.Or(l.maintenance.PublishFlush(revisions), error(errDropsAhead))
 		}
 		return l.publishEdited(revisions, edit)
 	}})
@@ -386,11 +383,11 @@ func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
 	}
 	l.beginRespite(batch, began)
 	for _, d := range realDrops(wanted) {
-		d.at.dropping.unmerged = true
+		d.at.DroppedSinceCompaction = true
 	}
 	// The commit may have landed before the row was taken, and its answer been lost.
 	// No other order does harm if the master then gives it to the new owner.
-	if slices.ContainsFunc(batch, func(h *held) bool { return h.gone }) {
+	if slices.ContainsFunc(batch, func(h *held) bool { return h.Gone }) {
 		return errs.New(errs.Unknown, "%s lost a tablet while it was dropping rows", l.Owner.Name)
 	}
 	return nil

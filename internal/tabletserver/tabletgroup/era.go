@@ -1,14 +1,16 @@
 package tabletgroup
 
 import (
+	"math"
+	"sync/atomic"
+
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
-	"math"
-	"sync/atomic"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 )
 
 // timeRecord returns the newest record of the cluster's time.
@@ -25,8 +27,8 @@ func (l *Lane) adopt(row *catalog.Row, table schema.Table) {
 }
 
 // endEra pauses locked tablets, and commits an edit that may end their eras.
-func (l *Lane) endEra(batch []*held, edit func(*revision)) error {
-	return l.whilePaused(batch, pausing{commit: func(revisions []revision, _ *attempt) error {
+func (l *Lane) endEra(batch []*held, edit func(*maintenance.Revision)) error {
+	return l.whilePaused(batch, pausing{commit: func(revisions []maintenance.Revision, _ *attempt) error {
 		l.shutGates(batch, true) // No read may judge by a later horizon than the era ends with.
 		return l.publishEdited(revisions, edit)
 	}})
@@ -63,12 +65,12 @@ func (l *Lane) isBelowFloor(h *held, g *gate, r *clock.Record, timestamp int64) 
 	if f := g.floor.Load(); f != nil && f.steps == len(r.Steps) && timestamp >= f.micros {
 		return false
 	}
-	f := floorOf(h.data.Contents(), r)
+	f := floorOf(h.Data.Contents(), r)
 	if g.floor.Store(f); timestamp >= f.micros {
 		return false
 	}
 	// The write's record may be older than the tablet's last commit, and only so make it seem ahead.
-	if timestamp >= floorOf(h.data.Contents(), l.timeRecord()).micros {
+	if timestamp >= floorOf(h.Data.Contents(), l.timeRecord()).micros {
 		return false
 	}
 	if h.rewinding.CompareAndSwap(false, true) {
@@ -84,7 +86,7 @@ func (l *Lane) isBelowFloor(h *held, g *gate, r *clock.Record, timestamp int64) 
 
 // rewind begins an era at the cluster's horizon, if the tablet's is ahead of that and it is still here.
 func (l *Lane) rewind(h *held) error {
-	batch, _ := l.lockAll([]wire.Location{h.row.Load().Location})
+	batch, _ := l.lockAll([]wire.Location{h.Row().Location})
 	defer unlock(batch)
-	return l.endEra(batch, func(r *revision) { r.next.Contents = r.next.Contents.Reach(l.timeRecord()).Rewound() })
+	return l.endEra(batch, func(r *maintenance.Revision) { r.Next.Contents = r.Next.Contents.Reach(l.timeRecord()).Rewound() })
 }

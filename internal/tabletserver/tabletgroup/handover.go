@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 )
 
 // receiverLogTimeout is how long a handover waits, after its pause, for the receiver to log the rows.
@@ -32,7 +33,7 @@ type Receiver struct {
 
 // endsEra reports whether the receiver's claim brings a tablet a change of rules that it has not had.
 func (to Receiver) endsEra(h *held) bool {
-	row := h.row.Load()
+	row := h.Row()
 	return row.Schema < to.Table.Version && row.Contents.NeedsEra(to.Table.Families)
 }
 
@@ -59,7 +60,7 @@ func (l *Lane) HandOver(tablets []wire.Location, to Receiver, optional bool) (mo
 		optional: optional,
 		rehearse: to.Prepare,
 		resumed:  func() { to.Resumed(nil) },
-		commit: func(revisions []revision, a *attempt) error {
+		commit: func(revisions []maintenance.Revision, a *attempt) error {
 			l.shutGates(batch, slices.ContainsFunc(batch, to.endsEra)) // Invariant 1.
 			offer := func(ctx context.Context) error { return to.Open(ctx, offeredRows(revisions)) }
 			refusal := a.withinLimit(offer)
@@ -75,7 +76,7 @@ func (l *Lane) HandOver(tablets []wire.Location, to Receiver, optional bool) (mo
 		},
 	})
 	for i, h := range batch {
-		if h.gone {
+		if h.Gone {
 			moved = append(moved, indexes[i])
 		}
 	}
@@ -90,10 +91,10 @@ func (l *Lane) HandOver(tablets []wire.Location, to Receiver, optional bool) (mo
 }
 
 // offeredRows returns what the receiver is to claim. The rows have the versions that are stored.
-func offeredRows(revisions []revision) []catalog.Row {
+func offeredRows(revisions []maintenance.Revision) []catalog.Row {
 	rows := make([]catalog.Row, len(revisions))
 	for i, r := range revisions {
-		rows[i] = r.next
+		rows[i] = r.Next
 		disown(&rows[i])
 	}
 	return rows
@@ -107,9 +108,9 @@ func disown(row *catalog.Row) {
 
 // settleOffer commits the last flush of the tablets that the receiver has not claimed, after which
 // it never can, and forgets the others. It returns errTooSlow if some stay.
-func (l *Lane) settleOffer(revisions []revision) error {
+func (l *Lane) settleOffer(revisions []maintenance.Revision) error {
 	for i := range revisions {
-		revisions[i].next.Epoch++ // As a claim does, so that clients who were sent to the receiver come back.
+		revisions[i].Next.Epoch++ // As a claim does, so that clients who were sent to the receiver come back.
 	}
 	claimed, err := l.tryPublish(revisions)
 	if err != nil {
@@ -140,9 +141,9 @@ func (l *Lane) PrepareToOpen(ctx context.Context, at wire.Location) error {
 // Release is HandOver with no receiver: the tablets' rows are left with no owner, for the master to assign.
 func (l *Lane) Release(ctx context.Context, tablets []wire.Location, optional bool) ([]int, error) {
 	return l.each(ctx, tablets[:l.oneFlush(tablets)], func(batch []*held) error {
-		return l.whilePaused(batch, pausing{optional: optional, commit: func(revisions []revision, _ *attempt) error {
+		return l.whilePaused(batch, pausing{optional: optional, commit: func(revisions []maintenance.Revision, _ *attempt) error {
 			l.shutGates(batch, false)
-			return l.publishEdited(revisions, func(r *revision) { disown(&r.next) })
+			return l.publishEdited(revisions, func(r *maintenance.Revision) { disown(&r.Next) })
 		}})
 	})
 }

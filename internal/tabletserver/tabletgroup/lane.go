@@ -24,11 +24,11 @@
 //
 // # Where things are
 //
-//	a write        write.go, throttle.go, request.go, record.go, stamp.go, closed.go; txn.go if it must read first
+//	a write        write.go, package admission, throttle.go, request.go, record.go, stamp.go, closed.go; txn.go and package rowlock if it must read first
 //	a read         read.go
 //	any change     layout.go has the tablets and their locks, change.go the commit, pause.go the gates
-//	on request     open.go and recover.go, orders.go, handover.go, split.go, drop.go
-//	unasked        pack.go, flush.go, compact.go, tiering.go, propose.go; their files are made in output.go
+//	on request     open.go and package recovery, orders.go, handover.go, split.go, drop.go
+//	unasked        package maintenance, propose.go, rows.go
 //	for the master measure.go, offer.go
 package tabletgroup
 
@@ -37,9 +37,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
@@ -55,8 +52,8 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/wal"
-	"github.com/terntables/tern/internal/tabletserver/pacing"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 )
 
@@ -95,33 +92,23 @@ type Lane struct {
 
 	// mu is the commit lock. It orders writes, and is held to change the layout
 	// or a gate. It is never held across I/O.
-	mu          sync.Mutex
-	layout      atomic.Pointer[layout]
-	stamps      recentStamps
-	history     late.History
-	claims      map[tabletID]bool // The tablets, by start key, on their way into the layout.
-	departed    map[*held]bool    // The tablets that have left, and whose rows perhaps only the catalog's log has.
-	flushed     ids.Position      // No tablet needs the log up to here.
-	expireLogAt time.Time         // Unless it is zero, all that the log then has expires.
+	mu       sync.Mutex
+	layout   atomic.Pointer[layout]
+	stamps   recentStamps
+	history  late.History
+	claims   map[tabletID]bool // The tablets, by start key, on their way into the layout.
+	departed map[*held]bool    // The tablets that have left, and whose rows perhaps only the catalog's log has.
+	flushed  ids.Position      // No tablet needs the log up to here.
 
 	rowLocks rowlock.Table
 	pauses   laneHistory
 	queue    late.Queue
 
-	admission  *admission.Controller
-	packQueue  chan *held
-	compactDue notify.Signal
-	rowsDue    notify.Signal
+	admission   *admission.Controller
+	maintenance *maintenance.Manager
+	rowsDue     notify.Signal
 
-	merges  atomic.Int32 // How many rounds of background compaction are running.
-	hurried atomic.Bool  // Their backlog is long, or writers are being held back.
-	pacer   *pacing.Pacer
-
-	tieringTurn *semaphore.Weighted // Of one. It is taken before any tablet is reserved for a compaction.
-
-	flushes atomic.Int32 // How many are running.
 	advice  atomic.Pointer[Advice]
-	delayed atomic.Int64 // Bytes of the writes that throttles are holding.
 	totals  atomic.Pointer[totals]
 	trouble bgerror.Board
 
@@ -131,23 +118,22 @@ type Lane struct {
 // New returns a lane with no tablets, which lasts as long as ctx.
 func New(ctx context.Context, c Config) *Lane {
 	l := &Lane{
-		Config:     c,
-		ctx:        ctx,
-		claims:     map[tabletID]bool{},
-		departed:   map[*held]bool{},
-		packQueue:  make(chan *held, maxQueuedPacks),
-		compactDue: notify.NewSignal(),
-		rowsDue:    notify.NewSignal(),
-		pacer:      pacing.New(),
-
-		tieringTurn: semaphore.NewWeighted(1),
+		Config:   c,
+		ctx:      ctx,
+		claims:   map[tabletID]bool{},
+		departed: map[*held]bool{},
+		rowsDue:  notify.NewSignal(),
 	}
 	l.Env.Memtables.Limit = c.BufferBytes
 	l.admission = admission.New(admission.Config{
 		Server: c.Owner.Name, Log: c.Log, Memtables: &c.Env.Memtables,
-		BucketFails: func() bool { return l.Creator.Refusal() != nil && !l.hasTiered() },
+		BucketFails: func() bool { return l.Creator.Refusal() != nil && !l.maintenance.HasTiered() },
 		BufferBytes: c.BufferBytes, LogBytes: c.LogBytes, Vital: c.Vital,
 	})
+	l.maintenance = maintenance.New(ctx, maintenance.Config{
+		Log: c.Log, Creator: c.Creator, Memtables: &c.Env.Memtables, Admission: l.admission, Logger: c.Logger,
+		BufferBytes: c.BufferBytes, LogBytes: c.LogBytes, Workers: c.Workers, Vital: c.Vital,
+	}, group{l})
 	l.layout.Store(&layout{})
 	l.totals.Store(&totals{})
 	l.Advise(Advice{Settings: wire.DefaultSettings()})
@@ -157,14 +143,9 @@ func New(ctx context.Context, c Config) *Lane {
 // Run does the lane's background work until the lane ends.
 func (l *Lane) Run() {
 	var running sync.WaitGroup
-	for range l.Workers {
-		running.Go(l.packInBackground)
-	}
-	running.Go(l.flushInBackground)
-	running.Go(l.compactInBackground)
+	running.Go(l.maintenance.Run)
 	running.Go(l.splitInBackground)
 	if !l.Vital {
-		running.Go(l.tierInBackground)
 		running.Go(l.logRowsInBackground)
 	}
 	running.Go(l.trimInBackground)
@@ -181,7 +162,7 @@ type Advice struct {
 // Advise replaces the lane's advice.
 func (l *Lane) Advise(a Advice) {
 	l.advice.Store(&a)
-	l.pacer.SetLimit(a.CompactionBytesPerS)
+	l.maintenance.Configure(a.Settings)
 }
 
 // LimitMemtables puts a limit of at most BufferBytes in the place of that.

@@ -10,24 +10,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
-	"github.com/terntables/tern/internal/tabletserver/backpressure"
-	"github.com/terntables/tern/internal/tabletserver/split"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 )
 
 // held is a tablet whose catalog row names this lane's owner.
 type held struct {
-	table ids.Table
-	keys  keys.Range
-	data  *tablet.Tablet
-	// replaying says that a dead server's log is still being turned into slices.
-	// Such a tablet has nothing in its buffers, and is replaced before it serves.
-	replaying bool
+	maintenance.Tablet
 
 	// gate is nil while the tablet takes neither writes nor reads. It is set
 	// under Lane.mu, to a new pointer each time, so a request that finds the same
@@ -39,9 +32,7 @@ type held struct {
 	// logged is the last of its rows that the lane's log was given, at loggedAt. Both are set under Lane.mu.
 	logged   atomic.Pointer[catalog.Row]
 	loggedAt ids.Position
-	// clock chooses the timestamps of its cells, under Lane.mu.
-	clock clock.Sequence
-	// loggedStamp is the latest of those that a record of this lane has carried, under Lane.mu. A refused write raises only clock.
+	// loggedStamp is the latest timestamp that a record of this lane has carried, under Lane.mu. A refused write raises only Clock.
 	loggedStamp int64
 	// arrived is from late.Guard.Arrive: since then no other server has had any of its keys, and no drop
 	// has begun but recentDrops. Both are guarded by Lane.mu.
@@ -55,21 +46,8 @@ type held struct {
 	written  time.Duration
 	withheld *withheld
 
-	changing chan struct{}               // The change lock: held by sending.
-	row      atomic.Pointer[catalog.Row] // As last committed. Set under the change lock.
-	gone     bool                        // Out of the layout. Guarded by the change lock.
-
-	packing   atomic.Bool // packSoon has been called, and has not finished.
-	merging   merging
-	dropping  dropping
 	missed    *missedPauses // Nil unless its latest pause was abandoned.
 	splitting splitting
-	lastFlush lastFlush
-	meter     split.Meter
-	misplaced atomic.Int64                          // The bytes that are due to move to or from the bucket.
-	throttle  atomic.Pointer[backpressure.Throttle] // Nil unless merging is behind.
-
-	tieringFails atomic.Bool // Its latest step to or from the bucket has failed.
 }
 
 // tabletID names a tablet by its table and its start key.
@@ -95,17 +73,38 @@ func (h *held) writeGate() *gate {
 }
 
 func newHeld(row *catalog.Row, data *tablet.Tablet) *held {
-	h := &held{table: row.Table, keys: row.Range, data: data, changing: make(chan struct{}, 1)}
-	h.row.Store(row)
-	h.clock.Resume(row.Clock)
-	h.merging.turn = make(chan struct{}, 1)
-	h.merging.changed(row.Contents)
+	h := new(held)
+	h.Init(row, data)
 	return h
 }
 
+// stored returns the tablets as maintenance knows them.
+func stored(batch []*held) []*maintenance.Tablet {
+	ts := make([]*maintenance.Tablet, len(batch))
+	for i, h := range batch {
+		ts[i] = &h.Tablet
+	}
+	return ts
+}
+
+// heldOf is the inverse of stored, for a locked tablet that has not gone.
+func (l *Lane) heldOf(t *maintenance.Tablet) *held { return l.tablets(t.Table).holding(t.Keys.Start) }
+
+// heldOfAll leaves out the tablets that have gone.
+func (l *Lane) heldOfAll(ts []*maintenance.Tablet) (batch []*held) {
+	for _, t := range ts {
+		if !t.Gone {
+			batch = append(batch, l.heldOf(t))
+		}
+	}
+	return batch
+}
+
+func compareHeld(a, b *held) int { return maintenance.Compare(&a.Tablet, &b.Tablet) }
+
 // openGate needs Lane.mu, unless h is not in the layout yet.
 func (h *held) openGate() {
-	h.gate.Store(&gate{families: sharedFamilies(h.row.Load().Contents.Families)})
+	h.gate.Store(&gate{families: sharedFamilies(h.Row().Contents.Families)})
 }
 
 var lastFamilies atomic.Pointer[schema.Families]
@@ -118,10 +117,6 @@ func sharedFamilies(fs schema.Families) schema.Families {
 	}
 	lastFamilies.Store(&fs)
 	return fs
-}
-
-func compareHeld(a, b *held) int {
-	return cmp.Or(cmp.Compare(a.table, b.table), bytes.Compare(a.keys.Start, b.keys.Start))
 }
 
 // layout is the lane's tablets by table. It is replaced, never modified.
@@ -161,12 +156,12 @@ func (l *Lane) all() iter.Seq[*held] {
 
 // startingAfter returns the index of the first tablet that starts after row.
 func (ts tablets) startingAfter(row []byte) int {
-	return sort.Search(len(ts), func(i int) bool { return bytes.Compare(ts[i].keys.Start, row) > 0 })
+	return sort.Search(len(ts), func(i int) bool { return bytes.Compare(ts[i].Keys.Start, row) > 0 })
 }
 
 // index returns where the tablet that holds row is, or -1.
 func (ts tablets) index(row []byte) int {
-	if i := ts.startingAfter(row) - 1; i >= 0 && keys.Below(row, ts[i].keys.End) {
+	if i := ts.startingAfter(row) - 1; i >= 0 && keys.Below(row, ts[i].Keys.End) {
 		return i
 	}
 	return -1
@@ -182,8 +177,8 @@ func (ts tablets) holding(row []byte) *held {
 
 // holdingJustBelow returns the tablet that holds the last keys before a range's end, or nil.
 func (ts tablets) holdingJustBelow(end []byte) *held {
-	i, _ := slices.BinarySearchFunc(ts, end, func(h *held, end []byte) int { return keys.CompareEnds(h.keys.End, end) })
-	if i < len(ts) && keys.Below(ts[i].keys.Start, end) {
+	i, _ := slices.BinarySearchFunc(ts, end, func(h *held, end []byte) int { return keys.CompareEnds(h.Keys.End, end) })
+	if i < len(ts) && keys.Below(ts[i].Keys.Start, end) {
 		return ts[i]
 	}
 	return nil
@@ -191,11 +186,11 @@ func (ts tablets) holdingJustBelow(end []byte) *held {
 
 func (ts tablets) overlapping(r keys.Range) tablets {
 	from := ts.startingAfter(r.Start)
-	if from > 0 && ts[from-1].keys.Overlaps(r) {
+	if from > 0 && ts[from-1].Keys.Overlaps(r) {
 		from--
 	}
 	to := from
-	for to < len(ts) && ts[to].keys.Overlaps(r) {
+	for to < len(ts) && ts[to].Keys.Overlaps(r) {
 		to++
 	}
 	return ts[from:to]
@@ -214,13 +209,13 @@ func (l *Lane) rearrange(out, in []*held) {
 	for _, h := range out {
 		arrived = max(arrived, h.lastArrival())
 		h.gate.Store(nil)
-		h.gone, leaving[h] = true, true
-		h.data.Close()
-		changed[h.table] = nil
+		h.Gone, leaving[h] = true, true
+		h.Data.Close()
+		changed[h.Table] = nil
 	}
 	for _, h := range in {
 		h.arrived = arrived
-		changed[h.table] = append(changed[h.table], h)
+		changed[h.Table] = append(changed[h.Table], h)
 	}
 	for table, ts := range changed {
 		ts = slices.DeleteFunc(append(ts, next.of(table).tablets...), func(h *held) bool { return leaving[h] })
@@ -232,8 +227,7 @@ func (l *Lane) rearrange(out, in []*held) {
 	}
 	l.layout.Store(&next)
 	l.rowsDue.Raise()
-	l.admission.Freed()
-	l.compactDue.Raise()
+	l.maintenance.Changed()
 }
 
 // replace is rearrange for a caller that does not hold l.mu.
@@ -243,49 +237,8 @@ func (l *Lane) replace(out, in []*held) {
 	l.rearrange(out, in)
 }
 
-// lock takes the change locks of tablets that are in the order of compareHeld,
-// and returns those that have not gone.
-func lock(batch []*held) (locked []*held) {
-	for _, h := range batch {
-		if h.changing <- struct{}{}; h.gone {
-			<-h.changing
-		} else {
-			locked = append(locked, h)
-		}
-	}
-	return locked
-}
-
-// tryLock takes the change lock if it is free and the tablet has not gone.
-func (h *held) tryLock() bool {
-	select {
-	case h.changing <- struct{}{}:
-		if !h.gone {
-			return true
-		}
-		<-h.changing
-	default:
-	}
-	return false
-}
-
 func unlock(batch []*held) {
 	for _, h := range batch {
-		<-h.changing
-	}
-}
-
-// lockCurrent locks the tablets that find returns, looking again if some are
-// replaced meanwhile.
-func lockCurrent(find func() []*held) []*held {
-	for {
-		found := find()
-		slices.SortFunc(found, compareHeld)
-		found = slices.Compact(found)
-		locked := lock(found)
-		if len(locked) == len(found) {
-			return locked
-		}
-		unlock(locked)
+		h.Unlock()
 	}
 }

@@ -34,16 +34,16 @@ func (l *Lane) measureInBackground() {
 func (l *Lane) measure(elapsed time.Duration) {
 	var t totals
 	piece := l.advice.Load().pieceLoad()
-	backlog, tablets := l.backlog(elapsed)
+	backlog, tablets := l.maintenance.Backlog(elapsed, l.totals.Load().throttled > 0)
 	for h := range l.all() {
-		h.meter.EndPeriod(elapsed)
-		t.writesPerS += h.meter.Rates().WritesPerS
-		t.readsPerS += h.meter.Rates().ReadsPerS
-		judging, note := h.meter.Watch(h.keys, piece)
+		h.Meter.EndPeriod(elapsed)
+		t.writesPerS += h.Meter.Rates().WritesPerS
+		t.readsPerS += h.Meter.Rates().ReadsPerS
+		judging, note := h.Meter.Watch(h.Keys, piece)
 		if t.judging = t.judging || judging; note != "" && len(t.notes) < maxObstacles {
 			t.notes = append(t.notes, note)
 		}
-		if l.adjustThrottle(h, backlog, tablets, elapsed) {
+		if l.maintenance.AdjustThrottle(&h.Tablet, backlog, tablets, elapsed) {
 			t.throttled++
 		}
 	}
@@ -61,21 +61,9 @@ func (l *Lane) Load() wire.Load {
 	load := wire.Load{
 		WritesPerS: t.writesPerS, ReadsPerS: t.readsPerS,
 		BufferBytes: size.Memory, UnflushedBytes: size.Written, LogBytes: l.Log.BytesAfter(l.flushedThrough()),
-		Flushing: l.flushes.Load() > 0, MergedBytes: l.pacer.Written(),
 		ReadCells: l.readCells.Load(), ReadMemtableCells: l.readMemtableCells.Load(),
 	}
-	for h := range l.all() {
-		if h.throttle.Load() != nil || l.atWall(h) { // The totals may be of a moment before it reached the wall.
-			load.Throttled++
-		}
-		n := h.currentNeed()
-		load.Tablets++
-		load.StoredBytes += h.row.Load().Bytes
-		load.BucketBytes += h.row.Load().BucketBytes
-		load.TieringBytes += h.misplaced.Load()
-		load.MostFiles = max(load.MostFiles, n.depth)
-		load.DebtBytes += n.bytes
-	}
+	l.maintenance.AddTo(&load)
 	return load
 }
 
@@ -101,12 +89,12 @@ func Heat(lanes ...*Lane) []heat.Band {
 	}
 	loads := make([]float32, len(all))
 	for i, h := range all {
-		loads[i] = float32(h.meter.Load())
-		if loads[i] == 0 && h.meter.Unused() < 2*split.Period {
+		loads[i] = float32(h.Meter.Load())
+		if loads[i] == 0 && h.Meter.Unused() < 2*split.Period {
 			loads[i] = heat.Unmeasured
 		}
 	}
-	return heat.Sample(loads, func(i int) []byte { return wire.CatalogKey(all[i].table, all[i].keys.Start) })
+	return heat.Sample(loads, func(i int) []byte { return wire.CatalogKey(all[i].Table, all[i].Keys.Start) })
 }
 
 // Examine tells how a tablet is doing.
@@ -115,10 +103,5 @@ func (l *Lane) Examine(at *wire.Location) (*wire.Condition, error) {
 	if h == nil {
 		return nil, l.notServing()
 	}
-	need := h.currentNeed()
-	size, _ := h.data.Buffered()
-	return &wire.Condition{
-		Load: h.meter.Load(), BufferBytes: size.Memory, Depth: int(h.merging.depth.Load()), DebtBytes: need.bytes,
-		Merging: h.merging.running(), Throttled: h.throttle.Load() != nil,
-	}, nil
+	return h.Condition(), nil
 }

@@ -20,7 +20,7 @@ const (
 // Busyness returns the sum of the tablets' loads.
 func (l *Lane) Busyness() (load float64) {
 	for h := range l.all() {
-		load += float64(h.meter.Expected())
+		load += float64(h.Meter.Expected())
 	}
 	return load
 }
@@ -37,8 +37,8 @@ func (l *Lane) Offers(more int) iter.Seq2[wire.Location, balance.Weight] {
 	var all []offer
 	judging := l.totals.Load().judging
 	for h := range l.all() {
-		if !judging && h.gate.Load() != nil && !h.splitting.running.Load() && h.currentNeed().depth <= pressingDepth {
-			all = append(all, offer{h, h.meter.Expected()})
+		if !judging && h.gate.Load() != nil && !h.splitting.running.Load() && !h.CompactionPresses() {
+			all = append(all, offer{h, h.Meter.Expected()})
 		}
 	}
 	if len(all)-2*offers > more {
@@ -47,7 +47,7 @@ func (l *Lane) Offers(more int) iter.Seq2[wire.Location, balance.Weight] {
 	}
 	return func(yield func(wire.Location, balance.Weight) bool) {
 		for _, o := range all {
-			at := o.row.Load().Location
+			at := o.Row().Location
 			if !yield(at, balance.Weight{Load: float64(o.load), Bytes: at.Bytes, Tablets: 1}) {
 				return
 			}
@@ -67,16 +67,16 @@ func some[T any](items []T, n int) []T {
 
 func (l *Lane) cold(h *held) bool {
 	advice := l.advice.Load()
-	return h.meter.Unused() >= advice.MergeAfter && h.gate.Load() != nil &&
-		h.size() < advice.TabletBytes/coldShare/2
+	return h.Meter.Unused() >= advice.MergeAfter && h.gate.Load() != nil &&
+		h.Size() < advice.TabletBytes/coldShare/2
 }
 
 // SomeCold returns a few of the small, unused tablets that have a right neighbour.
 func (l *Lane) SomeCold() []wire.Location {
 	var found []wire.Location
 	for h := range l.all() {
-		if len(h.keys.End) > 0 && l.cold(h) {
-			found = append(found, h.row.Load().Location)
+		if len(h.Keys.End) > 0 && l.cold(h) {
+			found = append(found, h.Row().Location)
 		}
 	}
 	return some(found, offers)

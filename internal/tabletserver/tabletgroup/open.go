@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/recovery"
 )
 
 // Open takes over tablets that had no owner, or a sealed one, when their rows
@@ -31,7 +32,8 @@ func (l *Lane) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, plan 
 	if err != nil || len(claimed) == 0 {
 		return err
 	}
-	return l.replayFor(claimed, plan, duty, takeOver)
+	c := recovery.Config{Group: group{l}, Maintenance: l.maintenance, Creator: l.Creator, Vital: l.Vital, TakeOver: takeOver}
+	return recovery.Run(l.ctx, c, stored(claimed), plan, duty)
 }
 
 // takeOver points a row that has nothing to replay to this lane's log.
@@ -50,7 +52,7 @@ func (l *Lane) serve(row *catalog.Row) *held {
 // holdForReplay is serve for a tablet that has a log to replay first.
 func (l *Lane) holdForReplay(row *catalog.Row) *held {
 	h := newHeld(row, tablet.Open(l.Env, row.Range, row.Contents))
-	h.replaying = true
+	h.Replaying = true
 	return h
 }
 

@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/compaction"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 )
 
 // Probe returns the indexes of the tablets that are being served. Like Flush,
@@ -31,7 +34,7 @@ func (l *Lane) Probe(tablets []wire.Location) (served []int, _ error) {
 // Rows returns the rows, as last committed, of the tablets whose catalog keys are in some ranges.
 func (l *Lane) Rows(within []keys.Range) (rows []catalog.Row) {
 	for h := range l.all() {
-		row := h.row.Load()
+		row := h.Row()
 		if slices.ContainsFunc(within, func(r keys.Range) bool { return r.Contains(row.Key()) }) {
 			rows = append(rows, *row)
 		}
@@ -39,21 +42,11 @@ func (l *Lane) Rows(within []keys.Range) (rows []catalog.Row) {
 	return rows
 }
 
-// ErrMergingFirst is why a flush has to wait, if what it waits for has got further since the last such order.
-var ErrMergingFirst error = errs.New(errs.Busy, "a tablet has too many files, which are being merged")
-
-// mergingAdvances reports whether the lane's merges have written anything since it was last asked about the tablet.
-// That counts for nothing while the tablet's own merges fail.
-func (l *Lane) mergingAdvances(h *held) bool {
-	written := l.pacer.Written()
-	return h.merging.lastWritten.Swap(written) != written && !h.merging.failing.Load()
-}
-
 // Unflushed answers wire.Unflushed.
 func (l *Lane) Unflushed(table ids.Table) (tablets []wire.Location) {
 	for _, h := range l.tablets(table) {
-		if bytes := h.buffered(); bytes > 0 {
-			tablets = append(tablets, wire.Location{Table: table, Range: h.keys, Bytes: 1 + int64(float64(bytes)*h.lastFlush.shrinkage())})
+		if bytes := h.FlushedSize(); bytes > 0 {
+			tablets = append(tablets, wire.Location{Table: table, Range: h.Keys, Bytes: bytes})
 		}
 	}
 	return tablets
@@ -62,15 +55,12 @@ func (l *Lane) Unflushed(table ids.Table) (tablets []wire.Location) {
 // Flush writes the tablets' buffers to files.
 func (l *Lane) Flush(ctx context.Context, tablets []wire.Location) ([]int, error) {
 	return l.each(ctx, tablets, func(batch []*held) error {
-		if slices.ContainsFunc(batch, func(h *held) bool { return l.tooDeepToFlush(h) && l.mergingAdvances(h) }) {
-			return ErrMergingFirst
-		}
-		if slices.ContainsFunc(batch, l.tooDeepToFlush) {
-			return errs.New(errs.Busy, "a tablet has too many files, and must wait for merging")
-		}
-		return l.flush(batch)
+		return l.maintenance.FlushUnlessDeep(stored(batch))
 	})
 }
+
+// flushTurn is well within the minute that a master waits for progress.
+const flushTurn = 15 * time.Second
 
 // FlushSome is Flush, but begins no file after flushTurn. The master orders the rest again, and so sees that a long flush is getting further.
 func (l *Lane) FlushSome(ctx context.Context, tablets []wire.Location) ([]int, error) {
@@ -86,14 +76,14 @@ func (l *Lane) FlushSome(ctx context.Context, tablets []wire.Location) ([]int, e
 // Alter makes the tablets follow a table's definition, unless they have a later one.
 func (l *Lane) Alter(ctx context.Context, tablets []wire.Location, table schema.Table) ([]int, error) {
 	return l.each(ctx, tablets, func(batch []*held) error {
-		batch = slices.DeleteFunc(slices.Clone(batch), func(h *held) bool { return h.row.Load().Schema >= table.Version })
-		edit := func(r *revision) { l.adopt(&r.next, table) }
-		if slices.ContainsFunc(batch, func(h *held) bool { return h.data.Contents().NeedsEra(table.Families) }) {
+		batch = slices.DeleteFunc(slices.Clone(batch), func(h *held) bool { return h.Row().Schema >= table.Version })
+		edit := func(r *maintenance.Revision) { l.adopt(&r.Next, table) }
+		if slices.ContainsFunc(batch, func(h *held) bool { return h.Data.Contents().NeedsEra(table.Families) }) {
 			return l.endEra(batch, edit)
 		}
-		revisions := make([]revision, len(batch))
+		revisions := make([]maintenance.Revision, len(batch))
 		for i, h := range batch {
-			revisions[i] = h.revise()
+			revisions[i] = h.Revise()
 			edit(&revisions[i])
 		}
 		defer l.openGates(batch)
@@ -111,7 +101,7 @@ func (l *Lane) Discard(table ids.Table) error {
 		}
 	}
 	l.mu.Unlock()
-	batch := lockCurrent(func() []*held { return slices.Clone(l.tablets(table)) })
+	batch := l.heldOfAll(maintenance.LockCurrent(func() []*maintenance.Tablet { return stored(l.tablets(table)) }))
 	defer unlock(batch)
 	l.replace(batch, nil)
 	return nil
@@ -129,7 +119,7 @@ func (l *Lane) each(ctx context.Context, tablets []wire.Location, f func([]*held
 		err := f(batch)
 		for i, h := range batch {
 			// A tablet that was abandoned still has its old row.
-			if err == nil && (!h.gone || h.row.Load().Owner != l.Owner) {
+			if err == nil && (!h.Gone || h.Row().Owner != l.Owner) {
 				done = append(done, from+indexes[i])
 			}
 		}
@@ -144,9 +134,9 @@ func (l *Lane) each(ctx context.Context, tablets []wire.Location, f func([]*held
 
 // oneFlush returns how many of the first tablets make a flush's worth.
 func (l *Lane) oneFlush(tablets []wire.Location) (n int) {
-	for size := new(flushSize); n < len(tablets) && !size.full(); n++ {
+	for size := new(maintenance.FlushSize); n < len(tablets) && !size.Full(); n++ {
 		if h := l.find(&tablets[n]); h != nil {
-			size.add(h)
+			size.Add(&h.Tablet)
 		}
 	}
 	return n
@@ -157,11 +147,11 @@ func (l *Lane) lockAll(tablets []wire.Location) (batch []*held, indexes []int) {
 	var last *held
 	for i := range tablets {
 		h := l.find(&tablets[i])
-		if h == nil || last != nil && compareHeld(last, h) >= 0 || len(lock([]*held{h})) == 0 {
+		if h == nil || last != nil && compareHeld(last, h) >= 0 || !h.Lock() {
 			continue
 		}
 		if l.find(&tablets[i]) != h { // Its epoch rose during the wait.
-			unlock([]*held{h})
+			h.Unlock()
 			continue
 		}
 		batch, indexes, last = append(batch, h), append(indexes, i), h
@@ -172,8 +162,32 @@ func (l *Lane) lockAll(tablets []wire.Location) (batch []*held, indexes []int) {
 // find returns the tablet with just that range and epoch, if it is past replay.
 func (l *Lane) find(at *wire.Location) *held {
 	h := l.tablets(at.Table).holding(at.Range.Start)
-	if h == nil || h.replaying || !h.keys.Equal(at.Range) || h.row.Load().Epoch != at.Epoch {
+	if h == nil || h.Replaying || !h.Keys.Equal(at.Range) || h.Row().Epoch != at.Epoch {
 		return nil
 	}
 	return h
 }
+
+// Compact flushes the tablets and merges each one's slices into one, or one for each time window.
+func (l *Lane) Compact(ctx context.Context, tablets []wire.Location) (done []int, _ error) {
+	flushed, err := l.Flush(ctx, tablets)
+	if err != nil {
+		return nil, err
+	}
+	var found []*held
+	for _, i := range flushed {
+		if h := l.find(&tablets[i]); h != nil {
+			found = append(found, h)
+		}
+	}
+	if err := l.maintenance.CompactWhole(ctx, stored(found)); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(flushed, func(i int) bool { return l.find(&tablets[i]) == nil }), nil
+}
+
+// ExpireLog has all that is in the log now leave the disks soon.
+func (l *Lane) ExpireLog() { l.Log.Expire(l.Log.Durable()) }
+
+// Vacate has the tablets copy their slices out of files that are mostly dead.
+func (l *Lane) Vacate(sparse []compaction.Sparse) { l.maintenance.Vacate(sparse) }

@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/internal/tabletserver/pause"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 )
 
 const (
@@ -44,7 +45,7 @@ type pausing struct {
 	resumed func()
 	// commit gets the revisions that have all of the tablets' cells, and that no write can follow.
 	// It returns errTooSlow if it has given up, and the tablets are as after a flush.
-	commit func([]revision, *attempt) error
+	commit func([]maintenance.Revision, *attempt) error
 }
 
 var errTooSlow = errs.New(errs.Busy, "the storage nodes, the catalog or the other server are too slow just now to pause the tablet: try again")
@@ -66,13 +67,13 @@ func (l *Lane) whilePaused(batch []*held, p pausing) error {
 	}
 
 	// A paused tablet must not wait for a bucket. It has little to write.
-	out := l.newOutput(storerpc.Urgent, true)
-	defer out.release()
+	out := l.maintenance.NewOutput(l.ctx, storerpc.Urgent, true)
+	defer out.Release()
 	paused := time.Now()
 	revisions, inTime, err := a.flushPaused(out, p.resumed)
 	if !inTime {
 		if err == nil {
-			err = l.publishFlush(revisions)
+			err = l.maintenance.PublishFlush(revisions)
 		}
 		a.abandon("last flush")
 		if err != nil {
@@ -98,7 +99,7 @@ func (l *Lane) whilePaused(batch []*held, p pausing) error {
 }
 
 // publishEdited is the commit of a pausing that edits each tablet's row.
-func (l *Lane) publishEdited(revisions []revision, edit func(*revision)) error {
+func (l *Lane) publishEdited(revisions []maintenance.Revision, edit func(*maintenance.Revision)) error {
 	for i := range revisions {
 		edit(&revisions[i])
 	}
@@ -108,10 +109,10 @@ func (l *Lane) publishEdited(revisions []revision, edit func(*revision)) error {
 // quieten leaves little in the buffers of locked tablets, if it can.
 func (l *Lane) quieten(batch []*held, atLeastOnce bool) error {
 	for i := range quietFlushes {
-		if buffered(batch) <= quietBytes && (i > 0 || !atLeastOnce) {
+		if maintenance.Buffered(stored(batch)) <= quietBytes && (i > 0 || !atLeastOnce) {
 			break
 		}
-		if err := l.flush(batch); err != nil {
+		if err := l.maintenance.Flush(stored(batch)); err != nil {
 			return err
 		}
 	}
@@ -166,7 +167,7 @@ func (a *attempt) timeStep(began time.Time) {
 // rehearse fails if the commit is unlikely to be quick. A catalog write cannot be abandoned once it is sent.
 func (a *attempt) rehearse(try func(context.Context) error) error {
 	if try == nil {
-		try = func(ctx context.Context) error { return a.lane.readCatalog(ctx, a.batch[0].row.Load().Location) }
+		try = func(ctx context.Context) error { return a.lane.readCatalog(ctx, a.batch[0].Row().Location) }
 	}
 	err := a.withinLimit(try)
 	if err != nil && a.lastStep >= a.limit*9/10 { // The other side's copy of the deadline may pass first.
@@ -194,7 +195,7 @@ func (l *Lane) readCatalog(ctx context.Context, at wire.Location) error {
 
 // flushPaused stops the tablets' writes, and returns once their cells are durable in a file and in the log.
 // If that was not in time, they have taken writes again since the limit, and the revisions may lack those.
-func (a *attempt) flushPaused(out *output, resumed func()) (_ []revision, inTime bool, _ error) {
+func (a *attempt) flushPaused(out *maintenance.Output, resumed func()) (_ []maintenance.Revision, inTime bool, _ error) {
 	defer a.timeStep(time.Now())
 	l := a.lane
 	l.stopWrites(a.batch)
@@ -207,7 +208,7 @@ func (a *attempt) flushPaused(out *output, resumed func()) (_ []revision, inTime
 			resumed()
 		}
 	})
-	revisions, err := l.writeBuffers(out, a.batch)
+	revisions, err := l.maintenance.WriteBuffers(out, stored(a.batch))
 	if timer.Stop() {
 		return revisions, true, err
 	}
@@ -245,7 +246,7 @@ func (a *attempt) abandon(step string) {
 	l.pauses.History = l.pauses.Missed(a.began, now)
 	l.pauses.mu.Unlock()
 	if l.ctx.Err() == nil {
-		l.Logger.Info("put off a change of tablets, because a step was slow", "table", a.batch[0].table, "tablets", len(a.batch),
+		l.Logger.Info("put off a change of tablets, because a step was slow", "table", a.batch[0].Table, "tablets", len(a.batch),
 			"step", step, "took", a.lastStep.Round(time.Millisecond), "limit", a.limit.Round(time.Millisecond))
 	}
 }
@@ -268,9 +269,9 @@ func (l *Lane) shutGates(batch []*held, endsEra bool) {
 	for _, h := range batch {
 		h.gate.Store(nil)
 		if !l.Vital { // The rows of the catalog's own tablets take no room on the storage nodes.
-			state := &leaving{version: h.row.Load().Version, since: time.Now()}
+			state := &leaving{version: h.Row().Version, since: time.Now()}
 			if endsEra {
-				state.horizon = new(h.data.Horizons())
+				state.horizon = new(h.Data.Horizons())
 			}
 			h.leaving.Store(state)
 		}
@@ -286,8 +287,8 @@ func (l *Lane) openGates(batch []*held) {
 	for _, h := range batch {
 		h.leaving.Store(nil)
 		switch {
-		case h.gone || l.ctx.Err() != nil:
-		case h.row.Load().Owner == l.Owner:
+		case h.Gone || l.ctx.Err() != nil:
+		case h.Row().Owner == l.Owner:
 			h.openGate()
 		default:
 			released = append(released, h)

@@ -58,7 +58,7 @@ func (l *Lane) splitInBackground() {
 			if !advice.Automatic || h.gate.Load() == nil || h.splitting.running.Load() {
 				continue
 			}
-			at := h.row.Load().Location
+			at := h.Row().Location
 			if cuts, why := l.proposeCuts(h, advice); len(cuts) > 0 {
 				h.splitting.running.Store(true)
 				running.Go(func() {
@@ -72,25 +72,25 @@ func (l *Lane) splitInBackground() {
 
 // proposeCuts returns none unless the tablet is too busy or too big.
 func (l *Lane) proposeCuts(h *held, advice *Advice) (cuts [][]byte, why string) {
-	if cuts := h.meter.TakeCuts(); cuts != nil {
+	if cuts := h.Meter.TakeCuts(); cuts != nil {
 		return cuts, fmt.Sprintf("its load was %s a second, and tablets are cut to about %s each, so that servers can share it",
-			humanize.Comma(h.meter.Load()), humanize.Comma(int64(advice.pieceLoad())))
+			humanize.Comma(h.Meter.Load()), humanize.Comma(int64(advice.pieceLoad())))
 	}
-	size, limit := h.size(), advice.TabletBytes
+	size, limit := h.Size(), advice.TabletBytes
 	if h.splitting.ofBackup {
 		limit *= catalog.BackupCoarseness
 	}
 	if limit <= 0 || size <= limit || time.Now().Before(h.splitting.notUntil) { // Only a malformed poll gives no limit.
 		return nil, ""
 	}
-	if h.table == ids.Catalog && !h.splitting.ofBackup {
+	if h.Table == ids.Catalog && !h.splitting.ofBackup {
 		var err error
-		if h.splitting.ofBackup, err = l.Catalog.HoldsOnlyABackup(l.ctx, h.keys); err != nil || h.splitting.ofBackup {
+		if h.splitting.ofBackup, err = l.Catalog.HoldsOnlyABackup(l.ctx, h.Keys); err != nil || h.splitting.ofBackup {
 			return nil, "" // A cut is for as long as its table lasts, so none is made in doubt.
 		}
 	}
 	h.splitting.notUntil = time.Now().Add(sizeRetry)
-	view := h.data.View(l.Log.Durable())
+	view := h.Data.View(l.Log.Durable())
 	if view == nil {
 		return nil, ""
 	}
@@ -98,12 +98,6 @@ func (l *Lane) proposeCuts(h *held, advice *Advice) (cuts [][]byte, why string) 
 	cuts, err := view.Cuts(l.ctx, min(int(size/limit), split.MaxPieces-1))
 	l.note("choosing where to split a tablet", err)
 	return cuts, fmt.Sprintf("it held %s, and the limit is %s", humanize.IBytes(uint64(size)), humanize.IBytes(uint64(limit)))
-}
-
-// size is about what the tablet will take when it has been flushed.
-func (h *held) size() int64 {
-	size, _ := h.data.Buffered()
-	return h.row.Load().Bytes + min(size.Memory, size.Written/bufferShrinks)
 }
 
 func (l *Lane) splitAsProposed(at wire.Location, cuts [][]byte, why string) {

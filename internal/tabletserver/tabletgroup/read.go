@@ -64,7 +64,7 @@ func (l *Lane) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, er
 			return nil, l.notServing()
 		}
 	}
-	view := h.data.DurableView(l.Log.Durable)
+	view := h.Data.DurableView(l.Log.Durable)
 	if view == nil {
 		return nil, l.notServing()
 	}
@@ -75,8 +75,8 @@ func (l *Lane) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, er
 	if leaving != nil && leaving.horizon != nil {
 		view.HoldAt(*leaving.horizon)
 	}
-	h.meter.Read(key)
-	return &Snapshot{Tablet: h.keys, lane: l, held: h, view: view, confirmation: l.Log.Confirm(), leaving: leaving}, nil
+	h.Meter.Read(key)
+	return &Snapshot{Tablet: h.Keys, lane: l, held: h, view: view, confirmation: l.Log.Confirm(), leaving: leaving}, nil
 }
 
 // Scan returns a cursor, to be closed before the snapshot is. Its reads are added to s.Stats.
@@ -97,7 +97,7 @@ func (s *Snapshot) Confirm(ctx context.Context) error {
 	if s.leaving != nil {
 		asking, cancel := context.WithTimeout(ctx, askCatalogTimeout)
 		defer cancel()
-		rows, err := s.lane.Catalog.Rows(asking, s.held.table, keys.Single(s.Tablet.Start), catalog.Skip{Bodies: true})
+		rows, err := s.lane.Catalog.Rows(asking, s.held.Table, keys.Single(s.Tablet.Start), catalog.Skip{Bodies: true})
 		if err != nil || len(rows) != 1 || rows[0].Owner != s.lane.Owner || rows[0].Version != s.leaving.version {
 			return s.lane.notServing()
 		}
@@ -109,7 +109,7 @@ func (s *Snapshot) Confirm(ctx context.Context) error {
 // Close lets go of the tablet's files and buffers.
 func (s *Snapshot) Close() {
 	s.view.Close()
-	if s.held.data.PackDue() {
-		s.lane.packSoon(s.held)
+	if s.held.Data.PackDue() {
+		s.lane.maintenance.PackSoon(&s.held.Tablet)
 	}
 }

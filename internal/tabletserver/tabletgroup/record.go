@@ -162,10 +162,10 @@ func (rec *record) apply(pos, durable ids.Position, stamp int64, now clock.Insta
 	for i := range rec.parts {
 		rec.prefetchAfter(i)
 		p := &rec.parts[i]
-		p.clock.Raise(stamp, now)
+		p.Clock.Raise(stamp, now)
 		p.loggedStamp = max(p.loggedStamp, stamp)
-		p.due = p.data.Apply(pos, durable, rec.cells, p.cells)
-		p.meter.Wrote(len(p.cells), p.bytes, func() []byte { return rec.cells.Row(int(p.cells[rand.IntN(len(p.cells))])) })
+		p.due = p.Data.Apply(pos, durable, rec.cells, p.cells)
+		p.Meter.Wrote(len(p.cells), p.bytes, func() []byte { return rec.cells.Row(int(p.cells[rand.IntN(len(p.cells))])) })
 	}
 }
 
@@ -174,11 +174,11 @@ func (rec *record) prefetchAfter(i int) {
 	const distance = 3 // So many parts take longer than a cache miss.
 	if next := i + 2*distance; next < len(rec.parts) {
 		p := &rec.parts[next]
-		p.data.PrefetchSelf()
-		prefetch.ForWrite(prefetch.Of(&p.meter), 1)
+		p.Data.PrefetchSelf()
+		prefetch.ForWrite(prefetch.Of(&p.Meter), 1)
 	}
 	if next := i + distance; next < len(rec.parts) {
-		rec.parts[next].data.Prefetch()
+		rec.parts[next].Data.Prefetch()
 	}
 }
 
@@ -186,10 +186,10 @@ func (rec *record) prefetchAfter(i int) {
 func (l *Lane) afterCommit(rec *record, durable ids.Position) {
 	for _, p := range rec.parts {
 		if p.due.Tidy {
-			go p.data.Tidy(durable)
+			go p.Data.Tidy(durable)
 		}
 		if p.due.Pack {
-			l.packSoon(p.held)
+			l.maintenance.PackSoon(&p.Tablet)
 		}
 	}
 	l.admission.Applied()

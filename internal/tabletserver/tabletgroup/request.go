@@ -186,8 +186,7 @@ func (w *write) route(routes *router) {
 	for i := range w.record.parts {
 		p := &w.record.parts[i]
 		prefetch.Line(prefetch.Of(p.gate))
-		prefetch.Line(prefetch.Of(&p.merging.depth))
-		prefetch.Line(prefetch.Of(&p.throttle))
+		p.PrefetchThrottle()
 	}
 }
 

@@ -24,14 +24,14 @@ func newRouter(ts tablets) *router {
 	if len(ts) < 2 {
 		return r
 	}
-	second, last := ts[1].keys.Start, ts[len(ts)-1].keys.Start
+	second, last := ts[1].Keys.Start, ts[len(ts)-1].Keys.Start
 	r.prefix = second[:keys.Shared(second, last)]
 	r.ends = make([]uint64, len(ts))
 	for i, h := range ts {
 		if i > 0 {
-			r.words = append(r.words, firstWord(h.keys.Start[len(r.prefix):]))
+			r.words = append(r.words, firstWord(h.Keys.Start[len(r.prefix):]))
 		}
-		if rest, ok := bytes.CutPrefix(h.keys.End, r.prefix); ok {
+		if rest, ok := bytes.CutPrefix(h.Keys.End, r.prefix); ok {
 			r.ends[i] = firstWord(rest)
 		}
 	}
@@ -76,7 +76,7 @@ func (r *router) index(row []byte) int {
 		}
 		i += r.tablets[i+1 : end+1].startingAfter(row)
 	}
-	if (i == 0 || word >= r.ends[i]) && !r.tablets[i].keys.Contains(row) {
+	if (i == 0 || word >= r.ends[i]) && !r.tablets[i].Keys.Contains(row) {
 		return -1
 	}
 	return i

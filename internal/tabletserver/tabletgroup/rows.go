@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/cluster/replay"
@@ -45,7 +46,7 @@ func (l *Lane) logRows(rec *record) {
 	}
 	for i := range rec.parts {
 		h := rec.parts[i].held
-		if row := h.row.Load(); row != h.logged.Load() {
+		if row := h.Row(); row != h.logged.Load() {
 			l.appendRow(h, row, rowRecord(row))
 		}
 	}
@@ -61,7 +62,7 @@ func (l *Lane) logRowsInBackground() {
 		}
 		room := l.roomForRows()
 		for h := range l.all() {
-			if room > 0 && h.row.Load() != h.logged.Load() {
+			if room > 0 && h.Row() != h.logged.Load() {
 				_, appended, _ := l.logRowAfter(h, 0, room)
 				room -= appended
 			}
@@ -144,8 +145,8 @@ func (l *Lane) logRowAfter(h *held, position ids.Position, room int64) (at ids.P
 	var record []byte
 	for {
 		l.mu.Lock()
-		now := h.row.Load()
-		done := h.gone || now == h.logged.Load() && h.loggedAt > position
+		now := h.Row()
+		done := h.Gone || now == h.logged.Load() && h.loggedAt > position
 		if !done && int64(len(record)) > room {
 			done, leftOut = true, true
 		}
@@ -201,4 +202,35 @@ func (l *Lane) trim(last *renewal) error {
 	}
 	*last = renewal{time.Now(), appended}
 	return l.Log.Trim(l.ctx, through)
+}
+
+// flushedThrough returns the last position of the log that no tablet needs.
+func (l *Lane) flushedThrough() ids.Position {
+	// Every record up to here has been applied, to a tablet of this layout.
+	l.mu.Lock()
+	through, current := l.Log.Last(), l.layout.Load()
+	l.mu.Unlock()
+	for _, r := range *current {
+		for _, h := range r.tablets {
+			if _, oldest := h.Data.Buffered(); oldest != 0 {
+				through = min(through, oldest-1)
+			}
+		}
+	}
+	// A tablet that has split since has passed its buffers on.
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.layout.Load() == current {
+		l.flushed = max(l.flushed, through)
+	}
+	return l.flushed
+}
+
+func (l *Lane) trimInBackground() {
+	var last renewal
+	for backoff.Sleep(l.ctx, time.Second) == nil {
+		l.maintenance.ReviewLogExpiry()
+		l.rowsDue.Raise() // Some may have been left out for want of room.
+		l.note("trimming the log", l.trim(&last))
+	}
 }

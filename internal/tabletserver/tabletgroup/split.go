@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 )
 
 // Split cuts a tablet at keys that are in order and strictly inside it, and
@@ -32,7 +33,7 @@ func (l *Lane) Split(ctx context.Context, at wire.Location, cuts [][]byte) (bool
 	if len(batch) == 0 {
 		return false, nil
 	}
-	parent := batch[0].revise()
+	parent := batch[0].Revise()
 	ranges, err := cutRange(at.Range, cuts, catalog.LongestKey(at.Table))
 	if err != nil {
 		return false, err
@@ -40,10 +41,10 @@ func (l *Lane) Split(ctx context.Context, at wire.Location, cuts [][]byte) (bool
 	rows := make([]*catalog.Row, len(ranges))
 	contents := make([]tablet.Contents, len(ranges))
 	for i, r := range ranges {
-		if contents[i], err = l.Env.MeasurePart(l.ctx, parent.next.Contents, parent.next.Contents.Restrict(r)); err != nil {
+		if contents[i], err = l.Env.MeasurePart(l.ctx, parent.Next.Contents, parent.Next.Contents.Restrict(r)); err != nil {
 			return false, fmt.Errorf("measuring the pieces: %w", err)
 		}
-		row := parent.next
+		row := parent.Next
 		row.Range, row.Epoch, row.Contents = r, row.Epoch+1, contents[i]
 		rows[i] = &row
 	}
@@ -54,11 +55,11 @@ func (l *Lane) Split(ctx context.Context, at wire.Location, cuts [][]byte) (bool
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	children := make([]*held, len(rows))
-	for i, data := range parent.data.Split(ranges, contents) {
+	for i, data := range parent.Data.Split(ranges, contents) {
 		children[i] = newHeld(rows[i], data)
-		children[i].clock.Resume(parent.clock.Last())
+		children[i].Clock.Resume(parent.Clock.Last())
 		children[i].openGate()
-		children[i].inherit(parent.held, i, len(rows))
+		children[i].Inherit(parent.Tablet, i, len(rows))
 	}
 	l.rearrange(batch, children)
 	return true, nil
@@ -80,16 +81,6 @@ func holdCatalogRows(ctx context.Context, tx *Txn, cuts [][]byte) error {
 	return tx.lane.settle(ctx, tx.seen, false)
 }
 
-// inherit starts one of the n children of a split from what is known of its parent.
-func (h *held) inherit(parent *held, i, n int) {
-	h.meter.Inherit(&parent.meter, i, n)
-	h.lastFlush.buffered.Store(parent.lastFlush.buffered.Load() / int64(n))
-	h.merging.budget.Store(parent.merging.budget.Load())
-	if throttle := parent.throttle.Load(); throttle != nil {
-		h.throttle.Store(throttle.Share(n))
-	}
-}
-
 func cutRange(r keys.Range, cuts [][]byte, longest int) (pieces []keys.Range, _ error) {
 	for _, cut := range cuts {
 		piece := keys.Range{Start: r.Start, End: cut}
@@ -108,12 +99,12 @@ func (l *Lane) Merge(left, right wire.Location) (bool, error) {
 	}
 	for _, at := range []wire.Location{left, right} {
 		// Only contents of a single era and one horizon can be joined.
-		if h := l.find(&at); h != nil && h.data.Contents().Reach(l.timeRecord()).Ahead {
+		if h := l.find(&at); h != nil && h.Data.Contents().Reach(l.timeRecord()).Ahead {
 			if err := l.rewind(h); err != nil {
 				return false, err
 			}
 		}
-		if h := l.find(&at); h != nil && len(h.data.Contents().Retired) > 0 {
+		if h := l.find(&at); h != nil && len(h.Data.Contents().Retired) > 0 {
 			if _, err := l.Compact(l.ctx, []wire.Location{at}); err != nil {
 				return false, err
 			}
@@ -125,9 +116,9 @@ func (l *Lane) Merge(left, right wire.Location) (bool, error) {
 		return false, nil
 	}
 	var merged bool
-	err := l.whilePaused(batch, pausing{flushFirst: true, commit: func(revisions []revision, _ *attempt) (err error) {
+	err := l.whilePaused(batch, pausing{flushFirst: true, commit: func(revisions []maintenance.Revision, _ *attempt) (err error) {
 		if len(revisions) == len(batch) {
-			merged, err = l.join(batch, revisions[0].next, revisions[1].next)
+			merged, err = l.join(batch, revisions[0].Next, revisions[1].Next)
 		}
 		return err
 	}})

@@ -28,7 +28,7 @@ func (l *Lane) commitStamped(rec *record) ids.Position {
 	stamp := now.Micros - now.Micros%1000
 	for i := range rec.parts {
 		if p := &rec.parts[i]; p.stamped {
-			stamp = max(stamp, p.clock.Next(now))
+			stamp = max(stamp, p.Clock.Next(now))
 		}
 	}
 	return l.append(rec, stamp, now)
@@ -70,7 +70,7 @@ func (t *writeTime) check(h *held, g *gate, c *cell.Cell, stamped bool) error {
 }
 
 // isAhead reports whether a tablet has chosen timestamps that are well after a time, under clocks that have since been set back.
-func (h *held) isAhead(micros int64) bool { return h.clock.Last() > micros+sharedLead }
+func (h *held) isAhead(micros int64) bool { return h.Clock.Last() > micros+sharedLead }
 
 // stampFor returns the timestamp for the puts of one row that ask for the server's time, and whether their record must log the tablet's sequence.
 //
@@ -81,7 +81,7 @@ func (r Row) stampFor(ctx context.Context, cells []cell.Cell) (stamp int64, sequ
 		return stamp, true, nil
 	}
 	var wanted *cell.Bounds
-	last, columns := r.h.clock.Last(), map[string]bool{}
+	last, columns := r.h.Clock.Last(), map[string]bool{}
 	for i := range cells {
 		if c := &cells[i]; c.NeedsStamp() {
 			key := cell.ColumnKey(c.Family, c.Qualifier)
@@ -104,7 +104,7 @@ func (r Row) stampFor(ctx context.Context, cells []cell.Cell) (stamp int64, sequ
 	}
 	r.tx.lane.mu.Lock()
 	defer r.tx.lane.mu.Unlock()
-	r.h.clock.Raise(stamp, r.tx.lane.now())
+	r.h.Clock.Raise(stamp, r.tx.lane.now())
 	return stamp, stamp > r.h.loggedStamp, nil
 }
 
@@ -114,14 +114,14 @@ func (r Row) Follow(puts []cell.Cell) {
 	l := r.tx.lane
 	for i := range puts {
 		c := &puts[i]
-		if c.Timestamp <= r.tx.time.micros+sharedLead || c.Timestamp > r.h.clock.Last() {
+		if c.Timestamp <= r.tx.time.micros+sharedLead || c.Timestamp > r.h.Clock.Last() {
 			continue
 		}
 		l.mu.Lock()
 		if now := l.now(); c.Timestamp > now.Micros+sharedLead {
 			// Only the sequence goes beyond its last, or a busy counter would take it further ahead.
-			if c.Timestamp += 1000 - c.Timestamp%1000; c.Timestamp > r.h.clock.Last() {
-				c.Timestamp = r.h.clock.Next(now)
+			if c.Timestamp += 1000 - c.Timestamp%1000; c.Timestamp > r.h.Clock.Last() {
+				c.Timestamp = r.h.Clock.Next(now)
 			}
 			r.tx.raised = r.tx.raised || c.Timestamp > r.h.loggedStamp
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/tabletserver/backpressure"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
 )
 
@@ -23,8 +22,8 @@ func (l *Lane) admit(ctx context.Context, size int) (release func(), _ error) {
 func (l *Lane) awaitThrottles(ctx context.Context, rec *record) (refusals map[*held]error) {
 	var longest time.Duration
 	for _, p := range rec.parts {
-		wait, admitted := admission.MaxDelay, !l.atWall(p.held)
-		if throttle := p.throttle.Load(); admitted && throttle == nil {
+		wait, admitted := admission.MaxDelay, !l.maintenance.AtWall(&p.Tablet)
+		if throttle := p.Throttle(); admitted && throttle == nil {
 			continue
 		} else if admitted {
 			wait, admitted = throttle.Admit(time.Now(), p.bytes, l.admission.Patience())
@@ -44,38 +43,4 @@ func (l *Lane) awaitThrottles(ctx context.Context, rec *record) (refusals map[*h
 		l.admission.Delay(ctx, rec.cells.Size(), longest)
 	}
 	return refusals
-}
-
-// adjustThrottle reports whether the tablet's writers are then being held back.
-func (l *Lane) adjustThrottle(h *held, backlog backpressure.Backlog, tablets int, elapsed time.Duration) bool {
-	var next *backpressure.Throttle
-	if old, n := h.throttle.Load(), h.currentNeed(); l.advice.Load().Pushback && (old != nil || n.overdue() && !l.canMergeFaster(n)) {
-		next = backpressure.Adjust(old, backpressure.Debt{
-			Depth:      n.depth,
-			Overdue:    n.overdue(),
-			Buffered:   h.buffered(),
-			FlushBytes: max(h.lastFlush.buffered.Load(), l.admission.FlushAbove()/int64(max(tablets, 1))),
-			Backlog:    backlog,
-			Written:    h.meter.Rates().BytesPerS,
-		}, elapsed)
-	}
-	h.throttle.Store(next)
-	return next != nil || l.atWall(h)
-}
-
-// canMergeFaster reports whether merging is only taking its time. The backlog is
-// then no measure of how long a tablet would wait, were its need to grow pressing.
-func (l *Lane) canMergeFaster(n *need) bool {
-	return n.depth <= pressingDepth && int(l.merges.Load()) < l.Workers && !l.pacer.Limited()
-}
-
-// atWall reports whether a tablet is too deep to take any write.
-func (l *Lane) atWall(h *held) bool {
-	return h.merging.depth.Load() >= backpressure.MaxDepth && l.advice.Load().Pushback
-}
-
-// tooDeepToFlush bounds the files of a read. It allows one flush at the wall, so
-// that a tablet there keeps no memory from the others, and no log from being trimmed.
-func (l *Lane) tooDeepToFlush(h *held) bool {
-	return l.atWall(h) && h.merging.depth.Load() > backpressure.MaxDepth
 }

@@ -96,7 +96,7 @@ func (tx *Txn) Lock(ctx context.Context, rows ...[]byte) error {
 	defer l.mu.Unlock()
 	for _, row := range rows {
 		if h := l.tablets(tx.table).holding(row); h != nil && h.writeGate() != nil && tx.opened[h].view == nil {
-			tx.opened[h] = opened{h.gate.Load(), h.data.View(tablet.Latest)}
+			tx.opened[h] = opened{h.gate.Load(), h.Data.View(tablet.Latest)}
 		}
 	}
 	tx.seen = l.Log.Last()
@@ -143,7 +143,7 @@ type Row struct {
 // Row returns one of the locked rows, or errs.NotServing.
 func (tx *Txn) Row(key []byte) (Row, error) {
 	for h, o := range tx.opened {
-		if h.keys.Contains(key) {
+		if h.Keys.Contains(key) {
 			return Row{key, tx, h, o}, nil
 		}
 	}
@@ -158,7 +158,7 @@ func (tx *Txn) OnlyValue(ctx context.Context, key []byte) ([]byte, error) {
 		return nil, err
 	}
 	if value, err := firstValue(row.view.Unflushed(ctx, key)); value != nil || err != nil {
-		row.h.meter.Read(key)
+		row.h.Meter.Read(key)
 		return value, err
 	}
 	return firstValue(row.Cells(ctx, nil))
@@ -176,7 +176,7 @@ func firstValue(cells block.Cursor) ([]byte, error) {
 }
 
 // Tablet returns the range of the tablet that holds the row.
-func (r Row) Tablet() keys.Range { return r.h.keys }
+func (r Row) Tablet() keys.Range { return r.h.Keys }
 
 // Families returns the table's families.
 func (r Row) Families() schema.Families { return r.gate.families }
@@ -184,7 +184,7 @@ func (r Row) Families() schema.Families { return r.gate.families }
 // Cells returns a cursor, to be closed before the transaction is. Wanted is as in
 // tablet.ScanOptions.
 func (r Row) Cells(ctx context.Context, wanted *cell.Bounds) block.Cursor {
-	r.h.meter.Read(r.key)
+	r.h.Meter.Read(r.key)
 	return r.view.ScanForClient(ctx, keys.Set{keys.Single(r.key)}, tablet.ScanOptions{Wanted: wanted})
 }
 
@@ -203,7 +203,7 @@ func (r Row) now() (micros int64, sequenced bool) {
 	if now.Micros = max(now.Micros, r.tx.time.micros); r.h.isAhead(now.Micros) {
 		return now.Micros - now.Micros%1000, false
 	}
-	return r.h.clock.Next(now), true
+	return r.h.Clock.Next(now), true
 }
 
 // Commit writes cells to the locked rows, all or none, and waits until they are

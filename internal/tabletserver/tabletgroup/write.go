@@ -170,7 +170,7 @@ func (l *Lane) settle(ctx context.Context, pos ids.Position, wrote bool) error {
 		if err := l.Log.Wait(ctx, pos); err != nil {
 			return errs.New(errs.Unknown, "the write may or may not have been stored: %w", err)
 		}
-		l.pacer.Committed(time.Since(began))
+		l.maintenance.Committed(time.Since(began))
 		return nil
 	}
 	confirmation := l.Log.Confirm()

@@ -70,7 +70,7 @@ var mutants = []mutant{
 	},
 	{
 		"keep the epoch of a tablet that was offered in vain", "internal/tabletserver/tabletgroup/handover.go",
-		"revisions[i].next.Epoch++", "_ = i",
+		"revisions[i].Next.Epoch++", "_ = i",
 		[]string{"TestAnOfferThatIsPassedOverLeavesTheTabletWhereClientsFindIt"},
 	},
 	{
@@ -100,7 +100,7 @@ var mutants = []mutant{
 	},
 	{
 		"call off a drop without a new epoch", "internal/tabletserver/tabletgroup/drop.go",
-		"r.next.Epoch++\n", "r.next.Epoch += uint64(min(len(realDrops(drops[r.held])), 1))\n",
+		"r.Next.Epoch++\n", "r.Next.Epoch += uint64(min(len(realDrops(drops[l.heldOf(r.Tablet)])), 1))\n",
 		[]string{"TestACancelledDropTakesNobodysNextWrite"},
 	},
 	{
@@ -200,7 +200,7 @@ var mutants = []mutant{
 	},
 	{
 		"pass a tablet's lead on to new rows", "internal/tabletserver/tabletgroup/stamp.go",
-		"return h.clock.Last() > micros+sharedLead", "return false",
+		"return h.Clock.Last() > micros+sharedLead", "return false",
 		[]string{"TestNewRowsGetRightTimestampsOnceTheClocksAreRight"},
 	},
 	{

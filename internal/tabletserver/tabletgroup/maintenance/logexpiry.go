@@ -1,9 +1,10 @@
-package tabletgroup
+package maintenance
 
 // A deleted cell is still in the log, in the record that wrote it. A quiet server would keep that segment for ever. So records
 // expire: their segment is closed, the tablets that need it are flushed, and it is trimmed. docs/design/compaction.md has the bounds.
 
 import (
+	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
@@ -17,63 +18,66 @@ const (
 	minLogExpiry = 10 * time.Second
 )
 
-// ExpireLog has all that is in the log now leave the disks soon.
-func (l *Lane) ExpireLog() { l.Log.Expire(l.Log.Durable()) }
-
 // isShortLived reports whether a tablet's deleted cells must leave the disks, as its windows do, sooner than they would leave the log.
 func isShortLived(c tablet.Contents) bool {
 	retention := c.Retention()
 	return retention > 0 && retention < time.Hour.Microseconds()
 }
 
-// hurryLogExpiry is called when cells of a tablet may have been deleted.
-func (l *Lane) hurryLogExpiry(c tablet.Contents) {
+// HurryLogExpiry is called when cells of a tablet may have been deleted.
+func (m *Manager) HurryLogExpiry(c tablet.Contents) {
 	if !isShortLived(c) {
 		return
 	}
 	at := time.Now().Add(max(time.Duration(c.Retention())*time.Microsecond/2, minLogExpiry))
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.expireLogAt.IsZero() || at.Before(l.expireLogAt) {
-		l.expireLogAt = at
+	e := &m.logExpiry
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.at.IsZero() || at.Before(e.at) {
+		e.at = at
 	}
 }
 
-// logExpiry belongs to the goroutine that trims the log.
 type logExpiry struct {
+	mu sync.Mutex // Guards at.
+	at time.Time  // Unless it is zero, all that the log then has expires.
+
+	// The rest belongs to the caller of ReviewLogExpiry.
 	mark       ids.Position // What was durable
 	markedAt   time.Time    // at this moment.
-	shortLived map[*held]tablet.Contents
+	shortLived map[*Tablet]tablet.Contents
 }
 
-func (e *logExpiry) review(l *Lane) {
+// ReviewLogExpiry tells the log which records have expired. One goroutine calls it, before each trim.
+func (m *Manager) ReviewLogExpiry() {
+	e := &m.logExpiry
 	if time.Since(e.markedAt) >= maxLogAge/2 {
-		l.Log.Expire(e.mark)
-		e.mark, e.markedAt = l.Log.Durable(), time.Now()
+		m.cfg.Log.Expire(e.mark)
+		e.mark, e.markedAt = m.cfg.Log.Durable(), time.Now()
 	}
 
 	left := e.shortLived
-	e.shortLived = map[*held]tablet.Contents{}
-	for h := range l.all() {
-		delete(left, h)
-		if c := h.data.Contents(); isShortLived(c) {
-			e.shortLived[h] = c
-			if h.data.HasBufferedDeletes() {
-				l.hurryLogExpiry(c)
+	e.shortLived = map[*Tablet]tablet.Contents{}
+	for t := range m.group.All() {
+		delete(left, t)
+		if c := t.Data.Contents(); isShortLived(c) {
+			e.shortLived[t] = c
+			if t.Data.HasBufferedDeletes() {
+				m.HurryLogExpiry(c)
 			}
 		}
 	}
 	for _, c := range left { // This server will not hear of their deletes.
-		l.hurryLogExpiry(c)
+		m.HurryLogExpiry(c)
 	}
 
-	l.mu.Lock()
-	due := !l.expireLogAt.IsZero() && time.Now().After(l.expireLogAt)
+	e.mu.Lock()
+	due := !e.at.IsZero() && time.Now().After(e.at)
 	if due {
-		l.expireLogAt = time.Time{}
+		e.at = time.Time{}
 	}
-	l.mu.Unlock()
+	e.mu.Unlock()
 	if due {
-		l.ExpireLog()
+		m.cfg.Log.Expire(m.cfg.Log.Durable())
 	}
 }

@@ -1,8 +1,9 @@
-package tabletgroup
+package maintenance
 
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -28,13 +29,13 @@ const (
 	tieringPausePerTablet = 5 * time.Millisecond
 )
 
-func (h *held) tiered() bool { return h.row.Load().Contents.Tiered() }
+func (t *Tablet) tiered() bool { return t.Row().Contents.Tiered() }
 
-// hasTiered reports whether any tablet is of a tiered table. All the lane's flushes then go to
+// HasTiered reports whether any tablet is of a tiered table. All the group's flushes then go to
 // the storage nodes: a memtable that waited for the bucket would take that table's memory.
-func (l *Lane) hasTiered() bool {
-	for h := range l.all() {
-		if h.tiered() {
+func (m *Manager) HasTiered() bool {
+	for t := range m.group.All() {
+		if t.tiered() {
 			return true
 		}
 	}
@@ -58,17 +59,17 @@ const (
 
 // tieringPass is one visit to each tiered tablet.
 type tieringPass struct {
-	*Lane
+	*Manager
 	onlyUploads bool
 	// uploadFailed stops further uploads, and the merges that read the bucket. With a bucket
 	// that can only be read, their outputs would fill the storage nodes.
 	uploadFailed bool
 }
 
-func (l *Lane) tierInBackground() {
-	for pause := minTieringPause; backoff.Sleep(l.ctx, pause) == nil; {
-		tablets, err := l.tierAll()
-		l.note("moving files to or from the bucket", err)
+func (m *Manager) tierInBackground() {
+	for pause := minTieringPause; backoff.Sleep(m.ctx, pause) == nil; {
+		tablets, err := m.tierAll()
+		m.group.Report("moving files to or from the bucket", err)
 		if err != nil {
 			pause = min(2*pause, replanEvery)
 		} else {
@@ -78,32 +79,33 @@ func (l *Lane) tierInBackground() {
 }
 
 // tierAll makes a pass. It returns the number of tiered tablets, and the first failure.
-func (l *Lane) tierAll() (tablets int, failure error) {
-	if !l.Creator.HasBucket() {
+func (m *Manager) tierAll() (tablets int, failure error) {
+	if !m.cfg.Creator.HasBucket() {
 		return 0, nil
 	}
-	var due []*held
-	for h := range l.all() {
-		if h.replaying || !h.tiered() {
-			h.misplaced.Store(0)
-			h.tieringFails.Store(false)
+	var due []*Tablet
+	for t := range m.group.All() {
+		if t.Replaying || !t.tiered() {
+			t.misplaced.Store(0)
+			t.tieringFails.Store(false)
 			continue
 		}
 		tablets++
-		plan := h.planTiering(h.data.Contents())
+		plan := t.planTiering(t.Data.Contents())
 		if len(plan.Upload)+len(plan.Download) > 0 || plan.Merge != nil {
-			due = append(due, h)
+			due = append(due, t)
 		}
 	}
-	pass := tieringPass{Lane: l}
+	pass := tieringPass{Manager: m}
 	// The order is random, so that a tablet whose upload always fails does not stop the others.
-	for _, h := range some(due, len(due)) {
-		if err := l.tieringTurn.Acquire(l.ctx, 1); err != nil {
+	rand.Shuffle(len(due), func(i, j int) { due[i], due[j] = due[j], due[i] })
+	for _, t := range due {
+		if err := m.tieringTurn.Acquire(m.ctx, 1); err != nil {
 			return tablets, err
 		}
-		err := pass.visit(h)
-		h.tieringFails.Store(err != nil)
-		l.tieringTurn.Release(1)
+		err := pass.visit(t)
+		t.tieringFails.Store(err != nil)
+		m.tieringTurn.Release(1)
 		if failure == nil {
 			failure = err
 		}
@@ -112,24 +114,24 @@ func (l *Lane) tierAll() (tablets int, failure error) {
 }
 
 // planTiering adds the vacating of objects to the policy's plan, and records how many bytes are in the wrong place.
-func (h *held) planTiering(c tablet.Contents) compaction.Tiering {
-	plan := compaction.PlanTiering(c, h.data.Horizon(), h.data.Now())
-	if leaving, due := compaction.Vacate(c, h.merging.toVacate(ids.Volume.InBucket)); due && plan.Merge == nil {
+func (t *Tablet) planTiering(c tablet.Contents) compaction.Tiering {
+	plan := compaction.PlanTiering(c, t.Data.Horizon(), t.Data.Now())
+	if leaving, due := compaction.Vacate(c, t.merging.toVacate(ids.Volume.InBucket)); due && plan.Merge == nil {
 		plan.Merge = &leaving.Job
 	}
 	var misplaced int64
 	for _, i := range slices.Concat(plan.Upload, plan.Download) {
 		misplaced += c.Slices[i].Bytes
 	}
-	h.misplaced.Store(misplaced)
+	t.misplaced.Store(misplaced)
 	return plan
 }
 
 // visit does steps until the tablet needs none. It gives up after two for each slice,
-// since compactions may be spoiling them. The caller has l.tieringTurn.
-func (p *tieringPass) visit(h *held) error {
-	for range 2*len(h.data.Contents().Slices) + 1 {
-		if stepped, err := p.step(h); !stepped || err != nil {
+// since compactions may be spoiling them. The caller has m.tieringTurn.
+func (p *tieringPass) visit(t *Tablet) error {
+	for range 2*len(t.Data.Contents().Slices) + 1 {
+		if stepped, err := p.step(t); !stepped || err != nil {
 			return err
 		}
 	}
@@ -137,14 +139,14 @@ func (p *tieringPass) visit(h *held) error {
 }
 
 // choose puts uploads first, since they make the room that the other steps need.
-func (p *tieringPass) choose(h *held, c tablet.Contents) tieringStep {
-	plan := h.planTiering(c)
+func (p *tieringPass) choose(t *Tablet, c tablet.Contents) tieringStep {
+	plan := t.planTiering(c)
 	only := func(i int) tablet.Job { return tablet.Job{From: i, To: i + 1} }
 	switch {
 	case len(plan.Upload) > 0 && !p.uploadFailed:
 		return tieringStep{only(plan.Upload[0]), uploadStep}
 	case p.onlyUploads:
-	case len(plan.Download) > 0 && p.Log.MaxWrite() == 0 && !p.Log.OutOfRoom():
+	case len(plan.Download) > 0 && p.cfg.Log.MaxWrite() == 0 && !p.cfg.Log.OutOfRoom():
 		return tieringStep{only(plan.Download[len(plan.Download)-1]), downloadStep}
 	case plan.Merge != nil && (!p.uploadFailed || !anyInBucket(plan.Merge.Inputs(c.Slices))):
 		return tieringStep{*plan.Merge, mergeStep}
@@ -157,52 +159,52 @@ func anyInBucket(list []tablet.Slice) bool {
 }
 
 // step does the tablet's next step, and reports whether there was one.
-func (p *tieringPass) step(h *held) (stepped bool, err error) {
-	view := h.data.CompactionView()
+func (p *tieringPass) step(t *Tablet) (stepped bool, err error) {
+	view := t.Data.CompactionView()
 	if view == nil {
 		return false, nil
 	}
 	defer view.Close()
 	contents := view.Contents()
-	if _, expired := contents.WithoutExpired(h.data.Horizon()); expired {
-		return true, p.commitMerged([]merged{{table: h.table, keys: h.keys}}) // What can be dropped unread goes first.
+	if _, expired := contents.WithoutExpired(t.Data.Horizon()); expired {
+		return true, p.commitMerged([]merged{{Table: t.Table, Keys: t.Keys}}) // What can be dropped unread goes first.
 	}
 	if !contents.Tiered() {
 		return false, nil
 	}
-	step := p.choose(h, contents)
+	step := p.choose(t, contents)
 	if step.kind == noStep {
 		return false, nil
 	}
-	out := p.newOutput(storerpc.Routine, step.kind != uploadStep)
-	defer out.release()
+	out := p.NewOutput(p.ctx, storerpc.Routine, step.kind != uploadStep)
+	defer out.Release()
 	done, err := p.write(view, step, out)
 	if err != nil {
 		p.uploadFailed = p.uploadFailed || step.kind == uploadStep
 		return false, err
 	}
-	return true, p.commitMerged([]merged{{h.table, h.keys, done}})
+	return true, p.commitMerged([]merged{{t.Table, t.Keys, done}})
 }
 
 // write returns once the step's file is durable and, if it is in the bucket, has been read back.
-func (l *Lane) write(view *tablet.View, step tieringStep, out *output) (done tablet.Compacted, _ error) {
-	file, err := out.open()
+func (m *Manager) write(view *tablet.View, step tieringStep, out *Output) (done tablet.Compacted, _ error) {
+	file, err := out.Open()
 	if err != nil {
 		return done, err
 	}
 	if step.kind == mergeStep {
-		done, err = view.Compact(l.ctx, step.Job, file)
+		done, err = view.Compact(m.ctx, step.Job, file)
 	} else {
-		done, err = view.Copy(l.ctx, step.From, file)
+		done, err = view.Copy(m.ctx, step.From, file)
 	}
 	if err != nil {
 		return done, err
 	}
-	if err := out.finish(); err != nil {
+	if err := out.Finish(); err != nil {
 		return done, err
 	}
 	if step.kind == uploadStep && len(done.Outputs) > 0 {
-		if err := file.ReadBack(l.ctx); err != nil {
+		if err := file.ReadBack(m.ctx); err != nil {
 			return done, fmt.Errorf("an upload could not be read back, so the storage nodes keep the file: %w", err)
 		}
 	}
@@ -212,25 +214,25 @@ func (l *Lane) write(view *tablet.View, step tieringStep, out *output) (done tab
 // compactWhole merges all that the tablets have. For a tiered table it keeps the background steps
 // away, since one would spoil it. If it reads from the bucket it also uploads its output
 // before it returns, so that the storage nodes never hold more than one batch.
-func (l *Lane) compactWhole(ctx context.Context, batch []*held) error {
-	tiered := slices.ContainsFunc(batch, (*held).tiered)
+func (m *Manager) compactWhole(ctx context.Context, batch []*Tablet) error {
+	tiered := slices.ContainsFunc(batch, (*Tablet).tiered)
 	if tiered {
-		if err := l.tieringTurn.Acquire(ctx, 1); err != nil {
+		if err := m.tieringTurn.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer l.tieringTurn.Release(1)
+		defer m.tieringTurn.Release(1)
 	}
-	defer l.compactDue.Raise() // Background merges have passed these tablets over meanwhile.
+	defer m.compactDue.Raise() // Background merges have passed these tablets over meanwhile.
 	if err := reserveAll(ctx, batch); err != nil {
 		return err
 	}
-	fromBucket := slices.ContainsFunc(batch, func(h *held) bool { return anyInBucket(h.data.Contents().Slices) })
-	if err := l.compact(batch, true); err != nil || !tiered || !fromBucket {
+	fromBucket := slices.ContainsFunc(batch, func(t *Tablet) bool { return anyInBucket(t.Data.Contents().Slices) })
+	if err := m.compact(batch, true); err != nil || !tiered || !fromBucket {
 		return err
 	}
-	pass := tieringPass{Lane: l, onlyUploads: true}
-	for _, h := range batch {
-		if err := pass.visit(h); err != nil {
+	pass := tieringPass{Manager: m, onlyUploads: true}
+	for _, t := range batch {
+		if err := pass.visit(t); err != nil {
 			return err
 		}
 	}

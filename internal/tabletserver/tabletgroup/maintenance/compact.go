@@ -1,9 +1,10 @@
-package tabletgroup
+package maintenance
 
 import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,7 +15,6 @@ import (
 	"github.com/terntables/tern/internal/lsm/compaction"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/model/keys"
-	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/internal/tabletserver/backpressure"
 	"github.com/terntables/tern/internal/tabletserver/pacing"
@@ -38,7 +38,7 @@ const (
 	replanEvery = 10 * time.Second
 )
 
-// merging is what the lane knows of a tablet's need for compaction.
+// merging is what the group knows of a tablet's need for compaction.
 type merging struct {
 	// planning is held while need is found. A plan for older contents could otherwise replace a newer one.
 	planning sync.Mutex
@@ -56,7 +56,7 @@ type merging struct {
 	input   atomic.Int64               // The size of the merge that is running.
 
 	failing     atomic.Bool  // Its last merge was not committed. Unlike failed, that is never forgiven.
-	lastWritten atomic.Int64 // What the lane's merges had written when Lane.mergingAdvances last looked.
+	lastWritten atomic.Int64 // What the group's merges had written when mergingAdvances last looked.
 }
 
 func (m *merging) running() bool { return len(m.turn) > 0 }
@@ -97,21 +97,21 @@ func (m *merging) toVacate(in func(ids.Volume) bool) []ids.File {
 }
 
 // Vacate has the tablets copy their slices out of files that are mostly dead.
-func (l *Lane) Vacate(sparse []compaction.Sparse) {
+func (m *Manager) Vacate(sparse []compaction.Sparse) {
 	live := map[ids.File]float64{}
 	for _, s := range sparse {
 		live[s.File] = s.Live
 	}
-	full := l.Log.OutOfRoom()
-	for h := range l.all() {
-		if h.replaying {
+	full := m.cfg.Log.OutOfRoom()
+	for t := range m.group.All() {
+		if t.Replaying {
 			continue
 		}
-		if files := compaction.ToVacate(h.data.Contents(), h.data.Horizon(), full || h.meter.Unwritten() >= idleFlush, live); len(files) > 0 {
-			h.merging.vacate.Store(&files)
-			h.merging.cramped.Store(full)
-			h.merging.stale.Store(true)
-			l.compactDue.Raise()
+		if files := compaction.ToVacate(t.Data.Contents(), t.Data.Horizon(), full || t.Meter.Unwritten() >= idleFlush, live); len(files) > 0 {
+			t.merging.vacate.Store(&files)
+			t.merging.cramped.Store(full)
+			t.merging.stale.Store(true)
+			m.compactDue.Raise()
 		}
 	}
 }
@@ -127,56 +127,56 @@ type need struct {
 func (n *need) overdue() bool { return n.depth > compaction.MaxDepth }
 
 // currentNeed plans afresh if the contents have changed.
-func (h *held) currentNeed() *need {
-	h.merging.planning.Lock()
-	defer h.merging.planning.Unlock()
-	n := h.merging.need.Load()
-	if h.merging.stale.Swap(false) || n == nil {
-		contents := h.data.Contents()
+func (t *Tablet) currentNeed() *need {
+	t.merging.planning.Lock()
+	defer t.merging.planning.Unlock()
+	n := t.merging.need.Load()
+	if t.merging.stale.Swap(false) || n == nil {
+		contents := t.Data.Contents()
 		n = &need{depth: compaction.Depth(contents)}
-		if !h.replaying {
-			horizon := h.data.Horizon()
+		if !t.Replaying {
+			horizon := t.Data.Horizon()
 			if _, expired := contents.WithoutExpired(horizon); expired {
 				n.score, n.bytes = 1, 1
-			} else if plan, ok := h.merging.pick(contents, horizon); ok {
+			} else if plan, ok := t.merging.pick(contents, horizon); ok {
 				n.score, n.bytes = plan.Score, max(1, plan.Bytes(contents.Slices))
 				n.early = plan.Early
 			}
 		}
-		h.merging.need.Store(n)
+		t.merging.need.Store(n)
 	}
 	return n
 }
 
-func (l *Lane) compactInBackground() {
+func (m *Manager) compactInBackground() {
 	var running sync.WaitGroup
 	defer running.Wait()
 	replan := time.NewTicker(replanEvery)
 	defer replan.Stop()
 	for {
 		select {
-		case <-l.compactDue:
+		case <-m.compactDue:
 		case <-replan.C:
-			for h := range l.all() {
-				h.merging.stale.Store(true)
-				h.merging.failed.Store(false)
+			for t := range m.group.All() {
+				t.merging.stale.Store(true)
+				t.merging.failed.Store(false)
 			}
-		case <-l.ctx.Done():
+		case <-m.ctx.Done():
 			return
 		}
-		for int(l.merges.Load()) < l.Workers {
-			batch := l.reserveNeediest(l.merges.Load() == 0 || l.hurried.Load())
+		for int(m.merges.Load()) < m.cfg.Workers {
+			batch := m.reserveNeediest(m.merges.Load() == 0 || m.hurried.Load())
 			if len(batch) == 0 {
 				break
 			}
-			l.merges.Add(1)
+			m.merges.Add(1)
 			running.Go(func() {
-				err := l.compact(batch, false)
-				if l.note("compacting", err); err != nil {
-					_ = backoff.Sleep(l.ctx, failurePause)
+				err := m.compact(batch, false)
+				if m.group.Report("compacting", err); err != nil {
+					_ = backoff.Sleep(m.ctx, failurePause)
 				}
-				l.merges.Add(-1)
-				l.compactDue.Raise()
+				m.merges.Add(-1)
+				m.compactDue.Raise()
 			})
 		}
 	}
@@ -184,23 +184,23 @@ func (l *Lane) compactInBackground() {
 
 // reserveNeediest picks the tablets for one round of compaction. Rounds run side by
 // side only if they must: together they would take the cores from requests.
-func (l *Lane) reserveNeediest(evenMild bool) (batch []*held) {
+func (m *Manager) reserveNeediest(evenMild bool) (batch []*Tablet) {
 	type candidate struct {
-		*held
+		*Tablet
 		*need
 	}
 	var candidates, failed []candidate
-	for h := range l.all() {
-		switch n := h.currentNeed(); {
-		case n.bytes == 0 || h.merging.running() || !evenMild && n.depth < pressingDepth:
-		case h.merging.failed.Load():
-			failed = append(failed, candidate{h, n})
+	for t := range m.group.All() {
+		switch n := t.currentNeed(); {
+		case n.bytes == 0 || t.merging.running() || !evenMild && n.depth < pressingDepth:
+		case t.merging.failed.Load():
+			failed = append(failed, candidate{t, n})
 		default:
-			candidates = append(candidates, candidate{h, n})
+			candidates = append(candidates, candidate{t, n})
 		}
 	}
-	if len(candidates) == 0 && evenMild {
-		candidates = some(failed, 1)
+	if len(candidates) == 0 && evenMild && len(failed) > 0 {
+		candidates = append(candidates, failed[rand.IntN(len(failed))])
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
 	var bytes int64
@@ -209,180 +209,184 @@ func (l *Lane) reserveNeediest(evenMild bool) (batch []*held) {
 		samePlace := len(batch) == 0 || c.tiered() == batch[0].tiered()
 		if fits && samePlace && c.merging.tryReserve() {
 			c.merging.input.Store(c.bytes)
-			batch, bytes = append(batch, c.held), bytes+c.bytes
+			batch, bytes = append(batch, c.Tablet), bytes+c.bytes
 		}
 	}
 	return batch
 }
 
-// Compact flushes the tablets and merges each one's slices into one, or one for each time window.
-func (l *Lane) Compact(ctx context.Context, tablets []wire.Location) (done []int, _ error) {
-	flushed, err := l.Flush(ctx, tablets)
-	if err != nil {
-		return nil, err
-	}
-	var found []*held
-	for _, i := range flushed {
-		if h := l.find(&tablets[i]); h != nil {
-			found = append(found, h)
+// CompactWhole merges each tablet's slices into one, or one for each time window.
+func (m *Manager) CompactWhole(ctx context.Context, tablets []*Tablet) error {
+	for len(tablets) > 0 {
+		var batch []*Tablet
+		for bytes := int64(0); len(tablets) > 0 && bytes < mergeBytes && len(batch) < mergeTablets; tablets = tablets[1:] {
+			batch, bytes = append(batch, tablets[0]), bytes+tablets[0].Row().Bytes
+		}
+		if err := m.compactWhole(ctx, batch); err != nil {
+			return err
 		}
 	}
-	for len(found) > 0 {
-		var batch []*held
-		for bytes := int64(0); len(found) > 0 && bytes < mergeBytes && len(batch) < mergeTablets; found = found[1:] {
-			batch, bytes = append(batch, found[0]), bytes+found[0].row.Load().Bytes
-		}
-		if err := l.compactWhole(ctx, batch); err != nil {
-			return nil, err
-		}
-	}
-	return slices.DeleteFunc(flushed, func(i int) bool { return l.find(&tablets[i]) == nil }), nil
+	return nil
 }
 
 // reserveAll waits at each tablet for the merge that is running, and for earlier orders. If it fails, it has reserved none.
-func reserveAll(ctx context.Context, batch []*held) error {
-	for i, h := range batch {
-		if !h.merging.tryReserve() {
+func reserveAll(ctx context.Context, batch []*Tablet) error {
+	for i, t := range batch {
+		if !t.merging.tryReserve() {
 			select {
-			case h.merging.turn <- struct{}{}:
+			case t.merging.turn <- struct{}{}:
 			case <-ctx.Done():
 				unreserve(batch[:i])
 				return ctx.Err()
 			}
 		}
-		h.merging.input.Store(h.row.Load().Bytes)
+		t.merging.input.Store(t.Row().Bytes)
 	}
 	return nil
 }
 
-func unreserve(batch []*held) {
-	for _, h := range batch {
-		h.merging.stale.Store(true)
-		<-h.merging.turn
+func unreserve(batch []*Tablet) {
+	for _, t := range batch {
+		t.merging.stale.Store(true)
+		<-t.merging.turn
 	}
 }
 
 // merged is a compaction that has yet to be committed.
 type merged struct {
-	table ids.Table
-	keys  keys.Range
+	Table ids.Table
+	Keys  keys.Range
 	tablet.Compacted
 }
 
 // compact merges what the reserved tablets need merged, or else all that they
 // have. It holds no change lock while it works, so they may flush, split or leave.
-func (l *Lane) compact(batch []*held, everything bool) (err error) {
+func (m *Manager) compact(batch []*Tablet, everything bool) (err error) {
 	defer unreserve(batch)
 	defer func() {
-		for _, h := range batch {
-			h.merging.failing.Store(err != nil)
+		for _, t := range batch {
+			t.merging.failing.Store(err != nil)
 		}
 	}()
-	out := l.newOutput(storerpc.Routine, batch[0].tiered())
-	defer out.release()
-	paced := l.pacer.Begin(func() bool { return !everything && l.mergingHasTime(batch) })
+	out := m.NewOutput(m.ctx, storerpc.Routine, batch[0].tiered())
+	defer out.Release()
+	paced := m.pacer.Begin(func() bool { return !everything && m.mergingHasTime(batch) })
 	defer paced.End()
 	results := make([]merged, len(batch))
-	for i, h := range batch {
-		done, err := l.compactOne(h, everything, out, paced)
-		if h.merging.failed.Store(err != nil); err != nil {
+	for i, t := range batch {
+		done, err := m.compactOne(t, everything, out, paced)
+		if t.merging.failed.Store(err != nil); err != nil {
 			return err
 		}
-		results[i] = merged{h.table, h.keys, done}
+		results[i] = merged{t.Table, t.Keys, done}
 	}
-	if err := out.finish(); err != nil {
+	if err := out.Finish(); err != nil {
 		return err
 	}
-	return l.commitMerged(results)
+	return m.commitMerged(results)
 }
 
 // commitMerged puts the outputs into the tablets that now have the inputs, and drops what has expired.
-func (l *Lane) commitMerged(results []merged) error {
-	current := lockCurrent(func() (found []*held) {
-		for _, m := range results {
-			found = append(found, l.tablets(m.table).overlapping(m.keys)...)
+func (m *Manager) commitMerged(results []merged) error {
+	current := LockCurrent(func() (found []*Tablet) {
+		for _, done := range results {
+			found = append(found, m.group.Overlapping(done.Table, done.Keys)...)
 		}
-		return slices.DeleteFunc(found, func(h *held) bool { return h.replaying })
+		return slices.DeleteFunc(found, func(t *Tablet) bool { return t.Replaying })
 	})
-	defer unlock(current)
-	var revisions []revision
-	for _, h := range current {
-		if r := h.revise(); r.takeMerged(results) {
-			revisions, h.dropping.unmerged = append(revisions, r), false
+	defer Unlock(current)
+	var revisions []Revision
+	for _, t := range current {
+		if r := t.Revise(); r.takeMerged(results) {
+			revisions, t.DroppedSinceCompaction = append(revisions, r), false
 		}
 	}
-	return l.publish(revisions)
+	return m.group.Publish(revisions)
 }
 
-func (l *Lane) compactOne(h *held, everything bool, out *output, paced *pacing.Merge) (tablet.Compacted, error) {
-	view := h.data.CompactionView()
+func (m *Manager) compactOne(t *Tablet, everything bool, out *Output, paced *pacing.Merge) (tablet.Compacted, error) {
+	view := t.Data.CompactionView()
 	if view == nil {
 		return tablet.Compacted{}, nil
 	}
 	defer view.Close()
-	contents, horizon := view.Contents(), h.data.Horizon()
+	contents, horizon := view.Contents(), t.Data.Horizon()
 	plan, ok := compaction.Plan{Job: compaction.Everything(contents, horizon)}, len(contents.Slices) > 0
 	if !everything {
 		_, expired := contents.WithoutExpired(horizon)
-		plan, ok = h.merging.pick(contents, horizon)
+		plan, ok = t.merging.pick(contents, horizon)
 		ok = ok && !expired // What can be dropped unread goes first.
 	}
 	if !ok {
 		return tablet.Compacted{}, nil
 	}
-	file, err := out.open()
+	file, err := out.Open()
 	if err != nil {
 		return tablet.Compacted{}, err
 	}
-	return view.Compact(l.ctx, plan.Job, pacedFile{file, l.ctx, paced})
+	return view.Compact(m.ctx, plan.Job, pacedFile{file, m.ctx, paced})
 }
 
 // takeMerged reports whether it has changed anything.
-func (r *revision) takeMerged(results []merged) (changed bool) {
+func (r *Revision) takeMerged(results []merged) (changed bool) {
 	for _, m := range results {
-		if len(m.Inputs) > 0 && m.table == r.table && m.keys.Overlaps(r.keys) {
-			if contents, ok := r.next.Contents.WithCompacted(r.keys, m.Compacted); ok {
-				r.next.Contents, changed = contents, true
+		if len(m.Inputs) > 0 && m.Table == r.Table && m.Keys.Overlaps(r.Keys) {
+			if contents, ok := r.Next.Contents.WithCompacted(r.Keys, m.Compacted); ok {
+				r.Next.Contents, changed = contents, true
 			}
 		}
 	}
-	if contents, ok := r.next.Contents.WithoutExpired(r.data.Horizon()); ok {
-		r.next.Contents, changed = contents, true
+	if contents, ok := r.Next.Contents.WithoutExpired(r.Data.Horizon()); ok {
+		r.Next.Contents, changed = contents, true
 	}
 	return changed
 }
 
 // mergingHasTime reports whether nothing waits for merging, and no other round runs.
-func (l *Lane) mergingHasTime(batch []*held) bool {
-	pressing := slices.ContainsFunc(batch, func(h *held) bool { return h.merging.depth.Load() >= pressingDepth })
-	return !pressing && l.merges.Load() == 1 && !l.hurried.Load()
+func (m *Manager) mergingHasTime(batch []*Tablet) bool {
+	pressing := slices.ContainsFunc(batch, func(t *Tablet) bool { return t.merging.depth.Load() >= pressingDepth })
+	return !pressing && m.merges.Load() == 1 && !m.hurried.Load()
 }
 
-// backlog judges how far merging is behind, tells the tablets how large a merge
-// they can afford, and counts them.
-func (l *Lane) backlog(elapsed time.Duration) (backlog backpressure.Backlog, tablets int) {
+// Backlog judges how far merging is behind, tells the tablets how large a merge
+// they can afford, and counts them. Throttling says that some writers are being held back.
+func (m *Manager) Backlog(elapsed time.Duration, throttling bool) (backlog backpressure.Backlog, tablets int) {
 	var due, early int64
 	var incoming float64
-	budget := l.pacer.Budget()
-	for h := range l.all() {
-		if h.merging.budget.Swap(budget) != budget && h.currentNeed().overdue() {
-			h.merging.stale.Store(true)
+	budget := m.pacer.Budget()
+	for t := range m.group.All() {
+		if t.merging.budget.Swap(budget) != budget && t.currentNeed().overdue() {
+			t.merging.stale.Store(true)
 		}
-		if h.merging.running() {
-			due += h.merging.input.Load()
-		} else if n := h.currentNeed(); n.overdue() {
+		if t.merging.running() {
+			due += t.merging.input.Load()
+		} else if n := t.currentNeed(); n.overdue() {
 			due += n.bytes
 		} else if n.early {
 			early += n.bytes
 		}
-		incoming += h.meter.Rates().BytesPerS * h.lastFlush.shrinkage()
+		incoming += t.Meter.Rates().BytesPerS * t.lastFlush.shrinkage()
 		tablets++
 	}
-	backlog = l.pacer.Backlog(elapsed, due, incoming)
-	hurried := backlog.Now > longBacklog || l.totals.Load().throttled > 0 || early > maxEarlyBytes
-	l.hurried.Store(hurried)
+	backlog = m.pacer.Backlog(elapsed, due, incoming)
+	hurried := backlog.Now > longBacklog || throttling || early > maxEarlyBytes
+	m.hurried.Store(hurried)
 	if hurried {
-		l.compactDue.Raise()
+		m.compactDue.Raise()
 	}
 	return backlog, tablets
+}
+
+// CompactNow adds to a revision a compaction that no limit slows, since readers are waiting.
+func (r *Revision) CompactNow(ctx context.Context, out *Output) error {
+	view := r.Data.View(tablet.Latest)
+	defer view.Close()
+	plan, _ := compaction.Pick(view.Contents(), r.Data.Horizon())
+	file, err := out.Open()
+	if err != nil {
+		return err
+	}
+	done, err := view.Compact(ctx, plan.Job, file)
+	r.takeMerged([]merged{{r.Table, r.Keys, done}})
+	return err
 }

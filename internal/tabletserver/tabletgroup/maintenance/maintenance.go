@@ -1,0 +1,135 @@
+// Package maintenance does a tablet group's background work on its data: it packs and flushes memtables,
+// compacts SSTables, moves them to and from the bucket, and expires the log. It also sets the throttles of tablets whose
+// compaction is behind.
+//
+// It knows nothing of requests, and never takes the group's commit lock. It reaches the group through [Group].
+package maintenance
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/lsm/memtable"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/files"
+	"github.com/terntables/tern/internal/storage/wal"
+	"github.com/terntables/tern/internal/tabletserver/pacing"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
+)
+
+// Group is the tablet group that is maintained.
+type Group interface {
+	// All yields its tablets.
+	All() iter.Seq[*Tablet]
+	// Overlapping returns a new list of its tablets that have some of a table's keys.
+	Overlapping(ids.Table, keys.Range) []*Tablet
+	// Publish commits revisions of locked tablets and installs them. If it fails, none was committed, or the group has ended.
+	Publish([]Revision) error
+	// FlushedThrough returns the last position of the log that no tablet needs.
+	FlushedThrough() ids.Position
+	// RoundEvery returns the pause between two looks at every tablet.
+	RoundEvery(least time.Duration) time.Duration
+	// Report records how some background work went.
+	Report(task string, err error)
+}
+
+// Config is what a Manager works with.
+type Config struct {
+	Log       *wal.Writer
+	Creator   *files.Creator
+	Memtables *memtable.Budget
+	Admission *admission.Controller
+	Logger    *slog.Logger
+
+	BufferBytes int64 // The most that the memtables may hold.
+	LogBytes    int64 // Tablets are flushed so that recovery need replay no more.
+	Workers     int   // How many flushes, compactions and packings of memtables run at once, of each.
+	Vital       bool  // The group is the catalog's, and may use the last room on the storage nodes.
+}
+
+// Manager maintains one group. It is safe for concurrent use.
+type Manager struct {
+	cfg   Config
+	ctx   context.Context // Ends with the group.
+	group Group
+
+	packQueue chan *Tablet
+	flushes   atomic.Int32 // How many are running.
+	logExpiry logExpiry
+
+	compactDue notify.Signal
+	merges     atomic.Int32 // How many rounds of background compaction are running.
+	hurried    atomic.Bool  // Their backlog is long, or writers are being held back.
+	pushback   atomic.Bool  // As in wire.Settings.
+	pacer      *pacing.Pacer
+
+	tieringTurn *semaphore.Weighted // Of one. It is taken before any tablet is reserved for a compaction.
+}
+
+// New returns a manager that lasts as long as ctx.
+func New(ctx context.Context, cfg Config, group Group) *Manager {
+	return &Manager{
+		cfg:         cfg,
+		ctx:         ctx,
+		group:       group,
+		packQueue:   make(chan *Tablet, maxQueuedPacks),
+		compactDue:  notify.NewSignal(),
+		pacer:       pacing.New(),
+		tieringTurn: semaphore.NewWeighted(1),
+	}
+}
+
+// Run works until the group ends.
+func (m *Manager) Run() {
+	var running sync.WaitGroup
+	for range m.cfg.Workers {
+		running.Go(m.packInBackground)
+	}
+	running.Go(m.flushInBackground)
+	running.Go(m.compactInBackground)
+	if !m.cfg.Vital {
+		running.Go(m.tierInBackground)
+	}
+	running.Wait()
+}
+
+// Configure replaces the settings.
+func (m *Manager) Configure(s wire.Settings) {
+	m.pushback.Store(s.Pushback)
+	m.pacer.SetLimit(s.CompactionBytesPerS)
+}
+
+// Changed follows each change to the group's set of tablets, or to their rows.
+func (m *Manager) Changed() {
+	m.cfg.Admission.Freed()
+	m.compactDue.Raise()
+}
+
+// Committed is told how long each write has waited for the log.
+func (m *Manager) Committed(waited time.Duration) { m.pacer.Committed(waited) }
+
+// AddTo fills in what a report says of tablets, files and compaction.
+func (m *Manager) AddTo(load *wire.Load) {
+	load.Flushing, load.MergedBytes = m.flushes.Load() > 0, m.pacer.Written()
+	for t := range m.group.All() {
+		if t.throttle.Load() != nil || m.AtWall(t) {
+			load.Throttled++
+		}
+		n := t.currentNeed()
+		load.Tablets++
+		load.StoredBytes += t.Row().Bytes
+		load.BucketBytes += t.Row().BucketBytes
+		load.TieringBytes += t.misplaced.Load()
+		load.MostFiles = max(load.MostFiles, n.depth)
+		load.DebtBytes += n.bytes
+	}
+}
