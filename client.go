@@ -39,6 +39,7 @@ func (credentials Credentials) Connect(ctx context.Context, addrs ...string) (*C
 	}
 	pool := rpc.NewPool(secure.Credentials(credentials).Over(rpc.NetworkOf(ctx)))
 	c := &Client{pool: pool, inner: client.New(pool, addrs)}
+	c.inner.FollowRelayWidth(ctx)
 	if err := c.inner.Reach(ctx); err != nil {
 		c.Close()
 		return nil, classified(err)

@@ -38,6 +38,10 @@ func newCall(q *queue, mostParts int) *call {
 
 // run makes the call, and returns its parts to their writes.
 func (c *call) run() {
+	if c.queue.to.relayed {
+		c.runRelayed()
+		return
+	}
 	ctx := c.parts[0].write.ctx
 	if len(c.parts) > 1 {
 		ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
@@ -83,6 +87,10 @@ func (c *call) finish(failures []error, err error) {
 // abandon returns a part of a shared call as unknown, unless it has been returned already. It does so
 // once the attempt can no longer land, but does not wait for that: the write may have parts in other calls.
 func (c *call) abandon(p *part, reason error) {
+	if c.queue.to.relayed {
+		c.abandonRelayed(p, reason)
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	at := slices.Index(c.parts, p)
@@ -106,6 +114,7 @@ func (c *call) abandon(p *part, reason error) {
 // request is the message of a call, and the memory to make it in.
 type request struct {
 	message wire.WriteRequest
+	shares  wire.Shares
 	entries int
 	cells   block.Block
 }
@@ -120,7 +129,6 @@ func (r *request) encode(parts []*part) (row []byte) {
 	}
 	r.message.Table = parts[0].tablets.Table()
 	r.message.Cells = cells.Encode(r.message.Cells[:0], block.Fast)
-	r.message.Unhurried = !slices.ContainsFunc(parts, func(p *part) bool { return p.width < wideServers })
 	// A server would take many single writes for a batch, and keep them waiting. That would make the next call larger still.
 	r.message.Urgent = (len(parts) > 1 || parts[0].write.options.Separate) && !slices.ContainsFunc(parts, func(p *part) bool {
 		return p.write.entries > 1 && !p.write.options.Separate || p.write.options.Batched

@@ -21,17 +21,17 @@ func TestACallSaysWhetherItMayWaitForASync(t *testing.T) {
 	}
 	var r request
 	for name, test := range map[string]struct {
-		parts             []*part
-		urgent, unhurried bool
+		parts  []*part
+		urgent bool
 	}{
-		"one single write":            {[]*part{partOf(1, 1)}, false, false},
-		"several single writes":       {[]*part{partOf(1, 1), partOf(1, 1)}, true, false},
-		"narrow batches":              {[]*part{partOf(9, 3), partOf(9, 3)}, false, false},
-		"wide batches":                {[]*part{partOf(99, 50), partOf(99, 50)}, false, true},
-		"a wide batch and a lone row": {[]*part{partOf(99, 50), partOf(1, 1)}, false, false},
+		"one single write":            {[]*part{partOf(1, 1)}, false},
+		"several single writes":       {[]*part{partOf(1, 1), partOf(1, 1)}, true},
+		"narrow batches":              {[]*part{partOf(9, 3), partOf(9, 3)}, false},
+		"wide batches":                {[]*part{partOf(99, 50), partOf(99, 50)}, false},
+		"a wide batch and a lone row": {[]*part{partOf(99, 50), partOf(1, 1)}, false},
 	} {
-		if r.encode(test.parts); r.message.Urgent != test.urgent || r.message.Unhurried != test.unhurried {
-			t.Errorf("%s: urgent is %v, and unhurried %v", name, r.message.Urgent, r.message.Unhurried)
+		if r.encode(test.parts); r.message.Urgent != test.urgent {
+			t.Errorf("%s: urgent is %v", name, r.message.Urgent)
 		}
 	}
 }

@@ -52,11 +52,7 @@ type begin func(*late.Sender, *late.Heard) (*late.Attempt, error)
 func sendChange[Request, Reply any](
 	ctx context.Context, c *Client, addr string, method rpc.Method[Request, Reply], request *Request, hopeless judge, begin begin,
 ) (reply *Reply, attempt *late.Attempt, err error) {
-	found, ok := c.senders.Load(addr)
-	if !ok {
-		found, _ = c.senders.LoadOrStore(addr, new(late.Sender))
-	}
-	sender := found.(*late.Sender)
+	sender := c.senderTo(addr)
 	for overdue, resumes := 0, 0; overdue < attemptsAtOnce; {
 		var heard *late.Heard
 		heard, err = sender.Read(func() (*late.Reading, error) { return watched(ctx, c, addr, late.Ask, &rpc.None{}, hopeless) })

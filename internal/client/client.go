@@ -19,6 +19,7 @@ import (
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -31,6 +32,7 @@ type Client struct {
 	probing   singleflight.Group // By address.
 	queues    sync.Map           // From destination to *queue, while that is in use.
 	senders   sync.Map           // From address to *late.Sender.
+	relays    relays
 	doubts    doubts
 	backlog   backlog
 	updates   updates
@@ -40,7 +42,18 @@ type Client struct {
 // New returns a client of the cluster that has a master or a server at one of
 // the seeds. It makes no call until it is used.
 func New(pool *rpc.Pool, seeds []string) *Client {
-	return &Client{pool: pool, directory: locate.NewDirectory(pool, seeds), backlog: newBacklog()}
+	c := &Client{pool: pool, directory: locate.NewDirectory(pool, seeds), backlog: newBacklog()}
+	c.relays.client, c.relays.width = c, relayWidth()
+	return c
+}
+
+// senderTo returns the client's side of its attempts at an address.
+func (c *Client) senderTo(addr string) *late.Sender {
+	found, ok := c.senders.Load(addr)
+	if !ok {
+		found, _ = c.senders.LoadOrStore(addr, new(late.Sender))
+	}
+	return found.(*late.Sender)
 }
 
 // Reach returns once some node of the cluster has answered.

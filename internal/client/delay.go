@@ -15,8 +15,8 @@ const (
 	// maxWidth and maxSendDelay keep the delay within the 50 ms that a batch may take.
 	maxWidth     = 100
 	maxSendDelay = 30 * time.Millisecond
-	// wideServers is the width from which a server may let a write wait to share a sync.
-	wideServers = 10
+	// streamGather is how long a bulk writer's shares, which come one by one, wait for each other on their way to a relay.
+	streamGather = 5 * time.Millisecond
 )
 
 // Load describes some writes that wait for a call to one server.

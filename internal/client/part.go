@@ -13,6 +13,8 @@ type part struct {
 	destination
 	write        *write
 	width        int // See Load.
+	via          via
+	direct       bool // Some entry is.
 	entries      []entry
 	cells, bytes int
 	// overflow is the entries that are not sent until the outcome of the others is known: all from
@@ -39,7 +41,7 @@ func (p *part) add(e entry) {
 		return
 	}
 	p.entries = append(p.entries, e)
-	p.cells, p.bytes = cells, size
+	p.cells, p.bytes, p.direct = cells, size, p.direct || e.direct
 }
 
 // finish returns the part to its write, and wakes that if it has something to do now.
@@ -47,6 +49,9 @@ func (p *part) add(e entry) {
 func (p *part) finish(failures []error, err error) {
 	p.failures, p.err = failures, err
 	w, signal := p.write, p.write.wake
+	if w.acknowledged != nil && err == nil {
+		w.acknowledged(len(p.entries) - countErrors(failures))
+	}
 	w.mu.Lock()
 	w.returned = append(w.returned, p)
 	w.queued--
@@ -55,6 +60,15 @@ func (p *part) finish(failures []error, err error) {
 	if hasWork {
 		signal.Raise()
 	}
+}
+
+func countErrors(failures []error) (n int) {
+	for _, err := range failures {
+		if err != nil {
+			n++
+		}
+	}
+	return n
 }
 
 // errorOf returns the outcome of entry i, once the part has been returned.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 type destination struct {
 	tablets *locate.Map
 	server  *locate.Server
+	relayed bool // The server is a relay, and the parts are for the members of its group.
 }
 
 // queue holds the parts that wait for one destination, and counts the calls in flight to it.
@@ -52,18 +54,29 @@ type queue struct {
 	due   time.Time   // When the timer fires. Zero if it is not set.
 }
 
-// enqueue adds a part to its queue, and returns the calls that are then due. The caller must start them.
-func (c *Client) enqueue(p *part, now time.Time) []*call {
-	q := c.lockQueue(p.destination)
+// enqueue adds the first of a write's parts to its queue, with those of the others that go through the
+// same relay. It returns the calls that are then due. The caller must start them.
+func (c *Client) enqueue(parts []*part, now time.Time) []*call {
+	p, to := parts[0], parts[0].destination
+	if p.via.relay != nil {
+		to.server, to.relayed = p.via.relay, true
+	} else {
+		parts = parts[:1]
+	}
+	q := c.lockQueue(to)
 	defer q.mu.Unlock()
 	if len(q.waiting) == 0 {
 		q.since, q.width, q.batched = now, p.width, false
 	}
 	q.width = min(q.width, p.width)
 	q.batched = q.batched || p.write.options.Batched
-	q.waiting = append(q.waiting, p)
-	q.waitingBytes += p.bytes
-	p.queue = q
+	for _, other := range parts {
+		if other.via.relay == p.via.relay {
+			q.waiting = append(q.waiting, other)
+			q.waitingBytes += other.bytes
+			other.queue = q
+		}
+	}
 	return q.takeDue(now)
 }
 
@@ -89,8 +102,7 @@ func (q *queue) takeDue(now time.Time) (due []*call) {
 		if q.calls >= maxCalls || q.callBytes >= maxCallBytes {
 			return due // Until a call ends.
 		}
-		load := Load{Full: q.batched || q.waitingBytes >= fullBytes, Width: q.width, Calls: q.calls, Unanswered: q.callParts + len(q.waiting)}
-		if delay := load.SendDelay(); delay > 0 && now.Sub(q.since) < delay {
+		if delay := q.sendDelay(); delay > 0 && now.Sub(q.since) < delay {
 			q.setTimer(q.since.Add(delay), now)
 			return due
 		}
@@ -102,6 +114,17 @@ func (q *queue) takeDue(now time.Time) (due []*call) {
 		q.client.queues.Delete(q.to)
 	}
 	return due
+}
+
+func (q *queue) sendDelay() time.Duration {
+	if !q.to.relayed {
+		return Load{Full: q.batched || q.waitingBytes >= fullBytes, Width: q.width, Calls: q.calls, Unanswered: q.callParts + len(q.waiting)}.SendDelay()
+	}
+	load := Load{Full: q.waitingBytes >= maxSharedBytes, Width: 1, Calls: q.calls, Unanswered: q.calls + 1}
+	if q.batched && !load.Full {
+		return max(load.SendDelay(), streamGather)
+	}
+	return load.SendDelay()
 }
 
 // setTimer has the queue looked at when it is due. A zero time stops the timer.
@@ -138,7 +161,7 @@ func (q *queue) take() *call {
 	var stamped stampedColumns
 	several := len(q.waiting) > 1
 	q.waiting = slices.DeleteFunc(q.waiting, func(p *part) bool {
-		if len(c.parts) > 0 && (c.parts[0].bytes >= fullBytes || p.bytes >= fullBytes || c.bytes >= maxSharedBytes) {
+		if len(c.parts) > 0 && (c.parts[0].bytes >= fullBytes || p.bytes >= fullBytes || c.bytes >= maxSharedBytes || len(c.parts) == wire.MaxShares) {
 			return false
 		}
 		if len(c.parts) > 0 && (c.parts[0].write.caller.isAlone() || p.write.caller.isAlone()) {

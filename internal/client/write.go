@@ -17,6 +17,7 @@ import (
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // Write applies entries, each of which is some adjacent cells of one row.
@@ -60,9 +61,17 @@ func (t *Table) WriteWith(ctx context.Context, cells *block.Block, entries []int
 		w.made = unknownMoment()
 	}
 	w.caller = callerOf(ctx)
+	w.acknowledged, _ = ctx.Value(acknowledgedKey{}).(func(int))
 	w.admit(entries)
 	w.run()
 	return w.failures
+}
+
+type acknowledgedKey struct{}
+
+// WithAcknowledged returns a context whose writes tell f, from any goroutine, each time that a server has acknowledged so many entries.
+func WithAcknowledged(ctx context.Context, f func(entries int)) context.Context {
+	return context.WithValue(ctx, acknowledgedKey{}, f)
 }
 
 // ServerOf returns the last known server of a row, or nil. It makes no call.
@@ -126,6 +135,8 @@ type write struct {
 	made    Moment
 	wake    notify.Signal // Raised when returned needs a look.
 
+	acknowledged func(entries int) // Nil, or see WithAcknowledged.
+
 	pending  []entry // Not applied, failed or queued. In their given order.
 	refusal  error   // Why entries are pending, if they were refused: the one that asks for the longest wait.
 	busy     error   // The latest refusal by a server that had too much to do.
@@ -140,6 +151,8 @@ type write struct {
 	servers  []*locate.Server // Of each of pending.
 	columns  []uint64         // The hashes of one entry's.
 	byServer map[*locate.Server]*part
+	cutParts []*part // Those of byServer, in the order of their first entries.
+	small    []*part // Those of them that a relay could take.
 	parts    []*part // All that it has.
 	spare    []*part // Those that are not in use.
 }
@@ -147,6 +160,7 @@ type write struct {
 type entry struct {
 	index, from, to, bytes int
 	stamped                bool // Some put asks for the server's time.
+	direct                 bool // It may not go through a relay, or one has handed it back.
 }
 
 var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Server]*part{}} }}
@@ -154,7 +168,7 @@ var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Ser
 func (w *write) release() {
 	w.table, w.ctx, w.caller, w.cells, w.wake = nil, nil, nil, nil, nil
 	w.refusal, w.busy, w.retry, w.failures = nil, nil, retry{}, nil
-	w.options = WriteOptions{}
+	w.options, w.acknowledged = WriteOptions{}, nil
 	if cap(w.pending) <= cell.MaxMutations {
 		writes.Put(w)
 	}
@@ -268,7 +282,7 @@ func (w *write) measure(e *entry) error {
 	var c cell.Cell
 	for i := e.from; i < e.to; i++ {
 		w.cells.Cell(i, &c)
-		e.stamped = e.stamped || c.NeedsStamp()
+		e.stamped, e.direct = e.stamped || c.NeedsStamp(), e.direct || !wire.Relayable(&c)
 		switch e.bytes += c.Size(); {
 		case i > e.from && !bytes.Equal(c.Row, row):
 			return errs.New(errs.Invalid, "one write has mutations for both %s and %s: a write is to one row", keys.Quote(row), keys.Quote(c.Row))
@@ -327,17 +341,20 @@ func (w *write) attempt() (refusal error) {
 // enqueue queues the parts that cut has made. If there is nothing else to attend to, the
 // write's own goroutine makes a call that has only its part.
 func (w *write) enqueue() {
-	defer clear(w.byServer)
+	width := max(len(w.cutParts)-w.chooseRelays(), w.options.Width)
 	w.mu.Lock()
-	w.queued += len(w.byServer)
+	w.queued += len(w.cutParts)
 	sole := w.queued == 1 && len(w.returned) == 0 && len(w.pending) == 0
 	w.mu.Unlock()
 
 	now := time.Now()
-	for _, p := range w.byServer {
-		p.width = max(len(w.byServer), w.options.Width)
-		due := w.table.client.enqueue(p, now)
-		if sole && len(due) == 1 && len(due[0].parts) == 1 && due[0].parts[0] == p {
+	for i, p := range w.cutParts {
+		if p.queue != nil { // It has gone with an earlier one to its relay.
+			continue
+		}
+		p.width = width
+		due := w.table.client.enqueue(w.cutParts[i:], now)
+		if sole && p.via.relay == nil && len(due) == 1 && len(due[0].parts) == 1 && due[0].parts[0] == p {
 			due[0].run()
 			return
 		}
@@ -386,7 +403,9 @@ func (t *Table) route(ctx context.Context, m *locate.Map, servers []*locate.Serv
 
 // cut moves the pending entries that have a server into parts.
 func (w *write) cut(m *locate.Map) {
+	defer clear(w.byServer)
 	left := w.pending[:0]
+	w.cutParts = w.cutParts[:0]
 	for i, e := range w.pending {
 		server := w.servers[i]
 		if server == nil {
@@ -395,8 +414,8 @@ func (w *write) cut(m *locate.Map) {
 		}
 		p := w.byServer[server]
 		if p == nil {
-			p = w.newPart(destination{m, server})
-			w.byServer[server] = p
+			p = w.newPart(destination{tablets: m, server: server})
+			w.byServer[server], w.cutParts = p, append(w.cutParts, p)
 		}
 		p.add(e)
 	}
@@ -418,6 +437,14 @@ func (w *write) newPart(to destination) *part {
 // settle fails the entries of a part that failed, and makes pending again those that
 // were refused for now or did not fit.
 func (w *write) settle(p *part) {
+	if p.err == errNotRelayed { //nolint:errorlint // It is never wrapped.
+		for _, e := range p.entries {
+			e.direct = true
+			w.pending = append(w.pending, e)
+		}
+		w.pending = append(w.pending, p.overflow...)
+		return
+	}
 	refused := 0
 	misdirected := false
 	for i := 0; i < len(p.entries) && (p.err != nil || p.failures != nil); i++ {

@@ -194,7 +194,10 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 		func() error { return m.noteBoot(ctx) },
 		func() (err error) { m.catalog, err = catalog.NewClient(ctx, m.Registry, m.Pool); return err },
 		func() (err error) {
-			m.late, err = discovery.NewGuard(ctx, calls, m.Registry, m.Pool, m.files.HasNodeAt)
+			servers, err := m.Registry.MirrorServers(ctx)
+			if err == nil {
+				m.late = discovery.NewGuard(calls, servers, m.Pool, m.files.HasNodeAt)
+			}
 			return err
 		},
 		func() error {

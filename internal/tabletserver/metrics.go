@@ -7,6 +7,7 @@ import (
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/relay"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
 )
 
@@ -17,6 +18,7 @@ func (s *server) export(calls *rpc.Server) {
 	metrics.AtScrape(s.Metrics, s.measure)
 	handle(s, calls, control.TakePulse, func(_ context.Context, in *incarnation, mark *uint64) (*control.Pulse, error) {
 		p := &control.Pulse{Writes: timed.Times(string(wire.Write)), Reads: timed.Times(string(wire.Read)), Heat: tabletgroup.Heat(in.lanes[:]...)}
+		p.Writes.AddChange(metrics.Times{}, timed.Times(string(relay.Deliver)))
 		p.Events, p.Mark = s.events.Since(*mark, control.MaxEvents)
 		for _, l := range in.lanes {
 			p.Replays = append(p.Replays, l.Replay.Progress()...)

@@ -82,6 +82,7 @@ type server struct {
 	Config
 	files     *files.Client
 	masters   *registry.Mirror[registry.Leader]
+	roster    *registry.Mirror[registry.Server]
 	cache     *sstable.Cache
 	catalog   *catalog.Client
 	late      *late.Guard
@@ -144,6 +145,7 @@ func Run(ctx context.Context, c Config) error {
 	running.Go(func() { s.watchVolumes(life) })
 	running.Go(func() { s.followWatermark(life) })
 	s.handleData(&calls)
+	s.handleRelaying(life, &calls)
 	s.handleCatalog(&calls)
 	s.handleControl(&calls)
 	s.export(&calls)
@@ -203,7 +205,9 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 		func() (err error) { s.files, err = files.NewClient(ctx, s.Registry, s.Pool, s.Log); return err },
 		func() (err error) { s.catalog, err = catalog.NewClient(ctx, s.Registry, s.Pool); return err },
 		func() (err error) {
-			s.late, err = discovery.NewGuard(ctx, calls, s.Registry, s.Pool, s.files.HasNodeAt)
+			if s.roster, err = s.Registry.MirrorServers(ctx); err == nil {
+				s.late = discovery.NewGuard(calls, s.roster, s.Pool, s.files.HasNodeAt)
+			}
 			return err
 		},
 		func() (err error) { s.masters, err = s.Registry.MirrorMasters(ctx); return err },

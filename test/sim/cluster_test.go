@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -36,6 +37,8 @@ type cluster struct {
 	masters, servers, stores []*node
 	clients                  []*world.Host
 
+	allRelayed bool // See setting.relayed.
+
 	remembered sync.Map // From a storage node's name to the last timeline.Position that it has synced.
 
 	shrunk atomic.Int64 // Unless it is zero, the capacity of the storage nodes that start from now on.
@@ -47,7 +50,7 @@ type program func(context.Context, clustertest.Parts, *world.Process) error
 func startCluster(t *testing.T, d *diary, s setting) *cluster {
 	o := s.Options
 	ctx, end := context.WithCancel(context.Background())
-	c := &cluster{World: world.New(ctx, s.seed, s.latency), t: t, ctx: ctx, diary: d}
+	c := &cluster{World: world.New(ctx, s.seed, s.latency), t: t, ctx: ctx, diary: d, allRelayed: s.relayed}
 	c.registry = registry.New(c.Store())
 	if err := c.registry.Found(ctx, "SIMULATED"); err != nil {
 		t.Fatal(err)
@@ -150,6 +153,9 @@ func (c *cluster) connect(ctx context.Context) (*tern.Client, error) {
 	var seeds []string
 	for _, n := range slices.Concat(c.masters, c.servers) {
 		seeds = append(seeds, n.Name)
+	}
+	if c.allRelayed {
+		ctx = client.WithRelayWidth(ctx, 1)
 	}
 	return tern.Connect(rpc.WithNetwork(ctx, h.Start()), seeds...)
 }

@@ -38,7 +38,7 @@ func TestSchedules(t *testing.T) {
 	t.Cleanup(func() { t.Logf("in %d schedules from seed %d:\n%v", count, first, &happened) })
 	for i := range count {
 		seed := first + uint64(i)
-		inParallel(t, fmt.Sprint(seed), func(t *testing.T) { runSchedule(t, seed, &happened) })
+		inParallel(t, fmt.Sprint(seed), func(t *testing.T) { runSchedule(t, seed, false, &happened) })
 	}
 }
 
@@ -64,11 +64,15 @@ func someSetting(r *rand.Rand, seed uint64) setting {
 	return s
 }
 
-func runSchedule(t *testing.T, seed uint64, happened *tally) {
+func runSchedule(t *testing.T, seed uint64, relayed bool, happened *tally) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	s := someSetting(r, seed)
+	s.relayed = relayed
 	simulate(t, s, func(tr *trial) {
 		tr.diary.add("%+v", s)
+		if relayed {
+			defer tr.tallyRelaying(happened)()
+		}
 		v := tr.newVersions()
 		tr.underLoad(func() {
 			a, b, c, d := fork(r), fork(r), fork(r), fork(r)

@@ -112,6 +112,7 @@ type setting struct {
 	tablets tern.Settings
 	machine string // If it is "HOST:", every node's address has that host.
 
+	relayed     bool // Clients send every put that they can through a relay.
 	replaceable bool // The storage nodes run with --replaceable-disks.
 
 	capacity int64 // Of each storage node. Zero is no limit.

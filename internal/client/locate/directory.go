@@ -199,15 +199,26 @@ func (d *Directory) learn(locations []wire.Location) []*Server {
 	defer d.mu.Unlock()
 	servers := make([]*Server, len(locations))
 	for i := range locations {
-		addr := locations[i].Owner.Addr
-		if addr != "" && d.servers[addr] == nil {
-			d.servers[addr] = &Server{Addr: addr, clock: d.clock}
-		}
-		if servers[i] = d.servers[addr]; servers[i] != nil {
+		if addr := locations[i].Owner.Addr; addr != "" {
+			servers[i] = d.serverAt(addr)
 			servers[i].silent = false
 		}
 	}
 	return servers
+}
+
+// ServerAt returns the one Server that stands for an address.
+func (d *Directory) ServerAt(addr string) *Server {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.serverAt(addr)
+}
+
+func (d *Directory) serverAt(addr string) *Server {
+	if d.servers[addr] == nil {
+		d.servers[addr] = &Server{Addr: addr, clock: d.clock}
+	}
+	return d.servers[addr]
 }
 
 // candidates returns the nodes to ask: a few servers, so as to spare the

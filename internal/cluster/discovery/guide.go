@@ -129,13 +129,9 @@ func enforce(ctx context.Context, cat *catalog.Client, pool *rpc.Pool, table sch
 	})
 }
 
-// NewGuard returns the node's guard against late changes, which follows the servers' leases until ctx ends.
+// NewGuard returns the node's guard against late changes, which follows the servers' leases.
 // By the same leases, it has s tunnel clients to the servers that they cannot reach. It tunnels only nodes to storage nodes.
-func NewGuard(ctx context.Context, s *rpc.Server, reg *registry.Registry, pool *rpc.Pool, isStore func(addr string) bool) (*late.Guard, error) {
-	servers, err := reg.MirrorServers(ctx)
-	if err != nil {
-		return nil, err
-	}
+func NewGuard(s *rpc.Server, servers *registry.Mirror[registry.Server], pool *rpc.Pool, isStore func(addr string) bool) *late.Guard {
 	s.HandleTunnel(pool, func(ctx context.Context, addr string) bool {
 		return slices.ContainsFunc(servers.All(), func(s registry.Server) bool { return s.Addr == addr }) ||
 			access.CallerOf(ctx).May(access.Node, access.All) && isStore(addr)
@@ -143,7 +139,7 @@ func NewGuard(ctx context.Context, s *rpc.Server, reg *registry.Registry, pool *
 	return late.NewGuard(s, func(id ids.Incarnation) bool {
 		_, found := slices.BinarySearchFunc(servers.All(), id, func(s registry.Server, id ids.Incarnation) int { return cmp.Compare(s.Incarnation, id) })
 		return found
-	}), nil
+	})
 }
 
 // veil hides where the catalog is cut within tables that a caller may not see, for

@@ -42,12 +42,7 @@ func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
 	g := &Guard{life: rand.Uint64() | 1, began: time.Now(), runs: runs, calledOff: map[Name]struct{}{}, renewed: map[Name]renewal{}}
 	g.early = map[Name]time.Duration{}
 	Ask.Handle(calls, func(context.Context, *rpc.None) (*Reading, error) { return new(g.Read()), nil })
-	CallOff.Handle(calls, func(_ context.Context, t *Terms) (*rpc.None, error) {
-		if t.Life != g.life {
-			return nil, errs.New(errs.Precondition, "the attempt was sent to another process")
-		}
-		return nil, g.callOff([]Name{t.Name}, maxCalledOff/2) // Any token may ask, so half the room is kept for writers.
-	})
+	CallOff.Handle(calls, func(_ context.Context, t *Terms) (*rpc.None, error) { return nil, g.CallOff(t.Life, t.Name) })
 	Renew.Handle(calls, func(_ context.Context, t *Terms) (*rpc.None, error) { return nil, g.Renew(t) })
 	Confirm.Handle(calls, func(_ context.Context, t *Terms) (*Reading, error) {
 		g.confirm(t)

@@ -33,6 +33,12 @@ func NeedOf(method string, request any) Need {
 	switch method {
 	case string(Write):
 		return Need{Right: access.Write, ID: request.(*WriteRequest).Table}
+	case string(RelayWrite):
+		return Need{Right: access.Write, ID: request.(*SharedWrite).Table}
+	case string(AskOutcome):
+		return Need{Right: access.Write, ID: request.(*OutcomeRequest).Table}
+	case string(RelayGroups), string(RelayReadings):
+		return Need{Right: access.Known, Table: access.All}
 	case string(Read):
 		return Need{Right: access.Read, ID: request.(*ReadRequest).Table}
 	case string(Reduce):

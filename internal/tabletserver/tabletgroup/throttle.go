@@ -19,14 +19,14 @@ func (l *Lane) admit(ctx context.Context, size int) (release func(), _ error) {
 
 // awaitThrottles keeps a record waiting as long as its tablets' throttles ask. It returns
 // the refusals of those that would ask for too long.
-func (l *Lane) awaitThrottles(ctx context.Context, rec *record) (refusals map[*held]error) {
+func (l *Lane) awaitThrottles(ctx context.Context, rec *record, patience func() time.Duration) (refusals map[*held]error) {
 	var longest time.Duration
 	for _, p := range rec.parts {
 		wait, admitted := admission.MaxDelay, !l.maintenance.AtWall(&p.Tablet)
 		if throttle := p.Throttle(); admitted && throttle == nil {
 			continue
 		} else if admitted {
-			wait, admitted = throttle.Admit(time.Now(), p.bytes, l.admission.Patience())
+			wait, admitted = throttle.Admit(time.Now(), p.bytes, patience())
 		}
 		if admitted {
 			longest = max(longest, wait)

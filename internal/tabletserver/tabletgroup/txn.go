@@ -244,7 +244,7 @@ func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (pos ids.Position,
 	stamped, err := tx.awaitNewStamp(ctx, cells)
 	if err == nil && len(cells) > 0 {
 		if rec, err = tx.gather(ctx, cells); err == nil {
-			for _, refusal := range l.awaitThrottles(ctx, &rec) {
+			for _, refusal := range l.awaitThrottles(ctx, &rec, l.admission.Patience) {
 				err = refusal // It cannot be divided.
 			}
 		}

@@ -91,7 +91,7 @@ func (l *Lane) writePlain(ctx context.Context, w *write, terms *late.Terms, turn
 			return 0, nil
 		}
 		if !paced {
-			if paced, w.pushedBack = true, l.awaitThrottles(ctx, &w.record); w.pushedBack != nil {
+			if paced, w.pushedBack = true, l.awaitThrottles(ctx, &w.record, l.admission.Patience); w.pushedBack != nil {
 				continue
 			}
 		}

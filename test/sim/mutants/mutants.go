@@ -14,6 +14,11 @@ const (
 	offered   = "TestAnOwnerThatHasOfferedATabletAnswersNothingUntilItKnows"
 	oracle    = "TestExpiryUnderRandomClocks"
 	twoSyncs  = "TestTheAnswerToAWriteComesAfterTwoSyncs"
+
+	lostRelay    = "TestALostRelayCostsLessThanASecondAndAppliesNothingTwice"
+	relayedLate  = "TestAKilledWritersRelayedWriteUndoesNobodysNext"
+	relayedOrder = "TestARelayedBatchKeepsEachRowsOrderAndEachEntrysOutcome"
+	relayedDoubt = "TestARelayedWriteThatItsOwnerCannotRecallIsUnknown"
 )
 
 var mutants = []mutant{
@@ -217,6 +222,66 @@ var mutants = []mutant{
 		"close a log in doubt that a tablet needs", "internal/master/servermgr/unused.go",
 		"err != nil || owns", "err != nil && owns",
 		[]string{"TestALogThatATabletNeedsStaysInDoubt"},
+	},
+	{
+		"let a relayed write land over a later one", "internal/tabletserver/tabletgroup/relayed.go",
+		" && l.history.AddShare(&l.queue, s.terms, came, s.rows)", "",
+		[]string{relayedLate},
+	},
+	{
+		"let a relayed write land on a tablet that has been away", "internal/tabletserver/tabletgroup/relayed.go",
+		"Check(&terms, arrived)", "Check(&terms, 0)",
+		[]string{relayedLate},
+	},
+	{
+		"let a relayed write outlast its deadline", "internal/rpc/late/relayed.go",
+		"byDeadline(ctx, r.Wanted.Add(RelayWindow))", "r.Wanted.Add(RelayWindow)",
+		[]string{"TestARelayedWriteCannotLandOnceItsCallHasReturned"},
+	},
+	{
+		"return a relayed write that can still land", "internal/client/relayed.go",
+		"c.outlast(p.write.ctx, p.server.Addr, attempt, unknown)", "",
+		[]string{"TestARelayedWriteCannotLandOnceItsCallHasReturned"},
+	},
+	{
+		"relay a write that must call another off", "internal/client/relays.go",
+		" && m.sender.Settled()", "",
+		[]string{"TestARelayedWriteCannotLandOnceItsCallHasReturned"},
+	},
+	{
+		"send a row's writes by two ways", "internal/client/write.go",
+		"p := w.byServer[server]\n\t\tif p == nil {", "p := w.byServer[server]\n\t\tif p == nil || p.direct != e.direct {",
+		[]string{relayedOrder},
+	},
+	{
+		"acknowledge a share with an entry that failed", "internal/tabletserver/tabletgroup/relayed.go",
+		"return e.err != nil || len(w.careful)", "return len(w.careful)",
+		[]string{relayedOrder},
+	},
+	{
+		"resend what a lost relay had", "internal/client/relayed.go",
+		"err != nil && errs.KindOf(err).Refused()", "true",
+		[]string{lostRelay},
+	},
+	{
+		"call a delivery refused that got no answer", "internal/tabletserver/relay/delivery.go",
+		"if errs.KindOf(err).Refused() {", "if errs.KindOf(err) != errs.Corrupt {",
+		[]string{lostRelay},
+	},
+	{
+		"call a share refused without calling it off", "internal/tabletserver/relay/receiver.go",
+		"CallOff(request.Life, request.Name)", "CallOff(request.Life, late.Name{})",
+		[]string{"TestARelayedWriteThatIsRefusedNeverLands"},
+	},
+	{
+		"call a forgotten share refused", "internal/tabletserver/relay/receiver.go",
+		"request.Name.Until > forgotten", "forgotten >= 0",
+		[]string{relayedDoubt},
+	},
+	{
+		"answer for the shares of an earlier process", "internal/rpc/late/relayed.go",
+		"life != g.life", "life == 0",
+		[]string{relayedDoubt},
 	},
 	{
 		"resume a scan one row late", "internal/client/read.go",

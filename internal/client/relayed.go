@@ -1,0 +1,183 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+const (
+	// relayTimeout is how long a relay may be silent before its owners are asked. The rest of a second is for that, and for sending again.
+	relayTimeout = wire.RelayPatience + 200*time.Millisecond
+	// inquiries is how often an owner is asked about a share, while it gives no answer.
+	inquiries = 3
+)
+
+// errNotRelayed is the outcome of a share that was not applied, and never will be. No caller sees it: the entries go direct at once.
+var errNotRelayed error = errs.New(errs.Busy, "the write was not relayed")
+
+// via is the way of a part that goes through a relay, as one share.
+type via struct {
+	relay    *locate.Server // Nil if the part goes direct.
+	group    *group
+	heard    *late.Heard
+	relaying *late.Relaying
+	terms    late.ShareTerms
+}
+
+// chooseRelays gives a relay and terms to the small parts of a wide write, as far as it can. It returns how many have one.
+func (w *write) chooseRelays() (relayed int) {
+	relays := &w.table.client.relays
+	if w.options.Separate || max(len(w.cutParts), w.options.Width) < relays.width {
+		return 0
+	}
+	w.small = w.small[:0]
+	for _, p := range w.cutParts {
+		if !p.direct && p.bytes < maxShareBytes {
+			w.small = append(w.small, p)
+		}
+	}
+	if len(w.small) == 0 || max(len(w.small), w.options.Width) < relays.width {
+		return 0
+	}
+	relays.choose(w.ctx, w.small)
+	w.small = slices.DeleteFunc(w.small, func(p *part) bool { return p.via.relay == nil })
+	relaying, err := w.beginRelaying(w.small)
+	for _, p := range w.small {
+		if err != nil { // The direct attempt will meet it too.
+			p.via = via{}
+			continue
+		}
+		p.via.relaying, p.via.terms = relaying, relaying.TermsFor(p.via.heard)
+		relayed++
+	}
+	return relayed
+}
+
+// beginRelaying is behalf.of and call.begin for the parts of one write.
+func (w *write) beginRelaying(parts []*part) (*late.Relaying, error) {
+	var read, wanted time.Time
+	if w.caller != nil {
+		for _, p := range parts {
+			if at := p.via.heard.At(); at.After(read) {
+				read = at
+			}
+		}
+		var err error
+		if wanted, err = (behalf{w.caller}).waitedSince(read); err != nil {
+			return nil, err
+		}
+	}
+	relaying, err := late.BeginRelaying(w.ctx)
+	if w.caller != nil {
+		relaying.Wanted = wanted
+	}
+	if err == nil {
+		err = w.ctx.Err()
+	}
+	return &relaying, err
+}
+
+// runRelayed makes a call to a relay, and returns its parts to their writes. The call belongs to none of those, and is short.
+func (c *call) runRelayed() {
+	client, relay := c.queue.client, c.queue.to.server
+	r := requests.Get().(*request)
+	r.encode(c.parts)
+	r.shares = r.shares[:0]
+	for _, p := range c.parts {
+		r.shares = append(r.shares, wire.Share{ShareTerms: p.via.terms, Entries: len(p.entries)})
+	}
+	c.mu.Unlock()
+
+	client.directory.KeepUp(relay.Addr)
+	ctx, cancel := context.WithTimeout(context.Background(), relayTimeout)
+	request := wire.SharedWrite{Table: r.message.Table, Cells: r.message.Cells, Entries: r.message.Entries, Shares: r.shares}
+	outcomes, err := wire.RelayWrite.Call(ctx, client.pool, relay.Addr, &request)
+	cancel()
+	failed := err != nil || len(*outcomes) != len(r.shares)
+	if failed {
+		outcomes = new(slices.Repeat(wire.ShareOutcomes{{Refused: err != nil && errs.KindOf(err).Refused()}}, len(r.shares)))
+	}
+	requests.Put(r)
+	c.queue.ended(c, nil)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, p := range c.parts {
+		if p == nil {
+			continue
+		}
+		c.parts[i] = nil
+		outcome := (*outcomes)[i]
+		if outcome.Logged.Position == 0 {
+			client.relays.blame(p.via, failed)
+		}
+		if outcome.Known() {
+			client.conclude(p, outcome)
+		} else {
+			go client.inquire(p)
+		}
+	}
+}
+
+// conclude returns a relayed part whose outcome is known.
+func (c *Client) conclude(p *part, outcome wire.ShareOutcome) {
+	if outcome.Refused {
+		p.finish(nil, errNotRelayed)
+		return
+	}
+	c.directory.Wrote(outcome.Logged)
+	p.finish(nil, nil)
+}
+
+// inquire asks the owner what became of a part that its relay could not answer for, and returns it.
+func (c *Client) inquire(p *part) {
+	w, addr := p.write, p.server.Addr
+	request := wire.OutcomeRequest{Table: p.tablets.Table(), Life: p.via.terms.Life, Name: p.via.terms.Name}
+	hopeless := c.judgeWrite(p.tablets, p.server, bytes.Clone(w.cells.Row(p.entries[0].from)))
+	var pause backoff.Backoff
+	for asked := 1; ; asked++ {
+		outcome, err := watched(w.ctx, c, addr, wire.AskOutcome, &request, hopeless)
+		switch {
+		case err == nil && outcome.Known():
+			c.conclude(p, *outcome)
+		case err == nil:
+			c.giveUp(p, errs.New(errs.Unknown, "%s cannot tell whether the write was stored", addr))
+		case asked < inquiries && time.Since(p.via.relaying.Ends) < watchEvery && !errs.KindOf(err).Final() && pause.Wait(w.ctx) == nil:
+			continue
+		default:
+			c.giveUp(p, errs.New(errs.Unknown, "no answer from %s: %w", addr, err))
+		}
+		return
+	}
+}
+
+// giveUp returns a relayed part as unknown, once it can no longer land.
+func (c *Client) giveUp(p *part, unknown error) {
+	attempt := p.via.relaying.Attempt(c.senderTo(p.server.Addr), &p.via.terms)
+	attempt.Abandon()
+	c.outlast(p.write.ctx, p.server.Addr, attempt, unknown)
+	p.finish(nil, unknown)
+}
+
+// abandonRelayed is abandon for a call to a relay. The answer nearly always comes sooner than all the
+// owners could call their shares off, so the part stays in the call until its attempt has run out.
+func (c *call) abandonRelayed(p *part, reason error) {
+	time.AfterFunc(time.Until(p.via.relaying.Ends), func() {
+		c.mu.Lock()
+		at := slices.Index(c.parts, p)
+		if at >= 0 {
+			c.parts[at] = nil
+		}
+		if c.mu.Unlock(); at >= 0 {
+			c.queue.client.giveUp(p, errs.New(errs.Unknown, "no answer from %s: %w", p.server.Addr, reason))
+		}
+	})
+}

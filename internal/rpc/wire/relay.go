@@ -1,0 +1,149 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/late"
+)
+
+// Calls by which a batch for many servers reaches them through a few. Every table server answers them. docs/design/relays.md explains them.
+const (
+	// RelayGroups returns the addresses of each group's servers. The first is its relay, and the second its deputy.
+	RelayGroups = rpc.Method[rpc.None, [][]string]("relay-groups")
+	// RelayReadings returns the members of the server's own group, in that order.
+	RelayReadings = rpc.Method[rpc.None, []Member]("relay-readings")
+	// RelayWrite passes each share on to its owner, once. It answers within RelayPatience. If it is refused, no share was passed on.
+	RelayWrite = rpc.Method[SharedWrite, ShareOutcomes]("relay-write")
+	// AskOutcome asks the owner of a share what became of it. The owner first calls it off, so a share that is refused stays so.
+	AskOutcome = rpc.Method[OutcomeRequest, ShareOutcome]("relay-outcome")
+)
+
+const (
+	// RelayPatience is how long a relay waits for the owners. It is several times what a storage node's hiccup costs them.
+	RelayPatience = 300 * time.Millisecond
+	// MaxSharedBytes and MaxShares bound the cells and the shares of a SharedWrite.
+	MaxSharedBytes, MaxShares = 1 << 20, 4096
+)
+
+// Relayable reports whether a mutation may be in a share.
+func Relayable(c *cell.Cell) bool { return c.Kind == cell.Put && !c.NeedsStamp() }
+
+// Member is a server of a group, with a reading that it has reached. That is zero if the relay cannot pass shares on to it just now.
+type Member struct {
+	_       struct{} `cbor:",toarray"`
+	Addr    string
+	Reading late.Reading
+}
+
+// SharedWrite is a WriteRequest whose entries are divided into shares. Those of a writer are for many owners, and those of a relay from many writers.
+type SharedWrite struct {
+	Table   ids.Table `cbor:"1,keyasint"`
+	Cells   []byte    `cbor:"2,keyasint"`
+	Entries []int     `cbor:"3,keyasint,omitempty"` // None is negative.
+	Shares  Shares    `cbor:"4,keyasint"`
+}
+
+// Share is some adjacent entries of one writer for one owner, which the Life of its terms names. They are all applied, or none.
+type Share struct {
+	late.ShareTerms
+	Entries int
+}
+
+// Shares and ShareOutcomes are packed by hand, since a large cluster has a million of each a second.
+type Shares []Share
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (shares Shares) MarshalBinary() ([]byte, error) {
+	b := make([]byte, 0, 40*len(shares))
+	for i := range shares {
+		s := &shares[i]
+		b = appendNumbers(b, s.Life, s.Arrivals, s.Name.ID, uint64(s.Name.Until-s.Wanted), uint64(s.Gateway), uint64(s.Wanted), uint64(s.Entries))
+	}
+	return b, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (shares *Shares) UnmarshalBinary(b []byte) (err error) {
+	*shares = make(Shares, 0, min(len(b)/30, MaxShares))
+	for len(b) > 0 {
+		var n [7]uint64
+		if b, err = takeNumbers(b, n[:]); err != nil || len(*shares) == MaxShares || n[6] < 1 || n[6] > cell.MaxMutations {
+			return errBadShares
+		}
+		wanted := time.Duration(n[5])
+		name := late.Name{ID: n[2], Until: wanted + time.Duration(n[3])}
+		*shares = append(*shares, Share{late.ShareTerms{Life: n[0], Arrivals: n[1], Name: name, Gateway: ids.Incarnation(n[4]), Wanted: wanted}, int(n[6])})
+	}
+	return nil
+}
+
+// OutcomeRequest names a share.
+type OutcomeRequest struct {
+	Table ids.Table
+	Life  uint64
+	Name  late.Name
+}
+
+// ShareOutcome is what became of a share. The zero ShareOutcome is unknown.
+type ShareOutcome struct {
+	Logged LogMark // Its record, if it was applied.
+	// Refused says that it never was or will be. The writer sends it straight to the owner, and so learns why.
+	Refused bool
+}
+
+// Known reports whether the share was applied or refused.
+func (o ShareOutcome) Known() bool { return o.Refused || o.Logged.Position != 0 }
+
+// ShareOutcomes has one for each share.
+type ShareOutcomes []ShareOutcome
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (outcomes ShareOutcomes) MarshalBinary() ([]byte, error) {
+	b := make([]byte, 0, 8*len(outcomes))
+	for _, o := range outcomes {
+		var refused uint64
+		if o.Refused {
+			refused = 1
+		}
+		b = appendNumbers(b, uint64(o.Logged.Writer), uint64(o.Logged.Position), refused)
+	}
+	return b, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (outcomes *ShareOutcomes) UnmarshalBinary(b []byte) (err error) {
+	*outcomes = make(ShareOutcomes, 0, min(len(b)/4, MaxShares))
+	for len(b) > 0 {
+		var n [3]uint64
+		if b, err = takeNumbers(b, n[:]); err != nil || len(*outcomes) == MaxShares {
+			return errBadShares
+		}
+		*outcomes = append(*outcomes, ShareOutcome{LogMark{ids.Incarnation(n[0]), ids.Position(n[1])}, n[2] == 1})
+	}
+	return nil
+}
+
+var errBadShares = errors.New("a share is cut short or empty, or there are too many")
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func takeNumbers(b []byte, numbers []uint64) (rest []byte, _ error) {
+	for i := range numbers {
+		n, size := binary.Uvarint(b)
+		if size <= 0 {
+			return nil, errBadShares
+		}
+		numbers[i], b = n, b[size:]
+	}
+	return b, nil
+}

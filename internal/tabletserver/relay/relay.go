@@ -1,0 +1,233 @@
+// Package relay merges the small shares of many writers' batches, so that each server of a group gets one call a beat.
+//
+// Every table server has both ends. A Relay passes shares on to their owners, once, and keeps nothing. A Receiver applies them,
+// and remembers for a while what became of each, so that a writer whose relay has failed can ask.
+package relay
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/observe/metrics"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// beatEvery is the time between a busy relay's calls to one owner. The cost of a group is nearly inverse to it, and a batch may take 50 ms.
+const beatEvery = 20 * time.Millisecond
+
+// Config describes the server that a Relay is part of.
+type Config struct {
+	Name string
+	Pool *rpc.Pool
+	// Roster returns the running servers, and a channel that is closed when they have changed.
+	Roster func() ([]registry.Server, <-chan struct{})
+	// Unfit reports that the server is stopping or has lost its lease, so that writers should turn to another.
+	Unfit func() bool
+}
+
+// Relay is the end that writers call. It has no goroutine or timer while none does.
+type Relay struct {
+	Config
+	ctx context.Context
+
+	mu     sync.Mutex // Guards the fields below, the members, and the deliveries that have not been sent.
+	group  group
+	next   *beat     // Nil unless some write waits for it.
+	sentAt time.Time // Of the last beat.
+	lone   bool      // That beat had only one write.
+	writes int       // Those that have not been answered.
+
+	beats, rows, refused, unknown atomic.Int64
+}
+
+// beat is the deliveries that are sent together.
+type beat struct {
+	deliveries []*delivery
+	writes     int
+	over       chan struct{} // Closed when all have been answered, or have had their time.
+}
+
+// NewRelay answers the writers' calls until ctx ends.
+func NewRelay(ctx context.Context, calls *rpc.Server, c Config) *Relay {
+	r := &Relay{Config: c, ctx: ctx}
+	wire.RelayGroups.Handle(calls, r.groups)
+	wire.RelayReadings.Handle(calls, r.readings)
+	wire.RelayWrite.Handle(calls, r.write)
+	return r
+}
+
+// Measure reports the relay's metrics.
+func (r *Relay) Measure(report metrics.Report) {
+	report("tern_relay_beats_total", "Times that the server has passed writes on to its group.", float64(r.beats.Load()))
+	report("tern_relay_rows_total", "Rows that the server has passed on, and that their owners applied.", float64(r.rows.Load()))
+	report("tern_relay_refused_rows_total", "Rows that the server has handed back, for their writers to send directly.", float64(r.refused.Load()))
+	report("tern_relay_unanswered_rows_total", "Rows that the server has passed on, and left their writers to ask about.", float64(r.unknown.Load()))
+}
+
+var errUnfit = errs.New(errs.NotServing, "this server relays no writes, because it is stopping or has lost its lease")
+
+// seat is where a share is in a delivery. That is nil if the relay has refused it.
+type seat struct {
+	delivery *delivery
+	index    int
+}
+
+func (r *Relay) write(_ context.Context, request *wire.SharedWrite) (*wire.ShareOutcomes, error) {
+	if r.Unfit() {
+		return nil, errUnfit
+	}
+	seats, b, err := r.board(request)
+	if err != nil {
+		return nil, err
+	}
+	<-b.over
+	r.mu.Lock()
+	r.writes--
+	r.mu.Unlock()
+
+	outcomes := make(wire.ShareOutcomes, len(seats))
+	var applied, refused, unknown int
+	for i, s := range seats {
+		switch outcomes[i] = s.delivery.outcome(s.index); {
+		case outcomes[i].Refused:
+			refused += request.Shares[i].Entries
+		case outcomes[i].Known():
+			applied += request.Shares[i].Entries
+		default:
+			unknown += request.Shares[i].Entries
+		}
+	}
+	r.rows.Add(int64(applied))
+	r.refused.Add(int64(refused))
+	r.unknown.Add(int64(unknown))
+	return &outcomes, nil
+}
+
+var blocks = sync.Pool{New: func() any { return new(block.Block) }}
+
+// board copies each share into its owner's delivery of the next beat. If it fails, it has copied none.
+func (r *Relay) board(request *wire.SharedWrite) ([]seat, *beat, error) {
+	cells := blocks.Get().(*block.Block)
+	defer func() { cells.Reset(); blocks.Put(cells) }()
+	if err := decode(request, cells); err != nil {
+		return nil, nil, errs.New(errs.Invalid, "malformed write: %w", err)
+	}
+	seats := make([]seat, len(request.Shares))
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.nextBeat()
+	b.writes++
+	r.writes++
+	span, sizes := block.Span{Block: cells}, request.Entries
+	for i, share := range request.Shares {
+		var own []int
+		span.From, span.To = span.To, span.To+share.Entries
+		if len(sizes) > 0 {
+			own, sizes = sizes[:share.Entries], sizes[share.Entries:]
+			span.To = span.From + sum(own)
+		}
+		if d := r.deliveryTo(b, share.Life, request.Table); d != nil && d.add(share, span, own) {
+			seats[i] = seat{d, len(d.shares) - 1}
+		}
+	}
+	return seats, b, nil
+}
+
+// decode loads the request's cells, and checks that its entries and shares cover them exactly.
+func decode(request *wire.SharedWrite, cells *block.Block) error {
+	if err := cells.Open(request.Cells); err != nil {
+		return err
+	}
+	if cells.Size() > wire.MaxSharedBytes || cells.Len() > cell.MaxMutations {
+		return errs.New(errs.Invalid, "it is too large to relay")
+	}
+	entries, covered := cells.Len(), cells.Len()
+	if len(request.Entries) > 0 {
+		entries, covered = len(request.Entries), 0
+	}
+	for _, size := range request.Entries {
+		if size < 1 || size > cells.Len() {
+			return errs.New(errs.Invalid, "an entry is empty, or runs past the last cell")
+		}
+		covered += size
+	}
+	for i := range request.Shares {
+		entries -= request.Shares[i].Entries
+	}
+	if entries != 0 || covered != cells.Len() {
+		return errs.New(errs.Invalid, "its cells, entries and shares do not match")
+	}
+	return cells.Load()
+}
+
+func sum(numbers []int) (total int) {
+	for _, n := range numbers {
+		total += n
+	}
+	return total
+}
+
+// nextBeat needs r.mu.
+func (r *Relay) nextBeat() *beat {
+	if r.next == nil {
+		r.next = &beat{over: make(chan struct{})}
+		wait := beatEvery - time.Since(r.sentAt)
+		if r.lone && r.writes == 0 { // One writer sends batch after batch, and has nobody to wait for.
+			wait = 0
+		}
+		time.AfterFunc(wait, r.sendBeat)
+	}
+	return r.next
+}
+
+// deliveryTo returns the beat's delivery for a table of the member that has a life, or nil if there can be none. It needs r.mu.
+func (r *Relay) deliveryTo(b *beat, life uint64, table ids.Table) *delivery {
+	m := r.group.byLife[life]
+	if m == nil {
+		return nil
+	}
+	for _, d := range m.boarding {
+		if d.table == table {
+			return d
+		}
+	}
+	if m.deliveries >= maxDeliveries {
+		return nil
+	}
+	d := newDelivery(m, table)
+	m.deliveries++
+	m.boarding, b.deliveries = append(m.boarding, d), append(b.deliveries, d)
+	return d
+}
+
+// sendBeat sends the deliveries of the next beat, and ends it.
+func (r *Relay) sendBeat() {
+	r.mu.Lock()
+	b := r.next
+	r.next, r.sentAt, r.lone = nil, time.Now(), b.writes == 1
+	for _, d := range b.deliveries {
+		d.to.boarding = nil
+	}
+	r.mu.Unlock()
+	r.beats.Add(1)
+
+	// The calls have no deadline, which would keep an owner from seeing its write through.
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	defer time.AfterFunc(wire.RelayPatience-beatEvery, cancel).Stop()
+	var calls sync.WaitGroup
+	for _, d := range b.deliveries {
+		calls.Go(func() { r.deliver(ctx, d) })
+	}
+	calls.Wait()
+	close(b.over)
+}

@@ -1,0 +1,146 @@
+package tabletgroup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// share is one writer's entries in a relay's delivery.
+type share struct {
+	terms   *late.ShareTerms
+	entries []entry
+	rows    []late.Row
+}
+
+func (s *share) refused() bool { return s.entries[0].leftOut }
+
+func (s *share) refuse() {
+	for i := range s.entries {
+		s.entries[i].leftOut = true
+	}
+}
+
+// refuseIf refuses the shares that fail a test, of those that are left. It reports whether there were any.
+func refuseIf(shares []share, fails func(*share) bool) (found bool) {
+	for i := range shares {
+		if s := &shares[i]; !s.refused() && fails(s) {
+			s.refuse()
+			found = true
+		}
+	}
+	return found
+}
+
+// WriteShares applies the shares of a relay's delivery as one record, and returns once that is durable.
+//
+// They are different writers', so none may hold up the others. A share is refused whole if any of its entries
+// would fail or wait, or if its terms fail or last beyond latest. Its writer then sends it to Write.
+func (l *Lane) WriteShares(ctx context.Context, delivery *wire.SharedWrite, latest time.Duration) (refused []int, logged wire.LogMark, _ error) {
+	came := l.Late.Elapsed()
+	w := writes.Get().(*write)
+	defer w.recycle()
+	if err := w.cells.Open(delivery.Cells); err != nil || w.cells.Len() > cell.MaxMutations || w.cells.Size() > wire.MaxSharedBytes {
+		return nil, logged, errs.New(errs.Invalid, "malformed delivery: its cells are damaged, or too many")
+	}
+	release, err := l.admit(ctx, w.cells.Size())
+	if err != nil {
+		return nil, logged, err
+	}
+	defer release()
+	if err := w.load(&wire.WriteRequest{Table: delivery.Table, Cells: delivery.Cells, Entries: delivery.Entries, Urgent: true}); err != nil {
+		return nil, logged, err
+	}
+	shares, err := w.divide(delivery.Shares)
+	if err != nil {
+		return nil, logged, err
+	}
+	refuseIf(shares, func(s *share) bool { return s.terms.Name.Until > latest })
+	w.time, w.closed = l.writeTime(), l.closedIn(w.table)
+
+	pos, err := l.commitShares(ctx, w, shares, came)
+	if pos != 0 {
+		err = l.settle(ctx, pos, true)
+	}
+	if err != nil {
+		return nil, logged, err
+	}
+	for i := range shares {
+		if pos == 0 || shares[i].refused() {
+			refused = append(refused, i)
+		}
+	}
+	return refused, wire.LogMark{Writer: l.Owner.Incarnation, Position: pos}, nil
+}
+
+func (w *write) divide(sent wire.Shares) ([]share, error) {
+	shares, at := make([]share, len(sent)), 0
+	for i := range sent {
+		from := at
+		if at += sent[i].Entries; at > len(w.entries) {
+			break
+		}
+		shares[i] = share{&sent[i].ShareTerms, w.entries[from:at], w.rows[from:at]}
+	}
+	if at != len(w.entries) {
+		return nil, errs.New(errs.Invalid, "malformed delivery: its shares and its entries do not match")
+	}
+	return shares, nil
+}
+
+// commitShares is writePlain for shares. It returns zero if it has refused them all.
+func (l *Lane) commitShares(ctx context.Context, w *write, shares []share, came time.Duration) (ids.Position, error) {
+	troubled := func(s *share) bool {
+		return slices.ContainsFunc(s.entries, func(e entry) bool {
+			return e.err != nil || len(w.careful) > 0 && w.careful[string(w.cells.Row(e.from))]
+		})
+	}
+	for paced := false; ; {
+		w.classify(l.layout.Load().of(w.table), l.notServing)
+		if refuseIf(shares, troubled) {
+			continue
+		}
+		if len(w.record.parts) == 0 {
+			return 0, nil
+		}
+		if !paced {
+			if paced, w.pushedBack = true, l.awaitThrottles(ctx, &w.record, func() time.Duration { return 0 }); w.pushedBack != nil {
+				continue
+			}
+		}
+		if err := l.available(); err != nil {
+			return 0, err
+		}
+		l.mu.Lock()
+		if !w.record.gatesStand() || w.markLocked(&l.rowLocks) || l.markRestamped(w) ||
+			refuseIf(shares, func(s *share) bool { return !l.mayCommit(w, s, came) }) {
+			l.mu.Unlock()
+			continue
+		}
+		pos := l.commit(&w.record)
+		l.noteStamps(w.stamped)
+		l.mu.Unlock()
+		l.afterCommit(&w.record, l.Log.Durable())
+		return pos, nil
+	}
+}
+
+// mayCommit is checkTerms for a share. It needs l.mu.
+func (l *Lane) mayCommit(w *write, s *share, came time.Duration) bool {
+	var arrived uint64
+	for i := range s.entries {
+		h := w.record.tablets[s.entries[i].tablet]
+		if h.withheld != nil {
+			return false
+		}
+		arrived = max(arrived, h.lastArrival())
+	}
+	terms := s.terms.Terms()
+	return l.Late.Check(&terms, arrived) == nil && l.history.AddShare(&l.queue, s.terms, came, s.rows)
+}
