@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/app/bench/fleet"
 	"github.com/terntables/tern/internal/app/bench/load"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/model/keys"
 )
 
@@ -99,6 +100,9 @@ func (b *nativeBatch) Add(row *fleet.Row) {
 // Send waits as long as it is told to after pushback, and sends the refused rows again.
 func (b *nativeBatch) Send(ctx context.Context) error {
 	defer b.batch.Reset()
+	if acknowledge := load.Acknowledger(ctx); acknowledge != nil {
+		ctx = client.WithAcknowledged(ctx, acknowledge)
+	}
 	for {
 		rows, sent := b.batch.Len(), time.Now()
 		err := b.store.table.Write(ctx, &b.batch)
@@ -111,7 +115,6 @@ func (b *nativeBatch) Send(ctx context.Context) error {
 			return err
 		}
 		b.batch.Retain(func(i int) bool { return failed.Errors[i] != nil })
-		load.Acknowledge(ctx, rows-b.batch.Len())
 		b.store.answered(rows-b.batch.Len(), b.batch.Len(), sent)
 		if backoff.Sleep(ctx, tern.RetryAfter(err)) != nil {
 			return err

@@ -18,7 +18,18 @@ type receiptKey struct{}
 // Acknowledge is for a Batch that learns, during the Send that has ctx, that so many more of its rows
 // are acknowledged. Rows of which it says nothing count as acknowledged when Send returns.
 func Acknowledge(ctx context.Context, rows int) {
-	if r, ok := ctx.Value(receiptKey{}).(*receipt); ok {
+	if acknowledge := Acknowledger(ctx); acknowledge != nil {
+		acknowledge(rows)
+	}
+}
+
+// Acknowledger returns Acknowledge for one Send, or nil if its readings are not timed.
+func Acknowledger(ctx context.Context) func(rows int) {
+	r, timed := ctx.Value(receiptKey{}).(*receipt)
+	if !timed {
+		return nil
+	}
+	return func(rows int) {
 		r.left.Add(-int64(rows))
 		r.waits.addMany(time.Since(r.due), int64(rows))
 	}
