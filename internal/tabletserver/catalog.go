@@ -50,7 +50,7 @@ func (s *server) locate(ctx context.Context, request *wire.LocateRequest) (*wire
 	reply := new(wire.LocateReply)
 	return reply, s.walk(ctx, request, func(head *catalog.Head, _ []byte) bool {
 		reply.Tablets = append(reply.Tablets, head.Location)
-		return len(reply.Tablets) <= request.Ahead && len(reply.Tablets) < wire.MaxLocations
+		return len(reply.Tablets) <= request.Ahead && len(reply.Tablets) < wire.MaxLocations && keys.CompareEnds(head.Range.End, request.End) < 0
 	}, makeWay)
 }
 

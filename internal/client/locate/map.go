@@ -251,6 +251,7 @@ func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
 	request := &wire.LocateRequest{Table: m.table, Key: bytes.Clone(at.Key), Before: at.Before, Ahead: slackAhead}
 	if !e.known {
 		f.covers = f.covers.Intersect(m.directory.reach(m.table, at))
+		request.End = m.tree.rangeOf(s).End
 		request.Ahead, m.ahead = m.ahead, min(4*m.ahead, wire.MaxLocations-1)
 	} else if wide {
 		reach := m.directory.reach(m.table, at)

@@ -140,6 +140,8 @@ type LocateRequest struct {
 	Before bool
 	// Ahead asks for up to this many of the tablets that follow, too.
 	Ahead int
+	// End, unless it is empty, is where the caller needs no more of those. Servers of earlier versions go on.
+	End []byte `cbor:",omitempty"`
 }
 
 // CatalogKey returns the place in the catalog at which the look-up starts.
