@@ -1,8 +1,10 @@
 package scale
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/terntables/tern"
@@ -11,6 +13,9 @@ import (
 	"github.com/terntables/tern/internal/app/bench/load"
 	"github.com/terntables/tern/internal/app/bench/scenario"
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/secure"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -20,7 +25,7 @@ const (
 	// learnEvery is how many tablets apart a new client reads. It is a little less than one look-up tells of.
 	learnEvery = wire.MaxLocations * 7 / 8
 	// learnersAtOnce is how many clients do so at a time.
-	learnersAtOnce = 16
+	learnersAtOnce = 64
 )
 
 // clientsOf returns the numbers of the clients, of n in all, that send one writer's batches.
@@ -91,7 +96,7 @@ func (r *run) connect(ctx context.Context) error {
 			*clients = append(*clients, witnessed{opened[c], &r.witness})
 		}
 	}
-	if err := parallel.Try(ctx, learnersAtOnce, learners, r.learnTablets); err != nil {
+	if err := r.learnTablets(ctx, learners); err != nil {
 		return err
 	}
 	r.rig.Say("the clients have looked up the tablets")
@@ -117,17 +122,43 @@ func (r *run) lookUps() int64 {
 	return n
 }
 
-// learnTablets has a new client, or the gateway behind it, look up nearly all tablets, as one that has run for
-// long would have. A look-up tells of the tablets after a key, so reads in falling order leave no gaps.
-func (r *run) learnTablets(ctx context.Context, store load.Store) error {
-	var devices []int
-	for tablet := 0; tablet < r.tablets; tablet += learnEvery {
-		devices = append(devices, tablet*r.devices/r.tablets)
+// learnTablets has new clients, or the gateways behind them, look up all tablets, as those that have run for long would have.
+// A look-up tells of the tablets after a key, as far as the next cut in the catalog. So reads in falling order, with one at each cut, leave no gaps.
+func (r *run) learnTablets(ctx context.Context, learners []load.Store) error {
+	tablets, err := r.catalogCuts(ctx)
+	if err != nil {
+		return err
 	}
-	for _, device := range slices.Backward(devices) {
-		if err := r.probe(ctx, store, device); err != nil {
-			return err
+	for tablet := 0; tablet < r.tablets; tablet += learnEvery {
+		tablets = append(tablets, tablet)
+	}
+	slices.Sort(tablets)
+	slices.Reverse(tablets)
+	return parallel.Times(ctx, learnersAtOnce, len(learners), func(ctx context.Context, i int) error {
+		first := rand.N(len(tablets)) // Otherwise they would all queue at one server of the catalog.
+		for _, tablet := range slices.Concat(tablets[first:], tablets[:first]) {
+			if err := r.probe(ctx, learners[i], tablet*r.devices/r.tablets); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// catalogCuts returns the numbers of the tablets whose rows begin a tablet of the catalog.
+func (r *run) catalogCuts(ctx context.Context) (tablets []int, _ error) {
+	pool := rpc.NewPool(secure.Credentials(r.rig.Credentials).Over(rpc.NetworkOf(ctx)))
+	defer pool.Close()
+	directory, err := locate.NewDirectory(pool, r.rig.Manifest.Seeds()).Get(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cuts := r.Shape.Cuts(r.tablets)
+	for _, root := range directory.Catalog {
+		_, start := wire.SplitCatalogKey(root.Range.Start)
+		if i, found := slices.BinarySearchFunc(cuts, start, bytes.Compare); found {
+			tablets = append(tablets, i+1)
 		}
 	}
-	return nil
+	return tablets, nil
 }

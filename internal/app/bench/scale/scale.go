@@ -38,6 +38,8 @@ const (
 	scansAtOnce = 128
 	// callsAtOnce bounds the calls that go to many devices or nodes.
 	callsAtOnce = 32
+	// fillRowsPerServer makes the batches of the fill, which is not measured, worth a call to each server.
+	fillRowsPerServer = 100
 	// stall is the longest that a request may take while no node fails.
 	stall = time.Second
 	// endless is the length of traffic that goes on until it is told to stop.
@@ -258,11 +260,12 @@ func (r *run) fill(ctx context.Context) error {
 	r.rig.Say("the watched devices have a day each")
 	mine := func(d fleet.Device) bool { return d.Writer()%r.parts == r.part }
 	writers := load.NewWritersOf(r.Fleet, r.Shape, &r.witness, mine, fleet.Epoch+fleet.Day)
-	writers.Batch, writers.TimeReadings, r.Until = r.batch, true, fleet.Epoch+fleet.Day+fleet.Cycle
+	writers.Batch, writers.TimeReadings, r.Until = max(r.batch, fillRowsPerServer*r.result.Servers), true, fleet.Epoch+fleet.Day+fleet.Cycle
 	r.crews = []disturb.Crew{{Dashboards: load.Dashboards{Store: &r.witness, Writers: writers, Pick: zipf.Next}, ScanShare: 1}}
 	if err := r.catchUp(ctx); err != nil {
 		return err
 	}
+	writers.Batch = r.batch
 	return r.timed(ctx, "flushing every tablet", &r.result.FlushS, func() error { return r.rig.Client.Flush(ctx, r.name) })
 }
 
