@@ -27,7 +27,8 @@ const (
 	// RelayPatience is how long a relay waits for the owners. It is several times what a storage node's hiccup costs them.
 	RelayPatience = 300 * time.Millisecond
 	// MaxSharedBytes and MaxShares bound the cells and the shares of a SharedWrite.
-	MaxSharedBytes, MaxShares = 1 << 20, 4096
+	MaxSharedBytes = 1 << 20
+	MaxShares      = 4096
 )
 
 // Relayable reports whether a mutation may be in a share.
