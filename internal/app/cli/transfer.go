@@ -22,7 +22,7 @@ const standardStream = "-"
 
 // addJob adds the flags that import and export share. The function reads them, with TABLE and FILE.
 func addJob(cmd *cobra.Command) func(args []string) (transfer.Job, error) {
-	format := cmd.Flags().String("format", "", "csv or jsonl (default: by the file's name)")
+	format := cmd.Flags().String("format", "", "csv, jsonl or parquet (default: by the file's name)")
 	resume := cmd.Flags().Bool("resume", false, "go on with a run that did not finish")
 	progressFile := cmd.Flags().String("progress-file", "", "keep progress in this `FILE` (default FILE.TABLE.progress)")
 	return func(args []string) (transfer.Job, error) {
@@ -30,13 +30,19 @@ func addJob(cmd *cobra.Command) func(args []string) (transfer.Job, error) {
 		if args[1] != standardStream {
 			job.ProgressFile = cmp.Or(job.ProgressFile, args[1]+"."+filepath.Base(job.Table)+".progress")
 		}
-		switch kind := strings.ToLower(cmp.Or(*format, strings.TrimPrefix(filepath.Ext(args[1]), "."))); {
+		name := args[1]
+		if cmd.Name() == "import" {
+			name, _ = transfer.CutCompression(name)
+		}
+		switch kind := strings.ToLower(cmp.Or(*format, strings.TrimPrefix(filepath.Ext(name), "."))); {
 		case kind == "csv", kind == "tsv" && cmd.Name() == "import": // The header shows the separator.
 			job.Format = transfer.CSV
 		case kind == "jsonl", kind == "ndjson", kind == "json":
 			job.Format = transfer.JSONLines
+		case kind == "parquet":
+			job.Format = transfer.Parquet
 		default:
-			return job, fmt.Errorf("cannot tell the format of the file %q: give --format csv or --format jsonl, or a name that ends so", args[1])
+			return job, fmt.Errorf("cannot tell the format of the file %q: give --format csv, jsonl or parquet, or a name that ends so", args[1])
 		}
 		if job.Resume && job.ProgressFile == "" {
 			return job, errors.New("there is nothing to --resume from without a file, or a --progress-file")
@@ -48,17 +54,22 @@ func addJob(cmd *cobra.Command) func(args []string) (transfer.Job, error) {
 func (a *app) importCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import TABLE FILE",
-		Short: "Write the rows of a CSV or JSON Lines file to a table",
+		Short: "Write the rows of a CSV, JSON Lines or Parquet file to a table",
 		Long: `Write the rows of a file, or of the standard input if FILE is -, to a table that has their families.
 
-It takes what 'tern export' writes, and also CSV with a header such as
-key,timestamp,r:speed,r:fuel. A line that is malformed, or could mean two things, is reported
-by its number and left out. The other lines are written, and the exit code is then 1.
+With --key it takes ordinary records, such as device,time,lat,lon. The template makes each
+row's key, one field is the timestamp, and the others become columns. Without --key it takes
+what 'tern export' writes, and CSV with a header such as key,timestamp,r:speed,r:fuel.
+A file whose name ends in .gz, .zst, .bz2 or .xz is decompressed.
+
+A line that is malformed, or could mean two things, is reported by its number and left out.
+The other lines are written, and the exit code is then 1.
 
 Each line is written as soon as it arrives. When interrupted, the import first writes
 the lines that it has read, says how far it came, and exits with 1. So it does if a pipe
 ends in the middle of a line, which is not written.`,
-		Example: `  tern import readings readings.csv
+		Example: `  tern import readings fleet.csv --key '{device}#{time}' --dry-run
+  tern import readings fleet.jsonl.gz --key '{device}#{ts}' --time ts --time-unit ms
   tern import readings readings.csv --resume
   zcat readings.jsonl.gz | tern import readings - --format jsonl --progress-file readings.progress`,
 	}
@@ -66,15 +77,26 @@ ends in the middle of a line, which is not written.`,
 	literal := cmd.Flags().Bool("literal", false, `take \xNN for four characters, and not for a byte`)
 	escaped := cmd.Flags().Bool("escaped", false, `take \xNN for a byte, even where it could be text`)
 	cmd.MarkFlagsMutuallyExclusive("literal", "escaped")
-	unit := cmd.Flags().String("time-unit", "", "the `UNIT` of timestamps that are bare numbers: s, ms, us or ns")
-	zone := cmd.Flags().String("time-zone", "", "the `ZONE` of timestamps that name none, such as UTC, Europe/Berlin or +02:00")
+	flags := addMapping(cmd)
+	cmd.MarkFlagsMutuallyExclusive("key", "escaped")
+	keepCase := cmd.Flags().Bool("keep-case", false, "keep the capitals of a CSV header in the columns' names")
+	decimal := cmd.Flags().String("decimal", "", "the `MARK` in a CSV file's numbers: comma stores 1,5 as 1.5, and point stores it as it is")
 	when := cmd.Flags().String("timestamp", "", "the `TIME` of cells that have none, such as 2027-01-15T08:00:00Z or 1800000000s "+
 		"(default: when the import began, or for - when each line is read)")
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		job, jobErr := parseJob(args)
 		timestamp, err := parseTimestamp(*when)
-		times, timesErr := transfer.NewTimes(*unit, *zone)
+		m, times, mappingErr := flags.parse()
 		im := &transfer.Import{Job: job, Times: times, Timestamp: timestamp}
+		if m != nil {
+			im.Readings = &transfer.Readings{Mapping: m, KeepCase: *keepCase, Decimal: *decimal, MaxBad: int64(flags.maxBad)}
+		}
+		switch {
+		case m != nil && m.TimeField() != "" && *when != "":
+			mappingErr = fmt.Errorf("--timestamp has no use, since the field %s is the cells' timestamp", m.TimeField())
+		case *decimal != "" && (*decimal != "comma" && *decimal != "point" || job.Format != transfer.CSV):
+			mappingErr = errors.New("--decimal is for CSV, and must be comma or point")
+		}
 		if *literal {
 			im.Escapes = transfer.Literal
 		} else if *escaped {
@@ -82,44 +104,52 @@ ends in the middle of a line, which is not written.`,
 		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {
 			im.Client = c
-			return runImport(ctx, im, args[1], out)
-		}, errors.Join(jobErr, err, timesErr)
+			return runImport(ctx, im, args[1], flags.dryRun, out)
+		}, errors.Join(jobErr, err, mappingErr)
 	})
 }
 
-func runImport(ctx context.Context, im *transfer.Import, path string, out *output) (err error) {
-	in := os.Stdin
-	if path != standardStream {
-		if in, err = os.Open(path); err != nil {
+func runImport(ctx context.Context, im *transfer.Import, path string, dryRun bool, out *output) (err error) {
+	file := os.Stdin
+	if im.Stream = path == standardStream; !im.Stream {
+		if file, err = os.Open(path); err != nil {
 			return err
 		}
-		defer func() { _ = in.Close() }()
+		defer func() { _ = file.Close() }()
 	}
-	info, err := in.Stat()
+	in, done, err := im.Open(file)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", file.Name(), err)
 	}
-	im.Stream = path == standardStream
-	im.Pipe = !info.Mode().IsRegular()
-	err = progress.ShowBelow(os.Stderr, "import", func() (done float64, note string) {
-		if info.Size() > 0 { // A pipe has none.
-			done = float64(im.Bytes.Load()) / float64(info.Size())
+	defer func() { _ = in.Close() }()
+	if dryRun {
+		complainTo(os.Stderr, im, file.Name())
+		if err := im.Preview(ctx, in, previewRecords, out.previewRow); err != nil {
+			return err
 		}
-		return done, count(int(im.Cells.Load()), "cell") + " from " + size(im.Bytes.Load())
+		return previewVerdict(int(im.BadLines.Load()), int(im.Expired.Load()))
+	}
+	err = progress.ShowBelow(os.Stderr, "import", func() (float64, string) {
+		return done(), count(int(im.Cells.Load()), "cell") + " from " + size(im.Bytes.Load())
 	}, func(above io.Writer) error {
-		im.OnBad = func(first, last int64, why error) {
-			if last > first {
-				why = fmt.Errorf("%w (it runs on to line %d)", why, last)
-			}
-			_, _ = fmt.Fprintf(above, "%s:%d: %v\n", in.Name(), first, why)
-		}
-		im.OnPushback = func(why error) { _, _ = fmt.Fprintf(above, "waiting: %v\n", why) }
+		complainTo(above, im, file.Name())
 		return im.Run(ctx, in)
 	})
 	if err != nil {
 		return err
 	}
-	return reportImport(im, in.Name(), out)
+	return reportImport(im, file.Name(), out)
+}
+
+func complainTo(w io.Writer, im *transfer.Import, name string) {
+	im.OnBad = func(first, last int64, why error) {
+		if last > first {
+			why = fmt.Errorf("%w (it runs on to line %d)", why, last)
+		}
+		_, _ = fmt.Fprintf(w, "%s:%d: %v\n", name, first, why)
+	}
+	im.OnPushback = func(why error) { _, _ = fmt.Fprintf(w, "waiting: %v\n", why) }
+	im.OnNote = func(note string) { _, _ = fmt.Fprintf(w, "%s: %s\n", name, note) }
 }
 
 // reportImport counts as imported only the cells that the table can be expected to have.
@@ -158,7 +188,7 @@ func reportImport(im *transfer.Import, name string, out *output) (err error) {
 func (a *app) exportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export TABLE FILE",
-		Short: "Write a table's rows to a CSV or JSON Lines file",
+		Short: "Write a table's rows to a CSV, JSON Lines or Parquet file",
 		Long: `Write every version of every cell to a new file, or to the standard output if FILE is -.
 
 Tablets are read side by side, so the rows are in key order only with --workers 1.
@@ -172,7 +202,9 @@ Until it is whole, the file is called FILE.partial.`,
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		job, jobErr := parseJob(args)
 		rows, err := parseRows()
-		if args[1] == standardStream && job.ProgressFile != "" {
+		if job.Format == transfer.Parquet && (job.Resume || cmd.Flags().Changed("progress-file")) {
+			jobErr = errors.New("an export to Parquet cannot be resumed: export a large table in parts, by --start and --end")
+		} else if args[1] == standardStream && job.ProgressFile != "" {
 			jobErr = errors.New("an export to the standard output cannot be resumed: name a file")
 		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
 // nine is 2027-01-08T09:00:00Z.
@@ -66,9 +67,9 @@ func TestTimesAreReadRightOrRefusedWithTheirCause(t *testing.T) {
 		{text: "9223372036854775807us", cause: "later than any"},
 		{text: "1799398800000000000", unit: "s", cause: "later than any"},
 	} {
-		times, err := NewTimes(c.unit, c.zone)
+		times, err := mapping.NewTimes(c.unit, c.zone, "")
 		testkit.Check(t, err)
-		got, err := times.parse(c.text, false)
+		got, err := times.Parse(c.text, false)
 		if got != c.want || (err != nil) != (c.cause != "") || !strings.Contains(fmt.Sprint(err), c.cause) {
 			t.Errorf("%+v: got %d, %v", c, got, err)
 		}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/gateway/mapping"
 	"github.com/terntables/tern/internal/model/keys"
 )
 
@@ -22,7 +23,7 @@ func appendCSV(out []byte, row tern.Row) []byte {
 		}
 		out = append(append(append(out, ','), c.Family...), ',')
 		out = append(appendField(out, c.Qualifier), ',')
-		if out = strconv.AppendInt(out, int64(c.Timestamp), 10); needsUnit(int64(c.Timestamp)) {
+		if out = strconv.AppendInt(out, int64(c.Timestamp), 10); mapping.NeedsUnit(int64(c.Timestamp)) {
 			out = append(out, "us"...)
 		}
 		out = append(appendField(append(out, ','), c.Value), '\n')

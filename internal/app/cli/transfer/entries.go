@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/gateway/mapping"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/schema"
 )
@@ -31,14 +32,16 @@ type parser func(e *entries, record []byte) (key []byte, err error)
 type entries struct {
 	families  schema.Families
 	escapes   Escapes
-	times     Times
-	timestamp tern.Timestamp // For cells that have none.
-	fixedTime bool           // The user chose it, so it also fills in a timestamp that was left empty.
-	now       tern.Timestamp // When the records were read.
+	times     mapping.Times
+	mapping   *mapping.Mapping // Nil in the layouts that have keys of their own.
+	timestamp tern.Timestamp   // For cells that have none.
+	fixedTime bool             // The user chose it, so it also fills in a timestamp that was left empty.
+	now       tern.Timestamp   // When the records were read.
 
 	records []line
-	stamped bool  // Some cell has been given timestamp.
-	tooOld  error // By that, it has expired.
+	preview *[]tern.Cell // Gets every cell, unless it is nil.
+	stamped bool         // Some cell has been given timestamp.
+	tooOld  error        // By that, it has expired.
 
 	// The lines have slices of these.
 	mutations []tern.Mutation
@@ -54,6 +57,9 @@ type entries struct {
 	columns    []uint64
 	lastTime   []byte // What was last read as a time, so that a line's is parsed once.
 	lastMicros int64
+	reading    []mapping.Field
+	mapper     *mapping.Mapper
+	json       *mapping.JSON
 }
 
 // line is a record that has been parsed.
@@ -72,6 +78,9 @@ type line struct {
 
 func (e *entries) addAll(parse parser, text []byte, records []record) {
 	e.records, e.mutations = make([]line, 0, len(records)), make([]tern.Mutation, 0, len(records))
+	if e.mapping != nil {
+		e.mapper = e.mapping.NewMapper()
+	}
 	for _, r := range records {
 		e.line = line{record: r}
 		e.line.why = e.add(parse, text[r.from:r.to])
@@ -130,7 +139,7 @@ func (e *entries) put(family, qualifier, timestamp, value []byte) (err error) {
 	if c.Value, err = e.unescape(value); err == nil && len(timestamp) > 0 {
 		c.Timestamp, err = e.readTime(timestamp)
 	}
-	f, ts := e.families.Find(family), tern.Timestamp(c.Timestamp)
+	f := e.families.Find(family)
 	if err == nil && f != nil && f.Aggregate != schema.Plain {
 		if c.Kind = cell.Add; len(c.Value) != 8 || len(value) == 8 && e.mayBeDecimal(value) {
 			err = fmt.Errorf(`family %q keeps a %v: give its values as 8 bytes, big-endian, such as \x00\x00\x00\x00\x00\x00\x00\x07`, family, f.Aggregate)
@@ -139,33 +148,47 @@ func (e *entries) put(family, qualifier, timestamp, value []byte) (err error) {
 	if err = cmp.Or(err, e.families.Check(&c)); err != nil {
 		return err
 	}
-	e.stamped = e.stamped || len(timestamp) == 0
-	expired := f.Rule.Expired(0, c.Timestamp, int64(e.now))
-	if expired && len(timestamp) > 0 {
+	if e.bytes += c.Size(); c.Kind == cell.Add {
+		e.bytes += c.Size()
+	}
+	if len(timestamp) == 0 {
+		c.Timestamp = cell.ServerTime
+	}
+	e.putChecked(f, qualifier, tern.Timestamp(c.Timestamp), c.Value)
+	return nil
+}
+
+// putChecked takes a cell that the family can hold. With ServerTime, the import chooses its timestamp.
+func (e *entries) putChecked(f *schema.Family, qualifier []byte, ts tern.Timestamp, value []byte) {
+	own := ts != tern.ServerTime
+	if !own {
+		ts, e.stamped = e.timestamp, true
+	}
+	expired := f.Rule.Expired(0, int64(ts), int64(e.now))
+	if expired && own {
 		e.line.expired++
 	} else if expired && e.tooOld == nil {
 		e.tooOld = fmt.Errorf("%w, by the age limit of family %s: theirs is %s. Import the rest with a later --timestamp, or from the standard input",
 			errTooOld, f.Name, ts.Time().UTC().Format(time.RFC3339))
 	}
-	e.line.cells, e.bytes = e.line.cells+1, e.bytes+c.Size()
-	if c.Kind == cell.Add {
-		e.bytes += c.Size()
-	}
-	put := unstamped{at: len(e.mutations), column: 3*xxhash.Sum64(family) + xxhash.Sum64(qualifier), family: f, qualifier: qualifier, value: c.Value}
-	if len(timestamp) == 0 && !e.fixedTime {
+	e.line.cells++
+	put := unstamped{at: len(e.mutations), column: 3*xxhash.Sum64String(f.Name) + xxhash.Sum64(qualifier), family: f, qualifier: qualifier, value: value}
+	if !own && !e.fixedTime {
 		e.unstamped = append(e.unstamped, put)
 	} else if !expired {
-		e.prints = append(e.prints, fingerprint{column: put.column, timestamp: ts, value: xxhash.Sum64(c.Value)})
+		e.prints = append(e.prints, fingerprint{column: put.column, timestamp: ts, value: xxhash.Sum64(value)})
 	}
 	e.mutations = put.appendTo(e.mutations, ts)
-	return nil
+	if e.preview != nil {
+		*e.preview = append(*e.preview, tern.Cell{Family: f.Name, Qualifier: qualifier, Timestamp: ts, Value: value})
+	}
 }
 
 func (e *entries) readTime(text []byte) (micros int64, err error) {
 	if bytes.Equal(text, e.lastTime) {
 		return e.lastMicros, nil
 	}
-	if micros, err = e.times.parse(string(text), e.asExported); err == nil {
+	if micros, err = e.times.Parse(string(text), e.asExported); err == nil {
 		e.lastTime, e.lastMicros = text, micros
 	}
 	return micros, err

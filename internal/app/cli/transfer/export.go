@@ -50,13 +50,36 @@ func (ex *Export) To(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return ex.run(ctx, out, ex.fresh(), pieces, func(checkpoint) error { return nil })
+	writeLines := func(out io.Writer) error {
+		return ex.run(ctx, out, ex.fresh(), pieces, func(checkpoint) error { return nil })
+	}
+	if ex.Format != Parquet {
+		return writeLines(out)
+	}
+	lines := produce(writeLines)
+	defer func() { _ = lines.Close() }()
+	return writeParquet(out, lines)
+}
+
+// toParquetFile keeps no progress, since such a file is of no use without its footer.
+func (ex *Export) toParquetFile(ctx context.Context, path string) error {
+	file, err := os.Create(path + ".partial")
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(ex.To(ctx, file), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return atomicfile.Rename(file.Name(), path)
 }
 
 // ToFile makes a file, which gets its name only once it is whole.
 func (ex *Export) ToFile(ctx context.Context, path string) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s is there already: delete it, or name another file", path)
+	}
+	if ex.Format == Parquet {
+		return ex.toParquetFile(ctx, path)
 	}
 	earlier, err := ex.load(ctx, ex.fresh())
 	if err != nil {
@@ -173,7 +196,7 @@ func (ex *Export) scanAll(ctx context.Context, pieces []*keys.Range, passages ch
 
 func (ex *Export) scan(ctx context.Context, piece int, rows keys.Range, passages chan<- passage) error {
 	w := passageWriter{appendRow: appendJSON, passage: passage{piece: piece}}
-	if ex.Format == CSV {
+	if ex.Format != JSONLines {
 		w.appendRow = appendCSV
 	}
 	w.send = func(p passage) error {

@@ -10,6 +10,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/terntables/tern/internal/gateway/mapping"
 	"github.com/terntables/tern/internal/model/keys"
 )
 
@@ -19,7 +20,8 @@ const (
 	maxTitles = 10
 
 	headerForm = "a header has 'key', perhaps 'timestamp', and FAMILY:QUALIFIER for each other field, as in " +
-		"'key,r:speed,r:fuel'; or else it is '" + cellHeader + "'"
+		"'key,r:speed,r:fuel'; or else it is '" + cellHeader + "'. " + orGiveKey
+	orGiveKey = "For other fields, give a template such as --key '{device}#{time}'"
 )
 
 // The fields that a header may name, beside the table's columns.
@@ -119,11 +121,8 @@ func fieldNamed(name string) int {
 }
 
 func parseHeader(line []byte, blank entries) (*header, error) {
-	switch {
-	case !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0:
-		return nil, errNotText
-	case bytes.IndexByte(line, '\r') >= 0:
-		return nil, errors.New(`its lines end in a bare \r: save the file with \n or \r\n`)
+	if err := checkHeaderText(line); err != nil {
+		return nil, err
 	}
 	h := &header{at: [...]int{-1, -1, -1, -1, -1}}
 	if h.dialect, h.names = splitHeader(line); h.names == nil {
@@ -212,7 +211,7 @@ func (h *header) putCell(e *entries, timestamp []byte) error {
 	if e.line.timing = timed; len(timestamp) == 0 {
 		e.line.timing = untimed
 	}
-	e.asExported = isDigits(string(bytes.TrimSuffix(timestamp, []byte("us"))))
+	e.asExported = mapping.IsDigits(string(bytes.TrimSuffix(timestamp, []byte("us"))))
 	qualifier, err := e.unescape(e.fields[h.at[qualifierField]])
 	if err != nil {
 		return err
@@ -251,7 +250,7 @@ func isHeader(e *entries) bool {
 	named := 0
 	for _, f := range e.fields {
 		family, _, isColumn := bytes.Cut(bytes.TrimSpace(f), []byte(":"))
-		if isDigits(string(bytes.TrimSuffix(f, []byte("us")))) { // An export's line, whatever else it has.
+		if mapping.IsDigits(string(bytes.TrimSuffix(f, []byte("us")))) { // An export's line, whatever else it has.
 			return false
 		} else if isColumn && e.families.Find(family) != nil || fieldNamed(string(f)) > keyField {
 			named++
@@ -297,7 +296,7 @@ func (h *header) isRenamed(e *entries) bool {
 // mayBeName reports whether a field is like one in a header. A letter or two are likelier a value than a column's qualifier.
 func (h *header) mayBeName(e *entries, field []byte) bool {
 	if family := familyOf(field); family != nil {
-		return e.families.Find(family) != nil && (!isDigits(string(field[len(family)+1:])) || slices.Contains(h.names, string(field)))
+		return e.families.Find(family) != nil && (!mapping.IsDigits(string(field[len(family)+1:])) || slices.Contains(h.names, string(field)))
 	}
 	return slices.ContainsFunc(fieldNames, func(name string) bool { return len(name) == len(field) && strings.EqualFold(name, string(field)) }) ||
 		len(field) > 2 && slices.ContainsFunc(h.columns, func(c headerColumn) bool {

@@ -16,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/mapping"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 )
@@ -42,8 +43,9 @@ const (
 // changes nothing, which is what makes it safe to resend and to resume.
 type Import struct {
 	Job
+	Readings  *Readings // Nil if the text has keys and families of its own.
 	Escapes   Escapes
-	Times     Times
+	Times     mapping.Times
 	Timestamp tern.Timestamp // For cells that have none. ServerTime means the start of the job, or else see Stream.
 	// Stream makes ServerTime mean the time at which each line is read.
 	Stream bool
@@ -53,6 +55,8 @@ type Import struct {
 	OnBad func(firstLine, lastLine int64, why error)
 	// OnPushback, if set, is told now and then why a server makes the writes wait. It may run beside OnBad.
 	OnPushback func(why error)
+	// OnNote, which Readings need, hears what the import has made of a header.
+	OnNote func(note string)
 
 	// How far it has come, over all its runs. Expired counts those of Cells that had expired by their own timestamps.
 	Bytes, Cells, Expired, BadLines atomic.Int64
@@ -91,34 +95,43 @@ func (im *Import) job() string {
 	if im.Times.Zone != nil {
 		job += ", zone " + im.Times.Zone.String()
 	}
+	if im.Times.Order != "" {
+		job += ", order " + im.Times.Order
+	}
+	if r := im.Readings; r != nil {
+		job += fmt.Sprintf(", %v, keep case %t, decimal %s", r.Mapping, r.KeepCase, cmp.Or(r.Decimal, "unnamed"))
+	}
 	return job
+}
+
+// firstTimestamp is for the cells that have none.
+func (im *Import) firstTimestamp() tern.Timestamp {
+	if im.Timestamp == tern.ServerTime {
+		return tern.At(time.Now().Truncate(time.Millisecond)) // As Bigtable's clients expect.
+	}
+	return im.Timestamp
+}
+
+// layout is the format of the lines that are read.
+func (im *Import) layout() Format {
+	if im.Format == Parquet {
+		return JSONLines
+	}
+	return im.Format
 }
 
 // Run returns nil once every record has been either acknowledged or given to OnBad. If ctx
 // ends, it still writes the whole records that it has read, and its error says how far it came.
 func (im *Import) Run(ctx context.Context, in io.Reader) error {
-	fresh := checkpoint{Job: im.job(), Timestamp: im.Timestamp}
-	if im.Timestamp == tern.ServerTime {
-		fresh.Timestamp = tern.At(time.Now().Truncate(time.Millisecond)) // As Bigtable's clients expect.
-	}
-	earlier, err := im.load(ctx, fresh)
+	earlier, err := im.load(ctx, checkpoint{Job: im.job(), Timestamp: im.firstTimestamp()})
 	if err != nil {
 		return err
 	}
 	ctx = keepTo(ctx, earlier.TableID)
-	table, err := im.Client.DescribeTable(ctx, im.Table)
-	if err != nil {
-		return err
-	}
-	blank := entries{escapes: im.Escapes, times: im.Times, timestamp: earlier.Timestamp, fixedTime: im.Timestamp != tern.ServerTime}
-	for _, f := range table.Families {
-		blank.families = append(blank.families, schema.Family{Name: f.Name, Aggregate: f.Aggregate, Rule: f.Rule})
-	}
 	reading, stopReading := outlast(ctx, readGrace)
 	defer stopReading(nil)
-	text := newCutter(ctx, reading, in, im.Format)
-	text.pipe = im.Pipe
-	parse, err := im.parser(text, blank)
+	text := newCutter(ctx, reading, in, im.layout())
+	parse, blank, err := im.prepare(ctx, text, earlier.Timestamp)
 	if err == nil {
 		err = im.save(earlier)
 	}
@@ -191,12 +204,55 @@ func outlast(ctx context.Context, grace time.Duration) (context.Context, context
 	}
 }
 
+// prepare returns how to parse the records, and what the entries of each chunk begin as.
+func (im *Import) prepare(ctx context.Context, text *cutter, timestamp tern.Timestamp) (parser, entries, error) {
+	text.pipe = im.Pipe
+	blank := entries{escapes: im.Escapes, times: im.Times, timestamp: timestamp, fixedTime: im.Timestamp != tern.ServerTime}
+	table, err := im.Client.DescribeTable(ctx, im.Table)
+	if err != nil {
+		return nil, blank, err
+	}
+	for _, f := range table.Families {
+		blank.families = append(blank.families, schema.Family{Name: f.Name, Aggregate: f.Aggregate, Rule: f.Rule})
+	}
+	if im.Readings == nil {
+		parse, err := im.parser(text, blank)
+		return parse, blank, err
+	}
+	blank.escapes, blank.mapping = Literal, im.Readings.Mapping
+	family, err := blank.mapping.Family(table)
+	if err != nil {
+		return nil, blank, err
+	}
+	parse, err := im.readingsParser(text, blank.families.Find([]byte(family.Name)))
+	return parse, blank, err
+}
+
 // parser reads the header, if the format has one.
 func (im *Import) parser(text *cutter, blank entries) (parser, error) {
-	if im.Format == JSONLines {
+	switch im.Format {
+	case JSONLines:
 		return parseJSON, nil
+	case Parquet:
+		return parseParquetCell, nil
 	}
 	h, err := readHeader(text, blank)
+	if err != nil {
+		return nil, err
+	}
+	text.dialect = h.dialect
+	return h.parse, nil
+}
+
+// readingsParser is parser for Readings.
+func (im *Import) readingsParser(text *cutter, family *schema.Family) (parser, error) {
+	switch im.Format {
+	case JSONLines:
+		return jsonReadings(family, Literal), nil
+	case Parquet:
+		return jsonReadings(family, Escaped), nil
+	}
+	h, err := im.Readings.readHeader(text, family, im.OnNote)
 	if err != nil {
 		return nil, err
 	}
@@ -245,6 +301,7 @@ func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, bl
 var (
 	errChanged     = errors.New("the input is not what the earlier run read: give the same, or delete the progress file to start afresh")
 	errInterrupted = errors.New("the import stopped before the end of its input")
+	errAllBad      = errors.New("all lines so far are bad, so nothing was imported: mend the flags or, to go on regardless, give --max-bad 0")
 	errUnwritten   = errors.New("some lines that had been read were still not written")
 )
 
@@ -253,6 +310,7 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.B
 	now, saved, passed := earlier, earlier, earlier.Bytes == 0
 	var lines int64 // Before the chunk in hand.
 	var order sequence
+	var goodCells int64
 	recent := versions{latest: map[uint64]version{}, resumable: earlier, stream: im.stampsAsItReads()}
 	im.Cells.Store(earlier.Cells)
 	im.Expired.Store(earlier.Expired)
@@ -289,8 +347,11 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.B
 			}
 			lines = c.lines
 			order.judge(&c.entries)
-			im.report(c)
 			cells, expired := c.enter(written)
+			goodCells += cells
+			if err := im.report(c, goodCells > 0); err != nil {
+				return err
+			}
 			recent.separateAll(&c.entries, now, !passed)
 			if passed {
 				err = im.write(c, writer, &saved, read.stamps.take(c))
@@ -329,7 +390,8 @@ func (im *Import) stopAt(c *chunk, writer *tern.BulkWriter, now checkpoint) erro
 }
 
 // report tells of a chunk's bad lines. Those that are bad for an earlier line's sake are told of together.
-func (im *Import) report(c *chunk) {
+// It returns errAllBad if there are too many, and neither this chunk nor an earlier one has a good line.
+func (im *Import) report(c *chunk, anyGood bool) error {
 	for i := 0; i < len(c.records); i++ {
 		l := &c.records[i]
 		if l.why == nil || l.passedOver() {
@@ -343,6 +405,10 @@ func (im *Import) report(c *chunk) {
 			im.BadLines.Add(last - c.records[i].first + 1)
 		}
 		im.OnBad(l.first, last, l.why)
+		if r := im.Readings; !anyGood && r != nil && r.MaxBad > 0 && im.BadLines.Load() >= r.MaxBad {
+			return errAllBad
+		}
 	}
 	im.Bytes.Store(c.bytes)
+	return nil
 }

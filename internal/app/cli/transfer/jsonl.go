@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
 // A row goes on in another line at either limit. They keep a line within what one
@@ -29,7 +30,7 @@ func appendJSON(out []byte, row tern.Row) []byte {
 			out = append(append(out, `{"family":"`...), c.Family...)
 			out = appendString(append(out, `","qualifier":"`...), c.Qualifier)
 			out = strconv.AppendInt(append(out, `","timestamp":`...), int64(c.Timestamp), 10)
-			if needsUnit(int64(c.Timestamp)) {
+			if mapping.NeedsUnit(int64(c.Timestamp)) {
 				out = append(out, `,"unit":"us"`...)
 			}
 			out = append(appendString(append(out, `,"value":"`...), c.Value), `"},`...)
@@ -82,7 +83,7 @@ func parseJSON(e *entries, line []byte) (key []byte, err error) {
 	if err := json.Unmarshal(line, &row, json.RejectUnknownMembers(true)); err != nil {
 		const form = `each line must be one whole object like {"key":"K","cells":[{"family":"F","qualifier":"Q","value":"V"}]}`
 		if wrong, ok := errors.AsType[*json.SemanticError](err); ok {
-			return nil, fmt.Errorf("%s, and this differs at %.64q", form, cmp.Or(wrong.JSONPointer, "/"))
+			return nil, fmt.Errorf("%s, and this differs at %.64q. %s", form, cmp.Or(wrong.JSONPointer, "/"), orGiveKey)
 		}
 		return nil, fmt.Errorf("%s: %w", form, err)
 	}
@@ -93,7 +94,7 @@ func parseJSON(e *entries, line []byte) (key []byte, err error) {
 			return nil, fmt.Errorf("cell %d has no value", i+1)
 		case len(timestamp) == 0 && c.Timestamp.kind != 0 && !e.fixedTime:
 			return nil, errBlankTime
-		case c.Unit != "" && (timeUnits[c.Unit] == 0 || c.Timestamp.kind != '0'):
+		case c.Unit != "" && (!mapping.IsUnit(c.Unit) || c.Timestamp.kind != '0'):
 			return nil, fmt.Errorf("the unit of cell %d must be s, ms, us or ns, and follow a number", i+1)
 		}
 		timestamp = append(timestamp, c.Unit...)

@@ -1,4 +1,4 @@
-// Package transfer copies a table's rows to and from files of text, in the formats
+// Package transfer copies a table's rows to and from files, in the formats
 // of docs/formats/transfer.md. A copy that is cut short, even by a kill, can be resumed.
 package transfer
 
@@ -37,6 +37,8 @@ type Format string
 const (
 	CSV       Format = "csv"
 	JSONLines Format = "jsonl"
+	// Parquet is turned into lines on its way in, by Import.Open, and is made from lines on its way out.
+	Parquet Format = "parquet"
 )
 
 // Job is what an import and an export both need.
@@ -128,7 +130,7 @@ func (j *Job) end(err error) error {
 	switch {
 	case j.ProgressFile == "", errors.Is(err, errChanged):
 		return err
-	case errors.Is(err, errTooOld): // To resume would use the same timestamp.
+	case errors.Is(err, errTooOld), errors.Is(err, errAllBad): // To resume would use the same timestamp, or flags.
 		return errors.Join(err, os.Remove(j.ProgressFile))
 	case err != nil:
 		return fmt.Errorf("%w\nTo go on, run the same command with --resume", err)

@@ -1,0 +1,97 @@
+package transfer
+
+import (
+	"bufio"
+	"cmp"
+	"compress/bzip2"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
+)
+
+// decompressors are named by how a file's name ends.
+var decompressors = map[string]func(io.Reader) (io.Reader, error){
+	".gz":  func(in io.Reader) (io.Reader, error) { return gzip.NewReader(in) },
+	".zst": func(in io.Reader) (io.Reader, error) { return zstd.NewReader(in, zstd.WithDecoderConcurrency(1)) },
+	".bz2": func(in io.Reader) (io.Reader, error) { return bzip2.NewReader(in), nil },
+	".xz":  func(in io.Reader) (io.Reader, error) { return xz.NewReader(in) },
+}
+
+// CutCompression parts a file's name from the ending, if any, that says how it is compressed.
+func CutCompression(name string) (plain, ending string) {
+	if ending = strings.ToLower(filepath.Ext(name)); decompressors[ending] == nil {
+		return name, ""
+	}
+	return name[:len(name)-len(ending)], ending
+}
+
+// Open returns the text of a file, for Run or Preview, and a function that says what part of the file has been read.
+func (im *Import) Open(file *os.File) (text io.ReadCloser, done func() float64, _ error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, nil, err
+	}
+	im.Pipe = !info.Mode().IsRegular()
+	_, ending := CutCompression(file.Name())
+	text, read, size := io.NopCloser(file), &im.Bytes, info.Size()
+	switch {
+	case im.Format == Parquet && (im.Pipe || ending != ""):
+		err = errors.New("a Parquet file is read from its end, so it cannot come through a pipe or be compressed as a whole")
+	case im.Format == Parquet:
+		read = new(atomic.Int64)
+		text, size, err = openParquet(file, size, im.Readings == nil, read)
+	case ending != "":
+		counted := &countingReader{in: file}
+		text, read = decompress(counted, ending), &counted.bytes
+	}
+	return text, func() float64 {
+		if size == 0 { // A pipe has none.
+			return 0
+		}
+		return float64(read.Load()) / float64(size)
+	}, err
+}
+
+type countingReader struct {
+	in    io.Reader
+	bytes atomic.Int64
+}
+
+func (c *countingReader) Read(p []byte) (int, error) {
+	n, err := c.in.Read(p)
+	c.bytes.Add(int64(n))
+	return n, err
+}
+
+// decompress takes an ending from CutCompression.
+func decompress(in io.Reader, ending string) io.ReadCloser {
+	return produce(func(out io.Writer) error {
+		plain, err := decompressors[ending](bufio.NewReaderSize(in, chunkBytes))
+		if err == nil {
+			_, err = io.Copy(out, plain)
+		}
+		if err != nil {
+			return fmt.Errorf("the file is damaged, or is no %s file: %s", ending, err.Error()) // Wrapped, io.EOF would pass for its end.
+		}
+		return nil
+	})
+}
+
+// produce returns what write writes, and then its error. It runs beside its reader, a chunk ahead.
+func produce(write func(io.Writer) error) io.ReadCloser {
+	r, w := io.Pipe()
+	go func() {
+		chunks := bufio.NewWriterSize(w, chunkBytes)
+		err := write(chunks)
+		w.CloseWithError(cmp.Or(chunks.Flush(), err))
+	}()
+	return r
+}

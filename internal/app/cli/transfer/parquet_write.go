@@ -1,0 +1,54 @@
+package transfer
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"strconv"
+
+	"github.com/parquet-go/parquet-go"
+)
+
+// rowGroupBytes of text make a row group, which is held in memory.
+const rowGroupBytes = 64 << 20
+
+// parquetCell gives the columns of an export, which are those of CSV.
+type parquetCell struct {
+	Key       string `parquet:"key"`
+	Family    string `parquet:"family,dict"`
+	Qualifier string `parquet:"qualifier,dict"`
+	Timestamp int64  `parquet:"timestamp,timestamp(microsecond)"`
+	Value     string `parquet:"value"`
+}
+
+// writeParquet takes the lines of appendCSV.
+func writeParquet(out io.Writer, text io.Reader) error {
+	w := parquet.NewWriter(out, parquet.SchemaOf(parquetCell{}), parquet.Compression(&parquet.Zstd), parquet.SkipPageBounds("value"))
+	rows := []parquet.Row{make(parquet.Row, len(fieldNames))}
+	var fields [][]byte
+	for lines, held := bufio.NewReaderSize(text, chunkBytes), 0; ; {
+		line, err := lines.ReadBytes('\n')
+		if err == io.EOF {
+			return w.Close()
+		} else if err != nil {
+			return err
+		}
+		if fields, err = (dialect{separator: ','}).appendFields(fields[:0], line[:len(line)-1]); err != nil {
+			return err
+		}
+		for i, field := range fields {
+			rows[0][i] = parquet.ByteArrayValue(field).Level(0, 0, i)
+		}
+		micros, err := strconv.ParseInt(string(bytes.TrimSuffix(fields[timestampField], []byte("us"))), 10, 64)
+		if rows[0][timestampField] = parquet.Int64Value(micros).Level(0, 0, timestampField); err == nil {
+			_, err = w.WriteRows(rows)
+		}
+		if held += len(line); held >= rowGroupBytes {
+			held, err = 0, errors.Join(err, w.Flush())
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

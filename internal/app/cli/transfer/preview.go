@@ -1,0 +1,45 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/terntables/tern"
+)
+
+// Preview shows the rows of the first so many records as they would be stored, and gives those that are bad to OnBad.
+// It writes nothing, not even a progress file.
+func (im *Import) Preview(ctx context.Context, in io.Reader, records int64, show func(tern.Row)) error {
+	text := newCutter(ctx, ctx, in, im.layout())
+	parse, blank, err := im.prepare(ctx, text, im.firstTimestamp())
+	if err != nil {
+		return err
+	}
+	var order sequence
+	for shown := int64(0); shown+im.BadLines.Load() < records; {
+		lines, found, err := text.cut(0)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		c := &chunk{entries: blank}
+		c.now, c.preview = tern.At(time.Now()), new([]tern.Cell)
+		c.addAll(parse, lines, found)
+		if c.tooOld != nil {
+			return c.tooOld
+		}
+		order.judge(&c.entries)
+		if err := im.report(c, shown > 0); err != nil {
+			return err
+		}
+		for l := range c.good { // There is one at most.
+			shown++
+			im.Expired.Add(int64(l.expired))
+			show(tern.Row{Key: l.key, Cells: *c.preview})
+		}
+	}
+	return nil
+}

@@ -1,0 +1,277 @@
+package transfer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/terntables/tern/internal/gateway/mapping"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+)
+
+// Readings says how to import a file of ordinary records, which knows nothing of keys and families.
+type Readings struct {
+	Mapping *mapping.Mapping
+	// KeepCase keeps the capitals of a CSV header in the columns' names.
+	KeepCase bool
+	// Decimal is "comma" or "point". If it is empty, 1,5 makes a line bad in a file whose separator is not the comma.
+	Decimal string
+	// MaxBad, unless it is zero, stops an import whose first so many lines are all bad.
+	MaxBad int64
+}
+
+// putReading puts the cells of the fields in hand, and returns their key.
+func (e *entries) putReading(family *schema.Family) ([]byte, error) {
+	row, err := e.mapper.Map(e.reading, 0)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range row.Columns {
+		e.putChecked(family, c.Name, row.Timestamp, c.Value)
+	}
+	return row.Key, nil
+}
+
+// readJSON takes the fields of a line in hand. One that Parquet was turned into has escapes, for bytes that are not text.
+func (e *entries) readJSON(line []byte, escapes Escapes) (err error) {
+	if e.json == nil {
+		e.json = new(mapping.JSON)
+	}
+	e.reading, err = e.json.AppendFields(e.reading[:0], line)
+	if escapes != Escaped || bytes.IndexByte(line, '\\') < 0 {
+		return err
+	}
+	for i := 0; i < len(e.reading) && err == nil; i++ {
+		e.reading[i].Value, err = keys.AppendUnescaped(e.reading[i].Value[:0], e.reading[i].Value)
+	}
+	return err
+}
+
+func jsonReadings(family *schema.Family, escapes Escapes) parser {
+	return func(e *entries, line []byte) ([]byte, error) {
+		if err := e.readJSON(line, escapes); err != nil {
+			return nil, err
+		}
+		return e.putReading(family)
+	}
+}
+
+// readingsHeader is the header of a CSV file of ordinary records.
+type readingsHeader struct {
+	*Readings
+	family  *schema.Family
+	dialect dialect
+	names   [][]byte // Nil for a field that has none.
+}
+
+// readHeader takes the first line that names all the fields that the mapping needs.
+func (r *Readings) readHeader(text *cutter, family *schema.Family, note func(string)) (*readingsHeader, error) {
+	var above []numberedLine
+	for len(above) <= maxTitles {
+		chunk, records, err := text.cut(0)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if len(records) == 0 {
+			continue
+		}
+		line := numberedLine{records[0].first, chunk[records[0].from:records[0].to]}
+		if err := checkHeaderText(line.text); err != nil {
+			return nil, fmt.Errorf("line %d: %w", line.number, err)
+		}
+		h := &readingsHeader{Readings: r, family: family}
+		if h.dialect, h.names = splitWidest(line.text, r.namesAll); len(h.names) > 1 {
+			return h, errors.Join(h.passOver(above, note), h.nameColumns(note))
+		}
+		if len(bytes.Trim(line.text, separators+` "`)) > 0 {
+			above = append(above, line)
+		}
+	}
+	return nil, r.whyNoHeader(above)
+}
+
+type numberedLine struct {
+	number int64
+	text   []byte
+}
+
+// splitWidest cuts a line at the separator that gives the most fields, of those that give acceptable ones.
+func splitWidest(line []byte, acceptable func([][]byte) bool) (best dialect, names [][]byte) {
+	for i := range len(separators) {
+		d := dialect{separator: separators[i]}
+		asWritten, _ := d.appendFields(nil, bytes.Clone(line))
+		d.padded = true
+		fields, _ := d.appendFields(nil, bytes.Clone(line))
+		if len(fields) > len(names) && acceptable(fields) {
+			d.padded = !slices.EqualFunc(fields, asWritten, bytes.Equal)
+			best, names = d, fields
+		}
+	}
+	return best, names
+}
+
+func hasName(fields [][]byte, name []byte) bool {
+	return slices.ContainsFunc(fields, func(f []byte) bool { return sameName(f, name) })
+}
+
+func sameName(field, name []byte) bool {
+	return len(field) >= len(name) && bytes.EqualFold(bytes.TrimSpace(field), name)
+}
+
+func (r *Readings) namesAll(fields [][]byte) bool { return len(r.lacking(fields)) == 0 }
+
+func (r *Readings) lacking(fields [][]byte) []string {
+	return slices.DeleteFunc(slices.Clone(r.Mapping.Required()), func(name string) bool { return hasName(fields, []byte(name)) })
+}
+
+// whyNoHeader speaks of the line that is likeliest to be meant as the header: the first of the widest.
+func (r *Readings) whyNoHeader(lines []numberedLine) error {
+	err, most := errors.New("there is no header: a CSV file begins with the names of its fields"), 0
+	for _, line := range lines {
+		_, fields := splitWidest(line.text, func([][]byte) bool { return true })
+		if len(fields) <= most {
+			continue
+		}
+		if most = len(fields); most == 1 {
+			err = fmt.Errorf("line %d: %.200q has no comma, semicolon, tab or | between the names of its fields", line.number, line.text)
+		} else {
+			err = fmt.Errorf("line %d: the header %.200q has no field '%s', which --key or --time names",
+				line.number, line.text, strings.Join(r.lacking(fields), "' or '"))
+		}
+	}
+	return err
+}
+
+// passOver refuses the lines above the header if one of them could be a reading.
+func (h *readingsHeader) passOver(above []numberedLine, note func(string)) error {
+	for _, line := range above {
+		fields, _ := h.dialect.appendFields(nil, bytes.Clone(line.text))
+		if len(fields) == len(h.names) && !isTitle(bytes.TrimRight(line.text, separators+` "`)) && h.mayHaveTime(fields) {
+			return fmt.Errorf("line %d stands above the header, and may be a reading: move it below, or delete it", line.number)
+		}
+		note(fmt.Sprintf("line %d is passed over as a title: %.64q", line.number, line.text))
+	}
+	return nil
+}
+
+// mayHaveTime is false if a record has no digit where its time should be.
+func (h *readingsHeader) mayHaveTime(fields [][]byte) bool {
+	name := h.Mapping.TimeField()
+	at := slices.IndexFunc(h.names, func(n []byte) bool { return sameName(n, []byte(name)) })
+	return name == "" || at < 0 || bytes.ContainsAny(fields[at], "0123456789")
+}
+
+// nameColumns makes the names the same however a spreadsheet or a database has capitalised them.
+func (h *readingsHeader) nameColumns(note func(string)) error {
+	var example []byte
+	for i, name := range h.names {
+		if name = bytes.TrimSpace(name); !h.KeepCase && !bytes.Equal(name, bytes.ToLower(name)) {
+			example, name = name, bytes.ToLower(name)
+		}
+		if h.names[i] = name; len(name) > 0 && slices.ContainsFunc(h.names[:i], func(n []byte) bool { return bytes.Equal(n, name) }) {
+			return fmt.Errorf("the header has %.64q twice: rename one or, if they differ in case, give --keep-case", name)
+		}
+	}
+	if example != nil {
+		note(fmt.Sprintf("the header's names are taken in lower case, as %.64q for %.64q: --keep-case keeps them", bytes.ToLower(example), example))
+	}
+	return nil
+}
+
+// parse is the parser of the lines that follow.
+func (h *readingsHeader) parse(e *entries, record []byte) (key []byte, err error) {
+	joined := h.dialect.joinsWholeLines(record, len(h.names))
+	mayHaveDecimalComma := h.Decimal == "comma" || h.Decimal == "" && h.dialect.separator != ',' && bytes.IndexByte(record, ',') >= 0
+	record = bytes.TrimPrefix(record, []byte(byteOrderMark)) // Files may have been joined.
+	if e.fields, err = h.dialect.appendFields(e.fields[:0], record); err != nil {
+		return nil, err
+	}
+	if err := h.checkFields(e.fields); err != nil {
+		return nil, err
+	}
+	if joined {
+		return nil, errors.New("its quotes join lines that each look whole: remove a stray quote")
+	}
+	e.reading = e.reading[:0]
+	for i, value := range e.fields {
+		if len(value) == 0 { // Also in quotes, which some programs put around every field.
+			value = nil
+		} else if len(h.names[i]) == 0 {
+			return nil, fmt.Errorf("field %d has a value, and no name in the header", i+1)
+		}
+		if mayHaveDecimalComma {
+			if value, err = h.withDecimalPoint(value); err != nil {
+				return nil, fmt.Errorf("its %s, %s, %w", h.names[i], e.fields[i], err)
+			}
+		}
+		if len(h.names[i]) > 0 {
+			e.reading = append(e.reading, mapping.Field{Name: h.names[i], Value: value})
+		}
+	}
+	return e.putReading(h.family)
+}
+
+// checkFields says why a record is not one of data under this header.
+func (h *readingsHeader) checkFields(fields [][]byte) error {
+	switch {
+	case !slices.ContainsFunc(fields, func(f []byte) bool { return len(bytes.TrimSpace(f)) > 0 }):
+		return errEmptyRow
+	case slices.EqualFunc(fields, h.names, sameName):
+		return errSameHeader
+	case h.isHeader(fields):
+		return errOtherHeader
+	case len(fields) != len(h.names):
+		return fmt.Errorf("it has %d fields, and the header %d", len(fields), len(h.names))
+	}
+	return nil
+}
+
+// isHeader reports whether a record has the name of a field that the mapping needs, and another of the header's names.
+func (h *readingsHeader) isHeader(fields [][]byte) bool {
+	if !slices.ContainsFunc(h.Mapping.Required(), func(name string) bool { return hasName(fields, []byte(name)) }) {
+		return false
+	}
+	named := 0
+	for _, name := range h.names {
+		if len(name) > 0 && hasName(fields, name) {
+			named++
+		}
+	}
+	return named > 1
+}
+
+var (
+	decimalComma  = regexp.MustCompile(`^[-+]?(\d+|\d{1,3}(\.\d{3})+),\d+([eE][-+]?\d+)?$`)
+	pointOrGroups = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}\.\d{3}$`)
+)
+
+// withDecimalPoint leaves all but a number with a decimal comma as it is.
+func (h *readingsHeader) withDecimalPoint(value []byte) ([]byte, error) {
+	switch hasComma := bytes.IndexByte(value, ',') >= 0; {
+	case !hasComma && h.Decimal != "" && len(value) <= len("-123.456") && pointOrGroups.Match(value):
+		return nil, errors.New("has a point that may set thousands apart, by --decimal comma: save the file without those")
+	case !hasComma || !decimalComma.Match(value):
+		return value, nil
+	case h.Decimal == "":
+		return nil, errors.New("may have a decimal comma: give --decimal comma to store it with a point, or --decimal point to store it as it is")
+	}
+	return bytes.ReplaceAll(bytes.ReplaceAll(value, []byte("."), nil), []byte(","), []byte(".")), nil
+}
+
+func checkHeaderText(line []byte) error {
+	switch {
+	case !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0:
+		return errNotText
+	case bytes.IndexByte(line, '\r') >= 0:
+		return errors.New(`its lines end in a bare \r: save the file with \n or \r\n`)
+	}
+	return nil
+}

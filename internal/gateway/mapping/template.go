@@ -1,0 +1,155 @@
+package mapping
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+// timeWidths has how many characters of 2027-01-08T09:00:00.000000 each format of a time keeps.
+var timeWidths = map[string]int{"time": 26, "ms": 23, "s": 19, "minute": 16, "hour": 13, "day": 10}
+
+var (
+	placeholder  = regexp.MustCompile(`\{([^{}]*)\}`)
+	numberFormat = regexp.MustCompile(`^0?([1-9]\d?)(?:\.([1-9]\d?))?$`)
+)
+
+// template makes row keys.
+type template struct {
+	prefix []byte
+	parts  []part
+}
+
+// part is a field in a key, and the text that follows it.
+type part struct {
+	name, format     string
+	field            int // Among the mapping's required ones.
+	timeWidth        int // Zero unless it is a time.
+	digits, decimals int // Zero unless it is a number.
+	suffix           []byte
+	// delimited says that only suffix shows where the field ends, since it and a later one have no fixed width.
+	delimited bool
+}
+
+func (p *part) isText() bool { return p.timeWidth == 0 && p.digits == 0 }
+
+func parseTemplate(text string) (t template, err error) {
+	fields := placeholder.FindAllStringSubmatch(text, -1)
+	if fields == nil {
+		return t, errors.New("it names no field: put their names in braces, as in '{device}#{time}'")
+	}
+	for i, between := range placeholder.Split(text, -1) {
+		if strings.ContainsAny(between, "{}") {
+			return t, errors.New(`a brace lacks its partner: write \x7b or \x7d for one in the key itself`)
+		}
+		literal, err := keys.AppendUnescaped(nil, []byte(between))
+		if err != nil {
+			return t, err
+		}
+		if i == 0 {
+			t.prefix = literal
+			continue
+		}
+		p, err := parsePart(fields[i-1][1])
+		if err != nil {
+			return t, err
+		}
+		p.suffix = literal
+		t.parts = append(t.parts, p)
+	}
+	return t, nil
+}
+
+func parsePart(text string) (part, error) {
+	p := part{name: text}
+	if at := strings.LastIndexByte(text, ':'); at >= 0 {
+		p.name, p.format = text[:at], text[at+1:]
+	}
+	p.name, p.timeWidth = strings.TrimSpace(p.name), timeWidths[p.format]
+	if widths := numberFormat.FindStringSubmatch(p.format); widths != nil {
+		p.digits, _ = strconv.Atoi(widths[1])
+		p.decimals, _ = strconv.Atoi(widths[2]) // Zero if there are none.
+	}
+	switch {
+	case p.name == "":
+		return p, errors.New("a pair of braces has no name in it")
+	case p.isText() && p.format != "" && p.format != "text":
+		return p, fmt.Errorf("the format in {%s} must be text, time, ms, s, minute, hour, day, or a number's width such as 10 or 3.5", text)
+	}
+	return p, nil
+}
+
+// delimit finds the parts that could run into a later one, so that two readings would share a key.
+func (t *template) delimit() error {
+	var last *part
+	for i := range t.parts {
+		p := &t.parts[i]
+		if !p.isText() {
+			continue
+		}
+		if last != nil {
+			if last.delimited = true; len(last.suffix) == 0 {
+				return fmt.Errorf("nothing shows where {%s} ends: put a separator such as # after it", last.name)
+			}
+		}
+		last = p
+	}
+	return nil
+}
+
+// appendText drops the spaces around a name, which would else make it another device's, unless the format says not to.
+func (p *part) appendText(key, value []byte) ([]byte, error) {
+	if p.format == "" {
+		value = bytes.TrimSpace(value)
+	}
+	if p.delimited && bytes.Contains(value, p.suffix) {
+		return key, fmt.Errorf("its %s, %.64q, contains the %q that ends it in the key: choose another separator in --key", p.name, value, p.suffix)
+	}
+	return append(key, value...), nil
+}
+
+// appendTime writes RFC 3339 in UTC, at a fixed width.
+func (p *part) appendTime(key []byte, micros int64) []byte {
+	from := len(key)
+	key = time.UnixMicro(micros).UTC().AppendFormat(key, time.RFC3339)
+	point := len(key) - 1
+	key = strconv.AppendInt(key[:point], 1e6+micros%1e6, 10)
+	key[point] = '.'
+	if key = key[:from+p.timeWidth]; p.timeWidth >= len(time.DateTime) {
+		key = append(key, 'Z')
+	}
+	return key
+}
+
+// appendNumber pads with zeros. A negative number has a minus and then nine less each digit, so that the lowest comes first.
+func (p *part) appendNumber(key, value []byte) ([]byte, error) {
+	number, negative := strings.CutPrefix(string(bytes.TrimSpace(value)), "-")
+	whole, fraction, _ := strings.Cut(number, ".")
+	if !IsDigits(whole) || fraction != "" && !IsDigits(fraction) {
+		return key, fmt.Errorf("its %s, %.64q, is not a plain decimal number, which {%[1]s:%[3]s} in --key needs", p.name, value, p.format)
+	}
+	whole, fraction = strings.TrimLeft(whole, "0"), strings.TrimRight(fraction, "0")
+	if len(whole) > p.digits || len(fraction) > p.decimals {
+		return key, fmt.Errorf("its %s, %.64s, has more digits than {%[1]s:%[3]s} in --key has room for", p.name, value, p.format)
+	}
+	if negative = negative && len(whole)+len(fraction) > 0; negative {
+		key = append(key, '-')
+	}
+	from := len(key)
+	key = append(append(key, strings.Repeat("0", p.digits-len(whole))...), whole...)
+	if p.decimals > 0 {
+		key = append(append(append(key, '.'), fraction...), strings.Repeat("0", p.decimals-len(fraction))...)
+	}
+	for i := from; negative && i < len(key); i++ {
+		if key[i] != '.' {
+			key[i] = '0' + '9' - key[i]
+		}
+	}
+	return key, nil
+}

@@ -1,0 +1,321 @@
+package mapping
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+	_ "time/tzdata" // A zone's name must work in a container that has no files but the program.
+
+	"github.com/terntables/tern/internal/model/cell"
+)
+
+// timeUnits has the nanoseconds in each.
+var timeUnits = map[string]uint64{"s": 1e9, "ms": 1e6, "us": 1e3, "ns": 1}
+
+// spreadsheetDays is the unit of days since the end of 1899, by a local clock.
+const spreadsheetDays = "excel"
+
+// Times says how to read the timestamps that do not say all about themselves. Its zero value refuses them.
+type Times struct {
+	Unit  string         // Of bare numbers.
+	Zone  *time.Location // Of dates and times that name none.
+	Order string         // Of dates that end in the year: "dmy" or "mdy".
+}
+
+// IsUnit reports whether a number of time may have this unit.
+func IsUnit(unit string) bool { return timeUnits[unit] != 0 }
+
+// NewTimes takes the flags --time-unit, --time-zone and --date-order. Any may be empty.
+func NewTimes(unit, zone, order string) (t Times, err error) {
+	if t.Order = order; order != "" && order != "dmy" && order != "mdy" {
+		return t, fmt.Errorf("--date-order must be dmy or mdy, and not %q", order)
+	}
+	if t.Unit = unit; unit != "" && unit != spreadsheetDays && !IsUnit(unit) {
+		return t, fmt.Errorf("--time-unit must be s, ms, us, ns or excel, and not %q", unit)
+	}
+	if fixed, err := time.Parse("-07:00", zone); err == nil {
+		_, offset := fixed.Zone()
+		t.Zone = time.FixedZone(zone, offset)
+	} else if zone != "" {
+		if t.Zone, err = time.LoadLocation(zone); err != nil {
+			return t, fmt.Errorf("--time-zone must be a name such as UTC or Europe/Berlin, or an offset such as +02:00: %w", err)
+		}
+	}
+	return t, nil
+}
+
+// Parse returns microseconds since 1970, and drops what is finer. A line that an export could have written
+// is given the benefit of the doubt about a bare number.
+func (t Times) Parse(text string, asExported bool) (micros int64, err error) {
+	number := strings.TrimRight(text, "smun")
+	if whole, fraction, _ := strings.Cut(number, "."); IsDigits(whole) && (fraction == "" || IsDigits(fraction)) {
+		micros, err = t.parseNumber(whole, fraction, text[len(number):], asExported)
+	} else {
+		micros, err = t.parseDate(text)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("the timestamp %.64q %w", text, err)
+	}
+	return micros, nil
+}
+
+// ofReading is Parse for the time of a reading, which is never a count of versions.
+func (t Times) ofReading(text []byte) (int64, error) {
+	var usual time.Time
+	if len(text) > 19 && text[10] == 'T' && usual.UnmarshalText(text) == nil && usual.Unix() >= 0 && usual.UnixMicro() < year10000 {
+		return usual.UnixMicro(), nil
+	}
+	trimmed := strings.TrimSpace(string(text))
+	whole, _, _ := strings.Cut(trimmed, ".")
+	bare := IsDigits(strings.Replace(trimmed, ".", "", 1))
+	micros, err := t.Parse(trimmed, false)
+	switch likely := micros >= firstLikelyMicros && micros <= lastLikelyMicros; {
+	case err != nil || likely:
+		return micros, err
+	case bare && t.Unit == "":
+		err = errNoUnit
+	case bare && usualUnit(whole) != "":
+		err = fmt.Errorf("would be in the year %d: is --time-unit %s meant?", time.UnixMicro(micros).UTC().Year(), usualUnit(whole))
+	case micros >= year10000:
+		err = errRange
+	default:
+		return micros, nil
+	}
+	return 0, fmt.Errorf("the timestamp %.64q %w", trimmed, err)
+}
+
+// usualUnit returns the unit, if any, in which a whole number is a time from 2001 to 2286.
+func usualUnit(digits string) string {
+	return map[int]string{10: "s", 13: "ms", 16: "us", 19: "ns"}[len(digits)]
+}
+
+// IsDigits reports whether text is a whole number without a sign.
+func IsDigits(text string) bool {
+	for i := range len(text) {
+		if text[i] < '0' || text[i] > '9' {
+			return false
+		}
+	}
+	return text != ""
+}
+
+var (
+	errNoUnit = errors.New("needs a unit: give --time-unit s, ms, us or ns if it counts from 1970, or excel if it is a spreadsheet's day. " +
+		"If it is a date, write it as 2027-01-15T08:00:00Z")
+	errNoTime  = errors.New("is not a time: write it as 2027-01-15T08:00:00Z, or as a number since 1970 such as 1800000000s")
+	errRounded = errors.New("has an exponent, so its last digits may have been lost: write the number in full, or as 2027-01-15T08:00:00Z")
+	errOrder   = errors.New("does not say which number is the day and which the month: give --date-order dmy or mdy")
+	errCentury = errors.New("has a year of two digits, which may come first or last: write all four")
+	errNoZone  = errors.New("names no time zone: give --time-zone, such as UTC or Europe/Berlin")
+	errRange   = errors.New("is before 1970, or later than any time that can be stored")
+)
+
+func (t Times) parseNumber(whole, fraction, unit string, asExported bool) (int64, error) {
+	n, err := strconv.ParseUint(whole, 10, 63)
+	if err != nil {
+		return 0, errRange
+	}
+	if unit == "" {
+		if unit = t.Unit; unit == "" {
+			if strings.Trim(fraction, "0") != "" || NeedsUnit(int64(n)) || !asExported && n >= versionCounts && n < firstLikelyMicros {
+				return 0, errNoUnit
+			}
+			return int64(n), nil
+		}
+	}
+	if unit == spreadsheetDays {
+		return t.parseDays(whole + "." + fraction)
+	}
+	nanos := timeUnits[unit]
+	if nanos == 0 {
+		return 0, errNoTime
+	}
+	billionths, _ := strconv.ParseUint((fraction + "000000000")[:9], 10, 64)
+	high, low := bits.Mul64(n, nanos)
+	low, carry := bits.Add64(low, billionths*nanos/1e9, 0)
+	if high += carry; high < 1000 {
+		if micros, _ := bits.Div64(high, low, 1000); micros < uint64(cell.Forever) {
+			return int64(micros), nil
+		}
+	}
+	return 0, errRange
+}
+
+// parseDays rounds to a millisecond, which is all that a spreadsheet keeps.
+func (t Times) parseDays(number string) (int64, error) {
+	const daysTo1970, millisPerDay = 25569, 24 * 3600e3
+	days, _ := strconv.ParseFloat(number, 64)
+	millis := math.Round((days - daysTo1970) * millisPerDay)
+	if millis < millisPerDay || millis >= year10000/1000 {
+		return 0, errRange
+	}
+	when, err := t.inZone(time.UnixMilli(int64(millis)).UTC())
+	return when.UnixMicro(), err
+}
+
+// A bare number is taken for microseconds if that gives a time from 1973 to 2286, or if it is small enough to count versions.
+const (
+	firstLikelyMicros = 1e14
+	lastLikelyMicros  = 1e16 - 1
+	versionCounts     = 10_000
+)
+
+// year10000 is the first time that would not sort in a key.
+const year10000 = 253402300800e6
+
+// NeedsUnit reports whether a bare number is doubtful even in the layouts of an export, which therefore adds the unit.
+// It may be a time in another unit, a date such as 20270108, or a spreadsheet's day from 2000 to 2049.
+func NeedsUnit(n int64) bool {
+	if n >= 1e8 {
+		return n < firstLikelyMicros || n > lastLikelyMicros
+	}
+	year, month, day := n/10000, n/100%100, n%100
+	isDate := year >= 1970 && year < 2100 && month >= 1 && month <= 12 && day >= 1 && day <= 31
+	return isDate || n >= 36_526 && n < 54_789 && n%1000 != 0
+}
+
+var (
+	// yearFirst is ISO 8601, and what databases and spreadsheets make of it. The groups are those of time.Date, AM or PM, an offset, and UTC.
+	yearFirst = regexp.MustCompile(`(?i)^(\d{4})[-/.](\d\d?)[-/.](\d\d?)(?:(?:T| +)(\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d+))?)?(?: ?([AP]M))?)?` +
+		` ?(?:(?:UTC|GMT)?([+-]\d\d(?::?\d\d)?)|(Z|UTC|GMT))?$`)
+	compact = regexp.MustCompile(`(?i)^(\d{4})(\d\d)(\d\d)T(\d\d)(\d\d)(\d\d)(?:[.,](\d+))?()(?:([+-]\d\d(?::?\d\d)?)|(Z))?$`)
+	// zoneName follows the offset in Go's own form.
+	zoneName = regexp.MustCompile(`( [+-]\d{4}) [A-Z]{3,5}$`)
+	// The groups of these are the two parts before the year, the year, and the time of day.
+	yearLast = regexp.MustCompile(`^(\d\d?)[-/.](\d\d?)[-/.](\d{4}),?(.*)$`)
+	inWords  = regexp.MustCompile(`(?i)^(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(\d\d?|[a-z]+)[ -](\d\d?|[a-z]+),?[ -](\d{4}),?(.*)$`)
+
+	shortYear = regexp.MustCompile(`^\d\d?[-/.](\d\d?|[[:alpha:]]{3})[-/.]\d\d\b`)
+	exponent  = regexp.MustCompile(`^\d[\d.,]*[eE]\+?\d+$`)
+)
+
+// parseDate first tries the forms in which programs write millions of times, since a pattern takes ten times as long.
+func (t Times) parseDate(text string) (_ int64, err error) {
+	var when time.Time
+	layout, zone := "2006-01-02T15:04:05", strings.TrimLeft(text[min(len(text), len(time.DateTime)):], ".0123456789")
+	if len(text) > 10 && text[10] == ' ' {
+		layout = time.DateTime
+	}
+	switch len(zone) {
+	case 0:
+		if when, err = time.Parse(layout, text); err == nil {
+			when, err = t.inZone(when)
+		}
+	case len("+07"):
+		when, err = time.Parse(layout+"Z07", text)
+	default:
+		when, err = time.Parse(layout+"Z07:00", text)
+	}
+	if err != nil {
+		when, err = t.parseLooseDate(text)
+	}
+	if err == nil && when.UnixMicro() < 0 {
+		err = errRange
+	}
+	return when.UnixMicro(), err
+}
+
+func (t Times) parseLooseDate(text string) (time.Time, error) {
+	text, err := t.putYearFirst(text)
+	if err != nil {
+		return time.Time{}, err
+	}
+	parts := yearFirst.FindStringSubmatch(text)
+	if parts == nil {
+		parts = yearFirst.FindStringSubmatch(zoneName.ReplaceAllString(text, "$1"))
+	}
+	if parts == nil {
+		parts = compact.FindStringSubmatch(text)
+	}
+	switch {
+	case parts != nil:
+		return t.assemble(parts)
+	case shortYear.MatchString(text):
+		return time.Time{}, errCentury
+	case exponent.MatchString(text):
+		return time.Time{}, errRounded
+	}
+	return time.Time{}, errNoTime
+}
+
+// putYearFirst rewrites a date that ends in its year, and leaves any other text as it is.
+func (t Times) putYearFirst(text string) (string, error) {
+	if parts := yearLast.FindStringSubmatch(text); parts != nil {
+		day, month := parts[1], parts[2]
+		switch t.Order {
+		case "":
+			return "", errOrder
+		case "mdy":
+			day, month = month, day
+		}
+		return parts[3] + "-" + month + "-" + day + parts[4], nil
+	}
+	if parts := inWords.FindStringSubmatch(text); parts != nil {
+		for _, layout := range []string{"2 Jan 2006", "Jan 2 2006", "2 January 2006", "January 2 2006"} {
+			if date, err := time.Parse(layout, strings.Join(parts[1:4], " ")); err == nil {
+				return date.Format(time.DateOnly) + parts[4], nil
+			}
+		}
+	}
+	return text, nil
+}
+
+// assemble takes the groups of yearFirst.
+func (t Times) assemble(parts []string) (time.Time, error) {
+	var n [7]int
+	parts[7] = (parts[7] + "000000000")[:9]
+	for i := range n {
+		n[i], _ = strconv.Atoi(cmp.Or(parts[i+1], "0"))
+	}
+	if half := parts[8]; half != "" {
+		if n[3] < 1 || n[3] > 12 {
+			return time.Time{}, errNoTime
+		}
+		if n[3] %= 12; strings.EqualFold(half, "PM") {
+			n[3] += 12
+		}
+	}
+	wall := time.Date(n[0], time.Month(n[1]), n[2], n[3], n[4], n[5], n[6], time.UTC)
+	if int(wall.Month()) != n[1] || wall.Day() != n[2] || n[4] > 59 || n[5] > 59 {
+		return wall, errNoTime
+	}
+	switch offset, utc := strings.ReplaceAll(parts[9], ":", ""), parts[10]; {
+	case offset != "":
+		fixed, err := time.Parse("-0700", (offset + "00")[:5])
+		if err != nil {
+			return wall, errNoTime
+		}
+		_, seconds := fixed.Zone()
+		return wall.Add(-time.Duration(seconds) * time.Second), nil
+	case utc == "":
+		return t.inZone(wall)
+	}
+	return wall, nil
+}
+
+// inZone returns the one moment at which the zone's clocks show what wall shows in UTC.
+func (t Times) inZone(wall time.Time) (time.Time, error) {
+	if t.Zone == nil {
+		return wall, errNoZone
+	}
+	offsetAt := func(at time.Time) time.Duration {
+		_, seconds := at.In(t.Zone).Zone()
+		return time.Duration(seconds) * time.Second
+	}
+	before, after := offsetAt(wall.Add(-24*time.Hour)), offsetAt(wall.Add(24*time.Hour))
+	switch early, late := offsetAt(wall.Add(-before)) == before, offsetAt(wall.Add(-after)) == after; {
+	case early && late && before != after:
+		return wall, fmt.Errorf("came twice in %v, when the clocks went back: add its offset", t.Zone)
+	case early:
+		return wall.Add(-before), nil
+	case late:
+		return wall.Add(-after), nil
+	}
+	return wall, fmt.Errorf("never came in %v, since the clocks went forward: is that the right --time-zone?", t.Zone)
+}
