@@ -133,3 +133,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Something has needed a person for a quarter of an hour. Run tern status, which says what to do.
+
+  # The bridges of tern ingest, scraped by a job named tern-ingest. docs/using/ingest.md explains their metrics.
+  - name: tern-ingest
+    rules:
+      - alert: TernIngestDown
+        expr: up{job="tern-ingest"} == 0 or tern_ingest_broker_up == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The bridge {{ $labels.instance }} has stopped, or cannot reach its broker. Read its log."
+
+      - alert: TernIngestBehind
+        expr: tern_ingest_lag_seconds > 60 or (tern_ingest_lag_messages > 0 and rate(tern_ingest_written_total[5m]) == 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The bridge {{ $labels.instance }} is over a minute behind. See that the broker keeps its messages until it catches up."
+
+      - alert: TernIngestSetsAside
+        expr: increase(tern_ingest_set_aside_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The bridge {{ $labels.instance }} has set {{ $labels.reason }} messages aside. Scan its table of dead letters."

@@ -12,6 +12,11 @@ tests:
       - {series: 'tern_cluster_repairs', values: 9000-10x120}
       - {series: 'tern_cluster_clock_offset_seconds{machine="a"}', values: -0.5x120}
       - {series: 'tern_cluster_time_in_doubt', values: 0x119 1}
+      - {series: 'tern_ingest_broker_up', values: 1x119 0}
+      - {series: 'tern_ingest_lag_seconds', values: 1x118 90 150}
+      - {series: 'tern_ingest_lag_messages', values: 50000x120}
+      - {series: 'tern_ingest_written_total', values: 0+3000000x120}
+      - {series: 'tern_ingest_set_aside_total{reason="bad"}', values: 7x120}
       - {series: 'tern_store_used_bytes', values: 50x120}
       - {series: 'tern_store_size_bytes', values: 100x120}
       - {series: 'tern_store_damaged_copies_total', values: 0x120}
@@ -60,3 +65,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, machine: b}
             exp_annotations: {summary: "The clock of b is over 2 s from the cluster's time. Check NTP there."}
+
+  - name: bridges in trouble
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tern-ingest", instance="stopped"}', values: 0x20}
+      - {series: 'tern_ingest_broker_up{instance="cut off"}', values: 0x20}
+      - {series: 'tern_ingest_lag_seconds{instance="slow"}', values: 0+30x20}
+      - {series: 'tern_ingest_lag_messages{instance="stuck"}', values: 9x20}
+      - {series: 'tern_ingest_written_total{instance="stuck"}', values: 100x20}
+      - {series: 'tern_ingest_set_aside_total{reason="bad"}', values: 0x10 1x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing", alertname=~"TernIngest.*"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 5}]}

@@ -21,6 +21,7 @@ const (
 	simulation = "test/sim"
 	accidents  = "test/accidents"
 	e2e        = "test/e2e"
+	ingest     = "test/ingest"
 	bench      = "internal/app/bench"
 	mutants    = "test/sim/mutants"
 	s3test     = "internal/storage/s3/s3test"
@@ -111,7 +112,7 @@ func (p planner) test(step string, pkg goPackage, t goTest) *job {
 	}
 	if race {
 		j.env = []string{"TERN_SLOW="}
-		if pkg.dir != e2e && pkg.dir != bench { // Those start whole clusters of processes.
+		if pkg.dir != e2e && pkg.dir != bench && pkg.dir != ingest { // Those start whole clusters of processes.
 			j.threads = fewThreads
 		}
 	}
@@ -136,6 +137,9 @@ func (p planner) test(step string, pkg goPackage, t goTest) *job {
 	}
 	if !slices.Equal(p.steps, []string{"test"}) && pkg.uses["Program"] { // The README's command needs only Go.
 		j.needs = append(j.needs, p.task("install_tools"))
+		if pkg.dir == ingest {
+			j.needs, j.env = append(j.needs, p.task("install_ingest")), append(j.env, "TERN_INSTALLED=1")
+		}
 	}
 	if (step == "python" || step == "bugs") && strings.Contains(t.name, "Python") {
 		python := filepath.Join(cacheDir(), "python", "bin", "python")

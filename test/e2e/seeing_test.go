@@ -46,8 +46,8 @@ func TestAlertsAndDocumentsNameTheMetricsThatExist(t *testing.T) {
 	names := regexp.MustCompile(`\b(tern|etcd)_\w+`)
 	have := names.FindAllString(series, -1)
 	for _, name := range names.FindAllString(read(t, "../../deploy/alerts.yml"), -1) {
-		// A cluster without TLS has no certificate. The tests of security see that metric.
-		if !slices.Contains(have, name) && name != "tern_certificate_expiry_timestamp_seconds" {
+		// A cluster without TLS has no certificate. The tests of security see that metric, and test/ingest sees those of the bridges.
+		if !slices.Contains(have, name) && name != "tern_certificate_expiry_timestamp_seconds" && !strings.HasPrefix(name, "tern_ingest_") {
 			t.Errorf("an alert names %s, which no node has", name)
 		}
 	}

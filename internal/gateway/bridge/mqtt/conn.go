@@ -1,0 +1,205 @@
+package mqtt
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/gateway/bridge"
+)
+
+const (
+	// window is how many messages the broker may send ahead of the acknowledgements. It must cover a write to the cluster.
+	window = 8192
+
+	connectTimeout = 10 * time.Second
+	keepAlive      = 30 * time.Second
+	pingEvery      = keepAlive / 3
+	// retainedOnce asks for the retained messages only when a subscription is new.
+	retainedOnce = 1
+)
+
+// conn is one connection. A packet ID means nothing on another, so its messages are acknowledged on it or not at all.
+type conn struct {
+	net.Conn
+	in        *bufio.Reader
+	pingEvery time.Duration
+}
+
+// write may be called by any goroutine. A failure ends the connection, which its reader then reports.
+func (c *conn) write(packets []byte) {
+	if _, err := c.Write(packets); err != nil {
+		_ = c.Close()
+	}
+}
+
+func (c *conn) send(packet io.WriterTo) {
+	var whole bytes.Buffer
+	if _, err := packet.WriteTo(&whole); err != nil {
+		_ = c.Close()
+	}
+	c.write(whole.Bytes())
+}
+
+// Read times only the wait for the broker, and not that of a bridge which is full.
+func (c *conn) Read(p []byte) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(keepAlive)) // If it is closed, the read says so.
+	return c.Conn.Read(p)
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	_ = c.SetWriteDeadline(time.Now().Add(keepAlive))
+	return c.Conn.Write(p)
+}
+
+// serve makes a connection, and returns why it ended.
+func (s *Source) serve(ctx context.Context) error {
+	dial := (&net.Dialer{Timeout: connectTimeout}).DialContext
+	if s.TLS != nil {
+		dial = (&tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout}, Config: s.TLS}).DialContext
+	}
+	raw, err := dial(ctx, "tcp", s.Addr)
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		return lasting{fmt.Errorf("%w: --broker-ca names its authority", err)}
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = raw.Close() }()
+	c := &conn{Conn: raw}
+	c.in = bufio.NewReaderSize(c, 64<<10)
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(closeGrace, func() { _ = raw.Close() })
+		c.send(&packets.Disconnect{})
+	})()
+	resumed, err := s.greet(c)
+	if err != nil {
+		return err
+	}
+	pinging, stopPinging := context.WithCancel(ctx)
+	defer stopPinging()
+	go func() {
+		for backoff.Sleep(pinging, c.pingEvery) == nil {
+			c.send(&packets.Pingreq{})
+		}
+	}()
+	if !resumed && s.wasSubscribed && s.ClientID != "" {
+		s.Log.Error("the broker has forgotten the bridge's session, and so any messages that it had queued: turn its persistence on")
+	} else if s.ClientID != "" {
+		s.Log.Info("connected to the MQTT broker", "client_id", s.ClientID, "new_session", !resumed)
+	}
+	return s.read(ctx, c)
+}
+
+// greet takes up the session, and asks for the subscriptions.
+func (s *Source) greet(c *conn) (resumed bool, _ error) {
+	hello := &packets.Connect{
+		ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: s.ClientID, CleanStart: s.ClientID == "", KeepAlive: uint16(keepAlive.Seconds()),
+		Username: s.Username, UsernameFlag: s.Username != "", Password: []byte(s.Password), PasswordFlag: s.Password != "",
+		Properties: &packets.Properties{ReceiveMaximum: new(uint16(window))},
+	}
+	if s.ClientID != "" {
+		hello.Properties.SessionExpiryInterval = new(uint32(math.MaxUint32)) // Never.
+	}
+	c.send(hello)
+	packet, err := packets.ReadPacket(c.in)
+	if err != nil {
+		return false, fmt.Errorf("no answer in MQTT 5 (if the port has TLS, write mqtts://): %w", err)
+	}
+	answer, ok := packet.Content.(*packets.Connack)
+	if !ok {
+		return false, fmt.Errorf("it answered with %s", packet.PacketType())
+	}
+	switch refusal := fmt.Errorf("it refuses the connection: %s", answer.Reason()); answer.ReasonCode {
+	case packets.ConnackSuccess:
+	case packets.ConnackUnsupportedProtocolVersion, packets.ConnackInvalidClientID, packets.ConnackBadUsernameOrPassword, packets.ConnackNotAuthorized:
+		return false, lasting{refusal}
+	default:
+		return false, refusal
+	}
+	if c.pingEvery = pingEvery; answer.Properties.ServerKeepAlive != nil && *answer.Properties.ServerKeepAlive > 0 {
+		c.pingEvery = min(pingEvery, time.Duration(*answer.Properties.ServerKeepAlive)*time.Second/2)
+	}
+	subscribe := &packets.Subscribe{PacketID: 1}
+	for _, filter := range s.Filters {
+		subscribe.Subscriptions = append(subscribe.Subscriptions, packets.SubOptions{Topic: filter, QoS: 1, RetainHandling: retainedOnce})
+	}
+	c.send(subscribe)
+	return answer.SessionPresent, nil
+}
+
+// read makes a batch of what arrives together.
+func (s *Source) read(ctx context.Context, c *conn) error {
+	var messages []bridge.Message
+	var acks []byte
+	for size := 0; ; {
+		packet, err := packets.ReadPacket(c.in)
+		if errors.Is(err, io.EOF) {
+			return errors.New("it has closed the connection: it has stopped, or another bridge has the same --client-id")
+		} else if err != nil {
+			return err
+		}
+		switch p := packet.Content.(type) {
+		case *packets.Publish:
+			s.noteSubscribed() // Those that were queued come before the answer to the subscription.
+			messages, size = append(messages, bridge.Message{Topic: p.Topic, Value: p.Payload}), size+len(p.Payload)
+			if p.QoS == 1 {
+				acks = binary.BigEndian.AppendUint16(append(acks, packets.PUBACK<<4, 2), p.PacketID)
+			} else if err := s.checkQoS(p); err != nil {
+				return err
+			}
+		case *packets.Suback:
+			for i, granted := range p.Reasons[:min(len(p.Reasons), len(s.Filters))] {
+				if granted != packets.SubackGrantedQoS1 {
+					return lasting{fmt.Errorf("it does not grant %s at QoS 1: %s", s.Filters[i], p.Reason(i))}
+				}
+			}
+			s.noteSubscribed()
+		case *packets.Disconnect:
+			if p.ReasonCode == packets.DisconnectSessionTakenOver {
+				return lasting{errors.New("another bridge has taken over the session: give each a --share or a --client-id of its own")}
+			}
+			return fmt.Errorf("it has ended the connection: %s", p.Reason())
+		}
+		if len(messages) == 0 || c.in.Buffered() > 0 && len(messages) < bridge.BatchMessages && size < bridge.BatchBytes {
+			continue
+		}
+		toSend := acks
+		select {
+		case s.batches <- bridge.Batch{Messages: messages, Ack: func() { c.write(toSend) }}:
+		case <-ctx.Done(): // Reading goes on until the broker hangs up, so that no reset overtakes the last acknowledgements.
+		}
+		messages, acks, size = nil, nil, 0
+	}
+}
+
+func (s *Source) noteSubscribed() {
+	if !s.up.Load() {
+		s.up.Store(true)
+	}
+	if !s.wasSubscribed {
+		s.wasSubscribed = true
+		close(s.subscribed)
+	}
+}
+
+// checkQoS is for a message that does not come at QoS 1.
+func (s *Source) checkQoS(p *packets.Publish) error {
+	if p.QoS > 1 {
+		return lasting{errors.New("the session has another program's subscription, at QoS 2: give another --client-id")}
+	}
+	s.qosLog.Do(func() {
+		s.Log.Warn("messages are published at QoS 0, so they are lost while the bridge is away: publish at QoS 1", "topic", p.Topic)
+	})
+	return nil
+}

@@ -1,0 +1,120 @@
+// Package mqtt is a bridge's source of messages from an MQTT 5 broker, at QoS 1 in a persistent session.
+//
+// It uses Paho's packets and not its client, which searches all unacknowledged messages for each new one, and makes a
+// system call for each acknowledgement. See journal entry 861.
+package mqtt
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/gateway/bridge"
+	"github.com/terntables/tern/internal/observe/metrics"
+)
+
+const (
+	reconnectAfter = 500 * time.Millisecond
+	// closeGrace is for the broker to take the last acknowledgements.
+	closeGrace = time.Second
+)
+
+// Options say what to subscribe to.
+type Options struct {
+	Addr    string
+	Filters []string
+	// ClientID names the session, in which the broker queues messages while the bridge is away. With none, there is no such queue.
+	ClientID string
+
+	TLS                *tls.Config
+	Username, Password string
+	Log                *slog.Logger
+}
+
+// Source keeps a connection to the broker.
+type Source struct {
+	Options
+	batches chan bridge.Batch
+	stop    context.CancelFunc
+	done    chan struct{}
+	err     error // Why done is closed.
+
+	subscribed    chan struct{} // Closed at the first success.
+	wasSubscribed bool
+	up            atomic.Bool
+	lastFailure   atomic.Pointer[error]
+
+	errorLog, qosLog rate.Sometimes
+}
+
+// lasting is a failure that only a person can mend.
+type lasting struct{ error }
+
+// Open returns once the broker has taken the session.
+func Open(ctx context.Context, o Options) (*Source, error) {
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	s := &Source{
+		Options: o, batches: make(chan bridge.Batch), stop: stop, done: make(chan struct{}), subscribed: make(chan struct{}),
+		errorLog: rate.Sometimes{Interval: 10 * time.Second},
+	}
+	go s.stayConnected(life)
+	select {
+	case <-s.subscribed:
+		return s, nil
+	case <-s.done:
+	case <-ctx.Done():
+	case <-time.After(bridge.StartPatience):
+	}
+	s.Close()
+	why := errors.New("it does not answer")
+	return nil, fmt.Errorf("cannot use the MQTT broker at %s: %w", o.Addr, *cmp.Or(s.lastFailure.Load(), &why))
+}
+
+func (s *Source) stayConnected(ctx context.Context) {
+	defer close(s.done)
+	for {
+		s.err = s.serve(ctx)
+		if s.up.Store(false); ctx.Err() != nil {
+			return
+		}
+		s.lastFailure.Store(new(s.err))
+		if _, hopeless := errors.AsType[lasting](s.err); hopeless {
+			return
+		}
+		s.errorLog.Do(func() { s.Log.Warn("waiting for the MQTT broker", "addr", s.Addr, "err", s.err) })
+		if backoff.Sleep(ctx, reconnectAfter) != nil {
+			return
+		}
+	}
+}
+
+// Receive implements [bridge.Source].
+func (s *Source) Receive(ctx context.Context) (bridge.Batch, error) {
+	select {
+	case batch := <-s.batches:
+		return batch, nil
+	case <-s.done:
+		return bridge.Batch{}, fmt.Errorf("the MQTT broker at %s: %w", s.Addr, s.err)
+	case <-ctx.Done():
+		return bridge.Batch{}, ctx.Err()
+	}
+}
+
+// Close disconnects. The session stays.
+func (s *Source) Close() {
+	s.stop()
+	<-s.done
+}
+
+// Report gives the source's metrics to a scrape.
+func (s *Source) Report(report metrics.Report) {
+	report("tern_ingest_broker_up", "Whether the bridge is connected, and has subscribed.", metrics.Flag(s.up.Load()))
+}

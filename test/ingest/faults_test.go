@@ -1,0 +1,128 @@
+package ingest
+
+import (
+	"testing"
+
+	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/base/testkit"
+)
+
+// ordeal puts bridges through every fault while a fleet publishes. Each step waits for its effect, and not for a time.
+type ordeal struct {
+	*rig
+	publish       publisher
+	first, second string // The bridges' commands. There may be no second.
+	restartBroker func()
+	beforeLoad    func()
+	duringOutage  func(runningBridge)
+}
+
+func (o ordeal) run() (survivor runningBridge) {
+	o.tern("table create readings r:age=365d --cut truck-2 --cut truck-4 --cut truck-6 --cut truck-8").exits(0)
+	if o.beforeLoad != nil {
+		o.beforeLoad()
+	}
+	a, f := o.bridge("%s", o.first), o.newFleet(500)
+	load := o.startLoad(f, o.publish)
+	morePublished := func() {
+		before := load.confirmed.Load()
+		eventually(o, "more is published", func() bool { return load.confirmed.Load() > before+1000 })
+	}
+	a.writesOn()
+
+	o.Log("the bridge is killed")
+	a.kill()
+	morePublished()
+	a = o.bridge("%s", o.first)
+	a.writesOn()
+
+	b := a
+	if o.second != "" {
+		o.Log("a second bridge takes a share")
+		b = o.bridge("%s", o.second)
+		b.writesOn()
+		a.writesOn()
+	}
+
+	tablets, err := o.client.Tablets(o.Context(), table)
+	testkit.Check(o, err)
+	o.Log(tablets[0].Server, "is killed")
+	testkit.Check(o, o.cluster.Kill(tablets[0].Server))
+	morePublished()
+	a.writesOn()
+
+	o.Log("the cluster is killed, and then a bridge that holds messages")
+	outage := func() {
+		o.killCluster()
+		a.until("the lag shows", func() bool { return a.metric("tern_ingest_lag_seconds") > 3 && a.says("waiting for the cluster") })
+		morePublished()
+	}
+	if outage(); o.duringOutage != nil {
+		o.duringOutage(a)
+	}
+	a.kill()
+	o.restartCluster()
+	a = o.bridge("%s", o.first)
+	a.writesOn()
+	if o.second == "" {
+		o.Log("the cluster is killed again, and the bridge waits for it")
+		b = a
+		outage()
+		o.restartCluster()
+	}
+	b.writesOn()
+
+	o.Log("the broker restarts")
+	o.restartBroker()
+	morePublished()
+	a.writesOn()
+	b.writesOn()
+
+	if o.second != "" {
+		o.Log("a bridge is stopped in order, and returns")
+		b.stop()
+		morePublished()
+		a.writesOn()
+		o.bridge("%s", o.second).writesOn()
+	}
+	load.stop()
+	o.awaitAll(f, int(load.confirmed.Load()))
+	return a
+}
+
+func TestKafkaLosesNothingThroughFaults(t *testing.T) {
+	t.Parallel()
+	kafka := startKafka(t, kafkaOptions{partitions: 6})
+	survivor := ordeal{
+		rig: newRig(t, local.Options{}), publish: kafka.publish, first: kafka.command(), second: kafka.command(),
+		restartBroker: func() {
+			kafka.kill()
+			kafka.restart()
+		},
+		duringOutage: func(b runningBridge) {
+			b.until("the lag is counted", func() bool { return b.metric("tern_ingest_lag_messages") > 3000 })
+		},
+	}.run()
+	survivor.until("all offsets are committed", func() bool { return survivor.metric("tern_ingest_lag_messages") == 0 })
+}
+
+func mqttOrdeal(t *testing.T) ordeal {
+	t.Parallel()
+	mosquitto := startMosquitto(t, "", "")
+	return ordeal{
+		rig: newRig(t, local.Options{}), publish: mosquitto.publisher(), first: mosquitto.command(),
+		restartBroker: func() {
+			mosquitto.stop()
+			mosquitto.restart()
+		},
+	}
+}
+
+func TestMQTTLosesNothingThroughFaults(t *testing.T) { mqttOrdeal(t).run() }
+
+func TestMQTTBridgesThatShareLoseNothingThroughFaults(t *testing.T) {
+	o := mqttOrdeal(t)
+	o.first, o.second = o.first+" --share 1/2", o.first+" --share 2/2"
+	o.beforeLoad = func() { o.bridge("%s", o.second).stop() } // A session has only what is published after its first start.
+	o.run()
+}
