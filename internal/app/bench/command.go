@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/terntables/tern/internal/app/bench/chaos"
+	"github.com/terntables/tern/internal/app/bench/features"
 	"github.com/terntables/tern/internal/app/bench/headline"
 	"github.com/terntables/tern/internal/app/bench/history"
 	"github.com/terntables/tern/internal/app/bench/hotrange"
@@ -37,5 +38,6 @@ func Command(connect scenario.Connect) *cobra.Command {
 	}
 	cmd.AddCommand(headline.Command(connect), hotrange.Command(connect), overload.Command(connect),
 		recovery.Command(connect), scale.Command(connect), history.Command(connect), queries.Command(connect), chaos.Command(connect))
+	cmd.AddCommand(features.Command(connect))
 	return cmd
 }

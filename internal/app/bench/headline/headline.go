@@ -89,7 +89,7 @@ It starts a cluster of its own, and removes it afterwards, unless one is named b
 
 // Prepare implements scenario.Scenario.
 func (r *run) Prepare(flags *pflag.FlagSet) error {
-	if err := cmp.Or(r.applyVariants(flags.Changed), r.check(), r.checkVariants()); err != nil {
+	if err := cmp.Or(r.applyVariants(flags.Changed), r.check(), r.checkVariants(), r.checkSchema(flags)); err != nil {
 		return err
 	}
 	r.fleet = fleet.Fleet{Seed: r.Seed, Devices: r.devices}
@@ -113,6 +113,9 @@ func (o *options) check() error {
 func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) {
 	if r.rig = rig; (r.cold || r.disturb != "") && rig.Own == nil {
 		return nil, errors.New("--cold and --disturb need a cluster of the benchmark's own: name none")
+	}
+	if r.schema != "" {
+		return r.runSchema(ctx)
 	}
 	r.table, r.shape = fmt.Sprintf("bench-fleet-%d", r.Seed), fleet.Tidy{Fleet: r.fleet}
 	if r.messy {

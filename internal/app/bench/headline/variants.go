@@ -12,6 +12,7 @@ import (
 
 	"github.com/terntables/tern/internal/app/bench/fleet"
 	"github.com/terntables/tern/internal/app/bench/scenario"
+	"github.com/terntables/tern/internal/app/bench/schemas"
 )
 
 // The sizes of the variants, and what they change the defaults to.
@@ -34,11 +35,13 @@ type variants struct {
 	messy, writesOnly                               bool
 	cold, manyTablets, manyDevices, unbatched, long bool
 	disturb                                         string
+	schema                                          string
 	steps                                           []int64
 }
 
 func (v *variants) addVariantFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&v.messy, "messy", false, "text keys, five columns, and readings that come late or twice")
+	flags.StringVar(&v.schema, "schema", "", "another layout of the readings: "+strings.Join(schemas.Names, ", "))
 	flags.BoolVar(&v.writesOnly, "writes-only", false, "no fill and no scans, for a fleet whose day would not fit on the disk; a sample is read back")
 	flags.BoolVar(&v.cold, "cold", false, "scan all devices alike, with memtables, block caches and page caches under a quarter of the data")
 	flags.BoolVar(&v.manyTablets, "many-tablets", false, "2,000 tablets on each server")
