@@ -11,7 +11,7 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
-var allSteps = strings.Fields("format build vet lint test accidents bugs python alerts browser outside mutants compat race")
+var allSteps = strings.Fields("format build vet lint test accidents bugs python alerts scripts browser outside mutants compat race")
 
 // prepare is the step of the jobs that run only because others need them.
 const prepare = "prepare"
@@ -160,6 +160,7 @@ func (p planner) checks() []*job {
 		check("vet", build, tern),
 		check("lint", build, tern, p.task("fetch_linter")),
 		check("alerts", build),
+		check("scripts", build),
 		check("browser", timed, tern, p.task("install_browser")),
 		check("outside", build, tern),
 		check("compat", alone, p.task("install_compat", tern)),

@@ -76,7 +76,7 @@ var allowed = map[string]string{
 	"CreateTable": owners, "UpdateTable": owners, "DeleteTable": owners, "ModifyColumnFamilies": owners, "DropRowRange": owners,
 
 	"GET /healthz": everyone, "GET /metrics": monitors,
-	"GET /{$}": bearers, "GET /assets/": bearers, "GET /api/tables": bearers, "GET /api/rows": readers,
+	"GET /{$}": bearers, "GET /assets/": bearers, "GET /api/tables": bearers, "GET /api/rows": readers, "GET /api/plot": readers,
 
 	"/v1/": bearers, "GET /v1/openapi.yaml": bearers, "GET /v1/writes/{secret}": bearers, "POST /v1/writes/{secret}": bearers,
 	"GET /v1/tables/{table}/rows": readers, "GET /v1/tables/{table}/count": readers, "GET /v1/tables/{table}/series": readers,

@@ -51,6 +51,7 @@ type ClientFor func(*http.Request) (*client.Client, error)
 type console struct {
 	clientFor ClientFor
 	turns     chan struct{}
+	patience  time.Duration
 }
 
 // Mount adds the console of the cluster that c is a client of. The client needs a node's authority.
@@ -61,7 +62,7 @@ func Mount(mux Mux, c *client.Client, clientFor ClientFor) {
 	}
 	files, _ := fs.Sub(web, "web") // The name is valid.
 	// Those who browse rows take turns apart, and so cannot keep an operator waiting.
-	con, browser := console{clientFor, make(chan struct{}, maxQuestions)}, console{clientFor, make(chan struct{}, maxQuestions)}
+	con, browser := console{clientFor, make(chan struct{}, maxQuestions), patience}, console{clientFor, make(chan struct{}, maxQuestions), patience}
 	for pattern, handler := range map[string]http.Handler{
 		"GET /{$}":          http.FileServerFS(files),
 		"GET /assets/":      http.FileServerFS(files),
@@ -70,6 +71,7 @@ func Mount(mux Mux, c *client.Client, clientFor ClientFor) {
 		"GET /api/events":   con.answer(fromLeader(c, monitor.GetEvents)),
 		"GET /api/tablets":  con.answer(fromLeader(c, monitor.GetTablets)),
 		"GET /api/rows":     browser.answer(rows),
+		"GET /api/plot":     console{clientFor, browser.turns, plotPatience}.answer(plot),
 		"GET /api/tables":   browser.answer(tables),
 	} {
 		mux.Handle(pattern, guarded(gzhttp.GzipHandler(handler)))
@@ -109,7 +111,7 @@ func (c console) answer(ask question) http.Handler {
 }
 
 func (c console) inTurn(r *http.Request, ask question) (any, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	ctx, cancel := context.WithTimeout(r.Context(), c.patience)
 	defer cancel()
 	select {
 	case c.turns <- struct{}{}:

@@ -71,12 +71,16 @@ func rows(ctx context.Context, visitor *client.Client, v url.Values) (any, error
 	if err := errors.Join(badStart, badEnd, badPrefix); err != nil {
 		return nil, errs.New(errs.Invalid, "%w", err)
 	}
-	p := &page{Rows: []row{}}
-	_, err := visitor.Table(v.Get("table")).Read(ctx, client.Query{
+	return readPage(ctx, visitor.Table(v.Get("table")), client.Query{
 		Ranges: keys.NewSet(keys.Prefix(prefix).Intersect(keys.Range{Start: start, End: end})),
-		Limit:  pageRows + 1,
 		Filter: &filter.Tree{Op: filter.RowLimit, Count: rowCells + 1},
-	}, p)
+	})
+}
+
+func readPage(ctx context.Context, table *client.Table, q client.Query) (*page, error) {
+	p := &page{Rows: []row{}}
+	q.Limit = pageRows + 1
+	_, err := table.Read(ctx, q, p)
 	if errors.Is(err, errPageFull) {
 		err = nil
 	}

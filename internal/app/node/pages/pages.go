@@ -32,6 +32,7 @@ var rights = map[string]access.Right{
 	"GET /assets/":    access.Known,
 	"GET /api/tables": access.Known,
 	"GET /api/rows":   access.Known,
+	"GET /api/plot":   access.Known,
 }
 
 // underAnyName has the pages that show no row or key, and that a monitor may ask for under a name of its own.

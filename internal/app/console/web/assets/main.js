@@ -6,18 +6,19 @@ import {count, get} from './kit.js';
 import {overview} from './overview.js';
 import {nodes} from './nodes.js';
 import {rows, tablets} from './tables.js';
+import {plot} from './plot.js';
 import {events} from './events.js';
 
-const pages = new Map(Object.entries({overview, nodes, tablets, rows, events}));
-const $ = selector => document.querySelector(selector);
+const pages = new Map(Object.entries({overview, nodes, tablets, rows, plot, events}));
+const $ = (/** @type {string} */ selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 
-let current; // The visit that may touch the page.
+let current = {}; // The visit that may touch the page.
 
 async function visit() {
   const [name, query] = location.hash.slice(1).split(/\?(.*)/s);
   const params = Object.fromEntries(new URLSearchParams(query));
   const make = pages.get(name) ?? overview;
-  for (const link of document.querySelectorAll('nav a')) link.classList.toggle('chosen', link.hash === '#' + make.name);
+  for (const link of $('nav').querySelectorAll('a')) link.classList.toggle('chosen', link.hash === '#' + make.name);
 
   const self = current = {};
   for (let page, tables, pause = 1000; self === current; await rest(pause)) {
@@ -27,34 +28,38 @@ async function visit() {
         throw error;
       });
       if (self !== current) return;
-      for (const list of ['masters', 'servers', 'stores', 'notes', 'needs', 'recoveries']) cluster[list] ??= [];
+      for (const list of /** @type {const} */ (['masters', 'servers', 'stores', 'notes', 'needs', 'recoveries'])) cluster[list] ??= [];
       pause = cluster.pause_ms;
       showHealth(cluster);
-      if (tables !== String(cluster.table_names)) $('main').replaceChildren(...(page = make({...params}, cluster)).view);
+      if (!page || tables !== String(cluster.table_names)) $('main').replaceChildren(...(page = make({...params}, cluster)).view);
       tables = String(cluster.table_names);
       await page.refresh(cluster);
       if (self === current) showError('');
-    } catch (error) {
-      if (self === current && error.status === 403) return browse(params).catch(error => showError(error.message));
+    } catch (thrown) {
+      const error = /** @type {Error & {status?: number}} */ (thrown);
+      if (self === current && error.status === 403) return browse(make === plot ? plot : rows, params).catch(error => showError(error.message));
       if (self === current) showError(error.message);
     }
   }
 }
 
-// browse is all that there is for a token that is not an admin's: the rows of its own tables.
-async function browse(params) {
-  for (const part of ['nav', '#verdict']) $(part).style.display = 'none';
+// browse is all that there is for a token that is not an admin's: the rows and plots of its own tables.
+/** @param {typeof rows | typeof plot} make @param {Params} params */
+async function browse(make, params) {
+  for (const part of ['#verdict', ...['overview', 'nodes', 'tablets', 'events'].map(page => `nav [href="#${page}"]`)]) $(part).style.display = 'none';
   const names = await get('tables');
   if (!names.length) throw new Error('This token may read no table, and the rest of the console is for admins.');
-  const page = rows(params, {table_names: names});
+  const page = make(params, {table_names: names});
   $('main').replaceChildren(...page.view);
   await page.refresh();
   showError('');
 }
 
 // rest also waits while nobody can see the page.
+/** @param {number} ms */
 const rest = ms => new Promise(resolve => setTimeout(() => requestAnimationFrame(resolve), ms));
 
+/** @param {Cluster} cluster */
 function showHealth({leader, needs, notes, unserved_tablets: unserved}) {
   $('#leader').textContent = `${leader} leads`;
   if (needs.length) showVerdict('bad', `${count(needs.length, 'thing')} for a person to do`);
@@ -63,8 +68,10 @@ function showHealth({leader, needs, notes, unserved_tablets: unserved}) {
   else showVerdict('good', 'All is well');
 }
 
+/** @param {string} className @param {string} textContent */
 const showVerdict = (className, textContent) => Object.assign($('#verdict'), {className, textContent});
 
+/** @param {string} textContent */
 function showError(textContent) {
   Object.assign($('#error'), {textContent, hidden: !textContent});
   $('main').classList.toggle('stale', Boolean(textContent));

@@ -5,6 +5,7 @@ import {heatMap} from './heat.js';
 
 const fewNotes = 8;
 
+/** @param {Params} params @param {Cluster} cluster @returns {Page} */
 export function overview(params, {spans_ms: spans, table_names: tables}) {
   const notes = el('div'), tiles = el('div.tiles'), latest = el('ol.events'), heat = heatMap(params.by === 'server');
   const charts = [
@@ -13,6 +14,7 @@ export function overview(params, {spans_ms: spans, table_names: tables}) {
     chart('Time to write', seconds, {write_p99: 'orange', write_p50: 'blue'}),
     chart('Time to read', seconds, {read_p99: 'orange', read_p50: 'green'}),
   ];
+  /** @param {number} ms */
   const span = ms => ms < 2 * 3600e3 ? `${Math.round(ms / 60e3)} min` : `${Math.round(ms / 3600e3)} h`;
   const controls = [
     form('overview', select('table', params.table, [['', 'all tables'], ...tables.map(name => [name, name])]),
@@ -34,10 +36,13 @@ export function overview(params, {spans_ms: spans, table_names: tables}) {
   };
 }
 
+/** @param {string} mood @param {string} title @param {string[]} notes @param {...Part} bars */
 const noteList = (mood, title, notes, ...bars) => (notes.length || bars.length) > 0 && el('section.notice.' + mood, el('h2', title), bars,
   el('ul', notes.slice(0, fewNotes).map(note => el('li', note)), notes.length > fewNotes && el('li', `and ${notes.length - fewNotes} more`)));
 
+/** @param {Cluster} cluster */
 function underWay({notes, needs, recoveries, repairs, most_repairs: most}) {
+  /** @param {string} text @param {number} done @param {number} total */
   const bar = (text, done, total) => el('label.bar', el('span', text), meter(done, total), `${Math.floor(100 * done / total)}%`);
   const bars = recoveries.slice(0, fewNotes).map(r =>
     bar(`Recovering ${count(r.tablets, 'tablet')} of ${r.server} on ${count(r.heirs, 'server')}: ` +
@@ -46,7 +51,9 @@ function underWay({notes, needs, recoveries, repairs, most_repairs: most}) {
   return noteList('busy', 'Under way', notes.filter(note => !needs.includes(note)), ...bars);
 }
 
+/** @param {Cluster} cluster */
 function totals({tables, tablets, unserved_tablets: unserved, servers, stores}) {
+  /** @param {string} page @param {string} name @param {string} value @param {string} detail */
   const tile = (page, name, value, detail) => el('a.card.tile', {href: href(page)}, el('h2', name), el('strong', value), el('span.faint', detail));
   const used = sum(stores, 'used_bytes'), size = used + sum(stores, 'free_bytes'), throttled = sum(servers, 'throttled_tablets');
   return [
@@ -60,9 +67,10 @@ function totals({tables, tablets, unserved_tablets: unserved, servers, stores}) 
 }
 
 // chart draws some fields of the past, each in a colour. It reads out the latest moment, or the one pointed at.
+/** @param {string} title @param {(n: number) => string} format @param {Record<string, string>} fields */
 function chart(title, format, fields) {
   const canvas = el('canvas'), reading = el('span.reading'), lines = Object.entries(fields);
-  let past = [], pointed = null;
+  let past = /** @type {Moment[]} */ ([]), pointed = /** @type {number | null} */ (null);
   canvas.onpointermove = event => { pointed = event.offsetX; paint(); };
   canvas.onpointerleave = () => { pointed = null; paint(); };
 
@@ -70,7 +78,7 @@ function chart(title, format, fields) {
     const {pen, width, height} = surface(canvas), margin = 46, last = past.length - 1;
     const top = roundUp(Math.max(...past.flatMap(m => lines.map(([field]) => m[field]))) || (format === seconds ? 0.01 : 10));
     const step = (width - margin) / Math.max(last, 30);
-    const x = i => width - (last - i) * step, y = value => 7 + (height - 14) * (1 - value / top);
+    const x = (/** @type {number} */ i) => width - (last - i) * step, y = (/** @type {number} */ value) => 7 + (height - 14) * (1 - value / top);
     for (const level of [0, top / 2, top]) {
       pen.fillStyle = colour('line');
       pen.fillRect(margin, Math.round(y(level)), width, 1);
@@ -89,10 +97,11 @@ function chart(title, format, fields) {
     fill(reading, pointed !== null && el('small', clock(past[at].time)),
       lines.toReversed().map(([field, name]) => el('span.' + name, el('small', field.split('_')[1]), format(past[at][field]))));
   }
-  return {view: card([el('h2', title), reading], canvas), draw(moments) { past = moments; paint(); }};
+  return {view: card([el('h2', title), reading], canvas), draw(/** @type {Moment[]} */ moments) { past = moments; paint(); }};
 }
 
+/** @param {number} n */
 function roundUp(n) {
   const power = 10 ** Math.floor(Math.log10(n));
-  return power * [1, 2, 4, 6, 8, 10].find(multiple => multiple * power >= n);
+  return power * ([1, 2, 4, 6, 8].find(multiple => multiple * power >= n) ?? 10);
 }

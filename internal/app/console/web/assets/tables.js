@@ -1,10 +1,13 @@
 // The two pages that go through a table in key order: its tablets, and its rows.
 import {bytes, card, choice, count, date, el, fill, form, get, hex, href, input, key, select, table, whole} from './kit.js';
 
-const noTables = {view: [el('p.faint', 'There are no tables yet. Make one with tern table create.')], refresh() {}};
-const isCatalog = name => name.startsWith('(');
-const tableChoice = (params, names) => select('table', params.table, names.map(name => [name, name]));
+export const noTables = {view: [el('p.faint', 'There are no tables yet. Make one with tern table create.')], refresh() {}};
+/** @param {string} name */
+export const isCatalog = name => name.startsWith('(');
+/** @param {Params} params @param {string[]} names */
+export const tableChoice = (params, names) => select('table', params.table, names.map(name => [name, name]));
 
+/** @param {Params} params @param {Cluster} cluster @returns {Page} */
 export function tablets(params, {table_names: names}) {
   params.table ??= names.find(name => !isCatalog(name)) ?? names[0];
   const list = el('div'), files = el('div'), onward = el('span');
@@ -12,8 +15,9 @@ export function tablets(params, {table_names: names}) {
     view: [form('tablets', tableChoice(params, names), input('key', params, 'go to the tablet of a key'), el('button', 'Go')),
       el('div.wide-narrow.top', card([el('h2', 'Tablets'), onward], list), files)],
     async refresh() {
-      const {tablets} = await get('tablets', params), {end} = tablets.at(-1);
+      const {tablets} = await get('tablets', params), {end} = tablets[tablets.length - 1];
       const chosen = tablets.find(t => t.start === params.show) ?? tablets[0];
+      /** @type {(show: (c: Condition) => Part) => (t: Tablet) => Part} */
       const live = show => t => t.condition && show(t.condition);
       fill(list, table([
         {name: 'From', show: t => el(t === chosen ? 'a.chosen' : 'a', {href: href('tablets', {...params, show: t.start})}, key(t.start, '(first)'))},
@@ -31,11 +35,13 @@ export function tablets(params, {table_names: names}) {
   };
 }
 
+/** @param {Tablet} tablet */
 function state({condition: c}) {
   if (!c) return el('span.tag.red', 'not served');
   return c.throttled ? el('span.tag.orange', 'slowed') : c.merging ? el('span.tag.blue', 'merging') : el('span.tag.green', 'served');
 }
 
+/** @param {string} name @param {Tablet} tablet */
 function fileCard(name, {start, end, slices, condition: c}) {
   return card([el('h2', 'Files of one tablet'), !isCatalog(name) && el('a', {href: href('rows', {table: name, start, end})}, 'its rows')],
     el('p', 'From ', key(start, 'the first key'), el('br'), 'to ', key(end, 'the last')),
@@ -48,22 +54,25 @@ function fileCard(name, {start, end, slices, condition: c}) {
     ], slices.toReversed()));
 }
 
+/** @param {Params} params @param {{table_names: string[]}} cluster */
 export function rows(params, cluster) {
   const names = cluster.table_names.filter(name => !isCatalog(name));
   if (!names.length) return noTables;
   params.table ??= names[0];
-  const result = el('div'), shown = params.as === 'hex' ? hex : text => text;
+  const result = el('div'), shown = params.as === 'hex' ? hex : String;
+  /** @type {Promise<void> | undefined} */
   let reading; // Rows are read once, and stay as they are.
 
   async function read() {
     const {rows, next} = await get('rows', params);
     const cells = rows.flatMap(row => row.cells.map((cell, i) => ({...cell, key: i ? '' : row.key, more: row.more && i === row.cells.length - 1})));
     fill(result, card([el('h2', count(rows.length, 'row')), choice('rows', params, 'as', [['', 'text'], ['hex', 'hex']]),
+      params.prefix && el('a', {href: href('plot', {table: params.table, prefix: params.prefix})}, 'plot'),
       next && el('a', {href: href('rows', {...params, start: next})}, 'next')],
       rows.length > 0 && table([
         {name: 'Key', show: c => key(shown(c.key))},
         {name: 'Column', show: c => [key(c.column), c.more && el('div.faint', 'tern get shows any more')]},
-        {name: 'Timestamp', show: c => el('time', {title: `${c.timestamp} µs`}, date(c.timestamp / 1000))},
+        {name: 'Timestamp', show: c => el('time', {title: `${c.timestamp} µs`}, date(+c.timestamp / 1000))},
         {name: 'Value', show: c => key(shown(c.value), '(empty)')},
         {name: 'Size', number: true, show: c => bytes(c.bytes)},
       ], cells)));
