@@ -66,3 +66,22 @@ func (s Span) CountRows() int {
 	}
 	return count
 }
+
+// FirstRow closes a cursor, and returns the key of its first row. That is nil if it has none, or fails.
+func FirstRow(cells Cursor) []byte {
+	defer cells.Close()
+	s, err := cells.Next()
+	if err != nil {
+		return nil
+	}
+	return bytes.Clone(s.Block.Row(s.From))
+}
+
+// FixedValues returns the span's values end to end, and their width, if they are known to lie so and have no labels. Otherwise the width is zero. It needs Load.
+func (s Span) FixedValues() (values []byte, width int) {
+	b := s.Block
+	if width = b.values.stride; b.values.uneven() || !b.kinds.constant() || b.kind(0) != cell.Put {
+		return nil, 0
+	}
+	return b.values.data[s.From*width : s.To*width], width
+}

@@ -29,19 +29,28 @@ type Bucket struct {
 	sum, hugeSum float64
 }
 
-func (b *Bucket) add(x float64) {
-	b.Count++
-	if x < b.Min {
-		b.Min = x
+// add takes a NaN or an infinity for no number.
+func (b *Bucket) add(numbers []float64) {
+	least, most, sum, others := b.Min, b.Max, b.sum, int64(0)
+	for _, x := range numbers {
+		switch {
+		case x < huge && x > -huge:
+			sum += x
+		case finite(x):
+			b.hugeSum += x * hugeScale
+		default:
+			others++
+			continue
+		}
+		if x < least {
+			least = x
+		}
+		if x > most {
+			most = x
+		}
 	}
-	if x > b.Max {
-		b.Max = x
-	}
-	if x < huge && x > -huge {
-		b.sum += x
-	} else {
-		b.hugeSum += x * hugeScale
-	}
+	b.Min, b.Max, b.sum = least, most, sum
+	b.Count, b.NotNumbers = b.Count+int64(len(numbers))-others, b.NotNumbers+others
 }
 
 // Mean is for a bucket whose Count is not zero, as Min and Max are.

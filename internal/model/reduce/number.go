@@ -57,38 +57,65 @@ func NumberAt(encoding string, offset int) (Number, error) {
 
 // In returns the number in a value, and whether there is one. A NaN or an infinity is none.
 func (n *Number) In(value []byte) (float64, bool) {
+	x := n.read(value)
+	return x, finite(x)
+}
+
+func finite(x float64) bool { return math.Abs(x) <= math.MaxFloat64 }
+
+const wordBytes = 8
+
+// read returns what is not finite if there is no number.
+func (n *Number) read(value []byte) float64 {
 	if len(value) < n.offset+n.width {
-		return 0, false
+		return math.NaN()
 	}
-	value = value[n.offset:]
 	if n.kind == decimal {
-		return parseDecimal(value)
+		if x, ok := parseDecimal(value[n.offset:]); ok {
+			return x
+		}
+		return math.NaN()
 	}
-	var word uint64
-	if len(value) >= 8 {
-		word = binary.LittleEndian.Uint64(value)
-	} else {
-		var padded [8]byte
+	var padded [wordBytes]byte
+	if len(value) < wordBytes {
 		copy(padded[:], value)
-		word = binary.LittleEndian.Uint64(padded[:])
+		value = padded[:]
 	}
-	// The number goes to the top of the word, and is shifted down from there.
-	spare := uint(64-8*n.width) & 63
-	if n.bigEndian {
-		word = bits.ReverseBytes64(word)
-	} else {
-		word <<= spare
+	return n.appendEach(make([]float64, 0, 1), value, len(value))[0]
+}
+
+// fits reports whether appendEach can take values of a width.
+func (n *Number) fits(width int) bool {
+	return n.kind != decimal && width >= max(n.offset+n.width, wordBytes)
+}
+
+// appendEach is read for values that lie end to end.
+func (n *Number) appendEach(numbers []float64, values []byte, width int) []float64 {
+	// A word that holds the number is shifted up, to lose the bytes above it, and then down.
+	first, kind, bigEndian, single := min(n.offset, width-wordBytes), n.kind, n.bigEndian, n.width == 4
+	up, down := uint(8*(n.offset-first)), uint(8*(wordBytes-n.width))&63
+	if !bigEndian {
+		up = down - up
 	}
-	x := math.Float64frombits(word)
-	switch {
-	case n.kind == signed:
-		return float64(int64(word) >> spare), true
-	case n.kind == unsigned:
-		return float64(word >> spare), true
-	case n.width == 4:
-		x = float64(math.Float32frombits(uint32(word >> spare)))
+	for at := first; at < len(values); at += width {
+		word := binary.LittleEndian.Uint64(values[at:])
+		if bigEndian {
+			word = bits.ReverseBytes64(word)
+		}
+		var x float64
+		switch word <<= up & 63; {
+		case kind == signed:
+			x = float64(int64(word) >> down)
+		case kind == unsigned:
+			x = float64(word >> down)
+		case single:
+			x = float64(math.Float32frombits(uint32(word >> down)))
+		default:
+			x = math.Float64frombits(word)
+		}
+		numbers = append(numbers, x)
 	}
-	return x, math.Abs(x) <= math.MaxFloat64
+	return numbers
 }
 
 // exactDigits is how many decimal digits a float64 always holds exactly.

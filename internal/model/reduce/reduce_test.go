@@ -82,9 +82,7 @@ func TestEveryBinaryEncodingIsReadAtItsOffset(t *testing.T) {
 func TestTheMeanOfTheLargestNumbersDoesNotOverflow(t *testing.T) {
 	var part, sum Buckets
 	b, _ := part.at(0)
-	for _, x := range []float64{0x1p1023, 0x1p1023, 0x1p1023, -0x1p1023} {
-		b.add(x)
-	}
+	b.add([]float64{0x1p1023, 0x1p1023, 0x1p1023, -0x1p1023})
 	for range 3 {
 		if err := sum.Merge(part.Encode()); err != nil {
 			t.Fatal(err)

@@ -55,7 +55,12 @@ type Bucketer struct {
 	family, qualifier  []byte
 	number             Number
 	width, from, until int64
+
+	times   [batchCells]int64
+	numbers [batchCells]float64
 }
+
+const batchCells = 512
 
 // NewBucketer checks the series. The buckets are charged to the account, which may be nil.
 func NewBucketer(s *Series, account *charge.Account) (*Bucketer, error) {
@@ -73,39 +78,52 @@ func NewBucketer(s *Series, account *charge.Account) (*Bucketer, error) {
 func (*Bucketer) Begin() {}
 
 // Add implements Reducer.
-func (r *Bucketer) Add(s block.Span) (err error) {
-	b := s.Block
+func (r *Bucketer) Add(s block.Span) error {
 	if n := &r.number; n.width > 0 {
-		b.NarrowValues(n.offset, n.offset+n.width)
+		s.Block.NarrowValues(n.offset, n.offset+n.width)
 	}
-	if err := b.Load(); err != nil {
-		return err
+	err := s.Block.Load()
+	for end := s.To; s.From < end && err == nil; s.From = s.To {
+		s.To = min(s.From+batchCells, end)
+		err = r.addBatch(r.gather(s))
 	}
-	uniform := b.OneColumn()
-	if uniform && !b.InColumn(s.From, r.family, r.qualifier) {
-		return nil
+	return err
+}
+
+// gather returns the timestamps and numbers of the column's cells.
+func (r *Bucketer) gather(s block.Span) (times []int64, numbers []float64) {
+	b, times, numbers := s.Block, r.times[:0], r.numbers[:0]
+	if values, width := s.FixedValues(); b.OneColumn() && b.InColumn(s.From, r.family, r.qualifier) && r.number.fits(width) {
+		for i := s.From; i < s.To; i++ {
+			times = append(times, b.Timestamp(i))
+		}
+		return times, r.number.appendEach(numbers, values, width)
 	}
-	var bucket *Bucket
-	var from, until int64 // The times that count in it.
 	for i := s.From; i < s.To; i++ {
-		if !uniform && !b.InColumn(i, r.family, r.qualifier) {
+		if b.InColumn(i, r.family, r.qualifier) {
+			times, numbers = append(times, b.Timestamp(i)), append(numbers, r.number.read(b.PutValue(i)))
+		}
+	}
+	return times, numbers
+}
+
+// addBatch takes together each run of neighbours that are of one bucket.
+func (r *Bucketer) addBatch(times []int64, numbers []float64) error {
+	for first, end := 0, 1; first < len(times); first, end = end, end+1 {
+		t := times[first]
+		if t < r.from || t >= r.until {
 			continue
 		}
-		if t := b.Timestamp(i); t < from || t >= until {
-			if t < r.from || t >= r.until {
-				continue
-			}
-			start := t - t%r.width
-			if bucket, err = r.at(start); err != nil {
-				return err
-			}
-			from, until = max(start, r.from), start+min(r.width, r.until-start)
+		start := t - t%r.width
+		from, until := max(start, r.from), start+min(r.width, r.until-start)
+		for end < len(times) && times[end] >= from && times[end] < until {
+			end++
 		}
-		if x, ok := r.number.In(b.PutValue(i)); ok {
-			bucket.add(x)
-		} else {
-			bucket.NotNumbers++
+		bucket, err := r.at(start)
+		if err != nil {
+			return err
 		}
+		bucket.add(numbers[first:end])
 	}
 	return nil
 }
