@@ -37,7 +37,7 @@ type reduction struct {
 	last     reduce.FirstRows
 	bucketer *reduce.Bucketer
 
-	recent  reduce.Recent
+	late    [][]byte // For the next ranges of LastRows, from LateBufferedRows of the open snapshot.
 	began   time.Time
 	allowed time.Duration // Zero until the first cells have come.
 
@@ -120,8 +120,8 @@ func (r *reduction) enough() bool {
 func (r *reduction) run(ctx context.Context) (*wire.ReduceReply, error) {
 	defer r.closeSnapshot()
 	reply := &wire.ReduceReply{Outcomes: make([]wire.Outcome, 0, len(r.request.Ranges))}
-	for _, rows := range r.request.Ranges {
-		outcome, err := r.reduceRange(ctx, rows)
+	for i, rows := range r.request.Ranges {
+		outcome, err := r.reduceRange(ctx, rows, r.request.Ranges[i:])
 		if err != nil {
 			return nil, err
 		}
@@ -139,7 +139,8 @@ func (r *reduction) run(ctx context.Context) (*wire.ReduceReply, error) {
 	return reply, nil
 }
 
-func (r *reduction) reduceRange(ctx context.Context, rows keys.Range) (wire.Outcome, error) {
+// reduceRange is given the ranges that are left too, of which rows is the first.
+func (r *reduction) reduceRange(ctx context.Context, rows keys.Range, left []keys.Range) (wire.Outcome, error) {
 	if err := r.moveTo(rows); errs.Is(err, errs.NotServing) {
 		return wire.Outcome{NotServing: true}, nil
 	} else if err != nil {
@@ -147,7 +148,7 @@ func (r *reduction) reduceRange(ctx context.Context, rows keys.Range) (wire.Outc
 	}
 	here := rows.Intersect(r.snapshot.Tablet)
 	if r.options.Reverse {
-		return r.lastRow(ctx, rows, here)
+		return r.lastRow(ctx, rows, here, r.likelyEnd(ctx, here, left))
 	}
 	rest, err := r.fold(ctx, here)
 	return leaving(rows, rest), err
@@ -158,12 +159,34 @@ func leaving(rows keys.Range, rest *keys.Range) wire.Outcome {
 	if rest == nil || !rest.Overlaps(rows) {
 		return wire.Outcome{}
 	}
-	return wire.Outcome{Rest: new(rest.Intersect(rows))}
+	left := rest.Intersect(rows)
+	left.End = bytes.Clone(left.End) // It may be a row in a memtable.
+	return wire.Outcome{Rest: &left}
 }
 
-// lastRow searches the part of a range that is here, from its end.
-func (r *reduction) lastRow(ctx context.Context, rows, here keys.Range) (wire.Outcome, error) {
-	for part := r.recent.Narrow(rows.Start, here); ; {
+// likelyEnd returns an end of here that is likely to have its last row. It looks ahead to the next ranges of the same tablet.
+func (r *reduction) likelyEnd(ctx context.Context, here keys.Range, left []keys.Range) keys.Range {
+	const together = 16 // What their searches touch stays in the processor's cache.
+	if len(r.late) == 0 {
+		parts := make([]keys.Range, 0, together)
+		for ; len(parts) < together && len(left) > 0 && r.beginsHere(left[0]); left = left[1:] {
+			parts = append(parts, left[0].Intersect(r.snapshot.Tablet))
+		}
+		r.late = r.snapshot.LateBufferedRows(ctx, parts)
+	}
+	row := r.late[0]
+	if r.late = r.late[1:]; row == nil {
+		row = r.snapshot.LateStoredRow(ctx, here, r.options)
+	}
+	if row != nil {
+		here.Start = row
+	}
+	return here
+}
+
+// lastRow searches a part of the range, which ends where the range does here, and then the rest of what is here.
+func (r *reduction) lastRow(ctx context.Context, rows, here, part keys.Range) (wire.Outcome, error) {
+	for {
 		rest, err := r.fold(ctx, part)
 		switch {
 		case errors.Is(err, reduce.ErrLargeRow):
@@ -172,7 +195,6 @@ func (r *reduction) lastRow(ctx context.Context, rows, here keys.Range) (wire.Ou
 		case err != nil:
 			return wire.Outcome{}, err
 		case r.last.Found():
-			r.recent.Saw(rows.Start, r.last.Cells.Row(r.last.From))
 			return wire.Outcome{From: r.last.From, To: r.last.Cells.Len()}, nil
 		case rest == nil || !rest.Overlaps(here) || r.folder.Enough():
 			return leaving(rows, rest), nil
@@ -203,16 +225,23 @@ func (r *reduction) fold(ctx context.Context, rows keys.Range) (rest *keys.Range
 	}
 }
 
-// moveTo sees that the open snapshot is of the tablet in which a scan of the rows begins.
+// beginsHere reports whether a scan of the rows begins in the tablet of the open snapshot.
+func (r *reduction) beginsHere(rows keys.Range) bool {
+	tablet := r.snapshot.Tablet
+	if r.options.Reverse {
+		return keys.Below(tablet.Start, rows.End) && keys.CompareEnds(rows.End, tablet.End) <= 0
+	}
+	return tablet.Contains(rows.Start)
+}
+
+// moveTo opens a snapshot in which the rows begin, unless one is open.
 func (r *reduction) moveTo(rows keys.Range) (err error) {
+	if r.snapshot != nil && r.beginsHere(rows) {
+		return nil
+	}
 	key := rows.Start
 	if r.options.Reverse {
 		key = rows.End
-	}
-	if s := r.snapshot; s != nil && s.Tablet.Overlaps(rows) {
-		if here := rows.Intersect(s.Tablet); r.options.Reverse && bytes.Equal(here.End, key) || !r.options.Reverse && bytes.Equal(here.Start, key) {
-			return nil
-		}
 	}
 	r.closeSnapshot()
 	if r.snapshot, err = r.open(key); err == nil {

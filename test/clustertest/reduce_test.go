@@ -94,6 +94,32 @@ func TestReductionsAgreeWithAPlainScan(t *testing.T) {
 	}
 }
 
+// Here the rows stay unpacked, in many sorted runs. Some keys are alike in more bytes than a memtable's entries hold.
+func TestTheLatestRowIsFoundAmongAMemtablesRuns(t *testing.T) {
+	r, random := start(t, clustertest.Options{}), testkit.Rand(t)
+	table := r.create("t")
+	q := reduceoracle.Question{Series: tern.SeriesQuery{Family: "f", Bucket: time.Hour}}
+	for i := range 30 {
+		q.Prefixes = append(q.Prefixes, fmt.Appendf(nil, "%s%d#", []string{"", "a-name-that-many-gauges-share-", "\xff"}[i%3], i))
+	}
+	for round := range 150 / shrink {
+		var b tern.Batch
+		for range 40 {
+			row := fmt.Appendf(nil, "%s%03d", q.Prefixes[random.IntN(len(q.Prefixes))], random.IntN(4+round/8))
+			put := tern.Put("f", []byte{byte(random.IntN(3))}, 0, key(round))
+			b.Add(row, []tern.Mutation{put, put, tern.DeleteRow()}[random.IntN(3)])
+		}
+		r.must(table.Write(r.ctx, &b))
+		want, err := q.Scanned(r.ctx, table)
+		r.must(err)
+		for range 3 { // Readers sort the tail.
+			if got, err := q.Reduced(r.ctx, table); err != nil || got != want {
+				t.Fatalf("got %v, %v\nA scan gives %v", got, err, want)
+			}
+		}
+	}
+}
+
 func TestTheLatestRowsComeInAsManyRepliesAsTheyNeed(t *testing.T) {
 	r := start(t, clustertest.Options{})
 	table := r.create("t")

@@ -129,7 +129,7 @@ func (m *Memtable) replacePacked(from, to int, run *sstable.Resident) {
 
 func appendPacked(layers []mergeiter.Layer, runs []*sstable.Resident, r keys.Range, o sstable.ScanOptions) []mergeiter.Layer {
 	for _, run := range runs {
-		if run.Range.Overlaps(r) {
+		if !run.Excludes(r) {
 			layers = append(layers, mergeiter.Layer{Cursor: run.Scan(r, o), Versions: run.Versions})
 		}
 	}

@@ -38,6 +38,8 @@ type Snapshot struct {
 	of      *Memtable // Only for counting reads and readers. Nil once closed, and in Pack's own snapshot.
 	oldest  uint32
 	deletes bool
+
+	ends []end // From the last call of LateRows.
 }
 
 // Close ends the use of the snapshot and its copies, and of the rows from Samples. Its open cursors stay valid.
@@ -59,7 +61,7 @@ func (s *Snapshot) MayReachBackTo(micros int64) bool { return s.oldest <= second
 func (s *Snapshot) ExpectScans(n int) {
 	if n >= maxTailReads && len(s.tail) > 0 {
 		run := s.sortedTail(make([]entry, 0, len(s.tail)), keys.Range{})
-		s.runs, s.tail = append(slices.Clip(s.runs), run), nil
+		s.runs, s.tail, s.ends = append(slices.Clip(s.runs), run), nil, nil
 	}
 }
 
@@ -147,7 +149,7 @@ func (s *Snapshot) scanUnpacked(r keys.Range, reverse bool, scanned *atomic.Int6
 		sc.batchCells = minBatchCells
 	}
 	sc.sieve.Reset(mergeiter.Rules{})
-	for _, run := range s.runs {
+	for _, run := range s.runsWith(r) {
 		sc.add(s.clip(run, r))
 	}
 	sc.tail = s.sortedTail(sc.tail, r)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/terntables/tern/internal/model/block"
@@ -27,6 +28,9 @@ type Resident struct {
 	top    index
 	blocks index // Those of all partitions. Each partition but the last has partitionBlocks.
 	memory int64
+
+	tails    atomic.Pointer[tails] // Nil before FindTails.
+	searches atomic.Int64          // See TailsDue.
 }
 
 // Layout says how the blocks of a Resident are made. The zero value is the layout of files.

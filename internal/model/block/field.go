@@ -77,7 +77,8 @@ func FirstRow(cells Cursor) []byte {
 	return bytes.Clone(s.Block.Row(s.From))
 }
 
-// FixedValues returns the span's values end to end, and their width, if they are known to lie so and have no labels. Otherwise the width is zero. It needs Load.
+// FixedValues returns the span's values end to end, and their width, if they are known to lie so and have no labels.
+// Otherwise the width is zero. It needs Load.
 func (s Span) FixedValues() (values []byte, width int) {
 	b := s.Block
 	if width = b.values.stride; b.values.uneven() || !b.kinds.constant() || b.kind(0) != cell.Put {

@@ -85,6 +85,16 @@ func (s *Snapshot) Scan(ctx context.Context, set keys.Set, o tablet.ScanOptions)
 	return s.view.ScanForClient(ctx, set, o)
 }
 
+// LateBufferedRows is that of tablet.View.
+func (s *Snapshot) LateBufferedRows(ctx context.Context, ranges []keys.Range) [][]byte {
+	return s.view.LateBufferedRows(ctx, ranges)
+}
+
+// LateStoredRow is that of tablet.View.
+func (s *Snapshot) LateStoredRow(ctx context.Context, r keys.Range, o tablet.ScanOptions) []byte {
+	return s.view.LateStoredRow(ctx, r, o)
+}
+
 // CountRead adds a finished read, which saw so many cells, to the lane's Load.
 func (s *Snapshot) CountRead(cells int64) {
 	s.lane.readCells.Add(cells)
