@@ -156,7 +156,7 @@ func runDemo(ctx context.Context, w io.Writer, cluster *local.Cluster) error {
 		return err
 	}
 	defer client.Close()
-	if err := demo.Run(ctx, client, w); err != nil {
+	if err := demo.Run(ctx, client, &cluster.Manifest, w); err != nil {
 		return err
 	}
 	_, _ = fmt.Fprintln(w)

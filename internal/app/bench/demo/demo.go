@@ -2,37 +2,42 @@
 package demo
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
-	"text/tabwriter"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/app/bench/api"
-	"github.com/terntables/tern/internal/app/bench/fleet"
-	"github.com/terntables/tern/internal/app/bench/load"
 	"github.com/terntables/tern/internal/app/bench/report"
 	"github.com/terntables/tern/internal/app/bench/scenario"
+	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/app/progress"
+	"github.com/terntables/tern/internal/base/parallel"
 )
 
 const (
 	tableName      = "demo"
+	family         = "r"
 	defaultDevices = 200 // A million readings: a few seconds on a laptop.
 	tablets        = 6
-	shownRows      = 3 // Shown from each end of the day.
-	sparkWidth     = 48
+	batchRows      = 2000
+
+	// The truck that is shown has a year of readings, of which the older are thinned out. The console's main.js names it too.
+	shownTruck = 1
+	history    = 365 * day
+	thinnedTo  = 10 * time.Minute
 )
 
 // Command returns `tern demo`.
@@ -52,90 +57,119 @@ func Command(connect func(context.Context) (*scenario.Given, error)) *cobra.Comm
 				return err
 			}
 			defer given.Client.Close()
-			return run(cmd.Context(), given.Client, cmd.OutOrStdout(), int(devices))
+			manifest, _ := local.Load(given.File) // Without one, the console's address is not known.
+			return run(cmd.Context(), given.Client, manifest, cmd.OutOrStdout(), int(devices))
 		},
 	}
 	cmd.Flags().Uint16Var(&devices, "devices", defaultDevices, "vehicles in the fleet")
 	return cmd
 }
 
-// Run streams a small fleet's day into a table named demo, and shows one device's
-// part of it. The rows are always the same, so a second run only overwrites them.
-func Run(ctx context.Context, c *tern.Client, out io.Writer) error {
-	return run(ctx, c, out, defaultDevices)
+// Run streams a small fleet's last day into a table named demo, and shows one truck's part of it.
+func Run(ctx context.Context, c *tern.Client, cluster *local.Manifest, out io.Writer) error {
+	return run(ctx, c, cluster, out, defaultDevices)
 }
 
-func run(ctx context.Context, c *tern.Client, out io.Writer, devices int) error {
-	f := fleet.Fleet{Seed: 1, Devices: devices}
-	shape := fleet.Messy{Fleet: f} // Unlike the tidy rows, people can read these.
-	schema := tern.Schema{Name: tableName, Families: []tern.Family{{Name: fleet.Family}}}
-	if err := c.CreateTable(ctx, schema, shape.Cuts(tablets)...); err != nil && !errors.Is(err, tern.ErrExists) {
+func run(ctx context.Context, c *tern.Client, cluster *local.Manifest, out io.Writer, trucks int) error {
+	var cuts [][]byte
+	for i := 1; i < tablets && trucks >= tablets; i++ {
+		cuts = append(cuts, []byte(prefixOf(1+i*trucks/tablets)))
+	}
+	schema := tern.Schema{Name: tableName, Families: []tern.Family{{Name: family}}}
+	if err := c.CreateTable(ctx, schema, cuts...); err != nil && !errors.Is(err, tern.ErrExists) {
 		return fmt.Errorf("creating table %s: %w", tableName, err)
 	}
-	if _, err := fmt.Fprintf(out, "Streaming a day of readings from %d vehicles into table %q.\n", devices, tableName); err != nil {
+	if _, err := fmt.Fprintf(out, "Streaming the last day of %d made-up trucks into table %q, and the last year of one.\n", trucks, tableName); err != nil {
 		return err
 	}
-	table := c.Table(tableName)
-	writers := load.NewWriters(f, shape, api.NewNative(table, shape.Columns()))
-	if _, err := scenario.Fill(ctx, out, "write", writers, f, fleet.Epoch+fleet.Day); err != nil {
+	table, now := c.Table(tableName), time.Now()
+	var done atomic.Int64
+	gauge := func() (float64, string) {
+		return float64(done.Load()) / float64(trucks), fmt.Sprint(done.Load(), " trucks")
+	}
+	err := progress.Show(out, "write", gauge, func() error {
+		return parallel.Times(ctx, runtime.GOMAXPROCS(0), trucks, func(ctx context.Context, i int) error {
+			defer done.Add(1)
+			return write(ctx, table, i+1, now)
+		})
+	})
+	if err != nil {
 		return err
 	}
-
-	prefix, start := shape.AppendPrefix(nil, f.Device(devices/5)), time.Now()
-	var day []tern.Row
-	for row, err := range table.Scan(ctx, tern.Prefix(prefix)) {
-		if err != nil {
-			return fmt.Errorf("scanning %s: %w", prefix, err)
-		}
-		day = append(day, row.Clone())
+	shown, err := describeDay(ctx, table, now)
+	if err == nil {
+		_, err = io.WriteString(out, shown+suggestions(cluster))
 	}
-	took := time.Since(start)
-	if len(day) < sparkWidth {
-		return fmt.Errorf("only %d rows of %s came back: is something else changing table %s?", len(day), prefix, tableName)
-	}
-	_, err := io.WriteString(out, describeDay(prefix, day, took))
 	return err
 }
 
-func describeDay(prefix []byte, day []tern.Row, took time.Duration) string {
-	value := func(row tern.Row, column string) []byte {
-		v, _ := row.Value(fleet.Family, []byte(column))
-		return v
+func write(ctx context.Context, table *tern.Table, truck int, now time.Time) error {
+	var batch tern.Batch
+	from := now.Add(-day)
+	if truck == shownTruck {
+		from = now.Add(-history)
 	}
-	var speeds, fuels []float64
-	for _, row := range day {
-		var speed int64
-		_, _ = binary.Decode(value(row, "speed"), binary.BigEndian, &speed) // What is unreadable shows as zero.
-		fuel, _ := strconv.ParseFloat(string(value(row, "fuel")), 64)
-		speeds, fuels = append(speeds, float64(speed)), append(fuels, fuel/10)
-	}
-
-	var rows strings.Builder
-	rows.WriteString("  time (UTC)\tkm/h\tfuel\tposition\tstate\n")
-	for i, row := range day {
-		if i < shownRows || i >= len(day)-shownRows {
-			fmt.Fprintf(&rows, "  %s\t%.0f\t%.1f%%\t%s\t%s\n",
-				row.Cells[0].Timestamp.Time().UTC().Format(time.DateTime), speeds[i], fuels[i], value(row, "pos"), value(row, "state"))
-		} else if i == shownRows {
-			rows.WriteString("  ...\t\t\t\t\n")
+	for r := range readings(truck, from, now) {
+		if now.Sub(r.at) > day && !r.at.Truncate(thinnedTo).Equal(r.at) {
+			continue
 		}
+		if batch.Len() == batchRows {
+			if err := table.Write(ctx, &batch); err != nil {
+				return err
+			}
+			batch.Reset()
+		}
+		at := tern.Timestamp(r.at.UnixMicro())
+		number := func(column string, x float64, decimals int) tern.Mutation {
+			return tern.Put(family, []byte(column), at, strconv.AppendFloat(nil, x, 'f', decimals, 64))
+		}
+		batch.Add(r.at.AppendFormat([]byte(prefixOf(truck)), time.RFC3339), number("cargo_c", r.cargo, 1), number("fuel", r.fuel, 1),
+			number("outside_c", r.outside, 1), number("speed", r.speed, 0), tern.Put(family, []byte("state"), at, []byte(r.state)))
 	}
+	return table.Write(ctx, &batch)
+}
 
-	var b strings.Builder
-	fmt.Fprintf(&b, "\nThe last day of %s: %s rows, scanned in %.1f ms.\n\n",
-		bytes.TrimSuffix(prefix, []byte("#")), humanize.Comma(int64(len(day))), took.Seconds()*1000)
-	columns := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
-	_, _ = io.WriteString(columns, rows.String()) // A Builder takes everything.
-	_ = columns.Flush()
-	fmt.Fprintf(&b, "\n  speed  %s\n  fuel   %s\n", sparkline(speeds, " km/h"), sparkline(fuels, "%"))
-	fmt.Fprintf(&b, `
+// describeDay draws the means of each half hour.
+func describeDay(ctx context.Context, table *tern.Table, now time.Time) (string, error) {
+	var lines strings.Builder
+	var rows int64
+	began := time.Now()
+	for _, column := range [][2]string{{"speed", "km/h"}, {"fuel", "%"}, {"cargo_c", "°C"}, {"outside_c", "°C"}} {
+		query := tern.SeriesQuery{Family: family, Qualifier: []byte(column[0]), Bucket: 30 * time.Minute, From: tern.Timestamp(now.Add(-day).UnixMicro())}
+		series, err := table.Series(ctx, tern.Prefix([]byte(prefixOf(shownTruck))), query)
+		if err != nil {
+			return "", err
+		} else if len(series.Buckets) == 0 {
+			return "", fmt.Errorf("no reading of %s came back: is something else changing table %s?", column[0], tableName)
+		}
+		var means []float64
+		rows = 0
+		for _, b := range series.Buckets {
+			means, rows = append(means, b.Mean), rows+b.Count
+		}
+		low, high := slices.Min(means), slices.Max(means)
+		fmt.Fprintf(&lines, "  %-9s  %s  %.0f to %.0f %s\n", column[0], report.Sparkline(means, low, high), low, high, column[1])
+	}
+	return fmt.Sprintf("\nThe last day of %s: %s readings, charted by the servers in %.1f ms.\n\n%s",
+		strings.TrimSuffix(prefixOf(shownTruck), "#"), humanize.Comma(rows), time.Since(began).Seconds()*1000, &lines), nil
+}
+
+// suggestions is given a nil cluster if its addresses are not known.
+func suggestions(cluster *local.Manifest) string {
+	console := "a master's --http address"
+	if cluster != nil {
+		console = map[bool]string{true: "http://", false: "https://"}[cluster.CA == ""] + cluster.WithRole(local.Master)[0].HTTP
+	}
+	return fmt.Sprintf(`
+See it plotted at %[4]s/#plot?table=%[1]s&prefix=%[5]s
+
 Try next:
-  %[4]s get %[1]s '%[2]s'
-  %[4]s scan %[1]s --prefix '%[3]s' --reverse --limit 3
-  %[4]s tablets %[1]s
-  %[4]s status
-`, tableName, day[len(day)-1].Key, prefix, asTyped(os.Args[0]))
-	return b.String()
+  %[3]s latest %[1]s '%[2]s' '%[6]s'
+  %[3]s series %[1]s --prefix '%[2]s' --column r:outside_c --bucket 30d
+  %[3]s scan %[1]s --prefix '%[2]s' --reverse --limit 3
+  %[3]s count %[1]s
+  %[3]s status
+`, tableName, prefixOf(shownTruck), asTyped(os.Args[0]), console, url.QueryEscape(prefixOf(shownTruck)), prefixOf(shownTruck+1))
 }
 
 // asTyped returns what the user typed to run a program. Those who follow the README have no tern on their path.
@@ -144,17 +178,4 @@ func asTyped(program string) string {
 		return "go run ./cmd/tern"
 	}
 	return program
-}
-
-// sparkline draws the means of sparkWidth equal parts of values, and their range.
-func sparkline(values []float64, unit string) string {
-	means := make([]float64, sparkWidth)
-	for i := range means {
-		part := values[i*len(values)/sparkWidth : (i+1)*len(values)/sparkWidth]
-		for _, v := range part {
-			means[i] += v / float64(len(part))
-		}
-	}
-	low, high := slices.Min(means), slices.Max(means)
-	return fmt.Sprintf("%s  %.0f to %.0f%s", report.Sparkline(means, low, high), low, high, unit)
 }

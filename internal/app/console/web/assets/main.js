@@ -2,14 +2,15 @@
 //
 // A page is a function of the address's parameters and the cluster's overview. It returns
 // {view, refresh}: its elements, made once for each list of tables, and what brings them up to date with each new overview.
-import {count, get} from './kit.js';
+import {count, get, href} from './kit.js';
 import {overview} from './overview.js';
 import {nodes} from './nodes.js';
-import {rows, tablets} from './tables.js';
+import {isCatalog, rows, tablets} from './tables.js';
 import {plot} from './plot.js';
 import {events} from './events.js';
 
 const pages = new Map(Object.entries({overview, nodes, tablets, rows, plot, events}));
+const demo = {table: 'demo', prefix: 'truck-00001#'}; // A cluster that has only what `tern demo` writes opens on this plot.
 const $ = (/** @type {string} */ selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 
 let current = {}; // The visit that may touch the page.
@@ -28,6 +29,7 @@ async function visit() {
         throw error;
       });
       if (self !== current) return;
+      if (!location.hash && String(cluster.table_names.filter(table => !isCatalog(table))) === demo.table) return location.replace(href('plot', demo));
       for (const list of /** @type {const} */ (['masters', 'servers', 'stores', 'notes', 'needs', 'recoveries'])) cluster[list] ??= [];
       pause = cluster.pause_ms;
       showHealth(cluster);

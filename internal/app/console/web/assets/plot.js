@@ -115,7 +115,7 @@ function chart({column, points, not_numbers: notNumbers}, {from, to, bucket}, hu
     if (pointed < Infinity) Object.assign(pen, {fillStyle: colour('faint')}).fillRect(x(time), above, 1, height - above - below);
     fill(reading, el('small', date(time)), el('span.' + hue, figure(+mean.toPrecision(5))), el('small', `${figure(min)} to ${figure(max)}`));
   }
-  canvas.onpointermove = event => paint(event.offsetX);
+  canvas.onpointermove = canvas.onpointerdown = event => paint(event.offsetX);
   canvas.onpointerleave = () => paint();
   new ResizeObserver(() => paint()).observe(canvas);
   return card([title, reading], canvas);
