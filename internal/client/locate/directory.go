@@ -216,7 +216,7 @@ func (d *Directory) ServerAt(addr string) *Server {
 
 func (d *Directory) serverAt(addr string) *Server {
 	if d.servers[addr] == nil {
-		d.servers[addr] = &Server{Addr: addr, clock: d.clock}
+		d.servers[addr] = &Server{Addr: addr, number: uint32(len(d.servers) + 1), clock: d.clock}
 	}
 	return d.servers[addr]
 }

@@ -60,6 +60,7 @@ type Server struct {
 	Addr string
 	// Answers counts the writes that it has answered, so that it is not taken for frozen.
 	Answers atomic.Int64
+	number  uint32 // From 1, in the order in which the directory heard of them.
 	clock   clock
 	doubted atomic.Int64 // A moment. What was checked before it is in doubt.
 	// silent says that it left a question to a node that was asked later, and that no answer has named it since. Directory.mu guards it.
@@ -74,8 +75,9 @@ func (s *Server) Doubt() {
 	}
 }
 
-func (e *entry) trusted() bool {
-	return e.server != nil && e.checked > 0 && e.checked >= moment(e.server.doubted.Load())
+// trusted needs m.mu.
+func (m *Map) trusted(e *entry) bool {
+	return e.server != 0 && e.checked > 0 && e.checked >= moment(m.servers[e.server].doubted.Load())
 }
 
 // Tablet is where some keys were last known to be.
@@ -94,6 +96,7 @@ type Map struct {
 
 	mu      sync.RWMutex // Guards the fields below.
 	tree    tree
+	servers []*Server // By number, as far as entries name them. The first is nil.
 	flights []*flight
 	ahead   int // For the next miss.
 }
@@ -116,7 +119,7 @@ func (f *flight) fellShort(at Place) bool {
 
 // NewMap returns a map that knows nothing yet.
 func NewMap(d *Directory, table ids.Table) *Map {
-	return &Map{directory: d, table: table, turns: make(chan struct{}, maxFlights), tree: newTree(), ahead: firstAhead}
+	return &Map{directory: d, table: table, turns: make(chan struct{}, maxFlights), tree: newTree(), servers: []*Server{nil}, ahead: firstAhead}
 }
 
 // Table returns the ID of the table.
@@ -137,7 +140,7 @@ func (m *Map) Route(servers []*Server, row func(i int) []byte) (unsure []int) {
 		m.tree.findEach(searches)
 		for i := range searches {
 			e := m.tree.at(searches[i].spot)
-			if servers[from+i] = e.server; !e.trusted() {
+			if servers[from+i] = m.servers[e.server]; !m.trusted(e) {
 				unsure = append(unsure, from+i)
 			}
 		}
@@ -151,14 +154,14 @@ func (m *Map) Cached(at Place) (Tablet, bool) {
 	defer m.mu.RUnlock()
 	s := m.tree.findPlace(at)
 	e := m.tree.at(s)
-	return Tablet{m.tree.rangeOf(s), e.server}, e.trusted()
+	return Tablet{m.tree.rangeOf(s), m.servers[e.server]}, m.trusted(e)
 }
 
 // Doubt records that a server has refused a place as not its own.
 func (m *Map) Doubt(at Place, server *Server) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if e := m.tree.at(m.tree.findPlace(at)); e.server == server && e.checked > 0 && !m.directory.clock.within(e.checked, doubtTabletEvery) {
+	if e := m.tree.at(m.tree.findPlace(at)); m.servers[e.server] == server && e.checked > 0 && !m.directory.clock.within(e.checked, doubtTabletEvery) {
 		e.checked, e.refused = 0, true
 	}
 }
@@ -230,8 +233,8 @@ func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
 	defer m.mu.Unlock()
 	s := m.tree.findPlace(at)
 	e := m.tree.at(s)
-	ownerless := e.server == nil && m.directory.clock.within(e.checked, doubtTabletEvery)
-	if e.trusted() || ownerless || e.checked >= since {
+	ownerless := e.server == 0 && m.directory.clock.within(e.checked, doubtTabletEvery)
+	if m.trusted(e) || ownerless || e.checked >= since {
 		return nil, false
 	}
 	if i := slices.IndexFunc(m.flights, func(f *flight) bool { return (wide || !f.wide) && at.In(f.covers) }); i >= 0 {
@@ -242,7 +245,7 @@ func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
 	}
 	f = &flight{covers: m.tree.rangeOf(s), done: make(chan struct{})}
 	m.flights = append(m.flights, f)
-	if server := e.server; e.refused {
+	if server := m.servers[e.server]; e.refused {
 		e.refused = false
 		was := wire.Location{Table: m.table, Range: f.covers, Epoch: e.epoch}
 		go m.fly(f, func() ([]wire.Location, error) { return m.directory.follow(server, was), nil })
@@ -256,7 +259,7 @@ func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
 	} else if wide {
 		reach := m.directory.reach(m.table, at)
 		first, last := m.doubtsAround(s, reach)
-		f.covers, f.wide = reach.Intersect(keys.Range{Start: m.tree.at(first).start, End: m.tree.rangeOf(last).End}), true
+		f.covers, f.wide = reach.Intersect(keys.Range{Start: m.tree.start(first), End: m.tree.rangeOf(last).End}), true
 		request.Key, request.Before, request.Ahead = f.covers.Start, false, last.entry-first.entry+slackAhead
 	}
 	go m.fly(f, func() ([]wire.Location, error) { return m.directory.lookUp(context.Background(), request) })
@@ -270,7 +273,7 @@ func (m *Map) doubtsAround(s spot, reach keys.Range) (first, last spot) {
 	first, last = s, s
 	for i := range m.tree.pages[s.page].entries {
 		e := m.tree.at(spot{s.page, i})
-		if e.known && reach.Contains(e.start) && (!e.trusted() || m.directory.clock.within(moment(e.server.doubted.Load()), suspectFor)) {
+		if e.known && reach.Contains(m.tree.start(spot{s.page, i})) && (!m.trusted(e) || m.directory.clock.within(moment(m.servers[e.server].doubted.Load()), suspectFor)) {
 			first.entry, last.entry = min(first.entry, i), max(last.entry, i)
 		}
 	}
@@ -296,11 +299,11 @@ func (m *Map) fly(f *flight, ask func() ([]wire.Location, error)) {
 // answers can overtake each other.
 func (m *Map) install(tablets []wire.Location, checked moment) {
 	servers := m.directory.learn(tablets)
-	run := make([]entry, 0, len(tablets))
+	run := make([]keyedEntry, 0, len(tablets))
 	for i, t := range tablets {
 		stale := m.tree.newest(t.Range) > t.Epoch
 		if !stale {
-			run = append(run, entry{server: servers[i], checked: checked, epoch: t.Epoch, known: true, start: t.Range.Start})
+			run = append(run, keyedEntry{entry{server: m.numberOf(servers[i]), checked: checked, epoch: t.Epoch, known: true}, t.Range.Start})
 		}
 		if len(run) > 0 && (stale || i == len(tablets)-1) {
 			end := t.Range.End
@@ -311,4 +314,16 @@ func (m *Map) install(tablets []wire.Location, checked moment) {
 			run = run[:0]
 		}
 	}
+}
+
+// numberOf returns what stands for a server, which may be nil, in an entry. It needs m.mu.
+func (m *Map) numberOf(s *Server) uint32 {
+	if s == nil {
+		return 0
+	}
+	for int(s.number) >= len(m.servers) {
+		m.servers = append(m.servers, nil)
+	}
+	m.servers[s.number] = s
+	return s.number
 }

@@ -11,14 +11,20 @@ import (
 const maxPageEntries = 512
 
 // entry is a tablet, or a hole where the tablets are not known. It ends where
-// the next entry starts.
+// the next entry starts. It has no pointer, so that a million cost the garbage collector nothing.
 type entry struct {
-	server  *Server // Nil in a hole, and in a tablet that has no owner.
-	checked moment  // When the look-up that gave it began; zero if it is in doubt.
+	checked moment // When the look-up that gave it began; zero if it is in doubt.
 	epoch   uint64
-	known   bool // Not a hole.
-	refused bool // By server, which has not been asked yet where it went.
-	start   []byte
+	server  uint32 // Its number. Zero in a hole, and in a tablet that has no owner.
+	keyEnd  uint32 // Where its first key ends in its page's keys.
+	known   bool   // Not a hole.
+	refused bool   // By server, which has not been asked yet where it went.
+}
+
+// keyedEntry is an entry that is in no page.
+type keyedEntry struct {
+	entry
+	start []byte
 }
 
 // tree is a B-tree of two levels whose entries cover all keys exactly, so that
@@ -30,7 +36,40 @@ type tree struct {
 
 type page struct {
 	entries []entry // Never empty.
+	keys    []byte  // Their first keys, end to end. Never modified.
 	index   index
+}
+
+func newPage(entries []keyedEntry) page {
+	size := 0
+	for i := range entries {
+		size += len(entries[i].start)
+	}
+	p := page{entries: make([]entry, len(entries)), keys: make([]byte, 0, size)}
+	for i, e := range entries {
+		p.keys = append(p.keys, e.start...)
+		p.entries[i], p.entries[i].keyEnd = e.entry, uint32(len(p.keys))
+	}
+	p.index = newIndex(len(entries), p.start)
+	return p
+}
+
+func (p *page) start(i int) []byte {
+	from, to := uint32(0), p.entries[i].keyEnd
+	if i > 0 {
+		from = p.entries[i-1].keyEnd
+	}
+	if from == to {
+		return nil
+	}
+	return p.keys[from:to:to]
+}
+
+func (p *page) appendEntries(to []keyedEntry, from, end int) []keyedEntry {
+	for i := from; i < end; i++ {
+		to = append(to, keyedEntry{p.entries[i], p.start(i)})
+	}
+	return to
 }
 
 // spot is the position of an entry.
@@ -39,6 +78,8 @@ type spot struct{ page, entry int }
 func newTree() tree { return tree{pages: []page{{entries: []entry{{}}}}} }
 
 func (t *tree) at(s spot) *entry { return &t.pages[s.page].entries[s.entry] }
+
+func (t *tree) start(s spot) []byte { return t.pages[s.page].start(s.entry) }
 
 func (t *tree) find(key []byte) spot {
 	one := [1]search{{key: key}}
@@ -68,7 +109,7 @@ func (t *tree) findPlace(at Place) spot {
 	}
 	s := t.find(at.Key)
 	switch {
-	case !at.Before || !bytes.Equal(t.at(s).start, at.Key):
+	case !at.Before || !bytes.Equal(t.start(s), at.Key):
 		return s
 	case s.entry == 0:
 		return t.lastOf(s.page - 1)
@@ -79,11 +120,11 @@ func (t *tree) findPlace(at Place) spot {
 func (t *tree) lastOf(page int) spot { return spot{page, len(t.pages[page].entries) - 1} }
 
 func (t *tree) rangeOf(s spot) keys.Range {
-	r := keys.Range{Start: t.at(s).start}
+	r := keys.Range{Start: t.start(s)}
 	if s != t.lastOf(s.page) {
-		r.End = t.at(spot{s.page, s.entry + 1}).start
+		r.End = t.start(spot{s.page, s.entry + 1})
 	} else if s.page+1 < len(t.pages) {
-		r.End = t.at(spot{s.page + 1, 0}).start
+		r.End = t.start(spot{s.page + 1, 0})
 	}
 	return r
 }
@@ -91,7 +132,7 @@ func (t *tree) rangeOf(s spot) keys.Range {
 // newest returns the highest epoch of the entries that overlap r.
 func (t *tree) newest(r keys.Range) uint64 {
 	var epoch uint64
-	for s := t.find(r.Start); s.page < len(t.pages) && keys.Below(t.at(s).start, r.End); s.entry++ {
+	for s := t.find(r.Start); s.page < len(t.pages) && keys.Below(t.start(s), r.End); s.entry++ {
 		epoch = max(epoch, t.at(s).epoch)
 		if s == t.lastOf(s.page) {
 			s = spot{s.page + 1, -1}
@@ -102,24 +143,25 @@ func (t *tree) newest(r keys.Range) uint64 {
 
 // replace puts in entries that cover r. What is left of an entry that r cuts
 // becomes a hole, which keeps the epoch so that nothing older can fill it.
-func (t *tree) replace(r keys.Range, entries []entry) {
+func (t *tree) replace(r keys.Range, entries []keyedEntry) {
 	first, last := t.find(r.Start), t.findPlace(Place{Key: r.End, Before: true})
-	var left, right []entry
-	if e := t.at(first); !bytes.Equal(e.start, r.Start) {
-		left = []entry{{start: e.start, epoch: e.epoch}}
+	lastPage := &t.pages[last.page]
+	all := t.pages[first.page].appendEntries(make([]keyedEntry, 0, first.entry+len(entries)+len(lastPage.entries)-last.entry+1), 0, first.entry)
+	if !bytes.Equal(t.start(first), r.Start) {
+		all = append(all, keyedEntry{entry{epoch: t.at(first).epoch}, t.start(first)})
 	}
+	all = append(all, entries...)
 	if !bytes.Equal(t.rangeOf(last).End, r.End) {
-		right = []entry{{start: r.End, epoch: t.at(last).epoch}}
+		all = append(all, keyedEntry{entry{epoch: t.at(last).epoch}, r.End})
 	}
-	all := slices.Concat(t.pages[first.page].entries[:first.entry], left, entries, right, t.pages[last.page].entries[last.entry+1:])
+	all = lastPage.appendEntries(all, last.entry+1, len(lastPage.entries))
 
 	pages := make([]page, (len(all)+maxPageEntries-1)/maxPageEntries)
 	for i := range pages {
-		own := slices.Clone(all[i*len(all)/len(pages) : (i+1)*len(all)/len(pages)])
-		pages[i] = page{own, newIndex(len(own), func(i int) []byte { return own[i].start })}
+		pages[i] = newPage(all[i*len(all)/len(pages) : (i+1)*len(all)/len(pages)])
 	}
 	t.pages = slices.Replace(t.pages, first.page, last.page+1, pages...)
 	if first.page != last.page || len(pages) > 1 {
-		t.index = newIndex(len(t.pages), func(i int) []byte { return t.pages[i].entries[0].start })
+		t.index = newIndex(len(t.pages), func(i int) []byte { return t.pages[i].start(0) })
 	}
 }
