@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -156,6 +157,20 @@ func BenchmarkClient(b *testing.B) {
 		perRow(b, 1, func() {
 			if err := table.Put(b.Context(), key, "r", nil, value); err != nil {
 				b.Fatal(err)
+			}
+		})
+	})
+	b.Run("write-one-among-many", func(b *testing.B) {
+		b.ReportAllocs()
+		b.SetParallelism(1000 / runtime.GOMAXPROCS(0))
+		b.RunParallel(func(pb *testing.PB) {
+			ctx, cancel := context.WithCancel(b.Context())
+			defer cancel()
+			for key, value := make([]byte, 16), make([]byte, 80); pb.Next(); {
+				binary.BigEndian.PutUint64(key, rand.Uint64N(19_200))
+				if err := table.Apply(ctx, key, Put("r", nil, 1000, value)); err != nil {
+					b.Error(err)
+				}
 			}
 		})
 	})
