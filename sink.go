@@ -49,11 +49,12 @@ func (n *names) convert(from *cell.Cell, to *Cell) {
 // rowSink yields rows that point into the block they came in. Only the last row
 // of a span is copied, since more of it may follow.
 type rowSink struct {
-	yield func(Row, error) bool
-	names names
-	cells []Cell
-	held  block.Block // The cells so far of a row that is not known to be whole.
-	large bool
+	yield      func(Row, error) bool
+	yieldBlock func(Block, error) bool // Takes its place, unless nil.
+	names      names
+	cells      []Cell
+	held       block.Block // The cells so far of a row that is not known to be whole.
+	large      bool
 }
 
 var rowSinks = sync.Pool{New: func() any { return new(rowSink) }}
@@ -66,7 +67,7 @@ func newRowSink(yield func(Row, error) bool) *rowSink {
 
 func (s *rowSink) release() {
 	if !s.large && cap(s.cells) <= keptRowCells {
-		s.yield = nil
+		s.yield, s.yieldBlock = nil, nil
 		s.held.Reset()
 		clear(s.cells[:cap(s.cells)])
 		rowSinks.Put(s)
@@ -105,6 +106,12 @@ func (s *rowSink) hold(b *block.Block, from, to int) {
 
 // yieldRows yields cells that make up whole rows.
 func (s *rowSink) yieldRows(b *block.Block, from, to int) error {
+	if s.yieldBlock != nil {
+		if from < to && !s.yieldBlock(Block{b, from, to, &s.names}, nil) {
+			return errStopped
+		}
+		return nil
+	}
 	var c cell.Cell
 	for i, n := from, 0; i < to; i++ {
 		if n == len(s.cells) {

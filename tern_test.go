@@ -36,6 +36,26 @@ func text(row Row) string {
 	return s
 }
 
+func rowsOfBlocks(t *testing.T, table *Table) (rows []string) {
+	for b, err := range table.ScanBlocks(t.Context(), All()) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i := 0; i < b.Len(); {
+			row := Row{Key: b.Key(i)}
+			for end := b.RowEnd(i); i < end; i++ {
+				c := b.Cell(i)
+				if c.Family != "f" || c.Timestamp != b.Timestamp(i) || string(c.Value) != string(b.Value(i)) {
+					t.Fatalf("cell %d is %+v, but has the value %q", i, c, b.Value(i))
+				}
+				row.Cells = append(row.Cells, c)
+			}
+			rows = append(rows, text(row))
+		}
+	}
+	return rows
+}
+
 func put(value string) Mutation { return Put("f", nil, 0, []byte(value)) }
 
 func TestScansGiveWholeRowsHoweverTheAnswerIsCutOrBroken(t *testing.T) {
@@ -69,8 +89,9 @@ func TestScansGiveWholeRowsHoweverTheAnswerIsCutOrBroken(t *testing.T) {
 						cells = append(cells, string(c.Key)+":"+string(c.Value))
 					}
 				}
-				if !slices.Equal(rows, want) || !slices.Equal(cells, want) {
-					t.Fatalf("chunks of %d, breaking at %d: got %v and %v", c.ChunkCells, nth, rows, cells)
+				countdown.Store(nth)
+				if blocks := rowsOfBlocks(t, table); !slices.Equal(rows, want) || !slices.Equal(cells, want) || !slices.Equal(blocks, want) {
+					t.Fatalf("chunks of %d, breaking at %d: got %v, %v and %v", c.ChunkCells, nth, rows, cells, blocks)
 				}
 			}
 		}
