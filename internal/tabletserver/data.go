@@ -176,7 +176,7 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 	if err := checkRead(request); err != nil {
 		return err
 	}
-	program, err := compileLimited(ctx, request.Filter, filterGrace)
+	program, err := compileLimited(ctx, request.Filter.AfterBounds(), filterGrace)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,11 @@
 package memtable
 
-import "sort"
+import (
+	"sort"
+
+	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/model/cell"
+)
 
 // heads merges sorted runs.
 type heads struct {
@@ -30,6 +35,10 @@ func (h *heads) add(run []entry) {
 		added = h.lastRow(run)
 	}
 	h.prefetchRows(added.next, 0)
+	h.push(added)
+}
+
+func (h *heads) push(added head) {
 	h.heap = append(h.heap, added)
 	for i := len(h.heap) - 1; i > 0 && h.first(i, (i-1)/2); i = (i - 1) / 2 {
 		h.heap[i], h.heap[(i-1)/2] = h.heap[(i-1)/2], h.heap[i]
@@ -94,6 +103,24 @@ func (h *heads) read(dst []entry) []entry {
 		h.add(followers)
 	}
 	return dst[:n]
+}
+
+// skip drops the next entries of each run, as far as a call of mergeiter.Skipper covers them.
+func (h *heads) skip(spent *cell.Cell, wholeRow bool) {
+	var c cell.Cell
+	all := h.heap
+	h.heap = h.heap[:0]
+	for _, run := range all {
+		run.next = run.next[sort.Search(len(run.next), func(i int) bool {
+			h.cell(run.next[i].address(), &c)
+			return !mergeiter.Skips(spent, wholeRow, &c) || run.next[i].followers() > 0
+		}):]
+		if len(run.next) == 0 {
+			h.add(run.rest)
+		} else {
+			h.push(run)
+		}
+	}
 }
 
 // lead returns how many entries of list come before limit, as the first does.

@@ -183,6 +183,14 @@ func (c *cursor) Next() (block.Span, error) {
 	return block.Span{Block: &c.sc.out, To: c.sc.out.Len()}, nil
 }
 
+// Skip implements mergeiter.Skipper.
+func (c *cursor) Skip(spent *cell.Cell, wholeRow bool) {
+	if sc := c.sc; sc != nil {
+		sc.batchCells = minBatchCells
+		sc.skip(spent, wholeRow)
+	}
+}
+
 func (c *cursor) Close() {
 	if c.sc != nil {
 		c.sc.memory.Drop()

@@ -52,9 +52,16 @@ type Options struct {
 	Reverse bool // The layers yield their rows in descending order.
 	// KeepDeletes makes the result a layer that can stand above older ones.
 	KeepDeletes bool
+	// Limits leaves out live puts that the reader has no use for.
+	Limits Limits
+	// Dead, if not nil, is kept at the number of dead cells that have come before the first cell of a span.
+	Dead *int
 	// Account, if not nil, is charged for the copies that the merge and its reader make of large cells.
 	Account *charge.Account
 }
+
+// Limits are as in cell.Bounds. No column has more than Versions, but a row may have more than RowCells.
+type Limits struct{ Versions, RowCells int }
 
 // New merges layers, given oldest first. Closing the result closes them.
 func New(ctx context.Context, layers []Layer, o Options) block.Cursor {
@@ -63,24 +70,28 @@ func New(ctx context.Context, layers []Layer, o Options) block.Cursor {
 	m.memory.Account = o.Account
 	m.sieve.Reset(o.Rules)
 	m.safeFrom, m.ranked = o.safeFrom()
+	m.sieve.limits, m.ranked, m.dead, m.turn = o.Limits, m.ranked || o.Limits.Versions > 0, 0, nil
 	m.sources = slices.Grow(m.sources, len(layers))[:len(layers)]
 	for i, l := range layers {
 		m.sources[i] = source{Layer: l, age: Age(i + 1), credit: maxCredit}
 		m.dry = append(m.dry, &m.sources[i])
 	}
-	return &cursor{m: m}
+	return &cursor{m: m, dead: o.Dead}
 }
 
 // cursor is what callers hold, so that a stray second Close cannot reach a
 // merger that has gone back to the pool.
 type cursor struct {
-	m   *merger
-	err error
+	m    *merger
+	dead *int
+	err  error
 }
 
 func (c *cursor) Next() (span block.Span, err error) {
 	if c.err == nil {
-		span, c.err = c.m.next()
+		if span, c.err = c.m.next(); c.dead != nil {
+			*c.dead = c.m.dead
+		}
 	}
 	return span, c.err
 }
@@ -107,9 +118,12 @@ type merger struct {
 	rivals  []*source // Scratch for mergeRow.
 	turn    *source   // The last from which cells were taken.
 
-	sieve Sieve
-	out   block.Block // Gathers the cells that are not passed on.
-	large bool        // out has grown past maxPooledBytes.
+	sieve  Sieve
+	sifted bool      // The last cell that was taken went through it.
+	spent  cell.Cell // Scratch for skip.
+	dead   int
+	out    block.Block // Gathers the cells that are not passed on.
+	large  bool        // out has grown past maxPooledBytes.
 
 	memory charge.Buffer // For the copies of the largest span so far.
 }
@@ -147,28 +161,43 @@ func (m *merger) next() (block.Span, error) {
 		if err := m.refill(); err != nil {
 			return block.Span{}, err
 		}
-		s := m.ready[len(m.ready)-1]
-		end := m.soleEnd(s)
-		var err error
-		switch clean := m.cleanEnd(s, end); {
-		case end == s.span.From:
-			err = m.mergeRow()
-		case clean == s.span.From:
-			err = m.sift(s, end)
-		case m.creditAfter(s, clean) < minPassCells && len(m.ready) > 1:
-			s.credit = m.creditAfter(s, clean)
-			err = m.gather(s, clean)
-		case m.out.Len() == 0:
-			s.credit = m.creditAfter(s, clean)
-			return m.take(s, clean), nil
-		default:
-			return block.Span{Block: &m.out, To: m.out.Len()}, nil
+		clean, err := m.siftDoubtful()
+		if err == nil && m.sieve.useless >= minSkipCells {
+			err = m.skip()
 		}
 		if err != nil {
+			return block.Span{}, err
+		} else if clean == 0 {
+			continue
+		}
+		s := m.ready[len(m.ready)-1]
+		credit := m.creditAfter(s, clean)
+		if credit >= minPassCells || len(m.ready) == 1 {
+			if m.out.Len() > 0 {
+				break
+			}
+			s.credit = credit
+			return m.take(s, clean), nil
+		}
+		s.credit = credit
+		if err := m.gather(s, clean); err != nil {
 			return block.Span{}, err
 		}
 	}
 	return block.Span{Block: &m.out, To: m.out.Len()}, nil
+}
+
+// siftDoubtful returns the end of some cells of the next source that are known to be live. If there are none, it puts some through the sieve, and returns 0.
+func (m *merger) siftDoubtful() (clean int, _ error) {
+	s := m.ready[len(m.ready)-1]
+	end := m.soleEnd(s)
+	if end == s.span.From {
+		return m.mergeRow()
+	}
+	if clean = m.cleanEnd(s, end); clean == s.span.From {
+		return 0, m.sift(s, end)
+	}
+	return clean, nil
 }
 
 // creditAfter returns what a source's credit will be once its cells before end have been taken.
@@ -270,7 +299,7 @@ func (m *merger) before(a, b []byte) bool {
 // take removes the cells before end from the next source.
 func (m *merger) take(s *source, end int) block.Span {
 	span := block.Span{Block: s.span.Block, From: s.span.From, To: end}
-	s.span.From, m.ready, m.turn = end, m.ready[:len(m.ready)-1], s
+	s.span.From, m.ready, m.turn, m.sifted = end, m.ready[:len(m.ready)-1], s, false
 	m.place(s)
 	return span
 }
@@ -290,11 +319,21 @@ func (m *merger) soleEnd(s *source) int {
 }
 
 // cleanEnd returns how far, up to end, a source's cells are known to be live
-// puts without looking at them. A row that the sieve has begun is never clean.
+// puts without looking at them.
 func (m *merger) cleanEnd(s *source, end int) int {
-	ranked := m.ranked && s.Versions
-	if s.summary.Deletes || s.summary.MinTimestamp < m.safeFrom || ranked && s.summary.Versions || m.sieve.inRow(s.row) {
+	b, ranked := s.span.Block, m.ranked && s.Versions
+	switch {
+	case s.summary.Deletes || s.summary.MinTimestamp < m.safeFrom || ranked && s.summary.Versions:
 		return s.span.From
+	case m.sieve.limits.RowCells > 0 && end-s.span.From >= minPassCells && bytes.Equal(b.Row(end-1), s.row):
+		return s.span.From // The sieve will soon have had enough of it.
+	case !m.sieve.inRow(s.row):
+	case !m.needsNoSieve(s) || m.sifted && b.LoadKeys() != nil: // sift reports the error.
+		return s.span.From
+	case m.sifted:
+		if b.Cell(s.span.From, &s.cell); m.sieve.repeats(&s.cell) {
+			return s.span.From
+		}
 	}
 	if ranked && end == s.span.To {
 		// The last row may go on in the next span, so the sieve must count it.
@@ -315,77 +354,4 @@ func (m *merger) gather(s *source, end int) error {
 	span.Block.Cell(span.From, &s.cell)
 	m.out.Add(&s.cell)
 	return nil
-}
-
-// sift puts a source's cells before end through the sieve. If it is only
-// finishing a row, it stops there: the rest may be clean.
-func (m *merger) sift(s *source, end int) error {
-	b := s.span.Block
-	if err := b.Load(); err != nil {
-		return err
-	}
-	finishing := m.sieve.inRow(s.row)
-	i := s.span.From
-	for ; i < end && m.out.Size() < gatherBytes && (!finishing || m.sieve.inRow(b.Row(i))); i++ {
-		b.Cell(i, &s.cell)
-		m.offer(s)
-	}
-	m.take(s, i)
-	return nil
-}
-
-// mergeRow merges a row that several sources have, until one of them has no more
-// of it in its span.
-func (m *merger) mergeRow() error {
-	row := m.ready[len(m.ready)-1].row
-	first := len(m.ready) - 1
-	for first > 0 && bytes.Equal(m.ready[first-1].row, row) {
-		first--
-	}
-	m.rivals, m.ready = append(m.rivals[:0], m.ready[first:]...), m.ready[:first]
-	for _, s := range m.rivals {
-		if err := s.span.Block.Load(); err != nil {
-			return err
-		}
-		s.span.Block.Cell(s.span.From, &s.cell)
-	}
-	// The time windows of a wide row each have a long run of its cells. So a source that
-	// comes first twice is from then on compared only with the second, until that comes first.
-	var s, second *source
-	for m.out.Size() < gatherBytes {
-		if second == nil || compareCells(s, second) > 0 {
-			previous := s
-			s, second = slices.MinFunc(m.rivals, compareCells), nil
-			if s == previous {
-				second = m.firstRivalOf(s)
-			}
-		}
-		m.offer(s)
-		if s.span.From++; s.span.From == s.span.To || !bytes.Equal(s.span.Block.Row(s.span.From), row) {
-			break
-		}
-		s.span.Block.Cell(s.span.From, &s.cell)
-	}
-	for _, s := range m.rivals {
-		m.place(s)
-	}
-	return nil
-}
-
-func compareCells(a, b *source) int { return Order(&a.cell, &b.cell, a.age, b.age) }
-
-// firstRivalOf returns the source other than s whose cell comes first.
-func (m *merger) firstRivalOf(s *source) (first *source) {
-	for _, other := range m.rivals {
-		if other != s && (first == nil || compareCells(other, first) < 0) {
-			first = other
-		}
-	}
-	return first
-}
-
-func (m *merger) offer(s *source) {
-	if m.sieve.Keep(&s.cell, s.age) && (m.keepDeletes || s.cell.Kind == cell.Put) {
-		m.out.Add(&s.cell)
-	}
 }

@@ -121,7 +121,7 @@ func TestOnlyALayerOfLongSpansPassesItsShortOnes(t *testing.T) {
 		passed int
 	}{
 		"two late rows, close together": {func(row int) bool { return row%100 == 50 || row%100 == 53 }, rows},
-		"row about":                     {func(row int) bool { return row%2 == 1 }, 136}, // Until the credit is spent.
+		"row about":                     {func(row int) bool { return row%2 == 1 }, 135}, // Until the credit is spent.
 	} {
 		var older, newer []cell.Cell
 		for row := range rows {

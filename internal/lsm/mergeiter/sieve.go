@@ -20,7 +20,8 @@ type Age uint64
 //
 // It copies what it needs, and holds nothing for a row but one column's deletes.
 type Sieve struct {
-	rules Rules
+	rules  Rules
+	limits Limits
 
 	row, family, qualifier []byte // Of the last cell.
 	rule                   *schema.Rule
@@ -38,6 +39,11 @@ type Sieve struct {
 	puts      bool  // The column's puts have begun.
 	timestamp int64 // Of the last of them.
 	rank      int
+
+	rowCells   int  // The row's live puts so far.
+	rowDeletes bool // The row has had a delete of some kind.
+	// useless counts the puts since the last that could be of use in their column, or in a row that has reached its limit.
+	useless int
 }
 
 type deletion struct {
@@ -67,15 +73,28 @@ func (h *newestFirst) dropNewest() {
 }
 
 // Reset makes the sieve ready for a new stream of cells.
-func (s *Sieve) Reset(rules Rules) { s.rules, s.row = rules, s.row[:0] }
+func (s *Sieve) Reset(rules Rules) { s.rules, s.row, s.useless = rules, s.row[:0], 0 }
 
 // inRow reports whether the last cell shown was of this row.
 func (s *Sieve) inRow(row []byte) bool { return bytes.Equal(row, s.row) }
+
+func (s *Sieve) hasDeletesIn(row []byte) bool { return s.rowDeletes && s.inRow(row) }
+
+func (s *Sieve) rowIsFull() bool { return s.limits.RowCells > 0 && s.rowCells >= s.limits.RowCells }
+
+// repeats reports whether a put is overwritten by the last cell shown.
+func (s *Sieve) repeats(c *cell.Cell) bool {
+	return s.puts && c.Timestamp == s.timestamp && s.inRow(c.Row) && bytes.Equal(c.Qualifier, s.qualifier) && bytes.Equal(c.Family, s.family)
+}
 
 // Keep reports whether c is a live put, or a delete that does something which
 // those kept before it do not.
 func (s *Sieve) Keep(c *cell.Cell, age Age) bool {
 	s.moveTo(c)
+	if s.rowDeletes = s.rowDeletes || c.Kind != cell.Put; s.rowIsFull() {
+		s.useless++
+		return false
+	}
 	if s.dropped || age < s.familyDeleted {
 		return false
 	}
@@ -98,6 +117,7 @@ func (s *Sieve) moveTo(c *cell.Cell) {
 	newRow := !s.inRow(c.Row)
 	if newRow {
 		s.row, s.rowDeleted = append(s.row[:0], c.Row...), 0
+		s.rowCells, s.rowDeletes = 0, false
 	}
 	newFamily := fresh || !bytes.Equal(c.Family, s.family)
 	if newFamily {
@@ -111,7 +131,9 @@ func (s *Sieve) moveTo(c *cell.Cell) {
 	}
 	s.qualifier = append(s.qualifier[:0], c.Qualifier...)
 	s.deletions, s.next, s.reached = s.deletions[:0], 0, s.reached[:0]
-	s.puts, s.rank = false, 0
+	if s.puts, s.rank = false, 0; !s.rowIsFull() {
+		s.useless = 0
+	}
 }
 
 func (s *Sieve) keepDeletion(c *cell.Cell, age Age) bool {
@@ -141,7 +163,12 @@ func (s *Sieve) keepPut(timestamp int64, age Age) bool {
 		return false
 	}
 	s.rank++
-	return !s.rules.expired(s.rule, s.rank-1, timestamp)
+	if s.limits.Versions > 0 && s.rank > s.limits.Versions || s.rules.expired(s.rule, s.rank-1, timestamp) {
+		s.useless++ // Rules are monotone, so all the older versions have expired too.
+		return false
+	}
+	s.rowCells++
+	return true
 }
 
 // deleted is asked about a column's puts by descending timestamp. Each delete enters the

@@ -233,8 +233,8 @@ func (r *reader) filter(partition *entry) (filter, error) {
 }
 
 // open opens the block of e in b, and loads its rows. It calls ahead to learn
-// what to ask for if it has to go to the source.
-func (r *reader) open(b *block.Block, e *entry, ahead func() extent) error {
+// what to ask for if it has to go to the source. A lasting block stays valid after the reader is closed.
+func (r *reader) open(b *block.Block, e *entry, lasting bool, ahead func() extent) error {
 	const copies = 3 // Stored, decoded, and the decoder's scratch.
 	if err := r.memory.Fit(int(e.length()), copies); err != nil {
 		return err
@@ -242,6 +242,9 @@ func (r *reader) open(b *block.Block, e *entry, ahead func() extent) error {
 	encoded, borrowed, err := r.encodedBlock(e.extent, ahead)
 	if err != nil {
 		return err
+	}
+	if borrowed && lasting {
+		encoded, borrowed = bytes.Clone(encoded), false
 	}
 	if borrowed {
 		err = b.OpenBorrowed(encoded)

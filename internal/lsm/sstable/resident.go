@@ -59,13 +59,8 @@ func NewResident(cells block.Cursor, layout Layout, blocks block.Version) (*Resi
 	w.Merging, w.Fine, w.fast, w.Blocks = true, layout.Fine, layout.Fast, blocks
 	w.stats.skip = math.MaxInt // Only compaction has a use for samples.
 	w.noTails = true
-	for span, err := range block.Spans(cells) {
-		if err == nil {
-			err = w.Add(span)
-		}
-		if err != nil {
-			return nil, err
-		}
+	if err := w.AddAll(cells); err != nil {
+		return nil, err
 	}
 	length, stats, err := w.Finish()
 	if err != nil || length == 0 {
@@ -145,7 +140,7 @@ func (r *Resident) MemoryBytes() int64 { return r.memory }
 
 // Scan is like Cache.Scan. It counts nothing in o.Stats, since it reads no file.
 func (r *Resident) Scan(rows keys.Range, o ScanOptions) block.Cursor {
-	c := &cursor{reader: r.reader(), rows: rows, reverse: o.Reverse && !rows.IsSingle(), wanted: o.Wanted}
+	c := &cursor{reader: r.reader(), rows: rows, reverse: o.Reverse && !rows.IsSingle(), wanted: o.Wanted, handover: o.Handover}
 	c.memory.Account = o.Account
 	return c
 }

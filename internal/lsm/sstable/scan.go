@@ -37,6 +37,8 @@ type ScanOptions struct {
 	Once bool
 	// Wanted, if not nil, lets the scan leave out puts that lie outside it.
 	Wanted *cell.Bounds
+	// Handover, unless it is nil, has the blocks that the scan of an earlier range has left.
+	Handover *Handover
 	// Account, if not nil, is charged for large blocks.
 	Account *charge.Account
 }
@@ -60,6 +62,7 @@ func (c *Cache) newCursor(ctx context.Context, s Section, r keys.Range, o ScanOp
 		reverse:   o.Reverse && !r.IsSingle(),
 		stats:     o.Stats,
 		wanted:    o.Wanted,
+		handover:  o.Handover,
 		readBytes: firstReadBytes,
 	}
 	if o.Bulk {
@@ -80,6 +83,9 @@ type cursor struct {
 	reverse bool
 	stats   *ReadStats
 	wanted  *cell.Bounds
+
+	handover *Handover
+	handed   extent // Of the block, if that is to be left in the handover.
 
 	err       error // What Next returns from now on.
 	top       index // Nil before the first Next.
@@ -168,12 +174,37 @@ func (c *cursor) Ready() bool {
 }
 
 func (c *cursor) Close() {
-	if c.block != nil && !c.memory.Large() {
+	c.releaseBlock()
+	c.close()
+	c.err = io.ErrClosedPipe
+}
+
+func (c *cursor) releaseBlock() {
+	switch {
+	case c.block == nil || c.memory.Large():
+	case c.handed != extent{}:
+		c.handover.leave(handedBlock{c.resident, c.key(c.handed), c.block})
+	default:
 		c.block.Reset()
 		decodedBlocks.Put(c.block)
 	}
-	c.close()
-	c.block, c.err = nil, io.ErrClosedPipe
+	c.block, c.handed = nil, extent{}
+}
+
+// Skip implements mergeiter.Skipper.
+func (c *cursor) Skip(spent *cell.Cell, wholeRow bool) {
+	if c.planned != (extent{}) { // The next block is on its way.
+		return
+	}
+	w, column := &c.walk, keys.Single(cell.ColumnKey(spent.Family, spent.Qualifier))
+	useless := func(e *entry) bool {
+		return bytes.Equal(e.first, spent.Row) && bytes.Equal(e.last, spent.Row) && (wholeRow || e.columns != nil && column.Covers(*e.columns))
+	}
+	for _, x := range [...]*index{&w.blocks, &w.partitions} {
+		for !w.backward && len(*x) > 0 && useless(w.peek(*x, 0)) {
+			w.take(x)
+		}
+	}
 }
 
 func (c *cursor) startWalk(rows keys.Range, backward bool) {
@@ -239,14 +270,11 @@ func (c *cursor) enterPartition() error {
 }
 
 func (c *cursor) openBlock() error {
-	if c.block == nil {
-		c.block = decodedBlocks.Get().(*block.Block)
-	}
-	b, rows := c.block, c.walk.rows
 	e := c.walk.take(&c.walk.blocks)
-	if err := c.open(b, e, func() extent { return c.readAhead(e.extent) }); err != nil {
+	if err := c.getBlock(e); err != nil {
 		return err
 	}
+	b, rows := c.block, c.walk.rows
 	if c.stats != nil {
 		c.stats.Blocks.Add(1)
 		if !c.opened {
@@ -257,7 +285,29 @@ func (c *cursor) openBlock() error {
 	if !e.within(rows) {
 		c.from = sort.Search(c.to, func(i int) bool { return bytes.Compare(b.Row(i), rows.Start) >= 0 })
 		c.to = c.from + sort.Search(c.to-c.from, func(i int) bool { return !keys.Below(b.Row(c.from+i), rows.End) })
+	}
+	if c.handed == (extent{}) && !e.within(rows) {
 		b.Narrow(c.from, c.to)
+	}
+	return nil
+}
+
+// getBlock makes c.block that of e, with at least its rows loaded.
+func (c *cursor) getBlock(e *entry) error {
+	c.handed = extent{}
+	if left := c.handover.take(c.resident, c.key(e.extent)); left != nil && c.planned == (extent{}) {
+		c.releaseBlock()
+		c.block = left
+	} else {
+		if c.block == nil {
+			c.block = decodedBlocks.Get().(*block.Block)
+		}
+		if err := c.open(c.block, e, c.handover.wants(e), func() extent { return c.readAhead(e.extent) }); err != nil {
+			return err
+		}
+	}
+	if c.handover.wants(e) {
+		c.handed = e.extent
 	}
 	return nil
 }

@@ -103,12 +103,40 @@ func newWriter(w io.Writer) *Writer {
 // before in the order of cell.Compare, and no put may be repeated.
 func (w *Writer) Add(s block.Span) error {
 	if w.err == nil {
-		w.err = s.Block.Load()
+		w.err = s.Block.LoadRows()
 	}
 	if w.err != nil || s.From == s.To {
 		return w.err
 	}
 	whole := w.takesWhole(s)
+	if whole {
+		w.err = s.Block.LoadKeys()
+	} else {
+		w.err = s.Block.Load()
+	}
+	if w.err != nil {
+		return w.err
+	}
+	return w.add(s, whole)
+}
+
+// AddAll adds the cells that a cursor has left.
+func (w *Writer) AddAll(cells block.Cursor) error {
+	for {
+		span, err := cells.Next()
+		if err == io.EOF { // A wrapped EOF is a failure, not the end.
+			return nil
+		}
+		if err == nil {
+			err = w.Add(span)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (w *Writer) add(s block.Span, whole bool) error {
 	if whole && w.pendingBytes > 0 {
 		w.finishBlock(false)
 	}

@@ -250,7 +250,7 @@ func (c *passCursor) Next() (_ block.Span, err error) {
 				c.rest.From = c.rest.To
 				continue
 			}
-			if err := c.rest.Block.Load(); err != nil {
+			if err := c.rest.Block.LoadKeys(); err != nil {
 				return block.Span{}, err
 			}
 		}

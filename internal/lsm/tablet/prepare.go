@@ -41,7 +41,7 @@ func (v *View) Prepare(ctx context.Context, mutations []cell.Cell) ([]cell.Cell,
 			columns.add(m, &fs.Find(m.Family).Rule)
 		}
 	}
-	row := v.scan(ctx, keys.Single(mutations[0].Row), ScanOptions{}, *pin)
+	row := v.scan(ctx, keys.Single(mutations[0].Row), ScanOptions{}, *pin, nil)
 	defer row.Close()
 	for c, err := range block.Cells(row) {
 		if err != nil {

@@ -99,13 +99,8 @@ func (e *Env) writeSection(cells block.Cursor, rules mergeiter.Rules, out Output
 	w.Blocks = e.Memtables.BlockVersion()
 	aging := Contents{Families: rules.Families}.Retention() > 0
 	w.BoundQualifiers = aging
-	for span, err := range block.Spans(cells) {
-		if err == nil {
-			err = w.Add(span)
-		}
-		if err != nil {
-			return Slice{}, false, err
-		}
+	if err := w.AddAll(cells); err != nil {
+		return Slice{}, false, err
 	}
 	length, stats, err := w.Finish()
 	if err != nil || length == 0 {

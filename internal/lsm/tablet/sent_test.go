@@ -35,7 +35,7 @@ func appendClones(cells []cell.Cell, s block.Span) []cell.Cell {
 
 // answer serves a read as a tablet server does, and decodes the result as a client does.
 func (r *rig) answer(v *View, request *wire.ReadRequest) (s sent) {
-	program, err := filter.Compile(r.Context(), request.Filter)
+	program, err := filter.Compile(r.Context(), request.Filter.AfterBounds())
 	r.check(err)
 	cells := v.ScanForClient(r.Context(), request.Ranges, ScanOptions{Reverse: request.Reverse, Wanted: request.Filter.Bounds()})
 	defer cells.Close()
@@ -48,6 +48,9 @@ func (r *rig) answer(v *View, request *wire.ReadRequest) (s sent) {
 				s.named++
 			} else {
 				r.check(b.Decode(bytes.Clone(part.Block)))
+				if b.Version() > max(request.Blocks, block.Version1) {
+					r.Fatal("a block has a format that the caller does not know")
+				}
 				s.all = appendClones(s.all, block.Span{Block: b, To: b.Len()})
 			}
 			if part.From > part.To && request.Keeps == 0 {
@@ -105,7 +108,8 @@ func (h *history) compareSent(v *View, m model, set keys.Set) sent {
 	if set = set.Intersect(v.t.r); len(set) == 0 {
 		return sent{}
 	}
-	request := &wire.ReadRequest{Ranges: set, Reverse: h.IntN(3) == 0, Limit: pick(h, 0, 0, 1, h.Int64N(300)), Keeps: pick(h, 0, 2, wire.MaxKeeps, wire.MaxKeeps)}
+	request := &wire.ReadRequest{Ranges: set, Reverse: h.IntN(3) == 0, Limit: pick(h, 0, 0, 1, h.Int64N(300))}
+	request.Keeps, request.Blocks = pick(h, 0, 2, wire.MaxKeeps, wire.MaxKeeps), pick(h, 0, block.Newest, block.Newest, block.Newest)
 	if h.IntN(2) == 0 {
 		request.Filter = new(h.filter(0))
 	}

@@ -52,6 +52,8 @@ type Tablet struct {
 	buffers []claim      // Oldest first. Replaced, never changed in place.
 	active  bool         // The last of buffers is not frozen.
 	durable ids.Position // The furthest that Apply, Tidy or Pack was told.
+	applied ids.Position // The last record.
+	gaps    []gap        // The latest first. Replaced, never changed in place.
 	closed  bool
 
 	// Only Apply writes these, and Prefetch reads them without the lock.
@@ -134,7 +136,9 @@ func (t *Tablet) Apply(pos, durable ids.Position, b *block.Block, cells []int32)
 	if t.closed || len(cells) == 0 {
 		return memtable.Due{}
 	}
-	t.durable = max(t.durable, durable)
+	if t.durable, t.applied = max(t.durable, durable), pos; len(t.gaps) > 0 {
+		t.cutGaps(b, cells)
+	}
 	if !t.active {
 		fresh := claim{Memtable: memtable.New(t.edition.Families, &t.env.Memtables), holders: new(atomic.Int64), parts: 1}
 		fresh.holders.Store(1)
@@ -234,7 +238,7 @@ func (t *Tablet) Install(c Contents, flushed *Frozen) {
 		return
 	}
 	old := t.edition
-	t.edition = t.env.publish(c)
+	t.edition, t.gaps = t.env.publish(c), nil                        // A recovery installs cells that no Apply has shown.
 	if c.Era != old.Era || !slices.Equal(t.edition.ages, old.ages) { // No write of its own is pinned, or none has an age limit.
 		t.pins = new(pins)
 	}
@@ -258,7 +262,7 @@ func (t *Tablet) Split(ranges []keys.Range, contents []Contents) []*Tablet {
 	for i, r := range ranges {
 		children[i] = &Tablet{
 			env: t.env, r: r, pins: t.pins,
-			edition: t.env.publish(contents[i]), buffers: shared, durable: t.durable,
+			edition: t.env.publish(contents[i]), buffers: shared, durable: t.durable, applied: t.applied,
 		}
 	}
 	t.close()

@@ -27,6 +27,8 @@ type View struct {
 	t       *Tablet
 	edition *edition
 	buffers []memtable.Snapshot // Oldest first.
+	upTo    ids.Position        // It has at least the records up to this.
+	gaps    []gap
 	horizon clock.Horizon
 	held    bool // HoldAt has been called.
 	pinner  *pins
@@ -61,6 +63,7 @@ func (t *Tablet) DurableView(durable func() ids.Position) *View {
 	t.edition.refs.Add(1)
 	v := &View{t: t, edition: t.edition, horizon: t.pins.advance(t.env, t.edition), pinner: t.pins, buffers: make([]memtable.Snapshot, len(t.buffers))}
 	upTo := max(durable(), t.durable)
+	v.upTo, v.gaps = min(upTo, t.applied), t.gaps
 	// Tidy widens what buffers show from the oldest on, and a sibling's may be
 	// running. Going the other way, we cannot see a record without its forerunners.
 	for i, b := range slices.Backward(t.buffers) {
@@ -117,15 +120,20 @@ func (v *View) Scan(ctx context.Context, set keys.Set, o ScanOptions) block.Curs
 	if v.edition.Tiered() {
 		set = v.edition.cutAtBucket(set, o.Reverse)
 	}
+	open := func(r keys.Range, o ScanOptions) block.Cursor {
+		if o.Reverse || v.held || r.IsSingle() {
+			return v.scan(ctx, r, o, v.horizon, nil)
+		}
+		return v.scanPastGaps(ctx, r, o)
+	}
 	if len(set) == 1 {
-		return v.scan(ctx, set[0], o, v.horizon)
+		return open(set[0], o)
 	}
 	for i := range v.buffers {
 		v.buffers[i].ExpectScans(len(set))
 	}
-	return &setCursor{left: set, reverse: o.Reverse, open: func(r keys.Range) block.Cursor {
-		return v.scan(ctx, r, o, v.horizon)
-	}}
+	o.Handover = new(sstable.Handover)
+	return &setCursor{left: set, options: o, open: open}
 }
 
 // Unflushed yields the live puts that the buffers have for a row, as if there were no files.
@@ -142,8 +150,12 @@ func (e *Env) Stored(ctx context.Context, c Contents, r keys.Range) block.Cursor
 	return mergeiter.New(ctx, v.layers(ctx, c.Slices, c.Era, r, o), mergeiter.Options{Rules: c.rules(c.Era, v.horizon), Account: o.Account})
 }
 
-func (v *View) scan(ctx context.Context, r keys.Range, o ScanOptions, horizon clock.Horizon) block.Cursor {
+func (v *View) scan(ctx context.Context, r keys.Range, o ScanOptions, horizon clock.Horizon, dead *int) block.Cursor {
 	c := v.edition.Contents
+	var limits mergeiter.Limits
+	if o.Wanted != nil {
+		limits = mergeiter.Limits{Versions: o.Wanted.Versions, RowCells: o.Wanted.RowCells}
+	}
 	o.Wanted, o.Account = c.needed(o.Wanted), charge.Of(ctx)
 	layers := v.layers(ctx, affecting(c.Slices, o.Wanted), c.Era, r, o)
 	stored := len(layers)
@@ -151,7 +163,7 @@ func (v *View) scan(ctx context.Context, r keys.Range, o ScanOptions, horizon cl
 	for i := stored; i < len(layers); i++ {
 		layers[i].Cursor = &countingCursor{Cursor: layers[i].Cursor, cells: &v.memtableCells}
 	}
-	return mergeiter.New(ctx, layers, mergeiter.Options{Rules: c.rules(c.Era, horizon), Reverse: o.Reverse, Account: o.Account})
+	return mergeiter.New(ctx, layers, mergeiter.Options{Rules: c.rules(c.Era, horizon), Reverse: o.Reverse, Limits: limits, Dead: dead, Account: o.Account})
 }
 
 // affecting returns the slices that may have wanted puts, or deletes that may hide some.
@@ -182,6 +194,13 @@ func (c *countingCursor) Next() (block.Span, error) {
 	span, err := c.Cursor.Next()
 	c.cells.Add(int64(span.To - span.From))
 	return span, err
+}
+
+// Skip implements mergeiter.Skipper.
+func (c *countingCursor) Skip(spent *cell.Cell, wholeRow bool) {
+	if skipper, ok := c.Cursor.(mergeiter.Skipper); ok {
+		skipper.Skip(spent, wholeRow)
+	}
 }
 
 // layers opens the parts of the slices that lie in r, to be merged under the
@@ -234,8 +253,8 @@ func appendBuffers(layers []mergeiter.Layer, buffers []memtable.Snapshot, r keys
 // setCursor scans the ranges of a set one after another.
 type setCursor struct {
 	left    keys.Set
-	reverse bool
-	open    func(keys.Range) block.Cursor
+	options ScanOptions
+	open    func(keys.Range, ScanOptions) block.Cursor
 	current block.Cursor
 }
 
@@ -247,15 +266,27 @@ func (s *setCursor) Next() (block.Span, error) {
 			}
 			s.Close()
 		}
-		switch last := len(s.left) - 1; {
-		case last < 0:
+		r := s.first()
+		if r == nil {
 			return block.Span{}, io.EOF
-		case s.reverse:
-			s.current, s.left = s.open(s.left[last]), s.left[:last]
-		default:
-			s.current, s.left = s.open(s.left[0]), s.left[1:]
+		} else if s.options.Reverse {
+			s.left = s.left[:len(s.left)-1]
+		} else {
+			s.left = s.left[1:]
 		}
+		s.options.Handover.Next = s.first()
+		s.current = s.open(*r, s.options)
 	}
+}
+
+func (s *setCursor) first() *keys.Range {
+	switch {
+	case len(s.left) == 0:
+		return nil
+	case s.options.Reverse:
+		return &s.left[len(s.left)-1]
+	}
+	return &s.left[0]
 }
 
 func (s *setCursor) Close() {

@@ -67,6 +67,7 @@ type missing uint8
 
 const (
 	missingNothing missing = iota
+	missingValues
 	missingAllButRows
 	missingAll
 )
@@ -128,7 +129,7 @@ func (b *Block) NextRepeatBefore(i, limit int) int {
 	return rows.nextRepeat(i)
 }
 
-// Cell sets c to cell i. It needs Load.
+// Cell sets c to cell i. It needs Load, or else LoadKeys, and then leaves the value empty.
 func (b *Block) Cell(i int, c *cell.Cell) {
 	c.Row = b.rows.at(i)
 	c.Family = b.families.at(i)
@@ -151,6 +152,11 @@ func (b *Block) OneFamily() bool { return b.families.constant() }
 
 // ColumnRises reports whether cell i > 0 has a later family and qualifier than the one before it. It needs Load.
 func (b *Block) ColumnRises(i int) bool { return b.compareColumns(i-1, i) < 0 }
+
+// SameColumn reports whether two cells have one family and qualifier. It needs Load.
+func (b *Block) SameColumn(i, j int) bool {
+	return b.qualifiers.place(i) == b.qualifiers.place(j) && b.families.place(i) == b.families.place(j) || b.compareColumns(i, j) == 0
+}
 
 func (b *Block) compareColumns(i, j int) int {
 	if !b.OneFamily() {

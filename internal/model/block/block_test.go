@@ -339,7 +339,7 @@ func decodeHostile(t *testing.T, b *block.Block, body []byte) {
 			t.Fatalf("rows take %d bytes of a declared %d", size, b.Size())
 		}
 	}
-	if b.Load() != nil {
+	if len(body)%2 == 0 && b.LoadKeys() != nil || b.Load() != nil {
 		return
 	}
 	cells := make([]cell.Cell, b.Len())

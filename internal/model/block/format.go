@@ -199,21 +199,43 @@ func (b *Block) Needed() int {
 // Load decodes whatever has not been decoded, and checks it against the header.
 // The cells' kinds are then known to be valid; the rest is as the sender chose.
 func (b *Block) Load() error {
-	if err := b.LoadRows(); err != nil || b.missing == missingNothing {
+	if b.missing == missingNothing {
+		return nil
+	}
+	return b.load(missingNothing)
+}
+
+// LoadKeys is Load for all but the values of puts, which take the longest. It suffices for the methods that need Load
+// and neither return nor measure a value.
+func (b *Block) LoadKeys() error {
+	if b.missing <= missingValues {
+		return nil
+	} else if b.summary.Deletes || b.count == 0 {
+		return b.Load()
+	}
+	return b.load(missingValues)
+}
+
+func (b *Block) load(leave missing) error {
+	if err := b.LoadRows(); err != nil {
 		return err
 	}
 	d := b.decoder()
 	defer b.release(d)
-	if b.count > 0 {
-		b.loadColumns(d)
+	hadKeys, values := b.missing == missingValues, b.rest
+	if hadKeys {
+		b.loadValues(d)
+	} else if b.count > 0 {
+		values = b.loadColumns(d, leave)
 	}
 	if d.failed || len(d.rest) > 0 {
+		b.values.setConstant(nil, b.count)
 		return errs.New(errs.Corrupt, "block has malformed cells")
 	}
-	if b.measure() != b.size || b.summarize() != b.summary {
+	if leave == missingNothing && b.measure() != b.size || !hadKeys && b.summarize() != b.summary {
 		return errs.New(errs.Corrupt, "block does not hold what its header declares")
 	}
-	b.missing = missingNothing
+	b.missing, b.rest = leave, values
 	return nil
 }
 
@@ -230,11 +252,8 @@ func (b *Block) release(d *decoder) {
 	}
 }
 
-func (b *Block) loadColumns(d *decoder) {
-	room := b.size - b.count*timestampBytes - b.rows.size()
-	for _, c := range [...]*column{&b.families, &b.qualifiers} {
-		room -= d.column(c, b.count, room)
-	}
+func (b *Block) loadValues(d *decoder) {
+	room := b.size - b.count*timestampBytes - b.rows.size() - b.families.size() - b.qualifiers.size()
 	d.field = b.valueField
 	if b.narrowFrom < b.narrowTo {
 		d.columnPart(&b.values, b.count, room, b.narrowFrom, b.narrowTo)
@@ -242,6 +261,21 @@ func (b *Block) loadColumns(d *decoder) {
 		d.column(&b.values, b.count, room)
 	}
 	d.field = field{}
+}
+
+// loadColumns returns the encoded values.
+func (b *Block) loadColumns(d *decoder, leave missing) (values []byte) {
+	room := b.size - b.count*timestampBytes - b.rows.size()
+	for _, c := range [...]*column{&b.families, &b.qualifiers} {
+		room -= d.column(c, b.count, room)
+	}
+	if values = d.rest; leave == missingValues {
+		d.skipColumn(b.count)
+		b.values.setConstant(nil, b.count)
+	} else {
+		b.loadValues(d)
+	}
+	values = values[:len(values)-len(d.rest)]
 	if b.summary.impliesTimestamps() {
 		var timestamp [timestampBytes]byte
 		binary.LittleEndian.PutUint64(timestamp[:], uint64(b.summary.MinTimestamp))
@@ -257,6 +291,7 @@ func (b *Block) loadColumns(d *decoder) {
 	for _, kind := range b.kinds.data {
 		d.require(cell.Kind(kind) <= cell.Add)
 	}
+	return values
 }
 
 // Decode is Open and then Load.

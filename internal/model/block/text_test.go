@@ -100,7 +100,15 @@ func TestTextSurvivesTemplatesAndDictionaries(t *testing.T) {
 		if trial%8 == 7 {
 			cells = append(randomCells(r), cells[0])
 		}
-		must(t, b.Decode(blocktest.Block(cells).EncodeUpTo(nil, efforts[1+r.IntN(2)], block.Newest)))
+		must(t, b.Open(blocktest.Block(cells).EncodeUpTo(nil, efforts[1+r.IntN(2)], block.Newest)))
+		if r.IntN(2) == 0 {
+			must(t, b.LoadKeys())
+			var last cell.Cell
+			if b.Cell(len(cells)-1, &last); cell.Compare(&last, &cells[len(cells)-1]) != 0 {
+				t.Fatalf("without its value, the last cell is %v", last)
+			}
+		}
+		must(t, b.Load())
 		check(t, &b, cells)
 		from := r.IntN(len(cells))
 		copied.Reset()

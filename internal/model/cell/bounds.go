@@ -20,6 +20,7 @@ type Bounds struct {
 	From, Until int64      // From <= timestamp < Until.
 	Columns     keys.Range // By ColumnKey.
 	Versions    int        // Unless it is zero, only so many of each column's newest live versions.
+	RowCells    int        // Unless it is zero, only so many of each row's first live cells. The fields above must then leave out none of those.
 }
 
 // Unbounded returns the Bounds that hold every put.
@@ -34,6 +35,9 @@ func (b Bounds) Hull(o *Bounds) Bounds {
 	if b.Versions != o.Versions {
 		b.Versions = 0
 	}
+	if b.RowCells != o.RowCells {
+		b.RowCells = 0
+	}
 	if bytes.Compare(o.Columns.Start, b.Columns.Start) < 0 {
 		b.Columns.Start = o.Columns.Start
 	}
@@ -45,3 +49,8 @@ func (b Bounds) Hull(o *Bounds) Bounds {
 
 // Misses reports whether b holds no timestamp from oldest to newest.
 func (b *Bounds) Misses(oldest, newest int64) bool { return newest < b.From || oldest >= b.Until }
+
+// HasEveryRow reports whether b holds some cell of any row that has one.
+func (b *Bounds) HasEveryRow() bool {
+	return b.From <= 0 && b.Until == Forever && b.Columns.Equal(keys.Range{})
+}

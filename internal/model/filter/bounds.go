@@ -6,20 +6,27 @@ import (
 	"regexp/syntax"
 	"slices"
 
+	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
 )
 
 // Bounds returns the cells that can make a difference to what t lets through, or
 // nil if any may. t is nil or compiles.
-func (t *Tree) Bounds() *cell.Bounds {
+func (t *Tree) Bounds() (bounds *cell.Bounds) {
 	if t == nil {
 		return nil
 	}
-	defer func() { _ = recover() }() // As in confine. The result is then nil, which is always right.
+	versions, _ := t.versions()
+	defer func() { // As in confine.
+		if recover() != nil {
+			bounds = &cell.Bounds{Until: cell.Forever, Versions: versions}
+		}
+	}()
 	b := t.narrow(cell.Unbounded())
-	b.Versions, _ = t.versions()
-	if b.From > 0 || b.Until < cell.Forever || !b.Columns.Equal(keys.Range{}) || b.Versions > 0 {
+	b.Versions = versions
+	b.RowCells, _ = t.rowCells()
+	if !b.HasEveryRow() || b.Versions > 0 {
 		return &b
 	}
 	return nil
@@ -42,6 +49,70 @@ func (t *Tree) versions() (newest int, whole bool) {
 		return 0, true
 	}
 	return 0, false
+}
+
+// rowCells is versions for each row's first cells. Whole says that t keeps or drops each row whole.
+func (t *Tree) rowCells() (first int, whole bool) {
+	switch t.Op {
+	case RowLimit:
+		return t.Count, false
+	case Chain:
+		for i := range t.Parts {
+			if first, whole = t.Parts[i].rowCells(); !whole {
+				return first, false
+			}
+		}
+		return 0, true
+	case PassAll, RowRegex, StripValue:
+		return 0, true
+	}
+	return 0, false
+}
+
+// AfterBounds returns what is left of t to apply to a scan that yields no more versions than t.Bounds asks for. That may be nil.
+func (t *Tree) AfterBounds() *Tree {
+	if t == nil || t.Op != ColumnLimit && t.Op != Chain || t.checkLimits() != nil {
+		return t
+	}
+	isLimit := func(t *Tree) bool {
+		return t.Op == ColumnLimit && t.Count > 0 && len(t.Parts) == 0 && t.checkArguments() == nil
+	}
+	rest := t
+	if isLimit(t) {
+		rest = nil
+	}
+	for i := 0; t.Op == Chain && i < len(t.Parts); i++ {
+		if isLimit(&t.Parts[i]) {
+			rest = new(*t)
+			rest.Parts = slices.Clone(t.Parts)
+			rest.Parts[i] = Tree{Op: PassAll}
+		}
+		if _, whole := t.Parts[i].versions(); !whole {
+			break
+		}
+	}
+	return rest
+}
+
+// passesAll reports whether t is sure to let every cell of a block through as it is, whatever came before. It may load the block's keys.
+func (t *Tree) passesAll(b *block.Block) bool {
+	hasOnly := func(family []byte) bool {
+		return b.LoadKeys() == nil && b.OneFamily() && bytes.Equal(b.Family(0), family)
+	}
+	switch t.Op {
+	case PassAll:
+		return true
+	case Chain:
+		return !slices.ContainsFunc(t.Parts, func(part Tree) bool { return !part.passesAll(b) })
+	case TimeRange:
+		s := b.Summary()
+		return t.From <= s.MinTimestamp && s.MaxTimestamp < cmp.Or(t.Until, cell.Forever)
+	case ColumnRange:
+		return t.Range.Equal(keys.Range{}) && hasOnly(t.Text)
+	case FamilyRegex: // A family's name, as a pattern, matches itself.
+		return hasOnly(t.Text)
+	}
+	return false
 }
 
 // narrow returns which of an input's cells can matter, if all lie within b.

@@ -52,7 +52,7 @@ func (c *compiler) compile(t *Tree) (step, error) {
 	case RowRegex, FamilyRegex, QualifierRegex, ValueRegex:
 		return c.compileRegex(t)
 	case ColumnRange:
-		return keepCells(func(c *cell.Cell) bool {
+		return keepColumns(func(c *cell.Cell) bool {
 			return string(c.Family) == string(t.Text) && t.Range.Contains(c.Qualifier)
 		}), nil
 	case TimeRange:
@@ -88,10 +88,10 @@ func (c *compiler) compileRegex(t *Tree) (step, error) {
 		return keepRows(matches), nil
 	case FamilyRegex:
 		matches = rememberLast(matches)
-		return keepCells(func(c *cell.Cell) bool { return matches(c.Family) }), nil
+		return keepColumns(func(c *cell.Cell) bool { return matches(c.Family) }), nil
 	case QualifierRegex:
 		matches = rememberLast(matches)
-		return keepCells(func(c *cell.Cell) bool { return matches(c.Qualifier) }), nil
+		return keepColumns(func(c *cell.Cell) bool { return matches(c.Qualifier) }), nil
 	default:
 		return keepCells(func(c *cell.Cell) bool { return matches(c.Value) }), nil
 	}

@@ -83,7 +83,7 @@ func compilePattern(ctx context.Context, pattern []byte, budget int) (matcher, i
 	if err != nil {
 		return nil, 0, err
 	}
-	return interruptible(ctx, re, size), size, nil
+	return withGlob(parsed, interruptible(ctx, re, size)), size, nil
 }
 
 // interruptible matches with a pattern of some size, and gives up soon after ctx ends.

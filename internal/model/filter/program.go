@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 
 	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/base/errs"
@@ -26,8 +27,10 @@ import (
 // A Condition alone must see the end of a row before it can judge the start. A
 // program that has one holds the last row of each span until that row is over.
 type Program struct {
-	root   step
-	labels []string
+	tree        *Tree
+	readsValues bool
+	root        step
+	labels      []string
 
 	wholeRows bool
 	held      block.Block // Part of one row, if wholeRows.
@@ -67,6 +70,7 @@ func Compile(ctx context.Context, t *Tree) (_ *Program, err error) {
 		return nil, errs.New(errs.Invalid, "bad filter: %w", err)
 	}
 	p := &Program{root: root, labels: c.labels, wholeRows: t.contains(Condition), batch: batch{ctx: ctx, account: c.account}}
+	p.tree, p.readsValues = t, slices.ContainsFunc([]Op{ValueRegex, ValueRange, ValueBitmask}, t.contains)
 	p.heldMemory.Account, p.outMemory.Account = c.account, c.account
 	return p, nil
 }
@@ -115,6 +119,36 @@ func (p *Program) Feed(s block.Span, out *block.Block) (err error) {
 	return p.hold(s.Block, tail, s.To)
 }
 
+// Sift is Feed for a span of which only the rows need be loaded. If all its cells pass as they are, it may add none to out, and report true.
+func (p *Program) Sift(s block.Span, out *block.Block) (whole bool, err error) {
+	defer confine(&err)
+	if p.tree.passesAll(s.Block) {
+		return true, p.batch.ctx.Err()
+	}
+	load := s.Block.LoadKeys
+	if p.readsValues || p.wholeRows {
+		load = s.Block.Load
+	}
+	if err := load(); err != nil {
+		return false, err
+	} else if p.wholeRows {
+		return false, p.Feed(s, out)
+	}
+	if err := p.pick(s); err != nil || len(p.picks) == 0 {
+		return false, p.explain(s, err)
+	}
+	whole = len(p.picks) == s.To-s.From
+	for i := 0; whole && i < len(p.picks); i++ {
+		whole = int(p.picks[i].index) == s.From+i && !p.picks[i].changed()
+	}
+	if whole {
+		return true, nil
+	} else if err := s.Block.Load(); err != nil {
+		return false, err
+	}
+	return false, p.explain(s, p.emit(out))
+}
+
 // End says that the last row fed is over. More rows may be fed after it.
 func (p *Program) End(out *block.Block) (err error) {
 	if p == nil {
@@ -156,6 +190,15 @@ func (p *Program) run(s block.Span, out *block.Block) error {
 	if s.From == s.To {
 		return nil
 	}
+	err := p.pick(s)
+	if err == nil {
+		err = p.emit(out)
+	}
+	return p.explain(s, err)
+}
+
+// pick sets p.picks to what passes of a span.
+func (p *Program) pick(s block.Span) error {
 	b := &p.batch
 	b.cells, b.sunk = s.Block, b.sunk[:0]
 	p.picks = p.root(b, p.number(s))
@@ -166,10 +209,10 @@ func (p *Program) run(s block.Span, out *block.Block) error {
 		p.picks = b.join(p.picks, b.sunk)
 		sortPicks(p.picks)
 	}
-	err := b.err
-	if err == nil {
-		err = p.emit(out)
-	}
+	return b.err
+}
+
+func (*Program) explain(s block.Span, err error) error {
 	if errors.Is(err, errOverflow) {
 		return errs.New(errs.Precondition, "the filter makes too many copies of the cells near row %s: interleave less",
 			keys.Quote(s.Block.Row(s.From)))
@@ -183,22 +226,28 @@ func (p *Program) number(s block.Span) []pick {
 	if p.batch.err != nil {
 		return picks
 	}
-	key, family, qualifier := last.key, last.family, last.qualifier
+	b := s.Block
 	var c cell.Cell
-	for i := s.From; i < s.To; i++ {
-		s.Block.Cell(i, &c)
-		if !bytes.Equal(c.Row, key) {
+	b.Cell(s.From, &c)
+	sameRow := bytes.Equal(c.Row, last.key)
+	sameColumn := sameRow && bytes.Equal(c.Qualifier, last.qualifier) && bytes.Equal(c.Family, last.family)
+	mayRepeat := b.Encoded() == nil || b.Summary().Versions
+	for i := s.From; i < s.To; sameRow, sameColumn = false, false {
+		if !sameRow {
 			last.row++
-			last.column++
-		} else if !bytes.Equal(c.Qualifier, qualifier) || !bytes.Equal(c.Family, family) {
-			last.column++
 		}
-		key, family, qualifier = c.Row, c.Family, c.Qualifier
-		picks = append(picks, pick{index: int32(i), row: last.row, column: last.column})
+		for end := b.RowEnd(i, s.To); i < end; i++ {
+			if !sameColumn {
+				last.column++
+			}
+			picks = append(picks, pick{index: int32(i), row: last.row, column: last.column})
+			sameColumn = mayRepeat && i+1 < end && b.SameColumn(i, i+1)
+		}
 	}
-	last.key = append(last.key[:0], key...)
-	last.family = append(last.family[:0], family...)
-	last.qualifier = append(last.qualifier[:0], qualifier...)
+	b.Cell(s.To-1, &c)
+	last.key = append(last.key[:0], c.Row...)
+	last.family = append(last.family[:0], c.Family...)
+	last.qualifier = append(last.qualifier[:0], c.Qualifier...)
 	return picks
 }
 
@@ -210,7 +259,7 @@ func (p *Program) emit(out *block.Block) error {
 			return err
 		}
 		n, first := 1, picks[0]
-		if first.changed() {
+		if first.changed() || len(picks) > 1 && picks[1].index != first.index+1 {
 			c := *p.batch.cell(first)
 			if first.label != 0 {
 				c = c.WithLabel(p.labels[first.label-1])

@@ -209,6 +209,32 @@ func keepCells(test func(*cell.Cell) bool) step {
 	return keep(func(b *batch, k pick) bool { return test(b.cell(k)) })
 }
 
+// keepColumns is keepCells for a test of only the family and the qualifier. Rows mostly have the same columns, so it
+// repeats its verdict on the pick that had the same place in the row before.
+func keepColumns(test func(*cell.Cell) bool) step {
+	return func(b *batch, in []pick) []pick {
+		var verdicts [32]struct {
+			index       int32
+			known, kept bool
+		}
+		var place rank
+		out := in[:0]
+		for _, k := range in {
+			v := &verdicts[place.next(k.row)%len(verdicts)]
+			if !v.known || !b.cells.SameColumn(int(v.index), int(k.index)) {
+				if b.stopped(1) {
+					return out
+				}
+				v.index, v.known, v.kept = k.index, true, test(b.cell(k))
+			}
+			if v.kept {
+				out = append(out, k)
+			}
+		}
+		return out
+	}
+}
+
 // keepRows asks about each row once.
 func keepRows(test func(key []byte) bool) step {
 	var row uint32

@@ -120,13 +120,14 @@ func (a *answer) feed(s block.Span) error {
 	if a.program == nil {
 		return a.out.add(s)
 	}
-	if err := s.Block.Load(); err != nil {
+	whole, err := a.program.Sift(s, &a.out.filtered)
+	if err != nil {
 		return err
+	} else if !whole {
+		return a.drainFilter()
 	}
-	if err := a.program.Feed(s, &a.out.filtered); err != nil {
-		return err
-	}
-	return a.drainFilter()
+	a.passed.count(s, math.MaxInt64)
+	return a.out.add(s)
 }
 
 func (a *answer) endRow() error {

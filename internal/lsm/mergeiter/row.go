@@ -1,0 +1,173 @@
+package mergeiter
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
+)
+
+// minSkipCells is how many useless cells of a row the merge passes one by one, before it has the layers skip the rest.
+const minSkipCells = 8
+
+// Skipper is a Cursor that can leave out the rest of a long column or a wide row without reading it.
+type Skipper interface {
+	// Skip says that what is left of a cell's column, or of its whole row, is of no use. The
+	// cursor has yielded all that comes before the cell. Its last span stays valid.
+	Skip(c *cell.Cell, wholeRow bool)
+}
+
+// sift puts a source's cells before end through the sieve. If it is only
+// finishing a row, it stops as soon as the rest may be clean.
+func (m *merger) sift(s *source, end int) error {
+	b := s.span.Block
+	if err := b.Load(); err != nil {
+		return err
+	}
+	finishing := m.sieve.inRow(s.row)
+	i := s.span.From
+	for i < end && m.out.Size() < gatherBytes && (!finishing || m.sieve.inRow(b.Row(i))) {
+		b.Cell(i, &s.cell)
+		if i++; !m.offer(s) || finishing && end-i >= minPassCells && m.needsNoSieve(s) {
+			break
+		}
+	}
+	m.take(s, i)
+	m.sifted = true
+	return nil
+}
+
+// mergeRow merges a row that several sources have, until one of them has no more of it in its span.
+// If it stops instead at a long run of one source's cells that are clean, it returns their end, and that source is the next.
+func (m *merger) mergeRow() (clean int, _ error) {
+	row := m.ready[len(m.ready)-1].row
+	m.takeRivals(row)
+	for _, s := range m.rivals {
+		if err := s.span.Block.LoadKeys(); err != nil {
+			return 0, err
+		}
+		s.span.Block.Cell(s.span.From, &s.cell)
+	}
+	// The time windows of a wide row each have a long run of its cells. So a source is compared only with the second, until that comes first.
+	var s, second *source
+	for m.out.Size() < gatherBytes {
+		if second == nil || compareCells(s, second) > 0 {
+			s, second = m.firstTwoRivals()
+			if clean = m.cleanRun(s, second); clean > 0 {
+				break
+			}
+		}
+		b := s.span.Block
+		if err := b.Load(); err != nil {
+			return 0, err
+		}
+		s.cell.Value = b.PutValue(s.span.From)
+		more := m.offer(s)
+		if s.span.From, m.sifted = s.span.From+1, true; !more || s.span.From == s.span.To || !bytes.Equal(b.Row(s.span.From), row) {
+			break
+		}
+		b.Cell(s.span.From, &s.cell)
+	}
+	for _, other := range m.rivals {
+		if other != s || clean == 0 {
+			m.place(other)
+		}
+	}
+	if clean > 0 {
+		m.ready = append(m.ready, s)
+	}
+	return clean, nil
+}
+
+// takeRivals moves the next sources that are at a row from ready to rivals.
+func (m *merger) takeRivals(row []byte) {
+	first := len(m.ready)
+	for first > 0 && bytes.Equal(m.ready[first-1].row, row) {
+		first--
+	}
+	m.rivals, m.ready = append(m.rivals[:0], m.ready[first:]...), m.ready[:first]
+}
+
+func compareCells(a, b *source) int { return Order(&a.cell, &b.cell, a.age, b.age) }
+
+func (m *merger) firstTwoRivals() (first, second *source) {
+	for _, s := range m.rivals {
+		switch {
+		case second != nil && compareCells(s, second) > 0:
+		case first == nil || compareCells(s, first) < 0:
+			first, second = s, first
+		default:
+			second = s
+		}
+	}
+	return first, second
+}
+
+// needsNoSieve reports whether only a put with the same timestamp could hide a source's next cells of its row.
+func (m *merger) needsNoSieve(s *source) bool {
+	return !m.ranked && !s.summary.Deletes && s.summary.MinTimestamp >= m.safeFrom && m.sieve.limits.RowCells == 0 && !m.sieve.hasDeletesIn(s.row)
+}
+
+// cleanRun returns the end of the cells of s that come before the second's, if they are many and known to be live; or else 0.
+func (m *merger) cleanRun(s, second *source) int {
+	var c cell.Cell
+	after := func(i int) bool {
+		if !bytes.Equal(s.span.Block.Row(i), s.cell.Row) {
+			return true
+		}
+		s.span.Block.Cell(i, &c)
+		return cell.CompareInRow(&c, &second.cell) >= 0
+	}
+	// The last few cells of a block count as many, or a client could not be sent the block as it is.
+	least := min(s.span.From+minPassCells, s.span.To)
+	if !m.needsNoSieve(s) || after(least-1) || m.sifted && m.sieve.repeats(&s.cell) {
+		return 0
+	}
+	return least + sort.Search(s.span.To-least, func(i int) bool { return after(least + i) })
+}
+
+// offer reports false if it is time to skip.
+func (m *merger) offer(s *source) bool {
+	if m.sieve.Keep(&s.cell, s.age) && (m.keepDeletes || s.cell.Kind == cell.Put) {
+		m.out.Add(&s.cell)
+	} else if m.out.Len() == 0 {
+		m.dead++
+	}
+	return m.sieve.useless < minSkipCells
+}
+
+// skip drops the rest of the column or row that the sieve has no more use for.
+func (m *merger) skip() error {
+	m.spent = cell.Cell{Row: m.sieve.row, Family: m.sieve.family, Qualifier: m.sieve.qualifier}
+	wholeRow := m.sieve.rowIsFull()
+	m.sieve.useless = 0
+	m.takeRivals(m.spent.Row)
+	for _, s := range slices.Concat(m.rivals, m.dry) {
+		if skipper, ok := s.Cursor.(Skipper); ok {
+			skipper.Skip(&m.spent, wholeRow)
+		}
+	}
+	for _, s := range m.rivals {
+		if err := s.span.Block.LoadKeys(); err != nil {
+			return err
+		}
+		s.span.From = skipIn(s.span, &m.spent, wholeRow)
+		m.place(s)
+	}
+	return nil
+}
+
+func skipIn(s block.Span, spent *cell.Cell, wholeRow bool) int {
+	var c cell.Cell
+	return s.From + sort.Search(s.To-s.From, func(i int) bool {
+		s.Block.Cell(s.From+i, &c)
+		return !Skips(spent, wholeRow, &c)
+	})
+}
+
+// Skips reports whether a call of Skip covers a later cell.
+func Skips(spent *cell.Cell, wholeRow bool, c *cell.Cell) bool {
+	return bytes.Equal(c.Row, spent.Row) && (wholeRow || bytes.Equal(c.Family, spent.Family) && bytes.Equal(c.Qualifier, spent.Qualifier))
+}
