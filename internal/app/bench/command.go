@@ -39,5 +39,6 @@ func Command(connect scenario.Connect) *cobra.Command {
 	cmd.AddCommand(headline.Command(connect), hotrange.Command(connect), overload.Command(connect),
 		recovery.Command(connect), scale.Command(connect), history.Command(connect), queries.Command(connect), chaos.Command(connect))
 	cmd.AddCommand(features.Command(connect))
+	cmd.AddCommand(headline.FloodCommand())
 	return cmd
 }

@@ -35,13 +35,23 @@ type disturbReport struct {
 	AloneRowsPerS   report.Figure `json:"alone_rows_per_s"`
 	OtherWritesPerS report.Figure `json:"other_writes_per_s"`
 	DropsPerS       report.Figure `json:"drops_per_s"`
+
+	// The nodes' busy cores: before the disturbance, during it, and with a flood's readers alone.
+	CalmCores      report.Figure `json:"calm_cores"`
+	DisturbedCores report.Figure `json:"disturbed_cores"`
+	AloneCores     report.Figure `json:"alone_cores"`
+	IdleShare      report.Figure `json:"idle_share"` // How much of the cores that were idle the disturbance took.
+}
+
+func busyCores(from, to mark) report.Figure {
+	return report.Figure((to.nodes.CPUSeconds - from.nodes.CPUSeconds) / to.at.Sub(from.at).Seconds())
 }
 
 // runDisturbed is a steady phase in two halves, after a warm-up. A disturbance goes on until its
 // context ends with the second half, except that a kill is over when it is mended.
 func (r *run) runDisturbed(ctx context.Context) error {
 	none := report.Unmeasured
-	out := &disturbReport{ExportRowsPerS: none, AloneRowsPerS: none, OtherWritesPerS: none, DropsPerS: none}
+	out := &disturbReport{ExportRowsPerS: none, AloneRowsPerS: none, OtherWritesPerS: none, DropsPerS: none, AloneCores: none, IdleShare: none}
 	out.Kind, out.TabletsBackS = r.disturb, none
 	r.record.disturb = out
 	harm := map[string]scenario.Job{freezeStore: r.freezeStore, slowDisk: r.stutterStore, export: r.export, flood: r.flood}[r.disturb]
@@ -75,7 +85,17 @@ func (r *run) runDisturbed(ctx context.Context) error {
 	if err := r.runStep(ctx, "warm", r.rate, half/2); err != nil {
 		return err
 	}
-	err := out.Halves(&r.crews[0], half, harm, func(disturbed bool, job scenario.Job) error {
+	calm := r.mark()
+	metered := func(ctx context.Context) error {
+		from := r.mark()
+		err := harm(ctx)
+		out.CalmCores, out.DisturbedCores = busyCores(calm, from), busyCores(from, r.mark())
+		if cores, _ := local.ParseCPUs(r.rig.ServerCPUs); report.Figure(len(cores)) > out.CalmCores {
+			out.IdleShare = (out.DisturbedCores - out.CalmCores) / (report.Figure(len(cores)) - out.CalmCores)
+		}
+		return err
+	}
+	err := out.Halves(&r.crews[0], half, metered, func(disturbed bool, job scenario.Job) error {
 		if disturbed {
 			return r.runStep(ctx, "upset", r.rate, half, job)
 		}

@@ -14,13 +14,11 @@ import (
 	"github.com/terntables/tern/internal/app/bench/load"
 	"github.com/terntables/tern/internal/app/bench/report"
 	"github.com/terntables/tern/internal/app/bench/scenario"
-	"github.com/terntables/tern/internal/base/parallel"
 )
 
 // The disturbances in this file are other users of the cluster. Each has connections of its own.
 
 const (
-	floodReaders = 16
 	// The table whose ranges are dropped holds this part of a day, and is cut into so many ranges.
 	droppedDayShare = 8
 	droppedRanges   = 1000
@@ -32,54 +30,39 @@ func timeIsUp(ctx context.Context, err error) bool {
 	return !errors.Is(err, fleet.ErrWrong) && (ctx.Err() != nil || time.Now().After(deadline))
 }
 
-// readWholeTable has each of some clients scan the table again and again, until ctx ends.
-func (r *run) readWholeTable(ctx context.Context, readers int, options ...tern.ReadOption) (rowsPerS report.Figure, _ error) {
-	var rows atomic.Int64
-	start := time.Now()
-	err := parallel.Times(ctx, readers, readers, func(ctx context.Context, _ int) error {
-		client, err := r.rig.Own.Connect(ctx)
-		if err != nil {
-			return err
-		}
-		defer client.Close()
-		store := api.NewNative(client.Table(r.table), r.shape.Columns())
-		for err == nil {
-			check, read := r.crews[0].Writers.NewExport(), int64(0)
-			err = store.Export(ctx, func(row *fleet.Row) error { read++; return check.Row(row) }, options...)
-			if err == nil {
-				err = check.End()
-			}
-			rows.Add(read)
-		}
+// repeatScan adds up the rows of one scan after another, until ctx ends.
+func repeatScan(ctx context.Context, rows *atomic.Int64, scan func() (int64, error)) error {
+	for {
+		read, err := scan()
+		rows.Add(read)
 		if timeIsUp(ctx, err) {
 			return nil
+		} else if err != nil {
+			return fmt.Errorf("reading the whole table: %w", err)
 		}
-		return fmt.Errorf("reading the whole table: %w", err)
-	})
-	return report.Figure(float64(rows.Load()) / time.Since(start).Seconds()), err
+	}
+}
+
+func checkWholeTable(ctx context.Context, store *api.Native, check *fleet.Export, options ...tern.ReadOption) (rows int64, err error) {
+	if err := store.Export(ctx, func(row *fleet.Row) error { rows++; return check.Row(row) }, options...); err != nil {
+		return rows, err
+	}
+	return rows, check.End()
 }
 
 // export is one reader, which says that its rows need not be cached.
-func (r *run) export(ctx context.Context) (err error) {
+func (r *run) export(ctx context.Context) error {
+	client, err := r.rig.Own.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	var rows atomic.Int64
+	store, start := api.NewNative(client.Table(r.table), r.shape.Columns()), time.Now()
+	err = repeatScan(ctx, &rows, func() (int64, error) { return checkWholeTable(ctx, store, r.crews[0].Writers.NewExport(), tern.Once()) })
 	out := r.record.disturb
-	out.ExportRowsPerS, err = r.readWholeTable(ctx, 1, tern.Once())
+	out.ExportRowsPerS = report.Figure(float64(rows.Load()) / time.Since(start).Seconds())
 	out.What = fmt.Sprintf("one client scanned the whole table, at %v rows a second", out.ExportRowsPerS)
-	return err
-}
-
-// flood is many readers, which say nothing of themselves.
-func (r *run) flood(ctx context.Context) (err error) {
-	out := r.record.disturb
-	out.ExportRowsPerS, err = r.readWholeTable(ctx, floodReaders)
-	out.What = fmt.Sprintf("%d clients scanned the whole table, at %v rows a second", floodReaders, out.ExportRowsPerS)
-	return err
-}
-
-// floodAlone measures what the same readers get from a cluster that does nothing else.
-func (r *run) floodAlone(ctx context.Context, length time.Duration) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, length)
-	defer cancel()
-	r.record.disturb.AloneRowsPerS, err = r.readWholeTable(ctx, floodReaders)
 	return err
 }
 
@@ -103,19 +86,6 @@ func (r *run) newNeighbour(ctx context.Context) (*neighbour, error) {
 	}
 	store := api.NewNative(client.Table(table), r.shape.Columns())
 	return &neighbour{run: r, client: client, table: table, writers: load.NewWriters(r.fleet, r.shape, store)}, nil
-}
-
-// writeFlatOut stops at ctx's deadline, and waits for the batches that it has sent by then.
-func (n *neighbour) writeFlatOut(ctx context.Context) error {
-	deadline, _ := ctx.Deadline()
-	did, err := n.writers.Run(context.WithoutCancel(ctx), 0, time.Until(deadline))
-	if err != nil {
-		return fmt.Errorf("writing to another table: %w", err)
-	}
-	out := n.record.disturb
-	out.OtherWritesPerS = report.Figure(float64(did.Readings) / did.Elapsed.Seconds())
-	out.What = fmt.Sprintf("one client wrote to another table, at %v readings a second", out.OtherWritesPerS)
-	return nil
 }
 
 // fillForDrops leaves rows both in files and in memtables.

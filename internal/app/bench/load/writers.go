@@ -120,6 +120,11 @@ func (ws *Writers) NewExport() *fleet.Export {
 		func(d fleet.Device) int64 { return ws.each[d.Writer()].begun(d) })
 }
 
+// AcknowledgedTurns returns how many of a device's turns are acknowledged with no gap.
+func (ws *Writers) AcknowledgedTurns(d fleet.Device) int64 {
+	return ws.each[d.Writer()].acknowledged(d)
+}
+
 // Acknowledged returns the sum of all runs so far. It may be called during one.
 func (ws *Writers) Acknowledged() fleet.Tally {
 	return fleet.Tally{Readings: ws.readings.Load(), Bytes: ws.bytes.Load()}

@@ -52,6 +52,7 @@ type Rig struct {
 	Manifest    *local.Manifest // Nil if only its masters are known.
 
 	ServerCPUs, ClientCPUs string // Empty if not pinned by us.
+	SpareCores             []int  // Those that neither has, or nil.
 
 	Own     *local.Cluster // Nil if the cluster was given,
 	dir     string         // and then this is empty.
@@ -80,6 +81,11 @@ func openRig(ctx context.Context, connect Connect, s *Setup, progress io.Writer)
 	} else {
 		serverCores, clientCores = meter.Divide(meter.AllowedCores(), serverCores, clientCores)
 		r.ServerCPUs = meter.FormatCores(serverCores)
+		for _, core := range meter.AllowedCores() {
+			if clientCores != nil && !slices.Contains(serverCores, core) && !slices.Contains(clientCores, core) {
+				r.SpareCores = append(r.SpareCores, core)
+			}
+		}
 		err = r.start(ctx, s)
 	}
 	if err == nil && clientCores != nil { // Only now, or the nodes would inherit the cores.
