@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -38,19 +39,15 @@ type entries struct {
 	fixedTime bool             // The user chose it, so it also fills in a timestamp that was left empty.
 	now       tern.Timestamp   // When the records were read.
 
-	records []line
+	*arena
 	preview *[]tern.Cell // Gets every cell, unless it is nil.
 	stamped bool         // Some cell has been given timestamp.
 	tooOld  error        // By that, it has expired.
 
-	// The lines have slices of these.
-	mutations []tern.Mutation
-	unstamped []unstamped
-	prints    []fingerprint
-
 	// Of the record in hand.
-	line  line
-	bytes int
+	line          line
+	bytes         int
+	firstMutation int
 	// asExported says that an export could have written it. A parser clears that before it reads text or times.
 	asExported bool
 	fields     [][]byte
@@ -60,6 +57,26 @@ type entries struct {
 	reading    []mapping.Field
 	mapper     *mapping.Mapper
 	json       *mapping.JSON
+}
+
+// arena is the memory that a chunk's records take, which is ten times their text. A later chunk uses it again.
+type arena struct {
+	records []line
+	// The lines have slices of these.
+	mutations []tern.Mutation
+	unstamped []unstamped
+	prints    []fingerprint
+}
+
+var spareArenas = sync.Pool{New: func() any { return new(arena) }}
+
+// recycle ends the use of the entries.
+func (e *entries) recycle() {
+	clear(e.records)
+	clear(e.mutations)
+	clear(e.unstamped)
+	spareArenas.Put(&arena{e.records[:0], e.mutations[:0], e.unstamped[:0], e.prints[:0]})
+	e.arena = nil
 }
 
 // line is a record that has been parsed.
@@ -77,14 +94,17 @@ type line struct {
 }
 
 func (e *entries) addAll(parse parser, text []byte, records []record) {
-	e.records, e.mutations = make([]line, 0, len(records)), make([]tern.Mutation, 0, len(records))
+	e.arena = spareArenas.Get().(*arena)
 	if e.mapping != nil {
 		e.mapper = e.mapping.NewMapper()
 	}
-	for _, r := range records {
+	for i, r := range records {
 		e.line = line{record: r}
 		e.line.why = e.add(parse, text[r.from:r.to])
-		e.records = append(e.records, e.line)
+		if e.records = append(e.records, e.line); i == 0 { // The others are probably like it.
+			cells := min(len(e.mutations)*len(records), len(text))
+			e.records, e.mutations, e.prints = slices.Grow(e.records, len(records)), slices.Grow(e.mutations, cells), slices.Grow(e.prints, cells)
+		}
 	}
 }
 
@@ -93,44 +113,35 @@ func (e *entries) add(parse parser, record []byte) error {
 	if !utf8.Valid(record) {
 		return errNotText
 	}
-	e.mutations, e.unstamped, e.prints = unusedPart(e.mutations), unusedPart(e.unstamped), unusedPart(e.prints)
-	e.bytes, e.asExported, e.lastTime = 0, true, nil
+	mutations, unstamped, prints := len(e.mutations), len(e.unstamped), len(e.prints) // Before this record.
+	e.firstMutation, e.bytes, e.asExported, e.lastTime = mutations, 0, true, nil
 	key, err := parse(e, record)
 	if err == nil {
 		key, err = e.unescape(key)
 	}
-	switch n := len(e.mutations); {
+	switch n := len(e.mutations) - mutations; {
 	case err != nil:
 	case n == 0:
 		err = errors.New("it has no cells")
 	case n > cell.MaxMutations || e.bytes+n*len(key) > cell.MaxRowBytes:
 		err = fmt.Errorf("it has over %d cells or %d bytes: spread the row over several lines", cell.MaxMutations, cell.MaxRowBytes)
-	case e.repeatsAColumn():
+	case e.repeatsAColumn(e.unstamped[unstamped:]):
 		err = errors.New("it has two values for one column, and no timestamps to tell them apart")
 	default:
 		err = schema.CheckRowKey(key)
 	}
 	l := &e.line
-	l.key, l.row, l.mutations, l.unstamped, l.prints = key, xxhash.Sum64(key), e.mutations, e.unstamped, e.prints
+	l.key, l.row, l.mutations, l.unstamped, l.prints = key, xxhash.Sum64(key), e.mutations[mutations:], e.unstamped[unstamped:], e.prints[prints:]
 	return err
 }
 
-// unusedPart returns an empty slice for the next line, so that many lines share an allocation.
-func unusedPart[T any](last []T) []T {
-	const linesAtOnce, most = 256, 4096
-	if cap(last)-len(last) < len(last) {
-		return make([]T, 0, min(linesAtOnce*len(last), most))
-	}
-	return last[len(last):]
-}
-
-func (e *entries) repeatsAColumn() bool {
+func (e *entries) repeatsAColumn(cells []unstamped) bool {
 	e.columns = e.columns[:0]
-	for i := range e.unstamped {
-		e.columns = append(e.columns, e.unstamped[i].column)
+	for i := range cells {
+		e.columns = append(e.columns, cells[i].column)
 	}
 	slices.Sort(e.columns)
-	return len(slices.Compact(e.columns)) < len(e.unstamped)
+	return len(slices.Compact(e.columns)) < len(cells)
 }
 
 // put takes the timestamp and the value as they are written.
@@ -172,7 +183,8 @@ func (e *entries) putChecked(f *schema.Family, qualifier []byte, ts tern.Timesta
 			errTooOld, f.Name, ts.Time().UTC().Format(time.RFC3339))
 	}
 	e.line.cells++
-	put := unstamped{at: len(e.mutations), column: 3*xxhash.Sum64String(f.Name) + xxhash.Sum64(qualifier), family: f, qualifier: qualifier, value: value}
+	column := 3*xxhash.Sum64String(f.Name) + xxhash.Sum64(qualifier)
+	put := unstamped{at: len(e.mutations) - e.firstMutation, column: column, family: f, qualifier: qualifier, value: value}
 	if !own && !e.fixedTime {
 		e.unstamped = append(e.unstamped, put)
 	} else if !expired {
@@ -209,10 +221,16 @@ func (e *entries) good(yield func(*line) bool) {
 	}
 }
 
-// enter adds the good lines to a ledger, and counts their cells.
-func (e *entries) enter(written *ledger) (cells, expired int64) {
+// enter adds the good lines to a ledger.
+func (e *entries) enter(written *ledger) {
 	for l := range e.good {
 		written.add(l)
+	}
+}
+
+// count counts the cells of the good lines.
+func (e *entries) count() (cells, expired int64) {
+	for l := range e.good {
 		cells, expired = cells+int64(l.cells), expired+int64(l.expired)
 	}
 	return cells, expired

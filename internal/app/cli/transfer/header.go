@@ -159,7 +159,7 @@ func (h *header) addColumn(at int, name string, blank entries) error {
 	}
 	qualifier, err := blank.unescape(qualifier)
 	if err == nil {
-		blank.escapes = Escaped
+		blank.escapes, blank.arena = Escaped, new(arena)
 		err = blank.put(family, qualifier, nil, make([]byte, 8)) // Any family can hold that.
 	}
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,7 +38,7 @@ const (
 
 // Import writes the records of a text to a table.
 //
-// Chunks of the text are parsed side by side, and then given to one BulkWriter in
+// Chunks of the text are parsed side by side, and then given to the writers in
 // their order, so of two lines for one cell and timestamp the later wins. Every cell has a timestamp
 // that is in the progress file before the cell is sent. Writing a stretch of the text again therefore
 // changes nothing, which is what makes it safe to resend and to resume.
@@ -142,16 +143,15 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	writing, stop := outlast(ctx, writeGrace)
 	defer stop(nil)
 	var retried atomic.Pointer[error]
-	writer := im.Client.Table(im.Table).NewBulkWriter(im.watchRetries(writing, &retried), tern.BulkOptions{
-		AtLeastOnce: true,
-		OnFailure:   func(row []byte, err error) { stop(fmt.Errorf("writing row %s: %w", keys.Quote(row), err)) },
+	writer := newWriters(im.watchRetries(writing, &retried), im.Client.Table(im.Table), func(row []byte, err error) {
+		stop(fmt.Errorf("writing row %s: %w", keys.Quote(row), err))
 	})
 	read := &backlog{chunks: make(chan *chunk, readAheadBytes/chunkOverheadBytes), room: semaphore.NewWeighted(readAheadBytes)}
 	go im.readChunks(writing, text, parse, blank, earlier, read)
 	written := newLedger(im.Pipe)
 	defer written.close()
 	err = im.writeChunks(writing, read, writer, earlier, written)
-	if err = cmp.Or(err, writer.Close()); err != nil {
+	if err = cmp.Or(err, writer.close()); err != nil {
 		err = cmp.Or(context.Cause(writing), err)
 	} else {
 		im.Repeats, err = written.repeats(writing)
@@ -306,7 +306,7 @@ var (
 )
 
 // writeChunks writes nothing until it has passed what the earlier run did, and found it unchanged.
-func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.BulkWriter, earlier checkpoint, written *ledger) error {
+func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writers, earlier checkpoint, written *ledger) error {
 	now, saved, passed := earlier, earlier, earlier.Bytes == 0
 	var lines int64 // Before the chunk in hand.
 	var order sequence
@@ -320,7 +320,7 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.B
 		case <-ctx.Done():
 			err = ctx.Err()
 		case <-tick:
-			if err = writer.Flush(); err == nil {
+			if err = writer.flush(); err == nil {
 				saved = recent.toSave(now, saved.Stamps)
 				err = im.save(saved)
 			}
@@ -347,17 +347,21 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.B
 			}
 			lines = c.lines
 			order.judge(&c.entries)
-			cells, expired := c.enter(written)
+			cells, expired := c.count()
 			goodCells += cells
 			if err := im.report(c, goodCells > 0); err != nil {
 				return err
 			}
 			recent.separateAll(&c.entries, now, !passed)
+			var entering sync.WaitGroup
+			entering.Go(func() { c.enter(written) })
 			if passed {
 				err = im.write(c, writer, &saved, read.stamps.take(c))
 				now.Expired = im.Expired.Add(expired)
 				now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(cells), im.BadLines.Load()
 			}
+			entering.Wait()
+			c.recycle()
 			passed = c.bytes >= earlier.Bytes
 		}
 		if err != nil {
@@ -366,21 +370,16 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *tern.B
 	}
 }
 
-func (im *Import) write(c *chunk, writer *tern.BulkWriter, saved *checkpoint, stamps []stamp) error {
+func (im *Import) write(c *chunk, writer *writers, saved *checkpoint, stamps []stamp) error {
 	if err := im.saveStamps(saved, stamps); err != nil {
 		return err
 	}
-	for l := range c.good {
-		if err := writer.Add(l.key, l.mutations...); err != nil {
-			return err
-		}
-	}
-	return nil
+	return writer.add(&c.entries)
 }
 
 // stopAt writes and records all that came before the chunk at which the input broke off.
-func (im *Import) stopAt(c *chunk, writer *tern.BulkWriter, now checkpoint) error {
-	if err := writer.Flush(); err != nil {
+func (im *Import) stopAt(c *chunk, writer *writers, now checkpoint) error {
+	if err := writer.flush(); err != nil {
 		return err
 	}
 	if err := im.save(now); err != nil {

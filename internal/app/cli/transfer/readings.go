@@ -123,7 +123,10 @@ func hasName(fields [][]byte, name []byte) bool {
 }
 
 func sameName(field, name []byte) bool {
-	return len(field) >= len(name) && bytes.EqualFold(bytes.TrimSpace(field), name)
+	if len(field) < len(name) || len(name) > 0 && field[0] > ' ' && field[0]|name[0] < utf8.RuneSelf && field[0]|' ' != name[0]|' ' {
+		return false // As nearly every field of every line does.
+	}
+	return bytes.EqualFold(bytes.TrimSpace(field), name)
 }
 
 func (r *Readings) namesAll(fields [][]byte) bool { return len(r.lacking(fields)) == 0 }

@@ -48,7 +48,7 @@ type fingerprint struct {
 
 // ledger lists the cells that an import has written, to find the repeats among them at the end, however far apart they are.
 type ledger struct {
-	seeds [2]maphash.Seed // Together they give 72 bits, which makes a false repeat unlikely even among a billion cells.
+	seed  maphash.Seed // With the choice of a part it gives 72 bits, which makes a false repeat unlikely even among a billion cells.
 	parts [ledgerParts]struct {
 		held    []byte
 		spilled []int64 // Where its blocks are in the file.
@@ -59,7 +59,7 @@ type ledger struct {
 }
 
 func newLedger(endless bool) *ledger {
-	b := &ledger{seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}, room: 1 << 62}
+	b := &ledger{seed: maphash.MakeSeed(), room: 1 << 62}
 	if endless {
 		b.room = maxPipeLedgerBytes
 	}
@@ -79,8 +79,8 @@ func (b *ledger) add(l *line) {
 			continue
 		}
 		id := [...]uint64{l.row, c.column, uint64(c.timestamp)}
-		part := &b.parts[maphash.Comparable(b.seeds[0], id)%ledgerParts]
-		part.held = binary.LittleEndian.AppendUint64(part.held, maphash.Comparable(b.seeds[1], id))
+		part := &b.parts[(id[0]+id[1]+id[2])*0x9e3779b97f4a7c15>>56%ledgerParts] // Fibonacci hashing.
+		part.held = binary.LittleEndian.AppendUint64(part.held, maphash.Comparable(b.seed, id))
 		part.held = binary.LittleEndian.AppendUint64(part.held, uint64(l.first)<<valueBits|c.value>>(64-valueBits))
 		if len(part.held) < ledgerBlockBytes {
 			continue
