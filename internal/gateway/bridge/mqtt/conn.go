@@ -23,6 +23,9 @@ const (
 	// window is how many messages the broker may send ahead of the acknowledgements. It must cover a write to the cluster.
 	window = 8192
 
+	// gatherFor is the pause after the socket has been emptied. Without it, a batch has a message or two, and the broker pays for waking the bridge at each.
+	gatherFor = 2 * time.Millisecond
+
 	connectTimeout = 10 * time.Second
 	keepAlive      = 30 * time.Second
 	pingEvery      = keepAlive / 3
@@ -179,7 +182,9 @@ func (s *Source) read(ctx context.Context, c *conn) error {
 		case s.batches <- bridge.Batch{Messages: messages, Ack: func() { c.write(toSend) }}:
 		case <-ctx.Done(): // Reading goes on until the broker hangs up, so that no reset overtakes the last acknowledgements.
 		}
-		messages, acks, size = nil, nil, 0
+		if messages, acks, size = nil, nil, 0; c.in.Buffered() == 0 {
+			time.Sleep(gatherFor)
+		}
 	}
 }
 
