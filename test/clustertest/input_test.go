@@ -32,6 +32,7 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/relay"
 	"github.com/terntables/tern/test/clustertest"
 )
 
@@ -176,6 +177,11 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 		"huge left-out entry":  {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{1, -math.MaxInt}}},
 		"empty entry":          {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{-1, 0, 1}}},
 		"too few, left out":    {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{-1}}},
+		"no shares":            {string(wire.RelayWrite), wire.SharedWrite{Table: at.Table, Cells: cells}},
+		"empty share":          {string(wire.RelayWrite), wire.SharedWrite{Table: at.Table, Cells: cells, Shares: wire.Shares{{Entries: 2}, {}}}},
+		"too large a share":    {string(wire.RelayWrite), wire.SharedWrite{Table: at.Table, Cells: cells, Shares: wire.Shares{{Entries: 3}}}},
+		"left out of a share":  {string(wire.RelayWrite), wire.SharedWrite{Table: at.Table, Cells: cells, Entries: []int{-1, 3}, Shares: wire.Shares{{Entries: 2}}}},
+		"half a delivery":      {string(relay.Deliver), map[int]any{4: []byte{1, 2, 3}}},
 		"write to the catalog": {string(wire.Write), wire.WriteRequest{Table: ids.Catalog, Cells: cells}},
 		"unknown kind":         {string(wire.CheckAndMutate), wire.CheckAndMutateRequest{Table: at.Table, Row: key(1), Else: []cell.Cell{put(nil), {Family: []byte("f"), Kind: 9}}}},
 		"no steps":             {string(wire.Modify), wire.ModifyRequest{Table: at.Table, Row: key(1)}},
@@ -229,6 +235,7 @@ func (r *rig) samples() map[string]any {
 	row := r.rows(r.catalog(), "target")[0]
 	at, name := row.Location, wire.TableName{Name: "target"}
 	put := cell.Cell{Row: key(1), Family: []byte("f"), Kind: cell.Put}
+	shared := wire.SharedWrite{Table: at.Table, Cells: blocktest.Block([]cell.Cell{put}).Encode(nil, block.Fast), Entries: []int{1}, Shares: wire.Shares{{Entries: 1}}}
 	definition := schema.Table{ID: at.Table, Version: 1}
 	plan := &replay.Plan{ID: "p", Heirs: []string{at.Owner.Addr}, Bequests: []replay.Bequest{{Table: at.Table}}}
 	one := wire.TabletRequest{Name: "target", Key: key(3), Server: at.Owner.Name}
@@ -245,6 +252,9 @@ func (r *rig) samples() map[string]any {
 		string(wire.Unflushed):      wire.UnflushedRequest{Table: at.Table},
 		string(wire.CheckHistory):   wire.Seen{Cluster: "c", Timeline: 1, Revision: 1},
 		string(wire.Write):          wire.WriteRequest{Table: at.Table, Cells: blocktest.Block([]cell.Cell{put}).Encode(nil, block.Fast), Entries: []int{1}},
+		string(wire.RelayWrite):     shared,
+		string(relay.Deliver):       shared,
+		string(wire.AskOutcome):     wire.OutcomeRequest{Table: at.Table, Life: 1},
 		string(wire.CheckAndMutate): wire.CheckAndMutateRequest{Table: at.Table, Row: key(1), Then: []cell.Cell{put}},
 		string(wire.Modify):         wire.ModifyRequest{Table: at.Table, Row: key(1), Steps: []wire.Step{{Family: put.Family, Increment: new(int64(1))}}},
 		string(wire.Read):           wire.ReadRequest{Table: at.Table, Ranges: keys.Set{keys.Prefix([]byte("0"))}, Reverse: true, Limit: 1},

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/cluster/relaygroup"
@@ -23,7 +25,7 @@ import (
 // The answers that go to a node count too.
 func (tr *trial) tallyRelaying(calls *tally) (stop func()) {
 	return tr.Intercept(func(s world.Step) world.Fate {
-		if (s.What == string(wire.Write) || strings.HasPrefix(s.What, "relay")) && tr.named(s.To.Name) != nil {
+		if (s.What == string(wire.Write) || strings.HasPrefix(s.What, "relay-") || s.What == string(relay.Deliver)) && tr.named(s.To.Name) != nil {
 			calls.add(s.What, 1)
 		}
 		return world.Proceed
@@ -286,6 +288,31 @@ func TestARelayedWriteCannotLandOnceItsCallHasReturned(t *testing.T) {
 				if calls := st.callsOf(func() { st.must(put(st.within(serviceLimit), st.writer, "a", "new")) }); calls[string(wire.RelayWrite)] > 0 {
 					t.Errorf("the next write took %v", calls)
 				}
+			})
+		})
+	}
+}
+
+func TestARelayedWriteOfAGatewayNeedsItsCallerAndItsLease(t *testing.T) {
+	for name, gateway := range map[string]func(*relayStage, context.Context) context.Context{
+		"its caller has given up unheard": func(st *relayStage, ctx context.Context) context.Context {
+			defer st.put("a", "new")
+			return client.WithCaller(ctx, time.Now(), func(context.Context) error { return errs.New(errs.Busy, "no answer to a ping") })
+		},
+		"it has lost its lease": func(st *relayStage, ctx context.Context) context.Context {
+			st.put("a", "new")
+			time.Sleep(time.Second)
+			return late.WithPermit(ctx, func() (ids.Incarnation, error) { return 1 << 40, nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onRelayStage(t, func(st *relayStage) {
+				ctx := gateway(st, st.within(3*time.Second))
+				var err error
+				if calls := st.callsOf(func() { err = put(ctx, st.writer, "a", "old") }); err == nil || calls[string(wire.RelayWrite)] != 1 {
+					t.Errorf("the write took %v, and ended with %v", calls, err)
+				}
+				st.expect("a", "new")
 			})
 		})
 	}

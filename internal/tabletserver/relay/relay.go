@@ -23,6 +23,10 @@ import (
 // beatEvery is the time between a busy relay's calls to one owner. The cost of a group is nearly inverse to it, and a batch may take 50 ms.
 const beatEvery = 20 * time.Millisecond
 
+// maxHeldBytes bounds the decoded cells of the writes that a relay has yet to answer, each counted with cellOverheadBytes.
+// That is a million rows a second for as long as it waits for a slow owner.
+const maxHeldBytes, cellOverheadBytes = 48 << 20, 48
+
 // Config describes the server that a Relay is part of.
 type Config struct {
 	Name string
@@ -44,6 +48,8 @@ type Relay struct {
 	sentAt time.Time // Of the last beat.
 	lone   bool      // That beat had only one write.
 	writes int       // Those that have not been answered.
+
+	held atomic.Int64 // See maxHeldBytes.
 
 	beats, rows, refused, unknown atomic.Int64
 }
@@ -84,10 +90,21 @@ func (r *Relay) write(_ context.Context, request *wire.SharedWrite) (*wire.Share
 	if r.Unfit() {
 		return nil, errUnfit
 	}
-	seats, b, err := r.board(request)
-	if err != nil {
-		return nil, err
+	cells := blocks.Get().(*block.Block)
+	if err := open(request, cells); err != nil {
+		return nil, errs.New(errs.Invalid, "malformed write: %w", err)
 	}
+	weight := int64(cells.Size() + cells.Len()*cellOverheadBytes)
+	defer r.held.Add(-weight)
+	if r.held.Add(weight) > maxHeldBytes {
+		return nil, errs.New(errs.Busy, "the relay has no room for more writes")
+	}
+	if err := cells.Load(); err != nil {
+		return nil, errs.New(errs.Invalid, "malformed write: %w", err)
+	}
+	seats, b := r.board(request, cells)
+	cells.Reset()
+	blocks.Put(cells)
 	<-b.over
 	r.mu.Lock()
 	r.writes--
@@ -113,13 +130,8 @@ func (r *Relay) write(_ context.Context, request *wire.SharedWrite) (*wire.Share
 
 var blocks = sync.Pool{New: func() any { return new(block.Block) }}
 
-// board copies each share into its owner's delivery of the next beat. If it fails, it has copied none.
-func (r *Relay) board(request *wire.SharedWrite) ([]seat, *beat, error) {
-	cells := blocks.Get().(*block.Block)
-	defer func() { cells.Reset(); blocks.Put(cells) }()
-	if err := decode(request, cells); err != nil {
-		return nil, nil, errs.New(errs.Invalid, "malformed write: %w", err)
-	}
+// board copies each share into its owner's delivery of the next beat.
+func (r *Relay) board(request *wire.SharedWrite, cells *block.Block) ([]seat, *beat) {
 	seats := make([]seat, len(request.Shares))
 
 	r.mu.Lock()
@@ -139,11 +151,11 @@ func (r *Relay) board(request *wire.SharedWrite) ([]seat, *beat, error) {
 			seats[i] = seat{d, len(d.shares) - 1}
 		}
 	}
-	return seats, b, nil
+	return seats, b
 }
 
-// decode loads the request's cells, and checks that its entries and shares cover them exactly.
-func decode(request *wire.SharedWrite, cells *block.Block) error {
+// open opens the request's cells, and checks that its entries and shares cover them exactly.
+func open(request *wire.SharedWrite, cells *block.Block) error {
 	if err := cells.Open(request.Cells); err != nil {
 		return err
 	}
@@ -166,7 +178,7 @@ func decode(request *wire.SharedWrite, cells *block.Block) error {
 	if entries != 0 || covered != cells.Len() {
 		return errs.New(errs.Invalid, "its cells, entries and shares do not match")
 	}
-	return cells.Load()
+	return nil
 }
 
 func sum(numbers []int) (total int) {

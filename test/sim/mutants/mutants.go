@@ -274,6 +274,11 @@ var mutants = []mutant{
 		[]string{"TestARelayedWriteThatIsRefusedNeverLands"},
 	},
 	{
+		"relay a gateway's write as if its caller still waited", "internal/client/relayed.go",
+		"relaying.Wanted = wanted", "_ = wanted",
+		[]string{"TestARelayedWriteOfAGatewayNeedsItsCallerAndItsLease"},
+	},
+	{
 		"call a forgotten share refused", "internal/tabletserver/relay/receiver.go",
 		"request.Name.Until > forgotten", "forgotten >= 0",
 		[]string{relayedDoubt},
