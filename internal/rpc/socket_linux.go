@@ -62,6 +62,15 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// TryWrite writes what the kernel takes at once, and returns how much that is.
+func (s *socket) TryWrite(p []byte) (sent int) {
+	_ = s.raw.Write(func(fd uintptr) bool { // The next Write says what is wrong.
+		sent, _ = call(syscall.SYS_WRITE, fd, unsafe.Pointer(unsafe.SliceData(p)), min(len(p), briefBytes))
+		return true
+	})
+	return sent
+}
+
 // WriteParts makes one brief attempt, and leaves whatever remains to the usual way.
 func (s *socket) WriteParts(parts [][]byte) error {
 	const maxParts = 128

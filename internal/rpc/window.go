@@ -162,6 +162,15 @@ func (c *windowed) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// TryWrite writes what can be without waiting, and returns how much that is.
+func (c *windowed) TryWrite(p []byte) (sent int) {
+	if socket, ok := c.Conn.(interface{ TryWrite([]byte) int }); ok && len(p) <= freeBytes {
+		sent = socket.TryWrite(p)
+		c.written.Add(int64(sent))
+	}
+	return sent
+}
+
 func (c *windowed) WriteParts(parts [][]byte) error {
 	for left := sizeOf(parts); left > 0; {
 		n := left
