@@ -10,7 +10,6 @@ import (
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/terntables/tern/internal/base/charge"
@@ -20,6 +19,7 @@ import (
 	"github.com/terntables/tern/internal/gateway/bigtable/rowcodec"
 	"github.com/terntables/tern/internal/gateway/bigtable/translate"
 	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 var dataCalls = []string{
@@ -64,7 +64,7 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 	if q.Filter != nil && featuresOf(ctx).LastScannedRowResponses {
 		w.ReportProgress(q.Ranges, q.Reverse)
 	}
-	seen, err := s.client.Table(table.ID).Read(client.WithInstance(ctx, table.Instance), q, w)
+	seen, err := s.client.Table(table.ID).Read(client.WithInstance(ctx, table.Instance), q, answer{w, ctx})
 	if err != nil || req.RequestStatsView != bigtablepb.ReadRowsRequest_REQUEST_STATS_FULL {
 		return err
 	}
@@ -72,13 +72,25 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 	return stream.Send(&bigtablepb.ReadRowsResponse{RequestStats: translate.FromStats(seen, rows, cells, time.Since(start))})
 }
 
+// answer is a Writer whose last rows share a write with the call's status.
+type answer struct {
+	*rowcodec.Writer
+	ctx context.Context
+}
+
+func (a answer) Whole(rest *keys.Range) error {
+	if rest == nil {
+		admission.Ending(a.ctx)
+	}
+	return a.Writer.Whole(rest)
+}
+
 // maxRowBytesFor returns the size over which a row is cut for this caller. Google's
 // Go client cannot read a row that is cut, whatever size of response it takes, so
 // it gets rows whole up to Bigtable's limit. It is the one Go caller that names a
 // resource prefix.
 func maxRowBytesFor(ctx context.Context) int {
-	agent := strings.Join(metadata.ValueFromIncomingContext(ctx, "user-agent"), " ")
-	if strings.Contains(agent, "grpc-go/") && len(metadata.ValueFromIncomingContext(ctx, "google-cloud-resource-prefix")) > 0 {
+	if h := admission.HeaderOf(ctx); strings.Contains(h.UserAgent, "grpc-go/") && h.ResourcePrefix != "" {
 		return cell.MaxRowBytes
 	}
 	return rowcodec.SplitRowBytes
@@ -87,7 +99,7 @@ func maxRowBytesFor(ctx context.Context) int {
 // featuresOf returns what the caller says it can understand. A header that we
 // cannot read promises nothing.
 func featuresOf(ctx context.Context) *bigtablepb.FeatureFlags {
-	for _, header := range metadata.ValueFromIncomingContext(ctx, "bigtable-features") {
+	for header := range strings.SplitSeq(admission.HeaderOf(ctx).Features, ",") {
 		flags := new(bigtablepb.FeatureFlags)
 		encoded, err := base64.RawURLEncoding.DecodeString(strings.TrimRight(header, "="))
 		if err == nil && proto.Unmarshal(encoded, flags) == nil {
@@ -146,6 +158,7 @@ func (s *dataServer) mutateRows(stream grpc.ServerStream) error {
 	if err := s.checkTable(stream.Context(), table, written); err != nil {
 		return err
 	}
+	admission.Ending(stream.Context())
 	return req.SendResults(written, stream.SendMsg)
 }
 

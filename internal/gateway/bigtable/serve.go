@@ -2,29 +2,24 @@
 // API, as a layer over the native client.
 //
 // The handlers are in data.go, admin.go and backups.go, and do little but call the client.
-// Package admission lets a call in, translate says what its request means, and rowcodec
-// codes the messages that hold many rows.
+// Package grpcconn speaks gRPC, admission lets a call in, translate says what its request means, and
+// rowcodec codes the messages that hold many rows.
 package bigtable
 
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
-	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/grpc/status"
 
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/bigtable/admission"
@@ -32,13 +27,8 @@ import (
 	"github.com/terntables/tern/internal/observe/metrics"
 )
 
-const (
-	// minPingGap is the shortest keep-alive interval that gRPC's clients allow.
-	// The server's default of five minutes would hang up on Bigtable's.
-	minPingGap = 10 * time.Second
-	// drainTime is how long calls may go on once the server is asked to stop.
-	drainTime = 2 * time.Second
-)
+// drainTime is how long calls may go on once the server is asked to stop.
+const drainTime = 2 * time.Second
 
 // Serve answers on l, under any project and instance name, until ctx ends. It
 // then gives the calls under way a moment to finish, closes l and returns nil.
@@ -55,14 +45,11 @@ func Always(c *client.Client) admission.ClientFor {
 func ServeTLS(
 	ctx context.Context, l net.Listener, config *tls.Config, clientFor admission.ClientFor, host admission.Host, log *slog.Logger, timed *metrics.Calls,
 ) error {
-	s := admission.NewServer(config, clientFor, timed,
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingGap / 2, PermitWithoutStream: true}),
-		grpc.UnknownServiceHandler(unimplemented),
-		grpc.WaitForHandlers(true),
-	)
+	s := admission.NewServer(config, clientFor, timed)
 	s.Host = host
 	pool, slow := new(rowcodec.Pool), new(slowServers)
 	s.RegisterService(dataService(), admission.PerCaller(func(c *client.Client) any { return &dataServer{client: c, pool: pool, slow: slow} }))
+	s.MergeCalls((&merger{host, pool, slow}).merge, bigtablepb.Bigtable_MutateRow_FullMethodName, bigtablepb.Bigtable_MutateRows_FullMethodName)
 	s.RegisterService(only(adminpb.BigtableTableAdmin_ServiceDesc, adminCalls), admission.PerCaller(func(c *client.Client) any { return &adminServer{client: c} }))
 	s.RegisterService(only(adminpb.BigtableInstanceAdmin_ServiceDesc, instanceCalls),
 		admission.PerCaller(func(c *client.Client) any { return &instanceServer{client: c, host: host} }))
@@ -86,10 +73,7 @@ func ServeTLS(
 	impatient := time.AfterFunc(drainTime, s.Stop)
 	defer impatient.Stop()
 	s.GracefulStop()
-	if err := <-ended; !errors.Is(err, grpc.ErrServerStopped) {
-		return err
-	}
-	return nil
+	return <-ended
 }
 
 // only returns a service with just the named calls, which leaves the others to
@@ -102,11 +86,4 @@ func only(service grpc.ServiceDesc, calls []string) *grpc.ServiceDesc {
 		return !slices.Contains(calls, s.StreamName)
 	})
 	return &service
-}
-
-func unimplemented(_ any, stream grpc.ServerStream) error {
-	method, _ := grpc.MethodFromServerStream(stream)
-	return status.Errorf(codes.Unimplemented,
-		"Tern does not implement %.100s: it has no SQL, views, change streams, snapshots or IAM, and only 'tern instance' changes its instances",
-		strings.ToValidUTF8(path.Base(method), "?"))
 }

@@ -50,9 +50,17 @@ func (s *dataServer) write(ctx context.Context, path translate.TablePath, b *row
 	}
 	defer cancel()
 	failures := table.WriteWith(client.WithInstance(ctx, path.Instance), cells, entries, client.WriteOptions{Relayed: true, Patient: true})
+	return s.slow.judge(ctx, failures, owners)
+}
+
+// judge notes the owners of a write's failures if it has had to make way, and gives them the codes that stock clients retry.
+func (s *slowServers) judge(ctx context.Context, failures []error, owners func([]error) map[owner]bool) []error {
+	if failures == nil {
+		return nil
+	}
 	madeWay := errors.Is(context.Cause(ctx), admission.ErrMadeWay)
-	if madeWay && failures != nil {
-		s.slow.add(owners(failures))
+	if madeWay {
+		s.add(owners(failures))
 	}
 	if madeWay || errors.Is(context.Cause(ctx), admission.ErrStoodStill) { // As a starved machine may, with nothing else amiss.
 		for i, err := range failures {

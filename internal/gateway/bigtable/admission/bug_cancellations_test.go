@@ -13,6 +13,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
 
@@ -30,7 +31,7 @@ func TestBugCancelledCallsAreReadSlowly(t *testing.T) {
 		testkit.Check(t, err)
 		framer, began := http2.NewFramer(socket, socket), time.Now()
 		testkit.Check(t, framer.WriteSettings())
-		for i := range uint32(100 * maxUnansweredEach) {
+		for i := range uint32(100 * grpcconn.MaxRefusals) {
 			testkit.Check(t, sendCall(framer, 2*i+1, "x", "y"))
 			synctest.Wait() // Its handler begins.
 			testkit.Check(t, framer.WriteRSTStream(2*i+1, http2.ErrCodeCancel))
@@ -43,7 +44,7 @@ func TestBugCancelledCallsAreReadSlowly(t *testing.T) {
 				break
 			}
 		}
-		if took := time.Since(began); took > 10*quietFor {
+		if took := time.Since(began); took > 200*time.Millisecond {
 			t.Errorf("the ping was answered after %v", took)
 		}
 	})

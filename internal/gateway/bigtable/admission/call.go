@@ -3,191 +3,174 @@ package admission
 import (
 	"context"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/terntables/tern/internal/base/budget"
-	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
+	"github.com/terntables/tern/internal/gateway/bigtable/translate"
 )
 
-// toldBytes is the size of the smallest buffer that gRPC gives back to its pool.
-const toldBytes = 2 << 10
+// arrival is a call whose headers have been read.
+type arrival struct {
+	*grpcconn.Stream
+	Arrival
+	method *method
+}
 
-// call is a stream that accounts for its messages. It keeps its place among the
-// calls until the handler has returned and gRPC has written all that was sent.
-type call struct {
-	grpc.ServerStream
-	ctx        context.Context // From Server.dated.
-	server     *Server
-	connection *connection
-	read       *read // Nil unless it is one.
-	method     string
-	caller     budget.Caller
+// end queues the call's status, and times it.
+func (a *arrival) end(s *Server, err error, now time.Time) {
+	result, failure := translate.StatusOf(err), ""
+	if err != nil {
+		failure = result.Code().String()
+	}
+	s.timed.Observe(a.method.name, now.Sub(a.read), failure)
+	a.End(result)
+}
 
+// holder has shares of the budgets: it is one call, or some that are written together.
+type holder struct {
+	connection   *connection
+	caller       budget.Caller
 	requestBytes int // Of the latest message that has been read.
 
-	mu      sync.Mutex // Guards the fields below.
-	unsent  int        // Bytes of the buffers that gRPC has been given and has not given back.
-	owes    bool       // They are many, and the budget of answers has them.
-	ended   bool       // The handler has returned,
-	refused bool       // with an error.
-
-	makeWay context.CancelCauseFunc // Nil unless it is yielding.
+	mu      sync.Mutex
+	makeWay context.CancelCauseFunc // Nil unless it is yielding. Guarded by mu.
 }
 
-func connectionOf(stream grpc.ServerStream) *connection {
-	p, _ := peer.FromContext(stream.Context())
-	return p.Addr.(remote).connection
+func (h *holder) join(from *connection) {
+	h.connection, h.caller.Evict, h.caller.Link = from, h.evict, &from.link
+	h.caller.Known.Store(from.caller.Known.Load())
+	from.count(1)
 }
 
-func newCall(ctx context.Context, s *Server, stream grpc.ServerStream) *call {
-	from := connectionOf(stream)
-	method, _ := grpc.MethodFromServerStream(stream)
-	c := &call{ServerStream: stream, server: s, connection: from, method: method}
-	c.ctx = context.WithValue(ctx, callKey{}, c)
-	c.caller.Evict, c.caller.Link = c.evict, &from.link
-	if method == bigtablepb.Bigtable_ReadRows_FullMethodName {
-		c.read = newRead(c)
-	}
-	c.caller.Known.Store(from.caller.Known.Load())
-	from.add(c)
-	return c
+// leave gives back its places among the calls.
+func (h *holder) leave() {
+	h.caller.Arrived()
+	h.connection.server.calls.Release(&h.caller)
+	h.connection.count(-1)
 }
 
-// Context ends for a read that must make way.
-func (c *call) Context() context.Context {
-	if c.read != nil {
-		return c.read.ctx
-	}
-	return c.ctx
-}
-
-// SendMsg takes a proto.Message or the bytes of one, and is done with it when it returns.
-func (c *call) SendMsg(message any) error {
-	a := &answer{call: c}
-	buffer, err := a.encode(message)
-	if err != nil {
-		return err
-	}
-	if len(*buffer) > smallBytes {
-		c.server.heap.Pace(len(*buffer))
-	}
-	c.mu.Lock()
-	unsent := c.unsent // gRPC takes a message only when those before it have nearly gone.
-	c.mu.Unlock()
-	if c.read != nil {
-		c.read.place.Await(unsent)
-		defer c.read.place.Await(0)
-	}
-	c.caller.Await(unsent)
-	err = c.ServerStream.SendMsg(mem.NewBuffer(buffer, a))
-	if c.method != grpc_health_v1.Health_Watch_FullMethodName { // Which does nothing but wait.
-		c.caller.Arrived()
-	}
-	if c.ServerStream.Context().Err() != nil {
-		// gRPC drops a message that it was given just as its stream was reset, and never gives the buffer back.
-		// Earlier messages stay counted: they are freed only when the connection can be written to again.
-		a.settle()
+// send returns once the connection has taken all of a message. Until then its bytes count as an unread answer.
+func (h *holder) send(ctx context.Context, to *grpcconn.Stream, message []byte) error {
+	answers, owes, waited := h.connection.server.answers, len(message) > smallBytes, false
+	err := to.Send(ctx, message, func() {
+		waited = true
+		if h.caller.Await(len(message)); owes {
+			answers.Owe(&h.caller, int64(cap(message)))
+		}
+	})
+	if waited {
+		if h.caller.Arrived(); owes {
+			answers.Release(&h.caller)
+		}
 	}
 	return err
 }
 
-// answer is one message's part of its call's unsent bytes.
-type answer struct {
-	call  *call
-	bytes atomic.Int64 // Zero once they have been settled.
+// call is one that has a goroutine. It is its handler's grpc.ServerStream.
+type call struct {
+	holder
+	arrival
+	server *Server
+	stream context.Context  // Ends when the caller cancels, or by the deadline as the caller sees it.
+	ctx    context.Context  // For the handler. It may end sooner.
+	read   *read            // Nil unless it is one.
+	ending bool             // Its messages wait to be written with its status.
+	rooms  []*budget.Budget // Those of which its latest request has a share.
 }
 
-// encode returns a buffer that gRPC will give back to Put.
-func (a *answer) encode(message any) (*[]byte, error) {
-	if encoded, ok := message.([]byte); ok {
-		buffer := a.Get(len(encoded))
-		*buffer = append((*buffer)[:0], encoded...)
-		return buffer, nil
+type callKey struct{}
+
+func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+
+// HeaderOf returns the headers of a handler's call.
+func HeaderOf(ctx context.Context) *grpcconn.Header { return &callOf(ctx).Header }
+
+// Ending says that a handler has only its last messages left to send. They then share a write with the status.
+func Ending(ctx context.Context) { callOf(ctx).ending = true }
+
+// serve admits a call to its handler, and answers it.
+func (s *Server) serve(from *connection, a arrival) {
+	var stream context.Context
+	var cancel context.CancelFunc
+	if a.Timeout > 0 {
+		stream, cancel = context.WithDeadline(context.Background(), a.read.Add(a.Timeout))
+	} else {
+		stream, cancel = context.WithCancel(context.Background())
 	}
-	m := message.(proto.Message)
-	buffer := a.Get(proto.Size(m))
-	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], m)
-	if err != nil {
-		a.Put(buffer)
-		return nil, status.Errorf(codes.Internal, "the answer cannot be encoded: %v", err)
+	defer cancel()
+	a.OnCancel(cancel)
+	// A stranger gets no share of any budget, and its connection stays among the idle.
+	handlers, err := s.handlersFor(stream, &a)
+	if <-from.starting; err == nil {
+		from.meter.lift()
+		err = (&call{arrival: a, server: s, stream: stream}).run(from, handlers)
 	}
-	*buffer = encoded
-	return buffer, nil
+	a.end(s, err, time.Now())
+	from.grpc.Flush()
 }
 
-// Get implements mem.BufferPool. The buffer may be longer than was asked for.
-func (a *answer) Get(size int) *[]byte {
-	buffer := a.call.server.buffers.Get(max(size, toldBytes))
-	a.bytes.Add(int64(cap(*buffer)))
-	a.call.settle(cap(*buffer))
-	return buffer
+func (c *call) run(from *connection, handlers any) (err error) {
+	c.join(from)
+	defer c.leave()
+	c.ctx = context.WithValue(c.stream, callKey{}, c)
+	if c.Method == bigtablepb.Bigtable_ReadRows_FullMethodName {
+		c.read = newRead(c)
+		c.ctx = c.read.ctx
+		defer func() { err = c.read.end(err) }()
+	} else {
+		var cancel context.CancelFunc
+		c.ctx, cancel = c.server.pulse.guard(c.ctx, c.server.Host, c.Arrival, from.checkCaughtUp)
+		defer cancel()
+	}
+	if err := c.take(c.server.calls, 1); err != nil {
+		return err
+	}
+	defer c.releaseRequest()
+	return c.method.handle(handlers, c)
 }
 
-// Put implements mem.BufferPool.
-func (a *answer) Put(buffer *[]byte) {
-	a.settle()
-	a.call.server.buffers.Put(buffer)
-}
+// Context ends for a read that must make way.
+func (c *call) Context() context.Context { return c.ctx }
 
-func (a *answer) settle() {
-	if bytes := a.bytes.Swap(0); bytes > 0 {
-		a.call.settle(-int(bytes))
-	}
-}
-
-// end is told what the handler returned.
-func (c *call) end(err error) {
-	c.releaseRequest()
-	c.mu.Lock()
-	c.ended, c.refused = true, err != nil
-	c.caller.Await(c.unsent)
-	c.mu.Unlock()
-	c.settle(0)
-}
-
-// settle brings the budgets up to date, given a change in the bytes that are unsent.
-func (c *call) settle(change int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.unsent += change
-	gone := c.connection.closed.Load()
-	if c.owes {
-		c.server.answers.Release(&c.caller)
-	}
-	if c.owes = c.unsent > smallBytes && !gone; c.owes {
-		c.server.answers.Owe(&c.caller, int64(c.unsent))
-	}
-	if c.ended && !c.owes && c.read != nil {
-		c.server.reads.Release(&c.read.place)
-	}
-	if c.ended && (c.unsent == 0 || gone) {
-		c.caller.Arrived()
-		if !c.refused && !c.connection.caller.Known.Swap(true) {
-			c.server.handshakes.Trust(c.connection.Conn.RemoteAddr())
+// SendMsg takes a proto.Message or the bytes of one, and is done with it when it returns.
+func (c *call) SendMsg(message any) (err error) {
+	encoded, ok := message.([]byte)
+	if !ok {
+		m := message.(proto.Message)
+		buffer := grpcconn.NewBuffer(proto.Size(m))
+		defer buffer.Free()
+		if encoded, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(buffer.Bytes, m); err != nil {
+			return status.Errorf(codes.Internal, "the answer cannot be encoded: %v", err)
 		}
-		c.server.calls.Release(&c.caller)
-		c.connection.remove(c)
 	}
+	if len(encoded) > smallBytes {
+		c.server.heap.Pace(len(encoded))
+	}
+	if c.read != nil {
+		c.read.place.Await(len(encoded))
+		defer c.read.place.Await(0)
+	}
+	if err = c.send(c.stream, c.Stream, encoded); !c.ending {
+		c.connection.grpc.Flush()
+	}
+	if c.Method == grpc_health_v1.Health_Watch_FullMethodName { // Which does nothing but wait.
+		c.caller.Await(0)
+	}
+	return err
 }
 
-// encodedCodec passes on what call.SendMsg has encoded.
-type encodedCodec struct{}
+var errMetadata = status.Error(codes.Internal, "the gateway sends no metadata")
 
-func (encodedCodec) Name() string { return "proto" }
+// These are the rest of grpc.ServerStream.
 
-func (encodedCodec) Marshal(message any) (mem.BufferSlice, error) {
-	return mem.BufferSlice{message.(mem.Buffer)}, nil
-}
-
-func (encodedCodec) Unmarshal(mem.BufferSlice, any) error {
-	return errs.New(errs.Unimplemented, "a request was read past the gateway's limits")
-}
+func (c *call) SetHeader(metadata.MD) error  { return errMetadata }
+func (c *call) SendHeader(metadata.MD) error { return errMetadata }
+func (c *call) SetTrailer(metadata.MD)       {}

@@ -3,13 +3,12 @@ package admission
 import (
 	"cmp"
 	"context"
-	"strings"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
 	"github.com/terntables/tern/internal/gateway/bigtable/translate"
 	"github.com/terntables/tern/internal/rpc/access"
 )
@@ -22,17 +21,15 @@ type ClientFor func(ctx context.Context, token string) (*client.Client, error)
 type PerCaller func(*client.Client) any
 
 // handlersFor returns what is to serve a call, if its caller is known.
-func (s *Server) handlersFor(ctx context.Context, registered any) (any, error) {
-	c, err := s.clientFor(ctx, tokenOf(ctx))
-	if around, ok := registered.(PerCaller); ok && err == nil {
+func (s *Server) handlersFor(ctx context.Context, a *arrival) (any, error) {
+	c, err := s.clientFor(ctx, tokenOf(a.Stream))
+	if around, ok := a.method.handlers.(PerCaller); ok && err == nil {
 		return around(c), nil
 	}
-	return registered, err
+	return a.method.handlers, err
 }
 
-func tokenOf(ctx context.Context) string {
-	return access.Bearer(strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ","))
-}
+func tokenOf(call *grpcconn.Stream) string { return access.Bearer(call.Authorization) }
 
 // Judge is a Host that knows the rights of tokens.
 type Judge interface {
@@ -51,12 +48,12 @@ var rights = map[string]access.Right{
 // checkRight refuses a request that its server would, before it is decoded or takes room from others.
 func (c *call) checkRight(encoded []byte) error {
 	const tableName = 1 // The number of that field in each of them.
-	right, listed := rights[c.method]
+	right, listed := rights[c.Method]
 	judge, judges := c.server.Host.(Judge)
 	if !listed || !judges {
 		return nil
 	}
-	caller, err := judge.Identify(c.Context(), tokenOf(c.Context()))
+	caller, err := judge.Identify(c.Context(), tokenOf(c.Stream))
 	if err != nil || caller.May(right, access.All) {
 		return err
 	}

@@ -2,82 +2,143 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"golang.org/x/net/http2"
+
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/budget"
-	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
 )
 
-// Serve is grpc.Server's, except that it makes room for each connection, until ctx ends.
+// greetingTimeout bounds a connection's handshake and preface.
+const greetingTimeout = 2 * time.Minute
+
+// Serve accepts connections, and makes room for each, until the server is stopped or the listener is closed. It stops making room when ctx ends.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
-	if s.encrypted {
+	defer context.AfterFunc(s.accepting, func() { _ = l.Close() })()
+	if s.tls != nil {
 		l = s.handshakes.Ration(l)
 	}
-	beating, stop := context.WithCancel(context.WithoutCancel(ctx))
-	defer stop()
-	go s.pulse.run(beating)
-	return s.Server.Serve(&listener{l, ctx, s.connections, s.unanswered, &s.pulse, s.encrypted})
-}
-
-type listener struct {
-	net.Listener
-	ctx         context.Context
-	connections *budget.Budget
-	unanswered  *budget.Budget
-	pulse       *pulse
-	encrypted   bool
-}
-
-func (l *listener) Accept() (net.Conn, error) {
+	var retry backoff.Backoff
 	for {
-		accepted, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
+		accepted, err := l.Accept()
+		if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Temporary() && retry.Wait(ctx) == nil { // As when no file can be opened.
+			continue
+		} else if err != nil && s.accepting.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
 		}
-		c := &connection{Conn: accepted, budget: l.connections, pulse: l.pulse, calls: map[*call]struct{}{}}
-		c.unanswered, c.added = l.unanswered, notify.NewSignal()
-		c.caller.Evict = func() { _ = c.Close() }
-		if l.connections.Admit(l.ctx, &c.caller) == nil {
-			c.caller.Await(0)
-			if l.encrypted { // Then the handshake does this.
-				return c, nil
-			}
-			return c.pinged(c), nil
+		retry = backoff.Backoff{}
+		c := &connection{Conn: accepted, server: s, starting: make(chan struct{}, grpcconn.MaxRefusals)}
+		c.caller.Evict = c.close
+		if s.connections.Admit(ctx, &c.caller) != nil || !s.add(c) {
+			c.close()
 		}
-		_ = accepted.Close()
 	}
 }
 
-// connection is awaited, and so can be evicted, while it has no calls.
+// add serves a connection, unless the server has been stopped.
+func (s *Server) add(c *connection) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.accepting.Err() != nil {
+		return false
+	}
+	c.caller.Await(0)
+	s.open[c] = struct{}{}
+	s.running.Go(func() {
+		c.serve()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.open, c)
+	})
+	return true
+}
+
+// GracefulStop takes no more connections or calls, and returns once those under way have ended.
+func (s *Server) GracefulStop() { s.stop(func(*connection) {}) }
+
+// Stop closes every connection, and returns once the handlers have.
+func (s *Server) Stop() { s.stop((*connection).close) }
+
+func (s *Server) stop(each func(*connection)) {
+	s.mu.Lock()
+	s.stopAccepting()
+	open := slices.Collect(maps.Keys(s.open))
+	s.mu.Unlock()
+	for _, c := range open {
+		each(c)
+	}
+	s.running.Wait()
+}
+
+// connection is a caller's socket, and its grpcconn.Handler. It is awaited, and so can be evicted, while it has no calls.
 type connection struct {
 	net.Conn
-	budget *budget.Budget
+	server *Server
 	caller budget.Caller
 	link   budget.Link
-	closed atomic.Bool
 
-	unanswered *budget.Budget // See throttle.
-	added      notify.Signal  // Raised with each new call.
+	// These are set under mu, before anything has been read but TLS's handshake.
+	grpc  *grpcconn.Conn
+	meter *meter // Nil without TLS.
 
-	pinger  *pinger // Set before gRPC has read anything.
-	pulse   *pulse
-	backlog atomic.Pointer[backlog] // The latest. Nil until the process has paused.
+	starting chan struct{} // Has an element for each call that has a goroutine, and whose caller is yet to be identified.
+	bulk     bulkQueue
+	unread   unread
+	backlog  atomic.Pointer[backlog] // The latest. Nil until the process or the reading has paused.
 
-	mu    sync.Mutex
-	calls map[*call]struct{} // Those that hold anything. Guarded by mu.
+	mu    sync.Mutex // Guards the fields below.
+	calls int        // Those that hold anything.
 }
 
-// remote is how a call finds its connection: gRPC hands on nothing but the address.
-type remote struct {
-	net.Addr
-	connection *connection
+func (c *connection) serve() {
+	s := c.server
+	defer s.pulse.Hold()()
+	defer c.close()
+	_ = c.SetDeadline(time.Now().Add(greetingTimeout)) // It fails only on a socket that is closed.
+	var socket net.Conn = c
+	var m *meter
+	if s.tls != nil {
+		hello := &budget.Hello{Conn: c}
+		encrypted, _, err := s.tls.ServerHandshake(hello)
+		if err != nil {
+			return
+		}
+		socket, m = encrypted, newMeter(c, hello)
+	}
+	c.mu.Lock()
+	c.grpc, c.meter = grpcconn.New(socket, c), m
+	c.mu.Unlock()
+	defer context.AfterFunc(s.accepting, c.grpc.Drain)()
+	c.grpc.Serve()
+	c.CaughtUp() // The calls that are held or queued must be ended too.
+	c.bulk.mu.Lock()
+	c.unlockAndBegin(true)
 }
 
-func (c *connection) RemoteAddr() net.Addr { return remote{c.Conn.RemoteAddr(), c} }
+// close does without TLS's farewell, which could block.
+func (c *connection) close() {
+	c.mu.Lock()
+	conn, m := c.grpc, c.meter
+	c.mu.Unlock()
+	if conn != nil {
+		conn.Close()
+	}
+	if m != nil {
+		m.close()
+	}
+	c.server.connections.Release(&c.caller)
+	_ = c.Close()
+}
 
 func (c *connection) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
@@ -85,37 +146,62 @@ func (c *connection) Write(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *connection) add(call *call) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.calls[call] = struct{}{}
-	c.caller.Arrived()
-	c.added.Raise()
+// TryWrite implements grpcconn.TryWriter.
+func (c *connection) TryWrite(p []byte) (n int) {
+	if socket, ok := c.Conn.(grpcconn.TryWriter); ok {
+		n = socket.TryWrite(p)
+		c.link.Crossed(n)
+	}
+	return n
 }
 
-func (c *connection) running() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.calls)
+// Frame implements grpcconn.Handler.
+func (c *connection) Frame(h http2.FrameHeader) error {
+	if c.meter == nil || c.meter.lifted.Load() {
+		return nil
+	}
+	c.grpc.Flush()
+	return c.meter.await(h)
 }
 
-func (c *connection) remove(call *call) {
+// Begin implements grpcconn.Handler.
+func (c *connection) Begin(stream *grpcconn.Stream) {
+	a := arrival{Stream: stream, method: c.server.methods[stream.Method]}
+	if a.method == nil {
+		stream.End(unimplemented(stream.Method))
+		return
+	}
+	a.Arrival = c.server.pulse.Arrival()
+	a.since = earlier(a.since, c.behind().since)
+	if !c.hold(a) {
+		c.serveAlone(a)
+	}
+}
+
+// serveAlone gives a call a goroutine.
+func (c *connection) serveAlone(a arrival) {
+	c.starting <- struct{}{}
+	c.server.spawn(func() { c.server.serve(c, a) })
+}
+
+// Ended implements grpcconn.Handler.
+func (c *connection) Ended(last http2.FrameHeader, succeeded bool) {
+	if succeeded && !c.caller.Known.Load() {
+		c.caller.Known.Store(true)
+		c.server.handshakes.Trust(c.RemoteAddr())
+	}
+	if c.meter != nil && !c.meter.lifted.Load() {
+		c.meter.ended(last)
+	}
+}
+
+// count is told of each call that begins or ceases to hold something.
+func (c *connection) count(change int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if delete(c.calls, call); len(c.calls) == 0 {
+	if c.calls += change; c.calls == 0 {
 		c.caller.Await(0)
+	} else {
+		c.caller.Arrived()
 	}
-}
-
-// Close also settles for the answers that gRPC drops without telling.
-func (c *connection) Close() error {
-	c.closed.Store(true)
-	c.budget.Release(&c.caller)
-	c.mu.Lock()
-	calls := slices.Collect(maps.Keys(c.calls))
-	c.mu.Unlock()
-	for _, call := range calls {
-		call.settle(0)
-	}
-	return c.Conn.Close()
 }

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/late"
 )
 
-// A request can lie in a socket while this process is paused, and gRPC counts its timeout from the moment at which it is
+// A request can lie in a socket while this process is paused, and its timeout counts from the moment at which it is
 // read. Its caller may by then have given it up, repeated it elsewhere and written something newer. So the gateway keeps
 // watch on its own pauses, and takes a call that begins just after one to be as old as the pause.
 const (
@@ -41,9 +42,37 @@ type Host interface {
 	CheckInstance(schema.Instance) error
 }
 
-// pulse notices when the process has stood still.
-type pulse struct {
+// Pulse notices when the process has stood still. The zero value is ready.
+//
+// It beats only while it is held. A connection that is made during an unwatched pause can carry no call from before its end,
+// provided that its caller waits to be greeted, as gRPC's do.
+type Pulse struct {
 	last atomic.Pointer[beat] // Nil while nothing beats.
+
+	mu      sync.Mutex // Guards the fields below, and changes to last.
+	holders int
+	stop    context.CancelFunc
+}
+
+// Hold keeps it beating until release is called. Each open connection holds it.
+func (p *Pulse) Hold() (release func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.holders++; p.holders == 1 {
+		ctx, stop := context.WithCancel(context.Background())
+		first := beat{at: time.Now()}
+		p.last.Store(&first)
+		p.stop = stop
+		go p.run(ctx, first)
+	}
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.holders--; p.holders == 0 {
+			p.stop()
+			p.last.Store(nil)
+		}
+	}
 }
 
 type beat struct {
@@ -55,18 +84,13 @@ type beat struct {
 }
 
 // run beats until ctx ends.
-func (p *pulse) run(ctx context.Context) {
+func (p *Pulse) run(ctx context.Context, last beat) {
 	type pause struct {
 		began time.Time
 		beats int // Until it has been caught up with.
 	}
-	defer p.last.Store(nil)
 	var pauses []pause
-	for last, calm := (beat{at: time.Now()}), settleBeats; ; {
-		p.last.Store(new(last))
-		if backoff.Sleep(ctx, beatEvery) != nil {
-			return
-		}
+	for calm := settleBeats; backoff.Sleep(ctx, beatEvery) == nil; {
 		next := beat{at: time.Now(), number: last.number + 1, longEnded: last.longEnded}
 		gap := next.at.Sub(last.at)
 		if calm++; gap > shortPause {
@@ -86,11 +110,16 @@ func (p *pulse) run(ctx context.Context) {
 		}
 		next.settling = calm < settleBeats
 		last = next
+		p.mu.Lock()
+		if ctx.Err() == nil {
+			p.last.Store(&next)
+		}
+		p.mu.Unlock()
 	}
 }
 
 // now is the latest beat, with a pause that has only just ended, and that run has yet to see.
-func (p *pulse) now() beat {
+func (p *Pulse) now() beat {
 	last := p.last.Load()
 	if last == nil {
 		return beat{}
@@ -118,54 +147,104 @@ type backlog struct {
 	since time.Time
 	read  time.Time
 	more  bool // They filled the buffer, so the next may be as old.
+	// throttled says that nothing has been read since, though more may have come.
+	throttled bool
 }
 
 func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.link.Crossed(n)
-	since := c.pulse.now().since
+	since := c.server.pulse.now().since
 	if b := c.behind(); b.more {
 		since = earlier(since, b.since)
 	}
 	if !since.IsZero() {
-		c.backlog.Store(&backlog{since, time.Now(), n == len(p)})
+		c.backlog.Store(&backlog{since: since, read: time.Now(), more: n == len(p)})
 	}
 	return n, err
 }
 
-// behind returns the backlog for as long as it may take gRPC to begin its calls, and then a zero one.
+// Throttled implements grpcconn.Handler. Calls that have lain unread must not look new, since their cancellations may lie behind them.
+func (c *connection) Throttled(throttled bool) {
+	b := c.behind()
+	b.read, b.throttled = time.Now(), throttled
+	c.backlog.Store(&b)
+}
+
+// behind returns the backlog for as long as it may take to begin its calls, and then a zero one.
 func (c *connection) behind() backlog {
-	if b := c.backlog.Load(); b != nil && time.Since(b.read) < shortPause {
+	switch b := c.backlog.Load(); {
+	case b == nil:
+	case time.Since(b.read) < shortPause:
 		return *b
+	case b.throttled:
+		return backlog{since: earlier(b.since, b.read), more: true}
+	default:
+		c.backlog.CompareAndSwap(b, nil)
 	}
 	return backlog{}
 }
 
-// dated returns the context for a call that has just begun. Its deadline counts from the earliest moment at which the
-// request can have come, and it permits changes only while the caller can still be waiting and the host has not been fenced.
-func (s *Server) dated(ctx context.Context, from *connection) (context.Context, context.CancelFunc) {
-	now, first := time.Now(), s.pulse.now()
-	since := earlier(now, earlier(first.since, from.behind().since))
-	release := func() {}
-	if deadline, ok := ctx.Deadline(); ok && since.Before(now) {
-		ctx, release = context.WithDeadline(ctx, deadline.Add(since.Sub(now)))
+var errCatchingUp = errs.New(errs.Busy, "not sent: the gateway is catching up after a pause")
+
+func (c *connection) checkCaughtUp() error {
+	if c.behind().more {
+		return errCatchingUp
 	}
+	return nil
+}
+
+// Arrival is what is known of when a request came.
+type Arrival struct {
+	read  time.Time
+	since time.Time // The earliest moment at which it can have come.
+	beat  int
+}
+
+// Arrival is called as soon as a request has been read.
+func (p *Pulse) Arrival() Arrival {
+	now, b := time.Now(), p.now()
+	return Arrival{now, earlier(now, b.since), b.number}
+}
+
+// Guard returns the context for a request. Its deadline counts from the earliest moment at which the request can have
+// come, and it permits changes only while the caller can still be waiting and the host, which may be nil, has not been fenced.
+func (p *Pulse) Guard(ctx context.Context, host Host, a Arrival) (context.Context, context.CancelFunc) {
+	return p.guard(ctx, host, a, func() error { return nil })
+}
+
+// guard is Guard with one more check before each change.
+func (p *Pulse) guard(ctx context.Context, host Host, a Arrival, check func() error) (context.Context, context.CancelFunc) {
+	deadline, ok := ctx.Deadline()
+	if !ok || !a.since.Before(a.read) {
+		return p.permit(ctx, host, a, check)
+	}
+	ctx, release := context.WithDeadline(ctx, deadline.Add(a.since.Sub(a.read)))
+	ctx, cancel := p.permit(ctx, host, a, check)
+	return ctx, func() { cancel(); release() }
+}
+
+// permit is guard for a context whose deadline is right already.
+func (p *Pulse) permit(ctx context.Context, host Host, a Arrival, check func() error) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	return late.WithPermit(ctx, func() (id ids.Incarnation, err error) {
-		b := s.pulse.now()
-		if s.Host != nil {
-			id, err = s.Host.Since(since)
+		b := p.now()
+		if host != nil {
+			id, err = host.Since(a.since)
 		}
 		switch {
 		case errs.Is(err, errs.Fenced):
 			cancel(nil)
 			return 0, errs.New(errs.Unreachable, "not sent: %w", err)
-		case b.longEnded.After(since):
+		case b.longEnded.After(a.since):
 			cancel(ErrStoodStill)
 			return 0, errs.New(errs.Unreachable, "not sent: %w", ErrStoodStill)
-		case b.settling && b.number-first.number < maxSettleBeats || from.behind().more:
-			return 0, errs.New(errs.Busy, "not sent: the gateway is catching up after a pause")
+		case b.settling && b.number-a.beat < maxSettleBeats:
+			return 0, errCatchingUp
+		}
+		if err := check(); err != nil {
+			return 0, err
 		}
 		return id, err
-	}), func() { cancel(nil); release() }
+	}), func() { cancel(nil) }
 }

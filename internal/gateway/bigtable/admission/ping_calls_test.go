@@ -22,7 +22,7 @@ import (
 	"github.com/terntables/tern/internal/observe/metrics"
 )
 
-// asking pings its caller in every PingAndWarm. Its reads have answers, and headers, of several frames.
+// asking pings its caller in every PingAndWarm. Its reads have answers of several frames.
 type asking struct{ pb.UnimplementedBigtableServer }
 
 func (asking) PingAndWarm(ctx context.Context, _ *pb.PingAndWarmRequest) (*pb.PingAndWarmResponse, error) {
@@ -30,7 +30,7 @@ func (asking) PingAndWarm(ctx context.Context, _ *pb.PingAndWarmRequest) (*pb.Pi
 }
 
 func (asking) ReadRows(_ *pb.ReadRowsRequest, stream pb.Bigtable_ReadRowsServer) error {
-	err := stream.SendHeader(metadata.Pairs("long", strings.Repeat("~", 70<<10)))
+	var err error
 	for i := 0; i < 4 && err == nil; i++ {
 		err = stream.Send(&pb.ReadRowsResponse{LastScannedRowKey: make([]byte, 100_003)})
 	}

@@ -12,7 +12,7 @@ import (
 
 var errMadeWay = errs.New(errs.Busy, "the read was waiting for its tablet, and the gateway needed its place: try again")
 
-// read is a call's place among the reads. It keeps that until its answer has nearly all been sent.
+// read is a call's place among the reads. It keeps that until its connection has taken all of its answer.
 //
 // Those that wait for the cluster, as for a recovery or a bucket, must not keep out
 // those that could be answered. So while places are short, a read that has stalled makes
@@ -73,7 +73,7 @@ func (r *read) isOf(table string) {
 
 func newRead(c *call) *read {
 	r := &read{call: c}
-	r.ctx, r.cancel = context.WithCancelCause(c.ServerStream.Context())
+	r.ctx, r.cancel = context.WithCancelCause(c.ctx)
 	r.account.Reserve = r.reserve
 	r.account.Release = func() { c.server.memory.Release(&c.caller) }
 	r.ctx = charge.To(r.ctx, &r.account)
@@ -117,6 +117,7 @@ func (r *read) makeWay() {
 // end is given what the handler returned, and returns what the caller is to hear.
 func (r *read) end(err error) error {
 	r.call.server.memory.Release(&r.call.caller)
+	r.call.server.reads.Release(&r.place)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.ended = true; r.spared {

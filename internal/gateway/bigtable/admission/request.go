@@ -1,33 +1,20 @@
 package admission
 
 import (
-	"encoding/binary"
 	"io"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
 	"github.com/terntables/tern/internal/gateway/bigtable/translate"
 )
-
-// pieceBytes is how much of a request is asked for at once, so that a caller who
-// stalls is not given the time that all of it would take.
-const pieceBytes = 1 << 20
-
-// transport is the part of gRPC's own stream that can read a message's length apart
-// from the message. gRPC does not promise to keep it, so every test relies on it.
-type transport interface {
-	RecvCompress() string
-	ReadMessageHeader(header []byte) error
-	Read(n int) (mem.BufferSlice, error)
-}
 
 // selfDecoding is a request that is not left to the generated code.
 type selfDecoding interface {
@@ -35,16 +22,12 @@ type selfDecoding interface {
 	Decode(encoded []byte) error
 }
 
-// RecvMsg takes room for a message before gRPC lets the caller send it.
+// RecvMsg takes room for a message before it lets the caller send it.
 func (c *call) RecvMsg(message any) error {
-	t, ok := grpc.ServerTransportStreamFromContext(c.Context()).(transport)
-	if !ok {
-		return errs.New(errs.Unimplemented, "the gateway was built with a version of gRPC that it cannot work with")
-	}
 	c.releaseRequest() // The message before.
-	size, err := c.readLength(t)
+	size, err := c.readLength()
 	if err == nil && size > smallBytes {
-		err = c.take(c.server.requests, int64(size))
+		err = c.takeForRequest(c.server.requests, int64(size))
 	}
 	if err == nil && size > smallBytes {
 		err = c.awaitCollector(size)
@@ -52,16 +35,16 @@ func (c *call) RecvMsg(message any) error {
 	if err != nil {
 		return err
 	}
-	whole, err := c.readMessage(t, size)
+	encoded, buffer, err := c.readMessage(size)
 	if err != nil {
-		return err
+		return errs.New(errs.Unreachable, "the request did not come whole: %w", err)
 	}
-	defer whole.Free()
+	defer buffer.Free()
 	c.requestBytes = size
-	if err := c.admit(whole.ReadOnlyData(), message.(proto.Message)); err != nil {
+	if err := c.admit(encoded, message.(proto.Message)); err != nil {
 		return err
 	}
-	if err := decode(whole.ReadOnlyData(), message.(proto.Message)); err != nil {
+	if err := decode(encoded, message.(proto.Message)); err != nil {
 		return err
 	}
 	if err := c.server.checkInstances(message); err != nil {
@@ -88,7 +71,7 @@ func decode(encoded []byte, request proto.Message) (err error) {
 
 // admit takes what a request needs beside its bytes, before it is decoded.
 func (c *call) admit(encoded []byte, request proto.Message) error {
-	copies := copiedKeys(c.method, encoded)
+	copies := copiedKeys(c.Method, encoded)
 	if len(encoded) > smallBytes || copies > smallBytes {
 		if err := c.checkRight(encoded); err != nil {
 			return err
@@ -100,13 +83,13 @@ func (c *call) admit(encoded []byte, request proto.Message) error {
 			return errs.New(errs.Invalid, "the request has over %d fields: send less at once", maxFields)
 		}
 		if n > fewFields {
-			if err := c.take(c.server.fields, int64(n)); err != nil {
+			if err := c.takeForRequest(c.server.fields, int64(n)); err != nil {
 				return err
 			}
 		}
 	}
 	if copies > int64(max(len(encoded), smallBytes)) {
-		if err := c.take(c.server.copies, copies); err != nil {
+		if err := c.takeForRequest(c.server.copies, copies); err != nil {
 			return err
 		}
 	}
@@ -127,10 +110,16 @@ func (c *call) uncountedBytes(request proto.Message) int {
 	return 2 * fewFields // A field takes two bytes or more.
 }
 
+func (c *call) takeForRequest(room *budget.Budget, amount int64) error {
+	c.rooms = append(c.rooms, room)
+	return c.take(room, amount)
+}
+
 func (c *call) releaseRequest() {
-	c.server.requests.Release(&c.caller)
-	c.server.fields.Release(&c.caller)
-	c.server.copies.Release(&c.caller)
+	for _, room := range c.rooms {
+		room.Release(&c.caller)
+	}
+	c.rooms = nil
 }
 
 // countFields counts, at every depth, as far as a message is well formed.
@@ -154,18 +143,15 @@ func countFields(encoded []byte, message protoreflect.MessageDescriptor, depth i
 	return n
 }
 
-func (c *call) readLength(t transport) (int, error) {
-	var header [5]byte // Whether the message is compressed, and its length.
+func (c *call) readLength() (int, error) {
 	c.caller.Await(0)
-	err := t.ReadMessageHeader(header[:])
-	c.caller.Arrived()
-	size := binary.BigEndian.Uint32(header[1:])
-	switch encoding := t.RecvCompress(); {
+	size, compressed, err := c.ReadLength(c.stream)
+	switch c.caller.Arrived(); {
 	case err == io.EOF:
 		return 0, err
 	case err != nil:
 		return 0, errs.New(errs.Unreachable, "the request did not come: %w", err)
-	case header[0] != 0 || encoding != "" && encoding != "identity":
+	case compressed || !c.Plain():
 		return 0, translate.Unsupported("compressed requests")
 	case size > maxMessageBytes:
 		return 0, status.Errorf(codes.ResourceExhausted, "the request has %d bytes: send %d or fewer", size, maxMessageBytes)
@@ -173,17 +159,23 @@ func (c *call) readLength(t transport) (int, error) {
 	return int(size), nil
 }
 
-func (c *call) readMessage(t transport, size int) (mem.Buffer, error) {
-	var pieces mem.BufferSlice
-	defer func() { pieces.Free() }()
+// readMessage asks for a piece at a time, so that a caller who stalls is not given the time or the memory that all of it would take.
+func (c *call) readMessage(size int) ([]byte, *grpcconn.Buffer, error) {
 	defer c.caller.Arrived()
-	for ; size > 0; size -= pieceBytes {
-		c.caller.AwaitBehind(min(size, pieceBytes), unaskedBytes) // Calls that wait for room each send a window.
-		more, err := t.Read(min(size, pieceBytes))
-		if err != nil {
-			return nil, errs.New(errs.Unreachable, "the request did not come whole: %w", err)
+	var pieces [][]byte
+	for left := size; left > 0; left -= grpcconn.MaxPieceBytes {
+		n := min(left, grpcconn.MaxPieceBytes)
+		c.caller.AwaitBehind(n, unaskedBytes) // Calls that wait for room each send a window.
+		piece, buffer, err := c.Read(c.stream, n)
+		if err != nil || n == size {
+			return piece, buffer, err
 		}
-		pieces = append(pieces, more...)
+		defer buffer.Free()
+		pieces = append(pieces, piece)
 	}
-	return pieces.MaterializeToBuffer(&c.server.buffers), nil
+	whole := grpcconn.NewBuffer(size)
+	for _, piece := range pieces {
+		whole.Bytes = append(whole.Bytes, piece...)
+	}
+	return whole.Bytes, whole, nil
 }

@@ -4,24 +4,26 @@
 package admission
 
 import (
+	"context"
 	"crypto/tls"
-	"slices"
-	"time"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/status"
 
 	"github.com/terntables/tern/internal/base/budget"
-	"github.com/terntables/tern/internal/gateway/bigtable/translate"
+	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
 
 // What callers can make a gateway hold. Package budget says who has to make way.
-// gRPC lets go of what it has queued for a caller only with the connection, so to
-// evict a call is to close its connection.
+// To evict a call whose caller has stalled is to close its connection.
 const (
 	// maxConnections and maxCalls are far above what keeps a gateway busy.
 	maxConnections = 4096
@@ -54,49 +56,56 @@ const (
 
 	// maxMessageBytes admits the largest write to one row, with its framing.
 	maxMessageBytes = cell.MaxRowBytes + 4<<20
-	// maxCallsEach is how many calls one connection may have under way. More wait
-	// in the client.
-	maxCallsEach = 1024
-	// windowBytes is how much a call may send before it has been let in. Left to
-	// itself, gRPC would let that grow to 16 MiB.
-	windowBytes = 64 << 10
-	// unaskedBytes is how much all the calls of a connection may.
-	unaskedBytes = maxCallsEach * windowBytes
-	// connectionWindowBytes limits nothing that we hold. It must only not be in the way.
-	connectionWindowBytes = 16 << 20
-	maxHeaderBytes        = 32 << 10
-	// writeBytes is how much goes to a socket at once. A connection holds it only while
-	// it writes, but one that is not read from may do that for ever.
-	writeBytes = 64 << 10
-	// workers are goroutines that take call after call, so that their stacks need not
-	// grow again each time. Further calls get their own.
-	workers = 64
+	// unaskedBytes is how much all the calls of a connection may send before they have been let in.
+	unaskedBytes = grpcconn.MaxCalls * grpcconn.WindowBytes
+	// maxIdleWorkers goroutines wait for another call, so that their stacks need not grow again each time.
+	maxIdleWorkers = 256
 )
 
 // Server is a gRPC server whose calls all go through its budgets.
 type Server struct {
-	*grpc.Server
 	Host Host // May be nil. It is set before Serve.
 
-	connections, calls, reads, requests, fields, copies, answers, memory, unanswered *budget.Budget
+	connections, strangers, calls, reads, requests, fields, copies, answers, memory, unanswered *budget.Budget
 
 	heap       *budget.Heap
-	encrypted  bool
+	tls        credentials.TransportCredentials // May be nil.
 	handshakes budget.Handshakes
 	slowReads  slowReads
-	pulse      pulse
-	buffers    bufferPool
+	pulse      Pulse
 	clientFor  ClientFor
 	timed      *metrics.Calls
+
+	// These are filled before Serve.
+	methods  map[string]*method // By full name.
+	services map[string]grpc.ServiceInfo
+	merge    Merge
+
+	accepting     context.Context // Ends when the server is stopped.
+	stopAccepting context.CancelFunc
+	running       sync.WaitGroup // Connections and workers.
+	work          chan func()
+	idleWorkers   atomic.Int32
+
+	mu   sync.Mutex
+	open map[*connection]struct{} // Guarded by mu.
+}
+
+type method struct {
+	name     string // Without its service's.
+	handle   grpc.StreamHandler
+	handlers any
+	merged   bool // See MergeCalls.
 }
 
 // NewServer returns one with no services, that times its calls. It speaks TLS unless config is nil.
-func NewServer(config *tls.Config, clientFor ClientFor, timed *metrics.Calls, options ...grpc.ServerOption) *Server {
+func NewServer(config *tls.Config, clientFor ClientFor, timed *metrics.Calls) *Server {
 	s := &Server{
 		clientFor:   clientFor,
 		timed:       timed,
 		heap:        budget.ProcessHeap,
 		connections: budget.New("connections", maxConnections),
+		strangers:   budget.New("callers without a token", 2*maxStrangers), // They may hold half.
 		calls:       budget.NewWithReserve("calls", maxCalls, maxCalls/readsShare),
 		reads:       budget.New("reads", maxReads),
 		requests:    budget.NewWithReserve("large requests", maxRequestBytes, maxRequestBytes/readsShare).PassOnWithin(unaskedBytes),
@@ -105,78 +114,67 @@ func NewServer(config *tls.Config, clientFor ClientFor, timed *metrics.Calls, op
 		unanswered:  budget.New("unread refusals", maxUnanswered),
 		copies:      budget.New("large requests", maxCopiedBytes),
 		answers:     budget.New("unread answers", maxAnswerBytes),
+		methods:     map[string]*method{},
+		services:    map[string]grpc.ServiceInfo{},
+		work:        make(chan func()),
+		open:        map[*connection]struct{}{},
 	}
-	if s.encrypted = config != nil; s.encrypted {
-		strangers := budget.New("callers without a token", 2*maxStrangers) // They may hold half.
-		options = append(options, grpc.Creds(metered{credentials.NewTLS(config), strangers}))
+	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
+	if config != nil {
+		s.tls = credentials.NewTLS(config)
 	}
-	s.Server = grpc.NewServer(append(options,
-		grpc.MaxConcurrentStreams(maxCallsEach),
-		grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.StaticStreamWindowSize(windowBytes),
-		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.WriteBufferSize(writeBytes),
-		grpc.NumStreamWorkers(workers),
-		experimental.BufferPool(&s.buffers),
-		grpc.ForceServerCodecV2(encodedCodec{}),
-	)...)
 	return s
 }
 
-// RegisterService takes handlers, or a PerCaller. It registers the service's plain calls as
-// streams, which are the same on the wire. gRPC would read their requests before we could have a say.
+// RegisterService takes handlers, or a PerCaller. Plain calls are served as streams, which are the same on the wire.
 func (s *Server) RegisterService(service *grpc.ServiceDesc, handlers any) {
-	streams := *service
-	streams.Methods, streams.Streams = nil, slices.Clone(service.Streams)
+	info := grpc.ServiceInfo{Metadata: service.Metadata}
+	add := func(d grpc.StreamDesc) {
+		s.methods["/"+service.ServiceName+"/"+d.StreamName] = &method{name: d.StreamName, handle: d.Handler, handlers: handlers}
+		info.Methods = append(info.Methods, grpc.MethodInfo{Name: d.StreamName, IsClientStream: d.ClientStreams, IsServerStream: d.ServerStreams})
+	}
+	for _, d := range service.Streams {
+		add(d)
+	}
 	for _, m := range service.Methods {
-		streams.Streams = append(streams.Streams, grpc.StreamDesc{
-			StreamName: m.MethodName,
-			Handler: func(handlers any, stream grpc.ServerStream) error {
-				reply, err := m.Handler(handlers, stream.Context(), stream.RecvMsg, nil)
-				if err != nil {
-					return err
-				}
-				return stream.SendMsg(reply)
-			},
-		})
+		add(grpc.StreamDesc{StreamName: m.MethodName, Handler: func(handlers any, stream grpc.ServerStream) error {
+			reply, err := m.Handler(handlers, stream.Context(), stream.RecvMsg, nil)
+			if err != nil {
+				return err
+			}
+			Ending(stream.Context())
+			return stream.SendMsg(reply)
+		}})
 	}
-	for i, d := range streams.Streams {
-		streams.Streams[i].Handler = s.observed(d.StreamName, s.limited(d.Handler, handlers))
-	}
-	s.Server.RegisterService(&streams, nil)
+	s.services[service.ServiceName] = info
 }
 
-// limited admits each call to a handler, and gives its error a code.
-func (s *Server) limited(handle grpc.StreamHandler, registered any) grpc.StreamHandler {
-	return func(_ any, stream grpc.ServerStream) error {
-		ctx, cancel := s.dated(stream.Context(), connectionOf(stream))
-		defer cancel()
-		// A stranger gets no share of any budget, and its connection stays among the idle.
-		handlers, err := s.handlersFor(stream.Context(), registered)
-		if err != nil {
-			return translate.StatusOf(err).Err()
-		}
-		vouch(stream.Context())
-		c := newCall(ctx, s, stream)
-		if err = c.take(s.calls, 1); err == nil {
-			err = handle(handlers, c)
-		}
-		if c.read != nil {
-			err = c.read.end(err)
-		}
-		c.end(err)
-		return translate.StatusOf(err).Err()
+// GetServiceInfo lists the services, for gRPC's reflection.
+func (s *Server) GetServiceInfo() map[string]grpc.ServiceInfo { return s.services }
+
+func unimplemented(method string) *status.Status {
+	return status.Newf(codes.Unimplemented,
+		"Tern does not implement %.100s: it has no SQL, views, change streams, snapshots or IAM, and only 'tern instance' changes its instances",
+		strings.ToValidUTF8(path.Base(method), "?"))
+}
+
+// spawn runs f on another goroutine. Its caller must be among those running.
+func (s *Server) spawn(f func()) {
+	select {
+	case s.work <- f:
+	default:
+		s.running.Go(func() { s.runWorker(f) })
 	}
 }
 
-func (s *Server) observed(method string, handle grpc.StreamHandler) grpc.StreamHandler {
-	return func(handlers any, stream grpc.ServerStream) error {
-		began, failure := time.Now(), ""
-		err := handle(handlers, stream)
-		if err != nil {
-			failure = status.Code(err).String()
+func (s *Server) runWorker(f func()) {
+	for stopped := s.accepting.Done(); f != nil; s.idleWorkers.Add(-1) {
+		f()
+		if f = nil; s.idleWorkers.Add(1) <= maxIdleWorkers {
+			select {
+			case f = <-s.work:
+			case <-stopped:
+			}
 		}
-		s.timed.Observe(method, time.Since(began), failure)
-		return err
 	}
 }

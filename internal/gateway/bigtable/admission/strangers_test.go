@@ -27,6 +27,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
 
@@ -228,7 +229,7 @@ func TestACallerWithATokenWhoDoesNotReadIsNotReadFrom(t *testing.T) {
 
 func TestCallersWhoLeaveTooManyRefusalsUnreadAreCutOff(t *testing.T) {
 	l, cut := serveTLS(t), make(chan struct{}, maxUnanswered)
-	for range 2 * maxUnanswered / maxUnansweredEach {
+	for range 2 * maxUnanswered / grpcconn.MaxRefusals {
 		conn, framer := l.stranger(t)
 		testkit.Check(t, sendCall(framer, 1, "authorization", "Bearer good"))
 		go func() {
@@ -251,7 +252,7 @@ func TestCancelledCallsDoNotStopAConnection(t *testing.T) {
 	go func() { _, _ = io.Copy(io.Discard, conn) }()
 	testkit.Check(t, conn.SetWriteDeadline(time.Now().Add(time.Minute)))
 	testkit.Check(t, sendCall(framer, 1, "authorization", "Bearer good"))
-	for i := range uint32(10 * maxUnansweredEach) {
+	for i := range uint32(10 * grpcconn.MaxRefusals) {
 		testkit.Check(t, sendCall(framer, 2*i+3, "authorization", "Bearer good"))
 		testkit.Check(t, framer.WriteRSTStream(2*i+3, http2.ErrCodeCancel))
 	}

@@ -33,16 +33,20 @@ func Patience(ctx context.Context) time.Duration {
 	if !ok {
 		return maxWriteWait
 	}
-	return min(maxWriteWait, time.Until(deadline)-ReplyTime(deadline))
+	return patienceOf(time.Until(deadline))
 }
 
+func patienceOf(left time.Duration) time.Duration { return min(maxWriteWait, left-replyTimeOf(left)) }
+
 // ReplyTime is how long before its deadline a call is to be answered.
-func ReplyTime(deadline time.Time) time.Duration { return min(time.Until(deadline)/5, maxReplyTime) }
+func ReplyTime(deadline time.Time) time.Duration { return replyTimeOf(time.Until(deadline)) }
+
+func replyTimeOf(left time.Duration) time.Duration { return min(left/5, maxReplyTime) }
 
 // WriteContext returns the context for the write that a call asks for, which waits out pushback, unless CallerWaits fails.
 // A call has one at a time, and must end it before it answers.
 func WriteContext(ctx context.Context) (_ context.Context, end func(), _ error) {
-	c := ctx.Value(callKey{}).(*call)
+	c := callOf(ctx)
 	ctx, release := context.WithTimeout(ctx, Patience(ctx))
 	asked := time.Now()
 	if err := CallerWaits(ctx); err != nil {
@@ -50,45 +54,45 @@ func WriteContext(ctx context.Context) (_ context.Context, end func(), _ error) 
 		return nil, nil, err
 	}
 	ctx, stop := c.yielding(ctx)
-	return client.WithCaller(client.WithPatience(ctx), asked, pingCaller), func() { stop(); release() }, nil
+	return client.WithCaller(client.WithPatience(ctx), asked, c.connection.ping), func() { stop(); release() }, nil
 }
 
 // Crowds reports whether a call holds room for a large request, while others wait for such room.
 func Crowds(ctx context.Context) bool {
-	c := ctx.Value(callKey{}).(*call)
+	c := callOf(ctx)
 	return c.requestBytes > smallBytes && (c.server.requests.Wanted() || c.server.fields.Wanted() || c.server.copies.Wanted())
 }
 
 // yielding returns a context for a wait that is not the caller's fault. Until stop, an eviction ends that, and not the connection.
-func (c *call) yielding(ctx context.Context) (_ context.Context, stop func()) {
+func (h *holder) yielding(ctx context.Context) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.makeWay = cancel
-	c.caller.Expect(fairWait, c.requestBytes)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.makeWay = cancel
+	h.caller.Expect(fairWait, h.requestBytes)
 	return ctx, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.makeWay = nil
-		c.caller.Arrived()
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.makeWay = nil
+		h.caller.Arrived()
 		cancel(nil)
 	}
 }
 
 // evict looks again whether the call has stalled, since it may have gone on to another wait.
-func (c *call) evict() {
-	c.mu.Lock()
-	stalled, makeWay := c.caller.Stalled(), c.makeWay
-	c.mu.Unlock()
+func (h *holder) evict() {
+	h.mu.Lock()
+	stalled, makeWay := h.caller.Stalled(), h.makeWay
+	h.mu.Unlock()
 	if stalled && makeWay != nil {
 		makeWay(ErrMadeWay)
 	} else if stalled {
-		c.connection.caller.Evict()
+		h.connection.caller.Evict()
 	}
 }
 
 func (c *call) isWrite() bool {
-	right, listed := rights[c.method]
+	right, listed := rights[c.Method]
 	return listed && right != access.Read
 }
 

@@ -55,22 +55,32 @@ func (b *Batch) addCells(cells []cell.Cell) {
 // addPuts is Add for an encoded entry, if all that it does is to set cells, no
 // more than the limit, and nothing is wrong with it. It returns how many it has added.
 func (b *Batch) addPuts(entry fields, limit int) int {
-	row := entry.bytes(entryKeyTag)
-	cells, size := b.scratch[:0], 0
-	ok := schema.CheckRowKey(row) == nil
-	for ok && len(entry) > 0 {
-		cells = append(cells, cell.Cell{})
-		c := &cells[len(cells)-1]
-		c.Row = row
-		ok = readPut(c, entry.bytes(entryMutationTag)) && len(cells) <= limit
-		size += c.Size()
-	}
-	if !ok || len(cells) == 0 || size > cell.MaxRowBytes {
+	cells := readPuts(b.scratch[:0], entry.bytes(entryKeyTag), &entry, entryMutationTag, limit, cell.MaxRowBytes)
+	if len(cells) == 0 || len(entry) > 0 {
 		clear(cells)
 		return 0
 	}
 	b.addCells(cells)
 	return len(cells)
+}
+
+// readPuts takes a row's mutations, which have a tag, from the front of a message. It returns them in the memory of
+// cells, which is empty. It returns none if they are not all valid puts, or are over a limit.
+func readPuts(cells []cell.Cell, row []byte, from *fields, tag byte, maxCells, maxBytes int) []cell.Cell {
+	ok := schema.CheckRowKey(row) == nil
+	for ok && len(*from) > 0 && (*from)[0] == tag {
+		cells = append(cells, cell.Cell{})
+		c := &cells[len(cells)-1]
+		c.Row = row
+		ok = readPut(c, from.bytes(tag))
+		maxBytes -= c.Size()
+		ok = ok && len(cells) <= maxCells && maxBytes >= 0
+	}
+	if !ok {
+		clear(cells)
+		return cells[:0]
+	}
+	return cells
 }
 
 // readPut reports whether a mutation is a valid SetCell, and nothing more.

@@ -19,6 +19,11 @@ const (
 	varintTag = byte(protowire.VarintType)
 	bytesTag  = byte(protowire.BytesType)
 
+	requestTableTag    = 1<<3 | bytesTag
+	requestProfileTag  = 3<<3 | bytesTag
+	rowKeyTag          = 2<<3 | bytesTag // This and the next two are of a MutateRowRequest.
+	rowMutationTag     = 3<<3 | bytesTag
+	rowProfileTag      = 4<<3 | bytesTag
 	requestEntryTag    = 2<<3 | bytesTag
 	entryKeyTag        = 1<<3 | bytesTag
 	entryMutationTag   = 2<<3 | bytesTag

@@ -87,12 +87,9 @@ func (r *Request) SendResults(written []error, send func(any) error) error {
 		if result == nil && written != nil {
 			result, written = written[0], written[1:]
 		}
-		var status []byte // An empty one is OK.
-		var err error
-		if result != nil {
-			if status, err = proto.Marshal(translate.StatusOf(result).Proto()); err != nil {
-				return err
-			}
+		status, err := encodeStatus(result)
+		if err != nil {
+			return err
 		}
 		response = appendResult(response, i, status)
 		if len(response) >= responseBytes || i == r.entries-1 {
@@ -103,6 +100,13 @@ func (r *Request) SendResults(written []error, send func(any) error) error {
 		}
 	}
 	return nil
+}
+
+func encodeStatus(result error) ([]byte, error) {
+	if result == nil {
+		return nil, nil // An empty one is OK.
+	}
+	return proto.Marshal(translate.StatusOf(result).Proto())
 }
 
 func appendResult(dst []byte, index int, status []byte) []byte {
