@@ -149,6 +149,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [264](264-drops-of-tables-take-turns.md) Drops of tables take turns
 - [263](263-the-gateway-in-four-and-one-of-each-helper.md) The gateway in four packages, and one of each helper
 - [740](740-a-cluster-takes-only-its-own-instance-names.md) A cluster founded by `tern init` takes only its own instance names
+- [850](850-grpc-on-a-framer.md) The gateway serves gRPC on an HTTP/2 framer
 
 ## Speed
 

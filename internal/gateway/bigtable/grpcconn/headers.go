@@ -117,7 +117,8 @@ func parseTimeout(text string) (time.Duration, bool) {
 	if unit < 0 || err != nil {
 		return 0, false
 	}
-	return max(min(time.Duration(n), math.MaxInt64/units[unit])*units[unit], 1), true
+	each := uint64(units[unit])
+	return time.Duration(max(min(n, math.MaxInt64/each)*each, 1)), true
 }
 
 var (

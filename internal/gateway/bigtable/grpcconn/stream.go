@@ -3,6 +3,7 @@ package grpcconn
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"sync/atomic"
 
@@ -76,7 +77,7 @@ func (s *Stream) Whole() (request []byte, silent bool) {
 func (s *Stream) ReadLength(ctx context.Context) (size uint32, compressed bool, _ error) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	if err := s.awaitBytes(ctx, prefixBytes); err == io.ErrUnexpectedEOF && len(s.unread()) == 0 {
+	if err := s.awaitBytes(ctx, prefixBytes); errors.Is(err, io.ErrUnexpectedEOF) && len(s.unread()) == 0 {
 		return 0, false, io.EOF
 	} else if err != nil {
 		return 0, false, err
