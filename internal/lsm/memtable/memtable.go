@@ -376,17 +376,6 @@ func (m *Memtable) reindex(mergeBelow int) {
 	m.account(0)
 }
 
-var scratches = sync.Pool{New: func() any { return new([]entry) }}
-
-// sorted makes a run of entries of the tail, which it overwrites.
-func (o *order) sorted(list []entry) []entry {
-	scratch := scratches.Get().(*[]entry)
-	*scratch = slices.Grow((*scratch)[:0], len(list))
-	o.sort(list, (*scratch)[:len(list)])
-	defer scratches.Put(scratch)
-	return o.interleave(list, *scratch)
-}
-
 // sortTail turns the tail into a run. If its rows shorten the shared
 // prefix, all the older runs are remade; that can happen only a few times.
 func (x *index) sortTail() {

@@ -129,7 +129,7 @@ func TestScansAreSortedForAnyKeys(t *testing.T) {
 				if rng.IntN(20+i/3) == 0 || i == 39_999 {
 					s := w.Snapshot(w.pos - 1)
 					for _, r := range []keys.Range{{}, {Start: key(rng.IntN(i + 1)), End: key(rng.IntN(i + 1))}, keys.Single(key(i / 2)), {Start: []byte("f"), End: []byte("l")}} {
-						s.ExpectScans(rng.IntN(10))
+						s.ExpectScans(make(keys.Set, rng.IntN(10)))
 						expect(t, s, model, r, rng.IntN(2) == 0)
 					}
 				}
@@ -220,7 +220,7 @@ func FuzzRowsOfManyCells(f *testing.F) {
 			if s := w.Snapshot(w.pos - 1); rng.IntN(20) == 0 {
 				row, reverse := key(rng.IntN(rows)), rng.IntN(2) == 0
 				r := []keys.Range{{}, {Start: row}, keys.Single(row)}[rng.IntN(3)]
-				s.ExpectScans(rng.IntN(2 * maxTailReads))
+				s.ExpectScans(make(keys.Set, rng.IntN(2*maxTailReads)))
 				if got, want := read(s, r, reverse), sifted(durable, r, reverse); !slices.EqualFunc(got, want, blocktest.Equal) {
 					t.Fatalf("scanning %v (reverse %v): got %d cells, want %d, or they differ", r, reverse, len(got), len(want))
 				}

@@ -141,7 +141,7 @@ func (o *order) search(run []entry, key []byte) int {
 	})
 }
 
-// sort is a radix sort from the most significant end. Each pass goes straight to
+// sort orders entries by row. It is a radix sort from the most significant end. Each pass goes straight to
 // the first eight bits in which its entries differ. Scratch is as long as list.
 func (o *order) sort(list, scratch []entry) {
 	if len(list) < minRadixEntries {
@@ -195,7 +195,7 @@ func (o *order) sortTied(list, scratch []entry) {
 		deeper.prefix = sharedPrefix(deeper.prefix, o.row(list[i].address()))
 	}
 	if len(deeper.prefix) < len(o.prefix)+inlineBytes {
-		slices.SortFunc(list, func(a, b entry) int { return o.compareTied(&a, &b, false) })
+		slices.SortStableFunc(list, func(a, b entry) int { return o.compareTiedRows(&a, &b) })
 		return
 	}
 	deeper.rekey(list)
@@ -206,7 +206,7 @@ func (o *order) sortTied(list, scratch []entry) {
 func (o *order) insertionSort(list []entry) {
 	for i := 1; i < len(list); i++ {
 		e, j := list[i], i
-		for ; j > 0 && o.less(&e, &list[j-1], false); j-- {
+		for ; j > 0 && (below(&e, &list[j-1]) || tied(&e, &list[j-1]) && o.compareTiedRows(&e, &list[j-1]) < 0); j-- {
 			list[j] = list[j-1]
 		}
 		list[j] = e
@@ -228,32 +228,6 @@ func (o *order) appendCells(list []entry, e entry) []entry {
 		list = append(list, entry{e.hi, e.lo, uint64(at)<<addressShift | uint64(e.length())})
 	}
 	return list
-}
-
-// interleave makes a run of sorted entries of the tail, in their own memory if it has room. The cells of
-// a row that was written more than once get an entry each.
-func (o *order) interleave(list, scratch []entry) []entry {
-	first := slices.IndexFunc(list, func(e entry) bool { return e.followers() > 0 })
-	if first < 0 {
-		return list
-	}
-	for rest, run := append(scratch[:0], list[first:]...), list[:first]; ; {
-		n := 1
-		for rest[0].followers() > 0 && n < len(rest) && o.sameRow(&rest[0], &rest[n]) {
-			n++
-		}
-		if start := len(run); n == 1 {
-			run = append(run, rest[0])
-		} else {
-			for _, e := range rest[:n] {
-				run = o.appendCells(run, e)
-			}
-			slices.SortFunc(run[start:], o.compareInRow)
-		}
-		if rest = rest[n:]; len(rest) == 0 {
-			return run
-		}
-	}
 }
 
 func sharedPrefix(a, b []byte) []byte { return a[:keys.Shared(a, b)] }

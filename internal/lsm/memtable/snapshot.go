@@ -57,10 +57,10 @@ func (s Snapshot) HasDeletes() bool { return s.deletes }
 // MayReachBackTo reports whether some cell may have this timestamp, or an earlier one.
 func (s *Snapshot) MayReachBackTo(micros int64) bool { return s.oldest <= seconds(micros) }
 
-// ExpectScans lets the snapshot make ready for n scans.
-func (s *Snapshot) ExpectScans(n int) {
-	if n >= maxTailReads && len(s.tail) > 0 {
-		run := s.sortedTail(make([]entry, 0, len(s.tail)), keys.Range{})
+// ExpectScans lets the snapshot make ready for scans of the ranges of a set.
+func (s *Snapshot) ExpectScans(set keys.Set) {
+	if len(set) >= maxTailReads && len(s.tail) > 0 {
+		run := s.sortedTail(make([]entry, 0, len(s.tail)), keys.Range{Start: set[0].Start, End: set[len(set)-1].End})
 		s.runs, s.tail, s.ends = append(slices.Clip(s.runs), run), nil, nil
 	}
 }

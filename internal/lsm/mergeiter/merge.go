@@ -155,8 +155,10 @@ func (m *merger) close() {
 // next hands out what it has gathered before it asks any layer for more, so a
 // reader that stops early causes no reads that it did not need.
 func (m *merger) next() (block.Span, error) {
-	m.large = m.large || m.out.Size() > maxPooledBytes
-	m.out.Reset()
+	if m.out.Len() > 0 {
+		m.large = m.large || m.out.Size() > maxPooledBytes
+		m.out.Reset()
+	}
 	for m.out.Len() == 0 || len(m.dry) == 0 && m.out.Size() < gatherBytes {
 		if err := m.refill(); err != nil {
 			return block.Span{}, err

@@ -130,7 +130,7 @@ func (v *View) Scan(ctx context.Context, set keys.Set, o ScanOptions) block.Curs
 		return open(set[0], o)
 	}
 	for i := range v.buffers {
-		v.buffers[i].ExpectScans(len(set))
+		v.buffers[i].ExpectScans(set)
 	}
 	o.Handover = new(sstable.Handover)
 	return &setCursor{left: set, options: o, open: open}
