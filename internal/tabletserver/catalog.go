@@ -28,6 +28,9 @@ const (
 	listRows  = 50_000
 )
 
+// bulkLookUp is how many tablets a look-up must ask for to be answered from incarnation.locations.
+const bulkLookUp = 100
+
 func (s *server) handleCatalog(calls *rpc.Server) {
 	s.locating = make(chan struct{}, runtime.GOMAXPROCS(0))
 	wire.Locate.Handle(calls, s.locate)
@@ -47,11 +50,55 @@ func (s *server) locate(ctx context.Context, request *wire.LocateRequest) (*wire
 	}
 	makeWay := sync.OnceFunc(func() { <-s.locating })
 	defer makeWay()
+	if request.Hints && !request.Before && request.Ahead >= bulkLookUp {
+		return s.locateInBulk(ctx, request, makeWay)
+	}
 	reply := new(wire.LocateReply)
 	return reply, s.walk(ctx, request, func(head *catalog.Head, _ []byte) bool {
 		reply.Tablets = append(reply.Tablets, head.Location)
 		return len(reply.Tablets) <= request.Ahead && len(reply.Tablets) < wire.MaxLocations && keys.CompareEnds(head.Range.End, request.End) < 0
 	}, makeWay)
+}
+
+func (s *server) locateInBulk(ctx context.Context, request *wire.LocateRequest, makeWay func()) (*wire.LocateReply, error) {
+	in, err := s.incarnation()
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := in.lanes[ids.CatalogLane].Snapshot(ids.Catalog, request.CatalogKey(), false)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	read := func(key, end []byte) (heads []catalog.Head, err error) {
+		err = s.walk(ctx, &wire.LocateRequest{Table: request.Table, Key: key}, func(head *catalog.Head, _ []byte) bool {
+			heads = append(heads, *head)
+			return len(heads) < wire.MaxLocations && keys.CompareEnds(head.Range.End, end) < 0
+		}, makeWay)
+		return heads, err
+	}
+	end := request.End // The cache may still have rows from beyond a new cut in the catalog.
+	if table, cut := wire.SplitCatalogKey(snapshot.Tablet.End); table == request.Table && keys.CompareEnds(cut, end) < 0 {
+		end = cut
+	}
+	wanted := min(request.Ahead, wire.MaxLocations-1) + 1
+	found := make([]wire.Location, 0, wanted)
+	for key, arrival := request.Key, snapshot.Arrival(); len(found) < wanted; {
+		had := len(found)
+		if found, err = in.locations.Append(found, request.Table, key, wanted-had, arrival, read); err != nil {
+			return nil, err
+		} else if had > 0 && !bytes.Equal(found[had].Range.Start, key) { // Two tablets have been merged meanwhile.
+			found = found[:had]
+			break
+		}
+		if last := slices.IndexFunc(found[had:], func(l wire.Location) bool { return keys.CompareEnds(l.Range.End, end) >= 0 }); last >= 0 {
+			found = found[:had+last+1]
+			break
+		}
+		key = found[len(found)-1].Range.End
+	}
+	makeWay()
+	return &wire.LocateReply{Hints: found}, snapshot.Confirm(ctx)
 }
 
 func (s *server) list(ctx context.Context, request *catalog.ListRequest) (*catalog.ListReply, error) {
@@ -155,6 +202,7 @@ func (s *server) swap(ctx context.Context, changes *[]catalog.Change) (*[]catalo
 	}
 	outcomes := make([]catalog.Outcome, len(*changes))
 	var cells []cell.Cell
+	var edits []catalog.Edit
 	for i, change := range *changes {
 		var write bool
 		if outcomes[i], write, err = judge(ctx, tx, &change); err != nil && !errs.Is(err, errs.NotServing) {
@@ -168,10 +216,15 @@ func (s *server) swap(ctx context.Context, changes *[]catalog.Change) (*[]catalo
 			if stored := change.Edits[j].Stored; stored != nil {
 				c.Family, c.Value, c.Kind = []byte(catalog.Family), stored, cell.Put
 			}
-			cells = append(cells, c)
+			cells, edits = append(cells, c), append(edits, change.Edits[j])
 		}
 	}
-	return &outcomes, tx.Commit(ctx, cells)
+	if err = tx.Commit(ctx, cells); err == nil {
+		in.locations.Changed(edits)
+	} else if !errs.KindOf(err).Refused() {
+		in.locations.Doubt()
+	}
+	return &outcomes, err
 }
 
 // creatable returns the tables that are being created, if any change makes a first row.

@@ -17,6 +17,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/wal"
+	"github.com/terntables/tern/internal/tabletserver/locations"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
 )
 
@@ -50,6 +51,7 @@ type incarnation struct {
 	admission admission
 	closed    *closedTables
 	receivers receivers
+	locations locations.Cache
 	releases  atomic.Uint64 // For control.Report.
 	released  notify.Signal // Ends the poll that is being held.
 }

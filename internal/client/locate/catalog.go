@@ -78,6 +78,9 @@ func (d *Directory) lookUp(ctx context.Context, request *wire.LocateRequest) ([]
 		tried = addr
 		reply, err := call(ctx, d, addr, wire.Locate, request)
 		if err == nil {
+			if len(reply.Hints) > 0 {
+				reply.Tablets = reply.Hints
+			}
 			return reply.Tablets, checkReply(request, reply.Tablets)
 		}
 		if errs.KindOf(err).Final() {

@@ -251,7 +251,7 @@ func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
 		go m.fly(f, func() ([]wire.Location, error) { return m.directory.follow(server, was), nil })
 		return f, false // If it learns nothing, the catalog is still to be asked.
 	}
-	request := &wire.LocateRequest{Table: m.table, Key: bytes.Clone(at.Key), Before: at.Before, Ahead: slackAhead}
+	request := &wire.LocateRequest{Table: m.table, Key: bytes.Clone(at.Key), Before: at.Before, Ahead: slackAhead, Hints: true}
 	if !e.known {
 		f.covers = f.covers.Intersect(m.directory.reach(m.table, at))
 		request.End = m.tree.rangeOf(s).End
@@ -290,7 +290,7 @@ func (m *Map) fly(f *flight, ask func() ([]wire.Location, error)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.flights = slices.DeleteFunc(m.flights, func(other *flight) bool { return other == f })
-	if f.tablets, f.err = tablets, err; err == nil {
+	if f.tablets, f.err = tablets, err; err == nil && len(tablets) > 0 {
 		m.install(tablets, began)
 	}
 }
@@ -300,8 +300,10 @@ func (m *Map) fly(f *flight, ask func() ([]wire.Location, error)) {
 func (m *Map) install(tablets []wire.Location, checked moment) {
 	servers := m.directory.learn(tablets)
 	run := make([]keyedEntry, 0, len(tablets))
-	for i, t := range tablets {
-		stale := m.tree.newest(t.Range) > t.Epoch
+	at := m.tree.find(tablets[0].Range.Start)
+	for i := range tablets {
+		t := &tablets[i]
+		stale := m.tree.newest(&at, t.Range) > t.Epoch
 		if !stale {
 			run = append(run, keyedEntry{entry{server: m.numberOf(servers[i]), checked: checked, epoch: t.Epoch, known: true}, t.Range.Start})
 		}
@@ -311,7 +313,7 @@ func (m *Map) install(tablets []wire.Location, checked moment) {
 				end = t.Range.Start
 			}
 			m.tree.replace(keys.Range{Start: run[0].start, End: end}, run)
-			run = run[:0]
+			run, at = run[:0], m.tree.find(t.Range.End)
 		}
 	}
 }

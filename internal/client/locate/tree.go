@@ -129,16 +129,21 @@ func (t *tree) rangeOf(s spot) keys.Range {
 	return r
 }
 
-// newest returns the highest epoch of the entries that overlap r.
-func (t *tree) newest(r keys.Range) uint64 {
-	var epoch uint64
-	for s := t.find(r.Start); s.page < len(t.pages) && keys.Below(t.start(s), r.End); s.entry++ {
-		epoch = max(epoch, t.at(s).epoch)
-		if s == t.lastOf(s.page) {
-			s = spot{s.page + 1, -1}
+// newest returns the highest epoch of the entries that overlap r. It moves s from the entry that holds r's start to that which holds its end.
+func (t *tree) newest(s *spot, r keys.Range) (epoch uint64) {
+	for {
+		epoch = max(epoch, t.at(*s).epoch)
+		end := t.rangeOf(*s).End
+		order := keys.CompareEnds(end, r.End)
+		if order <= 0 && *s != t.lastOf(s.page) {
+			s.entry++
+		} else if order <= 0 && len(end) > 0 {
+			*s = spot{s.page + 1, 0}
+		}
+		if order >= 0 {
+			return epoch
 		}
 	}
-	return epoch
 }
 
 // replace puts in entries that cover r. What is left of an entry that r cuts

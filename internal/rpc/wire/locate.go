@@ -142,6 +142,8 @@ type LocateRequest struct {
 	Ahead int
 	// End, unless it is empty, is where the caller needs no more of those. Servers of earlier versions go on.
 	End []byte `cbor:",omitempty"`
+	// Hints lets the reply have Hints in place of Tablets.
+	Hints bool `cbor:",omitempty"`
 }
 
 // CatalogKey returns the place in the catalog at which the look-up starts.
@@ -165,4 +167,7 @@ func SplitCatalogKey(key []byte) (table ids.Table, start []byte) {
 }
 
 // LocateReply has the tablet asked for and then others, adjacent and ascending.
-type LocateReply struct{ Tablets []Location }
+type LocateReply struct {
+	Tablets []Location
+	Hints   Hints `cbor:",omitempty"`
+}

@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"encoding/binary"
-	"errors"
 	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
@@ -55,7 +53,7 @@ type Share struct {
 	Entries int
 }
 
-// Shares and ShareOutcomes are packed by hand, since a large cluster has a million of each a second.
+// Shares are packed as seven varints each.
 type Shares []Share
 
 // MarshalBinary implements encoding.BinaryMarshaler.
@@ -69,18 +67,19 @@ func (shares Shares) MarshalBinary() ([]byte, error) {
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (shares *Shares) UnmarshalBinary(b []byte) (err error) {
+func (shares *Shares) UnmarshalBinary(b []byte) error {
 	*shares = make(Shares, 0, min(len(b)/30, MaxShares))
-	for len(b) > 0 {
-		var n [7]uint64
-		if b, err = takeNumbers(b, n[:]); err != nil || len(*shares) == MaxShares || n[6] < 1 || n[6] > cell.MaxMutations {
-			return errBadShares
+	r := unpacker{rest: b}
+	for len(r.rest) > 0 && len(*shares) < MaxShares {
+		var s Share
+		s.Life, s.Arrivals, s.Name.ID, s.Name.Until = r.number(), r.number(), r.number(), time.Duration(r.number())
+		s.Gateway, s.Wanted, s.Entries = ids.Incarnation(r.number()), time.Duration(r.number()), int(r.number())
+		if s.Name.Until += s.Wanted; s.Entries < 1 || s.Entries > cell.MaxMutations {
+			return errBadPacking
 		}
-		wanted := time.Duration(n[5])
-		name := late.Name{ID: n[2], Until: wanted + time.Duration(n[3])}
-		*shares = append(*shares, Share{late.ShareTerms{Life: n[0], Arrivals: n[1], Name: name, Gateway: ids.Incarnation(n[4]), Wanted: wanted}, int(n[6])})
+		*shares = append(*shares, s)
 	}
-	return nil
+	return r.end()
 }
 
 // OutcomeRequest names a share.
@@ -100,7 +99,7 @@ type ShareOutcome struct {
 // Known reports whether the share was applied or refused.
 func (o ShareOutcome) Known() bool { return o.Refused || o.Logged.Position != 0 }
 
-// ShareOutcomes has one for each share.
+// ShareOutcomes has one for each share, packed as three varints.
 type ShareOutcomes []ShareOutcome
 
 // MarshalBinary implements encoding.BinaryMarshaler.
@@ -117,34 +116,11 @@ func (outcomes ShareOutcomes) MarshalBinary() ([]byte, error) {
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (outcomes *ShareOutcomes) UnmarshalBinary(b []byte) (err error) {
-	*outcomes = make(ShareOutcomes, 0, min(len(b)/4, MaxShares))
-	for len(b) > 0 {
-		var n [3]uint64
-		if b, err = takeNumbers(b, n[:]); err != nil || len(*outcomes) == MaxShares {
-			return errBadShares
-		}
-		*outcomes = append(*outcomes, ShareOutcome{LogMark{ids.Incarnation(n[0]), ids.Position(n[1])}, n[2] == 1})
+func (outcomes *ShareOutcomes) UnmarshalBinary(b []byte) error {
+	*outcomes = make(ShareOutcomes, 0, min(len(b)/3, MaxShares))
+	r := unpacker{rest: b}
+	for len(r.rest) > 0 && len(*outcomes) < MaxShares {
+		*outcomes = append(*outcomes, ShareOutcome{LogMark{ids.Incarnation(r.number()), ids.Position(r.number())}, r.number() == 1})
 	}
-	return nil
-}
-
-var errBadShares = errors.New("a share is cut short or empty, or there are too many")
-
-func appendNumbers(b []byte, numbers ...uint64) []byte {
-	for _, n := range numbers {
-		b = binary.AppendUvarint(b, n)
-	}
-	return b
-}
-
-func takeNumbers(b []byte, numbers []uint64) (rest []byte, _ error) {
-	for i := range numbers {
-		n, size := binary.Uvarint(b)
-		if size <= 0 {
-			return nil, errBadShares
-		}
-		numbers[i], b = n, b[size:]
-	}
-	return b, nil
+	return r.end()
 }

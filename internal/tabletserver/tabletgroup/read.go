@@ -79,6 +79,13 @@ func (l *Lane) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, er
 	return &Snapshot{Tablet: h.Keys, lane: l, held: h, view: view, confirmation: l.Log.Confirm(), leaving: leaving}, nil
 }
 
+// Arrival changes whenever the snapshot's keys come to this server, or some of them are dropped.
+func (s *Snapshot) Arrival() uint64 {
+	s.lane.mu.Lock()
+	defer s.lane.mu.Unlock()
+	return s.held.lastArrival()
+}
+
 // Scan returns a cursor, to be closed before the snapshot is. Its reads are added to s.Stats.
 func (s *Snapshot) Scan(ctx context.Context, set keys.Set, o tablet.ScanOptions) block.Cursor {
 	o.Stats = &s.Stats
