@@ -48,6 +48,8 @@ func TestRecordsBecomeRowsOrAreRefusedWithTheirCause(t *testing.T) {
 		{"{time:text}", "", `{"time":" x","v":1}`, " x @-1 v=1"},
 		{`p\x00{at:day}/{at:hour}/{at:minute}/{at:s}/{at:ms}`, "", `{"at":"2027-01-08T09:00:00.0019Z","v":1}`,
 			"p\x002027-01-08/2027-01-08T09/2027-01-08T09:00/2027-01-08T09:00:00Z/2027-01-08T09:00:00.001Z @1900 v=1"},
+		{"{a}#{b}#{n}", "", `{"a":7,"b":8,"n":42,"v":1}`, "7#8#00000000000000000042 @-1 v=1"},
+		{"{a}#{n:text}", "", `{"a":7,"n":42,"v":1}`, "7#42 @-1 v=1"},
 		{"{device}-{n:4}", "", `{"device":"truck-7","n":12.0,"v":1}`, "truck-7-0012 @-1 v=1"},
 
 		{usual, "", `{"DEVICE":"a","Device":"b",` + at + `}`, "bad: has both"},
@@ -88,6 +90,7 @@ func TestRecordsBecomeRowsOrAreRefusedWithTheirCause(t *testing.T) {
 func TestKeysSortAsTheirTimesAndNumbersDo(t *testing.T) {
 	for key, values := range map[string][]string{
 		"{x:3.2}":  {"-999.99", "-100", "-20.5", "-20.05", "-3", "-0.01", "-0", "0.01", "2", "10", "10.1", "999.99"},
+		"{v}#{x}":  {"-100", "-2", "-1.55", "-1.5", "-1", "-0.5", "0", "0.25", "0.5", "2", "2.1", "2.10", "10", "18446744073709551615", "a"},
 		"{x:time}": {"1970-01-01T00:00:00Z", "2027-01-08T11:00:00+03:00", "2027-01-08T09:00:00Z", "1799398800001ms", "2027-01-08T09:00:00.5Z", "2027-01-08 04:00:01-05", "9999-12-31T23:59:59Z"},
 	} {
 		m, err := New(key, "", "", Times{})
@@ -95,7 +98,7 @@ func TestKeysSortAsTheirTimesAndNumbersDo(t *testing.T) {
 		mapper := m.NewMapper()
 		var keys [][]byte
 		for _, value := range values {
-			row, err := mapper.Map([]Field{{[]byte("x"), []byte(value)}, {[]byte("v"), []byte("1")}}, 0)
+			row, err := mapper.Map([]Field{{[]byte("x"), []byte(value)}, {[]byte("v"), []byte("1")}, {[]byte("w"), []byte("1")}}, 0)
 			testkit.Check(t, err)
 			keys = append(keys, row.Key)
 		}

@@ -35,6 +35,8 @@ type part struct {
 	suffix           []byte
 	// delimited says that only suffix shows where the field ends, since it and a later one have no fixed width.
 	delimited bool
+	// orders says that it has no format, and is the last of several. A scan of a prefix is in its order, so a number in it must sort.
+	orders bool
 }
 
 func (p *part) isText() bool { return p.timeWidth == 0 && p.digits == 0 }
@@ -85,8 +87,11 @@ func parsePart(text string) (part, error) {
 	return p, nil
 }
 
-// delimit finds the parts that could run into a later one, so that two readings would share a key.
+// delimit finds the part that orders the rows, and those that could run into a later one, so that two readings would share a key.
 func (t *template) delimit() error {
+	if n := len(t.parts); n > 1 {
+		t.parts[n-1].orders = t.parts[n-1].format == ""
+	}
 	var last *part
 	for i := range t.parts {
 		p := &t.parts[i]
@@ -107,6 +112,9 @@ func (t *template) delimit() error {
 func (p *part) appendText(key, value []byte) ([]byte, error) {
 	if p.format == "" {
 		value = bytes.TrimSpace(value)
+	}
+	if p.orders && isPlainNumber(value) {
+		return appendAnyNumber(key, value), nil
 	}
 	if p.delimited && bytes.Contains(value, p.suffix) {
 		return key, fmt.Errorf("its %s, %.64q, contains the %q that ends it in the key: choose another separator in --key", p.name, value, p.suffix)
@@ -146,10 +154,38 @@ func (p *part) appendNumber(key, value []byte) ([]byte, error) {
 	if p.decimals > 0 {
 		key = append(append(append(key, '.'), fraction...), strings.Repeat("0", p.decimals-len(fraction))...)
 	}
-	for i := from; negative && i < len(key); i++ {
-		if key[i] != '.' {
-			key[i] = '0' + '9' - key[i]
-		}
+	if negative {
+		complement(key[from:])
 	}
 	return key, nil
+}
+
+func complement(digits []byte) {
+	for i, digit := range digits {
+		if digit != '.' {
+			digits[i] = '0' + '9' - digit
+		}
+	}
+}
+
+// anyNumberZeros are as many as the digits of the largest number of 64 bits.
+const anyNumberZeros = "00000000000000000000"
+
+// isPlainNumber is false for one with leading zeros, which is a name or has been padded already.
+func isPlainNumber(text []byte) bool {
+	whole, fraction, hasPoint := strings.Cut(strings.TrimPrefix(string(text), "-"), ".")
+	return IsDigits(whole) && len(whole) <= len(anyNumberZeros) && (whole[0] != '0' || whole == "0") && (!hasPoint || IsDigits(fraction))
+}
+
+// appendAnyNumber is appendNumber without a width. It keeps a fraction as it is written, so that no two texts get one key.
+func appendAnyNumber(key, value []byte) []byte {
+	number, negative := bytes.CutPrefix(value, []byte("-"))
+	whole, _, _ := bytes.Cut(number, []byte("."))
+	if !negative {
+		return append(append(key, anyNumberZeros[len(whole):]...), number...)
+	}
+	from := len(key) + 1
+	key = appendAnyNumber(append(key, '-'), number)
+	complement(key[from:])
+	return append(key, '~') // So that -1 follows -1.5.
 }
