@@ -25,14 +25,14 @@ import (
 
 // Each benchmark is one run, whatever b.N is, so give -benchtime 1x. A reading has ten fields, and every row is checked at the end.
 var (
-	readings     = flag.Int("readings", 5_000_000, "how many a benchmark of throughput sends; a fifth of that over MQTT")
+	readings     = flag.Int("readings", 5_000_000, "how many a benchmark of throughput sends; a twentieth of that over MQTT")
 	seconds      = flag.Int("seconds", 15, "how long a benchmark of latency publishes")
 	clusterCores = flag.String("cluster-cpus", "0-11", "the cores of the cluster")
 	commandCores = flag.String("command-cpus", "12-15", "the cores of the bridge or the import")
 	brokerCores  = flag.String("broker-cpus", "16-21", "the cores of the broker")
 )
 
-const publishers = 8
+const publishers, mqttFraction = 8, 20
 
 func newBenchRig(b *testing.B) *rig {
 	r := newRig(b, local.Options{CPUs: *clusterCores})
@@ -89,9 +89,21 @@ func BenchmarkKafkaBacklog(b *testing.B) {
 	}
 }
 
+// BenchmarkMQTTBacklog times a bridge that returns to a long queue, which has been through a restart of the broker.
+func BenchmarkMQTTBacklog(b *testing.B) {
+	mosquitto, r, messages := startMosquitto(b, *brokerCores, ""), newBenchRig(b), *readings/mqttFraction
+	r.bridge("%s", mosquitto.command()).stop()
+	f := r.newFleet(0)
+	r.flood(f, messages, mosquitto.publisher)
+	mosquitto.stop()
+	mosquitto.restart()
+	began := time.Now()
+	r.reportBridge(b, r.bridge("%s", mosquitto.command()), f, messages, began)
+}
+
 // BenchmarkMQTTFlood compares the bridge with two subscribers that store nothing.
 func BenchmarkMQTTFlood(b *testing.B) {
-	messages := *readings / 5
+	messages := *readings / mqttFraction
 	b.Run("bridge", func(b *testing.B) {
 		mosquitto, r := startMosquitto(b, *brokerCores, ""), newBenchRig(b)
 		bridge, f, began := r.bridge("%s", mosquitto.command()), r.newFleet(0), time.Now()

@@ -59,7 +59,7 @@ type Source struct {
 	// tenure is not committed, since that could set the offset of its new owner back.
 	tenures map[partition]int
 
-	lag      atomic.Int64
+	lag      atomic.Pointer[float64] // Nil until it is known.
 	up       atomic.Bool
 	errorLog rate.Sometimes
 }

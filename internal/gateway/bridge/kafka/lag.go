@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -50,12 +51,12 @@ func (s *Source) measureLag(ctx context.Context) error {
 				"topic", end.Topic, "partition", end.Partition, "messages", start.Offset-next.At)
 		}
 	})
-	s.lag.Store(lag)
+	s.lag.Store(new(float64(lag)))
 	return nil
 }
 
 // Report gives the source's metrics to a scrape.
 func (s *Source) Report(report metrics.Report) {
 	report("tern_ingest_broker_up", "Whether the broker answers, and has the topics.", metrics.Flag(s.up.Load()))
-	report("tern_ingest_lag_messages", "Messages in the topics beyond the offsets that the group has committed.", float64(s.lag.Load()))
+	report("tern_ingest_lag_messages", "Messages in the topics beyond the offsets that the group has committed.", *cmp.Or(s.lag.Load(), new(math.NaN())))
 }

@@ -133,6 +133,9 @@ func (s *Source) greet(c *conn) (resumed bool, _ error) {
 	if c.pingEvery = pingEvery; answer.Properties.ServerKeepAlive != nil && *answer.Properties.ServerKeepAlive > 0 {
 		c.pingEvery = min(pingEvery, time.Duration(*answer.Properties.ServerKeepAlive)*time.Second/2)
 	}
+	if kept := answer.Properties.SessionExpiryInterval; kept != nil && *kept != math.MaxUint32 && s.ClientID != "" {
+		s.Log.Warn("the broker drops the messages of a bridge that is away for long", "after", time.Duration(*kept)*time.Second)
+	}
 	subscribe := &packets.Subscribe{PacketID: 1}
 	for _, filter := range s.Filters {
 		subscribe.Subscriptions = append(subscribe.Subscriptions, packets.SubOptions{Topic: filter, QoS: 1, RetainHandling: retainedOnce})
