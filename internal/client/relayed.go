@@ -28,6 +28,7 @@ type via struct {
 	relay    *locate.Server // Nil if the part goes direct.
 	group    *group
 	heard    *late.Heard
+	sender   uint64
 	relaying *late.Relaying
 	terms    late.ShareTerms
 }
@@ -55,7 +56,10 @@ func (w *write) chooseRelays() (relayed int) {
 			p.via = via{}
 			continue
 		}
-		p.via.relaying, p.via.terms = relaying, relaying.TermsFor(p.via.heard)
+		if w.caller != nil {
+			p.via.sender = w.caller.id
+		}
+		p.via.relaying, p.via.terms = relaying, relaying.TermsFor(p.via.sender, p.via.heard)
 		relayed++
 	}
 	return relayed

@@ -152,7 +152,7 @@ func (r *relays) assign(parts []*part, now time.Time) (answered []<-chan struct{
 		case g.relay == nil || m.heard != nil && !m.heard.Usable(now):
 			await(&g.reading)
 		case m.heard != nil && m.sender.Settled():
-			p.via = via{relay: g.relay, group: g, heard: m.heard}
+			p.via = via{relay: g.relay, group: g, heard: m.heard, sender: m.sender.ID()}
 		}
 	}
 	if r.outdated {

@@ -296,8 +296,9 @@ func TestARelayedWriteCannotLandOnceItsCallHasReturned(t *testing.T) {
 func TestARelayedWriteOfAGatewayNeedsItsCallerAndItsLease(t *testing.T) {
 	for name, gateway := range map[string]func(*relayStage, context.Context) context.Context{
 		"its caller has given up unheard": func(st *relayStage, ctx context.Context) context.Context {
-			defer st.put("a", "new")
-			return client.WithCaller(ctx, time.Now(), func(context.Context) error { return errs.New(errs.Busy, "no answer to a ping") })
+			asked := time.Now()
+			st.must(put(client.WithCaller(ctx, asked, func(context.Context) error { return nil }), st.writer, "a", "new"))
+			return client.WithCaller(ctx, asked, func(context.Context) error { return errs.New(errs.Busy, "no answer to a ping") })
 		},
 		"it has lost its lease": func(st *relayStage, ctx context.Context) context.Context {
 			st.put("a", "new")

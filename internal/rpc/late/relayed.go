@@ -15,17 +15,18 @@ import (
 // RelayWindow is how long a relayed attempt lasts, unless its deadline comes first. Its owner never keeps it waiting for other writes.
 const RelayWindow = 500 * time.Millisecond
 
-// ShareTerms are the Terms that a relayed attempt needs. Each such attempt is a sender of its own.
+// ShareTerms are the Terms that a relayed attempt needs.
 type ShareTerms struct {
 	Life, Arrivals uint64
 	Name           Name
 	Gateway        ids.Incarnation
 	Wanted         time.Duration
+	Sender         uint64
 }
 
 // Terms returns them in full.
 func (s *ShareTerms) Terms() Terms {
-	return Terms{Life: s.Life, Arrivals: s.Arrivals, Name: s.Name, Gateway: s.Gateway, Wanted: s.Wanted, Sender: s.Name.ID}
+	return Terms{Life: s.Life, Arrivals: s.Arrivals, Name: s.Name, Gateway: s.Gateway, Wanted: s.Wanted, Sender: s.Sender}
 }
 
 // Hear notes that a reading has just come.
@@ -46,6 +47,16 @@ func (s *Sender) Settled() bool {
 	return len(s.abandoned) == 0
 }
 
+// ID returns the Sender of its attempts.
+func (s *Sender) ID() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.id == 0 {
+		s.id = rand.Uint64() | 1
+	}
+	return s.id
+}
+
 // Relaying is what the relayed attempts of one write have in common.
 type Relaying struct {
 	// Wanted is when the caller was last known to be waiting. A gateway sets it, to no sooner than its readings came.
@@ -63,10 +74,10 @@ func BeginRelaying(ctx context.Context) (r Relaying, err error) {
 	return r, err
 }
 
-// TermsFor returns the terms of a new attempt at the node that h was read from.
-func (r *Relaying) TermsFor(h *Heard) ShareTerms {
+// TermsFor returns the terms of a sender's new attempt at the node that h was read from.
+func (r *Relaying) TermsFor(sender uint64, h *Heard) ShareTerms {
 	name := Name{ID: rand.Uint64(), Until: h.elapsedBy(r.Ends)}
-	return ShareTerms{Life: h.Life, Arrivals: h.Arrivals, Name: name, Gateway: r.gateway, Wanted: h.wantedAt(r.Wanted)}
+	return ShareTerms{Life: h.Life, Arrivals: h.Arrivals, Name: name, Gateway: r.gateway, Wanted: h.wantedAt(r.Wanted), Sender: sender}
 }
 
 // Attempt returns one of the attempts, so that it can be abandoned and outlasted.
@@ -83,14 +94,14 @@ func (g *Guard) CallOff(life uint64, name Name) error {
 }
 
 // AddShare is Queue.Await and History.Add for a relayed attempt that came at some Elapsed. It reports false where those would
-// wait or give a place. Of several attempts that came together, it accepts only one for each row.
+// wait or give a place. Of several senders whose attempts came together, it accepts only one for each row.
 func (h *History) AddShare(q *Queue, terms *ShareTerms, came time.Duration, rows []Row) bool {
 	made, free := q.pass(came, rows)
-	if !free || h.writtenSince(min(max(terms.Wanted, LongAgo), came-1), terms.Name.ID, rows) {
+	if !free || h.writtenSince(min(max(terms.Wanted, LongAgo), came-1), terms.Sender, rows) {
 		return false
 	}
 	for len(rows) > 0 {
-		rows = h.current(came).add(rows, terms.Name.ID, made)
+		rows = h.current(came).add(rows, terms.Sender, made)
 	}
 	return true
 }

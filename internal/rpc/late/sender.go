@@ -149,11 +149,8 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 			a.needs, a.extra = append(a.needs, n), max(a.extra, time.Duration(n.extra.Load()))
 		}
 	}
+	a.Sender = s.ID()
 	s.mu.Lock()
-	if s.id == 0 {
-		s.id = rand.Uint64() | 1
-	}
-	a.Sender = s.id
 	if a.began.Before(s.extraEnds) {
 		shared := s.extra
 		if h.took <= prompt && bytes <= smallBytes { // The link is quick, so others ran out by their size or inside the node.

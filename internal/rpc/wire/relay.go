@@ -24,9 +24,10 @@ const (
 const (
 	// RelayPatience is how long a relay waits for the owners. It is several times what a storage node's hiccup costs them.
 	RelayPatience = 300 * time.Millisecond
-	// MaxSharedBytes and MaxShares bound the cells and the shares of a SharedWrite.
+	// MaxSharedBytes bounds the cells of a SharedWrite.
 	MaxSharedBytes = 1 << 20
-	MaxShares      = 4096
+	// MaxShares bounds its shares.
+	MaxShares = 4096
 )
 
 // Relayable reports whether a mutation may be in a share.
@@ -53,26 +54,26 @@ type Share struct {
 	Entries int
 }
 
-// Shares are packed as seven varints each.
+// Shares are packed as eight varints each.
 type Shares []Share
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (shares Shares) MarshalBinary() ([]byte, error) {
-	b := make([]byte, 0, 40*len(shares))
+	b := make([]byte, 0, 48*len(shares))
 	for i := range shares {
 		s := &shares[i]
-		b = appendNumbers(b, s.Life, s.Arrivals, s.Name.ID, uint64(s.Name.Until-s.Wanted), uint64(s.Gateway), uint64(s.Wanted), uint64(s.Entries))
+		b = appendNumbers(b, s.Sender, s.Life, s.Arrivals, s.Name.ID, uint64(s.Name.Until-s.Wanted), uint64(s.Gateway), uint64(s.Wanted), uint64(s.Entries))
 	}
 	return b, nil
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (shares *Shares) UnmarshalBinary(b []byte) error {
-	*shares = make(Shares, 0, min(len(b)/30, MaxShares))
+	*shares = make(Shares, 0, min(len(b)/38, MaxShares))
 	r := unpacker{rest: b}
 	for len(r.rest) > 0 && len(*shares) < MaxShares {
 		var s Share
-		s.Life, s.Arrivals, s.Name.ID, s.Name.Until = r.number(), r.number(), r.number(), time.Duration(r.number())
+		s.Sender, s.Life, s.Arrivals, s.Name.ID, s.Name.Until = r.number(), r.number(), r.number(), r.number(), time.Duration(r.number())
 		s.Gateway, s.Wanted, s.Entries = ids.Incarnation(r.number()), time.Duration(r.number()), int(r.number())
 		if s.Name.Until += s.Wanted; s.Entries < 1 || s.Entries > cell.MaxMutations {
 			return errBadPacking

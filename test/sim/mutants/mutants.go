@@ -279,6 +279,11 @@ var mutants = []mutant{
 		[]string{"TestARelayedWriteOfAGatewayNeedsItsCallerAndItsLease"},
 	},
 	{
+		"relay all of a gateway's callers as one sender", "internal/client/relayed.go",
+		"p.via.sender = w.caller.id", "",
+		[]string{"TestARelayedWriteOfAGatewayNeedsItsCallerAndItsLease"},
+	},
+	{
 		"call a forgotten share refused", "internal/tabletserver/relay/receiver.go",
 		"request.Name.Until > forgotten", "forgotten >= 0",
 		[]string{relayedDoubt},
