@@ -16,6 +16,8 @@ None yet. A storage node could send its uptime with each answer to an append, an
 Waiting for every silence would also keep the cell, but would return expired cells after each failover.
 [703](703-storage-nodes-uptimes-do-not-end-b167.md) tried the uptimes, and found cases that they leave.
 
+It was fixed later: see [800](800-expiry-waits-for-what-a-silent-server-wrote.md), which also names its test.
+
 ## Test
 
 `sim.TestBugAShortPauseOfAServerShortensItsCellsLives`, an expected failure.

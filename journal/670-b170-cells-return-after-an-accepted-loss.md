@@ -13,6 +13,8 @@ The leader knows that a copy was taken, so it could tell this from a power cut.
 
 None yet. Reads of cells that are due within 10 s of the copy could wait until the count has passed that, as they do without etcd's quorum. That bound holds only while copies were being saved.
 
+It was fixed later: see [800](800-expiry-waits-for-what-a-silent-server-wrote.md), which also names its test.
+
 ## Test
 
 `sim.TestBugCellsReturnAfterAnAcceptedLossThoughTheCopyIsRecent`, an expected failure. It proposes an accepted loss and puts the run count back by 8 s itself, since the simulation restores no copy.

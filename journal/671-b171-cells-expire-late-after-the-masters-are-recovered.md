@@ -15,6 +15,8 @@ The simulation shows a term that begins at the old run count, and then a silence
 
 None yet. The leader could wait for the witnesses that are starting again. Leaving the step out is safe only if no server has chosen a timestamp by the earlier count.
 
+It was fixed later: see [800](800-expiry-waits-for-what-a-silent-server-wrote.md), which also names its test.
+
 ## Test
 
 `sim.TestBugCellsExpireLateAfterTheMastersAreRecovered`, an expected failure, which failed in 8 runs of 8.

@@ -247,6 +247,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [702](702-what-is-left-of-b42.md) What is left of B42 is a limit
 - [703](703-storage-nodes-uptimes-do-not-end-b167.md) The storage nodes' uptimes narrow B167, and do not end it
 - [704](704-old-backups-count-from-the-upgrade.md) An old backup that begins in the future counts its life from the upgrade
+- [800](800-expiry-waits-for-what-a-silent-server-wrote.md) Expiry waits only for the silences in which a server may have written
 - [720](720-no-node-of-an-earlier-version.md) No node of an earlier version runs beside this one
 - [750](750-a-week-after-a-reboot.md) A bucket's older files stay for a week after a reboot
 - [721](721-refusing-earlier-nodes.md) How earlier nodes are refused, and what somebody who rolls is told

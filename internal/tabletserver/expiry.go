@@ -7,7 +7,6 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
@@ -66,6 +65,8 @@ func (s *server) refreshWatermark(ctx context.Context) {
 func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 	var mine kv.Revision // Of the last publication that this server made or had to fetch.
 	var yielding time.Time
+	var roll rollCall
+	heard := func(next clock.Record) int64 { return roll.heard(ctx, s, next) }
 	standBy := watermarkStale/3 + rand.N(watermarkStandBy)
 	for ctx.Err() == nil {
 		newest, patience := s.newestWatermark(), watermarkStale+standBy
@@ -82,7 +83,7 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 			continue
 		}
 		call, cancel := context.WithTimeout(ctx, watermarkStandBy)
-		mine = s.advanceWatermark(call, in, &yielding)
+		mine = s.advanceWatermark(call, in, &yielding, heard)
 		cancel()
 		if mine == 0 {
 			_ = backoff.Sleep(ctx, patience/3)
@@ -91,7 +92,7 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 }
 
 // advanceWatermark returns the revision of a publication that is no longer late, or zero if it has made or found none that is new.
-func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding *time.Time) kv.Revision {
+func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding *time.Time, heard func(clock.Record) int64) kv.Revision {
 	old, err := s.Registry.Watermark(ctx)
 	known := s.newestWatermark().Revision
 	// Its revision tells the storage nodes whether the records have gone back. So it is left alone if they have.
@@ -118,30 +119,8 @@ func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding
 
 	next := old.Record
 	next.Run += late.Microseconds()
-	silent := time.Duration(next.Run-next.Heard) * time.Microsecond
-	if clock.MaxSilence/3 < silent && silent < clock.MaxSilence && s.allLeased(ctx) {
-		next.Heard = max(next.Heard, next.Run-s.LeaseTTL.Microseconds())
-	}
+	next.Heard = max(next.Heard, heard(next))
 	made, _ := s.Registry.AdvanceWatermark(ctx, old, next)
 	s.learn(registry.Watermark{Record: next, Revision: made})
 	return made
-}
-
-// allLeased reports whether every server that is not sealed has its lease, and so has not been paused for longer than that lasts.
-func (s *server) allLeased(ctx context.Context) bool {
-	incarnations, err := s.Registry.Incarnations(ctx)
-	if err != nil {
-		return false
-	}
-	servers, err := s.Registry.Servers(ctx)
-	leased := map[ids.Incarnation]bool{}
-	for _, server := range servers {
-		leased[server.Incarnation] = true
-	}
-	for _, in := range incarnations {
-		if in.Fate != registry.Sealed && !leased[in.ID] {
-			return false
-		}
-	}
-	return err == nil
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
@@ -258,10 +257,7 @@ func TestTrustInNTPExpiresNoCellThatWasStampedAfterTheOutage(t *testing.T) {
 }
 
 // B170. The storage nodes' copy of the time is 8 s old. The simulation restores no copy, so the test puts that key back itself.
-func TestBugCellsReturnAfterAnAcceptedLossThoughTheCopyIsRecent(t *testing.T) {
-	if testkit.KnownBug(t, 170) {
-		return
-	}
+func TestNoCellReturnsAfterAnAcceptedLossWithARecentCopy(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		table := v.createAging(tern.Rule{MaxAge: time.Minute})
 		v.putAmongLastingCells(table, "a")
@@ -283,10 +279,7 @@ func TestBugCellsReturnAfterAnAcceptedLossThoughTheCopyIsRecent(t *testing.T) {
 }
 
 // B171. The clocks are right, the servers and storage nodes stay up, and the masters are off for far less than clock.MaxSilence.
-func TestBugCellsExpireLateAfterTheMastersAreRecovered(t *testing.T) {
-	if testkit.KnownBug(t, 171) {
-		return
-	}
+func TestCellsExpireOnTimeAfterTheMastersAreRecovered(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		table := v.createAging(tern.Rule{MaxAge: time.Minute})
 		v.putAmongLastingCells(table, "a")

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -185,36 +184,110 @@ func TestAServerBehindARelayDelaysNoExpiry(t *testing.T) {
 	})
 }
 
-// B167. The servers' machines are paused for 20 s with their uptimes while no master leads, and stamp a cell on waking.
-func TestBugAShortPauseOfAServerShortensItsCellsLives(t *testing.T) {
-	if testkit.KnownBug(t, 167) {
-		return
-	}
+// B167. The servers' machines are paused with their uptimes while no master leads, and stamp a cell on waking.
+func TestAShortPauseOfAServerShortensNoCellsLife(t *testing.T) {
 	const pause = 20 * time.Second
+	runOn := func(nodes []*node) {
+		for _, n := range nodes {
+			n.SkewClock(pause)
+			n.SkewUptime(pause)
+		}
+	}
+	reboot := func(nodes []*node) {
+		for _, n := range nodes {
+			n.powerOff(nil)()
+		}
+	}
 	for name, c := range map[string]struct {
-		age  time.Duration
-		dies bool
-	}{"a short limit": {15 * time.Second, false}, "the server dies": {time.Minute, true}} {
+		age        time.Duration
+		storesToo  bool          // The storage nodes are paused with them.
+		leaderless time.Duration // For so long after the write, the servers vouch for one another.
+		then       func(*versions)
+	}{
+		"a short limit":                      {age: 15 * time.Second, then: func(*versions) {}},
+		"the server dies":                    {age: time.Minute, then: func(v *versions) { reboot(v.servers) }},
+		"it dies, and the limit is short":    {age: 15 * time.Second, then: func(v *versions) { reboot(v.servers) }},
+		"the storage nodes are paused too":   {age: time.Minute, storesToo: true, then: func(v *versions) { reboot(v.servers) }},
+		"the storage nodes forget the write": {age: time.Minute, then: func(v *versions) { reboot(slices.Concat(v.servers, v.stores)) }},
+		"the servers agree for a while":      {age: time.Minute, leaderless: 20 * time.Second, then: func(*versions) {}},
+		"they agree, and then die":           {age: time.Minute, leaderless: 20 * time.Second, then: func(v *versions) { reboot(v.servers) }},
+		"only its process dies": {age: time.Minute, then: func(v *versions) {
+			for _, n := range v.servers {
+				n.kill()()
+			}
+		}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			onClocks(t, calm(), func(v *versions) {
 				table := v.createAging(tern.Rule{MaxAge: c.age})
 				v.awaitPut(table, "before")
 				restart := (&stage{trial: v.trial}).killMasters()
-				for _, n := range slices.Concat(v.masters, v.stores) {
-					n.SkewClock(pause)
-					n.SkewUptime(pause)
+				if runOn(v.masters); !c.storesToo {
+					runOn(v.stores)
 				}
 				v.awaitPut(table, "a")
 				written := time.Now()
-				if skew(pause, v.servers...); c.dies {
-					for _, n := range v.servers {
-						n.powerOff(nil)()
-					}
+				time.Sleep(c.leaderless)
+				if skew(pause, v.servers...); c.storesToo {
+					skew(pause, v.stores...)
 				}
+				c.then(v)
 				restart()
 				time.Sleep(time.Until(written.Add(c.age - 3*time.Second)))
 				v.requireValues(table, "a", "v")
+				time.Sleep(pause)
+				v.requireValues(table, "a")
 			})
 		})
 	}
+}
+
+// The storage nodes show that a server wrote nothing after it was last heard. So its death delays no cell, even one with a timestamp from its silence.
+func TestTheDeathOfAServersMachineDelaysNoExpiry(t *testing.T) {
+	for name, others := range map[string]func(*versions) []*node{
+		"alone":                           func(*versions) []*node { return nil },
+		"with a storage node":             func(v *versions) []*node { return v.stores[:1] },
+		"with a storage node and masters": func(v *versions) []*node { return slices.Concat(v.stores[:1], v.masters) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				table, owner := v.createAging(tern.Rule{MaxAge: time.Minute}), v.ownerOf("a")
+				stamp := time.Now().Add(4 * time.Second)
+				v.must(table.Apply(v.within(serviceLimit), []byte("a"), tern.Put("f", nil, tern.At(stamp), []byte("v"))))
+				v.writeFor(3 * time.Second)
+				var boot []func()
+				for _, n := range append(slices.Clone(others(v)), owner) {
+					boot = append(boot, n.powerOff(nil))
+				}
+				time.Sleep(10 * time.Second)
+				all(boot...)()
+				time.Sleep(time.Until(stamp.Add(59 * time.Second)))
+				v.requireValues(table, "a", "v")
+				time.Sleep(2 * time.Second)
+				v.requireValues(table, "a")
+			})
+		})
+	}
+}
+
+// The limit for pauses: a server's time counts as right within clock.MaxOffset.
+func TestAPauseWithinTheClocksToleranceCostsACellNoMoreThanItsLength(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		const pause = time.Second
+		table := v.createAging(tern.Rule{MaxAge: time.Minute})
+		v.awaitPut(table, "before")
+		restart := (&stage{trial: v.trial}).killMasters()
+		for _, n := range slices.Concat(v.masters, v.stores) {
+			n.SkewClock(pause)
+			n.SkewUptime(pause)
+		}
+		written := time.Now()
+		v.awaitPut(table, "a")
+		skew(pause, v.servers...)
+		restart()
+		time.Sleep(time.Until(written.Add(time.Minute - pause - 100*time.Millisecond)))
+		v.requireValues(table, "a", "v")
+		time.Sleep(2 * pause)
+		v.requireValues(table, "a")
+	})
 }

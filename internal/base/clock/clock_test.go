@@ -111,3 +111,19 @@ func TestAFollowerTellsOfTimeThatItMissed(t *testing.T) {
 		}
 	})
 }
+
+// A new leader has not counted an outage, and its poll comes before the record that makes timestamps wait.
+func TestAServerThatAPollSetsBackWaitsForThatLeadersRecord(t *testing.T) {
+	const second = 1_000_000
+	f := NewFollower(OrProcess(nil))
+	f.Learn(Record{Run: 100 * second, Term: 1}, 1)
+	f.Observe(Sample{Run: 120 * second, Term: 1})
+	f.Observe(Sample{Run: 101 * second, Term: 2})
+	if _, _, wait := f.Read(); !wait {
+		t.Error("timestamps do not wait for the record")
+	}
+	f.Learn(Record{Run: 101 * second, Term: 2}, 2)
+	if _, _, wait := f.Read(); wait {
+		t.Error("timestamps still wait")
+	}
+}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// MaxSilence is how long a server may be out of touch with the leaders before expiry waits for it. It outlasts a failover.
+// MaxSilence is how long a server may be out of touch before even the shortest age limits wait for it. It outlasts a failover.
 const MaxSilence = 30 * time.Second
 
 // Record is the cluster's time, as it is published in etcd. It is never modified.
@@ -25,6 +25,8 @@ type Record struct {
 	Term int64
 	// WaitUntil is a run count before which servers choose no timestamp. After an outage, it gives the clocks time to be read.
 	WaitUntil int64 `cbor:",omitempty"`
+	// StrictFrom, unless it is zero, is the run count since which a short silence holds expiry too. Cluster version 3 lacks it.
+	StrictFrom int64 `cbor:",omitempty"`
 	History
 }
 
@@ -94,13 +96,12 @@ func (r *Record) Cutoff(age time.Duration) int64 {
 		}
 	}
 
-	// A silence counts as part of the age limit that it overlaps. A limit under MaxSilence
-	// gets less of it, or such cells would expire late whenever a server is slow to answer.
-	start, slack := r.Run-age.Microseconds(), max(MaxSilence-age, 0).Microseconds()
-	from := min(start, r.Heard+slack)
+	// A silence counts as part of the age limit that it overlaps.
+	start := r.Run - age.Microseconds()
+	from := min(start, r.heldAt(r.Heard, age))
 	for _, s := range steps {
 		if s.Kind == Silence && s.Run >= start {
-			from = min(from, s.Heard+slack)
+			from = min(from, r.heldAt(s.Heard, age))
 		}
 	}
 
@@ -126,11 +127,21 @@ func (r *Record) Cutoff(age time.Duration) int64 {
 	return cutoff
 }
 
+// heldAt returns the run count at which expiry stops for a server that last had the time at heard: the earliest that it
+// could choose after a pause. A limit of up to MaxOffset waits only for a long silence, since no timestamp is more exact than that.
+func (r *Record) heldAt(heard int64, age time.Duration) int64 {
+	lenient := heard + max(MaxSilence-age, 0).Microseconds()
+	if r.StrictFrom == 0 || age <= MaxOffset {
+		return lenient
+	}
+	return min(lenient, max(heard-MaxDelay.Microseconds(), r.StrictFrom))
+}
+
 // Highest returns the highest Cutoff of any record since one that had so many steps.
 func (r *Record) Highest(age time.Duration, steps int) int64 {
 	highest := r.Cutoff(age)
 	for i := steps; i < len(r.Steps); i++ {
-		before := Record{Run: r.Steps[i].Run, Heard: r.Steps[i].Heard, History: History{r.Steps[:i], r.Leaps}}
+		before := Record{Run: r.Steps[i].Run, Heard: r.Steps[i].Heard, StrictFrom: r.StrictFrom, History: History{r.Steps[:i], r.Leaps}}
 		if r.Steps[i].Offset < before.Offset() || r.Steps[i].Kind == Expire {
 			highest = max(highest, before.Cutoff(age))
 		}

@@ -74,3 +74,18 @@ func TestTheCellsOfALeapGetTheirWholeAgeAndNoMore(t *testing.T) {
 		}
 	}
 }
+
+// The leader sets StrictFrom while a server is silent, and cells have already expired beyond its last word.
+func TestBecomingStrictRevivesNoCell(t *testing.T) {
+	const second = 1_000_000
+	for age := time.Second; age < time.Minute; age += time.Second {
+		r := Record{Run: 1000 * second, Heard: 980 * second}
+		before := r.Cutoff(age)
+		if r.StrictFrom = r.Run; r.Cutoff(age) != before {
+			t.Errorf("the cutoff for %v has moved from %d to %d", age, before, r.Cutoff(age))
+		}
+		if r.Run, r.Heard = 1100*second, 1080*second; age > MaxOffset && r.Cutoff(age) >= r.Heard {
+			t.Errorf("the cutoff for %v has passed a silent server", age)
+		}
+	}
+}

@@ -54,13 +54,26 @@ type judge struct {
 
 	// heard is clock.Record.Heard for each server that is not fenced, and slips its last clock.Standing.Slipped.
 	heard, slips map[ids.Incarnation]int64
+	paces        map[ids.Incarnation]pace
+	strict       bool // The cluster's version allows clock.Record.StrictFrom.
 	// The next record gets a step of these kinds, unless it has one at this run count or later.
 	silenceAt, expireAt int64
 }
 
 // resume returns a judge that goes on from what was last published. The wall clock counts only in a new cluster.
 func resume(last clock.Record, t registry.Time, own reading) *judge {
-	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds(), slips: map[ids.Incarnation]int64{}}
+	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds()}
+	j.heard, j.slips, j.paces = map[ids.Incarnation]int64{}, map[ids.Incarnation]int64{}, map[ids.Incarnation]pace{}
+	for _, id := range t.Silent {
+		j.heard[id] = last.Heard
+	}
+	for boot, servers := range t.Servers {
+		for _, id := range servers {
+			if lead, known := t.Witnesses[boot]; known {
+				j.paces[id] = pace{boot: boot, lead: lead}
+			}
+		}
+	}
 	j.offset = last.Offset() + t.OldLead
 	j.Synced = j.Synced && !j.Gap // Servers may have ended their wait with no leader, and chosen timestamps since the outage.
 	if last.Run == 0 {
@@ -79,15 +92,26 @@ func (j *judge) advance(uptime time.Duration) {
 	j.uptime = uptime.Microseconds()
 }
 
-// weigh takes a reading of every node, and the servers that are not fenced. trustNTP is the cluster's setting.
-func (j *judge) weigh(readings []reading, unfenced []ids.Incarnation, trustNTP bool) {
+// round is a reading of every node.
+type round struct {
+	readings []reading
+	unfenced []ids.Incarnation // The servers that could write at some time during it.
+	volumes  [][]string        // The names of each volume's storage nodes.
+}
+
+// weigh takes a round. trustNTP is the cluster's setting.
+func (j *judge) weigh(round round, trustNTP bool) {
+	readings := round.readings
 	first, v := j.weighed == 0, j.votesOf(readings)
 	waited := j.run < j.waitUntil
+	if first {
+		j.dropWitnessesAheadOfServers(readings)
+	}
 	witnessed := j.catchUp(readings, v, first, waited)
 	if first {
 		j.began, j.Gap = max(j.run, j.published.Term+1), j.Gap || !witnessed && j.published.Run != 0
 	}
-	j.hear(readings, unfenced, first)
+	j.hear(round, first)
 
 	waited = j.Gap && (first || waited)
 	if j.waitUntil = 0; waited && !v.quorum {
@@ -109,6 +133,22 @@ func (j *judge) weigh(readings []reading, unfenced []ids.Incarnation, trustNTP b
 	j.weighed = j.run
 }
 
+// dropWitnessesAheadOfServers is for a record in which the servers have vouched for one another. They may all have been
+// paused together, and have stamped cells since. So only their own machines can then prove that more time has passed.
+func (j *judge) dropWitnessesAheadOfServers(readings []reading) {
+	if j.Heard == 0 || j.Heard >= j.published.Heard {
+		return
+	}
+	agrees := map[string]bool{}
+	for _, r := range readings {
+		if r.heard {
+			agrees[r.boot()] = j.witnessedBy(r) <= j.run+maxOffset
+		}
+	}
+	j.Witnesses = maps.Clone(j.Witnesses)
+	maps.DeleteFunc(j.Witnesses, func(boot string, _ int64) bool { return !agrees[boot] && len(j.Servers[boot]) == 0 })
+}
+
 // catchUp adds the time that other machines have run for and this leader has not counted: that since the last term, or
 // for which its own machine was paused. In case an uptime has leapt, it goes no further than the latest wall clock.
 // It reports whether any machine has run all along.
@@ -121,7 +161,14 @@ func (j *judge) catchUp(readings []reading, v votes, first, waited bool) (witnes
 		}
 	}
 	if gain := min(run-j.run, v.latest-j.now()); gain > maxOffset/2 || first && gain > 0 {
-		if j.run += gain; !first { // The servers have been told of an earlier time.
+		j.run += gain
+		switch {
+		case first:
+		case waited: // No timestamp has the earlier count yet. A server that was told of it must now answer for itself.
+			for _, r := range readings {
+				delete(j.paces, r.incarnation)
+			}
+		default:
 			j.silenceAt = j.run
 		}
 	}
@@ -146,10 +193,7 @@ func (j *judge) recordWitnesses(readings []reading) {
 	next, servers, hosts := map[string]int64{}, map[string][]ids.Incarnation{}, map[string]bool{}
 	for _, r := range readings {
 		if _, listed := next[r.boot()]; r.heard && !listed && len(next) < maxWitnesses {
-			next[r.boot()] = j.run - (j.uptime - r.asked) - r.Uptime.Elapsed.Microseconds()
-		}
-		if _, listed := next[r.boot()]; listed && r.incarnation != 0 {
-			servers[r.boot()] = append(servers[r.boot()], r.incarnation)
+			next[r.boot()] = j.runWhenAsked(r) - r.Uptime.Elapsed.Microseconds()
 		}
 		if host := registry.HostOf(r.addr); !hosts[host] {
 			hosts[host] = r.heard
@@ -160,58 +204,14 @@ func (j *judge) recordWitnesses(readings []reading) {
 		if heard, member := hosts[host]; member && !heard && j.waitUntil != 0 && len(next) < maxWitnesses {
 			next[boot] = j.Witnesses[boot]
 		}
-		if _, listed := next[boot]; listed { // A server that has died stays until it is fenced.
-			for _, id := range j.Servers[boot] {
-				if _, unfenced := j.heard[id]; unfenced && !slices.Contains(servers[boot], id) {
-					servers[boot] = append(servers[boot], id)
-				}
-			}
+	}
+	for _, id := range slices.Sorted(maps.Keys(j.heard)) { // A server that has died stays until it is fenced.
+		p := j.paces[id]
+		if lead, listed := next[p.boot]; listed && p.lead >= lead-maxOffset {
+			servers[p.boot] = append(servers[p.boot], id)
 		}
 	}
 	j.Witnesses, j.Servers = next, servers
-}
-
-// hear notes which servers have the time. One whose machine was paused wakes with its lease, and until
-// it is polled or fenced it chooses timestamps as if no time had passed. Such a silence goes into the record.
-func (j *judge) hear(readings []reading, unfenced []ids.Incarnation, first bool) {
-	next := map[ids.Incarnation]int64{}
-	for _, id := range unfenced {
-		if heard, known := j.heard[id]; known {
-			next[id] = heard
-		} else if first {
-			next[id] = j.published.Heard
-		} else {
-			next[id] = j.weighed
-		}
-	}
-	for id, heard := range j.heard {
-		if _, stays := next[id]; !stays {
-			if delete(j.slips, id); j.run-heard > maxSilence {
-				j.silenceAt = j.run
-			}
-		}
-	}
-	lastMove := j.published.Last(clock.Move)
-	for _, r := range readings {
-		asked := j.run - (j.uptime - r.asked)
-		if j.witnessedBy(r) >= j.run-maxOffset && first && lastMove <= j.published.Last(clock.Known) {
-			for _, id := range j.Servers[r.boot()] { // They may have died, but their machine was not paused.
-				if _, unfenced := next[id]; unfenced {
-					next[id] = asked
-				}
-			}
-		}
-		if _, unfenced := next[r.incarnation]; !unfenced || !r.heard {
-			continue
-		}
-		if r.Server.Slipped > max(j.slips[r.incarnation], j.published.Heard) {
-			j.slips[r.incarnation], j.silenceAt = r.Server.Slipped, j.run
-		}
-		if r.Server.Run >= asked-maxOffset && r.Server.Published >= lastMove {
-			next[r.incarnation] = asked
-		}
-	}
-	j.heard = next
 }
 
 // follow moves the time to that on which most clocks agree. If trusted, an outage counts as running, and it reports that one has.
@@ -247,16 +247,6 @@ func (j *judge) plausible(offset int64) bool {
 	return near(clock.Step{}) || near(clock.Step{Offset: j.offset}) || slices.ContainsFunc(j.published.Steps, near)
 }
 
-// excuseServers takes the servers that an outage has ended to have had the time until now. One that
-// has been waiting for the time must answer for itself, since its wait may end before it hears.
-func (j *judge) excuseServers(readings []reading, first bool) {
-	for id := range j.heard {
-		if first || !slices.ContainsFunc(readings, func(r reading) bool { return r.incarnation == id && r.Server.Run != 0 }) {
-			j.heard[id] = j.run
-		}
-	}
-}
-
 // confirmed returns the offset of the clocks that are near the time that a person gave, and whether they are at
 // least half of those heard. The person may have read the time off the one clock that is wrong.
 func (j *judge) confirmed(v votes, given int64) (offset int64, ok bool) {
@@ -280,13 +270,17 @@ func (j *judge) next(old clock.Record) clock.Record {
 	if gain := old.Run + 1 - j.run; gain > 0 { // That much of a move forward is explained after all.
 		j.run, j.offset = j.run+gain, max(j.offset-gain, min(j.offset, old.Offset()))
 	}
-	next := clock.Record{Run: j.run, Heard: j.run, Term: j.began, WaitUntil: j.waitUntil, History: old.History}
+	next := clock.Record{Run: j.run, Heard: j.run, Term: j.began, WaitUntil: j.waitUntil, StrictFrom: old.StrictFrom, History: old.History}
+	if j.strict && next.StrictFrom == 0 {
+		next.StrictFrom = next.Run
+	}
 	for _, heard := range j.heard {
 		next.Heard = min(next.Heard, heard)
 	}
 	if next.Heard < old.Heard || j.waitUntil != 0 { // A witness may yet show that the servers were behind.
 		next.Heard = old.Heard
 	}
+	j.Heard, j.Silent = next.Heard, j.silent()
 
 	add := func(kind clock.StepKind, offset int64) {
 		next.Steps = append(slices.Clip(next.Steps), clock.Step{Kind: kind, Run: next.Run, Heard: old.Heard, Offset: offset})

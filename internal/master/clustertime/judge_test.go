@@ -18,12 +18,14 @@ const (
 // rig is a judge and some machines, the leader's first. The last has a table server.
 type rig struct {
 	*judge
-	truth   int64
-	offsets []int64 // Of the wall clocks.
-	uptime  time.Duration
-	boot    int
-	silent  bool // The server does not answer.
-	fenced  bool
+	truth     int64
+	offsets   []int64 // Of the wall clocks.
+	uptime    time.Duration
+	boot      int
+	silent    bool // The server does not answer.
+	fenced    bool
+	wrote     time.Duration    // The uptime at the server's last log record.
+	restarted [3]time.Duration // Those at which the storage nodes started.
 }
 
 func newRig(machines int) *rig {
@@ -45,11 +47,23 @@ func (r *rig) readings() (all []reading) {
 	return all
 }
 
+// stores returns the readings of three storage nodes on the leader's machine.
+func (r *rig) stores() (all []reading) {
+	for i, started := range r.restarted {
+		one := r.readings()[0]
+		if one.node, one.incarnation, one.Arrivals.Span = fmt.Sprint(i), 0, r.uptime-started; r.wrote > started {
+			one.Arrivals.Ago = map[ids.Incarnation]time.Duration{1: r.uptime - r.wrote}
+		}
+		all = append(all, one)
+	}
+	return all
+}
+
 func (r *rig) pass(seconds int) {
 	for range seconds {
 		r.truth, r.uptime = r.truth+second, r.uptime+time.Second
 		r.advance(r.uptime)
-		r.weigh(r.readings(), map[bool][]ids.Incarnation{false: {1}}[r.fenced], false)
+		r.weigh(round{append(r.readings(), r.stores()...), map[bool][]ids.Incarnation{false: {1}}[r.fenced], [][]string{{"0", "1", "2"}}}, false)
 		r.published = r.next(r.published)
 	}
 }
@@ -128,16 +142,36 @@ func TestMachinesThatJoinOutvoteAFounderWhoseClockWasWrong(t *testing.T) {
 	r.expect(t, 0, 0)
 }
 
-func TestOnlyALongSilenceOfAServerThatIsThenFencedIsRecorded(t *testing.T) {
+func TestASilenceIsRecordedOnlyIfAFencedServerMayHaveWrittenInIt(t *testing.T) {
 	for name, c := range map[string]struct {
-		seconds          int
-		fenced, recorded bool
-	}{"short": {10, true, false}, "long": {60, true, true}, "it answers again": {60, false, false}} {
+		seconds, restarts                  int
+		wrote, answers, failover, recorded bool
+	}{
+		"it wrote nothing":                  {seconds: 10},
+		"it wrote nothing for long":         {seconds: 60},
+		"it wrote":                          {seconds: 4, wrote: true, recorded: true},
+		"it wrote after long":               {seconds: 60, wrote: true, recorded: true},
+		"it answers again":                  {seconds: 60, wrote: true, answers: true},
+		"one storage node cannot say":       {seconds: 10, restarts: 1},
+		"two cannot":                        {seconds: 10, restarts: 2, recorded: true},
+		"its fencer dies":                   {seconds: 10, failover: true},
+		"its fencer dies, and it wrote":     {seconds: 10, failover: true, wrote: true, recorded: true},
+		"its fencer dies, and none can say": {seconds: 10, failover: true, wrote: true, restarts: 3, recorded: true},
+	} {
 		r := newRig(3)
-		r.silent = true
-		r.pass(c.seconds)
-		r.silent, r.fenced = c.fenced, c.fenced
-		r.pass(3)
+		r.silent, r.wrote = true, r.uptime
+		if r.pass(c.seconds); c.wrote {
+			r.wrote = r.uptime
+		}
+		for i := range c.restarts {
+			r.restarted[i] = r.uptime
+		}
+		if r.silent, r.fenced = !c.answers, !c.answers; c.failover {
+			r.interrupt(second, false)
+		}
+		if r.pass(3); c.recorded {
+			r.pass(int(machineWait / second))
+		}
 		if got := r.published.Last(clock.Silence) != 0; got != c.recorded || len(r.published.Steps) > 1 || r.published.Run-r.published.Heard > second {
 			t.Errorf("%s: the record is %+v", name, r.published)
 		}

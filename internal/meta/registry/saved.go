@@ -36,8 +36,10 @@ const (
 	// Between two saves a node rests for minSaveRest, or for restPerEncoding times as long as encoding the records took.
 	minSaveRest     = 250 * time.Millisecond
 	restPerEncoding = 19
-	// saveEvery is how old the copy of the routine keys may be.
+	// saveEvery is how often the routine keys are saved.
 	saveEvery = 10 * time.Second
+	// SavedWithin is how old the copy of them may be, while a node can save it.
+	SavedWithin = saveEvery + 2*time.Second
 )
 
 var (
@@ -233,10 +235,11 @@ func (s *saver) takeUnsaved() (_ savedRecords, changed bool) {
 }
 
 func (s *saver) saveChanges(ctx context.Context, log *slog.Logger, save func([]byte) error) {
+	began := time.Now()
 	for failing, stopping := false, false; !stopping; {
 		select {
 		case <-s.urgent:
-		case <-time.After(saveEvery):
+		case <-time.After(saveEvery - time.Since(began)):
 		case <-ctx.Done():
 			stopping = true
 		}
@@ -244,7 +247,7 @@ func (s *saver) saveChanges(ctx context.Context, log *slog.Logger, save func([]b
 		case <-s.hurried: // This save serves that caller.
 		default:
 		}
-		began := time.Now()
+		began = time.Now()
 		records, changed := s.takeUnsaved()
 		if !changed {
 			continue

@@ -31,11 +31,12 @@ func (w *Watermark) ForAges(ages []time.Duration) int64 { return w.Horizon(ages)
 // storedRun is the value of horizonKey. Before cluster version 3, that was Micros alone, or Micros and Leaps.
 // Micros was then the time by which cells expired, which serves as a run count with no steps.
 type storedRun struct {
-	Micros    int64
-	Heard     int64        `json:",omitzero"`
-	Term      int64        `json:",omitzero"`
-	WaitUntil int64        `json:",omitzero"`
-	Leaps     []clock.Leap `json:",omitzero"`
+	Micros     int64
+	Heard      int64        `json:",omitzero"`
+	Term       int64        `json:",omitzero"`
+	WaitUntil  int64        `json:",omitzero"`
+	StrictFrom int64        `json:",omitzero"`
+	Leaps      []clock.Leap `json:",omitzero"`
 }
 
 // WatermarkPart is the value of one of a Watermark's keys.
@@ -66,7 +67,7 @@ func WatermarkOf(parts []WatermarkPart) (w Watermark) {
 			continue
 		}
 		w.Run, w.Heard, w.Term, w.WaitUntil = part.Micros, part.Heard, part.Term, part.WaitUntil
-		w.Leaps, w.Revision = part.Leaps, part.revision
+		w.StrictFrom, w.Leaps, w.Revision = part.StrictFrom, part.Leaps, part.revision
 		if w.Heard == 0 {
 			w.Heard = w.Run
 		}
@@ -91,7 +92,7 @@ func (r *Registry) MirrorWatermark(ctx context.Context) (*Mirror[WatermarkPart],
 
 // putWatermark returns what replaces one publication by the next.
 func putWatermark(old Watermark, next clock.Record) []kv.Op {
-	run := storedRun{Micros: next.Run, Heard: next.Heard, Term: next.Term, WaitUntil: next.WaitUntil}
+	run := storedRun{Micros: next.Run, Heard: next.Heard, Term: next.Term, WaitUntil: next.WaitUntil, StrictFrom: next.StrictFrom}
 	if len(next.Steps) == 0 { // With the first step, the leaps move to stepsKey.
 		run.Leaps = next.Leaps
 	}
@@ -115,7 +116,7 @@ func (t *Term) PutTime(ctx context.Context, old Watermark, next clock.Record, no
 type Time struct {
 	// Witnesses gives, for a few machines as BootAt names them, the run count less their uptime, in microseconds.
 	Witnesses map[string]int64 `json:",omitzero"`
-	// Servers lists the table servers on each of those machines.
+	// Servers lists the table servers on each of those machines that have the run count.
 	Servers map[string][]ids.Incarnation `json:",omitzero"`
 	Gap     bool                         `json:",omitzero"` // Some time has passed unmeasured, and the clocks have yet to say how much.
 	Agreed  bool                         `json:",omitzero"` // Most of the machines, and at least two, have agreed on the time before.
@@ -123,6 +124,12 @@ type Time struct {
 	// Differs, unless it is zero, is the run count since which most clocks have been DiffersBy from the cluster time.
 	Differs   int64 `json:",omitzero"`
 	DiffersBy int64 `json:",omitzero"`
+	// Heard is that of the leader's last record. Servers may have advanced the record's since.
+	Heard int64 `json:",omitzero"`
+	// Silent lists the servers that had not been heard for some seconds.
+	Silent []ids.Incarnation `json:",omitzero"`
+	// Generation is that of the records' timeline.History. Cluster version 3 lacks it.
+	Generation *uint64 `json:",omitzero"`
 	// OldLead is how far timestamps were ahead of the watermark, if cluster version 2 published last. It is the first offset.
 	OldLead int64 `json:"-"`
 }

@@ -21,6 +21,15 @@ type ClockReading struct {
 	// These are zero unless the node is a table server.
 	Incarnation ids.Incarnation `cbor:",omitempty"`
 	Server      clock.Standing  `cbor:",omitzero"`
+
+	// Arrivals is zero unless it is a storage node.
+	Arrivals Arrivals `cbor:",omitzero"`
+}
+
+// Arrivals says when log records last reached a storage node.
+type Arrivals struct {
+	Ago  map[ids.Incarnation]time.Duration `cbor:",omitempty"` // By writer.
+	Span time.Duration                     // No other writer has sent any for so long.
 }
 
 // ReadingOf reads a machine's clocks.
@@ -29,7 +38,7 @@ func ReadingOf(machine clock.Machine) *ClockReading {
 	return &ClockReading{Wall: machine.Wall(), Uptime: machine.Uptime(), AwaitsNTP: awaits}
 }
 
-// HandleReadClock answers ReadClock for a master or a storage node.
+// HandleReadClock answers ReadClock for a master.
 func HandleReadClock(calls *rpc.Server, machine clock.Machine) {
 	ReadClock.Handle(calls, func(context.Context, *rpc.None) (*ClockReading, error) { return ReadingOf(machine), nil })
 }

@@ -143,6 +143,7 @@ func (a *appender) writeAll(ctx context.Context) error {
 		if err := a.fences.check(a.name.File.Writer); err != nil {
 			return err
 		}
+		a.arrivals.note(a.name.File.Writer)
 		if err := a.write(ctx, data); err != nil {
 			return err
 		}

@@ -67,6 +67,7 @@ type store struct {
 	fences    *fences
 	inventory *inventory
 	notes     *witness.Book
+	arrivals  *arrivals
 
 	verifying, repairing *semaphore.Weighted
 	repairPace           *rate.Limiter
@@ -105,6 +106,7 @@ func Run(ctx context.Context, c Config) error {
 
 	s := &store{
 		Config:     c,
+		arrivals:   newArrivals(),
 		verifying:  semaphore.NewWeighted(maxScans),
 		repairing:  semaphore.NewWeighted(maxScans),
 		repairPace: newPace(cmp.Or(c.RepairRate, DefaultRepairRate)),
@@ -289,7 +291,7 @@ func (s *store) server() *rpc.Server {
 	if s.EtcdMembers != nil {
 		wire.EtcdMembers.Handle(server, func(context.Context, *rpc.None) (*[]string, error) { return new(s.EtcdMembers()), nil })
 	}
-	wire.HandleReadClock(server, clock.OrProcess(s.Clock))
+	s.arrivals.handleReadClock(server, clock.OrProcess(s.Clock))
 	return server
 }
 

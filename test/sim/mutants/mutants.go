@@ -179,9 +179,14 @@ var mutants = []mutant{
 		[]string{"TestALeapOfEveryClockDeletesNothing", "TestFastClocksDeleteNothing", oracle},
 	},
 	{
-		"take a move as known to every server at once", "internal/master/clustertime/judge.go",
-		" && r.Server.Published >= lastMove", "",
+		"take a move as known to every server at once", "internal/master/clustertime/hearing.go",
+		"r.Server.Published >= lastMove && ", "",
 		[]string{"TestWritesOfServersThatMissAMoveGetTheirWholeAge"},
+	},
+	{
+		"keep no time of a log record's arrival", "internal/storage/store/arrivals.go",
+		"a.last[writer] = time.Now()", "",
+		[]string{"TestAShortPauseOfAServerShortensNoCellsLife"},
 	},
 	{
 		"forget a server's silence", "internal/base/clock/record.go",
