@@ -26,7 +26,8 @@ var decoders = sync.Pool{New: func() any { return new(decoder) }}
 // size. If it fails, c is fit only to be reset.
 func (d *decoder) column(c *column, count, room int) int {
 	c.reset()
-	encoding := d.byte()
+	encoding, outer := d.byte(), d.field
+	d.field = outer.within(encoding)
 	if d.nesting++; d.require(d.nesting <= maxNesting[d.version] && (encoding <= asGroups || d.version >= Version2)) {
 		switch encoding {
 		case asConstant, asFixed, asLanes, asPlanes:
@@ -45,7 +46,7 @@ func (d *decoder) column(c *column, count, room int) int {
 			d.byTemplate(c, count, room)
 		}
 	}
-	d.nesting--
+	d.nesting, d.field = d.nesting-1, outer
 	d.require(c.count == count)
 	return c.size()
 }
@@ -106,7 +107,6 @@ func (d *decoder) prefixed(c *column, count, room int) {
 	list, suffixes := d.spare.take(), d.spare.take()
 	defer d.spare.giveBack(2)
 	prefixes := d.list(&list.data, count)
-	d.field = field{} // A suffix has its bytes at other offsets, and lends them to later items.
 	if room -= d.column(suffixes, count, room); d.failed {
 		return
 	}
@@ -200,8 +200,14 @@ func (d *decoder) grouped(c *column, count, room int) {
 		}
 		counts[g]++
 	}
-	size := 0
+	size, needed := 0, d.field.needsGroups(labels.data)
+	d.field.cells = nil
 	for g := 0; g < n && d.require(counts[g] > 0); g++ {
+		if needed>>g&1 == 0 {
+			d.skipColumn(counts[g])
+			groups[g].setConstant(nil, counts[g])
+			continue
+		}
 		size += d.column(groups[g], counts[g], room-size)
 	}
 	if !d.failed {

@@ -2,23 +2,49 @@ package block
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/terntables/tern/internal/model/cell"
 )
 
 // What follows is for reductions, which look at a small part of each of many cells.
 
-// field is the bytes from <= i < to of each item. The zero field is all of them.
-type field struct{ from, to int }
+// field is the part of a block's values that will be used: see NarrowValues.
+type field struct {
+	cells    []int
+	from, to int
+}
+
+// needsGroups returns a bit for each group that has some of the field, given each cell's group.
+func (f field) needsGroups(labels []byte) (needed uint64) {
+	if f.cells == nil {
+		return math.MaxUint64
+	}
+	for _, i := range f.cells {
+		needed |= 1 << labels[i]
+	}
+	return needed
+}
+
+// within returns what is known of the field among the items of a column with an encoding. Most change the places of items or of bytes.
+func (f field) within(encoding byte) field {
+	switch encoding {
+	case asGroups:
+		return f
+	case asLanes, asRuns:
+		return field{from: f.from, to: f.to}
+	}
+	return field{}
+}
 
 // needsLane reports whether the field has a byte of the word at an offset.
 func (f field) needsLane(at int) bool { return f.to == 0 || at < f.to && f.from < at+wordBytes }
 
-// NarrowValues says of an opened block that only the bytes from <= i < to of each value
-// will be used, so Load need not decode the others. Those may then hold anything.
-func (b *Block) NarrowValues(from, to int) {
+// NarrowValues says of an opened block that only the bytes from <= i < to of the values of some cells will be used, so Load need not
+// decode the others. Those may then hold anything, and other cells' values may be empty. Nil stands for all the cells, and a to of zero for all the bytes.
+func (b *Block) NarrowValues(cells []int, from, to int) {
 	if b.missing != missingNothing && !b.summary.Deletes { // A merge needs the value of a delete.
-		b.valueField = field{from, to}
+		b.valueField = field{cells, from, to}
 	}
 }
 
@@ -31,12 +57,31 @@ func (d *decoder) skipNumbers(count int) {
 	d.bytes(packedBytes(count, p.width))
 }
 
-// OneColumn reports whether all the cells are known to have one family and one qualifier. It needs Load.
+// OneColumn reports whether all the cells are known to have one family and one qualifier. It needs LoadKeys.
 func (b *Block) OneColumn() bool { return b.families.constant() && b.qualifiers.constant() }
 
-// InColumn reports whether cell i has this family and qualifier. It needs Load.
+// InColumn reports whether cell i has this family and qualifier. It needs LoadKeys.
 func (b *Block) InColumn(i int, family, qualifier []byte) bool {
 	return bytes.Equal(b.qualifiers.at(i), qualifier) && bytes.Equal(b.families.at(i), family)
+}
+
+// AppendColumn appends the index of each cell of the span that has this family and qualifier. It needs LoadKeys.
+func (s Span) AppendColumn(cells []int, family, qualifier []byte) []int {
+	b := s.Block
+	if b.OneFamily() && b.qualifiers.scattered { // Cells with one qualifier then mostly share its bytes.
+		for i, match := s.From, (place{1, 0}); i < s.To; i++ {
+			if p := b.qualifiers.places[i]; p == match || int(p.to-p.from) == len(qualifier) && b.InColumn(i, family, qualifier) {
+				cells, match = append(cells, i), p
+			}
+		}
+		return cells
+	}
+	for i := s.From; i < s.To; i++ {
+		if b.InColumn(i, family, qualifier) {
+			cells = append(cells, i)
+		}
+	}
+	return cells
 }
 
 // PutValue returns the value of cell i, without the label that a filter may have given it. It needs Load.
@@ -49,22 +94,16 @@ func (b *Block) PutValue(i int) []byte {
 }
 
 // CountRows returns how many rows have a cell in the span.
-func (s Span) CountRows() int {
-	const longCells = 16 // Enough to be worth a look through the rest of the block.
-	rows, count := &s.Block.rows, s.To-s.From
-	for i := s.From + 1; i < s.To; i++ {
-		switch {
-		case rows.uneven() && rows.places[i] == rows.places[i-1]:
-			count--
-		case s.To-i >= longCells:
-			if i = rows.nextRepeat(i); i < s.To {
-				count--
-			}
-		case bytes.Equal(rows.at(i), rows.at(i-1)):
-			count--
+func (s Span) CountRows() (rows int) {
+	for i := s.From; i < s.To; rows++ {
+		end := s.Block.RowEnd(i, s.To)
+		if end == i+1 && end < s.To { // All the cells up to the next repeat are rows of their own.
+			end = max(s.Block.NextRepeatBefore(end, s.To)-1, end)
+			rows += end - i - 1
 		}
+		i = end
 	}
-	return count
+	return rows
 }
 
 // FirstRow closes a cursor, and returns the key of its first row. That is nil if it has none, or fails.
@@ -85,4 +124,13 @@ func (s Span) FixedValues() (values []byte, width int) {
 		return nil, 0
 	}
 	return b.values.data[s.From*width : s.To*width], width
+}
+
+// AppendTimestamps appends those of the span's cells. It needs LoadKeys.
+func (s Span) AppendTimestamps(times []int64) []int64 {
+	data, stride := s.Block.timestamps.data, s.Block.timestamps.stride
+	for i := s.From; i < s.To; i++ {
+		times = append(times, int64(getWord(data, i*stride)))
+	}
+	return times
 }

@@ -232,7 +232,7 @@ func (b *Block) load(leave missing) error {
 		b.values.setConstant(nil, b.count)
 		return errs.New(errs.Corrupt, "block has malformed cells")
 	}
-	if leave == missingNothing && b.measure() != b.size || !hadKeys && b.summarize() != b.summary {
+	if leave == missingNothing && b.valueField.cells == nil && b.measure() != b.size || !hadKeys && b.summarize() != b.summary {
 		return errs.New(errs.Corrupt, "block does not hold what its header declares")
 	}
 	b.missing, b.rest = leave, values

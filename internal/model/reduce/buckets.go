@@ -31,26 +31,30 @@ type Bucket struct {
 
 // add takes a NaN or an infinity for no number.
 func (b *Bucket) add(numbers []float64) {
-	least, most, sum, others := b.Min, b.Max, b.sum, int64(0)
+	// As integers that sort alike they are compared without a branch, which noisy readings would often mispredict.
+	sortable := func(bits int64) int64 { return bits ^ bits>>63&math.MaxInt64 }
+	least, most, sum := int64(math.MaxInt64), int64(math.MinInt64), 0.0
+	for _, x := range numbers {
+		key := sortable(int64(math.Float64bits(x)))
+		least, most, sum = min(least, key), max(most, key), sum+x
+	}
+	low, high := math.Float64frombits(uint64(sortable(least))), math.Float64frombits(uint64(sortable(most)))
+	if low > -huge && high < huge { // Which no NaN is.
+		b.Count, b.Min, b.Max, b.sum = b.Count+int64(len(numbers)), min(b.Min, low), max(b.Max, high), b.sum+sum
+		return
+	}
 	for _, x := range numbers {
 		switch {
-		case x < huge && x > -huge:
-			sum += x
-		case finite(x):
-			b.hugeSum += x * hugeScale
-		default:
-			others++
+		case !finite(x):
+			b.NotNumbers++
 			continue
+		case math.Abs(x) < huge:
+			b.sum += x
+		default:
+			b.hugeSum += x * hugeScale
 		}
-		if x < least {
-			least = x
-		}
-		if x > most {
-			most = x
-		}
+		b.Count, b.Min, b.Max = b.Count+1, min(b.Min, x), max(b.Max, x)
 	}
-	b.Min, b.Max, b.sum = least, most, sum
-	b.Count, b.NotNumbers = b.Count+int64(len(numbers))-others, b.NotNumbers+others
 }
 
 // Mean is for a bucket whose Count is not zero, as Min and Max are.

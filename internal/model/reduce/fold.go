@@ -86,11 +86,10 @@ func (f *Folder) feed(s block.Span, end int) error {
 	if f.Filter == nil {
 		return f.Reducer.Add(s)
 	}
-	if err := s.Block.Load(); err != nil {
+	if whole, err := f.Filter.Sift(s, &f.filtered); err != nil {
 		return err
-	}
-	if err := f.Filter.Feed(s, &f.filtered); err != nil {
-		return err
+	} else if whole {
+		return f.Reducer.Add(s)
 	}
 	return f.drain()
 }

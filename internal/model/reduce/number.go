@@ -84,6 +84,14 @@ func (n *Number) read(value []byte) float64 {
 	return n.appendEach(make([]float64, 0, 1), value, len(value))[0]
 }
 
+// end returns the offset after the number, or zero if it runs to the end of the value.
+func (n *Number) end() int {
+	if n.kind == decimal {
+		return 0
+	}
+	return n.offset + n.width
+}
+
 // fits reports whether appendEach can take values of a width.
 func (n *Number) fits(width int) bool {
 	return n.kind != decimal && width >= max(n.offset+n.width, wordBytes)

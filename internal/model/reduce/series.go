@@ -2,6 +2,7 @@ package reduce
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/base/errs"
@@ -58,6 +59,8 @@ type Bucketer struct {
 
 	times   [batchCells]int64
 	numbers [batchCells]float64
+	cells   []int          // The column's,
+	cellsIn block.Identity // in this block.
 }
 
 const batchCells = 512
@@ -79,30 +82,56 @@ func (*Bucketer) Begin() {}
 
 // Add implements Reducer.
 func (r *Bucketer) Add(s block.Span) error {
-	if n := &r.number; n.width > 0 {
-		s.Block.NarrowValues(n.offset, n.offset+n.width)
+	b := s.Block
+	if err := b.LoadKeys(); err != nil {
+		return err
 	}
-	err := s.Block.Load()
-	for end := s.To; s.From < end && err == nil; s.From = s.To {
+	var cells []int // Nil if all the block's are of the column.
+	if !b.OneColumn() {
+		if cells = r.cellsOf(s); len(cells) == 0 {
+			return nil
+		}
+		b.NarrowValues(r.cells, r.number.offset, r.number.end())
+	} else if b.InColumn(s.From, r.family, r.qualifier) {
+		b.NarrowValues(nil, r.number.offset, r.number.end())
+	} else {
+		return nil
+	}
+	err := b.Load()
+	for end := s.To; cells == nil && s.From < end && err == nil; s.From = s.To {
 		s.To = min(s.From+batchCells, end)
 		err = r.addBatch(r.gather(s))
+	}
+	for ; len(cells) > 0 && err == nil; cells = cells[min(len(cells), batchCells):] {
+		times, numbers := r.times[:0], r.numbers[:0]
+		for _, i := range cells[:min(len(cells), batchCells)] {
+			times, numbers = append(times, b.Timestamp(i)), append(numbers, r.number.read(b.PutValue(i)))
+		}
+		err = r.addBatch(times, numbers)
 	}
 	return err
 }
 
-// gather returns the timestamps and numbers of the column's cells.
+// cellsOf returns the column's cells in a span. It finds those of the whole block, which is decoded only once for all its spans.
+func (r *Bucketer) cellsOf(s block.Span) []int {
+	if b := s.Block; b.Encoded() == nil {
+		r.cells, r.cellsIn = s.AppendColumn(r.cells[:0], r.family, r.qualifier), block.Identity{}
+	} else if r.cellsIn != b.Identity() {
+		r.cells, r.cellsIn = block.Span{Block: b, To: b.Len()}.AppendColumn(r.cells[:0], r.family, r.qualifier), b.Identity()
+	}
+	from, _ := slices.BinarySearch(r.cells, s.From)
+	to, _ := slices.BinarySearch(r.cells, s.To)
+	return r.cells[from:to]
+}
+
+// gather returns the timestamps and numbers of all the cells of a span.
 func (r *Bucketer) gather(s block.Span) (times []int64, numbers []float64) {
-	b, times, numbers := s.Block, r.times[:0], r.numbers[:0]
-	if values, width := s.FixedValues(); b.OneColumn() && b.InColumn(s.From, r.family, r.qualifier) && r.number.fits(width) {
-		for i := s.From; i < s.To; i++ {
-			times = append(times, b.Timestamp(i))
-		}
+	times, numbers = s.AppendTimestamps(r.times[:0]), r.numbers[:0]
+	if values, width := s.FixedValues(); r.number.fits(width) {
 		return times, r.number.appendEach(numbers, values, width)
 	}
 	for i := s.From; i < s.To; i++ {
-		if b.InColumn(i, r.family, r.qualifier) {
-			times, numbers = append(times, b.Timestamp(i)), append(numbers, r.number.read(b.PutValue(i)))
-		}
+		numbers = append(numbers, r.number.read(s.Block.PutValue(i)))
 	}
 	return times, numbers
 }
