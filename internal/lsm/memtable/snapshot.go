@@ -61,7 +61,7 @@ func (s *Snapshot) MayReachBackTo(micros int64) bool { return s.oldest <= second
 func (s *Snapshot) ExpectScans(set keys.Set) {
 	if len(set) >= maxTailReads && len(s.tail) > 0 {
 		run := s.sortedTail(make([]entry, 0, len(s.tail)), keys.Range{Start: set[0].Start, End: set[len(set)-1].End})
-		s.runs, s.tail, s.ends = append(slices.Clip(s.runs), run), nil, nil
+		s.runs, s.tail = append(slices.Clip(s.runs), run), nil
 	}
 }
 
@@ -149,11 +149,14 @@ func (s *Snapshot) scanUnpacked(r keys.Range, reverse bool, scanned *atomic.Int6
 		sc.batchCells = minBatchCells
 	}
 	sc.sieve.Reset(mergeiter.Rules{})
-	for _, run := range s.runsWith(r) {
+	runs, all := s.runsWith(r)
+	for _, run := range runs {
 		sc.add(s.clip(run, r))
 	}
-	sc.tail = s.sortedTail(sc.tail, r)
-	sc.add(sc.tail)
+	if !all {
+		sc.tail = s.sortedTail(sc.tail, r)
+		sc.add(sc.tail)
+	}
 	if s.of != nil {
 		s.of.readers.Add(1)
 	}
