@@ -32,6 +32,7 @@ type run struct {
 
 	calm, asking, counting                  load.Stint // The main job alone, beside quick questions, and beside counts.
 	latest, series, seriesHTTP, cold, count load.Waits
+	idleLatest, idleSeries, idleHTTP        load.Waits
 }
 
 // Command returns `tern bench queries`.
@@ -76,7 +77,7 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 	r.month.open(rig, table+"-month", r.Seed)
 	defer r.month.web.CloseIdleConnections()
 	err := rig.WithTable(ctx, r.month.table, r.month.cuts(), r.month.fill, func(ctx context.Context) error {
-		return rig.WithTable(ctx, table, shape.Cuts(r.traffic.Tablets), r.traffic.Fill, r.month.chill, r.runCalm, r.runAsking, r.runCounting, r.live.checkAtRest)
+		return rig.WithTable(ctx, table, shape.Cuts(r.traffic.Tablets), r.traffic.Fill, r.month.chill, r.runCalm, r.runAsking, r.runCounting, r.runAtRest)
 	})
 	if err != nil {
 		return nil, err
@@ -90,21 +91,16 @@ func (r *run) runCalm(ctx context.Context) (err error) {
 }
 
 func (r *run) runAsking(ctx context.Context) (err error) {
-	length, gap, devices := scenario.Duration(r.seconds), scenario.Duration(1/r.perSecond), r.month.fleet.Devices
-	warm := func(ask func(context.Context, int) (time.Duration, error)) question {
-		return func(ctx context.Context, random *rand.Rand) (time.Duration, error) {
-			return ask(ctx, random.IntN(min(devices, warmDevices)))
-		}
-	}
+	length, gap := scenario.Duration(r.seconds), scenario.Duration(1/r.perSecond)
 	r.asking, err = r.traffic.Run(ctx, "ask", length, r.repeat(r.live.askLatest, &r.latest, gap, length), func(ctx context.Context) error {
 		began := time.Now()
 		if err := r.month.askCold(ctx, &r.cold); err != nil {
 			return err
 		}
 		left := length - time.Since(began)
-		jobs := []scenario.Job{r.repeat(warm(r.month.ask), &r.series, gap, left)}
+		jobs := []scenario.Job{r.repeat(r.warm(r.month.ask), &r.series, gap, left)}
 		if len(r.month.sites) > 0 {
-			jobs = append(jobs, r.repeat(warm(r.month.askByHTTP), &r.seriesHTTP, gap, left))
+			jobs = append(jobs, r.repeat(r.warm(r.month.askByHTTP), &r.seriesHTTP, gap, left))
 		}
 		return scenario.Together(ctx, jobs...)
 	})
@@ -117,10 +113,28 @@ func (r *run) runCounting(ctx context.Context) (err error) {
 	return err
 }
 
+// runAtRest asks one kind after another, with the main job stopped.
+func (r *run) runAtRest(ctx context.Context) error {
+	const gap = 10 * time.Millisecond
+	length := min(scenario.Duration(r.seconds), time.Second)
+	jobs := []scenario.Job{r.live.checkAtRest, r.repeat(r.live.askLatest, &r.idleLatest, gap, length), r.repeat(r.warm(r.month.ask), &r.idleSeries, gap, length)}
+	if len(r.month.sites) > 0 {
+		jobs = append(jobs, r.repeat(r.warm(r.month.askByHTTP), &r.idleHTTP, gap, length))
+	}
+	return scenario.InTurn(ctx, jobs...)
+}
+
+// warm asks about a device whose month is cached.
+func (r *run) warm(ask func(context.Context, int) (time.Duration, error)) question {
+	return func(ctx context.Context, random *rand.Rand) (time.Duration, error) {
+		return ask(ctx, random.IntN(min(r.month.fleet.Devices, warmDevices)))
+	}
+}
+
 // question checks an answer, and returns how long it took to get.
 type question func(context.Context, *rand.Rand) (time.Duration, error)
 
-// repeat returns a job that asks at least once, and then once in each gap, or as soon as it has the last answer.
+// repeat returns a job that asks at least once, and then once in each gap, at a random moment: the kinds of question are not in step.
 func (r *run) repeat(ask question, waits *load.Waits, gap, length time.Duration) scenario.Job {
 	return func(ctx context.Context) error {
 		random, began := rand.New(rand.NewPCG(r.Seed, 0)), time.Now()
@@ -132,7 +146,7 @@ func (r *run) repeat(ask question, waits *load.Waits, gap, length time.Duration)
 			if waits.Add(took); max(due, time.Since(began)) >= length {
 				return nil
 			}
-			if err := backoff.Sleep(ctx, max(due-time.Since(began), 0)); err != nil {
+			if err := backoff.Sleep(ctx, max(due+rand.N(gap)-gap/2-time.Since(began), 0)); err != nil {
 				return err
 			}
 		}

@@ -26,6 +26,10 @@ type result struct {
 	CountS        report.Figure `json:"count_s"`
 	CountWorstS   report.Figure `json:"count_worst_s"`
 
+	IdleLatestP50 report.Figure `json:"idle_latest_p50_ms"`
+	IdleSeriesP50 report.Figure `json:"idle_series_p50_ms"`
+	IdleHTTPP50   report.Figure `json:"idle_series_http_p50_ms"`
+
 	Calm     mainJob `json:"calm"`
 	Asking   mainJob `json:"asking"`
 	Counting mainJob `json:"counting"`
@@ -65,6 +69,9 @@ func (r *run) result() *result {
 	out.SeriesP50, out.SeriesP99 = percentiles(&r.series)
 	out.HTTPP50, out.HTTPP99 = percentiles(&r.seriesHTTP)
 	out.ColdP50, out.ColdP99 = percentiles(&r.cold)
+	out.IdleLatestP50, _ = percentiles(&r.idleLatest)
+	out.IdleSeriesP50, _ = percentiles(&r.idleSeries)
+	out.IdleHTTPP50, _ = percentiles(&r.idleHTTP)
 	return out
 }
 
@@ -76,6 +83,7 @@ func (r *result) String() string {
 	p.Line("", "by HTTP: p50 %v ms, p99 %v", r.HTTPP50, r.HTTPP99)
 	p.Line("", "cold: p50 %v ms, p99 %v", r.ColdP50, r.ColdP99)
 	p.Line("count", "of %s rows: p50 %v s, worst %v", humanize.Comma(r.CountRows), r.CountS, r.CountWorstS)
+	p.Line("at rest", "p50 of latest %v ms; of a month %v, and by HTTP %v", r.IdleLatestP50, r.IdleSeriesP50, r.IdleHTTPP50)
 	p.Gap()
 	for i, job := range []mainJob{r.Calm, r.Asking, r.Counting} {
 		p.Line([]string{"calm", "asking", "counting"}[i], "%v readings a second; batch p99 %v ms; scan p50 %v ms, p99 %v",
