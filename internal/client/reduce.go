@@ -26,7 +26,7 @@ const (
 func piecesOf(ranges []keys.Range) []piece {
 	pieces := make([]piece, len(ranges))
 	for i, r := range ranges {
-		pieces[i] = piece{r, i}
+		pieces[i] = piece{Range: r, of: i}
 	}
 	return pieces
 }
@@ -84,7 +84,7 @@ func (t *Table) Latest(ctx context.Context, prefixes [][]byte, q Query) ([]block
 		if len(prefix) > cell.MaxRowKeyBytes {
 			return nil, errs.New(errs.Invalid, "a prefix has %d bytes, and no row key has over %d", len(prefix), cell.MaxRowKeyBytes)
 		}
-		pieces[i] = piece{keys.Prefix(prefix), i}
+		pieces[i] = piece{Range: keys.Prefix(prefix), of: i}
 	}
 	slices.SortFunc(pieces, func(a, b piece) int { return bytes.Compare(a.Start, b.Start) })
 	rows := make([]block.Span, len(prefixes))

@@ -21,7 +21,8 @@ const (
 // piece is some keys that a reduction has yet to deal with.
 type piece struct {
 	keys.Range
-	of int // Which of the reduction's ranges they belong to.
+	of   int  // Which of the reduction's ranges they belong to.
+	part bool // They are a part that a server has suggested, and are not to be cut again.
 }
 
 // scatter runs a reduction on the owners of its keys, side by side.
@@ -61,6 +62,7 @@ type owner struct {
 type scatterCall struct {
 	owner  *owner
 	pieces []piece
+	spare  int
 	reply  *wire.ReduceReply
 	err    error
 	took   time.Duration
@@ -159,6 +161,9 @@ func (s *scatter) send(ctx context.Context) {
 			n := min((len(o.queue)+room-1)/room, wire.MaxReduceRanges)
 			call := &scatterCall{owner: o, pieces: slices.Clip(o.queue[:n])}
 			o.queue, o.calls, s.routed, s.calls = o.queue[n:], o.calls+1, s.routed-n, s.calls+1
+			if n == 1 && len(o.queue) == 0 && !call.pieces[0].part {
+				call.spare = s.callsEach - o.calls
+			}
 			if s.calls == 1 && s.routed == 0 {
 				s.call(ctx, call, s.silence) // Alone, it needs no goroutine.
 			} else {
@@ -171,6 +176,7 @@ func (s *scatter) send(ctx context.Context) {
 func (s *scatter) call(ctx context.Context, call *scatterCall, silence time.Duration) {
 	c, addr, began := s.table.client, call.owner.server.Addr, time.Now()
 	request := s.request
+	request.Spare = call.spare
 	request.Table, request.Ranges = call.owner.tablets.Table(), make([]keys.Range, len(call.pieces))
 	for i, p := range call.pieces {
 		request.Ranges[i] = p.Range
@@ -221,11 +227,11 @@ func (s *scatter) settle(ctx context.Context, call *scatterCall) (setback, err e
 			return nil, s.errDropped()
 		}
 		s.tablets, s.retry = o.tablets, retry{}
-		if rest := outcomes[i].Rest; rest != nil {
-			if rest.Empty() || !p.Covers(*rest) || p.Equal(*rest) {
-				return nil, errs.New(errs.Corrupt, "%s left %v to do of %v", o.server.Addr, *rest, p.Range)
+		for _, rest := range outcomes[i].Left(p.Range) {
+			if rest.Empty() || !p.Covers(rest) || p.Equal(rest) {
+				return nil, errs.New(errs.Corrupt, "%s left %v to do of %v", o.server.Addr, rest, p.Range)
 			}
-			s.unrouted = append(s.unrouted, piece{*rest, p.of})
+			s.unrouted = append(s.unrouted, piece{rest, p.of, len(outcomes[i].Cuts) > 0})
 		}
 	}
 	s.unrouted = append(s.unrouted, call.pieces[len(outcomes):]...)

@@ -24,10 +24,16 @@ const (
 	enoughReduceCells = 16 << 20
 )
 
+// A series is cut into parts that each take longer than the call which suggests them.
+const (
+	leastPartBytes = 384 << 10
+	maxCuts        = 15
+)
+
 // reduction is one call of wire.Reduce.
 type reduction struct {
 	request *wire.ReduceRequest
-	open    func(key []byte) (*tabletgroup.Snapshot, error)
+	open    func(rows keys.Range) (*tabletgroup.Snapshot, error)
 	filter  *limitedFilter
 	options tablet.ScanOptions
 	folder  reduce.Folder
@@ -41,7 +47,8 @@ type reduction struct {
 	began   time.Time
 	allowed time.Duration // Zero until the first cells have come.
 
-	snapshot *tabletgroup.Snapshot   // The one that is open, or nil.
+	snapshot *tabletgroup.Snapshot   // The one that is being read, or nil.
+	ahead    []*tabletgroup.Snapshot // Open too, for the ranges that come next.
 	used     []*tabletgroup.Snapshot // All are to be confirmed.
 	counted  int64                   // The cells of those that are closed.
 }
@@ -59,8 +66,11 @@ func (s *server) reduce(ctx context.Context, request *wire.ReduceRequest) (*wire
 	if err := r.prepare(charge.Of(ctx)); err != nil {
 		return nil, err
 	}
-	r.open = func(key []byte) (*tabletgroup.Snapshot, error) {
-		return l.Snapshot(request.Table, key, r.options.Reverse)
+	r.open = func(rows keys.Range) (*tabletgroup.Snapshot, error) {
+		if r.options.Reverse {
+			return l.Snapshot(request.Table, rows.End, true)
+		}
+		return l.Snapshot(request.Table, rows.Start, false)
 	}
 	reply, err := r.run(s.files.Rationed(ctx))
 	if err != nil {
@@ -118,7 +128,12 @@ func (r *reduction) enough() bool {
 }
 
 func (r *reduction) run(ctx context.Context) (*wire.ReduceReply, error) {
-	defer r.closeSnapshot()
+	defer func() {
+		r.closeSnapshot()
+		for _, unused := range r.ahead {
+			unused.Close()
+		}
+	}()
 	reply := &wire.ReduceReply{Outcomes: make([]wire.Outcome, 0, len(r.request.Ranges))}
 	for i, rows := range r.request.Ranges {
 		outcome, err := r.reduceRange(ctx, rows, r.request.Ranges[i:])
@@ -141,7 +156,7 @@ func (r *reduction) run(ctx context.Context) (*wire.ReduceReply, error) {
 
 // reduceRange is given the ranges that are left too, of which rows is the first.
 func (r *reduction) reduceRange(ctx context.Context, rows keys.Range, left []keys.Range) (wire.Outcome, error) {
-	if err := r.moveTo(rows); errs.Is(err, errs.NotServing) {
+	if err := r.moveTo(left); errs.Is(err, errs.NotServing) {
 		return wire.Outcome{NotServing: true}, nil
 	} else if err != nil {
 		return wire.Outcome{}, err
@@ -149,6 +164,12 @@ func (r *reduction) reduceRange(ctx context.Context, rows keys.Range, left []key
 	here := rows.Intersect(r.snapshot.Tablet)
 	if r.options.Reverse {
 		return r.lastRow(ctx, rows, here, r.likelyEnd(ctx, here, left))
+	}
+	if r.bucketer != nil && r.request.Spare > 0 && len(r.request.Ranges) == 1 {
+		if cuts := r.snapshot.ScanCuts(ctx, here, r.options, min(r.request.Spare, maxCuts), leastPartBytes); len(cuts) > 0 {
+			r.used = nil // Any cuts would do, so nothing needs to be confirmed.
+			return wire.Outcome{Cuts: cuts}, nil
+		}
 	}
 	rest, err := r.fold(ctx, here)
 	return leaving(rows, rest), err
@@ -169,7 +190,7 @@ func (r *reduction) likelyEnd(ctx context.Context, here keys.Range, left []keys.
 	const together = 16 // What their searches touch stays in the processor's cache.
 	if len(r.late) == 0 {
 		parts := make([]keys.Range, 0, together)
-		for ; len(parts) < together && len(left) > 0 && r.beginsHere(left[0]); left = left[1:] {
+		for ; len(parts) < together && len(left) > 0 && r.beginsIn(r.snapshot, left[0]); left = left[1:] {
 			parts = append(parts, left[0].Intersect(r.snapshot.Tablet))
 		}
 		r.late = r.snapshot.LateBufferedRows(ctx, parts)
@@ -225,29 +246,41 @@ func (r *reduction) fold(ctx context.Context, rows keys.Range) (rest *keys.Range
 	}
 }
 
-// beginsHere reports whether a scan of the rows begins in the tablet of the open snapshot.
-func (r *reduction) beginsHere(rows keys.Range) bool {
-	tablet := r.snapshot.Tablet
+// beginsIn reports whether a scan of the rows begins in the snapshot's tablet.
+func (r *reduction) beginsIn(s *tabletgroup.Snapshot, rows keys.Range) bool {
 	if r.options.Reverse {
-		return keys.Below(tablet.Start, rows.End) && keys.CompareEnds(rows.End, tablet.End) <= 0
+		return keys.Below(s.Tablet.Start, rows.End) && keys.CompareEnds(rows.End, s.Tablet.End) <= 0
 	}
-	return tablet.Contains(rows.Start)
+	return s.Tablet.Contains(rows.Start)
 }
 
-// moveTo opens a snapshot in which the rows begin, unless one is open.
-func (r *reduction) moveTo(rows keys.Range) (err error) {
-	if r.snapshot != nil && r.beginsHere(rows) {
+// moveTo makes r.snapshot one in which the first of the ranges begins. Last rows take less time to find than a snapshot
+// does to confirm. So for those it opens the next few tablets too, whose confirmations then come while it works.
+func (r *reduction) moveTo(left []keys.Range) error {
+	const maxAhead = 16
+	if r.snapshot != nil && r.beginsIn(r.snapshot, left[0]) {
 		return nil
 	}
-	key := rows.Start
-	if r.options.Reverse {
-		key = rows.End
-	}
 	r.closeSnapshot()
-	if r.snapshot, err = r.open(key); err == nil {
-		r.used = append(r.used, r.snapshot)
+	if len(r.ahead) > 0 {
+		left = nil
+	} else if !r.options.Reverse {
+		left = left[:1]
 	}
-	return err
+	for i := 0; i < len(left) && len(r.ahead) < maxAhead; i++ {
+		if i > 0 && r.beginsIn(r.ahead[len(r.ahead)-1], left[i]) {
+			continue
+		}
+		s, err := r.open(left[i])
+		if err != nil && i == 0 {
+			return err
+		} else if err != nil {
+			break
+		}
+		r.ahead = append(r.ahead, s)
+	}
+	r.snapshot, r.ahead, r.used = r.ahead[0], r.ahead[1:], append(r.used, r.ahead[0])
+	return nil
 }
 
 func (r *reduction) closeSnapshot() {

@@ -33,6 +33,8 @@ type ReduceRequest struct {
 	Filter    *filter.Tree   `cbor:"4,keyasint,omitempty"`
 	Series    *reduce.Series `cbor:"5,keyasint,omitempty"`
 	Once      bool           `cbor:"6,keyasint,omitempty"` // As in a ReadRequest.
+	// Spare is how many more calls the caller could make to this server at once. See Outcome.Cuts.
+	Spare int `cbor:"7,keyasint,omitempty"`
 }
 
 // Bulk reports whether the call is one that nobody expects to be quick.
@@ -60,4 +62,19 @@ type Outcome struct {
 	To   int `cbor:"4,keyasint,omitempty"`
 	// Large says that nothing was done, because the last row is too large for a reply. A Read can stream it.
 	Large bool `cbor:"5,keyasint,omitempty"`
+	// Cuts, if there are any, say that nothing was done, because the range would be quicker in parts, asked for side by side. Each begins one.
+	Cuts [][]byte `cbor:"6,keyasint,omitempty"`
+}
+
+// Left returns what is still to be asked for of a range that was served.
+func (o *Outcome) Left(asked keys.Range) (left []keys.Range) {
+	if o.Rest != nil {
+		return []keys.Range{*o.Rest}
+	} else if len(o.Cuts) == 0 {
+		return nil
+	}
+	for _, cut := range o.Cuts {
+		left, asked.Start = append(left, keys.Range{Start: asked.Start, End: cut}), cut
+	}
+	return append(left, asked)
 }

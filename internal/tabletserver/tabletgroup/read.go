@@ -102,6 +102,11 @@ func (s *Snapshot) LateStoredRow(ctx context.Context, r keys.Range, o tablet.Sca
 	return s.view.LateStoredRow(ctx, r, o)
 }
 
+// ScanCuts is that of tablet.View.
+func (s *Snapshot) ScanCuts(ctx context.Context, r keys.Range, o tablet.ScanOptions, n int, leastBytes int64) [][]byte {
+	return s.view.ScanCuts(ctx, r, o.Wanted, n, leastBytes)
+}
+
 // CountRead adds a finished read, which saw so many cells, to the lane's Load.
 func (s *Snapshot) CountRead(cells int64) {
 	s.lane.readCells.Add(cells)
