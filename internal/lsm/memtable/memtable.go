@@ -63,25 +63,28 @@ const (
 // Memtable is safe for concurrent use.
 type Memtable struct {
 	mu sync.Mutex // Guards the fields below. Not held while sorting or packing.
-	index
+	// With thousands of memtables, an Append mostly waits for memory. So the fields that it usually needs come first, as far as hotBytes.
 	marks         []mark  // Where each record starts that is not known to be durable.
-	fewMarks      [2]mark // The memory of marks, while it is enough: that spares a cache miss.
+	fewMarks      [2]mark // The memory of marks, while it is enough.
 	unpackedCells int32
 	tailCells     int32 // Followers included.
-	first, last   ids.Position
+	last          ids.Position
 	size          Size // As the budget has been told, unless released.
 	budget        *Budget
-	runBytes      int64 // The memory of runs,
-	packedBytes   int64 // and of packed.
+	oldest        uint32 // The earliest timestamp that it has been given: see seconds.
 	deletes       bool
 	untidy        bool // A reader has left work for Tidy.
 	tidying       bool // Somebody is sorting the tail or packing. Nobody else may replace runs.
-	merging       bool // Somebody is merging packed runs. Others may only append to packed.
 	released      bool
-	packsPoorly   bool    // See leastShrinkage.
-	tailReads     int16   // Snapshots since the tail was last sorted, up to maxTailReads.
-	jitter        float32 // See newJitter.
-	oldest        uint32  // The earliest timestamp that it has been given: see seconds.
+	index
+
+	first       ids.Position
+	runBytes    int64   // The memory of runs,
+	packedBytes int64   // and of packed.
+	merging     bool    // Somebody is merging packed runs. Others may only append to packed.
+	packsPoorly bool    // See leastShrinkage.
+	tailReads   int16   // Snapshots since the tail was last sorted, up to maxTailReads.
+	jitter      float32 // See newJitter.
 
 	// packed is oldest first, and all of it is older than the cells in the arena. Each run is a layer:
 	// its deletes apply only to what is older. The slice is replaced, never changed in place.
@@ -99,11 +102,13 @@ type Memtable struct {
 	scanned     atomic.Int64 // The bytes that long scans have copied from the unpacked cells.
 }
 
+const hotBytes = unsafe.Offsetof(Memtable{}.bytes)
+
 // index is the unpacked cells. It is a value: a copy stays valid for as long as
 // its holder is one of the memtable's readers, or is tidying.
 type index struct {
+	tail []entry // The newest cells, in write order. These rows may lack the prefix.
 	order
-	tail      []entry   // The newest cells, in write order. These rows may lack the prefix.
 	runs      [][]entry // The others, oldest first. Each covers one stretch of the arena.
 	hasPrefix bool      // Some tail has been sorted.
 }
@@ -142,7 +147,7 @@ type Hint struct{ memtable, chunk, cell, entry prefetch.Address }
 // cell or two for each, and an Append would otherwise mostly wait for cache misses.
 func (h *Hint) Prefetch() {
 	const usualCellBytes = 128
-	prefetch.ForWrite(h.memtable, unsafe.Offsetof(Memtable{}.packed))
+	prefetch.ForWrite(h.memtable, hotBytes)
 	prefetch.ForWrite(h.chunk, sliceBytes)
 	prefetch.ForWrite(h.cell, usualCellBytes)
 	prefetch.ForWrite(h.entry, entryBytes)
@@ -161,6 +166,7 @@ func (m *Memtable) Append(pos, durable ids.Position, from *block.Block, cells []
 	if m.size.Written == 0 {
 		m.first = pos
 	}
+	chunks, room := len(m.chunks), [...]int{cap(m.tail), cap(m.marks)}
 	if m.last <= durable {
 		m.marks = m.fewMarks[:0]
 	}
@@ -178,8 +184,13 @@ func (m *Memtable) Append(pos, durable ids.Position, from *block.Block, cells []
 	}
 	m.unpackedCells += int32(len(cells))
 	m.tailCells += int32(len(cells))
-	grew := m.account(int64(written))
-	return Due{Tidy: m.tidyDue(), Pack: grew && m.dueForSize()}, m.hint()
+	due := Due{Tidy: m.tidyDue()}
+	if chunks == len(m.chunks) && room == [...]int{cap(m.tail), cap(m.marks)} {
+		m.grow(Size{Written: int64(written)})
+	} else {
+		due.Pack = m.account(int64(written)) && m.dueForSize()
+	}
+	return due, m.hint()
 }
 
 // appendRow adds cells of one row, and returns their part of Size.Written.
@@ -260,11 +271,15 @@ func (m *Memtable) measureRuns() {
 func (m *Memtable) account(written int64) (grew bool) {
 	memory := int64(unsafe.Sizeof(*m)) + m.unpackedBytes() + m.packedBytes
 	change := Size{Memory: memory - m.size.Memory, Written: written}
+	m.grow(change)
+	return change.Memory > 0
+}
+
+func (m *Memtable) grow(change Size) {
 	m.size = m.size.Plus(change)
 	if !m.released {
 		m.budget.add(change)
 	}
-	return change.Memory > 0
 }
 
 // Size returns the memtable's part of its budget's.

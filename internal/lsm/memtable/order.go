@@ -53,8 +53,8 @@ func (e *entry) mayLackPrefix() bool { return e.hi == e.lo && e.length() == clip
 
 // order makes and compares the entries of one arena.
 type order struct {
-	arena
 	prefix []byte // Left out of entries. Every row that has been sorted has it.
+	arena
 }
 
 // entry keeps the order of rows that lack the prefix too, as the bounds of a scan

@@ -70,7 +70,7 @@ func (t *Tablet) noteGap(v *View, r keys.Range) {
 	others := slices.DeleteFunc(slices.Clone(t.gaps), func(old gap) bool {
 		return old.dead == nil && bytes.Equal(old.watched.Start, r.Start) || old.dead != nil && g.dead != nil && r.Covers(*old.dead)
 	})
-	t.gaps = slices.Insert(others[:min(len(others), maxGaps-1)], 0, g)
+	t.gaps, t.direct = slices.Insert(others[:min(len(others), maxGaps-1)], 0, g), nil
 }
 
 // scanPastGaps is scan for a range that is read forwards.

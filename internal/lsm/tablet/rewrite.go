@@ -40,7 +40,7 @@ func (t *Tablet) Freeze() *Frozen {
 	if len(t.buffers) == 0 {
 		return nil
 	}
-	t.active = false
+	t.active, t.direct = false, nil
 	f := &Frozen{env: t.env, r: t.r, newest: t.buffers[len(t.buffers)-1].Memtable, rules: t.flushRules(t.edition.Contents)}
 	f.options = sectionOptions{merging: true, noFilters: t.edition.NoBloomFilters}
 	for _, b := range t.buffers {

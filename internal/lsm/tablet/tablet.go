@@ -43,22 +43,22 @@ import (
 // Contents, Horizon, Buffered, Tidy and Pack, but View returns nil, and
 // Apply and Install do nothing.
 type Tablet struct {
-	env *Env
-	r   keys.Range
+	// The first 64 bytes are all that an Apply usually needs.
+	mu      sync.Mutex         // Guards the fields below, as far as env. Never held for long.
+	durable ids.Position       // The furthest that Apply, Tidy or Pack was told.
+	applied ids.Position       // The last record.
+	direct  *memtable.Memtable // The active buffer; or nil if Apply has more to do than append to that.
+	hint    memtable.Hint      // Only Apply writes it, and Prefetch reads it without the lock.
 
-	mu      sync.Mutex // Guards the fields below. Never held for long.
 	edition *edition
-	pins    *pins        // Shared with the other children of a split, until the rules change.
-	buffers []claim      // Oldest first. Replaced, never changed in place.
-	active  bool         // The last of buffers is not frozen.
-	durable ids.Position // The furthest that Apply, Tidy or Pack was told.
-	applied ids.Position // The last record.
-	gaps    []gap        // The latest first. Replaced, never changed in place.
+	pins    *pins   // Shared with the other children of a split, until the rules change.
+	buffers []claim // Oldest first. Replaced, never changed in place.
+	gaps    []gap   // The latest first. Likewise.
+	active  bool    // The last of buffers is not frozen.
 	closed  bool
 
-	// Only Apply writes these, and Prefetch reads them without the lock.
-	hint        memtable.Hint
-	hintedClaim prefetch.Address
+	env *Env
+	r   keys.Range
 }
 
 // claim is a tablet's share in a buffer.
@@ -96,7 +96,7 @@ func (t *Tablet) releaseBuffers(n int) {
 		}
 	}
 	t.buffers = append([]claim(nil), t.buffers[n:]...)
-	t.active = t.active && len(t.buffers) > 0
+	t.active, t.direct = t.active && len(t.buffers) > 0, nil
 }
 
 // Contents returns what was last installed.
@@ -133,32 +133,37 @@ func (t *Tablet) Horizons() clock.Horizon {
 func (t *Tablet) Apply(pos, durable ids.Position, b *block.Block, cells []int32) memtable.Due {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.closed || len(cells) == 0 {
+	m := t.direct
+	if len(cells) == 0 || m == nil && t.closed {
 		return memtable.Due{}
+	} else if m == nil {
+		m = t.activeBuffer()
+		if t.cutGaps(b, cells); len(t.gaps) == 0 {
+			t.direct = m
+		}
 	}
-	if t.durable, t.applied = max(t.durable, durable), pos; len(t.gaps) > 0 {
-		t.cutGaps(b, cells)
-	}
+	due, hint := m.Append(pos, durable, b, cells)
+	t.durable, t.applied, t.hint = max(t.durable, durable), pos, hint
+	return due
+}
+
+func (t *Tablet) activeBuffer() *memtable.Memtable {
 	if !t.active {
 		fresh := claim{Memtable: memtable.New(t.edition.Families, &t.env.Memtables), holders: new(atomic.Int64), parts: 1}
 		fresh.holders.Store(1)
 		t.buffers, t.active = append(slices.Clip(t.buffers), fresh), true
 	}
-	newest := &t.buffers[len(t.buffers)-1]
-	due, hint := newest.Append(pos, durable, b, cells)
-	t.hint, t.hintedClaim = hint, prefetch.Of(newest)
-	return due
+	return t.buffers[len(t.buffers)-1].Memtable
 }
 
 // PrefetchSelf and then Prefetch make a coming Apply faster. Each should be called a few
 // hundred nanoseconds before the next step, and neither while an Apply is running.
 func (t *Tablet) PrefetchSelf() {
-	prefetch.ForWrite(prefetch.Of(t)+prefetch.Address(unsafe.Offsetof(t.mu)), unsafe.Sizeof(*t)-unsafe.Offsetof(t.mu))
+	prefetch.ForWrite(prefetch.Of(t), unsafe.Offsetof(t.edition))
 }
 
 // Prefetch is described with PrefetchSelf.
 func (t *Tablet) Prefetch() {
-	prefetch.ForWrite(t.hintedClaim, 1)
 	t.hint.Prefetch()
 }
 
