@@ -24,7 +24,10 @@ const (
 	keptShare = 4
 	keptBytes = 32 << 20
 
+	// The heap is looked at more often once it takes more than calmShare of the limit, or grows by a tenth of that in a second.
+	calmShare        = 0.5
 	memoryCheckEvery = 100 * time.Millisecond
+	calmCheckEvery   = time.Second
 )
 
 // memorySizes is some bytes for each of the two users of memory that can give it back.
@@ -46,7 +49,7 @@ type memoryGovernor struct {
 	Budgets memorySizes
 	Limit   int64
 	Used    func() memorySizes
-	Apply   func(allowed memorySizes) // Called ten times a second.
+	Apply   func(allowed memorySizes) // Called at least once a second.
 }
 
 // Run decides again after every garbage collection, until ctx ends.
@@ -55,13 +58,15 @@ func (g memoryGovernor) Run(ctx context.Context) {
 		{Name: "/gc/cycles/total:gc-cycles"},
 		{Name: "/gc/heap/live:bytes"},
 		{Name: "/memory/classes/heap/stacks:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
 	}
 	allowed := allowMemory(g.Budgets, g.Limit, 0)
 	var cycles uint64
 	var usedBefore int64
-	for {
+	var heapBefore float64
+	for pause := memoryCheckEvery; ; {
 		g.Apply(allowed)
-		if backoff.Sleep(ctx, memoryCheckEvery) != nil {
+		if backoff.Sleep(ctx, pause) != nil {
 			return
 		}
 		metrics.Read(samples)
@@ -72,6 +77,11 @@ func (g memoryGovernor) Run(ctx context.Context) {
 			// What has been freed since the collection began was live then, and was counted.
 			allowed = allowMemory(g.Budgets, g.Limit, max(live-max(used, usedBefore), 0))
 		}
-		usedBefore = used
+		heap, calm := float64(samples[3].Value.Uint64()), calmShare*float64(g.Limit)
+		growth := (heap - heapBefore) / pause.Seconds()
+		usedBefore, heapBefore, pause = used, heap, memoryCheckEvery
+		if heap < calm && growth < calm/10 {
+			pause = calmCheckEvery
+		}
 	}
 }

@@ -1,7 +1,10 @@
 // Package notify lets goroutines tell each other that there is something new to look at.
 package notify
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // Signal wakes the one goroutine that receives from it. Raises do not add up.
 type Signal chan struct{}
@@ -15,6 +18,15 @@ func (s Signal) Raise() {
 	case s <- struct{}{}:
 	default:
 	}
+}
+
+// Wait returns when the signal has been raised, or with the error of a context that has ended.
+func (s Signal) Wait(ctx context.Context) error {
+	select {
+	case <-s:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }
 
 // Broadcast wakes every goroutine that waits. The zero value is ready.

@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// Period is how often counts are to become rates, and decisions to follow them.
+	// Period is how often the counts of a busy server become rates, and decisions follow them.
 	Period = 250 * time.Millisecond
-	// smoothing is the weight of the latest period in a rate.
+	// smoothing is the weight of the latest Period in a rate.
 	smoothing = 0.3
-	// readLoad is how many written cells a read is reckoned to cost.
-	readLoad = 20
+	// ReadLoad is how many written cells a read is reckoned to cost.
+	ReadLoad = 20
 
 	// After a split whose load has moved on, the next must wait: four times as long each time.
 	maxVainWait   = 15 * time.Minute
@@ -82,7 +82,7 @@ func (m *Meter) Wrote(cells, bytes int, anyKey func() []byte) {
 func (m *Meter) Read(key []byte) {
 	m.reads.Add(1)
 	if s := m.sampler.Load(); s != nil {
-		s.observe(readLoad, func() []byte { return key })
+		s.observe(ReadLoad, func() []byte { return key })
 	}
 }
 
@@ -104,7 +104,7 @@ func (m *Meter) Unused() time.Duration { return time.Duration(m.unused.Load()) }
 // EndPeriod turns the counts since the last call into rates.
 func (m *Meter) EndPeriod(elapsed time.Duration) {
 	writes, reads := m.writes.Swap(0), m.reads.Swap(0)
-	weight := smoothing
+	weight := min(smoothing*elapsed.Seconds()/Period.Seconds(), 1)
 	if m.periods++; m.periods <= 2 {
 		weight = 1 // There is no past, and the tablet was here for only part of the first.
 	}
@@ -113,7 +113,7 @@ func (m *Meter) EndPeriod(elapsed time.Duration) {
 	smooth(&m.rates.BytesPerS, m.bytes.Swap(0))
 	smooth(&m.rates.ReadsPerS, reads)
 	if m.periods > 1 {
-		m.load.Store(int64(m.rates.WritesPerS + readLoad*m.rates.ReadsPerS))
+		m.load.Store(int64(m.rates.WritesPerS + ReadLoad*m.rates.ReadsPerS))
 	}
 	m.growth.Store(int64(growthFade * float64(m.growth.Load())))
 	if m.unwritten.Add(int64(elapsed)); writes > 0 {
@@ -122,7 +122,7 @@ func (m *Meter) EndPeriod(elapsed time.Duration) {
 	if m.unused.Add(int64(elapsed)); writes+reads > 0 {
 		m.unused.Store(0)
 	}
-	m.latest = writes + readLoad*reads
+	m.latest = writes + ReadLoad*reads
 	m.latestPerS = float64(m.latest) / elapsed.Seconds()
 }
 

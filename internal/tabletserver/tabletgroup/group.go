@@ -2,7 +2,6 @@ package tabletgroup
 
 import (
 	"iter"
-	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/model/keys"
@@ -29,8 +28,6 @@ func (g group) Overlapping(table ids.Table, r keys.Range) []*maintenance.Tablet 
 func (g group) Publish(revisions []maintenance.Revision) error { return g.l.publish(revisions) }
 func (g group) FlushedThrough() ids.Position                   { return g.l.flushedThrough() }
 func (g group) Report(task string, err error)                  { g.l.note(task, err) }
-func (g group) RoundEvery(least time.Duration) time.Duration   { return g.l.roundEvery(least) }
-
 func (g group) Serve(batch []*maintenance.Tablet) {
 	replayed := g.l.heldOfAll(batch)
 	serving := make([]*held, len(replayed))

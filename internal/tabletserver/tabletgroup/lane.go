@@ -28,7 +28,7 @@
 //	a read         read.go
 //	any change     layout.go has the tablets and their locks, change.go the commit, pause.go the gates
 //	on request     open.go and package recovery, orders.go, handover.go, split.go, drop.go
-//	unasked        package maintenance, propose.go, rows.go
+//	unasked        review.go, package maintenance, propose.go, rows.go
 //	for the master measure.go, offer.go
 package tabletgroup
 
@@ -107,6 +107,9 @@ type Lane struct {
 	admission   *admission.Controller
 	maintenance *maintenance.Manager
 	rowsDue     notify.Signal
+	splitDue    notify.Signal
+	trimDue     notify.Signal
+	reviews     reviewSchedule
 
 	advice  atomic.Pointer[Advice]
 	totals  atomic.Pointer[totals]
@@ -123,6 +126,9 @@ func New(ctx context.Context, c Config) *Lane {
 		claims:   map[tabletID]bool{},
 		departed: map[*held]bool{},
 		rowsDue:  notify.NewSignal(),
+		splitDue: notify.NewSignal(),
+		trimDue:  notify.NewSignal(),
+		reviews:  reviewSchedule{due: notify.NewSignal()},
 	}
 	l.Env.Memtables.Limit = c.BufferBytes
 	l.admission = admission.New(admission.Config{
@@ -149,7 +155,7 @@ func (l *Lane) Run() {
 		running.Go(l.logRowsInBackground)
 	}
 	running.Go(l.trimInBackground)
-	running.Go(l.measureInBackground)
+	running.Go(l.reviewInBackground)
 	running.Wait()
 }
 
@@ -161,7 +167,9 @@ type Advice struct {
 
 // Advise replaces the lane's advice.
 func (l *Lane) Advise(a Advice) {
-	l.advice.Store(&a)
+	if old := l.advice.Swap(&a); old == nil || old.Settings != a.Settings {
+		l.reviews.due.Raise()
+	}
 	l.maintenance.Configure(a.Settings)
 }
 

@@ -131,15 +131,11 @@ var noTablets = newRouter(nil)
 
 func (l layout) of(table ids.Table) *router { return cmp.Or(l[table], noTablets) }
 
-// roundEvery returns the pause between two looks at every tablet. It is longer than
-// least if they are many: the looking would otherwise be much of a quiet server's work.
-func (l *Lane) roundEvery(least time.Duration) time.Duration {
-	const perTablet, longest = 250 * time.Microsecond, time.Second
-	tablets := 0
-	for _, r := range *l.layout.Load() {
+func (l layout) count() (tablets int) {
+	for _, r := range l {
 		tablets += len(r.tablets)
 	}
-	return min(max(least, perTablet*time.Duration(tablets)), longest)
+	return tablets
 }
 
 func (l *Lane) all() iter.Seq[*held] {
@@ -227,6 +223,7 @@ func (l *Lane) rearrange(out, in []*held) {
 	}
 	l.layout.Store(&next)
 	l.rowsDue.Raise()
+	l.reviews.due.Raise()
 	l.maintenance.Changed()
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/observe/heat"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/split"
@@ -22,14 +21,6 @@ type totals struct {
 
 // maxObstacles bounds the notes about tablets that splitting cannot help.
 const maxObstacles = 3
-
-func (l *Lane) measureInBackground() {
-	for last := time.Now(); backoff.Sleep(l.ctx, split.Period) == nil; {
-		now := time.Now()
-		l.measure(now.Sub(last))
-		last = now
-	}
-}
 
 func (l *Lane) measure(elapsed time.Duration) {
 	var t totals

@@ -12,7 +12,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/lsm/tablet"
@@ -23,8 +22,6 @@ import (
 )
 
 const (
-	// splitEvery is how often the lane looks for tablets that are too busy or too big.
-	splitEvery = 100 * time.Millisecond
 	// A tablet is split for its load so that the master can even the servers out.
 	// The pieces are a quarter of a server's fair share, and no smaller than this.
 	piecesPerServer = 4
@@ -52,7 +49,7 @@ func (a *Advice) pieceLoad() float64 {
 func (l *Lane) splitInBackground() {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for backoff.Sleep(l.ctx, l.roundEvery(splitEvery)) == nil {
+	for l.splitDue.Wait(l.ctx) == nil {
 		advice := l.advice.Load()
 		for h := range l.all() {
 			if !advice.Automatic || h.gate.Load() == nil || h.splitting.running.Load() {

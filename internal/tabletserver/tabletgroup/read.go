@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/storage/wal"
+	"github.com/terntables/tern/internal/tabletserver/split"
 )
 
 // Snapshot is one tablet, with every write to it that had been acknowledged when
@@ -76,6 +77,7 @@ func (l *Lane) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, er
 		view.HoldAt(*leaving.horizon)
 	}
 	h.Meter.Read(key)
+	l.reviews.worked(split.ReadLoad)
 	return &Snapshot{Tablet: h.Keys, lane: l, held: h, view: view, confirmation: l.Log.Confirm(), leaving: leaving}, nil
 }
 

@@ -193,4 +193,7 @@ func (l *Lane) afterCommit(rec *record, durable ids.Position) {
 		}
 	}
 	l.admission.Applied()
+	if rec.cells != nil {
+		l.reviews.worked(rec.cells.Len() + rec.cells.Size()/bytesPerWork)
+	}
 }

@@ -26,6 +26,9 @@ import (
 // Rows that fill a segment would otherwise be logged again without end.
 const renewRest = time.Minute
 
+// trimPause is the least time between two trims, each of which may write to etcd.
+const trimPause = time.Second
+
 func rowRecord(row *catalog.Row) []byte {
 	var cells block.Block
 	cells.Add(&cell.Cell{Row: row.Key(), Family: []byte(catalog.Family), Kind: cell.Put, Value: row.Encode()})
@@ -228,7 +231,8 @@ func (l *Lane) flushedThrough() ids.Position {
 
 func (l *Lane) trimInBackground() {
 	var last renewal
-	for backoff.Sleep(l.ctx, time.Second) == nil {
+	for next := time.Now(); l.trimDue.Wait(l.ctx) == nil && backoff.Sleep(l.ctx, time.Until(next)) == nil; {
+		next = time.Now().Add(trimPause)
 		l.maintenance.ReviewLogExpiry()
 		l.rowsDue.Raise() // Some may have been left out for want of room.
 		l.note("trimming the log", l.trim(&last))

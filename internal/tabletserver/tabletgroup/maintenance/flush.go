@@ -26,8 +26,6 @@ const (
 	idleFlush = time.Minute
 	// bufferShrinks is about how much smaller cells are in a file.
 	bufferShrinks = 4
-	// flushCheck is how often the reasons to flush other than memory are looked at.
-	flushCheck = 200 * time.Millisecond
 	// failurePause keeps background work that fails from spinning.
 	failurePause = 250 * time.Millisecond
 )
@@ -159,16 +157,13 @@ func (m *Manager) flushInBackground() {
 	var workers int
 	var leaving memtable.Size // What the running flushes will free.
 	shortOfMemory := func() bool { return m.cfg.Admission.NeedsFlush(m.cfg.Memtables.Size().Minus(leaving)) }
-	check := time.NewTicker(flushCheck)
-	defer check.Stop()
 	for {
 		select {
 		case <-m.cfg.Admission.FlushDue():
 			if !shortOfMemory() {
 				continue
 			}
-		case <-check.C:
-			check.Reset(m.group.RoundEvery(flushCheck))
+		case <-m.flushCheck:
 		case size := <-finished:
 			workers, leaving = workers-1, leaving.Minus(size)
 		case <-m.ctx.Done():
@@ -215,6 +210,9 @@ func (m *Manager) lockDueForFlush(shortOfMemory, alone bool) (batch []*Tablet) {
 		if size, oldest := t.Data.Buffered(); oldest != 0 && !m.tooDeepToFlush(t) {
 			candidates = append(candidates, flushCandidate{t, m.cfg.Admission.Charge(size), size.Written, oldest})
 		}
+	}
+	if len(candidates) == 0 {
+		return nil
 	}
 	var size FlushSize
 	take := func(due func(flushCandidate) bool) {

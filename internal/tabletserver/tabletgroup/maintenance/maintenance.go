@@ -36,8 +36,6 @@ type Group interface {
 	Publish([]Revision) error
 	// FlushedThrough returns the last position of the log that no tablet needs.
 	FlushedThrough() ids.Position
-	// RoundEvery returns the pause between two looks at every tablet.
-	RoundEvery(least time.Duration) time.Duration
 	// Report records how some background work went.
 	Report(task string, err error)
 }
@@ -62,9 +60,10 @@ type Manager struct {
 	ctx   context.Context // Ends with the group.
 	group Group
 
-	packQueue chan *Tablet
-	flushes   atomic.Int32 // How many are running.
-	logExpiry logExpiry
+	packQueue  chan *Tablet
+	flushes    atomic.Int32 // How many are running.
+	logExpiry  logExpiry
+	flushCheck notify.Signal
 
 	compactDue notify.Signal
 	merges     atomic.Int32 // How many rounds of background compaction are running.
@@ -72,19 +71,22 @@ type Manager struct {
 	pushback   atomic.Bool  // As in wire.Settings.
 	pacer      *pacing.Pacer
 
-	tieringTurn *semaphore.Weighted // Of one. It is taken before any tablet is reserved for a compaction.
+	tieringTurn  *semaphore.Weighted // Of one. It is taken before any tablet is reserved for a compaction.
+	tieringCheck notify.Signal
 }
 
 // New returns a manager that lasts as long as ctx.
 func New(ctx context.Context, cfg Config, group Group) *Manager {
 	return &Manager{
-		cfg:         cfg,
-		ctx:         ctx,
-		group:       group,
-		packQueue:   make(chan *Tablet, maxQueuedPacks),
-		compactDue:  notify.NewSignal(),
-		pacer:       pacing.New(),
-		tieringTurn: semaphore.NewWeighted(1),
+		cfg:          cfg,
+		ctx:          ctx,
+		group:        group,
+		packQueue:    make(chan *Tablet, maxQueuedPacks),
+		compactDue:   notify.NewSignal(),
+		flushCheck:   notify.NewSignal(),
+		tieringCheck: notify.NewSignal(),
+		pacer:        pacing.New(),
+		tieringTurn:  semaphore.NewWeighted(1),
 	}
 }
 
@@ -107,6 +109,17 @@ func (m *Manager) Configure(s wire.Settings) {
 	m.pushback.Store(s.Pushback)
 	m.pacer.SetLimit(s.CompactionBytesPerS)
 }
+
+// Review has the tablets looked at for flushes and tiering that nothing else announces.
+func (m *Manager) Review() {
+	m.flushCheck.Raise()
+	if m.cfg.Creator.HasBucket() {
+		m.tieringCheck.Raise()
+	}
+}
+
+// Busy reports whether a compaction is running, so that the backlog needs to be followed.
+func (m *Manager) Busy() bool { return m.merges.Load() > 0 }
 
 // Changed follows each change to the group's set of tablets, or to their rows.
 func (m *Manager) Changed() {

@@ -67,7 +67,7 @@ type tieringPass struct {
 }
 
 func (m *Manager) tierInBackground() {
-	for pause := minTieringPause; backoff.Sleep(m.ctx, pause) == nil; {
+	for pause := minTieringPause; backoff.Sleep(m.ctx, pause) == nil && m.tieringCheck.Wait(m.ctx) == nil; {
 		tablets, err := m.tierAll()
 		m.group.Report("moving files to or from the bucket", err)
 		if err != nil {
