@@ -144,13 +144,15 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 	c.Env.Time, c.RefreshTime = s.time, s.refreshWatermark
 	c.Env.Memtables.PackBytes, c.Env.Memtables.Blocks = s.PackBytes, s.blockVersion
 	c.FlushCatalog = s.flushCatalog
+	c.Scheduler = s.Scheduler
 	if id == ids.CatalogLane {
+		c.Scheduler = nil // Everything else waits for the catalog.
 		c.BufferBytes, c.LogBytes, c.Workers = catalogBufferBytes, catalogLogBytes, 2
 		c.Vital = true
 		c.Env.Fine = true // A swap decodes a block for each of its rows, and a recovery swaps every row twice.
 	}
 	c.Replay = replay.NewWorker(ctx, replay.Config{
-		Lane: id, Pool: s.Pool, Log: s.Log,
+		Lane: id, Pool: s.Pool, Log: s.Log, Scheduler: c.Scheduler,
 		Read: func(ctx context.Context, segment wal.Segment, each func(ids.Position, []byte) error) error {
 			return s.readSegment(ctx, in, segment, each)
 		},

@@ -51,5 +51,6 @@ func (s *server) measure(report metrics.Report) {
 	report("tern_server_log_limit_bytes", "The most log that a recovery should have to replay.", float64(s.LogBytes))
 	report("tern_server_most_files", "The most files that a read could touch.", float64(l.MostFiles))
 	report("tern_server_debt_bytes", "Input of the compactions that are due.", float64(l.DebtBytes))
+	report("tern_server_bulk_wait_seconds_total", "Time that bulk work has waited for idle cores, summed over its tasks.", s.Scheduler.Waited().Seconds())
 	report("tern_server_merged_bytes_total", "Output of compactions.", float64(l.MergedBytes))
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/cluster/discovery"
 	"github.com/terntables/tern/internal/lsm/sstable"
 	"github.com/terntables/tern/internal/meta/catalog"
@@ -56,6 +57,8 @@ type Config struct {
 	Registry *registry.Registry
 	Pool     *rpc.Pool
 	Clock    clock.Machine // May be nil.
+	// Scheduler paces bulk work. It may be nil.
+	Scheduler *workclass.Scheduler
 
 	LeaseTTL    time.Duration
 	BufferBytes int64 // For writes that are in no file yet.

@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/app/node/pages"
 	"github.com/terntables/tern/internal/app/node/tuning"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/bigtable"
 	"github.com/terntables/tern/internal/gateway/bigtable/admission"
@@ -61,7 +62,7 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 			Name: n.Name, Addr: n.addr, Listener: n.listener, Registry: reg, Pool: n.pool,
 			LeaseTTL: c.LeaseTTL, BufferBytes: c.BufferBytes, CacheBytes: c.CacheBytes, LogBytes: c.LogBytes,
 			MemoryLimit: limit, Metrics: n.metrics, Log: n.Log, Ready: ready, Clock: machineClock(),
-			Standing: standing, HandedOver: stopGateway,
+			Standing: standing, Scheduler: workclass.NewScheduler(tuning.Cores()), HandedOver: stopGateway,
 		})
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/lsm/cellsort"
 	"github.com/terntables/tern/internal/model/block"
 )
@@ -56,6 +57,7 @@ type knife struct {
 	now    int64            // The cluster time when the work began.
 	clocks []int64          // By bequest, the latest time after now of a record with cells for it.
 
+	task    workclass.Task
 	in, out block.Block
 	needed  []int32
 	encoded []byte
@@ -95,6 +97,7 @@ func newKnife(plan *Plan, heir int) *knife {
 
 // add takes the next record.
 func (k *knife) add(pos ids.Position, stored []byte) error {
+	k.task.Yield()
 	record, err := Parse(stored)
 	t := k.tables[record.Table]
 	if err != nil || t == nil {
@@ -184,6 +187,7 @@ func (k *knife) sortTable(t *table) {
 		t.cells.Blocks(b.Range, blockBytes, &k.out, func(sorted *block.Block) {
 			k.encoded = sorted.Encode(k.encoded[:0], block.Fast)
 			r.Blocks = append(r.Blocks, bytes.Clone(k.encoded))
+			k.task.Yield()
 		})
 		if len(r.Blocks) > 0 {
 			k.pieces[b.Heir] = append(k.pieces[b.Heir], r)

@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/lsm/cellsort"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/rpc"
@@ -51,6 +52,8 @@ type Config struct {
 	Now  func() int64 // The cluster time, in microseconds.
 	Pool *rpc.Pool
 	Log  *slog.Logger
+	// Scheduler paces the replays, which are bulk work. It may be nil.
+	Scheduler *workclass.Scheduler
 
 	// PileBytes bounds the piles of all replays together.
 	PileBytes int64
@@ -97,7 +100,7 @@ func (w *Worker) cut(ctx context.Context, plan *Plan, segment, heir int) ([]piec
 	}
 	defer w.cutting.Release(1)
 	k := newKnife(plan, heir)
-	k.now, k.spare = w.Now(), w.takeSorter()
+	k.now, k.spare, k.task = w.Now(), w.takeSorter(), w.Scheduler.Begin(ctx)
 	if err := w.Read(ctx, plan.Segments[segment], k.add); err != nil {
 		return nil, fmt.Errorf("replaying a dead server's log (if no copy will return, tern accept-loss gives up what is missing): %w", err)
 	}

@@ -1,9 +1,8 @@
 // Package pacing sets the speed at which one lane's merges write, and measures how fast
 // they could.
 //
-// There are two brakes. One is the limit that a person may set. The other is courtesy:
-// flat out, a wave of merges writes several times what the log does, and can fill the
-// disks' queues ahead of its syncs. So a merge that nothing waits for rests as it goes.
+// One brake is the limit that a person may set. Beside that, a merge that nothing waits for is bulk work: it takes
+// only idle cores. It also rests while the log is slow, since its writes fill the disks' queues ahead of the log's syncs.
 package pacing
 
 import (
@@ -15,14 +14,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/tabletserver/backpressure"
 )
 
 const (
 	// burstBytes is how far merging may get ahead of its limit.
 	burstBytes = 64 << 10
-	// A merge that has time works in stints, and rests as long as each took; or
-	// for longestRest, if a write has lately waited slowCommit for the log.
+	// A merge that has time rests for longestRest after each stint, if a write has lately waited slowCommit for the log.
 	stint       = 10 * time.Millisecond
 	longestRest = 200 * time.Millisecond
 	slowCommit  = 25 * time.Millisecond
@@ -124,15 +123,16 @@ func (p *Pacer) addWorking(merges int) {
 // Merge is the writing of one file, by one goroutine.
 type Merge struct {
 	pacer   *Pacer
+	task    workclass.Task
 	hasTime func() bool
 	written int64
 	rested  time.Time
 }
 
-// Begin returns a merge, which must be ended. It rests only while hasTime.
-func (p *Pacer) Begin(hasTime func() bool) *Merge {
+// Begin returns a merge, which must be ended. It is bulk work only while hasTime.
+func (p *Pacer) Begin(task workclass.Task, hasTime func() bool) *Merge {
 	p.addWorking(1)
-	return &Merge{pacer: p, hasTime: hasTime, rested: time.Now()}
+	return &Merge{pacer: p, task: task, hasTime: hasTime, rested: time.Now()}
 }
 
 // Wait comes before each write of so many bytes.
@@ -154,19 +154,21 @@ func (m *Merge) Wait(ctx context.Context, bytes int) error {
 }
 
 func (m *Merge) rest(ctx context.Context) {
-	p, rest := m.pacer, time.Since(m.rested)
-	if rest < stint {
-		return
-	}
-	if m.hasTime() && !p.Limited() {
-		if p.LogIsSlow() {
-			rest = longestRest
-		}
+	p := m.pacer
+	switch {
+	case !m.hasTime() || p.Limited():
+		m.task.Resume()
+	case p.LogIsSlow() && time.Since(m.rested) >= stint:
 		p.addWorking(-1) // The gauge is of how fast merging can go.
-		_ = backoff.Sleep(ctx, min(rest, longestRest))
+		_ = backoff.Sleep(ctx, longestRest)
+		p.addWorking(1)
+		m.rested = time.Now()
+		m.task.Resume()
+	default:
+		p.addWorking(-1)
+		m.task.Yield()
 		p.addWorking(1)
 	}
-	m.rested = time.Now()
 }
 
 // End is called once, whether the merge has succeeded or not.

@@ -4,11 +4,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/terntables/tern/internal/base/workclass"
 )
 
 // merge works for a second on ten megabytes, and returns how long that takes.
 func merge(t *testing.T, p *Pacer, hasTime bool) time.Duration {
-	began, m := time.Now(), p.Begin(func() bool { return hasTime })
+	began, m := time.Now(), p.Begin(workclass.Task{}, func() bool { return hasTime })
 	defer m.End()
 	for range 100 {
 		time.Sleep(stint)
@@ -27,8 +29,8 @@ func TestTheBrakesAndWhatTheBacklogMakesOfThem(t *testing.T) {
 		took, backlog time.Duration // With as much again due.
 	}{
 		"pressed":                {took: time.Second, backlog: time.Second},
-		"with time":              {hasTime: true, took: 2 * time.Second, backlog: time.Second},
-		"after a slow commit":    {hasTime: true, waited: slowCommit, took: 2*time.Second + longestRest - stint, backlog: time.Second},
+		"with time":              {hasTime: true, took: time.Second, backlog: time.Second},
+		"after a slow commit":    {hasTime: true, waited: slowCommit, took: time.Second + longestRest, backlog: time.Second},
 		"limited, and with time": {hasTime: true, limit: 2_000_000, took: 5 * time.Second, backlog: 5 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -42,6 +42,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/cluster/replay"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
@@ -73,6 +74,7 @@ type Config struct {
 	Version     func() registry.Version // The cluster's. A format that came with a later one must not be written.
 	Replay      *replay.Worker
 	Logger      *slog.Logger
+	Scheduler   *workclass.Scheduler // May be nil.
 
 	// Closed, unless it is nil, returns a test for the families of a table that are being dropped, or nil if none is.
 	Closed func(ids.Table) func(*schema.Family) bool
@@ -137,7 +139,7 @@ func New(ctx context.Context, c Config) *Lane {
 		BufferBytes: c.BufferBytes, LogBytes: c.LogBytes, Vital: c.Vital,
 	})
 	l.maintenance = maintenance.New(ctx, maintenance.Config{
-		Log: c.Log, Creator: c.Creator, Memtables: &c.Env.Memtables, Admission: l.admission, Logger: c.Logger,
+		Log: c.Log, Creator: c.Creator, Memtables: &c.Env.Memtables, Admission: l.admission, Logger: c.Logger, Scheduler: c.Scheduler,
 		BufferBytes: c.BufferBytes, LogBytes: c.LogBytes, Workers: c.Workers, Vital: c.Vital,
 	}, group{l})
 	l.layout.Store(&layout{})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/observe/heat"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/split"
@@ -17,6 +18,7 @@ type totals struct {
 	throttled             int
 	judging               bool // A tablet has become too busy, and its keys are being sampled.
 	notes                 []string
+	flooded               []ids.Table // Their writes are bulk work.
 }
 
 // maxObstacles bounds the notes about tablets that splitting cannot help.
@@ -24,12 +26,15 @@ const maxObstacles = 3
 
 func (l *Lane) measure(elapsed time.Duration) {
 	var t totals
+	byTable := tableRates{}
 	piece := l.advice.Load().pieceLoad()
 	backlog, tablets := l.maintenance.Backlog(elapsed, l.totals.Load().throttled > 0)
 	for h := range l.all() {
 		h.Meter.EndPeriod(elapsed)
-		t.writesPerS += h.Meter.Rates().WritesPerS
-		t.readsPerS += h.Meter.Rates().ReadsPerS
+		rates, sum := h.Meter.Rates(), byTable[h.Table]
+		byTable[h.Table] = split.Rates{WritesPerS: sum.WritesPerS + rates.WritesPerS, ReadsPerS: sum.ReadsPerS + rates.ReadsPerS}
+		t.writesPerS += rates.WritesPerS
+		t.readsPerS += rates.ReadsPerS
 		judging, note := h.Meter.Watch(h.Keys, piece)
 		if t.judging = t.judging || judging; note != "" && len(t.notes) < maxObstacles {
 			t.notes = append(t.notes, note)
@@ -43,6 +48,7 @@ func (l *Lane) measure(elapsed time.Duration) {
 			"compaction is %v behind, so writes to %d tablets are being slowed: add servers, or check the disks and `tern settings`",
 			backlog.Lately.Round(time.Second), t.throttled))
 	}
+	t.flooded = byTable.flooded()
 	l.totals.Store(&t)
 }
 

@@ -26,13 +26,14 @@ func (l *Lane) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, plan 
 		_, err := l.claim(rows, takeOver, l.serve)
 		return err
 	}
+	defer l.Scheduler.Expedite()()
 	duty := l.Replay.Join(plan, heir)
 	defer duty.Leave()
 	claimed, err := l.claim(rows, func(*catalog.Row) {}, l.holdForReplay)
 	if err != nil || len(claimed) == 0 {
 		return err
 	}
-	c := recovery.Config{Group: group{l}, Maintenance: l.maintenance, Creator: l.Creator, Vital: l.Vital, TakeOver: takeOver}
+	c := recovery.Config{Group: group{l}, Maintenance: l.maintenance, Creator: l.Creator, Scheduler: l.Scheduler, Vital: l.Vital, TakeOver: takeOver}
 	return recovery.Run(l.ctx, c, stored(claimed), plan, duty)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/lsm/sstable"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
@@ -24,6 +25,7 @@ type Snapshot struct {
 	lane         *Lane
 	held         *held
 	view         *tablet.View
+	class        readClass
 	confirmation wal.Confirmation
 	leaving      *leaving // Unless nil, the catalog has yet to confirm the snapshot.
 }
@@ -78,7 +80,10 @@ func (l *Lane) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, er
 	}
 	h.Meter.Read(key)
 	l.reviews.worked(split.ReadLoad)
-	return &Snapshot{Tablet: h.Keys, lane: l, held: h, view: view, confirmation: l.Log.Confirm(), leaving: leaving}, nil
+	return &Snapshot{
+		Tablet: h.Keys, lane: l, held: h, view: view, class: readClass{Class: workclass.Interactive},
+		confirmation: l.Log.Confirm(), leaving: leaving,
+	}, nil
 }
 
 // Arrival changes whenever the snapshot's keys come to this server, or some of them are dropped.
@@ -91,7 +96,11 @@ func (s *Snapshot) Arrival() uint64 {
 // Scan returns a cursor, to be closed before the snapshot is. Its reads are added to s.Stats.
 func (s *Snapshot) Scan(ctx context.Context, set keys.Set, o tablet.ScanOptions) block.Cursor {
 	o.Stats = &s.Stats
-	return s.view.ScanForClient(ctx, set, o)
+	cursor := &classedCursor{Cursor: s.view.ScanForClient(ctx, set, o), ctx: ctx, snapshot: s, bulkAfter: longReadCells}
+	if o.Once || isSweep(set, s.Tablet, o.Reverse) {
+		cursor.bulkAfter = sweepCells
+	}
+	return cursor
 }
 
 // LateBufferedRows is that of tablet.View.
@@ -133,6 +142,9 @@ func (s *Snapshot) Confirm(ctx context.Context) error {
 // Close lets go of the tablet's files and buffers.
 func (s *Snapshot) Close() {
 	s.view.Close()
+	if s.class.Class == workclass.Interactive {
+		s.lane.Scheduler.NoteInteractive()
+	}
 	if s.held.Data.PackDue() {
 		s.lane.maintenance.PackSoon(&s.held.Tablet)
 	}

@@ -49,6 +49,7 @@ func (l *Lane) WriteShares(ctx context.Context, delivery *wire.SharedWrite, late
 	if err := w.cells.Open(delivery.Cells); err != nil || w.cells.Len() > cell.MaxMutations || w.cells.Size() > wire.MaxSharedBytes {
 		return nil, logged, errs.New(errs.Invalid, "malformed delivery: its cells are damaged, or too many")
 	}
+	l.Scheduler.NoteInteractive()
 	release, err := l.admit(ctx, w.cells.Size())
 	if err != nil {
 		return nil, logged, err

@@ -60,6 +60,7 @@ func (l *Lane) NewTxn(table ids.Table) *Txn {
 func (l *Lane) Update(
 	ctx context.Context, table ids.Table, row []byte, terms *late.Terms, fingerprint rowlock.Fingerprint,
 ) (_ *Txn, end func(), _ error) {
+	l.Scheduler.NoteInteractive()
 	turn, err := l.queue.Await(ctx, l.Late, terms, []late.Row{late.RowOf(table, row)}, admission.MaxDelay)
 	if err != nil {
 		return nil, nil, err

@@ -35,6 +35,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	if n := w.cells.Len(); n > cell.MaxMutations {
 		return nil, errs.New(errs.Invalid, "the write has %d mutations: send at most %d at once", n, cell.MaxMutations)
 	}
+	l.scheduleWrite(ctx, request.Table, w.cells.Len())
 	release, err := l.admit(ctx, w.cells.Size())
 	if err != nil {
 		return nil, err

@@ -4,22 +4,17 @@ package tuning
 import (
 	"os"
 	"runtime/debug"
-	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/terntables/tern/internal/base/budget"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/tabletserver"
 )
 
 const (
 	// A storage node's heap is small, so collecting it seldom costs little memory.
 	storeGCPercent = 400
-
-	// A storage node's threads work for tens of microseconds at a time, and a server's for some
-	// hundreds. Where they share a machine, the shorter slice lets the storage node go first.
-	storeTimeSlice  = 100 * time.Microsecond
-	serverTimeSlice = 300 * time.Microsecond
 
 	// serverSlackBytes is for what no budget counts: requests in flight,
 	// compactions, stacks, and garbage.
@@ -62,7 +57,7 @@ func ServerMemoryLimit(bufferBytes, cacheBytes int64) int64 {
 // ForServer sets the runtime up for a table server with these budgets, and returns
 // the memory that it should stay under.
 func ForServer(bufferBytes, cacheBytes int64) (limit int64) {
-	setTimeSlice(serverTimeSlice)
+	setTimeSlice(workclass.Interactive.Stint())
 	limit = min(ServerMemoryLimit(bufferBytes, cacheBytes), Memory()/8*7)
 	// Not for the slack, which comes and goes: the kernel may make a huge page whole
 	// again when Go has given part of it back, and Go does not count that part.
@@ -80,7 +75,7 @@ func ForServer(bufferBytes, cacheBytes int64) (limit int64) {
 
 // ForStore sets the runtime up for a storage node.
 func ForStore() {
-	setTimeSlice(storeTimeSlice)
+	setTimeSlice(workclass.Log.Stint()) // Where they share a machine, the shorter slice lets it go before a server.
 	lullMonitor()
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(storeGCPercent)

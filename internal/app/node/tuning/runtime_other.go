@@ -2,10 +2,17 @@
 
 package tuning
 
-import "time"
+import (
+	"time"
+
+	"github.com/terntables/tern/internal/base/workclass"
+)
 
 func preferHugePages(int64) {}
 
 func setTimeSlice(time.Duration) {}
 
 func lullMonitor() {}
+
+// Cores returns nil, since the system does not say how busy they are.
+func Cores() workclass.Machine { return nil }

@@ -270,7 +270,7 @@ func (m *Manager) compact(batch []*Tablet, everything bool) (err error) {
 	}()
 	out := m.NewOutput(m.ctx, storerpc.Routine, batch[0].tiered())
 	defer out.Release()
-	paced := m.pacer.Begin(func() bool { return !everything && m.mergingHasTime(batch) })
+	paced := m.pacer.Begin(m.cfg.Scheduler.Begin(m.ctx), func() bool { return !everything && m.mergingHasTime(batch) })
 	defer paced.End()
 	results := make([]merged, len(batch))
 	for i, t := range batch {

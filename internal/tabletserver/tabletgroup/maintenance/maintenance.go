@@ -17,6 +17,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/lsm/memtable"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -47,6 +48,7 @@ type Config struct {
 	Memtables *memtable.Budget
 	Admission *admission.Controller
 	Logger    *slog.Logger
+	Scheduler *workclass.Scheduler // May be nil.
 
 	BufferBytes int64 // The most that the memtables may hold.
 	LogBytes    int64 // Tablets are flushed so that recovery need replay no more.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/cluster/replay"
 	"github.com/terntables/tern/internal/lsm/compaction"
 	"github.com/terntables/tern/internal/meta/catalog"
@@ -40,7 +41,8 @@ type Config struct {
 	Group       Group
 	Maintenance *maintenance.Manager
 	Creator     *files.Creator
-	Vital       bool // The tablets are the catalog's, whose files are never in the bucket.
+	Scheduler   *workclass.Scheduler // May be nil.
+	Vital       bool                 // The tablets are the catalog's, whose files are never in the bucket.
 	// TakeOver points a row that has nothing more to replay to the group's log.
 	TakeOver func(*catalog.Row)
 }
@@ -267,9 +269,20 @@ func (j *job) writePile(r *maintenance.Revision, pile *replay.Pile, out *mainten
 	if err != nil {
 		return err
 	}
-	slice, wrote, err := r.Data.WriteReplayed(j.ctx, layers, file)
+	slice, wrote, err := r.Data.WriteReplayed(j.ctx, layers, &bulkFile{file, j.Scheduler.Begin(j.ctx)})
 	if wrote {
 		r.Next.Contents = r.Next.Contents.WithFlushed(slice)
 	}
 	return err
+}
+
+// bulkFile makes whatever writes it bulk work.
+type bulkFile struct {
+	*files.Writer
+	task workclass.Task
+}
+
+func (f *bulkFile) Write(data []byte) (int, error) {
+	f.task.Yield()
+	return f.Writer.Write(data)
 }

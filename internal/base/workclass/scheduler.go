@@ -1,0 +1,167 @@
+package workclass
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+)
+
+const (
+	// reserveShare of the cores is kept idle while there is interactive work.
+	reserveShare = 0.15
+	// However busy the machine is, bulk work gets leastShare of the cores, or leastCores if that is more.
+	leastShare = 1.0 / 32
+	leastCores = 0.25
+	// awaitedShare takes the place of leastShare while tablets are out of service until some bulk work ends.
+	awaitedShare = 0.25
+	// gain is the part of the spare cores that one adjustment takes. Other processes of the machine see the same ones.
+	gain = 0.4
+	// adjustEvery is five of the ticks in which Linux counts idle time.
+	adjustEvery = 50 * time.Millisecond
+	// After quietAfter with no interactive work, bulk work takes all that it can get.
+	quietAfter = time.Second
+	// maxCharge bounds what a stint costs. A longer one has mostly waited, for storage or for its caller.
+	maxCharge = 20 * time.Millisecond
+	// maxCredit is how much unused time tasks may make up for. A sleep may last a millisecond too long.
+	maxCredit = 2 * time.Millisecond
+	// maxWait bounds the wait for one turn, so that no crowd of tasks makes a call time out.
+	maxWait = 200 * time.Millisecond
+)
+
+// Machine is the cores that a process may use.
+type Machine interface {
+	// Cores returns their number.
+	Cores() float64
+	// Idle returns how many have been idle, on average, since the last call. Calls do not overlap.
+	Idle() float64
+	// Yield lets the threads that wait for the caller's core go first.
+	Yield()
+}
+
+// Scheduler paces the bulk work of one process. It is safe for concurrent use, and has no goroutine or timer of its own.
+// A nil scheduler holds nothing back.
+type Scheduler struct {
+	machine     Machine
+	interactive atomic.Bool  // There has been such work since the last adjustment.
+	awaited     atomic.Int32 // Calls of Expedite that are in force.
+	waited      atomic.Int64 // By all tasks, in nanoseconds.
+
+	mu              sync.Mutex    // Guards the fields below.
+	budget          float64       // In cores. It may be infinite.
+	next            time.Time     // When the stints so far are paid for.
+	charged         time.Duration // Since adjusted.
+	adjusted        time.Time
+	lastInteractive time.Time
+}
+
+// NewScheduler returns nil if machine is nil.
+func NewScheduler(machine Machine) *Scheduler {
+	if machine == nil {
+		return nil
+	}
+	return &Scheduler{machine: machine}
+}
+
+// NoteInteractive records that there is interactive work to make way for.
+func (s *Scheduler) NoteInteractive() {
+	if s != nil && !s.interactive.Load() {
+		s.interactive.Store(true)
+	}
+}
+
+// Expedite raises the least that bulk work gets, until end is called.
+func (s *Scheduler) Expedite() (end func()) {
+	if s == nil {
+		return func() {}
+	}
+	s.awaited.Add(1)
+	return func() { s.awaited.Add(-1) }
+}
+
+// Waited returns for how long bulk work has been held back, summed over its tasks.
+func (s *Scheduler) Waited() time.Duration {
+	if s == nil {
+		return 0
+	}
+	return time.Duration(s.waited.Load())
+}
+
+// Charge counts so much of a core's time as bulk work, and waits for the caller's next turn, or until ctx ends.
+func (s *Scheduler) Charge(ctx context.Context, cost time.Duration) {
+	if s == nil {
+		return
+	}
+	if wait := s.book(cost); wait > 0 {
+		s.waited.Add(int64(wait))
+		_ = backoff.Sleep(ctx, wait) // The caller's own work notices the end of ctx.
+	} else {
+		s.machine.Yield()
+	}
+}
+
+func (s *Scheduler) book(cost time.Duration) (wait time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if now.Sub(s.adjusted) >= adjustEvery {
+		s.adjust(now)
+	}
+	s.charged += cost
+	wait = min(max(s.next.Sub(now), -maxCredit)+time.Duration(float64(cost)/s.budget), maxWait)
+	s.next = now.Add(wait)
+	return wait
+}
+
+// adjust sets the budget to what bulk work has used, plus a part of the cores that were idle beyond the reserve.
+// So it does not matter that a stint's length is only roughly its cost.
+func (s *Scheduler) adjust(now time.Time) {
+	if s.interactive.Swap(false) {
+		s.lastInteractive = now
+	}
+	cores, used := s.machine.Cores(), s.charged.Seconds()/now.Sub(s.adjusted).Seconds()
+	least := max(leastShare*cores, leastCores)
+	if s.awaited.Load() > 0 {
+		least = max(awaitedShare*cores, 1)
+	}
+	s.budget = max(used+gain*(s.machine.Idle()-reserveShare*cores), least)
+	if now.Sub(s.lastInteractive) > quietAfter {
+		s.budget = math.Inf(1)
+	}
+	s.charged, s.adjusted = 0, now
+}
+
+// Task is bulk work that one goroutine does. It needs no end.
+type Task struct {
+	scheduler *Scheduler
+	ctx       context.Context
+	began     time.Time // The present stint.
+	waited    time.Duration
+}
+
+// Begin returns a task whose waits end with ctx. Its first stint begins at once.
+func (s *Scheduler) Begin(ctx context.Context) Task {
+	return Task{scheduler: s, ctx: ctx, began: time.Now()}
+}
+
+// Yield waits for the task's next turn, if its stint is over. Call it every few hundred microseconds, with no mutex held.
+func (t *Task) Yield() {
+	if t.scheduler == nil {
+		return
+	}
+	if stint := time.Since(t.began); stint >= Bulk.Stint() {
+		t.scheduler.Charge(t.ctx, min(stint, maxCharge))
+		now := time.Now()
+		t.waited += now.Sub(t.began) - stint
+		t.began = now
+	}
+}
+
+// Resume begins a new stint, after a time that is not to be charged.
+func (t *Task) Resume() { t.began = time.Now() }
+
+// Waited returns the time that the task has spent in Yield.
+func (t *Task) Waited() time.Duration { return t.waited }

@@ -1,0 +1,78 @@
+package tabletgroup
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/workclass"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/keys"
+)
+
+// saturated is a machine with no idle core.
+type saturated struct{}
+
+func (saturated) Cores() float64 { return 4 }
+func (saturated) Idle() float64  { return 0 }
+func (saturated) Yield()         {}
+
+// endlessCursor takes a microsecond for each cell.
+type endlessCursor struct{ block.Cursor }
+
+func (endlessCursor) Next() (block.Span, error) {
+	time.Sleep(time.Millisecond)
+	return block.Span{To: 1000}, nil
+}
+
+func TestALongScanDemotesItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &Lane{Config: Config{Scheduler: workclass.NewScheduler(saturated{})}}
+		snapshot := &Snapshot{lane: l, class: readClass{Class: workclass.Interactive}}
+		cursor := &classedCursor{Cursor: endlessCursor{}, ctx: t.Context(), snapshot: snapshot, bulkAfter: longReadCells}
+		read := func() time.Duration {
+			began := time.Now()
+			for range longReadCells / 1000 {
+				l.Scheduler.NoteInteractive()
+				_, _ = cursor.Next()
+			}
+			return time.Since(began)
+		}
+		if first, second := read(), read(); first != longReadCells*time.Microsecond || second < 3*first {
+			t.Errorf("the first cells took %v, and as many again %v", first, second)
+		}
+	})
+}
+
+func TestWhichScansLookLongFromTheStart(t *testing.T) {
+	tablet := keys.Range{Start: []byte("c"), End: []byte("f")}
+	for _, c := range []struct {
+		start, end    string
+		reverse, want bool
+	}{
+		{"d", "e", false, false}, {"d", "g", false, false}, {"c", "g", false, true}, {"d", "", false, true},
+		{"d", "", true, false}, {"", "e", true, true},
+	} {
+		if got := isSweep(keys.Set{{Start: []byte(c.start), End: []byte(c.end)}}, tablet, c.reverse); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+func TestWritesAreBulkWorkOnlyBesideTheReadersOfOtherTables(t *testing.T) {
+	for name, c := range map[string]struct {
+		rates tableRates
+		want  []ids.Table
+	}{
+		"one busy table":     {tableRates{1: {WritesPerS: 1e6, ReadsPerS: 1000}}, nil},
+		"no reads":           {tableRates{1: {WritesPerS: 1e6}, 2: {WritesPerS: 1e6}}, nil},
+		"a modest neighbour": {tableRates{1: {WritesPerS: 1e6, ReadsPerS: 1000}, 2: {WritesPerS: 1e4}}, nil},
+		"a flood":            {tableRates{1: {WritesPerS: 1e6, ReadsPerS: 1000}, 2: {WritesPerS: 5e5, ReadsPerS: 5}}, []ids.Table{2}},
+	} {
+		if got := c.rates.flooded(); !slices.Equal(got, c.want) {
+			t.Errorf("with %s, tables %v are flooded", name, got)
+		}
+	}
+}
