@@ -12,6 +12,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/budget"
+	"github.com/terntables/tern/internal/observe/slowlog"
 )
 
 // What callers can make a node hold. Frames of up to smallBytes are not counted:
@@ -59,11 +60,19 @@ type method struct {
 	stream bool
 	calls  *budget.Budget // Nil if any number may run.
 
+	slow          *slowlog.Log // May be nil.
 	waitsForNodes bool
 	charges       bool
 
 	supervised     bool
 	superviseAfter time.Duration
+}
+
+func (m *method) ended(trace *slowlog.Trace, took time.Duration, err error) {
+	m.slow.End(m.name, trace, took, err)
+	if m.server.Observe != nil {
+		m.server.Observe(m.name, took, err)
+	}
 }
 
 // handler returns the parts of the reply, if the method has one. The request is valid
@@ -98,6 +107,13 @@ func (s *Server) Limit(n int64, what string, methods ...string) {
 func (s *Server) Charge(methods ...string) {
 	for _, name := range methods {
 		s.methods[name].charges = true
+	}
+}
+
+// LogSlow has the slow calls of some registered methods logged. Their handlers find a trace in their contexts.
+func (s *Server) LogSlow(log *slowlog.Log, methods ...string) {
+	for _, name := range methods {
+		s.methods[name].slow = log
 	}
 }
 

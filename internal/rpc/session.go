@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/observe/slowlog"
 )
 
 const (
@@ -46,6 +47,7 @@ type session struct {
 
 	dismissed atomic.Bool // The node is stopping, and has interrupted the reading. See Server.Emptied.
 
+	trace    slowlog.Trace  // Of the call under way.
 	method   *method        // Of the call under way. Nil if there is none, or it is unknown.
 	charged  *budget.Budget // Has the bytes of that call's request, unless they are few.
 	reserved bool           // That call holds some of port.memory.
@@ -75,6 +77,7 @@ func (s *session) run(ctx context.Context) {
 	served := make(chan struct{})
 	defer closeWith(ctx, closerFunc(func() error { return s.close(served) }))()
 	defer close(served)
+	ctx = slowlog.With(ctx, &s.trace)
 	for s.serveCall(ctx) == nil {
 	}
 }
@@ -106,14 +109,15 @@ func (s *session) serveCall(ctx context.Context) error {
 	}
 	var reply [][]byte
 	began := time.Now()
+	s.trace.Begin(began)
 	if err = refusal; err == nil {
 		reply, err = s.dispatch(ctx, call)
 	}
 	if s.port.Emptied != nil && ctx.Err() != nil && !s.answersWhileStopping(err) {
 		return ctx.Err()
 	}
-	if s.method != nil && s.method.server.Observe != nil {
-		s.method.server.Observe(s.method.name, time.Since(began), err)
+	if s.method != nil {
+		s.method.ended(&s.trace, time.Since(began), err)
 	}
 	// One that calls again before it has the answer is not seen to take answers.
 	patient := refusal == nil && !s.calledEarly()
@@ -258,6 +262,9 @@ func (s *session) dispatch(ctx context.Context, call []byte) ([][]byte, error) {
 	}
 	if s.method.charges {
 		ctx = s.withAccount(ctx)
+	}
+	if s.method.slow != nil {
+		s.trace.Spent("queue")
 	}
 	return s.method.handle(ctx, request, &Peer{session: s})
 }

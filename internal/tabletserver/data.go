@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/observe/slowlog"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -144,6 +145,7 @@ func (s *server) updateRow(
 	}
 	defer received()
 	tx, end, err := l.Update(ctx, table, key, terms, fingerprint)
+	slowlog.Of(ctx).Spent("row lock")
 	if err != nil {
 		return err
 	}
@@ -153,6 +155,7 @@ func (s *server) updateRow(
 		return err
 	}
 	cells, refusal := decide(row)
+	slowlog.Of(ctx).Spent("scan")
 	if refusal == nil {
 		err = tx.Commit(ctx, cells)
 		*logged = tx.Logged()
@@ -195,11 +198,14 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 	cells := snapshot.Scan(s.files.Rationed(ctx), request.Ranges, options)
 	defer cells.Close()
 	scratch := peer.Buffer(scanreply.ScratchBytes)
+	trace := slowlog.Of(ctx)
+	defer trace.Spent("scan")
 	return program.stream(cells, request, snapshot.Tablet, scratch, func(chunk *wire.Chunk) error {
 		if err := snapshot.Confirm(ctx); err != nil {
 			return err
 		}
 		if chunk.Logged = logged; !chunk.Last {
+			defer trace.Spent("send")
 			return peer.Send(chunk.Pieces()...)
 		}
 		snapshot.CountRead(chunk.Stats.CellsSeen)

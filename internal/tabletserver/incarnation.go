@@ -144,7 +144,7 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 	c.Env.Time, c.RefreshTime = s.time, s.refreshWatermark
 	c.Env.Memtables.PackBytes, c.Env.Memtables.Blocks = s.PackBytes, s.blockVersion
 	c.FlushCatalog = s.flushCatalog
-	c.Scheduler = s.Scheduler
+	c.Scheduler, c.Slow = s.Scheduler, &s.slow
 	if id == ids.CatalogLane {
 		c.Scheduler = nil // Everything else waits for the catalog.
 		c.BufferBytes, c.LogBytes, c.Workers = catalogBufferBytes, catalogLogBytes, 2

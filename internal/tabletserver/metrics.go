@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -15,6 +16,8 @@ import (
 func (s *server) export(calls *rpc.Server) {
 	timed := metrics.NewCalls(s.Metrics, "tern_call")
 	calls.Observe = timed.ObserveNative
+	calls.LogSlow(&s.slow, string(wire.Write), string(wire.CheckAndMutate), string(wire.Modify), string(wire.Read), string(wire.Reduce),
+		string(wire.RelayWrite), string(relay.Deliver), string(wire.Locate), string(catalog.List), string(catalog.Get), string(catalog.Swap), string(control.Open))
 	metrics.AtScrape(s.Metrics, s.measure)
 	handle(s, calls, control.TakePulse, func(_ context.Context, in *incarnation, mark *uint64) (*control.Pulse, error) {
 		p := &control.Pulse{Writes: timed.Times(string(wire.Write)), Reads: timed.Times(string(wire.Read)), Heat: tabletgroup.Heat(in.lanes[:]...)}
@@ -52,5 +55,6 @@ func (s *server) measure(report metrics.Report) {
 	report("tern_server_most_files", "The most files that a read could touch.", float64(l.MostFiles))
 	report("tern_server_debt_bytes", "Input of the compactions that are due.", float64(l.DebtBytes))
 	report("tern_server_bulk_wait_seconds_total", "Time that bulk work has waited for idle cores, summed over its tasks.", s.Scheduler.Waited().Seconds())
+	report("tern_server_slow_requests_total", "Requests, and pauses of tablets, that took half a second or more.", float64(s.slow.Total()))
 	report("tern_server_merged_bytes_total", "Output of compactions.", float64(l.MergedBytes))
 }

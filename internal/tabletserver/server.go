@@ -23,6 +23,7 @@ import (
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/observe/event"
+	"github.com/terntables/tern/internal/observe/slowlog"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -59,6 +60,7 @@ type Config struct {
 	Clock    clock.Machine // May be nil.
 	// Scheduler paces bulk work. It may be nil.
 	Scheduler *workclass.Scheduler
+	Pressure  func() string // As in slowlog.Log.
 
 	LeaseTTL    time.Duration
 	BufferBytes int64 // For writes that are in no file yet.
@@ -92,6 +94,7 @@ type server struct {
 	watermark *registry.Mirror[registry.WatermarkPart] // It feeds time.
 	time      *clock.Follower
 	events    event.Log
+	slow      slowlog.Log
 	gone      departures
 
 	stalls   stallMeter
@@ -117,6 +120,7 @@ func Run(ctx context.Context, c Config) error {
 	c.Clock = clock.OrProcess(c.Clock)
 	s := &server{Config: c, time: clock.NewFollower(c.Clock)}
 	s.Log = s.events.Tap(c.Log, c.Name)
+	s.slow.Logger, s.slow.Pressure = c.Log, c.Pressure
 
 	var running sync.WaitGroup
 	defer running.Wait()

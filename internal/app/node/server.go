@@ -62,7 +62,7 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 			Name: n.Name, Addr: n.addr, Listener: n.listener, Registry: reg, Pool: n.pool,
 			LeaseTTL: c.LeaseTTL, BufferBytes: c.BufferBytes, CacheBytes: c.CacheBytes, LogBytes: c.LogBytes,
 			MemoryLimit: limit, Metrics: n.metrics, Log: n.Log, Ready: ready, Clock: machineClock(),
-			Standing: standing, Scheduler: workclass.NewScheduler(tuning.Cores()), HandedOver: stopGateway,
+			Standing: standing, Scheduler: workclass.NewScheduler(tuning.Cores()), Pressure: tuning.Pressure, HandedOver: stopGateway,
 		})
 	})
 }

@@ -139,7 +139,6 @@ type Task struct {
 	scheduler *Scheduler
 	ctx       context.Context
 	began     time.Time // The present stint.
-	waited    time.Duration
 }
 
 // Begin returns a task whose waits end with ctx. Its first stint begins at once.
@@ -147,21 +146,21 @@ func (s *Scheduler) Begin(ctx context.Context) Task {
 	return Task{scheduler: s, ctx: ctx, began: time.Now()}
 }
 
-// Yield waits for the task's next turn, if its stint is over. Call it every few hundred microseconds, with no mutex held.
-func (t *Task) Yield() {
+// Yield waits for the task's next turn, if its stint is over, and returns how long that took.
+// Call it every few hundred microseconds, with no mutex held.
+func (t *Task) Yield() (waited time.Duration) {
 	if t.scheduler == nil {
-		return
+		return 0
 	}
-	if stint := time.Since(t.began); stint >= Bulk.Stint() {
-		t.scheduler.Charge(t.ctx, min(stint, maxCharge))
-		now := time.Now()
-		t.waited += now.Sub(t.began) - stint
-		t.began = now
+	stint := time.Since(t.began)
+	if stint < Bulk.Stint() {
+		return 0
 	}
+	t.scheduler.Charge(t.ctx, min(stint, maxCharge))
+	ended := t.began.Add(stint)
+	t.Resume()
+	return t.began.Sub(ended)
 }
 
 // Resume begins a new stint, after a time that is not to be charged.
 func (t *Task) Resume() { t.began = time.Now() }
-
-// Waited returns the time that the task has spent in Yield.
-func (t *Task) Waited() time.Duration { return t.waited }

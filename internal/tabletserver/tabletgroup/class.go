@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/observe/slowlog"
 	"github.com/terntables/tern/internal/tabletserver/split"
 )
 
@@ -61,7 +62,9 @@ func (c *classedCursor) Next() (block.Span, error) {
 		class.Class, class.task = workclass.Bulk, c.snapshot.lane.Scheduler.Begin(c.ctx)
 	} else if class.Class == workclass.Bulk && class.cells-class.yielded >= yieldCells {
 		class.yielded = class.cells
-		class.task.Yield()
+		if waited := class.task.Yield(); waited > 0 {
+			slowlog.Of(c.ctx).Within("bulk", waited)
+		}
 	}
 	span, err := c.Cursor.Next()
 	class.cells += span.To - span.From
@@ -90,6 +93,7 @@ func (r tableRates) flooded() (tables []ids.Table) {
 func (l *Lane) scheduleWrite(ctx context.Context, table ids.Table, cells int) {
 	if cells > 1 && slices.Contains(l.totals.Load().flooded, table) {
 		l.Scheduler.Charge(ctx, time.Duration(cells)*cellCost)
+		slowlog.Of(ctx).Spent("bulk")
 	} else {
 		l.Scheduler.NoteInteractive()
 	}

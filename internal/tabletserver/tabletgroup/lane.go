@@ -49,6 +49,7 @@ import (
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/observe/bgerror"
+	"github.com/terntables/tern/internal/observe/slowlog"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/files"
@@ -75,6 +76,7 @@ type Config struct {
 	Replay      *replay.Worker
 	Logger      *slog.Logger
 	Scheduler   *workclass.Scheduler // May be nil.
+	Slow        *slowlog.Log         // May be nil.
 
 	// Closed, unless it is nil, returns a test for the families of a table that are being dropped, or nil if none is.
 	Closed func(ids.Table) func(*schema.Family) bool

@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/observe/slowlog"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/internal/tabletserver/pause"
@@ -70,11 +71,15 @@ func (l *Lane) whilePaused(batch []*held, p pausing) error {
 	out := l.maintenance.NewOutput(l.ctx, storerpc.Urgent, true)
 	defer out.Release()
 	paused := time.Now()
+	var trace slowlog.Trace
+	trace.Begin(paused)
 	revisions, inTime, err := a.flushPaused(out, p.resumed)
+	trace.Spent("flush")
 	if !inTime {
 		if err == nil {
 			err = l.maintenance.PublishFlush(revisions)
 		}
+		l.Slow.End("pause", &trace, a.limit, errTooSlow)
 		a.abandon("last flush")
 		if err != nil {
 			return err
@@ -84,7 +89,9 @@ func (l *Lane) whilePaused(batch []*held, p pausing) error {
 	defer l.openGates(batch)
 	if err == nil {
 		err = p.commit(revisions, a)
+		trace.Spent("commit")
 	}
+	l.Slow.End("pause", &trace, time.Since(paused), err)
 	switch {
 	case err == nil:
 		a.succeed()

@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/observe/slowlog"
 	"github.com/terntables/tern/internal/storage/wal"
 	"github.com/terntables/tern/internal/tabletserver/split"
 )
@@ -127,6 +128,9 @@ func (s *Snapshot) CountRead(cells int64) {
 // Confirm must succeed before anything that was read is told to anyone. The
 // storage nodes were asked when the snapshot was taken, so it seldom waits.
 func (s *Snapshot) Confirm(ctx context.Context) error {
+	trace := slowlog.Of(ctx)
+	trace.Spent("scan")
+	defer trace.Spent("fence")
 	if s.leaving != nil {
 		asking, cancel := context.WithTimeout(ctx, askCatalogTimeout)
 		defer cancel()

@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/observe/slowlog"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
@@ -48,6 +49,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 		request.Terms.Patient = false
 	}
 	turn, err := l.queue.Await(ctx, l.Late, request.Terms, w.rows, admission.MaxDelay)
+	slowlog.Of(ctx).Spent("order")
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +75,7 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 			defer cancel()
 		}
 		last = max(last, l.writeCarefulRows(careful, txns, w, rows))
+		slowlog.Of(ctx).Spent("row lock")
 	}
 	turn.Pass()
 	// Even a refusal may rest on a schema that has been replaced along with this server.
@@ -166,6 +169,9 @@ func (w *write) fingerprint(e *entry) uint64 {
 // settle waits until the records up to pos are durable, and it is proven that
 // the lane was not fenced. If the caller wrote one of them, that is the proof.
 func (l *Lane) settle(ctx context.Context, pos ids.Position, wrote bool) error {
+	trace := slowlog.Of(ctx)
+	trace.Spent("apply")
+	defer trace.Spent("log")
 	if wrote {
 		began := time.Now()
 		if err := l.Log.Wait(ctx, pos); err != nil {

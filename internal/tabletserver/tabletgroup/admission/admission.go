@@ -14,6 +14,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/lsm/memtable"
+	"github.com/terntables/tern/internal/observe/slowlog"
 	"github.com/terntables/tern/internal/storage/wal"
 )
 
@@ -92,6 +93,9 @@ func (c *Controller) Admit(ctx context.Context, size int) (release func(), _ err
 	if c.hasRoom() && c.inFlight.TryAcquire(weight) {
 		return release, nil
 	}
+	trace := slowlog.Of(ctx)
+	trace.Spent("queue")
+	defer trace.Spent("memory")
 	ctx, cancel := context.WithTimeout(ctx, MaxDelay)
 	defer cancel()
 	if c.awaitRoom(ctx) != nil || c.inFlight.Acquire(ctx, weight) != nil {
@@ -167,4 +171,5 @@ func (c *Controller) Delay(ctx context.Context, size int, wait time.Duration) {
 	c.delayed.Add(int64(size))
 	_ = backoff.Sleep(ctx, wait)
 	c.delayed.Add(-int64(size))
+	slowlog.Of(ctx).Spent("throttle")
 }
