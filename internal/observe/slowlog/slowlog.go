@@ -16,8 +16,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/terntables/tern/internal/base/errs"
 )
 
 const (
@@ -146,7 +144,7 @@ func (l *Log) End(name string, t *Trace, took time.Duration, err error) {
 	}
 	attrs := []any{"request", name, "took", took.Round(time.Millisecond), "steps", t.describe(took)}
 	if err != nil {
-		attrs = append(attrs, "outcome", errs.KindOf(err)) // Its text may quote a customer's row.
+		attrs = append(attrs, "failed", true) // Its text may quote a customer's row.
 	}
 	if omitted > 0 {
 		attrs = append(attrs, "omitted", omitted)
