@@ -56,9 +56,11 @@ The record names 16 machines, so a larger cluster still records that silence.
 | `TestBugCellsExpireLateAfterTheMastersAreRecovered` | `TestCellsExpireOnTimeAfterTheMastersAreRecovered`, unchanged |
 | `TestOnlyALongSilenceOfAServerThatIsThenFencedIsRecorded` | `TestASilenceIsRecordedOnlyIfAFencedServerMayHaveWrittenInIt`. The length no longer decides. |
 
-`TestTheDeathOfAServersMachineDelaysNoExpiry` checks for false alarms.
+`TestTheDeathOfAServersMachineDelaysNoExpiry` checks for false alarms. The first test now catches the planted bug that forgets a silence.
+The two tests of B139 that did still pass with it, since their servers vouch for one another, and the move then keeps the cells.
 
 ## Wrong guesses
 
 - That a system must tell a pause from a death to keep the cell. It need only keep the cell whenever it cannot tell, and make that rare.
 - That B171 had one cause. With `catchUp` mended its test still failed, now by the new rule: the servers were fenced 4 s before they had started again, and nothing could speak for them. Hence the wait for their machines.
+- That the test of short pauses depended on the arrivals. It passed without them, since its storage nodes had run for less than the pause. They now run for longer first.

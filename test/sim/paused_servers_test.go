@@ -221,6 +221,7 @@ func TestAShortPauseOfAServerShortensNoCellsLife(t *testing.T) {
 			onClocks(t, calm(), func(v *versions) {
 				table := v.createAging(tern.Rule{MaxAge: c.age})
 				v.awaitPut(table, "before")
+				time.Sleep(pause) // Storage nodes that seemed to start during the pause would count as having forgotten the write.
 				restart := (&stage{trial: v.trial}).killMasters()
 				if runOn(v.masters); !c.storesToo {
 					runOn(v.stores)

@@ -191,7 +191,7 @@ var mutants = []mutant{
 	{
 		"forget a server's silence", "internal/base/clock/record.go",
 		"s.Kind == Silence && s.Run >= start", "false",
-		[]string{"TestWritesOfPausedServersThatNoLeaderHeardOutliveAWitness", "TestBugWritesOfPausedServersAreLostToAWitness"},
+		[]string{"TestAShortPauseOfAServerShortensNoCellsLife"},
 	},
 	{
 		"let a tablet's horizon go back with the time", "internal/lsm/tablet/horizon.go",
