@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"math/bits"
 	"os"
 	"runtime"
 	"slices"
@@ -152,7 +153,19 @@ func (b *ledger) readPart(ctx context.Context, i int) (entries [][2]uint64, _ er
 	return entries, nil
 }
 
+// mayRepeat leaves out most of the entries whose cell occurs once, by two bitmaps that fit the processor's cache where a map would not.
+func mayRepeat(entries [][2]uint64) [][2]uint64 {
+	words := uint64(1) << bits.Len(uint(len(entries)/4))
+	marks := make([]struct{ once, twice uint64 }, words)
+	for _, entry := range entries {
+		word, bit := &marks[entry[0]/64&(words-1)], uint64(1)<<(entry[0]%64)
+		word.once, word.twice = word.once|bit, word.twice|word.once&bit
+	}
+	return slices.DeleteFunc(entries, func(entry [2]uint64) bool { return marks[entry[0]/64&(words-1)].twice>>(entry[0]%64)&1 == 0 })
+}
+
 func repeatsAmong(entries [][2]uint64) (found Repeats) {
+	entries = mayRepeat(entries)
 	latest := make(map[uint64]uint64, len(entries))
 	for _, entry := range entries {
 		earlier, repeated := latest[entry[0]]
