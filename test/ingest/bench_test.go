@@ -23,7 +23,7 @@ import (
 	"github.com/terntables/tern/internal/gateway/bridge/mqtt"
 )
 
-// Each benchmark is one run, whatever b.N is, so give -benchtime 1x. A reading has ten fields, and every row is checked at the end.
+// Each benchmark is one run, whatever b.N is, so give -benchtime 1x. A message has ten fields, and every row is checked at the end.
 var (
 	readings     = flag.Int("readings", 5_000_000, "how many a benchmark of throughput sends; a twentieth of that over MQTT")
 	seconds      = flag.Int("seconds", 15, "how long a benchmark of latency publishes")
@@ -195,13 +195,19 @@ func measureLatency(b *testing.B, command string, perSecond int, newPublisher fu
 
 // BenchmarkImport times the whole command.
 func BenchmarkImport(b *testing.B) {
+	b.Run("fields=5", func(b *testing.B) { measureImport(b, 2, 5) })
+	b.Run("fields=10", func(b *testing.B) { measureImport(b, 0, len(columns)) })
+}
+
+func measureImport(b *testing.B, firstColumn, endColumn int) {
 	files := &rig{TB: b, dir: b.TempDir()}
 	f := files.newFleet(0)
+	f.first, f.end = firstColumn, endColumn
 	var writers sync.WaitGroup
 	writers.Go(func() {
-		files.writeLines("in.csv", "device,time,"+strings.Join(columns[:], ",")+"\n", func(seq int) string {
+		files.writeLines("in.csv", "device,time,"+strings.Join(columns[f.first:f.end], ",")+"\n", func(seq int) string {
 			device, at, values := f.reading(seq)
-			return device + "," + at.Format(time.RFC3339Nano) + "," + strings.Join(values[:], ",")
+			return device + "," + at.Format(time.RFC3339Nano) + "," + strings.Join(values[f.first:f.end], ",")
 		})
 	})
 	writers.Go(func() { files.writeLines("in.jsonl", "", func(seq int) string { return string(f.message(seq).value) }) })
@@ -212,8 +218,8 @@ func BenchmarkImport(b *testing.B) {
 			case "csv.gz":
 				start(b, "", files.dir, nil, "gzip", "-1kf", "in.csv").exits(0)
 			case "parquet":
-				(&rig{TB: b, dir: files.dir}).duckDB(`COPY (FROM read_csv('in.csv',
-					types = {fuel: 'DECIMAL(4, 1)', lat: 'DECIMAL(7, 5)', lon: 'DECIMAL(7, 5)', temp: 'VARCHAR', time: 'TIMESTAMPTZ'})) TO 'in.parquet'`)
+				(&rig{TB: b, dir: files.dir}).duckDB(`COPY (SELECT * REPLACE (time::TIMESTAMPTZ AS time, lat::DECIMAL(7, 5) AS lat,
+					lon::DECIMAL(7, 5) AS lon, seq::BIGINT AS seq) FROM read_csv('in.csv', all_varchar = true)) TO 'in.parquet'`)
 			}
 			r, began := newBenchRig(b), time.Now()
 			command := r.tern("import readings %s --key {device}#{time}", filepath.Join(files.dir, "in."+format))

@@ -24,10 +24,12 @@ type fleet struct {
 	began time.Time
 	// Every badEvery'th message is broken, and the one after has expired. Zero makes all good.
 	badEvery int
+	// A row has columns[first:end].
+	first, end int
 }
 
 func (r *rig) newFleet(badEvery int) fleet {
-	return fleet{testkit.Seed(r), time.Now().Truncate(time.Second).UTC(), badEvery}
+	return fleet{testkit.Seed(r), time.Now().Truncate(time.Second).UTC(), badEvery, 0, len(columns)}
 }
 
 func (f fleet) isGood(seq int) bool { return f.badEvery == 0 || seq%f.badEvery > 1 }
@@ -51,7 +53,8 @@ func (f fleet) message(seq int) message {
 	}
 	text := append(append(append(make([]byte, 0, 200), `{"device":"`...), device...), `","time":"`...)
 	text = append(at.AppendFormat(text, time.RFC3339Nano), '"')
-	for i, name := range columns {
+	for i := f.first; i < f.end; i++ {
+		name := columns[i]
 		if text = append(append(append(text, `,"`...), name...), `":`...); name == "state" {
 			text = strconv.AppendQuote(text, values[i])
 		} else {
@@ -119,9 +122,9 @@ func (r *rig) countRows(f fleet, readings int) int {
 			number, _ := row.Value("r", []byte("seq"))
 			seq, _ := strconv.Atoi(string(number))
 			device, at, values := f.reading(seq)
-			right := seq < readings && f.isGood(seq) && string(row.Key) == string(keyOf(device, at)) && len(row.Cells) == len(columns)
+			right := seq < readings && f.isGood(seq) && string(row.Key) == string(keyOf(device, at)) && len(row.Cells) == f.end-f.first
 			for i, c := range row.Cells {
-				right = right && string(c.Qualifier) == columns[i] && string(c.Value) == values[i] && c.Timestamp == tern.At(at)
+				right = right && string(c.Qualifier) == columns[f.first+i] && string(c.Value) == values[f.first+i] && c.Timestamp == tern.At(at)
 			}
 			if found.Add(1); !right {
 				return fmt.Errorf("row %s is wrong: it has %+v", row.Key, row.Cells)

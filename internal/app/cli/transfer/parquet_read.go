@@ -260,18 +260,20 @@ func appendInstant(out []byte, t time.Time, utc bool) []byte {
 }
 
 func appendDecimal(out []byte, v parquet.Value, scale int) []byte {
-	var n big.Int
+	var text string
 	switch v.Kind() {
 	case parquet.Int32:
-		n.SetInt64(int64(v.Int32()))
+		text = strconv.Itoa(int(v.Int32()))
 	case parquet.Int64:
-		n.SetInt64(v.Int64())
+		text = strconv.FormatInt(v.Int64(), 10)
 	default:
+		var n big.Int
 		if b := v.ByteArray(); n.SetBytes(b).Sign() > 0 && b[0] >= 0x80 { // Two's complement.
 			n.Sub(&n, new(big.Int).Lsh(big.NewInt(1), uint(8*len(b))))
 		}
+		text = n.String()
 	}
-	digits, negative := strings.CutPrefix(n.String(), "-")
+	digits, negative := strings.CutPrefix(text, "-")
 	if negative {
 		out = append(out, '-')
 	}
