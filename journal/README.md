@@ -214,6 +214,8 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [160](160-import-and-export.md) How an import and an export resume
 - [161](161-an-export-and-the-cache.md) An export must not fill the cache
 - [327](327-an-import-follows-its-stream.md) An import follows its stream, and a timestamp in seconds needs its unit
+- [860](860-one-mapping-from-records-to-rows.md) One mapping from records to rows
+- [861](861-a-bridge-acknowledges-last.md) A bridge from Kafka or MQTT acknowledges last
 
 ## The bucket
 
