@@ -59,7 +59,7 @@ func TestTheCommandsOfTheManualWork(t *testing.T) {
 		blocks[block[1]] += block[2]
 	}
 	testkit.Equal(t, "the settings that the manual advises", blocks["conf"], mosquittoSettings)
-	writeFile(t, r.dir, "fleet.csv", blocks["csv"])
+	writeFile(t, r.dir, "trucks.csv", blocks["csv"])
 	here := strings.NewReplacer("localhost:9092", kafka.addr, "localhost:1883", mosquitto.addr, "'", "", "tern ", "")
 	for line := range strings.Lines(here.Replace(blocks["sh"])) {
 		if strings.Contains(line, "localhost") {
