@@ -51,6 +51,18 @@ func (m *mark) raise(bytes int64) error {
 	return m.file.Sync()
 }
 
+// raiseMark is for a segment that has no appender. It replaces a mark that cannot be read.
+func raiseMark(folder disk.FS, segment storefmt.Name, bytes int64) error {
+	if known, _ := readMark(folder, markName(segment)); known.bytes >= bytes {
+		bytes = known.bytes // It is written again, since the last run may not have synced it.
+	}
+	f, err := folder.Edit(markName(segment))
+	if err != nil {
+		return err
+	}
+	return errors.Join((&mark{file: f}).raise(bytes), f.Close())
+}
+
 // finish says that the mark will rise no further. A disk that undoes its last syncs undoes this one first, so a seal can believe
 // a mark that is final as it does a node that has not restarted. If this fails, the seal needs the other copy.
 func (m *mark) finish() {

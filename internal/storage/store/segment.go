@@ -5,28 +5,17 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"strings"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/internal/storage/storefmt"
 	"github.com/terntables/tern/internal/storage/storerpc"
-)
-
-// How long, and how often, an append tries for room.
-const (
-	roomPatience = 10 * time.Second
-	roomRetry    = 100 * time.Millisecond
-	// logRoomPatience is less than a writer waits for an answer, so that it hears the refusal.
-	logRoomPatience = time.Second
 )
 
 // segment is what this run knows of its copy of a log segment. It is this, and
@@ -35,6 +24,8 @@ type segment struct {
 	appending    bool
 	acknowledged int64 // The most that the writer has been told is durable.
 	synced       int64 // Bytes beyond this prove nothing, even if they can be read.
+	// failed is the error of a sync of the file that was not its appender's. The bytes that it dropped may have been the appender's.
+	failed error
 }
 
 // segment needs s.mu.
@@ -82,11 +73,12 @@ func (s *store) append(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.
 		return err
 	}
 	a := &appender{store: s, name: r.Name, segment: seg, file: f, mark: mark{file: markFile}, peer: peer, more: notify.NewSignal()}
+	a.quiet, a.told = r.Quiet, -1
 	if err := a.acknowledge(0); err != nil {
 		return err
 	}
 	err = a.run(ctx)
-	if r.LeavesOut {
+	if r.LeavesOut && a.saved.Load() >= a.told {
 		a.mark.finish()
 	}
 	return err
@@ -100,133 +92,6 @@ func (s *store) admitToSegment(ctx context.Context, r *storerpc.WriteRequest) er
 		return errs.New(errs.NotServing, "storage node %q has restarted since it was chosen for %v", s.Name, r.Name)
 	}
 	return nil
-}
-
-// appender writes in one goroutine and syncs in another, so that each sync covers
-// whatever came during the one before, and nothing waits for company.
-type appender struct {
-	*store
-	name    storefmt.Name
-	segment *segment
-	file    disk.File
-	mark    mark
-	peer    *rpc.Peer
-	written atomic.Int64
-	more    notify.Signal // Says that written has grown.
-}
-
-func (a *appender) run(ctx context.Context) error {
-	stopped := make(chan error, 1)
-	go func() {
-		err := a.syncAll()
-		if err != nil {
-			// The handler is waiting for the writer, which must not wait for it in
-			// turn. An empty message tells it to hang up.
-			_ = a.peer.Send()
-		}
-		stopped <- err
-	}()
-	err := a.writeAll(ctx)
-	close(a.more)
-	if syncErr := <-stopped; syncErr != nil {
-		return syncErr
-	}
-	return err
-}
-
-func (a *appender) writeAll(ctx context.Context) error {
-	for {
-		data, err := a.peer.Recv()
-		if err != nil {
-			return err
-		}
-		if err := a.fences.check(a.name.File.Writer); err != nil {
-			return err
-		}
-		a.arrivals.note(a.name.File.Writer)
-		if err := a.write(ctx, data); err != nil {
-			return err
-		}
-		a.more.Raise()
-	}
-}
-
-// write soon refuses a table's log that the node could not flush, and its writer may then end it.
-// If there is no room at all, no recovery could run either, so the writer must keep its log: the refusal is then not
-// errs.Busy. It also comes later, since it takes the segment's pings down, and so holds up reads until the next roll.
-func (a *appender) write(ctx context.Context, data []byte) error {
-	priority := tableLog
-	if a.name.Lane == ids.CatalogLane {
-		priority = storerpc.Vital
-	}
-	for began := time.Now(); ; {
-		err := a.tryWrite(priority, data)
-		if !errs.Is(err, errs.Busy) {
-			return err
-		}
-		patience := roomPatience
-		if a.space().exhausted() {
-			err = errs.New(errs.NotServing, "%w, and has no room even for a recovery", err)
-		} else if priority == tableLog {
-			patience = logRoomPatience
-		}
-		if time.Since(began) > patience || backoff.Sleep(ctx, roomRetry) != nil {
-			return err
-		}
-	}
-}
-
-func (a *appender) tryWrite(priority storerpc.Priority, data []byte) error {
-	if err := a.claimRoom(priority, len(data)); err != nil {
-		return err
-	}
-	defer a.inventory.borrow(-int64(len(data)))
-	if _, err := a.file.WriteAt(data, a.written.Load()); err != nil {
-		a.failedAt.Store(a.written.Load() + int64(len(data)))
-		return a.diskFailed(a.name, err)
-	}
-	a.inventory.extend(a.name, a.written.Add(int64(len(data))))
-	return nil
-}
-
-func (a *appender) syncAll() error {
-	var synced int64
-	for range a.more {
-		written := a.written.Load()
-		if written == synced {
-			continue
-		}
-		began := time.Now()
-		if err := a.diskFailed(a.name, a.file.Sync()); err != nil {
-			return err
-		}
-		if err := a.diskFailed(a.name, a.mark.raise(written)); err != nil {
-			return err
-		}
-		a.syncs.Observe(time.Since(began).Seconds())
-		if err := a.acknowledge(written); err != nil {
-			return err
-		}
-		synced = written
-	}
-	return nil
-}
-
-// acknowledge checks the fence under the lock that store.fence takes after
-// raising it, so either the fence's reply counts these bytes or they are refused.
-func (a *appender) acknowledge(bytes int64) error {
-	a.mu.Lock()
-	a.segment.synced = max(a.segment.synced, bytes)
-	err := a.fences.check(a.name.File.Writer)
-	if err == nil {
-		a.segment.acknowledged = bytes
-	}
-	a.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	a.appended.Store(true)
-	return a.peer.Send(storerpc.Number(bytes))
 }
 
 func (s *store) ping(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.Peer) error {
@@ -260,6 +125,9 @@ func (s *store) fence(_ context.Context, r *storerpc.FenceRequest) (*storerpc.Fe
 	reply.Marked, reply.Final, reply.Noted = s.marks[r.Name].bytes, s.marks[r.Name].final, s.notes.Of(r.Name)
 	if seg := s.segments[r.Name]; seg != nil {
 		reply.Acknowledged = seg.acknowledged
+	}
+	if _, earlier := s.marks[r.Name]; earlier && len(s.opaque) > 0 && !reply.Final {
+		reply.Marked = math.MaxInt64
 	}
 	return reply, nil
 }
@@ -334,13 +202,23 @@ func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest, pace *
 	if err != nil {
 		return nil, err
 	}
-	if err := s.diskFailed(r.Name, out.flush(), out.sync(), s.FS.SyncNames()); err != nil {
+	if err := s.diskFailed(r.Name, out.flush(), s.syncedBeside(r.Name, out.sync()), s.FS.SyncNames()); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	seg.synced, whole = max(seg.synced, end.Bytes), end.Bytes == r.Limit
 	return &end, nil
+}
+
+// syncedBeside passes on the result of a sync of a segment that may have an appender.
+func (s *store) syncedBeside(name storefmt.Name, err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seg := s.segments[name]; seg != nil && err != nil {
+		seg.failed = err
+	}
+	return err
 }
 
 // restock brings the inventory up to date with a segment that a mend has worked on.

@@ -27,6 +27,7 @@ import (
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/disk"
+	"github.com/terntables/tern/internal/storage/journal"
 	"github.com/terntables/tern/internal/storage/storefmt"
 	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/internal/storage/witness"
@@ -68,6 +69,8 @@ type store struct {
 	inventory *inventory
 	notes     *witness.Book
 	arrivals  *arrivals
+	commits   groupCommit
+	replaying *sync.WaitGroup // Counts the replays that are being tried again.
 
 	verifying, repairing *semaphore.Weighted
 	repairPace           *rate.Limiter
@@ -91,6 +94,7 @@ type store struct {
 	mu       sync.Mutex                   // Guards the fields below, and the segments. Never held across I/O.
 	segments map[storefmt.Name]*segment   // Those written in this run, until they are deleted.
 	marks    map[storefmt.Name]marked     // The high-water marks of earlier runs.
+	opaque   map[journal.ID]bool          // See setOpaque.
 	sealing  map[storefmt.Name]*readWatch // The segments that a fence has named, until they are deleted.
 	arriving map[storefmt.Name]origin     // Sorted files that are being written.
 }
@@ -107,6 +111,8 @@ func Run(ctx context.Context, c Config) error {
 	s := &store{
 		Config:     c,
 		arrivals:   newArrivals(),
+		commits:    groupCommit{turnOver: notify.NewSignal()},
+		replaying:  &serving,
 		verifying:  semaphore.NewWeighted(maxScans),
 		repairing:  semaphore.NewWeighted(maxScans),
 		repairPace: newPace(cmp.Or(c.RepairRate, DefaultRepairRate)),
@@ -114,6 +120,7 @@ func Run(ctx context.Context, c Config) error {
 		syncs:      metrics.NewDurations(c.Metrics, "tern_store_log_sync_seconds", "How long the disk took to sync a log."),
 		segments:   map[storefmt.Name]*segment{},
 		marks:      map[storefmt.Name]marked{},
+		opaque:     map[journal.ID]bool{},
 		sealing:    map[storefmt.Name]*readWatch{},
 		arriving:   map[storefmt.Name]origin{},
 	}
@@ -121,6 +128,7 @@ func Run(ctx context.Context, c Config) error {
 	err := s.start(ctx)
 	if err == nil {
 		serving.Go(func() { s.server().Serve(ctx, c.Listener) })
+		serving.Go(func() { s.keepJournal(ctx) })
 		serving.Go(func() { s.scrub(ctx) })
 		serving.Go(func() { s.notes.KeepHandingIn(ctx) })
 		err = s.stayRegistered(ctx, func() {
@@ -184,6 +192,7 @@ func (s *store) start(ctx context.Context) error {
 	if err := s.learnMarks(ctx, entries); err != nil {
 		return err
 	}
+	s.replayJournals(ctx, entries)
 	if err := s.notes.Load(entries); err != nil {
 		s.Log.Warn("cannot read the notes of earlier runs", "error", err)
 	}

@@ -43,6 +43,9 @@ func (s *store) keepTail(_ context.Context, r *storerpc.KeepTailRequest) (*store
 		reply.Records = max(reply.Records, 1) // The first may be damaged.
 	}
 	if !reply.Kept && reply.Records > 0 {
+		if err := s.diskFailed(kept, s.syncedBeside(r.Name, f.Sync())); err != nil { // Only the journal may have synced them.
+			return nil, err
+		}
 		if err := s.diskFailed(kept, s.FS.Rename(r.Name.String(), kept)); err != nil {
 			return nil, err
 		}

@@ -99,7 +99,16 @@ type WriteRequest struct {
 	Priority Priority     // For a sorted file.
 	// LeavesOut says that the segment has only two copies. The node then makes its high-water mark final when the stream ends.
 	LeavesOut bool `cbor:",omitempty"`
+	// Quiet lets the node make a segment's small appends durable in its journal. The cluster must have registry.Journals.
+	// Each message then begins with Alone or OnTheBeat.
+	Quiet bool `cbor:",omitempty"`
 }
+
+// The first byte of a message to a quiet segment.
+const (
+	Alone     byte = iota // Its commit must begin as soon as it can.
+	OnTheBeat             // Its commit may wait a moment for other logs, which send on the same beat.
+)
 
 // ReadRequest asks for a range of a file.
 type ReadRequest struct {
