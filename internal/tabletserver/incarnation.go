@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/cluster/relaygroup"
 	"github.com/terntables/tern/internal/cluster/replay"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -170,11 +171,21 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 		Logger:       s.Log,
 		Masters:      s.masters,
 		Filler:       replay.Filler(),
+		Prompt:       id == ids.CatalogLane,
+		Version:      s.clusterVersion,
+		Group:        s.logGroup,
 	})
 	if err != nil {
 		return nil, err
 	}
 	return tabletgroup.New(ctx, c), nil
+}
+
+// logGroup is wal.Config.Group. The logs of a few servers would share few syncs, so they keep all the disks.
+func (s *server) logGroup() (group int, ok bool) {
+	const fewestServers = 10
+	servers := len(s.roster.All())
+	return relaygroup.Of(s.Name, servers), servers >= fewestServers
 }
 
 // readSegment is wal.Read for a replay, whose plan may be older than the giving up of a hole.

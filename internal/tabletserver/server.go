@@ -203,7 +203,7 @@ func (s *server) stale() bool {
 	return lease != nil && lease.Overdue()
 }
 
-// clusterVersion returns a version that the cluster has reached, or zero before the first poll.
+// clusterVersion returns a version that the cluster has reached, or zero before the masters have answered.
 func (s *server) clusterVersion() registry.Version { return registry.Version(s.version.Load()) }
 
 // connect waits for the masters.
@@ -215,6 +215,11 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 			if s.roster, err = s.Registry.MirrorServers(ctx); err == nil {
 				s.late = discovery.NewGuard(calls, s.roster, s.Pool, s.files.HasNodeAt)
 			}
+			return err
+		},
+		func() error { // The first segments of its logs come before the first poll.
+			version, err := s.Registry.ClusterVersion(ctx)
+			s.version.CompareAndSwap(0, int64(version))
 			return err
 		},
 		func() (err error) { s.masters, err = s.Registry.MirrorMasters(ctx); return err },

@@ -37,8 +37,8 @@ type WriteRequest struct {
 	// It is negated for an entry that is to be refused, when the others come again to take their place. A server that is
 	// too old for that refuses the whole request. It would ignore a new field, and apply those entries a second time.
 	Entries []int `cbor:"3,keyasint,omitempty"`
-	// Unhurried lets the write wait a few milliseconds to share a sync.
-	Unhurried bool `cbor:"4,keyasint,omitempty"`
+	// Key 4 is not to be used again: earlier clients still send it.
+
 	// Urgent keeps the write from waiting to share a sync, as a large one otherwise may.
 	Urgent bool `cbor:"5,keyasint,omitempty"`
 }

@@ -78,3 +78,18 @@ func (v *View) headStart(n *Node) int64 {
 	emptier := min(max(v.meanFill-n.Condition().Fill, -v.meanFill), v.meanFill)
 	return v.usualRest() / 2 * int64(emptier) / int64(max(v.meanFill, minMeanFill))
 }
+
+// Shared returns the volume on which all who have the same seed, other than zero, agree. It has as many healthy nodes as any, and they have
+// ample room. This is rendezvous hashing, so a change to any other volume moves nobody.
+func (v *View) Shared(seed uint64) (best Volume, ok bool) {
+	var highest uint64
+	most := max(v.MostHealthy(), registry.Quorum)
+	roomy := func(n *Node) bool { return n.Healthy() && n.Condition().MaxWrite == 0 }
+	for _, volume := range v.Volumes {
+		weight := rand.NewPCG(seed, uint64(volume.ID)).Uint64()
+		if seed != 0 && weight >= highest && !volume.Unstamped && volume.count(roomy) == most {
+			best, highest, ok = volume, weight, true
+		}
+	}
+	return best, ok
+}

@@ -84,6 +84,7 @@ func (r *replica) appendPing(due []ping) []ping {
 	}
 	r.pingOwed = time.Now()
 	r.pinging.Add(1)
+	w.stir()
 	return append(due, ping{r, r.pings, int64(w.asked.Load())})
 }
 

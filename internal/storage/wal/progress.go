@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -31,7 +30,7 @@ const (
 
 // tellProgress does not depend on the nodes' own way to the registry, and no write waits for it.
 func (w *Writer) tellProgress() {
-	for told := (registry.Progress{}); backoff.Sleep(w.ctx, w.progressPause()) == nil; {
+	for told := (registry.Progress{}); w.sleepAfter(w.progressed, w.progressPause()); {
 		w.mu.Lock()
 		seg, now := w.open[0].progress()
 		w.mu.Unlock()
@@ -41,6 +40,8 @@ func (w *Writer) tellProgress() {
 		ctx, cancel := context.WithTimeout(w.ctx, progressTimeout)
 		if _, err := w.config.Registry.AddProgress(ctx, seg, now); err == nil {
 			told = now
+		} else {
+			w.progressed.Raise()
 		}
 		cancel()
 	}

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -22,14 +21,6 @@ const (
 	// messageBytes is the most that is sent at once. A longer record is cut, so
 	// that a node needs little memory for it and shows progress along the way.
 	messageBytes = 1 << 20
-	// Records of batchBytes are gathered until a message has enoughBytes: see gather.
-	batchBytes  = 2 << 10
-	enoughBytes = 256 << 10
-	gatherTime  = 2 * time.Millisecond
-	gatherTimes = 3
-	// leisureTimes is for unhurried records. It is twice as many, since each of their syncs is followed by that of a mark.
-	leisureTimes = 2 * gatherTimes
-	lull         = gatherTime / 3
 	// maxLagBytes is how far a copy may fall behind the other two, holding on to
 	// records that are already durable, before it is given up.
 	maxLagBytes = 128 << 20
@@ -43,15 +34,15 @@ type link struct {
 	cancel    context.CancelFunc // Hangs up on all replicas.
 	replicas  []*replica         // Fixed. There are two or three.
 	witnesses []*witness         // Fixed. There are none unless there are three replicas.
+	placement placement          // Fixed.
 	// namesFit is the latest view by which the segment names the right witnesses.
 	namesFit atomic.Pointer[files.View]
 
 	// Guarded by Writer.mu.
 	record       Segment
-	queuedBytes  int64     // Given to the replicas.
-	queuedAt     time.Time // Of the last record.
-	durableBytes int64     // Of whole records that have been acknowledged.
-	surplus      int64     // From Writer.Weigh.
+	queuedBytes  int64 // Given to the replicas.
+	durableBytes int64 // Of whole records that have been acknowledged.
+	surplus      int64 // From Writer.Weigh.
 	// Two copies have had the awaited bytes since then. Once those have a third copy or a witness, later ones take their place.
 	awaited      int64
 	awaitedSince time.Time
@@ -84,9 +75,9 @@ type replica struct {
 	appendOwed, pingOwed time.Time
 }
 
-func (l *link) enqueue(record storefmt.Record) {
+func (l *link) enqueue(records []storefmt.Record, now time.Time) {
 	for _, r := range l.replicas {
-		if r.ctx.Err() != nil {
+		if r.ctx.Err() != nil || len(records) == 0 {
 			continue
 		}
 		if l.durableBytes-r.synced > maxLagBytes {
@@ -94,12 +85,16 @@ func (l *link) enqueue(record storefmt.Record) {
 			continue
 		}
 		if r.appendOwed.IsZero() {
-			r.appendOwed = time.Now()
+			r.appendOwed = now
 		}
-		r.queue = append(r.queue, record)
+		for _, record := range records {
+			r.queue = append(r.queue, record)
+		}
 		r.sendMore.Raise()
 	}
-	l.queuedBytes, l.queuedAt = l.queuedBytes+int64(len(record)), time.Now()
+	for _, record := range records {
+		l.queuedBytes += int64(len(record))
+	}
 }
 
 // quorum returns the highest value that two replicas have reached. What a lost one
@@ -151,7 +146,7 @@ func (r *replica) lose(reason error) {
 func (r *replica) start() {
 	w := r.writer
 	request := &storerpc.WriteRequest{To: r.node.To, Name: storefmt.Segment(r.link.record.File, w.config.Log.Lane), Run: r.node.Run}
-	request.LeavesOut = r.link.record.LeavesOut()
+	request.LeavesOut, request.Quiet = r.link.record.LeavesOut(), r.link.placement.quiet
 	serve := func(stream rpc.Stream[storerpc.WriteRequest], loop func(*rpc.Call) error) {
 		call, err := stream.Open(r.ctx, w.config.Files.Pool(), r.node.Addr, request)
 		if err == nil {
@@ -195,40 +190,17 @@ func (r *replica) send(call *rpc.Call) {
 			if call.Send(message...) != nil {
 				return
 			}
-			r.gather(message)
 			clear(message)
 		}
 	}
 }
 
-// gather waits after a message, so that the next carries more. A sync costs the
-// node as much CPU as some hundred rows do, however few it covers.
-//
-// Those who send batches want throughput, and those who send single rows want
-// their answer. So it waits only after large records, and not for a lone writer.
-// It waits again only while records keep coming: a lull means that all are waiting for it.
-// A share of a batch for many servers is as small as a single row, but says that it can wait.
-// Many single rows in one call are as large as a batch, but say that they cannot.
-func (r *replica) gather(message [][]byte) {
-	w, size := r.writer, sizeOf(message)
-	worthwhile := w.Last()-w.synced() > 1 && (size >= batchBytes*len(message) || w.atLeisure()) && size < enoughBytes
-	for i := 0; worthwhile && (i < gatherTimes || i < leisureTimes && w.atLeisure()) && !w.hasUrgent() && backoff.Sleep(r.ctx, gatherTime) == nil; i++ {
-		w.mu.Lock()
-		worthwhile = (w.atLeisure() || time.Since(r.link.queuedAt) < lull) && sizeOf(r.queue) < enoughBytes/2
-		w.mu.Unlock()
-	}
-}
-
-func sizeOf(parts [][]byte) (size int) {
-	for _, part := range parts {
-		size += len(part)
-	}
-	return size
-}
-
 func (r *replica) dequeue(message [][]byte) [][]byte {
 	r.writer.mu.Lock()
 	defer r.writer.mu.Unlock()
+	if r.link.placement.quiet && len(r.queue) > 0 {
+		message = append(message, r.writer.gatherer.pace())
+	}
 	for room := messageBytes; room > 0 && len(r.queue) > 0; {
 		part := r.queue[0]
 		if len(part) > room {
@@ -259,6 +231,7 @@ func (r *replica) onSynced(synced int64) {
 		r.created = true
 		w.review.Raise()
 	}
+	w.progressed.Raise()
 	if r.synced, r.appendOwed = synced, (time.Time{}); synced < l.queuedBytes {
 		r.appendOwed = time.Now()
 	}

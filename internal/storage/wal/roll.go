@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// reviewEvery is how soon the writer notices a stall, or a node that is back.
+	// reviewEvery is how soon a writer that lacks a good copy notices a node that is back.
 	reviewEvery = 100 * time.Millisecond
 	// stallAfter is how long a node may owe an answer before the writer looks for
 	// another, or leaves it out. While the other two answer, no write is waiting on this.
@@ -34,17 +34,23 @@ var errStalled = errors.New("it has stopped answering the log")
 
 // keepRolling replaces the open segment whenever that is due.
 func (w *Writer) keepRolling(open *link) {
-	ticker := time.NewTicker(reviewEvery)
-	defer ticker.Stop()
+	timer := time.NewTimer(reviewEvery)
+	defer timer.Stop()
 	var previous *link // Its third copy may still be catching up.
 	var closedAt time.Time
-	for open != nil {
+	for view := w.config.Files.View(); open != nil; {
+		if pause, needed := w.nextReview(open, view, previous != nil); needed {
+			timer.Reset(pause)
+		}
 		select {
 		case <-w.review:
-		case <-ticker.C:
+		case <-timer.C:
+		case <-view.Stale:
 		case <-w.ctx.Done():
 			return
 		}
+		view = w.config.Files.View()
+		w.endRest()
 		due := w.due(open)
 		if previous != nil && (due || time.Since(closedAt) > stallAfter) {
 			previous.cancel() // Anything missing is left to a repair.
@@ -58,6 +64,35 @@ func (w *Writer) keepRolling(open *link) {
 	}
 }
 
+// nextReview returns how soon time alone could make a segment due. It cannot while three good copies owe nothing.
+func (w *Writer) nextReview(open *link, view *files.View, justRolled bool) (pause time.Duration, needed bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	pause, needed, w.stirred = stallAfter, w.stirred, false
+	for _, r := range open.replicas {
+		for _, owed := range []time.Time{r.appendOwed, r.pingOwed} {
+			if !owed.IsZero() {
+				pause, needed = min(pause, stallAfter-time.Since(owed)), true
+			}
+		}
+	}
+	// A node that is suspect may be cleared with no change to the view.
+	sound := open.count((*replica).live) == registry.Copies && view.MostHealthy() == registry.Copies
+	if justRolled || !sound || needed && (view.Full || view.MaxWrite > 0) {
+		pause, needed = 0, true
+	}
+	w.resting = !needed
+	return max(pause, reviewEvery), needed
+}
+
+// stir is called whenever a node comes to owe an answer. It needs w.mu.
+func (w *Writer) stir() {
+	if w.stirred = true; w.resting {
+		w.resting = false
+		w.review.Raise()
+	}
+}
+
 // MayRoll reports whether a record that is appended now may well go to two segments: see switchTo.
 func (w *Writer) MayRoll() bool {
 	w.mu.Lock()
@@ -67,7 +102,7 @@ func (w *Writer) MayRoll() bool {
 }
 
 // due reports whether the segment is full or has an expired record, has no quorum, has fewer good copies than
-// another could, counts on a node that is down, is out of new writes or has left the volume, or wants other witnesses.
+// another could, counts on a node that is down, is out of new writes or has left the volume, wants other witnesses, or is misplaced.
 func (w *Writer) due(open *link) bool {
 	view, limit := w.config.Files.View(), w.config.SegmentBytes
 	if view.Full {
@@ -92,20 +127,46 @@ func (w *Writer) due(open *link) bool {
 	return full || open.count((*replica).live) < registry.Quorum ||
 		good < registry.Copies && view.MostHealthy() > max(good, registry.Quorum-1) ||
 		excused+down > 0 && view.MostHealthy() >= registry.Quorum ||
-		open.wantsOtherWitnesses(view) && view.MostHealthy() == registry.Copies
+		open.wantsOtherWitnesses(view) && view.MostHealthy() == registry.Copies ||
+		view.MostHealthy() >= len(open.replicas) && w.misplaced(open, view)
 }
 
 // giveUpIfCutOff ends a log that has long had no quorum although, by the registry, a
 // volume has. The fault is then likely this machine's, and its server's lease would
 // keep the tablets from one that could serve them.
 func (w *Writer) giveUpIfCutOff() {
-	for since, durable := time.Now(), w.synced(); backoff.Sleep(w.ctx, stallAfter/2) == nil; {
-		if w.responsive() || w.synced() > durable || !w.config.Files.View().Writable() {
-			since, durable = time.Now(), w.synced()
-		} else if time.Since(since) >= cutOffAfter {
-			w.giveUp(errs.New(errs.Unknown, "log %v is cut off from storage nodes that are running", w.config.Log))
+	for w.sleepAfter(w.awake, 0) {
+		for since, durable := time.Now(), w.synced(); !w.atRest() && backoff.Sleep(w.ctx, stallAfter/2) == nil; {
+			if w.responsive() || w.synced() > durable || !w.config.Files.View().Writable() {
+				since, durable = time.Now(), w.synced()
+			} else if time.Since(since) >= cutOffAfter {
+				w.giveUp(errs.New(errs.Unknown, "log %v is cut off from storage nodes that are running", w.config.Log))
+			}
 		}
 	}
+}
+
+func (w *Writer) atRest() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.resting
+}
+
+// endRest is called by the roller whenever it wakes.
+func (w *Writer) endRest() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.resting = false
+	w.awake.Raise()
+}
+
+// sleepAfter waits for a signal, and then for a pause. It reports false if the writer has given up.
+func (w *Writer) sleepAfter(signal notify.Signal, pause time.Duration) bool {
+	select {
+	case <-signal:
+	case <-w.ctx.Done():
+	}
+	return backoff.Sleep(w.ctx, pause) == nil
 }
 
 // noteRefusal needs w.mu. It is called when a node has refused an append for want of room.
@@ -184,14 +245,15 @@ func (w *Writer) roll(old *link) *link {
 // createSegment returns a link whose file two nodes have created. It is not yet
 // registered, so if we die now the file is mere garbage.
 func (w *Writer) createSegment() (*link, error) {
-	volume, err := w.config.Files.Pick(w.ctx)
+	placement := w.placement()
+	volume, err := w.pick(placement)
 	if err == nil {
 		err = w.config.Files.CheckDisks(w.ctx, volume)
 	}
 	if err != nil {
 		return nil, err
 	}
-	l := w.newLink(volume)
+	l := w.newLink(volume, placement)
 	deadline := time.Now().Add(createTimeout)
 	ticker := time.NewTicker(reviewEvery)
 	defer ticker.Stop()
@@ -216,8 +278,8 @@ func (w *Writer) createSegment() (*link, error) {
 	}
 }
 
-func (w *Writer) newLink(volume files.Volume) *link {
-	l := &link{record: Segment{File: w.config.Creator.NameSegment(volume.ID), Lane: w.config.Log.Lane}}
+func (w *Writer) newLink(volume files.Volume, placement placement) *link {
+	l := &link{placement: placement, record: Segment{File: w.config.Creator.NameSegment(volume.ID), Lane: w.config.Log.Lane}}
 	l.ctx, l.cancel = context.WithCancel(w.ctx)
 	// Leaving out a node that is down, and saying so, spares writes and a recovery from ever
 	// having to wait for it.
@@ -262,9 +324,8 @@ func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 		closed = new(old.record)
 		closed.Closed, closed.Last, closed.Bytes = true, w.synced(), old.durableBytes
 	}
-	for _, record := range w.pending {
-		next.enqueue(record)
-	}
+	next.enqueue(w.pending[:w.released], time.Now())
+	w.heat.measured = false
 	w.mu.Unlock()
 	w.ping(registry.Copies)
 

@@ -21,7 +21,10 @@ const deleteTimeout = time.Second
 func (w *Writer) Expire(through ids.Position) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.expired = max(w.expired, through)
+	if through > w.expired {
+		w.expired = through
+		w.review.Raise()
+	}
 }
 
 // Overdue returns the position through which Trim must go to drop the closed segments that have expired records, or zero.

@@ -87,7 +87,7 @@ func (w *Writer) appointWitnesses(l *link) {
 		_, err := storerpc.Witness.Call(ctx, w.config.Files.Pool(), n.Addr, request)
 		return err
 	}
-	for i, n := range chooseWitnesses(w.config.Files.View(), holders) {
+	for i, n := range chooseWitnesses(w.config.Files.View(), holders, l.placement.seed) {
 		l.record.Witnesses[i] = n.Name
 		var calls atomic.Int64
 		l.witnesses = append(l.witnesses, &witness{
@@ -231,7 +231,7 @@ func (w *Writer) ask(l *link, wit *witness, now time.Time) {
 	})
 }
 
-// wakeAt has the open segments looked at again by some time. It needs w.mu.
+// wakeAt has the held records and the open segments looked at again by some time. It needs w.mu.
 func (w *Writer) wakeAt(at, now time.Time) {
 	if w.alarmAt.IsZero() || at.Before(w.alarmAt) {
 		w.alarmAt = at
@@ -249,8 +249,23 @@ func (w *Writer) answerAlarm() {
 		}
 		w.mu.Lock()
 		w.alarmAt = time.Time{}
+		if now := time.Now(); now.Before(w.releaseAt) {
+			w.wakeAt(w.releaseAt, now)
+		} else if !w.releaseAt.IsZero() {
+			w.release(now)
+		}
 		w.acknowledge()
 		w.mu.Unlock()
+	}
+}
+
+// silence spares a log the alarm for a witness that it has not needed. It needs w.mu.
+func (w *Writer) silence() {
+	if w.released == 0 && !w.alarmAt.Equal(w.releaseAt) {
+		w.alarm.Stop()
+		if w.alarmAt = (time.Time{}); !w.releaseAt.IsZero() {
+			w.wakeAt(w.releaseAt, time.Now())
+		}
 	}
 }
 

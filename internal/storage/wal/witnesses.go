@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -34,11 +35,11 @@ func fitWitnesses(view *files.View) map[*files.Node]bool {
 }
 
 // chooseWitnesses picks at random the only nodes that a writer will ask, and that a seal may have to wait for:
-// two outside the holders' domains, or else one beside each holder.
-func chooseWitnesses(view *files.View, holders []*files.Node) []*files.Node {
+// two outside the holders' domains, or else one beside each holder. Logs that share a seed share their witnesses, and so the syncs of their notes.
+func chooseWitnesses(view *files.View, holders []*files.Node, seed uint64) []*files.Node {
 	var outside, beside []*files.Node
 	fit := fitWitnesses(view)
-	for _, i := range rand.Perm(len(view.Nodes)) {
+	for _, i := range rand.New(rand.NewPCG(cmp.Or(seed, rand.Uint64()), 0)).Perm(len(view.Nodes)) {
 		switch n := view.Nodes[i]; {
 		case !fit[n] || slices.ContainsFunc(holders, func(h *files.Node) bool { return h.Name == n.Name }):
 		case besideWhich(holders, n) == elsewhere:
@@ -101,7 +102,7 @@ func (l *link) wantsOtherWitnesses(view *files.View) bool {
 		}
 		named++
 	}
-	if len(chooseWitnesses(view, l.nodes())) > named {
+	if len(chooseWitnesses(view, l.nodes(), 0)) > named {
 		return true
 	}
 	l.namesFit.Store(view)

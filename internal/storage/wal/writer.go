@@ -43,6 +43,11 @@ type Config struct {
 	Masters *registry.Mirror[registry.Leader]
 	// Filler is a payload that the log's readers pass over. Unless it is nil, it follows records that have zeros: see zeroed.
 	Filler []byte
+	// Prompt is for a log whose callers make long chains of writes, as the catalog's do. It never waits to share a sync.
+	Prompt bool
+	// Version returns the cluster's, and Group the server's group if it has one: see placement. Either may be nil.
+	Version func() registry.Version
+	Group   func() (group int, ok bool)
 }
 
 // Writer appends to a log. It is safe for concurrent use.
@@ -50,12 +55,14 @@ type Config struct {
 // It never gives up on a record unless it gives up altogether, so positions have
 // no gaps: while too few storage nodes run, callers simply wait.
 type Writer struct {
-	config  Config
-	ctx     context.Context // Ends, with a cause, when the writer gives up.
-	giveUp  context.CancelCauseFunc
-	running sync.WaitGroup
-	review  notify.Signal // Asks the roller to look at the open segment.
-	alarm   *time.Timer   // Rings when it is time to turn to a witness.
+	config     Config
+	ctx        context.Context // Ends, with a cause, when the writer gives up.
+	giveUp     context.CancelCauseFunc
+	running    sync.WaitGroup
+	review     notify.Signal // Asks the roller to look at the open segment.
+	awake      notify.Signal // The roller has ended its rest.
+	alarm      *time.Timer   // Rings when it is time to turn to a witness, or to release records.
+	progressed notify.Signal // A node has synced more.
 
 	asked atomic.Uint64 // Counts the calls of Confirm.
 
@@ -63,14 +70,20 @@ type Writer struct {
 	settled   atomic.Uint64 // Records up to this one may be acknowledged: see zeroed.
 	durable   atomic.Uint64
 	last      atomic.Uint64
-	hurried   atomic.Uint64 // The last record that is not Unhurried.
-	urgent    atomic.Uint64 // The last record that is Urgent.
 	confirmed atomic.Uint64 // Confirmations up to this one are settled.
 
 	moreDurable, moreConfirmed notify.Broadcast // Raised after each of those two.
 
 	mu      sync.Mutex        // Guards the fields below, and those of chain links. Never held across I/O.
 	pending []storefmt.Record // Those after durable, in order.
+	// The replicas have been given the first released of those. The others, of heldBytes, are held until releaseAt.
+	released  int
+	heldBytes int64
+	releaseAt time.Time
+	gatherer  gatherer
+	heat      heat
+	// stirred says that something has been sent since the roller last looked, and resting that it has no timer set.
+	stirred, resting bool
 	// open take every append, and each must have its quorum for anything to be
 	// acknowledged or confirmed. There is one, or during a roll two: see switchTo.
 	open    []*link
@@ -95,8 +108,9 @@ func Open(ctx context.Context, config Config) (*Writer, error) {
 	if config.SegmentBytes <= 0 {
 		config.SegmentBytes = defaultSegmentBytes
 	}
-	w := &Writer{config: config, review: notify.NewSignal(), alarm: time.NewTimer(math.MaxInt64)}
+	w := &Writer{config: config, review: notify.NewSignal(), progressed: notify.NewSignal(), alarm: time.NewTimer(math.MaxInt64)}
 	w.ctx, w.giveUp = context.WithCancelCause(context.WithoutCancel(ctx))
+	w.heat.since, w.awake = time.Now(), notify.NewSignal()
 	detach := context.AfterFunc(ctx, func() { w.giveUp(ctx.Err()) })
 	first := w.roll(nil)
 	if !detach() || first == nil {
@@ -114,14 +128,13 @@ func Open(ctx context.Context, config Config) (*Writer, error) {
 // must bound the bytes that are not yet durable.
 func (w *Writer) Append(parts ...[]byte) ids.Position { return w.AppendWith(Normal, parts...) }
 
-// Urgency says whether a record may wait some milliseconds to share a sync: see replica.gather.
+// Urgency says how long a record may wait to share a sync: see gatherer.
 type Urgency uint8
 
 // The urgencies.
 const (
-	Normal    Urgency = iota // It may if it is large.
-	Unhurried                // It may, however small.
-	Urgent                   // It may not, however large.
+	Normal Urgency = iota // It waits as a batch does if it is large.
+	Urgent                // It waits no longer than a single row, however large.
 )
 
 // AppendWith is Append for a record of any urgency.
@@ -142,18 +155,13 @@ func (w *Writer) AppendWith(urgency Urgency, parts ...[]byte) ids.Position {
 
 // enqueue needs w.mu.
 func (w *Writer) enqueue(urgency Urgency, record storefmt.Record) ids.Position {
-	if urgency != Unhurried {
-		w.hurried.Store(w.last.Load() + 1)
-	}
-	if urgency == Urgent {
-		w.urgent.Store(w.last.Load() + 1)
-	}
 	position := ids.Position(w.last.Add(1))
 	if w.ctx.Err() == nil {
 		record.Stamp(w.config.Log, position, w.synced())
 		w.pending = append(w.pending, record)
-		for _, l := range w.open {
-			l.enqueue(record)
+		now := time.Now()
+		if w.gather(now, len(record), urgency); w.heat.add(now, len(record)) {
+			w.review.Raise()
 		}
 	}
 	return position
@@ -175,16 +183,6 @@ func (w *Writer) synced() ids.Position { return ids.Position(w.durable.Load()) }
 
 // Last returns the position of the latest Append.
 func (w *Writer) Last() ids.Position { return ids.Position(w.last.Load()) }
-
-// atLeisure reports whether the latest record, and all that are not durable, are unhurried.
-func (w *Writer) atLeisure() bool {
-	last := w.last.Load()
-	hurried := w.hurried.Load()
-	return hurried < last && hurried <= w.durable.Load()
-}
-
-// hasUrgent reports whether an urgent record is not yet durable.
-func (w *Writer) hasUrgent() bool { return w.urgent.Load() > w.durable.Load() }
 
 // Wait returns once the records up to position are durable, and may be acknowledged. After an error they may or
 // may not be in the log.
@@ -224,7 +222,7 @@ func (w *Writer) acknowledge() {
 		return w.witnessed(open) - open.durableBytes
 	})
 	count, bytes := 0, int64(0)
-	for count < len(w.pending) && bytes+int64(len(w.pending[count])) <= synced {
+	for count < w.released && bytes+int64(len(w.pending[count])) <= synced {
 		bytes += int64(len(w.pending[count]))
 		count++
 	}
@@ -234,8 +232,9 @@ func (w *Writer) acknowledge() {
 	for _, l := range w.open {
 		l.durableBytes += bytes
 	}
-	w.pending = slices.Delete(w.pending, 0, count)
+	w.pending, w.released = slices.Delete(w.pending, 0, count), w.released-count
 	w.durable.Add(uint64(count))
+	w.silence()
 	w.settleRecords()
 	w.refusedSince = time.Time{}
 	w.moreDurable.Raise()
@@ -266,7 +265,7 @@ func (w *Writer) after(position ids.Position) (bytes, surplus int64) {
 		bytes, surplus = bytes+seg.Bytes, surplus+seg.surplus
 	}
 	if w.Last() > position {
-		bytes, surplus = bytes+w.open[0].queuedBytes, surplus+w.open[0].surplus
+		bytes, surplus = bytes+w.open[0].queuedBytes+w.heldBytes, surplus+w.open[0].surplus
 	}
 	return bytes, surplus
 }

@@ -152,7 +152,7 @@ func (l *Lane) padLog(rec *record) {
 	}
 	var ofNoTable replay.Record
 	for left := rec.cells.Size() - len(rec.encoded); left >= minPaddingBytes; left -= maxPaddingBytes {
-		l.Log.AppendWith(wal.Unhurried, ofNoTable.AppendHeader(nil), padding()[:min(left, maxPaddingBytes)])
+		l.Log.Append(ofNoTable.AppendHeader(nil), padding()[:min(left, maxPaddingBytes)])
 	}
 }
 

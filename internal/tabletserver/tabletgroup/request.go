@@ -91,11 +91,8 @@ func (w *write) load(request *wire.WriteRequest) error {
 var errLeftOut = errs.New(errs.Invalid, "the entry was not asked for")
 
 func urgencyOf(request *wire.WriteRequest) wal.Urgency {
-	switch {
-	case request.Urgent:
+	if request.Urgent {
 		return wal.Urgent
-	case request.Unhurried:
-		return wal.Unhurried
 	}
 	return wal.Normal
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
-	"github.com/terntables/tern/internal/storage/wal"
 )
 
 // A trim that frees less than twice what the last one added in rows waits for up to renewRest.
@@ -39,7 +38,7 @@ func rowRecord(row *catalog.Row) []byte {
 // appendRow needs l.mu.
 func (l *Lane) appendRow(h *held, row *catalog.Row, record []byte) {
 	h.logged.Store(row)
-	h.loggedAt = l.Log.AppendWith(wal.Unhurried, record)
+	h.loggedAt = l.Log.Append(record)
 }
 
 // logRows has a tablet's row go into the log before the first write that rests on it. It needs l.mu.

@@ -15,6 +15,7 @@ const (
 	oracle    = "TestExpiryUnderRandomClocks"
 	twoSyncs  = "TestTheAnswerToAWriteComesAfterTwoSyncs"
 
+	journalLoss  = "TestWhatAJournalHasLostIsWaitedFor"
 	lostRelay    = "TestALostRelayCostsLessThanASecondAndAppliesNothingTwice"
 	relayedLate  = "TestAKilledWritersRelayedWriteUndoesNobodysNext"
 	relayedOrder = "TestARelayedBatchKeepsEachRowsOrderAndEachEntrysOutcome"
@@ -23,9 +24,39 @@ const (
 
 var mutants = []mutant{
 	{
-		"skip the fsync", "internal/storage/store/segment.go",
+		"skip the fsync", "internal/storage/store/appender.go",
 		"a.file.Sync()", "nil",
 		[]string{twoSyncs, schedules},
+	},
+	{
+		"skip the journal's sync", "internal/storage/journal/journal.go",
+		"w.records.Sync()", "nil",
+		[]string{"TestAPowerCutAtEachStepOfAJournalLosesNoWrite"},
+	},
+	{
+		"skip the sync of the journal's mark", "internal/storage/journal/journal.go",
+		"w.mark.Sync()", "nil",
+		[]string{journalLoss},
+	},
+	{
+		"believe a node whose journal cannot be read", "internal/storage/store/checkpoint.go",
+		"failure != nil && unmarked", "false && unmarked",
+		[]string{journalLoss},
+	},
+	{
+		"remove a journal whose segments are not synced", "internal/storage/store/checkpoint.go",
+		"!a.save(end)", "end < 0",
+		[]string{"TestAnIdleNodeHasNoJournal"},
+	},
+	{
+		"replay a journal without a sync", "internal/storage/store/checkpoint.go",
+		"out.sync()", "nil",
+		[]string{"TestAPowerCutAtEachStepOfAJournalsReplayLosesNoWrite"},
+	},
+	{
+		"acknowledge a journal's record before the bytes that it follows", "internal/storage/store/commit.go",
+		"own.from <= max(own.segment.synced, g.lengths[own.name])", "true",
+		[]string{"TestLargeRecordsAmongJournaledOnesOutlastAPowerCut"},
 	},
 	{
 		"acknowledge after one copy", "internal/storage/wal/writer.go",
