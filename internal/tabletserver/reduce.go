@@ -99,7 +99,7 @@ func (r *reduction) prepare(account *charge.Account) (err error) {
 	r.options = tablet.ScanOptions{Once: request.Once, Wanted: request.Filter.Bounds()}
 	switch {
 	case request.Reduction == wire.CountRows:
-		r.folder.Reducer, r.options.Once = &r.counter, true
+		r.folder.Reducer, r.options.Once = &r.counter, true // Which also makes it bulk work.
 	case request.Reduction == wire.LastRows:
 		r.folder.Reducer, r.options.Reverse = &r.last, true
 	case request.Reduction == wire.BucketSeries && request.Series != nil:

@@ -56,7 +56,7 @@ func TestNarrowedValuesHaveTheirFieldAndRowsAreCounted(t *testing.T) {
 func TestNarrowedTextHasItsFieldAndNarrowedCellsTheirValues(t *testing.T) {
 	var built Block
 	for row := range 300 {
-		record := fmt.Appendf(nil, "serial: KLMNOP%c%cQRSTUVWX, and then a long and fixed ending", 'A'+row/23, 'A'+row%23)
+		record := fmt.Appendf(nil, "serial: KLMNOP%c%cQRSTUVWX, and then a long and fixed ending", 'A'+row%299/23, 'A'+row%23)
 		for q, value := range [][]byte{record, fmt.Appendf(nil, `{"id":"%016x","n":%d,"tag":"%s"}`, row*7919, 1000+row, record[8:24]), fmt.Append(nil, row)} {
 			built.Add(&cell.Cell{Row: fmt.Appendf(nil, "%04d", row), Family: []byte("f"), Qualifier: []byte{byte(q)}, Value: value, Kind: cell.Put})
 		}

@@ -37,9 +37,6 @@ type ReduceRequest struct {
 	Spare int `cbor:"7,keyasint,omitempty"`
 }
 
-// Bulk reports whether the call is one that nobody expects to be quick.
-func (r *ReduceRequest) Bulk() bool { return r.Reduction == CountRows || r.Once }
-
 // ReduceReply reduces exactly those rows that its Outcomes say have been dealt with. So a caller that takes
 // each reply whole or not at all, and asks again for the rest, counts no row twice and skips none.
 type ReduceReply struct {
