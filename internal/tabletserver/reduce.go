@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/base/charge"
@@ -40,7 +41,7 @@ type reduction struct {
 
 	// The folder's Reducer is one of these.
 	counter  reduce.Counter
-	last     reduce.FirstRows
+	last     *reduce.FirstRows
 	bucketer *reduce.Bucketer
 
 	late    [][]byte // For the next ranges of LastRows, from LateBufferedRows of the open snapshot.
@@ -53,12 +54,16 @@ type reduction struct {
 	counted  int64                   // The cells of those that are closed.
 }
 
+var lastRows = sync.Pool{New: func() any { return new(reduce.FirstRows) }}
+
 func (s *server) reduce(ctx context.Context, request *wire.ReduceRequest) (*wire.ReduceReply, error) {
 	l, err := s.dataLane(request.Table)
 	if err != nil {
 		return nil, err
 	}
-	r := &reduction{request: request}
+	r := &reduction{request: request, last: lastRows.Get().(*reduce.FirstRows)}
+	defer lastRows.Put(r.last)
+	r.last.Cells.Reset()
 	if r.filter, err = compileLimited(ctx, request.Filter, filterGrace); err != nil {
 		return nil, err
 	}
@@ -101,7 +106,7 @@ func (r *reduction) prepare(account *charge.Account) (err error) {
 	case request.Reduction == wire.CountRows:
 		r.folder.Reducer, r.options.Once = &r.counter, true // Which also makes it bulk work.
 	case request.Reduction == wire.LastRows:
-		r.folder.Reducer, r.options.Reverse = &r.last, true
+		r.folder.Reducer, r.options.Reverse = r.last, true
 	case request.Reduction == wire.BucketSeries && request.Series != nil:
 		if r.bucketer, err = reduce.NewBucketer(request.Series, account); err != nil {
 			return err
@@ -146,7 +151,7 @@ func (r *reduction) run(ctx context.Context) (*wire.ReduceReply, error) {
 	}
 	reply.Rows = r.counter.Rows
 	if r.last.Cells.Len() > 0 {
-		reply.Cells = r.last.Cells.Encode(nil, block.Raw)
+		reply.Cells = r.last.Cells.Encode(make([]byte, 0, r.last.Cells.Size()+256), block.Raw)
 	}
 	if r.bucketer != nil {
 		reply.Buckets = r.bucketer.Encode()

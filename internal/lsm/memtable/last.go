@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/terntables/tern/internal/base/prefetch"
@@ -32,8 +33,14 @@ func (s *Snapshot) runsWith(r keys.Range) (_ [][]entry, all bool) {
 // may be one that is deleted. The rows are valid until the snapshot is closed, and scans from them on are quick.
 func (s *Snapshot) LateRows(ranges []keys.Range, rows [][]byte, o sstable.ScanOptions) {
 	s.findTails(len(ranges))
-	runs := append(slices.Clip(s.runs), s.tailNear(ranges))
-	searches := s.searchAll(runs, ranges)
+	runs := append(append(make([][]entry, 0, 4*fanIn), s.runs...), s.tailNear(ranges))
+	scratch := searchLists.Get().(*[]search)
+	searches := s.searchAll((*scratch)[:0], runs, ranges)
+	defer func() {
+		clear(searches)
+		*scratch = searches
+		searchLists.Put(scratch)
+	}()
 	short := make([][]entry, 0, 2*len(ranges))
 	s.ends = make([]end, 0, len(ranges))
 	for i, r := range ranges {
@@ -82,13 +89,13 @@ func (s *Snapshot) tailNear(ranges []keys.Range) []entry {
 			marked[slot] = true
 		}
 	}
-	list := make([]entry, 0, 8*len(ranges))
+	list := make([]entry, 0, 256)
 	for i := range s.tail {
 		if e := &s.tail[i]; marked[min((e.hi-least)>>shift, 1<<slotBits)] && e.address() < s.limit {
 			list = append(list, *e)
 		}
 	}
-	return s.sorted(list)
+	return s.sorted(append([]entry(nil), list...)) // The list itself then stays on the stack.
 }
 
 // search looks for where a range ends in a run.
@@ -109,12 +116,13 @@ func (q *search) from(start *entry) []entry {
 	return q.run[:q.at]
 }
 
-// searchAll returns the searches of each range in each run, ended.
+var searchLists = sync.Pool{New: func() any { return new([]search) }}
+
+// searchAll fills an empty list with the searches of each range in each run, ended.
 //
 // Nearly every step of a binary search in a long run misses the processor's cache. So all the
 // searches take each step together, and their misses overlap.
-func (s *Snapshot) searchAll(runs [][]entry, ranges []keys.Range) []search {
-	searches := make([]search, 0, len(ranges)*len(runs))
+func (s *Snapshot) searchAll(searches []search, runs [][]entry, ranges []keys.Range) []search {
 	for _, r := range ranges {
 		end := s.endOf(r)
 		for _, run := range runs {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/base/errs"
@@ -94,19 +95,24 @@ func (s *Buckets) at(start int64) (*Bucket, error) {
 	if i, ok := s.places[start]; ok {
 		return &s.list[i], nil
 	}
+	if s.places != nil {
+		s.places[start] = int32(n)
+	}
+	return s.add(start, max(n, 128))
+}
+
+// add appends a bucket. If the list is full, it makes room for so many more.
+func (s *Buckets) add(start int64, more int) (*Bucket, error) {
+	n := len(s.list)
 	if n == MaxBuckets {
 		return nil, errs.New(errs.Invalid, "the series has over %d buckets: make them wider, or ask for a shorter time", MaxBuckets)
 	}
-	if n == cap(s.list) {
+	if more = min(more, MaxBuckets-n); n == cap(s.list) {
 		const copies = 4 // The list, its map, and the answer before and after it is framed.
-		more := min(max(3*n, 64), MaxBuckets-n)
 		if err := s.memory.Fit((n+more)*bucketBytes, copies); err != nil {
 			return nil, err
 		}
 		s.list = slices.Grow(s.list, more)
-	}
-	if s.places != nil {
-		s.places[start] = int32(n)
 	}
 	s.list = append(s.list, Bucket{Start: start, Min: math.Inf(1), Max: math.Inf(-1)})
 	return &s.list[n], nil
@@ -127,31 +133,36 @@ func (s *Buckets) Encode() []byte {
 	return out
 }
 
-// Merge adds an encoded set.
+// Merge adds an encoded set to one that only Merge has made, and keeps that in order.
 func (s *Buckets) Merge(encoded []byte) error {
 	if len(encoded)%bucketBytes != 0 {
 		return errs.New(errs.Corrupt, "an answer has %d bytes of buckets, which take %d each", len(encoded), bucketBytes)
 	}
+	known := len(s.list)
 	for fields := range slices.Chunk(encoded, bucketBytes) {
 		whole := func(i int) int64 { return int64(binary.LittleEndian.Uint64(fields[8*i:])) }
 		float := func(i int) float64 { return math.Float64frombits(uint64(whole(i))) }
-		b, err := s.at(whole(0))
-		if err != nil {
-			return err
+		i := sort.Search(known, func(i int) bool { return s.list[i].Start >= whole(0) })
+		if i == known || s.list[i].Start != whole(0) {
+			i = len(s.list)
+			if _, err := s.add(whole(0), max(i, len(encoded)/bucketBytes)); err != nil {
+				return err
+			}
 		}
+		b := &s.list[i]
 		b.Count, b.NotNumbers = b.Count+whole(1), b.NotNumbers+whole(2)
 		b.Min, b.Max = min(b.Min, float(3)), max(b.Max, float(4))
 		b.sum, b.hugeSum = b.sum+float(5), b.hugeSum+float(6)
 	}
+	if len(s.list) > known {
+		slices.SortFunc(s.list, func(a, b Bucket) int { return cmp.Compare(a.Start, b.Start) })
+	}
 	return nil
 }
 
-// Finish returns the buckets that have a number, oldest first, and how many cells of all
+// Finish returns the merged buckets that have a number, oldest first, and how many cells of all
 // the buckets held none. The set is of no further use.
 func (s *Buckets) Finish() (buckets []Bucket, notNumbers int64) {
-	if s.places != nil {
-		slices.SortFunc(s.list, func(a, b Bucket) int { return cmp.Compare(a.Start, b.Start) })
-	}
 	for i := range s.list {
 		notNumbers += s.list[i].NotNumbers
 	}
