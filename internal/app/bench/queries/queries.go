@@ -113,9 +113,9 @@ func (r *run) runCounting(ctx context.Context) (err error) {
 	return err
 }
 
-// runAtRest asks one kind after another, with the main job stopped.
+// runAtRest asks one kind after another, back to back, with the main job stopped.
 func (r *run) runAtRest(ctx context.Context) error {
-	const gap = 10 * time.Millisecond
+	const gap = time.Microsecond
 	length := min(scenario.Duration(r.seconds), time.Second)
 	jobs := []scenario.Job{r.live.checkAtRest, r.repeat(r.live.askLatest, &r.idleLatest, gap, length), r.repeat(r.warm(r.month.ask), &r.idleSeries, gap, length)}
 	if len(r.month.sites) > 0 {
