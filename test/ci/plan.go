@@ -138,7 +138,8 @@ func (p planner) test(step string, pkg goPackage, t goTest) *job {
 	if !slices.Equal(p.steps, []string{"test"}) && pkg.uses["Program"] { // The README's command needs only Go.
 		j.needs = append(j.needs, p.task("install_tools"))
 		if pkg.dir == ingest {
-			j.needs, j.env = append(j.needs, p.task("install_ingest")), append(j.env, "TERN_INSTALLED=1")
+			plain, path := p.program(false) // These tests look for races in the bridge, and others do in the nodes.
+			j.needs, j.env = append(j.needs, p.task("install_ingest"), plain), append(j.env, "TERN_INSTALLED=1", "TERN_NODE_BINARY="+path)
 		}
 	}
 	if (step == "python" || step == "bugs") && strings.Contains(t.name, "Python") {

@@ -3,6 +3,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -187,7 +188,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB, o local.Options) *rig {
-	o.Binary, o.Dir = testkit.Program(t), t.TempDir()
+	o.Binary, o.Dir = cmp.Or(os.Getenv("TERN_NODE_BINARY"), testkit.Program(t)), t.TempDir()
 	cluster, err := local.Start(t.Context(), o)
 	testkit.Check(t, err)
 	r := &rig{TB: t, cluster: cluster, dir: t.TempDir(), env: []string{"TERN_CLUSTER=" + cluster.ManifestPath()}}
