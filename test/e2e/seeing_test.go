@@ -34,9 +34,9 @@ func TestAlertsAndDocumentsNameTheMetricsThatExist(t *testing.T) {
 	c.tern("put", "sentinel", "k", "none:q=v").fails()
 	c.tern("table", "create", "sentinel", "f").fails()
 	var series string
-	eventually(t, "the leader has looked", func() bool {
+	eventually(t, "the leader has looked at the tablets and the storage nodes", func() bool {
 		series = strings.Join(c.scrape(), "\n")
-		return strings.Contains(series, "tern_cluster_tablets")
+		return strings.Contains(series, "tern_cluster_tablets") && strings.Contains(series, "tern_cluster_unconfirmed_folder")
 	})
 	if strings.Contains(series, "sentinel") {
 		t.Errorf("a label names a table or a key:\n%s", series)
