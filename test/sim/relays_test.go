@@ -298,6 +298,7 @@ func TestARelayedWriteOfAGatewayNeedsItsCallerAndItsLease(t *testing.T) {
 		"its caller has given up unheard": func(st *relayStage, ctx context.Context) context.Context {
 			asked := time.Now()
 			st.must(put(client.WithCaller(ctx, asked, func(context.Context) error { return nil }), st.writer, "a", "new"))
+			time.Sleep(20 * time.Millisecond) // More than a reading lags.
 			return client.WithCaller(ctx, asked, func(context.Context) error { return errs.New(errs.Busy, "no answer to a ping") })
 		},
 		"it has lost its lease": func(st *relayStage, ctx context.Context) context.Context {
