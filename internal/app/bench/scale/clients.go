@@ -134,7 +134,8 @@ func (r *run) learnTablets(ctx context.Context, learners []load.Store) error {
 	}
 	slices.Sort(tablets)
 	slices.Reverse(tablets)
-	return parallel.Times(ctx, learnersAtOnce, len(learners), func(ctx context.Context, i int) error {
+	// The reads must leave no connections: a writer has none to most servers, and this process could not hold them all.
+	return parallel.Times(rpc.Rare(ctx), learnersAtOnce, len(learners), func(ctx context.Context, i int) error {
 		first := rand.N(len(tablets))                      // Otherwise they would all queue at one server of the catalog.
 		short := []int{r.tablets - 1, max(r.tablets-2, 0)} // A client's first two look-ups are short.
 		for _, tablet := range slices.Concat(short, tablets[first:], tablets[:first]) {
