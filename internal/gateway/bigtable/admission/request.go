@@ -19,7 +19,8 @@ import (
 // selfDecoding is a request that is not left to the generated code.
 type selfDecoding interface {
 	// Decode keeps nothing that points into encoded. Unknown fields are the request's own affair.
-	Decode(encoded []byte) error
+	// It calls admit before it takes much more memory than encoded has, and stops unless that agrees.
+	Decode(encoded []byte, admit func() bool) error
 }
 
 // RecvMsg takes room for a message before it lets the caller send it.
@@ -41,10 +42,12 @@ func (c *call) RecvMsg(message any) error {
 	}
 	defer buffer.Free()
 	c.requestBytes = size
-	if err := c.admit(encoded, message.(proto.Message)); err != nil {
-		return err
+	if size > smallBytes {
+		if err := c.checkRight(encoded); err != nil {
+			return err
+		}
 	}
-	if err := decode(encoded, message.(proto.Message)); err != nil {
+	if err := c.decode(encoded, message.(proto.Message)); err != nil {
 		return err
 	}
 	if err := c.server.checkInstances(message); err != nil {
@@ -57,11 +60,18 @@ func (c *call) RecvMsg(message any) error {
 }
 
 // decode refuses a request that is not wholly understood.
-func decode(encoded []byte, request proto.Message) (err error) {
+func (c *call) decode(encoded []byte, request proto.Message) (err error) {
+	var refusal error
+	admit := func() bool { refusal = c.admit(encoded, request); return refusal == nil }
 	if own, ok := request.(selfDecoding); ok {
-		err = own.Decode(encoded)
-	} else if err = proto.Unmarshal(encoded, request); err == nil {
-		return translate.CheckKnownDeeply(request.ProtoReflect())
+		err = own.Decode(encoded, admit)
+	} else if admit() {
+		if err = proto.Unmarshal(encoded, request); err == nil {
+			return translate.CheckKnownDeeply(request.ProtoReflect())
+		}
+	}
+	if refusal != nil {
+		return refusal
 	}
 	if err != nil {
 		return status.Errorf(codes.Internal, "the request cannot be parsed: %v", err) // As gRPC has it.
@@ -72,7 +82,7 @@ func decode(encoded []byte, request proto.Message) (err error) {
 // admit takes what a request needs beside its bytes, before it is decoded.
 func (c *call) admit(encoded []byte, request proto.Message) error {
 	copies := copiedKeys(c.Method, encoded)
-	if len(encoded) > smallBytes || copies > smallBytes {
+	if len(encoded) <= smallBytes && copies > smallBytes {
 		if err := c.checkRight(encoded); err != nil {
 			return err
 		}

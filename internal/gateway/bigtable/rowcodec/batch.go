@@ -45,23 +45,28 @@ func (b *Batch) Add(e translate.Entry) error {
 
 // addCells appends an entry that has been built in b.scratch.
 func (b *Batch) addCells(cells []cell.Cell) {
-	for i := range cells {
-		b.cells.Add(&cells[i])
-	}
+	b.addRow(cells)
 	clear(cells) // They point into the request, which the batch outlives.
-	b.scratch, b.entries = cells, append(b.entries, len(cells))
+	b.scratch = cells
 }
 
-// addPuts is Add for an encoded entry, if all that it does is to set cells, no
-// more than the limit, and nothing is wrong with it. It returns how many it has added.
-func (b *Batch) addPuts(entry fields, limit int) int {
-	cells := readPuts(b.scratch[:0], entry.bytes(entryKeyTag), &entry, entryMutationTag, limit, cell.MaxRowBytes)
-	if len(cells) == 0 || len(entry) > 0 {
-		clear(cells)
-		return 0
+func (b *Batch) addRow(cells []cell.Cell) {
+	b.cells.Add(&cells[0])
+	for i := 1; i < len(cells); i++ {
+		b.cells.AddToRow(&cells[i])
 	}
-	b.addCells(cells)
-	return len(cells)
+	b.entries = append(b.entries, len(cells))
+}
+
+// readEntry returns the cells of an encoded entry, in b.scratch, if all that it does is to set
+// them, they are no more than the limit, and nothing is wrong with it.
+func (b *Batch) readEntry(entry fields, limit int) []cell.Cell {
+	cells := readPuts(b.scratch[:0], entry.bytes(entryKeyTag), &entry, entryMutationTag, limit, cell.MaxRowBytes)
+	if len(entry) > 0 {
+		clear(cells)
+		return nil
+	}
+	return cells
 }
 
 // readPuts takes a row's mutations, which have a tag, from the front of a message. It returns them in the memory of

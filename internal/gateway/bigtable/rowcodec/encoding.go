@@ -42,6 +42,9 @@ const (
 	chunkQualifierTag  = 3<<3 | bytesTag
 	chunkTimestampTag  = 4<<3 | varintTag
 	chunkValueTag      = 6<<3 | bytesTag
+	chunkLabelTag      = 5<<3 | bytesTag
+	chunkValueSizeTag  = 7<<3 | varintTag
+	chunkResetTag      = 8<<3 | varintTag
 	chunkCommitTag     = 9<<3 | varintTag
 	wrapperContentsTag = 1<<3 | bytesTag
 )
@@ -106,6 +109,11 @@ func putHeader(out []byte, at int, tag byte, size int) int {
 	}
 	out[at+1] = byte(size)
 	return at + 2
+}
+
+func putBytes(out []byte, at int, tag byte, contents []byte) int {
+	at = putHeader(out, at, tag, len(contents))
+	return at + copy(out[at:], contents)
 }
 
 // putWrapped writes a BytesValue or a StringValue.

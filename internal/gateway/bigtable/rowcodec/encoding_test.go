@@ -12,6 +12,7 @@ import (
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
@@ -49,7 +50,7 @@ func encodedRequests(t testing.TB) (all [][]byte) {
 func compareDecoders(t *testing.T, encoded []byte) {
 	var want pb.MutateRowsRequest
 	got := &Request{Batch: new(Batch)}
-	gotErr, wantErr := got.Decode(slices.Clone(encoded)), proto.Unmarshal(encoded, &want)
+	gotErr, wantErr := got.Decode(slices.Clone(encoded), func() bool { return true }), proto.Unmarshal(encoded, &want)
 	if (gotErr == nil) != (wantErr == nil) {
 		t.Fatalf("%q: got %v, want %v", encoded, gotErr, wantErr)
 	}
@@ -83,6 +84,34 @@ func compareDecoders(t *testing.T, encoded []byte) {
 	}
 }
 
+func TestOnlyEntriesThatMaySwellAskForRoom(t *testing.T) {
+	put := func(bytes int) *pb.Mutation {
+		return &pb.Mutation{Mutation: &pb.Mutation_SetCell_{SetCell: &pb.Mutation_SetCell{Value: make([]byte, bytes)}}}
+	}
+	for name, c := range map[string]struct {
+		entries, keyBytes, mutations int
+		mutation                     *pb.Mutation
+		asks                         bool
+	}{
+		"readings":       {2000, 20, 5, put(20), false},
+		"a large row":    {1, 20, 100, put(1 << 16), false},
+		"tiny entries":   {50_000, 1, 1, put(0), true},
+		"copied keys":    {10, 4000, 100, put(0), true},
+		"many mutations": {1, 1, 50_000, put(20), true},
+		"other entries":  {1, 1, 1, &pb.Mutation{Mutation: &pb.Mutation_DeleteFromRow_{}}, true},
+	} {
+		entry := &pb.MutateRowsRequest_Entry{RowKey: make([]byte, c.keyBytes), Mutations: slices.Repeat([]*pb.Mutation{c.mutation}, c.mutations)}
+		encoded := marshal(t, &pb.MutateRowsRequest{Entries: slices.Repeat([]*pb.MutateRowsRequest_Entry{entry}, c.entries)})
+		for _, granted := range []bool{false, true} {
+			r, asked := &Request{Batch: new(Batch)}, 0
+			err := r.Decode(encoded, func() bool { asked++; return granted })
+			if whole := granted || !c.asks; asked > 1 || (asked == 1) != c.asks || (err == nil) != whole || (r.Batch.Len() == c.entries) != whole {
+				t.Errorf("%s: asked %d times, and decoded %d entries (%v)", name, asked, r.Batch.Len(), err)
+			}
+		}
+	}
+}
+
 func FuzzEntries(f *testing.F) {
 	for _, encoded := range encodedRequests(f) {
 		f.Add(encoded)
@@ -110,6 +139,62 @@ type sink interface {
 	Restart() error
 }
 
+// generatedWriter makes the chunks of a whole scan in the plainest way, for generated code to encode.
+type generatedWriter struct {
+	all                    pb.ReadRowsResponse
+	returned               tally
+	cells                  int64 // Of the open row.
+	row, family, qualifier string
+}
+
+func (g *generatedWriter) Cells(s block.Span) error {
+	for i := s.From; i < s.To; i++ {
+		var c cell.Cell
+		if s.Block.Cell(i, &c); string(c.Row) != g.row {
+			_ = g.Whole(nil)
+		}
+		chunk := &pb.ReadRowsResponse_CellChunk{TimestampMicros: c.Timestamp}
+		if g.cells == 0 {
+			chunk.RowKey = c.Row
+		}
+		if g.cells == 0 || string(c.Family) != g.family {
+			chunk.FamilyName = wrapperspb.String(string(c.Family))
+		}
+		if chunk.FamilyName != nil || string(c.Qualifier) != g.qualifier {
+			chunk.Qualifier = wrapperspb.Bytes(c.Qualifier)
+		}
+		label, value := c.Label()
+		if len(label) > 0 {
+			chunk.Labels = []string{string(label)}
+		}
+		from := 0
+		for to := chunkEnd(value, 0); to < len(value); from, to = to, chunkEnd(value, to) {
+			chunk.Value, chunk.ValueSize = value[from:to], int32(len(value))
+			g.all.Chunks, chunk = append(g.all.Chunks, chunk), new(pb.ReadRowsResponse_CellChunk)
+		}
+		chunk.Value = value[from:]
+		g.all.Chunks, g.cells = append(g.all.Chunks, chunk), g.cells+1
+		g.row, g.family, g.qualifier = string(c.Row), string(c.Family), string(c.Qualifier)
+	}
+	return nil
+}
+
+func (g *generatedWriter) Whole(*keys.Range) error {
+	if g.cells > 0 {
+		g.all.Chunks[len(g.all.Chunks)-1].RowStatus = &pb.ReadRowsResponse_CellChunk_CommitRow{CommitRow: true}
+		g.returned, g.cells = tally{g.returned.rows + 1, g.returned.cells + g.cells}, 0
+	}
+	return nil
+}
+
+func (g *generatedWriter) Restart() error {
+	if g.cells > 0 {
+		reset := &pb.ReadRowsResponse_CellChunk{RowStatus: &pb.ReadRowsResponse_CellChunk_ResetRow{ResetRow: true}}
+		g.all.Chunks, g.cells = append(g.all.Chunks, reset), 0
+	}
+	return nil
+}
+
 // playScan gives a sink a scan that depends only on the seed.
 func playScan(t *testing.T, seed uint64, to sink) {
 	d := rand.New(rand.NewPCG(seed, 0))
@@ -122,8 +207,8 @@ func playScan(t *testing.T, seed uint64, to sink) {
 		for range 1 + d.IntN(40) {
 			row += d.IntN(2)
 			c := cell.Cell{
-				Kind: cell.Put, Row: fmt.Appendf(nil, "%04d", row), Family: some(1, 1, 1, 64), Qualifier: some(0, 1, 1, 124+d.IntN(6)),
-				Value: some(0, 1, 90+d.IntN(50), 16300+d.IntN(100)), Timestamp: int64(d.Uint64() >> d.IntN(65)),
+				Kind: cell.Put, Row: fmt.Appendf(nil, "%04d", row), Family: some(1, 1, 1, 64), Qualifier: some(0, 1, 1, 36+d.IntN(6), 124+d.IntN(6)),
+				Value: some(0, 1, 90+d.IntN(50), 16200+d.IntN(200)), Timestamp: int64(d.Uint64() >> d.IntN(65)),
 			}
 			switch d.IntN(60) {
 			case 0:
@@ -148,11 +233,8 @@ func playScan(t *testing.T, seed uint64, to sink) {
 
 // compareEncoders checks that chunks made by hand are, byte for byte, those of generated code.
 func compareEncoders(t *testing.T, seed uint64) {
-	var got, want []byte
-	plain := &rowWriter{maxRowBytes: SplitRowBytes, response: new(response), send: func(r *pb.ReadRowsResponse) (err error) {
-		want, err = proto.MarshalOptions{}.MarshalAppend(want, r)
-		return err
-	}}
+	var got []byte
+	plain := new(generatedWriter)
 	var w Writer
 	w.start(func(m any) error {
 		encoded, ok := m.([]byte)
@@ -161,18 +243,20 @@ func compareEncoders(t *testing.T, seed uint64) {
 		}
 		var r pb.ReadRowsResponse
 		testkit.Check(t, proto.Unmarshal(encoded, &r))
-		if n := len(r.Chunks); n > 0 && (r.Chunks[n-1].RowStatus == nil || r.LastScannedRowKey != nil) || ok && len(encoded) > 3*responseBytes {
+		oneRow := slices.IndexFunc(r.Chunks, func(c *pb.ReadRowsResponse_CellChunk) bool { return c.RowStatus != nil }) == len(r.Chunks)-1
+		if n := len(r.Chunks); n > 0 && (r.Chunks[n-1].RowStatus == nil || r.LastScannedRowKey != nil) || len(encoded) > 3*responseBytes && !oneRow {
 			t.Errorf("seed %d: a response of %d bytes is too long, or ends badly", seed, len(encoded))
 		}
-		got = append(got, encoded...)
+		if len(r.Chunks) > 0 {
+			got = append(got, encoded...)
+		}
 		return nil
 	}, SplitRowBytes)
-	plain.reportProgress(keys.Set{{}}, false)
-	w.rows.reportProgress(keys.Set{{}}, false)
+	w.ReportProgress(keys.Set{{}}, false)
 	playScan(t, seed, plain)
 	playScan(t, seed, &w)
-	if !bytes.Equal(got, want) || w.rows.returned != plain.returned {
-		t.Fatalf("seed %d: got %d bytes and %v, want %d and %v", seed, len(got), w.rows.returned, len(want), plain.returned)
+	if want := marshal(t, &plain.all); !bytes.Equal(got, want) || w.returned != plain.returned {
+		t.Fatalf("seed %d: got %d bytes and %v, want %d and %v", seed, len(got), w.returned, len(want), plain.returned)
 	}
 }
 
@@ -184,47 +268,43 @@ func FuzzChunks(f *testing.F) {
 }
 
 func BenchmarkCoding(b *testing.B) {
-	const rows = 4320
+	b.Run("one column", func(b *testing.B) { benchmarkCoding(b, []string{"reading"}, 64) })
+	b.Run("five columns", func(b *testing.B) {
+		benchmarkCoding(b, []string{"fuel", "json", "lat", "lon", "speed"}, 4, 110, 9, 10, 3)
+	})
+}
+
+func benchmarkCoding(b *testing.B, columns []string, valueBytes ...int) {
+	const rows, rowsInSpan = 4320, 40
 	var day block.Block
 	req := new(pb.MutateRowsRequest)
 	for i := range rows {
-		c := cell.Cell{
-			Kind: cell.Put, Row: fmt.Appendf(nil, "device-0001#%012d", i), Family: []byte("f"), Qualifier: []byte("reading"),
-			Timestamp: 1.8e15 + int64(i)*1e6, Value: make([]byte, 64),
+		entry := &pb.MutateRowsRequest_Entry{RowKey: fmt.Appendf(nil, "device-0001#%012d", i)}
+		for j, column := range columns {
+			c := cell.Cell{
+				Kind: cell.Put, Row: entry.RowKey, Family: []byte("f"), Qualifier: []byte(column), Timestamp: 1.8e15 + int64(i)*1e6, Value: make([]byte, valueBytes[j]),
+			}
+			day.Add(&c)
+			set := &pb.Mutation_SetCell{FamilyName: "f", ColumnQualifier: c.Qualifier, TimestampMicros: c.Timestamp, Value: c.Value}
+			entry.Mutations = append(entry.Mutations, &pb.Mutation{Mutation: &pb.Mutation_SetCell_{SetCell: set}})
 		}
-		day.Add(&c)
-		set := &pb.Mutation_SetCell{FamilyName: "f", ColumnQualifier: c.Qualifier, TimestampMicros: c.Timestamp, Value: c.Value}
-		m := &pb.Mutation{Mutation: &pb.Mutation_SetCell_{SetCell: set}}
-		req.Entries = append(req.Entries, &pb.MutateRowsRequest_Entry{RowKey: c.Row, Mutations: []*pb.Mutation{m}})
+		req.Entries = append(req.Entries, entry)
 	}
 	encoded, discard := marshal(b, req), func(any) error { return nil }
 	var w Writer
 	var gathered Batch
-	generated := &rowWriter{maxRowBytes: SplitRowBytes, response: new(response), send: func(r *pb.ReadRowsResponse) (err error) {
-		w.unsent, err = proto.MarshalOptions{}.MarshalAppend(w.unsent[:0], r)
-		return err
-	}}
 	for name, work := range map[string]func() error{
-		"chunks by generated code": func() error {
-			return cmp.Or(generated.Cells(block.Span{Block: &day, To: rows}), generated.Whole(nil))
-		},
-		"entries by generated code": func() error {
-			gathered.reset()
-			var decoded pb.MutateRowsRequest
-			err := proto.Unmarshal(encoded, &decoded)
-			for _, e := range decoded.Entries {
-				err = cmp.Or(err, gathered.Add(e))
-			}
-			return err
-		},
-		"chunks": func() error {
+		"chunks": func() (err error) {
 			w.start(discard, SplitRowBytes)
-			return cmp.Or(w.Cells(block.Span{Block: &day, To: rows}), w.Whole(nil))
+			for from, n := 0, rowsInSpan*len(columns); from < day.Len() && err == nil; from += n {
+				err = w.Cells(block.Span{Block: &day, From: from, To: from + n})
+			}
+			return cmp.Or(err, w.Whole(nil))
 		},
 		"entries": func() error {
 			gathered.reset()
 			r := &Request{Batch: &gathered}
-			return cmp.Or(r.Decode(encoded), r.SendResults(nil, discard))
+			return cmp.Or(r.Decode(encoded, nil), r.SendResults(nil, discard))
 		},
 	} {
 		b.Run(name, func(b *testing.B) {

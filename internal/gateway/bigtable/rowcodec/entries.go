@@ -2,6 +2,7 @@ package rowcodec
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -21,10 +22,20 @@ type Request struct {
 	entries, mutations int
 	refusals           []error // By index, up to the last entry that is not in the batch.
 	told               errs.Refusals
+
+	admit     func() bool // Nil once it has been called.
+	allowance int         // What may be charged until then.
 }
 
-// Decode keeps nothing that points into encoded.
-func (r *Request) Decode(encoded []byte) error {
+// Everyday puts take little more memory than their bytes did. They are decoded without asking for room, until an entry has over
+// freeCells, or they have been charged more than the request's size: for each entry and each cell, and for the copies of keys.
+const freeCells, entryCharge, cellCharge = 1024, 24, 4
+
+var errNoRoom = errors.New("there is no room to decode the request")
+
+// Decode keeps nothing that points into encoded. Before it decodes anything that may swell, it calls admit, once, and stops unless that agrees.
+func (r *Request) Decode(encoded []byte, admit func() bool) error {
+	r.admit, r.allowance = admit, len(encoded)
 	var others []byte
 	for f := fields(encoded); len(f) > 0; {
 		entry := f.bytes(requestEntryTag)
@@ -50,8 +61,21 @@ func (r *Request) Decode(encoded []byte) error {
 }
 
 func (r *Request) decodeEntry(encoded []byte) error {
-	if n := r.Batch.addPuts(encoded, cell.MaxMutations-r.mutations); n > 0 {
-		r.mutations += n
+	limit := cell.MaxMutations - r.mutations
+	if r.admit != nil {
+		limit = min(limit, freeCells)
+	}
+	cells := r.Batch.readEntry(encoded, limit)
+	if admit := r.admit; admit != nil && !r.charge(cells) {
+		clear(cells)
+		if r.admit = nil; !admit() {
+			return errNoRoom
+		}
+		return r.decodeEntry(encoded)
+	}
+	if len(cells) > 0 {
+		r.mutations += len(cells)
+		r.Batch.addCells(cells)
 		return nil
 	}
 	var entry bigtablepb.MutateRowsRequest_Entry
@@ -66,6 +90,15 @@ func (r *Request) decodeEntry(encoded []byte) error {
 		r.refusals[r.entries] = r.told.Share(err)
 	}
 	return nil
+}
+
+// charge reports whether an entry is of puts, and within the allowance.
+func (r *Request) charge(puts []cell.Cell) bool {
+	if len(puts) == 0 {
+		return false
+	}
+	r.allowance -= entryCharge + len(puts)*cellCharge + (len(puts)-1)*len(puts[0].Row)
+	return r.allowance >= 0
 }
 
 // Table says what is wrong with the request as a whole, or else names its table.

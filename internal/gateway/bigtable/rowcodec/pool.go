@@ -41,8 +41,9 @@ func (p *Pool) Writer(send func(any) error, maxRowBytes int) *Writer {
 
 // PutWriter takes back one that is no longer used.
 func (p *Pool) PutWriter(w *Writer) {
-	if w.rows.memory() <= maxPooledBytes {
-		w.send, w.rows.charged = nil, charge.Buffer{}
+	if cap(w.unsent) <= maxPooledBytes {
+		w.send, w.charged = nil, charge.Buffer{}
+		clear(w.columns[:cap(w.columns)])
 		p.writers.Put(w)
 	}
 }

@@ -23,7 +23,7 @@ func TestEntriesThatTheGatewayRefusesHoldLittle(t *testing.T) {
 	runtime.GC()
 	runtime.ReadMemStats(&before)
 	decoded := &Request{Batch: new(Batch)}
-	testkit.Check(t, decoded.Decode(encoded))
+	testkit.Check(t, decoded.Decode(encoded, func() bool { return true }))
 	runtime.GC()
 	runtime.ReadMemStats(&after)
 	if held := int64(after.HeapAlloc) - int64(before.HeapAlloc); held > 8*int64(len(encoded)) {

@@ -41,12 +41,7 @@ func (s *Single) ends(rest fields, profileTag byte) bool {
 func (s *Single) Row() []byte { return s.cells[0].Row }
 
 // AddSingle appends it as an entry.
-func (b *Batch) AddSingle(s *Single) {
-	for i := range s.cells {
-		b.cells.Add(&s.cells[i])
-	}
-	b.entries = append(b.entries, len(s.cells))
-}
+func (b *Batch) AddSingle(s *Single) { b.addRow(s.cells) }
 
 var acknowledged = appendResult(nil, 0, nil)
 

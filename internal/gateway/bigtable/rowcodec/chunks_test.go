@@ -15,10 +15,24 @@ import (
 	"github.com/terntables/tern/internal/model/keys"
 )
 
+// writerTo returns one whose responses are decoded by generated code.
+func writerTo(take func(*pb.ReadRowsResponse) error) *Writer {
+	return new(Pool).Writer(func(m any) error {
+		r, decoded := m.(*pb.ReadRowsResponse)
+		if !decoded {
+			r = new(pb.ReadRowsResponse)
+			if err := proto.Unmarshal(m.([]byte), r); err != nil {
+				return err
+			}
+		}
+		return take(r)
+	}, SplitRowBytes)
+}
+
 // transcript returns a writer, and a word for each chunk or report that it sends.
-func transcript() (*rowWriter, *[]string) {
+func transcript() (*Writer, *[]string) {
 	words := new([]string)
-	return &rowWriter{maxRowBytes: SplitRowBytes, response: new(response), send: func(r *pb.ReadRowsResponse) error {
+	return writerTo(func(r *pb.ReadRowsResponse) error {
 		for _, c := range r.Chunks {
 			word := fmt.Sprintf("%s/%s:%s", c.RowKey, c.FamilyName.GetValue(), c.Qualifier.GetValue())
 			switch {
@@ -35,7 +49,7 @@ func transcript() (*rowWriter, *[]string) {
 			*words = append(*words, "past-"+string(r.LastScannedRowKey))
 		}
 		return nil
-	}}, words
+	}), words
 }
 
 // span makes a cell of each three letters: row, family and qualifier.
@@ -64,13 +78,13 @@ func TestRestartResetsOnlyTheOpenRow(t *testing.T) {
 func TestResponsesEndWithRowsThatFitAndStayUnder4MiB(t *testing.T) {
 	const fits, tooLarge = 3 << 20, 9 << 20
 	var ends []string
-	w := &rowWriter{maxRowBytes: SplitRowBytes, response: new(response), send: func(r *pb.ReadRowsResponse) error {
+	w := writerTo(func(r *pb.ReadRowsResponse) error {
 		if size := proto.Size(r); size > 4<<20 {
 			t.Errorf("a response has %d bytes", size)
 		}
 		ends = append(ends, fmt.Sprintf("%s:%v", r.Chunks[0].RowKey, r.Chunks[len(r.Chunks)-1].GetCommitRow()))
 		return nil
-	}}
+	})
 	testkit.Check(t, w.Cells(span(responseBytes*2/5, "afx", "bfx", "bfy", "cfx", "cfy")))
 	testkit.Check(t, w.Cells(span(fits, "dfx", "efx")))
 	testkit.Check(t, w.Cells(span(1, "ffx")))
@@ -82,7 +96,7 @@ func TestResponsesEndWithRowsThatFitAndStayUnder4MiB(t *testing.T) {
 
 func TestProgressOnlyAdvances(t *testing.T) {
 	w, words := transcript()
-	w.reportProgress(keys.Set{{Start: []byte("b1")}}, false)
+	w.ReportProgress(keys.Set{{Start: []byte("b1")}}, false)
 	from := func(key string) { testkit.Check(t, w.Whole(&keys.Range{Start: []byte(key)})) }
 	from("c")
 	testkit.Check(t, w.Cells(span(1, "dfx")))
@@ -93,7 +107,7 @@ func TestProgressOnlyAdvances(t *testing.T) {
 	testkit.Equal(t, "forward", strings.Join(*words, " "), "d/f:x! past-e past-g4")
 
 	w, words = transcript()
-	w.reportProgress(keys.Set{{}}, true)
+	w.ReportProgress(keys.Set{{}}, true)
 	testkit.Check(t, w.Cells(span(1, "dfx")))
 	for _, end := range []string{"d", "c", "c"} {
 		testkit.Check(t, w.Whole(&keys.Range{End: []byte(end)}))
@@ -107,7 +121,7 @@ func TestALargeValueIsCutBetweenCharacters(t *testing.T) {
 		for shift := range utf8.UTFMax {
 			value := []byte(strings.Repeat("a", shift) + strings.Repeat(unit, 3*responseBytes))
 			var joined []byte
-			w := &rowWriter{maxRowBytes: SplitRowBytes, response: new(response), send: func(r *pb.ReadRowsResponse) error {
+			w := writerTo(func(r *pb.ReadRowsResponse) error {
 				for _, c := range r.Chunks {
 					if utf8.Valid(value) && !utf8.Valid(c.Value) || len(c.Value) > responseBytes {
 						t.Errorf("%q after %d bytes: the chunk at %d has %d bytes, or is no text", unit, shift, len(joined), len(c.Value))
@@ -115,7 +129,7 @@ func TestALargeValueIsCutBetweenCharacters(t *testing.T) {
 					joined = append(joined, c.Value...)
 				}
 				return nil
-			}}
+			})
 			b := new(block.Block)
 			b.Add(&cell.Cell{Kind: cell.Put, Row: []byte("a"), Family: []byte("f"), Value: value})
 			testkit.Check(t, w.Cells(block.Span{Block: b, To: 1}))
