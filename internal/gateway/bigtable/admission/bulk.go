@@ -276,7 +276,7 @@ func (m *merge) run(unsent error) {
 // write also reports whether the calls have had all their time, or have had to make way.
 func (m *merge) write() (outcomes []error, ended bool) {
 	from, r, s := m.connection, m.round, m.connection.server
-	first := r.calls[m.Members()[0]].Arrival
+	first := r.calls[m.Members()[0]].dating
 	streams := make(streams, 0, len(m.Members())) // Another's call, which this one shared, may ask after it has been freed.
 	for _, member := range m.Members() {
 		streams = append(streams, r.calls[member].Stream)

@@ -20,7 +20,7 @@ import (
 // arrival is a call whose headers have been read.
 type arrival struct {
 	*grpcconn.Stream
-	Arrival
+	dating
 	method *method
 }
 
@@ -127,7 +127,7 @@ func (c *call) run(from *connection, handlers any) (err error) {
 		defer func() { err = c.read.end(err) }()
 	} else {
 		var cancel context.CancelFunc
-		c.ctx, cancel = c.server.pulse.guard(c.ctx, c.server.Host, c.Arrival, from.checkCaughtUp)
+		c.ctx, cancel = c.server.pulse.guard(c.ctx, c.server.Host, c.dating, from.checkCaughtUp)
 		defer cancel()
 	}
 	if err := c.take(c.server.calls, 1); err != nil {

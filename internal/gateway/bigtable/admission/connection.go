@@ -102,7 +102,7 @@ type connection struct {
 
 func (c *connection) serve() {
 	s := c.server
-	defer s.pulse.Hold()()
+	defer s.pulse.hold()()
 	defer c.close()
 	_ = c.SetDeadline(time.Now().Add(greetingTimeout)) // It fails only on a socket that is closed.
 	var socket net.Conn = c
@@ -171,7 +171,7 @@ func (c *connection) Begin(stream *grpcconn.Stream) {
 		stream.End(unimplemented(stream.Method))
 		return
 	}
-	a.Arrival = c.server.pulse.Arrival()
+	a.dating = c.server.pulse.date()
 	a.since = earlier(a.since, c.behind().since)
 	if !c.hold(a) {
 		c.serveAlone(a)

@@ -42,11 +42,11 @@ type Host interface {
 	CheckInstance(schema.Instance) error
 }
 
-// Pulse notices when the process has stood still. The zero value is ready.
+// pulse notices when the process has stood still. The zero value is ready.
 //
 // It beats only while it is held. A connection that is made during an unwatched pause can carry no call from before its end,
 // provided that its caller waits to be greeted, as gRPC's do.
-type Pulse struct {
+type pulse struct {
 	last atomic.Pointer[beat] // Nil while nothing beats.
 
 	mu      sync.Mutex // Guards the fields below, and changes to last.
@@ -54,8 +54,8 @@ type Pulse struct {
 	stop    context.CancelFunc
 }
 
-// Hold keeps it beating until release is called. Each open connection holds it.
-func (p *Pulse) Hold() (release func()) {
+// hold keeps it beating until release is called. Each open connection holds it.
+func (p *pulse) hold() (release func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.holders++; p.holders == 1 {
@@ -84,7 +84,7 @@ type beat struct {
 }
 
 // run beats until ctx ends.
-func (p *Pulse) run(ctx context.Context, last beat) {
+func (p *pulse) run(ctx context.Context, last beat) {
 	type pause struct {
 		began time.Time
 		beats int // Until it has been caught up with.
@@ -119,7 +119,7 @@ func (p *Pulse) run(ctx context.Context, last beat) {
 }
 
 // now is the latest beat, with a pause that has only just ended, and that run has yet to see.
-func (p *Pulse) now() beat {
+func (p *pulse) now() beat {
 	last := p.last.Load()
 	if last == nil {
 		return beat{}
@@ -194,27 +194,23 @@ func (c *connection) checkCaughtUp() error {
 	return nil
 }
 
-// Arrival is what is known of when a request came.
-type Arrival struct {
+// dating is what is known of when a request came.
+type dating struct {
 	read  time.Time
 	since time.Time // The earliest moment at which it can have come.
 	beat  int
 }
 
-// Arrival is called as soon as a request has been read.
-func (p *Pulse) Arrival() Arrival {
+// date is called as soon as a request has been read.
+func (p *pulse) date() dating {
 	now, b := time.Now(), p.now()
-	return Arrival{now, earlier(now, b.since), b.number}
+	return dating{now, earlier(now, b.since), b.number}
 }
 
-// Guard returns the context for a request. Its deadline counts from the earliest moment at which the request can have
+// guard returns the context for a request. Its deadline counts from the earliest moment at which the request can have
 // come, and it permits changes only while the caller can still be waiting and the host, which may be nil, has not been fenced.
-func (p *Pulse) Guard(ctx context.Context, host Host, a Arrival) (context.Context, context.CancelFunc) {
-	return p.guard(ctx, host, a, func() error { return nil })
-}
-
-// guard is Guard with one more check before each change.
-func (p *Pulse) guard(ctx context.Context, host Host, a Arrival, check func() error) (context.Context, context.CancelFunc) {
+// It also asks check before each change.
+func (p *pulse) guard(ctx context.Context, host Host, a dating, check func() error) (context.Context, context.CancelFunc) {
 	deadline, ok := ctx.Deadline()
 	if !ok || !a.since.Before(a.read) {
 		return p.permit(ctx, host, a, check)
@@ -225,7 +221,7 @@ func (p *Pulse) guard(ctx context.Context, host Host, a Arrival, check func() er
 }
 
 // permit is guard for a context whose deadline is right already.
-func (p *Pulse) permit(ctx context.Context, host Host, a Arrival, check func() error) (context.Context, context.CancelFunc) {
+func (p *pulse) permit(ctx context.Context, host Host, a dating, check func() error) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	return late.WithPermit(ctx, func() (id ids.Incarnation, err error) {
 		b := p.now()

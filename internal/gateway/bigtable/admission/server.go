@@ -72,7 +72,7 @@ type Server struct {
 	tls        credentials.TransportCredentials // May be nil.
 	handshakes budget.Handshakes
 	slowReads  slowReads
-	pulse      Pulse
+	pulse      pulse
 	clientFor  ClientFor
 	timed      *metrics.Calls
 
