@@ -84,10 +84,8 @@ func (f *fields) varint(tag byte, absent uint64) uint64 {
 
 // The put functions write to out[at:], which must have room, and return where they end.
 
-// varintRoom is how much putVarint may write on, however short its number.
-const varintRoom = binary.MaxVarintLen64
-
 // putVarint has no loop for a number of up to 56 bits, such as the time in microseconds.
+// It may write on ten bytes, however short its number.
 func putVarint(out []byte, at int, x uint64) int {
 	if x >= 1<<56 {
 		return at + binary.PutUvarint(out[at:], x)
