@@ -38,6 +38,7 @@ Tests that went or changed:
 | --- | --- |
 | `admission.TestFramesAreFollowedHoweverTheyAreCut` | Its parser is gone. `grpcconn.TestOnlyTheAnswerToALaterPingCounts` checks which answers count. |
 | `admission.TestOnlyTheMessageThatMeetsAResetIsWrittenOff` | No buffer is lent to gRPC. `bigtable.TestBugCancelledScansLeakTheGatewaysBudget` still checks B98 from outside. |
+| `rpc.TestACallSaysThatItWasSentBeforeItIsAnswered` | `rpc.WhenSent` had lost its last user, and is gone. |
 | `admission.TestBuffersHaveTheSizeAskedFor` | Moved to `grpcconn`. |
 | `admission.TestPingsGetThroughABusyConnectionAndSpoilNoCall` | No longer sends 70 KiB of headers: handlers can send no metadata. |
 

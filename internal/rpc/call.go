@@ -1,11 +1,13 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,19 +39,9 @@ type rareKey struct{}
 // Rare returns a context for calls to nodes that the caller otherwise has no business with. They leave no new connection open.
 func Rare(ctx context.Context) context.Context { return context.WithValue(ctx, rareKey{}, true) }
 
-type sentKey struct{}
-
-// WhenSent returns a context whose calls run f once their request has been written, or has failed to be. They then hold no encoded copy of it.
-func WhenSent(ctx context.Context, f func()) context.Context {
-	return context.WithValue(ctx, sentKey{}, f)
-}
-
 // open sends a request. Its errors are refusals: a frame that was not written
 // whole is never acted on.
 func (p *Pool) open(ctx context.Context, addr, method string, request any) (*Call, error) {
-	if sent, ok := ctx.Value(sentKey{}).(func()); ok {
-		defer sent()
-	}
 	if err := ctx.Err(); err != nil {
 		return nil, errs.New(errs.Unreachable, "not sent to %s: %w", addr, err)
 	}
@@ -113,11 +105,21 @@ func (c *Call) writeCall(method string, request any) error {
 	if deadline, ok := c.ctx.Deadline(); ok {
 		timeout = max(time.Until(deadline), 1)
 	}
-	head := binary.LittleEndian.AppendUint64(make([]byte, 0, 32), uint64(timeout))
-	head = append(append(head, byte(len(method))), method...)
+	payload := requestBuffers.Get().(*bytes.Buffer)
+	payload.Reset()
+	head := binary.LittleEndian.AppendUint64(payload.AvailableBuffer(), uint64(timeout))
+	payload.Write(append(append(head, byte(len(method))), method...))
+	codec.MarshalTo(payload, request)
 	c.conn.calls++
-	return c.conn.writeFrame(frameCall, head, codec.Marshal(request))
+	err := c.conn.writeFrame(frameCall, payload.Bytes())
+	if payload.Cap() <= keptBytes {
+		requestBuffers.Put(payload)
+	}
+	return err
 }
+
+// requestBuffers spare each request a copy, and as much garbage.
+var requestBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // Charge makes Recv charge an account, which may be nil, before it reads a large message.
 func (c *Call) Charge(a *charge.Account) { c.conn.charged.Account = a }

@@ -10,6 +10,9 @@ import (
 // hungUp reports, without waiting, whether the peer of an idle connection has
 // closed it. Such a peer has nothing to say, so anything to read is bad news.
 func hungUp(c net.Conn) bool {
+	if own, ok := socketOf(c).(interface{ silent() bool }); ok {
+		return !own.silent()
+	}
 	socket, ok := socketOf(c).(syscall.Conn)
 	if !ok {
 		return false

@@ -262,13 +262,3 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
-
-// A master would otherwise keep other heirs from getting their rows for as long as one replays a log.
-func TestACallSaysThatItWasSentBeforeItIsAnswered(t *testing.T) {
-	n := start(t)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if _, err := hang.Call(WhenSent(ctx, cancel), n.pool, n.addr, &None{}); !errors.Is(err, context.Canceled) {
-		t.Errorf("the call ended with %v", err)
-	}
-}

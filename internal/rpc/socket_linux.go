@@ -3,8 +3,10 @@
 package rpc
 
 import (
+	"errors"
 	"io"
 	"net"
+	"sync"
 	"syscall"
 	"unsafe"
 )
@@ -23,51 +25,97 @@ const briefBytes = 128 << 10
 // builds do without this.
 type socket struct {
 	*net.TCPConn
-	raw syscall.RawConn
+	raw   syscall.RawConn
+	scrap [1]byte // For silent.
 }
 
 func quick(c net.Conn, err error) (net.Conn, error) {
 	if tcp, ok := c.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return &socket{tcp, raw}, nil
+			return &socket{TCPConn: tcp, raw: raw}, nil
 		}
 	}
 	return c, err
+}
+
+// systemCall is the arguments and results of one. They are pooled, since a closure would cost each call several allocations.
+type systemCall struct {
+	number uintptr
+	vector []syscall.Iovec
+	waits  bool // For the socket to be ready.
+
+	bytes int
+	errno syscall.Errno
+	on    func(fd uintptr) bool // Its method run.
+}
+
+var systemCalls = sync.Pool{New: func() any {
+	c := new(systemCall)
+	c.on = c.run
+	return c
+}}
+
+func (c *systemCall) run(fd uintptr) (done bool) {
+	for c.errno = syscall.EINTR; c.errno == syscall.EINTR; {
+		var n uintptr
+		if n, _, c.errno = syscall.RawSyscall(c.number, fd, uintptr(unsafe.Pointer(unsafe.SliceData(c.vector))), uintptr(len(c.vector))); c.errno == 0 {
+			c.bytes = int(n)
+		}
+	}
+	return !c.waits || c.errno != syscall.EAGAIN
+}
+
+// transfer makes a readv or a writev.
+func (s *socket) transfer(number uintptr, waits bool, parts ...[]byte) (bytes int, err error) {
+	c := systemCalls.Get().(*systemCall)
+	c.number, c.waits, c.vector, c.bytes = number, waits, c.vector[:0], 0
+	for i, p := range parts {
+		c.vector = append(c.vector, syscall.Iovec{Base: unsafe.SliceData(p)})
+		c.vector[i].SetLen(len(p))
+	}
+	if number == syscall.SYS_READV {
+		err = s.raw.Read(c.on)
+	} else {
+		err = s.raw.Write(c.on)
+	}
+	if bytes = c.bytes; err == nil && c.errno != 0 {
+		err = c.errno
+	}
+	clear(c.vector)
+	systemCalls.Put(c)
+	return bytes, err
 }
 
 func (s *socket) Read(p []byte) (int, error) {
 	if len(p) == 0 || len(p) > briefBytes {
 		return s.TCPConn.Read(p)
 	}
-	n, errno := 0, syscall.EINTR
-	err := s.raw.Read(func(fd uintptr) bool {
-		n, errno = call(syscall.SYS_READ, fd, unsafe.Pointer(&p[0]), len(p))
-		return errno != syscall.EAGAIN
-	})
-	switch {
-	case err != nil:
-		return 0, err
-	case errno != 0:
-		return 0, errno
-	case n == 0:
+	n, err := s.transfer(syscall.SYS_READV, true, p)
+	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
-	return n, nil
+	return n, err
 }
 
-func (s *socket) Write(p []byte) (int, error) {
-	if err := s.WriteParts([][]byte{p}); err != nil {
-		return 0, err
+// silent reports, without waiting, whether the connection is open and has nothing to read. It may take a byte.
+func (s *socket) silent() bool {
+	_, err := s.transfer(syscall.SYS_READV, false, s.scrap[:])
+	return errors.Is(err, syscall.EAGAIN)
+}
+
+func (s *socket) Write(p []byte) (sent int, _ error) {
+	if len(p) <= briefBytes {
+		if sent = s.TryWrite(p); sent == len(p) {
+			return sent, nil
+		}
 	}
-	return len(p), nil
+	n, err := s.TCPConn.Write(p[sent:])
+	return sent + n, err
 }
 
 // TryWrite writes what the kernel takes at once, and returns how much that is.
-func (s *socket) TryWrite(p []byte) (sent int) {
-	_ = s.raw.Write(func(fd uintptr) bool { // The next Write says what is wrong.
-		sent, _ = call(syscall.SYS_WRITE, fd, unsafe.Pointer(unsafe.SliceData(p)), min(len(p), briefBytes))
-		return true
-	})
+func (s *socket) TryWrite(p []byte) int {
+	sent, _ := s.transfer(syscall.SYS_WRITEV, false, p[:min(len(p), briefBytes)]) // The next Write says what is wrong.
 	return sent
 }
 
@@ -76,37 +124,17 @@ func (s *socket) WriteParts(parts [][]byte) error {
 	const maxParts = 128
 	var sent int
 	if size := sizeOf(parts); size <= briefBytes && len(parts) <= maxParts {
-		vector := make([]syscall.Iovec, len(parts))
-		for i, p := range parts {
-			vector[i].Base = unsafe.SliceData(p)
-			vector[i].SetLen(len(p))
-		}
-		_ = s.raw.Write(func(fd uintptr) bool {
-			sent, _ = call(syscall.SYS_WRITEV, fd, unsafe.Pointer(unsafe.SliceData(vector)), len(vector))
-			return true
-		})
-		if sent == size {
+		if sent, _ = s.transfer(syscall.SYS_WRITEV, false, parts...); sent == size {
 			return nil
 		}
 	}
-	for ; len(parts) > 0 && sent >= len(parts[0]); parts = parts[1:] {
-		sent -= len(parts[0])
+	rest := net.Buffers(parts)
+	for ; len(rest) > 0 && sent >= len(rest[0]); rest = rest[1:] {
+		sent -= len(rest[0])
 	}
-	if len(parts) > 0 {
-		parts[0] = parts[0][sent:]
+	if len(rest) > 0 {
+		rest[0] = rest[0][sent:]
 	}
-	_, err := (*net.Buffers)(&parts).WriteTo(s.TCPConn)
+	_, err := rest.WriteTo(s.TCPConn)
 	return err
-}
-
-func call(number, fd uintptr, p unsafe.Pointer, length int) (int, syscall.Errno) {
-	for {
-		switch n, _, errno := syscall.RawSyscall(number, fd, uintptr(p), uintptr(length)); errno {
-		case 0:
-			return int(n), 0
-		case syscall.EINTR:
-		default:
-			return 0, errno
-		}
-	}
 }

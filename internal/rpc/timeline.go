@@ -44,7 +44,7 @@ func (c *Call) sayTimeline(method string) error {
 	}
 	c.conn.timeline = id
 	c.answersAhead++
-	return c.writeCall(string(InTimeline), &id)
+	return c.writeCall(string(InTimeline), id)
 }
 
 // readOwnFrame skips the answers to the calls that went ahead of this one. They say only which process answers.

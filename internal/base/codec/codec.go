@@ -36,6 +36,9 @@ func Unmarshal(data []byte, v any) error { return decoding.Unmarshal(data, v) }
 
 // OverLimit reports whether Unmarshal failed because its data is nested too deeply, or has too long a list.
 func OverLimit(err error) bool {
+	if err == nil { // The targets below are allocated.
+		return false
+	}
 	return errors.As(err, new(*cbor.MaxNestedLevelError)) || errors.As(err, new(*cbor.MaxArrayElementsError)) || errors.As(err, new(*cbor.MaxMapPairsError))
 }
 
