@@ -1,6 +1,11 @@
 package ingest
 
 import (
+	"crypto/rand"
+	"encoding/base64"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/terntables/tern/internal/app/local"
@@ -125,4 +130,24 @@ func TestMQTTBridgesThatShareLoseNothingThroughFaults(t *testing.T) {
 	o.first, o.second = o.first+" --share 1/2", o.first+" --share 2/2"
 	o.beforeLoad = func() { o.bridge("%s", o.second).stop() } // A session has only what is published after its first start.
 	o.run()
+}
+
+func TestABridgeWaitsWhileTheStorageNodesAreFull(t *testing.T) {
+	t.Parallel()
+	const small = "--capacity=20MiB"
+	mosquitto, r := startMosquitto(t, "", ""), newRig(t, local.Options{Servers: 1, StoreArgs: []string{small}})
+	r.tern("table create readings r").exits(0)
+	b, publish, noise := r.bridge("%s", mosquitto.command()), mosquitto.publisher(), make([]byte, 1<<20)
+	const messages = 40
+	for i := range messages {
+		_, _ = rand.Read(noise)
+		testkit.Check(t, publish(t.Context(), reading(strconv.Itoa(i), "1799398800s", `"`+base64.StdEncoding.EncodeToString(noise)+`"`)))
+	}
+	b.until("the bridge says why it waits", func() bool { return b.says("waiting for the cluster") && b.says("storage nodes") })
+	for _, n := range r.cluster.WithRole(local.Store) {
+		n.Argv[slices.Index(n.Argv, small)] = "--capacity=2GiB"
+		testkit.Check(t, r.cluster.Restart(t.Context(), n.Name))
+	}
+	b.until("all is written", func() bool { return b.written() == messages })
+	testkit.Equal(t, "the rows", strings.Count(r.cells(), " v="), messages)
 }
