@@ -32,9 +32,6 @@ const (
 // Meter follows one tablet. The zero value is ready. One goroutine calls EndPeriod,
 // Watch and Rates, and any may call the rest.
 type Meter struct {
-	writes, bytes, reads atomic.Int64            // In the present period.
-	sampler              atomic.Pointer[sampler] // Only while the tablet is busy.
-
 	load              atomic.Int64 // See Load.
 	growth            atomic.Int64 // What load is expected to rise by.
 	unwritten, unused atomic.Int64 // For how many nanoseconds.
@@ -46,6 +43,10 @@ type Meter struct {
 	rates      Rates
 	latest     int64   // The load of the last period,
 	latestPerS float64 // and the same as a rate.
+
+	// Requests touch only these. They come last, next to what else of a tablet requests touch.
+	writes, bytes, reads atomic.Int64            // In the present period.
+	sampler              atomic.Pointer[sampler] // Only while the tablet is busy.
 }
 
 // Rates are smoothed over a few periods.

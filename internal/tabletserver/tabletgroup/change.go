@@ -76,7 +76,7 @@ func (l *Lane) tryPublish(revisions []maintenance.Revision) (lost []*held, _ err
 		}
 	}
 	l.rowsDue.Raise()
-	l.reviews.due.Raise()
+	l.changed()
 	l.maintenance.Changed()
 	return lost, nil
 }

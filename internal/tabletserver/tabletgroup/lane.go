@@ -96,13 +96,14 @@ type Lane struct {
 
 	// mu is the commit lock. It orders writes, and is held to change the layout
 	// or a gate. It is never held across I/O.
-	mu       sync.Mutex
-	layout   atomic.Pointer[layout]
-	stamps   recentStamps
-	history  late.History
-	claims   map[tabletID]bool // The tablets, by start key, on their way into the layout.
-	departed map[*held]bool    // The tablets that have left, and whose rows perhaps only the catalog's log has.
-	flushed  ids.Position      // No tablet needs the log up to here.
+	mu        sync.Mutex
+	layout    atomic.Pointer[layout]
+	stamps    recentStamps
+	history   late.History
+	claims    map[tabletID]bool // The tablets, by start key, on their way into the layout.
+	departed  map[*held]bool    // The tablets that have left, and whose rows perhaps only the catalog's log has.
+	flushed   ids.Position      // No tablet needs the log up to here.
+	flushedIn uint64            // A generation in which some tablet needs the next record, so that flushed cannot rise.
 
 	rowLocks rowlock.Table
 	pauses   laneHistory
@@ -115,9 +116,11 @@ type Lane struct {
 	trimDue     notify.Signal
 	reviews     reviewSchedule
 
-	advice  atomic.Pointer[Advice]
-	totals  atomic.Pointer[totals]
-	trouble bgerror.Board
+	advice     atomic.Pointer[Advice]
+	totals     atomic.Pointer[totals]
+	summary    atomic.Pointer[summary]
+	generation atomic.Uint64 // Rises after each review, and each change to a row or the layout.
+	trouble    bgerror.Board
 
 	readCells, readMemtableCells atomic.Int64 // As in wire.Load.
 }
@@ -172,7 +175,7 @@ type Advice struct {
 // Advise replaces the lane's advice.
 func (l *Lane) Advise(a Advice) {
 	if old := l.advice.Swap(&a); old == nil || old.Settings != a.Settings {
-		l.reviews.due.Raise()
+		l.changed()
 	}
 	l.maintenance.Configure(a.Settings)
 }

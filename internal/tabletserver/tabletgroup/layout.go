@@ -9,8 +9,10 @@ import (
 	"sort"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/prefetch"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/keys"
@@ -38,16 +40,18 @@ type held struct {
 	// has begun but recentDrops. Both are guarded by Lane.mu.
 	arrived     uint64
 	recentDrops []recentDrop // Oldest first.
-	// No drop is committed before respiteEnds, and those that come meanwhile wait. Both are guarded by Lane.mu.
-	respiteEnds  time.Time
-	waitingDrops []*waitingDrop
 	// written is a late.Guard.Elapsed after which none of its rows has been written, or zero if that is not known.
 	// Writes to the rows of withheld are refused. Both are guarded by Lane.mu.
 	written  time.Duration
 	withheld *withheld
 
-	missed    *missedPauses // Nil unless its latest pause was abandoned.
-	splitting splitting
+	// Writes touch nothing below: see prefetch.
+
+	// No drop is committed before respiteEnds, and those that come meanwhile wait. Both are guarded by Lane.mu.
+	respiteEnds  time.Time
+	waitingDrops []*waitingDrop
+	missed       *missedPauses // Nil unless its latest pause was abandoned.
+	splitting    splitting
 }
 
 // tabletID names a tablet by its table and its start key.
@@ -62,6 +66,13 @@ type gate struct {
 	readOnly bool
 	// floor is nil until the first write. It depends on the tablet's age limits, and so lasts no longer than the gate.
 	floor atomic.Pointer[floor]
+}
+
+// prefetch starts to fetch what a write touches of the tablet: from the meter's counts to withheld.
+func (h *held) prefetch() {
+	const meterCountBytes = 32
+	from := unsafe.Offsetof(h.Clock) - meterCountBytes
+	prefetch.ForWrite(prefetch.Of(h)+prefetch.Address(from), unsafe.Offsetof(h.respiteEnds)-from)
 }
 
 // writeGate returns the gate, or nil if the tablet takes no writes.
@@ -223,7 +234,7 @@ func (l *Lane) rearrange(out, in []*held) {
 	}
 	l.layout.Store(&next)
 	l.rowsDue.Raise()
-	l.reviews.due.Raise()
+	l.changed()
 	l.maintenance.Changed()
 }
 

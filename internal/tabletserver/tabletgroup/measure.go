@@ -54,13 +54,13 @@ func (l *Lane) measure(elapsed time.Duration) {
 
 // Load sums up the lane's tablets.
 func (l *Lane) Load() wire.Load {
-	t, size := l.totals.Load(), l.Env.Memtables.Size()
-	load := wire.Load{
-		WritesPerS: t.writesPerS, ReadsPerS: t.readsPerS,
-		BufferBytes: size.Memory, UnflushedBytes: size.Written, LogBytes: l.Log.BytesAfter(l.flushedThrough()),
-		ReadCells: l.readCells.Load(), ReadMemtableCells: l.readMemtableCells.Load(),
-	}
-	l.maintenance.AddTo(&load)
+	// In this order, so that a flush which ends meanwhile shows either as running or by its debt.
+	flushing, size := l.maintenance.Flushing(), l.Env.Memtables.Size()
+	load, t := l.summarize().load, l.totals.Load()
+	load.WritesPerS, load.ReadsPerS = t.writesPerS, t.readsPerS
+	load.BufferBytes, load.UnflushedBytes, load.LogBytes = size.Memory, size.Written, l.Log.BytesAfter(l.flushedThrough())
+	load.Flushing, load.MergedBytes = flushing, l.maintenance.MergedBytes()
+	load.ReadCells, load.ReadMemtableCells = l.readCells.Load(), l.readMemtableCells.Load()
 	return load
 }
 

@@ -1,7 +1,6 @@
 package tabletgroup
 
 import (
-	"cmp"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -18,46 +17,36 @@ const (
 )
 
 // Busyness returns the sum of the tablets' loads.
-func (l *Lane) Busyness() (load float64) {
-	for h := range l.all() {
-		load += float64(h.Meter.Expected())
-	}
-	return load
-}
+func (l *Lane) Busyness() float64 { return l.summarize().busyness }
 
 // Offers yields the busiest tablets and a random few of the others, or more. It leaves
 // out those about to split, and those that cannot afford the flushes of a move. It
 // yields none for the second that it takes to tell if a newly hot tablet can split:
 // its neighbours need to leave only if it cannot.
 func (l *Lane) Offers(more int) iter.Seq2[wire.Location, balance.Weight] {
-	type offer struct {
-		*held
-		load int64
-	}
-	var all []offer
-	judging := l.totals.Load().judging
-	for h := range l.all() {
-		if !judging && h.gate.Load() != nil && !h.splitting.running.Load() && !h.CompactionPresses() {
-			all = append(all, offer{h, h.Meter.Expected()})
-		}
+	all := l.summarize().movable
+	if l.totals.Load().judging {
+		all = nil
 	}
 	if len(all)-2*offers > more {
-		slices.SortFunc(all, func(a, b offer) int { return cmp.Compare(b.load, a.load) })
-		all = append(all[:offers], some(all[offers:], offers+more)...)
+		all = slices.Concat(all[:offers], some(all[offers:], offers+more))
 	}
 	return func(yield func(wire.Location, balance.Weight) bool) {
-		for _, o := range all {
-			at := o.Row().Location
-			if !yield(at, balance.Weight{Load: float64(o.load), Bytes: at.Bytes, Tablets: 1}) {
+		for _, h := range all {
+			if h.gate.Load() == nil || h.splitting.running.Load() {
+				continue
+			}
+			at := h.Row().Location
+			if !yield(at, balance.Weight{Load: float64(h.Meter.Expected()), Bytes: at.Bytes, Tablets: 1}) {
 				return
 			}
 		}
 	}
 }
 
-// some returns up to n of the items, at random. It reorders them.
+// some returns up to n of the items, at random.
 func some[T any](items []T, n int) []T {
-	n = min(n, len(items))
+	items, n = slices.Clone(items), min(n, len(items))
 	for i := range n {
 		j := i + rand.IntN(len(items)-i)
 		items[i], items[j] = items[j], items[i]
@@ -74,12 +63,12 @@ func (l *Lane) cold(h *held) bool {
 // SomeCold returns a few of the small, unused tablets that have a right neighbour.
 func (l *Lane) SomeCold() []wire.Location {
 	var found []wire.Location
-	for h := range l.all() {
-		if len(h.Keys.End) > 0 && l.cold(h) {
+	for _, h := range some(l.summarize().cold, offers) {
+		if l.cold(h) {
 			found = append(found, h.Row().Location)
 		}
 	}
-	return some(found, offers)
+	return found
 }
 
 // Cold returns the indexes of the tablets that are here, small and unused.

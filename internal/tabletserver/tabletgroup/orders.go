@@ -190,4 +190,7 @@ func (l *Lane) Compact(ctx context.Context, tablets []wire.Location) (done []int
 func (l *Lane) ExpireLog() { l.Log.Expire(l.Log.Durable()) }
 
 // Vacate has the tablets copy their slices out of files that are mostly dead.
-func (l *Lane) Vacate(sparse []compaction.Sparse) { l.maintenance.Vacate(sparse) }
+func (l *Lane) Vacate(sparse []compaction.Sparse) {
+	l.maintenance.Vacate(sparse)
+	l.changed()
+}

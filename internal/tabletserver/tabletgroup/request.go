@@ -3,7 +3,6 @@ package tabletgroup
 import (
 	"bytes"
 	"sync"
-	"unsafe"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
@@ -161,6 +160,7 @@ func (w *write) classify(routes *router, notServing func() error) {
 // route checks each entry's key, finds its tablet, and gives that a part of the record. With thousands of
 // tablets nearly every step is a cache miss, so each pass prefetches what the next one needs.
 func (w *write) route(routes *router) {
+	routes.prefetch(len(w.entries))
 	for i := range w.entries {
 		e := &w.entries[i]
 		row := w.cells.Row(e.from)
@@ -171,8 +171,12 @@ func (w *write) route(routes *router) {
 		if e.err == nil {
 			e.tablet = routes.index(row)
 		}
-		if e.tablet >= 0 {
-			prefetch.Line(prefetch.Of(routes.tablets[e.tablet]) + prefetch.Address(unsafe.Offsetof(held{}.gate)))
+	}
+	if len(routes.tablets) > cachedTablets {
+		for i := range w.entries {
+			if index := w.entries[i].tablet; index >= 0 {
+				routes.tablets[index].prefetch()
+			}
 		}
 	}
 	for i := range w.entries {
@@ -183,7 +187,6 @@ func (w *write) route(routes *router) {
 	for i := range w.record.parts {
 		p := &w.record.parts[i]
 		prefetch.Line(prefetch.Of(p.gate))
-		p.PrefetchThrottle()
 	}
 }
 

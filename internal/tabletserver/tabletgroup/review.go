@@ -58,6 +58,7 @@ func (l *Lane) reviewInBackground() {
 		now := time.Now()
 		l.measure(now.Sub(last))
 		last = now
+		l.generation.Add(1)
 		if t := l.totals.Load(); t.throttled > 0 || t.judging || l.maintenance.Busy() {
 			l.reviews.due.Raise()
 		}

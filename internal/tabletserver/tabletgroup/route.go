@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"github.com/terntables/tern/internal/base/prefetch"
 	"github.com/terntables/tern/internal/model/keys"
 )
 
@@ -58,6 +59,20 @@ func countBelow(words []uint64, word uint64) int {
 	}
 	_, below := bits.Sub64(words[base], word, 0)
 	return base + int(below)
+}
+
+// cachedTablets is so few that a busy server has them in the processor's cache.
+const cachedTablets = 64
+
+// prefetch starts to fetch all the words, if that is quicker than the cache misses of so many searches.
+func (r *router) prefetch(searches int) {
+	const wordsPerLine, linesPerSearch = 8, 8
+	if len(r.words) > cachedTablets && len(r.words) <= searches*linesPerSearch*wordsPerLine {
+		for i := 0; i < len(r.words); i += wordsPerLine {
+			prefetch.Line(prefetch.Of(&r.words[i]))
+			prefetch.Line(prefetch.Of(&r.ends[i]))
+		}
+	}
 }
 
 // index is r.tablets.index.

@@ -210,8 +210,13 @@ func (l *Lane) trim(last *renewal) error {
 func (l *Lane) flushedThrough() ids.Position {
 	// Every record up to here has been applied, to a tablet of this layout.
 	l.mu.Lock()
-	through, current := l.Log.Last(), l.layout.Load()
+	last, current, generation := l.Log.Last(), l.layout.Load(), l.generation.Load()
+	known, stands := l.flushed, l.flushed == last || l.flushedIn == generation
 	l.mu.Unlock()
+	if stands {
+		return known
+	}
+	through := last
 	for _, r := range *current {
 		for _, h := range r.tablets {
 			if _, oldest := h.Data.Buffered(); oldest != 0 {
@@ -224,6 +229,9 @@ func (l *Lane) flushedThrough() ids.Position {
 	defer l.mu.Unlock()
 	if l.layout.Load() == current {
 		l.flushed = max(l.flushed, through)
+		if through < last {
+			l.flushedIn = generation
+		}
 	}
 	return l.flushed
 }

@@ -51,7 +51,6 @@ type merging struct {
 	need    atomic.Pointer[need]
 	vacate  atomic.Pointer[[]ids.File] // To be left when there is nothing else to do.
 	cramped atomic.Bool                // The disks are full, so leaving those files comes first.
-	depth   atomic.Int64               // Of the contents, always up to date.
 	budget  atomic.Int64               // The size of a merge that would not take long; zero if unknown.
 	input   atomic.Int64               // The size of the merge that is running.
 
@@ -70,10 +69,9 @@ func (m *merging) tryReserve() bool {
 	}
 }
 
-// changed follows every change to the contents.
-func (m *merging) changed(c tablet.Contents) {
-	m.depth.Store(int64(compaction.Depth(c)))
-	m.stale.Store(true)
+func (t *Tablet) contentsChanged(c tablet.Contents) {
+	t.depth.Store(int64(compaction.Depth(c)))
+	t.merging.stale.Store(true)
 }
 
 func (m *merging) pick(c tablet.Contents, horizon int64) (compaction.Plan, bool) {
@@ -344,7 +342,7 @@ func (r *Revision) takeMerged(results []merged) (changed bool) {
 
 // mergingHasTime reports whether nothing waits for merging, and no other round runs.
 func (m *Manager) mergingHasTime(batch []*Tablet) bool {
-	pressing := slices.ContainsFunc(batch, func(t *Tablet) bool { return t.merging.depth.Load() >= pressingDepth })
+	pressing := slices.ContainsFunc(batch, func(t *Tablet) bool { return t.depth.Load() >= pressingDepth })
 	return !pressing && m.merges.Load() == 1 && !m.hurried.Load()
 }
 

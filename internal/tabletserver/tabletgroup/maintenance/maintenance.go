@@ -132,9 +132,14 @@ func (m *Manager) Changed() {
 // Committed is told how long each write has waited for the log.
 func (m *Manager) Committed(waited time.Duration) { m.pacer.Committed(waited) }
 
-// AddTo fills in what a report says of tablets, files and compaction.
-func (m *Manager) AddTo(load *wire.Load) {
-	load.Flushing, load.MergedBytes = m.flushes.Load() > 0, m.pacer.Written()
+// Flushing reports whether a flush is running.
+func (m *Manager) Flushing() bool { return m.flushes.Load() > 0 }
+
+// MergedBytes returns what all compactions have written.
+func (m *Manager) MergedBytes() int64 { return m.pacer.Written() }
+
+// AddTablets fills in what a report says of tablets, files and compaction.
+func (m *Manager) AddTablets(load *wire.Load) {
 	for t := range m.group.All() {
 		if t.throttle.Load() != nil || m.AtWall(t) {
 			load.Throttled++

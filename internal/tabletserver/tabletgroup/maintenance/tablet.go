@@ -36,9 +36,11 @@ type Tablet struct {
 	misplaced    atomic.Int64 // The bytes that are due to move to or from the bucket.
 	tieringFails atomic.Bool  // Its latest step to or from the bucket has failed.
 
+	// Every write touches the end of Meter and all that follows, so nothing else belongs there.
 	Meter split.Meter
 	// Clock chooses the timestamps of its cells, under the group's commit lock.
 	Clock    clock.Sequence
+	depth    atomic.Int64 // Of the contents, always up to date.
 	throttle atomic.Pointer[backpressure.Throttle]
 	row      atomic.Pointer[catalog.Row]
 	Data     *tablet.Tablet
@@ -51,7 +53,7 @@ func (t *Tablet) Init(row *catalog.Row, data *tablet.Tablet) {
 	t.row.Store(row)
 	t.Clock.Resume(row.Clock)
 	t.merging.turn = make(chan struct{}, 1)
-	t.merging.changed(row.Contents)
+	t.contentsChanged(row.Contents)
 }
 
 // Inherit starts the ith of the n children of a split from what is known of its parent.
@@ -81,7 +83,7 @@ func (t *Tablet) Condition() *wire.Condition {
 	need := t.currentNeed()
 	size, _ := t.Data.Buffered()
 	return &wire.Condition{
-		Load: t.Meter.Load(), BufferBytes: size.Memory, Depth: int(t.merging.depth.Load()), DebtBytes: need.bytes,
+		Load: t.Meter.Load(), BufferBytes: size.Memory, Depth: int(t.depth.Load()), DebtBytes: need.bytes,
 		Merging: t.merging.running(), Throttled: t.throttle.Load() != nil,
 	}
 }
@@ -105,7 +107,7 @@ func (r *Revision) Install() {
 	// The row is a copy: a pointer into r would keep the flushed memtables alive.
 	r.row.Store(new(r.Next))
 	r.Data.Install(r.Next.Contents, r.flushed)
-	r.merging.changed(r.Next.Contents)
+	r.contentsChanged(r.Next.Contents)
 }
 
 // Compare gives the order in which tablets are locked.

@@ -3,7 +3,6 @@ package maintenance
 import (
 	"time"
 
-	"github.com/terntables/tern/internal/base/prefetch"
 	"github.com/terntables/tern/internal/tabletserver/backpressure"
 )
 
@@ -32,20 +31,14 @@ func (m *Manager) canMergeFaster(n *need) bool {
 
 // AtWall reports whether a tablet is too deep to take any write.
 func (m *Manager) AtWall(t *Tablet) bool {
-	return t.merging.depth.Load() >= backpressure.MaxDepth && m.pushback.Load()
+	return t.depth.Load() >= backpressure.MaxDepth && m.pushback.Load()
 }
 
 // tooDeepToFlush bounds the files of a read. It allows one flush at the wall, so
 // that a tablet there keeps no memory from the others, and no log from being trimmed.
 func (m *Manager) tooDeepToFlush(t *Tablet) bool {
-	return m.AtWall(t) && t.merging.depth.Load() > backpressure.MaxDepth
+	return m.AtWall(t) && t.depth.Load() > backpressure.MaxDepth
 }
 
 // Throttle returns what paces the tablet's writes, or nil unless compaction is behind.
 func (t *Tablet) Throttle() *backpressure.Throttle { return t.throttle.Load() }
-
-// PrefetchThrottle starts to fetch the memory that AtWall and Throttle read.
-func (t *Tablet) PrefetchThrottle() {
-	prefetch.Line(prefetch.Of(&t.merging.depth))
-	prefetch.Line(prefetch.Of(&t.throttle))
-}

@@ -16,12 +16,12 @@ func TestBugAReportShowsATabletAtTheWallAndNoneThrottled(t *testing.T) {
 	deep := &Tablet{Data: new(tablet.Tablet)}
 	deep.row.Store(new(catalog.Row))
 	deep.merging.need.Store(&need{depth: backpressure.MaxDepth})
-	deep.merging.depth.Store(backpressure.MaxDepth)
+	deep.depth.Store(backpressure.MaxDepth)
 	m := New(t.Context(), Config{}, fixedGroup{tablets: []*Tablet{deep}})
 	for want, pushesBack := range []bool{false, true} {
 		m.Configure(wire.Settings{Pushback: pushesBack})
 		var load wire.Load
-		m.AddTo(&load)
+		m.AddTablets(&load)
 		if load.Throttled != want {
 			t.Errorf("with pushback %v and a tablet %d files deep, %d are throttled", pushesBack, load.MostFiles, load.Throttled)
 		}
