@@ -45,17 +45,17 @@ type Machine interface {
 // Scheduler paces the bulk work of one process. It is safe for concurrent use, and has no goroutine or timer of its own.
 // A nil scheduler holds nothing back.
 type Scheduler struct {
-	machine     Machine
-	interactive atomic.Bool  // There has been such work since the last adjustment.
-	awaited     atomic.Int32 // Calls of Expedite that are in force.
-	waited      atomic.Int64 // By all tasks, in nanoseconds.
+	machine   Machine
+	began     time.Time
+	busyUntil atomic.Int64 // Since began: about quietAfter later than the last interactive work.
+	awaited   atomic.Int32 // Calls of Expedite that are in force.
+	waited    atomic.Int64 // By all tasks, in nanoseconds.
 
-	mu              sync.Mutex    // Guards the fields below.
-	budget          float64       // In cores. It may be infinite.
-	next            time.Time     // When the stints so far are paid for.
-	charged         time.Duration // Since adjusted.
-	adjusted        time.Time
-	lastInteractive time.Time
+	mu       sync.Mutex    // Guards the fields below.
+	budget   float64       // In cores. It may be infinite.
+	next     time.Time     // When the stints so far are paid for.
+	charged  time.Duration // Since adjusted.
+	adjusted time.Time
 }
 
 // NewScheduler returns nil if machine is nil.
@@ -63,13 +63,17 @@ func NewScheduler(machine Machine) *Scheduler {
 	if machine == nil {
 		return nil
 	}
-	return &Scheduler{machine: machine}
+	return &Scheduler{machine: machine, began: time.Now()}
 }
 
 // NoteInteractive records that there is interactive work to make way for.
 func (s *Scheduler) NoteInteractive() {
-	if s != nil && !s.interactive.Load() {
-		s.interactive.Store(true)
+	if s == nil {
+		return
+	}
+	// Every request comes here, so most only read.
+	if until := int64(time.Since(s.began) + quietAfter); until-s.busyUntil.Load() > int64(adjustEvery) {
+		s.busyUntil.Store(until)
 	}
 }
 
@@ -119,16 +123,13 @@ func (s *Scheduler) book(cost time.Duration) (wait time.Duration) {
 // adjust sets the budget to what bulk work has used, plus a part of the cores that were idle beyond the reserve.
 // So it does not matter that a stint's length is only roughly its cost.
 func (s *Scheduler) adjust(now time.Time) {
-	if s.interactive.Swap(false) {
-		s.lastInteractive = now
-	}
 	cores, used := s.machine.Cores(), s.charged.Seconds()/now.Sub(s.adjusted).Seconds()
 	least := max(leastShare*cores, leastCores)
 	if s.awaited.Load() > 0 {
 		least = max(awaitedShare*cores, 1)
 	}
 	s.budget = max(used+gain*(s.machine.Idle()-reserveShare*cores), least)
-	if now.Sub(s.lastInteractive) > quietAfter {
+	if now.Sub(s.began) >= time.Duration(s.busyUntil.Load()) {
 		s.budget = math.Inf(1)
 	}
 	s.charged, s.adjusted = 0, now

@@ -2,6 +2,7 @@ package tabletgroup
 
 import (
 	"context"
+	"io"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ type readClass struct {
 	workclass.Class
 	cells, yielded int            // How many it has read, and how many it had at its last yield.
 	task           workclass.Task // Once it is bulk work.
+	swept          bool           // It looked long from the start, and only its tablet was short.
 }
 
 // isSweep reports whether a scan is a piece of one that is too long to be interactive: it takes all of its tablet, or has no end.
@@ -68,6 +70,7 @@ func (c *classedCursor) Next() (block.Span, error) {
 	}
 	span, err := c.Cursor.Next()
 	class.cells += span.To - span.From
+	class.swept = err == io.EOF && c.bulkAfter == sweepCells
 	return span, err
 }
 

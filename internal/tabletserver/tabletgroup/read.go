@@ -146,7 +146,7 @@ func (s *Snapshot) Confirm(ctx context.Context) error {
 // Close lets go of the tablet's files and buffers.
 func (s *Snapshot) Close() {
 	s.view.Close()
-	if s.class.Class == workclass.Interactive {
+	if s.class.Class == workclass.Interactive && !s.class.swept {
 		s.lane.Scheduler.NoteInteractive()
 	}
 	if s.held.Data.PackDue() {
