@@ -22,7 +22,7 @@ type reader struct {
 	*Conn
 	framer   *http2.Framer
 	decoder  *hpack.Decoder
-	headers  headerBlock // The latest.
+	headers  headerBlock // Those that are being read.
 	received uint32      // Bytes that are yet to be given back to the connection's window.
 }
 
@@ -35,7 +35,7 @@ func (c *Conn) Serve() {
 	r.framer.SetReuseFrames()
 	r.framer.SetMaxReadFrameSize(frameBytes)
 	r.decoder = hpack.NewDecoder(tableBytes, r.headers.add)
-	r.decoder.SetMaxStringLength(maxBlockBytes)
+	r.decoder.SetMaxStringLength(MaxHeaderBytes)
 
 	preface := make([]byte, len(http2.ClientPreface))
 	if _, err := io.ReadFull(in, preface); err != nil || string(preface) != http2.ClientPreface {
@@ -146,7 +146,7 @@ func (r *reader) onHeaders(fragment []byte, last bool) error {
 		return nil
 	}
 	s, err := r.open(b)
-	if s != nil {
+	if *b = (headerBlock{}); s != nil {
 		r.handler.Begin(s)
 	}
 	return err
