@@ -71,7 +71,7 @@ func (h *holder) send(ctx context.Context, to *grpcconn.Stream, message []byte) 
 			answers.Release(&h.caller)
 		}
 	}
-	return err
+	return status.FromContextError(err).Err()
 }
 
 // call is one that has a goroutine. It is its handler's grpc.ServerStream.
