@@ -85,6 +85,7 @@ func CheckKnownDeeply(m protoreflect.Message) error {
 	}
 	m.Range(func(field protoreflect.FieldDescriptor, v protoreflect.Value) bool {
 		switch {
+		case field.Message() == nil && field.Enum() == nil: // Such as the keys of a multi-get.
 		case field.IsMap():
 			v.Map().Range(func(_ protoreflect.MapKey, v protoreflect.Value) bool { return check(field.MapValue(), v) })
 		case field.IsList():
