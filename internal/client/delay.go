@@ -15,6 +15,8 @@ const (
 	// maxWidth and maxSendDelay keep the delay within the 50 ms that a batch may take.
 	maxWidth     = 100
 	maxSendDelay = 30 * time.Millisecond
+	// maxRelayDelay is short, since the calls in flight to a relay mostly wait for its beat, and do not show that it is slow.
+	maxRelayDelay = time.Millisecond
 	// streamGather is how long a bulk writer's shares, which come one by one, wait for each other on their way to a relay.
 	streamGather = 5 * time.Millisecond
 )

@@ -122,9 +122,9 @@ func (q *queue) sendDelay() time.Duration {
 	}
 	load := Load{Full: q.waitingBytes >= maxSharedBytes, Width: 1, Calls: q.calls, Unanswered: q.calls + 1}
 	if q.batched && !load.Full {
-		return max(load.SendDelay(), streamGather)
+		return streamGather
 	}
-	return load.SendDelay()
+	return min(load.SendDelay(), maxRelayDelay)
 }
 
 // setTimer has the queue looked at when it is due. A zero time stops the timer.

@@ -23,6 +23,10 @@ import (
 // beatEvery is the time between a busy relay's calls to one owner. The cost of a group is nearly inverse to it, and a batch may take 50 ms.
 const beatEvery = 20 * time.Millisecond
 
+// A beat goes after fullBeatEvery if it has fullCells for each owner, which cost about as much as the call does.
+// Owners take longer over such beats, and writers with few batches in flight would otherwise miss every other one.
+const fullBeatEvery, fullCells = 12 * time.Millisecond, 320
+
 // maxHeldBytes bounds the decoded cells of the writes that a relay has yet to answer, each counted with cellOverheadBytes.
 // That is a million rows a second for as long as it waits for a slow owner.
 const maxHeldBytes, cellOverheadBytes = 48 << 20, 48
@@ -58,6 +62,9 @@ type Relay struct {
 type beat struct {
 	deliveries []*delivery
 	writes     int
+	cells      int
+	timer      *time.Timer // Sends it.
+	full       bool
 	over       chan struct{} // Closed when all have been answered, or have had their time.
 }
 
@@ -151,6 +158,10 @@ func (r *Relay) board(request *wire.SharedWrite, cells *block.Block) ([]seat, *b
 			seats[i] = seat{d, len(d.shares) - 1}
 		}
 	}
+	if b.cells += cells.Len(); b.writes > 1 && !b.full && b.cells >= fullCells*len(b.deliveries) && b.timer.Stop() {
+		b.full = true
+		b.timer.Reset(fullBeatEvery - time.Since(r.sentAt))
+	}
 	return seats, b
 }
 
@@ -196,7 +207,7 @@ func (r *Relay) nextBeat() *beat {
 		if r.lone && r.writes == 0 { // One writer sends batch after batch, and has nobody to wait for.
 			wait = 0
 		}
-		time.AfterFunc(wait, r.sendBeat)
+		r.next.timer = time.AfterFunc(wait, r.sendBeat)
 	}
 	return r.next
 }
