@@ -2,6 +2,7 @@ package disturb
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,8 +30,8 @@ type Victim struct {
 	tablets []tern.Tablet // In order.
 }
 
-// ChooseVictim ends automatic splits and moves, and returns the server of the table's first tablet.
-func ChooseVictim(ctx context.Context, rig *scenario.Rig, table string) (*Victim, error) {
+// ChooseVictim ends automatic splits and moves, and returns the named server, or else that of the table's first tablet.
+func ChooseVictim(ctx context.Context, rig *scenario.Rig, table, name string) (*Victim, error) {
 	if err := rig.PinTablets(ctx); err != nil {
 		return nil, err
 	}
@@ -43,7 +44,7 @@ func ChooseVictim(ctx context.Context, rig *scenario.Rig, table string) (*Victim
 			return nil, err
 		}
 		if !slices.ContainsFunc(tablets, func(t tern.Tablet) bool { return t.Server == "" }) {
-			name := tablets[0].Server
+			name = cmp.Or(name, tablets[0].Server)
 			return &Victim{name, rig, table, slices.DeleteFunc(tablets, func(t tern.Tablet) bool { return t.Server != name })}, nil
 		}
 	}

@@ -70,7 +70,7 @@ func (r *run) runDisturbed(ctx context.Context) error {
 			harm = other.dropRanges
 		}
 	case killServer:
-		victim, err := disturb.ChooseVictim(ctx, r.rig, r.table)
+		victim, err := disturb.ChooseVictim(ctx, r.rig, r.table, "")
 		if err != nil {
 			return err
 		}

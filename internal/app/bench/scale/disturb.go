@@ -12,17 +12,20 @@ import (
 	"github.com/terntables/tern/internal/app/bench/scenario"
 	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/cluster/relaygroup"
+	"github.com/terntables/tern/internal/meta/registry"
 )
 
 const (
-	zoneDown = "zone-down"
-	hiccups  = "hiccups"
+	zoneDown  = "zone-down"
+	hiccups   = "hiccups"
+	killRelay = "kill-relay"
 
 	hiccupLength = 100 * time.Millisecond
 	hiccupEvery  = 2 * time.Second
 )
 
-var disturbances = []string{zoneDown, disturb.KillServer, hiccups}
+var disturbances = []string{zoneDown, disturb.KillServer, killRelay, hiccups}
 
 // measureDisturbed is the steady phase in two halves. The result's own figures are those of the second.
 func (r *run) measureDisturbed(ctx context.Context) error {
@@ -32,7 +35,7 @@ func (r *run) measureDisturbed(ctx context.Context) error {
 	switch r.disturb {
 	case zoneDown:
 		harm = func(ctx context.Context) error { <-ctx.Done(); return nil } // It is down already.
-	case disturb.KillServer:
+	case disturb.KillServer, killRelay:
 		victim, err := r.setVictimApart(ctx)
 		if err != nil {
 			return err
@@ -62,7 +65,15 @@ func (r *run) setVictimApart(ctx context.Context) (*disturb.Victim, error) {
 	if err := r.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	victim, err := disturb.ChooseVictim(ctx, r.rig, r.name)
+	var name string
+	if r.disturb == killRelay {
+		var roster []registry.Server
+		for _, n := range r.rig.Own.WithRole(local.Server) {
+			roster = append(roster, registry.Server{Name: n.Name})
+		}
+		name = slices.Concat(relaygroup.Cut(roster)...)[0].Name
+	}
+	victim, err := disturb.ChooseVictim(ctx, r.rig, r.name, name)
 	if err != nil {
 		return nil, err
 	}

@@ -112,6 +112,7 @@ type phaseResult struct {
 	StoreCores  report.Figure `json:"store_cores"`  // The storage nodes' part of that.
 	ClientCores report.Figure `json:"client_cores"`
 	SyncsPerS   report.Figure `json:"syncs_per_s"`
+	RelayedPerS report.Figure `json:"relayed_per_s"` // Readings that reached their servers through a relay.
 
 	// Each is that of the master which used most, with its member of etcd.
 	MasterCores    report.Figure `json:"master_cores"`
@@ -150,10 +151,10 @@ func cpuFigure(seconds *float64) report.Figure {
 
 func (p *phaseResult) String() string {
 	return fmt.Sprintf("%s, %v s: %v readings a second (p50 %v, p99 %v, worst %v ms), %v scans (%v, %v, %v ms), %d look-ups; "+
-		"a reading's p99 %v ms; servers and storage nodes %v cores, %v syncs a second; clients %v cores; "+
+		"a reading's p99 %v ms; %v relayed a second; servers and storage nodes %v cores, %v syncs a second; clients %v cores; "+
 		"master %v cores, %v GiB; etcd %v writes a second, %v MB",
 		p.Name, p.Seconds, p.ReadingsPerS, p.BatchP50, p.BatchP99, p.BatchWorst, p.ScansPerS, p.ScanP50, p.ScanP99, p.ScanWorst, p.LookUps,
-		p.ReadingP99, p.ServerCores, p.SyncsPerS, p.ClientCores, p.MasterCores, p.MasterPeakGiB, p.EtcdWritesPerS, p.EtcdMB)
+		p.ReadingP99, p.RelayedPerS, p.ServerCores, p.SyncsPerS, p.ClientCores, p.MasterCores, p.MasterPeakGiB, p.EtcdWritesPerS, p.EtcdMB)
 }
 
 // watchMasters reads the masters' metrics every second while a job runs.

@@ -45,7 +45,7 @@ func (r *run) under(ctx context.Context, name string, rate float64, job scenario
 			return err
 		}
 	}
-	phase := &phaseResult{Name: name, ServerCores: report.Unmeasured, StoreCores: report.Unmeasured, SyncsPerS: report.Unmeasured}
+	phase := &phaseResult{Name: name, ServerCores: report.Unmeasured, StoreCores: report.Unmeasured, SyncsPerS: report.Unmeasured, RelayedPerS: report.Unmeasured}
 	began, lookUps, used := time.Now(), r.lookUps(), meter.Self().Usage()
 	traffic := func(ctx context.Context) error {
 		return r.witness.beside(ctx, r.rig.Manifest.WithRole(local.Server), func(ctx context.Context) error { return scenario.Together(ctx, crews...) })

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	cpuMetric   = "process_cpu_seconds_total"
-	syncsMetric = "tern_store_log_sync_seconds"
+	cpuMetric     = "process_cpu_seconds_total"
+	relayedMetric = "tern_server_relayed_rows_total"
+	syncsMetric   = "tern_store_log_sync_seconds"
 )
 
 // sample is a node's metrics at one moment.
@@ -51,7 +52,7 @@ func (r *run) watchNodes(ctx context.Context, p *phaseResult, job scenario.Job) 
 	if err := job(ctx); err != nil {
 		return err
 	}
-	p.ServerCores, p.StoreCores, p.SyncsPerS = 0, 0, 0
+	p.ServerCores, p.StoreCores, p.SyncsPerS, p.RelayedPerS = 0, 0, 0, 0
 	for i, now := range r.sampleAll(ctx, nodes) {
 		if slices.Contains(r.killed, nodes[i].Name) {
 			continue
@@ -60,6 +61,8 @@ func (r *run) watchNodes(ctx context.Context, p *phaseResult, job scenario.Job) 
 		if p.ServerCores += cores; nodes[i].Role == local.Store {
 			p.StoreCores += cores
 			p.SyncsPerS += now.since(before[i], syncsMetric)
+		} else {
+			p.RelayedPerS += now.since(before[i], relayedMetric)
 		}
 	}
 	return nil
