@@ -144,7 +144,7 @@ func (c *Client) conclude(p *part, outcome wire.ShareOutcome) {
 // inquire asks the owner what became of a part that its relay could not answer for, and returns it.
 func (c *Client) inquire(p *part) {
 	w, addr := p.write, p.server.Addr
-	request := wire.OutcomeRequest{Table: p.tablets.Table(), Life: p.via.terms.Life, Name: p.via.terms.Name}
+	request := wire.OutcomeRequest{Table: p.tablets.Table(), Life: p.via.terms.Life, Share: p.via.terms.Name}
 	hopeless := c.judgeWrite(p.tablets, p.server, bytes.Clone(w.cells.Row(p.entries[0].from)))
 	var pause backoff.Backoff
 	for asked := 1; ; asked++ {

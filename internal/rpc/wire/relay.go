@@ -87,7 +87,7 @@ func (shares *Shares) UnmarshalBinary(b []byte) error {
 type OutcomeRequest struct {
 	Table ids.Table
 	Life  uint64
-	Name  late.Name
+	Share late.Name
 }
 
 // ShareOutcome is what became of a share. The zero ShareOutcome is unknown.

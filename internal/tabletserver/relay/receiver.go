@@ -96,14 +96,14 @@ func (r *Receiver) remember(shares wire.Shares) *arrival {
 
 // outcome calls the share off before it looks for it. So one that it does not find will fail its terms whenever it comes.
 func (r *Receiver) outcome(ctx context.Context, request *wire.OutcomeRequest) (*wire.ShareOutcome, error) {
-	if err := r.guard.CallOff(request.Life, request.Name); err != nil {
+	if err := r.guard.CallOff(request.Life, request.Share); err != nil {
 		return nil, err
 	}
 	r.mu.Lock()
 	recent, forgotten := slices.Clone(r.recent), r.forgotten
 	r.mu.Unlock()
 	for _, a := range slices.Backward(recent) {
-		if i := slices.Index(a.ids, request.Name.ID); i >= 0 {
+		if i := slices.Index(a.ids, request.Share.ID); i >= 0 {
 			select {
 			case <-a.done:
 				return new(a.receipt.outcome(i)), nil
@@ -112,5 +112,5 @@ func (r *Receiver) outcome(ctx context.Context, request *wire.OutcomeRequest) (*
 			}
 		}
 	}
-	return &wire.ShareOutcome{Refused: request.Name.Until > forgotten}, nil
+	return &wire.ShareOutcome{Refused: request.Share.Until > forgotten}, nil
 }

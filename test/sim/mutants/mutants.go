@@ -306,7 +306,7 @@ var mutants = []mutant{
 	},
 	{
 		"call a share refused without calling it off", "internal/tabletserver/relay/receiver.go",
-		"CallOff(request.Life, request.Name)", "CallOff(request.Life, late.Name{})",
+		"CallOff(request.Life, request.Share)", "CallOff(request.Life, late.Name{})",
 		[]string{"TestARelayedWriteThatIsRefusedNeverLands"},
 	},
 	{
@@ -321,7 +321,7 @@ var mutants = []mutant{
 	},
 	{
 		"call a forgotten share refused", "internal/tabletserver/relay/receiver.go",
-		"request.Name.Until > forgotten", "forgotten >= 0",
+		"request.Share.Until > forgotten", "forgotten >= 0",
 		[]string{relayedDoubt},
 	},
 	{
