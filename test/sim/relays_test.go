@@ -106,7 +106,8 @@ func TestOnlySmallSharesOfWideWritesAreRelayed(t *testing.T) {
 				return err
 			}))
 		})
-		if calls[string(wire.Write)] > 0 || calls[string(wire.RelayWrite)] != writers*rounds || calls[string(relay.Deliver)] > 2*2*rounds*servers {
+		beats := calls[string(relay.Deliver)]/2/servers - 1 // The first calls only fetched readings.
+		if calls[string(wire.Write)] > 0 || calls[string(wire.RelayWrite)] != writers*rounds || beats > writers*rounds/5 {
 			t.Errorf("%d wide batches took %v", writers*rounds, calls)
 		}
 		calls = st.callsOf(func() {
