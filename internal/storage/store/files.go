@@ -36,12 +36,14 @@ func (s *store) read(_ context.Context, r *storerpc.ReadRequest, peer *rpc.Peer)
 	s.readFailed(err)
 	if err == nil {
 		peer.SendLast(data)
+	} else {
+		s.openFiles.drop(r.Name)
 	}
 	return err
 }
 
 func (s *store) readRange(r *storerpc.ReadRequest, peer *rpc.Peer) ([]byte, error) {
-	f, err := s.open(r.Name)
+	f, err := s.openFiles.get(r.Name, s.open)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +137,8 @@ func (s *store) delete(ctx context.Context, r *storerpc.DeleteRequest) (*rpc.Non
 		listed := s.inventory.has(name)
 		bytes := s.inventory.remove(name) // First, or a check in progress would take this for damage.
 		freed += bytes
-		if err := s.FS.Remove(name.String()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err := s.FS.Remove(name.String())
+		if s.openFiles.drop(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			if failure = s.diskFailed(name, err); listed && s.mayHave(name) {
 				s.inventory.put(name, bytes) // So it is deleted again, or counts if its volume returns.
 			}

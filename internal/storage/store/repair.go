@@ -48,6 +48,7 @@ func (s *store) verifyCopy(ctx context.Context, r *storerpc.CopyRequest, pace *r
 	news := s.inventory.judge(r.Name, func() (damaged, sure bool) {
 		err = s.readThrough(ctx, r, pace)
 		s.readFailed(err)
+		s.openFiles.drop(r.Name) // Reads are to see the file that was judged.
 		return err != nil, err == nil || errs.Is(err, errs.Corrupt) || errs.Is(err, errs.NotFound)
 	})
 	if news {

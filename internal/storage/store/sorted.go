@@ -87,6 +87,7 @@ func (s *store) install(name storefmt.Name, from origin, priority storerpc.Prior
 	if err := s.diskFailed(name, s.FS.Rename(partial, name.String())); err != nil {
 		return err
 	}
+	s.openFiles.drop(name)
 	s.inventory.put(name, w.size)
 	s.inventory.borrow(-w.size)
 	w.size = 0

@@ -69,6 +69,7 @@ type store struct {
 	inventory *inventory
 	notes     *witness.Book
 	arrivals  *arrivals
+	openFiles openFiles
 	commits   groupCommit
 	replaying *sync.WaitGroup // Counts the replays that are being tried again.
 
@@ -104,10 +105,6 @@ type store struct {
 func Run(ctx context.Context, c Config) error {
 	defer func() { _ = c.Listener.Close() }()
 	var serving sync.WaitGroup
-	defer serving.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-
 	s := &store{
 		Config:     c,
 		arrivals:   newArrivals(),
@@ -124,6 +121,11 @@ func Run(ctx context.Context, c Config) error {
 		sealing:    map[storefmt.Name]*readWatch{},
 		arriving:   map[storefmt.Name]origin{},
 	}
+	defer s.openFiles.dropAll()
+	defer serving.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
 	s.notes = witness.New(c.FS, c.Registry, notesLinger, s.diskFailed)
 	err := s.start(ctx)
 	if err == nil {
