@@ -20,7 +20,7 @@ import (
 const (
 	// A key here holds the wire.LogMark at which a data log was sealed. It outlasts the log's other records.
 	endsPrefix = root + "ends/"
-	// keptEnds is how many of those keys TrimEnds leaves. It is over the number of servers, whose logs may all be sealed at once.
+	// keptEnds is how many of those keys TrimEnds leaves, or twice the number of incarnations, whose logs may all be sealed at once.
 	keptEnds = 2048
 	// sealPatience is how long after a start of the masters a log that is not sealed keeps its clients waiting.
 	// The lease of its server has run out long before.
@@ -37,8 +37,13 @@ func (r *Registry) TrimEnds(ctx context.Context) error {
 	if err != nil || len(entries) <= keptEnds {
 		return err
 	}
+	incarnations, _, err := r.kv.List(ctx, incarnationsPrefix)
+	kept := max(keptEnds, 2*len(incarnations))
+	if err != nil || len(entries) <= kept {
+		return err
+	}
 	slices.SortFunc(entries, func(a, b kv.Entry) int { return cmp.Compare(a.Revision, b.Revision) })
-	for some := range slices.Chunk(entries[:len(entries)-keptEnds], kv.MaxOps) {
+	for some := range slices.Chunk(entries[:len(entries)-kept], kv.MaxOps) {
 		ops := make([]kv.Op, len(some))
 		for i, e := range some {
 			ops[i].Key = e.Key

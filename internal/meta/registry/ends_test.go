@@ -135,3 +135,17 @@ func TestTheEndsThatWereRecordedLastAreKept(t *testing.T) {
 		c.expect(wire.HistoryReply{LacksWrites: true})
 	})
 }
+
+func TestALargeClusterKeepsTheEndsOfAllItsLogs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRestarted(t)
+		for id := range ids.Incarnation(keptEnds + 1) {
+			must(c.reg.kv.Txn(t.Context(), nil, put(numbered(incarnationsPrefix, 1<<20+id), Incarnation{ID: 1<<20 + id})))
+			c.seal(wire.LogMark{Writer: 1<<21 + id, Position: 1})
+		}
+		check(c.reg.TrimEnds(t.Context()))
+		if left := len(must(list[wire.LogMark](t.Context(), c.reg, endsPrefix))); left != keptEnds+1 {
+			t.Errorf("%d are left", left)
+		}
+	})
+}

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/notify"
@@ -21,6 +23,9 @@ const (
 	// checkEvery is how far the Position of a node with a disk may lag behind the records. New tables
 	// and servers are noted at once.
 	checkEvery = time.Second
+	// promptChecks is how many changes of servers in a row are. In a cold start, each storage node would otherwise check for each server.
+	// No write rests on those checks: a log has its own nodes remember its first segment.
+	promptChecks = 16
 	// checkEveryWithoutDisk only finds out that an outside etcd has gone back.
 	checkEveryWithoutDisk = 5 * time.Second
 	// checkPause bounds the checks that callers can cause.
@@ -173,11 +178,11 @@ func (f *Follower) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pause := checkEveryWithoutDisk
-	running.Go(func() { f.recheckOnChanges(ctx, confirmedPrefix) })
+	running.Go(func() { f.recheckOnChanges(ctx, confirmedPrefix, rate.Inf) })
 	if f.Remember != nil {
 		pause = checkEvery
-		running.Go(func() { f.recheckOnChanges(ctx, tablesPrefix) })
-		running.Go(func() { f.recheckOnChanges(ctx, incarnationsPrefix) })
+		running.Go(func() { f.recheckOnChanges(ctx, tablesPrefix, rate.Inf) })
+		running.Go(func() { f.recheckOnChanges(ctx, incarnationsPrefix, rate.Every(checkEvery)) })
 		running.Go(func() { f.remember(ctx) })
 	}
 	var retry backoff.Backoff
@@ -494,15 +499,18 @@ func (f *Follower) confirm(ctx context.Context, masters Identity, next timeline.
 	return f.raw.replaceHistory(ctx, masters, next, last...)
 }
 
-// recheckOnChanges has the node check at once when a key under the prefix changes.
-func (f *Follower) recheckOnChanges(ctx context.Context, prefix string) {
+// recheckOnChanges has the node check at once when a key under the prefix changes. Changes beyond a pace are left to the regular check.
+func (f *Follower) recheckOnChanges(ctx context.Context, prefix string, pace rate.Limit) {
+	prompt := rate.NewLimiter(pace, promptChecks)
 	for retry := new(backoff.Backoff); retry.Wait(ctx) == nil; {
 		s, err := f.await(ctx, func(s *standing) bool { return s.err == nil })
 		if err != nil {
 			return
 		}
 		for range f.raw.kv.Watch(ctx, prefix, s.followed.Revision) {
-			f.recheck.Raise()
+			if prompt.Allow() {
+				f.recheck.Raise()
+			}
 		}
 		f.recheck.Raise()
 	}

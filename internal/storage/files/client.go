@@ -19,6 +19,10 @@ import (
 const (
 	// lookupTimeout is how long a mirror may take to show a volume that is in use.
 	lookupTimeout = 3 * time.Second
+	// Views are viewRest apart for each storesPerRest nodes. In a cold start, each server would otherwise build one for each storage node.
+	storesPerRest   = 32
+	viewRest        = 10 * time.Millisecond
+	longestViewRest = lookupTimeout / 6
 )
 
 // Client is safe for concurrent use.
@@ -70,6 +74,9 @@ func NewClient(ctx context.Context, reg *registry.Registry, pool *rpc.Pool, log 
 			r, runningChanged := running.Get()
 			v, volumesChanged := volumes.Get()
 			c.publish(s, r, v)
+			if rest := min(time.Duration(len(s)/storesPerRest)*viewRest, longestViewRest); rest > 0 {
+				_ = backoff.Sleep(ctx, rest)
+			}
 			select {
 			case <-storesChanged:
 			case <-runningChanged:
