@@ -24,7 +24,7 @@ type StoreConfig struct {
 
 // RunStore runs a storage node until ctx ends.
 func RunStore(ctx context.Context, c StoreConfig) error {
-	tuning.ForStore()
+	working := tuning.ForStore()
 	c.onlyForNodes = true
 	return run(ctx, c.Config, func(ctx context.Context, n *node) error {
 		f, err := n.claim(ctx, c.Dir, "store")
@@ -65,7 +65,7 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 			Name: n.Name, Domain: cmp.Or(c.Domain, hostOf(n.addr)), Addr: n.addr,
 			Listener: n.listener, FS: fs, Registry: reg, Pool: n.pool, Log: n.Log, Ready: n.readyUnless,
 			Capacity: c.Capacity, RepairRate: c.RepairRate, Metrics: n.metrics, Clock: machineClock(),
-			Replaceable: c.ReplaceableDisks, EtcdMembers: n.etcdClient.Voters,
+			Replaceable: c.ReplaceableDisks, EtcdMembers: n.etcdClient.Voters, Working: working,
 		})
 	})
 }

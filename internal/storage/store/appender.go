@@ -86,6 +86,7 @@ func (a *appender) writeAll(ctx context.Context) error {
 		if err := a.fences.check(a.name.File.Writer); err != nil {
 			return err
 		}
+		a.Working()
 		a.arrivals.note(a.name.File.Writer)
 		offset, patient := a.written.Load(), false
 		if a.quiet && len(data) > 0 {

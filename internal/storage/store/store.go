@@ -58,6 +58,7 @@ type Config struct {
 	Replaceable bool
 	Metrics     prometheus.Registerer
 
+	Working     func()          // If not nil, it is called for each append and each read.
 	EtcdMembers func() []string // If not nil, answers wire.EtcdMembers.
 }
 
@@ -104,6 +105,9 @@ type store struct {
 // need be, and closes the listener.
 func Run(ctx context.Context, c Config) error {
 	defer func() { _ = c.Listener.Close() }()
+	if c.Working == nil {
+		c.Working = func() {}
+	}
 	var serving sync.WaitGroup
 	s := &store{
 		Config:     c,

@@ -73,11 +73,11 @@ func ForServer(bufferBytes, cacheBytes int64) (limit int64) {
 	return limit
 }
 
-// ForStore sets the runtime up for a storage node.
-func ForStore() {
+// ForStore sets the runtime up for a storage node. It returns store.Config.Working.
+func ForStore() (working func()) {
 	setTimeSlice(workclass.Log.Stint()) // Where they share a machine, the shorter slice lets it go before a server.
-	lullMonitor()
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(storeGCPercent)
 	}
+	return lullMonitor()
 }

@@ -5,10 +5,13 @@ import (
 	"runtime"
 	"runtime/debug"
 	"strconv"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/terntables/tern/internal/base/notify"
 )
 
 // preferHugePages asks the kernel to back the next so many bytes of heap with huge
@@ -50,23 +53,38 @@ func setTimeSlice(slice time.Duration) {
 	}
 }
 
-// lullMonitor keeps one of Go's processors looking busy, for as long as the process lives.
+// lullMonitor returns what a storage node calls for each message. While those are frequent, it keeps one of Go's processors looking busy.
 //
 // When all are idle the runtime's monitor thread goes to sleep. The next system call
 // wakes it, and it then polls every 20 µs until they are idle again. A storage node does
 // little but sync and go idle, and spent a sixth of its time on that. A monitor that never
-// sleeps slows down to a look every 10 ms.
+// sleeps slows down to a look every 10 ms. Those looks would be most of what an idle node costs.
 //
 // It is then slow to take a processor from a thread that waits for the disk. So there
 // must be more processors than such threads, however few the cores.
-func lullMonitor() {
+func lullMonitor() (working func()) {
 	const leastProcessors = 16
+	// So many messages in a window wake the monitor for about as long as its looks take.
+	const busyMessages, window = 32, time.Second
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0)+1, leastProcessors))
+	var messages atomic.Uint64
+	more := notify.NewSignal()
 	go func() {
-		for {
-			nap()
+		for last := (time.Time{}); ; last = time.Now() {
+			for <-more; time.Since(last) < window; nap() {
+				select {
+				case <-more:
+					last = time.Now()
+				default:
+				}
+			}
 		}
 	}()
+	return func() {
+		if messages.Add(1)%busyMessages == 0 {
+			more.Raise()
+		}
+	}
 }
 
 // nap sleeps without telling the scheduler, whose signals cut it short. It must

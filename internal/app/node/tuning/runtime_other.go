@@ -12,7 +12,7 @@ func preferHugePages(int64) {}
 
 func setTimeSlice(time.Duration) {}
 
-func lullMonitor() {}
+func lullMonitor() (working func()) { return func() {} }
 
 // Cores returns nil, since the system does not say how busy they are.
 func Cores() workclass.Machine { return nil }
