@@ -48,23 +48,23 @@ type gatherer struct {
 
 // tally sums up the records of a period.
 type tally struct {
-	records, bytes float64
+	records, cells float64
 	batches        bool // One of them may wait for batchLevel.
 }
 
 // add counts a record, and returns when it is to be sent. beside says that an earlier one is not yet durable.
-func (g *gatherer) add(now time.Time, bytes int, urgency Urgency, beside bool) time.Time {
+func (g *gatherer) add(now time.Time, bytes int, contents Contents, beside bool) time.Time {
 	if !now.Before(g.ends) {
 		g.endPeriod(now)
 	}
 	if beside {
 		g.company = lonePeriods
 	}
-	level, isBatch := g.level+g.trial, urgency != Urgent && bytes >= batchBytes
+	level, isBatch := g.level+g.trial, !contents.Urgent && bytes >= batchBytes
 	if !isBatch {
 		level = min(level, rowLevel)
 	}
-	g.now = tally{g.now.records + 1, g.now.bytes + float64(bytes), g.now.batches || isBatch}
+	g.now = tally{g.now.records + 1, g.now.cells + float64(max(contents.Cells, 1)), g.now.batches || isBatch}
 	if level == 0 {
 		return now
 	}
@@ -94,7 +94,7 @@ func (g *gatherer) endPeriod(now time.Time) {
 		*g = gatherer{sentAt: g.sentAt}
 	case g.trial != 0:
 		margin := max(leastMargin, 1/math.Sqrt(g.last.records))
-		if gain := g.now.bytes/g.last.bytes - 1; g.trial > 0 && gain > -margin || gain > 2*margin {
+		if gain := g.now.cells/g.last.cells - 1; g.trial > 0 && gain > -margin || gain > 2*margin {
 			g.level += g.trial
 		} else {
 			g.rest, g.goDown = restPeriods, !g.goDown
@@ -112,8 +112,8 @@ func (g *gatherer) endPeriod(now time.Time) {
 }
 
 // gather sends the latest record with those that are held, or holds it too. It needs w.mu.
-func (w *Writer) gather(now time.Time, bytes int, urgency Urgency) {
-	at := w.gatherer.add(now, bytes, urgency, len(w.pending) > 1 && !w.config.Prompt)
+func (w *Writer) gather(now time.Time, bytes int, contents Contents) {
+	at := w.gatherer.add(now, bytes, contents, len(w.pending) > 1 && !w.config.Prompt)
 	if w.heldBytes += int64(bytes); w.heldBytes >= enoughBytes || !at.After(now) {
 		w.release(now)
 	} else if w.releaseAt.IsZero() || at.Before(w.releaseAt) {

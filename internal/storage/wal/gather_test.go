@@ -19,14 +19,14 @@ type model struct {
 func newModel() *model { return &model{start: time.Unix(1_800_000_000, 123_456)} }
 
 // write returns when the record is durable.
-func (m *model) write(now time.Time, bytes int, urgency Urgency) time.Time {
+func (m *model) write(now time.Time, bytes int, urgent bool) time.Time {
 	if !m.releaseAt.IsZero() && !now.Before(m.releaseAt) {
 		m.sentAt, m.releaseAt = m.releaseAt, time.Time{}
 	}
 	if m.releaseAt.IsZero() {
 		m.commits++
 	}
-	at := m.add(now, bytes, urgency, now.Before(m.durableAt))
+	at := m.add(now, bytes, Contents{Urgent: urgent}, now.Before(m.durableAt))
 	if m.releaseAt = at; !at.After(now) {
 		at, m.sentAt, m.releaseAt = now, now, time.Time{}
 	}
@@ -41,7 +41,7 @@ func (m *model) loop(callers, bytes int) (writes int) {
 		next = append(next, m.start.Add(roundTrip*time.Duration(i)/time.Duration(callers)))
 	}
 	for ; next[0].Sub(m.start) < time.Minute; writes++ {
-		next[0] = m.write(next[0], bytes, Normal)
+		next[0] = m.write(next[0], bytes, false)
 		slices.SortFunc(next, time.Time.Compare)
 	}
 	return writes
@@ -65,17 +65,17 @@ func TestCallersWhoWaitForEachAnswerKeepTheirThroughput(t *testing.T) {
 
 func TestAStreamKeepsToItsBudget(t *testing.T) {
 	for name, test := range map[string]struct {
-		bytes   int
-		urgency Urgency
-		beat    time.Duration
+		bytes  int
+		urgent bool
+		beat   time.Duration
 	}{
-		"rows":              {100, Normal, 3 * time.Millisecond},
-		"many rows at once": {batchBytes, Urgent, 3 * time.Millisecond},
-		"batches":           {batchBytes, Normal, 12 * time.Millisecond},
+		"rows":              {100, false, 3 * time.Millisecond},
+		"many rows at once": {batchBytes, true, 3 * time.Millisecond},
+		"batches":           {batchBytes, false, 12 * time.Millisecond},
 	} {
 		m := newModel()
 		for at := time.Duration(0); at < time.Minute; at += 310 * time.Microsecond {
-			m.write(m.start.Add(at), test.bytes, test.urgency)
+			m.write(m.start.Add(at), test.bytes, test.urgent)
 		}
 		if budget := int(time.Minute / test.beat); m.commits > budget*13/10 || m.longestWait > test.beat {
 			t.Errorf("%s: %d commits in %d beats, and a wait of %v", name, m.commits, budget, m.longestWait)

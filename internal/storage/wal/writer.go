@@ -126,19 +126,16 @@ func Open(ctx context.Context, config Config) (*Writer, error) {
 
 // Append copies the parts into the log as one record, and never blocks. The caller
 // must bound the bytes that are not yet durable.
-func (w *Writer) Append(parts ...[]byte) ids.Position { return w.AppendWith(Normal, parts...) }
+func (w *Writer) Append(parts ...[]byte) ids.Position { return w.AppendWith(Contents{}, parts...) }
 
-// Urgency says how long a record may wait to share a sync: see gatherer.
-type Urgency uint8
+// Contents is what the log needs to know of a record to choose its beat: see gatherer.
+type Contents struct {
+	Cells  int  // The measure of throughput. Bytes are none, since calls that are merged take fewer.
+	Urgent bool // It waits no longer than a single row, however large.
+}
 
-// The urgencies.
-const (
-	Normal Urgency = iota // It waits as a batch does if it is large.
-	Urgent                // It waits no longer than a single row, however large.
-)
-
-// AppendWith is Append for a record of any urgency.
-func (w *Writer) AppendWith(urgency Urgency, parts ...[]byte) ids.Position {
+// AppendWith is Append for a record of clients' cells.
+func (w *Writer) AppendWith(contents Contents, parts ...[]byte) ids.Position {
 	record := storefmt.NewRecord(parts...)
 	if size := len(record.Payload()); size > storefmt.MaxPayloadBytes {
 		w.giveUp(errs.New(errs.Unknown, "a record of %d bytes is too large for log %v", size, w.config.Log))
@@ -146,7 +143,7 @@ func (w *Writer) AppendWith(urgency Urgency, parts ...[]byte) ids.Position {
 	hasZeros := w.config.Filler != nil && record.HasZeros()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	position := w.enqueue(urgency, record)
+	position := w.enqueue(contents, record)
 	if hasZeros {
 		w.zeroed = append(w.zeroed, zeroed{position: position})
 	}
@@ -154,13 +151,13 @@ func (w *Writer) AppendWith(urgency Urgency, parts ...[]byte) ids.Position {
 }
 
 // enqueue needs w.mu.
-func (w *Writer) enqueue(urgency Urgency, record storefmt.Record) ids.Position {
+func (w *Writer) enqueue(contents Contents, record storefmt.Record) ids.Position {
 	position := ids.Position(w.last.Add(1))
 	if w.ctx.Err() == nil {
 		record.Stamp(w.config.Log, position, w.synced())
 		w.pending = append(w.pending, record)
 		now := time.Now()
-		if w.gather(now, len(record), urgency); w.heat.add(now, len(record)) {
+		if w.gather(now, len(record), contents); w.heat.add(now, len(record)) {
 			w.review.Raise()
 		}
 	}

@@ -25,7 +25,7 @@ func (w *Writer) settleRecords() {
 	for i := range w.zeroed {
 		if z := &w.zeroed[i]; z.proof == 0 && z.position <= durable {
 			if proof == 0 {
-				proof = w.enqueue(Urgent, storefmt.NewRecord(w.config.Filler))
+				proof = w.enqueue(Contents{}, storefmt.NewRecord(w.config.Filler))
 			}
 			z.proof = proof
 		}

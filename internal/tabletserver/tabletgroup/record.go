@@ -31,7 +31,7 @@ type record struct {
 	parts   []part
 	rows    []late.Row
 
-	urgency   wal.Urgency
+	urgent    bool  // As in wal.Contents.
 	notBefore int64 // The least timestamp that it may be given: see writeTime.
 
 	tablets tablets
@@ -53,7 +53,7 @@ func (rec *record) reset(table ids.Table, ts tablets) {
 		rec.parts[i] = part{cells: rec.parts[i].cells[:0]}
 	}
 	*rec = record{
-		table: table, urgency: rec.urgency, tablets: ts, parts: rec.parts[:0], rows: rec.rows[:0],
+		table: table, urgent: rec.urgent, tablets: ts, parts: rec.parts[:0], rows: rec.rows[:0],
 		partOf: slices.Grow(rec.partOf[:0], len(ts))[:len(ts)],
 	}
 	clear(rec.partOf)
@@ -123,7 +123,7 @@ func (l *Lane) append(rec *record, stamp int64, now clock.Instant) ids.Position 
 	l.padLog(rec)
 	logged := replay.Record{Table: rec.table, Now: stamp}
 	var header [replay.HeaderBytes]byte
-	pos := l.Log.AppendWith(rec.urgency, logged.AppendHeader(header[:0]), rec.encoded)
+	pos := l.Log.AppendWith(wal.Contents{Cells: rec.cells.Len(), Urgent: rec.urgent}, logged.AppendHeader(header[:0]), rec.encoded)
 	if surplus := (rec.cells.Size()+rec.cells.Len()*cellOverheadBytes)/cellBytesPerLogByte - len(rec.encoded); surplus > 0 {
 		l.Log.Weigh(int64(surplus))
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
-	"github.com/terntables/tern/internal/storage/wal"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 )
 
@@ -64,7 +63,7 @@ func (w *write) load(request *wire.WriteRequest) error {
 		return errs.New(errs.Invalid, "malformed write: %w", err)
 	}
 	w.table, w.encoded, w.entries = request.Table, request.Cells, w.entries[:0]
-	w.record.urgency = urgencyOf(request)
+	w.record.urgent = request.Urgent
 	at, n := 0, w.cells.Len()
 	for _, size := range request.Entries {
 		leftOut := size < 0
@@ -88,13 +87,6 @@ func (w *write) load(request *wire.WriteRequest) error {
 }
 
 var errLeftOut = errs.New(errs.Invalid, "the entry was not asked for")
-
-func urgencyOf(request *wire.WriteRequest) wal.Urgency {
-	if request.Urgent {
-		return wal.Urgent
-	}
-	return wal.Normal
-}
 
 // classify finds each entry refused, careful or plain, and gathers the plain ones.
 func (w *write) classify(routes *router, notServing func() error) {
