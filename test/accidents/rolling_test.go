@@ -1,9 +1,13 @@
 package accidents
 
 import (
+	"bytes"
 	"errors"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,17 +20,17 @@ func journalsOf(c *cluster) []string {
 	return found
 }
 
-// mustReachVersion4 returns once the version has risen, and the load's writes go through a journal on each storage node.
-func mustReachVersion4(c *cluster) {
+// mustReachVersion4 returns once the version has risen, and the load's writes go through a journal on so many storage nodes.
+func mustReachVersion4(c *cluster, stores int) {
 	c.t.Helper()
 	c.must("raising the version", c.within(patience, func() error {
-		if !strings.Contains(c.log("master1")+c.log("master2")+c.log("master3"), "raised the cluster's version") {
+		if !slices.ContainsFunc(c.members, func(node string) bool { return strings.Contains(c.log(node), "raised the cluster's version") }) {
 			return errors.New("no master has")
 		}
 		return nil
 	}))
 	c.must("using the new version", c.within(patience, func() error {
-		if len(journalsOf(c)) < 3 {
+		if len(journalsOf(c)) < stores {
 			return errors.New("a storage node has no journal")
 		}
 		return nil
@@ -58,7 +62,7 @@ func TestVersion3RollsToThisProgramUnderLoad(t *testing.T) {
 	}
 	restart(earlier, c.crash, "store1", c.members[last])
 	restart(current, c.crash, "store1", c.members[last], c.members[0])
-	mustReachVersion4(c)
+	mustReachVersion4(c, 3)
 	c.mustServe()
 
 	c.binary = current
@@ -77,7 +81,47 @@ func TestLogsThatACrashOfVersion3LeftUnsealedAreRecovered(t *testing.T) {
 	c.binary = currentBinary(t)
 	c.start(c.members...)
 	load.mustProgress()
-	mustReachVersion4(c)
+	mustReachVersion4(c, 3)
 	load.stop()
 	c.mustSurvive()
+}
+
+// The version does not wait for a node that is lost. If that was only frozen, it must not be sent what it would misread.
+func TestAStorageNodeOfVersion3ThatSleptThroughTheRollKeepsSoundCopies(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{masters: 1, servers: 1, binary: testkit.EarlierProgram(t, testkit.RollingCommit)})
+	load := c.startLoad("busy")
+	c.binary = currentBinary(t)
+	c.restart("master1") // A node that sleeps through this reads the cluster's version when it wakes.
+	c.mustServe()
+	c.wait(2 * time.Second)
+	c.signal(syscall.SIGSTOP, "store3")
+	c.must("forgetting it", c.within(patience, func() error { return c.tern("forget-store", "store3") }))
+	for _, node := range []string{"store1", "store2", "server1"} {
+		c.restart(node)
+		load.mustProgress()
+	}
+	mustReachVersion4(c, 2)
+	segments := func() []string {
+		found, _ := filepath.Glob(filepath.Join(c.dir("store3"), "data", "*.mark0")) // Repairs write no mark.
+		return found
+	}
+	before := segments()
+	c.signal(syscall.SIGCONT, "store3")
+	c.must("writing to it", c.within(patience, func() error {
+		for _, mark := range segments() {
+			path := strings.Replace(mark, ".mark0", ".log0", 1)
+			own, _ := os.ReadFile(path)
+			other, _ := os.ReadFile(filepath.Join(c.dir("store1"), "data", filepath.Base(path)))
+			if n := min(len(own), len(other)); n > 0 && !slices.Contains(before, mark) {
+				if !bytes.Equal(own[:n], other[:n]) {
+					t.Fatalf("%s differs from the copy on store1", path)
+				}
+				return nil
+			}
+		}
+		return errors.New("it has no new segment")
+	}))
+	load.stop()
+	c.mustServe()
 }

@@ -54,6 +54,7 @@ type link struct {
 // ping never waits behind records. When either breaks, the replica is lost for good.
 type replica struct {
 	unconfirmed bool // As the segment's record says.
+	quiet       bool // As in storerpc.WriteRequest.
 
 	writer   *Writer
 	link     *link
@@ -146,7 +147,7 @@ func (r *replica) lose(reason error) {
 func (r *replica) start() {
 	w := r.writer
 	request := &storerpc.WriteRequest{To: r.node.To, Name: storefmt.Segment(r.link.record.File, w.config.Log.Lane), Run: r.node.Run}
-	request.LeavesOut, request.Quiet = r.link.record.LeavesOut(), r.link.placement.quiet
+	request.LeavesOut, request.Quiet = r.link.record.LeavesOut(), r.quiet
 	serve := func(stream rpc.Stream[storerpc.WriteRequest], loop func(*rpc.Call) error) {
 		call, err := stream.Open(r.ctx, w.config.Files.Pool(), r.node.Addr, request)
 		if err == nil {
@@ -198,7 +199,7 @@ func (r *replica) send(call *rpc.Call) {
 func (r *replica) dequeue(message [][]byte) [][]byte {
 	r.writer.mu.Lock()
 	defer r.writer.mu.Unlock()
-	if r.link.placement.quiet && len(r.queue) > 0 {
+	if r.quiet && len(r.queue) > 0 {
 		message = append(message, r.writer.gatherer.pace())
 	}
 	for room := messageBytes; room > 0 && len(r.queue) > 0; {

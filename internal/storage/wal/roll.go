@@ -292,7 +292,7 @@ func (w *Writer) newLink(volume files.Volume, placement placement) *link {
 		if i != leaveOut {
 			l.record.Holders[i].Run = node.Run
 			r := &replica{writer: w, link: l, node: node, sendMore: notify.NewSignal(), appendOwed: time.Now()}
-			r.unconfirmed = node.Unconfirmed()
+			r.unconfirmed, r.quiet = node.Unconfirmed(), placement.quiet && node.Version >= registry.Journals
 			l.record.Unconfirmed[i] = r.unconfirmed
 			r.ctx, r.cancel = context.WithCancel(l.ctx)
 			l.replicas = append(l.replicas, r)
