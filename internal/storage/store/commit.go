@@ -43,7 +43,7 @@ type batch struct {
 	timer   *time.Timer // Nil unless it has waited for company.
 	hurried bool        // One of them may not wait for company.
 	records []byte
-	spans   []span // One for each appender.
+	spans   []span
 }
 
 // span is a stretch of a segment.
@@ -124,11 +124,8 @@ func (s *store) dispatch() {
 		}
 		return
 	}
-	if b.timer != nil {
-		b.timer.Stop()
-	}
-	c.queue, c.committing = append(c.queue[:0], c.queue[1:]...), true
-	go s.commitAndAnswer(b)
+	c.committing = true
+	go s.commitAndAnswer(c.pop())
 }
 
 // hasRoomForJournal keeps the journal out of a node's reserve, and out of all reckoning of what still fits.
@@ -182,6 +179,29 @@ func (s *store) commitAndAnswer(b *batch) {
 	}
 }
 
+// absorb adds the spans of the next batch to one that has been synced, and returns its records. Appends come in bursts,
+// and those that missed the first sync then share the mark. That saves them a sync's wait, and the node a sync.
+func (c *groupCommit) absorb(b *batch) (records []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.queue) == 0 || c.queue[0].to != b.to {
+		return nil
+	}
+	next := c.pop()
+	b.spans = append(b.spans, next.spans...)
+	b.to.commits.Done()
+	return next.records
+}
+
+// pop needs c.mu.
+func (c *groupCommit) pop() *batch {
+	b := c.queue[0]
+	if c.queue = append(c.queue[:0], c.queue[1:]...); b.timer != nil {
+		b.timer.Stop()
+	}
+	return b
+}
+
 // commit tells which spans are durable with all that comes before them. One that follows bytes which their own file has yet to sync is not.
 func (s *store) commit(b *batch) (durable []bool, _ error) {
 	g, began := b.to, time.Now()
@@ -190,6 +210,11 @@ func (s *store) commit(b *batch) (durable []bool, _ error) {
 	}
 	if err := s.diskFailed(g.ID, g.Write(b.records)); err != nil {
 		return nil, err
+	}
+	if late := s.commits.absorb(b); late != nil {
+		if err := s.diskFailed(g.ID, g.Write(late)); err != nil {
+			return nil, err
+		}
 	}
 	durable = make([]bool, len(b.spans))
 	s.mu.Lock()
