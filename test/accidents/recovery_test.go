@@ -21,7 +21,7 @@ import (
 
 // storedFiles lists the SSTables and log segments that the stores have.
 func storedFiles(c *cluster) (paths []string) {
-	for _, suffix := range []string{"*.sorted", "*.log?"} {
+	for _, suffix := range []string{"*.sorted", "*.log[01]"} {
 		found, err := filepath.Glob(filepath.Join(c.root, "store?", "data", suffix))
 		c.must("listing files", err)
 		paths = append(paths, found...)
@@ -228,7 +228,7 @@ func TestRecoveryFromLastNightsFolder(t *testing.T) {
 	c.fill("t")
 	c.createTable("dropped", "f")
 	c.snapshot("master1")
-	logs, err := filepath.Glob(filepath.Join(c.root, "store?", "data", "*.log?"))
+	logs, err := filepath.Glob(filepath.Join(c.root, "store?", "data", "*.log[01]"))
 	c.must("listing the logs", err)
 	c.restart("server1")
 	c.mustServe()
