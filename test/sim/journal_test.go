@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/test/sim/world"
 )
@@ -185,5 +186,26 @@ func TestAnIdleNodeHasNoJournal(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		st.blackout(nil)()
 		st.must(st.servesAll(told.rows, serviceLimit))
+	})
+}
+
+func TestAJournalDoesNotOutliveTheSegmentOfADeletedRow(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.writeThroughJournals(new(acknowledgedRows))()
+		st.put("a", "a secret")
+		st.must(st.admin.Table(notes).Apply(st.within(serviceLimit), []byte("a"), tern.DeleteRow()))
+		st.must(st.admin.Compact(st.within(serviceLimit), notes))
+		holders := func(suffix string) (err error) {
+			st.stores[0].Disk().Damage(func(name string, data []byte) []byte {
+				if strings.HasSuffix(name, suffix) && strings.Contains(string(data), "a secret") {
+					err = fmt.Errorf("%s has the row", name)
+				}
+				return data
+			})
+			return err
+		}
+		st.eventually(serviceLimit, func(context.Context) error { return holders(".log0") })
+		time.Sleep(200 * time.Millisecond)
+		st.must(holders(".logs"))
 	})
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// A node has a journal while it gets worthwhileAppends in a second. Fewer would not repay its creation and its checkpoint.
 	worthwhileAppends = 16
-	// A journal is replaced at journalBytes, which bounds a start's replay, or after journalLife, which bounds how long it keeps rows of deleted segments.
+	// A journal is replaced at journalBytes, which bounds a start's replay, or after journalLife, which keeps each checkpoint small.
 	journalBytes = 64 << 20
 	journalLife  = 10 * time.Second
 	// replayEvery is how often a replay that has failed is tried again.
@@ -31,6 +31,20 @@ func (c *groupCommit) noteMiss(now time.Time) {
 	}
 	if c.missed++; c.missed == worthwhileAppends {
 		c.turnOver.Raise()
+	}
+}
+
+// noteDeleted has the journal replaced if it has rows of a segment that are to leave the disk.
+func (c *groupCommit) noteDeleted(name storefmt.Name) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open == nil || !name.Segment {
+		return
+	}
+	for a := range c.open.ends {
+		if a.name == name {
+			c.turnOver.Raise()
+		}
 	}
 }
 

@@ -146,6 +146,7 @@ func (s *store) delete(ctx context.Context, r *storerpc.DeleteRequest) (*rpc.Non
 			continue
 		}
 		s.removeMark(name)
+		s.commits.noteDeleted(name)
 		s.mu.Lock()
 		delete(s.segments, name)
 		delete(s.sealing, name)
