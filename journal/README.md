@@ -152,6 +152,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [850](850-grpc-on-a-framer.md) The gateway serves gRPC on an HTTP/2 framer
 - [870](870-reductions-on-the-owners.md) Counts, latest rows and series run on the tablets' owners
 - [871](871-an-http-write-is-confirmed-by-a-redirect.md) An HTTP write is confirmed by a redirect
+- [812](812-curl-fails-unless-it-follows.md) curl fails unless it follows the redirect
 
 ## Speed
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -151,6 +152,20 @@ func TestAnHTTPWriteThatWasGivenUpNeverLandsOverALaterOne(t *testing.T) {
 		r.wantAnswer(r.ask(following, rowsPath+"/rows", rowLine(key, "last")), 200)
 	}
 	equal(t, "rows with the last value", strings.Count(r.ask(following, rowsPath+"/rows", "").body, `"last"`), 5)
+}
+
+func TestCurlSucceedsOnlyIfItsRowsAreWritten(t *testing.T) {
+	if _, err := exec.LookPath("curl"); err != nil {
+		t.Skip("this machine has no curl")
+	}
+	r := newRig(t, local.Options{Servers: 1})
+	for _, flags := range []string{"-s", "-sf", "-sL", "-sfL"} {
+		curl := exec.CommandContext(r.ctx, "curl", flags, "-H", "Content-Type: application/json", "-d", rowLine(flags, "v"), "http://"+r.node("server-1").HTTP+rowsPath+"/rows")
+		out, err := curl.CombinedOutput()
+		if written := r.valueOf(flags) == "v"; written != (err == nil) || written != strings.Contains(flags, "L") || written == strings.Contains(string(out), "NOT written") {
+			t.Errorf("curl %s printed %q and ended with %v; the row is written: %v", flags, out, err, written)
+		}
+	}
 }
 
 func TestHTTPWritesAreAsTheyWereAnsweredThroughMovesAndACrash(t *testing.T) {

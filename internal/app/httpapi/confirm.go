@@ -3,7 +3,10 @@ package httpapi
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"net/http"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -102,11 +105,28 @@ func (c *conversation) respond(w http.ResponseWriter, r *http.Request) error {
 			due = time.After(c.next.pause)
 			c.mu.Unlock()
 		case <-due:
-			w.Header().Set("Location", confirmPath+c.ask())
-			sendJSON(w, http.StatusSeeOther, problem{Code: "unconfirmed", Error: "the rows are NOT written until you follow this redirect, as curl -L does"})
+			redirect(w, r, confirmPath+c.ask())
 			return nil
 		}
 	}
+}
+
+// redirect sends a question. Unless it has -L, curl takes any redirect for success, even with -f. So its answer is
+// cut short by a byte, which makes it fail. With -L it reads no body from a connection that is about to close.
+func redirect(w http.ResponseWriter, r *http.Request, to string) {
+	warning := problem{Code: "unconfirmed", Error: "the rows are NOT written until you follow this redirect, as curl -L does"}
+	w.Header().Set("Location", to)
+	if !strings.HasPrefix(r.UserAgent(), "curl/") {
+		sendJSON(w, http.StatusSeeOther, warning)
+		return
+	}
+	text, _ := json.Marshal(warning) // It has only strings.
+	text = append(text, '\n')
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)+1))
+	w.Header().Set("Connection", "close")
+	w.WriteHeader(http.StatusSeeOther)
+	_, _ = w.Write(text) // The caller has gone.
 }
 
 // ask returns the secret by which the next question is answered.
