@@ -19,17 +19,17 @@ import (
 const (
 	// keptFor outlasts the clients' rush after a recovery.
 	keptFor = 10 * time.Second
-	// maxTablets bounds a cache at about 60 MB.
-	maxTablets = 1 << 18
+	// maxBytes bounds a cache. A tablet takes tabletBytes besides its keys.
+	maxBytes, tabletBytes = 64 << 20, 200
 )
 
 // Cache is safe for concurrent use. The zero value is ready.
 //
 // Invariant: it shows every change that Changed has been told of.
 type Cache struct {
-	mu      sync.Mutex
-	runs    []*run // In the catalog's order. None overlap.
-	tablets int    // In those.
+	mu    sync.Mutex
+	runs  []*run // In the catalog's order. None overlap.
+	bytes int    // Of those.
 	// reading has each run that is being read, with the changes since before that began.
 	reading    map[*run][]catalog.Edit
 	doubtUntil time.Time
@@ -41,6 +41,7 @@ type run struct {
 	keys    keys.Range
 	heads   []catalog.Head
 	arrival uint64
+	bytes   int
 }
 
 // after returns the index of the first run that ends after a key.
@@ -119,10 +120,13 @@ func appendLocations(to []wire.Location, heads []catalog.Head, n int) []wire.Loc
 
 // keep adds a run, unless there is no room or another was quicker.
 func (c *Cache) keep(r *run) {
-	if next := c.near(r.table, r.keys.Start); next != nil && next.keys.Overlaps(r.keys) || c.tablets+len(r.heads) > maxTablets {
+	for i := range r.heads {
+		r.bytes += tabletBytes + len(r.heads[i].Range.Start) + len(r.heads[i].Range.End)
+	}
+	if next := c.near(r.table, r.keys.Start); next != nil && next.keys.Overlaps(r.keys) || c.bytes+r.bytes > maxBytes {
 		return
 	}
-	c.runs, c.tablets = slices.Insert(c.runs, c.after(r.table, r.keys.Start), r), c.tablets+len(r.heads)
+	c.runs, c.bytes = slices.Insert(c.runs, c.after(r.table, r.keys.Start), r), c.bytes+r.bytes
 	time.AfterFunc(keptFor, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -132,7 +136,7 @@ func (c *Cache) keep(r *run) {
 
 func (c *Cache) drop(r *run) {
 	if i := c.after(r.table, r.keys.Start); i < len(c.runs) && c.runs[i] == r {
-		c.runs, c.tablets = slices.Delete(c.runs, i, i+1), c.tablets-len(r.heads)
+		c.runs, c.bytes = slices.Delete(c.runs, i, i+1), c.bytes-r.bytes
 	}
 }
 
@@ -167,5 +171,5 @@ func (c *Cache) apply(edit catalog.Edit) {
 func (c *Cache) Doubt() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.runs, c.tablets, c.doubtUntil = nil, 0, time.Now().Add(keptFor)
+	c.runs, c.bytes, c.doubtUntil = nil, 0, time.Now().Add(keptFor)
 }
