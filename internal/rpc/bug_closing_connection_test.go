@@ -20,14 +20,15 @@ func TestBugAnEmptiedNodeClosesWithoutAGoodbye(t *testing.T) {
 		takes   time.Duration
 		want    []frameType
 	}{
-		"idle":                 {emptied: true, want: []frameType{frameGoodbye}},
-		"not emptied":          {},
-		"a success":            {true, "call", nil, 0, []frameType{frameReply, frameGoodbye}},
-		"a refusal for now":    {true, "call", errs.New(errs.NotServing, "gone"), 0, []frameType{frameError, frameGoodbye}},
-		"a refusal for good":   {true, "call", errs.New(errs.Invalid, "cancelled"), 0, nil},
-		"a node's call":        {true, "node.call", nil, 0, nil},
-		"a stream":             {true, "stream", nil, time.Millisecond, nil},
-		"a handler that lasts": {true, "call", nil, 2 * goodbyeTimeout, nil},
+		"idle":                      {emptied: true, want: []frameType{frameGoodbye}},
+		"not emptied":               {},
+		"a success":                 {true, "call", nil, 0, []frameType{frameReply, frameGoodbye}},
+		"a refusal for now":         {true, "call", errs.New(errs.NotServing, "gone"), 0, []frameType{frameError, frameGoodbye}},
+		"a refusal for good":        {true, "call", errs.New(errs.Invalid, "cancelled"), 0, nil},
+		"a node's call":             {true, "node.call", nil, 0, nil},
+		"a node's call for clients": {true, "node.for-clients", nil, 0, []frameType{frameReply, frameGoodbye}},
+		"a stream":                  {true, "stream", nil, time.Millisecond, nil},
+		"a handler that lasts":      {true, "call", nil, 2 * goodbyeTimeout, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -37,6 +38,9 @@ func TestBugAnEmptiedNodeClosesWithoutAGoodbye(t *testing.T) {
 					time.Sleep(c.takes)
 					return nil, c.err
 				})
+				if c.method == "node.for-clients" {
+					server.ForClients(c.method)
+				}
 				Stream[None]("stream").Handle(server, func(ctx context.Context, _ *None, peer *Peer) error {
 					<-ctx.Done()
 					time.Sleep(c.takes)

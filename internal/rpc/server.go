@@ -62,6 +62,7 @@ type method struct {
 
 	slow          *slowlog.Log // May be nil.
 	waitsForNodes bool
+	forClients    bool
 	charges       bool
 
 	supervised     bool
@@ -116,6 +117,9 @@ func (s *Server) LogSlow(log *slowlog.Log, methods ...string) {
 		s.methods[name].slow = log
 	}
 }
+
+// ForClients marks a registered method of nodes that carries clients' calls. An emptied node answers it as it does theirs.
+func (s *Server) ForClients(method string) { s.methods[method].forClients = true }
 
 // WaitForNodes marks registered methods of nodes whose handlers wait for calls to other nodes, or to this one.
 // Their requests hold room only while they are read. They could otherwise take all the room that those calls need.

@@ -49,6 +49,7 @@ func (a *arrival) latest() time.Duration { return a.came + 2*late.RelayWindow }
 func NewReceiver(calls *rpc.Server, guard *late.Guard, apply Apply) *Receiver {
 	r := &Receiver{guard: guard, apply: apply}
 	Deliver.Handle(calls, r.receive)
+	calls.ForClients(string(Deliver))
 	wire.AskOutcome.Handle(calls, r.outcome)
 	return r
 }
