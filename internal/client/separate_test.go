@@ -12,7 +12,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire/wiretest"
 )
 
-var separately = client.WriteOptions{Relayed: true, Separate: true}
+var separately = client.WriteOptions{Forwarded: true, Separate: true}
 
 func TestSeparateEntriesDoNotWaitForOneThatIsRefused(t *testing.T) {
 	inCluster(t, func(t *testing.T, c *wiretest.Cluster, table *client.Table) {

@@ -45,8 +45,8 @@ type WriteOptions struct {
 	Width int
 	// Made says when the first so many entries were made, if they ask for the server's time. The others are made now.
 	Made []Moment
-	// Relayed says that somebody else made the write, at a time that is not known. It may have been held up on its way here.
-	Relayed bool
+	// Forwarded says that somebody else made the write, at a time that is not known. It may have been held up on its way here.
+	Forwarded bool
 	// Separate says that each entry is another caller's single write, and must not wait for what holds up the others.
 	// So there is one attempt, with no look-up, and every entry that it does not settle is refused.
 	Separate bool
@@ -57,7 +57,7 @@ func (t *Table) WriteWith(ctx context.Context, cells *block.Block, entries []int
 	w := writes.Get().(*write)
 	defer w.release()
 	w.table, w.ctx, w.cells, w.options, w.wake = t, late.WithNeed(ctx), cells, options, notify.NewSignal()
-	if w.made = Now(); options.Relayed {
+	if w.made = Now(); options.Forwarded {
 		w.made = unknownMoment()
 	}
 	w.caller = callerOf(ctx)

@@ -73,7 +73,7 @@ func (b *batch) write(ctx context.Context, deputy *client.Client, table string, 
 		return err
 	}
 	ctx = client.WithCaller(client.WithPatience(ctx), asked, callerWaits)
-	return b.outcome(deputy.Table(table).WriteWith(ctx, &b.cells, b.entries, client.WriteOptions{Relayed: true, Patient: true}))
+	return b.outcome(deputy.Table(table).WriteWith(ctx, &b.cells, b.entries, client.WriteOptions{Forwarded: true, Patient: true}))
 }
 
 // checkAges refuses a cell that has expired already by this server's clock, and so would be acknowledged and never read.

@@ -49,7 +49,7 @@ func (s *dataServer) write(ctx context.Context, path translate.TablePath, b *row
 		return slices.Repeat([]error{err}, b.Len())
 	}
 	defer cancel()
-	failures := table.WriteWith(client.WithInstance(ctx, path.Instance), cells, entries, client.WriteOptions{Relayed: true, Patient: true})
+	failures := table.WriteWith(client.WithInstance(ctx, path.Instance), cells, entries, client.WriteOptions{Forwarded: true, Patient: true})
 	return s.slow.judge(ctx, failures, owners)
 }
 
