@@ -189,6 +189,8 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 
 ## Large clusters
 
+- [810](810-relays-for-wide-batches.md) Relays for wide batches
+- [811](811-look-ups-in-bulk.md) Look-ups in bulk
 - [880](880-the-master-holds-outlines.md) The master holds outlines, and new owners read their rows
 - [120](120-a-catalog-of-a-million-rows.md) A catalog of a million rows
 - [121](121-what-the-master-says-to-600-servers.md) What the master says to 600 servers
