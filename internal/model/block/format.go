@@ -139,6 +139,16 @@ func (b *Block) Open(encoded []byte) error {
 	return nil
 }
 
+// OpenWrite is Open for the cells of a write. Those are logged as they came, for a node of any version to replay, and so must have Version1.
+func (b *Block) OpenWrite(encoded []byte) error {
+	err := b.Open(encoded)
+	if err == nil && b.version != Version1 {
+		b.Reset()
+		return errs.New(errs.Corrupt, "block has format version %d, and a write needs %d", b.version, Version1)
+	}
+	return err
+}
+
 // Version returns that of an opened block.
 func (b *Block) Version() Version { return b.version }
 

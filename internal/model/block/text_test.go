@@ -125,6 +125,9 @@ func TestTemplatesShrinkUsualTextAndAreKeptFromEarlierReaders(t *testing.T) {
 	for name := range textShapes {
 		cells := blocktest.Block(textSample(name, 200))
 		first, newest := cells.Encode(nil, block.Small), cells.EncodeUpTo(nil, block.Small, block.Newest)
+		if b := new(block.Block); b.OpenWrite(first) != nil || b.OpenWrite(newest) == nil {
+			t.Errorf("%s: a write must have the first version, and no other", name)
+		}
 		if first[0] != 1 || newest[0] != 2 || len(newest) >= len(first) {
 			t.Errorf("%s: %d bytes in version %d, and %d in version %d", name, len(first), first[0], len(newest), newest[0])
 		}

@@ -167,7 +167,7 @@ func (r *Relay) board(request *wire.SharedWrite, cells *block.Block) ([]seat, *b
 
 // open opens the request's cells, and checks that its entries and shares cover them exactly.
 func open(request *wire.SharedWrite, cells *block.Block) error {
-	if err := cells.Open(request.Cells); err != nil {
+	if err := cells.OpenWrite(request.Cells); err != nil {
 		return err
 	}
 	if cells.Size() > wire.MaxSharedBytes || cells.Len() > cell.MaxMutations {

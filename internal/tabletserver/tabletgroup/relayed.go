@@ -46,7 +46,7 @@ func (l *Lane) WriteShares(ctx context.Context, delivery *wire.SharedWrite, late
 	came := l.Late.Elapsed()
 	w := writes.Get().(*write)
 	defer w.recycle()
-	if err := w.cells.Open(delivery.Cells); err != nil || w.cells.Len() > cell.MaxMutations || w.cells.Size() > wire.MaxSharedBytes {
+	if err := w.cells.OpenWrite(delivery.Cells); err != nil || w.cells.Len() > cell.MaxMutations || w.cells.Size() > wire.MaxSharedBytes {
 		return nil, logged, errs.New(errs.Invalid, "malformed delivery: its cells are damaged, or too many")
 	}
 	l.Scheduler.NoteInteractive()

@@ -11,7 +11,6 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
-	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/observe/slowlog"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -27,11 +26,8 @@ const carefulAtOnce = 16
 func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.WriteReply, error) {
 	w := writes.Get().(*write)
 	defer w.recycle()
-	if err := w.cells.Open(request.Cells); err != nil {
+	if err := w.cells.OpenWrite(request.Cells); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed write: %w", err)
-	}
-	if v := w.cells.Version(); v != block.Version1 { // It is logged as it came, for any node to replay.
-		return nil, errs.New(errs.Invalid, "malformed write: its block has format version %d, not 1", v)
 	}
 	if n := w.cells.Len(); n > cell.MaxMutations {
 		return nil, errs.New(errs.Invalid, "the write has %d mutations: send at most %d at once", n, cell.MaxMutations)
