@@ -153,6 +153,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [870](870-reductions-on-the-owners.md) Counts, latest rows and series run on the tablets' owners
 - [871](871-an-http-write-is-confirmed-by-a-redirect.md) An HTTP write is confirmed by a redirect
 - [812](812-curl-fails-unless-it-follows.md) curl fails unless it follows the redirect
+- [895](895-the-promise-check-meets-relays-and-journals.md) The promise check covers relays, journals, reductions and HTTP
 
 ## Speed
 

@@ -36,6 +36,7 @@ type blow struct {
 	leader       *node
 	began, ended time.Duration // It ends when the cluster has settled.
 	struck       []*node
+	relaying     bool   // The last relay that it looked for was found.
 	after        func() // Runs once all is revived.
 }
 
@@ -515,7 +516,9 @@ func found() {
 	for _, n := range nodes[5:] {
 		n.member = true
 	}
+	founding.from = now()
 	replaceByCopy(first, named("master-1"))
+	founding.to = now()
 	if addMasters(); *secure {
 		createToken()
 	}
@@ -579,7 +582,7 @@ func strike(f *fault, seed uint64) {
 		ended = now()
 	}
 	finish(b, ended, strings.TrimSuffix(f.name+": "+joined(b.struck, (*node).String), ": "))
-	sleep(3.5) // test/outside puts a wait down to a fault for three seconds more.
+	watchCalm(3.5) // test/outside puts a wait down to a fault for three seconds more.
 }
 
 // settle waits until every node has joined, and every tablet is served.

@@ -392,6 +392,7 @@ func damageTails(b *blow, damage func([]byte) []byte) {
 			count("logs damaged")
 		}
 	}
+	damaged.harmJournals(func(path string, records []byte) error { return os.WriteFile(path, damage(records), 0o600) }) // Or they would mend the logs.
 	sh("sync -f %s", damaged.disk())
 	revive(without(members(""), late)...)
 	sleep(40)

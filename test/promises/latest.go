@@ -44,8 +44,11 @@ type sender func(o *op, attempt int) error
 func overwrite(via string, promises []int, hidden bool, send sender) {
 	row := finalRow{Row: fmt.Sprintf("%02x/%d/", rand.IntN(256), serial.Add(1)), Via: via, Began: now()}
 	first, final := mutation{Verb: "put", cell: cell{"all", "a", 1, "first"}}, mutation{Verb: "put", cell: cell{"all", "a", 1, "final"}}
+	if via != "HTTP" { // It has no deletes.
+		first = pick(first, first, mutation{Verb: "row"})
+	}
 	attempt := 0
-	for _, m := range []mutation{pick(first, first, mutation{Verb: "row"}), final} {
+	for _, m := range []mutation{first, final} {
 		insist("writing "+latestTable+" by "+via, func() error {
 			o := &op{Row: row.Row, Via: via, Began: now(), Mutations: []mutation{m}}
 			err := send(o, attempt)
@@ -92,6 +95,30 @@ func overwriteAtLeastOnce() {
 	})
 }
 
+// overwriteInBatch sends each attempt beside new rows all over the table, so that a relay can take it.
+func overwriteInBatch() {
+	table := keepClient()
+	overwrite("Write", p(75), false, func(o *op, _ int) error {
+		var batch tern.Batch
+		batch.Add([]byte(o.Row), o.native()...)
+		for i := range 4 {
+			batch.Put(fmt.Appendf(nil, "%02x/beside/%d", 64*i+32, rand.IntN(1000)), "all", nil, 1000, nil)
+		}
+		return call("Write", pick(someLimit(), rand.N(30*time.Millisecond), time.Second), func(ctx context.Context) error {
+			return slotsOf(table().Write(ctx, &batch), 5)[0]
+		})
+	})
+}
+
+// overwriteOverHTTP sends each attempt to any server.
+func overwriteOverHTTP() {
+	overwrite("HTTP", p(75, 89), false, func(o *op, _ int) error {
+		return call("HTTP", pick(rand.N(10*time.Millisecond), time.Second, time.Second), func(ctx context.Context) error {
+			return anyServer().postPuts(ctx, latestTable, o)[0]
+		})
+	})
+}
+
 func mutateRow(gateway pb.BigtableClient, o *op) error {
 	ctx, cancel := limited(time.Second)
 	defer cancel()
@@ -99,14 +126,19 @@ func mutateRow(gateway pb.BigtableClient, o *op) error {
 	return fromCode(status.Code(err), text(err))
 }
 
-// overwriteRows uses only the native client. Bigtable's callers are in the faults that cannot hold a request before it reaches a gateway.
+// overwriteRows uses the native client and HTTP. Bigtable's callers are in the faults that cannot hold a request before it reaches a gateway.
 func overwriteRows(running context.Context) {
-	together(6, func(i int) {
+	together(9, func(i int) {
 		for rest(running, 100*time.Millisecond) {
-			if i < 4 {
+			switch {
+			case i < 4:
 				overwriteByApply(func() time.Duration { return pick(someLimit(), time.Second) })
-			} else {
+			case i < 6:
 				overwriteAtLeastOnce()
+			case i < 8:
+				overwriteInBatch()
+			case !upgrading.Load():
+				overwriteOverHTTP()
 			}
 		}
 	})

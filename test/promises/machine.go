@@ -24,7 +24,7 @@ import (
 // This file makes each node's process see a machine of its own: a boot ID, an uptime, a wall clock, a host name and a certificate.
 
 // zoned reports whether the cluster has three failure domains and goes by host names. Otherwise each storage node is a domain, and all go by addresses.
-func zoned() bool { return strings.ContainsAny(*parts, "345") }
+func zoned() bool { return strings.ContainsAny(*parts, "3456") }
 
 func (n *node) zone() int { return int(n.name[len(n.name)-1]-'0') % 3 }
 

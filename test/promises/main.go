@@ -27,9 +27,10 @@ var (
 	seed        = flag.Uint64("seed", 1, "decides the order of the faults, and their victims")
 	length      = flag.Duration("for", 0, "how long to deal faults; 0 deals each once")
 	only        = flag.String("only", "", "deal only the faults whose names match this pattern")
-	parts       = flag.String("parts", "12", "the digits of the parts whose faults are dealt: some of 1 and 2, or some of 3, 4 and 5")
-	secure      = flag.Bool("tls", false, "use TLS and a token, in parts 4 and 5")
+	parts       = flag.String("parts", "12", "the digits of the parts whose faults are dealt: some of 1 and 2, or some of 3 to 6")
+	secure      = flag.Bool("tls", false, "use TLS and a token, in parts 4 to 6")
 	oldProgram  = flag.String("old", "", "the program of an earlier version, for part 4")
+	fromProgram = flag.String("from", "", "the program that founds the cluster, which is then upgraded under load")
 	rate        = flag.Int("rate", 20000, "readings a second of test/outside; 0 leaves it out")
 	serverFlags = flag.String("server-flags", "", "more flags for the servers")
 	settings    = flag.String("settings", "", "flags for tern settings")
@@ -50,8 +51,8 @@ func main() {
 	log.SetFlags(log.Ltime | log.Lmicroseconds | log.LUTC)
 	log.Printf("seed %d, parts %s, TLS %v, only %q, rate %d, servers %q, settings %q; times in the record count from %s",
 		*seed, *parts, *secure, *only, *rate, *serverFlags, *settings, clock(0))
-	if !regexp.MustCompile(map[bool]string{false: `^([12]+|[345]+)$`, true: `^[45]+$`}[*secure]).MatchString(*parts) {
-		giveUp("parts 1 and 2 have one cluster, and parts 3 to 5 another. Only parts 4 and 5 can have TLS")
+	if !regexp.MustCompile(map[bool]string{false: `^([12]+|[3-6]+)$`, true: `^[456]+$`}[*secure]).MatchString(*parts) {
+		giveUp("parts 1 and 2 have one cluster, and parts 3 to 6 another. Only parts 4 to 6 can have TLS")
 	}
 	chosen := func(byPart ...[]*fault) (some []*fault) {
 		for i, part := range byPart {
@@ -62,6 +63,7 @@ func main() {
 		return slices.DeleteFunc(some, func(f *fault) bool { return !pattern.MatchString(f.name) })
 	}
 
+	upgrading.Store(*fromProgram != "")
 	layOut()
 	found()
 	connect()
@@ -72,36 +74,46 @@ func main() {
 	var load sync.WaitGroup
 	for _, job := range []func(context.Context){
 		visitRows, auditRows, backUpRows, writeTall, writeWide, readSeries, changeAge, cycleTables, newcomers,
-		reshape, overwriteRows, auditLatestRows, stampInBulk, overwriteDrafts,
+		reshape, overwriteRows, auditLatestRows, stampInBulk, overwriteDrafts, writeMeters, reduceMeters, watchFences,
 	} {
 		load.Go(func() { job(running) })
 	}
 	endOutside := startOutside()
-	sleep(12)
+	if watchCalm(12); upgrading.Load() {
+		strike(rollingUpgrade, *seed)
+	}
 
-	dice, round := rand.New(rand.NewPCG(*seed, 0)), chosen(faults, knownFaults, clockFaults, diskFaults, addressFaults)
+	dice, round := rand.New(rand.NewPCG(*seed, 0)), chosen(faults, knownFaults, clockFaults, diskFaults, addressFaults, slices.Concat(relayFaults, journalFaults))
 	for until := now() + *length; len(round) > 0; {
 		dice.Shuffle(len(round), func(i, j int) { round[i], round[j] = round[j], round[i] })
 		for _, f := range round {
-			if *length == 0 || now() < until {
+			if (*length == 0 || now() < until) && !toldToStop() {
 				strike(f, dice.Uint64())
 			}
 		}
-		if now() >= until {
+		if now() >= until || toldToStop() {
 			break
 		}
 	}
 	strike(faults[slices.IndexFunc(faults, func(f *fault) bool { return f.name == "power cut of all" })], 0)
 	endOutside()
 	for _, f := range chosen(lastFaults, lastKnownFaults, lastClockFaults) {
-		auditAll()
-		strike(f, dice.Uint64())
+		if !toldToStop() {
+			auditAll()
+			strike(f, dice.Uint64())
+		}
 	}
 	stop()
 	load.Wait()
 	auditAll()
 	awaitSound()
 	conclude()
+}
+
+// toldToStop reports whether somebody needs the verdict before all faults have been dealt.
+func toldToStop() bool {
+	_, err := os.Stat(filepath.Join(*outDir, "stop"))
+	return err == nil
 }
 
 func auditAll() {
@@ -159,6 +171,7 @@ func startOutside() (finish func()) {
 				began, _ := time.Parse("15:04:05.000", from)
 				zero, _ := time.Parse("15:04:05.000", clock(0))
 				v.at = (began.Sub(zero)+24*time.Hour)%(24*time.Hour) + time.Second
+				v.detail += slowRequestsAt(v.at)
 				report(v)
 			case strings.HasPrefix(line, "The longest stall"), strings.HasPrefix(line, "The longest outage"), strings.HasPrefix(line, "seed "):
 				log.Print("test/outside: ", line)

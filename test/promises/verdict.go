@@ -31,6 +31,8 @@ var promises = map[int]string{
 	58: "replacing masters", 60: "drains", 63: "earlier versions are refused", 73: "commands and the status", 74: "what is gone stays gone",
 	75: "abandoned attempts undo nothing", 76: "no read waits for the time", 77: "disks replaced in turn", 78: "copied folders",
 	79: "new addresses, names and paths", 80: "instances", 81: "protected tables",
+	82: "relayed writes", 83: "a lost relay costs under 1 s", 84: "journals", 87: "a server that keeps stalling",
+	88: "reductions", 89: "the HTTP API", 90: "a rolling upgrade",
 }
 
 var ledger = struct {
@@ -115,6 +117,11 @@ func report(v violation) {
 	for _, promise := range more {
 		ofData, ofAccident := promise == 2 || promise == 6 || promise == 37, promise >= 47 && promise <= 60 || promise >= 77
 		if first := v.promises[0]; (first == 1 || first == 3) && (ofData || ofAccident) || first == 7 && ofAccident {
+			all = append(all, promise)
+		}
+	}
+	for _, promise := range p(82, 84) { // Any write may have gone through a relay or a journal.
+		if ledger.exercised[promise] && slices.Contains(p(1, 3, 12, 13, 75), v.promises[0]) {
 			all = append(all, promise)
 		}
 	}
@@ -206,7 +213,7 @@ func verdict() int {
 		if breaches := ledger.breaches[promise]; breaches != nil {
 			verdict, where = "BROKEN", mostOf(breaches)
 			all = append(all, fmt.Sprint("P", promise))
-			if !slices.Contains(p(35, 40, 41), promise) {
+			if !slices.Contains(p(35, 40, 41, 83), promise) {
 				status = 1
 			} else if status == 0 {
 				status = 2
