@@ -34,3 +34,9 @@ Those still cost the servers about 5 cores for 7 s, and the other tablets' batch
 - The benchmark's clients seemed to learn every tablet by reads in falling order. A look-up ends at a cut in the catalog, and a client's first two are short, so each client kept about 20 gaps.
 - Those reads also left each client a connection to every server, which passed the limit of 20,000 open files with 120 servers.
 - The benchmark filled its table with the measured phase's small batches. That took 20 s of a slice's 58, and now takes 4.
+
+## A silent catalog
+
+One broken call casts doubt on all of a server's tablets. Each call for them then waited for a look-up, for 2 s if the catalog's server had lost power, although their own was well.
+The check of the promises saw stalls of 1.9 s that fit this. After 200 ms the client now asks the doubted server for its clock, and uses the cached location if it answers.
+`sim.TestARunningServerIsNotKeptWaitingByASilentCatalog` fails without that.

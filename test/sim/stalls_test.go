@@ -194,3 +194,18 @@ func TestLookUpsWaitForTheStorageNodesTogether(t *testing.T) {
 		}))
 	})
 }
+
+// One broken call casts doubt on all of a server's tablets, and the catalog cannot settle it.
+func TestARunningServerIsNotKeptWaitingByASilentCatalog(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "first")
+		time.Sleep(time.Second)
+		defer st.cataloger.Pause()()
+		st.once(world.Lose, step(nil, "write", st.owner.Host))
+		st.requireUnknown(put(st.within(serviceLimit), st.admin, "b", "lost"))
+		st.must(put(st.within(time.Second), st.admin, "a", "second"))
+		if got, err := get(st.within(time.Second), st.admin, "a"); got != "second" {
+			t.Errorf("got %q, %v", got, err)
+		}
+	})
+}

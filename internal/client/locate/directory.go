@@ -25,6 +25,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -48,6 +49,7 @@ type Directory struct {
 	seeds      []string
 	clock      clock
 	refreshing singleflight.Group
+	probing    singleflight.Group // By address.
 	questions  atomic.Int64
 	keptUp     atomic.Int64 // The moment at which KeepUp last asked.
 	doubtSince time.Time    // When a new timeline was first offered, unless it has been settled. Only the call that refreshes uses it.
@@ -330,6 +332,15 @@ func ask[Request, Reply any](
 		return nil, turnedAway{err}
 	}
 	return nil, err
+}
+
+// probe asks whether a server is alive. Concurrent callers share one question.
+func (d *Directory) probe(addr string) <-chan singleflight.Result {
+	return d.probing.DoChan(addr, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+		defer cancel()
+		return late.Ask.Call(ctx, d.pool, addr, &rpc.None{})
+	})
 }
 
 // answered notes which node has answered a question. Those that were asked before it have not.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
@@ -37,6 +38,8 @@ const (
 	// moves in milliseconds; a dead server's thousands take seconds.
 	doubtTabletEvery = 5 * time.Millisecond
 	doubtServerEvery = 100 * time.Millisecond
+	// doubtPatience is how long a look-up keeps a call from a server that may be well.
+	doubtPatience = 200 * time.Millisecond
 	// suspectFor is how long a server's tablets may take to find new owners.
 	suspectFor = time.Minute
 )
@@ -207,7 +210,7 @@ func (m *Map) FindAll(ctx context.Context, unsure []int, row func(i int) []byte)
 // ErrNoOwner says that the catalog was read, and names no server for the tablet.
 var ErrNoOwner error = errs.New(errs.NotServing, "the row's tablet has no server just now: see `tern status`")
 
-// check returns once the place is trusted, or has been looked up since a moment.
+// check returns once the place is trusted, has been looked up since a moment, or is worth trying as it is.
 // If a wide look-up does not reach the place, the next one might not either. So it then asks for the place itself.
 func (m *Map) check(ctx context.Context, at Place, since moment) error {
 	for wide := true; ; {
@@ -215,15 +218,39 @@ func (m *Map) check(ctx context.Context, at Place, since moment) error {
 		if f == nil {
 			return nil
 		}
-		select {
-		case <-f.done:
-		case <-ctx.Done():
-			return errs.New(errs.Unreachable, "no answer yet from the catalog: %w", ctx.Err())
+		if landed, err := m.await(ctx, f, at, since); !landed {
+			return err
 		}
 		if f.err != nil && at.In(f.covers) || mine && !wide {
 			return f.err
 		}
 		wide = wide && !mine && !f.fellShort(at)
+	}
+}
+
+// await waits for a flight. If that is slow, and the place is in doubt only because its server
+// once failed to answer, it ends early when that server answers: the catalog may be away for seconds.
+func (m *Map) await(ctx context.Context, f *flight, at Place, since moment) (landed bool, _ error) {
+	slow := time.NewTimer(doubtPatience - time.Duration(m.directory.clock.now()-since))
+	defer slow.Stop()
+	for probed := (<-chan singleflight.Result)(nil); ; {
+		select {
+		case <-f.done:
+			return true, nil
+		case <-ctx.Done():
+			return false, errs.New(errs.Unreachable, "no answer yet from the catalog: %w", ctx.Err())
+		case <-slow.C:
+			m.mu.RLock()
+			e := *m.tree.at(m.tree.findPlace(at))
+			server := m.servers[e.server]
+			if m.mu.RUnlock(); server != nil && e.checked > 0 {
+				probed = m.directory.probe(server.Addr)
+			}
+		case result := <-probed:
+			if result.Err == nil {
+				return false, nil
+			}
+		}
 	}
 }
 
