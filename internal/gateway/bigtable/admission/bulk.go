@@ -264,9 +264,9 @@ func (m *merge) run(unsent error) {
 		}
 		a.end(from.server, err, now)
 	}
+	m.leave()                   // First, or a call that comes again would count twice, and could find the queue for places full.
 	from.finished(len(members)) // The next round's ping may share a write with these answers.
 	from.grpc.Flush()
-	m.leave()
 	m.Free()
 	for _, member := range alone {
 		from.serveAlone(m.round.calls[member])
