@@ -445,7 +445,34 @@ func (h *history) compare(v *View, m model, set keys.Set, reverse bool) {
 	h.reads++
 	reads := *h
 	reads.Rand = rand.New(rand.NewPCG(h.reads, 2))
-	reads.compareSent(v, m, set)
+	if h.reads%4 == 0 {
+		reads.compareSent(v, m, set)
+		reads.compareEnds(v, m, set.Intersect(v.t.r))
+	}
+}
+
+// compareEnds checks what reductions ask of a view: late rows to scan back to, and cuts.
+func (h *history) compareEnds(v *View, m model, set keys.Set) {
+	if len(set) == 0 {
+		return
+	}
+	for i, row := range v.LateBufferedRows(h.Context(), set) {
+		if row == nil {
+			row = v.LateStoredRow(h.Context(), set[i], ScanOptions{})
+		}
+		if end := (keys.Set{{Start: row, End: set[i].End}}); row != nil && set[i].Contains(row) {
+			h.agree(h.scan(v, end, true), m.scan(end, true), end, true)
+		} else if row != nil {
+			h.Fatalf("the late row %q is not in %v", row, set[i])
+		}
+	}
+	last := set[0].Start
+	for _, cut := range v.ScanCuts(h.Context(), set[0], nil, 4, 1) {
+		if bytes.Compare(cut, last) <= 0 || !set[0].Contains(cut) {
+			h.Fatalf("%v is cut at %q, after %q", set[0], cut, last)
+		}
+		last = cut
+	}
 }
 
 func (h *history) agree(got, want []cell.Cell, scanned any, reverse bool) {

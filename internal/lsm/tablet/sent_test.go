@@ -22,6 +22,7 @@ type sent struct {
 	answer []cell.Cell // The cells that its parts name.
 	all    []cell.Cell // Those of all its blocks.
 	named  int         // The parts whose block came earlier.
+	rest   *keys.Range
 }
 
 func appendClones(cells []cell.Cell, s block.Span) []cell.Cell {
@@ -60,6 +61,9 @@ func (r *rig) answer(v *View, request *wire.ReadRequest) (s sent) {
 				s.answer = appendClones(s.answer, span)
 			}
 			kept.Keep(b, part.To, b.Len(), request.Keeps)
+		}
+		if chunk.Rest != nil {
+			s.rest = &keys.Range{Start: bytes.Clone(chunk.Rest.Start), End: bytes.Clone(chunk.Rest.End)}
 		}
 		return nil
 	}))
@@ -113,8 +117,12 @@ func (h *history) compareSent(v *View, m model, set keys.Set) sent {
 	if h.IntN(2) == 0 {
 		request.Filter = new(h.filter(0))
 	}
+	began := time.Now()
 	s := h.answer(v, request)
-	h.agree(s.answer, h.filtered(m.scan(set, request.Reverse), request.Filter, request.Limit), []any{request, request.Filter}, request.Reverse)
+	timedOut := time.Since(began) >= time.Second && s.rest != nil // An answer may then end between any two rows.
+	want := h.filtered(m.scan(set, request.Reverse), request.Filter, request.Limit)
+	want = slices.DeleteFunc(want, func(c cell.Cell) bool { return timedOut && s.rest.Contains(c.Row) })
+	h.agree(s.answer, want, []any{request, request.Filter}, request.Reverse)
 	for _, c := range s.all {
 		live := func(l cell.Cell) bool { // A filter may have stripped the value.
 			return cell.Compare(&l, &c) == 0 && (bytes.Equal(l.Value, c.Value) || len(c.Value) == 0)
