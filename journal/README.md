@@ -48,6 +48,10 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [427](427-memory-outside-the-heap.md) Unpacked cells: on the heap, in a pool, or in mapped memory
 - [019](019-merging-by-spans.md) Merging a span of cells at a time
 - [152](152-bounds-skip-blocks.md) Bounds on time and columns skip blocks
+- [840](840-stored-blocks-despite-late-rows.md) Stored blocks are sent despite late rows
+- [841](841-rows-not-cells-and-templates.md) Rows in place of cells, and templates for text
+- [843](843-cold-days-and-many-tablets.md) Cold days and many tablets: what did not pay
+- [844](844-the-check-of-the-reductions.md) The check of the reductions
 
 ## Compaction, space and overload
 
