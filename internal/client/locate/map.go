@@ -300,7 +300,8 @@ func (m *Map) doubtsAround(s spot, reach keys.Range) (first, last spot) {
 	first, last = s, s
 	for i := range m.tree.pages[s.page].entries {
 		e := m.tree.at(spot{s.page, i})
-		if e.known && reach.Contains(m.tree.start(spot{s.page, i})) && (!m.trusted(e) || m.directory.clock.within(moment(m.servers[e.server].doubted.Load()), suspectFor)) {
+		if e.known && reach.Contains(m.tree.start(spot{s.page, i})) &&
+			(!m.trusted(e) || m.directory.clock.within(moment(m.servers[e.server].doubted.Load()), suspectFor)) {
 			first.entry, last.entry = min(first.entry, i), max(last.entry, i)
 		}
 	}

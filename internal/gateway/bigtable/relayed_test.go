@@ -27,7 +27,7 @@ func TestAStockClientsWideBatchGoesThroughARelay(t *testing.T) {
 		rows[i] = fmt.Sprintf("truck-%02d", i)
 	}
 	conf := &bigtable.TableConf{TableID: "t", SplitKeys: rows[1:], ColumnFamilies: map[string]bigtable.Family{"f": {}}}
-	if err := u.admin.CreateTableFromConf(t.Context(), conf); err != nil {
+	if err := u.admin.CreateTableFromConf(t.Context(), conf); err != nil { //nolint:staticcheck // As most programs still do.
 		t.Fatal(err)
 	}
 	table := u.data.Open("t")
