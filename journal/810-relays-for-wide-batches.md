@@ -75,5 +75,6 @@ Fourteen planted bugs in `test/sim/mutants` are about relays. The word was in us
 ## Wrong guesses
 
 - A write with one share made the call in its own goroutine, as a direct one does, and so overran its deadline by the relay's patience.
-- A fixed beat would hold a program that sends one batch after another to 50 a second. A relay now sends at once if its last beat had one write, and that has been answered.
+- A fixed beat would hold a program that sends one batch after another to 50 a second. Exempting one writer was not enough, since an import has four.
+  A relay now sends at once if nothing came during its last beat, and as many writes as that had are back within 5 ms.
 - The calls were not all that was slow with many writers: see [811](811-look-ups-in-bulk.md).

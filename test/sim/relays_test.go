@@ -175,6 +175,27 @@ func (st *relayStage) holdReceipts() (release func()) {
 	return st.Cut(hostsOf(st.owner), hostsOf(st.relay))
 }
 
+func TestARelayKeepsItsBeatOnlyForWritersThatDoNotWaitForIt(t *testing.T) {
+	onRelayStage(t, func(st *relayStage) {
+		const writers, rounds, beat = 4, 50, 20 * time.Millisecond
+		ctx, began := st.within(serviceLimit), time.Now()
+		st.must(parallel.Times(ctx, writers, writers*rounds, func(ctx context.Context, i int) error { return put(ctx, st.writer, fmt.Sprint("d", i), "v") }))
+		if took := time.Since(began); took > rounds*beat/2 {
+			t.Errorf("%d writers took %v for %d writes each", writers, took, rounds)
+		}
+		const writes, apart = 200, 5 * time.Millisecond
+		calls := st.callsOf(func() {
+			st.must(parallel.Times(ctx, writes, writes, func(ctx context.Context, i int) error {
+				time.Sleep(time.Duration(max(i, 2)) * apart) // The first few come together.
+				return put(ctx, st.writer, fmt.Sprint("e", i), "v")
+			}))
+		})
+		if beats := calls[string(relay.Deliver)] / 2; beats > int(writes*apart/beat)*5/4 {
+			t.Errorf("%d writes, %v apart, took %d beats", writes, apart, beats)
+		}
+	})
+}
+
 func TestALostRelayCostsLessThanASecondAndAppliesNothingTwice(t *testing.T) {
 	for name, fail := range map[string]func(*relayStage) (mend func()){
 		"killed":      func(st *relayStage) func() { return st.relay.kill() },

@@ -27,6 +27,9 @@ const beatEvery = 20 * time.Millisecond
 // Owners take longer over such beats, and writers with few batches in flight would otherwise miss every other one.
 const fullBeatEvery, fullCells = 12 * time.Millisecond, 320
 
+// returnWithin is how soon after their answers writers must all be back to count as waiting for nothing else.
+const returnWithin = beatEvery / 4
+
 // maxHeldBytes bounds the decoded cells of the writes that a relay has yet to answer, each counted with cellOverheadBytes.
 // That is a million rows a second for as long as it waits for a slow owner.
 const maxHeldBytes, cellOverheadBytes = 48 << 20, 48
@@ -46,12 +49,13 @@ type Relay struct {
 	Config
 	ctx context.Context
 
-	mu     sync.Mutex // Guards the fields below, the members, and the deliveries that have not been sent.
-	group  group
-	next   *beat     // Nil unless some write waits for it.
-	sentAt time.Time // Of the last beat.
-	lone   bool      // That beat had only one write.
-	writes int       // Those that have not been answered.
+	mu         sync.Mutex // Guards the fields below, the members, and the deliveries that have not been sent.
+	group      group
+	next       *beat     // Nil unless some write waits for it.
+	sentAt     time.Time // Of the last beat.
+	lastWrites int       // In that beat.
+	unanswered int       // Beats that have been sent, and are not over.
+	answeredAt time.Time // When one was last over.
 
 	held atomic.Int64 // See maxHeldBytes.
 
@@ -63,8 +67,9 @@ type beat struct {
 	deliveries []*delivery
 	writes     int
 	cells      int
-	timer      *time.Timer // Sends it.
-	full       bool
+	timer      *time.Timer   // Sends it.
+	pause      time.Duration // After the last beat, for which the timer is set.
+	afterLast  bool          // Its first write came when all earlier beats were over.
 	over       chan struct{} // Closed when all have been answered, or have had their time.
 }
 
@@ -113,9 +118,6 @@ func (r *Relay) write(_ context.Context, request *wire.SharedWrite) (*wire.Share
 	cells.Reset()
 	blocks.Put(cells)
 	<-b.over
-	r.mu.Lock()
-	r.writes--
-	r.mu.Unlock()
 
 	outcomes := make(wire.ShareOutcomes, len(seats))
 	var applied, refused, unknown int
@@ -143,9 +145,11 @@ func (r *Relay) board(request *wire.SharedWrite, cells *block.Block) ([]seat, *b
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	b := r.nextBeat()
+	if r.next == nil {
+		r.next = &beat{over: make(chan struct{}), afterLast: r.unanswered == 0}
+	}
+	b := r.next
 	b.writes++
-	r.writes++
 	span, sizes := block.Span{Block: cells}, request.Entries
 	for i, share := range request.Shares {
 		var own []int
@@ -158,10 +162,8 @@ func (r *Relay) board(request *wire.SharedWrite, cells *block.Block) ([]seat, *b
 			seats[i] = seat{d, len(d.shares) - 1}
 		}
 	}
-	if b.cells += cells.Len(); b.writes > 1 && !b.full && b.cells >= fullCells*len(b.deliveries) && b.timer.Stop() {
-		b.full = true
-		b.timer.Reset(fullBeatEvery - time.Since(r.sentAt))
-	}
+	b.cells += cells.Len()
+	r.schedule(b)
 	return seats, b
 }
 
@@ -199,17 +201,18 @@ func sum(numbers []int) (total int) {
 	return total
 }
 
-// nextBeat needs r.mu.
-func (r *Relay) nextBeat() *beat {
-	if r.next == nil {
-		r.next = &beat{over: make(chan struct{})}
-		wait := beatEvery - time.Since(r.sentAt)
-		if r.lone && r.writes == 0 { // One writer sends batch after batch, and has nobody to wait for.
-			wait = 0
-		}
-		r.next.timer = time.AfterFunc(wait, r.sendBeat)
+// schedule sees that the next beat is sent when it is due, which may be sooner for the write that has just joined it. It needs r.mu.
+func (r *Relay) schedule(b *beat) {
+	pause := beatEvery
+	switch {
+	case b.afterLast && b.writes >= r.lastWrites && (r.lastWrites == 1 || time.Since(r.answeredAt) < returnWithin):
+		pause = 0 // The last beat's writers send batch after batch, and have nobody else to wait for.
+	case b.writes > 1 && b.cells >= fullCells*len(b.deliveries):
+		pause = fullBeatEvery
 	}
-	return r.next
+	if b.timer == nil || pause < b.pause && b.timer.Stop() {
+		b.pause, b.timer = pause, time.AfterFunc(pause-time.Since(r.sentAt), r.sendBeat)
+	}
 }
 
 // deliveryTo returns the beat's delivery for a table of the member that has a life, or nil if there can be none. It needs r.mu.
@@ -236,7 +239,8 @@ func (r *Relay) deliveryTo(b *beat, life uint64, table ids.Table) *delivery {
 func (r *Relay) sendBeat() {
 	r.mu.Lock()
 	b := r.next
-	r.next, r.sentAt, r.lone = nil, time.Now(), b.writes == 1
+	r.next, r.sentAt, r.lastWrites = nil, time.Now(), b.writes
+	r.unanswered++
 	for _, d := range b.deliveries {
 		d.to.boarding = nil
 	}
@@ -252,5 +256,9 @@ func (r *Relay) sendBeat() {
 		calls.Go(func() { r.deliver(ctx, d) })
 	}
 	calls.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unanswered--
+	r.answeredAt = time.Now()
 	close(b.over)
 }
