@@ -445,8 +445,7 @@ func (h *history) compare(v *View, m model, set keys.Set, reverse bool) {
 	h.reads++
 	reads := *h
 	reads.Rand = rand.New(rand.NewPCG(h.reads, 2))
-	if h.reads%4 == 0 {
-		reads.compareSent(v, m, set)
+	if reads.compareSent(v, m, set); h.reads%4 == 0 {
 		reads.compareEnds(v, m, set.Intersect(v.t.r))
 	}
 }

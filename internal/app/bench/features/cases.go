@@ -132,8 +132,10 @@ func extremeDatasets(count int, flush bool) []dataset {
 	deletes := rowsOf(count, func(n int) []cell.Cell { return []cell.Cell{{Row: put(n, 0, 0)[0].Row, Kind: cell.DeleteRow}} })
 	head := one("first row", api.Query{Limit: 1}, put(count, 0, 0))
 	return []dataset{
-		{"versions", []stage{{rowsOf(count, func(n int) []cell.Cell { return put(0, 0, n) }), flush}}, one("latest cell", api.Query{Keys: first, Filter: api.Newest(1)}, put(0, 0, count-1))},
-		{"columns", []stage{{rowsOf(count, func(n int) []cell.Cell { return put(0, n, 0) }), flush}}, one("first cell", api.Query{Keys: first, Filter: api.FirstCells(1)}, put(0, 0, 0))},
+		{"versions", []stage{{rowsOf(count, func(n int) []cell.Cell { return put(0, 0, n) }), flush}},
+			one("latest cell", api.Query{Keys: first, Filter: api.Newest(1)}, put(0, 0, count-1))},
+		{"columns", []stage{{rowsOf(count, func(n int) []cell.Cell { return put(0, n, 0) }), flush}},
+			one("first cell", api.Query{Keys: first, Filter: api.FirstCells(1)}, put(0, 0, 0))},
 		{"deletes", []stage{puts, {deletes, false}}, head},
 	}
 }
