@@ -205,8 +205,11 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 			return err
 		}
 		if chunk.Logged = logged; !chunk.Last {
-			defer trace.Spent("send")
-			return peer.Send(chunk.Pieces()...)
+			began := time.Now()
+			err := peer.Send(chunk.Pieces()...)
+			snapshot.Sent(time.Since(began))
+			trace.Spent("send")
+			return err
 		}
 		snapshot.CountRead(chunk.Stats.CellsSeen)
 		chunk.Stats.Files = int(snapshot.Stats.Sections.Load())

@@ -165,3 +165,6 @@ func (t *Task) Yield() (waited time.Duration) {
 
 // Resume begins a new stint, after a time that is not to be charged.
 func (t *Task) Resume() { t.began = time.Now() }
+
+// Excuse takes a time for which the task has been blocked out of its stint.
+func (t *Task) Excuse(blocked time.Duration) { t.began = t.began.Add(blocked) }

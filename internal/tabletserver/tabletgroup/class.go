@@ -74,6 +74,12 @@ func (c *classedCursor) Next() (block.Span, error) {
 	return span, err
 }
 
+// Sent is told how long it took to send a part of the answer. A slow caller must not use up the other bulk tasks' turns.
+func (s *Snapshot) Sent(took time.Duration) {
+	const maxSendCost = 200 * time.Microsecond // That copies half a MiB into a socket.
+	s.class.task.Excuse(max(took-maxSendCost, 0))
+}
+
 // tableRates is the traffic of each table.
 type tableRates map[ids.Table]split.Rates
 

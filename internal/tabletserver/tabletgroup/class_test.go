@@ -46,6 +46,22 @@ func TestALongScanDemotesItself(t *testing.T) {
 	})
 }
 
+func TestABulkReadIsNotChargedForItsSlowCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := workclass.NewScheduler(saturated{})
+		snapshot := &Snapshot{class: readClass{Class: workclass.Bulk, task: s.Begin(t.Context())}}
+		for range 10 {
+			s.NoteInteractive()
+			time.Sleep(50 * time.Millisecond)
+			snapshot.Sent(50 * time.Millisecond)
+			snapshot.class.task.Yield()
+		}
+		if s.Waited() > 5*time.Millisecond {
+			t.Errorf("it has waited for %v", s.Waited())
+		}
+	})
+}
+
 func TestWhichScansLookLongFromTheStart(t *testing.T) {
 	tablet := keys.Range{Start: []byte("c"), End: []byte("f")}
 	for _, c := range []struct {
