@@ -46,7 +46,12 @@ type floodOrder struct {
 
 // FloodCommand returns the hidden command that `tern bench fleet` starts for a flood.
 func FloodCommand() *cobra.Command {
-	return &cobra.Command{Use: floodCommand, Hidden: true, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+	cmd := &cobra.Command{
+		Use: floodCommand, Hidden: true, Args: cobra.NoArgs,
+		Short:   "Be the flood of 'tern bench fleet --disturb', which starts this command itself",
+		Example: "  tern bench flood < order.json",
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var order floodOrder
 		if err := json.NewDecoder(cmd.InOrStdin()).Decode(&order); err != nil {
 			return fmt.Errorf("only tern bench fleet starts this command: %w", err)
@@ -56,7 +61,8 @@ func FloodCommand() *cobra.Command {
 			return err
 		}
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(rate)
-	}}
+	}
+	return cmd
 }
 
 // runFlood runs a flood until ctx's deadline, and returns its rows a second.
