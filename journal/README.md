@@ -52,6 +52,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [841](841-rows-not-cells-and-templates.md) Rows in place of cells, and templates for text
 - [843](843-cold-days-and-many-tablets.md) Cold days and many tablets: what did not pay
 - [844](844-the-check-of-the-reductions.md) The check of the reductions
+- [834](834-the-check-of-the-reads.md) The check of the faster reads
 
 ## Compaction, space and overload
 
@@ -67,6 +68,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [471](471-a-bound-for-dropped-rows.md) A bound on how long dropped rows stay on the disks
 - [042](042-a-servers-memory.md) A server's memory limit follows from its budgets
 - [076](076-callers-that-never-read.md) Callers that never read
+- [832](832-classes-of-work.md) Bulk work takes what is idle
 
 ## The log and the storage nodes
 
@@ -120,6 +122,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [402](402-cells-written-during-a-leap.md) Cells that are written during a leap of the clocks keep their whole age
 - [401](401-storage-nodes-save-the-masters-records.md) Three storage nodes save the masters' records, so an old folder brings everything back
 - [400](400-a-cluster-version.md) A cluster version, which new stored formats wait for
+- [830](830-the-tablet-group-in-five-packages.md) The tablet group is five packages
 
 ## Recovery
 
@@ -217,6 +220,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [292](292-slack-at-a-thousand-nodes.md) Slack at a thousand nodes: the catalog scattered, fewer hedges, and no look-ups for a lapse
 - [293](293-a-sixth-run-of-a-thousand-nodes.md) A sixth run of a thousand nodes: a cold start in 50 s, and still stalls of 2.5 s
 - [281](281-the-catalog-in-a-cold-start.md) The catalog in a cold start: small blocks, and no tablet dealt twice
+- [831](831-requests-pay-for-reviews.md) Requests pay for the looks at every tablet
 
 ## Backups, import and export
 
@@ -270,6 +274,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [180](180-a-heat-map-of-a-million-tablets.md) A heat map of a million tablets
 - [181](181-an-event-is-a-log-line.md) An event is a log line
 - [780](780-record-of-changes-up-to-82e4e8d6.md) Every change between 7b6468c and 82e4e8d6
+- [833](833-slow-requests-are-logged.md) Each slow request is logged with its steps
 
 ## Testing
 
