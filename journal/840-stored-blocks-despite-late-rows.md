@@ -31,7 +31,7 @@ From one file, with no late rows, it takes 113. The floor is about 70. What is l
 that stick out of the range. Decoding the other rows' keys is a fifth.
 
 `TestStoredBlocksAreSentDespiteLateRowsButNeverWithADeadCell` and the tablet's model test decode every block that is sent, for random ranges, filters, limits, directions and clients, and look
-each cell up in a model. With the test of privacy taken out, 13 of the first one's seeds found a dead cell.
+each cell up in a model. With the test of privacy taken out, 13 of the first one's 24 seeds found a dead cell.
 
 ## Wrong guesses
 

@@ -50,8 +50,10 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [152](152-bounds-skip-blocks.md) Bounds on time and columns skip blocks
 - [840](840-stored-blocks-despite-late-rows.md) Stored blocks are sent despite late rows
 - [841](841-rows-not-cells-and-templates.md) Rows in place of cells, and templates for text
+- [842](842-reads-that-nobody-had-timed.md) Reads that nobody had timed
 - [843](843-cold-days-and-many-tablets.md) Cold days and many tablets: what did not pay
 - [844](844-the-check-of-the-reductions.md) The check of the reductions
+- [845](845-a-record-of-schemas-and-fleets.md) A record of schemas and fleets, before and after
 - [834](834-the-check-of-the-reads.md) The check of the faster reads
 
 ## Compaction, space and overload
