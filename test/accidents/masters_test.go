@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -120,7 +121,30 @@ func TestMasterOldAndMasterBehind(t *testing.T) {
 	c.mustSurvive()
 }
 
-// The same with a new disk in place of the old one. One disk is lost, and nobody makes a mistake.
+// B172. The two lack only revisions that no storage node has seen. So they serve, and the third gives those up.
+func TestAMasterGivesUpRevisionsThatNothingRestsOn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{masters: 3})
+	c.fill("t")
+	c.wait(4 * time.Second)
+	stores := []string{"store1", "store2", "store3"}
+	c.crash("server1")
+	c.snapshot("master1")
+	c.signal(syscall.SIGSTOP, stores...)
+	c.wait(2 * time.Second)
+	c.crash("master3")
+	c.wait(10 * time.Second)
+	c.crash("master1", "master2")
+	c.rollBack("master1")
+	c.signal(syscall.SIGCONT, stores...)
+	c.supervise(12*time.Second, "master1", "master3", "server1")
+	c.mustServeThroughEachMaster("master1", "master3")
+	c.start("master2")
+	c.mustServeThroughEachMaster("master2")
+	c.mustSurvive()
+}
+
+// TestMasterOldAndMasterBehind with a new disk in place of the old one. One disk is lost, and nobody makes a mistake.
 func TestMasterWipedAndMasterBehind(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{masters: 3})

@@ -347,7 +347,7 @@ func mayCatchUp(ctx context.Context, others *registry.Registry, own datadir.Labe
 		return errs.New(errs.Precondition, "the folder %s belongs to %w (%s, and the other masters' is %s): "+
 			"check --peers, and stop any master on which 'tern init' was run by mistake. Keep this folder: it may have the only records of its cluster",
 			path, embedded.ErrAnotherCluster, own.Cluster, theirs.Cluster)
-	case !theirs.Holds(own.Seen()):
+	case !theirs.Holds(own.Seen()) && !theirs.Settled(own.Timeline):
 		return errs.New(errs.Precondition, "the folder %s has newer records than the other masters: it has %s. "+
 			"Stop them, and see 'tern recover-master --help'; or give its records up, by moving the folder aside. Keep it until you have checked every table",
 			path, theirs.Lacks(own.Seen(), int64(theirs.Revision)))

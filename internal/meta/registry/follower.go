@@ -139,6 +139,7 @@ type standing struct {
 	entered  time.Time // When it began to follow that one.
 	steady   time.Time // Since when every check has found that one to go on.
 	touched  time.Time // When one last did.
+	served   bool      // It has seen the time published in that one, which no copy does before it begins another.
 	cluster  string
 	seen     timeline.Position
 	pinned   pinned
@@ -320,6 +321,7 @@ func (f *Follower) follow(ctx context.Context, s standing, masters Identity) sta
 		return s
 	}
 	entering := s.followed.Current != masters.Current
+	s.served = !entering && (s.served || s.followed.Tick != 0 && masters.Tick > s.followed.Tick)
 	s.followed, s.cluster, s.barred, s.err = masters, masters.Cluster, false, nil
 	s.replacedSince, s.touched = time.Time{}, time.Now()
 	tick := int64(masters.Tick)
@@ -370,6 +372,10 @@ func (f *Follower) accept(ctx context.Context, s standing, masters Identity) err
 		return errors.Join(errors.New("storing the cluster's first timeline"), f.raw.replaceHistory(ctx, masters, masters.History))
 	case masters.Holds(s.seen):
 		return nil
+	case f.mayForget(s, masters) && s.followed.Current != 0:
+		return ErrStartAgain // Its memory may have records that are lost.
+	case f.mayForget(s, masters):
+		return nil
 	case f.Remember == nil && masters.Overruled.Generation > s.seen.Generation && time.Since(s.replacedSince) > giveUpAfter:
 		return ErrStartAgain // A person has accepted a loss, and this node had seen a moment more than the storage nodes.
 	case masters.Current == s.seen.Timeline && f.Remember != nil:
@@ -390,6 +396,11 @@ func (f *Follower) accept(ctx context.Context, s standing, masters Identity) err
 	return errors.New(f.objection(s, masters))
 }
 
+// mayForget reports whether the node may go on without what it has seen and the masters lack.
+func (f *Follower) mayForget(s standing, masters Identity) bool {
+	return !f.Votes && masters.Settled(s.seen.Timeline)
+}
+
 func (f *Follower) objection(s standing, masters Identity) string {
 	return fmt.Sprintf("%s at %s has seen %s. If it has followed a copy of this cluster, or a master that had been replaced, "+
 		"stop that node. Otherwise the masters have started from an old copy of their folders: bring back the newest, "+
@@ -408,7 +419,7 @@ func (f *Follower) consider(ctx context.Context, s *standing, masters Identity) 
 		objection = fmt.Sprintf("the storage node %s already belongs to cluster %s: give the masters back their folders", f.Name, s.cluster)
 	case foreign: // A node that was pointed at these masters by mistake has no say.
 		return fmt.Errorf("the masters are starting another cluster (%s, and this node's is %s)", masters.Cluster, s.cluster)
-	case f.Remember != nil && masters.Cause != timeline.AcceptedLoss && !masters.Holds(s.seen):
+	case f.Remember != nil && masters.Cause != timeline.AcceptedLoss && !masters.Holds(s.seen) && !f.mayForget(*s, masters):
 		objection = f.objection(*s, masters)
 		// The masters have served without this node since, so to stop them now would save nothing. It casts no vote.
 		if passed, err := f.raw.passedOver(ctx, f.Name, s.seen); err != nil || f.Votes && (passed || masters.WentOnWithout(s.seen) && !masters.hasLost(s.seen)) {
@@ -428,6 +439,7 @@ func (f *Follower) consider(ctx context.Context, s *standing, masters Identity) 
 	if f.Votes && !s.voted {
 		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == "", Disk: f.Disk}
 		vote.InTouch = s.followed.Current != 0 && (s.seen.Tick >= int64(masters.Tick) || time.Since(s.touched) < inTouchFor)
+		vote.RanOn = s.served && !s.copied && masters.JustBefore(s.followed.Current)
 		vote.Copied, vote.Unmarked = s.copied && f.Copied, s.copied && f.Unmarked
 		if masters.Cause == timeline.AcceptedLoss && f.Saved != nil && !vote.Empty {
 			if err := f.offerAll(ctx, masters, &vote); err != nil {

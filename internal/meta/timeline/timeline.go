@@ -78,6 +78,8 @@ type Ended struct {
 	Quiet      Quiet `json:",omitzero"`
 	// Copied says that mostly copies of the folders confirmed its successor. It may have gone on in the originals.
 	Copied bool `json:",omitzero"`
+	// Settled says that the vote on its successor showed that to be no copy, and to lack nothing that was acknowledged: see settles.
+	Settled bool `json:",omitzero"`
 }
 
 // Overruled is what a person has accepted the loss of: all that nodes of a lower generation had seen, up to a revision.
@@ -231,9 +233,16 @@ func (h History) Includes(id ID) bool {
 // Continues reports whether a client that has seen a revision of a timeline may move to the current one.
 func (h History) Continues(id ID, revision int64) bool {
 	if ended, ok := h.find(id); ok {
-		return revision <= ended.Last && !h.CopiedSince(id) || ended.Generation < h.Generation
+		return revision <= ended.Last && !h.CopiedSince(id) || h.Settled(id) || ended.Generation < h.Generation
 	}
 	return id == h.Current || revision <= h.Dropped
+}
+
+// Settled reports whether a client, server or master that has seen a timeline go on beyond its end may forget that.
+// A storage node may not, since it may have obeyed a master that had been replaced.
+func (h History) Settled(id ID) bool {
+	ended, ok := h.find(id)
+	return ok && ended.Settled && ended.Generation == h.Generation && !h.CopiedSince(id)
 }
 
 // CopiedSince reports whether the cluster has gone on in copies of its folders since a timeline, with no recovery in between.

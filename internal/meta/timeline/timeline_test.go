@@ -215,6 +215,34 @@ func TestCopiesOfFoldersCountOnlyIfEveryDomainAgrees(t *testing.T) {
 	}
 }
 
+// B172. A vote is of a node that ran on, unless it has restarted (r), is on a copy (c), or is empty (e).
+func TestAVoteSettlesLostRevisionsOnlyIfNoStampCanBeAmongThem(t *testing.T) {
+	for _, c := range []struct {
+		voters, votes string
+		settled       bool
+	}{
+		{"a1 b1 c1", "a1 b1 c1", true},
+		{"a1 b1 c1", "a1 b1", true},
+		{"a1 b1 c1", "a1 b1 c1c", true},
+		{"a1 b1 c1", "a1 b1r c1r", false},
+		{"a1 b1 b2 c1", "a1 b1 b2", true},
+		{"a1 b1 b2 c1", "a1 b1", false},
+		{"a1 b1 c1 d1", "a1 b1 c1r d1r", false},
+		{"a1 b1 c1 d1 e1", "a1 b1 c1 d1r e1r", true},
+		{"a1 b1 c1 d1 e1", "a1 b1 c1 d1r e1e", false},
+		{"a1 b1 c1 d1 e1", "a1 b1 c1 d1r", false},
+	} {
+		var votes []Vote
+		for name := range strings.FieldsSeq(c.votes) {
+			votes = append(votes, Vote{Node: name[:2], Timeline: 2, RanOn: name[2:] == "", Copied: name[2:] == "c", Empty: name[2:] == "e"})
+		}
+		h, _ := founded().Propose(2, Restart, 0).StoredAt(101).Tally(voters(c.voters), votes, time.Minute)
+		if h.State != Confirmed || h.Continues(1, 105) != c.settled || h.Holds(Position{Timeline: 1, Revision: 105}, 200, 0) {
+			t.Errorf("%v: the history is %+v", c, h)
+		}
+	}
+}
+
 // B44. The third domain is silent, and may know better than a node that could have forgotten, or was down.
 func TestADoubtfulConsentCountsOnlyIfEveryDomainAgrees(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -40,6 +40,7 @@ type Vote struct {
 	Unmarked bool   `json:",omitzero"` // An earlier version wrote the folder, and left no sign by which to tell a copy.
 	Disk     string `json:",omitzero"` // The folder's identity.
 	InTouch  bool   `json:",omitzero"` // The node has run on, and followed the last timeline to its end, with or without a lease.
+	RanOn    bool   `json:",omitzero"` // The node has not restarted since it saw the last timeline serve.
 	Excused  bool   `json:",omitzero"` // A person has given up on the node, and cast the vote for it.
 	Offers   bool   `json:",omitzero"` // The node has offered its copy of the records, for an AcceptedLoss,
 	Earlier  int    `json:",omitzero"` // and so many more, of earlier generations.
@@ -188,11 +189,33 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 	return h.confirm(voters, votes), nil
 }
 
+// settles reports whether the votes show that the revisions which the records may lack do not matter.
+//
+// Nodes that ran on in most failure domains are no images, and without them no original can serve. And what is acknowledged
+// has its stamp in two domains, so one would have objected, even if the other is silent or its disks have gone back.
+func settles(voters []Voter, votes []Vote) bool {
+	domains, ranOn, interrupted, allSound := map[string]bool{}, map[string]bool{}, map[string]bool{}, true
+	for _, voter := range voters {
+		domains[voter.Domain] = true
+		i := slices.IndexFunc(votes, func(v Vote) bool { return v.Node == voter.Name })
+		if i >= 0 && votes[i].RanOn {
+			ranOn[voter.Domain] = true
+			continue
+		}
+		interrupted[voter.Domain] = true
+		allSound = allSound && i >= 0 && votes[i].fromOriginal() && votes[i].doubt(voter) == ""
+	}
+	return 2*len(ranOn) > len(domains) && (allSound || len(interrupted) == 1 && len(domains) > 2)
+}
+
 func (h History) confirm(voters []Voter, votes []Vote) History {
 	h.State = Confirmed
 	if last := len(h.Past) - 1; last >= 0 && MostlyCopies(voters, votes) && (h.Cause != Restart || remarked(votes, MasterCopied)) {
 		h.Past = slices.Clone(h.Past)
 		h.Past[last].Copied = true
+	} else if last >= 0 && h.Cause == Restart && settles(voters, votes) {
+		h.Past = slices.Clone(h.Past)
+		h.Past[last].Settled = true
 	}
 	if h.Cause != Recovery && h.Cause != AcceptedLoss {
 		return h

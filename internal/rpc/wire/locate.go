@@ -119,7 +119,7 @@ type HistoryRequest struct {
 // HistoryReply is how a node's history relates to what the caller has seen.
 type HistoryReply struct {
 	Seen      Seen // By the node, within about a second.
-	Continues bool // It has all that the caller has seen, or a person has recovered the masters since.
+	Continues bool // It has all that the caller has seen, the rest is known not to matter, or a person has recovered the masters since.
 	Forgotten bool // The caller's timeline is older than any that it lists.
 
 	LacksWrites bool `cbor:",omitempty"` // A log was sealed before one of the caller's writes.
