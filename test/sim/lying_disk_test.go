@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -386,6 +387,70 @@ func TestAWriteThatOneDiskUndoesBesideAnEmptyFolderIsKeptAndReported(t *testing.
 		kept := slices.ContainsFunc(namesOn(third), func(name string) bool { return strings.HasSuffix(name, ".kept") })
 		if !kept || !strings.Contains(strings.Join(slices.Concat(status.Notes, status.Needs), "\n"), "more records of a log") {
 			t.Errorf("the third node has %q, and the status says %q and %q", namesOn(third), status.Notes, status.Needs)
+		}
+	})
+}
+
+// B8. etcd may be on the holders' disks, so it must not stand in for named witnesses that are slow.
+func TestEtcdDoesNotStandInForSlowWitnesses(t *testing.T) {
+	onStage(t, threeZones(), func(st *stage) {
+		st.put("a", "old")
+		time.Sleep(5 * time.Second)
+		holders := st.holdersOfOwner()
+		etcd, undo := st.CopyEtcd(), snapshot(holders[0], true)
+		mend := all(toEach(st.zoneOf(holders[1]), (*node).freeze), st.always(world.Lose, step(nil, "store.witness", nil)),
+			st.sever(hostsOf(st.stores...), []*world.Host{st.Etcd}))
+		if put(st.within(4*time.Second), st.admin, "c", "acknowledged") != nil {
+			return // The log has rolled to another node of the frozen zone, and still holds the write back.
+		}
+		toEach(st.zoneOf(holders[2]), switchOff)
+		restore := toEach(st.nodes(), switchOff)
+		all(mend, undo)()
+		st.restartEtcd(etcd)
+		restore()
+		reader, err := st.connect(st.within(serviceLimit))
+		if err != nil {
+			return
+		}
+		if got, err := get(st.within(serviceLimit), reader, "c"); err == nil && got != "acknowledged" {
+			t.Errorf("the acknowledged note is %q", got)
+		}
+	})
+}
+
+// B8. The nodes that are to remember a roll miss the first request. The log must ask again, before it tells the new holders and so completes the roll.
+func TestARollThatLeavesANodeOutWaitsForSlowWitnesses(t *testing.T) {
+	s := threeZones()
+	s.Stores = 6
+	onStage(t, s, func(st *stage) {
+		st.put("a", "old")
+		log := ids.Log{Writer: st.openSegment().File.Writer}
+		var missed sync.Map
+		var told, toldFirst atomic.Int64
+		defer st.always(world.Lose, func(s world.Step) bool {
+			if s.What != "store.remember" || s.Host != st.owner.Host {
+				return false
+			}
+			segments, err := registry.New(st.Store()).Segments(st.ctx, log)
+			if err != nil || !segments[len(segments)-1].LeavesOut() {
+				return false
+			}
+			if slices.ContainsFunc(segments[len(segments)-1].Holders[:], func(h registry.Holder) bool { return h.Name == s.To.Name }) {
+				toldFirst.CompareAndSwap(0, 1+told.Load())
+				return false
+			}
+			_, again := missed.LoadOrStore(s.To, true)
+			if again {
+				told.Add(1)
+			}
+			return !again
+		})()
+		defer toEach(st.zoneOf(st.stores[1]), (*node).freeze)()
+		for began := time.Now(); time.Since(began) < 7*time.Second; time.Sleep(50 * time.Millisecond) {
+			st.put("a", "new")
+		}
+		if got := toldFirst.Load() - 1; got != 2 {
+			t.Errorf("%d other nodes knew of the roll, and one beside each holder should", got)
 		}
 	})
 }

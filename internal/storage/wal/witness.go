@@ -3,8 +3,8 @@ package wal
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,8 +18,8 @@ import (
 )
 
 // A record that is on two of three disks leaves no trace if one of them undoes it and the other is away. So it waits for the third
-// copy, or for a witness: the storage nodes that its segment names, the registry, or those who tell the registry later.
-// It goes without one only if they all fail, and the cluster has too few nodes to name: see mustHaveWitness.
+// copy, or for a witness: the storage nodes that its segment names. If the cluster has too few to name (see mustHaveWitness), the
+// registry will do, or those who tell it later, though it may be on the same two disks. If they all fail, the record goes without.
 //
 // A segment that leaves a node out needs none. Its record says that both copies have everything, so no seal believes one alone.
 
@@ -43,6 +43,10 @@ const (
 	// rareWitnessCalls is how many of a segment's calls to a named node leave no new connection open.
 	// So a copy that lags for a moment does not add to the nodes that a server is connected to.
 	rareWitnessCalls = 3
+	// standInsEach bounds the nodes that are told of a roll beside each holder, and elsewhere.
+	standInsEach = 3
+	// leftOut is the place of that node in a list that begins with a segment's two holders.
+	leftOut = registry.Copies - 1
 )
 
 // rank is the order in which witnesses are turned to.
@@ -50,8 +54,8 @@ type rank int
 
 const (
 	namedNode   rank = iota // Syncs a note.
-	theRegistry             // Through the writer's own connection.
-	lastResort              // A holder that tells the registry, or most masters. Only for records that may go without.
+	theRegistry             // Through the writer's own connection. This and the next are only for records that may go without.
+	lastResort              // A holder that tells the registry, or most masters.
 )
 
 // witness is one way to have a link's progress noted. It has at most one call in flight, which covers all that came before.
@@ -123,16 +127,65 @@ func (w *Writer) appointWitnesses(l *link) {
 
 // relieveWitnesses has a segment's holders and witnesses remember the roll to one that leaves a node out. From then on only the
 // registry says that two copies have everything, and it may be on the same two disks. Writes go on meanwhile, with witnesses.
+//
+// If too few answer in time, it turns to all that could stand in for them, and waits until they count as down.
 func (w *Writer) relieveWitnesses(old, next *link, stamp timeline.Position) {
-	ctx, cancel := context.WithTimeout(w.ctx, witnessTimeout)
-	defer cancel()
-	var telling sync.WaitGroup
-	for _, n := range w.config.Files.View().Nodes {
-		if n.Answering() && (holds(old.record, n) || slices.Contains(old.record.Witnesses[:], n.Name)) && !holds(next.record, n) {
-			telling.Go(func() { _ = n.Remember(ctx, stamp) }) // One that fails hears of the roll from the registry, a little later.
+	view := w.config.Files.View()
+	fit, holders := fitWitnesses(view), next.nodes()
+	volume, _ := view.Volume(next.record.File.Volume)
+	for _, n := range volume.Nodes {
+		if n != nil && len(holders) < registry.Copies && besideWhich(holders, n) == elsewhere {
+			holders = append(holders, n)
 		}
 	}
-	telling.Wait()
+	var named, standIns []*files.Node
+	chosen := map[int]int{}
+	for _, i := range rand.Perm(len(view.Nodes)) {
+		n := view.Nodes[i]
+		if n.Answering() && (holds(old.record, n) || slices.Contains(old.record.Witnesses[:], n.Name)) && !holds(next.record, n) {
+			named = append(named, n)
+		}
+		if beside := besideWhich(holders, n); fit[n] && !holds(next.record, n) && beside != leftOut && chosen[beside] < standInsEach {
+			standIns = append(standIns, n)
+			chosen[beside]++
+		}
+	}
+	if !w.tellOfRoll(named, holders, stamp, witnessTimeout) && wouldCover(standIns, holders) {
+		w.tellOfRoll(standIns, holders, stamp, longestWitnessTimeout)
+	}
+}
+
+// tellOfRoll reports whether enough of some nodes have remembered a stamp in time. The others hear of it from the registry.
+func (w *Writer) tellOfRoll(nodes, holders []*files.Node, stamp timeline.Position, patience time.Duration) bool {
+	answers := make(chan *files.Node, len(nodes))
+	for _, n := range nodes {
+		w.running.Go(func() {
+			ctx, cancel := context.WithTimeout(w.ctx, patience)
+			defer cancel()
+			if n.Remember(rpc.Rare(ctx), stamp) != nil {
+				n = nil
+			}
+			answers <- n
+		})
+	}
+	var told []*files.Node
+	for range nodes {
+		if n := <-answers; n != nil {
+			if told = append(told, n); wouldCover(told, holders) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// wouldCover is enough, for some nodes and the records of two holders. The one that is left out comes last.
+func wouldCover(nodes, holders []*files.Node) bool {
+	witnesses := make([]*witness, len(nodes))
+	for i, n := range nodes {
+		witnesses[i] = &witness{beside: besideWhich(holders, n)}
+	}
+	return enough(witnesses, leftOut, func(*witness) bool { return true })
 }
 
 func holds(seg Segment, n *files.Node) bool {
@@ -148,7 +201,13 @@ func (w *Writer) witnessed(l *link) int64 {
 		return onTwo
 	}
 	laggard := slices.Index(l.replicas, slices.MinFunc(l.replicas, func(a, b *replica) int { return cmp.Compare(a.synced, b.synced) }))
-	safe := max(l.durableBytes, l.replicas[laggard].synced, covered(l.witnesses, laggard, func(wit *witness) int64 { return wit.noted }))
+	mustHave := mustHaveWitness(l.witnesses, laggard)
+	safe := max(l.durableBytes, l.replicas[laggard].synced, covered(l.witnesses, laggard, func(wit *witness) int64 {
+		if mustHave && wit.rank != namedNode {
+			return 0
+		}
+		return wit.noted
+	}))
 	if safe >= onTwo {
 		return onTwo
 	}
@@ -156,7 +215,6 @@ func (w *Writer) witnessed(l *link) int64 {
 	if safe >= l.awaited {
 		l.awaited, l.awaitedSince = onTwo, now
 	}
-	mustHave := mustHaveWitness(l.witnesses, laggard)
 	if !mustHave && now.Sub(l.awaitedSince) >= witnessTimeout {
 		l.awaited, l.unwitnessedUntil = 0, now.Add(w.progressPause())
 	}
@@ -189,7 +247,7 @@ func (w *Writer) askWitnesses(l *link, laggard int, mustHave bool, now time.Time
 	turns[lastResort] = turns[theRegistry].Add(hedge(theRegistry))
 	for _, wit := range l.witnesses {
 		switch turn := turns[wit.rank]; {
-		case !wit.askedAt.IsZero(), wit.noted >= l.awaited, wit.rank == lastResort && mustHave, wit.relay == l.replicas[laggard]:
+		case !wit.askedAt.IsZero(), wit.noted >= l.awaited, wit.rank != namedNode && mustHave, wit.relay == l.replicas[laggard]:
 		case now.Before(turn):
 			w.wakeAt(turn, now)
 		case now.Before(wit.notBefore):

@@ -32,9 +32,9 @@ func (f *fixture) holdUp(keys string) (came <-chan struct{}, release func()) {
 	return arrived, release
 }
 
-// inBothClusters runs a test with three nodes, and beside a silent fourth. write appends a record and waits for it.
+// inBothClusters runs a test with three nodes, and beside a fourth. write appends a record and waits for it.
 // With three, one that has waited for 250 ms may rightly have gone without a witness. Only that case can be skipped.
-func inBothClusters(t *testing.T, test func(f *fixture, write func() error)) {
+func inBothClusters(t *testing.T, addFourth func(*fixture), test func(f *fixture, write func() error)) {
 	t.Run("three nodes", func(t *testing.T) {
 		f := start(t, 3, large)
 		test(f, func() error {
@@ -46,25 +46,32 @@ func inBothClusters(t *testing.T, test func(f *fixture, write func() error)) {
 			return err
 		})
 	})
-	t.Run("a silent fourth", func(t *testing.T) {
-		f := startBesideSilentNode(t)
+	t.Run("a fourth node", func(t *testing.T) {
+		f := startBesideFourthNode(t, addFourth)
 		test(f, func() error { return f.writer.Wait(f.ctx, f.appendNext()) })
 	})
 }
 
-// startBesideSilentNode adds a node in a fourth domain, which has a lease and no volume that is in use, and never answers.
-// So the registry is the only witness, and the writer waits for it however long the machine stalls.
-func startBesideSilentNode(t *testing.T) *fixture {
-	f := start(t, 3, large)
-	f.StopKeeper()
+func answeringFourth(f *fixture) { f.StartNode("fourth") }
+
+// silentFourth has a lease, and never answers.
+func silentFourth(f *fixture) {
 	lease, err := f.Registry.NewLease(f.ctx, time.Minute)
 	f.must(err)
-	t.Cleanup(lease.Release)
-	f.must(f.Registry.PutStore(f.ctx, lease, registry.Store{Name: "silent", Domain: "silent", Addr: f.NewAddr(), Run: 1}))
-	members := [registry.Copies]string{f.Nodes[0].Name, f.Nodes[1].Name, "silent"}
+	f.Cleanup(lease.Release)
+	f.must(f.Registry.PutStore(f.ctx, lease, registry.Store{Name: "fourth", Domain: "fourth", Addr: f.NewAddr(), Run: 1}))
+}
+
+// startBesideFourthNode adds a node in a fourth domain, which has no volume that is in use.
+// It is the only witness, and the writer waits for it however long the machine stalls.
+func startBesideFourthNode(t *testing.T, add func(*fixture)) *fixture {
+	f := start(t, 3, large)
+	f.StopKeeper()
+	add(f)
+	members := [registry.Copies]string{f.Nodes[0].Name, f.Nodes[1].Name, "fourth"}
 	f.must(f.Term.AddVolumes(f.ctx, []registry.Volume{{ID: 1000, Stores: members, Unstamped: true}}))
 	f.eventually(func() error {
-		if segments := f.segments(); segments[len(segments)-1].Witnesses[0] != "silent" {
+		if segments := f.segments(); segments[len(segments)-1].Witnesses[0] != "fourth" {
 			return errors.New("the log does not name the fourth node")
 		}
 		return nil
@@ -79,7 +86,9 @@ func startBesideSilentNode(t *testing.T) *fixture {
 }
 
 // The record is acknowledged while the roll is on its way. That then lands, so the record is in the new segment alone.
-func TestBugARecordThatMeetsARollHasNoWitness(t *testing.T) { inBothClusters(t, recordMeetsRoll) }
+func TestBugARecordThatMeetsARollHasNoWitness(t *testing.T) {
+	inBothClusters(t, answeringFourth, recordMeetsRoll)
+}
 
 func recordMeetsRoll(f *fixture, write func() error) {
 	f.write(10)
@@ -107,7 +116,9 @@ func recordMeetsRoll(f *fixture, write func() error) {
 }
 
 // A seal may have read the registry already, so what it is told by now proves nothing.
-func TestBugADeadWritersReportCountsAsAWitness(t *testing.T) { inBothClusters(t, deadWriterReports) }
+func TestBugADeadWritersReportCountsAsAWitness(t *testing.T) {
+	inBothClusters(t, silentFourth, deadWriterReports)
+}
 
 func deadWriterReports(f *fixture, write func() error) {
 	f.write(10)

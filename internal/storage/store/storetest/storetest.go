@@ -63,12 +63,17 @@ func Start(t testing.TB, reg *registry.Registry, network rpc.Network, count int)
 	t.Cleanup(c.Pool.Close)
 	testkit.Check(t, reg.Found(t.Context(), "TEST"))
 	for i := range count {
-		n := &Node{Name: fmt.Sprintf("store%d", i), Disk: disk.NewMemory(), cluster: c}
-		c.Nodes = append(c.Nodes, n)
-		t.Cleanup(n.Kill)
-		n.Start()
+		c.Nodes = append(c.Nodes, c.StartNode(fmt.Sprintf("store%d", i)))
 	}
 	return c
+}
+
+// StartNode returns a new node once it is serving. It does not add that to Nodes.
+func (c *Cluster) StartNode(name string) *Node {
+	n := &Node{Name: name, Disk: disk.NewMemory(), cluster: c}
+	c.t.Cleanup(n.Kill)
+	n.Start()
+	return n
 }
 
 // Client returns a new client of the nodes.
