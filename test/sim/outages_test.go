@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
@@ -279,8 +280,20 @@ func TestNoCellReturnsAfterAnAcceptedLossWithARecentCopy(t *testing.T) {
 }
 
 // B171. The clocks are right, the servers and storage nodes stay up, and the masters are off for far less than clock.MaxSilence.
-func TestCellsExpireOnTimeAfterTheMastersAreRecovered(t *testing.T) {
-	onClocks(t, calm(), func(v *versions) {
+func TestCellsExpireOnTimeAfterTheMastersAreRecovered(t *testing.T) { expireAfterARecovery(t, calm()) }
+
+// B176. The record of the time names only 16 machines.
+func TestBugCellsExpireLateAfterTheMastersOfALargeClusterAreRecovered(t *testing.T) {
+	if testkit.KnownBug(t, 176) {
+		return
+	}
+	s := calm()
+	s.Servers = 17
+	expireAfterARecovery(t, s)
+}
+
+func expireAfterARecovery(t *testing.T, s setting) {
+	onClocks(t, s, func(v *versions) {
 		table := v.createAging(tern.Rule{MaxAge: time.Minute})
 		v.putAmongLastingCells(table, "a")
 		v.must(table.Put(v.within(serviceLimit), []byte("b"), "f", nil, []byte("v")))

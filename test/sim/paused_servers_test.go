@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -290,5 +291,76 @@ func TestAPauseWithinTheClocksToleranceCostsACellNoMoreThanItsLength(t *testing.
 		v.requireValues(table, "a", "v")
 		time.Sleep(2 * pause)
 		v.requireValues(table, "a")
+	})
+}
+
+// B173. The leader that fences a paused server cannot publish the time, and dies. The storage nodes then forget the server's last write.
+func TestASilenceOutlivesALeaderThatCouldNotPublishIt(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		const pause = 20 * time.Second
+		table, st := v.createAging(tern.Rule{MaxAge: time.Minute}), &stage{trial: v.trial}
+		v.awaitPut(table, "before")
+		time.Sleep(pause)
+		mend := st.always(world.Lose, func(s world.Step) bool { return s.What == "txn" && strings.Contains(s.On, "horizon") })
+		polls := st.always(world.Lose, step(nil, "control.poll", nil))
+		for _, n := range slices.Concat(v.masters, v.stores) {
+			n.SkewClock(pause)
+			n.SkewUptime(pause)
+		}
+		v.awaitPut(table, "a")
+		written := time.Now()
+		boot := toEach(v.servers, switchOff)
+		skew(pause, v.servers...)
+		time.Sleep(10 * time.Second)
+		restart := st.killMasters()
+		toEach(v.stores, (*node).kill)()
+		all(mend, polls, restart, boot)()
+		time.Sleep(time.Until(written.Add(57 * time.Second)))
+		v.requireValues(table, "a", "v")
+		time.Sleep(2 * pause)
+		v.requireValues(table, "a")
+	})
+}
+
+// B174. NTP is right throughout. The servers sleep through a power cut of the rest, stamp a cell before any master leads, and are never heard.
+func TestTrustInNTPShortensNoLifeOfAPausedServersCell(t *testing.T) {
+	s := calm()
+	s.tablets.TrustNTP = true
+	onClocks(t, s, func(v *versions) {
+		table := v.createAging(tern.Rule{MaxAge: time.Hour})
+		v.awaitPut(table, "before")
+		time.Sleep(3 * time.Second)
+		masters, stores := toEach(v.masters, switchOff), toEach(v.stores, switchOff)
+		skew(day, slices.Concat(v.masters, v.stores)...)
+		stores()
+		v.awaitPut(table, "a")
+		skew(day, v.servers...)
+		toEach(v.servers, switchOff)()
+		masters()
+		time.Sleep(40 * time.Second)
+		v.requireValues(table, "a", "v")
+	})
+}
+
+// B177. The server is heard again long before the cell is due, and its machine's uptime shows the pause.
+func TestBugAPauseWithinTheClocksToleranceShortensACellsLife(t *testing.T) {
+	if testkit.KnownBug(t, 177) {
+		return
+	}
+	onClocks(t, calm(), func(v *versions) {
+		const pause = 1800 * time.Millisecond
+		table := v.createAging(tern.Rule{MaxAge: time.Minute})
+		v.awaitPut(table, "before")
+		restart := (&stage{trial: v.trial}).killMasters()
+		for _, n := range slices.Concat(v.masters, v.stores) {
+			n.SkewClock(pause)
+			n.SkewUptime(pause)
+		}
+		written := time.Now()
+		v.awaitPut(table, "a")
+		skew(pause, v.servers...)
+		restart()
+		time.Sleep(time.Until(written.Add(time.Minute - 500*time.Millisecond)))
+		v.requireValues(table, "a", "v")
 	})
 }

@@ -56,6 +56,7 @@ func (j *judge) hear(round round, first bool) {
 		}
 		delete(j.heard, id)
 		delete(j.slips, id)
+		delete(j.ended, id)
 		delete(j.paces, id)
 	}
 }
@@ -81,6 +82,7 @@ func (j *judge) hearServers(readings []reading) {
 		if run < j.runWhenAsked(r)-maxOffset {
 			return false
 		}
+		delete(j.ended, id)
 		j.heard[id] = max(j.heard[id], min(run, j.runWhenAsked(r)))
 		return true
 	}
@@ -133,6 +135,9 @@ func (j *judge) mayHaveWrittenUnheard(round round, id ids.Incarnation) bool {
 	if j.run <= heard+maxOffset {
 		return false
 	}
+	if j.ended[id] { // Every storage node has started since the outage.
+		return slices.ContainsFunc(round.readings, func(r reading) bool { _, wrote := r.Arrivals.Ago[id]; return wrote })
+	}
 	// The run count stands still in an outage, so a node that started during one knows of less than its span suggests.
 	if outage := j.Gap || j.offset != j.published.Offset() || j.published.Last(clock.Move) > heard; outage && j.began > heard+maxOffset {
 		return true
@@ -164,11 +169,14 @@ func (j *judge) silent() (servers []ids.Incarnation) {
 	return servers
 }
 
-// excuseServers takes the servers that an outage has ended to have had the time until now. One that
-// has been waiting for the time must answer for itself, since its wait may end before it hears.
+// excuseServers follows an outage that has been counted. A server that has started since has chosen no timestamp.
+// Any other may have slept through it, or be about to end its wait for the time. So it must answer for itself, or be fenced.
 func (j *judge) excuseServers(readings []reading, first bool) {
 	for id := range j.heard {
-		if first || !slices.ContainsFunc(readings, func(r reading) bool { return r.incarnation == id && r.Server.Run != 0 }) {
+		i := slices.IndexFunc(readings, func(r reading) bool { return r.incarnation == id && r.Server.Run != 0 })
+		if i < 0 {
+			j.ended[id] = true
+		} else if first && !readings[i].Server.Polled {
 			j.heard[id] = j.run
 		}
 	}

@@ -55,14 +55,15 @@ type judge struct {
 	// heard is clock.Record.Heard for each server that is not fenced, and slips its last clock.Standing.Slipped.
 	heard, slips map[ids.Incarnation]int64
 	paces        map[ids.Incarnation]pace
-	strict       bool // The cluster's version allows clock.Record.StrictFrom.
+	ended        map[ids.Incarnation]bool // Those that have not been heard since an outage which NTP has measured.
+	strict       bool                     // The cluster's version allows clock.Record.StrictFrom.
 	// The next record gets a step of these kinds, unless it has one at this run count or later.
 	silenceAt, expireAt int64
 }
 
 // resume returns a judge that goes on from what was last published. The wall clock counts only in a new cluster.
 func resume(last clock.Record, t registry.Time, own reading) *judge {
-	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds()}
+	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds(), ended: map[ids.Incarnation]bool{}}
 	j.heard, j.slips, j.paces = map[ids.Incarnation]int64{}, map[ids.Incarnation]int64{}, map[ids.Incarnation]pace{}
 	for _, id := range t.Silent {
 		j.heard[id] = last.Heard

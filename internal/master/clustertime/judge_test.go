@@ -7,6 +7,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/registry"
 )
 
@@ -175,6 +176,22 @@ func TestASilenceIsRecordedOnlyIfAFencedServerMayHaveWrittenInIt(t *testing.T) {
 		if got := r.published.Last(clock.Silence) != 0; got != c.recorded || len(r.published.Steps) > 1 || r.published.Run-r.published.Heard > second {
 			t.Errorf("%s: the record is %+v", name, r.published)
 		}
+	}
+}
+
+// B176. Among 1,000 nodes, a busy server's machine dies just before its clocks are read again.
+func TestBugADeathBetweenTwoReadingsDelaysExpiry(t *testing.T) {
+	if testkit.KnownBug(t, 176) {
+		return
+	}
+	const unread = 1000*readPerNode - time.Second
+	r := newRig(3)
+	r.truth, r.uptime = r.truth+unread.Microseconds(), r.uptime+unread
+	r.silent, r.wrote = true, r.uptime
+	r.pass(5)
+	r.fenced = true
+	if r.pass(20); len(r.published.Steps) > 0 {
+		t.Errorf("the record is %+v", r.published)
 	}
 }
 

@@ -47,6 +47,8 @@ type ClusterTime interface {
 	Now() time.Time
 	Sample() clock.Sample
 	Record() *clock.Record
+	// PublishSilences returns once the records say which servers were unheard at the call.
+	PublishSilences(context.Context) error
 }
 
 // Version returns the cluster's version. A format that came with a later one must not be written.

@@ -123,6 +123,7 @@ func (r *Roster) bury(in registry.Incarnation) {
 		noted(func() error { return r.Registry.Advance(r.Ctx, in.ID, registry.Alive, registry.Dead) }),
 		noted(func() error { return r.updateSegments(in) }),
 		noted(func() error { return r.seal(in.ID) }),
+		noted(func() error { return r.Time.PublishSilences(r.Ctx) }), // Nobody would ask after a sealed server that they lack.
 		noted(func() error { return r.Registry.Advance(r.Ctx, in.ID, registry.Dead, registry.Sealed) }),
 	)
 	if err == nil {
