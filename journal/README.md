@@ -267,6 +267,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [703](703-storage-nodes-uptimes-do-not-end-b167.md) The storage nodes' uptimes narrow B167, and do not end it
 - [704](704-old-backups-count-from-the-upgrade.md) An old backup that begins in the future counts its life from the upgrade
 - [800](800-expiry-waits-for-what-a-silent-server-wrote.md) Expiry waits only for the silences in which a server may have written
+- [890](890-the-check-of-silences-and-witnesses.md) The check of silences and witnesses
 - [720](720-no-node-of-an-earlier-version.md) No node of an earlier version runs beside this one
 - [750](750-a-week-after-a-reboot.md) A bucket's older files stay for a week after a reboot
 - [721](721-refusing-earlier-nodes.md) How earlier nodes are refused, and what somebody who rolls is told
@@ -495,3 +496,9 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [654](654-b154-dump-wrote-other-rows-and-fewer-versions.md) B154: `Dump.java` wrote other rows, and fewer versions, than it was asked for
 - [666](666-b166-long-refusals-lost-their-reason.md) B166: a long refusal lost its code, and a deep filter's blamed the version
 - [668](668-b168-a-refused-write-left-the-sequence-unlogged.md) B168: after a refused write and a crash, a tablet that was ahead replaced a version
+- [672](672-b172-lost-revisions-shut-out-clients.md) B172: the loss of revisions that nothing rested on shut out clients, servers and a master
+- [673](673-b173-an-unpublished-silence.md) B173: a silence that its leader could not publish was forgotten
+- [674](674-b174-trust-in-ntp-excused-paused-servers.md) B174: with trust in NTP, a paused server's cells expired early by the outage
+- [675](675-b175-a-cell-returns-with-lost-revisions.md) B175: an expired cell returns if the masters lose revisions that span its age limit
+- [676](676-b176-late-expiry-in-large-clusters.md) B176: cells expire late in large clusters, though the clocks are right
+- [677](677-b177-a-pause-under-two-seconds.md) B177: a pause of under 2 s shortens a cell's life, though the server is heard again

@@ -1,0 +1,21 @@
+# B176: cells expire late in large clusters, though the clocks are right
+
+## How it showed
+
+[800](800-expiry-waits-for-what-a-silent-server-wrote.md) gave both cases as costs. A system could tell each from a pause, so they are bugs.
+
+## Cause
+
+Above 400 nodes the clocks are read less often than every 2 s, so a server that dies between two readings seems to have written unheard. And the record names only 16 machines, so after a recovery of the masters no other can clear its servers.
+
+## Fix
+
+None yet. Servers could be heard through their polls or their appends. A key for each server could hold its boot and pace, and be written only when they change.
+
+## Test
+
+`clustertime.TestBugADeathBetweenTwoReadingsDelaysExpiry` and `sim.TestBugCellsExpireLateAfterTheMastersOfALargeClusterAreRecovered` are expected failures.
+
+## Cost
+
+Cells whose timestamps fall within the silence are late by it, and by up to 15 s more.
