@@ -3,10 +3,12 @@
 ## How it showed
 
 [800](800-expiry-waits-for-what-a-silent-server-wrote.md) gave both cases as costs. A system could tell each from a pause, so they are bugs.
+The promise check found a third, at any size: after a power cut of all, the cells of its last seconds are late by the outage and the wait for the fences.
 
 ## Cause
 
 Above 400 nodes the clocks are read less often than every 2 s, so a server that dies between two readings seems to have written unheard. And the record names only 16 machines, so after a recovery of the masters no other can clear its servers.
+Storage nodes keep arrivals only in memory, so after a power cut they clear nobody.
 
 ## Fix
 
@@ -14,7 +16,7 @@ None yet. Servers could be heard through their polls or their appends. A key for
 
 ## Test
 
-`clustertime.TestBugADeathBetweenTwoReadingsDelaysExpiry` and `sim.TestBugCellsExpireLateAfterTheMastersOfALargeClusterAreRecovered` are expected failures.
+`clustertime.TestBugADeathBetweenTwoReadingsDelaysExpiry`, `sim.TestBugTheLastCellsBeforeAPowerCutAreLaterThanItsLength` and `sim.TestBugCellsExpireLateAfterTheMastersOfALargeClusterAreRecovered` are expected failures.
 
 ## Cost
 

@@ -6,6 +6,8 @@ A second reader tried to break [800](800-expiry-waits-for-what-a-silent-server-w
 
 - [B173](673-b173-an-unpublished-silence.md) and [B174](674-b174-trust-in-ntp-excused-paused-servers.md) expired cells early, and are fixed.
 - [B175](675-b175-a-cell-returns-with-lost-revisions.md), [B176](676-b176-late-expiry-in-large-clusters.md) and [B177](677-b177-a-pause-under-two-seconds.md) are open.
+- **B171 was not ended.** The promise check (seed 516001) still saw its symptom. Its test expired the old servers' leases, which a real recovery keeps. A late witness then made the leader forget their machines,
+  as if it might have polled them. Servers from before a recovery now keep theirs (`sim.TestCellsExpireOnTimeThoughOldLeasesOutlastARecovery`, which failed 3 of 3 runs before). That the check's run had this cause is inferred.
 - **B8: etcd stood in for slow witnesses,** and went back with a holder's disk. `sim.TestEtcdDoesNotStandInForSlowWitnesses` lost the write in 8 runs of 8. Where the named nodes are enough, only they count now.
   A write therefore waits for the third copy or a roll if that copy and a witness in another domain are slow at once. That is two faults.
 - **B8: a roll gave its witnesses 250 ms.** It now goes on to every node that could stand in, up to three beside each holder and three elsewhere, and waits 5 s, which is a lease.
@@ -15,7 +17,7 @@ One case of `wal.TestBugARecordThatMeetsARollHasNoWitness` required the first of
 
 ## What held
 
-- B169, B170 and B171, by reading. The replaced tests are as strict about loss. The judge's new test drops only the case that a long silence is recorded with no write in it.
+- B169 and B170, by reading. The replaced tests are as strict about loss. The judge's new test drops only the case that a long silence is recorded with no write in it.
 - With trust in NTP, a paused server that first writes after the leader has counted the outage. In the simulation that write was never acknowledged, so no test of it is kept.
 
 ## Found on the way

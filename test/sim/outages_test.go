@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -280,7 +281,23 @@ func TestNoCellReturnsAfterAnAcceptedLossWithARecentCopy(t *testing.T) {
 }
 
 // B171. The clocks are right, the servers and storage nodes stay up, and the masters are off for far less than clock.MaxSilence.
-func TestCellsExpireOnTimeAfterTheMastersAreRecovered(t *testing.T) { expireAfterARecovery(t, calm()) }
+func TestCellsExpireOnTimeAfterTheMastersAreRecovered(t *testing.T) {
+	expireAfterARecovery(t, calm(), (*versions).ExpireLeases)
+}
+
+// B171. The records still have the old servers' leases, and every node is starting again when the leader first reads the clocks.
+func TestCellsExpireOnTimeThoughOldLeasesOutlastARecovery(t *testing.T) {
+	expireAfterARecovery(t, calm(), func(v *versions) {
+		var first atomic.Pointer[time.Time]
+		(&stage{trial: v.trial}).always(world.Lose, func(s world.Step) bool {
+			if s.What != "clock.read" || !slices.Contains(hostsOf(v.masters...), s.Host) {
+				return false
+			}
+			first.CompareAndSwap(nil, new(time.Now()))
+			return time.Since(*first.Load()) < 400*time.Millisecond
+		})
+	})
+}
 
 // B176. The record of the time names only 16 machines.
 func TestBugCellsExpireLateAfterTheMastersOfALargeClusterAreRecovered(t *testing.T) {
@@ -289,10 +306,29 @@ func TestBugCellsExpireLateAfterTheMastersOfALargeClusterAreRecovered(t *testing
 	}
 	s := calm()
 	s.Servers = 17
-	expireAfterARecovery(t, s)
+	expireAfterARecovery(t, s, (*versions).ExpireLeases)
 }
 
-func expireAfterARecovery(t *testing.T, s setting) {
+// B176. The storage nodes have restarted, and so cannot say that the server wrote nothing unheard.
+func TestBugTheLastCellsBeforeAPowerCutAreLaterThanItsLength(t *testing.T) {
+	if testkit.KnownBug(t, 176) {
+		return
+	}
+	onClocks(t, calm(), func(v *versions) {
+		const outage = 8 * time.Second
+		table := v.createAging(tern.Rule{MaxAge: time.Minute})
+		v.awaitPut(table, "a")
+		written := time.Now()
+		restore := v.blackout(nil)
+		time.Sleep(outage)
+		restore()
+		defer v.stores[0].powerOff(nil)()
+		time.Sleep(time.Until(written.Add(time.Minute + outage + 3*time.Second)))
+		v.requireValues(table, "a")
+	})
+}
+
+func expireAfterARecovery(t *testing.T, s setting, before func(*versions)) {
 	onClocks(t, s, func(v *versions) {
 		table := v.createAging(tern.Rule{MaxAge: time.Minute})
 		v.putAmongLastingCells(table, "a")
@@ -306,7 +342,7 @@ func expireAfterARecovery(t *testing.T, s setting) {
 		copied, err := v.Store().Get(v.ctx, "/tern/horizon")
 		v.must(err)
 		time.Sleep(11 * time.Second)
-		v.ExpireLeases()
+		before(v)
 		v.RestartEtcd(nil, func(records kv.Store) { // The simulated etcd outlives the masters, and the servers have advanced its record.
 			_, err := records.Txn(v.ctx, nil, kv.Op{Key: copied.Key, Value: copied.Value})
 			v.must(cmp.Or(err, registry.New(records).Propose(v.ctx, timeline.Recovery)))

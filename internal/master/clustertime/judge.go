@@ -167,7 +167,9 @@ func (j *judge) catchUp(readings []reading, v votes, first, waited bool) (witnes
 		case first:
 		case waited: // No timestamp has the earlier count yet. A server that was told of it must now answer for itself.
 			for _, r := range readings {
-				delete(j.paces, r.incarnation)
+				if !r.superseded {
+					delete(j.paces, r.incarnation)
+				}
 			}
 		default:
 			j.silenceAt = j.run

@@ -13,6 +13,7 @@ type reading struct {
 	node, addr  string
 	incarnation ids.Incarnation // Zero unless it is a table server.
 	running     bool
+	superseded  bool // It is a server from before a recovery, which takes no poll from this leader.
 
 	heard             bool
 	wire.ClockReading       // Unless it was heard, this has only the boot that it last told of.
