@@ -145,7 +145,7 @@ func (w *Writer) relieveWitnesses(old, next *link, stamp timeline.Position) {
 		if n.Answering() && (holds(old.record, n) || slices.Contains(old.record.Witnesses[:], n.Name)) && !holds(next.record, n) {
 			named = append(named, n)
 		}
-		if beside := besideWhich(holders, n); fit[n] && !holds(next.record, n) && beside != leftOut && chosen[beside] < standInsEach {
+		if beside := besideWhich(holders, n); fit[n] && n.Answering() && !holds(next.record, n) && beside != leftOut && chosen[beside] < standInsEach {
 			standIns = append(standIns, n)
 			chosen[beside]++
 		}
