@@ -11,7 +11,7 @@ The lost records had heard the server. By those that are left it wrote unheard, 
 ## Fix
 
 None yet. Expiry could go only by a hearing that storage nodes in half of the failure domains have seen. That would delay limits of under about 6 s with no fault at all.
-Or each append could carry the moment at which its server was last heard. That narrows this bug, and may end half of [B176](676-b176-late-expiry-in-large-clusters.md). Both are only reasoned.
+Or each append could carry the moment at which its server was last heard. That would only narrow this bug. Both are only reasoned.
 
 ## Test
 

@@ -12,11 +12,14 @@ Storage nodes keep arrivals only in memory, so after a power cut they clear nobo
 
 ## Fix
 
-None yet. Servers could be heard through their polls or their appends. A key for each server could hold its boot and pace, and be written only when they change.
+The leader now hears servers in their answers to polls too. Those come every 1.8 s with 600 servers, so the first case is left only above about 650, for a death in the last moment of a poll.
+That is by the judge's test (`clustertime.TestADeathBetweenTwoReadingsDelaysNoExpiry`), and no cluster of that size was run.
+
+The others are open. A key for each server could hold its boot and pace, and be written only when they change.
 
 ## Test
 
-`clustertime.TestBugADeathBetweenTwoReadingsDelaysExpiry`, `sim.TestBugTheLastCellsBeforeAPowerCutAreLaterThanItsLength` and `sim.TestBugCellsExpireLateAfterTheMastersOfALargeClusterAreRecovered` are expected failures.
+`sim.TestBugTheLastCellsBeforeAPowerCutAreLaterThanItsLength` and `sim.TestBugCellsExpireLateAfterTheMastersOfALargeClusterAreRecovered` are expected failures.
 
 ## Cost
 

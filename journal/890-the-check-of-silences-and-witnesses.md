@@ -6,6 +6,8 @@ A second reader tried to break [800](800-expiry-waits-for-what-a-silent-server-w
 
 - [B173](673-b173-an-unpublished-silence.md) and [B174](674-b174-trust-in-ntp-excused-paused-servers.md) expired cells early, and are fixed.
 - [B175](675-b175-a-cell-returns-with-lost-revisions.md), [B176](676-b176-late-expiry-in-large-clusters.md) and [B177](677-b177-a-pause-under-two-seconds.md) are open.
+- **A server that answered every poll counted as silent** if its clocks could not be read. `sim.TestExpiryUnderRandomClocksAndUpsets` found a limit of 4 s late in 4 schedules of 40, from seed 798971156939.
+  Answers to polls now carry the server's time. Tests that lose only `clock.read` therefore no longer keep a server unheard, unless an outage is unmeasured.
 - **B171 was not ended.** The promise check (seed 516001) still saw its symptom. Its test expired the old servers' leases, which a real recovery keeps. A late witness then made the leader forget their machines,
   as if it might have polled them. Servers from before a recovery now keep theirs (`sim.TestCellsExpireOnTimeThoughOldLeasesOutlastARecovery`, which failed 3 of 3 runs before). That the check's run had this cause is inferred.
 - **B8: etcd stood in for slow witnesses,** and went back with a holder's disk. `sim.TestEtcdDoesNotStandInForSlowWitnesses` lost the write in 8 runs of 8. Where the named nodes are enough, only they count now.
@@ -14,6 +16,7 @@ A second reader tried to break [800](800-expiry-waits-for-what-a-silent-server-w
   After that they are down, and only two machines knew, which is the limit. To wait for ever would stall a server that is cut off from them. `sim.TestARollThatLeavesANodeOutWaitsForSlowWitnesses` checks the order of the calls, and stages no loss.
 
 One case of `wal.TestBugARecordThatMeetsARollHasNoWitness` required the first of those faults: a write that etcd witnesses beside a silent fourth node. That node is now a real one and answers. The steps and checks are the same.
+So did the case "etcd is slow" of `sim.TestBugWritesWaitForeverForAWitnessThatIsSlow`, in which the fourth node never answered. Both are now slow there.
 
 ## What held
 

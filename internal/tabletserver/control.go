@@ -144,6 +144,7 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 	report := &control.Report{
 		Load:    in.load(),
 		Elapsed: s.time.Elapsed(),
+		Time:    s.time.Standing(),
 		Leaving: s.leaving.Load(),
 		Notes:   slices.Concat(data.Notes(), in.lanes[ids.CatalogLane].Notes()),
 		Cold:    data.SomeCold(),

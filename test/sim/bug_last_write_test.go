@@ -263,7 +263,7 @@ func TestWitnessesThatAreAwayHoldUpNoOtherSeal(t *testing.T) {
 // With a fourth node no write goes without a witness. So one that is slow must do, though it takes longer than a writer waits with three.
 func TestBugWritesWaitForeverForAWitnessThatIsSlow(t *testing.T) {
 	for name, c := range map[string]struct{ etcd, fourth world.Fate }{
-		"etcd is slow":       {world.Tardy, world.Lose},
+		"both are slow":      {world.Tardy, world.Tardy},
 		"the fourth is slow": {world.Lose, world.Tardy},
 	} {
 		t.Run(name, func(t *testing.T) {

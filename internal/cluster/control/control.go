@@ -101,6 +101,8 @@ type Report struct {
 	Elapsed time.Duration // For the After of the next poll's Time.
 	Leaving bool          // It wants to be relieved of its tablets, and takes no more.
 	Notes   []string      // What a person should know.
+	// Time is zero from a server of cluster version 3.
+	Time clock.Standing `cbor:",omitzero"`
 	// Releases counts the orders that left tablets with no owner. They may have come from a master that no longer leads.
 	Releases uint64 `cbor:",omitempty"`
 	// Stalled is at least how long its process has stood still, since it began.

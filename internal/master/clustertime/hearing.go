@@ -95,9 +95,7 @@ func (j *judge) hearServers(readings []reading) {
 		if _, awaited := j.heard[r.incarnation]; !awaited {
 			continue
 		}
-		if r.Server.Slipped > max(j.slips[r.incarnation], j.published.Heard) {
-			j.slips[r.incarnation], j.silenceAt = r.Server.Slipped, j.run
-		}
+		j.noteSlip(r.incarnation, r.Server)
 		if r.Server.Published >= lastMove && had(r.incarnation, r, r.Server.Run) {
 			j.paces[r.incarnation] = pace{boot: r.boot(), lead: r.Server.Run - r.Uptime.Elapsed.Microseconds()}
 		}
@@ -109,6 +107,23 @@ func (j *judge) hearServers(readings []reading) {
 		if r, runs := machines[j.paces[id].boot]; runs {
 			had(id, r, j.paces[id].lead+r.Uptime.Elapsed.Microseconds())
 		}
+	}
+}
+
+func (j *judge) noteSlip(id ids.Incarnation, its clock.Standing) {
+	if its.Slipped > max(j.slips[id], j.published.Heard) {
+		j.slips[id], j.silenceAt = its.Slipped, j.run
+	}
+}
+
+// hearPoll takes a server's word between two readings of its clocks, unless the time itself is in doubt or about to move.
+func (j *judge) hearPoll(id ids.Incarnation, its clock.Standing) {
+	heard, awaited := j.heard[id]
+	if !awaited || j.Gap || j.offset != j.published.Offset() {
+		return
+	}
+	if j.noteSlip(id, its); its.Published >= j.published.Last(clock.Move) && its.Run >= j.run-maxOffset {
+		j.heard[id] = max(heard, min(its.Run, j.run))
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/ids"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/registry"
 )
 
@@ -179,14 +178,15 @@ func TestASilenceIsRecordedOnlyIfAFencedServerMayHaveWrittenInIt(t *testing.T) {
 	}
 }
 
-// B176. Among 1,000 nodes, a busy server's machine dies just before its clocks are read again.
-func TestBugADeathBetweenTwoReadingsDelaysExpiry(t *testing.T) {
-	if testkit.KnownBug(t, 176) {
-		return
-	}
-	const unread = 1000*readPerNode - time.Second
+// B176. Among 1,000 nodes, of which 600 are servers, a busy one's machine dies just before it is polled and its clocks are read again.
+func TestADeathBetweenTwoReadingsDelaysNoExpiry(t *testing.T) {
+	const unpolled = 1800 * time.Millisecond
+	const unread = 1000*readPerNode - unpolled
 	r := newRig(3)
 	r.truth, r.uptime = r.truth+unread.Microseconds(), r.uptime+unread
+	r.advance(r.uptime)
+	r.hearPoll(1, clock.Standing{Run: r.run, Published: r.published.Run})
+	r.truth, r.uptime = r.truth+unpolled.Microseconds(), r.uptime+unpolled
 	r.silent, r.wrote = true, r.uptime
 	r.pass(5)
 	r.fenced = true

@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/observe/bgerror"
@@ -47,6 +48,8 @@ type ClusterTime interface {
 	Now() time.Time
 	Sample() clock.Sample
 	Record() *clock.Record
+	// Hear takes what a server has just answered to a poll.
+	Hear(ids.Incarnation, clock.Standing)
 	// PublishSilences returns once the records say which servers were unheard at the call.
 	PublishSilences(context.Context) error
 }

@@ -294,6 +294,7 @@ func (r *Roster) Poll(m *Member, hold time.Duration) error {
 		return err
 	}
 	m.report.Store(report)
+	r.Time.Hear(m.Incarnation, report.Time)
 	m.heard.Store(new(time.Now()))
 	if last != nil && report.Stalled > last.Stalled {
 		if counted := time.Duration(m.stalled.Swap(int64(report.Stalled))); report.Stalled > counted {
