@@ -85,6 +85,9 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [081](081-giving-up-on-a-witness.md) Sealing a log when one of its nodes never returns
 - [710](710-a-log-that-left-a-node-out.md) A log that has left a node out needs no witness
 - [711](711-a-witness-leaves-no-connection.md) A copy that lags for a moment leaves no connection to a witness
+- [820](820-one-journal-on-each-storage-node.md) One journal on each storage node, and a group's quiet logs together
+- [821](821-a-beat-that-costs-no-throughput.md) A log sends on the longest beat that costs no throughput
+- [822](822-what-storage-costs-without-writes.md) Idle storage nodes and logs, cold starts, and open files
 - [330](330-a-disk-that-comes-back.md) A disk that comes back is believed again
 - [331](331-a-seal-does-not-wait-for-a-hung-disk.md) A seal does not wait a minute for a hung disk
 - [332](332-writes-larger-than-the-room-left.md) Writes that are larger than the room left
