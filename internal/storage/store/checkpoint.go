@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
@@ -96,13 +98,12 @@ func (s *store) checkpoint(ctx context.Context, g *generation) {
 			unsaved[a.name] = true
 		}
 	}
-	if len(unsaved) == 0 {
-		_ = s.diskFailed(g.ID, journal.Remove(s.FS, g.ID))
+	if len(unsaved) == 0 && s.diskFailed(g.ID, journal.Remove(s.FS, g.ID)) == nil {
 		s.inventory.borrow(-g.bytes)
 		return
 	}
 	s.replaying.Go(func() {
-		s.keepReplaying(ctx, g.ID, func(name storefmt.Name) bool { return unsaved[name] })
+		s.keepReplaying(ctx, g.ID, unsaved)
 		s.inventory.borrow(-g.bytes)
 	})
 }
@@ -110,8 +111,13 @@ func (s *store) checkpoint(ctx context.Context, g *generation) {
 // replayJournals comes before the node answers anything, and after it has learned its segments' own marks. If a replay fails, as on a
 // full disk, the node starts all the same. The journal's mark then shows seals what the segments lack, until a later attempt succeeds.
 func (s *store) replayJournals(ctx context.Context, entries []disk.Entry) {
-	all := func(storefmt.Name) bool { return true }
 	for _, id := range journal.Find(entries) {
+		all := map[storefmt.Name]bool{}
+		for _, e := range entries {
+			if name, ok := segmentOf(e.Name); ok {
+				all[name] = true
+			}
+		}
 		if err := s.replay(id, all); err != nil {
 			s.Log.Warn("cannot replay a journal yet, so this node's copies of some logs are short", "file", id, "error", err)
 			s.replaying.Go(func() { s.keepReplaying(ctx, id, all) })
@@ -119,14 +125,17 @@ func (s *store) replayJournals(ctx context.Context, entries []disk.Entry) {
 	}
 }
 
-func (s *store) keepReplaying(ctx context.Context, id journal.ID, wanted func(storefmt.Name) bool) {
+func (s *store) keepReplaying(ctx context.Context, id journal.ID, wanted map[storefmt.Name]bool) {
 	for backoff.Sleep(ctx, replayEvery) == nil && s.replay(id, wanted) != nil {
+		_ = s.removeLeftOverMarks(ctx) // Nobody has a node delete a segment whose file it lacks.
 	}
 }
 
 // replay copies what a journal has of some segments, which have no appender, to their own files and marks. It then removes the journal.
 // Records that cannot be read are lost, which the marks show. But the journal is kept while it may be all that has a segment's bytes.
-func (s *store) replay(id journal.ID, wanted func(storefmt.Name) bool) error {
+// The segments that no longer need it are taken out of wanted.
+func (s *store) replay(id journal.ID, wanted map[storefmt.Name]bool) error {
+	maps.DeleteFunc(wanted, func(name storefmt.Name, _ bool) bool { return !s.learnLength(name, 0) })
 	lengths, markUnread := journal.ReadMark(s.FS, id)
 	records, unread := journal.ReadRecords(s.FS, id)
 	unmarked := len(lengths) == 0
@@ -134,12 +143,17 @@ func (s *store) replay(id journal.ID, wanted func(storefmt.Name) bool) error {
 		lengths[name] += 0 // The mark may be damaged.
 	}
 	var failure error
-	if unread = errors.Join(unread, markUnread); len(lengths) == 0 {
+	if unread = errors.Join(unread, markUnread); len(lengths) == 0 && len(wanted) > 0 {
 		failure = unread
 	}
 	for name, bytes := range lengths {
-		if wanted(name) && s.learnLength(name, bytes) {
-			failure = cmp.Or(s.restore(name, records[name], bytes), failure, unread)
+		if !wanted[name] || !s.learnLength(name, bytes) {
+			continue
+		}
+		if err := cmp.Or(s.restore(name, records[name], bytes), unread); err != nil {
+			failure = err
+		} else {
+			delete(wanted, name)
 		}
 	}
 	if s.setOpaque(id, failure != nil && unmarked); failure != nil {
@@ -173,7 +187,7 @@ func (s *store) learnLength(name storefmt.Name, bytes int64) bool {
 }
 
 // restore only ever writes the bytes that belong at an offset, as a mend does. So journals may be replayed in any order, and again.
-// A segment whose file is lost stays so, since a seal takes that for a sign.
+// A segment whose file is lost stays so, since a seal takes that for a sign. Its records are still needed, since the file may be put back.
 func (s *store) restore(name storefmt.Name, records []journal.Record, bytes int64) error {
 	out := patcher{folder: s.FS, name: name.String()}
 	defer func() {
@@ -182,8 +196,9 @@ func (s *store) restore(name storefmt.Name, records []journal.Record, bytes int6
 			_ = out.file.Close()
 		}
 	}()
-	if !s.inventory.has(name) {
-		records = nil
+	var missing error
+	if !s.inventory.has(name) && len(records) > 0 {
+		records, missing = nil, fmt.Errorf("it has records of %v, which is missing", name)
 	}
 	for _, r := range records {
 		if err := out.patch(r.Data, r.Offset); err != nil {
@@ -193,5 +208,5 @@ func (s *store) restore(name storefmt.Name, records []journal.Record, bytes int6
 	if err := s.diskFailed(name, out.flush(), out.sync()); err != nil {
 		return err
 	}
-	return s.diskFailed(name, raiseMark(s.FS, name, bytes))
+	return cmp.Or(s.diskFailed(name, raiseMark(s.FS, name, bytes)), missing)
 }

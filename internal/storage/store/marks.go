@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"maps"
 	"strings"
 	"time"
 
@@ -29,6 +30,12 @@ const (
 
 func markName(segment storefmt.Name) string {
 	return strings.Replace(segment.String(), ".log", ".mark", 1)
+}
+
+// segmentOf takes the name of a segment's file, or of its mark.
+func segmentOf(file string) (_ storefmt.Name, ok bool) {
+	name, ok := storefmt.ParseName(strings.Replace(file, ".mark", ".log", 1))
+	return name, ok && name.Segment
 }
 
 // mark is the high-water mark of a segment that is being written.
@@ -105,22 +112,27 @@ func readMark(folder disk.FS, name string) (m marked, _ error) {
 }
 
 // learnMarks reads those of earlier runs, so that a fence waits for no I/O. It needs the inventory.
-// A mark without a segment shows a loss while the registry has that segment. Otherwise a deletion has left it behind.
 func (s *store) learnMarks(ctx context.Context, entries []disk.Entry) error {
-	leftOver := map[storefmt.Name]bool{}
 	for _, e := range entries {
-		name, ok := storefmt.ParseName(strings.Replace(e.Name, ".mark", ".log", 1))
-		if !ok || !name.Segment || markName(name) != e.Name {
+		name, ok := segmentOf(e.Name)
+		if !ok || markName(name) != e.Name {
 			continue
 		}
 		m, err := readMark(s.FS, e.Name)
 		if err != nil {
 			s.Log.Warn("cannot read how much of a log this node had synced", "file", e.Name, "error", err)
 		}
-		if s.marks[name] = m; !s.inventory.has(name) {
-			leftOver[name] = true
-		}
+		s.marks[name] = m
 	}
+	return s.removeLeftOverMarks(ctx)
+}
+
+// removeLeftOverMarks removes those that a deletion has left behind. While the registry has a segment, a mark without it shows a loss.
+func (s *store) removeLeftOverMarks(ctx context.Context) error {
+	s.mu.Lock()
+	leftOver := maps.Clone(s.marks)
+	s.mu.Unlock()
+	maps.DeleteFunc(leftOver, func(name storefmt.Name, _ marked) bool { return s.inventory.has(name) })
 	if len(leftOver) == 0 {
 		return nil
 	}
