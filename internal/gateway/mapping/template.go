@@ -112,6 +112,10 @@ func (t *template) delimit() error {
 func (p *part) appendText(key, value []byte) ([]byte, error) {
 	if p.format == "" {
 		value = bytes.TrimSpace(value)
+		if n := len(value) - len("+14"); n > 0 && value[n] == '+' && exponent.Match(value) {
+			return key, fmt.Errorf("its %s, %.64s, has an exponent, so a spreadsheet may have rounded several to one: "+
+				"save it in full, or write {%[1]s:text} in --key", p.name, value)
+		}
 	}
 	if p.orders && isPlainNumber(value) {
 		return appendAnyNumber(key, value), nil

@@ -112,6 +112,7 @@ var (
 	errRounded = errors.New("has an exponent, so its last digits may have been lost: write the number in full, or as 2027-01-15T08:00:00Z")
 	errOrder   = errors.New("does not say which number is the day and which the month: give --date-order dmy or mdy")
 	errCentury = errors.New("has a year of two digits, which may come first or last: write all four")
+	errHyphen  = errors.New("ends in what may be a time of day or an offset: write it as 2027-01-15T08:00:00Z")
 	errNoZone  = errors.New("names no time zone: give --time-zone, such as UTC or Europe/Berlin")
 	errRange   = errors.New("is before 1970, or later than any time that can be stored")
 )
@@ -185,8 +186,8 @@ var (
 	yearFirst = regexp.MustCompile(`(?i)^(\d{4})[-/.](\d\d?)[-/.](\d\d?)(?:(?:T| +)(\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d+))?)?(?: ?([AP]M))?)?` +
 		` ?(?:(?:UTC|GMT)?([+-]\d\d(?::?\d\d)?)|(Z|UTC|GMT))?$`)
 	compact = regexp.MustCompile(`(?i)^(\d{4})(\d\d)(\d\d)T(\d\d)(\d\d)(\d\d)(?:[.,](\d+))?()(?:([+-]\d\d(?::?\d\d)?)|(Z))?$`)
-	// zoneName follows the offset in Go's own form.
-	zoneName = regexp.MustCompile(`( [+-]\d{4}) [A-Z]{3,5}$`)
+	// zoneName follows the offset in the forms of Go, JavaScript and Java.
+	zoneName = regexp.MustCompile(`([+-]\d\d:?\d\d)(?: [A-Z]{3,5}| \([^()]+\)|\[[\w/+-]+\])$`)
 	// The groups of these are the two parts before the year, the year, and the time of day.
 	yearLast = regexp.MustCompile(`^(\d\d?)[-/.](\d\d?)[-/.](\d{4}),?(.*)$`)
 	inWords  = regexp.MustCompile(`(?i)^(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(\d\d?|[a-z]+)[ -](\d\d?|[a-z]+),?[ -](\d{4}),?(.*)$`)
@@ -222,7 +223,7 @@ func (t Times) parseDate(text string) (_ int64, err error) {
 }
 
 func (t Times) parseLooseDate(text string) (time.Time, error) {
-	text, err := t.putYearFirst(text)
+	text, err := t.putYearFirst(strings.ReplaceAll(text, "\u202f", " ")) // Unicode's locales put this narrow space before AM.
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -234,6 +235,8 @@ func (t Times) parseLooseDate(text string) (time.Time, error) {
 		parts = compact.FindStringSubmatch(text)
 	}
 	switch {
+	case parts != nil && parts[4] == "" && strings.HasPrefix(parts[9], "-"):
+		return time.Time{}, errHyphen
 	case parts != nil:
 		return t.assemble(parts)
 	case shortYear.MatchString(text):

@@ -208,7 +208,7 @@ func (h *readingsHeader) parse(e *entries, record []byte) (key []byte, err error
 		if len(value) == 0 { // Also in quotes, which some programs put around every field.
 			value = nil
 		} else if len(h.names[i]) == 0 {
-			return nil, fmt.Errorf("field %d has a value, and no name in the header", i+1)
+			return nil, fmt.Errorf("field %d has a value, and no name in the header: name it or, if it numbers the rows as pandas and R do, leave it out", i+1)
 		}
 		if mayHaveDecimalComma {
 			if value, err = h.withDecimalPoint(value); err != nil {
