@@ -2,8 +2,10 @@ package bridge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -65,4 +67,16 @@ func TestABridgeThatCannotWriteStopsReceivingAndAcknowledgesNothing(t *testing.T
 			testkit.Equal(t, "the lag", b.lag.behind(), time.Second+StopGrace)
 		})
 	}
+}
+
+// The bridge's clock may be ahead of the cluster's time, by which cells expire.
+func TestAMessageThatSeemsExpiredIsWrittenAndSetAside(t *testing.T) {
+	m, err := mapping.New("{time}", "", "", mapping.Times{})
+	testkit.Check(t, err)
+	b := &Bridge{Options: Options{Mapping: m}}
+	b.rule.Store(&tern.Rule{MaxAge: time.Hour})
+	f := newFlight(Batch{Messages: []Message{{Value: []byte(`{"time":"2020-01-01T00:00:00Z","v":1}`)}}})
+	b.decode(f)
+	testkit.Equal(t, "the rows to write", len(slices.Concat(f.byLane[:]...)), 1)
+	testkit.Equal(t, "whether it is set aside", errors.Is(f.why[0], errExpired), true)
 }

@@ -100,14 +100,16 @@ func (b *Bridge) decode(f *flight) {
 	rule, now := b.rule.Load(), time.Now().UnixMicro()
 	for i := range f.Messages {
 		row, err := d.rowOf(&f.Messages[i], b.Topics)
-		if err == nil && rule.Expired(0, int64(row.Timestamp), now) {
-			err = fmt.Errorf("%w: its time, %s, is beyond the age limit of family %s", errExpired, row.Timestamp.Time().UTC().Format(time.RFC3339), b.family)
-		}
 		if err == nil && (b.Shares == 0 || xxhash.Sum64(row.Key)%b.Shares == b.Share) {
 			r.columns = append(r.columns, row.Columns...)
 			row.Columns, r.newest = r.columns[len(r.columns)-len(row.Columns):], max(r.newest, row.Timestamp)
 			lane := &r.byLane[maphash.Bytes(laneSeed, row.Key)%lanes]
 			*lane = append(*lane, int32(i))
+		}
+		// It is written all the same, since this clock may be ahead of the cluster's time.
+		if err == nil && rule.Expired(0, int64(row.Timestamp), now) {
+			err = fmt.Errorf("%w: its time, %s, is beyond the age limit of family %s by the bridge's clock",
+				errExpired, row.Timestamp.Time().UTC().Format(time.RFC3339), b.family)
 		}
 		r.rows, r.why = append(r.rows, row), append(r.why, err)
 	}
