@@ -157,6 +157,29 @@ func TestMQTTWithTLSPasswordsAndATokenThatMayOnlyWrite(t *testing.T) {
 	testkit.Equal(t, "the rows", strings.ReplaceAll(r.cells(), "#2027-01-08T09:00:00Z", ""), "a gps.lat=52.5\na kind=fleet\nb gps.lat=52.5\nb kind=fleet")
 }
 
+// A bridge acknowledges the messages of other shares without writing them, so no two shares may have one session.
+func TestMQTTSharesWithOneClientIDLoseNothing(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	share := func(k int) runningBridge {
+		return r.bridge("%s --client-id fleet --share %d/2", mosquitto.command(), k)
+	}
+	share(1).stop()
+	share(2).stop()
+	const messages = 40
+	publish := mosquitto.publisher()
+	for i := range messages {
+		testkit.Check(t, publish(t.Context(), reading(fmt.Sprint("truck-", i), "1799398800s", i)))
+	}
+	for _, k := range []int{1, 2} {
+		b := share(k)
+		testkit.Check(t, publish(t.Context(), message{"last", []byte("bad")}))
+		b.until("it is past the readings", func() bool { return b.metric(`tern_ingest_set_aside_total{reason="bad"}`) > 0 })
+		b.stop()
+	}
+	testkit.Equal(t, "the rows", strings.Count(r.cells(), " v="), messages)
+}
+
 func TestABridgeRefusesWhatCannotWork(t *testing.T) {
 	t.Parallel()
 	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)

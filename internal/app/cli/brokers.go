@@ -135,7 +135,7 @@ In a topic filter, {name} stands for + and makes that level a field. @topic is t
 	}
 	broker := cmd.Flags().String("broker", "", "the broker's `URL`: tcp://HOST:PORT, or mqtts://HOST:PORT for TLS")
 	topics := cmd.Flags().StringArray("topic", nil, "the topic `FILTER` to subscribe to; there may be several")
-	clientID := cmd.Flags().String("client-id", "", "the `NAME` of the bridge's session (default: one for this cluster, table, topics and share)")
+	clientID := cmd.Flags().String("client-id", "", "the `NAME` of the session, to which a share is added (default: one for this cluster, table and topics)")
 	share := cmd.Flags().String("share", "", "as bridge `K/N`, write one Nth of the rows, and leave the rest to the others")
 	f, login := addBridge(cmd), addBrokerLogin(cmd)
 	return a.bridgeCommand(cmd, f, func(table string) (bridge.Options, subscribe, error) {
@@ -156,6 +156,9 @@ In a topic filter, {name} stands for + and makes that level a field. @topic is t
 			}
 			if m.Log = o.Log; name != "" {
 				m.ClientID = cmp.Or(*clientID, name+"-"+digest(append([]string{*share}, m.Filters...)...))
+				if *clientID != "" && o.Shares > 1 { // In one session, each share would acknowledge the others' messages.
+					m.ClientID += fmt.Sprintf("-%dof%d", o.Share+1, o.Shares)
+				}
 			}
 			return mqtt.Open(ctx, m)
 		}, errors.Join(err, brokerErr)
