@@ -236,6 +236,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [327](327-an-import-follows-its-stream.md) An import follows its stream, and a timestamp in seconds needs its unit
 - [860](860-one-mapping-from-records-to-rows.md) One mapping from records to rows
 - [861](861-a-bridge-acknowledges-last.md) A bridge from Kafka or MQTT acknowledges last
+- [901](901-the-check-of-ingest.md) The check of ingest
 
 ## The bucket
 
@@ -308,6 +309,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [790](790-the-check-of-instances-protection-and-addresses.md) The check of instances, protection and addresses: drops on a full cluster, and rules from a repeated copy
 - [791](791-the-check-of-imports-and-clones.md) The check of imports and clones: two gaps in the hold on a bucket, paths, and second headers
 - [792](792-the-check-of-the-logs-end.md) The check of the log's end: notes and rolls that etcd undoes, and a witness without its disk
+- [900](900-the-check-of-the-journal.md) The check of the storage nodes' journal
 - [796](796-the-check-of-tablets-under-a-lag.md) The check of tablets under a lag: three races with a change of rules, appends, replay and tiering
 - [797](797-the-check-of-backups-under-wrong-clocks.md) The check of backups under wrong clocks: two restores that returned expired cells, and an early deletion
 - [793](793-the-check-of-time.md) The check of time: old records, trust in NTP, a server behind a relay, and the limits
@@ -478,6 +480,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [669](669-b169-cells-return-at-the-upgrade-from-version-1.md) B169: expired cells and overwritten values return when the upgrade sets back version 1's watermark
 - [670](670-b170-cells-return-after-an-accepted-loss.md) B170: cells that had just expired return for 10 s after an accepted loss
 - [671](671-b171-cells-expire-late-after-the-masters-are-recovered.md) B171: cells expire late after the masters are recovered
+- [678](678-b178-a-journal-is-dropped-while-its-segment-is-away.md) B178: a journal is dropped while its segment's file is moved away
+- [679](679-b179-mqtt-shares-with-one-client-id-lose-messages.md) B179: MQTT shares with one client ID lose messages
 - [640](640-b140-a-stale-count-of-throttled-tablets.md) B140: a server's report showed no tablet throttled while one refused writes
 - [641](641-b141-a-master-that-hung-stops-a-restored-one.md) B141: a master that hung through a restore stops a restored one
 - [642](642-b142-a-malformed-poll-crashed-a-server.md) B142: a malformed poll crashed a server
