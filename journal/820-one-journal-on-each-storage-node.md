@@ -21,7 +21,8 @@ A bare prototype had 30 servers, 20 storage nodes and 100,000 readings a second,
 - **Whether every quiet append uses the journal.** A lone write after a rest would then wait for two files and a sync of the folder, or an idle node would keep a journal and its timer.
 - **Notes of witnesses in the journal.** A witness holds no copy of that log, so with 20 groups on 400 nodes it rarely has a journal. A note takes one sync in its own file, and would take two.
 - **When a commit begins.** At once; after 1 ms, if several logs were lately busy; or at once, with a second sync of the journal for those that came during the first.
-  The last took 24 servers behind a relay from 492–536 syncs a second to 354–365, in three runs each. Their CPU did not change beyond the noise.
+  The last took 24 servers behind a relay from 492–536 commits a second to 354–365, in three runs each. But a commit then has up to three syncs and not two,
+  and CPU did not change beyond the noise. So it saves late appends a sync's wait, and is not shown to save more.
 
 ## Choice
 
@@ -41,9 +42,9 @@ The runs include the first seconds, in which logs move to their groups' volumes.
 
 | | before | after | floor |
 | --- | --- | --- | --- |
-| syncs a second | 7,127; 5,352; 4,825 | 947; 902; 602 | 600 |
+| commits a second (`syncs_per_s`): two syncs each, and now up to three | 7,127; 5,352; 4,825 | 947; 902; 602 | 300 |
 | storage nodes' cores | 7.9; 9.5; 10.2 | 2.35; 2.10; 2.01 | 0.3 for the appends' round trips |
-| `server_cores` | 13.6; 15.6; 15.7 | 7.5; 6.6; 6.5 | |
+| cores of servers and storage nodes | 13.6; 15.6; 15.7 | 7.5; 6.6; 6.5 | |
 | batch p99, ms | 167; 327; 353 | 40; 42; 31 | 26 |
 | scan p99, ms | 11; 17; 13 | 4.8; 5.0; 4.2 | |
 | etcd writes a second | 142; 129; 124 | 71; 72; 68 | 60 reports of progress |
