@@ -10,7 +10,8 @@ Its tablets should move within 30 s.
 - **The master times its polls.** A slow link or a busy master looks the same.
 - **Clients report slow servers.** One distant client could then fence any server.
 - **The server runs a fast timer.** That costs wake-ups on 600 idle servers.
-- **The server times the master's held poll,** which is nearly always open, and reports by how much it overslept.
+- **The server times the master's held poll,** which is nearly always open, and reports by how much it overslept. This was built first: see below.
+- **The server sleeps for 700 ms at a time,** and for 50 ms after a stall. This is what it does.
 
 And once it is found:
 
@@ -29,3 +30,6 @@ It does not see stalls of under 100 ms, or a machine that is paused with its mon
 ## Wrong guess
 
 That the simulation could test it. A paused node's timers go on there, so it never oversleeps.
+
+That a poll is nearly always held. The first version passed its test on an idle server, and fired in none of three trials of the promise check under load (seed 516003): twice the lease ran out first, and once nothing happened for 30 s.
+The cause is only reasoned. A busy server may not fit a reply and the next poll into 100 ms, and on that crowded machine a second server may have counted as unsteady, which took only a tenth of the window and now takes a quarter.

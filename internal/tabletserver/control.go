@@ -133,12 +133,10 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 	advice.MeanLoad = math.Inf(1)
 	in.lanes[ids.CatalogLane].Advise(advice)
 
-	due := time.Now().Add(min(request.Hold, control.LongestHold))
 	select {
-	case <-time.After(time.Until(due)):
+	case <-time.After(min(request.Hold, control.LongestHold)):
 	case <-in.released:
 	case <-ctx.Done():
-		s.stalls.woke(due)
 		return nil, ctx.Err()
 	}
 	report := &control.Report{
@@ -150,7 +148,7 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 		Cold:    data.SomeCold(),
 
 		Releases: in.releases.Load(),
-		Stalled:  s.stalls.woke(due),
+		Stalled:  s.stalls.stalled(),
 	}
 	if missed := s.missedStores.Load(); missed != nil {
 		report.MissedStores = *missed

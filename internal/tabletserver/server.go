@@ -149,6 +149,7 @@ func Run(ctx context.Context, c Config) error {
 	if s.MemoryLimit > 0 {
 		running.Go(func() { s.governMemory(life) })
 	}
+	running.Go(func() { s.stalls.run(life) })
 	running.Go(func() { s.watchVolumes(life) })
 	running.Go(func() { s.followWatermark(life) })
 	s.handleData(&calls)

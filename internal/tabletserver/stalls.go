@@ -1,28 +1,42 @@
 package tabletserver
 
 import (
-	"sync"
+	"context"
+	"sync/atomic"
 	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
 )
 
-// shortestStall is more than a busy machine's scheduler adds to a sleep.
-const shortestStall = 100 * time.Millisecond
+const (
+	// shortestStall is more than a busy machine's scheduler adds to a sleep.
+	shortestStall = 100 * time.Millisecond
+	// The part of a stall that falls within a sleep is not seen. So the sleeps are short for a while after each stall.
+	calmSleep  = 700 * time.Millisecond
+	alertSleep = 50 * time.Millisecond
+	alertFor   = 10 * time.Second
+)
 
-// stallMeter adds up how long the process has not run. It goes by the held polls, and so needs no timer of its own.
-type stallMeter struct {
-	mu    sync.Mutex
-	total time.Duration
-	until time.Time // Polls overlap, and no moment may count twice.
-}
+// stallMeter adds up how long the process has not run.
+type stallMeter struct{ total atomic.Int64 }
 
-// woke follows a sleep that was to end at some time, and returns the total.
-func (m *stallMeter) woke(due time.Time) time.Duration {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	now := time.Now()
-	if late := min(now.Sub(due), now.Sub(m.until)); late >= shortestStall {
-		m.total += late
-		m.until = now
+func (m *stallMeter) stalled() time.Duration { return time.Duration(m.total.Load()) }
+
+// run measures until ctx ends.
+func (m *stallMeter) run(ctx context.Context) {
+	var lastStall time.Time
+	for woke := time.Now(); ; {
+		sleep := calmSleep
+		if woke.Sub(lastStall) < alertFor {
+			sleep = alertSleep
+		}
+		due := woke.Add(sleep)
+		if backoff.Sleep(ctx, sleep) != nil {
+			return
+		}
+		if woke = time.Now(); woke.Sub(due) >= shortestStall {
+			m.total.Add(int64(woke.Sub(due)))
+			lastStall = woke
+		}
 	}
-	return m.total
 }

@@ -267,9 +267,6 @@ func (r *Roster) watch(m *Member) {
 		}
 		if hold = 0; err == nil {
 			hold, retry = r.ReportEvery(), backoff.Backoff{}
-			if suspect, _ := r.stalls.state(m.Name); suspect { // A stall that ends within a hold is not seen.
-				hold = PollEvery
-			}
 		} else {
 			_ = retry.Wait(m.ctx)
 		}

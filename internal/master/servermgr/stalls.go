@@ -61,12 +61,12 @@ func (d *stallDetector) add(name string, s stall) {
 	d.servers[name].stalls = append(d.servers[name].stalls, s)
 }
 
-// state reports whether a server has stalled lately, and whether it is to have no tablets for that.
-func (d *stallDetector) state(name string) (suspect, stalling bool) {
+// stalling reports whether a server is to have no tablets.
+func (d *stallDetector) stalling(name string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	h := d.servers[name]
-	return h != nil && time.Since(h.stalls[len(h.stalls)-1].at) < stallWindow/leastStalls, h != nil && h.stalling
+	return h != nil && h.stalling
 }
 
 // judge decides which of so many servers are stalling.
@@ -79,7 +79,7 @@ func (d *stallDetector) judge(now time.Time, servers int) {
 		if _, total := h.within(now, steadyWindow); total < steadyWindow/10 {
 			h.stalling = false
 		}
-		if _, total := h.within(now, stallWindow); total >= stallWindow/10 || h.stalling {
+		if _, total := h.within(now, stallWindow); total >= stallWindow/4 || h.stalling {
 			unsteady++
 		}
 		if len(h.stalls) == 0 {
@@ -95,10 +95,7 @@ func (d *stallDetector) judge(now time.Time, servers int) {
 	}
 }
 
-func (r *Roster) stalling(m *Member) bool {
-	_, stalling := r.stalls.state(m.Name)
-	return stalling
-}
+func (r *Roster) stalling(m *Member) bool { return r.stalls.stalling(m.Name) }
 
 // fenceStalling ends the leases of stalling servers whose tablets others can take.
 func (r *Roster) fenceStalling(context.Context) error {

@@ -34,7 +34,7 @@ func TestWhichServersAreStalling(t *testing.T) {
 			}
 			for _, after := range []time.Duration{0, steadyWindow / 2, steadyWindow} {
 				d.judge(now.Add(after), c.servers)
-				if _, got := d.state("0"); got != (c.stalling && after < steadyWindow) {
+				if got := d.stalling("0"); got != (c.stalling && after < steadyWindow) {
 					t.Errorf("%v after the last stall, stalling is %v", after, got)
 				}
 			}
