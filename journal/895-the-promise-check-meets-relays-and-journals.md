@@ -25,9 +25,10 @@ Only timestamps are excused, in `silences.go`. The limit of 3 s and the lag are 
 | a timestamp | ages from, at the latest |
 | --- | --- |
 | before the founding's end | that much later as the replacement took, and 2 s, but never after its end |
-| from 3 s before a fault, if a master logged a fence over 2 s into it, and it struck the network, a master or a storage node | 15 s after that fence |
+| from 3 s before a fault, if it struck the network, a master or a storage node, and a master logged a fence over 2 s into it, of a server that lost power or did not soon join again | 15 s after that fence |
 
 The second row is looser than the old judge, as the manual now is. A server that alone is killed, frozen or loses power still excuses nothing.
+The first draft also excused servers whose machines had stayed up, and so B171. A second reader found that.
 B8's faults now damage the journals too, since a node would mend its logs from them. [The runs](../test/promises/runs.md) have the results.
 
 ## Wrong guesses

@@ -59,8 +59,8 @@ func unescape(text string) []byte {
 func anyServer() *node { return pick(nodes[5:9]...) }
 
 // ask returns the whole of an answer, or an error if it broke off.
-func (n *node) ask(ctx context.Context, method, table, what string, query url.Values, body []byte) (status int, answer []byte, _ error) {
-	address := url.URL{Scheme: "https", Host: n.at(ports["server"][1]), Path: "/v1/tables/" + table + "/" + what, RawQuery: query.Encode()}
+func (n *node) ask(ctx context.Context, method, path string, query url.Values, body []byte) (status int, answer []byte, _ error) {
+	address := url.URL{Scheme: "https", Host: n.at(ports["server"][1]), Path: path, RawQuery: query.Encode()}
 	request, err := http.NewRequestWithContext(ctx, method, address.String(), bytes.NewReader(body))
 	if err != nil {
 		giveUp("%v", err)
@@ -81,7 +81,7 @@ func (n *node) ask(ctx context.Context, method, table, what string, query url.Va
 
 // getLines reads an answer that has a T on each line.
 func getLines[T any](ctx context.Context, table, what string, query url.Values) (lines []T, _ error) {
-	status, answer, err := anyServer().ask(ctx, http.MethodGet, table, what, query, nil)
+	status, answer, err := anyServer().ask(ctx, http.MethodGet, "/v1/tables/"+table+"/"+what, query, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func (n *node) postRows(ctx context.Context, table string, rows []webRow) []erro
 	for _, row := range rows {
 		_ = json.NewEncoder(&body).Encode(row) // It has only strings and numbers.
 	}
-	status, answer, err := n.ask(ctx, http.MethodPost, table, "rows", url.Values{"escaped": {"true"}}, body.Bytes())
+	status, answer, err := n.ask(ctx, http.MethodPost, "/v1/tables/"+table+"/rows", url.Values{"escaped": {"true"}}, body.Bytes())
 	if err != nil {
 		status, answer = 0, []byte(err.Error())
 	}

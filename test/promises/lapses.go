@@ -78,6 +78,7 @@ func lapsesSoFar() lapses {
 func noteCut(victims []*node, at time.Duration) {
 	for _, n := range victims {
 		n.lostPower = at
+		n.lastCut.Store(int64(at))
 	}
 	first := now()
 	for _, n := range members("") {

@@ -3,7 +3,10 @@ package main
 import (
 	"bytes"
 	"context"
+	"net/http"
 	"os"
+	"regexp"
+	"slices"
 	"sync"
 	"time"
 )
@@ -23,7 +26,7 @@ type silence struct{ began, fenced time.Duration }
 
 var silences struct {
 	sync.Mutex
-	all     []silence
+	all     []*silence
 	blinded time.Duration
 }
 
@@ -47,26 +50,48 @@ func noteBlinded() {
 	silences.blinded = now()
 }
 
-func noteFence(blowBegan, at time.Duration) {
+// noteFence excuses a silence until heard reports that the server has joined again in time. Its machine then shows that it was
+// not paused, unless it has rebooted.
+func noteFence(n *node, blowBegan, at time.Duration, heard func() bool) {
+	s := &silence{blowBegan, at}
+	silences.Lock()
+	excused := blowBegan != 0 && silences.blinded >= blowBegan && at > blowBegan+clockError
+	if excused {
+		silences.all = append(silences.all, s)
+	}
+	if silences.Unlock(); !excused {
+		return
+	}
+	if !heard() || time.Duration(n.lastCut.Load()) >= blowBegan {
+		record("silence", []string{n.name, clock(blowBegan), clock(at)})
+		return
+	}
 	silences.Lock()
 	defer silences.Unlock()
-	if blowBegan != 0 && silences.blinded >= blowBegan && at > blowBegan+clockError {
-		silences.all = append(silences.all, silence{blowBegan, at})
-		record("silence", clock(blowBegan))
-	}
+	silences.all = slices.DeleteFunc(silences.all, func(other *silence) bool { return other == s })
 }
+
+var fenceLine = regexp.MustCompile(`msg="fenced a server.* server=(server-[1-4]) `)
 
 // watchFences goes by its own clock, since the masters' may be wrong.
 func watchFences(running context.Context) {
-	for seen := 0; rest(running, 500*time.Millisecond); {
-		fences := 0
-		for _, n := range nodes[:5] {
-			log, _ := os.ReadFile(n.logFile())
-			fences += bytes.Count(log, []byte(`msg="fenced a server`))
+	for read := map[*node]int{}; rest(running, 500*time.Millisecond); {
+		for _, master := range nodes[:5] {
+			log, _ := os.ReadFile(master.logFile())
+			news := log[read[master] : bytes.LastIndexByte(log, '\n')+1]
+			read[master] += len(news)
+			for _, m := range fenceLine.FindAllSubmatch(news, -1) {
+				n := named(string(m[1]))
+				go noteFence(n, lastBlowBegan(), now(), func() bool { return within(machineWait-clockError, n.hasJoined) })
+			}
 		}
-		if fences > seen {
-			noteFence(lastBlowBegan(), now())
-		}
-		seen = fences
 	}
+}
+
+// hasJoined is healthy for a server, from any goroutine.
+func (n *node) hasJoined() bool {
+	ctx, cancel := limited(time.Second)
+	defer cancel()
+	status, _, _ := n.ask(ctx, http.MethodGet, "/healthz", nil, nil)
+	return status == http.StatusOK
 }
