@@ -33,6 +33,8 @@ A message is acknowledged only once its row is durable, and one that is delivere
 overwrites itself. A bad one is set aside, with its reason, in the table TABLE-dead-letters.
 While the cluster or the broker is down, a bridge waits. Started again with the same flags,
 it goes on where it was.`,
+		Example: `  tern ingest kafka readings --brokers kafka-1:9092 --topic readings --key '{device}#{time}' --time time
+  tern ingest mqtt readings --broker tcp://broker:1883 --topic 'fleet/#' --key '{device}#{time}' --time time`,
 	}, a.kafkaCommand(), a.mqttCommand(), a.replayCommand())
 }
 
