@@ -119,6 +119,7 @@ func Run(ctx context.Context, c Config) error {
 	c.Standing = cmp.Or(c.Standing, new(Standing))
 	c.Clock = clock.OrProcess(c.Clock)
 	s := &server{Config: c, time: clock.NewFollower(c.Clock)}
+	s.Standing.time.Store(s.time)
 	s.Log = s.events.Tap(c.Log, c.Name)
 	s.slow.Logger, s.slow.Pressure = c.Log, c.Pressure
 

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 )
@@ -14,7 +15,8 @@ const unreadFor = 500 * time.Millisecond
 
 // Standing tells a server's gateway in which incarnation's name it acts. The zero value is ready.
 type Standing struct {
-	now atomic.Pointer[standing]
+	now  atomic.Pointer[standing]
+	time atomic.Pointer[clock.Follower] // Nil until the server runs.
 }
 
 type standing struct {
@@ -44,6 +46,16 @@ func (s *standing) unleased() error {
 		return errs.New(errs.Busy, "the gateway's server has not joined the cluster, or cannot renew its lease")
 	}
 	return nil
+}
+
+// Horizon returns a time that expiry has reached for all of some age limits, or zero if the server knows of none.
+func (s *Standing) Horizon(ages []time.Duration) int64 {
+	if follower := s.time.Load(); follower != nil {
+		if record, _ := follower.Record(); record != nil {
+			return record.Horizon(ages).Micros
+		}
+	}
+	return 0
 }
 
 // begin notes a new incarnation, and returns what notes its end.

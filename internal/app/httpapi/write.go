@@ -41,7 +41,7 @@ func (a *api) beginWrite(w http.ResponseWriter, r *http.Request) error {
 
 func (a *api) receive(c *call, w http.ResponseWriter, r *http.Request) (*batch, error) {
 	p := parseParams(r.URL.RawQuery)
-	rows := &batch{escaped: p.flag("escaped"), literal: p.flag("literal")}
+	rows := &batch{escaped: p.flag("escaped"), literal: p.flag("literal"), horizon: a.horizon}
 	if rows.escaped && rows.literal {
 		p.fail("give either escaped or literal")
 	}
@@ -65,7 +65,7 @@ func (a *api) receive(c *call, w http.ResponseWriter, r *http.Request) (*batch, 
 func (b *batch) write(ctx context.Context, deputy *client.Client, table string, callerWaits func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, maxWriteWait)
 	defer cancel()
-	if err := b.checkAges(ctx, deputy, table); err != nil {
+	if err := b.checkAges(func() (*schema.Table, error) { return deputy.Describe(ctx, table) }); err != nil {
 		return err
 	}
 	asked := time.Now()
@@ -76,10 +76,12 @@ func (b *batch) write(ctx context.Context, deputy *client.Client, table string, 
 	return b.outcome(deputy.Table(table).WriteWith(ctx, &b.cells, b.entries, client.WriteOptions{Forwarded: true, Patient: true}))
 }
 
-// checkAges refuses a cell that has expired already by this server's clock, and so would be acknowledged and never read.
-func (b *batch) checkAges(ctx context.Context, deputy *client.Client, name string) (err error) {
+// checkAges refuses a cell that has expired already, and so would be acknowledged and never read.
+// No clock can tell that: after an outage or a leap of the clocks, expiry lags behind them.
+func (b *batch) checkAges(describe func() (*schema.Table, error)) (err error) {
 	const recent = time.Minute // Such cells are not worth a look at the rules.
 	var table *schema.Table
+	var horizon int64
 	now, end := time.Now().UnixMicro(), 0
 	for row, cells := range b.entries {
 		for i := end; i < end+cells; i++ {
@@ -88,11 +90,12 @@ func (b *batch) checkAges(ctx context.Context, deputy *client.Client, name strin
 				continue
 			}
 			if table == nil {
-				if table, err = deputy.Describe(ctx, name); err != nil {
+				if table, err = describe(); err != nil {
 					return err
 				}
+				horizon = b.horizon(table.Families.AppendAges(nil))
 			}
-			if f := table.Families.Find(b.cells.Family(i)); f != nil && f.Rule.Expired(0, at, now) {
+			if f := table.Families.Find(b.cells.Family(i)); f != nil && f.Rule.Expired(0, at, horizon) {
 				return invalid("nothing was written, because of line %d: under the age limit of family %s, a cell of %s could never be read",
 					b.lines[row], f.Name, time.UnixMicro(at).UTC().Format(time.RFC3339))
 			}
