@@ -180,6 +180,33 @@ func TestTheTimeOfAReadingIsReadRightOrRefusedWithItsFlag(t *testing.T) {
 	}
 }
 
+func TestADateInDigitsIsNotTakenForACountInAnyUnit(t *testing.T) {
+	for _, date := range []string{
+		"20270108090000", "20270108090000.5", "20270108090000123", "202701080900", "20270108",
+		"270108090000", "270108090000123", "270108", "31012027090000", "01312027",
+	} {
+		for _, unit := range []string{"", "s", "ms", "us", "ns", "excel"} {
+			times, err := NewTimes(unit, "UTC", "")
+			testkit.Check(t, err)
+			if got, err := times.ofReading([]byte(date)); !strings.Contains(fmt.Sprint(err), "a date") {
+				t.Errorf("a reading of %s in %q: got %d, %v", date, unit, got, err)
+			}
+			// Earlier exports have any number bare, and always in microseconds.
+			if got, err := times.Parse(date, true); unit != "" && (err == nil) != (unit == "us") {
+				t.Errorf("%s in %q, in an export's layout: got %d, %v", date, unit, got, err)
+			}
+		}
+	}
+	for _, c := range []struct {
+		text, unit string
+		want       int64
+	}{{"202701080900ms", "ms", 202701080900e3}, {"202713080900", "ms", 202713080900e3}, {"2027010809", "s", 2027010809e6}, {"946684800", "s", 946684800e6}} {
+		got, err := Times{Unit: c.unit}.ofReading([]byte(c.text))
+		testkit.Check(t, err)
+		testkit.Equal(t, c.text, got, c.want)
+	}
+}
+
 func FuzzOnlyWholeJSONObjectsHaveFields(f *testing.F) {
 	f.Add(`{"device":"a\n","time":"1/8/2027 9:00 PM","n":-1.5,"gps":{"x":[1,null,{}]}}`)
 	times, _ := NewTimes("", "UTC", "dmy")

@@ -92,8 +92,18 @@ func (t Times) ofReading(text []byte) (int64, error) {
 
 // usualUnit returns the unit, if any, in which a whole number is a time from 2001 to 2286.
 func usualUnit(digits string) string {
-	return map[int]string{10: "s", 13: "ms", 16: "us", 19: "ns"}[len(digits)]
+	return usualUnits[len(digits)]
 }
+
+var usualUnits = map[int]string{10: "s", 13: "ms", 16: "us", 19: "ns"}
+
+// spellsDate reports whether digits may be a date from 1970 to 2099, with or without a time of day.
+// A year of two digits comes first, and is from 2000 to 2049.
+var spellsDate = func() func(digits string) bool {
+	const year, month, day = `(19[7-9]\d|20\d\d)`, `(0[1-9]|1[0-2])`, `(0[1-9]|[12]\d|3[01])`
+	const date = `(` + year + `|[0-4]\d)` + month + day + `|(` + day + month + `|` + month + day + `)` + year
+	return regexp.MustCompile(`^(` + date + `)(([01]\d|2[0-3])([0-5]\d([0-5]\d(\d{3})?)?)?)?$`).MatchString
+}()
 
 // IsDigits reports whether text is a whole number without a sign.
 func IsDigits(text string) bool {
@@ -108,6 +118,8 @@ func IsDigits(text string) bool {
 var (
 	errNoUnit = errors.New("needs a unit: give --time-unit s, ms, us or ns if it counts from 1970, or excel if it is a spreadsheet's day. " +
 		"If it is a date, write it as 2027-01-15T08:00:00Z")
+	errDigits = errors.New("looks like a date without separators: write it as 2027-01-15T08:00:00Z or, " +
+		"if it does count from 1970, put its unit after it, as in 1800000000s")
 	errNoTime  = errors.New("is not a time: write it as 2027-01-15T08:00:00Z, or as a number since 1970 such as 1800000000s")
 	errRounded = errors.New("has an exponent, so its last digits may have been lost: write the number in full, or as 2027-01-15T08:00:00Z")
 	errOrder   = errors.New("does not say which number is the day and which the month: give --date-order dmy or mdy")
@@ -127,7 +139,11 @@ func (t Times) parseNumber(whole, fraction, unit string, asExported bool) (int64
 			if strings.Trim(fraction, "0") != "" || NeedsUnit(int64(n)) || !asExported && n >= versionCounts && n < firstLikelyMicros {
 				return 0, errNoUnit
 			}
-			return int64(n), nil
+			unit = "us"
+		}
+		// Earlier exports gave no number its unit. And from 2032 on, the seconds of true readings will look like dates.
+		if exported := asExported && unit == "us"; !exported && usualUnit(whole) != unit && spellsDate(whole) {
+			return 0, errDigits
 		}
 	}
 	if unit == spreadsheetDays {
