@@ -160,9 +160,19 @@ func TestMQTTWithTLSPasswordsAndATokenThatMayOnlyWrite(t *testing.T) {
 // A bridge acknowledges the messages of other shares without writing them, so no two shares may have one session.
 func TestMQTTSharesWithOneClientIDLoseNothing(t *testing.T) {
 	t.Parallel()
+	requireSharesWriteEachOnce(t, "{time}", "{time}")
+}
+
+func TestMQTTSharesWithDifferentMappingsLoseNothing(t *testing.T) {
+	t.Parallel()
+	requireSharesWriteEachOnce(t, "{time}", "{time:ms}")
+}
+
+// requireSharesWriteEachOnce takes the end of --key for each of two shares.
+func requireSharesWriteEachOnce(t *testing.T, keyEnds ...string) {
 	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
 	share := func(k int) runningBridge {
-		return r.bridge("%s --client-id fleet --share %d/2", mosquitto.command(), k)
+		return r.bridge("%s --client-id fleet --share %d/2", strings.Replace(mosquitto.command(), "{time}", keyEnds[k-1], 1), k)
 	}
 	share(1).stop()
 	share(2).stop()
@@ -177,7 +187,13 @@ func TestMQTTSharesWithOneClientIDLoseNothing(t *testing.T) {
 		b.until("it is past the readings", func() bool { return b.metric(`tern_ingest_set_aside_total{reason="bad"}`) > 0 })
 		b.stop()
 	}
-	testkit.Equal(t, "the rows", strings.Count(r.cells(), " v="), messages)
+	cells := r.cells()
+	for i := range messages {
+		if rows := strings.Count(cells, fmt.Sprintf("truck-%d#", i)); rows != 1 {
+			t.Errorf("truck-%d has %d rows", i, rows)
+		}
+	}
+	testkit.Equal(t, "the rows", strings.Count(cells, " v="), messages)
 }
 
 func TestABridgeRefusesWhatCannotWork(t *testing.T) {

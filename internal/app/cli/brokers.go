@@ -136,7 +136,7 @@ In a topic filter, {name} stands for + and makes that level a field. @topic is t
 	broker := cmd.Flags().String("broker", "", "the broker's `URL`: tcp://HOST:PORT, or mqtts://HOST:PORT for TLS")
 	topics := cmd.Flags().StringArray("topic", nil, "the topic `FILTER` to subscribe to; there may be several")
 	clientID := cmd.Flags().String("client-id", "", "the `NAME` of the session, to which a share is added (default: one for this cluster, table and topics)")
-	share := cmd.Flags().String("share", "", "as bridge `K/N`, write one Nth of the rows, and leave the rest to the others")
+	share := cmd.Flags().String("share", "", "as bridge `K/N`, write one Nth of the topics that match, and leave the rest to the others")
 	f, login := addBridge(cmd), addBrokerLogin(cmd)
 	return a.bridgeCommand(cmd, f, func(table string) (bridge.Options, subscribe, error) {
 		o, err := f.parse(table, *topics)

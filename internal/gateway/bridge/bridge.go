@@ -81,7 +81,7 @@ type Options struct {
 	Table   string
 	Mapping *mapping.Mapping
 	Topics  []Topic // That give names to the levels of MQTT topics.
-	// Where several bridges each get every message, Shares is their number. This one writes only the keys that hash to Share, counted from zero.
+	// Where several bridges each get every message, Shares is their number. This one writes only the topics that hash to Share, counted from zero.
 	Share, Shares uint64
 	// DeadLetters is the table of the messages that are set aside.
 	DeadLetters string
