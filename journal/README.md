@@ -237,6 +237,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [860](860-one-mapping-from-records-to-rows.md) One mapping from records to rows
 - [861](861-a-bridge-acknowledges-last.md) A bridge from Kafka or MQTT acknowledges last
 - [901](901-the-check-of-ingest.md) The check of ingest
+- [911](911-dates-without-separators.md) A date without separators is refused in any unit
 
 ## The bucket
 
@@ -482,6 +483,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [671](671-b171-cells-expire-late-after-the-masters-are-recovered.md) B171: cells expire late after the masters are recovered
 - [678](678-b178-a-journal-is-dropped-while-its-segment-is-away.md) B178: a journal is dropped while its segment's file is moved away
 - [679](679-b179-mqtt-shares-with-one-client-id-lose-messages.md) B179: MQTT shares with one client ID lose messages
+- [680](680-b180-mqtt-shares-with-different-mappings-lose-messages.md) B180: MQTT shares with different mappings lose messages
+- [681](681-b181-commands-judge-expiry-by-their-own-clock.md) B181: commands judge expiry by their own clock
 - [640](640-b140-a-stale-count-of-throttled-tablets.md) B140: a server's report showed no tablet throttled while one refused writes
 - [641](641-b141-a-master-that-hung-stops-a-restored-one.md) B141: a master that hung through a restore stops a restored one
 - [642](642-b142-a-malformed-poll-crashed-a-server.md) B142: a malformed poll crashed a server

@@ -27,3 +27,19 @@ func TestCommandsRefuseCellsThatHaveAlreadyExpired(t *testing.T) {
 	const zeros = `\x00\x00\x00\x00\x00\x00\x00`
 	equal(t, "the rows", c.cells("scan t"), "a/f:q=1 a/n:q="+zeros+"B a/top:q="+zeros+"A")
 }
+
+func TestBugCommandsTakeCellsThatTheClusterKeepsForExpired(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, 181) {
+		return
+	}
+	c := up(t, t.TempDir(), "--servers", "1")
+	c.run("table create t f:age=1h")
+	c = c.restartAfterANightOff()
+	evening, file := time.Now().Add(-12*time.Hour).Format(time.RFC3339), filepath.Join(t.TempDir(), "evening.csv")
+	testkit.Check(t, os.WriteFile(file, []byte("key,timestamp,f:q\na,"+evening+",1\n"), 0o600))
+	imported := c.tern("import", "t", file).exitCode()
+	equal(t, "the rows", c.cells("scan t"), "a/f:q=1")
+	put := c.tern("put", "t", "b", "f:q=1", "--timestamp", evening).exitCode()
+	equal(t, "the exit codes of import and put", [2]int{imported, put}, [2]int{})
+}
