@@ -38,7 +38,7 @@ The last: [scheduling.md](../docs/design/scheduling.md) has its rules. It replac
 
 - On six cores of a shared virtual machine the scheduler seemed to do nothing: a write flood's scan p99 was 25 ms without it, and 32 to 48 with it. It held the cores at 80% as designed.
   The worst waits came with bursts of faults on huge pages, which that machine's host has to supply.
-- A read was at first charged for the time in which its client kept it waiting.
+- A read was at first charged for the time in which its client kept it waiting. The table was measured before that was changed, and not again.
 - A flag for "there has been interactive work" stayed set until the next bulk task came, and so paced the first second of a count on an idle cluster. It is now a time.
 
 ## Not replaced
