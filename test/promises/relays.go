@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,8 +28,9 @@ var relayFaults = []*fault{
 	}},
 	{"packets to the relay are held", recovery, nil, 0, func(b *blow) { holdShares(b.relay()) }},
 	{"packets from the relay are held", recovery, nil, 0, func(b *blow) { b.relay(); holdShares(b.any("server")) }},
-	{"a server stops for 2 s of every 2.1", recovery, p(6, 10), 0, func(b *blow) { keepStalling(b.any("server")) }},
-	{"the catalog's server stops for 2 s of every 2.1", recovery, p(6, 10), 0, func(*blow) { keepStalling(catalogServer()) }},
+	{"a server stops for 2 s of every 2.1", recovery, p(6, 10), 0, func(b *blow) { keepStalling(b.any("server"), 100*time.Millisecond) }},
+	{"a server stops for 2 s of every 2.7", recovery, p(6, 10), 0, func(b *blow) { keepStalling(b.any("server"), 700*time.Millisecond) }},
+	{"the catalog's server stops for 2 s of every 2.1", recovery, p(6, 10), 0, func(*blow) { keepStalling(catalogServer(), 100*time.Millisecond) }},
 }
 
 // metric returns 0 if the node does not answer.
@@ -191,11 +193,15 @@ func tabletsOf(n *node, tables ...string) (held int, _ error) {
 	return held, nil
 }
 
-// keepStalling lets a server run just enough to renew its lease.
-func keepStalling(n *node) {
+// keepStalling lets a server run just enough to renew its lease. On busy cores it may lose that all the same, which shows nothing of P87.
+func keepStalling(n *node, awake time.Duration) {
 	tables := []string{rowsTable, latestTable, tallTable, wideTable, metersTable}
-	// One that has stalled gets no tablets for a minute.
-	if !within(90*time.Second, func() bool { held, _ := tabletsOf(n, tables...); return held > 0 }) {
+	if !within(90*time.Second, func() bool { // One that has stalled gets no tablets for a minute.
+		spread(members("server"))
+		sleep(1)
+		held, _ := tabletsOf(n, latestTable) // The load moves none of these.
+		return held > 0
+	}) {
 		return
 	}
 	running, stop := context.WithCancel(context.Background())
@@ -203,14 +209,14 @@ func keepStalling(n *node) {
 	defer staller.Wait()
 	defer stop()
 	staller.Go(func() {
-		for rest(running, 100*time.Millisecond) {
+		for rest(running, awake) {
 			pause(n)
 			rest(running, 2*time.Second)
 			send(syscall.SIGCONT, n)
 		}
 	})
-	began := now()
-	if count("servers that kept stalling", 87); !within(30*time.Second, func() bool {
+	began, before := now(), fencesForStalling()
+	if count("servers that kept stalling"); !within(30*time.Second, func() bool {
 		held, err := tabletsOf(n, tables...)
 		return err == nil && held == 0 && now() > began+2*time.Second
 	}) {
@@ -218,5 +224,15 @@ func keepStalling(n *node) {
 		return
 	}
 	log.Printf("    the tablets of %s had moved after %.1f s", n, (now() - began).Seconds())
-	sleep(5)
+	if sleep(5); fencesForStalling() > before {
+		count("servers that were fenced for stalling", 87)
+	}
+}
+
+func fencesForStalling() (fences int) {
+	for _, n := range members("master") {
+		said, _ := os.ReadFile(n.logFile())
+		fences += strings.Count(string(said), "it kept stalling")
+	}
+	return fences
 }
