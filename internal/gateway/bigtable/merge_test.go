@@ -227,3 +227,18 @@ func TestMergedWritesAreReadBackAmongBusyRowsAndCancellations(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallWritesAreStillMergedAfterOneSyncHasAnsweredThemAll(t *testing.T) {
+	withMerging(t, func(t *testing.T, cluster *wiretest.Cluster, put func(context.Context, int) error) {
+		const beat, beats, each = 3 * time.Millisecond, 50, 20
+		began := time.Now()
+		cluster.Applied = func(string) error { time.Sleep(beat - time.Since(began)%beat); return nil }
+		together(beats*each, func(i int) {
+			time.Sleep(time.Duration(i) * beat / each)
+			wantCode(t, "a write", put(t.Context(), i), codes.OK)
+		})
+		if calls := cluster.Calls(string(wire.Write), wiretest.Servers[:]...); calls > 4*beats {
+			t.Errorf("they took %d calls", calls)
+		}
+	})
+}

@@ -22,6 +22,8 @@ const (
 	// waits until it is half as large as those, but no longer than maxGatherTime.
 	promptCalls   = 8
 	maxGatherTime = 1500 * time.Microsecond
+	// One sync of a log answers nearly all the calls at once. So what counts is the most that were being written within peakLife.
+	peakLife = 20 * time.Millisecond
 	// maxRoundBytes keeps a merged write too small to need room at its server.
 	maxRoundBytes = 2 * smallBytes
 	// maxHeldHeaderBytes bounds a call that is held, uncounted, until its request comes.
@@ -70,6 +72,8 @@ type bulkQueue struct {
 	writing int         // The calls of the rounds that have begun, until they are answered or served alone.
 	timer   *time.Timer // Begins next. Nil until it is needed.
 	timed   bool
+	peak    int       // The most that writing has lately been,
+	peakAt  time.Time // and when.
 }
 
 // round is small writes of one connection, with one token and about the same deadline.
@@ -157,11 +161,20 @@ func (r *round) takes(a *arrival, due time.Time) bool {
 	return lost >= 0 && lost <= r.slack && r.bytes < maxRoundBytes && a.Authorization == r.calls[0].Authorization
 }
 
+// gathers reports whether a round should wait for more calls. It needs mu.
+func (q *bulkQueue) gathers(r *round) bool {
+	busy := q.writing
+	if time.Since(q.peakAt) <= peakLife {
+		busy = q.peak
+	}
+	return busy >= promptCalls && 2*len(r.calls) < busy
+}
+
 // unlockAndBegin releases the queue's lock, and begins the next round if it is due, or must be now.
 func (c *connection) unlockAndBegin(now bool) {
 	q := &c.bulk
 	r := q.next
-	if r == nil || !now && q.writing >= promptCalls && 2*len(r.calls) < q.writing {
+	if r == nil || !now && q.gathers(r) {
 		if r != nil && !q.timed {
 			q.timed = true
 			if q.timer == nil {
@@ -176,6 +189,9 @@ func (c *connection) unlockAndBegin(now bool) {
 		q.timer.Stop()
 	}
 	q.next, q.timed, q.writing = nil, false, q.writing+len(r.calls)
+	if at := time.Now(); q.writing >= q.peak || at.Sub(q.peakAt) > peakLife {
+		q.peak, q.peakAt = q.writing, at
+	}
 	c.server.running.Add(1) // The connection may end while the timer is here.
 	defer c.server.running.Done()
 	q.mu.Unlock()
