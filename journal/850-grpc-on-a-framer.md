@@ -16,7 +16,7 @@ A cast to gRPC's private stream read a message's length before its body. Answers
 2. **`net/http`'s HTTP/2 server.** Not built. It also has a goroutine for each call, cannot ping on demand, and does not let us hold back a stream's window.
 3. **`x/net/http2`'s `Framer` and `hpack`, with our own streams and flow control.** Built: `grpcconn`.
 
-Entry 851 has the measurements, since the two were made together.
+[851](851-small-writes-are-merged.md) has the measurements, since the two were made together.
 
 ## Choice
 
@@ -39,6 +39,7 @@ Tests that went or changed:
 | `admission.TestFramesAreFollowedHoweverTheyAreCut` | Its parser is gone. `grpcconn.TestOnlyTheAnswerToALaterPingCounts` checks which answers count. |
 | `admission.TestOnlyTheMessageThatMeetsAResetIsWrittenOff` | No buffer is lent to gRPC. `bigtable.TestBugCancelledScansLeakTheGatewaysBudget` still checks B98 from outside. |
 | `rpc.TestACallSaysThatItWasSentBeforeItIsAnswered` | `rpc.WhenSent` had lost its last user, and is gone. |
+| `rowcodec.FuzzChunks` | Its reference is now a plain encoder in the test. A response of over 192 KiB must be one row; before, it had to come from generated code. |
 | `admission.TestBuffersHaveTheSizeAskedFor` | Moved to `grpcconn`. |
 | `admission.TestPingsGetThroughABusyConnectionAndSpoilNoCall` | No longer sends 70 KiB of headers: handlers can send no metadata. |
 

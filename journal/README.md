@@ -162,6 +162,8 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [263](263-the-gateway-in-four-and-one-of-each-helper.md) The gateway in four packages, and one of each helper
 - [740](740-a-cluster-takes-only-its-own-instance-names.md) A cluster founded by `tern init` takes only its own instance names
 - [850](850-grpc-on-a-framer.md) The gateway serves gRPC on an HTTP/2 framer
+- [851](851-small-writes-are-merged.md) A connection's small writes are merged
+- [852](852-chunks-and-cheaper-calls.md) One encoder for chunks, and cheaper native calls
 - [853](853-the-check-of-the-relays.md) The check of the relays and the cache of locations
 - [870](870-reductions-on-the-owners.md) Counts, latest rows and series run on the tablets' owners
 - [871](871-an-http-write-is-confirmed-by-a-redirect.md) An HTTP write is confirmed by a redirect
