@@ -59,6 +59,29 @@ Relays by themselves, before the storage nodes had journals (2e4d9d84, one run o
 C's 16 writers have 64 batches in flight, and so need answers within 32 ms. When owners took over 20 ms for a beat, every batch took two.
 So a beat with 320 cells for each owner goes after 12 ms, and a client waits at most 1 ms to merge its calls to a relay.
 
+With the journals, and the servers' cheaper reviews of their tablets (6ef0cd2e, **on disk,** one run of 20 s each; every reading was relayed and none lost):
+
+| | readings a second | cores (aim) | clients' cores | syncs a second | batch p99, ms | scan p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | 199,000 | 7.6 (6); 6.5 to 7.0 in three calm halves | 2.0 | 954 | 44 | 6.1 |
+| A through the Bigtable API | 198,000 | 9.3 (10) | 2.0 | 795 | 35 | 7.1 |
+| B | 399,000 | 14.1 (12) | 3.4 | 1,728 | 143 | 15 |
+| C | 1,543,000 | 15.5 (14) | 7.7 | 965 | 4,526 | 26 |
+| A, `--disturb hiccups`, 8 s | 199,000 | 7.3 | 2.1 | 1,025 | 43 | 8.0 |
+| A, `--domains 3 --disturb zone-down`, the 10 s after the recovery | 199,000 | 7.3 | 3.6 | 438 | 345 | 191 |
+
+In the last, the report's own window of 9 s had 37 and 4.6 ms. The phase had 36,400 look-ups, which probably explain the rest.
+
+With `--disturb kill-relay`, the second half had a batch p99 of 418 ms, and a worst of 2,041 with the victim's own rows counted. **That run then failed** for want of open files, so its rows were not checked:
+each of 256 clients in one process asks 30 owners and writes to them, and keeps those connections.
+
+What is left:
+
+- **C is not carried, and the shorter beat did not cure it.** Its 64 batches in flight took 41 ms each. A slice of 24 servers on eight cores carried its share in one run of two.
+  A third of an owner's CPU there is applying rows, nearly each to another tablet. A guess: all owners of a group do that at the same moment on shared cores, and a batch waits for the last.
+- **A's servers,** on a slice: sleeping and waking 21%, applying rows 20%, the log's calls 11%. The relay's process is a sixth of all. Carrying the log's records would save the log's calls and many wake-ups, and was not tried.
+- **B's tail** was not examined.
+
 ## Tests
 
 Fourteen planted bugs in `test/sim/mutants` are about relays. The word was in use for a TCP tunnel through a node, so four tests were renamed and otherwise left alone:
