@@ -80,6 +80,10 @@ func (s *Site) guarded() http.Handler {
 			w.Header().Set("Connection", "close")
 		}
 		switch {
+		case pattern == "" && strings.HasPrefix(r.URL.Path, API): // A 404 would tell a writer to drop its rows.
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_, _ = fmt.Fprintln(w, `{"code":"unavailable","error":"this node is still starting, or is not a table server"}`)
 		case err == nil:
 			if pattern != Health { // Which is quick, and says nothing of who asks.
 				defer attend(r)()
