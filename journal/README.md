@@ -487,6 +487,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [679](679-b179-mqtt-shares-with-one-client-id-lose-messages.md) B179: MQTT shares with one client ID lose messages
 - [680](680-b180-mqtt-shares-with-different-mappings-lose-messages.md) B180: MQTT shares with different mappings lose messages
 - [681](681-b181-commands-judge-expiry-by-their-own-clock.md) B181: commands judge expiry by their own clock
+- [682](682-b182-a-journal-is-dropped-while-a-segment-and-its-mark-are-away.md) B182: a journal is dropped while a segment and its mark are moved away
 - [640](640-b140-a-stale-count-of-throttled-tablets.md) B140: a server's report showed no tablet throttled while one refused writes
 - [641](641-b141-a-master-that-hung-stops-a-restored-one.md) B141: a master that hung through a restore stops a restored one
 - [642](642-b142-a-malformed-poll-crashed-a-server.md) B142: a malformed poll crashed a server

@@ -73,18 +73,27 @@ func (st *stage) renameAll(from, to string, nodes ...*node) {
 }
 
 // After a power cut only the journals have a segment's last records, so they must wait for its file.
-func TestAJournalOutlastsASegmentThatIsMovedAway(t *testing.T) {
+func TestAJournalOutlastsASegmentThatIsMovedAway(t *testing.T) { moveAwayAndBack(t, ".log0") }
+
+// Such a segment looks deleted. The mark that is put back is as old as the file, and so shows no loss.
+func TestAJournalOutlastsASegmentThatIsMovedAwayWithItsMark(t *testing.T) {
+	moveAwayAndBack(t, ".log0", ".mark0")
+}
+
+func moveAwayAndBack(t *testing.T, suffixes ...string) {
 	onStage(t, calm(), func(st *stage) {
 		var told acknowledgedRows
 		stop := st.writeThroughJournals(&told)
 		time.Sleep(300 * time.Millisecond)
 		restore := st.blackout(nil)
 		stop()
-		st.renameAll(".log0", ".away", st.stores...)
+		for _, suffix := range suffixes {
+			st.renameAll(suffix, suffix+".away", st.stores...)
+		}
 		restore()
 		time.Sleep(30 * time.Second)
 		restore = st.blackout(nil)
-		st.renameAll(".away", ".log0", st.stores...)
+		st.renameAll(".away", "", st.stores...)
 		restore()
 		st.must(st.servesAll(told.rows, serviceLimit))
 	})

@@ -111,13 +111,17 @@ func (s *store) checkpoint(ctx context.Context, g *generation) {
 // replayJournals comes before the node answers anything, and after it has learned its segments' own marks. If a replay fails, as on a
 // full disk, the node starts all the same. The journal's mark then shows seals what the segments lack, until a later attempt succeeds.
 func (s *store) replayJournals(ctx context.Context, entries []disk.Entry) {
-	for _, id := range journal.Find(entries) {
-		all := map[storefmt.Name]bool{}
-		for _, e := range entries {
-			if name, ok := segmentOf(e.Name); ok {
-				all[name] = true
-			}
+	segments := map[storefmt.Name]bool{}
+	for name := range s.marks {
+		segments[name] = true
+	}
+	for _, e := range entries {
+		if name, ok := segmentOf(e.Name); ok {
+			segments[name] = true
 		}
+	}
+	for _, id := range journal.Find(entries) {
+		all := maps.Clone(segments)
 		if err := s.replay(id, all); err != nil {
 			s.Log.Warn("cannot replay a journal yet, so this node's copies of some logs are short", "file", id, "error", err)
 			s.replaying.Go(func() { s.keepReplaying(ctx, id, all) })

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/storage/disk"
+	"github.com/terntables/tern/internal/storage/journal"
 	"github.com/terntables/tern/internal/storage/storefmt"
 )
 
@@ -123,6 +124,14 @@ func (s *store) learnMarks(ctx context.Context, entries []disk.Entry) error {
 			s.Log.Warn("cannot read how much of a log this node had synced", "file", e.Name, "error", err)
 		}
 		s.marks[name] = m
+	}
+	for _, id := range journal.Find(entries) { // A segment may have been moved away with its mark. Only the registry can tell that from a deletion.
+		lengths, _ := journal.ReadMark(s.FS, id) // The replay reports an error.
+		for name := range lengths {
+			if _, known := s.marks[name]; !known {
+				s.marks[name] = marked{}
+			}
+		}
 	}
 	return s.removeLeftOverMarks(ctx)
 }
