@@ -123,6 +123,7 @@ func (j *judge) hearPoll(id ids.Incarnation, its clock.Standing) {
 		return
 	}
 	if j.noteSlip(id, its); its.Published >= j.published.Last(clock.Move) && its.Run >= j.run-maxOffset {
+		delete(j.ended, id)
 		j.heard[id] = max(heard, min(its.Run, j.run))
 	}
 }

@@ -195,6 +195,44 @@ func TestADeathBetweenTwoReadingsDelaysNoExpiry(t *testing.T) {
 	}
 }
 
+// Its clocks are never read, so only polls can hear the server. It then writes, dies, and the storage nodes forget that.
+func TestAnAnswerToAPollHidesNoPause(t *testing.T) {
+	for name, answer := range map[string]func(*rig){
+		"it is behind":       func(r *rig) { r.hearPoll(1, clock.Standing{Run: r.run - 3*second, Published: r.published.Run}) },
+		"it has caught up":   func(r *rig) { r.hearPoll(1, clock.Standing{Run: r.run, Published: r.published.Run, Slipped: r.run}) },
+		"an earlier version": func(r *rig) { r.hearPoll(1, clock.Standing{}) },
+		"it outlived an outage, and is paused later": func(r *rig) {
+			r.excuseServers(nil, false)
+			r.hearPoll(1, clock.Standing{Run: r.run, Published: r.published.Run})
+			r.pass(10)
+		},
+	} {
+		r := newRig(3)
+		r.silent = true
+		r.pass(10)
+		answer(r)
+		r.wrote, r.fenced = r.uptime, true
+		r.restarted = [3]time.Duration{r.uptime, r.uptime, r.uptime}
+		if r.pass(20); r.published.Last(clock.Silence) == 0 {
+			t.Errorf("%s: the record is %+v", name, r.published)
+		}
+	}
+}
+
+func TestAMoveIsNotKnownUntilThePolledServerHasIt(t *testing.T) {
+	r := newRig(3)
+	before := r.published.Run
+	r.silent = true
+	r.offsets = []int64{60 * second, 60 * second, 60 * second}
+	r.pass(60)
+	for _, published := range []int64{before, r.published.Run} {
+		r.hearPoll(1, clock.Standing{Run: r.run, Published: published})
+		if r.pass(1); (r.published.Last(clock.Known) > before) != (published > before) {
+			t.Errorf("the server has the record of %d, and the leader %+v", published, r.published)
+		}
+	}
+}
+
 func TestAPersonCannotConfirmAClockThatStandsAlone(t *testing.T) {
 	r := newRig(3)
 	r.offsets = []int64{365 * day, 0, 0}
