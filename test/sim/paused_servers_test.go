@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -343,10 +342,7 @@ func TestTrustInNTPShortensNoLifeOfAPausedServersCell(t *testing.T) {
 }
 
 // B177. The server is heard again long before the cell is due, and its machine's uptime shows the pause.
-func TestBugAPauseWithinTheClocksToleranceShortensACellsLife(t *testing.T) {
-	if testkit.KnownBug(t, 177) {
-		return
-	}
+func TestAPauseWithinTheClocksToleranceShortensNoCellsLife(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		const pause = 1800 * time.Millisecond
 		table := v.createAging(tern.Rule{MaxAge: time.Minute})
@@ -363,4 +359,34 @@ func TestBugAPauseWithinTheClocksToleranceShortensACellsLife(t *testing.T) {
 		time.Sleep(time.Until(written.Add(time.Minute - 500*time.Millisecond)))
 		v.requireValues(table, "a", "v")
 	})
+}
+
+// B177. A master leads throughout, and only the cell's server is paused.
+func TestABriefPauseUnderALeaderShortensNoCellsLife(t *testing.T) {
+	for _, pause := range []time.Duration{400 * time.Millisecond, time.Second, 1900 * time.Millisecond} {
+		t.Run(pause.String(), func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				const age = 20 * time.Second
+				table := v.createAging(tern.Rule{MaxAge: age})
+				v.awaitPut(table, "before")
+				owner := v.ownerOf("a")
+				for _, row := range []string{"a1", "a2", "a3"} { // They fall at different phases of the time's publication.
+					time.Sleep(2150 * time.Millisecond)
+					for _, n := range v.nodes() {
+						if n != owner {
+							n.SkewClock(pause)
+							n.SkewUptime(pause)
+						}
+					}
+					written := time.Now()
+					v.awaitPut(table, row)
+					skew(pause, owner)
+					time.Sleep(time.Until(written.Add(age - 100*time.Millisecond)))
+					v.requireValues(table, row, "v")
+					time.Sleep(time.Until(written.Add(age + pause + time.Second)))
+					v.requireValues(table, row)
+				}
+			})
+		})
+	}
 }

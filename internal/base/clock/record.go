@@ -48,6 +48,8 @@ const (
 	Known StepKind = "known"
 	// Silence says that some server may have been paused since the step's Heard, and have chosen timestamps as if no time had passed.
 	Silence StepKind = "silence"
+	// Pause says that some server's timestamps were behind by the step's By, at most from its Since until its Run. Cluster version 3 lacks it.
+	Pause StepKind = "pause"
 	// Expire is a person's word that the time is right, and that every cell is as old as its timestamp says.
 	Expire StepKind = "expire"
 )
@@ -58,6 +60,7 @@ type Step struct {
 	// Run and Heard are those of the record that first had the step, and of the one before that.
 	Run, Heard int64
 	Offset     int64 // From then on.
+	Since, By  int64 `json:",omitzero" cbor:",omitempty"` // Only of a Pause.
 }
 
 // Leap says that the cells with timestamps from From to To are younger than they look, by at most By.
@@ -102,6 +105,9 @@ func (r *Record) Cutoff(age time.Duration) int64 {
 	for _, s := range steps {
 		if s.Kind == Silence && s.Run >= start {
 			from = min(from, r.heldAt(s.Heard, age))
+		}
+		if s.Kind == Pause && s.Run >= start { // What had expired before the step stays so.
+			from = min(from, max(start-s.By, s.Since, s.Run-age.Microseconds()))
 		}
 	}
 

@@ -10,7 +10,7 @@ const s = int64(time.Second / time.Microsecond)
 
 func TestTheCutoffGoesByTheLeastOffsetOfTheLastAgeLimit(t *testing.T) {
 	const day = 86400 * s
-	forward := []Step{{Move, 1000 * s, 1000 * s, day}, {Known, 1005 * s, 1004 * s, day}}
+	forward := []Step{{Kind: Move, Run: 1000 * s, Heard: 1000 * s, Offset: day}, {Kind: Known, Run: 1005 * s, Heard: 1004 * s, Offset: day}}
 	for name, c := range map[string]struct {
 		steps      []Step
 		run, heard int64
@@ -21,12 +21,12 @@ func TestTheCutoffGoesByTheLeastOffsetOfTheLastAgeLimit(t *testing.T) {
 		"until it was known":         {forward, 1105 * s, 1105 * s, 1005 * s},
 		"and no longer":              {forward, 1106 * s, 1106 * s, 1006*s + day},
 		"a move that is not known":   {forward[:1], 5000 * s, 5000 * s, 4900 * s},
-		"a move back":                {[]Step{{Move, 1000 * s, 1000 * s, -day}}, 1050 * s, 1050 * s, 950*s - day},
-		"a move that was taken back": {append(forward[:2:2], Step{Move, 1010 * s, 1010 * s, 0}), 1108 * s, 1108 * s, 1008 * s},
+		"a move back":                {[]Step{{Kind: Move, Run: 1000 * s, Heard: 1000 * s, Offset: -day}}, 1050 * s, 1050 * s, 950*s - day},
+		"a move that was taken back": {append(forward[:2:2], Step{Kind: Move, Run: 1010 * s, Heard: 1010 * s, Offset: 0}), 1108 * s, 1108 * s, 1008 * s},
 		"a server that is silent":    {nil, 5000 * s, 1000 * s, 1000 * s},
-		"a silence within the limit": {[]Step{{Silence, 5000 * s, 1000 * s, 0}}, 5100 * s, 5100 * s, 1000 * s},
-		"a silence before the limit": {[]Step{{Silence, 5000 * s, 1000 * s, 0}}, 5101 * s, 5101 * s, 5001 * s},
-		"a person has ended the lag": {append(forward[:2:2], Step{Expire, 1010 * s, 1010 * s, day}), 1050 * s, 1050 * s, 950*s + day},
+		"a silence within the limit": {[]Step{{Kind: Silence, Run: 5000 * s, Heard: 1000 * s, Offset: 0}}, 5100 * s, 5100 * s, 1000 * s},
+		"a silence before the limit": {[]Step{{Kind: Silence, Run: 5000 * s, Heard: 1000 * s, Offset: 0}}, 5101 * s, 5101 * s, 5001 * s},
+		"a person has ended the lag": {append(forward[:2:2], Step{Kind: Expire, Run: 1010 * s, Heard: 1010 * s, Offset: day}), 1050 * s, 1050 * s, 950*s + day},
 	} {
 		r := Record{Run: c.run, Heard: c.heard, History: History{Steps: c.steps}}
 		if got := r.Cutoff(100 * time.Second); got != c.want {

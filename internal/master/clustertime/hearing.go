@@ -114,6 +114,9 @@ func (j *judge) noteSlip(id ids.Incarnation, its clock.Standing) {
 	if its.Slipped > max(j.slips[id], j.published.Heard) {
 		j.slips[id], j.silenceAt = its.Slipped, j.run
 	}
+	if l := its.Lapse; l != nil && j.strict && l.To <= j.run && !slices.Contains(j.lapses, *l) {
+		j.lapses = append(j.lapses, *l)
+	}
 }
 
 // hearPoll takes a server's word between two readings of its clocks, unless the time itself is in doubt or about to move.

@@ -59,6 +59,7 @@ type judge struct {
 	strict       bool                     // The cluster's version allows clock.Record.StrictFrom.
 	// The next record gets a step of these kinds, unless it has one at this run count or later.
 	silenceAt, expireAt int64
+	lapses              []clock.Lapse // It gets a clock.Pause for those that it does not cover.
 }
 
 // resume returns a judge that goes on from what was last published. The wall clock counts only in a new cluster.
@@ -291,6 +292,14 @@ func (j *judge) next(old clock.Record) clock.Record {
 	if j.silenceAt > old.Last(clock.Silence) {
 		j.silenceAt = min(j.silenceAt, next.Run)
 		add(clock.Silence, old.Offset())
+	}
+	if j.lapses = slices.DeleteFunc(j.lapses, old.Covers); len(j.lapses) > 0 {
+		add(clock.Pause, old.Offset())
+		pause := &next.Steps[len(next.Steps)-1]
+		pause.Since = next.Run
+		for _, l := range j.lapses {
+			pause.Since, pause.By = min(pause.Since, l.From), max(pause.By, l.By)
+		}
 	}
 	if moved := old.Last(clock.Move); j.offset != old.Offset() {
 		add(clock.Move, j.offset)

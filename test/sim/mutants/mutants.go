@@ -191,7 +191,7 @@ var mutants = []mutant{
 	},
 	{
 		"stamp cells by the server's own clock", "internal/base/clock/follower.go",
-		"now.Micros = least", "",
+		"now.Micros = wallOr(run+offset, now.Micros)", "",
 		[]string{"TestAServersWrongClockLosesNoVersion"},
 	},
 	{
