@@ -13,6 +13,8 @@ A server counts as having had the time if it is within 2 s, however exact the re
 
 None yet. The leader could record a silence when a machine's uptime has lost more than the readings' error. Steps are never dropped, so that needs proof that busy machines cause none. To keep every cell 2 s longer would break P35.
 
+It was fixed later, by [905](905-a-short-pause-is-a-step.md), which also names its tests.
+
 ## Test
 
 `sim.TestBugAPauseWithinTheClocksToleranceShortensACellsLife` is an expected failure.

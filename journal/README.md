@@ -275,6 +275,8 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [704](704-old-backups-count-from-the-upgrade.md) An old backup that begins in the future counts its life from the upgrade
 - [800](800-expiry-waits-for-what-a-silent-server-wrote.md) Expiry waits only for the silences in which a server may have written
 - [890](890-the-check-of-silences-and-witnesses.md) The check of silences and witnesses
+- [905](905-a-short-pause-is-a-step.md) A short pause is a step that delays its cells by its length
+- [906](906-lost-hearings-have-no-small-fix.md) Lost hearings have no small fix
 - [720](720-no-node-of-an-earlier-version.md) No node of an earlier version runs beside this one
 - [750](750-a-week-after-a-reboot.md) A bucket's older files stay for a week after a reboot
 - [721](721-refusing-earlier-nodes.md) How earlier nodes are refused, and what somebody who rolls is told
