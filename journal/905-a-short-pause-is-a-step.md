@@ -33,3 +33,8 @@ The last, in `clock/pause.go`.
 | `TestBugAPauseWithinTheClocksToleranceShortensACellsLife` | `TestAPauseWithinTheClocksToleranceShortensNoCellsLife`, unchanged |
 
 `sim.TestABriefPauseUnderALeaderShortensNoCellsLife` pauses one server for 0.4 to 1.9 s. `clock.TestSlowPollsAndDriftAreNoPause` looks for false alarms in 90,000 polls that are up to 3 s late.
+
+## Wrong guesses
+
+- That the server's wall clock at each poll shows what it has stamped. A clock that is set just after the pause, and a poll that had waited through it, would have hidden the pause.
+- The first draft of the test under a leader passed without the fix: it paused the server of another table.

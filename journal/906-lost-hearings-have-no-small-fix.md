@@ -20,3 +20,7 @@ All are only reasoned.
 ## Choice
 
 Only the last ends the bug. It changes a promise, so it is not built yet, and B175 stays open. The bug errs on the side of keeping data.
+
+## Wrong guesses
+
+That it is enough to excuse the silence afterwards. Expiry is held at the surviving hearing until the server is fenced, so the cell can return before that is decided.

@@ -369,7 +369,7 @@ func TestABriefPauseUnderALeaderShortensNoCellsLife(t *testing.T) {
 				const age = 20 * time.Second
 				table := v.createAging(tern.Rule{MaxAge: age})
 				v.awaitPut(table, "before")
-				owner := v.ownerOf("a")
+				owner := v.named((&stage{trial: v.trial}).rows(aging)[0].Owner.Name)
 				for _, row := range []string{"a1", "a2", "a3"} { // They fall at different phases of the time's publication.
 					time.Sleep(2150 * time.Millisecond)
 					for _, n := range v.nodes() {
