@@ -33,6 +33,7 @@ The last, in `clock/pause.go`.
 | `TestBugAPauseWithinTheClocksToleranceShortensACellsLife` | `TestAPauseWithinTheClocksToleranceShortensNoCellsLife`, unchanged |
 
 `sim.TestABriefPauseUnderALeaderShortensNoCellsLife` pauses one server for 0.4 to 1.9 s. `clock.TestSlowPollsAndDriftAreNoPause` looks for false alarms in 90,000 polls that are up to 3 s late.
+In 136 tests of the simulation and 60 schedules of the oracles, only the three tests of short pauses made such a step. False alarms were not counted on real machines.
 
 ## Wrong guesses
 
