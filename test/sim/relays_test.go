@@ -106,8 +106,9 @@ func TestOnlySmallSharesOfWideWritesAreRelayed(t *testing.T) {
 				return err
 			}))
 		})
+		// Writers that fall into two phases take two beats for a round, and the later phase ends late.
 		beats := calls[string(relay.Deliver)]/2/servers - 1 // The first calls only fetched readings.
-		if calls[string(wire.Write)] > 0 || calls[string(wire.RelayWrite)] != writers*rounds || beats > writers*rounds/5 {
+		if calls[string(wire.Write)] > 0 || calls[string(wire.RelayWrite)] != writers*rounds || beats > 2*(rounds+2) {
 			t.Errorf("%d wide batches took %v", writers*rounds, calls)
 		}
 		calls = st.callsOf(func() {
