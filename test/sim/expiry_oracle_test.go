@@ -55,6 +55,7 @@ type oracle struct {
 	offset       time.Duration // How far most clocks are from the true time.
 	aheadSince   *moment       // Since when the cluster's time may have been ahead, if it may be now.
 	rightFrom    moment        // From when timestamps must be right, if offset is zero.
+	forwardBy    time.Duration // The running time until which failovers may put off a move forward. It excuses no expiry.
 	delays       []delay
 	probes       map[string]*probe
 }
@@ -209,11 +210,15 @@ func (o *oracle) pause() {
 // failOver may delay no expiry.
 func (o *oracle) failOver() {
 	o.note("the masters restart", "")
+	leaderless := between(o.r, 0, 15*time.Second)
+	if due := max(o.rightFrom.running, o.forwardBy); o.now().running < due { // A move's 30 s begin when a leader sees the clocks ahead.
+		o.forwardBy = max(due+leaderless, o.now().running+25*time.Second)
+	}
 	if o.now().running < o.rightFrom.running { // The time follows the clocks only under a leader.
 		o.rightFrom.running = max(o.rightFrom.running, o.now().running+25*time.Second)
 	}
 	restart := (&stage{trial: o.trial}).killMasters()
-	o.probeFor(between(o.r, 0, 15*time.Second))
+	o.probeFor(leaderless)
 	restart()
 	o.probeFor(10 * time.Second)
 }
@@ -262,7 +267,7 @@ func (o *oracle) write(family string, byClient bool) {
 	}
 	o.must(o.table.Apply(ctx, []byte(key), tern.Put(family, nil, at, []byte(p.value))))
 	p.ended, o.probes[key] = o.now(), p
-	if !byClient && o.offset == 0 && p.began.running > o.rightFrom.running {
+	if !byClient && o.offset == 0 && p.began.running > max(o.rightFrom.running, o.forwardBy) {
 		row, err := o.table.Get(ctx, []byte(key))
 		if o.must(err); len(row.Cells) != 1 || o.trueTime().Sub(row.Cells[0].Timestamp.Time()).Abs() > 2*time.Second {
 			o.must(fmt.Errorf("the clocks are right, it is %v, and a new row has %v", o.trueTime(), row.Cells))
