@@ -315,6 +315,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [791](791-the-check-of-imports-and-clones.md) The check of imports and clones: two gaps in the hold on a bucket, paths, and second headers
 - [792](792-the-check-of-the-logs-end.md) The check of the log's end: notes and rolls that etcd undoes, and a witness without its disk
 - [900](900-the-check-of-the-journal.md) The check of the storage nodes' journal
+- [910](910-the-check-of-changed-tests.md) The check of changed tests
 - [796](796-the-check-of-tablets-under-a-lag.md) The check of tablets under a lag: three races with a change of rules, appends, replay and tiering
 - [797](797-the-check-of-backups-under-wrong-clocks.md) The check of backups under wrong clocks: two restores that returned expired cells, and an early deletion
 - [793](793-the-check-of-time.md) The check of time: old records, trust in NTP, a server behind a relay, and the limits
