@@ -33,3 +33,6 @@ That the simulation could test it. A paused node's timers go on there, so it nev
 
 That a poll is nearly always held. The first version passed its test on an idle server, and fired in none of three trials of the promise check under load (seed 516003): twice the lease ran out first, and once nothing happened for 30 s.
 The cause is only reasoned. A busy server may not fit a reply and the next poll into 100 ms, and on that crowded machine a second server may have counted as unsteady, which took only a tenth of the window and now takes a quarter.
+
+With its own timer, under load, it fenced a server that stood still for 2 s of every 2.7 after 15.0 s. **For 2 s of every 2.1 it still fired in none of three trials:** the lease ran out first, after 9.4, 16.4 and 21.2 s.
+Probably no report gets through in 100 ms, since a poll times out within the stall. A longer timeout after a failed poll is the next thing to try.
