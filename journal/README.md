@@ -200,6 +200,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [115](115-making-the-variants-bite.md) Making the workload's variants bite
 - [097](097-the-fleet-on-separate-machines.md) The workload on separate machines
 - [782](782-record-of-what-ending-the-losses-cost.md) What ending the losses cost
+- [912](912-record-of-speed-with-relays-and-journals.md) Speed with relays and journals
 - [781](781-record-of-runs-up-to-82e4e8d6.md) Benchmark runs up to 82e4e8d6
 - [785](785-a-benchmark-with-many-writers.md) A benchmark with many writers
 
