@@ -42,3 +42,6 @@ each cell up in a model. With the test of privacy taken out, 13 of the first one
 
 `TestOnlyALayerOfLongSpansPassesItsShortOnes` expects late rows to pass, and layers that alternate to pass until their credit is spent. The fake cursor of
 `TestABlockThatLateRowsCutIntoIsSentOnce` and `TestLayersInterleavedAnyhowComeOutWhole` keeps a borrowed block open for all its spans, as real ones do, and the first now marks them private.
+
+`TestAnAnswerIsAPrefixOfWholeRowsAndRestIsTheRemainder` later failed with seed 9040058466864649594. Its reader did not know that a part may name an earlier block, as the protocol has long allowed.
+A filter that passes whole spans can now cause that. The reader follows names as the client does, and the assertions are unchanged.

@@ -68,13 +68,19 @@ func stream(t *testing.T, cur block.Cursor, request *wire.ReadRequest) (r result
 	if err != nil {
 		t.Fatal(err)
 	}
+	var kept wire.Kept[*block.Block]
 	err = scanreply.Stream(cur, request, program, tablet, make([]byte, scanreply.ScratchBytes), func(chunk *wire.Chunk) error {
 		size := 0
 		for _, part := range chunk.Parts {
-			var b block.Block
-			if err := b.Decode(bytes.Clone(part.Block)); err != nil {
+			b := new(block.Block)
+			if wire.IsKeptName(part.Block) {
+				if b, _ = kept.Take(part.Block); b == nil {
+					return errors.New("a part names a block that the caller does not have")
+				}
+			} else if err := b.Decode(bytes.Clone(part.Block)); err != nil {
 				return err
 			}
+			kept.Keep(b, part.To, b.Len(), request.Keeps)
 			for i := part.From; i < part.To; i++ {
 				r.cells = append(r.cells, cell.Cell{})
 				b.Cell(i, &r.cells[len(r.cells)-1])
