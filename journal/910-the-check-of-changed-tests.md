@@ -27,3 +27,9 @@ A second reader compared each test that was changed, replaced or deleted since 7
 B172's fix, `settles` and `relieveWitnesses`. A roll waits its 5 s only for nodes that are not yet suspect, which 890 does not say.
 
 One gap of 900 is a little wider. If a journal's mark and some of its records cannot be read, and the rest are of deleted segments, the journal goes and leaves no sign. That takes a second bad disk to cost anything.
+
+## A reading of these changes
+
+- The oracle's new allowance also followed moves back, which P36 does not excuse. It now follows only moves forward.
+- **B182's fix leaves a gap,** found by reading and not reproduced. If a segment and its mark are away, and the journal's mark is damaged or cannot be read at the start, the journal is removed with its records.
+  A loss needs that on every node that has them. The cure is to ask the registry about each name in the records too.

@@ -56,6 +56,7 @@ type oracle struct {
 	aheadSince   *moment       // Since when the cluster's time may have been ahead, if it may be now.
 	rightFrom    moment        // From when timestamps must be right, if offset is zero.
 	forwardBy    time.Duration // The running time until which failovers may put off a move forward. It excuses no expiry.
+	setForward   bool          // The latest setting of the clocks may leave such a move to be made.
 	delays       []delay
 	probes       map[string]*probe
 }
@@ -135,6 +136,7 @@ func (o *oracle) moveClocks(to time.Duration) {
 	}
 	skew(to-o.offset, o.nodes()...)
 	o.delayBy((to - o.offset).Abs())
+	o.setForward = to > o.offset || o.setForward && o.now().running < max(o.rightFrom.running, o.forwardBy)
 	if o.rightFrom = o.now(); to > 0 && o.aheadSince == nil {
 		o.aheadSince = new(o.now())
 	}
@@ -211,7 +213,7 @@ func (o *oracle) pause() {
 func (o *oracle) failOver() {
 	o.note("the masters restart", "")
 	leaderless := between(o.r, 0, 15*time.Second)
-	if due := max(o.rightFrom.running, o.forwardBy); o.now().running < due { // A move's 30 s begin when a leader sees the clocks ahead.
+	if due := max(o.rightFrom.running, o.forwardBy); o.setForward && o.now().running < due { // A move's 30 s begin when a leader sees the clocks ahead.
 		o.forwardBy = max(due+leaderless, o.now().running+25*time.Second)
 	}
 	if o.now().running < o.rightFrom.running { // The time follows the clocks only under a leader.
