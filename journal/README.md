@@ -519,3 +519,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [675](675-b175-a-cell-returns-with-lost-revisions.md) B175: an expired cell returns if the masters lose revisions that span its age limit
 - [676](676-b176-late-expiry-in-large-clusters.md) B176: cells expire late in large clusters, though the clocks are right
 - [677](677-b177-a-pause-under-two-seconds.md) B177: a pause of under 2 s shortens a cell's life, though the server is heard again
+- [683](683-b183-a-late-replay-leaves-a-log-in-doubt.md) B183: a late replay of a journal leaves a log in doubt

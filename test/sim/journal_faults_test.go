@@ -6,9 +6,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -151,4 +154,38 @@ func TestAnUnreadableJournalCastsNoDoubtOnLaterLogs(t *testing.T) {
 		st.blackout(nil)()
 		st.must(st.servesAll(append(told.rows, "a"), serviceLimit))
 	})
+}
+
+// replayBesideAnEmptyDisk cuts all power and wipes one disk. Another node cannot read its journal while fails says so.
+func replayBesideAnEmptyDisk(t *testing.T, fails func(reads int64, since time.Duration) bool) {
+	onStage(t, calm(), func(st *stage) {
+		var told acknowledgedRows
+		st.writeThroughJournals(&told)()
+		time.Sleep(3 * time.Second) // For the registry to hear how far the copies go.
+		restore := st.blackout(nil)
+		st.stores[0].SwapDisk(disk.NewMemory())
+		bad := slices.DeleteFunc(namesOn(st.stores[1]), func(name string) bool { return !isJournal(name) })
+		var reads atomic.Int64
+		began := time.Now()
+		st.always(world.Lose, func(s world.Step) bool {
+			return s.What == "pread" && slices.Contains(bad, s.On) && fails(reads.Add(1), time.Since(began))
+		})
+		restore()
+		st.must(st.servesAll(told.rows, 2*serviceLimit))
+		if reads.Load() == 0 {
+			st.t.Error("no journal was read")
+		}
+	})
+}
+
+func TestAFewFailedReadsOfAJournalLeaveNoLogInDoubt(t *testing.T) {
+	replayBesideAnEmptyDisk(t, func(reads int64, _ time.Duration) bool { return reads <= 10 })
+}
+
+// B183. The seal records the copy as cut short for good, though the replay later makes it whole.
+func TestBugALateReplayLeavesALogInDoubt(t *testing.T) {
+	if testkit.KnownBug(t, 183) {
+		return
+	}
+	replayBesideAnEmptyDisk(t, func(_ int64, since time.Duration) bool { return since < 40*time.Second })
 }

@@ -22,6 +22,9 @@ const (
 	journalLife  = 10 * time.Second
 	// replayEvery is how often a replay that has failed is tried again.
 	replayEvery = 2 * time.Second
+	// At a start it is first tried again at once, since a seal that finds a copy short distrusts it for good.
+	startTries      = 32
+	startRetriesFor = 2 * time.Second
 )
 
 var errJournalFailed = errors.New("an earlier write to the journal has failed")
@@ -120,9 +123,14 @@ func (s *store) replayJournals(ctx context.Context, entries []disk.Entry) {
 			segments[name] = true
 		}
 	}
+	giveUp := time.Now().Add(startRetriesFor)
 	for _, id := range journal.Find(entries) {
 		all := maps.Clone(segments)
-		if err := s.replay(id, all); err != nil {
+		err := s.replay(id, all)
+		for tries := 1; err != nil && tries < startTries && time.Now().Before(giveUp); tries++ {
+			err = s.replay(id, all)
+		}
+		if err != nil {
 			s.Log.Warn("cannot replay a journal yet, so this node's copies of some logs are short", "file", id, "error", err)
 			s.replaying.Go(func() { s.keepReplaying(ctx, id, all) })
 		}
