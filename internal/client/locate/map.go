@@ -178,7 +178,8 @@ func (m *Map) Find(ctx context.Context, at Place) (Tablet, error) {
 	if sure {
 		return tablet, nil
 	}
-	err := m.check(ctx, at, m.directory.clock.now())
+	began := m.directory.clock.now()
+	err := m.check(ctx, at, &caller{began, began})
 	switch tablet, _ = m.Cached(at); {
 	case tablet.Server != nil && !errs.KindOf(err).Final():
 		return tablet, nil
@@ -196,8 +197,9 @@ func (m *Map) FindAll(ctx context.Context, unsure []int, row func(i int) []byte)
 	var finding errgroup.Group
 	for share := range slices.Chunk(unsure, max(minShare, (len(unsure)+maxFlights-1)/maxFlights)) {
 		finding.Go(func() error {
+			c := caller{began, began}
 			for _, i := range share {
-				if err := m.check(ctx, Place{Key: row(i)}, began); err != nil {
+				if err := m.check(ctx, Place{Key: row(i)}, &c); err != nil {
 					return err
 				}
 			}
@@ -210,16 +212,25 @@ func (m *Map) FindAll(ctx context.Context, unsure []int, row func(i int) []byte)
 // ErrNoOwner says that the catalog was read, and names no server for the tablet.
 var ErrNoOwner error = errs.New(errs.NotServing, "the row's tablet has no server just now: see `tern status`")
 
-// check returns once the place is trusted, has been looked up since a moment, or is worth trying as it is.
+// A caller looks up one place after another.
+type caller struct {
+	began    moment
+	answered moment // When its last look-up ended. It stands still once one has taken doubtPatience, so that is spent only once.
+}
+
+// check returns once the place is trusted, has been looked up since the caller began, or is worth trying as it is.
 // If a wide look-up does not reach the place, the next one might not either. So it then asks for the place itself.
-func (m *Map) check(ctx context.Context, at Place, since moment) error {
+func (m *Map) check(ctx context.Context, at Place, c *caller) error {
 	for wide := true; ; {
-		f, mine := m.board(at, since, wide)
+		f, mine := m.board(at, c.began, wide)
 		if f == nil {
 			return nil
 		}
-		if landed, err := m.await(ctx, f, at, since); !landed {
+		if landed, err := m.await(ctx, f, at, c.answered); !landed {
 			return err
+		}
+		if clock := m.directory.clock; f.err == nil && clock.within(c.answered, doubtPatience) {
+			c.answered = clock.now()
 		}
 		if f.err != nil && at.In(f.covers) || mine && !wide {
 			return f.err
