@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"golang.org/x/sync/errgroup"
@@ -71,14 +72,21 @@ func (r *rig) gauge(node local.Node, name string) int64 {
 	return int64(value)
 }
 
-// liveHeap collects garbage twice, which also empties every sync.Pool.
+// liveHeap is the median of several readings, since one may meet a passing allocation of 3 to 5 MB.
+// Each collects garbage twice, which also empties every sync.Pool.
 func (r *rig) liveHeap(node local.Node) int64 {
-	for range 2 {
-		if code, _ := httpGet(node.HTTP, "/debug/pprof/heap?gc=1"); code != 200 {
-			r.Fatalf("asking %s to collect garbage: status %d", node.Name, code)
+	var readings [5]int64
+	for i := range readings {
+		time.Sleep(30 * time.Millisecond)
+		for range 2 {
+			if code, _ := httpGet(node.HTTP, "/debug/pprof/heap?gc=1"); code != 200 {
+				r.Fatalf("asking %s to collect garbage: status %d", node.Name, code)
+			}
 		}
+		readings[i] = r.gauge(node, "go_memstats_heap_alloc_bytes")
 	}
-	return r.gauge(node, "go_memstats_heap_alloc_bytes")
+	slices.Sort(readings[:])
+	return readings[len(readings)/2]
 }
 
 // heapRig is one server with the table "t".
