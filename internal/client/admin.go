@@ -97,7 +97,7 @@ func (c *Client) ListTables(ctx context.Context) ([]schema.Table, error) {
 }
 
 // dropLimit is how long the orders of a drop may be applied after their last renewal. A drop whose outcome is unknown waits
-// that out, if it cannot be called off. It doubles if renewals keep coming too late, but not for one pause of a node.
+// that out, if it cannot be cancelled. It doubles if renewals keep coming too late, but not for one pause of a node.
 const dropLimit, maxDoublings = time.Second, 10
 
 // DropRows deletes every row in a range. Where another drop overtakes it, or its time is up, it asks again with
@@ -124,9 +124,9 @@ func (c *Client) DropRows(ctx context.Context, name string, r keys.Range) error 
 		}
 		if !reply.Stalled {
 			progressed = time.Now()
-		} else if !bounded && time.Since(progressed) >= patience {
+		} else if !bounded && time.Since(progressed) >= timeout {
 			return errs.New(errs.Unknown,
-				"the drop may be incomplete: gave up after %v without progress (tern status says what is not served) in %v", patience, todo[0])
+				"the drop may be incomplete: gave up after %v without progress (tern status says what is not served) in %v", timeout, todo[0])
 		}
 		todo = append(todo[1:], reply.Overtaken...)
 	}
@@ -143,26 +143,26 @@ func (c *Client) dropOnce(ctx context.Context, table *schema.Table, r keys.Range
 	reply, err := toLeader(late.WithLimit(ctx, limit), c, wire.DropRows, request, once)
 	if err != nil {
 		if !errs.KindOf(err).Refused() {
-			c.doubts.add(table.ID, r, *ticket)
+			c.unresolvedDrops.add(table.ID, r, *ticket)
 			c.outlastDrop(request, limit.Ends)
 		}
 		return nil, err
 	}
 	if len(reply.Overtaken) == 0 {
-		c.doubts.settle(table.ID, r, *ticket)
+		c.unresolvedDrops.settle(table.ID, r, *ticket)
 	}
 	return reply, nil
 }
 
-// outlastDrop returns once a drop has been called off, or its orders have run out.
+// outlastDrop returns once a drop has been cancelled, or its orders have run out.
 func (c *Client) outlastDrop(request *wire.DropRowsRequest, ends time.Time) {
 	if !time.Now().Before(ends) {
 		return
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), ends) // The caller's has often ended.
 	defer cancel()
-	if _, err := toLeader(ctx, c, wire.CallOffDrops, request, repeatable); err == nil || errs.Is(err, errs.NotFound) {
-		c.doubts.settle(request.ID, request.Range, request.Ticket)
+	if _, err := toLeader(ctx, c, wire.CancelDrops, request, repeatable); err == nil || errs.Is(err, errs.NotFound) {
+		c.unresolvedDrops.settle(request.ID, request.Range, request.Ticket)
 		return
 	}
 	<-ctx.Done()
@@ -318,7 +318,7 @@ func (c *Client) judgeLeader(addr string) judge {
 			return nil
 		}
 		d, err := c.directory.Refresh(ctx)
-		if replaced := err == nil && d.Leader != "" && d.Leader != addr; replaced || silent-deafSince >= patience {
+		if replaced := err == nil && d.Leader != "" && d.Leader != addr; replaced || silent-deafSince >= timeout {
 			return errs.New(errs.Unknown, "the master at %s has stopped answering", addr)
 		}
 		return nil

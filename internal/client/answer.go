@@ -32,7 +32,7 @@ func (b *borrowed) UnmarshalBinary(data []byte) error {
 }
 
 // receive gives the sink the answer to one call.
-func (s *scan) receive(l *leg) error {
+func (s *scan) receive(l *subScan) error {
 	s.forgetBlocks()
 	l.call.Charge(s.memory.Account)
 	for hopeless := s.judge(l.server); ; {
@@ -137,7 +137,7 @@ func (s *scan) giveSpan(b *block.Block, from, to int) error {
 }
 
 // finish acts on the last chunk of an answer.
-func (s *scan) finish(l *leg, hopeless judge) error {
+func (s *scan) finish(l *subScan, hopeless judge) error {
 	s.stats.Files += s.chunk.Stats.Files
 	s.stats.RowsSeen += s.chunk.Stats.RowsSeen
 	s.stats.CellsSeen += s.chunk.Stats.CellsSeen

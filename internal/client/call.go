@@ -49,7 +49,7 @@ func (c *call) run() {
 	}
 	r := requests.Get().(*request)
 	row := r.encode(c.parts)
-	var behalf behalf
+	var behalf callerSet
 	for _, p := range c.parts {
 		behalf.add(p.write.caller)
 	}

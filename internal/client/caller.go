@@ -80,7 +80,7 @@ func (c *caller) checkBriefly() (err error) {
 		return nil
 	}
 	if _, answered := c.last(); time.Since(answered) >= answerLife {
-		_, err = behalf{c}.waitedSince(time.Now())
+		_, err = callerSet{c}.waitedSince(time.Now())
 	}
 	return err
 }
@@ -94,17 +94,17 @@ func (c *caller) firstAsked() time.Time {
 	return c.came
 }
 
-// behalf has the callers of one call.
-type behalf []*caller
+// callerSet has the callers of one call.
+type callerSet []*caller
 
-func (b *behalf) add(c *caller) {
+func (b *callerSet) add(c *caller) {
 	if c != nil {
 		*b = append(*b, c)
 	}
 }
 
 // of makes the call's attempts in the name of its callers, if it has any.
-func (b behalf) of(begin begin) begin {
+func (b callerSet) of(begin begin) begin {
 	if len(b) == 0 {
 		return begin
 	}
@@ -132,7 +132,7 @@ func (b behalf) of(begin begin) begin {
 }
 
 // waitedSince returns a time, no earlier than since, at which all the callers were waiting. It does not wait long, since others may wait for the call.
-func (b behalf) waitedSince(since time.Time) (time.Time, error) {
+func (b callerSet) waitedSince(since time.Time) (time.Time, error) {
 	var asking sync.WaitGroup
 	for _, c := range b {
 		asked, answered := c.last()

@@ -55,7 +55,7 @@ func sendChange[Request, Reply any](
 	sender := c.senderTo(addr)
 	for overdue, resumes := 0, 0; overdue < attemptsAtOnce; {
 		var heard *late.Heard
-		heard, err = sender.Read(func() (*late.Reading, error) { return watched(ctx, c, addr, late.Ask, &rpc.None{}, hopeless) })
+		heard, err = sender.Read(func() (*late.ClockSample, error) { return watched(ctx, c, addr, late.Ask, &rpc.None{}, hopeless) })
 		if err != nil {
 			return nil, nil, harmless(err)
 		}
@@ -70,10 +70,10 @@ func sendChange[Request, Reply any](
 		if promptness(ctx) != nil { // Only a renewal shows that a gateway's caller still waits.
 			attempt.Wanted = late.LongAgo
 		}
-		late.CarrierOf(request).Terms = &attempt.Terms
+		late.CarrierOf(request).Validity = &attempt.Validity
 		end := attempt.KeepRenewing(ctx, c.renewer(addr))
-		endConfirming := attempt.KeepConfirming(ctx, func(ctx context.Context, terms *late.Terms) (*late.Reading, error) {
-			return late.Confirm.Call(ctx, c.pool, addr, terms)
+		endConfirming := attempt.KeepConfirming(ctx, func(ctx context.Context, validity *late.Validity) (*late.ClockSample, error) {
+			return late.Confirm.Call(ctx, c.pool, addr, validity)
 		})
 		reply, err = watched(ctx, c, addr, method, request, hopeless)
 		endConfirming()
@@ -109,7 +109,7 @@ func resuming(begin begin, earlier *late.Attempt, place time.Duration) begin {
 
 // renewer renews a gateway's attempt only while its own caller is known to wait.
 func (c *Client) renewer(addr string) late.Renewer {
-	return func(ctx context.Context, renewal *late.Terms) error {
+	return func(ctx context.Context, renewal *late.Validity) error {
 		if p := promptness(ctx); p != nil {
 			if err := p.callerWaits(ctx); err != nil {
 				return err
@@ -123,7 +123,7 @@ func (c *Client) renewer(addr string) late.Renewer {
 func sendOwnChange[Request, Reply any](
 	ctx context.Context, c *Client, addr string, method rpc.Method[Request, Reply], request Request, hopeless judge,
 ) (*Reply, error) {
-	var behalf behalf
+	var behalf callerSet
 	behalf.add(callerOf(ctx))
 	reply, attempt, err := sendChange(ctx, c, addr, method, &request, hopeless,
 		behalf.of(func(s *late.Sender, h *late.Heard) (*late.Attempt, error) { return s.Begin(h, 0, ctx) }))
@@ -133,7 +133,7 @@ func sendOwnChange[Request, Reply any](
 
 // outlast returns once an attempt that ended with err can no longer land. The attempt may be nil.
 func (c *Client) outlast(ctx context.Context, addr string, attempt *late.Attempt, err error) {
-	attempt.Outlast(ctx, err, func(ctx context.Context, terms *late.Terms) error {
-		return onlyError(late.CallOff.Call(ctx, c.pool, addr, terms))
+	attempt.Outlast(ctx, err, func(ctx context.Context, validity *late.Validity) error {
+		return onlyError(late.Cancel.Call(ctx, c.pool, addr, validity))
 	})
 }

@@ -25,18 +25,18 @@ import (
 
 // Client is safe for concurrent use. It has nothing to close but its pool.
 type Client struct {
-	pool      *rpc.Pool
-	directory *locate.Directory
-	maps      sync.Map           // From name to *locate.Map, of tables found to exist.
-	naming    singleflight.Group // By table name.
-	probing   singleflight.Group // By address.
-	queues    sync.Map           // From destination to *queue, while that is in use.
-	senders   sync.Map           // From address to *late.Sender.
-	relays    relays
-	doubts    doubts
-	backlog   backlog
-	updates   updates
-	servers   atomic.Pointer[wire.Status] // For reading backups. Nil until needed, and after a failure.
+	pool            *rpc.Pool
+	directory       *locate.Directory
+	maps            sync.Map           // From name to *locate.Map, of tables found to exist.
+	naming          singleflight.Group // By table name.
+	probing         singleflight.Group // By address.
+	queues          sync.Map           // From destination to *queue, while that is in use.
+	senders         sync.Map           // From address to *late.Sender.
+	relays          relays
+	unresolvedDrops unresolvedDrops
+	backlog         backlog
+	updates         updates
+	servers         atomic.Pointer[wire.Status] // For reading backups. Nil until needed, and after a failure.
 }
 
 // New returns a client of the cluster that has a master or a server at one of

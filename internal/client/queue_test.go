@@ -30,11 +30,11 @@ func TestSmallWritesShareCallsButNotOutcomes(t *testing.T) {
 		var running sync.WaitGroup
 		for i := range callers {
 			running.Go(func() {
-				row, patience := fmt.Sprintf("a%03d", i), time.Hour
+				row, timeout := fmt.Sprintf("a%03d", i), time.Hour
 				if i%10 == 3 {
-					patience = time.Second / 2
+					timeout = time.Second / 2
 				}
-				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
 				defer cancel()
 				switch failures := table.Write(ctx, puts(row, "v"), nil); i % 10 {
 				case 3:

@@ -24,8 +24,8 @@ const (
 	firstSilence = 5 * time.Second
 	// maxAhead is how many further tablets a multi-get asks before it needs them.
 	maxAhead = 15
-	// maxLegRanges keeps a request to a few MiB, even with the longest keys.
-	maxLegRanges = 1024
+	// maxSubScanRanges keeps a request to a few MiB, even with the longest keys.
+	maxSubScanRanges = 1024
 	// keptBlockBytes is the size over which a block's memory is not worth pooling.
 	keptBlockBytes = 4 << 20
 	// largeBlockBytes is where a gateway begins to account for a block.
@@ -92,7 +92,7 @@ type scanState struct {
 	rows    int64       // Given, counting one that is open. Kept only if there is a limit.
 	open    bool        // lastRow has been given, and is not known to be whole.
 	moved   bool        // rest has shrunk since the last failure.
-	ahead   []*leg      // Sent but not yet read, in order.
+	ahead   []*subScan  // Sent but not yet read, in order.
 	silence time.Duration
 	stats   wire.ReadStats
 	fatal   error // Ends the scan whatever its kind.
@@ -168,8 +168,8 @@ func (s *scan) rewind() error {
 	return s.sink.Restart()
 }
 
-// leg is one call: for the keys of the query that lie in a window.
-type leg struct {
+// subScan is one call: for the keys of the query that lie in a window.
+type subScan struct {
 	tablets *locate.Map
 	window  keys.Range
 	start   locate.Place
@@ -179,7 +179,7 @@ type leg struct {
 	err     error // Of opening the call.
 }
 
-func (l *leg) close() {
+func (l *subScan) close() {
 	if l.call != nil {
 		l.call.Close()
 	}
@@ -188,7 +188,7 @@ func (l *leg) close() {
 
 // step makes one call and reads its answer.
 func (s *scan) step(ctx context.Context) error {
-	l, err := s.nextLeg(ctx)
+	l, err := s.nextSubScan(ctx)
 	if err != nil {
 		return err
 	}
@@ -206,7 +206,7 @@ func (s *scan) step(ctx context.Context) error {
 	return err
 }
 
-func (s *scan) nextLeg(ctx context.Context) (*leg, error) {
+func (s *scan) nextSubScan(ctx context.Context) (*subScan, error) {
 	start, _ := s.first(s.rest)
 	if len(s.ahead) > 0 && start.In(s.ahead[0].window) {
 		l := s.ahead[0]
@@ -230,7 +230,7 @@ func (s *scan) nextLeg(ctx context.Context) (*leg, error) {
 
 // sendAhead sends the calls that will follow l, as far as their servers are known.
 // Their answers wait in the sockets, so they cost no memory here.
-func (s *scan) sendAhead(ctx context.Context, l *leg) {
+func (s *scan) sendAhead(ctx context.Context, l *subScan) {
 	for len(s.ahead) < maxAhead {
 		if len(s.ahead) > 0 {
 			l = s.ahead[len(s.ahead)-1]
@@ -268,22 +268,22 @@ func (s *scan) first(rest *keys.Range) (locate.Place, bool) {
 	return locate.Place{Key: r.Start}, !r.Empty()
 }
 
-func (s *scan) send(ctx context.Context, m *locate.Map, server *locate.Server, start locate.Place, window keys.Range) *leg {
+func (s *scan) send(ctx context.Context, m *locate.Map, server *locate.Server, start locate.Place, window keys.Range) *subScan {
 	q := &s.query
 	ranges := q.Ranges.Overlapping(window)
-	if over := len(ranges) - maxLegRanges; over > 0 && q.Reverse {
+	if over := len(ranges) - maxSubScanRanges; over > 0 && q.Reverse {
 		ranges = ranges[over:]
 		window.Start = ranges[0].Start
 	} else if over > 0 {
-		ranges = ranges[:maxLegRanges]
-		window.End = ranges[maxLegRanges-1].End
+		ranges = ranges[:maxSubScanRanges]
+		window.End = ranges[maxSubScanRanges-1].End
 	}
 	request := &wire.ReadRequest{Table: m.Table(), Ranges: ranges.Intersect(window), Reverse: q.Reverse, Filter: q.Filter, Once: q.Once}
 	request.Keeps, request.Blocks = wire.MaxKeeps, block.Newest
 	if q.Limit > 0 {
 		request.Limit = q.Limit - s.rows
 	}
-	l := &leg{tablets: m, window: window, start: start, server: server, watch: newWatch(ctx)}
+	l := &subScan{tablets: m, window: window, start: start, server: server, watch: newWatch(ctx)}
 	l.watch.start(s.judge(server))
 	s.table.client.directory.KeepUp(server.Addr)
 	l.call, l.err = wire.Read.Open(l.watch.ctx, s.table.client.pool, server.Addr, request)

@@ -15,7 +15,7 @@ import (
 
 const (
 	// relayTimeout is how long a relay may be silent before its owners are asked. The rest of a second is for that, and for sending again.
-	relayTimeout = wire.RelayPatience + 200*time.Millisecond
+	relayTimeout = wire.RelayTimeout + 200*time.Millisecond
 	// inquiries is how often an owner is asked about a share, while it gives no answer.
 	inquiries = 3
 )
@@ -30,7 +30,7 @@ type via struct {
 	heard    *late.Heard
 	sender   uint64
 	relaying *late.Relaying
-	terms    late.ShareTerms
+	validity late.ShareValidity
 }
 
 // chooseRelays gives a relay and terms to the small parts of a wide write, as far as it can. It returns how many have one.
@@ -59,7 +59,7 @@ func (w *write) chooseRelays() (relayed int) {
 		if w.caller != nil {
 			p.via.sender = w.caller.id
 		}
-		p.via.relaying, p.via.terms = relaying, relaying.TermsFor(p.via.sender, p.via.heard)
+		p.via.relaying, p.via.validity = relaying, relaying.ValidityFor(p.via.sender, p.via.heard)
 		relayed++
 	}
 	return relayed
@@ -75,7 +75,7 @@ func (w *write) beginRelaying(parts []*part) (*late.Relaying, error) {
 			}
 		}
 		var err error
-		if wanted, err = (behalf{w.caller}).waitedSince(read); err != nil {
+		if wanted, err = (callerSet{w.caller}).waitedSince(read); err != nil {
 			return nil, err
 		}
 	}
@@ -96,7 +96,7 @@ func (c *call) runRelayed() {
 	r.encode(c.parts)
 	r.shares = r.shares[:0]
 	for _, p := range c.parts {
-		r.shares = append(r.shares, wire.Share{ShareTerms: p.via.terms, Entries: len(p.entries)})
+		r.shares = append(r.shares, wire.Share{ShareValidity: p.via.validity, Entries: len(p.entries)})
 	}
 	c.mu.Unlock()
 
@@ -144,7 +144,7 @@ func (c *Client) conclude(p *part, outcome wire.ShareOutcome) {
 // inquire asks the owner what became of a part that its relay could not answer for, and returns it.
 func (c *Client) inquire(p *part) {
 	w, addr := p.write, p.server.Addr
-	request := wire.OutcomeRequest{Table: p.tablets.Table(), Life: p.via.terms.Life, Share: p.via.terms.Name}
+	request := wire.OutcomeRequest{Table: p.tablets.Table(), BootID: p.via.validity.BootID, Share: p.via.validity.Name}
 	hopeless := c.judgeWrite(p.tablets, p.server, bytes.Clone(w.cells.Row(p.entries[0].from)))
 	var pause backoff.Backoff
 	for asked := 1; ; asked++ {
@@ -165,14 +165,14 @@ func (c *Client) inquire(p *part) {
 
 // giveUp returns a relayed part as unknown, once it can no longer land.
 func (c *Client) giveUp(p *part, unknown error) {
-	attempt := p.via.relaying.Attempt(c.senderTo(p.server.Addr), &p.via.terms)
+	attempt := p.via.relaying.Attempt(c.senderTo(p.server.Addr), &p.via.validity)
 	attempt.Abandon()
 	c.outlast(p.write.ctx, p.server.Addr, attempt, unknown)
 	p.finish(nil, unknown)
 }
 
 // abandonRelayed is abandon for a call to a relay. The answer nearly always comes sooner than all the
-// owners could call their shares off, so the part stays in the call until its attempt has run out.
+// owners could cancel their shares, so the part stays in the call until its attempt has run out.
 func (c *call) abandonRelayed(p *part, reason error) {
 	time.AfterFunc(time.Until(p.via.relaying.Ends), func() {
 		c.mu.Lock()

@@ -19,8 +19,8 @@ const (
 	// maxShareBytes is where a share saves little by waiting for a beat, beside what it costs to copy it once more.
 	maxShareBytes = 4 << 10
 
-	// learnPatience is how long a write waits for the groups, or for a relay's readings, before it goes direct.
-	learnPatience = 200 * time.Millisecond
+	// learnTimeout is how long a write waits for the groups, or for a relay's readings, before it goes direct.
+	learnTimeout = 200 * time.Millisecond
 	// readTimeout bounds a question for readings. Over a slower link, relayed attempts would run out on their way.
 	readTimeout = 300 * time.Millisecond
 	// Readings are fetched again after readEvery; or after retryEvery, if some are missing or from the deputy;
@@ -60,7 +60,7 @@ type relays struct {
 	mu       sync.Mutex // Guards the fields below, and the groups with their members.
 	groups   []*group
 	byServer map[*locate.Server]*member
-	listing  errand
+	listing  backgroundQuery
 	outdated bool // The groups seem to have changed.
 }
 
@@ -70,7 +70,7 @@ type group struct {
 	relay   *locate.Server // The one that gave the readings. Nil if there is none, or it has failed since.
 	failed  string         // The last relay that failed a write, until it has been passed over once.
 	refused bool           // Some share has not been applied since the readings were asked for.
-	reading errand
+	reading backgroundQuery
 }
 
 type member struct {
@@ -79,20 +79,20 @@ type member struct {
 	heard  *late.Heard // Nil if the relay gave none.
 }
 
-// errand is a question that is put in the background, now and then.
-type errand struct {
+// backgroundQuery is a question that is put in the background, now and then.
+type backgroundQuery struct {
 	began   time.Time
 	running bool
 	failed  bool            // The last one did.
-	overdue <-chan struct{} // Closed when it has ended, or has taken learnPatience.
+	overdue <-chan struct{} // Closed when it has ended, or has taken learnTimeout.
 }
 
 // start runs ask, unless it is running or began less than a pause ago. It needs r.mu.
-func (r *relays) start(e *errand, now time.Time, pause time.Duration, ask func() bool) {
+func (r *relays) start(e *backgroundQuery, now time.Time, pause time.Duration, ask func() bool) {
 	if e.running || now.Sub(e.began) < pause {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), learnPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), learnTimeout)
 	e.began, e.running, e.overdue = now, true, ctx.Done()
 	go func() {
 		defer cancel()
@@ -104,8 +104,8 @@ func (r *relays) start(e *errand, now time.Time, pause time.Duration, ask func()
 }
 
 // worthWaiting returns nil, or a channel to wait on for an answer that is likely to come soon.
-func (e *errand) worthWaiting(now time.Time) <-chan struct{} {
-	if !e.running || e.failed || now.Sub(e.began) >= learnPatience {
+func (e *backgroundQuery) worthWaiting(now time.Time) <-chan struct{} {
+	if !e.running || e.failed || now.Sub(e.began) >= learnTimeout {
 		return nil
 	}
 	return e.overdue
@@ -132,7 +132,7 @@ func (r *relays) choose(ctx context.Context, parts []*part) {
 func (r *relays) assign(parts []*part, now time.Time) (answered []<-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	await := func(e *errand) {
+	await := func(e *backgroundQuery) {
 		if ended := e.worthWaiting(now); ended != nil && !slices.Contains(answered, ended) {
 			answered = append(answered, ended)
 		}
@@ -226,7 +226,7 @@ func (r *relays) read(g *group) bool {
 func (r *relays) install(g *group, addr string, members []wire.Member) bool {
 	heard, reached := make([]*late.Heard, len(g.addrs)), 0
 	for _, m := range members {
-		if i := slices.Index(g.addrs, m.Addr); i >= 0 && m.Reading.Life != 0 {
+		if i := slices.Index(g.addrs, m.Addr); i >= 0 && m.Reading.BootID != 0 {
 			heard[i] = late.Hear(m.Reading)
 			reached++
 		}

@@ -11,11 +11,11 @@ import (
 
 // How long a call whose context has no deadline goes on without progress.
 const (
-	// patience outlasts the recovery of a server, or a restart of the cluster.
-	patience = time.Minute
-	// firstPatience applies until some node has answered: the likeliest causes
+	// timeout outlasts the recovery of a server, or a restart of the cluster.
+	timeout = time.Minute
+	// firstTimeout applies until some node has answered: the likeliest causes
 	// are a wrong address and a cluster that nobody has started.
-	firstPatience = 3 * time.Second
+	firstTimeout = 3 * time.Second
 )
 
 // retry paces one series of attempts. The zero value is ready, and assigning it
@@ -34,12 +34,12 @@ func WithRetryListener(ctx context.Context, listen func(error)) context.Context 
 
 type patientKey struct{}
 
-// WithPatience returns a context under which CheckAndMutate and Modify wait out pushback.
-func WithPatience(ctx context.Context) context.Context {
+// WithTimeout returns a context under which CheckAndMutate and Modify wait out pushback.
+func WithTimeout(ctx context.Context) context.Context {
 	return context.WithValue(ctx, patientKey{}, true)
 }
 
-// errWaitedOut marks a refusal that the caller may retry, but the client does not: the master has used up the call's patience.
+// errWaitedOut marks a refusal that the caller may retry, but the client does not: the master has used up the call's timeout.
 var errWaitedOut = errors.New("not sent")
 
 // wait returns nil when it is time to try again after err. Otherwise it returns
@@ -54,9 +54,9 @@ func (c *Client) wait(ctx context.Context, r *retry, err error) error {
 	if r.since.IsZero() {
 		r.since = time.Now()
 	}
-	limit, failure := patience, errs.From(err)
+	limit, failure := timeout, errs.From(err)
 	if !c.directory.Reached() {
-		limit = firstPatience
+		limit = firstTimeout
 	}
 	if _, bounded := ctx.Deadline(); !bounded && time.Since(r.since) >= limit {
 		return errs.New(failure.Kind, "%w (gave up after %v)", err, limit)

@@ -60,7 +60,7 @@ func toOwner[Request, Reply any](
 		if err != nil {
 			return err
 		}
-		if err := t.callOffDrops(ctx, m, 1, func(int) []byte { return row }); err != nil {
+		if err := t.cancelDrops(ctx, m, 1, func(int) []byte { return row }); err != nil {
 			return err
 		}
 		if err := callerOf(ctx).checkBriefly(); err != nil {

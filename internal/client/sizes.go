@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// unflushedPatience is how long an estimate waits for the servers. It is no worse than before without one of them.
-	unflushedPatience = 2 * time.Second
-	unflushedAtOnce   = 64
+	// unflushedTimeout is how long an estimate waits for the servers. It is no worse than before without one of them.
+	unflushedTimeout = 2 * time.Second
+	unflushedAtOnce  = 64
 )
 
 // Sizes is Tablets, except that their Bytes also count what has not been flushed, as far as their servers say so in time.
@@ -29,7 +29,7 @@ func (t *Table) Sizes(ctx context.Context) ([]wire.Location, error) {
 		servers[tablet.Owner.Addr] = true
 	}
 	delete(servers, "")
-	ctx, cancel := context.WithTimeout(ctx, unflushedPatience)
+	ctx, cancel := context.WithTimeout(ctx, unflushedTimeout)
 	defer cancel()
 	replies := parallel.Map(unflushedAtOnce, slices.Collect(maps.Keys(servers)), func(addr string) []wire.Location {
 		reply, err := wire.Unflushed.Call(ctx, t.client.pool, addr, &wire.UnflushedRequest{Table: tablets[0].Table})

@@ -101,8 +101,8 @@ func (c *Client) answers(addr string) bool {
 // server must both be deaf and have lost the row's tablet.
 func (c *Client) judgeWrite(m *locate.Map, server *locate.Server, row []byte) judge {
 	return func(ctx context.Context, silent time.Duration) error {
-		if _, bounded := ctx.Deadline(); !bounded && silent >= patience {
-			return errs.New(errs.Unknown, "no answer from %s in %v", server.Addr, patience)
+		if _, bounded := ctx.Deadline(); !bounded && silent >= timeout {
+			return errs.New(errs.Unknown, "no answer from %s in %v", server.Addr, timeout)
 		}
 		// In a crowd the probe waits its turn like any call.
 		if before := server.Answers.Load(); c.answers(server.Addr) || server.Answers.Load() > before {

@@ -92,7 +92,7 @@ func (t *Table) SureServerOf(row []byte) *locate.Server {
 	}
 	m := found.(*locate.Map)
 	tablet, sure := m.Cached(locate.Place{Key: row})
-	if drops := t.client.doubts.of(m.Table()); !sure || drops.coversAny(1, func(int) []byte { return row }) {
+	if drops := t.client.unresolvedDrops.of(m.Table()); !sure || drops.coversAny(1, func(int) []byte { return row }) {
 		return nil
 	}
 	return tablet.Server
@@ -317,7 +317,7 @@ func (w *write) attempt() (refusal error) {
 	m, err := w.table.open(w.ctx)
 	if err == nil {
 		err = w.route(w.ctx, m)
-		if stuck := w.table.callOffDrops(w.ctx, m, len(w.pending), func(i int) []byte { return w.cells.Row(w.pending[i].from) }); stuck != nil {
+		if stuck := w.table.cancelDrops(w.ctx, m, len(w.pending), func(i int) []byte { return w.cells.Row(w.pending[i].from) }); stuck != nil {
 			m, err = nil, stuck
 		}
 	}

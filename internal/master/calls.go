@@ -48,7 +48,7 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.Compact, tablesOf, (*tables.Manager).Compact)
 	handle(m, calls, wire.DropTicket, tablesOf, (*tables.Manager).DropTicket)
 	handle(m, calls, wire.DropRows, tablesOf, (*tables.Manager).DropRows)
-	handle(m, calls, wire.CallOffDrops, tablesOf, (*tables.Manager).CallOffDrops)
+	handle(m, calls, wire.CancelDrops, tablesOf, (*tables.Manager).CancelDrops)
 	handle(m, calls, wire.CreateBackup, tablesOf, (*tables.Manager).CreateBackup)
 	handle(m, calls, wire.GetBackup, tablesOf, (*tables.Manager).GetBackup)
 	handle(m, calls, wire.GetBackupTable, tablesOf, (*tables.Manager).GetBackupTable)
@@ -62,8 +62,8 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.Move, balancerOf, (*balancer.Balancer).Move)
 	handle(m, calls, wire.Merge, balancerOf, (*balancer.Balancer).Merge)
 
-	rosterOf := func(l *leader) *servermgr.Roster { return l.roster }
-	handle(m, calls, wire.AcceptLoss, rosterOf, (*servermgr.Roster).AcceptLoss)
+	serverMgrOf := func(l *leader) *servermgr.Manager { return l.serverMgr }
+	handle(m, calls, wire.AcceptLoss, serverMgrOf, (*servermgr.Manager).AcceptLoss)
 
 	watcherOf := func(l *leader) *monitor.Watcher { return l.watcher }
 	handle(m, calls, monitor.GetOverview, watcherOf, (*monitor.Watcher).Overview)
@@ -104,13 +104,13 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 			}
 		}
 		if carrier := late.CarrierOf(request); carrier != nil {
-			received, err := m.late.Receive(ctx, carrier.Terms)
+			received, err := m.late.Receive(ctx, carrier.Validity)
 			if err != nil {
 				return nil, err
 			}
 			defer received()
 			var end func()
-			ctx, end = m.late.WithStop(ctx, carrier.Terms)
+			ctx, end = m.late.WithStop(ctx, carrier.Validity)
 			defer end()
 		}
 		if string(method) == string(wire.Check) { // It takes as long as its audit, and bounds its own waits.
@@ -136,15 +136,15 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 }
 
 func (l *leader) check(ctx context.Context, _ *rpc.None) (*wire.CheckReply, error) {
-	return checker.Run(ctx, l.roster, l.assigner, l.keeper, l.time)
+	return checker.Run(ctx, l.serverMgr, l.assigner, l.replicationMgr, l.time)
 }
 
 func (l *leader) forgetStore(ctx context.Context, request *wire.NodeName) (*rpc.None, error) {
-	return nil, l.keeper.Forget(ctx, request.Name)
+	return nil, l.replicationMgr.Forget(ctx, request.Name)
 }
 
 func (l *leader) forgetDisk(ctx context.Context, request *wire.NodeName) (*rpc.None, error) {
-	return nil, l.keeper.ForgetDisk(ctx, request.Name)
+	return nil, l.replicationMgr.ForgetDisk(ctx, request.Name)
 }
 
 // confirmRecovery never claims the bucket: a copy of a cluster is asked for this too, and it may be given twice.

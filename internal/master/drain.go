@@ -19,7 +19,7 @@ import (
 // tablets and volumes do the rest, under whichever master leads.
 func (l *leader) drain(ctx context.Context, request *wire.DrainRequest) (*wire.Drainage, error) {
 	name, isStore := request.Name, l.Files.View().Node(request.Name) != nil
-	marked := l.roster.Draining(name)
+	marked := l.serverMgr.Draining(name)
 	if !marked {
 		if err := l.canSpare(name, isStore); err != nil && (!request.Cancel || errs.Is(err, errs.NotFound)) {
 			return nil, err
@@ -34,11 +34,11 @@ func (l *leader) drain(ctx context.Context, request *wire.DrainRequest) (*wire.D
 	var left wire.Drainage
 	if isStore && !request.Cancel {
 		var err error
-		if left, err = l.keeper.Held(ctx, name); err != nil {
+		if left, err = l.replicationMgr.Held(ctx, name); err != nil {
 			return nil, err
 		}
 	}
-	for _, m := range l.roster.All() {
+	for _, m := range l.serverMgr.All() {
 		if report := m.Report(); m.Name == name && report != nil {
 			left.Tablets += report.Load.Tablets + int(m.Incoming.Load())
 		} else if m.Name == name {
@@ -61,10 +61,10 @@ func (l *leader) drain(ctx context.Context, request *wire.DrainRequest) (*wire.D
 func (l *leader) canSpare(name string, isStore bool) error {
 	switch {
 	case isStore:
-		return l.keeper.CanSpare(name)
-	case !slices.ContainsFunc(l.roster.All(), func(m *servermgr.Member) bool { return m.Name == name }):
+		return l.replicationMgr.CanSpare(name)
+	case !slices.ContainsFunc(l.serverMgr.All(), func(m *servermgr.Member) bool { return m.Name == name }):
 		return errs.New(errs.NotFound, "no server or storage node is named %.128q: tern status --all lists them", name)
-	case !slices.ContainsFunc(l.roster.Willing(), func(m *servermgr.Member) bool { return m.Name != name && !l.roster.Draining(m.Name) }):
+	case !slices.ContainsFunc(l.serverMgr.Willing(), func(m *servermgr.Member) bool { return m.Name != name && !l.serverMgr.Draining(m.Name) }):
 		return errs.New(errs.Precondition, "no other server can take the tablets of %s: start one first", name)
 	}
 	return nil

@@ -8,7 +8,7 @@
 //
 // The loops are in the packages inside this one. From the bottom up: lead has what they
 // share; upgrade raises the cluster's version; clustertime keeps the time of day;
-// roster knows the servers, and buries the dead; cutoff finds those that are as good
+// server manager knows the servers, and fences the dead; partition finds those that are as good
 // as dead; assign gives tablets to servers, and balancer rearranges them; tables makes
 // and drops tables and backups; collector deletes files; and checker is tern check.
 package master
@@ -68,8 +68,8 @@ const (
 	// blindFor is how long a master that has resigned for being cut off stands aside at every election. So the next
 	// leader is one that has not been tried.
 	blindFor = 5 * time.Minute
-	// markPatience is how long a store that is away may hold up a master's start.
-	markPatience = 2 * time.Second
+	// markTimeout is how long a store that is away may hold up a master's start.
+	markTimeout = 2 * time.Second
 	// timelineCheckEvery is how long a master that has been replaced may keep clients from its successor.
 	timelineCheckEvery = time.Second
 )
@@ -126,15 +126,15 @@ type leader struct {
 	resign context.CancelCauseFunc
 	began  time.Time
 
-	upgrade   *upgrade.Monitor
-	time      *clustertime.Service
-	roster    *servermgr.Roster
-	assigner  *assign.Assigner
-	balancer  *balancer.Balancer
-	tables    *tables.Manager
-	keeper    *replication.Keeper
-	collector *filegc.Collector
-	watcher   *monitor.Watcher
+	upgrade        *upgrade.Monitor
+	time           *clustertime.Service
+	serverMgr      *servermgr.Manager
+	assigner       *assign.Assigner
+	balancer       *balancer.Balancer
+	tables         *tables.Manager
+	replicationMgr *replication.Manager
+	collector      *filegc.Collector
+	watcher        *monitor.Watcher
 
 	settingsTurn chan struct{}             // Held, by sending, for a call to etcd about them.
 	allServed    atomic.Pointer[time.Time] // When a status last found no tablet unserved.
@@ -271,7 +271,7 @@ func (m *master) adoptBucket(ctx context.Context) error {
 // refuseSharedBucket keeps a copy of a cluster from starting, if the store answers.
 // If not, the collector still asks before it deletes anything there.
 func (m *master) refuseSharedBucket(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, markPatience)
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
 	if err := m.files.MarkBucket(ctx); errs.Is(err, errs.Precondition) {
 		return err
@@ -329,10 +329,10 @@ func (m *master) stand(ctx context.Context) error {
 
 // start sets the parts to work, each after those that it uses.
 func (l *leader) start(servers *registry.Mirror[registry.Server], drains *registry.Mirror[string]) {
-	l.roster = servermgr.Start(l.Term, servers, drains)
-	l.time.CountAsFenced(func(id ids.Incarnation) bool { return wal.OnlyInDoubt(l.roster.InDoubt(id)) })
+	l.serverMgr = servermgr.Start(l.Term, servers, drains)
+	l.time.CountAsFenced(func(id ids.Incarnation) bool { return wal.OnlyInDoubt(l.serverMgr.InDoubt(id)) })
 	l.time.RelayBy(func(id ids.Incarnation) string {
-		if m := l.roster.Find(id); m != nil {
+		if m := l.serverMgr.Find(id); m != nil {
 			if via := m.Via(); via != nil {
 				return via.Addr
 			}
@@ -340,22 +340,23 @@ func (l *leader) start(servers *registry.Mirror[registry.Server], drains *regist
 		return ""
 	})
 	l.Go(func() {
-		if blind := partition.Watch(l.roster, l.master.Name); blind {
+		if blind := partition.Watch(l.serverMgr, l.master.Name); blind {
 			l.resign(errBlind)
 		}
 	})
-	l.assigner = assign.Start(l.Term, l.roster)
-	l.balancer = balancer.Start(l.Term, l.roster, l.assigner)
-	l.tables = tables.Start(l.Term, l.roster, l.assigner)
-	l.keeper = replication.New(l.AsLeader, l.Files, l.master.LostAfter, l.roster.Draining, l.Log)
-	l.Go(func() { l.keeper.Run(l.Ctx) })
-	l.collector = filegc.Start(l.Term, l.roster, l.keeper, filegc.Config{Pause: l.master.CollectEvery, Boot: l.master.boot(), Hold: l.master.BucketHold})
+	l.assigner = assign.Start(l.Term, l.serverMgr)
+	l.balancer = balancer.Start(l.Term, l.serverMgr, l.assigner)
+	l.tables = tables.Start(l.Term, l.serverMgr, l.assigner)
+	l.replicationMgr = replication.New(l.AsLeader, l.Files, l.master.LostAfter, l.serverMgr.Draining, l.Log)
+	l.Go(func() { l.replicationMgr.Run(l.Ctx) })
+	l.collector = filegc.Start(l.Term, l.serverMgr, l.replicationMgr,
+		filegc.Config{Pause: l.master.CollectEvery, Boot: l.master.boot(), Hold: l.master.BucketHold})
 	l.Repeat("reading the settings", settingsEvery, l.readSettings)
 
 	l.allServed.Store(new(time.Now()))
 	l.watcher = monitor.New(monitor.Config{
 		Term: l.AsLeader, Pool: l.Pool, Catalog: l.Catalog, Servers: servers.All, Events: &l.master.events, Log: l.Log,
-		Status: func(ctx context.Context) (*wire.Status, error) { return l.statusWith(ctx, l.keeper.Glance) },
+		Status: func(ctx context.Context) (*wire.Status, error) { return l.statusWith(ctx, l.replicationMgr.Glance) },
 	})
 	l.Go(func() { l.watcher.Run(l.Ctx, l.Note) })
 }

@@ -22,7 +22,7 @@ func (m *master) export(calls *rpc.Server) {
 	metrics.AtScrape(m.Metrics, func(report metrics.Report) {
 		l := m.leading.Load()
 		if report("tern_master_leading", "1 on the master that leads.", metrics.Flag(l != nil)); l != nil {
-			report("tern_master_fences_total", "Servers fenced in this term that had not been told to stop.", float64(l.roster.Deaths()))
+			report("tern_master_fences_total", "Servers fenced in this term that had not been told to stop.", float64(l.serverMgr.Deaths()))
 			report("tern_cluster_unserved_seconds", "Since every tablet was last seen to be served.", l.unservedFor().Seconds())
 			l.watcher.Measure(report)
 			l.time.Measure(report)
@@ -31,7 +31,7 @@ func (m *master) export(calls *rpc.Server) {
 }
 
 func (l *leader) status(ctx context.Context, _ *rpc.None) (*wire.Status, error) {
-	return l.statusWith(ctx, func(s *wire.Status) { l.keeper.Status(ctx, s) })
+	return l.statusWith(ctx, func(s *wire.Status) { l.replicationMgr.Status(ctx, s) })
 }
 
 func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (*wire.Status, error) {
@@ -96,20 +96,20 @@ func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (
 	if why := l.Catalog.Overdue(); why != nil { // Without its rows, no lost file and no unserved tablet is known.
 		s.Need(fmt.Sprintf("a part of the catalog has not been readable for over a minute (%.300q): tern check says more", why))
 	}
-	l.roster.NoteTroubles(s)
+	l.serverMgr.NoteTroubles(s)
 	return s, nil
 }
 
 func (l *leader) addServers(s *wire.Status) {
 	roots := l.Catalog.Roots()
 	for _, root := range roots {
-		if m := l.roster.Find(root.Owner.Incarnation); m == nil || !m.Answering() {
+		if m := l.serverMgr.Find(root.Owner.Incarnation); m == nil || !m.Answering() {
 			s.Unserved++
 		}
 	}
-	s.Tablets = max(l.roster.Tablets()-len(roots)+s.Unserved, 0) + l.assigner.Orphans()
+	s.Tablets = max(l.serverMgr.Tablets()-len(roots)+s.Unserved, 0) + l.assigner.Orphans()
 	var incoming int64
-	for _, m := range l.roster.All() {
+	for _, m := range l.serverMgr.All() {
 		incoming += m.Incoming.Load()
 		if report := m.Report(); report != nil {
 			s.Servers = append(s.Servers, wire.ServerStatus{Name: m.Name, Addr: m.Addr, Load: report.Load})
@@ -121,7 +121,7 @@ func (l *leader) addServers(s *wire.Status) {
 	if len(s.Servers) == 0 {
 		s.Need("no table server is running, unless one waits for storage nodes: start one")
 	}
-	s.Need(l.roster.Missed()...)
+	s.Need(l.serverMgr.Missed()...)
 	if s.Unserved == 0 {
 		l.allServed.Store(new(time.Now()))
 	} else if l.unservedFor() > longestRecovery {

@@ -30,8 +30,8 @@ type Pool struct {
 	reaper *time.Timer           // Set while there are idle connections.
 	closed bool
 
-	tunnels func() []string    // Nil unless SetTunnels has been called.
-	detours map[string]*detour // By address.
+	tunnels     func() []string        // Nil unless SetTunnels has been called.
+	proxyRoutes map[string]*proxyRoute // By address.
 }
 
 type idleConn struct {

@@ -50,7 +50,7 @@ type ending struct {
 }
 
 var (
-	errOvertaken   = errs.New(errs.Busy, "the call was held up on its way, and has been called off: try again")
+	errOvertaken   = errs.New(errs.Busy, "the call was held up on its way, and has been cancelled: try again")
 	errAnswerStuck = errs.New(errs.Busy, "the answer is held up on its way: try again")
 
 	stuckPayload = codec.Marshal(errs.From(errAnswerStuck))
@@ -59,7 +59,7 @@ var (
 // record is what a session lets others know of its calls.
 type record struct {
 	label string // Empty if there is none. Only the session uses it.
-	// claimed is the number of the latest call that has come or been called off. Whoever
+	// claimed is the number of the latest call that has come or been cancelled. Whoever
 	// raises it to a call's number decides which, once and for all.
 	claimed atomic.Int64
 	last    atomic.Pointer[ending] // Kept only if there is a label.

@@ -77,8 +77,8 @@ func (s *session) splice(far net.Conn) {
 	<-done
 }
 
-// detour is what a pool knows of an address that it has failed to dial. Pool.mu guards it.
-type detour struct {
+// proxyRoute is what a pool knows of an address that it has failed to dial. Pool.mu guards it.
+type proxyRoute struct {
 	via      string    // The node that tunnels, or empty.
 	due      time.Time // When to look for a tunnel or, if there is one, to try without it.
 	attempts int
@@ -90,21 +90,21 @@ type detour struct {
 func (p *Pool) SetTunnels(nodes func() []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.tunnels, p.detours = nodes, map[string]*detour{}
+	p.tunnels, p.proxyRoutes = nodes, map[string]*proxyRoute{}
 }
 
 // Misses reports whether the pool has tunnels, and has lately failed to dial an address directly.
 func (p *Pool) Misses(addr string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.detours[addr] != nil
+	return p.proxyRoutes[addr] != nil
 }
 
 // dial goes through a tunnel if it knows one.
 func (p *Pool) dial(ctx context.Context, addr string) (c *conn, err error) {
 	var via string
 	p.mu.Lock()
-	if d := p.detours[addr]; d != nil {
+	if d := p.proxyRoutes[addr]; d != nil {
 		via = d.via
 		p.lookIfDue(addr, d)
 	}
@@ -121,13 +121,13 @@ func (p *Pool) dial(ctx context.Context, addr string) (c *conn, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	reached := err == nil || errs.Is(err, errs.Unauthenticated)
-	switch d := p.detours[addr]; {
+	switch d := p.proxyRoutes[addr]; {
 	case p.tunnels == nil:
 	case via == "" && reached:
-		delete(p.detours, addr)
+		delete(p.proxyRoutes, addr)
 	case via == "" && d == nil:
-		maps.DeleteFunc(p.detours, func(_ string, old *detour) bool { return time.Since(old.due) > 2*tunnelLife })
-		p.detours[addr] = &detour{due: time.Now().Add(tunnelAfter)}
+		maps.DeleteFunc(p.proxyRoutes, func(_ string, old *proxyRoute) bool { return time.Since(old.due) > 2*tunnelLife })
+		p.proxyRoutes[addr] = &proxyRoute{due: time.Now().Add(tunnelAfter)}
 	case via != "" && !reached && d != nil && d.via == via:
 		d.via, d.due = "", time.Now()
 	}
@@ -135,7 +135,7 @@ func (p *Pool) dial(ctx context.Context, addr string) (c *conn, err error) {
 }
 
 // lookIfDue tries another way to an address, in the background. It needs p.mu.
-func (p *Pool) lookIfDue(addr string, d *detour) {
+func (p *Pool) lookIfDue(addr string, d *proxyRoute) {
 	if d.looking || time.Now().Before(d.due) {
 		return
 	}
@@ -162,7 +162,7 @@ func (p *Pool) lookIfDue(addr string, d *detour) {
 		case c == nil:
 			d.attempts++
 		case tunnelled:
-			delete(p.detours, addr)
+			delete(p.proxyRoutes, addr)
 		default:
 			d.via, d.attempts = via, 0
 		}

@@ -65,7 +65,7 @@ func (s *server) locateInBulk(ctx context.Context, request *wire.LocateRequest, 
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := in.lanes[ids.CatalogLane].Snapshot(ids.Catalog, request.CatalogKey(), false)
+	snapshot, err := in.groups[ids.CatalogGroup].Snapshot(ids.Catalog, request.CatalogKey(), false)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +126,7 @@ func (s *server) walk(ctx context.Context, from *wire.LocateRequest, visit func(
 		return err
 	}
 	key := from.CatalogKey()
-	snapshot, err := in.lanes[ids.CatalogLane].Snapshot(ids.Catalog, key, from.Before)
+	snapshot, err := in.groups[ids.CatalogGroup].Snapshot(ids.Catalog, key, from.Before)
 	if err != nil {
 		return err
 	}
@@ -191,7 +191,7 @@ func (s *server) swap(ctx context.Context, changes *[]catalog.Change) (*[]catalo
 			rows, seen[string(edit.Key)] = append(rows, edit.Key), true
 		}
 	}
-	tx := in.lanes[ids.CatalogLane].NewTxn(ids.Catalog)
+	tx := in.groups[ids.CatalogGroup].NewTxn(ids.Catalog)
 	defer tx.Close()
 	if err := tx.Lock(ctx, rows...); err != nil {
 		return nil, err

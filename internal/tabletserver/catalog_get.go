@@ -22,7 +22,7 @@ func (s *server) getRows(ctx context.Context, request *[][]byte) (*[][]byte, err
 	if len(wanted) == 0 || !slices.IsSortedFunc(wanted, bytes.Compare) {
 		return nil, errs.New(errs.Invalid, "malformed request: the keys are missing, or out of order")
 	}
-	snapshot, err := in.lanes[ids.CatalogLane].Snapshot(ids.Catalog, wanted[0], false)
+	snapshot, err := in.groups[ids.CatalogGroup].Snapshot(ids.Catalog, wanted[0], false)
 	if err != nil {
 		return nil, err
 	}

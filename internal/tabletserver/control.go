@@ -33,25 +33,25 @@ func (s *server) handleControl(calls *rpc.Server) {
 	handle(s, calls, control.Prepare, s.prepare)
 	handle(s, calls, control.Do, s.obey)
 	calls.WaitForNodes(string(control.Open), string(control.Do)) // Both commit to the catalog.
-	handle(s, calls, control.Elapsed, func(context.Context, *incarnation, *rpc.None) (*late.Reading, error) {
+	handle(s, calls, control.Elapsed, func(context.Context, *incarnation, *rpc.None) (*late.ClockSample, error) {
 		return new(s.late.Read()), nil
 	})
-	handle(s, calls, control.Renew, func(_ context.Context, _ *incarnation, renewal *late.Terms) (*rpc.None, error) {
+	handle(s, calls, control.Renew, func(_ context.Context, _ *incarnation, renewal *late.Validity) (*rpc.None, error) {
 		return nil, s.late.Renew(renewal)
 	})
 	handle(s, calls, control.Close, func(ctx context.Context, in *incarnation, _ *rpc.None) (*rpc.None, error) {
 		return nil, in.closed.learn(ctx, false)
 	})
 	handle(s, calls, control.Discard, func(_ context.Context, in *incarnation, table *ids.Table) (*rpc.None, error) {
-		return nil, in.lanes[ids.DataLane].Discard(*table)
+		return nil, in.groups[ids.DataGroup].Discard(*table)
 	})
 	handle(s, calls, control.ExpireLog, func(_ context.Context, in *incarnation, _ *rpc.None) (*rpc.None, error) {
-		in.lanes[ids.DataLane].ExpireLog()
+		in.groups[ids.DataGroup].ExpireLog()
 		return nil, nil
 	})
-	handle(s, calls, control.Vacate, func(_ context.Context, in *incarnation, sparse *[]compaction.Sparse) (*rpc.None, error) {
-		for _, l := range in.lanes {
-			l.Vacate(*sparse)
+	handle(s, calls, control.RewriteSparse, func(_ context.Context, in *incarnation, sparse *[]compaction.Sparse) (*rpc.None, error) {
+		for _, tg := range in.groups {
+			tg.RewriteSparse(*sparse)
 		}
 		return nil, nil
 	})
@@ -62,24 +62,24 @@ func (s *server) handleControl(calls *rpc.Server) {
 		return nil, wal.Seal(ctx, s.Registry, s.files, *dead)
 	})
 	handle(s, calls, control.Held, func(_ context.Context, in *incarnation, within *[]keys.Range) (*[]catalog.Row, error) {
-		return new(in.lanes[ids.DataLane].Rows(*within)), nil
+		return new(in.groups[ids.DataGroup].Rows(*within)), nil
 	})
 	handle(s, calls, control.LogRows, func(ctx context.Context, in *incarnation, _ *rpc.None) (*rpc.None, error) {
-		return nil, in.lanes[ids.DataLane].LogRows(ctx)
+		return nil, in.groups[ids.DataGroup].LogRows(ctx)
 	})
 	handle(s, calls, control.Writing, writing)
 	handle(s, calls, control.InUse, func(_ context.Context, in *incarnation, _ *rpc.None) (*[]ids.File, error) {
-		return new(append(in.lanes[ids.DataLane].Env.InUse(), in.lanes[ids.CatalogLane].Env.InUse()...)), nil
+		return new(append(in.groups[ids.DataGroup].Env.InUse(), in.groups[ids.CatalogGroup].Env.InUse()...)), nil
 	})
 	replay.Fetch.Handle(calls, func(ctx context.Context, request *replay.Request, peer *rpc.Peer) error {
-		worker, err := s.replayWorker(request.Lane)
+		worker, err := s.replayWorker(request.Group)
 		if err != nil {
 			return err
 		}
 		return worker.Serve(ctx, request, peer)
 	})
 	replay.Attend.Handle(calls, func(ctx context.Context, request *replay.Request) (*rpc.None, error) {
-		worker, err := s.replayWorker(request.Lane)
+		worker, err := s.replayWorker(request.Group)
 		if err != nil {
 			return nil, err
 		}
@@ -87,15 +87,15 @@ func (s *server) handleControl(calls *rpc.Server) {
 	})
 }
 
-func (s *server) replayWorker(lane ids.Lane) (*replay.Worker, error) {
+func (s *server) replayWorker(group ids.TabletGroup) (*replay.Worker, error) {
 	in, err := s.incarnation()
 	if err != nil {
 		return nil, err
 	}
-	if int(lane) >= len(in.lanes) {
-		return nil, errs.New(errs.Invalid, "malformed request: there is no lane %d", lane)
+	if int(group) >= len(in.groups) {
+		return nil, errs.New(errs.Invalid, "malformed request: there is no tablet group %d", group)
 	}
-	return in.lanes[lane].Replay, nil
+	return in.groups[group].Replay, nil
 }
 
 // handle answers a method on behalf of the incarnation that it is addressed to.
@@ -124,14 +124,14 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 		s.version.Store(int64(request.Version))
 	}
 	advice := tabletgroup.Advice{Settings: request.Settings, MeanLoad: request.MeanLoad}
-	data := in.lanes[ids.DataLane]
+	data := in.groups[ids.DataGroup]
 	data.Advise(advice)
 	// Everything else waits for the catalog, so nothing may hold it back.
 	advice.Pushback, advice.CompactionBytesPerS = false, 0
 	advice.TabletBytes = min(advice.TabletBytes/catalogTabletsPerTablet, maxCatalogTabletBytes)
 	// Its load comes in bursts, and its cuts last as long as their tables, so they split only for size.
 	advice.MeanLoad = math.Inf(1)
-	in.lanes[ids.CatalogLane].Advise(advice)
+	in.groups[ids.CatalogGroup].Advise(advice)
 
 	select {
 	case <-time.After(min(request.Hold, control.LongestHold)):
@@ -144,7 +144,7 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 		Elapsed: s.time.Elapsed(),
 		Time:    s.time.Standing(),
 		Leaving: s.leaving.Load(),
-		Notes:   slices.Concat(data.Notes(), in.lanes[ids.CatalogLane].Notes()),
+		Notes:   slices.Concat(data.Notes(), in.groups[ids.CatalogGroup].Notes()),
 		Cold:    data.SomeCold(),
 
 		Releases: in.releases.Load(),
@@ -180,7 +180,7 @@ func (s *server) open(ctx context.Context, in *incarnation, request *control.Ope
 	for _, table := range request.Tables {
 		tables[table.ID] = table
 	}
-	lane, err := s.completeOpen(ctx, request, tables)
+	group, err := s.completeOpen(ctx, request, tables)
 	if err != nil {
 		return nil, err
 	}
@@ -199,17 +199,17 @@ func (s *server) open(ctx context.Context, in *incarnation, request *control.Ope
 	if s.time.Standing().Run-request.Watermark.Run > watermarkStale.Microseconds() { // See tabletgroup.Config.RefreshTime.
 		s.refreshWatermark(ctx)
 	}
-	return nil, in.lanes[lane].Open(request.Rows, tables, request.Plan, request.Heir)
+	return nil, in.groups[group].Open(request.Rows, tables, request.Plan, request.WorkerIndex)
 }
 
-// completeOpen reads the rows of which a request has only the outlines, checks the request, and returns the lane of its tablets.
-func (s *server) completeOpen(ctx context.Context, request *control.OpenRequest, tables map[ids.Table]schema.Table) (lane ids.Lane, err error) {
+// completeOpen reads the rows of which a request has only the outlines, checks the request, and returns the tablet group of its tablets.
+func (s *server) completeOpen(ctx context.Context, request *control.OpenRequest, tables map[ids.Table]schema.Table) (group ids.TabletGroup, err error) {
 	malformed := errs.New(errs.Invalid, "malformed request to open tablets")
 	switch {
 	case len(request.Rows) > 0:
-		lane = request.Rows[0].Table.Lane()
+		group = request.Rows[0].Table.Group()
 	case len(request.Outlines) > 0:
-		lane = request.Outlines[0].Table.Lane()
+		group = request.Outlines[0].Table.Group()
 		if request.Rows, err = s.catalog.Complete(ctx, request.Outlines); err != nil {
 			return 0, err
 		}
@@ -219,12 +219,12 @@ func (s *server) completeOpen(ctx context.Context, request *control.OpenRequest,
 	plan := request.Plan
 	unfit := func(row catalog.Row) bool {
 		return tables[row.Table].Version == 0 || !row.Valid() || !row.Contents.Valid() ||
-			row.Table.Lane() != lane || (row.Replay.Writer != 0) != (plan != nil)
+			row.Table.Group() != group || (row.Replay.Writer != 0) != (plan != nil)
 	}
-	if slices.ContainsFunc(request.Rows, unfit) || plan != nil && !plan.Valid(request.Heir) {
+	if slices.ContainsFunc(request.Rows, unfit) || plan != nil && !plan.Valid(request.WorkerIndex) {
 		return 0, malformed
 	}
-	return lane, nil
+	return group, nil
 }
 
 func (s *server) obey(ctx context.Context, in *incarnation, order *control.Order) (*control.OrderReply, error) {
@@ -237,7 +237,7 @@ func (s *server) obey(ctx context.Context, in *incarnation, order *control.Order
 
 func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.Order) ([]int, error) {
 	tablets := order.Tablets
-	l := in.lanes[tablets[0].Table.Lane()]
+	tg := in.groups[tablets[0].Table.Group()]
 	all := func(done bool, err error) ([]int, error) {
 		if !done {
 			return nil, err
@@ -246,30 +246,30 @@ func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.O
 	}
 	switch {
 	case order.Verb == control.Probe:
-		return l.Probe(tablets)
+		return tg.Probe(tablets)
 	case order.Verb == control.Cold:
-		return l.Cold(tablets), nil
+		return tg.Cold(tablets), nil
 	case order.Verb == control.Flush:
-		return l.FlushSome(ctx, tablets)
+		return tg.FlushSome(ctx, tablets)
 	case order.Verb == control.Compact:
-		if tablets[0].Table == ids.Catalog { // control.ExpireLog is for the other lane.
-			defer l.ExpireLog()
+		if tablets[0].Table == ids.Catalog { // control.ExpireLog is for the other tablet group.
+			defer tg.ExpireLog()
 		}
-		return l.Compact(ctx, tablets)
+		return tg.Compact(ctx, tablets)
 	case order.Verb == control.Alter:
-		return l.Alter(ctx, tablets, order.Table)
+		return tg.Alter(ctx, tablets, order.Table)
 	case order.Verb == control.DropRows:
-		return l.DropRows(ctx, tablets, order.Range, order.Ticket, order.Terms)
-	case order.Verb == control.CallOff:
-		return l.CallOffDrops(ctx, tablets, order.Ticket)
+		return tg.DropRows(ctx, tablets, order.Range, order.Ticket, order.Validity)
+	case order.Verb == control.Cancel:
+		return tg.CancelDrops(ctx, tablets, order.Ticket)
 	case order.Verb == control.Release && order.Direct:
-		return s.handOverTo(in, l, order)
+		return s.handOverTo(in, tg, order)
 	case order.Verb == control.Release:
-		return release(ctx, in, l, order)
+		return release(ctx, in, tg, order)
 	case order.Verb == control.Split && len(tablets) == 1:
-		return all(l.Split(ctx, tablets[0], order.Keys))
+		return all(tg.Split(ctx, tablets[0], order.Keys))
 	case order.Verb == control.Merge && len(tablets) == 2:
-		return all(l.Merge(tablets[0], tablets[1]))
+		return all(tg.Merge(tablets[0], tablets[1]))
 	}
 	return nil, errs.New(errs.Invalid, "malformed order: verb %d for %d tablets", order.Verb, len(tablets))
 }

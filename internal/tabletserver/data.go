@@ -50,8 +50,8 @@ func (s *server) handleData(calls *rpc.Server) {
 	calls.Supervise(superviseAfter, string(wire.Read), string(wire.Reduce), string(wire.ReadBackup), string(wire.CheckAndMutate), string(wire.Modify))
 }
 
-// dataLane keeps clients out of the catalog.
-func (s *server) dataLane(table ids.Table) (*tabletgroup.Lane, error) {
+// dataGroup keeps clients out of the catalog.
+func (s *server) dataGroup(table ids.Table) (*tabletgroup.Group, error) {
 	if table == ids.Catalog {
 		return nil, errs.New(errs.Invalid, "the catalog is not for clients to read or write")
 	}
@@ -59,20 +59,20 @@ func (s *server) dataLane(table ids.Table) (*tabletgroup.Lane, error) {
 	if err != nil {
 		return nil, err
 	}
-	return in.lanes[ids.DataLane], nil
+	return in.groups[ids.DataGroup], nil
 }
 
 func (s *server) write(ctx context.Context, request *wire.WriteRequest) (*wire.WriteReply, error) {
-	l, err := s.dataLane(request.Table)
+	tg, err := s.dataGroup(request.Table)
 	if err != nil {
 		return nil, err
 	}
-	received, err := s.late.Receive(ctx, request.Terms)
+	received, err := s.late.Receive(ctx, request.Validity)
 	if err != nil {
 		return nil, err
 	}
 	defer received()
-	return l.Write(s.files.Rationed(ctx), request)
+	return tg.Write(s.files.WithBucketLimit(ctx), request)
 }
 
 func (s *server) checkAndMutate(ctx context.Context, request *wire.CheckAndMutateRequest) (*wire.CheckAndMutateReply, error) {
@@ -84,9 +84,9 @@ func (s *server) checkAndMutate(ctx context.Context, request *wire.CheckAndMutat
 	if n := max(len(request.Then), len(request.Else)); n == 0 || n > cell.MaxMutations {
 		return nil, errs.New(errs.Invalid, "a conditional write needs 1 to %d mutations, and has %d", cell.MaxMutations, n)
 	}
-	ctx, reply := s.files.Rationed(ctx), new(wire.CheckAndMutateReply)
+	ctx, reply := s.files.WithBucketLimit(ctx), new(wire.CheckAndMutateReply)
 	fingerprint := fingerprintOf(request.Predicate, request.Then, request.Else)
-	return reply, s.updateRow(ctx, request.Table, request.Row, request.Terms, fingerprint, &reply.Logged, func(row tabletgroup.Row) (_ []cell.Cell, err error) {
+	return reply, s.updateRow(ctx, request.Table, request.Row, request.Validity, fingerprint, &reply.Logged, func(row tabletgroup.Row) (_ []cell.Cell, err error) {
 		for _, branch := range [][]cell.Cell{request.Then, request.Else} {
 			for i := range branch {
 				branch[i].Row = request.Row
@@ -108,9 +108,9 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 	if n := len(request.Steps); n == 0 || n > cell.MaxMutations {
 		return nil, errs.New(errs.Invalid, "give 1 to %d increments or appends, not %d", cell.MaxMutations, n)
 	}
-	ctx, reply := s.files.Rationed(ctx), new(wire.ModifyReply)
+	ctx, reply := s.files.WithBucketLimit(ctx), new(wire.ModifyReply)
 	fingerprint := fingerprintOf(request.Steps)
-	err := s.updateRow(ctx, request.Table, request.Row, request.Terms, fingerprint, &reply.Logged, func(row tabletgroup.Row) (_ []cell.Cell, err error) {
+	err := s.updateRow(ctx, request.Table, request.Row, request.Validity, fingerprint, &reply.Logged, func(row tabletgroup.Row) (_ []cell.Cell, err error) {
 		cells := row.Cells(ctx, update.Modified(request.Steps))
 		defer cells.Close()
 		reply.Cells, err = update.Modify(cells, request.Row, request.Steps, row.Now(), charge.Of(ctx))
@@ -129,22 +129,22 @@ func fingerprintOf(parts ...any) rowlock.Fingerprint {
 
 // updateRow writes what decide makes of a row, with no other write in between. It sets logged to its place in the log.
 func (s *server) updateRow(
-	ctx context.Context, table ids.Table, key []byte, terms *late.Terms, fingerprint rowlock.Fingerprint,
+	ctx context.Context, table ids.Table, key []byte, validity *late.Validity, fingerprint rowlock.Fingerprint,
 	logged *wire.LogMark, decide func(tabletgroup.Row) ([]cell.Cell, error),
 ) error {
 	if err := schema.CheckRowKey(key); err != nil {
 		return err
 	}
-	l, err := s.dataLane(table)
+	tg, err := s.dataGroup(table)
 	if err != nil {
 		return err
 	}
-	received, err := s.late.Receive(ctx, terms)
+	received, err := s.late.Receive(ctx, validity)
 	if err != nil {
 		return err
 	}
 	defer received()
-	tx, end, err := l.Update(ctx, table, key, terms, fingerprint)
+	tx, end, err := tg.Update(ctx, table, key, validity, fingerprint)
 	slowlog.Of(ctx).Spent("row lock")
 	if err != nil {
 		return err
@@ -172,7 +172,7 @@ func (s *server) updateRow(
 }
 
 func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.Peer) error {
-	l, err := s.dataLane(request.Table)
+	tg, err := s.dataGroup(request.Table)
 	if err != nil {
 		return err
 	}
@@ -188,14 +188,14 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 	if request.Reverse {
 		first = request.Ranges[len(request.Ranges)-1].End
 	}
-	snapshot, err := l.Snapshot(request.Table, first, request.Reverse)
+	snapshot, err := tg.Snapshot(request.Table, first, request.Reverse)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	logged := wire.LogMark{Writer: l.Owner.Incarnation, Position: l.Log.Durable()}
+	logged := wire.LogMark{Writer: tg.Owner.Incarnation, Position: tg.Log.Durable()}
 	options := tablet.ScanOptions{Reverse: request.Reverse, Once: request.Once, Wanted: request.Filter.Bounds()}
-	cells := snapshot.Scan(s.files.Rationed(ctx), request.Ranges, options)
+	cells := snapshot.Scan(s.files.WithBucketLimit(ctx), request.Ranges, options)
 	defer cells.Close()
 	scratch := peer.Buffer(scanreply.ScratchBytes)
 	trace := slowlog.Of(ctx)
@@ -237,5 +237,5 @@ func (s *server) unflushed(_ context.Context, request *wire.UnflushedRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return new(in.lanes[ids.DataLane].Unflushed(request.Table)), nil
+	return new(in.groups[ids.DataGroup].Unflushed(request.Table)), nil
 }

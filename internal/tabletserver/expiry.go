@@ -69,24 +69,24 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 	heard := func(next clock.Record) int64 { return roll.heard(ctx, s, next) }
 	standBy := watermarkStale/3 + rand.N(watermarkStandBy)
 	for ctx.Err() == nil {
-		newest, patience := s.newestWatermark(), watermarkStale+standBy
+		newest, timeout := s.newestWatermark(), watermarkStale+standBy
 		if roots := s.catalog.Roots(); len(roots) > 0 && roots[0].Owner == in.owner || s.time.Superseded() {
-			patience = watermarkStale
+			timeout = watermarkStale
 		} else if newest.Revision == mine {
-			patience = watermarkStale + watermarkStale/10
+			timeout = watermarkStale + watermarkStale/10
 		}
 		if _, late := s.time.Late(); newest.Revision == 0 {
 			_ = backoff.Sleep(ctx, watermarkStale)
 			continue
-		} else if late < patience && !s.time.Stale() {
-			_ = backoff.Sleep(ctx, min(patience-late, watermarkStale))
+		} else if late < timeout && !s.time.Stale() {
+			_ = backoff.Sleep(ctx, min(timeout-late, watermarkStale))
 			continue
 		}
 		call, cancel := context.WithTimeout(ctx, watermarkStandBy)
 		mine = s.advanceWatermark(call, in, &yielding, heard)
 		cancel()
 		if mine == 0 {
-			_ = backoff.Sleep(ctx, patience/3)
+			_ = backoff.Sleep(ctx, timeout/3)
 		}
 	}
 }

@@ -16,13 +16,13 @@ import (
 )
 
 // handOverTo sees tablets to their next server, even if the master has gone.
-func (s *server) handOverTo(in *incarnation, l *tabletgroup.Lane, order *control.Order) (moved []int, _ error) {
+func (s *server) handOverTo(in *incarnation, tg *tabletgroup.Group, order *control.Order) (moved []int, _ error) {
 	to := order.To
 	in.receivers.add(to.Incarnation)
 	defer in.receivers.remove(to.Incarnation)
 	end := s.gone.begin(order.Tablets, to)
 	defer func() { end(moved) }()
-	return l.HandOver(order.Tablets, tabletgroup.Receiver{
+	return tg.HandOver(order.Tablets, tabletgroup.Receiver{
 		Table:   order.Table,
 		Prepare: func(ctx context.Context) error { return control.CallPrepare(ctx, s.Pool, to, order.Tablets[0]) },
 		Open: func(ctx context.Context, rows []catalog.Row) error {
@@ -39,8 +39,8 @@ func (s *server) handOverTo(in *incarnation, l *tabletgroup.Lane, order *control
 }
 
 // release leaves tablets with no owner.
-func release(ctx context.Context, in *incarnation, l *tabletgroup.Lane, order *control.Order) ([]int, error) {
-	done, err := l.Release(ctx, order.Tablets, order.Optional)
+func release(ctx context.Context, in *incarnation, tg *tabletgroup.Group, order *control.Order) ([]int, error) {
+	done, err := tg.Release(ctx, order.Tablets, order.Optional)
 	if len(done) > 0 {
 		in.releases.Add(1)
 		in.released.Raise()
@@ -55,7 +55,7 @@ func (s *server) prepare(ctx context.Context, in *incarnation, at *wire.Location
 	if s.leaving.Load() {
 		return nil, errs.New(errs.NotServing, "%s is stopping", s.Name)
 	}
-	return nil, in.lanes[at.Table.Lane()].PrepareToOpen(ctx, *at)
+	return nil, in.groups[at.Table.Group()].PrepareToOpen(ctx, *at)
 }
 
 // receivers has the receiver of each handover that is running, for control.WritingReply. The zero value is ready.

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// The catalog's lane has budgets of its own. They are small because it is
+	// The catalog's tablet group has budgets of its own. They are small because it is
 	// recovered before anything else can be.
 	catalogBufferBytes = 64 << 20
 	catalogLogBytes    = 32 << 20
@@ -46,7 +46,7 @@ type incarnation struct {
 	ctx     context.Context // Ends when it does.
 	owner   wire.Owner
 	creator *files.Creator
-	lanes   [ids.Lanes]*tabletgroup.Lane
+	groups  [ids.TabletGroups]*tabletgroup.Group
 	opening atomic.Int32 // Calls to open tablets that are running.
 
 	admission admission
@@ -98,18 +98,18 @@ func (s *server) live(ctx context.Context, ready func()) error {
 		released:  notify.NewSignal(),
 	}
 	running.Go(func() { in.admission.declareIfUnused(ctx) })
-	for id := range ids.Lane(ids.Lanes) {
-		l, err := s.newLane(ctx, in, id, lease)
+	for id := range ids.TabletGroup(ids.TabletGroups) {
+		tg, err := s.newGroup(ctx, in, id, lease)
 		if err != nil {
 			return fmt.Errorf("opening a log: %w", err)
 		}
-		in.lanes[id] = l
-		running.Go(l.Run)
+		in.groups[id] = tg
+		running.Go(tg.Run)
 		running.Go(func() {
-			defer l.Log.Close()
+			defer tg.Log.Close()
 			select {
-			case <-l.Log.Done():
-				end(l.Log.Err())
+			case <-tg.Log.Done():
+				end(tg.Log.Err())
 			case <-ctx.Done():
 			}
 		})
@@ -117,7 +117,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 
 	running.Go(func() { s.keepWatermarkMoving(ctx, in) })
 
-	defer s.Standing.begin(joined.Incarnation, lease.Held)()
+	defer s.GatewayLease.begin(joined.Incarnation, lease.Held)()
 	s.current.Store(in)
 	defer s.current.Store(nil)
 	s.Log.Info("serving", "event", "server", "incarnation", joined.Incarnation)
@@ -126,44 +126,44 @@ func (s *server) live(ctx context.Context, ready func()) error {
 	return context.Cause(ctx)
 }
 
-func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, lease *registry.Lease) (*tabletgroup.Lane, error) {
+func (s *server) newGroup(ctx context.Context, in *incarnation, id ids.TabletGroup, lease *registry.Lease) (*tabletgroup.Group, error) {
 	c := tabletgroup.Config{
-		Owner:       in.owner,
-		Leased:      lease.Held,
-		Late:        s.late,
-		Closed:      in.closed.of,
-		Creator:     in.creator,
-		Catalog:     s.catalog,
-		Env:         tablet.NewEnv(s.cache, nil),
-		Clock:       s.time,
-		Version:     s.clusterVersion,
-		Logger:      s.Log,
-		BufferBytes: s.BufferBytes,
-		LogBytes:    s.LogBytes,
-		Workers:     min(max(runtime.GOMAXPROCS(0)/4, 2), 8),
+		Owner:         in.owner,
+		Leased:        lease.Held,
+		Late:          s.late,
+		Closed:        in.closed.of,
+		Creator:       in.creator,
+		Catalog:       s.catalog,
+		Env:           tablet.NewEnv(s.cache, nil),
+		Clock:         s.time,
+		Version:       s.clusterVersion,
+		Logger:        s.Log,
+		MemtableBytes: s.MemtableBytes,
+		LogBytes:      s.LogBytes,
+		Workers:       min(max(runtime.GOMAXPROCS(0)/4, 2), 8),
 	}
 	c.Env.Time, c.RefreshTime = s.time, s.refreshWatermark
 	c.Env.Memtables.PackBytes, c.Env.Memtables.Blocks = s.PackBytes, s.blockVersion
 	c.FlushCatalog = s.flushCatalog
 	c.Scheduler, c.Slow = s.Scheduler, &s.slow
-	if id == ids.CatalogLane {
+	if id == ids.CatalogGroup {
 		c.Scheduler = nil // Everything else waits for the catalog.
-		c.BufferBytes, c.LogBytes, c.Workers = catalogBufferBytes, catalogLogBytes, 2
-		c.Vital = true
+		c.MemtableBytes, c.LogBytes, c.Workers = catalogBufferBytes, catalogLogBytes, 2
+		c.System = true
 		c.Env.Fine = true // A swap decodes a block for each of its rows, and a recovery swaps every row twice.
 	}
 	c.Replay = replay.NewWorker(ctx, replay.Config{
-		Lane: id, Pool: s.Pool, Log: s.Log, Scheduler: c.Scheduler,
+		Group: id, Pool: s.Pool, Log: s.Log, Scheduler: c.Scheduler,
 		Read: func(ctx context.Context, segment wal.Segment, each func(ids.Position, []byte) error) error {
 			return s.readSegment(ctx, in, segment, each)
 		},
 		Now:       func() int64 { return s.time.Now().Micros },
-		PileBytes: c.BufferBytes / 2,
-		Cores:     max(min(runtime.GOMAXPROCS(0), maxReplayCores, int((s.BufferBytes+s.CacheBytes)/replayCoreBytes)), 2),
+		EditBytes: c.MemtableBytes / 2,
+		Cores:     max(min(runtime.GOMAXPROCS(0), maxReplayCores, int((s.MemtableBytes+s.CacheBytes)/replayCoreBytes)), 2),
 	})
 	var err error
 	c.Log, err = wal.Open(ctx, wal.Config{
-		Log:          ids.Log{Writer: in.owner.Incarnation, Lane: id},
+		Log:          ids.Log{Writer: in.owner.Incarnation, Group: id},
 		Files:        s.files,
 		Creator:      in.creator,
 		Registry:     s.Registry,
@@ -171,7 +171,7 @@ func (s *server) newLane(ctx context.Context, in *incarnation, id ids.Lane, leas
 		Logger:       s.Log,
 		Masters:      s.masters,
 		Filler:       replay.Filler(),
-		Prompt:       id == ids.CatalogLane,
+		Prompt:       id == ids.CatalogGroup,
 		Version:      s.clusterVersion,
 		Group:        s.logGroup,
 	})
@@ -201,12 +201,12 @@ func (s *server) readSegment(ctx context.Context, in *incarnation, segment wal.S
 	if err == nil {
 		return nil
 	}
-	now, _ := s.Registry.Segments(ctx, ids.Log{Writer: segment.File.Writer, Lane: segment.Lane}) // After an error the read is repeated.
+	now, _ := s.Registry.Segments(ctx, ids.Log{Writer: segment.File.Writer, Group: segment.Group}) // After an error the read is repeated.
 	if !slices.ContainsFunc(now, func(n wal.Segment) bool { return n.File == segment.File && n.GivenUp != 0 && n.GivenUp <= next }) {
 		return err
 	}
-	if segment.Lane == ids.CatalogLane { // The later segments have been given up too, and only a new plan says so.
-		in.lanes[ids.CatalogLane].Log.Close()
+	if segment.Group == ids.CatalogGroup { // The later segments have been given up too, and only a new plan says so.
+		in.groups[ids.CatalogGroup].Log.Close()
 		return err
 	}
 	return nil
@@ -222,7 +222,7 @@ func (s *server) incarnation() (*incarnation, error) {
 }
 
 func (in *incarnation) load() wire.Load {
-	a, b := in.lanes[ids.DataLane].Load(), in.lanes[ids.CatalogLane].Load()
+	a, b := in.groups[ids.DataGroup].Load(), in.groups[ids.CatalogGroup].Load()
 	return wire.Load{
 		Tablets:        a.Tablets + b.Tablets,
 		CatalogTablets: b.Tablets,

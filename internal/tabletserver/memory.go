@@ -9,9 +9,9 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 )
 
-// governMemory shrinks the cache and the data lane's memtables while the process is short of memory.
+// governMemory shrinks the cache and the data tablet group's memtables while the process is short of memory.
 func (s *server) governMemory(ctx context.Context) {
-	budgets := memorySizes{Memtables: s.BufferBytes, Cache: s.CacheBytes}
+	budgets := memorySizes{Memtables: s.MemtableBytes, Cache: s.CacheBytes}
 	warnings := rate.Sometimes{Interval: 10 * time.Minute}
 	memoryGovernor{
 		Budgets: budgets,
@@ -19,14 +19,14 @@ func (s *server) governMemory(ctx context.Context) {
 		Used: func() memorySizes {
 			used := memorySizes{Cache: s.cache.Bytes()}
 			if in := s.current.Load(); in != nil {
-				used.Memtables = in.lanes[ids.DataLane].Env.Memtables.Size().Memory
+				used.Memtables = in.groups[ids.DataGroup].Env.Memtables.Size().Memory
 			}
 			return used
 		},
 		Apply: func(allowed memorySizes) {
 			s.cache.SetLimit(allowed.Cache)
 			if in := s.current.Load(); in != nil {
-				in.lanes[ids.DataLane].LimitMemtables(allowed.Memtables)
+				in.groups[ids.DataGroup].LimitMemtables(allowed.Memtables)
 			}
 			if allowed != budgets {
 				warnings.Do(func() {

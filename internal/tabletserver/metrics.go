@@ -20,16 +20,16 @@ func (s *server) export(calls *rpc.Server) {
 		string(wire.RelayWrite), string(relay.Deliver), string(wire.Locate), string(catalog.List), string(catalog.Get), string(catalog.Swap), string(control.Open))
 	metrics.AtScrape(s.Metrics, s.measure)
 	handle(s, calls, control.TakePulse, func(_ context.Context, in *incarnation, mark *uint64) (*control.Pulse, error) {
-		p := &control.Pulse{Writes: timed.Times(string(wire.Write)), Reads: timed.Times(string(wire.Read)), Heat: tabletgroup.Heat(in.lanes[:]...)}
+		p := &control.Pulse{Writes: timed.Times(string(wire.Write)), Reads: timed.Times(string(wire.Read)), Heat: tabletgroup.Heat(in.groups[:]...)}
 		p.Writes.AddChange(metrics.Times{}, timed.Times(string(relay.Deliver)))
 		p.Events, p.Mark = s.events.Since(*mark, control.MaxEvents)
-		for _, l := range in.lanes {
-			p.Replays = append(p.Replays, l.Replay.Progress()...)
+		for _, tg := range in.groups {
+			p.Replays = append(p.Replays, tg.Replay.Progress()...)
 		}
 		return p, nil
 	})
 	handle(s, calls, control.Examine, func(_ context.Context, in *incarnation, at *wire.Location) (*wire.Condition, error) {
-		return in.lanes[at.Table.Lane()].Examine(at)
+		return in.groups[at.Table.Group()].Examine(at)
 	})
 }
 
@@ -48,7 +48,7 @@ func (s *server) measure(report metrics.Report) {
 	report("tern_server_bucket_bytes", "The part of the stored bytes that is in the bucket.", float64(l.BucketBytes))
 	report("tern_server_tiering_bytes", "Stored bytes that are due to move to or from the bucket.", float64(l.TieringBytes))
 	report("tern_server_buffer_bytes", "Memory for writes that are in no file.", float64(l.BufferBytes))
-	report("tern_server_buffer_limit_bytes", "The buffered bytes at which writes wait.", float64(s.BufferBytes))
+	report("tern_server_buffer_limit_bytes", "The buffered bytes at which writes wait.", float64(s.MemtableBytes))
 	report("tern_server_flushing", "1 while memtables are being written to files.", metrics.Flag(l.Flushing))
 	report("tern_server_log_bytes", "Log that a recovery would replay.", float64(l.LogBytes))
 	report("tern_server_log_limit_bytes", "The most log that a recovery should have to replay.", float64(s.LogBytes))

@@ -57,7 +57,7 @@ type reduction struct {
 var lastRows = sync.Pool{New: func() any { return new(reduce.FirstRows) }}
 
 func (s *server) reduce(ctx context.Context, request *wire.ReduceRequest) (*wire.ReduceReply, error) {
-	l, err := s.dataLane(request.Table)
+	tg, err := s.dataGroup(request.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -73,15 +73,15 @@ func (s *server) reduce(ctx context.Context, request *wire.ReduceRequest) (*wire
 	}
 	r.open = func(rows keys.Range) (*tabletgroup.Snapshot, error) {
 		if r.options.Reverse {
-			return l.Snapshot(request.Table, rows.End, true)
+			return tg.Snapshot(request.Table, rows.End, true)
 		}
-		return l.Snapshot(request.Table, rows.Start, false)
+		return tg.Snapshot(request.Table, rows.Start, false)
 	}
-	reply, err := r.run(s.files.Rationed(ctx))
+	reply, err := r.run(s.files.WithBucketLimit(ctx))
 	if err != nil {
 		return nil, err
 	}
-	reply.Logged = wire.LogMark{Writer: l.Owner.Incarnation, Position: l.Log.Durable()}
+	reply.Logged = wire.LogMark{Writer: tg.Owner.Incarnation, Position: tg.Log.Durable()}
 	for _, snapshot := range r.used {
 		if err := snapshot.Confirm(ctx); err != nil {
 			return nil, err

@@ -22,9 +22,9 @@ func (s *server) handleRelaying(ctx context.Context, calls *rpc.Server) {
 }
 
 func (s *server) writeShares(ctx context.Context, delivery *wire.SharedWrite, latest time.Duration) ([]int, wire.LogMark, error) {
-	l, err := s.dataLane(delivery.Table)
+	tg, err := s.dataGroup(delivery.Table)
 	if err != nil {
 		return nil, wire.LogMark{}, err
 	}
-	return l.WriteShares(ctx, delivery, latest)
+	return tg.WriteShares(ctx, delivery, latest)
 }

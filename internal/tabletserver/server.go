@@ -1,5 +1,5 @@
 // Package tabletserver is the table server: it joins the cluster, answers calls with
-// its two lanes, and joins again as a new incarnation if it is ever fenced. It
+// its two tablet groups, and joins again as a new incarnation if it is ever fenced. It
 // keeps nothing on its own disk.
 package tabletserver
 
@@ -42,8 +42,8 @@ const (
 // tablet off it, or only masterSilence if no master has been asking after it. The
 // tablets that are left are recovered from its log.
 const (
-	handoverPatience = 20 * time.Second
-	masterSilence    = 4 * time.Second
+	handoverTimeout = 20 * time.Second
+	masterSilence   = 4 * time.Second
 )
 
 // farewell is how long it then goes on saying that its tablets have left, and where to.
@@ -62,11 +62,11 @@ type Config struct {
 	Scheduler *workclass.Scheduler
 	Pressure  func() string // As in slowlog.Log.
 
-	LeaseTTL    time.Duration
-	BufferBytes int64 // For writes that are in no file yet.
-	CacheBytes  int64 // For blocks, indexes and filters.
-	LogBytes    int64 // The most log that a recovery should have to replay.
-	PackBytes   int64 // For tests: see memtable.Budget.
+	LeaseTTL      time.Duration
+	MemtableBytes int64 // For writes that are in no file yet.
+	CacheBytes    int64 // For blocks, indexes and filters.
+	LogBytes      int64 // The most log that a recovery should have to replay.
+	PackBytes     int64 // For tests: see memtable.Budget.
 	// MemoryLimit is that of Go's collector, or zero if the server shares its process with others.
 	MemoryLimit int64
 
@@ -76,7 +76,7 @@ type Config struct {
 	Log     *slog.Logger
 	Ready   func() // If not nil, called once the server can be given tablets.
 
-	Standing *Standing // If not nil, kept up to date for the gateway.
+	GatewayLease *GatewayLease // If not nil, kept up to date for the gateway.
 	// HandedOver, if not nil, is called when a server that was told to stop is about to give up its lease.
 	// The gateway can send no change after that, so it finishes its calls first.
 	HandedOver func()
@@ -95,7 +95,7 @@ type server struct {
 	time      *clock.Follower
 	events    event.Log
 	slow      slowlog.Log
-	gone      departures
+	gone      movedTablets
 
 	stalls   stallMeter
 	locating chan struct{} // Held, by sending, while a look-up reads the catalog.
@@ -113,13 +113,13 @@ type server struct {
 // Run serves until ctx ends, then hands its tablets over and returns.
 func Run(ctx context.Context, c Config) error {
 	c.LeaseTTL = cmp.Or(c.LeaseTTL, DefaultLeaseTTL)
-	c.BufferBytes = cmp.Or(c.BufferBytes, DefaultBufferBytes)
+	c.MemtableBytes = cmp.Or(c.MemtableBytes, DefaultBufferBytes)
 	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
 	c.LogBytes = cmp.Or(c.LogBytes, DefaultLogBytes)
-	c.Standing = cmp.Or(c.Standing, new(Standing))
+	c.GatewayLease = cmp.Or(c.GatewayLease, new(GatewayLease))
 	c.Clock = clock.OrProcess(c.Clock)
 	s := &server{Config: c, time: clock.NewFollower(c.Clock)}
-	s.Standing.time.Store(s.time)
+	s.GatewayLease.time.Store(s.time)
 	s.Log = s.events.Tap(c.Log, c.Name)
 	s.slow.Logger, s.slow.Pressure = c.Log, c.Pressure
 
@@ -242,7 +242,7 @@ func (s *server) handOver(ctx context.Context) {
 	s.polled.Store(new(time.Now()))
 	s.leaving.Store(true)
 	last, since := -1, time.Now()
-	for time.Since(since) < handoverPatience && time.Since(*s.polled.Load()) < masterSilence {
+	for time.Since(since) < handoverTimeout && time.Since(*s.polled.Load()) < masterSilence {
 		in := s.current.Load()
 		if in == nil {
 			return

@@ -35,7 +35,7 @@ func makeGarbage(c *cluster, bucket *s3test.Server) []string {
 	c.t.Helper()
 	before := bucket.Files(".sorted")
 	table := fmt.Sprint("garbage", c.serial)
-	c.must("creating a table", c.within(patience, func() error { return c.tern("table", "create", table, "f") }))
+	c.must("creating a table", c.within(timeout, func() error { return c.tern("table", "create", table, "f") }))
 	c.write(table, 5)
 	c.must("flushing", c.tern("flush", table))
 	// They are listed first, since the collector may delete them before the drop returns.
@@ -57,7 +57,7 @@ func mustCollect(c *cluster, bucket *s3test.Server) {
 		return ""
 	}
 	garbage, before := makeGarbage(c, bucket), marks()
-	c.must("collecting in the bucket", c.within(patience, func() error {
+	c.must("collecting in the bucket", c.within(timeout, func() error {
 		if len(missing(garbage)) == 0 || marks() == before {
 			return errors.New("the garbage is still there, or no new mark")
 		}
@@ -134,7 +134,7 @@ func startExactClone(c *cluster, bucket *s3test.Server) (needed []string) {
 	c.snapshot("master1", "store1", "store2", "store3")
 	needed = slices.Collect(maps.Keys(bucket.Files(".sorted")))
 	c.start(c.members...)
-	c.must("reading", c.within(patience, c.verifyTables))
+	c.must("reading", c.within(timeout, c.verifyTables))
 	for backup := range c.backups {
 		c.must("deleting a backup", c.tern("backup", "delete", backup))
 		delete(c.backups, backup)
@@ -144,7 +144,7 @@ func startExactClone(c *cluster, bucket *s3test.Server) (needed []string) {
 }
 
 func awaitDeletion(c *cluster, files []string) {
-	c.must("collecting the older files", c.within(patience, func() error {
+	c.must("collecting the older files", c.within(timeout, func() error {
 		if len(missing(files)) == 0 {
 			return errors.New("all are still there")
 		}
@@ -190,7 +190,7 @@ func TestAnExactCloneThatNeedsNoBootDeletesTheFilesOfASilentOriginal(t *testing.
 	testkit.Slow(t)
 	c, bucket := newBucketCluster(t, setup{})
 	awaitDeletion(c, startExactClone(c, bucket))
-	c.must("reading", c.within(patience, c.verifyTables))
+	c.must("reading", c.within(timeout, c.verifyTables))
 }
 
 // A copy is started with recover-master, as one that has only one master's folder must be. Its status asks for
@@ -206,7 +206,7 @@ func TestBugConfirmingARecoveredCopyDeletesTheOriginalsFiles(t *testing.T) {
 	c.rollBack(disks...)
 	c.must("recovering", c.tern("recover-master", c.dir("master1")))
 	c.start(c.members...)
-	c.must("reading", c.within(patience, c.verifyTables))
+	c.must("reading", c.within(timeout, c.verifyTables))
 	mustSay(c, "until you have checked the tables", "status")
 	c.must("confirming", c.tern("confirm-recovery"))
 	c.must("confirming again, as a script that retries does", c.tern("confirm-recovery"))

@@ -78,7 +78,7 @@ func acceptLossLagPad(c *cluster) {
 	for i := range 24 {
 		noise := make([]byte, 512<<10)
 		_, _ = rand.Read(noise)
-		c.must("adding to the records", c.within(patience, func() error {
+		c.must("adding to the records", c.within(timeout, func() error {
 			_, err := records.Txn(c.ctx, nil, kv.Op{Key: fmt.Sprint("/tern/padding/", i), Value: base64.StdEncoding.AppendEncode(nil, noise)})
 			return err
 		}))
@@ -97,7 +97,7 @@ func TestBugAcceptLossJustAfterTheCatalogWasFlushed(t *testing.T) {
 	acceptLossLagPad(c)
 	awaitSavedRecords(c)
 	logs := acceptLossLagFill(c.ctx, c)
-	for end := time.Now().Add(patience); len(missing(logs)) < len(logs); c.wait(2 * time.Millisecond) {
+	for end := time.Now().Add(timeout); len(missing(logs)) < len(logs); c.wait(2 * time.Millisecond) {
 		if time.Now().After(end) {
 			t.Fatal("the catalog has not been flushed")
 		}
@@ -122,18 +122,18 @@ func acceptLossWithNoCopy(c *cluster) {
 	awaitSavedRecords(c)
 	draft := func(store string) string { return filepath.Join(c.dir(store), ".records.json.gz.draft") }
 	for _, store := range threeStores { // A folder that is not empty is in the way of every save.
-		c.must("stopping the saves", c.within(patience, func() error { return os.MkdirAll(filepath.Join(draft(store), "in the way"), 0o700) }))
+		c.must("stopping the saves", c.within(timeout, func() error { return os.MkdirAll(filepath.Join(draft(store), "in the way"), 0o700) }))
 	}
 
 	records, err := etcd.Dial([]string{c.addr("master1", "--etcd-listen")}, nil)
 	c.must("dialling etcd", err)
 	defer records.Close()
 	var first []string // The keys of the catalog's segments.
-	c.must("listing the segments", c.within(patience, func() error {
+	c.must("listing the segments", c.within(timeout, func() error {
 		entries, _, err := records.List(c.ctx, "/tern/segments/")
 		for _, e := range entries {
 			var segment registry.Segment
-			if json.Unmarshal(e.Value, &segment) == nil && segment.Lane == ids.CatalogLane {
+			if json.Unmarshal(e.Value, &segment) == nil && segment.Group == ids.CatalogGroup {
 				first = append(first, e.Key)
 			}
 		}
@@ -142,7 +142,7 @@ func acceptLossWithNoCopy(c *cluster) {
 	filling, stop := context.WithCancel(c.ctx)
 	defer stop()
 	logs := acceptLossLagFill(filling, c)
-	c.must("flushing the catalog", c.within(patience, func() error {
+	c.must("flushing the catalog", c.within(timeout, func() error {
 		entries, _, err := records.List(c.ctx, "/tern/segments/")
 		if err == nil && slices.ContainsFunc(entries, func(e kv.Entry) bool { return slices.Contains(first, e.Key) }) {
 			err = errors.New("its log has not been trimmed")

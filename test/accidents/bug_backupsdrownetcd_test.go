@@ -34,7 +34,7 @@ func drownCutCatalog(c *cluster, pool *rpc.Pool, table string, starts [][]byte) 
 		for _, start := range some {
 			cuts = append(cuts, wire.CatalogKey(described.ID, start))
 		}
-		c.must("cutting the catalog", c.within(patience, func() error {
+		c.must("cutting the catalog", c.within(timeout, func() error {
 			roots := drownRoots(c, pool)
 			at := roots[slices.IndexFunc(roots, func(l wire.Location) bool { return l.Range.Contains(cuts[0]) })]
 			if slices.Equal(at.Range.Start, cuts[0]) {
@@ -103,7 +103,7 @@ func TestBugBackupsDrownEtcd(t *testing.T) {
 	took := time.Since(began).Round(time.Second)
 	if err != nil {
 		t.Errorf("%v after a power cut, with %d backups, the table is not served: %.200v", took, backups, err)
-	} else if took > patience {
+	} else if took > timeout {
 		t.Errorf("with %d backups, the table was served again only %v after a power cut", backups, took)
 	} else {
 		t.Logf("the table was served again %v after a power cut", took)

@@ -129,7 +129,7 @@ func TestImagesOfAllDisksServeAsAfterARestart(t *testing.T) {
 	}
 	c.rollBack("master1")
 	c.start(c.members...)
-	c.must("reading the images' rows", c.within(patience, func() error { return c.verifyTable("t", before) }))
+	c.must("reading the images' rows", c.within(timeout, func() error { return c.verifyTable("t", before) }))
 	if err := c.verifyTable("t", c.acked["t"]); !errors.Is(err, errWrongAnswer) {
 		t.Errorf("the rows that were written after the images: %v", err)
 	}
@@ -148,7 +148,7 @@ func mustNotFollowACopy(t *testing.T, age time.Duration) {
 	copied := copyCluster(c)
 	acked := len(load.rows())
 	c.wait(age)
-	for began := time.Now(); len(load.rows()) <= acked+loadWriters && time.Since(began) < patience; { // Or else the copy may lack nothing.
+	for began := time.Now(); len(load.rows()) <= acked+loadWriters && time.Since(began) < timeout; { // Or else the copy may lack nothing.
 		time.Sleep(time.Millisecond)
 	}
 	c.powerCut()

@@ -37,5 +37,5 @@ func TestBugInitThatWasCutShortCannotBeRepeated(t *testing.T) {
 
 	c.start(c.members...)
 	c.must("founding the cluster again", c.within(30*time.Second, func() error { return c.tern("init") }))
-	c.must("starting the cluster", c.within(patience, c.check))
+	c.must("starting the cluster", c.within(timeout, c.check))
 }

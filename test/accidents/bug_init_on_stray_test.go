@@ -67,12 +67,12 @@ func TestInitCanBeRepeatedWithoutStores(t *testing.T) {
 	c := newRig(t, "")
 	c.useMasters("master1")
 	c.start("master1")
-	c.must("waiting for storage nodes", c.within(patience, func() error {
+	c.must("waiting for storage nodes", c.within(timeout, func() error {
 		err := c.tern("init", "--timeout=2s")
 		if err != nil && strings.Contains(err.Error(), "three storage nodes") {
 			return nil
 		}
 		return errors.Join(errors.New("tern init did not ask for storage nodes"), err)
 	}))
-	c.must("founding the cluster", c.within(patience, func() error { return c.tern("init", "--without-stores") }))
+	c.must("founding the cluster", c.within(timeout, func() error { return c.tern("init", "--without-stores") }))
 }

@@ -33,7 +33,7 @@ func TestBugMasterExitsIfItsDiskFills(t *testing.T) {
 		c.copyDir(c.dir("master1"), filepath.Join(disk, "master1"))
 		c.flags["master1"] = append(c.flags["master1"], "--dir", filepath.Join(disk, "master1"))
 		c.mustServe()
-		c.must("starting master1", c.within(patience, func() error { return mastersBugHealthy(c, "master1") }))
+		c.must("starting master1", c.within(timeout, func() error { return mastersBugHealthy(c, "master1") }))
 
 		filler := filepath.Join(disk, "filler")
 		_ = exec.Command("cp", "--sparse=never", "/dev/zero", filler).Run() // It fails once the disk is full.
@@ -50,7 +50,7 @@ func TestBugMasterExitsIfItsDiskFills(t *testing.T) {
 			t.Fatal("master1 has exited")
 		}
 		c.useMasters("master1")
-		c.must("serving through master1, with no restart", c.within(patience, c.verifyTables))
+		c.must("serving through master1, with no restart", c.within(timeout, c.verifyTables))
 	})
 }
 
@@ -69,7 +69,7 @@ func TestBugStoreThatMissedTheReplacementOfAllMastersIsStranded(t *testing.T) {
 	t.Parallel()
 	c := replaceMasterWithout(t, "store1")
 	c.restart("master2")
-	c.must("serving after the restart", c.within(patience, c.verifyWritable))
+	c.must("serving after the restart", c.within(timeout, c.verifyWritable))
 	c.signal(syscall.SIGCONT, "store1")
 	c.must("hearing from the node that was frozen", c.within(30*time.Second, c.check))
 	c.crash("store2")
@@ -104,9 +104,9 @@ func replaceMaster(c *cluster) {
 	c.flags["master2"] = []string{"--join", "--peers", c.peers("master1", "master2")}
 	c.members = append(c.members, "master2")
 	c.start("master2")
-	c.must("joining", c.within(patience, func() error { return mastersBugHealthy(c, "master2") }))
+	c.must("joining", c.within(timeout, func() error { return mastersBugHealthy(c, "master2") }))
 	c.useMasters("master1", "master2")
-	c.must("removing master1", c.within(patience, func() error { return c.tern("remove-master", "master1") }))
+	c.must("removing master1", c.within(timeout, func() error { return c.tern("remove-master", "master1") }))
 	c.without("master1")
 	c.crash("master1")
 	c.useMasters("master2")

@@ -78,7 +78,7 @@ func TestTheStatusSaysWhyAMovedStoreWaits(t *testing.T) {
 	c.rollBack("store1")
 	c.start("store1")
 	mustSay(c, "store1 is down: it holds its lease, but does not serve, since the folder of store1 is a copy", "status")
-	c.must("forgetting the node that is off", c.within(patience, func() error { return c.tern("forget-store", "store3") }))
+	c.must("forgetting the node that is off", c.within(timeout, func() error { return c.tern("forget-store", "store3") }))
 	c.mustServe()
 }
 
@@ -90,7 +90,7 @@ func TestBugAMasterThatWakesGivesUpTheDomainThatKnowsBetter(t *testing.T) {
 	c := masterWillWakeBesideACopy(t)
 	c.without("store3")
 	c.signal(syscall.SIGCONT, "master1")
-	mastersBugNeverWrong(c, patience)
+	mastersBugNeverWrong(c, timeout)
 	mustSay(c, "given up with 'tern forget-store'", "status")
 }
 
@@ -101,7 +101,7 @@ func TestBugAnEmptyFolderEndsTheDoubtOfACopy(t *testing.T) {
 	c := masterWillWakeBesideACopy(t)
 	c.unmount("store3")
 	c.signal(syscall.SIGCONT, "master1")
-	mastersBugNeverWrong(c, patience)
+	mastersBugNeverWrong(c, timeout)
 	mustSay(c, "forget-disk store3", "status")
 }
 
@@ -113,7 +113,7 @@ func TestASpareNodeDoesNotEndTheDoubtOfACopy(t *testing.T) {
 	c.without("store3")
 	c.members = append(c.members, "store4")
 	c.signal(syscall.SIGCONT, "master1")
-	mastersBugNeverWrong(c, patience)
+	mastersBugNeverWrong(c, timeout)
 	mustSay(c, "start store3, or run tern forget-store", "status", "--all")
 }
 
@@ -125,8 +125,8 @@ func masterWillWakeBesideACopy(t *testing.T) *cluster {
 	c.flags["master1"] = []string{"--etcd", c.addr("master1", "--etcd-listen"), "--lost-after", "10s"}
 	c.flags["master2"] = c.flags["master1"]
 	c.start(c.members...)
-	c.must("founding the cluster", c.within(patience, func() error { return c.tern("init") }))
-	c.must("starting the cluster", c.within(patience, c.check))
+	c.must("founding the cluster", c.within(timeout, func() error { return c.tern("init") }))
+	c.must("starting the cluster", c.within(timeout, c.check))
 
 	c.signal(syscall.SIGSTOP, "master1")
 	c.crash("store1")
@@ -135,7 +135,7 @@ func masterWillWakeBesideACopy(t *testing.T) *cluster {
 	stopEtcd = startOutsideEtcd(c)
 	c.start("master2")
 	c.useMasters("master2")
-	c.must("recovering", c.within(patience, func() error { return c.tern("table", "list") }))
+	c.must("recovering", c.within(timeout, func() error { return c.tern("table", "list") }))
 	c.createTable("t", "f")
 	c.write("t", 1)
 	c.crash("master2", "store2", "store3", "server1")

@@ -43,9 +43,9 @@ func TestBugOpensChokeTheCatalog(t *testing.T) {
 	c.wait(15 * time.Second)
 	c.start(all...)
 
-	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
 	if rows, err := table.GetMany(ctx, some); err != nil || len(rows) != len(some) {
-		t.Errorf("%v after all servers were back, %d rows of %d were found: %v", patience, len(rows), len(some), err)
+		t.Errorf("%v after all servers were back, %d rows of %d were found: %v", timeout, len(rows), len(some), err)
 	}
 }

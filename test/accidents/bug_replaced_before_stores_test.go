@@ -17,7 +17,7 @@ func TestBugReplacedMasterWithoutStoresDeniesTables(t *testing.T) {
 	c.members = []string{"master1"}
 	c.useMasters("master1")
 	c.start("master1")
-	c.must("founding the cluster", c.within(patience, func() error { return c.tern("init", "--without-stores") }))
+	c.must("founding the cluster", c.within(timeout, func() error { return c.tern("init", "--without-stores") }))
 	c.signal(syscall.SIGSTOP, "master1")
 	c.copyDir(c.dir("master1"), c.dir("master2"))
 
@@ -25,7 +25,7 @@ func TestBugReplacedMasterWithoutStoresDeniesTables(t *testing.T) {
 	c.flags["master2"] = []string{"--name", "master1"}
 	c.useMasters("master2")
 	c.start(c.members...)
-	c.must("starting the cluster", c.within(patience, c.check))
+	c.must("starting the cluster", c.within(timeout, c.check))
 	c.fill("t")
 
 	c.signal(syscall.SIGCONT, "master1")

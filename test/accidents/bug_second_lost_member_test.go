@@ -23,7 +23,7 @@ func TestBugSecondLostMemberLeavesOneCopy(t *testing.T) {
 		c.write(table, 2)
 		c.must("a flush", c.tern("flush", table))
 	}
-	c.must("three copies of everything", c.within(patience, c.check))
+	c.must("three copies of everything", c.within(timeout, c.check))
 	for _, lost := range [][]string{{"store1", "store2"}, {"store3"}} {
 		c.crash(lost...)
 		c.without(lost...)

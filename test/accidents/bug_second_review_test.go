@@ -19,7 +19,7 @@ func TestBugReplacedMasterWithoutStoresTakesSettings(t *testing.T) {
 	c.members = []string{"master1"}
 	c.useMasters("master1")
 	c.start("master1")
-	c.must("founding the cluster", c.within(patience, func() error { return c.tern("init", "--without-stores") }))
+	c.must("founding the cluster", c.within(timeout, func() error { return c.tern("init", "--without-stores") }))
 	c.signal(syscall.SIGSTOP, "master1")
 	c.copyDir(c.dir("master1"), c.dir("master2"))
 
@@ -27,7 +27,7 @@ func TestBugReplacedMasterWithoutStoresTakesSettings(t *testing.T) {
 	c.flags["master2"] = []string{"--name", "master1"}
 	c.useMasters("master2")
 	c.start(c.members...)
-	c.must("starting the cluster", c.within(patience, c.check))
+	c.must("starting the cluster", c.within(timeout, c.check))
 
 	c.signal(syscall.SIGCONT, "master1")
 	c.wait(8 * time.Second)             // It may have to be elected again.
@@ -58,7 +58,7 @@ func TestBugMasterOnANewDiskRefusesFourPeers(t *testing.T) {
 	c.crash("master4")
 	c.wipe("master4")
 	c.start("master4")
-	c.must("joining again", c.within(patience, func() error {
+	c.must("joining again", c.within(timeout, func() error {
 		if !c.running("master4") {
 			t.Fatal("the master has exited")
 		}

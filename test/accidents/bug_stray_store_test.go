@@ -79,7 +79,7 @@ func strayStore(t *testing.T) *cluster {
 
 func mustCreateATable(c *cluster) {
 	attempts := 0 // One that times out may still make its table, so each has another name.
-	c.must("creating a table after the master's restart", c.within(patience, func() error {
+	c.must("creating a table after the master's restart", c.within(timeout, func() error {
 		c.start(c.members...)
 		attempts++
 		_, err := c.run(probeLimit, nil, "table", "create", fmt.Sprint("v", attempts), "f", "--timeout", "3s")

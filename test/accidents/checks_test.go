@@ -108,7 +108,7 @@ func (c *cluster) create(command, undo []string) error {
 		return err
 	}
 	c.t.Logf("repeating a step of the setup: %v", err)
-	return c.within(patience, func() error {
+	return c.within(timeout, func() error {
 		_ = c.tern(undo...) // There may be nothing to undo.
 		return c.tern(command...)
 	})
@@ -221,11 +221,11 @@ func (c *cluster) mustNotAnswerWrongly() {
 	}
 }
 
-// serves waits up to patience until every acknowledged row and backup can be read, and every
+// serves waits up to timeout until every acknowledged row and backup can be read, and every
 // table takes a write. Meanwhile it starts members that are not running. A wrong answer is not retried.
 func (c *cluster) serves() error {
 	c.t.Helper()
-	return c.within(patience, func() error {
+	return c.within(timeout, func() error {
 		if c.neighbour != nil {
 			c.neighbour.start(c.neighbour.members...)
 		}

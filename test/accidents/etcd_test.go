@@ -21,7 +21,7 @@ func withEtcd(c *cluster, call func(context.Context, *clientv3.Client) error) {
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{c.addr("master1", "--etcd-listen")}, Logger: zap.NewNop()})
 	c.must("dialling etcd", err)
 	defer func() { _ = client.Close() }()
-	c.must("a call to etcd", c.within(patience, func() error { return call(c.ctx, client) }))
+	c.must("a call to etcd", c.within(timeout, func() error { return call(c.ctx, client) }))
 }
 
 // startOutsideEtcd runs an etcd in this process, at the addresses that master1 would embed one at. Its folder is that of the node "etcd".
@@ -50,8 +50,8 @@ func TestOutsideEtcdRestoredWithAHigherRevision(t *testing.T) {
 	c.useMasters("master1")
 	c.flags["master1"] = []string{"--etcd", c.addr("master1", "--etcd-listen")}
 	c.start(c.members...)
-	c.must("founding the cluster", c.within(patience, func() error { return c.tern("init") }))
-	c.must("starting the cluster", c.within(patience, c.check))
+	c.must("founding the cluster", c.within(timeout, func() error { return c.tern("init") }))
+	c.must("starting the cluster", c.within(timeout, c.check))
 	c.fill("t")
 	stopEtcd()
 	c.snapshot("etcd")

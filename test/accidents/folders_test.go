@@ -17,7 +17,7 @@ import (
 // mustLog waits until a node's log has some words.
 func mustLog(c *cluster, node, words string) {
 	c.t.Helper()
-	c.must(fmt.Sprintf("%s logging %q", node, words), c.within(patience, func() error {
+	c.must(fmt.Sprintf("%s logging %q", node, words), c.within(timeout, func() error {
 		if !strings.Contains(c.log(node), words) {
 			return errors.New("it has not")
 		}
@@ -71,7 +71,7 @@ func TestAbandonedRecoveryBootsWithTheOthers(t *testing.T) {
 	mustRun(c, threeMasters...)
 	for _, master := range threeMasters { // Nothing restarts a master here.
 		c.useMasters(master)
-		c.must("serving through "+master, c.within(patience, c.verifyTables))
+		c.must("serving through "+master, c.within(timeout, c.verifyTables))
 	}
 	mustRun(c, threeMasters...)
 }
@@ -101,5 +101,5 @@ func TestMasterRestartsOnAFullDisk(t *testing.T) {
 	c.useMasters("master1")
 	mustSay(c, "is full", "status", "--timeout", "2s")
 	testkit.Check(t, os.Remove(filler))
-	c.must("serving through master1, with no restart", c.within(patience, c.verifyTables))
+	c.must("serving through master1, with no restart", c.within(timeout, c.verifyTables))
 }

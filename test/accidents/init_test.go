@@ -33,7 +33,7 @@ func mustHaveInit(c *cluster) {
 func mustRefuseInit(c *cluster) {
 	c.t.Helper()
 	mustHaveInit(c)
-	_, err := c.run(patience, nil, "init")
+	_, err := c.run(timeout, nil, "init")
 	switch {
 	case err == nil:
 		c.t.Fatal("tern init succeeded, though the stores belong to a cluster")
@@ -101,7 +101,7 @@ func TestInitOnAStrayMaster(t *testing.T) {
 	c.crash("master1")
 	c.wipe("master1")
 	c.useMasters("master2", "master3")
-	c.must("serving without master1", c.within(patience, c.verifyWritable))
+	c.must("serving without master1", c.within(timeout, c.verifyWritable))
 	c.launch("master1")
 	c.useMasters("master1")
 	mustRefuseInit(c)

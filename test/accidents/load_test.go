@@ -104,7 +104,7 @@ func (l *load) rows() []int {
 func (l *load) mustProgress() {
 	l.c.t.Helper()
 	enough := len(l.rows()) + 2*loadWriters
-	l.c.must("writing under load", l.c.within(patience, func() error {
+	l.c.must("writing under load", l.c.within(timeout, func() error {
 		if len(l.rows()) < enough {
 			return errors.New("no write is acknowledged")
 		}

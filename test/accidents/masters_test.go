@@ -188,7 +188,7 @@ func TestMasterWithAnotherClustersFolder(t *testing.T) {
 	c.fill("t")
 	c.crash("master1")
 	c.launch("master1", "--dir", other.dir("master1"), "--peers", c.peers(threeMasters...))
-	c.must("refusing the folder", c.within(patience, func() error {
+	c.must("refusing the folder", c.within(timeout, func() error {
 		if c.running("master1") || !strings.Contains(c.log("master1"), "another cluster") {
 			return errors.New("master1 has not exited with the reason")
 		}
@@ -328,10 +328,10 @@ func TestLoneMasterOlderThanItsStores(t *testing.T) {
 	c.members = slices.Concat([]string{"master1"}, threeStores, []string{"server1"})
 	c.useMasters("master1")
 	c.start("master1")
-	c.must("founding the cluster", c.within(patience, func() error { return c.tern("init", "--without-stores") }))
+	c.must("founding the cluster", c.within(timeout, func() error { return c.tern("init", "--without-stores") }))
 	c.snapshot("master1")
 	c.start(c.members...)
-	c.must("starting the cluster", c.within(patience, c.check))
+	c.must("starting the cluster", c.within(timeout, c.check))
 	c.fill("t")
 	c.powerCut()
 	c.unmount("master1")

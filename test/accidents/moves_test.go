@@ -35,7 +35,7 @@ func TestARolloutToWrongFoldersLosesNothing(t *testing.T) {
 		c.start(store)
 		mustSay(c, "forget-disk "+store, "status")
 		if i < 2 {
-			c.must("the refill", c.within(patience, c.check))
+			c.must("the refill", c.within(timeout, c.check))
 			load.mustProgress()
 			c.must("a flush", c.tern("flush", "load"))
 		}
@@ -61,7 +61,7 @@ func TestReplaceableDisksNeedNobody(t *testing.T) {
 		c.crash(store)
 		c.wipe(store)
 		c.start(store)
-		c.must("confirming "+store, c.within(patience, func() error {
+		c.must("confirming "+store, c.within(timeout, func() error {
 			if strings.Count(c.log("master1"), "confirmed a storage node's new folder") <= i {
 				return errors.New("the master has not")
 			}
@@ -129,14 +129,14 @@ func TestAMovedStoreIsHealthyOnlyWhenItServes(t *testing.T) {
 	c.start("store3")
 
 	for _, store := range []string{"store2", "store3"} {
-		_, err := c.run(patience, nil, "safe-to-stop", store, "--wait", "50s")
+		_, err := c.run(timeout, nil, "safe-to-stop", store, "--wait", "50s")
 		c.must("waiting for the others", err)
 		c.stop(store)
 		c.write("t", 1)
 		c.snapshot(store)
 		c.rollBack(store)
 		c.start(store)
-		c.must(fmt.Sprint(store, " being healthy"), c.within(patience, func() error { return mastersBugHealthy(c, store) }))
+		c.must(fmt.Sprint(store, " being healthy"), c.within(timeout, func() error { return mastersBugHealthy(c, store) }))
 		if out, err := c.run(probeLimit, nil, "status"); err != nil || strings.Contains(string(out), "is a copy") {
 			t.Errorf("%s is healthy, and the status says: %s (%v)", store, out, err)
 		}

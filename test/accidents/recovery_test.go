@@ -40,7 +40,7 @@ func missing(paths []string) (gone []string) {
 
 func mustSay(c *cluster, words string, args ...string) {
 	c.t.Helper()
-	c.must(fmt.Sprintf("tern %s saying %q", args[0], words), c.within(patience, func() error {
+	c.must(fmt.Sprintf("tern %s saying %q", args[0], words), c.within(timeout, func() error {
 		out, err := c.run(10*time.Second, nil, args...)
 		if said := fmt.Sprint(string(out), err); !strings.Contains(said, words) {
 			return errors.New(said)
@@ -57,7 +57,7 @@ func savedRecordsPath(c *cluster, store string) string {
 // folder. A directory in each copy's place keeps a store from saving another, until unblock is called.
 func blockSavedRecords(c *cluster) (unblock func()) {
 	for _, store := range threeStores {
-		c.must("blocking the saved records", c.within(patience, func() error {
+		c.must("blocking the saved records", c.within(timeout, func() error {
 			return errors.Join(os.RemoveAll(savedRecordsPath(c, store)), os.Mkdir(savedRecordsPath(c, store), 0o700))
 		}))
 	}
@@ -74,7 +74,7 @@ func awaitSavedRecords(c *cluster) {
 	table := fmt.Sprint("marker", c.serial)
 	c.serial++
 	c.createTable(table, "f")
-	c.must("saving the records", c.within(patience, func() error {
+	c.must("saving the records", c.within(timeout, func() error {
 		zipped, err := os.ReadFile(savedRecordsPath(c, "store1"))
 		if err != nil {
 			return err
@@ -126,7 +126,7 @@ func TestRecoveryFromOneMasterOfThree(t *testing.T) {
 		mustSay(c, c.addr(master, "--listen"), "status", "--json")
 	}
 	c.must("confirming", c.tern("confirm-recovery"))
-	c.must("collecting garbage", c.within(patience, func() error {
+	c.must("collecting garbage", c.within(timeout, func() error {
 		if len(missing(before)) == 0 {
 			return errors.New("no file has been deleted")
 		}
@@ -177,7 +177,7 @@ func TestAcceptedLossOfAServersRecord(t *testing.T) {
 	c.snapshot("master1")
 	c.members = append(c.members, "server2")
 	c.start("server2")
-	c.must("a move", c.within(patience, func() error { return c.tern("move", "t", rowKey(1), "server2") }))
+	c.must("a move", c.within(timeout, func() error { return c.tern("move", "t", rowKey(1), "server2") }))
 	c.write("t", 10)
 	c.crash("master1")
 	c.unmount("master1")
@@ -187,7 +187,7 @@ func TestAcceptedLossOfAServersRecord(t *testing.T) {
 	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
 	c.start("master1")
 	mustSay(c, "confirm-recovery", "status")
-	c.must("tern check", c.within(patience, c.check))
+	c.must("tern check", c.within(timeout, c.check))
 	c.must("reading the rows that are in SSTables", c.verifyTable("t", c.backups["t-backup"]))
 
 	c.crash("master1")
@@ -235,7 +235,7 @@ func TestRecoveryFromLastNightsFolder(t *testing.T) {
 	c.fill("u")
 	c.must("dropping a table", c.tern("table", "drop", "dropped"))
 	c.must("compacting", c.tern("compact", "t"))
-	c.must("collecting the old logs", c.within(patience, func() error {
+	c.must("collecting the old logs", c.within(timeout, func() error {
 		if gone := missing(logs); len(gone) < len(logs) {
 			return fmt.Errorf("%d of %d are gone", len(gone), len(logs))
 		}
@@ -332,7 +332,7 @@ func TestRecoveryFromACopyThatLags(t *testing.T) {
 	value := make([]byte, 256<<10)
 	logs, err := filepath.Glob(filepath.Join(c.root, "store?", "data", "*.log0"))
 	c.must("listing the logs", err)
-	c.must("trimming the log", c.within(patience, func() error {
+	c.must("trimming the log", c.within(timeout, func() error {
 		for i := range 20 {
 			_, _ = rand.Read(value)
 			c.must("a write", client.Table("bulk").Put(c.ctx, []byte(rowKey(i)), "f", nil, value))
@@ -350,7 +350,7 @@ func TestRecoveryFromACopyThatLags(t *testing.T) {
 
 	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
 	c.mustServe()
-	c.must("tern check", c.within(patience, c.check))
+	c.must("tern check", c.within(timeout, c.check))
 	if !strings.Contains(c.log("master1"), "segments that have been deleted") {
 		t.Error("the master does not say that it has passed over log segments")
 	}
@@ -396,7 +396,7 @@ func TestRecoveryFromAnotherFolderAfterARefusal(t *testing.T) {
 		c.must("recovering", c.tern("recover-master", c.dir(master)))
 		c.flags[master] = []string{"--peers", c.peers(master)}
 		c.start(master)
-		c.must("waiting for the vote", c.within(patience, func() error {
+		c.must("waiting for the vote", c.within(timeout, func() error {
 			if !c.running(master) {
 				return nil
 			}

@@ -59,7 +59,7 @@ func TestFoldersThatNodesGoBackToDoNotVouchForAReplacedMaster(t *testing.T) {
 		c.unmount(store)
 		c.start(store)
 		mustSay(c, "forget-disk "+store, "status")
-		c.must("the refill", c.within(patience, c.check))
+		c.must("the refill", c.within(timeout, c.check))
 	}
 	members := c.members
 	c.signal(syscall.SIGSTOP, "master1")
@@ -79,5 +79,5 @@ func TestFoldersThatNodesGoBackToDoNotVouchForAReplacedMaster(t *testing.T) {
 	c.signal(syscall.SIGCONT, "master1")
 	mastersBugNeverWrong(c, 10*time.Second)
 	mustSay(c, "these have not: store3", "status", "--timeout", "1s")
-	c.must("giving the third node up", c.within(patience, func() error { return c.tern("forget-store", "store3") }))
+	c.must("giving the third node up", c.within(timeout, func() error { return c.tern("forget-store", "store3") }))
 }

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	patience      = 60 * time.Second       // The promised time to serve again.
+	timeout       = 60 * time.Second       // The promised time to serve again.
 	accidentLimit = 240 * time.Second      // For one whole test.
 	restartDelay  = 2 * time.Second        // RestartSec in deploy/tern@.service.
 	retryDelay    = 500 * time.Millisecond // Between two attempts of within.
@@ -131,7 +131,7 @@ func newCluster(t *testing.T, s setup) *cluster {
 	if c.hasInit() {
 		c.must("founding the cluster", c.within(30*time.Second, func() error { return c.tern("init") }))
 	}
-	c.must("starting the cluster", c.within(patience, c.check))
+	c.must("starting the cluster", c.within(timeout, c.check))
 	return c
 }
 
@@ -411,7 +411,7 @@ func (c *cluster) wipe(nodes ...string) {
 	c.t.Helper()
 	for _, node := range nodes {
 		// A running node can create a file while its folder is being deleted.
-		c.must("deleting a folder", c.within(patience, func() error { return os.RemoveAll(c.dir(node)) }))
+		c.must("deleting a folder", c.within(timeout, func() error { return os.RemoveAll(c.dir(node)) }))
 	}
 }
 

@@ -23,13 +23,13 @@ func journalsOf(c *cluster) []string {
 // mustReachVersion4 returns once the version has risen, and the load's writes go through a journal on so many storage nodes.
 func mustReachVersion4(c *cluster, stores int) {
 	c.t.Helper()
-	c.must("raising the version", c.within(patience, func() error {
+	c.must("raising the version", c.within(timeout, func() error {
 		if !slices.ContainsFunc(c.members, func(node string) bool { return strings.Contains(c.log(node), "raised the cluster's version") }) {
 			return errors.New("no master has")
 		}
 		return nil
 	}))
-	c.must("using the new version", c.within(patience, func() error {
+	c.must("using the new version", c.within(timeout, func() error {
 		if len(journalsOf(c)) < stores {
 			return errors.New("a storage node has no journal")
 		}
@@ -96,7 +96,7 @@ func TestAStorageNodeOfVersion3ThatSleptThroughTheRollKeepsSoundCopies(t *testin
 	c.mustServe()
 	c.wait(2 * time.Second)
 	c.signal(syscall.SIGSTOP, "store3")
-	c.must("forgetting it", c.within(patience, func() error { return c.tern("forget-store", "store3") }))
+	c.must("forgetting it", c.within(timeout, func() error { return c.tern("forget-store", "store3") }))
 	for _, node := range []string{"store1", "store2", "server1"} {
 		c.restart(node)
 		load.mustProgress()
@@ -108,7 +108,7 @@ func TestAStorageNodeOfVersion3ThatSleptThroughTheRollKeepsSoundCopies(t *testin
 	}
 	before := segments()
 	c.signal(syscall.SIGCONT, "store3")
-	c.must("writing to it", c.within(patience, func() error {
+	c.must("writing to it", c.within(timeout, func() error {
 		for _, mark := range segments() {
 			path := strings.Replace(mark, ".mark0", ".log0", 1)
 			own, _ := os.ReadFile(path)

@@ -45,7 +45,7 @@ func TestStoreFolderDeletedWhileRunning(t *testing.T) {
 	c.fill("u")
 	c.crash("store1")
 	c.start("store1")
-	c.must("rebuilding the copies", c.within(patience, c.check))
+	c.must("rebuilding the copies", c.within(timeout, c.check))
 	c.crash("store2")
 	c.wipe("store2")
 	c.mustSurvive()
@@ -147,7 +147,7 @@ func TestStoresFilledByLargeWrites(t *testing.T) {
 		})
 	}
 	imports.Wait()
-	_, err := c.run(patience, nil, "table", "drop", "big")
+	_, err := c.run(timeout, nil, "table", "drop", "big")
 	c.must("dropping the table", err)
 	c.mustSurvive()
 }
@@ -182,7 +182,7 @@ func TestAnImportThatDoesNotFitSaysSo(t *testing.T) {
 	c := newCluster(t, setup{storeFlags: []string{"--capacity", "20MiB"}})
 	c.createTable("big", "f")
 	csv := strings.NewReader("key,f:q\nrow," + strings.Repeat("x", 30<<20) + "\n")
-	_, err := c.run(patience, csv, "import", "big", "-", "--format", "csv", "--timeout", "10s")
+	_, err := c.run(timeout, csv, "import", "big", "-", "--format", "csv", "--timeout", "10s")
 	if err == nil {
 		t.Fatal("the import succeeded")
 	}

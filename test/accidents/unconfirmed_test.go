@@ -47,7 +47,7 @@ func TestAMasterHangsWhileTheOthersUndoTheirStart(t *testing.T) {
 
 	c.signal(syscall.SIGCONT, "master3")
 	c.members = append(c.members, "master3")
-	c.must("catching up", c.within(patience, func() error {
+	c.must("catching up", c.within(timeout, func() error {
 		c.start(threeMasters...)
 		return sameHistory(c)
 	}))
@@ -68,7 +68,7 @@ func restartMastersTogether(c *cluster) {
 		c.powerCut()
 		before := leftOut()
 		startFromOwnData(c, threeMasters...)
-		c.must("proposing a timeline", c.within(patience, func() error {
+		c.must("proposing a timeline", c.within(timeout, func() error {
 			if leftOut() > before {
 				return nil
 			}

@@ -32,12 +32,12 @@ func fillRich(c *cluster) (mustBeTheSame func()) {
 	c.must("flushing", c.tern("flush", "rich"))
 	put("second", "a", "m")
 	for _, step := range [][]string{{"table", "drop-rows", "rich", "--prefix", "dropped"}, {"split", "rich", "k"}, {"delete", "rich", "deleted"}} {
-		c.must(fmt.Sprint(step), c.within(patience, func() error { return c.tern(step...) }))
+		c.must(fmt.Sprint(step), c.within(timeout, func() error { return c.tern(step...) }))
 	}
 	put("third", "a", "n")
 	scan := func() string {
 		c.t.Helper()
-		out, err := c.run(patience, nil, "scan", "rich", "--json", "--versions", "10")
+		out, err := c.run(timeout, nil, "scan", "rich", "--json", "--versions", "10")
 		c.must("a scan", err)
 		return string(out)
 	}
@@ -75,8 +75,8 @@ func mustSurviveUpgrade(c *cluster) {
 	c.mustServe()
 	c.fill("new")
 	c.wait(22 * time.Second)
-	c.must("tern check", c.within(patience, c.check))
-	c.must("tern status", c.within(patience, func() error {
+	c.must("tern check", c.within(timeout, c.check))
+	c.must("tern status", c.within(timeout, func() error {
 		status, err := c.run(commandLimit, nil, "status")
 		if err == nil && strings.Contains(string(status), "NEEDS A PERSON") {
 			err = errors.New(string(status))
@@ -120,7 +120,7 @@ func upgradeAfterACrash(t *testing.T, commit string) {
 		}
 		c.binary = currentBinary(t)
 		mustSurviveUpgrade(c)
-		c.must("compacting", c.within(patience, func() error { return c.tern("compact", "rich") }))
+		c.must("compacting", c.within(timeout, func() error { return c.tern("compact", "rich") }))
 		mustBeTheSame()
 	})
 }
@@ -148,31 +148,31 @@ func upgradeOfAFleet(t *testing.T, commit string) {
 	c.createTable("fleet", "r:age=60d", "--cut", "device0050", "--cut", "device0150")
 	c.createTable("torn", "r", "--cut", "device0100")
 	for _, step := range [][]string{{"import", "fleet", readings("old", 0, devices)}, {"compact", "fleet"}, {"import", "fleet", readings("new", devices, devices)}} {
-		_, err := c.run(patience, nil, step...)
+		_, err := c.run(timeout, nil, step...)
 		c.must(step[0], err)
 	}
-	before, err := c.run(patience, nil, "scan", "fleet", "--json")
+	before, err := c.run(timeout, nil, "scan", "fleet", "--json")
 	c.must("a scan", err)
 	testkit.Equal(t, "the rows", bytes.Count(before, []byte("\n")), 2*devices*hours)
 	c.spawn("import", append(c.locator, "import", "torn", readings("torn", 0, 5*devices))...)
-	c.must("importing", c.within(patience, func() error { return c.tern("get", "torn", fmt.Sprint("device0000#", c.began.Unix())) }))
+	c.must("importing", c.within(timeout, func() error { return c.tern("get", "torn", fmt.Sprint("device0000#", c.began.Unix())) }))
 	c.powerCut()
 
 	c.binary = currentBinary(t)
 	mustBeTheSame := func() {
 		c.start(c.members...)
 		var now []byte
-		c.must("a scan", c.within(patience, func() (err error) { now, err = c.run(patience, nil, "scan", "fleet", "--json"); return err }))
+		c.must("a scan", c.within(timeout, func() (err error) { now, err = c.run(timeout, nil, "scan", "fleet", "--json"); return err }))
 		if !bytes.Equal(now, before) {
 			t.Fatalf("the table had %d bytes, and now has %d others", len(before), len(now))
 		}
 		c.must("a read", c.tern("get", "torn", fmt.Sprint("device0000#", c.began.Unix())))
 	}
 	mustBeTheSame()
-	c.must("compacting", c.within(patience, func() error { return c.tern("compact", "fleet") }))
+	c.must("compacting", c.within(timeout, func() error { return c.tern("compact", "fleet") }))
 	c.powerCut()
 	mustBeTheSame()
-	c.must("tern check", c.within(patience, c.check))
+	c.must("tern check", c.within(timeout, c.check))
 }
 
 func TestUpgradeWithABucketFrom54a231f(t *testing.T)  { upgradeWithABucket(t, "54a231f") }
@@ -285,7 +285,7 @@ func upgradeOfTernUp(t *testing.T, commit string) {
 		c.mustServe()
 		c.fill("new")
 		c.wait(22 * time.Second)
-		c.must("tern check", c.within(patience, c.check))
+		c.must("tern check", c.within(timeout, c.check))
 		c.powerCut() // On Linux the nodes die with `tern up`.
 		up(c)
 		c.mustServe()
@@ -311,7 +311,7 @@ func up(c *cluster, flags ...string) {
 		c.signal(syscall.SIGTERM, "up")
 		<-c.processes["up"].exited
 	})
-	c.must("tern up", c.within(patience, func() error {
+	c.must("tern up", c.within(timeout, func() error {
 		_, err := os.Stat(manifest)
 		return err
 	}))

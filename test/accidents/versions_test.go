@@ -177,7 +177,7 @@ func nodesThatSleptThroughAnUpgrade(t *testing.T, commit string) {
 	if commit != "82e4e8d6" { // B44: nothing shows that the other two folders are no copies.
 		c.start(c.members...)
 		mustSay(c, "these have not: store3", "status", "--timeout", "1s")
-		c.must("giving it up", c.within(patience, func() error { return c.tern("forget-store", "store3") }))
+		c.must("giving it up", c.within(timeout, func() error { return c.tern("forget-store", "store3") }))
 	}
 	c.mustServe()
 	c.signal(syscall.SIGCONT, sleepers...)
@@ -196,7 +196,7 @@ func nodesThatSleptThroughAnUpgrade(t *testing.T, commit string) {
 	c.crash(sleepers...)
 	c.members = append(c.members, sleepers...)
 	c.mustServeThroughEachMaster(threeMasters...)
-	c.must("tern check", c.within(patience, c.check))
+	c.must("tern check", c.within(timeout, c.check))
 	c.mustSurvive()
 }
 
@@ -211,7 +211,7 @@ func TestSleepersOfVersion1GetNoLease(t *testing.T) {
 	c.binary = currentBinary(t)
 	c.start(c.members...)
 	mustSay(c, "these have not: store3", "status", "--timeout", "1s") // B44: nothing shows that the other two folders are no copies.
-	c.must("giving it up", c.within(patience, func() error { return c.tern("forget-store", "store3") }))
+	c.must("giving it up", c.within(timeout, func() error { return c.tern("forget-store", "store3") }))
 	c.mustServe()
 	c.createTable("d", "f")
 	c.signal(syscall.SIGCONT, "store3", "server2")
@@ -292,9 +292,9 @@ func earlierClusterWithAnOutsideEtcd(t *testing.T, program string, others ...str
 	c.flags["master2"] = c.flags["master1"]
 	c.start(slices.Concat(c.members, others)...)
 	if c.hasInit() {
-		c.must("founding the cluster", c.within(patience, func() error { return c.tern("init") }))
+		c.must("founding the cluster", c.within(timeout, func() error { return c.tern("init") }))
 	}
-	c.must("starting the cluster", c.within(patience, c.check))
+	c.must("starting the cluster", c.within(timeout, c.check))
 	c.fill("t")
 	return c
 }
@@ -303,7 +303,7 @@ func earlierClusterWithAnOutsideEtcd(t *testing.T, program string, others ...str
 func TestSleepersOfVersion1WakeBesideAnOutsideEtcd(t *testing.T) {
 	t.Parallel()
 	c := earlierClusterWithAnOutsideEtcd(t, testkit.EarlierProgram(t, "54a231f"), "server2")
-	c.must("starting the second server", c.within(patience, func() error { return c.tern("move", "t", "", "server2") }))
+	c.must("starting the second server", c.within(timeout, func() error { return c.tern("move", "t", "", "server2") }))
 	c.write("t", 3)
 	c.signal(syscall.SIGSTOP, "store3", "server2")
 	c.without("store3")
@@ -311,7 +311,7 @@ func TestSleepersOfVersion1WakeBesideAnOutsideEtcd(t *testing.T) {
 	c.binary = currentBinary(t)
 	c.start(c.members...)
 	mustSay(c, "these have not: store3", "status", "--timeout", "1s") // B44: nothing shows that the other two folders are no copies.
-	c.must("giving it up", c.within(patience, func() error { return c.tern("forget-store", "store3") }))
+	c.must("giving it up", c.within(timeout, func() error { return c.tern("forget-store", "store3") }))
 	c.mustServe()
 	load := c.startLoad("busy")
 	c.signal(syscall.SIGCONT, "store3", "server2")
@@ -324,7 +324,7 @@ func TestSleepersOfVersion1WakeBesideAnOutsideEtcd(t *testing.T) {
 	c.createTable("e", "f")
 	c.crash("master1") // The next leader cannot tell that the server has no tablet, and first fences it.
 	c.mustServe()
-	_, err := c.run(patience, nil, "table", "drop", "e")
+	_, err := c.run(timeout, nil, "table", "drop", "e")
 	c.must("dropping a table under the next leader", err)
 
 	c.crash("store3", "server2")
@@ -419,7 +419,7 @@ func TestTheNextVersionRollsIn(t *testing.T) {
 
 	c.members = append(c.members, "master3")
 	c.start("master3")
-	c.must("raising the version", c.within(patience, func() error {
+	c.must("raising the version", c.within(timeout, func() error {
 		if !strings.Contains(c.log("master1")+c.log("master2")+c.log("master3"), "raised the cluster's version") {
 			return fs.ErrNotExist
 		}

@@ -12,7 +12,7 @@ func TestBugTheRaceDetectorHasFewerStepsAndMorePatience(t *testing.T) {
 	if testkit.KnownBug(t, 105) {
 		return
 	}
-	if modelSteps < 1200 || patience > 2*time.Minute {
-		t.Errorf("the model test has %d steps, and a test may take %v", modelSteps, patience)
+	if modelSteps < 1200 || timeout > 2*time.Minute {
+		t.Errorf("the model test has %d steps, and a test may take %v", modelSteps, timeout)
 	}
 }

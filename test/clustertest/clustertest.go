@@ -174,7 +174,7 @@ func (o Options) RunMaster(ctx context.Context, p Parts) error {
 func (o Options) RunServer(ctx context.Context, p Parts) error {
 	return tabletserver.Run(ctx, tabletserver.Config{
 		Name: p.Name, Addr: p.Listener.Addr().String(), Listener: p.Listener, Registry: p.Registry, Pool: p.Pool,
-		BufferBytes: o.BufferBytes, LogBytes: o.LogBytes, CacheBytes: cmp.Or(o.CacheBytes, 64<<20),
+		MemtableBytes: o.BufferBytes, LogBytes: o.LogBytes, CacheBytes: cmp.Or(o.CacheBytes, 64<<20),
 		PackBytes: o.PackBytes, Abort: p.Abort, Clock: p.Clock, Log: p.Log, Ready: p.Ready,
 	})
 }

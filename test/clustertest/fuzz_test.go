@@ -40,8 +40,8 @@ import (
 // to every handler that it has. A sound request may do all the harm that it is meant
 // to, so they ask only that no node panics, runs out of memory or stops answering.
 
-// fuzzPatience is for one input. A call may rightly wait for ever.
-const fuzzPatience = 50 * time.Millisecond
+// fuzzTimeout is for one input. A call may rightly wait for ever.
+const fuzzTimeout = 50 * time.Millisecond
 
 // mute outlives the set-up of a fuzzer, after which its own methods may not be called.
 type mute struct{ *testing.F }
@@ -101,7 +101,7 @@ func FuzzCalls(f *testing.F) {
 			return // The fuzzers of rpc and codec see to those.
 		}
 		addr, method := targets[int(which)%len(targets)][0], targets[int(which)%len(targets)][1]
-		ctx, cancel := context.WithTimeout(t.Context(), fuzzPatience)
+		ctx, cancel := context.WithTimeout(t.Context(), fuzzTimeout)
 		defer cancel()
 		if call, err := rpc.Stream[verbatim](method).Open(ctx, r.pool, addr, new(verbatim(request))); err == nil {
 			if slices.Contains([]string{string(storerpc.Append), string(storerpc.Put), string(storerpc.Ping)}, method) {
@@ -123,7 +123,7 @@ func FuzzPages(f *testing.F) {
 		f.Add("/"+page, `table=target&key=\x30&scale=1&before=1&kind=admin&start=0&end=1&prefix=00`)
 	}
 	f.Fuzz(func(t *testing.T, path, query string) {
-		ctx, cancel := context.WithTimeout(t.Context(), fuzzPatience)
+		ctx, cancel := context.WithTimeout(t.Context(), fuzzTimeout)
 		defer cancel()
 		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
 		request.URL.Path, request.URL.RawQuery = path, query
@@ -167,7 +167,7 @@ func FuzzGateway(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, method uint8, encoded []byte) {
-		ctx, cancel := context.WithTimeout(t.Context(), fuzzPatience)
+		ctx, cancel := context.WithTimeout(t.Context(), fuzzTimeout)
 		defer cancel()
 		request := new(emptypb.Empty)
 		request.ProtoReflect().SetUnknown(encoded) // Which is sent as it is.

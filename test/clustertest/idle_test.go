@@ -140,9 +140,9 @@ func BenchmarkFullHistory(b *testing.B) {
 		}
 	}
 	for b.Loop() {
-		heir := r.StartServer()
+		worker := r.StartServer()
 		time.Sleep(time.Second) // For the master to hear of it.
-		timed("move-ms", func() { r.move("t", readingKey(0, 0), heir) })
+		timed("move-ms", func() { r.move("t", readingKey(0, 0), worker) })
 		timed("first-scan-ms", scanDay)
 		timed("second-scan-ms", scanDay)
 	}

@@ -190,7 +190,7 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 		"order for nothing":    {string(control.Do), to(at, control.Order{})},
 		"open of nothing":      {string(control.Open), to(at, control.OpenRequest{})},
 		"open of no row":       {string(control.Open), opening(func(row *catalog.Row) { row.Table, row.Version = row.Table+1, 0 })},
-		"open of a lost era":   {string(control.Open), opening(func(row *catalog.Row) { row.Contents = tablet.Contents{Era: 3, Slices: []tablet.Slice{{}}} })},
+		"open of a lost era":   {string(control.Open), opening(func(row *catalog.Row) { row.Contents = tablet.Contents{RuleVersion: 3, Slices: []tablet.Slice{{}}} })},
 		"swap of nothing":      {string(catalog.Swap), []catalog.Change{{}}},
 		"swap for rubbish":     {string(catalog.Swap), swapping(wire.CatalogKey(at.Table, key(1)), []byte("rubbish"))},
 		"swap under a bad key": {string(catalog.Swap), swapping(make([]byte, 1<<17), new(catalog.Row).Encode())},
@@ -237,7 +237,7 @@ func (r *rig) samples() map[string]any {
 	put := cell.Cell{Row: key(1), Family: []byte("f"), Kind: cell.Put}
 	shared := wire.SharedWrite{Table: at.Table, Cells: blocktest.Block([]cell.Cell{put}).Encode(nil, block.Fast), Entries: []int{1}, Shares: wire.Shares{{Entries: 1}}}
 	definition := schema.Table{ID: at.Table, Version: 1}
-	plan := &replay.Plan{ID: "p", Heirs: []string{at.Owner.Addr}, Bequests: []replay.Bequest{{Table: at.Table}}}
+	plan := &replay.Plan{ID: "p", Workers: []string{at.Owner.Addr}, Assignments: []replay.Assignment{{Table: at.Table}}}
 	one := wire.TabletRequest{Name: "target", Key: key(3), Server: at.Owner.Name}
 	changes := []schema.Change{{Op: schema.Create, Family: "g", Rule: schema.Rule{Union: []schema.Rule{{MaxVersions: 1}}}}}
 	return map[string]any{
@@ -254,7 +254,7 @@ func (r *rig) samples() map[string]any {
 		string(wire.Write):          wire.WriteRequest{Table: at.Table, Cells: blocktest.Block([]cell.Cell{put}).Encode(nil, block.Fast), Entries: []int{1}},
 		string(wire.RelayWrite):     shared,
 		string(relay.Deliver):       shared,
-		string(wire.AskOutcome):     wire.OutcomeRequest{Table: at.Table, Life: 1},
+		string(wire.AskOutcome):     wire.OutcomeRequest{Table: at.Table, BootID: 1},
 		string(wire.CheckAndMutate): wire.CheckAndMutateRequest{Table: at.Table, Row: key(1), Then: []cell.Cell{put}},
 		string(wire.Modify):         wire.ModifyRequest{Table: at.Table, Row: key(1), Steps: []wire.Step{{Family: put.Family, Increment: new(int64(1))}}},
 		string(wire.Read):           wire.ReadRequest{Table: at.Table, Ranges: keys.Set{keys.Prefix([]byte("0"))}, Reverse: true, Limit: 1},

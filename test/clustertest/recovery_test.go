@@ -44,7 +44,7 @@ func (r *rig) midReplay(rows *catalog.Client, table string, victim *clustertest.
 func TestRecoverySurvivesASecondDeathHalfway(t *testing.T) {
 	t.Parallel()
 	for name, strike := range map[string]func(*rig, *clustertest.Node){
-		"heir":   func(r *rig, heir *clustertest.Node) { r.kill(heir); r.StartServer() },
+		"heir":   func(r *rig, worker *clustertest.Node) { r.kill(worker); r.StartServer() },
 		"master": func(r *rig, _ *clustertest.Node) { r.kill(r.running(r.Masters)[0]); r.StartMaster(); r.connect() },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,8 +58,8 @@ func TestRecoverySurvivesASecondDeathHalfway(t *testing.T) {
 				victim := r.owner("t")
 				r.StartServer()
 				r.kill(victim)
-				if heir := r.midReplay(rows, "t", victim); heir != nil {
-					strike(r, heir)
+				if worker := r.midReplay(rows, "t", victim); worker != nil {
+					strike(r, worker)
 					struck++
 				}
 			}
@@ -153,8 +153,8 @@ func TestAFencedServerAcknowledgesAndAnswersNothingAndThenRejoins(t *testing.T) 
 			return nil
 		})
 		err = call()
-		heir := r.owner("t")
-		if err == nil && heir.Name != victim.Name || errs.KindOf(err).Final() {
+		worker := r.owner("t")
+		if err == nil && worker.Name != victim.Name || errs.KindOf(err).Final() {
 			t.Errorf("the fenced server's answer to a %s was %v", name, err)
 		}
 		if row, getErr := table.Get(r.ctx, key(2)); getErr != nil || err != nil && len(row.Cells) > 0 {
@@ -186,7 +186,7 @@ func TestServersThatAllStopAtOnceLoseNothing(t *testing.T) {
 	for range r.Servers {
 		select {
 		case <-stopped:
-		case <-time.After(patience):
+		case <-time.After(timeout):
 			t.Fatal("a server does not stop")
 		}
 	}
@@ -198,23 +198,23 @@ func TestAReplayEndsWhenItsTableIsDropped(t *testing.T) {
 	r := start(t, clustertest.Options{Servers: 1})
 	r.create("t")
 	rows := r.catalog()
-	heir := r.rows(rows, "t")[0].Owner
+	worker := r.rows(rows, "t")[0].Owner
 	// The collector deletes the log of a dropped table, so such a replay could never finish.
 	const lost = 1 << 40
 	row := r.rewriteRow(rows, "t", func(row *catalog.Row) { row.Replay.Writer = lost })
 	plan := &replay.Plan{
-		ID: "p", Heirs: []string{heir.Addr}, Bequests: []replay.Bequest{{Table: row.Table}},
+		ID: "p", Workers: []string{worker.Addr}, Assignments: []replay.Assignment{{Table: row.Table}},
 		Segments: []registry.Segment{{File: ids.File{Volume: 1, Writer: lost, Seq: 1}, First: 1, Last: 1, Bytes: 100, Closed: true}},
 	}
 	opened := make(chan error, 1)
 	open := func() {
-		opened <- second(control.Open.Call(r.ctx, r.pool, heir.Addr, &control.For[control.OpenRequest]{
-			Incarnation: heir.Incarnation,
+		opened <- second(control.Open.Call(r.ctx, r.pool, worker.Addr, &control.For[control.OpenRequest]{
+			Incarnation: worker.Incarnation,
 			Request:     control.OpenRequest{Tables: []schema.Table{{ID: row.Table, Version: 1}}, Rows: []catalog.Row{row}, Plan: plan},
 		}))
 	}
 	go open()
-	for r.rows(rows, "t")[0].Owner != heir {
+	for r.rows(rows, "t")[0].Owner != worker {
 		select {
 		case err := <-opened: // The server passes over a row for which the master's own claim is under way.
 			r.must(err)

@@ -20,8 +20,8 @@ import (
 	"github.com/terntables/tern/test/clustertest"
 )
 
-// patience bounds a whole test. It is there to end a hang, not to judge speed.
-const patience = 2 * time.Minute * shrink
+// timeout bounds a whole test. It is there to end a hang, not to judge speed.
+const timeout = 2 * time.Minute * shrink
 
 // tiny makes packing, flushes, compaction, trimming and collection run all the time.
 var tiny = clustertest.Options{BufferBytes: 256 << 10, LogBytes: 256 << 10, PackBytes: 2 << 10, CollectEvery: 20 * time.Millisecond}
@@ -43,7 +43,7 @@ func start(t *testing.T, o clustertest.Options) *rig {
 
 // startAlone is for a test that the others, in the same process, must not keep waiting.
 func startAlone(t *testing.T, o clustertest.Options) *rig {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	return startUnder(ctx, t, o)
 }

@@ -76,7 +76,7 @@ func TestLogsAndFilesThatNothingNeedsAreDeleted(t *testing.T) {
 	r.eventually(func() error {
 		segments := 0
 		for name := range r.onDisks() {
-			if name.Segment && name.Lane == ids.DataLane {
+			if name.Segment && name.Group == ids.DataGroup {
 				segments++
 			}
 		}

@@ -114,7 +114,7 @@ func TestWhatWasJustFlushedIsScannedWithoutTheBucket(t *testing.T) {
 	r.write(20_000) // Each section has several partitions.
 	r.must(r.client.Flush(r.ctx, rigTable))
 	store.Set(s3test.Drop)
-	ctx, cancel := context.WithTimeout(r.ctx, patience/4)
+	ctx, cancel := context.WithTimeout(r.ctx, timeout/4)
 	defer cancel()
 	r.must(r.readAll(ctx))
 }

@@ -17,7 +17,7 @@ import (
 func TestBugACopyOfAClusterDeletesTheOriginalsFilesFromTheBucket(t *testing.T) {
 	testkit.Slow(t)
 	store := s3test.Start(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*timeout)
 	defer cancel()
 	up := func(dir string) (*rig, error) {
 		cluster, err := local.Start(ctx, local.Options{

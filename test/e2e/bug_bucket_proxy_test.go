@@ -88,7 +88,7 @@ func TestBugBucketThatCrawlsStopsRecovery(t *testing.T) {
 }
 
 // B60. Tablets have grown deep while a file in the bucket could not be read. Their server dies, and each request to the bucket then takes 2 s, which
-// does not count as a failure. An heir compacts such tablets before it serves them, and must not wait for the bucket for each in turn.
+// does not count as a failure. A recovery worker compacts such tablets before it serves them, and must not wait for the bucket for each in turn.
 func TestBugDeepTabletsWaitForASlowBucketInTurn(t *testing.T) {
 	testkit.Slow(t)
 	r, store := newBucketRig(t, local.Options{Servers: 1})

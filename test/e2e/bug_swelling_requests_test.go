@@ -278,7 +278,7 @@ func TestBugManyTablesWithLargeFamiliesSwellNodes(t *testing.T) {
 	master, pool := r.node("master-1"), r.poolOf(r.token("team", api.Grants{Admin: names}))
 	request := wire.CreateTableRequest{Families: swellFamilies(), Cuts: swellCuts(2000)}
 	for _, request.Name = range names {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*patience) // A busy machine can need that for one.
+		ctx, cancel := context.WithTimeout(t.Context(), 2*timeout) // A busy machine can need that for one.
 		defer cancel()
 		_, err := wire.CreateTable.Call(ctx, pool, master.Addr, &request)
 		if err == nil {

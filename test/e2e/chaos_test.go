@@ -11,8 +11,8 @@ import (
 	"github.com/terntables/tern/internal/storage/s3/s3test"
 )
 
-// chaosPatience is above the sum of the limits that a chaos run sets itself, so that it gets to give its own verdict.
-const chaosPatience = 8 * time.Minute
+// chaosTimeout is above the sum of the limits that a chaos run sets itself, so that it gets to give its own verdict.
+const chaosTimeout = 8 * time.Minute
 
 // TestChaos is the short form of docs/developing/chaos.md. If it fails, fix the system: do
 // not change the seeds, the faults or the time.
@@ -33,7 +33,7 @@ func TestChaos(t *testing.T) {
 
 // chaos runs the command, and checks also that the run was not an empty one.
 func chaos(t *testing.T, faults string, args ...string) {
-	ctx, cancel := context.WithTimeout(t.Context(), chaosPatience)
+	ctx, cancel := context.WithTimeout(t.Context(), chaosTimeout)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, binary(t), append([]string{"bench", "chaos", "--json", "--faults", faults}, args...)...)
 	cmd.Env = []string{"GORACE=atexit_sleep_ms=0", "TMPDIR=" + os.TempDir()} // What a failure leaves must outlast the test.

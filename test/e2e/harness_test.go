@@ -20,8 +20,8 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
-// patience is how long anything may take. It only keeps a test from hanging.
-const patience = 2 * time.Minute
+// timeout is how long anything may take. It only keeps a test from hanging.
+const timeout = 2 * time.Minute
 
 func TestMain(m *testing.M) {
 	defer testkit.RemoveProgram()
@@ -103,7 +103,7 @@ func (p *process) exitCode() int {
 	p.t.Helper()
 	select {
 	case <-p.done:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		_ = p.cmd.Process.Signal(syscall.SIGQUIT)
 		<-p.done
 		p.t.Fatalf("%v did not end:\n%s", p, &p.stderr)
@@ -179,7 +179,7 @@ func decode[T any](t *testing.T, text string) (v T) {
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("waited in vain until %s", what)
 		}
@@ -188,7 +188,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 // httpGet returns a status of zero if there is no answer.
 func httpGet(addr, path string) (status int, body string) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+path, nil)
 	if err != nil {

@@ -120,7 +120,7 @@ func TestTheHTTPAPIRefusesBadInputAndWritesNoneOfIt(t *testing.T) {
 	} {
 		r.wantAnswer(r.ask(following, rowsPath+"/rows", rowLine("good", "v")+line), 400, "line 2", phrase)
 	}
-	r.must(r.client.CreateTable(r.ctx, api.Schema{Name: "brief", Families: []api.Family{{Name: "f", Rule: api.Rule{MaxAge: patience}}}}))
+	r.must(r.client.CreateTable(r.ctx, api.Schema{Name: "brief", Families: []api.Family{{Name: "f", Rule: api.Rule{MaxAge: timeout}}}}))
 	r.wantAnswer(r.ask(following, "/v1/tables/brief/rows", rowLine("k", "v")), 400, "could never be read")
 	r.wantAnswer(r.ask(following, rowsPath+"/count", ""), 200, `{"rows":0}`)
 

@@ -24,7 +24,7 @@ func TestAClientTakesNoAnswerFromAnotherClusterAtTheSameAddresses(t *testing.T) 
 		defer cancel()
 		return client.Table("t").Apply(ctx, []byte(row), api.Put("f", nil, 1000, []byte("v")))
 	}
-	must(t, put(patience, "before"))
+	must(t, put(timeout, "before"))
 	first.up.stops(syscall.SIGTERM)
 
 	dir := t.TempDir()
@@ -41,6 +41,6 @@ func TestAClientTakesNoAnswerFromAnotherClusterAtTheSameAddresses(t *testing.T) 
 	second.up.stops(syscall.SIGTERM)
 
 	again := up(t, first.dir)
-	must(t, put(patience, "after"))
+	must(t, put(timeout, "after"))
 	contains(t, "the first cluster's rows", again.run("scan t"), "before", "after")
 }

@@ -35,7 +35,7 @@ func newRig(t testing.TB, o local.Options) *rig {
 	if t, ok := t.(*testing.T); ok {
 		t.Parallel()
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*timeout)
 	t.Cleanup(cancel)
 	r := &rig{TB: t, ctx: ctx}
 	o.Binary, o.Dir = testkit.Program(t), t.TempDir()
@@ -128,7 +128,7 @@ func (r *rig) await(what string, try func() error) {
 	r.Helper()
 	began := time.Now()
 	for err := try(); err != nil; err = try() {
-		if time.Since(began) > patience {
+		if time.Since(began) > timeout {
 			r.Fatalf("waited in vain until %s: %v", what, err)
 		}
 		time.Sleep(100 * time.Millisecond)

@@ -216,7 +216,7 @@ func TestOnlyNodesReachEtcd(t *testing.T) {
 		}
 		store, err := etcd.Dial([]string{addrs["--etcd-listen"]}, config)
 		r.must(err)
-		ctx, cancel := context.WithTimeout(r.ctx, map[bool]time.Duration{true: patience, false: time.Second / 2}[name == "a node"])
+		ctx, cancel := context.WithTimeout(r.ctx, map[bool]time.Duration{true: timeout, false: time.Second / 2}[name == "a node"])
 		_, _, err = store.List(ctx, "/tern/")
 		equal(t, name+" reads etcd", err == nil, name == "a node")
 		cancel()

@@ -108,7 +108,7 @@ func BenchmarkStallOfMaster(b *testing.B) {
 			r.timeWrites(time.Second)
 			for _, master := range r.names(local.Master) {
 				time.AfterFunc(time.Second, func() { _ = r.Signal(master, signal) })
-				after := r.timeWrites(16 * time.Second) // Past the end of its lease, and of gRPC's patience.
+				after := r.timeWrites(16 * time.Second) // Past the end of its lease, and of gRPC's timeout.
 				b.ReportMetric(after[len(after)*99/100], master+"-p99-ms")
 				b.ReportMetric(after[len(after)-1], master+"-max-ms")
 				r.kill(master)

@@ -205,7 +205,7 @@ func heartbeat(to, term uint64) (message []byte) {
 
 // mustRefuse fails the test unless a port hangs up on an attack or refuses it, and shares nothing with other sites.
 func (r *rig) mustRefuse(node, scheme, addr string, attack webAttack) {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, attack.method, scheme+"://"+addr+attack.path, bytes.NewReader(attack.body))
 	r.must(err)

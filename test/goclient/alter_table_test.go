@@ -89,11 +89,11 @@ func bugHalfAlteredTry(t *testing.T, ctx context.Context, cluster *clustertest.C
 	}
 	write(1)
 
-	patience := 10 * time.Second
+	timeout := 10 * time.Second
 	if wire != nil {
-		patience = time.Minute
+		timeout = time.Minute
 	}
-	hasty, hangUp := context.WithTimeout(ctx, patience)
+	hasty, hangUp := context.WithTimeout(ctx, timeout)
 	struck := make(chan struct{})
 	strike := func() {
 		defer close(struck)

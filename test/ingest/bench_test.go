@@ -162,7 +162,7 @@ func measureLatency(b *testing.B, command string, perSecond int, newPublisher fu
 	bridge, f, began := r.bridge("%s", command), r.newFleet(0), time.Now()
 	turns, batch := warmUpTurns+*seconds*turnsPerSecond, perSecond/turnsPerSecond
 	waits := make([]time.Duration, turns)
-	ctx, cancel := context.WithTimeout(b.Context(), patience)
+	ctx, cancel := context.WithTimeout(b.Context(), timeout)
 	defer cancel()
 	var group errgroup.Group
 	for i := range publishers {

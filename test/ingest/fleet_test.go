@@ -159,7 +159,7 @@ func (r *rig) awaitAll(f fleet, messages int) {
 	for began := time.Now(); ; time.Sleep(time.Second) {
 		rows := r.countRows(f, messages)
 		reasons, letters := r.letters()
-		if rows+letters < messages && time.Since(began) < patience {
+		if rows+letters < messages && time.Since(began) < timeout {
 			continue
 		}
 		r.Logf("of %d confirmed messages, %d are rows and %d are dead letters", messages, rows, letters)

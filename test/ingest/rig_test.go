@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// patience is how long anything may take. It only keeps a test from hanging.
-	patience = 3 * time.Minute
+	// timeout is how long anything may take. It only keeps a test from hanging.
+	timeout = 3 * time.Minute
 
 	table, deadLetters = "readings", "readings-dead-letters"
 )
@@ -66,7 +66,7 @@ func installed(t testing.TB, path string) string {
 
 func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("waited in vain until %s", what)
 		}
@@ -161,7 +161,7 @@ func (p *process) exits(code int, phrases ...string) (output string) {
 	p.Helper()
 	select {
 	case <-p.done:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		p.Fatalf("%v does not end", p.cmd.Args)
 	}
 	if got := p.cmd.ProcessState.ExitCode(); got != code {

@@ -23,7 +23,7 @@ func TestBugAnAcceptedLossOfTheCatalogsLogStrandsLiveTablets(t *testing.T) {
 		st.put("a", "before")
 		roots, err := st.registry.Roots(st.ctx)
 		st.must(err)
-		segments, err := wal.Segments(st.ctx, st.registry, ids.Log{Writer: roots[0].Location.Owner.Incarnation, Lane: ids.CatalogLane})
+		segments, err := wal.Segments(st.ctx, st.registry, ids.Log{Writer: roots[0].Location.Owner.Incarnation, Group: ids.CatalogGroup})
 		st.must(err)
 		holders := segments[len(segments)-1].Holders
 		lagging, lost := st.named(holders[0].Name), []*node{st.named(holders[1].Name), st.named(holders[2].Name)}

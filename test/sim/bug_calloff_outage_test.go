@@ -9,7 +9,7 @@ import (
 	"github.com/terntables/tern"
 )
 
-// B127. The write has no deadline, and must first call off a drop in a tablet that nobody serves.
+// B127. The write has no deadline, and must first cancel a drop in a tablet that nobody serves.
 func TestBugAWriteAfterADropInDoubtIsRefusedForGoodInAnOutage(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		client, h := st.behindHolder("drop-rows")

@@ -24,7 +24,7 @@ func TestBugACompactionNeverGetsItsTurnAtATabletThatKeepsMerging(t *testing.T) {
 			}
 		})
 		time.Sleep(time.Minute)
-		ctx, cancel := context.WithCancel(st.ctx) // A deadline would take the place of the master's patience.
+		ctx, cancel := context.WithCancel(st.ctx) // A deadline would take the place of the master's timeout.
 		defer cancel()
 		defer time.AfterFunc(10*time.Minute, cancel).Stop()
 		began := time.Now()

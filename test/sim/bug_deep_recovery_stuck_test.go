@@ -11,7 +11,7 @@ import (
 )
 
 // One file of a tablet has no sound copy left, so its compactions fail, and with pushback off it grows deeper than an
-// heir will serve. Then its server dies. The heir tries the same compaction for ever, and holds the change locks meanwhile.
+// recovery worker will serve. Then its server dies. The recovery worker tries the same compaction for ever, and holds the change locks meanwhile.
 func TestBugADeepTabletWithALostFileStopsItsRecovery(t *testing.T) {
 	s := calm()
 	s.tablets.Pushback = false
@@ -36,7 +36,7 @@ func TestBugADeepTabletWithALostFileStopsItsRecovery(t *testing.T) {
 			})
 		}
 		st.owner.kill() // So that no cache has the file.
-		st.awaitHeirs()
+		st.awaitWorkers()
 		for _, table := range []string{notes, st.traffic.Contested, st.traffic.Ledger} {
 			for _, row := range st.rows(table) {
 				st.must(st.admin.Move(st.within(serviceLimit), table, append(row.Range.Start, 0), st.receiver.Name))

@@ -42,7 +42,7 @@ func TestBugTheDropOfALostFilesKeysWaitsForEver(t *testing.T) {
 			})
 		}
 		st.owner.kill() // So that no cache has the files.
-		st.awaitHeirs()
+		st.awaitWorkers()
 		for n := 0; n < 30 && flushed(func(device int) string { return fmt.Sprintf("a%02d@%02d", device, n) }) == nil; n++ {
 			time.Sleep(time.Second)
 		}

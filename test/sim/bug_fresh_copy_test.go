@@ -87,7 +87,7 @@ func TestAClientFollowsItsOwnClusterThroughEveryRestart(t *testing.T) {
 		},
 		"the server was replaced before": func(st *stage) {
 			defer st.owner.kill()()
-			st.awaitHeirs()
+			st.awaitWorkers()
 			st.blackout(nil)()
 		},
 	} {
@@ -114,7 +114,7 @@ func TestAClientFollowsItsOwnClusterAfterAnAcceptedLoss(t *testing.T) {
 		st.must(put(st.within(serviceLimit), client, "a", "new"))
 		was := st.rows(notes)[0].Owner
 		restore := st.blackout(nil)
-		segments := st.segmentsOf(was.Incarnation, ids.DataLane)
+		segments := st.segmentsOf(was.Incarnation, ids.DataGroup)
 		st.zeroEverywhere(segments[len(segments)-1].File, 0)
 		restore()
 		st.eventually(2*serviceLimit, func(ctx context.Context) error { return st.admin.AcceptLoss(ctx, was.Name) })

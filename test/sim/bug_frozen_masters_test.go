@@ -51,7 +51,7 @@ func TestAServerThatFailsWhileTheMastersAreFrozenIsRecovered(t *testing.T) {
 }
 
 // B82. All lose power, and one storage node stays off. No log is read until that has been waited for, though only its
-// end is in doubt. Here each lane's replay is made to take 20 s, as that of a very large log does.
+// end is in doubt. Here each tablet group's replay is made to take 20 s, as that of a very large log does.
 func TestBugALongReplayBeginsOnlyAfterTheWaitForAStorageNode(t *testing.T) {
 	if testkit.KnownBug(t, 82) {
 		return

@@ -27,11 +27,11 @@ var wholeDrops = map[string]func(context.Context, *tern.Client) error{
 }
 
 // writeNotes makes a plain write and an update, and returns the rows of those that were acknowledged.
-func (st *stage) writeNotes(patience time.Duration) (acknowledged []string) {
-	if put(st.within(patience), st.admin, "a", "new") == nil {
+func (st *stage) writeNotes(timeout time.Duration) (acknowledged []string) {
+	if put(st.within(timeout), st.admin, "a", "new") == nil {
 		acknowledged = append(acknowledged, "a")
 	}
-	if _, err := st.admin.Table(notes).Append(st.within(patience), []byte("z"), "f", nil, []byte("new")); err == nil {
+	if _, err := st.admin.Table(notes).Append(st.within(timeout), []byte("z"), "f", nil, []byte("new")); err == nil {
 		acknowledged = append(acknowledged, "z")
 	}
 	return acknowledged

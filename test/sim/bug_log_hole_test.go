@@ -27,8 +27,8 @@ func (st *stage) zeroEverywhere(file ids.File, from float64) {
 	}
 }
 
-func (st *stage) segmentsOf(writer ids.Incarnation, lane ids.Lane) []wal.Segment {
-	segments, err := st.registry.Segments(st.ctx, ids.Log{Writer: writer, Lane: lane})
+func (st *stage) segmentsOf(writer ids.Incarnation, group ids.TabletGroup) []wal.Segment {
+	segments, err := st.registry.Segments(st.ctx, ids.Log{Writer: writer, Group: group})
 	st.must(err)
 	return segments
 }
@@ -45,13 +45,13 @@ func holeInALog(t *testing.T, nodeGone bool) {
 	onStage(t, s, func(st *stage) {
 		writer := st.rows(notes)[0].Owner.Incarnation
 		st.put("a", "before")
-		for i := 0; len(st.segmentsOf(writer, ids.DataLane)) < 3; i++ {
+		for i := 0; len(st.segmentsOf(writer, ids.DataGroup)) < 3; i++ {
 			st.put(fmt.Sprint("b", i), noise(4<<10))
 		}
 		st.put("c", "after")
 		st.put("z", "after")
 		time.Sleep(3 * time.Second) // For the third copy.
-		st.zeroEverywhere(st.segmentsOf(writer, ids.DataLane)[1].File, 0.5)
+		st.zeroEverywhere(st.segmentsOf(writer, ids.DataGroup)[1].File, 0.5)
 		if nodeGone {
 			defer st.stores[0].kill()()
 		}
@@ -81,7 +81,7 @@ func (st *stage) holeInTheCatalogsLog() {
 	st.must(st.order(st.within(serviceLimit), control.Order{Verb: control.Flush}, roots[0].Location))
 	writer := roots[0].Location.Owner.Incarnation
 	roll := func() { // The rows of a table with long keys fill a segment.
-		for n := len(st.segmentsOf(writer, ids.CatalogLane)); len(st.segmentsOf(writer, ids.CatalogLane)) == n; {
+		for n := len(st.segmentsOf(writer, ids.CatalogGroup)); len(st.segmentsOf(writer, ids.CatalogGroup)) == n; {
 			var cuts [][]byte
 			for range 100 {
 				cuts = append(cuts, []byte(noise(2000)))
@@ -98,7 +98,7 @@ func (st *stage) holeInTheCatalogsLog() {
 	st.must(st.admin.Flush(st.within(serviceLimit), notes))
 	st.put("z", "logged")
 	time.Sleep(3 * time.Second)
-	st.zeroEverywhere(st.segmentsOf(writer, ids.CatalogLane)[0].File, 0)
+	st.zeroEverywhere(st.segmentsOf(writer, ids.CatalogGroup)[0].File, 0)
 	st.cataloger.kill()()
 	time.Sleep(serviceLimit)
 }

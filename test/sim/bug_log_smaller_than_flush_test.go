@@ -74,7 +74,7 @@ func TestBugRecoveryThatCannotWriteStopsTheDropOfItsTable(t *testing.T) {
 	})
 }
 
-// Whatever keeps an heir from writing a table's files, the table can be dropped.
+// Whatever keeps a recovery worker from writing a table's files, the table can be dropped.
 func TestBugATableThatCannotBeSavedHoldsUpItsDrop(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		cuts := bytes.Fields([]byte("b c d e f g h i")) // Enough for each survivor to inherit some.

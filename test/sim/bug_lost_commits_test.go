@@ -35,7 +35,7 @@ func onLostCommitsIn(t *testing.T, s setting, before, commit func(*stage), scena
 		before(st)
 		roots, err := st.registry.Roots(st.ctx)
 		st.must(err)
-		segments, err := wal.Segments(st.ctx, st.registry, ids.Log{Writer: roots[0].Location.Owner.Incarnation, Lane: ids.CatalogLane})
+		segments, err := wal.Segments(st.ctx, st.registry, ids.Log{Writer: roots[0].Location.Owner.Incarnation, Group: ids.CatalogGroup})
 		st.must(err)
 		holders := segments[len(segments)-1].Holders
 		lagging, lost := st.named(holders[0].Name), []*node{st.named(holders[1].Name), st.named(holders[2].Name)}
@@ -219,7 +219,7 @@ func (st *stage) loseCommitsToAHole(commit func()) {
 	st.must(st.order(st.within(serviceLimit), control.Order{Verb: control.Flush}, roots[0].Location))
 	commit()
 	writer := roots[0].Location.Owner.Incarnation
-	for i := 0; len(st.segmentsOf(writer, ids.CatalogLane)) == 1; i++ { // The rows of a table with long keys fill a segment.
+	for i := 0; len(st.segmentsOf(writer, ids.CatalogGroup)) == 1; i++ { // The rows of a table with long keys fill a segment.
 		var cuts [][]byte
 		for range 100 {
 			cuts = append(cuts, []byte(noise(2000)))
@@ -228,12 +228,12 @@ func (st *stage) loseCommitsToAHole(commit func()) {
 		st.must(st.admin.CreateTable(st.within(serviceLimit), schema, cuts...))
 	}
 	time.Sleep(3 * time.Second)
-	st.zeroEverywhere(st.segmentsOf(writer, ids.CatalogLane)[0].File, 0)
+	st.zeroEverywhere(st.segmentsOf(writer, ids.CatalogGroup)[0].File, 0)
 	st.cataloger.kill()()
 	time.Sleep(10 * time.Second)
 }
 
-// B24. An heir already has the catalog's tablet when the loss is accepted, and is stuck at the hole.
+// B24. A recovery worker already has the catalog's tablet when the loss is accepted, and is stuck at the hole.
 func TestBugAHoleThatAnHeirIsStuckAtStrandsAMovedTablet(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		st.loseCommitsToAHole(func() {
@@ -249,7 +249,7 @@ func TestBugAHoleThatAnHeirIsStuckAtStrandsAMovedTablet(t *testing.T) {
 	})
 }
 
-// B24. A server dies as its compaction is committed, and the inputs are deleted before any heir has the row.
+// B24. A server dies as its compaction is committed, and the inputs are deleted before any recovery worker has the row.
 func TestBugAnAcceptedLossOfTheCatalogsLogForgetsALastCompaction(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		for _, row := range []string{"y", "z"} {
@@ -257,16 +257,16 @@ func TestBugAnAcceptedLossOfTheCatalogsLogForgetsALastCompaction(t *testing.T) {
 			st.must(st.admin.Flush(st.within(serviceLimit), notes))
 		}
 		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("z"), st.receiver.Name)) // A dead owner's own files would be kept.
-		var allowHeirs func()
+		var allowWorkers func()
 		st.loseCommitsToAHole(func() {
-			allowHeirs = st.always(world.Lose, step(nil, string(control.Open), nil))
+			allowWorkers = st.always(world.Lose, step(nil, string(control.Open), nil))
 			last := st.rows(notes)[1].Location
 			killed := st.before(func(s world.Step) bool { return s.What == "sync" && strings.HasSuffix(s.On, ".log1") }, st.receiver.kill)
 			_ = st.order(st.within(time.Second), control.Order{Verb: control.Compact}, last)
 			st.await(killed)
 			time.Sleep(lapse + 10*time.Second) // For the seal and the collector.
 		})
-		allowHeirs()
+		allowWorkers()
 		time.Sleep(10 * time.Second)
 		st.must(st.admin.AcceptLoss(st.within(serviceLimit), st.cataloger.Name))
 		st.expect("y", "flushed")
@@ -296,17 +296,17 @@ func TestBugAnAcceptedLossOfTheCatalogsLogForgetsAFlushThatNoLogHadRoomFor(t *te
 		st.put("z", "flushed")
 		roots, err := st.registry.Roots(st.ctx)
 		st.must(err)
-		first := st.segmentsOf(st.rows(notes)[1].Owner.Incarnation, ids.DataLane)[0]
+		first := st.segmentsOf(st.rows(notes)[1].Owner.Incarnation, ids.DataGroup)[0]
 		fillAfterNotes(st)
 		st.must(st.order(st.within(serviceLimit), control.Order{Verb: control.Flush}, roots[0].Location))
 		st.must(st.admin.Flush(st.within(serviceLimit), notes))
 		st.eventually(serviceLimit, func(context.Context) error {
-			if st.segmentsOf(first.File.Writer, ids.DataLane)[0].File == first.File {
+			if st.segmentsOf(first.File.Writer, ids.DataGroup)[0].File == first.File {
 				return errors.New("the log has not been trimmed")
 			}
 			return nil
 		})
-		segments := st.segmentsOf(roots[0].Location.Owner.Incarnation, ids.CatalogLane)
+		segments := st.segmentsOf(roots[0].Location.Owner.Incarnation, ids.CatalogGroup)
 		restart := []func(){st.owner.kill(), st.cataloger.kill()}
 		st.zeroEverywhere(segments[len(segments)-1].File, 0)
 		all(restart...)()

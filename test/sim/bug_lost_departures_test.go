@@ -23,7 +23,7 @@ func (st *stage) flushCatalog() {
 func (st *stage) acceptLossOfTheCatalogsLog(alsoKill []*node, beforeRestart func()) {
 	roots, err := st.registry.Roots(st.ctx)
 	st.must(err)
-	segments := st.segmentsOf(roots[0].Location.Owner.Incarnation, ids.CatalogLane)
+	segments := st.segmentsOf(roots[0].Location.Owner.Incarnation, ids.CatalogGroup)
 	restart := []func(){st.cataloger.kill()}
 	for _, n := range alsoKill {
 		restart = append(restart, n.kill())
@@ -53,24 +53,24 @@ func TestBugAnAcceptedLossOfTheCatalogsLogForgetsATabletThatLeft(t *testing.T) {
 				oldRecordsWrite(st)
 				st.flushCatalog()
 				rows := st.rows(notes)
-				first := st.segmentsOf(rows[1].Owner.Incarnation, ids.DataLane)[0]
-				allowHeirs := st.always(world.Lose, func(s world.Step) bool {
+				first := st.segmentsOf(rows[1].Owner.Incarnation, ids.DataGroup)[0]
+				allowWorkers := st.always(world.Lose, func(s world.Step) bool {
 					return s.What == string(control.Open) && slices.ContainsFunc(st.masters, func(n *node) bool { return n.Host == s.Host })
 				})
 				leave(st)
 				st.must(st.order(st.within(serviceLimit), control.Order{Verb: control.Flush}, rows[0].Location))
 				time.Sleep(5 * time.Second)
-				if st.segmentsOf(first.File.Writer, ids.DataLane)[0].File == first.File {
+				if st.segmentsOf(first.File.Writer, ids.DataGroup)[0].File == first.File {
 					t.Fatal("the log has not been trimmed")
 				}
-				st.acceptLossOfTheCatalogsLog(nil, allowHeirs)
+				st.acceptLossOfTheCatalogsLog(nil, allowWorkers)
 				st.expect("z", "flushed")
 			})
 		})
 	}
 }
 
-// B24. The dead server's log is deleted before the rows of its recovery are durable in the heirs' logs.
+// B24. The dead server's log is deleted before the rows of its recovery are durable in the recovery workers' logs.
 func TestBugAnAcceptedLossOfTheCatalogsLogForgetsARecovery(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		st.put("z", "recovered")
@@ -78,9 +78,9 @@ func TestBugAnAcceptedLossOfTheCatalogsLogForgetsARecovery(t *testing.T) {
 		dead := st.rows(notes)[1].Owner.Incarnation
 		mend := st.always(world.Late, func(s world.Step) bool { return s.What == "pwrite" && strings.HasSuffix(s.On, ".log0") })
 		st.owner.kill()
-		st.awaitHeirs()
+		st.awaitWorkers()
 		time.Sleep(5 * time.Second) // Less than world.Lateness.
-		if len(st.segmentsOf(dead, ids.DataLane)) > 0 {
+		if len(st.segmentsOf(dead, ids.DataGroup)) > 0 {
 			t.Fatal("the dead server's log has not been deleted")
 		}
 		st.acceptLossOfTheCatalogsLog([]*node{st.receiver}, mend)

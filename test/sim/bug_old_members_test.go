@@ -20,7 +20,7 @@ import (
 )
 
 // B138: a change of a volume's members has no stamp. Here the records lose three such changes to every volume, and nothing else,
-// so that nobody objects. The keeper must find the files on the nodes that no record names.
+// so that nobody objects. The replication manager must find the files on the nodes that no record names.
 func TestFilesAreFoundWhenTheRecordsLoseEveryChangeOfMembers(t *testing.T) {
 	testkit.Slow(t)
 	const emptied = "all are gone, and one is started on an empty folder"
@@ -63,7 +63,7 @@ func TestFilesAreFoundWhenTheRecordsLoseEveryChangeOfMembers(t *testing.T) {
 				}
 				st.RestartEtcd(records, func(kv.Store) {})
 				all(boot...)()
-				if gone == len(home) { // The keeper leaves such a volume as it is. Reads may wait, and nothing must be deleted.
+				if gone == len(home) { // The replication manager leaves such a volume as it is. Reads may wait, and nothing must be deleted.
 					time.Sleep(time.Minute)
 					if got, err := get(st.within(10*time.Second), st.admin, "a"); err == nil && got != "acknowledged" {
 						st.t.Errorf("the row is %q", got)

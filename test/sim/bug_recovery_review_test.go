@@ -104,14 +104,14 @@ func TestDropsThatRunOutHarmNoneThatWaitWithThem(t *testing.T) {
 	})
 }
 
-// B118. A client calls off a drop that has run out before it writes that row. That must not keep voiding the orders of the other drops in its tablet.
+// B118. A client cancels a drop that has run out before it writes that row. That must not keep voiding the orders of the other drops in its tablet.
 func TestBugCallOffsStarveOtherDrops(t *testing.T) {
 	onStage(t, calm(), func(st *stage) { st.dropAmongTheHasty(st.admin, 10*time.Second, 40*time.Second) })
 }
 
 // dropAmongTheHasty has callers write a row each and drop it, again and again. Most give a drop
-// under half a second. The others give it some patience, and must succeed.
-func (st *stage) dropAmongTheHasty(writer *tern.Client, patience, span time.Duration) {
+// under half a second. The others give it some timeout, and must succeed.
+func (st *stage) dropAmongTheHasty(writer *tern.Client, timeout, span time.Duration) {
 	const hasty, patient = 12, 3
 	defer st.Intercept(func(s world.Step) world.Fate {
 		if s.What == "catalog.swap" || s.What == "store.put" {
@@ -135,7 +135,7 @@ func (st *stage) dropAmongTheHasty(writer *tern.Client, patience, span time.Dura
 				}
 				time.Sleep(100 * time.Millisecond)
 				check(fmt.Sprint(n))
-				limit := patience
+				limit := timeout
 				if i < hasty {
 					limit = time.Duration(50+(i*53+n*97)%400) * time.Millisecond
 				}
@@ -211,7 +211,7 @@ func TestBugADropThatIsSlowInsideTheClusterIsOvertakenWithoutEnd(t *testing.T) {
 }
 
 // B61 and B115. Many writers keep a log busy on small disks, with writes that are padded. Their files are tiny,
-// so there is room for ever, if the log rolls and is trimmed. Its heir must then replay the padding.
+// so there is room for ever, if the log rolls and is trimmed. Its recovery worker must then replay the padding.
 func TestABusyLogRollsOnSmallDisks(t *testing.T) {
 	const writers, rows = 16, 8
 	s := smallDisks()

@@ -85,7 +85,7 @@ func TestBugEarlierDropsBlockTheDropOfALostFilesKeys(t *testing.T) {
 			})
 		}
 		st.owner.kill() // So that no cache has the file.
-		st.awaitHeirs()
+		st.awaitWorkers()
 		for range 12 { // From now on every compaction begins with that file.
 			flush("a", "d")
 		}

@@ -23,7 +23,7 @@ func TestBugATabletWithALostFileCannotSplit(t *testing.T) {
 			})
 		}
 		st.owner.kill() // So that no cache has the file.
-		st.awaitHeirs()
+		st.awaitWorkers()
 		st.put("a", "sound")
 		st.must(st.admin.Split(st.within(serviceLimit), notes, []byte("b")))
 		st.expect("a", "sound")
@@ -59,7 +59,7 @@ func TestALostFileThatReturnsAfterSplitsHasAllItsRows(t *testing.T) {
 		}
 		invert()
 		st.owner.kill()
-		st.awaitHeirs()
+		st.awaitWorkers()
 		for _, key := range []string{"c5", "c5\x00", "c9"} {
 			st.must(st.admin.Split(st.within(serviceLimit), notes, []byte(key)))
 		}

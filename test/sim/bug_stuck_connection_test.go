@@ -33,7 +33,7 @@ func TestBugOneStuckConnectionPausesATablet(t *testing.T) {
 	}
 }
 
-// The masters lose their way to an heir just as they give it tablets. It keeps its lease, and has claimed nothing.
+// The masters lose their way to a recovery worker just as they give it tablets. It keeps its lease, and has claimed nothing.
 // Another server is free to take the tablets, but the master waits for the first without a time limit.
 func TestBugAnUnreachableHeirKeepsItsShareUnserved(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {

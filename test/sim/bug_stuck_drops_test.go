@@ -27,7 +27,7 @@ func TestDropsThatCannotBeCompactedEndWithTheReason(t *testing.T) {
 			})
 		}
 		st.owner.kill() // So that no cache has the file.
-		st.awaitHeirs()
+		st.awaitWorkers()
 		var err error
 		dropped := 0
 		for ; err == nil && dropped < 100; dropped++ { // Each range has 8 KB.

@@ -20,7 +20,7 @@ func TestBugAnIdleTabletKeepsASwollenLog(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 		}
 		time.Sleep(3 * time.Second)
-		segments, err := st.registry.Segments(st.ctx, ids.Log{Writer: kept.Writer, Lane: ids.DataLane})
+		segments, err := st.registry.Segments(st.ctx, ids.Log{Writer: kept.Writer, Group: ids.DataGroup})
 		st.must(err)
 		if segments[0].First <= kept.After+1 || st.rows(notes)[1].Replay == kept {
 			st.t.Errorf("the log still begins at record %d, in %d segments, and the small cell came after %d", segments[0].First, len(segments), kept.After)

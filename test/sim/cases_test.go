@@ -39,7 +39,7 @@ func noise(bytes int) string {
 
 // logBytes returns the size of the closed segments of the log that the first notes go to.
 func (st *stage) logBytes() (total int64) {
-	segments, err := st.registry.Segments(st.ctx, ids.Log{Writer: st.rows(notes)[0].Owner.Incarnation, Lane: ids.DataLane})
+	segments, err := st.registry.Segments(st.ctx, ids.Log{Writer: st.rows(notes)[0].Owner.Incarnation, Group: ids.DataGroup})
 	st.must(err)
 	for _, s := range segments {
 		total += s.Bytes

@@ -68,7 +68,7 @@ func (tr *trial) keepDoingChores(ctx context.Context, r *rand.Rand, done *tally)
 		c := pick(r, chores)
 		table, key := tr.traffic.SomePlace(r)
 		tr.diary.add("%s %s at %s", c.name, table, key)
-		ctx, cancel := context.WithTimeout(ctx, somePatience(r))
+		ctx, cancel := context.WithTimeout(ctx, someTimeout(r))
 		if err := c.do(ctx, tr, r, table, key); err == nil {
 			done.add(c.name, 1)
 		}
@@ -80,8 +80,8 @@ func between(r *rand.Rand, least, most time.Duration) time.Duration {
 	return least + time.Duration(r.Int64N(int64(most-least)))
 }
 
-// somePatience is often so short that a call is given up halfway.
-func somePatience(r *rand.Rand) time.Duration {
+// someTimeout is often so short that a call is given up halfway.
+func someTimeout(r *rand.Rand) time.Duration {
 	return between(r, 0, pick(r, []time.Duration{30 * time.Millisecond, 3 * time.Second, 15 * time.Second}))
 }
 

@@ -129,7 +129,7 @@ func TestACopyThatCannotBeReadIsNotAnEmptyOne(t *testing.T) {
 	}
 }
 
-// spoilLogs makes a node's disk fail to read the data lanes' segments that it has now.
+// spoilLogs makes a node's disk fail to read the data tablet groups' segments that it has now.
 func (st *stage) spoilLogs(n *node) (cure func()) {
 	had := namesOn(n)
 	return st.always(world.Lose, func(s world.Step) bool {

@@ -44,7 +44,7 @@ func TestALateDropSparesRowsWrittenAfterItsRepeat(t *testing.T) {
 		},
 		"recovery": func(_ context.Context, st *stage) {
 			restart := st.owner.kill()
-			st.awaitHeirs()
+			st.awaitWorkers()
 			restart()
 		},
 	} {

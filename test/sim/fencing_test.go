@@ -98,7 +98,7 @@ func TestAReplacedServerAcknowledgesNothingAndAnswersNothing(t *testing.T) {
 
 					wake, end := a.begin(st)
 					time.Sleep(longAbsence)
-					st.awaitHeirs()
+					st.awaitWorkers()
 					st.expect("a", "old")
 					st.put("a", "new")
 					asked := st.once(world.Proceed, step(nil, q.method, st.owner.Host))
@@ -151,7 +151,7 @@ func TestAReplacedServersLateCommitsChangeNothing(t *testing.T) {
 				st.inBackground(func(ctx context.Context) { _ = st.order(ctx, order, tablets...) })
 				st.await(asleep)
 				time.Sleep(longAbsence)
-				st.awaitHeirs()
+				st.awaitWorkers()
 				st.expect("a", "old")
 				st.put("a", "new")
 				st.put("e", "new")
@@ -199,7 +199,7 @@ func TestASplitThatLandsDuringRecoveryStrandsNothing(t *testing.T) {
 		time.Sleep(world.Lateness / 2)
 		hasten()
 		asleep.end()
-		st.awaitHeirs()
+		st.awaitWorkers()
 		if rows := st.rows(notes); len(rows) != 3 {
 			st.t.Errorf("the split did not land: %+v", rows)
 		}
@@ -216,7 +216,7 @@ func TestAServerCutOffFromStorageGivesUpItsTablets(t *testing.T) {
 		heal := st.sever(hostsOf(st.owner), hostsOf(st.stores...))
 		st.expect("a", "old")
 		st.put("a", "new")
-		st.awaitHeirs()
+		st.awaitWorkers()
 		heal()
 		st.awaitRejoin(before)
 		st.expect("a", "new")
@@ -236,7 +236,7 @@ func TestWithoutAFenceThereIsNoRecovery(t *testing.T) {
 			st.t.Errorf("%v has the tablet of a server that one storage node has fenced", owner)
 		}
 		heal()
-		st.awaitHeirs()
+		st.awaitWorkers()
 		st.expect("a", "old")
 		end()
 	})
@@ -280,7 +280,7 @@ func TestADropOfRowsThatMayHaveLandedIsNotCalledUndone(t *testing.T) {
 			})
 		})
 		st.await(asleep)
-		st.awaitHeirs()
+		st.awaitWorkers()
 		st.expect("a", "")
 		time.Sleep(world.Lateness)
 		asleep.end()

@@ -38,12 +38,12 @@ func (st *stage) flushedAndLogged() ledger {
 }
 
 // tryWrite also tries to flush, so that files and trims are at stake too. It reports whether the write was acknowledged.
-func (st *stage) tryWrite(l ledger, row string, patience time.Duration) bool {
-	acknowledged := put(st.within(patience), st.admin, row, "meanwhile") == nil
+func (st *stage) tryWrite(l ledger, row string, timeout time.Duration) bool {
+	acknowledged := put(st.within(timeout), st.admin, row, "meanwhile") == nil
 	if acknowledged {
 		l[row] = "meanwhile"
 	}
-	_ = st.admin.Flush(st.within(patience), notes)
+	_ = st.admin.Flush(st.within(timeout), notes)
 	return acknowledged
 }
 

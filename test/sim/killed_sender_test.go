@@ -50,7 +50,7 @@ func TestAKilledSendersChangeUndoesNobodysNext(t *testing.T) {
 				onStage(t, calm(), func(st *stage) {
 					sender, h := st.behindHolder("held")
 					defer sender.Close()
-					h.callOffs, h.wanted = lost, true
+					h.cancellations, h.wanted = lost, true
 					ctx, kill := context.WithCancel(st.within(serviceLimit))
 					ended := make(chan error)
 					go func() { ended <- change(ctx, sender.Table(notes)) }()
@@ -75,7 +75,7 @@ func TestAKilledSendersPlaceLapses(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		sender, h := st.behindHolder("held")
 		defer sender.Close()
-		h.callOffs, h.wanted = lost, true
+		h.cancellations, h.wanted = lost, true
 		ended := make(chan error)
 		go func() { ended <- lateChanges["put"](st.within(time.Second), sender.Table(notes)) }()
 		<-h.held

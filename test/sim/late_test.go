@@ -30,9 +30,9 @@ type holder struct {
 	rpc.Network
 	mark   []byte
 	resets bool // It tells the sender that the connection has broken.
-	// callOffs is what becomes of the sender's calls of late.CallOff. By default they arrive.
-	callOffs fate
-	// wanted leaves late.Terms.Wanted in the held frame. By default it is taken out, as it would stop the attempt before the other defences.
+	// cancellations is what becomes of the sender's calls of late.Cancel. By default they arrive.
+	cancellations fate
+	// wanted leaves late.Validity.Wanted in the held frame. By default it is taken out, as it would stop the attempt before the other defences.
 	wanted bool
 
 	struck  atomic.Bool
@@ -67,8 +67,8 @@ type heldConn struct {
 
 func (c *heldConn) Write(data []byte) (int, error) {
 	h := c.holder
-	if h.callOffs != arrive && methodOf(data) == string(late.CallOff) {
-		if h.callOffs == lost {
+	if h.cancellations != arrive && methodOf(data) == string(late.Cancel) {
+		if h.cancellations == lost {
 			return len(data), nil
 		}
 		_, err := c.Conn.Write(rewritten(data, func(terms map[any]any) bool { delete(terms, uint64(3)); return true }))
@@ -148,7 +148,7 @@ var lateChanges = map[string]func(context.Context, *tern.Table) error{
 	},
 }
 
-// The attempt is let go before it has run out, so only the client's calling it off, or the tablet's arrival, can stop it.
+// The attempt is let go before it has run out, so only the client's cancelling it, or the tablet's arrival, can stop it.
 func TestACancelledWriteNeverUndoesItsClientsNext(t *testing.T) {
 	for kind, change := range lateChanges {
 		for _, moves := range []bool{false, true} {
@@ -156,7 +156,7 @@ func TestACancelledWriteNeverUndoesItsClientsNext(t *testing.T) {
 				onStage(t, calm(), func(st *stage) {
 					client, h := st.behindHolder("held")
 					defer client.Close()
-					h.callOffs = garbled
+					h.cancellations = garbled
 					ctx, table := st.within(serviceLimit), client.Table(notes)
 					st.must(table.Apply(ctx, []byte("a"), note("old")))
 					st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return change(ctx, table) })
@@ -182,7 +182,7 @@ func TestACancelledWriteNeverUndoesItsClientsNextThroughARecovery(t *testing.T) 
 	onStage(t, calm(), func(st *stage) {
 		client, h := st.behindHolder("held")
 		defer client.Close()
-		h.callOffs = garbled
+		h.cancellations = garbled
 		ctx, table := st.within(2*serviceLimit), client.Table(notes)
 		st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return lateChanges["put"](ctx, table) })
 		was := st.rows(notes)[0].Owner
@@ -243,7 +243,7 @@ func TestTheReceiverRefusesWhatAFencedGatewayHasSent(t *testing.T) {
 			onStage(t, calm(), func(st *stage) {
 				client, h := st.behindHolder(mark)
 				defer client.Close()
-				h.callOffs = garbled
+				h.cancellations = garbled
 				ctx := st.within(serviceLimit)
 				servers, err := st.registry.Servers(ctx)
 				st.must(err)
@@ -309,7 +309,7 @@ func (c rewrittenConn) Write(frame []byte) (int, error) {
 	return len(frame), err
 }
 
-// Of late.Carrier, and of late.Terms.
+// Of late.Carrier, and of late.Validity.
 const termsKey, nameKey, stopKey, wantedKey, lapsesKey = uint64(20), uint64(3), uint64(6), uint64(7), uint64(10)
 
 // olderClient returns one that sends no terms. Tickets, IDs and versions must stop its late calls by themselves, as they
@@ -360,7 +360,7 @@ func withoutWanted(frame []byte) []byte {
 	})
 }
 
-// waitingClient returns one that does not say when its callers were waiting. Only call-offs and limits stop its late drops.
+// waitingClient returns one that does not say when its callers were waiting. Only cancellations and limits stop its late drops.
 func (st *stage) waitingClient() *tern.Client {
 	return st.through("other client", func(n rpc.Network) rpc.Network { return rewriting{n, withoutWanted} })
 }
@@ -391,7 +391,7 @@ func TestACancelledWriteNeverBringsBackWhatItsClientHasDropped(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		client, h := st.behindHolder("held")
 		defer client.Close()
-		h.callOffs = garbled
+		h.cancellations = garbled
 		ctx := st.within(serviceLimit)
 		st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return lateChanges["put"](ctx, client.Table(notes)) })
 		st.must(client.DropRows(ctx, notes, tern.All()))
@@ -439,7 +439,7 @@ func TestACancelledWriteNeverBringsBackARowWhateverFollowsTheDrop(t *testing.T) 
 					})
 				})
 				defer client.Close()
-				h.callOffs = garbled
+				h.cancellations = garbled
 				ctx := st.within(2 * serviceLimit)
 				st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return lateChanges["put"](ctx, client.Table(notes)) })
 				st.must(st.admin.DropRows(ctx, notes, tern.Keys([]byte("a"))))
@@ -457,7 +457,7 @@ func TestBugADropThatWasGivenUpTakesItsClientsNextWrite(t *testing.T) {
 		onStage(t, calm(), func(st *stage) {
 			client, h := st.behindHolder("drop-rows")
 			defer client.Close()
-			h.callOffs = garbled
+			h.cancellations = garbled
 			ctx := st.within(serviceLimit)
 			st.cancelWhenHeld(ctx, h, func(ctx context.Context) error { return client.DropRows(ctx, notes, tern.All()) })
 			st.must(client.Table(notes).Apply(ctx, []byte("a"), note("new")))
@@ -489,7 +489,7 @@ func TestBugADropThatWasGivenUpTakesItsClientsNextWrite(t *testing.T) {
 	})
 }
 
-// The order is let go within the drop's limit, so only calling it off, or waiting the limit out, spares the write.
+// The order is let go within the drop's limit, so only cancelling it, or waiting the limit out, spares the write.
 func TestACancelledDropTakesNobodysNextWrite(t *testing.T) {
 	for name, cutOff := range map[string]bool{"called off": false, "waited out": true} {
 		t.Run(name, func(t *testing.T) {
@@ -611,7 +611,7 @@ func TestACancelledDropSparesItsClientsNextWritesWhateverFollows(t *testing.T) {
 			onStage(t, calm(), func(st *stage) {
 				client, h := st.behindHolder("drop-rows")
 				defer client.Close()
-				h.callOffs = garbled
+				h.cancellations = garbled
 				ctx, table := st.within(serviceLimit), client.Table(notes)
 				for _, do := range c.before {
 					st.must(do(ctx, st))
@@ -649,12 +649,12 @@ func TestBugACancelledWriteUndoesAnotherClientsNext(t *testing.T) {
 // It takes one round trip if the server answers, and otherwise as long as the attempt lasts.
 func TestACancelledChangeReturnsOnceItCannotLand(t *testing.T) {
 	for kind, change := range lateChanges {
-		for callOffs, limit := range map[fate]time.Duration{arrive: 100 * time.Millisecond, lost: 1100 * time.Millisecond} {
-			t.Run(kind+map[fate]string{lost: " that cannot be called off"}[callOffs], func(t *testing.T) {
+		for cancellations, limit := range map[fate]time.Duration{arrive: 100 * time.Millisecond, lost: 1100 * time.Millisecond} {
+			t.Run(kind+map[fate]string{lost: " that cannot be called off"}[cancellations], func(t *testing.T) {
 				onStage(t, calm(), func(st *stage) {
 					client, h := st.behindHolder("held")
 					defer client.Close()
-					h.callOffs = callOffs
+					h.cancellations = cancellations
 					began := time.Now()
 					st.cancelWhenHeld(st.within(serviceLimit), h, func(ctx context.Context) error { return change(ctx, client.Table(notes)) })
 					if took := time.Since(began); took > limit {
@@ -700,7 +700,7 @@ func TestBugAKilledSendersWriteUndoesAnotherClientsNext(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		client, h := st.behindHolder("held")
 		defer client.Close()
-		h.callOffs, h.wanted = lost, true
+		h.cancellations, h.wanted = lost, true
 		ctx, kill := context.WithCancel(st.within(serviceLimit))
 		ended := make(chan error)
 		go func() { ended <- lateChanges["put"](ctx, client.Table(notes)) }()
@@ -718,7 +718,7 @@ func TestManyWritersCallOffADropAtOnce(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		client, h := st.behindHolder("drop-rows")
 		defer client.Close()
-		h.callOffs = garbled
+		h.cancellations = garbled
 		ctx, table := st.within(serviceLimit), client.Table(notes)
 		st.must(st.admin.Split(ctx, notes, []byte("b")))
 		st.must(st.admin.Move(ctx, notes, []byte("a"), st.receiver.Name))
@@ -733,7 +733,7 @@ func TestManyWritersCallOffADropAtOnce(t *testing.T) {
 	})
 }
 
-// The other drop has the lower ticket, so it is called off too. Its caller is still waiting, and must not be told that it is done until it is.
+// The other drop has the lower ticket, so it is cancelled too. Its caller is still waiting, and must not be told that it is done until it is.
 func TestCallingOffADropDoesNotLoseAnotherClientsDrop(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		client, h := st.behindHolder("drop-rows")

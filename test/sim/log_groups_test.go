@@ -72,7 +72,7 @@ func (g *logGroup) openSegments() (open []registry.Segment) {
 	all, err := g.registry.AllSegments(g.within(serviceLimit))
 	g.must(err)
 	for _, seg := range all {
-		if !seg.Closed && seg.Lane == ids.DataLane {
+		if !seg.Closed && seg.Group == ids.DataGroup {
 			open = append(open, seg)
 		}
 	}

@@ -82,7 +82,7 @@ func TestABackupGivesUpOnMergesThatKeepFailing(t *testing.T) {
 		settings.Pushback, settings.CompactionBytesPerS = true, 256<<10
 		st.must(st.admin.SetSettings(st.within(serviceLimit), settings))
 		time.Sleep(5 * time.Second)
-		ctx, cancel := context.WithCancel(st.ctx) // A deadline would take the place of the master's patience.
+		ctx, cancel := context.WithCancel(st.ctx) // A deadline would take the place of the master's timeout.
 		defer cancel()
 		defer time.AfterFunc(2*time.Minute, cancel).Stop()
 		if _, err := st.admin.CreateBackup(ctx, "nightly", notes, time.Time{}); err == nil || ctx.Err() != nil {
@@ -105,7 +105,7 @@ func TestBugACompactionThatHangsCountsAsProgress(t *testing.T) {
 			}
 			return world.Proceed
 		})()
-		ctx, cancel := context.WithCancel(st.ctx) // A deadline would take the place of the master's patience.
+		ctx, cancel := context.WithCancel(st.ctx) // A deadline would take the place of the master's timeout.
 		defer cancel()
 		defer time.AfterFunc(3*time.Minute, cancel).Stop()
 		if err := st.admin.Compact(ctx, notes); ctx.Err() != nil {

@@ -78,11 +78,11 @@ func (v *versions) createReadings() *tern.Table {
 }
 
 // requireTimelyReadings reads cells that expire all the time. No read may return one that is overdue, or lack one that is live.
-func (v *versions) requireTimelyReadings(table *tern.Table, lasting, patience time.Duration) {
+func (v *versions) requireTimelyReadings(table *tern.Table, lasting, timeout time.Duration) {
 	v.t.Helper()
 	for end := time.Now().Add(lasting); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 		began := time.Now()
-		row, err := table.Get(v.within(patience), []byte("wide"), tern.Where(tern.InFamily("f")))
+		row, err := table.Get(v.within(timeout), []byte("wide"), tern.Where(tern.InFamily("f")))
 		v.must(err)
 		expiry := row.Cells[len(row.Cells)-1].Timestamp.Time().Add(10 * time.Minute)
 		if late := began.Sub(expiry); late > 1200*time.Millisecond {

@@ -153,7 +153,7 @@ func TestOneBrokenLinkBetweenOwnersOfTheCatalogFencesOne(t *testing.T) {
 }
 
 // While the catalog's server is away, nothing shows that the other is still cut off. It
-// is empty, and so would be the first choice for an heir.
+// is empty, and so would be the first choice for a recovery worker.
 func TestAServerThatIsCutOffStaysShunnedWhileTheCatalogIsRecovered(t *testing.T) {
 	for quarter := range 4 { // Of a round.
 		t.Run(fmt.Sprint(quarter), func(t *testing.T) {

@@ -83,7 +83,7 @@ func (g *gauges) keepComparing(ctx context.Context) {
 
 func (g *gauges) keepMoving(ctx context.Context) {
 	for backoff.Sleep(ctx, between(g.r, 0, 600*time.Millisecond)) == nil {
-		ctx, cancel := context.WithTimeout(ctx, somePatience(g.r))
+		ctx, cancel := context.WithTimeout(ctx, someTimeout(g.r))
 		if c := pick(g.r, chores); c.do(ctx, g.trial, g.r, gaugeTable, g.someRow()) == nil {
 			g.done.add("chore: "+c.name, 1)
 		}
@@ -131,7 +131,7 @@ func TestAReplacedServerAnswersNoReduction(t *testing.T) {
 				wake, end := a.begin(st)
 				defer end()
 				time.Sleep(longAbsence)
-				st.awaitHeirs()
+				st.awaitWorkers()
 				st.put("a2", "new")
 				asked := st.once(world.Proceed, step(nil, "reduce", st.owner.Host))
 				wake()

@@ -268,7 +268,7 @@ func TestAKilledWritersRelayedWriteUndoesNobodysNext(t *testing.T) {
 				time.Sleep(5 * time.Millisecond)
 				st.host.Kill()
 				want := next(st)
-				if close(release); time.Since(began) > wire.RelayPatience*3/4 {
+				if close(release); time.Since(began) > wire.RelayTimeout*3/4 {
 					t.Errorf("the delivery was held for %v, so it may not have arrived", time.Since(began))
 				}
 				stop()

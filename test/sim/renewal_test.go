@@ -19,7 +19,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-// lingering is a proxy that passes on no call-off, and a close only much later. It keeps renewals for as long as delay says.
+// lingering is a proxy that passes on no cancellation, and a close only much later. It keeps renewals for as long as delay says.
 type lingering struct {
 	rpc.Network
 	delay *atomic.Int64
@@ -51,7 +51,7 @@ func (c lingeringConn) Write(frame []byte) (int, error) {
 	case method == string(late.Renew) && delay > 0:
 		held := bytes.Clone(frame)
 		time.AfterFunc(delay, func() { _, _ = c.Conn.Write(held) })
-	case method != string(wire.CallOffDrops) && method != string(late.CallOff):
+	case method != string(wire.CancelDrops) && method != string(late.Cancel):
 		return c.Conn.Write(frame)
 	}
 	return len(frame), nil

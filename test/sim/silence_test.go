@@ -222,7 +222,7 @@ func TestANewTableIsNotAllGivenToAnEmptyServer(t *testing.T) {
 	})
 }
 
-// They are more than the keeper calls at once in its rounds, and their leases have yet to run out.
+// They are more than the replication manager calls at once in its rounds, and their leases have yet to run out.
 func TestManySilentStorageNodesMakeNoOtherSeemDown(t *testing.T) {
 	const silent, sound = 36, 4
 	s := calm()

@@ -92,8 +92,8 @@ func (st *stage) expect(row, want string) {
 	}
 }
 
-// awaitHeirs waits until servers other than the owner serve all the notes.
-func (st *stage) awaitHeirs() {
+// awaitWorkers waits until servers other than the owner serve all the notes.
+func (st *stage) awaitWorkers() {
 	st.t.Helper()
 	st.eventually(serviceLimit, func(context.Context) error {
 		for _, row := range st.rows(notes) {
@@ -103,7 +103,7 @@ func (st *stage) awaitHeirs() {
 		}
 		return nil
 	})
-	st.rows(notes) // By the time of one more call, the heirs have heard that their commits landed.
+	st.rows(notes) // By the time of one more call, the recovery workers have heard that their commits landed.
 }
 
 // step returns a test for the steps of a kind between two hosts. Nil is any host.

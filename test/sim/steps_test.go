@@ -57,7 +57,7 @@ var protocols = []protocol{
 		back := time.Now().Add(time.Second)
 		time.AfterFunc(time.Second, st.owner.kill())
 		_, err := st.admin.Table(table).GetMany(ctx, [][]byte{inside, []byte("z")})
-		// The owner's return is among the steps, however soon its heirs serve.
+		// The owner's return is among the steps, however soon its recovery workers serve.
 		_ = backoff.Sleep(ctx, time.Until(back)+brief)
 		return err
 	}},
@@ -216,7 +216,7 @@ func (p protocol) choose(points []point) (chosen []attack) {
 	return chosen
 }
 
-// attacks is choose, but a recovery has two shares. Three quarters of its steps are the heirs'
+// attacks is choose, but a recovery has two shares. Three quarters of its steps are the recovery workers'
 // everyday calls to their logs, which must not crowd out the steps that are its own.
 func (p protocol) attacks(points []point) []attack {
 	if p.name != "recovery" {

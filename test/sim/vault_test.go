@@ -137,7 +137,7 @@ func (v *vault) tasks(r *rand.Rand) (tasks []func(context.Context)) {
 		r := fork(r)
 		tasks = append(tasks, func(ctx context.Context) {
 			for backoff.Sleep(ctx, between(r, 0, pause)) == nil {
-				ctx, cancel := context.WithTimeout(ctx, somePatience(r))
+				ctx, cancel := context.WithTimeout(ctx, someTimeout(r))
 				step(ctx, r)
 				cancel()
 			}

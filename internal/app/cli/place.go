@@ -21,8 +21,8 @@ import (
 	"github.com/terntables/tern/internal/storage/s3"
 )
 
-// bucketPatience is how long a bucket that has been working may then be away.
-const bucketPatience = time.Minute
+// bucketTimeout is how long a bucket that has been working may then be away.
+const bucketTimeout = time.Minute
 
 // openPlace takes the path of a folder, or the URL of a bucket.
 func openPlace(where string) (archive.Place, error) {
@@ -83,7 +83,7 @@ func (b *bucketPlace) Put(ctx context.Context, name string, data []byte) error {
 func (b *bucketPlace) patiently(ctx context.Context, request func() error) error {
 	began := time.Now()
 	away := func(err error) bool { return errs.Is(err, errs.Unreachable) }
-	worthWaiting := func(err error) bool { return away(err) && b.answered.Load() && time.Since(began) <= bucketPatience }
+	worthWaiting := func(err error) bool { return away(err) && b.answered.Load() && time.Since(began) <= bucketTimeout }
 	err := backoff.While(ctx, worthWaiting, request)
 	if !away(err) {
 		b.answered.Store(true)

@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	// patience is how long a question waits for a leader, or for a tablet, before it says so.
-	patience = 3 * time.Second
+	// timeout is how long a question waits for a leader, or for a tablet, before it says so.
+	timeout = 3 * time.Second
 	// maxQuestions bounds what people can make a master do at once. More wait their turn.
 	maxQuestions = 4
 
@@ -51,7 +51,7 @@ type ClientFor func(*http.Request) (*client.Client, error)
 type console struct {
 	clientFor ClientFor
 	turns     chan struct{}
-	patience  time.Duration
+	timeout   time.Duration
 }
 
 // Mount adds the console of the cluster that c is a client of. The client needs a node's authority.
@@ -62,7 +62,7 @@ func Mount(mux Mux, c *client.Client, clientFor ClientFor) {
 	}
 	files, _ := fs.Sub(web, "web") // The name is valid.
 	// Those who browse rows take turns apart, and so cannot keep an operator waiting.
-	con, browser := console{clientFor, make(chan struct{}, maxQuestions), patience}, console{clientFor, make(chan struct{}, maxQuestions), patience}
+	con, browser := console{clientFor, make(chan struct{}, maxQuestions), timeout}, console{clientFor, make(chan struct{}, maxQuestions), timeout}
 	for pattern, handler := range map[string]http.Handler{
 		"GET /{$}":          http.FileServerFS(files),
 		"GET /assets/":      http.FileServerFS(files),
@@ -71,7 +71,7 @@ func Mount(mux Mux, c *client.Client, clientFor ClientFor) {
 		"GET /api/events":   con.answer(fromLeader(c, monitor.GetEvents)),
 		"GET /api/tablets":  con.answer(fromLeader(c, monitor.GetTablets)),
 		"GET /api/rows":     browser.answer(rows),
-		"GET /api/plot":     console{clientFor, browser.turns, plotPatience}.answer(plot),
+		"GET /api/plot":     console{clientFor, browser.turns, plotTimeout}.answer(plot),
 		"GET /api/tables":   browser.answer(tables),
 	} {
 		mux.Handle(pattern, guarded(gzhttp.GzipHandler(handler)))
@@ -111,7 +111,7 @@ func (c console) answer(ask question) http.Handler {
 }
 
 func (c console) inTurn(r *http.Request, ask question) (any, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), c.patience)
+	ctx, cancel := context.WithTimeout(r.Context(), c.timeout)
 	defer cancel()
 	select {
 	case c.turns <- struct{}{}:

@@ -61,7 +61,7 @@ func (s site) get(path string) (code int, body string) {
 func ask[Reply any](s site, question string) (reply Reply) {
 	s.t.Helper()
 	code, body := s.get("/api/" + question)
-	for patience := time.Now().Add(time.Minute); code == http.StatusServiceUnavailable && time.Now().Before(patience); {
+	for timeout := time.Now().Add(time.Minute); code == http.StatusServiceUnavailable && time.Now().Before(timeout); {
 		code, body = s.get("/api/" + question)
 	}
 	if code != http.StatusOK {
@@ -74,10 +74,10 @@ func ask[Reply any](s site, question string) (reply Reply) {
 // await asks until the reply is right.
 func await[Reply any](s site, question, what string, right func(Reply) bool) {
 	s.t.Helper()
-	for patience := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+	for timeout := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
 		if reply := ask[Reply](s, question); right(reply) {
 			return
-		} else if time.Now().After(patience) {
+		} else if time.Now().After(timeout) {
 			s.t.Fatalf("%s never showed %s, but %s", question, what, must(json.Marshal(reply)))
 		}
 	}

@@ -163,7 +163,7 @@ func TestOneHotTabletStandsOutAmongAMillion(t *testing.T) {
 		}
 	}
 	o := ask[monitor.Overview](m.site, "overview")
-	if want := (monitor.Recovery{Server: "server-600", Heirs: 50, Tablets: 2000, Done: 600, Total: 1600}); !slices.Equal(o.Recoveries, []monitor.Recovery{want}) {
+	if want := (monitor.Recovery{Server: "server-600", Workers: 50, Tablets: 2000, Done: 600, Total: 1600}); !slices.Equal(o.Recoveries, []monitor.Recovery{want}) {
 		t.Errorf("the recoveries are %v, want %v", o.Recoveries, want)
 	}
 }

@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// plotPatience lets a year be read from cold storage, and is under the page's own limit.
-	plotPatience = 9 * time.Second
-	maxLines     = 12
+	// plotTimeout lets a year be read from cold storage, and is under the page's own limit.
+	plotTimeout = 9 * time.Second
+	maxLines    = 12
 )
 
 // spans has the stretches of time that can be plotted, each in a few hundred buckets.

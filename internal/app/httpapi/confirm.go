@@ -20,8 +20,8 @@ import (
 
 const (
 	confirmPath = "/v1/writes/"
-	// confirmPatience is how long a caller may take to follow a redirect.
-	confirmPatience = 10 * time.Second
+	// confirmTimeout is how long a caller may take to follow a redirect.
+	confirmTimeout = 10 * time.Second
 	// lastAttempts is how long a write goes on once it may ask no more. To end it at once would leave outcomes unknown.
 	lastAttempts = 2 * time.Second
 )
@@ -140,7 +140,7 @@ func (c *conversation) ask() string {
 		select {
 		case <-q.answered:
 		case <-c.call.ctx.Done():
-		case <-time.After(confirmPatience):
+		case <-time.After(confirmTimeout):
 		}
 		if _, unanswered := c.api.questions.LoadAndDelete(secret); unanswered {
 			c.end()
@@ -159,7 +159,7 @@ func (a *api) confirmWrite(w http.ResponseWriter, r *http.Request) error {
 	found, ok := a.questions.LoadAndDelete(r.PathValue("secret"))
 	if !ok {
 		return errs.New(errs.Unknown, "this server is waiting for no such write, so its rows may or may not be written: "+
-			"follow a redirect once, within %v, to the server that sent it", confirmPatience)
+			"follow a redirect once, within %v, to the server that sent it", confirmTimeout)
 	}
 	q := found.(*question)
 	close(q.answered)

@@ -52,7 +52,7 @@ func TestAWriteRedirectsNoMoreOftenThanClientsFollow(t *testing.T) {
 func TestAWriteWhoseRedirectIsNotFollowedGivesBackItsRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, redirect := askForEver(t)
-		time.Sleep(confirmPatience + time.Second)
+		time.Sleep(confirmTimeout + time.Second)
 		if _, err := follow(t, a, redirect); !errs.Is(err, errs.Unknown) {
 			t.Errorf("a caller that comes too late is told: %v", err)
 		}

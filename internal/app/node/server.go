@@ -50,29 +50,29 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 			n.background(func(ctx context.Context) { n.leaveIfNoStores(ctx, reg) })
 		}
 		// The gateway outlives ctx, and so serves while tablets are handed over.
-		standing := new(tabletserver.Standing)
+		gatewayLease := new(tabletserver.GatewayLease)
 		stopGateway := n.background(func(ctx context.Context) {
-			if err := n.serveGateway(ctx, gateway, reg, standing); err != nil {
+			if err := n.serveGateway(ctx, gateway, reg, gatewayLease); err != nil {
 				n.healthy.Store(false)
 				n.Log.Error("the Bigtable gateway has stopped", "error", err)
 			}
 		})
-		ready := func() { n.readyUnless(standing.Unleased) }
+		ready := func() { n.readyUnless(gatewayLease.Unleased) }
 		return tabletserver.Run(ctx, tabletserver.Config{
 			Name: n.Name, Addr: n.addr, Listener: n.listener, Registry: reg, Pool: n.pool,
-			LeaseTTL: c.LeaseTTL, BufferBytes: c.BufferBytes, CacheBytes: c.CacheBytes, LogBytes: c.LogBytes,
+			LeaseTTL: c.LeaseTTL, MemtableBytes: c.BufferBytes, CacheBytes: c.CacheBytes, LogBytes: c.LogBytes,
 			MemoryLimit: limit, Metrics: n.metrics, Log: n.Log, Ready: ready, Clock: machineClock(),
-			Standing: standing, Scheduler: workclass.NewScheduler(tuning.Cores()), Pressure: tuning.Pressure, HandedOver: stopGateway,
+			GatewayLease: gatewayLease, Scheduler: workclass.NewScheduler(tuning.Cores()), Pressure: tuning.Pressure, HandedOver: stopGateway,
 		})
 	})
 }
 
-// storesPatience is how long a server stays with masters that have never had a storage node.
-const storesPatience = 2 * time.Second
+// storesTimeout is how long a server stays with masters that have never had a storage node.
+const storesTimeout = 2 * time.Second
 
 // leaveIfNoStores has the server ask all of --etcd again. The master that answered first may be a stray one, with a cluster of its own.
 func (n *node) leaveIfNoStores(ctx context.Context, reg *registry.Registry) {
-	for backoff.Sleep(ctx, storesPatience) == nil && !n.served.Load() {
+	for backoff.Sleep(ctx, storesTimeout) == nil && !n.served.Load() {
 		if known, err := reg.HasStores(ctx); known {
 			return
 		} else if err == nil {
@@ -83,12 +83,12 @@ func (n *node) leaveIfNoStores(ctx context.Context, reg *registry.Registry) {
 
 // gatewayHost is an admission.Host.
 type gatewayHost struct {
-	*tabletserver.Standing
+	*tabletserver.GatewayLease
 	*admission.Instances
 }
 
-func (n *node) serveGateway(ctx context.Context, l net.Listener, reg *registry.Registry, standing *tabletserver.Standing) error {
-	host := gatewayHost{standing, &admission.Instances{Read: reg.Instances}}
+func (n *node) serveGateway(ctx context.Context, l net.Listener, reg *registry.Registry, gatewayLease *tabletserver.GatewayLease) error {
+	host := gatewayHost{gatewayLease, &admission.Instances{Read: reg.Instances}}
 	follow := func() error {
 		cluster, err := reg.ClusterID(ctx)
 		if err == nil {
@@ -105,11 +105,11 @@ func (n *node) serveGateway(ctx context.Context, l net.Listener, reg *registry.R
 		pool := rpc.NewGatewayPool(rpc.TCP{})
 		defer pool.Close()
 		always := bigtable.Always(client.New(pool, []string{n.addr}))
-		n.mountAPI(ctx, always, standing.Horizon)
+		n.mountAPI(ctx, always, gatewayLease.Horizon)
 		return bigtable.ServeTLS(ctx, l, nil, always, host, n.Log, timed)
 	}
 	d := &deputies{node: n}
 	defer d.dismiss(func(string) bool { return true })
-	n.mountAPI(ctx, d.clientFor, standing.Horizon)
+	n.mountAPI(ctx, d.clientFor, gatewayLease.Horizon)
 	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, judgingHost{host, &n.keyring}, n.Log, timed)
 }

@@ -173,16 +173,16 @@ func (b *Budget) Take(ctx context.Context, c *Caller, amount int64) error {
 	return b.TakeWithin(ctx, c, amount, maxWait)
 }
 
-// TakeWithin is Take for a caller that would rather wait for up to patience than be refused.
-func (b *Budget) TakeWithin(ctx context.Context, c *Caller, amount int64, patience time.Duration) error {
+// TakeWithin is Take for a caller that would rather wait for up to timeout than be refused.
+func (b *Budget) TakeWithin(ctx context.Context, c *Caller, amount int64, timeout time.Duration) error {
 	if amount > b.half() {
-		err := b.outsize.TakeWithin(ctx, c, 1, patience)
+		err := b.outsize.TakeWithin(ctx, c, 1, timeout)
 		if err == nil {
 			b.Owe(c, 0) // So that Release looks there.
 		}
 		return err
 	}
-	return b.take(ctx, c, rankOf(c), amount, patience)
+	return b.take(ctx, c, rankOf(c), amount, timeout)
 }
 
 // TakeSoon is Take for a caller that must not queue behind the patient. It uses the reserve instead, if the amount is small enough.
@@ -289,7 +289,7 @@ func (b *Budget) Admit(ctx context.Context, c *Caller) error {
 	return nil
 }
 
-func (b *Budget) take(ctx context.Context, c *Caller, r rank, amount int64, patience time.Duration) error {
+func (b *Budget) take(ctx context.Context, c *Caller, r rank, amount int64, timeout time.Duration) error {
 	b.mu.Lock()
 	if b.addIfFree(c, r, amount) {
 		b.mu.Unlock()
@@ -307,7 +307,7 @@ func (b *Budget) take(ctx context.Context, c *Caller, r rank, amount int64, pati
 	b.scheduleSweep()
 	b.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	select {
 	case <-w.granted:

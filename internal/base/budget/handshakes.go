@@ -27,17 +27,17 @@ type Handshakes struct {
 	hosts map[netip.Addr]*rate.Limiter // A trusted host's is nil. Guarded by mu.
 }
 
-// Ration returns a listener that hangs up on a host over its limit. That costs no goroutine,
+// Limit returns a listener that hangs up on a host over its limit. That costs no goroutine,
 // so a flood takes its turn among the node's work as one task, however wide it is. This
 // machine's own processes could take its time anyway, and have no limit.
-func (h *Handshakes) Ration(l net.Listener) net.Listener { return rationed{l, h} }
+func (h *Handshakes) Limit(l net.Listener) net.Listener { return limitedListener{l, h} }
 
-type rationed struct {
+type limitedListener struct {
 	net.Listener
 	handshakes *Handshakes
 }
 
-func (l rationed) Accept() (net.Conn, error) {
+func (l limitedListener) Accept() (net.Conn, error) {
 	for {
 		c, err := l.Listener.Accept()
 		if err != nil {

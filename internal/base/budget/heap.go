@@ -49,8 +49,8 @@ func (h *Heap) Admit(ctx context.Context, bytes int) error {
 	return h.AdmitWithin(ctx, bytes, maxWait)
 }
 
-// AdmitWithin is Admit for a caller that would rather wait for up to patience than be refused.
-func (h *Heap) AdmitWithin(ctx context.Context, bytes int, patience time.Duration) error {
+// AdmitWithin is Admit for a caller that would rather wait for up to timeout than be refused.
+func (h *Heap) AdmitWithin(ctx context.Context, bytes int, timeout time.Duration) error {
 	collected := h.behind(bytes)
 	if collected == nil {
 		return nil
@@ -59,7 +59,7 @@ func (h *Heap) AdmitWithin(ctx context.Context, bytes int, patience time.Duratio
 	case <-collected:
 		return nil
 	case <-ctx.Done():
-	case <-time.After(patience):
+	case <-time.After(timeout):
 	}
 	return errs.New(errs.Busy, "the node is short of memory just now: try again")
 }

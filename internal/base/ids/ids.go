@@ -39,32 +39,32 @@ type File struct {
 
 func (f File) String() string { return fmt.Sprintf("%d/%d-%d", f.Volume, f.Writer, f.Seq) }
 
-// Lane tells an incarnation's logs apart. The catalog has a lane of its own, so
+// TabletGroup tells an incarnation's logs apart. The catalog has a tablet group of its own, so
 // that it never queues behind, or is recovered after, the tables that need it.
-type Lane uint8
+type TabletGroup uint8
 
-// The lanes of every table server.
+// The tablet groups of every table server.
 const (
-	DataLane Lane = iota
-	CatalogLane
-	Lanes = 2
+	DataGroup TabletGroup = iota
+	CatalogGroup
+	TabletGroups = 2
 )
 
-// Lane returns the lane that carries the table's writes.
-func (t Table) Lane() Lane {
+// Group returns the tablet group that carries the table's writes.
+func (t Table) Group() TabletGroup {
 	if t == Catalog {
-		return CatalogLane
+		return CatalogGroup
 	}
-	return DataLane
+	return DataGroup
 }
 
 // Log names one log.
 type Log struct {
 	Writer Incarnation
-	Lane   Lane
+	Group  TabletGroup `json:"Lane"` // The key is stored, in CBOR too.
 }
 
-func (l Log) String() string { return fmt.Sprintf("%d.%d", l.Writer, l.Lane) }
+func (l Log) String() string { return fmt.Sprintf("%d.%d", l.Writer, l.Group) }
 
 // Position counts the records of one log, from 1. Zero comes before them all.
 type Position uint64

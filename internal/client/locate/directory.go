@@ -37,8 +37,8 @@ const (
 	hedgeAfter = 100 * time.Millisecond
 	// timelineCheckTimeout is paid once after a restart of the masters, and only if a node is silent.
 	timelineCheckTimeout = 500 * time.Millisecond
-	// seedPatience is how long the seeds have to confirm a new timeline. They may all have been replaced.
-	seedPatience = 20 * time.Second
+	// seedTimeout is how long the seeds have to confirm a new timeline. They may all have been replaced.
+	seedTimeout = 20 * time.Second
 	// serversAsked is how many servers get a question before the seeds do.
 	serversAsked = 4
 )
@@ -188,7 +188,7 @@ func (d *Directory) chooseTimeline(own uint64, offered *wire.Directory) (*wire.D
 		return bySeeds, nil
 	}
 	d.doubtSince = cmp.Or(d.doubtSince, time.Now())
-	if time.Since(d.doubtSince) > seedPatience {
+	if time.Since(d.doubtSince) > seedTimeout {
 		return offered, nil
 	}
 	return nil, errs.New(errs.Unreachable,
@@ -296,18 +296,18 @@ func ask[Request, Reply any](
 	var failures []string
 	refused := false
 	var busy error
-	for asked, patience := 0, hedgeAfter; len(failures) < len(addrs); {
+	for asked, timeout := 0, hedgeAfter; len(failures) < len(addrs); {
 		var hedge <-chan time.Time
 		if asked < len(addrs) {
 			go func(addr string) {
 				reply, err := call(ctx, d, addr, method, request)
 				results <- result{addr, reply, err}
 			}(addrs[asked])
-			asked, hedge = asked+1, time.After(patience)
+			asked, hedge = asked+1, time.After(timeout)
 		}
 		select {
 		case <-hedge:
-			patience *= 2
+			timeout *= 2
 		case r := <-results:
 			if kind := errs.KindOf(r.err); r.err == nil || kind.Final() && kind != errs.Unimplemented {
 				d.answered(addrs, r.addr)

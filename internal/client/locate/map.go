@@ -38,8 +38,8 @@ const (
 	// moves in milliseconds; a dead server's thousands take seconds.
 	doubtTabletEvery = 5 * time.Millisecond
 	doubtServerEvery = 100 * time.Millisecond
-	// doubtPatience is how long a look-up keeps a call from a server that may be well.
-	doubtPatience = 200 * time.Millisecond
+	// doubtTimeout is how long a look-up keeps a call from a server that may be well.
+	doubtTimeout = 200 * time.Millisecond
 	// suspectFor is how long a server's tablets may take to find new owners.
 	suspectFor = time.Minute
 )
@@ -215,7 +215,7 @@ var ErrNoOwner error = errs.New(errs.NotServing, "the row's tablet has no server
 // A caller looks up one place after another.
 type caller struct {
 	began    moment
-	answered moment // When its last look-up ended. It stands still once one has taken doubtPatience, so that is spent only once.
+	answered moment // When its last look-up ended. It stands still once one has taken doubtTimeout, so that is spent only once.
 }
 
 // check returns once the place is trusted, has been looked up since the caller began, or is worth trying as it is.
@@ -229,7 +229,7 @@ func (m *Map) check(ctx context.Context, at Place, c *caller) error {
 		if landed, err := m.await(ctx, f, at, c.answered); !landed {
 			return err
 		}
-		if clock := m.directory.clock; f.err == nil && clock.within(c.answered, doubtPatience) {
+		if clock := m.directory.clock; f.err == nil && clock.within(c.answered, doubtTimeout) {
 			c.answered = clock.now()
 		}
 		if f.err != nil && at.In(f.covers) || mine && !wide {
@@ -242,7 +242,7 @@ func (m *Map) check(ctx context.Context, at Place, c *caller) error {
 // await waits for a flight. If that is slow, and the place is in doubt only because its server
 // once failed to answer, it ends early when that server answers: the catalog may be away for seconds.
 func (m *Map) await(ctx context.Context, f *flight, at Place, since moment) (landed bool, _ error) {
-	slow := time.NewTimer(doubtPatience - time.Duration(m.directory.clock.now()-since))
+	slow := time.NewTimer(doubtTimeout - time.Duration(m.directory.clock.now()-since))
 	defer slow.Stop()
 	for probed := (<-chan singleflight.Result)(nil); ; {
 		select {

@@ -34,9 +34,9 @@ const (
 	// Do has a server act on some of its tablets.
 	Do = rpc.Method[For[Order], OrderReply]("control.do")
 	// Elapsed is late.Ask in a form that CallVia can send, for the terms of an Order.
-	Elapsed = rpc.Method[For[rpc.None], late.Reading]("control.elapsed")
+	Elapsed = rpc.Method[For[rpc.None], late.ClockSample]("control.elapsed")
 	// Renew is late.Renew in that form.
-	Renew = rpc.Method[For[late.Terms], rpc.None]("control.renew")
+	Renew = rpc.Method[For[late.Validity], rpc.None]("control.renew")
 	// Close returns once a server refuses the writes that any registry.Closing would take.
 	Close = rpc.Method[For[rpc.None], rpc.None]("control.close")
 	// Discard makes a server forget a table whose catalog rows are gone.
@@ -56,8 +56,8 @@ const (
 	Verify = rpc.Method[For[ids.File], rpc.None]("control.verify")
 	// Seal has a server run wal.Seal on a dead incarnation, for a leader that cannot reach the storage nodes.
 	Seal = rpc.Method[For[ids.Incarnation], rpc.None]("control.seal")
-	// Vacate tells a server of files that are mostly dead. It is only advice.
-	Vacate = rpc.Method[For[[]compaction.Sparse], rpc.None]("control.vacate")
+	// RewriteSparse tells a server of files that are mostly dead. It is only advice.
+	RewriteSparse = rpc.Method[For[[]compaction.Sparse], rpc.None]("control.vacate")
 )
 
 // CallPrepare says errs.Unreachable if the server does not answer before ctx ends, and errs.Busy if it is not ready.
@@ -130,9 +130,9 @@ type OpenRequest struct {
 	// Outlines, from cluster version 4 on, may take the place of Rows. The server then reads those from the catalog.
 	Outlines []catalog.Outline `cbor:",omitempty"`
 	// Plan is nil if there is nothing to replay. Otherwise all of Rows point to
-	// the plan's log, and are its bequests to Heir.
-	Plan *replay.Plan
-	Heir int
+	// the plan's log, and are its assignments to WorkerIndex.
+	Plan        *replay.Plan
+	WorkerIndex int `cbor:"Heir"`
 	// Watermark is no older than that of the rows' last owner. If it is nil, the server asks etcd.
 	Watermark *registry.Watermark `cbor:",omitempty"`
 }
@@ -151,7 +151,7 @@ const (
 	Release              // Flush, and give the tablets up. Only one flush's worth is done.
 	Split                // Cut one tablet at Order.Keys.
 	Merge                // Join two adjacent tablets.
-	CallOff              // Raise the epoch and record Order.Ticket, as DropRows does, but delete nothing.
+	Cancel               // Raise the epoch and record Order.Ticket, as DropRows does, but delete nothing.
 )
 
 // Order applies to a tablet only if the server has it with just that range and
@@ -161,10 +161,10 @@ type Order struct {
 	Tablets []wire.Location // Of one table, in key order.
 	Table   schema.Table    `cbor:",omitzero"`
 	Range   keys.Range
-	Ticket  ids.Ticket `cbor:",omitempty"` // Of a DropRows or a CallOff. It goes into the tablets' rows.
+	Ticket  ids.Ticket `cbor:",omitempty"` // Of a DropRows or a Cancel. It goes into the tablets' rows.
 	Keys    [][]byte
-	// Terms say until when a DropRows may be applied, if its client has set a late.Limit.
-	Terms *late.Terms `cbor:",omitempty"`
+	// Validity says until when a DropRows may be applied, if its client has set a late.Limit.
+	Validity *late.Validity `cbor:"Terms,omitempty"`
 	// To is the next server of the tablets of a Release, if they have one. It opens them under Table.
 	To wire.Owner `cbor:",omitzero"`
 	// Direct has the owner hand the tablets over to To itself, so that they wait for no master. It says errs.Unreachable

@@ -36,12 +36,12 @@ func fleetLog(shape blocktest.Shape, readings uint64) (_ *Plan, records [][]byte
 		rows += len(turn)
 	}
 	slices.SortFunc(firstRows, slices.Compare)
-	p := &Plan{Heirs: make([]string, 1), Segments: make([]wal.Segment, 1), Bequests: make([]Bequest, tablets)}
-	for i := range p.Bequests {
-		p.Bequests[i].Table = 5
+	p := &Plan{Workers: make([]string, 1), Segments: make([]wal.Segment, 1), Assignments: make([]Assignment, tablets)}
+	for i := range p.Assignments {
+		p.Assignments[i].Table = 5
 		if i > 0 {
-			p.Bequests[i].Range.Start = firstRows[i*devicesEach]
-			p.Bequests[i-1].Range.End = firstRows[i*devicesEach]
+			p.Assignments[i].Range.Start = firstRows[i*devicesEach]
+			p.Assignments[i-1].Range.End = firstRows[i*devicesEach]
 		}
 	}
 	return p, records, rows
@@ -57,18 +57,18 @@ func BenchmarkRecovery(b *testing.B) {
 func benchmarkRecovery(b *testing.B, shape blocktest.Shape, readings uint64) {
 	p, records, rows := fleetLog(shape, readings)
 	w := NewWorker(b.Context(), Config{Cores: 1, Now: func() int64 { return now }})
-	w.duties[p.ID] = new(Duty) // So that sorters are used again.
+	w.tasks[p.ID] = new(SplitTask) // So that sorters are used again.
 	w.Read = func(_ context.Context, _ wal.Segment, each func(ids.Position, []byte) error) error {
 		for i, r := range records {
 			testkit.Check(b, each(ids.Position(i+1), r))
 		}
 		return nil
 	}
-	byTablet, bytes := make([]Pile, len(p.Bequests)), int64(0)
-	pieces, err := w.cut(b.Context(), p, 0, everyHeir)
+	byTablet, bytes := make([]EditSet, len(p.Assignments)), int64(0)
+	pieces, err := w.cut(b.Context(), p, 0, everyWorker)
 	testkit.Check(b, err)
 	for _, r := range pieces[0] {
-		byTablet[r.Bequest].runs = append(byTablet[r.Bequest].runs, r)
+		byTablet[r.Assignment].runs = append(byTablet[r.Assignment].runs, r)
 		bytes += r.bytes()
 	}
 	run := func(half string, work func() error) {
@@ -81,7 +81,7 @@ func benchmarkRecovery(b *testing.B, shape blocktest.Shape, readings uint64) {
 		})
 	}
 	run("split", func() error {
-		_, err := w.cut(b.Context(), p, 0, everyHeir)
+		_, err := w.cut(b.Context(), p, 0, everyWorker)
 		return err
 	})
 	run("merge", func() (err error) {

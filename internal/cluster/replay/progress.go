@@ -2,7 +2,7 @@ package replay
 
 import "github.com/terntables/tern/internal/base/ids"
 
-// Progress is how far one heir has come with one dead server's log.
+// Progress is how far one worker has come with one dead server's log.
 type Progress struct {
 	Writer         ids.Incarnation
 	Tablets        int
@@ -13,13 +13,13 @@ type Progress struct {
 func (w *Worker) Progress() (all []Progress) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, d := range w.duties {
-		if d.left.Err() != nil || len(d.plan.Segments) == 0 {
+	for _, st := range w.tasks {
+		if st.left.Err() != nil || len(st.plan.Segments) == 0 {
 			continue
 		}
-		p := Progress{Writer: d.plan.Segments[0].File.Writer, Done: int(d.replayed.Load()), Segments: len(d.plan.Segments)}
-		for i := range d.plan.Bequests {
-			if d.plan.Bequests[i].Heir == d.heir {
+		p := Progress{Writer: st.plan.Segments[0].File.Writer, Done: int(st.replayed.Load()), Segments: len(st.plan.Segments)}
+		for i := range st.plan.Assignments {
+			if st.plan.Assignments[i].WorkerIndex == st.self {
 				p.Tablets++
 			}
 		}

@@ -1,14 +1,14 @@
 // Package replay says what a table server's log records hold, and shares out the
-// work of reading a dead server's log among the heirs of its tablets.
+// work of reading a dead server's log among the workers of its tablets.
 //
 // It is a merge sort across machines. The segments are the units of work. Each is
-// read once, by one heir, who sorts it into compressed runs, a few for each
-// tablet, and keeps them until their heirs have fetched them. Every heir fetches
-// in log order and piles up the runs as they came. When the log ends, or memory
-// is short, a pile is merged into one slice. No cell passes through the buffers
-// of the heir's own writers.
+// read once, by one worker, who sorts it into compressed runs, a few for each
+// tablet, and keeps them until their workers have fetched them. Every worker fetches
+// in log order and edit sets up the runs as they came. When the log ends, or memory
+// is short, an edit set is merged into one slice. No cell passes through the buffers
+// of the worker's own writers.
 //
-// Nothing here is state that matters. If the heir who should cut a segment is
+// Nothing here is state that matters. If the worker who should cut a segment is
 // dead, silent or has forgotten, whoever needs the piece reads the segment itself.
 package replay
 

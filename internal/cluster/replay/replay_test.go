@@ -56,30 +56,30 @@ func TestGoldenRecord(t *testing.T) {
 
 func span(start, end string) keys.Range { return keys.Range{Start: []byte(start), End: []byte(end)} }
 
-var plan = &Plan{Heirs: make([]string, 2), Bequests: []Bequest{
-	{Table: 5, Range: span("m", ""), After: 2, Heir: 0},
-	{Table: 5, Range: span("d", "g"), Heir: 1},
-	{Table: 5, Range: span("b", "d"), Heir: 0},
+var plan = &Plan{Workers: make([]string, 2), Assignments: []Assignment{
+	{Table: 5, Range: span("m", ""), After: 2, WorkerIndex: 0},
+	{Table: 5, Range: span("d", "g"), WorkerIndex: 1},
+	{Table: 5, Range: span("b", "d"), WorkerIndex: 0},
 }}
 
 func TestEachHeirGetsJustTheCellsThatAreInNoFile(t *testing.T) {
 	log := [][]byte{record(5, "zdcab"), record(5, "ng"), record(6, "bdm"), record(5, "ymfh")}
 	want := []string{"2:bc 0:my ", "1:df "}
-	for _, asked := range []int{everyHeir, 0, 1} {
-		k := newKnife(plan, asked)
+	for _, asked := range []int{everyWorker, 0, 1} {
+		ls := newSplitter(plan, asked)
 		for i, stored := range log {
-			if err := k.add(ids.Position(i+1), stored); err != nil {
+			if err := ls.add(ids.Position(i+1), stored); err != nil {
 				t.Fatal(err)
 			}
 		}
-		k.sort()
-		for heir, p := range k.pieces {
+		ls.sort()
+		for worker, p := range ls.pieces {
 			got := ""
 			for _, r := range p {
-				got += fmt.Sprintf("%d:%s ", r.Bequest, rowsOf(t, Record{Now: r.Clock, Cells: r.Blocks[0]}))
+				got += fmt.Sprintf("%d:%s ", r.Assignment, rowsOf(t, Record{Now: r.Clock, Cells: r.Blocks[0]}))
 			}
-			if wanted := asked == everyHeir || asked == heir; wanted && got != want[heir] || !wanted && got != "" {
-				t.Errorf("cutting for %d gave heir %d %q", asked, heir, got)
+			if wanted := asked == everyWorker || asked == worker; wanted && got != want[worker] || !wanted && got != "" {
+				t.Errorf("cutting for %d gave heir %d %q", asked, worker, got)
 			}
 		}
 	}
@@ -88,13 +88,13 @@ func TestEachHeirGetsJustTheCellsThatAreInNoFile(t *testing.T) {
 func TestATimeInTheFutureGoesOnlyToTheTabletThatWasWritten(t *testing.T) {
 	ahead, _ := Parse(record(5, "e"))
 	ahead.Now = now + 1000
-	k := newKnife(plan, everyHeir)
-	k.now = now
+	ls := newSplitter(plan, everyWorker)
+	ls.now = now
 	for i, stored := range [][]byte{append(ahead.AppendHeader(nil), ahead.Cells...), record(5, "be")} {
-		testkit.Check(t, k.add(ids.Position(i+1), stored))
+		testkit.Check(t, ls.add(ids.Position(i+1), stored))
 	}
-	k.sort()
-	if b, e := k.pieces[0][0].Clock, k.pieces[1][0].Clock; b != now || e != ahead.Now {
+	ls.sort()
+	if b, e := ls.pieces[0][0].Clock, ls.pieces[1][0].Clock; b != now || e != ahead.Now {
 		t.Errorf("the tablets' clocks are %d and %d, and should be %d and %d", b, e, now, ahead.Now)
 	}
 }
@@ -102,7 +102,7 @@ func TestATimeInTheFutureGoesOnlyToTheTabletThatWasWritten(t *testing.T) {
 func TestADamagedRecordIsNeverPassedOver(t *testing.T) {
 	stored := record(5, "b")
 	for n := range stored {
-		if newKnife(plan, everyHeir).add(1, stored[:n]) == nil {
+		if newSplitter(plan, everyWorker).add(1, stored[:n]) == nil {
 			t.Errorf("its first %d bytes were accepted", n)
 		}
 	}
@@ -111,8 +111,8 @@ func TestADamagedRecordIsNeverPassedOver(t *testing.T) {
 func FuzzRecord(f *testing.F) {
 	f.Add(record(5, "bdm"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if k := newKnife(plan, everyHeir); k.add(9, data) == nil {
-			k.sort()
+		if ls := newSplitter(plan, everyWorker); ls.add(9, data) == nil {
+			ls.sort()
 		}
 		if r, err := Parse(data); err == nil {
 			if again, err := Parse(append(r.AppendHeader(nil), r.Cells...)); err != nil || !reflect.DeepEqual(again, r) {

@@ -22,7 +22,7 @@ import (
 	"github.com/terntables/tern/internal/storage/wal"
 )
 
-// The calls between heirs.
+// The calls between workers.
 const (
 	// Fetch answers with the runs of one piece, several to a message.
 	Fetch = rpc.Stream[Request]("replay.fetch")
@@ -32,13 +32,14 @@ const (
 
 // Request names a plan, and for Fetch one of its pieces.
 type Request struct {
-	Lane          ids.Lane
-	Plan          string
-	Segment, Heir int
+	Group       ids.TabletGroup `cbor:"Lane"`
+	Plan        string
+	Segment     int
+	WorkerIndex int `cbor:"Heir"`
 }
 
 const (
-	// planDelay is how long after its peers an heir may get a plan.
+	// planDelay is how long after its peers a worker may get a plan.
 	planDelay = 2 * time.Second
 	// messageBytes is the size at which a message of runs is full.
 	messageBytes = 512 << 10
@@ -46,7 +47,7 @@ const (
 
 // Config is what a Worker is made of.
 type Config struct {
-	Lane ids.Lane
+	Group ids.TabletGroup
 	// Read is wal.Read.
 	Read func(context.Context, wal.Segment, func(ids.Position, []byte) error) error
 	Now  func() int64 // The cluster time, in microseconds.
@@ -55,14 +56,14 @@ type Config struct {
 	// Scheduler paces the replays, which are bulk work. It may be nil.
 	Scheduler *workclass.Scheduler
 
-	// PileBytes bounds the piles of all replays together.
-	PileBytes int64
+	// EditBytes bounds the edit sets of all replays together.
+	EditBytes int64
 	// Cores is how many segments are cut at once, and how many files written. For
 	// each there are also sortBytes, and the pieces of up to cutsPerCore segments.
 	Cores int
 }
 
-// Worker is one lane's part in all the replays that it is an heir in. Lanes share
+// Worker does one tablet group's part of each replay that is assigned to it. Tablet groups share
 // none, because the replay of data waits for that of the catalog.
 type Worker struct {
 	Config
@@ -70,14 +71,14 @@ type Worker struct {
 	cutting, saving *semaphore.Weighted
 
 	mu      sync.Mutex // Guards the fields below.
-	duties  map[string]*Duty
+	tasks   map[string]*SplitTask
 	sorters []*cellsort.Sorter // Empty ones, for the next segments. There are at most Cores.
 }
 
 // NewWorker returns a worker that lasts as long as ctx.
 func NewWorker(ctx context.Context, c Config) *Worker {
 	cores := int64(c.Cores)
-	return &Worker{Config: c, ctx: ctx, cutting: semaphore.NewWeighted(cores), saving: semaphore.NewWeighted(cores), duties: map[string]*Duty{}}
+	return &Worker{Config: c, ctx: ctx, cutting: semaphore.NewWeighted(cores), saving: semaphore.NewWeighted(cores), tasks: map[string]*SplitTask{}}
 }
 
 // share returns one replay's part of an amount.
@@ -85,28 +86,28 @@ func (w *Worker) share(total int64) int64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var busy int64
-	for _, d := range w.duties {
-		if d.left.Err() == nil {
+	for _, st := range w.tasks {
+		if st.left.Err() == nil {
 			busy++
 		}
 	}
 	return max(total/max(busy, 1), 1)
 }
 
-// cut reads a segment, and returns a piece for each heir.
-func (w *Worker) cut(ctx context.Context, plan *Plan, segment, heir int) ([]piece, error) {
+// cut reads a segment, and returns a piece for each worker.
+func (w *Worker) cut(ctx context.Context, plan *Plan, segment, worker int) ([]piece, error) {
 	if err := w.cutting.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer w.cutting.Release(1)
-	k := newKnife(plan, heir)
-	k.now, k.spare, k.task = w.Now(), w.takeSorter(), w.Scheduler.Begin(ctx)
-	if err := w.Read(ctx, plan.Segments[segment], k.add); err != nil {
+	ls := newSplitter(plan, worker)
+	ls.now, ls.spare, ls.task = w.Now(), w.takeSorter(), w.Scheduler.Begin(ctx)
+	if err := w.Read(ctx, plan.Segments[segment], ls.add); err != nil {
 		return nil, fmt.Errorf("replaying a dead server's log (if no copy will return, tern accept-loss gives up what is missing): %w", err)
 	}
-	k.sort()
-	w.keepSorter(k.spare)
-	return k.pieces, nil
+	ls.sort()
+	w.keepSorter(ls.spare)
+	return ls.pieces, nil
 }
 
 // takeSorter returns an empty sorter, if possible a used one. Fresh memory costs more to clear than to fill.
@@ -125,7 +126,7 @@ func (w *Worker) takeSorter() *cellsort.Sorter {
 func (w *Worker) keepSorter(s *cellsort.Sorter) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if s != nil && len(w.duties) > 0 {
+	if s != nil && len(w.tasks) > 0 {
 		w.sorters = append(w.sorters, s)
 	}
 }
@@ -137,18 +138,18 @@ func (w *Worker) dropSorters() {
 }
 
 // find waits a little for a plan that has not come yet.
-func (w *Worker) find(ctx context.Context, plan string) (d *Duty, _ error) {
+func (w *Worker) find(ctx context.Context, plan string) (st *SplitTask, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, planDelay)
 	defer cancel()
 	err := backoff.Until(ctx, func() error {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if d = w.duties[plan]; d == nil {
+		if st = w.tasks[plan]; st == nil {
 			return errs.New(errs.NotServing, "this server has no part in that replay")
 		}
 		return nil
 	})
-	return d, err
+	return st, err
 }
 
 // Attend answers the call of that name.
@@ -159,11 +160,11 @@ func (w *Worker) Attend(ctx context.Context, request *Request) error {
 
 // Serve answers Fetch.
 func (w *Worker) Serve(ctx context.Context, want *Request, peer *rpc.Peer) error {
-	d, err := w.find(ctx, want.Plan)
+	st, err := w.find(ctx, want.Plan)
 	if err != nil {
 		return err
 	}
-	return d.handOut(ctx, want.Segment, want.Heir, func(p piece) error {
+	return st.handOut(ctx, want.Segment, want.WorkerIndex, func(p piece) error {
 		var message bytes.Buffer
 		for len(p) > 0 {
 			n := 1
@@ -184,10 +185,10 @@ func (w *Worker) Serve(ctx context.Context, want *Request, peer *rpc.Peer) error
 }
 
 // check says what is wrong with a piece that came over the network, if anything.
-func (p piece) check(plan *Plan, heir int) error {
+func (p piece) check(plan *Plan, worker int) error {
 	var b block.Block
 	for _, r := range p {
-		if r.Bequest < 0 || r.Bequest >= len(plan.Bequests) || plan.Bequests[r.Bequest].Heir != heir {
+		if r.Assignment < 0 || r.Assignment >= len(plan.Assignments) || plan.Assignments[r.Assignment].WorkerIndex != worker {
 			return errs.New(errs.Corrupt, "a piece of a log has cells for another server")
 		}
 		for _, encoded := range r.Blocks {

@@ -173,7 +173,7 @@ func (s *dataServer) checkTable(ctx context.Context, table translate.TablePath, 
 	} else if !all(errs.NotFound) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, admission.Patience(ctx))
+	ctx, cancel := context.WithTimeout(ctx, admission.Timeout(ctx))
 	defer cancel()
 	if _, err := s.client.Describe(client.WithInstance(ctx, table.Instance), table.ID); errs.Is(err, errs.NotFound) {
 		return err

@@ -42,8 +42,8 @@ const (
 
 	// StopGrace is how long a bridge that is told to stop goes on writing what it holds. Docker kills a process after 10 s.
 	StopGrace = 5 * time.Second
-	// StartPatience is how long a source tries to reach its broker for the first time, before it blames the address.
-	StartPatience = 15 * time.Second
+	// StartTimeout is how long a source tries to reach its broker for the first time, before it blames the address.
+	StartTimeout = 15 * time.Second
 
 	ruleCheckEvery = 10 * time.Second
 	logEvery       = 10 * time.Second

@@ -30,7 +30,7 @@ func (b *Bridge) PrepareDeadLetters(ctx context.Context) error {
 	if errors.Is(err, tern.ErrNotFound) {
 		table = tern.Schema{Name: b.DeadLetters, Families: []tern.Family{{Name: letterFamily, Rule: tern.Rule{MaxVersions: 1}}}}
 		if err = b.Client.CreateTable(ctx, table); errors.Is(err, tern.ErrExists) { // Another bridge is making it.
-			waiting, cancel := context.WithTimeout(ctx, StartPatience)
+			waiting, cancel := context.WithTimeout(ctx, StartTimeout)
 			defer cancel()
 			err = backoff.Until(waiting, func() error { return errOf(b.Client.DescribeTable(waiting, b.DeadLetters)) })
 		}

@@ -26,9 +26,9 @@ type Sorter struct {
 	// entries is in write order until Sort, and has the first keyBytes of each row.
 	entries, scratch []entry
 	// order is set by Sort. It has the numbers of the cells in the order of cell.Compare, less those that are hidden by later ones.
-	order []int32
-	found int // The last answer of search.
-	sieve mergeiter.Sieve
+	order         []int32
+	found         int // The last answer of search.
+	garbageFilter mergeiter.GarbageFilter
 }
 
 // Reset empties the sorter, and keeps its memory.
@@ -79,7 +79,7 @@ func (s *Sorter) Sort() {
 	} else {
 		s.sortByRow(s.entries, 0)
 	}
-	s.sieve.Reset(mergeiter.Rules{})
+	s.garbageFilter.Reset(mergeiter.Rules{})
 	s.order = slices.Grow(s.order[:0], s.cells.Len())
 	for rest := s.entries; len(rest) > 0; {
 		start, n := len(s.order), 0
@@ -107,7 +107,7 @@ func (s *Sorter) sortRow(row []int32) (kept int) {
 	})
 	for _, i := range row {
 		s.cells.Cell(int(i), &a)
-		if s.sieve.Keep(&a, age(i)) {
+		if s.garbageFilter.Keep(&a, age(i)) {
 			row[kept] = i
 			kept++
 		}

@@ -18,8 +18,8 @@ func localPart(c tablet.Contents) (part tablet.Contents, first int) {
 		return c, 0
 	}
 	for i := range c.Slices {
-		// To retire an era, a merge must start at the oldest slice.
-		if s := &c.Slices[i]; s.InBucket() || first > 0 && s.Era != c.Era {
+		// To retire a rule version, a merge must start at the oldest slice.
+		if s := &c.Slices[i]; s.InBucket() || first > 0 && s.RuleVersion != c.RuleVersion {
 			first = i + 1
 		}
 	}

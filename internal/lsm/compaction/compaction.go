@@ -97,7 +97,7 @@ func (m candidates) bestMerge(useful func(tablet.Job) bool) (best Plan, ok bool)
 		for first, from := range group {
 			var total, weightedLogs float64
 			for n, i := range group[first:] {
-				if from > 0 && list[i].Era != list[from].Era {
+				if from > 0 && list[i].RuleVersion != list[from].RuleVersion {
 					break
 				}
 				size := float64(list[i].Bytes + sliceOverheadBytes)

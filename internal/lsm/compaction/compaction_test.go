@@ -76,7 +76,7 @@ func (s *simulation) settle() {
 func (s *simulation) merge(p Plan) {
 	inputs := s.c.Slices[p.From:p.To]
 	out := inputs[0]
-	if p.From > 0 && out.Era != inputs[len(inputs)-1].Era {
+	if p.From > 0 && out.RuleVersion != inputs[len(inputs)-1].RuleVersion {
 		s.t.Fatalf("%+v spans eras", p)
 	}
 	out.Bytes, out.Deletes, out.Written = 0, 0, s.now
@@ -90,15 +90,15 @@ func (s *simulation) merge(p Plan) {
 		out.Range.End = slices.MaxFunc([][]byte{out.Range.End, in.Range.End}, bytes.Compare)
 	}
 	if p.From == 0 {
-		out.Bytes, out.Deletes, out.Era = max(1, out.Bytes-2*out.Deletes), 0, s.c.Era
+		out.Bytes, out.Deletes, out.RuleVersion = max(1, out.Bytes-2*out.Deletes), 0, s.c.RuleVersion
 		if p.To < len(s.c.Slices) {
-			out.Era = s.c.Slices[p.To].Era
+			out.RuleVersion = s.c.Slices[p.To].RuleVersion
 		}
 	}
 	out.Cells, out.Section.Length = out.Bytes, out.Bytes
 	s.rewritten += out.Bytes
 	s.c.Slices = slices.Concat(s.c.Slices[:p.From], []tablet.Slice{out}, s.c.Slices[p.To:])
-	s.c = s.c.Restrict(keys.Range{}) // Forgets retired eras.
+	s.c = s.c.Restrict(keys.Range{}) // Forgets retired rule versions.
 }
 
 func (s *simulation) expectRewrites(most float64) {

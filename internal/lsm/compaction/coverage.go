@@ -11,7 +11,7 @@ import (
 // its slice to be rid of dropped rows leaves them in the old file, if other tablets have slices there.
 // Only a view of the whole catalog shows that. The zero value is not usable: make one.
 //
-// It is only advice. If a split makes it see some slice twice, a file is vacated without need.
+// It is only advice. If a split makes it see some slice twice, a file is rewritten without need.
 type Coverage map[ids.File]fileCoverage
 
 type fileCoverage struct {
@@ -39,7 +39,7 @@ func (all Coverage) Add(c tablet.Contents, watermark int64, wanted func(ids.File
 		if s.CutEnd {
 			f.cuts -= hashCut(s, s.Range.End)
 		}
-		f.old = f.old || !windowed && s.DroppedAt == 0 && watermark-s.Written >= dropPatience.Microseconds()
+		f.old = f.old || !windowed && s.DroppedAt == 0 && watermark-s.Written >= dropTimeout.Microseconds()
 		all[s.Section.File] = f
 	}
 }

@@ -12,12 +12,12 @@ import (
 // How long dead cells may hold their space. The smaller the share of the rewrite
 // that they are thought to be, the longer it is put off: see due.
 const (
-	minPatience = time.Minute
-	maxPatience = 7*24*time.Hour - time.Hour // One delete may be of a huge row. It may have waited an hour for its flush.
+	minTimeout = time.Minute
+	maxTimeout = 7*24*time.Hour - time.Hour // One delete may be of a huge row. It may have waited an hour for its flush.
 	// A large share is worth a rewrite whenever it is found. It waits only
-	// largePatience, for a burst of deletes to end.
-	largeShare    = 1.0 / 3
-	largePatience = 30 * time.Second
+	// largeTimeout, for a burst of deletes to end.
+	largeShare   = 1.0 / 3
+	largeTimeout = 30 * time.Second
 
 	// minExpiredShare is how much of a slice must have aged out before it is
 	// rewritten for that alone. At a half, all such rewrites add up to one.
@@ -28,16 +28,16 @@ const (
 	minLifeToTrim  = 0.25
 	// If the aged cells are a large share of the tablet, only its last moments spare it.
 	lastMoments = time.Minute
-	// eraShare is the guess for a change of rule or a dropped family.
-	eraShare = 0.5
-	// maxRaisedEras is how many raises of an age the slices from before them may outlive unrewritten.
-	maxRaisedEras = 8
+	// ruleVersionShare is the guess for a change of rule or a dropped family.
+	ruleVersionShare = 0.5
+	// maxRaisedRuleVersions is how many raises of an age the slices from before them may outlive unrewritten.
+	maxRaisedRuleVersions = 8
 
-	// Without windows, a slice is rewritten at most dropPatience after it lost rows to a drop. So a tablet that has
+	// Without windows, a slice is rewritten at most dropTimeout after it lost rows to a drop. So a tablet that has
 	// drops every day is rewritten 13 to 26 times a year. Each newer slice is due dropStagger sooner, down to half of that time.
-	dropPatience = 28 * 24 * time.Hour
-	dropStagger  = 24 * time.Hour
-	dropScore    = 0.5
+	dropTimeout = 28 * 24 * time.Hour
+	dropStagger = 24 * time.Hour
+	dropScore   = 0.5
 )
 
 // garbage is a guess at what a merge would free.
@@ -50,11 +50,11 @@ type garbage struct {
 // due reports whether g has waited long enough: a hundred minutes if it is a
 // tenth of the bytes, and a week if a hundredth or less.
 func (g garbage) due(horizon int64) bool {
-	patience := min(float64(minPatience.Microseconds())/(g.share*g.share), float64(maxPatience.Microseconds()))
+	timeout := min(float64(minTimeout.Microseconds())/(g.share*g.share), float64(maxTimeout.Microseconds()))
 	if g.share >= largeShare {
-		patience = float64(largePatience.Microseconds())
+		timeout = float64(largeTimeout.Microseconds())
 	}
-	return g.share > 0 && float64(horizon-g.since) >= patience
+	return g.share > 0 && float64(horizon-g.since) >= timeout
 }
 
 // reclaim returns the merge that is due to free the largest share of its bytes.
@@ -70,7 +70,7 @@ func reclaim(c tablet.Contents, horizon int64, guesses ...garbage) (best Plan, o
 			best, ok = Plan{Job: tablet.Job{From: g.from, To: g.to}, Score: g.share, reclaims: true}, true
 		}
 	}
-	if len(c.Retired) > maxRaisedEras || slices.ContainsFunc(c.Retired, func(e tablet.Era) bool { return !e.Raised }) {
+	if len(c.Retired) > maxRaisedRuleVersions || slices.ContainsFunc(c.Retired, func(e tablet.RuleVersion) bool { return !e.Raised }) {
 		consider(retired(c))
 	}
 	for _, g := range slices.Concat(guesses, aged(c, horizon)) {
@@ -82,8 +82,8 @@ func reclaim(c tablet.Contents, horizon int64, guesses ...garbage) (best Plan, o
 // purgeDropped rewrites one slice that has held dropped rows for long enough.
 func purgeDropped(c tablet.Contents, horizon int64) (Plan, bool) {
 	for i := range slices.Backward(c.Slices) {
-		patience := max(dropPatience-time.Duration(i)*dropStagger, dropPatience/2)
-		if at := c.Slices[i].DroppedAt; at != 0 && horizon-at >= patience.Microseconds() {
+		timeout := max(dropTimeout-time.Duration(i)*dropStagger, dropTimeout/2)
+		if at := c.Slices[i].DroppedAt; at != 0 && horizon-at >= timeout.Microseconds() {
 			return Plan{Job: tablet.Job{From: i, To: i + 1}, Score: dropScore, reclaims: true}, true
 		}
 	}
@@ -115,7 +115,7 @@ func aged(c tablet.Contents, horizon int64) (found []garbage) {
 		return endsWithin(c, c.Slices[g.from], horizon, minLifeToTrim)
 	})
 	for i, g := range found {
-		if c.Slices[g.from].Era < c.Era { // The present rules apply only once its era is retired.
+		if c.Slices[g.from].RuleVersion < c.RuleVersion { // The present rules apply only once its rule version is retired.
 			found[i].from, found[i].to = 0, retired(c).to
 		}
 	}
@@ -135,10 +135,10 @@ func endsWithin(c tablet.Contents, s tablet.Slice, horizon int64, life float64) 
 	})
 }
 
-// retired is the slices of earlier eras.
+// retired is the slices of earlier rule versions.
 func retired(c tablet.Contents) (g garbage) {
-	for ; g.to < len(c.Slices) && c.Slices[g.to].Era < c.Era; g.to++ {
-		g.share, g.since = eraShare, c.Retired[0].Horizon
+	for ; g.to < len(c.Slices) && c.Slices[g.to].RuleVersion < c.RuleVersion; g.to++ {
+		g.share, g.since = ruleVersionShare, c.Retired[0].Horizon
 	}
 	return g
 }

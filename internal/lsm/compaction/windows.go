@@ -224,7 +224,7 @@ func (w windows) group() grouping {
 	for i := range w.Slices {
 		s := &w.Slices[i]
 		switch {
-		case s.Era != w.Era:
+		case s.RuleVersion != w.RuleVersion:
 		case s.Backfill > w.width/straddlesPerWindow && s.MinTimestamp/w.width != s.MaxTimestamp/w.width:
 			g.backfill = append(g.backfill, i)
 		case s.Retention != retention && isWholeWindow(s):

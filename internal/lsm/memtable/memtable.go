@@ -450,8 +450,8 @@ func (x *index) mergeTier(mergeBelow int) bool {
 // Cells from settled on are left out of account, as some reader may not see them.
 func (x *index) prune(families schema.Families, settled address) {
 	run := x.runs[len(x.runs)-1]
-	var sieve mergeiter.Sieve
-	sieve.Reset(versionLimits(families))
+	var garbageFilter mergeiter.GarbageFilter
+	garbageFilter.Reset(versionLimits(families))
 	var c cell.Cell
 	kept := 0
 	for i := 0; i < len(run); {
@@ -468,7 +468,7 @@ func (x *index) prune(families schema.Families, settled address) {
 		}
 		for ; i < len(run) && x.sameRow(&first, &run[i]); i++ {
 			e := run[i]
-			if x.cell(e.address(), &c); e.address() >= settled || e.followers() > 0 || sieve.Keep(&c, e.age()) {
+			if x.cell(e.address(), &c); e.address() >= settled || e.followers() > 0 || garbageFilter.Keep(&c, e.age()) {
 				run[kept] = e
 				kept++
 			}

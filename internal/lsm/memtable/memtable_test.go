@@ -189,9 +189,9 @@ func sifted(written []cell.Cell, r keys.Range, reverse bool) (cells []cell.Cell)
 		}
 		return cmp.Or(rows, mergeiter.Order(x, y, a, b))
 	})
-	var sieve mergeiter.Sieve
+	var garbageFilter mergeiter.GarbageFilter
 	for _, age := range ages {
-		if sieve.Keep(&written[age-1], age) {
+		if garbageFilter.Keep(&written[age-1], age) {
 			cells = append(cells, written[age-1])
 		}
 	}

@@ -99,7 +99,7 @@ func (o *order) compareTiedRows(a, b *entry) int {
 	return bytes.Compare(o.row(a.address()), o.row(b.address()))
 }
 
-// less orders entries by row, and within a row as a mergeiter.Sieve wants them.
+// less orders entries by row, and within a row as a mergeiter.GarbageFilter wants them.
 func (o *order) less(a, b *entry, reverse bool) bool {
 	if tied(a, b) {
 		return o.compareTied(a, b, reverse) < 0

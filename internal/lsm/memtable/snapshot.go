@@ -148,7 +148,7 @@ func (s *Snapshot) scanUnpacked(r keys.Range, reverse bool, scanned *atomic.Int6
 	if r.IsSingle() || reverse {
 		sc.batchCells = minBatchCells
 	}
-	sc.sieve.Reset(mergeiter.Rules{})
+	sc.garbageFilter.Reset(mergeiter.Rules{})
 	runs, all := s.runsWith(r)
 	for _, run := range runs {
 		sc.add(s.clip(run, r))
@@ -222,9 +222,9 @@ type scanner struct {
 
 	rowGoesOn bool // The next entry may be of the same row as the last.
 
-	sieve mergeiter.Sieve
-	out   block.Block
-	large bool // out has grown past maxPooledBytes.
+	garbageFilter mergeiter.GarbageFilter
+	out           block.Block
+	large         bool // out has grown past maxPooledBytes.
 
 	memory charge.Buffer // For out.
 }
@@ -267,7 +267,7 @@ func (sc *scanner) copyBatch() error {
 		for n, at := 0, e.address(); n <= e.followers(); n++ {
 			age := ageAt(at)
 			at += address(readBesideRow(sc.from(at), &c))
-			if !alone && !sc.sieve.Keep(&c, age) {
+			if !alone && !sc.garbageFilter.Keep(&c, age) {
 				continue
 			}
 			if err := sc.memory.Fit(len(c.Value), 2); err != nil { // Twice, while it grows.

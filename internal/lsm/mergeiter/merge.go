@@ -68,9 +68,9 @@ func New(ctx context.Context, layers []Layer, o Options) block.Cursor {
 	m := mergers.Get().(*merger)
 	m.ctx, m.reverse, m.keepDeletes = ctx, o.Reverse, o.KeepDeletes
 	m.memory.Account = o.Account
-	m.sieve.Reset(o.Rules)
+	m.garbageFilter.Reset(o.Rules)
 	m.safeFrom, m.ranked = o.safeFrom()
-	m.sieve.limits, m.ranked, m.dead, m.turn = o.Limits, m.ranked || o.Limits.Versions > 0, 0, nil
+	m.garbageFilter.limits, m.ranked, m.dead, m.turn = o.Limits, m.ranked || o.Limits.Versions > 0, 0, nil
 	m.sources = slices.Grow(m.sources, len(layers))[:len(layers)]
 	for i, l := range layers {
 		m.sources[i] = source{Layer: l, age: Age(i + 1), credit: maxCredit}
@@ -118,12 +118,12 @@ type merger struct {
 	rivals  []*source // Scratch for mergeRow.
 	turn    *source   // The last from which cells were taken.
 
-	sieve  Sieve
-	sifted bool      // The last cell that was taken went through it.
-	spent  cell.Cell // Scratch for skip.
-	dead   int
-	out    block.Block // Gathers the cells that are not passed on.
-	large  bool        // out has grown past maxPooledBytes.
+	garbageFilter GarbageFilter
+	sifted        bool      // The last cell that was taken went through it.
+	spent         cell.Cell // Scratch for skip.
+	dead          int
+	out           block.Block // Gathers the cells that are not passed on.
+	large         bool        // out has grown past maxPooledBytes.
 
 	memory charge.Buffer // For the copies of the largest span so far.
 }
@@ -164,7 +164,7 @@ func (m *merger) next() (block.Span, error) {
 			return block.Span{}, err
 		}
 		clean, err := m.siftDoubtful()
-		if err == nil && m.sieve.useless >= minSkipCells {
+		if err == nil && m.garbageFilter.useless >= minSkipCells {
 			err = m.skip()
 		}
 		if err != nil {
@@ -189,7 +189,8 @@ func (m *merger) next() (block.Span, error) {
 	return block.Span{Block: &m.out, To: m.out.Len()}, nil
 }
 
-// siftDoubtful returns the end of some cells of the next source that are known to be live. If there are none, it puts some through the sieve, and returns 0.
+// siftDoubtful returns the end of some cells of the next source that are known to be live.
+// If there are none, it puts some through the garbage filter, and returns 0.
 func (m *merger) siftDoubtful() (clean int, _ error) {
 	s := m.ready[len(m.ready)-1]
 	end := m.soleEnd(s)
@@ -327,18 +328,18 @@ func (m *merger) cleanEnd(s *source, end int) int {
 	switch {
 	case s.summary.Deletes || s.summary.MinTimestamp < m.safeFrom || ranked && s.summary.Versions:
 		return s.span.From
-	case m.sieve.limits.RowCells > 0 && end-s.span.From >= minPassCells && bytes.Equal(b.Row(end-1), s.row):
-		return s.span.From // The sieve will soon have had enough of it.
-	case !m.sieve.inRow(s.row):
-	case !m.needsNoSieve(s) || m.sifted && b.LoadKeys() != nil: // sift reports the error.
+	case m.garbageFilter.limits.RowCells > 0 && end-s.span.From >= minPassCells && bytes.Equal(b.Row(end-1), s.row):
+		return s.span.From // The garbage filter will soon have had enough of it.
+	case !m.garbageFilter.inRow(s.row):
+	case !m.needsNoGarbageFilter(s) || m.sifted && b.LoadKeys() != nil: // sift reports the error.
 		return s.span.From
 	case m.sifted:
-		if b.Cell(s.span.From, &s.cell); m.sieve.repeats(&s.cell) {
+		if b.Cell(s.span.From, &s.cell); m.garbageFilter.repeats(&s.cell) {
 			return s.span.From
 		}
 	}
 	if ranked && end == s.span.To {
-		// The last row may go on in the next span, so the sieve must count it.
+		// The last row may go on in the next span, so the garbage filter must count it.
 		return s.span.RowStart(end - 1)
 	}
 	return end

@@ -183,7 +183,7 @@ func TestCutoffAgreesWithExpired(t *testing.T) {
 // read and merge of it would take many minutes, and this test would time out.
 func TestAColumnWithAMillionOverlappingDeletes(t *testing.T) {
 	const n = 1 << 20
-	var s Sieve
+	var s GarbageFilter
 	s.Reset(Rules{})
 	c := put(0, 0, 0)
 	for from := int64(n); from > 0; from-- {

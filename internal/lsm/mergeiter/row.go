@@ -19,18 +19,18 @@ type Skipper interface {
 	Skip(c *cell.Cell, wholeRow bool)
 }
 
-// sift puts a source's cells before end through the sieve. If it is only
+// sift puts a source's cells before end through the garbage filter. If it is only
 // finishing a row, it stops as soon as the rest may be clean.
 func (m *merger) sift(s *source, end int) error {
 	b := s.span.Block
 	if err := b.Load(); err != nil {
 		return err
 	}
-	finishing := m.sieve.inRow(s.row)
+	finishing := m.garbageFilter.inRow(s.row)
 	i := s.span.From
-	for i < end && m.out.Size() < gatherBytes && (!finishing || m.sieve.inRow(b.Row(i))) {
+	for i < end && m.out.Size() < gatherBytes && (!finishing || m.garbageFilter.inRow(b.Row(i))) {
 		b.Cell(i, &s.cell)
-		if i++; !m.offer(s) || finishing && end-i >= minPassCells && m.needsNoSieve(s) {
+		if i++; !m.offer(s) || finishing && end-i >= minPassCells && m.needsNoGarbageFilter(s) {
 			break
 		}
 	}
@@ -105,9 +105,9 @@ func (m *merger) firstTwoRivals() (first, second *source) {
 	return first, second
 }
 
-// needsNoSieve reports whether only a put with the same timestamp could hide a source's next cells of its row.
-func (m *merger) needsNoSieve(s *source) bool {
-	return !m.ranked && !s.summary.Deletes && s.summary.MinTimestamp >= m.safeFrom && m.sieve.limits.RowCells == 0 && !m.sieve.hasDeletesIn(s.row)
+// needsNoGarbageFilter reports whether only a put with the same timestamp could hide a source's next cells of its row.
+func (m *merger) needsNoGarbageFilter(s *source) bool {
+	return !m.ranked && !s.summary.Deletes && s.summary.MinTimestamp >= m.safeFrom && m.garbageFilter.limits.RowCells == 0 && !m.garbageFilter.hasDeletesIn(s.row)
 }
 
 // cleanRun returns the end of the cells of s that come before the second's, if they are many and known to be live; or else 0.
@@ -122,7 +122,7 @@ func (m *merger) cleanRun(s, second *source) int {
 	}
 	// The last few cells of a block count as many, or a client could not be sent the block as it is.
 	least := min(s.span.From+minPassCells, s.span.To)
-	if !m.needsNoSieve(s) || after(least-1) || m.sifted && m.sieve.repeats(&s.cell) {
+	if !m.needsNoGarbageFilter(s) || after(least-1) || m.sifted && m.garbageFilter.repeats(&s.cell) {
 		return 0
 	}
 	return least + sort.Search(s.span.To-least, func(i int) bool { return after(least + i) })
@@ -130,19 +130,19 @@ func (m *merger) cleanRun(s, second *source) int {
 
 // offer reports false if it is time to skip.
 func (m *merger) offer(s *source) bool {
-	if m.sieve.Keep(&s.cell, s.age) && (m.keepDeletes || s.cell.Kind == cell.Put) {
+	if m.garbageFilter.Keep(&s.cell, s.age) && (m.keepDeletes || s.cell.Kind == cell.Put) {
 		m.out.Add(&s.cell)
 	} else if m.out.Len() == 0 {
 		m.dead++
 	}
-	return m.sieve.useless < minSkipCells
+	return m.garbageFilter.useless < minSkipCells
 }
 
-// skip drops the rest of the column or row that the sieve has no more use for.
+// skip drops the rest of the column or row that the garbage filter has no more use for.
 func (m *merger) skip() error {
-	m.spent = cell.Cell{Row: m.sieve.row, Family: m.sieve.family, Qualifier: m.sieve.qualifier}
-	wholeRow := m.sieve.rowIsFull()
-	m.sieve.useless = 0
+	m.spent = cell.Cell{Row: m.garbageFilter.row, Family: m.garbageFilter.family, Qualifier: m.garbageFilter.qualifier}
+	wholeRow := m.garbageFilter.rowIsFull()
+	m.garbageFilter.useless = 0
 	m.takeRivals(m.spent.Row)
 	for _, s := range slices.Concat(m.rivals, m.dry) {
 		if skipper, ok := s.Cursor.(Skipper); ok {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// version 1 is read too. It lacks only the gists.
+	// version 1 is read too. It lacks only the statistics records.
 	version = 2
 	// versionNoFilters is version 2 without Bloom filters. Only tables that ask for it get it.
 	versionNoFilters = 3
@@ -25,10 +25,10 @@ const (
 // footer is the last piece of a section. It is a few dozen bytes whatever the
 // section's size, so the footers of all a server's history can stay in memory.
 type footer struct {
-	top        extent // The top index.
-	tails      tails
-	hasGists   bool
-	hasFilters bool
+	top           extent // The top index.
+	tails         tails
+	hasBlockStats bool
+	hasFilters    bool
 }
 
 func appendFooter(dst []byte, topLength int64, t tails, noFilters bool) []byte {
@@ -67,7 +67,7 @@ func parseFooter(tail []byte, sectionLength int64) (*footer, error) {
 	}
 	p := parser{rest: piece[:len(piece)-trailerBytes]}
 	end := sectionLength - int64(len(piece))
-	f := &footer{top: extent{end - p.number(end), end}, hasGists: v > 1, hasFilters: v != versionNoFilters}
+	f := &footer{top: extent{end - p.number(end), end}, hasBlockStats: v > 1, hasFilters: v != versionNoFilters}
 	for len(p.rest) > 0 {
 		b := tailBounds{anchor: anchor(p.number(math.MaxUint16))}
 		b.least = p.key(nil, nil)

@@ -14,7 +14,7 @@ import (
 type entry struct {
 	first, last []byte // Rows. The next entry's first is last again if a row spans both.
 	extent
-	gist
+	blockStats
 
 	// A partition is its blocks, its filter and its index. A block has zeros here.
 	filterLength, indexLength int64
@@ -52,18 +52,18 @@ func (x index) memoryBytes() int {
 type indexBuilder struct {
 	encoded     []byte
 	count       int
-	first, last []byte // Of all the entries together,
-	gist        gist   // as is this.
+	first, last []byte     // Of all the entries together,
+	stats       blockStats // as is this.
 }
 
-func (b *indexBuilder) add(first, last []byte, g gist, length, filterLength, indexLength int64) {
+func (b *indexBuilder) add(first, last []byte, g blockStats, length, filterLength, indexLength int64) {
 	if b.count == 0 {
-		b.first, b.gist = append(b.first[:0], first...), g
+		b.first, b.stats = append(b.first[:0], first...), g
 	}
-	b.gist = b.gist.followedBy(g, bytes.Equal(b.first, last))
+	b.stats = b.stats.followedBy(g, bytes.Equal(b.first, last))
 	b.encoded = appendKey(appendKey(b.encoded, first, b.last), last, first)
 	b.encoded = appendNumber(appendNumber(appendNumber(b.encoded, length), filterLength), indexLength)
-	b.encoded = appendGist(b.encoded, g)
+	b.encoded = appendBlockStats(b.encoded, g)
 	b.last = append(b.last[:0], last...)
 	b.count++
 }
@@ -71,10 +71,10 @@ func (b *indexBuilder) add(first, last []byte, g gist, length, filterLength, ind
 func (b *indexBuilder) reset() { b.encoded, b.last, b.count = b.encoded[:0], b.last[:0], 0 }
 
 // parseIndex parses a verified index whose entries must fill described exactly.
-func parseIndex(piece []byte, described extent, hasGists bool) (index, error) {
+func parseIndex(piece []byte, described extent, hasBlockStats bool) (index, error) {
 	scratch := indexScratches.Get().(*indexScratch)
 	defer scratch.release()
-	ok := scratch.parse(piece, described, hasGists)
+	ok := scratch.parse(piece, described, hasBlockStats)
 	x, rows := scratch.entries, scratch.rows
 	if !ok || len(x) == 0 || x[len(x)-1].to != described.to {
 		return nil, errs.New(errs.Corrupt, "malformed index")
@@ -105,7 +105,7 @@ func (s *indexScratch) release() {
 }
 
 // parse reports whether the entries are well formed, and fit in described.
-func (s *indexScratch) parse(piece []byte, described extent, hasGists bool) bool {
+func (s *indexScratch) parse(piece []byte, described extent, hasBlockStats bool) bool {
 	var (
 		x, rows = s.entries[:0], s.rows[:0]
 		last    []byte
@@ -120,12 +120,12 @@ func (s *indexScratch) parse(piece []byte, described extent, hasGists bool) bool
 		return last
 	}
 	for len(p.rest) > 0 {
-		e := entry{first: nextRow(), last: nextRow(), gist: opaque()}
+		e := entry{first: nextRow(), last: nextRow(), blockStats: opaque()}
 		e.extent = extent{offset, offset + p.number(described.to-offset)}
 		e.filterLength = p.number(e.length())
 		e.indexLength = p.number(e.length() - e.filterLength)
-		if p.require(e.length() > 0); hasGists {
-			e.gist = p.gist()
+		if p.require(e.length() > 0); hasBlockStats {
+			e.blockStats = p.stats()
 		}
 		x, offset = append(x, e), e.to
 	}

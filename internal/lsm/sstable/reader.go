@@ -18,14 +18,14 @@ import (
 // when their turn comes, and one that fails is read again, this time from a copy
 // that passes. So damage to one piece never stands in the way of another.
 type reader struct {
-	ctx        context.Context
-	cache      *Cache
-	resident   *Resident // If not nil, it has every piece, and there is no cache.
-	section    Section
-	bulk       bool // Leave the cache alone.
-	once       bool // Add nothing to the cache.
-	hasGists   bool // Set by partitions, which comes before any other index is read.
-	hasFilters bool // Likewise.
+	ctx           context.Context
+	cache         *Cache
+	resident      *Resident // If not nil, it has every piece, and there is no cache.
+	section       Section
+	bulk          bool // Leave the cache alone.
+	once          bool // Add nothing to the cache.
+	hasBlockStats bool // Set by partitions, which comes before any other index is read.
+	hasFilters    bool // Likewise.
 
 	memory charge.Buffer // For the largest block so far, as it is stored and decoded.
 
@@ -187,7 +187,7 @@ func (r *reader) footer() (*footer, error) {
 }
 
 func (r *reader) partitions(f *footer) (index, error) {
-	r.hasGists, r.hasFilters = f.hasGists, f.hasFilters
+	r.hasBlockStats, r.hasFilters = f.hasBlockStats, f.hasFilters
 	return r.index(f.top, f.top, extent{0, f.top.from})
 }
 
@@ -207,7 +207,7 @@ func (r *reader) index(at, around, described extent) (index, error) {
 	if err != nil {
 		return nil, err
 	}
-	x, err := parseIndex(b, described, r.hasGists)
+	x, err := parseIndex(b, described, r.hasBlockStats)
 	if err != nil {
 		return nil, r.explain(at, err)
 	}

@@ -83,14 +83,14 @@ func (r *Resident) load(section []byte) error {
 	if err != nil {
 		return err
 	}
-	top, err := parseIndex(section[f.top.from:f.top.to], extent{0, f.top.from}, f.hasGists)
+	top, err := parseIndex(section[f.top.from:f.top.to], extent{0, f.top.from}, f.hasBlockStats)
 	if err != nil {
 		return err
 	}
 	indexes := []index{top}
 	for i := range top {
 		at := top[i].index()
-		blocks, err := parseIndex(section[at.from:at.to], top[i].blocks(), f.hasGists)
+		blocks, err := parseIndex(section[at.from:at.to], top[i].blocks(), f.hasBlockStats)
 		if err != nil {
 			return err
 		}

@@ -38,7 +38,7 @@ func (r *reader) startOf(end int64) (int64, error) {
 		return 0, err
 	}
 	var top indexScratch
-	ok := top.parse(b, extent{0, f.top.from}, f.hasGists)
+	ok := top.parse(b, extent{0, f.top.from}, f.hasBlockStats)
 	partitions := top.entries
 	if !ok || len(partitions) == 0 {
 		return 0, r.explain(f.top, errs.New(errs.Corrupt, "malformed index"))

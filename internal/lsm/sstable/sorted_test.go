@@ -300,7 +300,7 @@ func FuzzSection(f *testing.F) {
 	cells := fleet.Rows(2, 0, 2)
 	data := blocktest.Block(cells).Encode(nil, block.Small)
 	var inner, top indexBuilder
-	inner.add(cells[0].Row, cells[3].Row, gist{newest: 9, columns: &keys.Range{}}, int64(len(data)), 0, 0)
+	inner.add(cells[0].Row, cells[3].Row, blockStats{newest: 9, columns: &keys.Range{}}, int64(len(data)), 0, 0)
 	innerLength := int64(len(inner.encoded) + checksumBytes)
 	top.add(inner.first, inner.last, opaque(), int64(len(data))+5+innerLength, 5, innerLength)
 	f.Add([]byte{0xff}, inner.encoded, top.encoded, []byte{byte(len(top.encoded) + checksumBytes), 8, 0, 1, 0, 0, 1, 1})

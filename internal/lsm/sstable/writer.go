@@ -298,7 +298,7 @@ func (w *Writer) remember(s block.Span) {
 	w.last.Timestamp, w.last.Kind = c.Timestamp, c.Kind
 }
 
-// finishBlock is told if the block is the section's only one. Its Stats are then gist enough.
+// finishBlock is told if the block is the section's only one. Its Stats are then statistics record enough.
 func (w *Writer) finishBlock(only bool) {
 	w.large = w.large || w.pending.Size() > 2*maxBlockBytes
 	effort := block.Small
@@ -313,7 +313,7 @@ func (w *Writer) finishBlock(only bool) {
 func (w *Writer) writeBlock(b *block.Block, encoded []byte, only bool) {
 	g := opaque()
 	if !only {
-		g = gistOf(b, block.SummaryOf(encoded))
+		g = blockStatsOf(b, block.SummaryOf(encoded))
 	}
 	w.index.add(b.Row(0), b.Row(b.Len()-1), g, w.write(encoded), 0, 0)
 	if w.keep != nil {
@@ -334,7 +334,7 @@ func (w *Writer) finishPartition() {
 	}
 	blocks := extent{w.partitionStart, w.written - filterLength}
 	indexLength := w.writeIndex(&w.index, blocks)
-	w.top.add(w.index.first, w.index.last, w.index.gist, w.written-w.partitionStart, filterLength, indexLength)
+	w.top.add(w.index.first, w.index.last, w.index.stats, w.written-w.partitionStart, filterLength, indexLength)
 	w.index.reset()
 	w.partitionStart, w.hashes = w.written, w.hashes[:0]
 }

@@ -61,12 +61,12 @@ func versionLimit(r schema.Rule) int {
 	return limit
 }
 
-// promote moves the newest slices of the era that has just ended into the next one, as far
+// promote moves the newest slices of the rule version that has just ended into the next one, as far
 // back as the change of ages makes no difference to them. They need no rewriting.
 func (a ageChange) promote(list []Slice, ended int) []Slice {
 	list = slices.Clone(list)
-	for i := len(list) - 1; i >= 0 && list[i].Era == ended && list[i].MinTimestamp >= a.safeFrom; i-- {
-		list[i].Era++
+	for i := len(list) - 1; i >= 0 && list[i].RuleVersion == ended && list[i].MinTimestamp >= a.safeFrom; i-- {
+		list[i].RuleVersion++
 	}
 	return list
 }

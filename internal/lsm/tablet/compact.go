@@ -17,8 +17,8 @@ import (
 // Job says what a compaction merges, and how it divides the result.
 type Job struct {
 	// The inputs are Slices[From:To], less those at the indexes in Skip, which lie
-	// strictly inside. They must be of one era, unless From is 0 and none is skipped:
-	// then the eras that they complete are retired. Blockers says what may be skipped.
+	// strictly inside. They must be of one rule version, unless From is 0 and none is skipped:
+	// then the rule versions that they complete are retired. Blockers says what may be skipped.
 	From, To int
 	Skip     []int
 	// Cuts are ascending timestamps. The puts between two of them become a slice of their
@@ -100,7 +100,7 @@ func (j Job) check(list []Slice) error {
 	switch {
 	case j.From < 0 || j.To <= j.From || j.To > len(list) || !slices.IsSorted(j.Skip) || slices.ContainsFunc(j.Skip, outside) || !slices.IsSorted(j.Cuts):
 		return errs.New(errs.Invalid, "cannot compact %+v of %d slices", j, len(list))
-	case !j.mayRetire() && list[j.From].Era != list[j.To-1].Era:
+	case !j.mayRetire() && list[j.From].RuleVersion != list[j.To-1].RuleVersion:
 		return errs.New(errs.Invalid, "cannot compact %+v: choose slices of one era, or start at the oldest", j)
 	case len(j.Blockers(list)) > 0:
 		return errs.New(errs.Invalid, "cannot compact %+v: that would change the order of writes", j)
@@ -115,9 +115,9 @@ type Compacted struct {
 	Inputs  []Slice
 	Outputs []Slice // Oldest first. There are none if nothing survived.
 
-	r       keys.Range // Of the tablet that was compacted.
-	era     int        // Whose rules were applied last,
-	horizon int64      // and as of when.
+	r           keys.Range // Of the tablet that was compacted.
+	ruleVersion int        // Whose rules were applied last,
+	horizon     int64      // and as of when.
 }
 
 // Compact does a job on the view's slices, and appends the resulting sections to out.
@@ -129,14 +129,14 @@ func (v *View) Compact(ctx context.Context, job Job, out Output) (Compacted, err
 	inputs := job.Inputs(c.Slices)
 	older, newer := job.around(c.Slices)
 	last := inputs[len(inputs)-1]
-	era := last.Era
+	ruleVersion := last.RuleVersion
 	if job.mayRetire() && len(newer) == 0 {
-		era = c.Era
+		ruleVersion = c.RuleVersion
 	} else if job.mayRetire() {
-		era = newer[0].Era
+		ruleVersion = newer[0].RuleVersion
 	}
 
-	rules := c.rules(era, clock.Horizon{Micros: v.horizon.Micros})
+	rules := c.rules(ruleVersion, clock.Horizon{Micros: v.horizon.Micros})
 	if v.hasDeletes(newer) {
 		// One of them may have lowered a rank before the cell grew old.
 		rules.RankedHorizon = last.Judged
@@ -145,9 +145,9 @@ func (v *View) Compact(ctx context.Context, job Job, out Output) (Compacted, err
 		}
 	}
 	keepDeletes := slices.ContainsFunc(inputs, func(s Slice) bool { return s.Deletes > 0 && overlaps(older, s.Range) })
-	done := Compacted{Inputs: inputs, r: v.t.r, era: era, horizon: rules.Horizon}
-	if era < c.Era {
-		done.horizon = c.retired(era).Horizon
+	done := Compacted{Inputs: inputs, r: v.t.r, ruleVersion: ruleVersion, horizon: rules.Horizon}
+	if ruleVersion < c.RuleVersion {
+		done.horizon = c.retired(ruleVersion).Horizon
 	}
 	section := sectionOptions{merging: true, noFilters: c.NoBloomFilters}
 	backfill, rewrites, deletedAt := int64(0), 0, int64(0)
@@ -165,15 +165,15 @@ func (v *View) Compact(ctx context.Context, job Job, out Output) (Compacted, err
 		done.Outputs = nil
 		for _, p := range passes(cuts, keepDeletes) {
 			o := ScanOptions{Bulk: true, Wanted: p.puts}
-			if p.puts != nil && !p.deletes && (job.Thorough || inputs[0].Era < era) {
-				o.Wanted = c.needed(p.puts) // An era's last judgement must be exact.
+			if p.puts != nil && !p.deletes && (job.Thorough || inputs[0].RuleVersion < ruleVersion) {
+				o.Wanted = c.needed(p.puts) // A rule version's last judgement must be exact.
 			}
-			cells := mergeiter.New(ctx, v.layers(ctx, inputs, era, v.t.r, o), mergeiter.Options{Rules: rules, KeepDeletes: p.deletes})
+			cells := mergeiter.New(ctx, v.layers(ctx, inputs, ruleVersion, v.t.r, o), mergeiter.Options{Rules: rules, KeepDeletes: p.deletes})
 			s, wrote, err := v.t.env.writeSection(p.filter(cells), rules, out, section)
 			if err != nil {
 				return err
 			}
-			s.Era, s.LastDrop, s.Retention = era, c.LastDrop, c.Retention()
+			s.RuleVersion, s.LastDrop, s.Retention = ruleVersion, c.LastDrop, c.Retention()
 			s.Backfill, s.Rewrites = backfill, rewrites
 			if s.Deletes > 0 {
 				s.DeletedAt = deletedAt
@@ -196,7 +196,7 @@ func (v *View) Compact(ctx context.Context, job Job, out Output) (Compacted, err
 	return done, nil
 }
 
-// hasDeletes reports whether the slices or the buffers hold a delete, even one
+// hasDeletes reports whether the slices or the memtables hold a delete, even one
 // that is not yet durable.
 func (v *View) hasDeletes(list []Slice) bool {
 	return slices.ContainsFunc(list, func(s Slice) bool { return s.Deletes > 0 }) ||
@@ -281,16 +281,16 @@ func (c Contents) WithCompacted(r keys.Range, done Compacted) (Contents, bool) {
 		return c, true
 	}
 	job, found := locate(c.Slices, inputs)
-	if !found || len(job.Skip) > 0 && (c.Slices[job.From].Era != done.era || job.check(c.Slices) != nil) {
+	if !found || len(job.Skip) > 0 && (c.Slices[job.From].RuleVersion != done.ruleVersion || job.check(c.Slices) != nil) {
 		return c, false
 	}
-	if done.era > c.Era || done.era < c.Era && done.horizon > c.retired(done.era).Horizon {
-		return c, false // It applied the rules of an era after that era's end.
+	if done.ruleVersion > c.RuleVersion || done.ruleVersion < c.RuleVersion && done.horizon > c.retired(done.ruleVersion).Horizon {
+		return c, false // It applied the rules of a rule version after that rule version's end.
 	}
 	outputs := cut(done.Outputs, r)
-	if !done.r.Covers(r) || done.era < c.Era {
+	if !done.r.Covers(r) || done.ruleVersion < c.RuleVersion {
 		for i := range outputs {
-			outputs[i].Judged = 0 // As in Join and endEra.
+			outputs[i].Judged = 0 // As in Join and endRuleVersion.
 		}
 	}
 	for i := range outputs {

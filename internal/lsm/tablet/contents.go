@@ -40,8 +40,8 @@ type Slice struct {
 	// Judged is a horizon that no delete in a newer layer was prepared before.
 	// What had expired by then is dead, whatever those layers hold.
 	Judged int64 `cbor:"11,keyasint,omitempty"`
-	// Era numbers the rules under which the slice's cells were last judged.
-	Era int `cbor:"12,keyasint,omitempty"`
+	// RuleVersion numbers the rules under which the slice's cells were last judged.
+	RuleVersion int `cbor:"12,keyasint,omitempty"`
 	// LastDrop is that of the contents when the section was written. Later drops apply to it.
 	LastDrop int `cbor:"16,keyasint,omitempty"`
 
@@ -77,13 +77,13 @@ func (s *Slice) LastDelete() int64 { return cmp.Or(s.DeletedAt, s.Written) }
 // tablet's catalog row. A Contents is never modified: methods return a new one.
 type Contents struct {
 	Families schema.Families `cbor:"1,keyasint,omitempty"`
-	// Slices is oldest first. Invariant: Slice.Era never decreases along it,
-	// and lies between Era-len(Retired) and Era.
+	// Slices is oldest first. Invariant: Slice.RuleVersion never decreases along it,
+	// and lies between RuleVersion-len(Retired) and RuleVersion.
 	Slices []Slice `cbor:"2,keyasint,omitempty"`
-	// Era is the number of the present era, the one that Families governs.
-	Era int `cbor:"3,keyasint,omitempty"`
-	// Retired lists the eras before it, from that of the oldest slice on.
-	Retired []Era `cbor:"4,keyasint,omitempty"`
+	// RuleVersion is the number of the present rule version, the one that Families governs.
+	RuleVersion int `cbor:"3,keyasint,omitempty"`
+	// Retired lists the rule versions before it, from that of the oldest slice on.
+	Retired []RuleVersion `cbor:"4,keyasint,omitempty"`
 	// Drops lists the dropped ranges that some slice still has rows in.
 	Drops []Drop `cbor:"5,keyasint,omitempty"`
 	// LastDrop is the highest number that a Drop of these keys has had. It never falls.
@@ -93,7 +93,7 @@ type Contents struct {
 	// TierAfter is the table's setting, in microseconds.
 	TierAfter int64 `cbor:"10,keyasint,omitempty"`
 
-	// Reached is a horizon of the present era below which the tablet's never goes, even if the cluster's does: a file may
+	// Reached is a horizon of the present rule version below which the tablet's never goes, even if the cluster's does: a file may
 	// lack a cell that had expired by then, and an older file have one that it overwrote. It is zero without an age limit.
 	// Steps is how many the cluster's time had then, and Ahead says that Reached was beyond the cluster's horizon. See Reach.
 	Reached clock.Horizon `cbor:"11,keyasint,omitzero"`
@@ -101,9 +101,9 @@ type Contents struct {
 	Ahead   bool          `cbor:"13,keyasint,omitempty"`
 }
 
-// Era is a time during which no family was dropped, no rule was changed and the horizon did not go back.
+// RuleVersion is a time during which no family was dropped, no rule was changed and the horizon did not go back.
 // Whatever had expired when it ended stays dead under all later rules.
-type Era struct {
+type RuleVersion struct {
 	Families schema.Families `cbor:"1,keyasint,omitempty"`
 	Dropped  []string        `cbor:"2,keyasint,omitempty"` // The families that ended with it.
 	Horizon  int64           `cbor:"3,keyasint,omitempty"` // When it ended.
@@ -113,16 +113,16 @@ type Era struct {
 	Leads []clock.Lead `cbor:"5,keyasint,omitempty"`
 }
 
-// Valid reports whether the slices' eras keep their invariant.
+// Valid reports whether the slices' rule versions keep their invariant.
 func (c Contents) Valid() bool {
-	era := c.Era - len(c.Retired)
+	ruleVersion := c.RuleVersion - len(c.Retired)
 	for i := range c.Slices {
-		if c.Slices[i].Era < era {
+		if c.Slices[i].RuleVersion < ruleVersion {
 			return false
 		}
-		era = c.Slices[i].Era
+		ruleVersion = c.Slices[i].RuleVersion
 	}
-	return 0 <= era && era <= c.Era
+	return 0 <= ruleVersion && ruleVersion <= c.RuleVersion
 }
 
 // Bytes estimates the stored size.
@@ -152,12 +152,13 @@ func (c Contents) Restrict(r keys.Range) Contents {
 }
 
 // Join returns the contents of two stopped, flushed neighbours as one. It
-// refuses if their families or horizons differ, or until compaction has retired their eras.
+// refuses if their families or horizons differ, or until compaction has retired their rule versions.
 func Join(left, right Contents) (Contents, bool) {
 	if !left.Families.Equal(right.Families) || len(left.Retired)+len(right.Retired) > 0 || !left.Reached.Equal(right.Reached) {
 		return Contents{}, false
 	}
-	joined := Contents{Families: left.Families, Era: max(left.Era, right.Era), NoBloomFilters: left.NoBloomFilters, TierAfter: left.TierAfter}
+	joined := Contents{Families: left.Families, RuleVersion: max(left.RuleVersion, right.RuleVersion),
+		NoBloomFilters: left.NoBloomFilters, TierAfter: left.TierAfter}
 	joined.Reached, joined.Steps, joined.Ahead = left.Reached, left.Steps, left.Ahead
 	joined.Drops, joined.LastDrop = slices.Concat(left.Drops, right.Drops), max(left.LastDrop, right.LastDrop)
 	// The two sides share no key, so any interleaving reads the same. Going by
@@ -169,16 +170,16 @@ func Join(left, right Contents) (Contents, bool) {
 		} else {
 			s, r = r[0], r[1:]
 		}
-		s.Era = joined.Era
+		s.RuleVersion = joined.RuleVersion
 		s.Judged = 0 // It said nothing of the other side's deletes.
 		joined.Slices = append(joined.Slices, s)
 	}
 	return joined, true
 }
 
-// NeedsEra reports whether going over to fs drops a family, changes a rule, or puts a new age limit beside others.
+// NeedsRuleVersion reports whether going over to fs drops a family, changes a rule, or puts a new age limit beside others.
 // If so, the tablet must be stopped and flushed before WithFamilies.
-func (c Contents) NeedsEra(fs schema.Families) bool {
+func (c Contents) NeedsRuleVersion(fs schema.Families) bool {
 	// Reached says nothing of a new age limit, whose horizon may be further back.
 	if ages := c.Families.AppendAges(nil); len(ages) > 0 && len(fs.AppendAges(ages)) > len(ages) {
 		return true
@@ -189,40 +190,40 @@ func (c Contents) NeedsEra(fs schema.Families) bool {
 	})
 }
 
-// WithFamilies returns c under new families. An era that this ends does so at Reached or the horizon, whichever
+// WithFamilies returns c under new families. A rule version that this ends does so at Reached or the horizon, whichever
 // is later. One of them must be the tablet's own, taken after it stopped.
 func (c Contents) WithFamilies(fs schema.Families, horizon int64) Contents {
-	if c.NeedsEra(fs) {
-		return c.endEra(fs, horizon)
+	if c.NeedsRuleVersion(fs) {
+		return c.endRuleVersion(fs, horizon)
 	}
 	c.Families = fs
 	return c.withSlices(c.Slices)
 }
 
-func (c Contents) endEra(next schema.Families, horizon int64) Contents {
+func (c Contents) endRuleVersion(next schema.Families, horizon int64) Contents {
 	end := c.reachedOr(horizon)
-	era := Era{Families: c.Families, Horizon: end.Micros, Leads: end.Leads}
+	ruleVersion := RuleVersion{Families: c.Families, Horizon: end.Micros, Leads: end.Leads}
 	for _, old := range c.Families {
 		if f := next.Find([]byte(old.Name)); f == nil || f.Born != old.Born {
-			era.Dropped = append(era.Dropped, old.Name)
+			ruleVersion.Dropped = append(ruleVersion.Dropped, old.Name)
 		}
 	}
 	if change, ok := changeOfAges(c.Families, next, end.Latest(), c.Ahead); ok {
-		c.Slices, era.Raised = change.promote(c.Slices, c.Era), change.raised
+		c.Slices, ruleVersion.Raised = change.promote(c.Slices, c.RuleVersion), change.raised
 	}
-	c.Retired = append(slices.Clip(c.Retired), era)
-	c.Era++
+	c.Retired = append(slices.Clip(c.Retired), ruleVersion)
+	c.RuleVersion++
 	c.Families, c.Reached, c.Ahead = next, clock.Horizon{}, false
 	c = c.withSlices(c.Slices)
 	for i := range c.Slices {
-		c.Slices[i].Judged = 0 // The next era may begin at an earlier horizon.
+		c.Slices[i].Judged = 0 // The next rule version may begin at an earlier horizon.
 	}
 	return c
 }
 
 // WithFlushed returns c with the result of Frozen.Write as its newest slice.
 func (c Contents) WithFlushed(s Slice) Contents {
-	s.Era, s.LastDrop, s.Retention = c.Era, c.LastDrop, c.Retention()
+	s.RuleVersion, s.LastDrop, s.Retention = c.RuleVersion, c.LastDrop, c.Retention()
 	if n := len(c.Slices); s.Retention == 0 || n > 0 && s.Backfill <= 2*(s.Written-c.Slices[n-1].Written) {
 		s.Backfill = 0
 	}
@@ -246,8 +247,8 @@ func (c Contents) WithoutExpired(horizon int64) (Contents, bool) {
 // put that one of them overwrote has its timestamp, and is dead too.
 func (c Contents) expired(s Slice, horizon int64) bool {
 	alive := func(family string) bool {
-		for era := s.Era; era <= c.Era; era++ {
-			if rules := c.rules(era, clock.Horizon{Micros: horizon}); rules.Expired([]byte(family), 0, s.MaxTimestamp) {
+		for ruleVersion := s.RuleVersion; ruleVersion <= c.RuleVersion; ruleVersion++ {
+			if rules := c.rules(ruleVersion, clock.Horizon{Micros: horizon}); rules.Expired([]byte(family), 0, s.MaxTimestamp) {
 				return false
 			}
 		}
@@ -256,12 +257,12 @@ func (c Contents) expired(s Slice, horizon int64) bool {
 	return s.Cells == s.Deletes || !slices.ContainsFunc(s.Families, alive)
 }
 
-// rules returns the rules of an era as they stood when it ended, or for the
-// present era as they stand at the horizon.
-func (c Contents) rules(era int, horizon clock.Horizon) mergeiter.Rules {
+// rules returns the rules of a rule version as they stood when it ended, or for the
+// present rule version as they stand at the horizon.
+func (c Contents) rules(ruleVersion int, horizon clock.Horizon) mergeiter.Rules {
 	rules := mergeiter.Rules{Families: c.Families}
-	if era < c.Era {
-		e := c.retired(era)
+	if ruleVersion < c.RuleVersion {
+		e := c.retired(ruleVersion)
 		rules.Families, rules.Dropped, horizon = e.Families, e.Dropped, clock.Horizon{Micros: e.Horizon, Leads: e.Leads}
 	}
 	rules.Families, rules.Horizon = underOneHorizon(rules.Families, horizon)
@@ -269,7 +270,9 @@ func (c Contents) rules(era int, horizon clock.Horizon) mergeiter.Rules {
 	return rules
 }
 
-func (c Contents) retired(era int) *Era { return &c.Retired[len(c.Retired)-(c.Era-era)] }
+func (c Contents) retired(ruleVersion int) *RuleVersion {
+	return &c.Retired[len(c.Retired)-(c.RuleVersion-ruleVersion)]
+}
 
 // needed returns the puts that decide which of the wanted ones are live. Where a
 // rule counts versions, or once did, that takes all the newer ones too.
@@ -280,7 +283,7 @@ func (c Contents) needed(wanted *cell.Bounds) *cell.Bounds {
 	counts := func(f schema.Family) bool {
 		return f.Rule.CountsVersions() && cell.FamilyColumns([]byte(f.Name)).Overlaps(wanted.Columns)
 	}
-	if slices.ContainsFunc(c.Families, counts) || slices.ContainsFunc(c.Retired, func(e Era) bool { return slices.ContainsFunc(e.Families, counts) }) {
+	if slices.ContainsFunc(c.Families, counts) || slices.ContainsFunc(c.Retired, func(e RuleVersion) bool { return slices.ContainsFunc(e.Families, counts) }) {
 		return &cell.Bounds{From: wanted.From, Until: cell.Forever, Columns: wanted.Columns}
 	}
 	return wanted
@@ -316,21 +319,21 @@ func (c Contents) horizon() (h int64) {
 	return h
 }
 
-// withSlices also forgets the eras that no slice has to be read through, and the drops that hide nothing.
+// withSlices also forgets the rule versions that no slice has to be read through, and the drops that hide nothing.
 func (c Contents) withSlices(list []Slice) Contents {
 	c.Slices = slices.Clone(list) // Room to spare would be a third of what an idle tablet costs.
 	c.Drops = dropsInUse(c.Drops, list)
-	if len(list) == 0 || list[0].Era == c.Era {
+	if len(list) == 0 || list[0].RuleVersion == c.RuleVersion {
 		c.Retired = nil
 	} else {
-		c.Retired = c.Retired[len(c.Retired)-(c.Era-list[0].Era):]
+		c.Retired = c.Retired[len(c.Retired)-(c.RuleVersion-list[0].RuleVersion):]
 	}
 	return c
 }
 
 func sameSlice(a, b Slice) bool {
 	return a.Section.File == b.Section.File && a.Section.Offset == b.Section.Offset &&
-		a.Range.Equal(b.Range) && a.Era == b.Era
+		a.Range.Equal(b.Range) && a.RuleVersion == b.RuleVersion
 }
 
 func overlaps(list []Slice, r keys.Range) bool {

@@ -15,7 +15,7 @@ import (
 	"github.com/terntables/tern/internal/lsm/sstable"
 )
 
-// Env is what the tablets of one server's lane share.
+// Env is what the tablets of one server's tablet group share.
 type Env struct {
 	// Fine is as for sstable.Writer. It is set before the first tablet is opened.
 	Fine bool
@@ -78,22 +78,22 @@ func (e *Env) measureSlice(ctx context.Context, c Contents, s *Slice) (int64, er
 	return max(n, 0), nil
 }
 
-// edition is a Contents whose files are in use. Views count their references
+// pinnedContents is a Contents whose files are in use. Views count their references
 // here, so that a read need not lock the Env.
-type edition struct {
+type pinnedContents struct {
 	Contents
 	ages []time.Duration // The limits in its families' rules.
 	refs atomic.Int64
 }
 
-func (e *Env) publish(c Contents) *edition {
-	ed := &edition{Contents: c, ages: c.Families.AppendAges(nil)}
+func (e *Env) publish(c Contents) *pinnedContents {
+	ed := &pinnedContents{Contents: c, ages: c.Families.AppendAges(nil)}
 	ed.refs.Store(1)
 	e.countFiles(c, +1)
 	return ed
 }
 
-func (e *Env) release(ed *edition) {
+func (e *Env) release(ed *pinnedContents) {
 	if ed.refs.Add(-1) == 0 {
 		e.countFiles(ed.Contents, -1)
 	}

@@ -17,16 +17,16 @@ func TestOpeningReadsNothingAndADayScanNoOldIndex(t *testing.T) {
 		writer.flush(written)
 	}
 
-	heir := newRig(t, 1<<20)
-	heir.files = writer.files
+	worker := newRig(t, 1<<20)
+	worker.files = writer.files
 	wantOldReads := func(when string, want int) {
-		for i, f := range heir.files[:oldDays] {
+		for i, f := range worker.files[:oldDays] {
 			if f.reads != want {
 				t.Errorf("%s, old file %d has been read %d times, want %d", when, i, f.reads, want)
 			}
 		}
 	}
-	v := Open(heir.env, keys.Range{}, written.Contents()).View(Latest)
+	v := Open(worker.env, keys.Range{}, written.Contents()).View(Latest)
 	defer v.Close()
 	wantOldReads("after opening", 0)
 
@@ -34,7 +34,7 @@ func TestOpeningReadsNothingAndADayScanNoOldIndex(t *testing.T) {
 	const from, to = oldDays*day + 1, (oldDays + 1) * day
 	for device := range uint64(devices) {
 		lastDay := keys.Range{Start: blocktest.Fleet(device, from)[0].Row, End: blocktest.Fleet(device, to)[0].Row}
-		if cells := heir.scan(v, keys.Set{lastDay}, false); len(cells) != to-from {
+		if cells := worker.scan(v, keys.Set{lastDay}, false); len(cells) != to-from {
 			t.Errorf("device %d has %d readings", device, len(cells))
 		}
 	}

@@ -23,13 +23,13 @@ func (c Contents) Reach(r *clock.Record) Contents {
 	return c
 }
 
-// Rewound takes the result of Reach for a stopped, flushed tablet. If that is Ahead, it begins an era
+// Rewound takes the result of Reach for a stopped, flushed tablet. If that is Ahead, it begins a rule version
 // at the cluster's horizon. What had expired stays so, and what is written from now on is judged afresh.
 func (c Contents) Rewound() Contents {
 	if !c.Ahead {
 		return c
 	}
-	return c.endEra(c.Families, 0)
+	return c.endRuleVersion(c.Families, 0)
 }
 
 // InBackup is Reach for the contents of a backup, whose horizon stands still. Those of an earlier version have stored none.
@@ -92,7 +92,7 @@ type pins struct {
 }
 
 // advance returns the horizon.
-func (p *pins) advance(env *Env, ed *edition) clock.Horizon {
+func (p *pins) advance(env *Env, ed *pinnedContents) clock.Horizon {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	h := p.limit(env, ed)
@@ -101,14 +101,14 @@ func (p *pins) advance(env *Env, ed *edition) clock.Horizon {
 }
 
 // peek returns the Micros of the last result of advance, and of what the next would be.
-func (p *pins) peek(env *Env, ed *edition) (last, next int64) {
+func (p *pins) peek(env *Env, ed *pinnedContents) (last, next int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	next = p.limit(env, ed).Micros
 	return p.last, next
 }
 
-func (p *pins) limit(env *Env, ed *edition) clock.Horizon {
+func (p *pins) limit(env *Env, ed *pinnedContents) clock.Horizon {
 	h := p.unpinned(env, ed)
 	if len(p.held) > 0 {
 		return h.Min(*p.held[0], ed.ages)
@@ -117,7 +117,7 @@ func (p *pins) limit(env *Env, ed *edition) clock.Horizon {
 }
 
 // unpinned can go back only for a tablet without an age limit, or below a Judged that an earlier version has stored.
-func (p *pins) unpinned(env *Env, ed *edition) (h clock.Horizon) {
+func (p *pins) unpinned(env *Env, ed *pinnedContents) (h clock.Horizon) {
 	if env.Time == nil {
 		h.Micros = env.horizon()
 	} else {
@@ -129,7 +129,7 @@ func (p *pins) unpinned(env *Env, ed *edition) (h clock.Horizon) {
 }
 
 // pin returns a horizon that the tablet will not pass until it is unpinned.
-func (p *pins) pin(env *Env, ed *edition) *clock.Horizon {
+func (p *pins) pin(env *Env, ed *pinnedContents) *clock.Horizon {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	h := new(p.unpinned(env, ed))

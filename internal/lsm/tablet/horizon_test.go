@@ -25,13 +25,13 @@ func TestAReplayUnderAFirstAgeLimitKeepsAVersionThatADeleteUncovers(t *testing.T
 
 	// The log was written at a horizon of 500 s, when neither version had expired. It is replayed in two parts.
 	r.horizon.Store(600 * second)
-	heir := Open(r.env, keys.Range{}, contents)
-	r.apply(heir, put("a", "g", "", 450*second, "older"), put("a", "g", "", 490*second, "newer"))
-	r.flush(heir)
-	r.apply(heir, cell.Deletion([]byte("a"), []byte("g"), nil, 490*second, 491*second))
-	r.flush(heir)
+	worker := Open(r.env, keys.Range{}, contents)
+	r.apply(worker, put("a", "g", "", 450*second, "older"), put("a", "g", "", 490*second, "newer"))
+	r.flush(worker)
+	r.apply(worker, cell.Deletion([]byte("a"), []byte("g"), nil, 490*second, 491*second))
+	r.flush(worker)
 
-	v := heir.View(Latest)
+	v := worker.View(Latest)
 	defer v.Close()
 	if cells := r.scan(v, everything, false); !slices.ContainsFunc(cells, func(c cell.Cell) bool { return string(c.Value) == "older" }) {
 		t.Errorf("the column's only version is not among %v", cells)

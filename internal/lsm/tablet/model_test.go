@@ -277,11 +277,11 @@ func (h *history) startCompaction(t *Tablet) {
 	}
 	from := h.IntN(len(list))
 	to := from + 1 + h.IntN(len(list)-from)
-	if list[from].Era != list[to-1].Era {
+	if list[from].RuleVersion != list[to-1].RuleVersion {
 		from = 0
 	}
 	job := Job{From: from, To: to, Thorough: h.IntN(2) == 0}
-	if list[from].Era == list[to-1].Era && h.IntN(2) == 0 {
+	if list[from].RuleVersion == list[to-1].RuleVersion && h.IntN(2) == 0 {
 		for i := from + 1; i < to-1; i++ {
 			if h.IntN(3) > 0 {
 				job.Skip = append(job.Skip, i)
@@ -389,7 +389,7 @@ func (h *history) alter() {
 	}
 	h.table = next
 	for _, t := range h.tablets {
-		if t.Contents().NeedsEra(h.table.Families) {
+		if t.Contents().NeedsRuleVersion(h.table.Families) {
 			h.stop(t)
 		}
 		t.Install(t.Contents().WithFamilies(h.table.Families, t.Horizon()), nil)

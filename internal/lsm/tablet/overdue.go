@@ -18,8 +18,8 @@ const (
 	overdueRetry = 250 * time.Millisecond
 )
 
-// HoldAt is for a tablet whose era may be about to end at an earlier horizon. Its contents must not have changed since.
-// The view then shows the cells that have expired meanwhile, since they may be live in the next era.
+// HoldAt is for a tablet whose rule version may be about to end at an earlier horizon. Its contents must not have changed since.
+// The view then shows the cells that have expired meanwhile, since they may be live in the next rule version.
 func (v *View) HoldAt(horizon clock.Horizon) {
 	v.horizon, v.held = v.horizon.Min(horizon, v.edition.ages), true
 }

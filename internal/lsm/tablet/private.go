@@ -74,7 +74,7 @@ func (v *View) stretchAt(row []byte) (around keys.Range, intact bool) {
 	c := &v.edition.Contents
 	ranked := func(f schema.Family) bool { return f.Rule.CountsVersions() }
 	if v.memtableDeletes || slices.ContainsFunc(c.Families, ranked) ||
-		slices.ContainsFunc(c.Retired, func(e Era) bool { return slices.ContainsFunc(e.Families, ranked) }) {
+		slices.ContainsFunc(c.Retired, func(e RuleVersion) bool { return slices.ContainsFunc(e.Families, ranked) }) {
 		return keys.Range{}, false
 	}
 	// within narrows around to the row's side of both ends of r.

@@ -31,7 +31,7 @@ type Frozen struct {
 	options sectionOptions
 }
 
-// Freeze starts a flush: later writes go to a new buffer. The result includes
+// Freeze starts a flush: later writes go to a new memtable. The result includes
 // what earlier flushes failed to install, and is nil if nothing is buffered. A
 // tablet has one flush at a time.
 func (t *Tablet) Freeze() *Frozen {
@@ -58,7 +58,7 @@ func (t *Tablet) flushRules(c Contents) mergeiter.Rules {
 }
 
 // WriteReplayed is a flush of layers that were made from a log, oldest first,
-// for a tablet with empty buffers. It closes them.
+// for a tablet with empty memtables. It closes them.
 func (t *Tablet) WriteReplayed(ctx context.Context, replayed []block.Cursor, out Output) (Slice, bool, error) {
 	layers := make([]mergeiter.Layer, len(replayed))
 	for i, cursor := range replayed {

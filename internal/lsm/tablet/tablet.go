@@ -2,7 +2,7 @@
 // catalog or the network: the server tells it what was written and committed.
 //
 // A tablet is a stack of layers: slices of files, oldest first, then frozen
-// buffers, then the active buffer. A layer's deletes apply to older layers only,
+// memtables, then the active memtable. A layer's deletes apply to older layers only,
 // so no cell needs a sequence number. Two layers change places only if that can make no
 // difference: see Job.Blockers.
 //
@@ -16,8 +16,8 @@
 //
 //   - A delete of newer versions, which lowers its rank. View.Prepare puts an
 //     explicit delete of the expired versions in front of such a delete.
-//   - A horizon that goes back. Within an era a tablet's does not: see Contents.Reach.
-//   - A change of rule or family. That ends an Era, and the slices of an old era
+//   - A horizon that goes back. Within a rule version a tablet's does not: see Contents.Reach.
+//   - A change of rule or family. That ends a RuleVersion, and the slices of an old rule version
 //     are read through its rules, as they last stood, before the present ones.
 //
 // Compaction is then free to drop any cell that was ever hidden, or to keep it.
@@ -47,34 +47,34 @@ type Tablet struct {
 	mu      sync.Mutex         // Guards the fields below, as far as env. Never held for long.
 	durable ids.Position       // The furthest that Apply, Tidy or Pack was told.
 	applied ids.Position       // The last record.
-	direct  *memtable.Memtable // The active buffer; or nil if Apply has more to do than append to that.
+	direct  *memtable.Memtable // The active memtable; or nil if Apply has more to do than append to that.
 	hint    memtable.Hint      // Only Apply writes it, and Prefetch reads it without the lock.
 
-	edition *edition
+	edition *pinnedContents
 	pins    *pins   // Shared with the other children of a split, until the rules change.
 	buffers []claim // Oldest first. Replaced, never changed in place.
 	gaps    []gap   // The latest first. Likewise.
-	active  bool    // The last of buffers is not frozen.
+	active  bool    // The last of memtables is not frozen.
 	closed  bool
 
 	env *Env
 	r   keys.Range
 }
 
-// claim is a tablet's share in a buffer.
+// claim is a tablet's share in a memtable.
 type claim struct {
 	*memtable.Memtable
 	holders *atomic.Int64 // The open tablets that have yet to flush it.
 	parts   int64         // Into how many tablets splits have divided it.
 }
 
-// Open returns a tablet with empty buffers. Whatever the log holds for it must
+// Open returns a tablet with empty memtables. Whatever the log holds for it must
 // be applied before anything but Tidy and flushing is asked of it.
 func Open(env *Env, r keys.Range, c Contents) *Tablet {
 	return &Tablet{env: env, r: r, edition: env.publish(c), pins: &pins{last: c.horizon()}}
 }
 
-// Close lets go of the tablet's files and buffers. Open views stay valid.
+// Close lets go of the tablet's files and memtables. Open views stay valid.
 func (t *Tablet) Close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -126,7 +126,7 @@ func (t *Tablet) Horizons() clock.Horizon {
 }
 
 // Apply copies the given cells of a loaded block, which have passed the schema's
-// checks, into the buffer. It is called once for each log record that touches
+// checks, into the memtable. It is called once for each log record that touches
 // the tablet, in log order, and may be called before the record is durable.
 //
 // It does no sorting, and reports whether Tidy or Pack is due. Durable is as for those.
@@ -235,7 +235,7 @@ func (t *Tablet) HasBufferedDeletes() bool {
 }
 
 // Install replaces the contents with those just committed to the catalog. If
-// they include a flush, its buffers are released in the same step.
+// they include a flush, its memtables are released in the same step.
 func (t *Tablet) Install(c Contents, flushed *Frozen) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -243,8 +243,8 @@ func (t *Tablet) Install(c Contents, flushed *Frozen) {
 		return
 	}
 	old := t.edition
-	t.edition, t.gaps = t.env.publish(c), nil                        // A recovery installs cells that no Apply has shown.
-	if c.Era != old.Era || !slices.Equal(t.edition.ages, old.ages) { // No write of its own is pinned, or none has an age limit.
+	t.edition, t.gaps = t.env.publish(c), nil                                        // A recovery installs cells that no Apply has shown.
+	if c.RuleVersion != old.RuleVersion || !slices.Equal(t.edition.ages, old.ages) { // No write of its own is pinned, or none has an age limit.
 		t.pins = new(pins)
 	}
 	t.env.release(old)
@@ -254,7 +254,7 @@ func (t *Tablet) Install(c Contents, flushed *Frozen) {
 }
 
 // Split closes t, and returns a child for each range. Nothing is copied: the
-// children share t's buffers, frozen, until each has flushed its own part.
+// children share t's memtables, frozen, until each has flushed its own part.
 func (t *Tablet) Split(ranges []keys.Range, contents []Contents) []*Tablet {
 	t.mu.Lock()
 	defer t.mu.Unlock()

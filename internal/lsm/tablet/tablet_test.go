@@ -285,10 +285,10 @@ func TestContentsAreStoredAsEver(t *testing.T) {
 			Section: sstable.Section{File: ids.File{Volume: 1, Writer: 2, Seq: 3}, Offset: 4, Length: 5},
 			Range:   keys.Range{Start: []byte("a"), End: []byte("b")},
 			Bytes:   6, Cells: 7, Deletes: 8, MinTimestamp: 9, MaxTimestamp: 10, Families: []string{"f", "g"},
-			Versions: true, Written: 11, Judged: 12, Era: 13,
+			Versions: true, Written: 11, Judged: 12, RuleVersion: 13,
 		}},
-		Era:     14,
-		Retired: []Era{{Families: schema.Families{{Name: "g", Born: 1}}, Dropped: []string{"g"}, Horizon: 15}},
+		RuleVersion: 14,
+		Retired:     []RuleVersion{{Families: schema.Families{{Name: "g", Born: 1}}, Dropped: []string{"g"}, Horizon: 15}},
 	}
 	r := newRig(t, 1<<20)
 	encoded, err := cbor.Marshal(want)
@@ -338,7 +338,7 @@ func TestScanPassesStoredBlocksThrough(t *testing.T) {
 	}
 }
 
-// A day of one device, from six slices and a buffer.
+// A day of one device, from six slices and a memtable.
 func BenchmarkDayScan(b *testing.B) {
 	const devices, day, layer = 400, 4320, 620
 	r := newRig(b, 1<<30)

@@ -25,7 +25,7 @@ const Latest ids.Position = math.MaxUint64
 // which must be after its cursors are. One goroutine may use it at a time.
 type View struct {
 	t       *Tablet
-	edition *edition
+	edition *pinnedContents
 	buffers []memtable.Snapshot // Oldest first.
 	upTo    ids.Position        // It has at least the records up to this.
 	gaps    []gap
@@ -64,7 +64,7 @@ func (t *Tablet) DurableView(durable func() ids.Position) *View {
 	v := &View{t: t, edition: t.edition, horizon: t.pins.advance(t.env, t.edition), pinner: t.pins, buffers: make([]memtable.Snapshot, len(t.buffers))}
 	upTo := max(durable(), t.durable)
 	v.upTo, v.gaps = min(upTo, t.applied), t.gaps
-	// Tidy widens what buffers show from the oldest on, and a sibling's may be
+	// Tidy widens what memtables show from the oldest on, and a sibling's may be
 	// running. Going the other way, we cannot see a record without its forerunners.
 	for i, b := range slices.Backward(t.buffers) {
 		v.buffers[i] = b.Snapshot(upTo)
@@ -136,18 +136,18 @@ func (v *View) Scan(ctx context.Context, set keys.Set, o ScanOptions) block.Curs
 	return &setCursor{left: set, options: o, open: open}
 }
 
-// Unflushed yields the live puts that the buffers have for a row, as if there were no files.
+// Unflushed yields the live puts that the memtables have for a row, as if there were no files.
 func (v *View) Unflushed(ctx context.Context, row []byte) block.Cursor {
 	c := v.edition.Contents
-	return mergeiter.New(ctx, appendBuffers(nil, v.buffers, keys.Single(row), ScanOptions{}), mergeiter.Options{Rules: c.rules(c.Era, v.horizon)})
+	return mergeiter.New(ctx, appendBuffers(nil, v.buffers, keys.Single(row), ScanOptions{}), mergeiter.Options{Rules: c.rules(c.RuleVersion, v.horizon)})
 }
 
 // Stored yields the puts that some contents hold at the Env's horizon, or at their own if that is later, with no tablet to
 // serve them, and leaves the cache alone. It does not keep their files in use.
 func (e *Env) Stored(ctx context.Context, c Contents, r keys.Range) block.Cursor {
-	v := &View{t: &Tablet{env: e}, edition: &edition{Contents: c}, horizon: c.reachedOr(e.horizon())}
+	v := &View{t: &Tablet{env: e}, edition: &pinnedContents{Contents: c}, horizon: c.reachedOr(e.horizon())}
 	o := ScanOptions{Bulk: true, Account: charge.Of(ctx)}
-	return mergeiter.New(ctx, v.layers(ctx, c.Slices, c.Era, r, o), mergeiter.Options{Rules: c.rules(c.Era, v.horizon), Account: o.Account})
+	return mergeiter.New(ctx, v.layers(ctx, c.Slices, c.RuleVersion, r, o), mergeiter.Options{Rules: c.rules(c.RuleVersion, v.horizon), Account: o.Account})
 }
 
 func (v *View) scan(ctx context.Context, r keys.Range, o ScanOptions, horizon clock.Horizon, dead *int) block.Cursor {
@@ -157,13 +157,14 @@ func (v *View) scan(ctx context.Context, r keys.Range, o ScanOptions, horizon cl
 		limits = mergeiter.Limits{Versions: o.Wanted.Versions, RowCells: o.Wanted.RowCells}
 	}
 	o.Wanted, o.Account = c.needed(o.Wanted), charge.Of(ctx)
-	layers := v.layers(ctx, affecting(c.Slices, o.Wanted), c.Era, r, o)
+	layers := v.layers(ctx, affecting(c.Slices, o.Wanted), c.RuleVersion, r, o)
 	stored := len(layers)
 	layers = appendBuffers(layers, v.buffers, r, o)
 	for i := stored; i < len(layers); i++ {
 		layers[i].Cursor = &countingCursor{Cursor: layers[i].Cursor, cells: &v.memtableCells}
 	}
-	return mergeiter.New(ctx, layers, mergeiter.Options{Rules: c.rules(c.Era, horizon), Reverse: o.Reverse, Limits: limits, Dead: dead, Account: o.Account})
+	return mergeiter.New(ctx, layers,
+		mergeiter.Options{Rules: c.rules(c.RuleVersion, horizon), Reverse: o.Reverse, Limits: limits, Dead: dead, Account: o.Account})
 }
 
 // affecting returns the slices that may have wanted puts, or deletes that may hide some.
@@ -204,16 +205,16 @@ func (c *countingCursor) Skip(spent *cell.Cell, wholeRow bool) {
 }
 
 // layers opens the parts of the slices that lie in r, to be merged under the
-// rules of an era. Slices of earlier eras become one layer, already judged.
-func (v *View) layers(ctx context.Context, list []Slice, era int, r keys.Range, o ScanOptions) []mergeiter.Layer {
+// rules of a rule version. Slices of earlier rule versions become one layer, already judged.
+func (v *View) layers(ctx context.Context, list []Slice, ruleVersion int, r keys.Range, o ScanOptions) []mergeiter.Layer {
 	earlier := 0
-	for earlier < len(list) && list[earlier].Era < era {
+	for earlier < len(list) && list[earlier].RuleVersion < ruleVersion {
 		earlier++
 	}
 	layers := make([]mergeiter.Layer, 0, len(list)+len(v.buffers))
 	if earlier > 0 {
-		inner := v.layers(ctx, list[:earlier], era-1, r, o)
-		judged := mergeiter.New(ctx, inner, mergeiter.Options{Rules: v.edition.rules(era-1, v.horizon), Reverse: o.Reverse, Account: o.Account})
+		inner := v.layers(ctx, list[:earlier], ruleVersion-1, r, o)
+		judged := mergeiter.New(ctx, inner, mergeiter.Options{Rules: v.edition.rules(ruleVersion-1, v.horizon), Reverse: o.Reverse, Account: o.Account})
 		layers = append(layers, mergeiter.Layer{Cursor: judged, Versions: true})
 	}
 	drops := dropsWithin(v.edition.Drops, r)

@@ -72,7 +72,7 @@ func TestRaisingAnAgeRevivesNothingAndKeepsYoungSlicesInThePresentEra(t *testing
 	r.horizon.Store(8000)
 	c := tab.Contents().WithFamilies(schema.Families{{Name: "f", Rule: schema.Rule{MaxAge: time.Second}}}, tab.Horizon())
 	tab.Install(c, nil)
-	if c.Slices[0].Era != 0 || c.Slices[1].Era != 1 || !c.Retired[0].Raised {
+	if c.Slices[0].RuleVersion != 0 || c.Slices[1].RuleVersion != 1 || !c.Retired[0].Raised {
 		t.Errorf("got %+v", c)
 	}
 	r.apply(tab, put("r", "f", "", 2000, "")) // Only what was written before stays dead.

@@ -9,7 +9,7 @@ import (
 
 // opened is the rows that servers have finished opening since a search for orphans began.
 // The search may have read them before they were claimed. To deal them out again would
-// give no wrong answer, but their new heirs would read the whole log before finding out.
+// give no wrong answer, but their new recovery workers would read the whole log before finding out.
 // A row that was in fact passed over is found by the next search.
 type opened struct {
 	mu       sync.Mutex

@@ -21,8 +21,8 @@ import (
 const (
 	// spreadEvery is how often that is looked at.
 	spreadEvery = 5 * time.Second
-	// spreadPatience is how long a new table waits for moves of the catalog that have been put off.
-	spreadPatience = 15 * time.Second
+	// spreadTimeout is how long a new table waits for moves of the catalog that have been put off.
+	spreadTimeout = 15 * time.Second
 	// mendEvery is how often cuts are looked for that nothing needs.
 	mendEvery = 2 * time.Second
 )
@@ -38,7 +38,7 @@ func (a *Assigner) keepCatalogSpread(ctx context.Context) error {
 // spreadCatalog moves the catalog's tablets off the servers that have more than their share.
 func (a *Assigner) spreadCatalog(ctx context.Context) (putOff bool, _ error) {
 	roots, err := a.Catalog.Rows(ctx, ids.Catalog, keys.Range{}, catalog.Skip{})
-	servers := a.roster.Willing()
+	servers := a.serverMgr.Willing()
 	if err != nil || len(servers) == 0 {
 		return false, err
 	}
@@ -46,7 +46,7 @@ func (a *Assigner) spreadCatalog(ctx context.Context) (putOff bool, _ error) {
 	has, share := map[ids.Incarnation]int{}, (len(roots)+len(servers)-1)/len(servers)
 	for _, root := range roots {
 		owner := root.Owner.Incarnation
-		if has[owner]++; has[owner] > share && a.roster.Find(owner) != nil {
+		if has[owner]++; has[owner] > share && a.serverMgr.Find(owner) != nil {
 			surplus = append(surplus, root)
 		}
 	}
@@ -63,10 +63,10 @@ func (a *Assigner) CutCatalog(ctx context.Context, cuts [][]byte) {
 	}
 	for some := range slices.Chunk(cuts, kv.MaxOps-1) {
 		if row, err := a.Catalog.RowAt(ctx, ids.Catalog, some[0]); err == nil {
-			_, _ = a.roster.Order(ctx, []catalog.Row{row}, control.Order{Verb: control.Split, Keys: some})
+			_, _ = a.serverMgr.Order(ctx, []catalog.Row{row}, control.Order{Verb: control.Split, Keys: some})
 		}
 	}
-	giveUp := time.Now().Add(spreadPatience)
+	giveUp := time.Now().Add(spreadTimeout)
 	for retry := new(backoff.Backoff); time.Now().Before(giveUp); {
 		if putOff, _ := a.spreadCatalog(ctx); !putOff || retry.Wait(ctx) != nil {
 			return

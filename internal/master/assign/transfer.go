@@ -108,13 +108,13 @@ func (a *Assigner) orderRelease(ctx context.Context, m Move, rows []catalog.Row)
 	to := wire.Owner{Incarnation: m.To.Incarnation, Name: m.To.Name, Addr: m.To.Addr}
 	order := control.Order{Verb: control.Release, Table: m.Table, To: to, Optional: m.Optional, Direct: true}
 	for range 2 {
-		left, err = a.roster.Order(ctx, rows, order)
+		left, err = a.serverMgr.Order(ctx, rows, order)
 		if len(left) < len(rows) || !errs.Is(err, errs.Unreachable) || !a.answersPromptly(ctx, to, rows[0].Location) {
 			return left, err
 		}
 	}
 	order.Direct = false
-	return a.roster.Order(ctx, rows, order)
+	return a.serverMgr.Order(ctx, rows, order)
 }
 
 func (a *Assigner) answersPromptly(ctx context.Context, server wire.Owner, at wire.Location) bool {
@@ -141,7 +141,7 @@ func (a *Assigner) Join(ctx context.Context, table schema.Table, left catalog.Ro
 		return false, err
 	}
 	if right.Owner != left.Owner {
-		to := a.roster.Find(left.Owner.Incarnation)
+		to := a.serverMgr.Find(left.Owner.Incarnation)
 		if to == nil {
 			return false, nil
 		}
@@ -153,7 +153,7 @@ func (a *Assigner) Join(ctx context.Context, table schema.Table, left catalog.Ro
 			return false, err
 		}
 	}
-	remaining, err := a.roster.Order(ctx, []catalog.Row{left, right}, control.Order{Verb: control.Merge})
+	remaining, err := a.serverMgr.Order(ctx, []catalog.Row{left, right}, control.Order{Verb: control.Merge})
 	if len(remaining) == 0 {
 		a.Log.Info("merged two tablets", "event", "merge", "table", table.Name, "keys", keys.Range{Start: left.Range.Start, End: right.Range.End}, "why", why)
 	}
@@ -168,7 +168,7 @@ const movesAtOnce = 16
 func (a *Assigner) relieve(ctx context.Context, leaving func(*servermgr.Member) bool) error {
 	var staying []ids.Incarnation
 	leavers, burdened := map[ids.Incarnation]bool{}, false
-	for _, m := range a.roster.All() {
+	for _, m := range a.serverMgr.All() {
 		if leaving(m) {
 			leavers[m.Incarnation], burdened = true, burdened || m.Report().Load.Tablets > 0
 		} else {
@@ -178,8 +178,8 @@ func (a *Assigner) relieve(ctx context.Context, leaving func(*servermgr.Member) 
 	if !burdened {
 		return nil
 	}
-	for _, lane := range []ids.Lane{ids.DataLane, ids.CatalogLane} {
-		tables, err := a.tablesOf(ctx, lane)
+	for _, group := range []ids.TabletGroup{ids.DataGroup, ids.CatalogGroup} {
+		tables, err := a.tablesOf(ctx, group)
 		if err != nil {
 			return err
 		}
@@ -212,28 +212,28 @@ func (a *Assigner) leaversRows(ctx context.Context, table ids.Table, staying []i
 // takeAway moves tablets, or just has them released if there is nowhere to go.
 // It reports whether some move was put off. Tablets that stay where they are will be found again.
 func (a *Assigner) takeAway(ctx context.Context, table schema.Table, rows []catalog.Row, why string) bool {
-	servers := a.roster.Willing()
+	servers := a.serverMgr.Willing()
 	if len(rows) == 0 {
 		return false
 	}
 	if len(servers) == 0 {
-		_, _ = a.roster.Order(ctx, rows, control.Order{Verb: control.Release})
+		_, _ = a.serverMgr.Order(ctx, rows, control.Order{Verb: control.Release})
 		a.Reassign()
 		return false
 	}
 	var moving sync.WaitGroup
 	var putOff atomic.Bool
 	slots := make(chan struct{}, movesAtOnce)
-	heirs, shares := deal(servers, outlines(rows), len(servers), len(rows), 1)
-	for i, heir := range heirs {
+	workers, shares := deal(servers, outlines(rows), len(servers), len(rows), 1)
+	for i, worker := range workers {
 		for _, row := range shares[i] {
 			slots <- struct{}{}
 			moving.Go(func() {
 				defer func() { <-slots }()
-				if heir.Incarnation == row.Owner.Incarnation || !heir.Answering() || heir.Report().Leaving {
+				if worker.Incarnation == row.Owner.Incarnation || !worker.Answering() || worker.Report().Leaving {
 					return
 				}
-				if err := a.Transfer(ctx, Move{Table: table, To: heir, Why: why}, catalog.Row{Head: row.Head}); errs.Is(err, errs.Busy) {
+				if err := a.Transfer(ctx, Move{Table: table, To: worker, Why: why}, catalog.Row{Head: row.Head}); errs.Is(err, errs.Busy) {
 					putOff.Store(true)
 				}
 			})

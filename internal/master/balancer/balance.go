@@ -48,9 +48,9 @@ const (
 // Balancer is safe for concurrent use.
 type Balancer struct {
 	*lead.Term
-	roster   *servermgr.Roster
-	assigner *assign.Assigner
-	resting  restList
+	serverMgr *servermgr.Manager
+	assigner  *assign.Assigner
+	resting   cooldownList
 
 	// Only balance uses these.
 	loadShifted time.Time
@@ -59,20 +59,20 @@ type Balancer struct {
 }
 
 // Start balances and merges for the rest of the term.
-func Start(term *lead.Term, servers *servermgr.Roster, assigner *assign.Assigner) *Balancer {
-	b := &Balancer{Term: term, roster: servers, assigner: assigner}
+func Start(term *lead.Term, servers *servermgr.Manager, assigner *assign.Assigner) *Balancer {
+	b := &Balancer{Term: term, serverMgr: servers, assigner: assigner}
 	b.Repeat("balancing", servermgr.PollEvery, b.balance)
 	b.Repeat("merging cold tablets", mergeEvery, b.mergeCold)
 	return b
 }
 
-// restList has the tablets that balancing leaves alone for now.
-type restList struct {
+// cooldownList has the tablets that balancing leaves alone for now.
+type cooldownList struct {
 	mu    sync.Mutex
 	until map[string]time.Time // By catalog key.
 }
 
-func (r *restList) add(at wire.Location, rest time.Duration) {
+func (r *cooldownList) add(at wire.Location, rest time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.until == nil {
@@ -81,14 +81,14 @@ func (r *restList) add(at wire.Location, rest time.Duration) {
 	r.until[string(wire.CatalogKey(at.Table, at.Range.Start))] = time.Now().Add(rest)
 }
 
-func (r *restList) prune() {
+func (r *cooldownList) prune() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
 	maps.DeleteFunc(r.until, func(_ string, until time.Time) bool { return now.After(until) })
 }
 
-func (r *restList) has(at wire.Location) bool {
+func (r *cooldownList) has(at wire.Location) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return time.Now().Before(r.until[string(wire.CatalogKey(at.Table, at.Range.Start))])
@@ -97,11 +97,11 @@ func (r *restList) has(at wire.Location) bool {
 // balance makes one round of moves, if the servers' reports call for any.
 func (b *Balancer) balance(ctx context.Context) error {
 	b.resting.prune()
-	members := b.roster.Willing()
+	members := b.serverMgr.Willing()
 	servers := make([]balance.Server, len(members))
 	offers := make([][]control.Offer, len(members))
 	var total float64
-	steady := b.roster.Settled(members) && b.assigner.Orphans() == 0
+	steady := b.serverMgr.Settled(members) && b.assigner.Orphans() == 0
 	for i, m := range members {
 		report := m.Report()
 		total += report.Weight.Load
@@ -113,15 +113,15 @@ func (b *Balancer) balance(ctx context.Context) error {
 			}
 		}
 	}
-	b.roster.MeanLoad.Store(int64(total) / int64(max(len(members), 1)))
+	b.serverMgr.MeanLoad.Store(int64(total) / int64(max(len(members), 1)))
 	if !steady {
-		return backoff.Sleep(ctx, measuring+b.roster.ReportEvery()) // The reports are about to change.
+		return backoff.Sleep(ctx, measuring+b.serverMgr.ReportEvery()) // The reports are about to change.
 	}
 	if !b.Settings.Load().Automatic {
 		return nil
 	}
 	if b.trend.Misleads(time.Now(), total) {
-		return backoff.Sleep(ctx, b.roster.ReportEvery()-servermgr.PollEvery)
+		return backoff.Sleep(ctx, b.serverMgr.ReportEvery()-servermgr.PollEvery)
 	}
 	moves := balance.Moves(servers, movesPerServer*len(servers), b.lastMoves)
 	forLoad := len(moves) > 0 && moves[0].ForLoad
@@ -133,7 +133,7 @@ func (b *Balancer) balance(ctx context.Context) error {
 	}
 	b.lastMoves = moves
 	if askForOffers(members, moves); len(moves) == 0 {
-		return backoff.Sleep(ctx, b.roster.ReportEvery()-servermgr.PollEvery) // Until there is news.
+		return backoff.Sleep(ctx, b.serverMgr.ReportEvery()-servermgr.PollEvery) // Until there is news.
 	}
 	tables, err := b.tablesByID(ctx)
 	if err != nil {
@@ -142,7 +142,7 @@ func (b *Balancer) balance(ctx context.Context) error {
 	round, cancel := context.WithTimeout(ctx, assign.MoveTimeout)
 	defer cancel()
 	var took time.Duration
-	for _, wave := range waves(convoys(moves, offers)) {
+	for _, wave := range waves(moveBatches(moves, offers)) {
 		if backoff.Sleep(round, min(took, measuring)) != nil {
 			break
 		}
@@ -156,15 +156,15 @@ func (b *Balancer) balance(ctx context.Context) error {
 		moving.Wait()
 		took = time.Since(began)
 	}
-	return backoff.Sleep(ctx, measuring+b.roster.ReportEvery())
+	return backoff.Sleep(ctx, measuring+b.serverMgr.ReportEvery())
 }
 
-// waves groups the convoys that leave at the same time, with a pause after each group.
+// waves groups the batches that leave at the same time, with a pause after each group.
 //
 // Writers wait for a tablet that is on its way, and longer the more leave with it. A
 // batch may have rows for every server, so it is no use that each rests between its own
-// convoys: unless all rest together, some tablet is always closed, and writers fall behind.
-func waves(all []convoy) (grouped [][]convoy) {
+// batches: unless all rest together, some tablet is always closed, and writers fall behind.
+func waves(all []moveBatch) (grouped [][]moveBatch) {
 	type departure struct{ wave, tablets int }
 	latest := map[int]departure{} // By server.
 	for _, c := range all {
@@ -180,7 +180,7 @@ func waves(all []convoy) (grouped [][]convoy) {
 	return grouped
 }
 
-// send moves a convoy. A tablet that stays has usually split meanwhile, and the next
+// send moves a batch. A tablet that stays has usually split meanwhile, and the next
 // round sees what is so.
 func (b *Balancer) send(ctx context.Context, table schema.Table, to *servermgr.Member, why string, rows []catalog.Row) {
 	ctx, cancel := context.WithTimeout(ctx, assign.MoveTimeout)
@@ -206,14 +206,14 @@ func askForOffers(members []*servermgr.Member, moves []balance.Move) {
 	}
 }
 
-// convoy is tablets of one table that go from one server to another together.
-type convoy struct {
+// moveBatch is tablets of one table that go from one server to another together.
+type moveBatch struct {
 	balance.Move               // The first of them.
 	rows         []catalog.Row // In key order.
 }
 
-// convoys joins the moves that follow one another between the same two servers.
-func convoys(moves []balance.Move, offers [][]control.Offer) (all []convoy) {
+// moveBatches joins the moves that follow one another between the same two servers.
+func moveBatches(moves []balance.Move, offers [][]control.Offer) (all []moveBatch) {
 	for len(moves) > 0 {
 		first, byTable := moves[0], map[ids.Table][]catalog.Row{}
 		for n := 0; n < balance.Convoy && len(moves) > 0 && moves[0].From == first.From && moves[0].To == first.To; n++ {
@@ -222,7 +222,7 @@ func convoys(moves []balance.Move, offers [][]control.Offer) (all []convoy) {
 		}
 		for _, rows := range byTable {
 			slices.SortFunc(rows, func(a, b catalog.Row) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
-			all = append(all, convoy{first, rows})
+			all = append(all, moveBatch{first, rows})
 		}
 	}
 	return all
@@ -240,7 +240,7 @@ func (b *Balancer) tablesByID(ctx context.Context) (map[ids.Table]schema.Table, 
 // mergeCold joins some of the small, unused tablets with neighbours like them.
 func (b *Balancer) mergeCold(ctx context.Context) error {
 	var cold []wire.Location
-	for _, m := range b.roster.Willing() {
+	for _, m := range b.serverMgr.Willing() {
 		cold = append(cold, m.Report().Cold...)
 	}
 	if len(cold) == 0 || !b.Settings.Load().Automatic {
@@ -271,6 +271,6 @@ func (b *Balancer) mayJoin(ctx context.Context, left wire.Location) bool {
 	if err != nil {
 		return false
 	}
-	warm, _ := b.roster.Order(ctx, []catalog.Row{catalog.Bare(left), right}, control.Order{Verb: control.Cold})
+	warm, _ := b.serverMgr.Order(ctx, []catalog.Row{catalog.Bare(left), right}, control.Order{Verb: control.Cold})
 	return len(warm) == 0
 }

@@ -36,7 +36,7 @@ func (b *Balancer) Split(ctx context.Context, request *wire.TabletRequest) (*rpc
 			return false, errs.New(errs.Exists, "table %q is already cut at %s: choose a key inside a tablet", request.Name, keys.Quote(request.Key))
 		}
 		tried = true
-		left, err := b.roster.Order(ctx, []catalog.Row{row}, control.Order{Verb: control.Split, Keys: [][]byte{request.Key}})
+		left, err := b.serverMgr.Order(ctx, []catalog.Row{row}, control.Order{Verb: control.Split, Keys: [][]byte{request.Key}})
 		if len(left) == 0 {
 			b.Log.Info("split a tablet", "event", "split", "table", table.Name, "keys", row.Range, "pieces", 2, "why", askedFor)
 		}
@@ -47,7 +47,7 @@ func (b *Balancer) Split(ctx context.Context, request *wire.TabletRequest) (*rpc
 // Move gives the tablet that holds a key to a server, and has balancing leave it there for a while.
 func (b *Balancer) Move(ctx context.Context, request *wire.TabletRequest) (*rpc.None, error) {
 	return b.reshape(ctx, request, func(table schema.Table, row catalog.Row) (bool, error) {
-		servers := b.roster.Willing()
+		servers := b.serverMgr.Willing()
 		i := slices.IndexFunc(servers, func(m *servermgr.Member) bool { return m.Name == request.Server })
 		if i < 0 {
 			names := make([]string, min(len(servers), 10))
@@ -57,7 +57,7 @@ func (b *Balancer) Move(ctx context.Context, request *wire.TabletRequest) (*rpc.
 			return false, errs.New(errs.NotFound, "no server %.128q is taking tablets: choose from %v", request.Server, names)
 		}
 		if row.Owner.Incarnation == servers[i].Incarnation {
-			left, err := b.roster.Order(ctx, []catalog.Row{row}, control.Order{Verb: control.Probe})
+			left, err := b.serverMgr.Order(ctx, []catalog.Row{row}, control.Order{Verb: control.Probe})
 			return len(left) == 0, err
 		}
 		b.resting.add(row.Location, restAfterOrder)

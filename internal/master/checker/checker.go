@@ -32,9 +32,9 @@ import (
 
 const (
 	// A check gives tablets that are on the move this long to arrive, and a scan
-	// of the catalog this long, and as long again for each tabletsPerPatience.
-	checkPatience      = 2 * time.Second
-	tabletsPerPatience = 20_000
+	// of the catalog this long, and as long again for each tabletsPerTimeout.
+	checkTimeout      = 2 * time.Second
+	tabletsPerTimeout = 20_000
 	// mostRootsAtOnce is how many tablets of the catalog are read together, given two cores for each.
 	mostRootsAtOnce = 4
 	// hurriedReading is how long files are read once tablets are known not to be served. Somebody is waiting to hear why.
@@ -47,9 +47,9 @@ const (
 
 // Run makes one check. What it finds is in the reply: an error says that it could not go on.
 func Run(
-	ctx context.Context, servers *servermgr.Roster, assigner *assign.Assigner, k *replication.Keeper, clocks *clustertime.Service,
+	ctx context.Context, servers *servermgr.Manager, assigner *assign.Assigner, k *replication.Manager, clocks *clustertime.Service,
 ) (*wire.CheckReply, error) {
-	c := &check{catalog: servers.Catalog, roster: servers, keeper: k, patience: checkPatience * time.Duration(1+servers.Tablets()/tabletsPerPatience)}
+	c := &check{catalog: servers.Catalog, serverMgr: servers, replicationMgr: k, timeout: checkTimeout * time.Duration(1+servers.Tablets()/tabletsPerTimeout)}
 	tables, err := c.catalog.Tables(ctx, registry.Ready, registry.Kept)
 	if err != nil {
 		return nil, err
@@ -82,12 +82,12 @@ func Run(
 
 // check is one run.
 type check struct {
-	catalog *catalog.Client
-	roster  *servermgr.Roster
-	keeper  *replication.Keeper
+	catalog        *catalog.Client
+	serverMgr      *servermgr.Manager
+	replicationMgr *replication.Manager
 
 	wire.CheckReply
-	patience time.Duration
+	timeout  time.Duration
 	readable []schema.Table // Those whose rows in the catalog could be read.
 }
 
@@ -97,7 +97,7 @@ func (c *check) problem(format string, args ...any) {
 
 // rows returns a table's tablets in a range, which they must cover exactly unless it was dropped.
 func (c *check) rows(ctx context.Context, table schema.Table, within keys.Range) ([]catalog.Row, error) {
-	scanning, cancel := context.WithTimeout(ctx, c.patience)
+	scanning, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	rows, err := c.catalog.Rows(scanning, table.ID, within, catalog.Skip{})
 	if err != nil && !c.catalog.Dropped(ctx, table, err) {
@@ -131,7 +131,7 @@ func (c *check) checkTablets(ctx context.Context, tables []schema.Table) {
 }
 
 func (c *check) checkTable(ctx context.Context, table schema.Table) error {
-	patience := c.patience
+	timeout := c.timeout
 	for _, part := range c.parts(table) {
 		rows, err := c.rows(ctx, table, part)
 		if err != nil {
@@ -143,11 +143,11 @@ func (c *check) checkTable(ctx context.Context, table schema.Table) error {
 		if table.ID != ids.Catalog {
 			c.Tablets += len(rows)
 		}
-		unserved := c.unserved(ctx, table, part, rows, patience)
+		unserved := c.unserved(ctx, table, part, rows, timeout)
 		if len(unserved) == 0 {
 			continue
 		}
-		patience = checkPatience // Those of the other parts have had that long too.
+		timeout = checkTimeout // Those of the other parts have had that long too.
 		if rows, err = c.rows(ctx, table, part); err != nil {
 			c.problem("%v", err)
 		}
@@ -161,14 +161,14 @@ func (c *check) checkTable(ctx context.Context, table schema.Table) error {
 }
 
 // unserved returns the keys of a part that no server has, given its rows as they were just now.
-func (c *check) unserved(ctx context.Context, table schema.Table, part keys.Range, rows []catalog.Row, patience time.Duration) keys.Set {
-	probing, cancel := context.WithTimeout(ctx, patience)
+func (c *check) unserved(ctx context.Context, table schema.Table, part keys.Range, rows []catalog.Row, timeout time.Duration) keys.Set {
+	probing, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	probe := control.Order{Verb: control.Probe}
-	if rows, _ = c.roster.Order(probing, rows, probe); len(rows) == 0 {
+	if rows, _ = c.serverMgr.Order(probing, rows, probe); len(rows) == 0 {
 		return nil
 	}
-	still, err := c.roster.OrderAll(probing, table.ID, part, probe)
+	still, err := c.serverMgr.OrderAll(probing, table.ID, part, probe)
 	if c.catalog.Dropped(ctx, table, err) {
 		return nil
 	}
@@ -181,10 +181,10 @@ func (c *check) unserved(ctx context.Context, table schema.Table, part keys.Rang
 
 func (c *check) whyUnserved(row *catalog.Row) string {
 	owner := row.Owner
-	if err := c.roster.InDoubt(owner.Incarnation); err != nil {
+	if err := c.serverMgr.InDoubt(owner.Incarnation); err != nil {
 		return fmt.Sprintf("%s died, and where its log ends is in doubt: %v", owner.Name, err)
 	}
-	switch m := c.roster.Find(owner.Incarnation); {
+	switch m := c.serverMgr.Find(owner.Incarnation); {
 	case m == nil:
 		return "they are waiting for a server"
 	case !m.Answering():
@@ -203,7 +203,7 @@ func (c *check) checkAllFiles(ctx context.Context, hurried bool) error {
 		reading, cancel = context.WithTimeout(ctx, hurriedReading)
 		defer cancel()
 	}
-	for _, span := range c.keeper.Spans(ctx) {
+	for _, span := range c.replicationMgr.Spans(ctx) {
 		problems, files := len(c.Problems), c.Files
 		err := c.checkFiles(reading, span)
 		if reading.Err() != nil && ctx.Err() == nil {
@@ -227,7 +227,7 @@ func (c *check) checkFiles(ctx context.Context, span replication.Span) error {
 		}
 	})
 	c.Files += len(needed)
-	audit := c.keeper.Audit
+	audit := c.replicationMgr.Audit
 	if span.InBucket() {
 		audit = c.auditBucket
 	}
@@ -296,13 +296,13 @@ func (c *check) auditBucket(ctx context.Context, _ replication.Span, needed []id
 	var mu sync.Mutex
 	var taken atomic.Int64
 	readers, reading := errgroup.WithContext(ctx)
-	for _, m := range c.roster.Willing() {
+	for _, m := range c.serverMgr.Willing() {
 		for range verifiesPerServer {
 			readers.Go(func() error {
 				for i := int(taken.Add(1)) - 1; i < len(needed); i = int(taken.Add(1)) - 1 {
-					_, err := servermgr.Ask(reading, c.roster, m.Incarnation, control.Verify, needed[i])
+					_, err := servermgr.Ask(reading, c.serverMgr, m.Incarnation, control.Verify, needed[i])
 					if err == nil || errs.Is(err, errs.Corrupt) {
-						c.keeper.NoteVerified(needed[i], err != nil)
+						c.replicationMgr.NoteVerified(needed[i], err != nil)
 					}
 					if errs.Is(err, errs.Corrupt) {
 						mu.Lock()

@@ -69,16 +69,16 @@ func (j *judge) votesOf(readings []reading) (v votes) {
 		booting, unsynced bool
 	}
 	machines, machineOf := map[string]machine{}, machinesOf(readings)
-	patience := ntpWithin
+	timeout := ntpWithin
 	if slices.ContainsFunc(readings, func(r reading) bool { return machineOf(r) != machineOf(readings[0]) }) && j.weighed != 0 {
-		patience = j.began + agreeFor - j.run // Several clocks that agree for so long count even in a running cluster.
+		timeout = j.began + agreeFor - j.run // Several clocks that agree for so long count even in a running cluster.
 	}
 	for _, r := range readings {
 		m := machines[machineOf(r)]
 		if r.heard {
 			m.walls, m.unsynced = append(m.walls, r.wallAt(j.uptime)), m.unsynced || r.AwaitsNTP
 			v.latest, v.blur = max(v.latest, r.wallAt(j.uptime)), max(v.blur, (r.answered-r.asked)/2)
-			if left := min(ntpWithin-r.Uptime.Elapsed.Microseconds(), patience); r.AwaitsNTP && left > 0 {
+			if left := min(ntpWithin-r.Uptime.Elapsed.Microseconds(), timeout); r.AwaitsNTP && left > 0 {
 				m.booting, v.ntpLeft = true, max(v.ntpLeft, left+second) // It is read again within that second.
 			}
 		}

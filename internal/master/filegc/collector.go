@@ -49,7 +49,7 @@ import (
 )
 
 const (
-	// pinnedBytes stands for all of a file that a backup needs. To vacate it would free nothing.
+	// pinnedBytes stands for all of a file that a backup needs. To rewrite it would free nothing.
 	pinnedBytes = 1 << 50
 	// restPerWork keeps the collector from taking more than a tenth of the time.
 	restPerWork = 9
@@ -79,13 +79,13 @@ type Config struct {
 type Collector struct {
 	*lead.Term
 	Config
-	began  time.Time
-	roster *servermgr.Roster
-	keeper *replication.Keeper
-	last   atomic.Pointer[wire.Collection]
-	copied atomic.Pointer[error] // Nil, or the files.ErrMayBeCopy of the last attempt at the bucket.
-	kept   atomic.Pointer[error] // Nil, or s3.ErrKeepsDeleted with its advice.
-	lost   losses
+	began          time.Time
+	serverMgr      *servermgr.Manager
+	replicationMgr *replication.Manager
+	last           atomic.Pointer[wire.Collection]
+	copied         atomic.Pointer[error] // Nil, or the files.ErrMayBeCopy of the last attempt at the bucket.
+	kept           atomic.Pointer[error] // Nil, or s3.ErrKeepsDeleted with its advice.
+	lost           losses
 
 	// claimed lets deletes go on without a mark, from a person's claim until the next mark arrives. It is not stored, since a clone would inherit it.
 	claimed atomic.Bool
@@ -100,8 +100,9 @@ type Collector struct {
 }
 
 // Start collects for the rest of the term, with at least a pause between two rounds.
-func Start(term *lead.Term, servers *servermgr.Roster, k *replication.Keeper, config Config) *Collector {
-	c := &Collector{Term: term, Config: config, began: time.Now(), roster: servers, keeper: k, heard: map[heardFrom]bool{}, condemned: map[ids.File]time.Time{}}
+func Start(term *lead.Term, servers *servermgr.Manager, k *replication.Manager, config Config) *Collector {
+	c := &Collector{Term: term, Config: config, began: time.Now(), serverMgr: servers, replicationMgr: k,
+		heard: map[heardFrom]bool{}, condemned: map[ids.File]time.Time{}}
 	c.nextSeqs = map[ids.Incarnation]uint64{}
 	c.last.Store(new(wire.Collection))
 	c.Repeat("collecting garbage", c.Pause, c.collect)
@@ -179,7 +180,7 @@ func (c *Collector) collect(ctx context.Context) error {
 	var rest time.Duration
 	var leftOver error
 	hold := &holding{held: map[ids.File]int64{}}
-	for _, span := range c.keeper.Spans(ctx) {
+	for _, span := range c.replicationMgr.Spans(ctx) {
 		_ = backoff.Sleep(ctx, rest) // If ctx has ended, the next step says so.
 		began := time.Now()
 		err := c.collectSpan(ctx, span, &round, hold)
@@ -202,7 +203,7 @@ func (c *Collector) collect(ctx context.Context) error {
 }
 
 func (c *Collector) collectSpan(ctx context.Context, span replication.Span, round *wire.Collection, hold *holding) error {
-	listed, sizes, err := c.keeper.List(ctx, span)
+	listed, sizes, err := c.replicationMgr.List(ctx, span)
 	marked := time.Now()
 	var holdKnown bool
 	if err == nil && span.InBucket() {
@@ -213,29 +214,29 @@ func (c *Collector) collectSpan(ctx context.Context, span replication.Span, roun
 	if err != nil {
 		return err
 	}
-	census, err := c.roster.TakeCensus(ctx)
+	membership, err := c.serverMgr.ReadMembership(ctx)
 	if err != nil {
 		return err
 	}
-	writing := c.askWriters(ctx, census)
-	candidates := settledFiles(listed, census, writing)
+	writing := c.askWriters(ctx, membership)
+	candidates := settledFiles(listed, membership, writing)
 
-	needed, err := c.survey(ctx, census, span)
+	needed, err := c.survey(ctx, membership, span)
 	if err != nil {
 		return err
 	}
-	if err := c.roster.RowsStand(census); err != nil {
+	if err := c.serverMgr.RowsStand(membership); err != nil {
 		return err
 	}
 	c.noteLosses(span, sizes, needed.files)
 	candidates = slices.DeleteFunc(candidates, func(f ids.File) bool {
 		_, live := needed.files[f]
-		return live || census.Sealed[f.Writer] && needed.owners[f.Writer]
+		return live || membership.Sealed[f.Writer] && needed.owners[f.Writer]
 	})
 
 	unused, err := c.unused(ctx, candidates, c.sparseFiles(span, sizes, needed))
 	if err == nil && span.InBucket() {
-		if c.noteWriters(hold.Hold, census.Unsealed, writing); holdKnown {
+		if c.noteWriters(hold.Hold, membership.Unsealed, writing); holdKnown {
 			c.holdBack(hold, unused, sizes)
 		}
 		unused = slices.DeleteFunc(c.uncontested(span, unused, marked), func(f ids.File) bool {
@@ -247,7 +248,7 @@ func (c *Collector) collectSpan(ctx context.Context, span replication.Span, roun
 		err = c.secureRows(ctx, needed)
 	}
 	if err == nil && len(unused) > 0 {
-		err = c.keeper.Delete(ctx, unused)
+		err = c.replicationMgr.Delete(ctx, unused)
 	}
 	if err != nil && !errors.Is(err, replication.ErrLeftOver) {
 		return err
@@ -256,7 +257,7 @@ func (c *Collector) collectSpan(ctx context.Context, span replication.Span, roun
 	for _, size := range sizes {
 		round.Bytes += size
 	}
-	return cmp.Or(c.forgetLogs(ctx, census, writing, needed), err)
+	return cmp.Or(c.forgetLogs(ctx, membership, writing, needed), err)
 }
 
 // uncontested returns the garbage that was so well before a check of the bucket which found no rival. A clone that
@@ -273,24 +274,24 @@ func (c *Collector) uncontested(span replication.Span, garbage []ids.File, check
 	return old
 }
 
-// askWriters returns a reply for each of census.Unsealed, or nil if it gives none.
-func (c *Collector) askWriters(ctx context.Context, census servermgr.Census) []*control.WritingReply {
-	toAsk, _ := c.roster.WithoutUnused(ctx, census.Unsealed) // After an error, that is all of them.
-	return parallel.Map(lead.CallsAtOnce, census.Unsealed, func(id ids.Incarnation) *control.WritingReply {
+// askWriters returns a reply for each of membership snapshot.Unsealed, or nil if it gives none.
+func (c *Collector) askWriters(ctx context.Context, membership servermgr.Membership) []*control.WritingReply {
+	toAsk, _ := c.serverMgr.WithoutUnused(ctx, membership.Unsealed) // After an error, that is all of them.
+	return parallel.Map(lead.CallsAtOnce, membership.Unsealed, func(id ids.Incarnation) *control.WritingReply {
 		if _, found := slices.BinarySearch(toAsk, id); !found {
 			return nil
 		}
-		reply, _ := servermgr.Ask(ctx, c.roster, id, control.Writing, rpc.None{}) // Its files stay if it does not say.
+		reply, _ := servermgr.Ask(ctx, c.serverMgr, id, control.Writing, rpc.None{}) // Its files stay if it does not say.
 		return reply
 	})
 }
 
 // settledFiles returns the files that no running writer will commit from now on.
-func settledFiles(listed []ids.File, census servermgr.Census, writing []*control.WritingReply) []ids.File {
+func settledFiles(listed []ids.File, membership servermgr.Membership, writing []*control.WritingReply) []ids.File {
 	return slices.DeleteFunc(listed, func(f ids.File) bool {
-		i, unsealed := slices.BinarySearch(census.Unsealed, f.Writer)
+		i, unsealed := slices.BinarySearch(membership.Unsealed, f.Writer)
 		if !unsealed {
-			return false // The census is later than the list, so it has missed no writer.
+			return false // The membership snapshot is later than the list, so it has missed no writer.
 		}
 		w := writing[i]
 		return w == nil || f.Seq >= w.Next || slices.Contains(w.Open, f.Seq)
@@ -309,13 +310,13 @@ type survey struct {
 }
 
 // survey covers every key of all tables, or fails.
-func (c *Collector) survey(ctx context.Context, census servermgr.Census, span replication.Span) (survey, error) {
+func (c *Collector) survey(ctx context.Context, membership servermgr.Membership, span replication.Span) (survey, error) {
 	s := survey{files: map[ids.File]int64{}, named: map[ids.Incarnation]bool{}, owners: map[ids.Incarnation]bool{}}
 	s.coverage = compaction.Coverage{}
 	surveyed, later := map[ids.Table]bool{}, new(laterBackups)
 	tables, err := c.Catalog.Tables(ctx, registry.Ready, registry.Kept)
 	for err == nil && len(tables) > 0 {
-		if err := c.scan(ctx, tables, census, span, &s); err != nil {
+		if err := c.scan(ctx, tables, membership, span, &s); err != nil {
 			return s, err
 		}
 		for _, table := range tables {
@@ -327,7 +328,7 @@ func (c *Collector) survey(ctx context.Context, census servermgr.Census, span re
 }
 
 // scan adds some tables to a survey.
-func (c *Collector) scan(ctx context.Context, tables []schema.Table, census servermgr.Census, span replication.Span, s *survey) error {
+func (c *Collector) scan(ctx context.Context, tables []schema.Table, membership servermgr.Membership, span replication.Span, s *survey) error {
 	watermark := c.Time.Record().Time()
 	for _, table := range tables {
 		for row, err := range c.Catalog.Scan(ctx, table.ID, keys.Range{}, catalog.Skip{}) {
@@ -350,7 +351,7 @@ func (c *Collector) scan(ctx context.Context, tables []schema.Table, census serv
 			s.coverage.Add(row.Contents, watermark, span.Contains)
 			s.named[row.Owner.Incarnation], s.named[row.Replay.Writer] = true, true
 			s.owners[row.Owner.Incarnation] = true
-			if _, owned := slices.BinarySearch(census.Unsealed, row.Owner.Incarnation); !owned {
+			if _, owned := slices.BinarySearch(membership.Unsealed, row.Owner.Incarnation); !owned {
 				s.orphans = true
 			}
 			s.tablets++
@@ -434,7 +435,7 @@ func sourceOf(clone registry.Table) string {
 func (c *Collector) sparseFiles(span replication.Span, sizes map[ids.File]int64, needed survey) map[ids.File]compaction.Sparse {
 	sparse := map[ids.File]compaction.Sparse{}
 	if c.Files.View().Full && !span.InBucket() {
-		for _, s := range compaction.ToMakeRoom(sizes, needed.files, c.keeper.WorkingRoom()) {
+		for _, s := range compaction.ToMakeRoom(sizes, needed.files, c.replicationMgr.WorkingRoom()) {
 			sparse[s.File] = s
 		}
 		return sparse
@@ -465,7 +466,7 @@ func (c *Collector) unused(ctx context.Context, candidates []ids.File, sparse ma
 		used[f] = new(atomic.Bool)
 	}
 	err = parallel.Try(ctx, lead.CallsAtOnce, servers, func(ctx context.Context, s registry.Server) error {
-		files, err := servermgr.Ask(ctx, c.roster, s.Incarnation, control.InUse, rpc.None{})
+		files, err := servermgr.Ask(ctx, c.serverMgr, s.Incarnation, control.InUse, rpc.None{})
 		if err != nil {
 			return err
 		}
@@ -478,7 +479,7 @@ func (c *Collector) unused(ctx context.Context, candidates []ids.File, sparse ma
 			}
 		}
 		if len(advice) > 0 {
-			_, _ = servermgr.Ask(ctx, c.roster, s.Incarnation, control.Vacate, advice) // The next round says it again.
+			_, _ = servermgr.Ask(ctx, c.serverMgr, s.Incarnation, control.RewriteSparse, advice) // The next round says it again.
 		}
 		return nil
 	})
@@ -491,7 +492,7 @@ func (c *Collector) secureRows(ctx context.Context, needed survey) error {
 	err := parallel.Try(ctx, lead.CallsAtOnce, slices.Sorted(maps.Keys(needed.owners)), func(ctx context.Context, id ids.Incarnation) error {
 		ctx, cancel := context.WithTimeout(ctx, logRowsTimeout)
 		defer cancel()
-		_, err := servermgr.Ask(ctx, c.roster, id, control.LogRows, rpc.None{})
+		_, err := servermgr.Ask(ctx, c.serverMgr, id, control.LogRows, rpc.None{})
 		return err
 	})
 	if err == nil {
@@ -500,7 +501,7 @@ func (c *Collector) secureRows(ctx context.Context, needed survey) error {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
 	// Full disks do not stop this, since the catalog may use the last of their reserves.
-	if _, err := c.roster.OrderAll(ctx, ids.Catalog, keys.Range{}, control.Order{Verb: control.Flush}); err != nil {
+	if _, err := c.serverMgr.OrderAll(ctx, ids.Catalog, keys.Range{}, control.Order{Verb: control.Flush}); err != nil {
 		return fmt.Errorf("no file is deleted until the catalog has been flushed: %w", err)
 	}
 	return nil
@@ -509,12 +510,12 @@ func (c *Collector) secureRows(ctx context.Context, needed survey) error {
 // forgetLogs drops the logs of the sealed incarnations that no row names, and that no late claim can put into one.
 // Such a claim could land on an orphan, or on a tablet whose owner had offered it and has yet to settle that.
 // An offer made after askWriters does no harm: its receiver was fenced by then, and so sends no claim.
-func (c *Collector) forgetLogs(ctx context.Context, census servermgr.Census, writing []*control.WritingReply, needed survey) error {
+func (c *Collector) forgetLogs(ctx context.Context, membership servermgr.Membership, writing []*control.WritingReply, needed survey) error {
 	anyMayClaim := needed.orphans
 	offered := map[ids.Incarnation]bool{}
 	for i, reply := range writing {
 		if reply == nil {
-			anyMayClaim = anyMayClaim || needed.owners[census.Unsealed[i]]
+			anyMayClaim = anyMayClaim || needed.owners[membership.Unsealed[i]]
 			continue
 		}
 		for _, id := range reply.Receivers {
@@ -522,7 +523,7 @@ func (c *Collector) forgetLogs(ctx context.Context, census servermgr.Census, wri
 		}
 	}
 	forgot := false
-	for id := range census.Sealed {
+	for id := range membership.Sealed {
 		if anyMayClaim || offered[id] || needed.named[id] {
 			continue
 		}
@@ -539,7 +540,7 @@ func (c *Collector) forgetLogs(ctx context.Context, census servermgr.Census, wri
 		}
 		forgot = true
 	}
-	err := c.keeper.SweepSegments(ctx)
+	err := c.replicationMgr.SweepSegments(ctx)
 	if forgot {
 		err = cmp.Or(err, c.Registry.TrimEnds(ctx))
 	}

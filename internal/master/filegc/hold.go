@@ -16,8 +16,8 @@ const (
 	// DefaultHold is for how long a master must lead, after all have rebooted, before the bucket's older files may go. The
 	// cluster may be a clone of its machines, and this is the time that the original has to come back and object.
 	DefaultHold = 7 * 24 * time.Hour
-	// vouchPatience is how long a new leader waits for a master that has not rebooted. Those look every second.
-	vouchPatience = 3 * time.Second
+	// vouchWaitLimit is how long a new leader waits for a master that has not rebooted. Those look every second.
+	vouchWaitLimit = 3 * time.Second
 	// longestHoldStep is the most of a hold that goes uncounted when the leader changes.
 	longestHoldStep = time.Minute
 	// ownSeqs is more files than a server makes during a hold, and a millionth of the Seqs with which one may begin.
@@ -90,7 +90,7 @@ func (c *Collector) readHold(ctx context.Context, h *holding) (known bool, err e
 
 func (c *Collector) hold(ctx context.Context) (_ registry.Hold, known bool, _ error) {
 	hold, known, err := c.Registry.NoteBoot(ctx, c.Boot)
-	if err != nil || known || time.Since(c.began) < vouchPatience {
+	if err != nil || known || time.Since(c.began) < vouchWaitLimit {
 		return hold, known, err
 	}
 	if hold, err = c.Registry.HoldOlderFiles(ctx, c.Boot, c.Hold); err == nil && hold.Left > 0 {

@@ -23,7 +23,7 @@ func (c *Collector) noteLosses(span replication.Span, sizes, needed map[ids.File
 	before := c.lost.twice // Never modified, and replaced only here.
 	c.lost.mu.Unlock()
 	now := map[ids.File]bool{}
-	unreadable := func(f ids.File) bool { return c.keeper.Unreadable(f, sizes[f] > 0) }
+	unreadable := func(f ids.File) bool { return c.replicationMgr.Unreadable(f, sizes[f] > 0) }
 	maps.Copy(now, before)
 	for f := range before {
 		if _, live := needed[f]; live && unreadable(f) {

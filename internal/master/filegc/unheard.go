@@ -48,7 +48,7 @@ func (c *Collector) agrees(ctx context.Context, asked heardFrom) bool {
 		}
 		ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 		defer cancel()
-		_, err := storerpc.Vouch.Call(ctx, c.Pool, n.Addr, &storerpc.VouchRequest{To: n.To, Timeline: uint64(asked.timeline)})
+		_, err := storerpc.ConfirmTimeline.Call(ctx, c.Pool, n.Addr, &storerpc.ConfirmTimelineRequest{To: n.To, Timeline: uint64(asked.timeline)})
 		return err == nil
 	})
 }

@@ -1,5 +1,5 @@
 // Package lead is what all the parts of a leading master share. Each part is made
-// for one Term, runs its chores in it, and is thrown away with it.
+// for one Term, runs its periodic tasks in it, and is thrown away with it.
 package lead
 
 import (
@@ -60,7 +60,7 @@ func (t *Term) Version() registry.Version { return registry.Version(t.version.Lo
 // SetVersion takes a version that etcd has.
 func (t *Term) SetVersion(v registry.Version) { t.version.Store(int64(v)) }
 
-// Repeat runs a chore for the rest of the term, with pauses between.
+// Repeat runs a periodic task for the rest of the term, with pauses between.
 func (t *Term) Repeat(what string, pause time.Duration, chore func(context.Context) error) {
 	t.Go(func() {
 		for backoff.Sleep(t.Ctx, pause) == nil {
@@ -69,7 +69,7 @@ func (t *Term) Repeat(what string, pause time.Duration, chore func(context.Conte
 	})
 }
 
-// Note records how a chore went.
+// Note records how a periodic task went.
 func (t *Term) Note(chore string, err error) {
 	if t.Ctx.Err() == nil {
 		t.Trouble.Report(t.Log, chore, err)

@@ -54,10 +54,10 @@ type Overview struct {
 	Spans      []int64       `json:"spans_ms"` // How far back each scale goes.
 }
 
-// Recovery is the replay of a dead server's log. Each heir goes through every segment.
+// Recovery is the replay of a dead server's log. Each recovery worker goes through every segment.
 type Recovery struct {
 	Server  string `json:"server"`
-	Heirs   int    `json:"heirs"`
+	Workers int    `json:"heirs"`
 	Tablets int    `json:"tablets"`
 	Done    int    `json:"done"`
 	Total   int    `json:"total"`

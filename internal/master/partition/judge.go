@@ -8,14 +8,14 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 )
 
-// sighting is one attempt to reach a server.
-type sighting struct{ from, to ids.Incarnation }
+// probeResult is one attempt to reach a server.
+type probeResult struct{ from, to ids.Incarnation }
 
 // round is what all the attempts came to.
 type round struct {
 	servers    int
 	catalogers map[ids.Incarnation]bool
-	missed     map[sighting]bool // False for those that got through.
+	missed     map[probeResult]bool // False for those that got through.
 
 	missStores    map[ids.Incarnation]bool // True for the servers that miss storage nodes that they need, though most others do not.
 	missesANode   bool                     // The leader misses a running storage node.

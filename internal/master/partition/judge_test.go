@@ -29,11 +29,11 @@ func TestWhoIsCutOff(t *testing.T) {
 		"two that miss a sound third":    {func(from, to id) bool { return to == 5 && (from == 6 || from == theMaster) }, nil},
 		"one that misses just the first": {func(from, to id) bool { return from == 9 && to == 1 }, []id{9}},
 	} {
-		r := round{servers: 10, catalogers: map[id]bool{1: true}, missed: map[sighting]bool{}}
+		r := round{servers: 10, catalogers: map[id]bool{1: true}, missed: map[probeResult]bool{}}
 		for to := id(1); to <= 10; to++ {
 			for from := range id(11) {
 				if behind := (from + 10 - to) % 10; from == theMaster || from != to && (behind <= witnesses || to == 1) {
-					r.missed[sighting{from, to}] = c.missed(from, to)
+					r.missed[probeResult{from, to}] = c.missed(from, to)
 				}
 			}
 		}
@@ -52,13 +52,13 @@ func TestOnlyOneSideOfACutThroughTheCatalogIsCutOff(t *testing.T) {
 		"one from two": {[]id{1}, []id{3, 4}, []id{1}},
 		"two halves":   {[]id{1, 3, 5}, []id{2, 4, 6}, []id{2, 4, 6}},
 	} {
-		r := round{servers: 6, catalogers: map[id]bool{}, missed: map[sighting]bool{}}
+		r := round{servers: 6, catalogers: map[id]bool{}, missed: map[probeResult]bool{}}
 		across := func(a, b id) bool { return slices.Contains(c.side, a) && slices.Contains(c.other, b) }
 		for to := id(1); to <= 6; to++ {
 			r.catalogers[to] = true
 			for from := range id(7) {
 				if from != to {
-					r.missed[sighting{from, to}] = across(from, to) || across(to, from)
+					r.missed[probeResult{from, to}] = across(from, to) || across(to, from)
 				}
 			}
 		}

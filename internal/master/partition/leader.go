@@ -19,7 +19,7 @@ type needs struct {
 	volumes             [][]string // The running nodes of each that has enough for a seal.
 }
 
-func needsOf(servers *servermgr.Roster, members []*servermgr.Member) (n needs) {
+func needsOf(servers *servermgr.Manager, members []*servermgr.Member) (n needs) {
 	for _, m := range members {
 		n.servers = append(n.servers, m.Addr)
 	}
@@ -72,14 +72,14 @@ func (n needs) unmet(silent []bool) (count int) {
 }
 
 // missesStorage reports whether the leader misses a running storage node, and whether it reaches too few of some volume's to seal a log there.
-func missesStorage(servers *servermgr.Roster) (aNode, aVolume bool) {
+func missesStorage(servers *servermgr.Manager) (aNode, aVolume bool) {
 	n := needs{volumes: runningNodes(servers.Files.View())}
 	silent := control.Silent(servers.Ctx, servers.Pool, n.addrs())
 	return slices.Contains(silent, true), n.unmet(silent) > 0
 }
 
 // aServerCanSeal reports whether one of some servers reaches enough nodes of every volume.
-func aServerCanSeal(servers *servermgr.Roster) bool {
+func aServerCanSeal(servers *servermgr.Manager) bool {
 	ctx, cancel := context.WithTimeout(servers.Ctx, control.ReachTimeout+time.Second)
 	defer cancel()
 	n := needs{volumes: runningNodes(servers.Files.View())}
@@ -90,7 +90,7 @@ func aServerCanSeal(servers *servermgr.Roster) bool {
 }
 
 // askOtherMasters reports whether one of them reaches more of what a leader needs, and whether one could not say.
-func askOtherMasters(servers *servermgr.Roster, self string) (better, unknown bool) {
+func askOtherMasters(servers *servermgr.Manager, self string) (better, unknown bool) {
 	ctx, cancel := context.WithTimeout(servers.Ctx, control.ReachTimeout+time.Second)
 	defer cancel()
 	masters, err := servers.Registry.Masters(ctx)
@@ -111,7 +111,7 @@ func askOtherMasters(servers *servermgr.Roster, self string) (better, unknown bo
 }
 
 // askMaster calls control.Reach on another master, both directly and through a few servers. It returns nil if no call is answered.
-func askMaster(ctx context.Context, servers *servermgr.Roster, master string, addrs []string) (silent *[]bool) {
+func askMaster(ctx context.Context, servers *servermgr.Manager, master string, addrs []string) (silent *[]bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	relays := someOf(servers.Willing())

@@ -28,48 +28,48 @@ import (
 	"github.com/terntables/tern/internal/storage/wal"
 )
 
-// RowsStand fails if the tables' rows that have been read since a census may lack commits that are being put back.
-func (r *Roster) RowsStand(since Census) error {
-	if r.restoring.Load() > 0 || r.restored.Load() != since.restored {
+// RowsStand fails if the tables' rows that have been read since a membership snapshot may lack commits that are being put back.
+func (sm *Manager) RowsStand(since Membership) error {
+	if sm.restoring.Load() > 0 || sm.restored.Load() != since.restored {
 		return errs.New(errs.Busy, "the servers' rows are being put back, since the end of the catalog's log was given up")
 	}
 	return nil
 }
 
 // prepareForLoss must succeed before the end of a log is given up.
-func (r *Roster) prepareForLoss(ctx context.Context, log ids.Log) error {
-	if log.Lane != ids.CatalogLane {
+func (sm *Manager) prepareForLoss(ctx context.Context, log ids.Log) error {
+	if log.Group != ids.CatalogGroup {
 		return nil
 	}
-	roots, err := r.Catalog.Rows(ctx, ids.Catalog, keys.Range{}, catalog.Skip{})
+	roots, err := sm.Catalog.Rows(ctx, ids.Catalog, keys.Range{}, catalog.Skip{})
 	needs := func(row catalog.Row) bool {
 		return row.Owner.Incarnation == log.Writer || row.Replay.Writer == log.Writer
 	}
-	if err != nil || !slices.ContainsFunc(roots, needs) { // An heir may own a tablet already, and be stuck in its replay.
+	if err != nil || !slices.ContainsFunc(roots, needs) { // A recovery worker may own a tablet already, and be stuck in its replay.
 		return err
 	}
-	census, err := r.TakeCensus(ctx)
+	membership, err := sm.ReadMembership(ctx)
 	if err != nil {
 		return err
 	}
-	rows, silent, err := r.heldRows(ctx, census, log)
+	rows, silent, err := sm.heldRows(ctx, membership, log)
 	if err != nil {
 		return err
 	}
-	held, err := r.AsLeader.NewHeld(ctx)
+	held, err := sm.AsLeader.NewHeld(ctx)
 	if err != nil {
 		return err
 	}
-	if held.Logs = silent; r.restoring.Load() == 0 { // Otherwise an earlier run has their rows.
-		held.Logs = slices.AppendSeq(held.Logs, maps.Keys(census.Sealed))
+	if held.Logs = silent; sm.restoring.Load() == 0 { // Otherwise an earlier run has their rows.
+		held.Logs = slices.AppendSeq(held.Logs, maps.Keys(membership.Sealed))
 	}
 	fenced := make(chan struct{})
-	r.restoreInTurn(func(awaitTurn func()) { // Whether or not the caller waits.
-		r.insist(func() (err error) { held, err = r.AsLeader.PutHeld(r.Ctx, held, encodeRows(rows)); return err })
-		if r.Ctx.Err() == nil && r.fenceAll(census) == nil {
+	sm.restoreInTurn(func(awaitTurn func()) { // Whether or not the caller waits.
+		sm.insist(func() (err error) { held, err = sm.AsLeader.PutHeld(sm.Ctx, held, encodeRows(rows)); return err })
+		if sm.Ctx.Err() == nil && sm.fenceAll(membership) == nil {
 			close(fenced)
 			awaitTurn()
-			r.restoreRows(held)
+			sm.restoreRows(held)
 		}
 	})
 	select {
@@ -81,61 +81,61 @@ func (r *Roster) prepareForLoss(ctx context.Context, log ids.Log) error {
 }
 
 // resumeRestoring goes on with what earlier leaders left undone.
-func (r *Roster) resumeRestoring() {
+func (sm *Manager) resumeRestoring() {
 	var all []registry.Held
-	_ = backoff.Until(r.Ctx, func() (err error) { all, err = r.Registry.AllHeld(r.Ctx); return err })
+	_ = backoff.Until(sm.Ctx, func() (err error) { all, err = sm.Registry.AllHeld(sm.Ctx); return err })
 	for _, held := range all {
-		r.restoreInTurn(func(awaitTurn func()) { awaitTurn(); r.restoreRows(held) })
+		sm.restoreInTurn(func(awaitTurn func()) { awaitTurn(); sm.restoreRows(held) })
 	}
 }
 
 // restoreInTurn starts a run, which can wait for those that were started before. RowsStand fails until all have ended.
-func (r *Roster) restoreInTurn(run func(awaitTurn func())) {
-	r.restoring.Add(1)
+func (sm *Manager) restoreInTurn(run func(awaitTurn func())) {
+	sm.restoring.Add(1)
 	ended := make(chan struct{})
-	before := r.lastRestore.Swap(&ended)
-	r.Go(func() {
+	before := sm.lastRestore.Swap(&ended)
+	sm.Go(func() {
 		run(func() {
 			if before != nil {
 				<-*before
 			}
 		})
 		close(ended)
-		if r.Ctx.Err() == nil {
-			r.restored.Add(1)
-			r.restoring.Add(-1)
-			r.News.Raise()
+		if sm.Ctx.Err() == nil {
+			sm.restored.Add(1)
+			sm.restoring.Add(-1)
+			sm.News.Raise()
 		}
 	})
 }
 
 // heldRows returns the rows that running servers hold of the parts of the catalog that have no server, which cannot
 // change meanwhile, and the incarnations that did not say.
-func (r *Roster) heldRows(ctx context.Context, census Census, log ids.Log) (_ []catalog.Row, silent []ids.Incarnation, _ error) {
-	replaying, err := r.rootsNeeding(ctx, log)
+func (sm *Manager) heldRows(ctx context.Context, membership Membership, log ids.Log) (_ []catalog.Row, silent []ids.Incarnation, _ error) {
+	replaying, err := sm.rootsNeeding(ctx, log)
 	if err != nil {
 		return nil, nil, err
 	}
 	var unserved []keys.Range
-	for _, root := range r.Catalog.Roots() {
+	for _, root := range sm.Catalog.Roots() {
 		stuck := slices.ContainsFunc(replaying, func(row catalog.Row) bool { return row.Range.Overlaps(root.Range) })
-		if stuck || r.Find(root.Owner.Incarnation) == nil || r.InDoubt(root.Owner.Incarnation) != nil {
+		if stuck || sm.Find(root.Owner.Incarnation) == nil || sm.InDoubt(root.Owner.Incarnation) != nil {
 			unserved = append(unserved, root.Range)
 		}
 	}
-	held, said := make([][]catalog.Row, len(census.Unsealed)), make([]bool, len(census.Unsealed))
+	held, said := make([][]catalog.Row, len(membership.Unsealed)), make([]bool, len(membership.Unsealed))
 	err = parallel.Times(ctx, lead.CallsAtOnce, len(held), func(ctx context.Context, i int) error {
 		return backoff.Until(ctx, func() error {
-			rows, err := Ask(ctx, r, census.Unsealed[i], control.Held, unserved)
+			rows, err := Ask(ctx, sm, membership.Unsealed[i], control.Held, unserved)
 			if err == nil {
 				held[i], said[i] = *rows, true
-			} else if r.Find(census.Unsealed[i]) != nil {
+			} else if sm.Find(membership.Unsealed[i]) != nil {
 				return err
 			}
 			return nil
 		})
 	})
-	for i, id := range census.Unsealed {
+	for i, id := range membership.Unsealed {
 		if !said[i] {
 			silent = append(silent, id)
 		}
@@ -143,20 +143,20 @@ func (r *Roster) heldRows(ctx context.Context, census Census, log ids.Log) (_ []
 	return slices.Concat(held...), silent, err
 }
 
-// fenceAll ends the incarnations of a census. Those that join later can claim no row of the part of the catalog that is in doubt.
-func (r *Roster) fenceAll(census Census) error {
-	return backoff.Until(r.Ctx, func() error {
-		now, err := r.TakeCensus(r.Ctx)
+// fenceAll ends the incarnations of a membership snapshot. Those that join later can claim no row of the part of the catalog that is in doubt.
+func (sm *Manager) fenceAll(membership Membership) error {
+	return backoff.Until(sm.Ctx, func() error {
+		now, err := sm.ReadMembership(sm.Ctx)
 		if err != nil {
 			return err
 		}
 		// One that cannot be sealed may be waiting for this very call. It must have been declared dead.
 		left := slices.DeleteFunc(now.Unsealed, func(id ids.Incarnation) bool {
-			return !slices.Contains(census.Unsealed, id) || r.InDoubt(id) != nil && r.Find(id) == nil && r.knownDead(id)
+			return !slices.Contains(membership.Unsealed, id) || sm.InDoubt(id) != nil && sm.Find(id) == nil && sm.knownDead(id)
 		})
 		for _, id := range left {
-			if m := r.Find(id); m != nil {
-				r.Evict(m, "tern accept-loss gave up the end of the catalog's log")
+			if m := sm.Find(id); m != nil {
+				sm.Evict(m, "tern accept-loss gave up the end of the catalog's log")
 			}
 		}
 		if len(left) > 0 {
@@ -166,58 +166,58 @@ func (r *Roster) fenceAll(census Census) error {
 	})
 }
 
-func (r *Roster) knownDead(id ids.Incarnation) bool {
-	fate, err := r.Registry.Fate(r.Ctx, id)
+func (sm *Manager) knownDead(id ids.Incarnation) bool {
+	fate, err := sm.Registry.Fate(sm.Ctx, id)
 	return err == nil && fate != registry.Alive
 }
 
 // insist repeats a step until it succeeds or the term ends.
-func (r *Roster) insist(step func() error) {
-	_ = backoff.Until(r.Ctx, func() error {
+func (sm *Manager) insist(step func() error) {
+	_ = backoff.Until(sm.Ctx, func() error {
 		err := step()
-		r.Note("putting the servers' rows back into the catalog", err)
+		sm.Note("putting the servers' rows back into the catalog", err)
 		return err
 	})
 }
 
 // restoreRows waits for the catalog, and commits those of the rows that are later than it has. It gives up only with the term.
-func (r *Roster) restoreRows(held registry.Held) {
+func (sm *Manager) restoreRows(held registry.Held) {
 	var rows []catalog.Row
-	r.insist(func() error {
-		stored, err := r.Registry.HeldRows(r.Ctx, held)
+	sm.insist(func() error {
+		stored, err := sm.Registry.HeldRows(sm.Ctx, held)
 		if err == nil {
 			rows, err = decodeRows(stored)
 		}
 		return err
 	})
 	if !held.Lost { // All are judged before any is put back, which raises the versions of its neighbours.
-		r.insist(r.coverTables)
+		sm.insist(sm.coverTables)
 		for _, id := range held.Logs {
-			r.insist(func() error {
-				logged, err := r.loggedRows(id)
+			sm.insist(func() error {
+				logged, err := sm.loggedRows(id)
 				if err == nil {
 					rows = append(rows, logged...)
 				}
 				return err
 			})
 		}
-		if rows, held.Lost = r.lostOf(rows), true; r.Ctx.Err() != nil {
+		if rows, held.Lost = sm.lostOf(rows), true; sm.Ctx.Err() != nil {
 			return
 		}
-		r.insist(func() error {
-			_, err := r.AsLeader.PutHeld(r.Ctx, held, encodeRows(rows))
+		sm.insist(func() error {
+			_, err := sm.AsLeader.PutHeld(sm.Ctx, held, encodeRows(rows))
 			return err
 		})
 	}
 	for _, row := range rows {
-		r.insist(func() error { return unlessDropped(r.restoreRow(row, held)) })
+		sm.insist(func() error { return unlessDropped(sm.restoreRow(row, held)) })
 	}
-	if r.Ctx.Err() != nil {
+	if sm.Ctx.Err() != nil {
 		return
 	}
-	r.insist(func() error { return r.AsLeader.DeleteHeld(r.Ctx, held) })
+	sm.insist(func() error { return sm.AsLeader.DeleteHeld(sm.Ctx, held) })
 	if len(rows) > 0 {
-		r.Log.Warn("put rows back into the catalog", "event", "recovery", "tablets", len(rows), "why", "their servers had made commits that were given up")
+		sm.Log.Warn("put rows back into the catalog", "event", "recovery", "tablets", len(rows), "why", "their servers had made commits that were given up")
 	}
 }
 
@@ -229,14 +229,14 @@ func unlessDropped(err error) error {
 }
 
 // coverTables gives an empty tablet to each range of a table whose first commits were lost. Its servers' rows are later than that.
-func (r *Roster) coverTables() error {
-	tables, err := r.Registry.TablesAt(r.Ctx, registry.Ready)
+func (sm *Manager) coverTables() error {
+	tables, err := sm.Registry.TablesAt(sm.Ctx, registry.Ready)
 	if err != nil {
 		return err
 	}
 	for _, table := range tables {
-		for _, part := range r.Catalog.Parts(table.ID, keys.Range{}) {
-			if err := r.cover(table, part); err != nil {
+		for _, part := range sm.Catalog.Parts(table.ID, keys.Range{}) {
+			if err := sm.cover(table, part); err != nil {
 				return err
 			}
 		}
@@ -244,13 +244,13 @@ func (r *Roster) coverTables() error {
 	return nil
 }
 
-func (r *Roster) cover(table schema.Table, part keys.Range) error {
-	gaps, err := r.Catalog.Gaps(r.Ctx, table.ID, part)
+func (sm *Manager) cover(table schema.Table, part keys.Range) error {
+	gaps, err := sm.Catalog.Gaps(sm.Ctx, table.ID, part)
 	if err != nil {
 		return err
 	}
 	for _, gap := range gaps {
-		outcomes, err := r.Catalog.Commit(r.Ctx, []catalog.Change{catalog.Create(table, gap)})
+		outcomes, err := sm.Catalog.Commit(sm.Ctx, []catalog.Change{catalog.Create(table, gap)})
 		if err != nil {
 			return err
 		}
@@ -263,11 +263,11 @@ func (r *Roster) cover(table schema.Table, part keys.Range) error {
 
 // loggedRows returns the last row for each key that a dead server has put into its log.
 // It passes over what cannot be read, since the recovery of those writes could not read them either.
-func (r *Roster) loggedRows(id ids.Incarnation) ([]catalog.Row, error) {
-	if r.Find(id) != nil { // An earlier leader died before it had fenced the servers, and so gave nothing up.
+func (sm *Manager) loggedRows(id ids.Incarnation) ([]catalog.Row, error) {
+	if sm.Find(id) != nil { // An earlier leader died before it had fenced the servers, and so gave nothing up.
 		return nil, nil
 	}
-	segments, err := r.Registry.Segments(r.Ctx, ids.Log{Writer: id, Lane: ids.DataLane})
+	segments, err := sm.Registry.Segments(sm.Ctx, ids.Log{Writer: id, Group: ids.DataGroup})
 	if err != nil {
 		return nil, err
 	}
@@ -277,7 +277,7 @@ func (r *Roster) loggedRows(id ids.Incarnation) ([]catalog.Row, error) {
 		if !segment.Closed {
 			return nil, errs.New(errs.Busy, "the log of incarnation %d may have some, and is not sealed: tern check says why", id)
 		}
-		err := wal.Read(r.Ctx, r.Files, segment, func(_ ids.Position, stored []byte) error {
+		err := wal.Read(sm.Ctx, sm.Files, segment, func(_ ids.Position, stored []byte) error {
 			record, err := replay.Parse(stored)
 			if err != nil || record.Table != ids.Catalog {
 				return err
@@ -302,11 +302,11 @@ func (r *Roster) loggedRows(id ids.Incarnation) ([]catalog.Row, error) {
 }
 
 // lostOf returns the rows that are later than the catalog's, earliest first: a server that was handing a tablet over has an earlier row than its receiver.
-func (r *Roster) lostOf(rows []catalog.Row) (lost []catalog.Row) {
+func (sm *Manager) lostOf(rows []catalog.Row) (lost []catalog.Row) {
 	later := make([]bool, len(rows))
 	parallel.Each(lead.CallsAtOnce, rows, func(i int, row catalog.Row) {
-		r.insist(func() error {
-			stored, err := r.Catalog.Rows(r.Ctx, row.Table, row.Range, catalog.Skip{Bodies: true})
+		sm.insist(func() error {
+			stored, err := sm.Catalog.Rows(sm.Ctx, row.Table, row.Range, catalog.Skip{Bodies: true})
 			later[i] = err == nil && !slices.ContainsFunc(stored, func(s catalog.Row) bool { return s.Version >= row.Version })
 			return unlessDropped(err)
 		})
@@ -344,8 +344,8 @@ func decodeRows(stored []byte) (rows []catalog.Row, _ error) {
 }
 
 // restoreRow puts a row in the place of those that have its keys, and leaves them their other keys.
-func (r *Roster) restoreRow(row catalog.Row, held registry.Held) error {
-	old, err := r.Catalog.Rows(r.Ctx, row.Table, row.Range, catalog.Skip{})
+func (sm *Manager) restoreRow(row catalog.Row, held registry.Held) error {
+	old, err := sm.Catalog.Rows(sm.Ctx, row.Table, row.Range, catalog.Skip{})
 	if err != nil {
 		return err
 	}
@@ -369,7 +369,7 @@ func (r *Roster) restoreRow(row catalog.Row, held registry.Held) error {
 		n.Version = max(n.Version, heldVersion+1)
 		change.Edits[i].Stored = n.Encode()
 	}
-	outcomes, err := r.Catalog.Commit(r.Ctx, []catalog.Change{change})
+	outcomes, err := sm.Catalog.Commit(sm.Ctx, []catalog.Change{change})
 	if err == nil && outcomes[0] != catalog.Applied {
 		err = errs.New(errs.Busy, "the rows for %v of table %d have changed meanwhile", row.Range, row.Table)
 	}

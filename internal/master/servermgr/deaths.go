@@ -70,14 +70,14 @@ func (d *deaths) fenced(in registry.Incarnation) string {
 }
 
 // Deaths counts the servers fenced in this term that had not been told to stop.
-func (r *Roster) Deaths() int64 { return r.deaths.count.Load() }
+func (sm *Manager) Deaths() int64 { return sm.deaths.count.Load() }
 
 // Missed tells of the servers that have lately died, and are not back.
-func (r *Roster) Missed() (notes []string) {
-	for name, died := range r.deaths.missing.Range {
+func (sm *Manager) Missed() (notes []string) {
+	for name, died := range sm.deaths.missing.Range {
 		ago := time.Since(died.(time.Time))
-		if ago > missedFor || slices.ContainsFunc(r.All(), func(m *Member) bool { return m.Name == name }) {
-			r.deaths.missing.Delete(name)
+		if ago > missedFor || slices.ContainsFunc(sm.All(), func(m *Member) bool { return m.Name == name }) {
+			sm.deaths.missing.Delete(name)
 		} else {
 			notes = append(notes, fmt.Sprintf("%s died %v ago, and is not back: look at its log, and start it again", name, ago.Round(time.Second)))
 		}

@@ -14,8 +14,8 @@ import (
 )
 
 // giveUpHoles lets the replays of a server's sealed logs pass the records of which every copy is damaged or missing.
-func (r *Roster) giveUpHoles(ctx context.Context, server string) error {
-	incarnations, err := r.Registry.Incarnations(ctx)
+func (sm *Manager) giveUpHoles(ctx context.Context, server string) error {
+	incarnations, err := sm.Registry.Incarnations(ctx)
 	if err != nil {
 		return err
 	}
@@ -24,14 +24,14 @@ func (r *Roster) giveUpHoles(ctx context.Context, server string) error {
 		if in.Name != server || in.Fate != registry.Sealed {
 			continue
 		}
-		for _, lane := range []ids.Lane{ids.CatalogLane, ids.DataLane} {
-			holes, err := r.giveUpHolesIn(ctx, ids.Log{Writer: in.ID, Lane: lane})
+		for _, group := range []ids.TabletGroup{ids.CatalogGroup, ids.DataGroup} {
+			holes, err := sm.giveUpHolesIn(ctx, ids.Log{Writer: in.ID, Group: group})
 			if err != nil {
 				return err
 			}
 			if holes > 0 {
 				found = true
-				r.Log.Warn("gave up holes in a log", "event", "admin", "server", in.Name, "incarnation", in.ID, "holes", holes, "why", "tern accept-loss")
+				sm.Log.Warn("gave up holes in a log", "event", "admin", "server", in.Name, "incarnation", in.ID, "holes", holes, "why", "tern accept-loss")
 			}
 		}
 	}
@@ -43,13 +43,13 @@ func (r *Roster) giveUpHoles(ctx context.Context, server string) error {
 
 // giveUpHolesIn gives up the rest of each segment that has a hole. The catalog's rows would not fit
 // together if some commits were left out and later ones were not, so its log ends at the first hole.
-func (r *Roster) giveUpHolesIn(ctx context.Context, log ids.Log) (holes int, _ error) {
-	segments, err := wal.Segments(ctx, r.Registry, log)
+func (sm *Manager) giveUpHolesIn(ctx context.Context, log ids.Log) (holes int, _ error) {
+	segments, err := wal.Segments(ctx, sm.Registry, log)
 	if err != nil {
 		return 0, err
 	}
-	if log.Lane == ids.CatalogLane {
-		roots, err := r.rootsNeeding(ctx, log)
+	if log.Group == ids.CatalogGroup {
+		roots, err := sm.rootsNeeding(ctx, log)
 		if err != nil {
 			return 0, err
 		}
@@ -58,7 +58,7 @@ func (r *Roster) giveUpHolesIn(ctx context.Context, log ids.Log) (holes int, _ e
 		})
 	}
 	for i, segment := range segments {
-		hole, err := wal.FindHole(ctx, r.Files, segment)
+		hole, err := wal.FindHole(ctx, sm.Files, segment)
 		if err != nil {
 			return holes, err
 		}
@@ -66,10 +66,10 @@ func (r *Roster) giveUpHolesIn(ctx context.Context, log ids.Log) (holes int, _ e
 		if hole == 0 {
 			continue
 		}
-		if log.Lane == ids.CatalogLane {
-			return 1, r.endCatalogLog(ctx, log, segments[i:], hole)
+		if log.Group == ids.CatalogGroup {
+			return 1, sm.endCatalogLog(ctx, log, segments[i:], hole)
 		}
-		if err := r.Registry.GiveUpRecords(ctx, segment, hole); err != nil {
+		if err := sm.Registry.GiveUpRecords(ctx, segment, hole); err != nil {
 			return holes, err
 		}
 		holes++
@@ -79,20 +79,20 @@ func (r *Roster) giveUpHolesIn(ctx context.Context, log ids.Log) (holes int, _ e
 
 // endCatalogLog gives up a hole in the first of some segments, and all the others.
 // It goes backwards, so that what is left is always a beginning of the log.
-func (r *Roster) endCatalogLog(ctx context.Context, log ids.Log, segments []wal.Segment, hole ids.Position) error {
-	if err := r.prepareForLoss(ctx, log); err != nil {
+func (sm *Manager) endCatalogLog(ctx context.Context, log ids.Log, segments []wal.Segment, hole ids.Position) error {
+	if err := sm.prepareForLoss(ctx, log); err != nil {
 		return err
 	}
 	for _, later := range slices.Backward(segments[1:]) {
-		if err := r.Registry.GiveUpRecords(ctx, later, later.First); err != nil {
+		if err := sm.Registry.GiveUpRecords(ctx, later, later.First); err != nil {
 			return err
 		}
 	}
-	return r.Registry.GiveUpRecords(ctx, segments[0], hole)
+	return sm.Registry.GiveUpRecords(ctx, segments[0], hole)
 }
 
 // rootsNeeding returns the rows of the catalog's tablets that have yet to replay a log.
-func (r *Roster) rootsNeeding(ctx context.Context, log ids.Log) ([]catalog.Row, error) {
-	roots, err := r.Catalog.Rows(ctx, ids.Catalog, keys.Range{}, catalog.Skip{})
+func (sm *Manager) rootsNeeding(ctx context.Context, log ids.Log) ([]catalog.Row, error) {
+	roots, err := sm.Catalog.Rows(ctx, ids.Catalog, keys.Range{}, catalog.Skip{})
 	return slices.DeleteFunc(roots, func(row catalog.Row) bool { return row.Replay.Writer != log.Writer }), err
 }

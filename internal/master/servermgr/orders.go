@@ -23,10 +23,10 @@ import (
 )
 
 // Ask calls a server, and stops waiting for it if it loses its lease or is found to be out of reach.
-func Ask[Request, Reply any](ctx context.Context, r *Roster, id ids.Incarnation,
+func Ask[Request, Reply any](ctx context.Context, sm *Manager, id ids.Incarnation,
 	method rpc.Method[control.For[Request], Reply], request Request,
 ) (*Reply, error) {
-	m := r.Find(id)
+	m := sm.Find(id)
 	if m == nil {
 		return nil, errs.New(errs.NotServing, "incarnation %d is not running", id)
 	}
@@ -35,21 +35,21 @@ func Ask[Request, Reply any](ctx context.Context, r *Roster, id ids.Incarnation,
 	defer cancel()
 	call := &control.For[Request]{Incarnation: id, Request: request}
 	if way.via != nil && !m.Answering() {
-		return control.CallVia(ctx, r.Pool, way.via.Addr, method, m.Addr, call)
+		return control.CallVia(ctx, sm.Pool, way.via.Addr, method, m.Addr, call)
 	}
-	return method.Call(ctx, r.Pool, m.Addr, call)
+	return method.Call(ctx, sm.Pool, m.Addr, call)
 }
 
 // Order sends an order to the owners of some rows of one table, which are in key
 // order, and returns the rows for which it is not known to have been carried out.
 // Its error is of the unknown kind if any server may have done more than it said.
-func (r *Roster) Order(ctx context.Context, rows []catalog.Row, order control.Order) (left []catalog.Row, failure error) {
-	left, _, failure = r.order(ctx, rows, order)
+func (sm *Manager) Order(ctx context.Context, rows []catalog.Row, order control.Order) (left []catalog.Row, failure error) {
+	left, _, failure = sm.order(ctx, rows, order)
 	return left, failure
 }
 
 // order also reports whether some server has got further, with a tablet or with what one waits for.
-func (r *Roster) order(ctx context.Context, rows []catalog.Row, order control.Order) (left []catalog.Row, advanced bool, failure error) {
+func (sm *Manager) order(ctx context.Context, rows []catalog.Row, order control.Order) (left []catalog.Row, advanced bool, failure error) {
 	byOwner := map[ids.Incarnation][]int{}
 	for i, row := range rows {
 		byOwner[row.Owner.Incarnation] = append(byOwner[row.Owner.Incarnation], i)
@@ -70,7 +70,7 @@ func (r *Roster) order(ctx context.Context, rows []catalog.Row, order control.Or
 		}
 		order := order
 		calls.Go(func() error {
-			reply, err := r.send(ctx, owner, order)
+			reply, err := sm.send(ctx, owner, order)
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
@@ -101,20 +101,20 @@ func (r *Roster) order(ctx context.Context, rows []catalog.Row, order control.Or
 }
 
 // send gives a drop of rows the terms that its client has asked for.
-func (r *Roster) send(ctx context.Context, owner ids.Incarnation, order control.Order) (*control.OrderReply, error) {
+func (sm *Manager) send(ctx context.Context, owner ids.Incarnation, order control.Order) (*control.OrderReply, error) {
 	if order.Verb == control.DropRows {
-		terms, end, err := late.PassOn(ctx, func() (*late.Reading, error) { return Ask(ctx, r, owner, control.Elapsed, rpc.None{}) },
-			func(ctx context.Context, renewal *late.Terms) error {
-				_, err := Ask(ctx, r, owner, control.Renew, *renewal)
+		terms, end, err := late.PassOn(ctx, func() (*late.ClockSample, error) { return Ask(ctx, sm, owner, control.Elapsed, rpc.None{}) },
+			func(ctx context.Context, renewal *late.Validity) error {
+				_, err := Ask(ctx, sm, owner, control.Renew, *renewal)
 				return err
 			})
 		if err != nil {
 			return nil, errs.New(errs.NotServing, "the order was not sent: %w", err)
 		}
 		defer end()
-		order.Terms = terms
+		order.Validity = terms
 	}
-	return Ask(ctx, r, owner, control.Do, order)
+	return Ask(ctx, sm, owner, control.Do, order)
 }
 
 // Stopped is the error of a drop of rows whose late.Limit has ended, or was not renewed in time at some server. None of its orders can still land.
@@ -131,7 +131,7 @@ func (*Stopped) Error() string { return "the drop's time is up" }
 //
 // A drop of rows passes over the tablets whose ticket is above its own, and returns their keys
 // with no error. The servers need not check that again: a ticket cannot rise within an epoch.
-func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Range, order control.Order) (keys.Set, error) {
+func (sm *Manager) OrderAll(ctx context.Context, table ids.Table, within keys.Range, order control.Order) (keys.Set, error) {
 	todo := keys.Set{within}
 	var overtaken []keys.Range
 	progressed, overdue := false, false
@@ -148,12 +148,12 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 		if order.Verb == control.DropRows {
 			ranges = todo
 		}
-		for _, order.Range = range r.inPortions(table, ranges, todo) {
+		for _, order.Range = range sm.inPortions(table, ranges, todo) {
 			if late.Stopped(ctx) {
 				left = append(left, order.Range)
 				continue
 			}
-			rows, err := r.rowsFor(ctx, table, order)
+			rows, err := sm.rowsFor(ctx, table, order)
 			if err != nil {
 				return todo, err
 			}
@@ -162,7 +162,7 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 				rows, overtaken = setAsideOvertaken(rows, order, overtaken)
 			}
 			ordered := len(rows)
-			rows, failure = r.attempt(ctx, rows, order, &attempts)
+			rows, failure = sm.attempt(ctx, rows, order, &attempts)
 			progressed, overdue = progressed || len(rows) < ordered, overdue || ranOut(order, failure)
 			// Done twice, it would also drop what was written in between.
 			if order.Verb == control.DropRows && errs.Is(failure, errs.Unknown) || errs.KindOf(failure).Final() {
@@ -188,9 +188,9 @@ func (r *Roster) OrderAll(ctx context.Context, table ids.Table, within keys.Rang
 }
 
 // attempt is Order as one of a series. Only a compaction counts as progress while it runs, so only its failures need counting.
-func (r *Roster) attempt(ctx context.Context, rows []catalog.Row, order control.Order, series *lead.Attempts) (left []catalog.Row, failure error) {
+func (sm *Manager) attempt(ctx context.Context, rows []catalog.Row, order control.Order, series *lead.Attempts) (left []catalog.Row, failure error) {
 	began := time.Now()
-	left, advanced, failure := r.order(ctx, rows, order)
+	left, advanced, failure := sm.order(ctx, rows, order)
 	if order.Verb == control.Compact {
 		series.Ended(ctx, began, failure != nil && !advanced)
 	}
@@ -202,25 +202,25 @@ func ranOut(order control.Order, failure error) bool {
 	return order.Verb == control.DropRows && late.Overdue(failure)
 }
 
-// rowsFor returns the rows of the tablets in an order's range. A CallOff skips those that have its ticket.
-func (r *Roster) rowsFor(ctx context.Context, table ids.Table, order control.Order) ([]catalog.Row, error) {
-	rows, err := r.Catalog.Rows(ctx, table, order.Range, catalog.Skip{Bodies: true})
-	if order.Verb == control.CallOff {
+// rowsFor returns the rows of the tablets in an order's range. A Cancel skips those that have its ticket.
+func (sm *Manager) rowsFor(ctx context.Context, table ids.Table, order control.Order) ([]catalog.Row, error) {
+	rows, err := sm.Catalog.Rows(ctx, table, order.Range, catalog.Skip{Bodies: true})
+	if order.Verb == control.Cancel {
 		rows = slices.DeleteFunc(rows, func(row catalog.Row) bool { return row.Ticket >= order.Ticket })
 	}
 	if err == nil && order.Verb == control.DropRows {
 		// The order names these rows' epochs, so any drop by a later master will void it.
 		// This covers the drops that come without a ticket, and servers too old to keep one.
-		err = backoff.Insist(ctx, func() error { return r.AsLeader.Confirm(ctx) })
+		err = backoff.Insist(ctx, func() error { return sm.AsLeader.Confirm(ctx) })
 	}
 	return rows, err
 }
 
 // inPortions cuts ranges so that each has the rows of few of the catalog's tablets: the master holds those all at once.
 // It leaves out the portions that have nothing to do.
-func (r *Roster) inPortions(table ids.Table, ranges, todo keys.Set) (portions []keys.Range) {
+func (sm *Manager) inPortions(table ids.Table, ranges, todo keys.Set) (portions []keys.Range) {
 	for _, whole := range ranges {
-		for parts := range slices.Chunk(r.Catalog.Parts(table, whole), lead.CallsAtOnce) {
+		for parts := range slices.Chunk(sm.Catalog.Parts(table, whole), lead.CallsAtOnce) {
 			if portion := (keys.Range{Start: parts[0].Start, End: parts[len(parts)-1].End}); len(todo.Intersect(portion)) > 0 {
 				portions = append(portions, portion)
 			}

@@ -20,9 +20,9 @@ func (m *Member) Via() *Member { return m.route.Load().via }
 // Reroute ends the calls to the member that are under way, and has later ones relayed by via, unless that is nil.
 func (m *Member) Reroute(via *Member) { m.setRoute(via).end() }
 
-// EndDetour has later calls go straight to the member. Those that are being relayed get time to
+// EndProxyRoute has later calls go straight to the member. Those that are being relayed get time to
 // finish, since a drop of rows that is broken off has an unknown outcome.
-func (m *Member) EndDetour() { time.AfterFunc(lead.Patience, m.setRoute(nil).end) }
+func (m *Member) EndProxyRoute() { time.AfterFunc(lead.ProgressTimeout, m.setRoute(nil).end) }
 
 // setRoute returns the last route, if there was one.
 func (m *Member) setRoute(via *Member) *route {

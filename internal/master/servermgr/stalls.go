@@ -95,17 +95,17 @@ func (d *stallDetector) judge(now time.Time, servers int) {
 	}
 }
 
-func (r *Roster) stalling(m *Member) bool { return r.stalls.stalling(m.Name) }
+func (sm *Manager) stalling(m *Member) bool { return sm.stalls.stalling(m.Name) }
 
 // fenceStalling ends the leases of stalling servers whose tablets others can take.
-func (r *Roster) fenceStalling(context.Context) error {
-	r.stalls.judge(time.Now(), len(r.All()))
-	for _, m := range r.All() {
-		if report := m.Report(); report == nil || report.Load.Tablets == 0 || !r.stalling(m) {
+func (sm *Manager) fenceStalling(context.Context) error {
+	sm.stalls.judge(time.Now(), len(sm.All()))
+	for _, m := range sm.All() {
+		if report := m.Report(); report == nil || report.Load.Tablets == 0 || !sm.stalling(m) {
 			continue
 		}
-		if slices.ContainsFunc(r.Willing(), func(other *Member) bool { return !r.stalling(other) }) {
-			r.Evict(m, fmt.Sprintf("it kept stalling: its process stood still for over half of %v", stallWindow))
+		if slices.ContainsFunc(sm.Willing(), func(other *Member) bool { return !sm.stalling(other) }) {
+			sm.Evict(m, fmt.Sprintf("it kept stalling: its process stood still for over half of %v", stallWindow))
 		}
 	}
 	return nil

@@ -21,39 +21,39 @@ const unusedLogsEvery = 5 * time.Second
 // closeUnusedLogs closes those logs of a dead incarnation whose ends are in doubt, but which
 // no tablet needs. Until it is sealed, no table can be dropped. This runs beside the usual
 // attempts to seal, until ctx ends, because it may have to wait for the catalog.
-func (r *Roster) closeUnusedLogs(ctx context.Context, in registry.Incarnation) {
+func (sm *Manager) closeUnusedLogs(ctx context.Context, in registry.Incarnation) {
 	unused := func(ctx context.Context, log ids.Log) bool {
-		owns, err := r.ownsTablets(ctx, log)
+		owns, err := sm.ownsTablets(ctx, log)
 		if err != nil || owns {
 			return false
 		}
-		r.Log.Info("the end of a log is in doubt, but no tablet needs it", "server", in.Name, "log", log)
+		sm.Log.Info("the end of a log is in doubt, but no tablet needs it", "server", in.Name, "log", log)
 		return true
 	}
 	for backoff.Sleep(ctx, unusedLogsEvery) == nil {
-		if errs.Is(r.InDoubt(in.ID), errs.Corrupt) {
-			_ = wal.SealIfUnused(ctx, r.Registry, r.Files, in.ID, unused) // The usual attempts report what is left.
+		if errs.Is(sm.InDoubt(in.ID), errs.Corrupt) {
+			_ = wal.SealIfUnused(ctx, sm.Registry, sm.Files, in.ID, unused) // The usual attempts report what is left.
 		}
 	}
 }
 
-// ownsTablets reports whether the writer of a log owns a tablet of that log's lane. Until the
+// ownsTablets reports whether the writer of a log owns a tablet of that log's tablet group. Until the
 // writer is sealed, a tablet leaves it only when all its records have been flushed.
-func (r *Roster) ownsTablets(ctx context.Context, log ids.Log) (bool, error) {
+func (sm *Manager) ownsTablets(ctx context.Context, log ids.Log) (bool, error) {
 	tables := []schema.Table{catalog.Table()}
-	if log.Lane == ids.DataLane {
+	if log.Group == ids.DataGroup {
 		var err error
-		if tables, err = r.Registry.TablesAt(ctx, registry.Ready); err != nil {
+		if tables, err = sm.Registry.TablesAt(ctx, registry.Ready); err != nil {
 			return false, err
 		}
 	}
-	census, err := r.TakeCensus(ctx)
+	membership, err := sm.ReadMembership(ctx)
 	if err != nil {
 		return false, err
 	}
-	others := slices.DeleteFunc(census.Unsealed, func(id ids.Incarnation) bool { return id == log.Writer })
+	others := slices.DeleteFunc(membership.Unsealed, func(id ids.Incarnation) bool { return id == log.Writer })
 	for _, table := range tables {
-		for row, err := range r.Catalog.Scan(ctx, table.ID, keys.Range{}, catalog.Skip{Owners: others}) {
+		for row, err := range sm.Catalog.Scan(ctx, table.ID, keys.Range{}, catalog.Skip{Owners: others}) {
 			if err != nil {
 				return false, err
 			}
@@ -62,8 +62,8 @@ func (r *Roster) ownsTablets(ctx context.Context, log ids.Log) (bool, error) {
 			}
 		}
 	}
-	if log.Lane == ids.DataLane {
-		err = r.RowsStand(census)
+	if log.Group == ids.DataGroup {
+		err = sm.RowsStand(membership)
 	}
 	return false, err
 }

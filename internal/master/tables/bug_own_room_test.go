@@ -18,9 +18,9 @@ import (
 func TestBugATableThatWaitsForItsOwnRoomNeverGivesUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &Manager{creating: semaphore.NewWeighted(maxCreatingBytes)}
-		ctx, cancel := context.WithCancel(t.Context()) // A deadline would take the place of the master's patience.
+		ctx, cancel := context.WithCancel(t.Context()) // A deadline would take the place of the master's timeout.
 		defer cancel()
-		defer time.AfterFunc(3*lead.Patience, cancel).Stop()
+		defer time.AfterFunc(3*lead.ProgressTimeout, cancel).Stop()
 		create := func(batches int, commit func(context.Context) error) error {
 			_, err := lead.Patiently(ctx, false, func(ctx context.Context) (*struct{}, error) {
 				var holding atomic.Int32
@@ -37,7 +37,7 @@ func TestBugATableThatWaitsForItsOwnRoomNeverGivesUp(t *testing.T) {
 		}
 		go func() {
 			_ = create(3, func(ctx context.Context) error {
-				time.Sleep(lead.Patience / 2) // The other call then waits for longer than its own patience.
+				time.Sleep(lead.ProgressTimeout / 2) // The other call then waits for longer than its own timeout.
 				lead.Progress(ctx)
 				<-ctx.Done()
 				return ctx.Err()
@@ -47,6 +47,6 @@ func TestBugATableThatWaitsForItsOwnRoomNeverGivesUp(t *testing.T) {
 		if err := create(1, context.Context.Err); err != nil {
 			t.Errorf("another table could not be made: %v", err)
 		}
-		time.Sleep(lead.Patience)
+		time.Sleep(lead.ProgressTimeout)
 	})
 }

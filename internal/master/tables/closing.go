@@ -74,31 +74,31 @@ func droppedFamilies(before, after schema.Families) (names []string) {
 
 // tellOfClosing returns once every incarnation has read the Closings, has been fenced, or will read them before it takes a tablet.
 func (t *Manager) tellOfClosing(ctx context.Context) error {
-	census, err := t.roster.TakeCensus(ctx)
+	membership, err := t.serverMgr.ReadMembership(ctx)
 	if err != nil {
 		return err
 	}
 	return backoff.Until(ctx, func() error {
-		now, err := t.roster.TakeCensus(ctx)
+		now, err := t.serverMgr.ReadMembership(ctx)
 		if err != nil {
 			return err
 		}
 		// A log that has been fenced may stay in doubt until this table is dropped.
 		left := slices.DeleteFunc(now.Unsealed, func(id ids.Incarnation) bool {
-			return !slices.Contains(census.Unsealed, id) || wal.OnlyInDoubt(t.roster.InDoubt(id))
+			return !slices.Contains(membership.Unsealed, id) || wal.OnlyInDoubt(t.serverMgr.InDoubt(id))
 		})
-		if left, err = t.roster.WithoutUnused(ctx, left); err != nil {
+		if left, err = t.serverMgr.WithoutUnused(ctx, left); err != nil {
 			return err
 		}
 		var told sync.Map
 		err = parallel.Try(ctx, lead.CallsAtOnce, left, func(ctx context.Context, id ids.Incarnation) error {
-			if _, err := servermgr.Ask(ctx, t.roster, id, control.Close, rpc.None{}); err != nil {
+			if _, err := servermgr.Ask(ctx, t.serverMgr, id, control.Close, rpc.None{}); err != nil {
 				return fmt.Errorf("incarnation %d: %w", id, err)
 			}
 			told.Store(id, true)
 			return nil
 		})
-		census.Unsealed = slices.DeleteFunc(left, func(id ids.Incarnation) bool { _, done := told.Load(id); return done })
+		membership.Unsealed = slices.DeleteFunc(left, func(id ids.Incarnation) bool { _, done := told.Load(id); return done })
 		return err
 	})
 }

@@ -58,11 +58,11 @@ func (t *Manager) DropRows(ctx context.Context, request *wire.DropRowsRequest) (
 	return &wire.DropRowsReply{Overtaken: overtaken}, nil
 }
 
-// CallOffDrops returns once no drop with the request's ticket, or a lower one, can land in a range.
+// CancelDrops returns once no drop with the request's ticket, or a lower one, can land in a range.
 // The tablets get the next ticket, which keeps out no later drop.
-func (t *Manager) CallOffDrops(ctx context.Context, request *wire.DropRowsRequest) (*rpc.None, error) {
+func (t *Manager) CancelDrops(ctx context.Context, request *wire.DropRowsRequest) (*rpc.None, error) {
 	if request.Range.Empty() || request.Ticket == 0 {
-		return nil, errs.New(errs.Invalid, "malformed request to call off drops: it needs a range and a ticket")
+		return nil, errs.New(errs.Invalid, "malformed request to cancel drops: it needs a range and a ticket")
 	}
 	ticket, err := t.ticketOf(ctx, request)
 	if err != nil {
@@ -73,9 +73,9 @@ func (t *Manager) CallOffDrops(ctx context.Context, request *wire.DropRowsReques
 	if err != nil {
 		return nil, err
 	}
-	_, err = t.roster.OrderAll(ctx, table.ID, request.Range, control.Order{Verb: control.CallOff, Ticket: ticket + 1})
+	_, err = t.serverMgr.OrderAll(ctx, table.ID, request.Range, control.Order{Verb: control.Cancel, Ticket: ticket + 1})
 	if err != nil { // If the table is being dropped, the next attempt hears of it.
-		return nil, errs.New(errs.Busy, "calling off a drop of rows that ended as unknown: %w", err)
+		return nil, errs.New(errs.Busy, "cancelling a drop of rows that ended as unknown: %w", err)
 	}
 	return nil, nil
 }

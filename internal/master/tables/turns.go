@@ -32,15 +32,15 @@ type turn struct {
 	table           string
 	ticket          ids.Ticket
 	issued, arrived time.Time
-	bound           time.Duration // On its patience.
-	patience        time.Duration // Zero unless it was overtaken: then how long its table's drops wait for a lower ticket.
+	bound           time.Duration // On its timeout.
+	timeout         time.Duration // Zero unless it was overtaken: then how long its table's drops wait for a lower ticket.
 }
 
 func (t turn) travel() time.Duration { return t.arrived.Sub(t.issued) }
 
-// inForce reports whether its patience still counts. An overtaken client asks again at once.
+// inForce reports whether its timeout still counts. An overtaken client asks again at once.
 func (t turn) inForce() bool {
-	return t.patience > 0 && time.Since(t.arrived) < 2*max(t.patience, firstTurn)
+	return t.timeout > 0 && time.Since(t.arrived) < 2*max(t.timeout, firstTurn)
 }
 
 // spent reports whether its client has had ample time to take its next ticket.
@@ -58,7 +58,7 @@ func (ts *turns) issued(table string, ticket ids.Ticket) {
 	bound := firstTurn
 	for _, t := range ts.tickets {
 		if t.table == table {
-			bound = max(bound, 2*t.patience)
+			bound = max(bound, 2*t.timeout)
 		}
 	}
 	ts.tickets = append(ts.tickets, turn{table: table, ticket: ticket, issued: time.Now(), bound: bound})
@@ -78,7 +78,7 @@ func (ts *turns) arrived(ticket ids.Ticket) {
 }
 
 func (ts *turns) overtaken(ticket ids.Ticket) {
-	ts.with(ticket, func(t *turn) { t.patience = min(2*t.travel(), t.bound) })
+	ts.with(ticket, func(t *turn) { t.timeout = min(2*t.travel(), t.bound) })
 }
 
 // await returns when it is a ticket's turn, or ctx has ended.
@@ -94,13 +94,13 @@ func (ts *turns) await(ctx context.Context, table string, ticket ids.Ticket) {
 func (ts *turns) othersFirst(table string, ticket ids.Ticket) bool {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	var patience time.Duration
+	var timeout time.Duration
 	for _, t := range ts.tickets {
 		if t.table == table && t.inForce() {
-			patience = max(patience, t.patience)
+			timeout = max(timeout, t.timeout)
 		}
 	}
-	return patience > 0 && slices.ContainsFunc(ts.tickets, func(t turn) bool {
-		return t.table == table && t.ticket < ticket && (t.arrived.IsZero() && time.Since(t.issued) < patience || time.Since(t.arrived) < headStart)
+	return timeout > 0 && slices.ContainsFunc(ts.tickets, func(t turn) bool {
+		return t.table == table && t.ticket < ticket && (t.arrived.IsZero() && time.Since(t.issued) < timeout || time.Since(t.arrived) < headStart)
 	})
 }

@@ -35,7 +35,7 @@ type Head struct {
 	Version uint64 `cbor:"6,keyasint"`
 	// Schema is the version of the table whose families the contents have.
 	Schema uint64 `cbor:"7,keyasint"`
-	// Ticket is the highest of any drop of rows that these keys' tablets have carried out, or is above that of one called off.
+	// Ticket is the highest of any drop of rows that these keys' tablets have carried out, or is above that of one cancelled.
 	// Invariant: for any key it never falls, and it rises only together with Epoch.
 	Ticket ids.Ticket `cbor:"11,keyasint,omitempty"`
 }
@@ -93,7 +93,7 @@ func (r *Row) Adopt(table schema.Table, horizon int64) {
 func (r *Row) AdoptBackup(kept schema.Table) {
 	r.Contents = r.Contents.InBackup(kept.Backup.Horizon)
 	r.Adopt(kept, kept.Backup.Horizon)
-	r.Contents = r.Contents.InBackup(kept.Backup.Horizon) // Again, for an era that has just begun.
+	r.Contents = r.Contents.InBackup(kept.Backup.Horizon) // Again, for a rule version that has just begun.
 }
 
 // Change is a set of edits that are made together or not at all. Its rows must

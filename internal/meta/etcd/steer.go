@@ -223,9 +223,9 @@ func (c *Client) answering(ctx context.Context, given, all []string) (present []
 	defer stop()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	began, patience := time.Now(), time.AfterFunc(slowAfter, cancel)
-	defer patience.Stop()
-	firstAnswer := sync.OnceFunc(func() { patience.Reset(max(slowAfter, laggard*time.Since(began)) - time.Since(began)) })
+	began, timeout := time.Now(), time.AfterFunc(slowAfter, cancel)
+	defer timeout.Stop()
+	firstAnswer := sync.OnceFunc(func() { timeout.Reset(max(slowAfter, laggard*time.Since(began)) - time.Since(began)) })
 	answered := make([]uint64, len(all)) // A member's ID, since it may have two addresses.
 	var calls sync.WaitGroup
 	for i, addr := range all {

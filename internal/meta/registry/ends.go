@@ -22,9 +22,9 @@ const (
 	endsPrefix = root + "ends/"
 	// keptEnds is how many of those keys TrimEnds leaves, or twice the number of incarnations, whose logs may all be sealed at once.
 	keptEnds = 2048
-	// sealPatience is how long after a start of the masters a log that is not sealed keeps its clients waiting.
+	// sealTimeout is how long after a start of the masters a log that is not sealed keeps its clients waiting.
 	// The lease of its server has run out long before.
-	sealPatience = 20 * time.Second
+	sealTimeout = 20 * time.Second
 	// readEndsEvery is how often at most a node reads all the ends.
 	readEndsEvery = 500 * time.Millisecond
 )
@@ -80,7 +80,7 @@ func (r *Registry) checkWrites(ctx context.Context, marks []wire.LogMark, entere
 	if len(marks) == 0 {
 		return nil
 	}
-	patient := time.Since(entered) < sealPatience
+	patient := time.Since(entered) < sealTimeout
 	known, err := r.endsFor(ctx, marks, entered, patient)
 	if err != nil {
 		return err

@@ -100,7 +100,7 @@ func TestALogThatStaysOpenHidesNoShortOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newRestarted(t)
 		c.expect(wire.HistoryReply{Undecided: true})
-		time.Sleep(sealPatience)
+		time.Sleep(sealTimeout)
 		c.expect(wire.HistoryReply{})
 		c.seal(wire.LogMark{Writer: 1, Position: 6})
 		time.Sleep(readEndsEvery)

@@ -34,8 +34,8 @@ const (
 	proposeAgainAfter = 10 * time.Second
 	// giveUpAfter is how long a node with no disk keeps to its history while every master that answers has gone on without it.
 	giveUpAfter = 10 * time.Second
-	// strayPatience is how long a storage node that starts asks its masters in turn, before it dials them all again.
-	strayPatience = 4 * time.Second
+	// strayTimeout is how long a storage node that starts asks its masters in turn, before it dials them all again.
+	strayTimeout = 4 * time.Second
 	// copyDoubt is how long a node on a copy of its folder must follow a timeline that it did not see confirmed, before it asks who else does.
 	// A master that was restored with it gives etcd a quorum a moment before it ends that timeline, and leases that were restored have yet to run out.
 	copyDoubt = 15 * time.Second
@@ -283,10 +283,10 @@ func (f *Follower) identity(ctx context.Context, seen timeline.Position) (Identi
 // stuckWithAStray reports whether a node that is starting should dial all its masters again, since the one that answers
 // has a founding that does not end. The client of etcd may have stopped using the others.
 func (f *Follower) stuckWithAStray(s standing, masters Identity) bool {
-	if !f.Several || s.followed.Current != 0 || time.Since(f.created) < strayPatience {
+	if !f.Several || s.followed.Current != 0 || time.Since(f.created) < strayTimeout {
 		return false
 	}
-	waits := masters.NeedsStores && s.proposal == masters.Current && time.Since(s.proposedAt) > strayPatience
+	waits := masters.NeedsStores && s.proposal == masters.Current && time.Since(s.proposedAt) > strayTimeout
 	return masters.FoundingRefused() || waits && !f.Votes
 }
 
@@ -353,7 +353,7 @@ func (f *Follower) accept(ctx context.Context, s standing, masters Identity) err
 		return fmt.Errorf("this node has served cluster %s, and the masters' is %s: check their addresses and folders, or restart it to join theirs",
 			s.cluster, masters.Cluster)
 	case foreign && f.Several && masters.Stamp == 0 && s.followed.Current == 0: // That cluster has never had a log, and the next address may be right.
-		if time.Since(f.created) > strayPatience { // The client of etcd may have stopped using the others.
+		if time.Since(f.created) > strayTimeout { // The client of etcd may have stopped using the others.
 			return fmt.Errorf("%w, or a stray master answers with cluster %s: keep this node's folder, which is of %s", ErrStartAgain, masters.Cluster, s.cluster)
 		}
 		return fmt.Errorf("this node belongs to cluster %s, and a master has answered with another, unused one (%s)", s.cluster, masters.Cluster)

@@ -62,11 +62,11 @@ func (l *Lease) renew(ttl time.Duration) {
 
 // hearsEtcd requires an answer to a read, if no renewal has had one for long. A node whose requests arrive
 // and whose answers do not would otherwise keep a lease that it cannot use, and nobody would take its place.
-func (l *Lease) hearsEtcd(ttl, patience time.Duration) error {
+func (l *Lease) hearsEtcd(ttl, timeout time.Duration) error {
 	if time.Since(*l.deadline.Load()) < ttl {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(l.ctx, patience) // Not out of the renewal's time, which a slow etcd needs all of.
+	ctx, cancel := context.WithTimeout(l.ctx, timeout) // Not out of the renewal's time, which a slow etcd needs all of.
 	defer cancel()
 	if _, err := l.store.Get(kv.Unchecked(ctx), leaderKey); err != nil {
 		return errs.New(errs.Unreachable, "etcd does not answer: %w", err)

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// Followed by writer, lane and Seq, so that a log lists in order.
+	// Followed by writer, tablet group and Seq, so that a log lists in order.
 	segmentsPrefix = root + "segments/"
 	// A key here holds the Seq of a log's latest segment.
 	headsPrefix = root + "heads/"
@@ -30,8 +30,8 @@ type Holder struct {
 // Segment is the record of one stretch of a log.
 type Segment struct {
 	File    ids.File
-	Lane    ids.Lane
-	Holders [Copies]Holder // Never changes.
+	Group   ids.TabletGroup `json:"Lane"`
+	Holders [Copies]Holder  // Never changes.
 	First   ids.Position
 	// Unconfirmed marks the holders whose folders were, when the segment began. Those alone acknowledge none of its records.
 	Unconfirmed [Copies]bool `json:",omitzero"`
@@ -59,14 +59,14 @@ func (s Segment) LeavesOut() bool {
 
 func writerPrefix(id ids.Incarnation) string { return numbered(segmentsPrefix, id) + "/" }
 
-func logPrefix(log ids.Log) string { return fmt.Sprintf("%s%d/", writerPrefix(log.Writer), log.Lane) }
+func logPrefix(log ids.Log) string { return fmt.Sprintf("%s%d/", writerPrefix(log.Writer), log.Group) }
 
 func headKey(log ids.Log) string {
-	return fmt.Sprintf("%s/%d", numbered(headsPrefix, log.Writer), log.Lane)
+	return fmt.Sprintf("%s/%d", numbered(headsPrefix, log.Writer), log.Group)
 }
 
 func (s Segment) key() string {
-	return numbered(logPrefix(ids.Log{Writer: s.File.Writer, Lane: s.Lane}), s.File.Seq)
+	return numbered(logPrefix(ids.Log{Writer: s.File.Writer, Group: s.Group}), s.File.Seq)
 }
 
 // Segments returns the segments of a log in order. Only the last can be open.
@@ -109,7 +109,7 @@ func (roll *Roll) Commit(ctx context.Context, closed *Segment, next Segment) err
 	if closed != nil {
 		ops = append(ops, put(closed.key(), closed))
 	} else if roll.head.Revision != 0 {
-		return errs.New(errs.Exists, "lane %d of incarnation %d has a log already", next.Lane, next.File.Writer)
+		return errs.New(errs.Exists, "tablet group %d of incarnation %d has a log already", next.Group, next.File.Writer)
 	}
 	done, err := r.kv.Txn(ctx, []kv.Unchanged{roll.alive, roll.head}, ops...)
 	if err != nil || done != 0 {
@@ -120,7 +120,7 @@ func (roll *Roll) Commit(ctx context.Context, closed *Segment, next Segment) err
 	}
 	head, _, err := get[uint64](ctx, r, roll.head.Key)
 	if err == nil && head != next.File.Seq {
-		err = errs.New(errs.Exists, "lane %d of incarnation %d has another writer", next.Lane, next.File.Writer)
+		err = errs.New(errs.Exists, "tablet group %d of incarnation %d has another writer", next.Group, next.File.Writer)
 	}
 	return err
 }
@@ -143,7 +143,7 @@ func (r *Registry) CloseSegment(ctx context.Context, closed Segment, unheard ...
 
 // CloseWholeLog is CloseSegment for a last segment whose end is after all that was acknowledged. It keeps that end for CheckHistory.
 func (r *Registry) CloseWholeLog(ctx context.Context, closed Segment, unheard ...Holder) error {
-	return r.closeSegment(ctx, closed, unheard, closed.Lane == ids.DataLane)
+	return r.closeSegment(ctx, closed, unheard, closed.Group == ids.DataGroup)
 }
 
 func (r *Registry) closeSegment(ctx context.Context, closed Segment, unheard []Holder, keepEnd bool) error {
@@ -156,7 +156,7 @@ func (r *Registry) closeSegment(ctx context.Context, closed Segment, unheard []H
 		ops = append(ops, put(endKey(closed.File.Writer), wire.LogMark{Writer: closed.File.Writer, Position: closed.Last}))
 	}
 	for _, h := range unheard {
-		tail := Tail{Node: h.Name, Disk: h.Disk, File: closed.File, Lane: closed.Lane, Last: closed.Last, Bytes: closed.Bytes}
+		tail := Tail{Node: h.Name, Disk: h.Disk, File: closed.File, Group: closed.Group, Last: closed.Last, Bytes: closed.Bytes}
 		ops = append(ops, put(tail.key(), tail))
 	}
 	_, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: closed.key(), Revision: revision}}, ops...)
@@ -210,7 +210,7 @@ func (r *Registry) Head(ctx context.Context, log ids.Log) (uint64, error) {
 // AdoptSegment records a roll that the records have lost, unless the log's head is no longer
 // the one given. closed may be nil. The writer must be dead and not yet sealed.
 func (r *Registry) AdoptSegment(ctx context.Context, head uint64, closed *Segment, next Segment) error {
-	key := headKey(ids.Log{Writer: next.File.Writer, Lane: next.Lane})
+	key := headKey(ids.Log{Writer: next.File.Writer, Group: next.Group})
 	now, revision, err := get[uint64](ctx, r, key)
 	if err != nil {
 		return err

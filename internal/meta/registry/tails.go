@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// Followed by writer and lane. These change as often as the counts, and an older value is as true.
+	// Followed by writer and tablet group. These change as often as the counts, and an older value is as true.
 	progressPrefix = countsPrefix + "logs/"
-	// Followed by writer, lane and the name of a storage node.
+	// Followed by writer, tablet group and the name of a storage node.
 	tailsPrefix = root + "tails/"
 )
 
@@ -50,7 +50,7 @@ func (p progressRecord) of(seq uint64) Progress {
 // AddProgress adds to what is known of a segment that is open, or is about to be, and returns the sum. It
 // writes nothing unless there is news. Of seg it needs only the name.
 func (r *Registry) AddProgress(ctx context.Context, seg Segment, more Progress) (Progress, error) {
-	key := fmt.Sprintf("%s%d", progressOf(seg.File.Writer), seg.Lane)
+	key := fmt.Sprintf("%s%d", progressOf(seg.File.Writer), seg.Group)
 	all, revision, err := get[progressRecord](ctx, r, key)
 	known := all.of(seg.File.Seq)
 	sum := known
@@ -64,7 +64,7 @@ func (r *Registry) AddProgress(ctx context.Context, seg Segment, more Progress) 
 	basis := kv.Unchanged{Key: seg.key(), Revision: listed}
 	if err == nil && listed == 0 {
 		var head uint64
-		last := kv.Unchanged{Key: headKey(ids.Log{Writer: seg.File.Writer, Lane: seg.Lane})}
+		last := kv.Unchanged{Key: headKey(ids.Log{Writer: seg.File.Writer, Group: seg.Group})}
 		head, last.Revision, err = get[uint64](ctx, r, last.Key)
 		if err == nil && last.Revision != 0 && head < seg.File.Seq {
 			return sum, r.putProgress(ctx, key, revision, last, progressRecord{all.of(head), sum})
@@ -107,9 +107,9 @@ func (r *Registry) Witness(ctx context.Context, seg Segment, more Progress) erro
 type Tail struct {
 	Node, Disk string
 	File       ids.File
-	Lane       ids.Lane
-	Last       ids.Position // As in Segment.
-	Bytes      int64        // The same.
+	Group      ids.TabletGroup `json:"Lane"`
+	Last       ids.Position    // As in Segment.
+	Bytes      int64           // The same.
 
 	// Records, unless zero, is how many more the copy has been found to have. It has been set aside.
 	Records      int  `json:",omitzero"`
@@ -117,7 +117,7 @@ type Tail struct {
 }
 
 func (t Tail) key() string {
-	return fmt.Sprintf("%s/%d/%s", numbered(tailsPrefix, t.File.Writer), t.Lane, t.Node)
+	return fmt.Sprintf("%s/%d/%s", numbered(tailsPrefix, t.File.Writer), t.Group, t.Node)
 }
 
 // Tails returns all that are recorded.

@@ -9,7 +9,7 @@ import (
 )
 
 // The limit of 100 families is checked only after all the changes have been made, and each of these moves all the
-// families before it. A request may have ten times as many, which takes a hundred times as long and cannot be called off.
+// families before it. A request may have ten times as many, which takes a hundred times as long and cannot be cancelled.
 func TestBugManyFamiliesTakeQuadraticTime(t *testing.T) {
 	testkit.Slow(t)
 	var changes []Change

@@ -14,7 +14,7 @@ func TestBugRefusalsWithTimeToSpareMakeAttemptsLonger(t *testing.T) {
 		refuseAfter := func(d time.Duration) (next time.Duration) {
 			a := attempt(change, t, s, g)
 			time.Sleep(d)
-			a.End(g.Check(&a.Terms, a.Arrivals+1))
+			a.End(g.Check(&a.Validity, a.AssignmentEpoch+1))
 			return time.Until(attempt(change, t, s, g).ends)
 		}
 		for range 3 {

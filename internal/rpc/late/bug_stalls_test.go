@@ -13,14 +13,14 @@ import (
 func TestBugOneChangeThatRunsOutMakesAllAttemptsLong(t *testing.T) {
 	const short, long = window + firstExtra, 15 * time.Second
 	for name, c := range map[string]struct {
-		reading  time.Duration
+		sample   time.Duration
 		bytes    int
 		answered bool // Some write is answered at once in between.
 		want     time.Duration
 	}{
 		"a stalled node":            {want: short},
-		"a slow link":               {reading: 600 * time.Millisecond, want: long},
-		"a link that was slow":      {reading: 600 * time.Millisecond, answered: true, want: short},
+		"a slow link":               {sample: 600 * time.Millisecond, want: long},
+		"a link that was slow":      {sample: 600 * time.Millisecond, answered: true, want: short},
 		"a link that may be thin":   {bytes: 1 << 20, want: long},
 		"a node that is well again": {bytes: 1 << 20, answered: true, want: short},
 	} {
@@ -28,7 +28,7 @@ func TestBugOneChangeThatRunsOutMakesAllAttemptsLong(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				g, s := newGuard(), new(Sender)
 				begin := func(ctx context.Context) *Attempt {
-					h, err := s.Read(func() (*Reading, error) { time.Sleep(c.reading); return new(g.Read()), nil })
+					h, err := s.Read(func() (*ClockSample, error) { time.Sleep(c.sample); return new(g.Read()), nil })
 					testkit.Check(t, err)
 					a, err := s.Begin(h, c.bytes, ctx)
 					testkit.Check(t, err)
@@ -41,7 +41,7 @@ func TestBugOneChangeThatRunsOutMakesAllAttemptsLong(t *testing.T) {
 				for range 3 {
 					a := begin(slow)
 					time.Sleep(max(time.Until(a.ends), 3*time.Second))
-					a.End(g.Check(&a.Terms, 0))
+					a.End(g.Check(&a.Validity, 0))
 				}
 				if c.answered {
 					begin(t.Context()).End(nil)
@@ -67,7 +67,7 @@ func TestBugASlowChangeLearnsNothingFromThoseBeforeIt(t *testing.T) {
 						} else if !a.RanOut() {
 							return true
 						}
-						a.End(g.Check(&a.Terms, 0))
+						a.End(g.Check(&a.Validity, 0))
 					}
 				}
 				lands(t.Context())

@@ -33,7 +33,7 @@ func UntilStopped(ctx context.Context) (context.Context, context.CancelFunc) {
 // AwaitCaller returns nil once the caller of Renewed work is known to have been waiting after this was called.
 func AwaitCaller(ctx context.Context) error {
 	w := ctx.Value(workKey{}).(work)
-	for since := w.guard.Elapsed(); w.guard.latest(w.terms).wanted <= since; {
+	for since := w.guard.Elapsed(); w.guard.latest(w.validity).wanted <= since; {
 		if err := backoff.Sleep(ctx, renewalPoll); err != nil {
 			return err
 		}

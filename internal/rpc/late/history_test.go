@@ -17,9 +17,9 @@ type server struct {
 func newServer(t *testing.T) *server { return &server{t: t, guard: &Guard{began: time.Now()}} }
 
 // write returns the place that it was given, or zero if it was applied.
-func (s *server) write(terms Terms, rows ...Row) time.Duration {
+func (s *server) write(validity Validity, rows ...Row) time.Duration {
 	time.Sleep(time.Microsecond)
-	turn, err := s.queue.Await(s.t.Context(), s.guard, &terms, rows, time.Minute)
+	turn, err := s.queue.Await(s.t.Context(), s.guard, &validity, rows, time.Minute)
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -44,7 +44,7 @@ func TestAHistoryRefusesWhatAModelDoes(t *testing.T) {
 			for _, earlier := range all {
 				late = late || earlier.row == w.row && earlier.sender != w.sender && earlier.made > wanted
 			}
-			refused := s.write(Terms{Sender: w.sender, Wanted: wanted}, w.row) != 0
+			refused := s.write(Validity{Sender: w.sender, Wanted: wanted}, w.row) != 0
 			if late && !refused || refused && !late && age < (generations-1)*generationLife-time.Second {
 				t.Fatalf("a write that is %v old: late is %v, and refused is %v", age, late, refused)
 			}
@@ -68,17 +68,17 @@ func TestAFloodOfOtherRowsLetsNoLateWriteInAndKeepsNoLiveOneOut(t *testing.T) {
 				for i := range rows {
 					rows[i] = Row(next.Uint64())
 				}
-				s.write(Terms{Sender: 1}, rows...)
+				s.write(Validity{Sender: 1}, rows...)
 			}
 		}
-		s.write(Terms{Sender: 1}, 0)
+		s.write(Validity{Sender: 1}, 0)
 		flood()
-		place := s.write(Terms{Sender: 2, Wanted: LongAgo}, 0)
+		place := s.write(Validity{Sender: 2, Wanted: LongAgo}, 0)
 		if place == 0 {
 			t.Fatal("the late write was applied")
 		}
 		flood()
-		if s.write(Terms{Sender: 2, Wanted: place, Place: place}, 0) != 0 {
+		if s.write(Validity{Sender: 2, Wanted: place, Place: place}, 0) != 0 {
 			t.Error("it was refused again")
 		}
 	})
@@ -91,10 +91,10 @@ func TestAHistoryRemembersRowsAcrossGenerations(t *testing.T) {
 		for i := range rows {
 			rows[i] = Row(random.Uint64())
 		}
-		s.write(Terms{Sender: 1}, rows...)
+		s.write(Validity{Sender: 1}, rows...)
 		between := s.guard.Elapsed()
 		for _, row := range rows[:maxWriters+100] {
-			s.write(Terms{Sender: 2}, row)
+			s.write(Validity{Sender: 2}, row)
 		}
 		for i, row := range rows {
 			other := Row(random.Uint64())
@@ -122,16 +122,16 @@ func TestASlowWritersPlaceYieldsToAnotherSender(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newServer(t)
 		time.Sleep(time.Minute)
-		s.write(Terms{Sender: 1}, 0, 1)
-		slow := Terms{Sender: 2, Wanted: LongAgo, Name: Name{Until: time.Hour}}
+		s.write(Validity{Sender: 1}, 0, 1)
+		slow := Validity{Sender: 2, Wanted: LongAgo, Name: Name{Until: time.Hour}}
 		slow.Place = s.write(slow, 0, 1)
 		slow.Wanted = slow.Place
 		time.Sleep(maxFirm - time.Second)
-		if _, err := s.queue.Await(t.Context(), s.guard, &Terms{Sender: 1}, []Row{1}, time.Second); err == nil {
+		if _, err := s.queue.Await(t.Context(), s.guard, &Validity{Sender: 1}, []Row{1}, time.Second); err == nil {
 			t.Error("the place was not kept")
 		}
 		began := time.Now()
-		if s.write(Terms{Sender: 1}, 1); time.Since(began) > time.Millisecond {
+		if s.write(Validity{Sender: 1}, 1); time.Since(began) > time.Millisecond {
 			t.Errorf("the other sender waited for %v", time.Since(began))
 		}
 		if s.write(slow, 0, 1) == 0 {

@@ -2,7 +2,7 @@ package late
 
 // An attempt that is large, or follows some that ran out, may last for many seconds. Its caller must not have to wait those out if it
 // gives up while the node is silent. So such an attempt also lapses after a short time, unless its sender keeps confirming it.
-// That only ever refuses more: the attempt still runs out at its Until, and can be called off until then.
+// That only ever refuses more: the attempt still runs out at its Until, and can be cancelled until then.
 
 import (
 	"context"
@@ -12,8 +12,8 @@ import (
 	"github.com/terntables/tern/internal/rpc"
 )
 
-// Confirm is answered by any node whose Reading says so. The request with the same Name then does not lapse before Lapses.
-const Confirm = rpc.Method[Terms, Reading]("confirm-terms")
+// Confirm is answered by any node whose ClockSample says so. The request with the same Name then does not lapse before Lapses.
+const Confirm = rpc.Method[Validity, ClockSample]("confirm-terms")
 
 const (
 	// An attempt lapses shortLapse after it was sent or confirmed, unless small calls are too slow for that.
@@ -23,8 +23,8 @@ const (
 	// confirmEvery is the pause before each confirmation. Nearly all calls end before the first.
 	confirmEvery = window / 4
 	// A request that comes with less than lapseMargin left waits for a confirmation, but not long: it holds room that others need.
-	lapseMargin, confirmPatience = window / 2, window
-	confirmPoll                  = 10 * time.Millisecond
+	lapseMargin, confirmTimeout = window / 2, window
+	confirmPoll                 = 10 * time.Millisecond
 	// maxEarly bounds the confirmations that are kept for requests which have yet to come. Beyond it, those must wait for their next.
 	maxEarly, earlyLife = 1 << 12, time.Minute
 )
@@ -49,7 +49,7 @@ func (t *trips) lapse() time.Duration {
 }
 
 // KeepConfirming keeps the attempt from lapsing, if it can, until ctx ends, end is called or it is given up.
-func (a *Attempt) KeepConfirming(ctx context.Context, confirm func(context.Context, *Terms) (*Reading, error)) (end func()) {
+func (a *Attempt) KeepConfirming(ctx context.Context, confirm func(context.Context, *Validity) (*ClockSample, error)) (end func()) {
 	if a.Lapses == 0 {
 		return func() {}
 	}
@@ -62,12 +62,12 @@ func (a *Attempt) KeepConfirming(ctx context.Context, confirm func(context.Conte
 			if !wanted {
 				return
 			}
-			r, err := confirm(ctx, &Terms{Life: a.Life, Name: a.Name, Lapses: heard.elapsedBy(lapses)})
-			if err != nil || r.Life != a.Life {
+			r, err := confirm(ctx, &Validity{BootID: a.BootID, Name: a.Name, Lapses: heard.elapsedBy(lapses)})
+			if err != nil || r.BootID != a.BootID {
 				continue
 			}
-			if now := time.Now(); r.Elapsed > heard.elapsedBy(now) { // The attempt's own reading was held up on its way here.
-				heard = &Heard{Reading: *r, at: now}
+			if now := time.Now(); r.Elapsed > heard.elapsedBy(now) { // The attempt's own clock sample was held up on its way here.
+				heard = &Heard{ClockSample: *r, at: now}
 			}
 			s.mu.Lock()
 			s.trips.note(began)
@@ -97,10 +97,10 @@ func (a *Attempt) giveUp() time.Time {
 	return a.ends
 }
 
-func (g *Guard) confirm(t *Terms) {
+func (g *Guard) confirm(t *Validity) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if t.Life != g.life {
+	if t.BootID != g.bootID {
 		return
 	}
 	if r, followed := g.renewed[t.Name]; followed {
@@ -115,12 +115,12 @@ func (g *Guard) confirm(t *Terms) {
 }
 
 // Receive is Admit for a request that its sender may confirm, until end is called. One that has been long on its way waits for that.
-func (g *Guard) Receive(ctx context.Context, t *Terms) (end func(), _ error) {
-	if t == nil || t.Lapses == 0 || t.Life != g.life {
+func (g *Guard) Receive(ctx context.Context, t *Validity) (end func(), _ error) {
+	if t == nil || t.Lapses == 0 || t.BootID != g.bootID {
 		return func() {}, g.Admit(t)
 	}
 	end = g.Follow(t)
-	for limit := min(t.Name.Until, g.Elapsed()+confirmPatience); g.Elapsed() < limit && g.awaitsSender(t); {
+	for limit := min(t.Name.Until, g.Elapsed()+confirmTimeout); g.Elapsed() < limit && g.awaitsSender(t); {
 		if backoff.Sleep(ctx, confirmPoll) != nil {
 			break
 		}
@@ -132,10 +132,10 @@ func (g *Guard) Receive(ctx context.Context, t *Terms) (end func(), _ error) {
 	return end, err
 }
 
-func (g *Guard) awaitsSender(t *Terms) bool {
+func (g *Guard) awaitsSender(t *Validity) bool {
 	g.mu.Lock()
-	_, calledOff := g.calledOff[t.Name]
+	_, cancelled := g.cancelled[t.Name]
 	g.mu.Unlock()
 	r, now := g.latest(t), g.Elapsed()
-	return !calledOff && (r.lapses < now+lapseMargin || t.Stop != 0 && r.stop <= now)
+	return !cancelled && (r.lapses < now+lapseMargin || t.Stop != 0 && r.stop <= now)
 }

@@ -12,18 +12,18 @@ import (
 
 // longAttempt lasts 17 s by its size. Each of its confirmations takes delay to arrive.
 func longAttempt(t *testing.T, s *Sender, g *Guard, delay func() time.Duration) (_ *Attempt, end func()) {
-	h, err := s.Read(func() (*Reading, error) { return new(g.Read()), nil })
+	h, err := s.Read(func() (*ClockSample, error) { return new(g.Read()), nil })
 	testkit.Check(t, err)
 	a, err := s.Begin(h, 16*slowBytes, t.Context())
 	testkit.Check(t, err)
-	return a, a.KeepConfirming(t.Context(), func(_ context.Context, terms *Terms) (*Reading, error) {
+	return a, a.KeepConfirming(t.Context(), func(_ context.Context, validity *Validity) (*ClockSample, error) {
 		time.Sleep(delay())
-		g.confirm(terms)
+		g.confirm(validity)
 		return new(g.Read()), nil
 	})
 }
 
-func unheard(context.Context, *Terms) error { return errLost }
+func unheard(context.Context, *Validity) error { return errLost }
 
 // B123. Confirmations that are still on their way must revive nothing.
 func TestALongAttemptLapsesBeforeItsCallReturns(t *testing.T) {
@@ -35,17 +35,17 @@ func TestALongAttemptLapsesBeforeItsCallReturns(t *testing.T) {
 			g := newGuard()
 			a, end := longAttempt(t, new(Sender), g, func() time.Duration { return time.Duration(luck.Int64N(int64(slowest))) })
 			defer end()
-			defer g.Follow(&a.Terms)()
+			defer g.Follow(&a.Validity)()
 			time.Sleep(after)
 			if slowest == prompt {
-				testkit.Check(t, g.Check(&a.Terms, 0))
+				testkit.Check(t, g.Check(&a.Validity, 0))
 			}
 			began := time.Now()
 			if a.Outlast(t.Context(), errLost, unheard); slowest == prompt && time.Since(began) > shortLapse {
 				t.Errorf("seed %d: it was waited out for %v", seed, time.Since(began))
 			}
 			for range 100 {
-				if !Overdue(g.Check(&a.Terms, 0)) {
+				if !Overdue(g.Check(&a.Validity, 0)) {
 					t.Fatalf("seed %d: it passes after its call has returned", seed)
 				}
 				time.Sleep(50 * time.Millisecond)
@@ -75,11 +75,11 @@ func admitLate(t *testing.T, comes time.Duration, delays ...time.Duration) {
 			g := newGuard()
 			a, end := longAttempt(t, new(Sender), g, func() time.Duration { return delay })
 			time.Sleep(comes)
-			received, err := g.Receive(t.Context(), &a.Terms)
+			received, err := g.Receive(t.Context(), &a.Validity)
 			testkit.Check(t, err)
 			for range 40 {
 				time.Sleep(100 * time.Millisecond)
-				testkit.Check(t, g.Check(&a.Terms, 0))
+				testkit.Check(t, g.Check(&a.Validity, 0))
 			}
 			received()
 			end()
@@ -95,15 +95,15 @@ func TestARequestThatComesLateOverASlowLinkIsAdmitted(t *testing.T) {
 	for comes := time.Second; comes <= 12*time.Second; comes += time.Second {
 		synctest.Test(t, func(t *testing.T) {
 			g, s := newGuard(), new(Sender)
-			_, err := s.Read(func() (*Reading, error) { time.Sleep(delay); return new(g.Read()), nil })
+			_, err := s.Read(func() (*ClockSample, error) { time.Sleep(delay); return new(g.Read()), nil })
 			testkit.Check(t, err)
 			a, end := longAttempt(t, s, g, func() time.Duration { return delay })
 			time.Sleep(comes)
-			received, err := g.Receive(t.Context(), &a.Terms)
+			received, err := g.Receive(t.Context(), &a.Validity)
 			testkit.Check(t, err)
 			for range 40 {
 				time.Sleep(100 * time.Millisecond)
-				testkit.Check(t, g.Check(&a.Terms, 0))
+				testkit.Check(t, g.Check(&a.Validity, 0))
 			}
 			received()
 			end()
@@ -131,16 +131,16 @@ func TestBugARequestThatIsNeverConfirmedHoldsItsRoomForLong(t *testing.T) {
 		g := newGuard()
 		time.Sleep(time.Hour)
 		for i := range uint64(2 * maxEarly) {
-			g.confirm(&Terms{Life: g.life, Name: Name{ID: i}, Lapses: 24 * time.Hour})
+			g.confirm(&Validity{BootID: g.bootID, Name: Name{ID: i}, Lapses: 24 * time.Hour})
 		}
 		testkit.Equal(t, "confirmations that are kept", len(g.early), maxEarly)
 		began := time.Now()
-		_, err := g.Receive(t.Context(), &Terms{Life: g.life, Name: Name{Until: 24 * time.Hour}, Lapses: 1})
+		_, err := g.Receive(t.Context(), &Validity{BootID: g.bootID, Name: Name{Until: 24 * time.Hour}, Lapses: 1})
 		if !Overdue(err) || time.Since(began) > time.Second {
 			t.Errorf("after %v it got %v", time.Since(began), err)
 		}
 		time.Sleep(earlyLife)
-		g.confirm(&Terms{Life: g.life})
+		g.confirm(&Validity{BootID: g.bootID})
 		testkit.Equal(t, "confirmations that are kept later", len(g.early), 1)
 	})
 }

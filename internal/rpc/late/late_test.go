@@ -16,7 +16,7 @@ func newGuard() *Guard { return NewGuard(new(rpc.Server), func(ids.Incarnation) 
 
 func attempt(ctx context.Context, t *testing.T, s *Sender, g *Guard) *Attempt {
 	t.Helper()
-	h, err := s.Read(func() (*Reading, error) { return new(g.Read()), nil })
+	h, err := s.Read(func() (*ClockSample, error) { return new(g.Read()), nil })
 	testkit.Check(t, err)
 	a, err := s.Begin(h, 0, ctx)
 	testkit.Check(t, err)
@@ -32,18 +32,18 @@ func TestAnAttemptStaysCalledOffWhateverTheGuardsClockDoes(t *testing.T) {
 		first.End(errLost)
 		time.Sleep(time.Hour)
 		g.began = g.began.Add(time.Hour) // It has stood still.
-		testkit.Check(t, g.Check(&first.Terms, 0))
+		testkit.Check(t, g.Check(&first.Validity, 0))
 		for range 20 {
 			next := attempt(t.Context(), t, s, g)
-			testkit.Check(t, g.Admit(&next.Terms))
+			testkit.Check(t, g.Admit(&next.Validity))
 			next.End(errLost)
-			if !Overdue(g.Check(&first.Terms, 0)) {
+			if !Overdue(g.Check(&first.Validity, 0)) {
 				t.Fatalf("it passes after %v", time.Since(g.began))
 			}
 			time.Sleep(window / 4)
 		}
-		if len(g.calledOff) > 4 || len(s.abandoned) > 5 {
-			t.Errorf("the guard remembers %d attempts, and the sender %d", len(g.calledOff), len(s.abandoned))
+		if len(g.cancelled) > 4 || len(s.abandoned) > 5 {
+			t.Errorf("the guard remembers %d attempts, and the sender %d", len(g.cancelled), len(s.abandoned))
 		}
 	})
 }
@@ -52,7 +52,7 @@ func TestAnAttemptRunsOutByItsDeadlineHoweverLateTheReadingCame(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, delay := range []time.Duration{0, time.Millisecond, time.Minute} {
 			g, s := newGuard(), new(Sender)
-			_, err := s.Read(func() (*Reading, error) {
+			_, err := s.Read(func() (*ClockSample, error) {
 				time.Sleep(delay)
 				defer time.Sleep(delay)
 				return new(g.Read()), nil
@@ -61,7 +61,7 @@ func TestAnAttemptRunsOutByItsDeadlineHoweverLateTheReadingCame(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), window/2)
 			a := attempt(ctx, t, s, g)
 			<-ctx.Done()
-			if cancel(); !Overdue(g.Check(&a.Terms, 0)) {
+			if cancel(); !Overdue(g.Check(&a.Validity, 0)) {
 				t.Errorf("with a delay of %v, it passes after its deadline", delay)
 			}
 		}
@@ -72,15 +72,15 @@ func TestAGuardThatCannotCallOffRefusesTheCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, s := newGuard(), new(Sender)
 		flood := attempt(t.Context(), t, new(Sender), g)
-		for i := range maxCalledOff {
-			flood.CalledOff = append(flood.CalledOff, Name{ID: uint64(i), Until: time.Hour})
+		for i := range maxCancelled {
+			flood.Cancelled = append(flood.Cancelled, Name{ID: uint64(i), Until: time.Hour})
 		}
-		testkit.Check(t, g.Admit(&flood.Terms))
+		testkit.Check(t, g.Admit(&flood.Validity))
 		attempt(t.Context(), t, s, g).End(errLost)
-		if err := g.Admit(&attempt(t.Context(), t, s, g).Terms); !errs.Is(err, errs.Busy) {
+		if err := g.Admit(&attempt(t.Context(), t, s, g).Validity); !errs.Is(err, errs.Busy) {
 			t.Errorf("with no room to remember the first attempt, the second gets %v", err)
 		}
 		time.Sleep(window)
-		testkit.Check(t, g.Admit(&attempt(t.Context(), t, s, g).Terms))
+		testkit.Check(t, g.Admit(&attempt(t.Context(), t, s, g).Validity))
 	})
 }

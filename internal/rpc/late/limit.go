@@ -10,14 +10,14 @@ import (
 	"github.com/terntables/tern/internal/rpc"
 )
 
-// Renew is answered by any master or server. If the work of the request with that Life and Name is under way, it may go on until Stop.
-const Renew = rpc.Method[Terms, rpc.None]("renew-terms")
+// Renew is answered by any master or server. If the work of the request with that BootID and Name is under way, it may go on until Stop.
+const Renew = rpc.Method[Validity, rpc.None]("renew-terms")
 
 // renewEvery leaves most of a Limit of a second to the two round trips of a renewal.
 // The first few come sooner, since a drop from a tablet that is being written waits for one.
 const renewEvery, firstRenewal = 100 * time.Millisecond, 25 * time.Millisecond
 
-// Limit bounds a change that its receiver passes on to other nodes, as a master does a drop of rows. Terms say only
+// Limit bounds a change that its receiver passes on to other nodes, as a master does a drop of rows. Validity says only
 // until when such a change may begin. Under a Limit they also have a Stop, and the receiver's own orders run out by then.
 // The sender moves the Stop on for as long as it waits, and the receiver does the same for its orders.
 type Limit struct {
@@ -26,7 +26,7 @@ type Limit struct {
 }
 
 // Renewer sends one renewal. If that is lost, the next makes up for it.
-type Renewer func(context.Context, *Terms) error
+type Renewer func(context.Context, *Validity) error
 
 type limitKey struct{}
 
@@ -41,7 +41,7 @@ func (a *Attempt) limit(ctx context.Context) {
 	if a.Lapses != 0 { // Its receiver waits for a renewal.
 		extra = min(extra, a.lapses.Sub(a.began)-window)
 	}
-	if l, found := ctx.Value(limitKey{}).(*Limit); found && a.Life != 0 {
+	if l, found := ctx.Value(limitKey{}).(*Limit); found && a.BootID != 0 {
 		l.Ends = byDeadline(ctx, a.began.Add(l.Length+extra))
 		a.Stop = max(a.heard.elapsedBy(l.Ends), 1)
 	}
@@ -70,7 +70,7 @@ func (a *Attempt) KeepRenewing(ctx context.Context, renew Renewer) (end func()) 
 		if ends.After(l.Ends) {
 			l.Ends = ends
 		}
-		_ = renew(ctx, &Terms{Life: a.Life, Name: a.Name, Gateway: gateway, Stop: a.heard.elapsedBy(ends), Wanted: a.heard.wantedAt(now)})
+		_ = renew(ctx, &Validity{BootID: a.BootID, Name: a.Name, Gateway: gateway, Stop: a.heard.elapsedBy(ends), Wanted: a.heard.wantedAt(now)})
 	})
 }
 
@@ -86,7 +86,7 @@ func keepRenewing(ctx context.Context, renew func(context.Context)) (end func())
 	return func() { cancel(); <-ended }
 }
 
-// elapsedBy returns an Elapsed that the node's clock will have reached by a time. The reading was taken before it came.
+// elapsedBy returns an Elapsed that the node's clock will have reached by a time. The clock sample was taken before it came.
 func (h *Heard) elapsedBy(t time.Time) time.Duration {
 	left := t.Sub(h.at)
 	return h.Elapsed + left - left.Abs()/drift
@@ -98,7 +98,7 @@ const LongAgo time.Duration = 1
 func (h *Heard) wantedAt(t time.Time) time.Duration { return max(h.elapsedBy(t), LongAgo) }
 
 // Follow lets the sender of a request renew its terms, which may be nil, until end is called.
-func (g *Guard) Follow(t *Terms) (end func()) {
+func (g *Guard) Follow(t *Validity) (end func()) {
 	if t == nil {
 		return func() {}
 	}
@@ -117,8 +117,8 @@ func (g *Guard) Follow(t *Terms) (end func()) {
 }
 
 // Renew answers the call of that name.
-func (g *Guard) Renew(t *Terms) error {
-	if t.Life != g.life || t.Gateway != 0 && !g.runs(t.Gateway) {
+func (g *Guard) Renew(t *Validity) error {
+	if t.BootID != g.bootID || t.Gateway != 0 && !g.runs(t.Gateway) {
 		return errs.New(errs.Precondition, "the attempt was sent to another process, or by a server that has lost its lease")
 	}
 	g.mu.Lock()
@@ -130,14 +130,14 @@ func (g *Guard) Renew(t *Terms) error {
 }
 
 // WantedSince reports whether the caller of a request has been waiting at some Elapsed or later. Older senders do not say, and count as waiting.
-func (g *Guard) WantedSince(t *Terms, elapsed time.Duration) bool {
+func (g *Guard) WantedSince(t *Validity, elapsed time.Duration) bool {
 	if t == nil || t.Wanted == 0 {
 		return true
 	}
 	return g.latest(t).wanted >= elapsed
 }
 
-func (g *Guard) latest(t *Terms) renewal {
+func (g *Guard) latest(t *Validity) renewal {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r := g.renewed[t.Name]
@@ -146,15 +146,15 @@ func (g *Guard) latest(t *Terms) renewal {
 
 // work is a request that has a Stop, at its receiver.
 type work struct {
-	guard *Guard
-	terms *Terms
+	guard    *Guard
+	validity *Validity
 }
 
 type workKey struct{}
 
 // passedOn returns the work's latest Stop and Wanted by the clock of another node.
 func (w work) passedOn(h *Heard) renewal {
-	r := w.guard.latest(w.terms)
+	r := w.guard.latest(w.validity)
 	r.stop, r.lapses = h.elapsedBy(w.guard.began.Add(r.stop)), 0
 	if r.wanted > LongAgo {
 		r.wanted = h.wantedAt(w.guard.began.Add(r.wanted))
@@ -163,7 +163,7 @@ func (w work) passedOn(h *Heard) renewal {
 }
 
 // WithStop returns the context in which to do the work of a request that has been admitted. Call end when that is done.
-func (g *Guard) WithStop(ctx context.Context, t *Terms) (_ context.Context, end func()) {
+func (g *Guard) WithStop(ctx context.Context, t *Validity) (_ context.Context, end func()) {
 	if t == nil || t.Stop == 0 {
 		return ctx, func() {}
 	}
@@ -173,24 +173,24 @@ func (g *Guard) WithStop(ctx context.Context, t *Terms) (_ context.Context, end 
 // Stopped reports whether the Stop of the work has passed. A renewal can still move it on.
 func Stopped(ctx context.Context) bool {
 	w, found := ctx.Value(workKey{}).(work)
-	return found && w.guard.latest(w.terms).stop <= w.guard.Elapsed()
+	return found && w.guard.latest(w.validity).stop <= w.guard.Elapsed()
 }
 
 // PassOn returns terms that run out by the Stop of the work, for the node that ask calls, and renews them until end is called.
 // They are nil if there is no Stop, or that node has no guard. Its errors are ask's.
-func PassOn(ctx context.Context, ask func() (*Reading, error), renew Renewer) (_ *Terms, end func(), _ error) {
+func PassOn(ctx context.Context, ask func() (*ClockSample, error), renew Renewer) (_ *Validity, end func(), _ error) {
 	w, found := ctx.Value(workKey{}).(work)
 	if !found {
 		return nil, func() {}, nil
 	}
 	h, err := new(Sender).Read(ask)
-	if err != nil || h.Life == 0 {
+	if err != nil || h.BootID == 0 {
 		return nil, func() {}, err
 	}
 	sent := w.passedOn(h)
-	terms := &Terms{Life: h.Life, Name: Name{ID: rand.Uint64(), Until: sent.stop}, Wanted: sent.wanted}
-	return terms, keepRenewing(ctx, func(ctx context.Context) {
-		if r := w.passedOn(h); r != sent && renew(ctx, &Terms{Life: h.Life, Name: terms.Name, Stop: r.stop, Wanted: r.wanted}) == nil {
+	validity := &Validity{BootID: h.BootID, Name: Name{ID: rand.Uint64(), Until: sent.stop}, Wanted: sent.wanted}
+	return validity, keepRenewing(ctx, func(ctx context.Context) {
+		if r := w.passedOn(h); r != sent && renew(ctx, &Validity{BootID: h.BootID, Name: validity.Name, Stop: r.stop, Wanted: r.wanted}) == nil {
 			sent = r
 		}
 	}), nil

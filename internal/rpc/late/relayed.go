@@ -1,7 +1,7 @@
 package late
 
 // A write that goes through a relay has terms from its writer to its owner, and the relay only passes them on. So to this package
-// a relay is part of the network: it may hold a write for any time, or lose it. It also brings the writer its readings of the owners.
+// a relay is part of the network: it may hold a write for any time, or lose it. It also brings the writer its clock samples of the owners.
 
 import (
 	"context"
@@ -15,32 +15,33 @@ import (
 // RelayWindow is how long a relayed attempt lasts, unless its deadline comes first. Its owner never keeps it waiting for other writes.
 const RelayWindow = 500 * time.Millisecond
 
-// ShareTerms are the Terms that a relayed attempt needs.
-type ShareTerms struct {
-	Life, Arrivals uint64
-	Name           Name
-	Gateway        ids.Incarnation
-	Wanted         time.Duration
-	Sender         uint64
+// ShareValidity is the Validity that a relayed attempt needs.
+type ShareValidity struct {
+	BootID          uint64 `cbor:"Life"`
+	AssignmentEpoch uint64 `cbor:"Arrivals"`
+	Name            Name
+	Gateway         ids.Incarnation
+	Wanted          time.Duration
+	Sender          uint64
 }
 
-// Terms returns them in full.
-func (s *ShareTerms) Terms() Terms {
-	return Terms{Life: s.Life, Arrivals: s.Arrivals, Name: s.Name, Gateway: s.Gateway, Wanted: s.Wanted, Sender: s.Sender}
+// Validity returns them in full.
+func (s *ShareValidity) Validity() Validity {
+	return Validity{BootID: s.BootID, AssignmentEpoch: s.AssignmentEpoch, Name: s.Name, Gateway: s.Gateway, Wanted: s.Wanted, Sender: s.Sender}
 }
 
-// Hear notes that a reading has just come.
-func Hear(r Reading) *Heard { return &Heard{Reading: r, at: time.Now()} }
+// Hear notes that a clock sample has just come.
+func Hear(r ClockSample) *Heard { return &Heard{ClockSample: r, at: time.Now()} }
 
-// Usable reports whether attempts may still be made by the reading, which may be nil.
-func (h *Heard) Usable(now time.Time) bool { return h != nil && now.Sub(h.at) < readingLife }
+// Usable reports whether attempts may still be made by the clock sample, which may be nil.
+func (h *Heard) Usable(now time.Time) bool { return h != nil && now.Sub(h.at) < maxSampleAge }
 
-// By returns a reading that the node will have reached by a time.
-func (h *Heard) By(t time.Time) Reading {
-	return Reading{Life: h.Life, Elapsed: h.elapsedBy(t), Arrivals: h.Arrivals}
+// By returns a clock sample that the node will have reached by a time.
+func (h *Heard) By(t time.Time) ClockSample {
+	return ClockSample{BootID: h.BootID, Elapsed: h.elapsedBy(t), AssignmentEpoch: h.AssignmentEpoch}
 }
 
-// Settled reports whether the sender has nothing to call off. Only then may its next attempt be relayed, since that calls nothing off.
+// Settled reports whether the sender has nothing to cancel. Only then may its next attempt be relayed, since that cancels nothing.
 func (s *Sender) Settled() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -59,7 +60,7 @@ func (s *Sender) ID() uint64 {
 
 // Relaying is what the relayed attempts of one write have in common.
 type Relaying struct {
-	// Wanted is when the caller was last known to be waiting. A gateway sets it, to no sooner than its readings came.
+	// Wanted is when the caller was last known to be waiting. A gateway sets it, to no sooner than its clock samples came.
 	Wanted time.Time
 	// Ends is when the attempts will have run out.
 	Ends    time.Time
@@ -74,34 +75,34 @@ func BeginRelaying(ctx context.Context) (r Relaying, err error) {
 	return r, err
 }
 
-// TermsFor returns the terms of a sender's new attempt at the node that h was read from.
-func (r *Relaying) TermsFor(sender uint64, h *Heard) ShareTerms {
+// ValidityFor returns the terms of a sender's new attempt at the node that h was read from.
+func (r *Relaying) ValidityFor(sender uint64, h *Heard) ShareValidity {
 	name := Name{ID: rand.Uint64(), Until: h.elapsedBy(r.Ends)}
-	return ShareTerms{Life: h.Life, Arrivals: h.Arrivals, Name: name, Gateway: r.gateway, Wanted: h.wantedAt(r.Wanted), Sender: sender}
+	return ShareValidity{BootID: h.BootID, AssignmentEpoch: h.AssignmentEpoch, Name: name, Gateway: r.gateway, Wanted: h.wantedAt(r.Wanted), Sender: sender}
 }
 
 // Attempt returns one of the attempts, so that it can be abandoned and outlasted.
-func (r *Relaying) Attempt(s *Sender, terms *ShareTerms) *Attempt {
-	return &Attempt{Terms: terms.Terms(), sender: s, ends: r.Ends}
+func (r *Relaying) Attempt(s *Sender, validity *ShareValidity) *Attempt {
+	return &Attempt{Validity: validity.Validity(), sender: s, ends: r.Ends}
 }
 
-// CallOff returns nil once the attempt of that name can pass no Check.
-func (g *Guard) CallOff(life uint64, name Name) error {
-	if life != g.life {
+// Cancel returns nil once the attempt of that name can pass no Check.
+func (g *Guard) Cancel(bootID uint64, name Name) error {
+	if bootID != g.bootID {
 		return errs.New(errs.Precondition, "the attempt was sent to another process")
 	}
-	return g.callOff([]Name{name}, maxCalledOff/2) // Any token may ask, so half the room is kept for writers.
+	return g.cancelRequest([]Name{name}, maxCancelled/2) // Any token may ask, so half the room is kept for writers.
 }
 
 // AddShare is Queue.Await and History.Add for a relayed attempt that came at some Elapsed. It reports false where those would
 // wait or give a place. Of several senders whose attempts came together, it accepts only one for each row.
-func (h *History) AddShare(q *Queue, terms *ShareTerms, came time.Duration, rows []Row) bool {
+func (h *History) AddShare(q *Queue, validity *ShareValidity, came time.Duration, rows []Row) bool {
 	made, free := q.pass(came, rows)
-	if !free || h.writtenSince(min(max(terms.Wanted, LongAgo), came-1), terms.Sender, rows) {
+	if !free || h.writtenSince(min(max(validity.Wanted, LongAgo), came-1), validity.Sender, rows) {
 		return false
 	}
 	for len(rows) > 0 {
-		rows = h.current(came).add(rows, terms.Sender, made)
+		rows = h.current(came).add(rows, validity.Sender, made)
 	}
 	return true
 }

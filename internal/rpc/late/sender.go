@@ -23,22 +23,22 @@ const (
 	// An answer within prompt shows that the node had only stalled, and takes that back to firstExtra. See WithNeed.
 	slowSpell = 10 * time.Second
 	prompt    = window / 2
-	// A request of up to smallBytes is taken to travel as fast as a reading.
+	// A request of up to smallBytes is taken to travel as fast as a clock sample.
 	smallBytes = 64 << 10
 	// The first time they get only firstExtra more. The node may just have paused, and a cancelled call waits its attempt out.
 	// The second time makes up for that.
 	firstExtra = window * 3 / 4
-	// A reading is used for readingLife. The node's clock may meanwhile be slower than ours by one part in drift.
-	readingLife = 30 * time.Second
-	drift       = 1000
+	// A clock sample is used for maxSampleAge. The node's clock may meanwhile be slower than ours by one part in drift.
+	maxSampleAge = 30 * time.Second
+	drift        = 1000
 )
 
 // Sender is one client's side of its attempts at one address. The zero value is ready.
 type Sender struct {
-	mu      sync.Mutex
-	id      uint64
-	reading *Heard // Nil if the node must be asked.
-	// abandoned has each attempt that may still land, with the Life that it names. It leaves when the node
+	mu     sync.Mutex
+	id     uint64
+	sample *Heard // Nil if the node must be asked.
+	// abandoned has each attempt that may still land, with the BootID that it names. It leaves when the node
 	// has acknowledged a later one, or has been seen to pass its Until.
 	abandoned map[Name]uint64
 
@@ -50,21 +50,21 @@ type Sender struct {
 	trips trips
 }
 
-// Heard is a reading, and when it came.
+// Heard is a clock sample, and when it came.
 type Heard struct {
-	Reading
+	ClockSample
 	at   time.Time
 	took time.Duration
 
 	resumes bool // It is a copy, for an attempt that takes a place.
 }
 
-// Read returns a recent reading, for which it may call Ask through ask. Its errors are ask's.
-func (s *Sender) Read(ask func() (*Reading, error)) (*Heard, error) {
+// Read returns a recent clock sample, for which it may call Ask through ask. Its errors are ask's.
+func (s *Sender) Read(ask func() (*ClockSample, error)) (*Heard, error) {
 	s.mu.Lock()
-	h := s.reading
+	h := s.sample
 	s.mu.Unlock()
-	if h != nil && time.Since(h.at) < readingLife {
+	if h != nil && time.Since(h.at) < maxSampleAge {
 		return h, nil
 	}
 	h, err := s.readAnew(ask)
@@ -77,18 +77,18 @@ func (s *Sender) Read(ask func() (*Reading, error)) (*Heard, error) {
 	return h, err
 }
 
-func (s *Sender) readAnew(ask func() (*Reading, error)) (*Heard, error) {
+func (s *Sender) readAnew(ask func() (*ClockSample, error)) (*Heard, error) {
 	began := time.Now()
 	r, err := ask()
 	if err != nil {
 		return nil, err
 	}
-	h := &Heard{Reading: *r, at: time.Now(), took: time.Since(began)}
+	h := &Heard{ClockSample: *r, at: time.Now(), took: time.Since(began)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.reading = h
+	s.sample = h
 	s.trips.note(began)
-	maps.DeleteFunc(s.abandoned, func(n Name, life uint64) bool { return life == r.Life && n.Until <= r.Elapsed })
+	maps.DeleteFunc(s.abandoned, func(n Name, bootID uint64) bool { return bootID == r.BootID && n.Until <= r.Elapsed })
 	return h, nil
 }
 
@@ -119,7 +119,7 @@ func (n *need) raise(extra time.Duration) {
 
 // Attempt is one sending of a request.
 type Attempt struct {
-	Terms
+	Validity
 
 	sender      *Sender
 	heard       *Heard
@@ -132,7 +132,7 @@ type Attempt struct {
 	lapses  time.Time // Zero if it needs no confirming. By then, the receiver's clock has passed every Lapses that was sent.
 	givenUp bool
 
-	stopped atomic.Pointer[chan struct{}] // Nil until Outlast calls it off. Closed when it can no longer land.
+	stopped atomic.Pointer[chan struct{}] // Nil until Outlast cancels it. Closed when it can no longer land.
 }
 
 // Begin makes the terms of an attempt of some bytes, on behalf of the callers whose contexts are given.
@@ -175,9 +175,9 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 	if lapses := a.began.Add(s.trips.lapse()); a.ends.Sub(lapses) > unconfirmedExtra {
 		a.lapses, a.Lapses = lapses, max(h.elapsedBy(lapses), 1)
 	}
-	for name, life := range s.abandoned {
-		if a.settles = append(a.settles, name); life == h.Life {
-			a.CalledOff = append(a.CalledOff, name)
+	for name, bootID := range s.abandoned {
+		if a.settles = append(a.settles, name); bootID == h.BootID {
+			a.Cancelled = append(a.Cancelled, name)
 		}
 	}
 	s.mu.Unlock()
@@ -190,7 +190,7 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 			a.Gateway = gateway
 		}
 	}
-	a.Life, a.Arrivals, a.Name = h.Life, h.Arrivals, Name{ID: rand.Uint64(), Until: h.elapsedBy(a.ends)}
+	a.BootID, a.AssignmentEpoch, a.Name = h.BootID, h.AssignmentEpoch, Name{ID: rand.Uint64(), Until: h.elapsedBy(a.ends)}
 	a.Wanted = h.wantedAt(a.began)
 	if len(callers) == 1 {
 		a.limit(callers[0])
@@ -198,19 +198,19 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 	return a, nil
 }
 
-// Abandon has later attempts call this one off. It must be called before any caller is told that its outcome is unknown.
+// Abandon has later attempts cancel this one. It must be called before any caller is told that its outcome is unknown.
 func (a *Attempt) Abandon() {
 	s := a.sender
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.reading = nil // So a node that is silent is sent no more of them, and the next reading clears those that have run out.
-	if a.givenUp = true; a.Life == 0 {
+	s.sample = nil // So a node that is silent is sent no more of them, and the next clock sample clears those that have run out.
+	if a.givenUp = true; a.BootID == 0 {
 		return
 	}
 	if s.abandoned == nil {
 		s.abandoned = map[Name]uint64{}
 	}
-	s.abandoned[a.Name] = a.Life
+	s.abandoned[a.Name] = a.BootID
 }
 
 // End is told how the call ended, or an Overdue refusal of some part of it.
@@ -226,8 +226,8 @@ func (a *Attempt) End(err error) {
 	defer s.mu.Unlock()
 	if s.extra > firstExtra && time.Since(a.began) <= prompt && !errs.Is(err, errs.Unreachable) {
 		s.extra = firstExtra
-		if s.reading != nil && s.reading.took > prompt { // It may be behind by that much.
-			s.reading = nil
+		if s.sample != nil && s.sample.took > prompt { // It may be behind by that much.
+			s.sample = nil
 		}
 	}
 	switch {
@@ -236,8 +236,8 @@ func (a *Attempt) End(err error) {
 			delete(s.abandoned, name)
 		}
 	case Overdue(err):
-		if s.reading != nil && s.reading.at.Equal(a.heard.at) {
-			s.reading = nil
+		if s.sample != nil && s.sample.at.Equal(a.heard.at) {
+			s.sample = nil
 		}
 		if took := time.Since(a.began) + a.heard.took; took > window/2+a.extra { // Otherwise it did not lack time.
 			s.extra, s.extraEnds = max(a.extra, 2*min(took, max(window+a.extra, 3*window))), time.Now().Add(max(slowSpell, 2*took))
@@ -256,10 +256,10 @@ func (a *Attempt) End(err error) {
 func (a *Attempt) RanOut() bool { return !time.Now().Before(a.ends) }
 
 // Outlast waits until an attempt that ended with err can no longer land. The caller may then have its change
-// repeated by another process, which could not call the attempt off. If ctx ends first, Outlast tries to shorten
-// the wait by making the call CallOff through callOff. Several callers that share the attempt share that call too.
-func (a *Attempt) Outlast(ctx context.Context, err error, callOff func(context.Context, *Terms) error) {
-	if a == nil || a.Life == 0 || err == nil || errs.KindOf(err).Refused() {
+// repeated by another process, which could not cancel the attempt. If ctx ends first, Outlast tries to shorten
+// the wait by making the call Cancel through cancelRequest. Several callers that share the attempt share that call too.
+func (a *Attempt) Outlast(ctx context.Context, err error, cancelRequest func(context.Context, *Validity) error) {
+	if a == nil || a.BootID == 0 || err == nil || errs.KindOf(err).Refused() {
 		return
 	}
 	ends := a.giveUp()
@@ -274,7 +274,7 @@ func (a *Attempt) Outlast(ctx context.Context, err error, callOff func(context.C
 	defer close(stopped)
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), ends)
 	defer cancel()
-	if callOff(ctx, &Terms{Life: a.Life, Name: a.Name}) != nil {
+	if cancelRequest(ctx, &Validity{BootID: a.BootID, Name: a.Name}) != nil {
 		<-ctx.Done()
 	}
 }

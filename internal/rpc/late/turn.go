@@ -1,6 +1,6 @@
 package late
 
-// A sender that is killed can neither call its attempt off nor wait for it to run out. So a write is applied only if its
+// A sender that is killed can neither cancel its attempt nor wait for it to run out. So a write is applied only if its
 // caller was still waiting when every write that other senders have made to its rows had been made already. Otherwise it is
 // refused, and a sender that lives sends it again: the refusal names a time, and the new attempt proves that the caller waited until then.
 //
@@ -65,22 +65,22 @@ type Turn struct {
 
 // Await waits for the places that other senders have ahead of an attempt, whose terms may be nil. If it succeeds,
 // the caller must call Leave, and keep the rows as they are until then.
-func (q *Queue) Await(ctx context.Context, g *Guard, terms *Terms, rows []Row, patience time.Duration) (*Turn, error) {
+func (q *Queue) Await(ctx context.Context, g *Guard, validity *Validity, rows []Row, timeout time.Duration) (*Turn, error) {
 	t := &Turn{guard: g, queue: q, rows: rows}
-	ahead := q.join(t, terms)
+	ahead := q.join(t, validity)
 	if len(ahead) == 0 {
 		return t, nil
 	}
 	// A write of one row that would wait in vain gets a place, so that no more get ahead of it, and with that it waits for as long as it can land.
 	// One that is large or has several rows does not, since it would hold up others.
-	patient := terms != nil && terms.Patient && !rpc.Large(ctx) &&
+	patient := validity != nil && validity.Patient && !rpc.Large(ctx) &&
 		!slices.ContainsFunc(rows, func(r Row) bool { return r != rows[0] }) && q.hasRoom()
 	if patient && t.place != nil {
-		patience = max(patience, min(terms.Name.Until-t.came, maxFirm))
-	} else if patient && slices.ContainsFunc(ahead, func(p *place) bool { return p.hold > patience }) {
-		patience = 0
+		timeout = max(timeout, min(validity.Name.Until-t.came, maxFirm))
+	} else if patient && slices.ContainsFunc(ahead, func(p *place) bool { return p.hold > timeout }) {
+		timeout = 0
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, p := range ahead {
 		select {
@@ -102,18 +102,18 @@ func (q *Queue) hasRoom() bool {
 	return len(q.byTime) < maxPatient
 }
 
-func (q *Queue) join(t *Turn, terms *Terms) (ahead []*place) {
+func (q *Queue) join(t *Turn, validity *Validity) (ahead []*place) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	t.came = t.guard.Elapsed()
 	t.made = max(t.came, q.last)
-	if terms != nil {
-		t.sender, t.wanted = terms.Sender, terms.Wanted
-		t.hold = min(minHold+2*max(t.came-t.wanted, 0), max(terms.Name.Until-t.wanted, minHold), maxHold)
-		if terms.Place > 0 && terms.Place <= q.last {
-			t.made = terms.Place
+	if validity != nil {
+		t.sender, t.wanted = validity.Sender, validity.Wanted
+		t.hold = min(minHold+2*max(t.came-t.wanted, 0), max(validity.Name.Until-t.wanted, minHold), maxHold)
+		if validity.Place > 0 && validity.Place <= q.last {
+			t.made = validity.Place
 		}
-		if p := q.byTime[terms.Place]; p != nil && p.sender == t.sender && p.lapse != nil && p.lapse.Stop() {
+		if p := q.byTime[validity.Place]; p != nil && p.sender == t.sender && p.lapse != nil && p.lapse.Stop() {
 			t.place, p.lapse = p, nil
 		}
 	}
@@ -211,15 +211,15 @@ func PlaceOf(err error) time.Duration {
 	return errs.From(err).Place
 }
 
-// At returns when the reading came.
+// At returns when the clock sample came.
 func (h *Heard) At() time.Time { return h.at }
 
-// OnBehalf makes the attempt that of another sender, which was last known to be waiting at a time. That must not be before its reading came.
+// OnBehalf makes the attempt that of another sender, which was last known to be waiting at a time. That must not be before its clock sample came.
 func (a *Attempt) OnBehalf(sender uint64, wanted time.Time) {
 	a.Sender, a.Wanted = sender, a.heard.wantedAt(wanted)
 }
 
-// Resuming returns the reading with which to Begin an attempt that will Resume another.
+// Resuming returns the clock sample with which to Begin an attempt that will Resume another.
 func (h *Heard) Resuming() *Heard {
 	same := *h
 	same.resumes = true
@@ -228,7 +228,7 @@ func (h *Heard) Resuming() *Heard {
 
 // Resume makes the attempt take the place that an earlier one of the same request was given. It reports false if that was by another process.
 func (a *Attempt) Resume(earlier *Attempt, place time.Duration) bool {
-	if a.Life != earlier.Life {
+	if a.BootID != earlier.BootID {
 		return false
 	}
 	a.Place, a.Wanted = place, max(a.Wanted, place)

@@ -23,7 +23,7 @@ type Admit func(ctx context.Context, state *tls.ConnectionState, token string) (
 // caller who stalls in it like any other.
 func Listen(l net.Listener, config *tls.Config, admit Admit) net.Listener {
 	handshakes := new(budget.Handshakes)
-	return listener{handshakes.Ration(l), tuned(config), handshakes, admit}
+	return listener{handshakes.Limit(l), tuned(config), handshakes, admit}
 }
 
 type listener struct {

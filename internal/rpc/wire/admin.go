@@ -22,7 +22,7 @@ const (
 	ListTables   = rpc.Method[rpc.None, []schema.Table]("list-tables")
 	DropTicket   = rpc.Method[TableName, ids.Ticket]("drop-ticket")
 	DropRows     = rpc.Method[DropRowsRequest, DropRowsReply]("drop-rows")
-	CallOffDrops = rpc.Method[DropRowsRequest, rpc.None]("call-off-drops") // Those up to Ticket, in Range.
+	CancelDrops  = rpc.Method[DropRowsRequest, rpc.None]("call-off-drops") // Those up to Ticket, in Range.
 	Flush        = rpc.Method[TableName, rpc.None]("flush")
 	Compact      = rpc.Method[TableName, rpc.None]("compact")
 	Split        = rpc.Method[TabletRequest, rpc.None]("split")

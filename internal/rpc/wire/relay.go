@@ -15,15 +15,15 @@ const (
 	RelayGroups = rpc.Method[rpc.None, [][]string]("relay-groups")
 	// RelayReadings returns the members of the server's own group, in that order.
 	RelayReadings = rpc.Method[rpc.None, []Member]("relay-readings")
-	// RelayWrite passes each share on to its owner, once. It answers within RelayPatience. If it is refused, no share was passed on.
+	// RelayWrite passes each share on to its owner, once. It answers within RelayTimeout. If it is refused, no share was passed on.
 	RelayWrite = rpc.Method[SharedWrite, ShareOutcomes]("relay-write")
-	// AskOutcome asks the owner of a share what became of it. The owner first calls it off, so a share that is refused stays so.
+	// AskOutcome asks the owner of a share what became of it. The owner first cancels it, so a share that is refused stays so.
 	AskOutcome = rpc.Method[OutcomeRequest, ShareOutcome]("relay-outcome")
 )
 
 const (
-	// RelayPatience is how long a relay waits for the owners. It is several times what a storage node's hiccup costs them.
-	RelayPatience = 300 * time.Millisecond
+	// RelayTimeout is how long a relay waits for the owners. It is several times what a storage node's hiccup costs them.
+	RelayTimeout = 300 * time.Millisecond
 	// MaxSharedBytes bounds the cells of a SharedWrite.
 	MaxSharedBytes = 1 << 20
 	// MaxShares bounds its shares.
@@ -37,7 +37,7 @@ func Relayable(c *cell.Cell) bool { return c.Kind == cell.Put && !c.NeedsStamp()
 type Member struct {
 	_       struct{} `cbor:",toarray"`
 	Addr    string
-	Reading late.Reading
+	Reading late.ClockSample
 }
 
 // SharedWrite is a WriteRequest whose entries are divided into shares. Those of a writer are for many owners, and those of a relay from many writers.
@@ -48,9 +48,9 @@ type SharedWrite struct {
 	Shares  Shares    `cbor:"4,keyasint"`
 }
 
-// Share is some adjacent entries of one writer for one owner, which the Life of its terms names. They are all applied, or none.
+// Share is some adjacent entries of one writer for one owner, which the BootID of its terms names. They are all applied, or none.
 type Share struct {
-	late.ShareTerms
+	late.ShareValidity
 	Entries int
 }
 
@@ -62,7 +62,7 @@ func (shares Shares) MarshalBinary() ([]byte, error) {
 	b := make([]byte, 0, 48*len(shares))
 	for i := range shares {
 		s := &shares[i]
-		b = appendNumbers(b, s.Sender, s.Life, s.Arrivals, s.Name.ID, uint64(s.Name.Until-s.Wanted), uint64(s.Gateway), uint64(s.Wanted), uint64(s.Entries))
+		b = appendNumbers(b, s.Sender, s.BootID, s.AssignmentEpoch, s.Name.ID, uint64(s.Name.Until-s.Wanted), uint64(s.Gateway), uint64(s.Wanted), uint64(s.Entries))
 	}
 	return b, nil
 }
@@ -73,7 +73,7 @@ func (shares *Shares) UnmarshalBinary(b []byte) error {
 	r := unpacker{rest: b}
 	for len(r.rest) > 0 && len(*shares) < MaxShares {
 		var s Share
-		s.Sender, s.Life, s.Arrivals, s.Name.ID, s.Name.Until = r.number(), r.number(), r.number(), r.number(), time.Duration(r.number())
+		s.Sender, s.BootID, s.AssignmentEpoch, s.Name.ID, s.Name.Until = r.number(), r.number(), r.number(), r.number(), time.Duration(r.number())
 		s.Gateway, s.Wanted, s.Entries = ids.Incarnation(r.number()), time.Duration(r.number()), int(r.number())
 		if s.Name.Until += s.Wanted; s.Entries < 1 || s.Entries > cell.MaxMutations {
 			return errBadPacking
@@ -85,9 +85,9 @@ func (shares *Shares) UnmarshalBinary(b []byte) error {
 
 // OutcomeRequest names a share.
 type OutcomeRequest struct {
-	Table ids.Table
-	Life  uint64
-	Share late.Name
+	Table  ids.Table
+	BootID uint64 `cbor:"Life"`
+	Share  late.Name
 }
 
 // ShareOutcome is what became of a share. The zero ShareOutcome is unknown.

@@ -59,7 +59,7 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Known, Table: access.All}
 	case string(rpc.Label), string(rpc.Trace): // A label is a secret, and so its own authority.
 		return Need{Right: access.Known, Table: access.All}
-	case string(rpc.InTimeline), string(late.Ask), string(late.CallOff), string(late.Renew), string(late.Confirm), string(rpc.Tunnel):
+	case string(rpc.InTimeline), string(late.Ask), string(late.Cancel), string(late.Renew), string(late.Confirm), string(rpc.Tunnel):
 		return Need{Right: access.Known, Table: access.All}
 	case string(GetStatus):
 		return Need{Right: access.Monitor, Table: access.All}
@@ -67,7 +67,7 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Admin, Table: request.(*CreateTableRequest).Name}
 	case string(AlterTable):
 		return Need{Right: access.Admin, Table: request.(*AlterTableRequest).Name}
-	case string(DropRows), string(CallOffDrops):
+	case string(DropRows), string(CancelDrops):
 		return Need{Right: access.Admin, Table: request.(*DropRowsRequest).Name}
 	case string(DropTable), string(DropTicket), string(Flush), string(Compact):
 		return Need{Right: access.Admin, Table: request.(*TableName).Name}

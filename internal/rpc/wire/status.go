@@ -93,7 +93,7 @@ type Load struct {
 	Throttled   int   `json:"throttled_tablets"` // Whose writers are being slowed.
 	Flushing    bool  `json:"flushing"`
 	// UnflushedBytes is the size of the cells in the memtables before compression, with 32
-	// bytes more for each. BufferBytes is the memory that they take.
+	// bytes more for each. MemtableBytes is the memory that they take.
 	UnflushedBytes int64 `json:"unflushed_bytes"`
 	// ReadCells counts the cells that reads have seen since the server joined, and
 	// ReadMemtableCells those that they took from memtables.

@@ -70,15 +70,15 @@ func TestCrashLosesWhatWasNotSynced(t *testing.T) {
 func TestShredderFreesAllThatItIsGiven(t *testing.T) {
 	const size = 2*freeStepBytes + 1
 	path := filepath.Join(t.TempDir(), "file")
-	give := func(s *shredder) (witness *os.File) {
+	give := func(s *pacedDeleter) (witness *os.File) {
 		held := must(os.Create(path))
 		witness = must(os.Open(path))
 		check(t, held.Truncate(size), os.Remove(path))
-		s.add(doomed{held, size})
+		s.add(unlinkedFile{held, size})
 		return witness
 	}
 
-	var busy shredder // With no room in its queue.
+	var busy pacedDeleter // With no room in its queue.
 	busy.freeBytes = func() (int64, error) { return 0, nil }
 	witness := give(&busy)
 	if left := must(witness.Stat()).Size(); left != 0 || busy.waiting.Load() != 0 {
@@ -86,7 +86,7 @@ func TestShredderFreesAllThatItIsGiven(t *testing.T) {
 	}
 	check(t, witness.Close())
 
-	var s shredder
+	var s pacedDeleter
 	stop := s.start(func() (int64, error) { return 1 << 40, nil })
 	witness = give(&s)
 	for must(witness.Stat()).Size() > 0 {
@@ -108,7 +108,7 @@ func TestRemoveSparesAnotherLink(t *testing.T) {
 	file := must(f.Edit("one"))
 	must(file.WriteAt([]byte{1}, size-1))
 	check(t, file.Close(), os.Link(filepath.Join(path, "one"), filepath.Join(path, "two")), f.Remove("one"))
-	for f.(*folder).shredder.waiting.Load() > 0 {
+	for f.(*folder).deleter.waiting.Load() > 0 {
 		time.Sleep(time.Millisecond)
 	}
 	if entries := must(f.List()); !slices.Equal(entries, []Entry{{"two", size}}) {

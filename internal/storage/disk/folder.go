@@ -23,8 +23,8 @@ type folder struct {
 
 	countsLinks bool // Some file systems say that a directory has none.
 
-	shredder     shredder
-	stopShredder func()
+	deleter     pacedDeleter
+	stopDeleter func()
 }
 
 // Open locks a folder, which it creates if need be.
@@ -41,7 +41,7 @@ func Open(path string) (FS, error) {
 		return nil, fmt.Errorf("cannot lock %s (%w): stop the process that is using it, or choose another folder", path, err)
 	}
 	f := &folder{path: path, dir: dir, countsLinks: linked(dir)}
-	f.stopShredder = f.shredder.start(f.FreeBytes)
+	f.stopDeleter = f.deleter.start(f.FreeBytes)
 	return f, nil
 }
 
@@ -95,11 +95,11 @@ func (f *folder) Rename(from, to string) error {
 func (f *folder) SyncNames() error { return f.dir.Sync() }
 
 func (f *folder) Close() error {
-	f.stopShredder()
+	f.stopDeleter()
 	return f.dir.Close()
 }
 
-// Remove leaves a large file's space to the shredder.
+// Remove leaves a large file's space to the rate-limited deleter.
 func (f *folder) Remove(name string) error {
 	held, _ := f.openAt(name, unix.O_WRONLY)
 	err := f.at("remove", name, func(dir int) error { return unix.Unlinkat(dir, name, 0) })
@@ -108,7 +108,7 @@ func (f *folder) Remove(name string) error {
 	}
 	var stat unix.Stat_t
 	if unix.Fstat(int(held.Fd()), &stat) == nil && stat.Nlink == 0 && stat.Size > freeStepBytes { // With a link, it has another name.
-		f.shredder.add(doomed{held, stat.Size})
+		f.deleter.add(unlinkedFile{held, stat.Size})
 	} else {
 		_ = held.Close()
 	}

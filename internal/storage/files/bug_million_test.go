@@ -11,7 +11,7 @@ import (
 	"github.com/terntables/tern/internal/storage/storefmt"
 )
 
-// B108. The keeper repairs, collects and checks only what it can list.
+// B108. The replication manager repairs, collects and checks only what it can list.
 func TestBugAVolumeOfAMillionFilesCannotBeListed(t *testing.T) {
 	testkit.Slow(t)
 	const count = 1<<20 + 1
@@ -27,7 +27,7 @@ func TestBugAVolumeOfAMillionFilesCannotBeListed(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	for {
-		listed, _, err := f.keeper.List(ctx, replication.Everything())
+		listed, _, err := f.replicationMgr.List(ctx, replication.Everything())
 		if len(listed) == count {
 			return
 		}

@@ -44,7 +44,7 @@ type Client struct {
 
 	bucketURL    *registry.Mirror[string]
 	openBucket   func() (*Bucket, error) // Once bucketURL has one.
-	waitingCalls atomic.Int32            // See Rationed.
+	waitingCalls atomic.Int32            // See WithBucketLimit.
 }
 
 // NewClient returns a client that works until ctx ends.

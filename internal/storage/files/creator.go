@@ -49,10 +49,10 @@ func (c *Creator) name(volume ids.Volume) ids.File {
 }
 
 // Create begins a sorted file: in the cluster's bucket if it has one, unless the file
-// is vital. The end of ctx fails the Writer, unless Finish has returned.
+// has storerpc.SystemPriority. The end of ctx fails the Writer, unless Finish has returned.
 func (c *Creator) Create(ctx context.Context, priority storerpc.Priority) (*Writer, error) {
 	bucket, err := c.client.Bucket()
-	if priority == storerpc.Vital || bucket == nil && err == nil {
+	if priority == storerpc.SystemPriority || bucket == nil && err == nil {
 		return c.CreateOnNodes(ctx, priority)
 	}
 	if err := c.Refusal(); err != nil {
@@ -66,7 +66,7 @@ func (c *Creator) Create(ctx context.Context, priority storerpc.Priority) (*Writ
 // HasBucket reports whether the cluster is known to have a bucket. It then has one for good.
 func (c *Creator) HasBucket() bool { return c.client.BucketURL() != "" }
 
-// Refusal returns why Create is bound to fail for a file that is not vital, or nil.
+// Refusal returns why Create is bound to fail for a file that lacks storerpc.SystemPriority, or nil.
 func (c *Creator) Refusal() error {
 	bucket, err := c.client.Bucket()
 	if bucket == nil {

@@ -32,12 +32,12 @@ import (
 type fixture struct {
 	*testing.T
 	*storetest.Cluster
-	ctx     context.Context
-	etcd    kv.Store
-	keeper  *replication.Keeper
-	client  *files.Client
-	writer  ids.Incarnation
-	creator *files.Creator
+	ctx            context.Context
+	etcd           kv.Store
+	replicationMgr *replication.Manager
+	client         *files.Client
+	writer         ids.Incarnation
+	creator        *files.Creator
 }
 
 func start(t *testing.T, stores int) *fixture {
@@ -46,7 +46,7 @@ func start(t *testing.T, stores int) *fixture {
 	t.Cleanup(cancel)
 	etcd := memkv.New()
 	c := storetest.Start(t, registry.New(etcd), rpc.TCP{}, stores)
-	f := &fixture{T: t, Cluster: c, ctx: ctx, etcd: etcd, keeper: c.Keep(), client: c.Client(), writer: c.Join()}
+	f := &fixture{T: t, Cluster: c, ctx: ctx, etcd: etcd, replicationMgr: c.Keep(), client: c.Client(), writer: c.Join()}
 	f.creator = f.client.NewCreator(f.writer)
 	return f
 }
@@ -96,7 +96,7 @@ func (f *fixture) read(name ids.File, want []byte) error {
 func (f *fixture) awaitHealed(name ids.File) {
 	f.Helper()
 	f.must(backoff.Until(f.ctx, func() error {
-		problems, err := f.keeper.Audit(f.ctx, replication.Everything(), []ids.File{name})
+		problems, err := f.replicationMgr.Audit(f.ctx, replication.Everything(), []ids.File{name})
 		if len(problems) > 0 {
 			return errors.New(problems[0].String())
 		}
@@ -239,7 +239,7 @@ func TestRotDoesNotSpread(t *testing.T) {
 	if err := f.read(name, data); !errs.Is(err, errs.Corrupt) {
 		t.Fatalf("got %v, want corruption", err)
 	}
-	if problems, err := f.keeper.Audit(f.ctx, replication.Everything(), []ids.File{name}); len(problems) != 3 || problems[0].Sound != 0 {
+	if problems, err := f.replicationMgr.Audit(f.ctx, replication.Everything(), []ids.File{name}); len(problems) != 3 || problems[0].Sound != 0 {
 		t.Fatalf("got %v, %v", problems, err)
 	}
 	damage(f.Nodes[2], flip)
@@ -278,13 +278,13 @@ func TestCollection(t *testing.T) {
 		t.Fatalf("%v are still open", open)
 	}
 	f.must(backoff.Until(f.ctx, func() error {
-		f.must(f.keeper.Delete(f.ctx, []ids.File{doomed}))
-		listed, _, err := f.keeper.List(f.ctx, replication.Everything())
+		f.must(f.replicationMgr.Delete(f.ctx, []ids.File{doomed}))
+		listed, _, err := f.replicationMgr.List(f.ctx, replication.Everything())
 		copies := 0
 		var status wire.Status
-		f.keeper.Status(f.ctx, &status)
+		f.replicationMgr.Status(f.ctx, &status)
 		for _, s := range status.Stores {
-			held, _ := f.keeper.Held(f.ctx, s.Name) // One that does not answer has none.
+			held, _ := f.replicationMgr.Held(f.ctx, s.Name) // One that does not answer has none.
 			copies += held.Files
 		}
 		if !slices.Equal(listed, []ids.File{kept}) || copies != 3 {

@@ -102,15 +102,15 @@ func (r *hedgedRead) Abandon() {
 
 // Finish is the rest of Client.ReadAt. It notices the end of the context only once the first copy is late.
 func (r *hedgedRead) Finish(p []byte, verify func([]byte) error) error {
-	patience := r.client.hedge.After(r.bytes)
+	timeout := r.client.hedge.After(r.bytes)
 	q := r.first
 	if q == nil {
-		return r.race(nil, patience, p, verify)
+		return r.race(nil, timeout, p, verify)
 	}
-	data, late, err := q.call.RecvBy(time.Now().Add(max(patience-time.Since(q.began), leastWait)))
+	data, late, err := q.call.RecvBy(time.Now().Add(max(timeout-time.Since(q.began), leastWait)))
 	if late {
 		q.node.shun()
-		return r.race(q, patience, p, verify)
+		return r.race(q, timeout, p, verify)
 	}
 	if err == io.EOF { // The answer is empty.
 		err = nil
@@ -121,12 +121,12 @@ func (r *hedgedRead) Finish(p []byte, verify func([]byte) error) error {
 	if done {
 		return nil
 	}
-	return r.race(nil, patience, p, verify)
+	return r.race(nil, timeout, p, verify)
 }
 
 // race asks one more copy now, and another whenever one fails or is late. If
 // late is not nil, it is the request to the first copy, which may yet win.
-func (r *hedgedRead) race(late *request, patience time.Duration, p []byte, verify func([]byte) error) error {
+func (r *hedgedRead) race(late *request, timeout time.Duration, p []byte, verify func([]byte) error) error {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	answers := make(chan answer)
@@ -135,13 +135,13 @@ func (r *hedgedRead) race(late *request, patience time.Duration, p []byte, verif
 		go r.ask(ctx, late, answers)
 		asked++
 	}
-	hedge := time.NewTimer(patience)
+	hedge := time.NewTimer(timeout)
 	defer hedge.Stop()
 	askNext := func() {
 		if asked < len(r.order) && ctx.Err() == nil {
 			go r.ask(ctx, r.newRequest(r.order[asked]), answers)
 			asked++
-			hedge.Reset(patience)
+			hedge.Reset(timeout)
 		}
 	}
 

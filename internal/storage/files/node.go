@@ -39,10 +39,10 @@ type Node struct {
 	standing atomic.Pointer[standing]
 	suspect  atomic.Bool // While it is set, a goroutine is probing the node.
 	shunned  atomic.Pointer[time.Time]
-	picked   atomic.Int64 // Client.picks when it was last picked.
-	silence  spell        // In which it has not answered this client, though others have.
-	cutOff   spell        // In which other storage nodes could not reach it.
-	backlog  atomic.Int64 // Bytes of sorted files that wait to be sent to it.
+	picked   atomic.Int64  // Client.picks when it was last picked.
+	silence  failureStreak // In which it has not answered this client, though others have.
+	cutOff   failureStreak // In which other storage nodes could not reach it.
+	backlog  atomic.Int64  // Bytes of sorted files that wait to be sent to it.
 }
 
 // standing is what the registry says of a node.
@@ -113,19 +113,19 @@ func (n *Node) Away() time.Duration {
 	return 0
 }
 
-// spellGap is the longest time between two observations of one spell. A keeper's rounds are at most a minute apart.
+// spellGap is the longest time between two observations of one streak. A replication manager's rounds are at most a minute apart.
 const spellGap = 2 * time.Minute
 
 // silenceGrace outlasts a lease, so that a node which is silent is given up no sooner than one which is off.
 const silenceGrace = 7 * time.Second
 
-// spell is a series of failures with no success between them.
-type spell struct {
+// failureStreak is a series of failures with no success between them.
+type failureStreak struct {
 	mu          sync.Mutex
 	first, last time.Time // Zero after a success.
 }
 
-func (s *spell) note(failed bool) {
+func (s *failureStreak) note(failed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch now := time.Now(); {
@@ -138,7 +138,7 @@ func (s *spell) note(failed bool) {
 	}
 }
 
-func (s *spell) length() time.Duration {
+func (s *failureStreak) length() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.last.Sub(s.first)

@@ -35,7 +35,7 @@ func TestReadsSeeThatACopyIsReplacedOrDeleted(t *testing.T) {
 	if same, err := sound(); !same {
 		t.Errorf("the mended copy is not sound: %v", err)
 	}
-	f.StopKeeper()
+	f.StopReplicationMgr()
 	_, err = storerpc.Delete.Call(f.ctx, f.Pool, node.Addr, &storerpc.DeleteRequest{To: node.To, Names: []storefmt.Name{name}})
 	f.must(err)
 	if _, err := sound(); !errs.Is(err, errs.NotFound) {

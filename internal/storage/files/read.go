@@ -18,14 +18,14 @@ const mendTimeout = 10 * time.Minute
 // ReadAt fills p from a sorted file, with bytes that verify accepts. It calls
 // verify, in the caller's goroutine, on p once for each copy that it tries. The
 // error is errs.Corrupt if every copy is damaged or missing, and otherwise
-// errs.Unreachable, or that of Rationed.
+// errs.Unreachable, or that of WithBucketLimit.
 func (c *Client) ReadAt(ctx context.Context, f ids.File, off int64, p []byte, verify func([]byte) error) error {
 	if f.Volume.InBucket() {
 		bucket, err := c.knownBucket()
 		if err != nil {
 			return err
 		}
-		return c.withinRation(ctx, func() error { return bucket.objects.ReadAt(ctx, objectName(f), off, p, verify) })
+		return c.withinBucketLimit(ctx, func() error { return bucket.objects.ReadAt(ctx, objectName(f), off, p, verify) })
 	}
 	volume, err := c.Volume(ctx, f.Volume)
 	if err != nil {
@@ -103,7 +103,7 @@ func (c *Client) SegmentReaders(ctx context.Context, seg registry.Segment) ([]io
 
 // ReadersOn is SegmentReaders for some of the segment's Keepers.
 func (c *Client) ReadersOn(ctx context.Context, nodes []*Node, seg registry.Segment) []io.ReaderAt {
-	name := storefmt.Segment(seg.File, seg.Lane)
+	name := storefmt.Segment(seg.File, seg.Group)
 	readers := []io.ReaderAt{storerpc.ReaderFunc(func(p []byte, off int64) (int, error) {
 		if c.startRead(ctx, nodes, name, off, len(p)).Finish(p, func([]byte) error { return nil }) != nil {
 			return 0, io.EOF // The other readers will find what there is, or say why not.

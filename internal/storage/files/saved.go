@@ -18,8 +18,8 @@ import (
 // The copies guard against the loss of all masters' disks. Their own nodes' troubles must not stop the cluster, so the waits end.
 // A change is then acknowledged all the same, but nothing is deleted.
 const (
-	// savePatience is how long a change waits for a second copy. That is many times what a save takes, unless the cluster has hundreds of nodes.
-	savePatience = 500 * time.Millisecond
+	// saveTimeout is how long a change waits for a second copy. That is many times what a save takes, unless the cluster has hundreds of nodes.
+	saveTimeout = 500 * time.Millisecond
 	// saveLimit ends every wait. It is more than a node ever rests between two saves.
 	saveLimit = 12 * time.Second
 )
@@ -61,7 +61,7 @@ func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bo
 	}
 	var impatient <-chan time.Time
 	if now {
-		impatient = time.After(savePatience)
+		impatient = time.After(saveTimeout)
 	}
 	saved, failure := 0, errSaverAway
 	for wanted := registry.Quorum; asked > 0 && saved < wanted; {

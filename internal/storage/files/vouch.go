@@ -83,7 +83,7 @@ func (c *Client) askForTimeline(ctx context.Context) error {
 }
 
 func (c *Client) vouchForTimeline(ctx context.Context, n *Node) error {
-	_, err := storerpc.Vouch.Call(ctx, c.pool, n.Addr, &storerpc.VouchRequest{To: n.To, Timeline: c.pool.Timeline()})
+	_, err := storerpc.ConfirmTimeline.Call(ctx, c.pool, n.Addr, &storerpc.ConfirmTimelineRequest{To: n.To, Timeline: c.pool.Timeline()})
 	return err
 }
 
@@ -122,7 +122,7 @@ func (c *Client) CheckSuccessor(ctx context.Context, next uint64) error {
 		return errs.New(errs.NotServing, "no storage node can say that this node's timeline has ended")
 	}
 	err := c.askVouchers(ctx, vouchTimeout, func(ctx context.Context, n *Node) error {
-		_, err := storerpc.Vouch.Call(ctx, c.pool, n.Addr, &storerpc.VouchRequest{To: n.To, Timeline: next})
+		_, err := storerpc.ConfirmTimeline.Call(ctx, c.pool, n.Addr, &storerpc.ConfirmTimelineRequest{To: n.To, Timeline: next})
 		return err
 	})
 	if err == nil {

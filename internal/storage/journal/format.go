@@ -41,14 +41,14 @@ func (id ID) checksum(data []byte) uint32 {
 }
 
 func appendPlace(to []byte, segment storefmt.Name, offset int64) []byte {
-	to = le.AppendUint32(append(to, version, byte(segment.Lane), 0, 0), uint32(segment.File.Volume))
+	to = le.AppendUint32(append(to, version, byte(segment.Group), 0, 0), uint32(segment.File.Volume))
 	to = le.AppendUint64(le.AppendUint64(to, uint64(segment.File.Writer)), segment.File.Seq)
 	return le.AppendUint64(to, uint64(offset))
 }
 
 func decodePlace(place []byte) (segment storefmt.Name, offset int64) {
 	file := ids.File{Volume: ids.Volume(le.Uint32(place[4:])), Writer: ids.Incarnation(le.Uint64(place[8:])), Seq: le.Uint64(place[16:])}
-	return storefmt.Segment(file, ids.Lane(place[1])), int64(le.Uint64(place[24:]))
+	return storefmt.Segment(file, ids.TabletGroup(place[1])), int64(le.Uint64(place[24:]))
 }
 
 // AppendRecord encodes a record for this journal.

@@ -41,35 +41,35 @@ func (p Problem) String() string {
 // span read through. It returns the problems, fewest sound copies first, and hastens
 // their repair. A copy that is still being written is no problem. A sorted file that
 // is collected meanwhile will seem to be one.
-func (k *Keeper) Audit(ctx context.Context, span Span, needed []ids.File) (problems []Problem, _ error) {
-	defer k.roundDue.Raise()
-	open, err := k.openSegments(ctx, span) // First, so that one which closes now is not missed.
+func (rm *Manager) Audit(ctx context.Context, span Span, needed []ids.File) (problems []Problem, _ error) {
+	defer rm.roundDue.Raise()
+	open, err := rm.openSegments(ctx, span) // First, so that one which closes now is not missed.
 	if err != nil {
 		return nil, err
 	}
-	segments, err := k.closedSegments(ctx)
+	segments, err := rm.closedSegments(ctx)
 	if err != nil {
 		return nil, err
 	}
 	sorted := map[ids.Volume][]ids.File{}
 	for _, f := range needed {
-		if _, err := k.files.Volume(ctx, f.Volume); err != nil {
+		if _, err := rm.files.Volume(ctx, f.Volume); err != nil {
 			return nil, err
 		}
 		sorted[f.Volume] = append(sorted[f.Volume], f)
 	}
-	s := k.takeStock(ctx)
+	s := rm.collectUsage(ctx)
 	var mu sync.Mutex
 	note := func(found []Problem) {
 		mu.Lock()
 		defer mu.Unlock()
 		problems = worst(append(problems, found...))
 	}
-	parallel.Each(maxCalls, open, func(_ int, seg registry.Segment) { note(k.checkOpen(ctx, s, seg)) })
+	parallel.Each(maxCalls, open, func(_ int, seg registry.Segment) { note(rm.checkOpen(ctx, s, seg)) })
 	parallel.Each(maxCalls, span.of(s.view), func(_ int, v files.Volume) {
 		var found []Problem
-		for _, subject := range k.compile(ctx, s, v).subjects(sorted[v.ID], segments[v.ID]) {
-			k.verify(ctx, subject)
+		for _, subject := range rm.compile(ctx, s, v).subjects(sorted[v.ID], segments[v.ID]) {
+			rm.verify(ctx, subject)
 			found = append(found, subject.problems()...)
 		}
 		note(found)
@@ -77,7 +77,7 @@ func (k *Keeper) Audit(ctx context.Context, span Span, needed []ids.File) (probl
 	if len(problems) == 0 || len(problems) == MaxProblems {
 		return problems, ctx.Err()
 	}
-	all, err := k.term.AllSegments(ctx)
+	all, err := rm.term.AllSegments(ctx)
 	wanted := map[ids.File]bool{}
 	for _, seg := range all {
 		wanted[seg.File] = !seg.Closed || seg.Bytes > 0

@@ -24,15 +24,15 @@ var ErrLeftOver = errors.New("some copies are left over")
 
 // List returns, in order, the sorted files in a span of which a node within reach
 // has a copy, and their sizes. Those in the bucket come in any order.
-func (k *Keeper) List(ctx context.Context, span Span) (listed []ids.File, sizes map[ids.File]int64, _ error) {
-	if bucket, _ := k.files.Bucket(); span.InBucket() {
+func (rm *Manager) List(ctx context.Context, span Span) (listed []ids.File, sizes map[ids.File]int64, _ error) {
+	if bucket, _ := rm.files.Bucket(); span.InBucket() {
 		sizes, err := bucket.List(ctx, span.First, span.Last)
 		return slices.Collect(maps.Keys(sizes)), sizes, err
 	}
-	s := k.takeStock(ctx)
+	s := rm.collectUsage(ctx)
 	volumes := span.of(s.view)
 	found := make([]map[ids.File]int64, len(volumes))
-	parallel.Each(maxCalls, volumes, func(i int, v files.Volume) { found[i] = k.compile(ctx, s, v).sorted() })
+	parallel.Each(maxCalls, volumes, func(i int, v files.Volume) { found[i] = rm.compile(ctx, s, v).sorted() })
 	sizes = map[ids.File]int64{}
 	for _, inVolume := range found {
 		maps.Copy(sizes, inVolume)
@@ -45,14 +45,14 @@ func (k *Keeper) List(ctx context.Context, span Span) (listed []ids.File, sizes 
 
 // Delete removes sorted files from the nodes that answer. A copy that it misses turns
 // up in a later List. The files must be of one span.
-func (k *Keeper) Delete(ctx context.Context, doomed []ids.File) error {
-	if bucket, _ := k.files.Bucket(); len(doomed) > 0 && doomed[0].Volume.InBucket() {
-		if err := k.files.BeforeDelete(ctx); err != nil {
+func (rm *Manager) Delete(ctx context.Context, doomed []ids.File) error {
+	if bucket, _ := rm.files.Bucket(); len(doomed) > 0 && doomed[0].Volume.InBucket() {
+		if err := rm.files.BeforeDelete(ctx); err != nil {
 			return err
 		}
 		return bucket.Delete(ctx, doomed)
 	}
-	s, view := k.latest.Load(), k.files.View()
+	s, view := rm.latest.Load(), rm.files.View()
 	set, names := map[ids.File]bool{}, map[*files.Node][]storefmt.Name{}
 	for _, f := range doomed {
 		set[f] = true
@@ -62,27 +62,27 @@ func (k *Keeper) Delete(ctx context.Context, doomed []ids.File) error {
 			}
 		}
 	}
-	k.doomed.Store(&set)
-	return k.deleteFrom(ctx, names, nil)
+	rm.doomed.Store(&set)
+	return rm.deleteFrom(ctx, names, nil)
 }
 
 // deleteFrom takes a nil spareIn for files that nothing will ever need again.
-func (k *Keeper) deleteFrom(ctx context.Context, names map[*files.Node][]storefmt.Name, spareIn *registry.Volume) error {
+func (rm *Manager) deleteFrom(ctx context.Context, names map[*files.Node][]storefmt.Name, spareIn *registry.Volume) error {
 	if len(names) == 0 {
 		return nil
 	}
-	if held, err := k.term.DeletesHeld(ctx); held != "" || err != nil {
+	if held, err := rm.term.DeletesHeld(ctx); held != "" || err != nil {
 		return err
 	}
-	if err := k.files.BeforeDelete(ctx); err != nil {
+	if err := rm.files.BeforeDelete(ctx); err != nil {
 		return err
 	}
-	s, failures := k.latest.Load(), make([]error, len(names))
+	s, failures := rm.latest.Load(), make([]error, len(names))
 	parallel.Each(maxCalls, slices.Collect(maps.Keys(names)), func(i int, n *files.Node) {
 		for batch := range slices.Chunk(names[n], deleteBatch) {
 			if n.Running() && s.usage[n.Name] != nil {
-				ctx, cancel := k.whileRunning(ctx, n, callTimeout)
-				_, err := storerpc.Delete.Call(ctx, k.files.Pool(), n.Addr, &storerpc.DeleteRequest{To: n.To, Names: batch, SpareIn: spareIn})
+				ctx, cancel := rm.whileRunning(ctx, n, callTimeout)
+				_, err := storerpc.Delete.Call(ctx, rm.files.Pool(), n.Addr, &storerpc.DeleteRequest{To: n.To, Names: batch, SpareIn: spareIn})
 				silent := ctx.Err() != nil || errs.Is(err, errs.Unreachable)
 				cancel()
 				failures[i] = cmp.Or(err, failures[i])
@@ -103,21 +103,21 @@ func (k *Keeper) deleteFrom(ctx context.Context, names map[*files.Node][]storefm
 // A file is created before it is registered, so being unlisted is not enough. But a
 // writer that is no longer alive registers nothing, and a live one registers its
 // segments in order of Seq. Both facts stay true, so a late delete does no harm.
-func (k *Keeper) SweepSegments(ctx context.Context) error {
+func (rm *Manager) SweepSegments(ctx context.Context) error {
 	// The order matters. A writer joined before its files were listed, and it
 	// registered its last segment before it was seen to be dead.
-	s := k.takeStock(ctx)
+	s := rm.collectUsage(ctx)
 	listings := make([]listing, len(s.view.Nodes))
 	parallel.Each(maxCalls, s.view.Nodes, func(i int, n *files.Node) {
 		if s.usage[n.Name] != nil {
-			listings[i] = k.list(ctx, n, 0)
+			listings[i] = rm.list(ctx, n, 0)
 		}
 	})
-	incarnations, err := k.term.Incarnations(ctx)
+	incarnations, err := rm.term.Incarnations(ctx)
 	if err != nil {
 		return err
 	}
-	segments, err := k.term.AllSegments(ctx)
+	segments, err := rm.term.AllSegments(ctx)
 	if err != nil {
 		return err
 	}
@@ -126,7 +126,7 @@ func (k *Keeper) SweepSegments(ctx context.Context) error {
 		alive[incarnation.ID] = incarnation.Fate == registry.Alive
 	}
 	for _, seg := range segments {
-		name := storefmt.Segment(seg.File, seg.Lane)
+		name := storefmt.Segment(seg.File, seg.Group)
 		listed[name], latest[name.Log()] = true, max(latest[name.Log()], seg.File.Seq)
 	}
 	garbage := map[*files.Node][]storefmt.Name{}
@@ -137,8 +137,8 @@ func (k *Keeper) SweepSegments(ctx context.Context) error {
 			}
 		}
 	}
-	if err := k.sweepTails(ctx, s, listed, garbage); err != nil {
+	if err := rm.sweepTails(ctx, s, listed, garbage); err != nil {
 		return err
 	}
-	return k.deleteFrom(ctx, garbage, nil)
+	return rm.deleteFrom(ctx, garbage, nil)
 }

@@ -65,27 +65,27 @@ func awaitsDisks(v files.Volume) bool {
 // filledDisks returns the disks that hold a volume's files. A stand-in is among them once it lacks nothing that
 // the other nodes could give it. One of those must be a sound member, and all that are not gone must have been listed.
 // Members that are all back on their confirmed folders need no sound one: between them they have all that was acknowledged.
-func (k *Keeper) filledDisks(d *dossier, v files.Volume, subjects []*subject) [registry.Copies]string {
+func (rm *Manager) filledDisks(vl *volumeListing, v files.Volume, subjects []*subject) [registry.Copies]string {
 	standIns, soundMembers, unheard := v.StandIns(), 0, 0
 	for i, n := range v.Keepers() {
 		switch {
 		case slices.Contains(standIns, n):
-		case d.listings[i].err != nil && !k.gone(n):
+		case vl.listings[i].err != nil && !rm.gone(n):
 			unheard++
-		case d.listings[i].err == nil && i < registry.Copies:
+		case vl.listings[i].err == nil && i < registry.Copies:
 			soundMembers++
 		}
 	}
 	allBack := !slices.ContainsFunc(v.Nodes[:], (*files.Node).Unconfirmed) &&
-		!slices.ContainsFunc(d.listings[:registry.Copies], func(l listing) bool { return l.err != nil })
-	disks, doomed := v.Disks, *k.doomed.Load()
+		!slices.ContainsFunc(vl.listings[:registry.Copies], func(l listing) bool { return l.err != nil })
+	disks, doomed := v.Disks, *rm.doomed.Load()
 	for i, n := range v.Nodes {
 		if slices.Contains(standIns, n) {
 			lacks := func(s *subject) bool {
 				return s.copies[i].fault != "" && s.sound() > 0 && !s.writing && !doomed[s.name.File]
 			}
-			filled := (soundMembers > 0 || allBack) && unheard == 0 && d.listings[i].err == nil && !d.lacksOpen[i] && !slices.ContainsFunc(subjects, lacks)
-			if !k.refilled(n, v.ID, filled) {
+			filled := (soundMembers > 0 || allBack) && unheard == 0 && vl.listings[i].err == nil && !vl.lacksOpen[i] && !slices.ContainsFunc(subjects, lacks)
+			if !rm.refilled(n, v.ID, filled) {
 				continue
 			}
 		}
@@ -96,15 +96,15 @@ func (k *Keeper) filledDisks(d *dossier, v files.Volume, subjects []*subject) [r
 
 // strandedSegments returns the open segments that may stay open while the disks that have them are replaced. As a rule a writer closes a segment
 // that has lost a copy, and a repair follows. But in a suspended volume it may have nowhere to go on, and a dead writer's seal may have to wait.
-func (k *Keeper) strandedSegments(ctx context.Context, view *files.View) ([]registry.Segment, error) {
+func (rm *Manager) strandedSegments(ctx context.Context, view *files.View) ([]registry.Segment, error) {
 	if !slices.ContainsFunc(view.Nodes, view.StandsIn) {
 		return nil, nil
 	}
-	open, err := k.openSegments(ctx, Everything())
+	open, err := rm.openSegments(ctx, Everything())
 	if err != nil {
 		return nil, err
 	}
-	incarnations, err := k.term.Incarnations(ctx)
+	incarnations, err := rm.term.Incarnations(ctx)
 	alive := map[ids.Incarnation]bool{}
 	for _, incarnation := range incarnations {
 		alive[incarnation.ID] = incarnation.Fate == registry.Alive
@@ -116,26 +116,26 @@ func (k *Keeper) strandedSegments(ctx context.Context, view *files.View) ([]regi
 }
 
 // refillOpenSegments copies some open segments to their volume's stand-ins, and says for which members that has failed.
-func (k *Keeper) refillOpenSegments(ctx context.Context, d *dossier, v files.Volume, segments []registry.Segment) (failed [registry.Copies]bool) {
+func (rm *Manager) refillOpenSegments(ctx context.Context, vl *volumeListing, v files.Volume, segments []registry.Segment) (failed [registry.Copies]bool) {
 	for _, target := range v.StandIns() {
 		i := slices.Index(v.Nodes[:], target)
-		failed[i] = d.listings[i].err != nil
+		failed[i] = vl.listings[i].err != nil
 		for _, seg := range segments {
 			// A seal must find a holder's own disk as it is, with any sign of a loss.
 			ownDisk := slices.ContainsFunc(seg.Holders[:], func(h registry.Holder) bool { return h.Disk == target.Disk })
 			if failed[i] || seg.File.Volume != v.ID || ownDisk {
 				continue
 			}
-			s := &subject{name: storefmt.Segment(seg.File, seg.Lane), first: seg.First, bytes: storefmt.NoLimit}
+			s := &subject{name: storefmt.Segment(seg.File, seg.Group), first: seg.First, bytes: storefmt.NoLimit}
 			var holders []*files.Node
-			for j, l := range d.listings {
+			for j, l := range vl.listings {
 				if _, found := l.entries[s.name]; found && j != i {
-					holders = append(holders, d.nodes[j])
+					holders = append(holders, vl.nodes[j])
 				}
 			}
 			if len(holders) > 0 {
 				copying, cancel := context.WithTimeout(ctx, longestRest) // The round waits for it.
-				_, err := k.mend(copying, s, target, holders)
+				_, err := rm.mend(copying, s, target, holders)
 				cancel()
 				failed[i] = err != nil && !errs.Is(err, errs.Corrupt) // What is damaged in all copies cannot be waited for.
 			}
@@ -152,28 +152,28 @@ type refill struct {
 
 // refilled notes whether a stand-in has been filled in one volume, and reports whether it has been in all. Until
 // then no record names it, so that the node can go back to its own disk and be a sound member at once.
-func (k *Keeper) refilled(n *files.Node, volume ids.Volume, filled bool) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	r := k.refills[n.Name]
+func (rm *Manager) refilled(n *files.Node, volume ids.Volume, filled bool) bool {
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
+	r := rm.refills[n.Name]
 	if r.run != n.Run {
 		r = refill{n.Run, map[ids.Volume]bool{}}
-		k.refills[n.Name] = r
+		rm.refills[n.Name] = r
 	}
 	news := filled && !r.volumes[volume]
 	r.volumes[volume] = r.volumes[volume] || filled
-	view := k.files.View()
+	view := rm.files.View()
 	all := view.Node(n.Name) == n && r.volumes[volume] &&
 		!slices.ContainsFunc(view.Volumes, func(v files.Volume) bool { return !r.volumes[v.ID] && slices.Contains(v.StandIns(), n) })
 	if all && news {
-		k.roundDue.Raise() // For its other volumes.
+		rm.roundDue.Raise() // For its other volumes.
 	}
 	return all
 }
 
 // confirmReplaceable confirms the refilled folders of the nodes that ask for that. One that is Behind could give masters that have been
 // replaced their say again. So it waits until every node that could know better has answered, or a person has given that up.
-func (k *Keeper) confirmReplaceable(ctx context.Context, s *stock) {
+func (rm *Manager) confirmReplaceable(ctx context.Context, s *usageReport) {
 	for _, n := range s.view.Nodes {
 		if !n.Replaceable || !n.Unconfirmed() || !n.Running() || s.view.StandsIn(n) {
 			continue
@@ -182,16 +182,16 @@ func (k *Keeper) confirmReplaceable(ctx context.Context, s *stock) {
 		if n.Behind() && slices.ContainsFunc(s.view.Volumes, func(v files.Volume) bool { return slices.ContainsFunc(v.Nodes[:], unheard) }) {
 			continue
 		}
-		if k.term.ConfirmFolder(ctx, n.Name, n.Disk) == nil {
-			k.log.Info("confirmed a storage node's new folder", "event", "repair", "store", n.Name, "why", "it is refilled, and the node has --replaceable-disks")
+		if rm.term.ConfirmFolder(ctx, n.Name, n.Disk) == nil {
+			rm.log.Info("confirmed a storage node's new folder", "event", "repair", "store", n.Name, "why", "it is refilled, and the node has --replaceable-disks")
 		}
 	}
 }
 
 // ForgetDisk confirms the folder that a node runs on. If a volume is suspended for the node's earlier disks, it stops waiting for them.
-func (k *Keeper) ForgetDisk(ctx context.Context, name string) error {
-	defer k.roundDue.Raise()
-	view := k.files.View()
+func (rm *Manager) ForgetDisk(ctx context.Context, name string) error {
+	defer rm.roundDue.Raise()
+	view := rm.files.View()
 	n := view.Node(name)
 	if n == nil {
 		return errs.New(errs.NotFound, "there is no storage node %.128q: tern status --all lists them", name)
@@ -209,14 +209,14 @@ func (k *Keeper) ForgetDisk(ctx context.Context, name string) error {
 		}
 		next := v.Record()
 		next.Disks[slices.Index(v.Nodes[:], n)] = n.Disk
-		if err := k.term.ChangeVolume(ctx, v.Record(), next); err != nil {
+		if err := rm.term.ChangeVolume(ctx, v.Record(), next); err != nil {
 			return err
 		}
 	}
 	for retry := new(backoff.Backoff); ; {
-		err := k.term.ConfirmFolder(ctx, name, n.Disk)
+		err := rm.term.ConfirmFolder(ctx, name, n.Disk)
 		if err == nil {
-			k.log.Warn("confirmed a storage node's folder, and gave up its earlier ones", "event", "admin", "store", name, "why", "tern forget-disk")
+			rm.log.Warn("confirmed a storage node's folder, and gave up its earlier ones", "event", "admin", "store", name, "why", "tern forget-disk")
 		}
 		if !errs.Is(err, errs.Busy) || retry.Wait(ctx) != nil {
 			return err

@@ -12,10 +12,10 @@ import (
 )
 
 // CanSpare fails unless the other storage nodes could keep three copies of everything.
-func (k *Keeper) CanSpare(name string) error {
+func (rm *Manager) CanSpare(name string) error {
 	domains := map[string]bool{}
-	for _, n := range k.files.View().Nodes {
-		if n.Name != name && n.Away() == 0 && !k.draining(n.Name) {
+	for _, n := range rm.files.View().Nodes {
+		if n.Name != name && n.Away() == 0 && !rm.draining(n.Name) {
 			domains[n.Domain] = true
 		}
 	}
@@ -28,20 +28,20 @@ func (k *Keeper) CanSpare(name string) error {
 
 // Held asks a node what it has. A copy is deleted from a node that has left its volume
 // only once all three members have one, so a node that holds nothing will not be missed.
-func (k *Keeper) Held(ctx context.Context, name string) (held wire.Drainage, _ error) {
-	view := k.files.View()
+func (rm *Manager) Held(ctx context.Context, name string) (held wire.Drainage, _ error) {
+	view := rm.files.View()
 	n := view.Node(name)
 	for _, v := range view.Volumes {
 		if slices.Contains(v.Keepers(), n) {
 			held.Volumes++
 		}
 	}
-	segments, err := k.term.AllSegments(ctx)
+	segments, err := rm.term.AllSegments(ctx)
 	if err != nil {
 		return held, err
 	}
-	usage, err := k.usage(ctx, n)
-	logs := k.list(ctx, n, 0)
+	usage, err := rm.usage(ctx, n)
+	logs := rm.list(ctx, n, 0)
 	if err != nil || logs.err != nil {
 		return held, silentWhileDrained(n)
 	}
@@ -49,7 +49,7 @@ func (k *Keeper) Held(ctx context.Context, name string) (held wire.Drainage, _ e
 		held.Files, held.Bytes = held.Files+h.Files, held.Bytes+h.Bytes
 	}
 	for _, seg := range segments {
-		if e, found := logs.entries[storefmt.Segment(seg.File, seg.Lane)]; found && (!seg.Closed || seg.Bytes > 0) {
+		if e, found := logs.entries[storefmt.Segment(seg.File, seg.Group)]; found && (!seg.Closed || seg.Bytes > 0) {
 			held.Files, held.Bytes = held.Files+1, held.Bytes+e.Bytes
 		}
 		if !seg.Closed && slices.Contains(seg.Witnesses[:], name) { // A seal may need its notes. The log is about to name another.

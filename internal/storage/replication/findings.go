@@ -23,7 +23,7 @@ const (
 
 var errNoCopy = errors.New("no node has a sound copy")
 
-// finding is what the latest round learned of a volume, and could not put right. Keeper.mu guards it.
+// finding is what the latest round learned of a volume, and could not put right. Manager.mu guards it.
 type finding struct {
 	heard    bool              // Each node that may have its files has listed them, or is lost.
 	unsound  map[ids.File]bool // Sorted files that were listed, but with no sound copy.
@@ -43,10 +43,10 @@ func (f failure) again(err error) failure {
 }
 
 // noteFindings replaces those of a volume. It keeps the failures of the repairs that are still due.
-func (k *Keeper) noteFindings(volume ids.Volume, d *dossier, subjects, repairs []*subject) {
+func (rm *Manager) noteFindings(volume ids.Volume, vl *volumeListing, subjects, repairs []*subject) {
 	next := &finding{heard: true, unsound: map[ids.File]bool{}, failures: map[storefmt.Name]failure{}}
-	for i, n := range d.nodes {
-		next.heard = next.heard && (d.listings[i].err == nil || k.gone(n))
+	for i, n := range vl.nodes {
+		next.heard = next.heard && (vl.listings[i].err == nil || rm.gone(n))
 	}
 	var lostSegments []storefmt.Name
 	for _, s := range subjects {
@@ -58,13 +58,13 @@ func (k *Keeper) noteFindings(volume ids.Volume, d *dossier, subjects, repairs [
 		} else if next.heard && !s.mendable() {
 			lostSegments = append(lostSegments, s.name)
 		}
-		if slices.ContainsFunc(d.nodes[:registry.Copies], s.homelessOn) {
+		if slices.ContainsFunc(vl.nodes[:registry.Copies], s.homelessOn) {
 			next.homeless++
 		}
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	last := cmp.Or(k.findings[volume], new(finding))
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
+	last := cmp.Or(rm.findings[volume], new(finding))
 	for _, s := range repairs {
 		if f, failed := last.failures[s.name]; failed {
 			next.failures[s.name] = f
@@ -73,7 +73,7 @@ func (k *Keeper) noteFindings(volume ids.Volume, d *dossier, subjects, repairs [
 	for _, name := range lostSegments {
 		next.failures[name] = last.failures[name].again(errNoCopy)
 	}
-	k.findings[volume] = next
+	rm.findings[volume] = next
 }
 
 func (s *subject) homelessOn(n *files.Node) bool {
@@ -81,10 +81,10 @@ func (s *subject) homelessOn(n *files.Node) bool {
 }
 
 // noteRepair is told how one has ended. A sorted file with no sound copy is then left alone for a while, since each attempt reads it many times.
-func (k *Keeper) noteRepair(s *subject, began time.Time, err error) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	failures := k.findings[s.name.File.Volume].failures
+func (rm *Manager) noteRepair(s *subject, began time.Time, err error) {
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
+	failures := rm.findings[s.name.File.Volume].failures
 	if err == nil {
 		delete(failures, s.name)
 		return
@@ -96,41 +96,41 @@ func (k *Keeper) noteRepair(s *subject, began time.Time, err error) {
 	failures[s.name] = f
 }
 
-func (k *Keeper) resting(s *subject) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return s.sound() == 0 && time.Now().Before(k.findings[s.name.File.Volume].failures[s.name].retry)
+func (rm *Manager) resting(s *subject) bool {
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
+	return s.sound() == 0 && time.Now().Before(rm.findings[s.name.File.Volume].failures[s.name].retry)
 }
 
 // NoteVerified is told of each file in the bucket that a check has read through. Nothing else finds damage there.
-func (k *Keeper) NoteVerified(f ids.File, damaged bool) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if delete(k.damagedInBucket, f); damaged && len(k.damagedInBucket) < MaxProblems {
-		k.damagedInBucket[f] = true
+func (rm *Manager) NoteVerified(f ids.File, damaged bool) {
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
+	if delete(rm.damagedInBucket, f); damaged && len(rm.damagedInBucket) < MaxProblems {
+		rm.damagedInBucket[f] = true
 	}
 }
 
 // Unreadable reports whether a sorted file seems to have no sound copy, given whether List had it. Of a
 // volume with a node that is only down it says no: the status asks for that node already.
-func (k *Keeper) Unreadable(f ids.File, listed bool) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+func (rm *Manager) Unreadable(f ids.File, listed bool) bool {
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
 	if f.Volume.InBucket() {
-		return !listed || k.damagedInBucket[f]
+		return !listed || rm.damagedInBucket[f]
 	}
-	found := k.findings[f.Volume]
+	found := rm.findings[f.Volume]
 	return found != nil && found.heard && (!listed || found.unsound[f])
 }
 
 // reportRepairs counts also the copies that cannot be rebuilt, so that the count does not fall while they are missing.
-func (k *Keeper) reportRepairs(to *wire.Status) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+func (rm *Manager) reportRepairs(to *wire.Status) {
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
 	var owed, homeless, stuck int
 	var example string
-	for volume, found := range k.findings {
-		owed, homeless = owed+max(k.owed[volume], len(found.failures)), homeless+found.homeless
+	for volume, found := range rm.findings {
+		owed, homeless = owed+max(rm.owed[volume], len(found.failures)), homeless+found.homeless
 		for name, f := range found.failures {
 			if f.last.Sub(f.first) >= stuckAfter {
 				stuck, example = stuck+1, max(example, fmt.Sprintf("%v: %.300q", name, f.err))

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// Between two rounds the keeper rests restPerWork times as long as it took to
+	// Between two rounds the replication manager rests restPerWork times as long as it took to
 	// list the volumes, within these bounds. A round that is asked for comes sooner.
 	restPerWork  = 9
 	shortestRest = 2 * time.Second
@@ -40,59 +40,59 @@ type job struct {
 	disks   [registry.Copies]string // What the volume's record should say of them.
 }
 
-func (k *Keeper) keepHealing(ctx context.Context) {
+func (rm *Manager) keepHealing(ctx context.Context) {
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
 	for backoff.Sleep(ctx, askedRest) == nil {
-		s := k.takeStock(ctx)
-		k.findCutOff(ctx, s)
-		k.confirmReplaceable(ctx, s)
-		k.rearrange(ctx, s)
+		s := rm.collectUsage(ctx)
+		rm.findCutOff(ctx, s)
+		rm.confirmReplaceable(ctx, s)
+		rm.rearrange(ctx, s)
 		began := time.Now()
-		k.startJobs(ctx, s, &jobs)
+		rm.startJobs(ctx, s, &jobs)
 		select {
 		case <-time.After(min(max(restPerWork*time.Since(began), shortestRest), longestRest)):
-		case <-k.roundDue:
+		case <-rm.roundDue:
 		case <-ctx.Done():
 		}
 	}
 }
 
 // startJobs works on all volumes at once. Each node paces what is copied to it.
-func (k *Keeper) startJobs(ctx context.Context, s *stock, jobs *sync.WaitGroup) {
-	stranded, err := k.strandedSegments(ctx, s.view) // First, or a segment that closes meanwhile would be in neither list.
+func (rm *Manager) startJobs(ctx context.Context, s *usageReport, jobs *sync.WaitGroup) {
+	stranded, err := rm.strandedSegments(ctx, s.view) // First, or a segment that closes meanwhile would be in neither list.
 	if err != nil {
 		return
 	}
-	segments, err := k.closedSegments(ctx)
+	segments, err := rm.closedSegments(ctx)
 	if err != nil {
 		return
 	}
 	parallel.Each(maxCalls, s.view.Volumes, func(_ int, v files.Volume) {
-		if !k.begin(v.ID) {
+		if !rm.begin(v.ID) {
 			return
 		}
-		d := k.compile(ctx, s, v)
-		d.lacksOpen = k.refillOpenSegments(ctx, d, v, stranded)
-		j := k.plan(d, v, segments[v.ID])
+		vl := rm.compile(ctx, s, v)
+		vl.lacksOpen = rm.refillOpenSegments(ctx, vl, v, stranded)
+		j := rm.plan(vl, v, segments[v.ID])
 		jobs.Go(func() {
-			defer k.end(v.ID)
-			k.work(ctx, j)
+			defer rm.end(v.ID)
+			rm.work(ctx, j)
 		})
 	})
 }
 
 // plan looks at every file that is there, needed or not. Healing therefore goes on
 // when the catalog cannot be read, and covers files that are yet to be committed.
-func (k *Keeper) plan(d *dossier, v files.Volume, segments []registry.Segment) *job {
+func (rm *Manager) plan(vl *volumeListing, v files.Volume, segments []registry.Segment) *job {
 	j := &job{volume: v, strays: map[*files.Node][]storefmt.Name{}, settled: v.Former != nil && !v.AllUnconfirmed()}
 	for i, n := range v.Keepers() {
-		if d.listings[i].err != nil && (i < registry.Copies || !k.gone(n)) {
+		if vl.listings[i].err != nil && (i < registry.Copies || !rm.gone(n)) {
 			j.settled = false
 		}
 	}
-	subjects := d.subjects(slices.Collect(maps.Keys(d.sorted())), segments)
-	j.disks = k.filledDisks(d, v, subjects)
+	subjects := vl.subjects(slices.Collect(maps.Keys(vl.sorted())), segments)
+	j.disks = rm.filledDisks(vl, v, subjects)
 	for _, s := range subjects {
 		switch {
 		case s.uneven || !s.whole() && s.mendable():
@@ -101,19 +101,19 @@ func (k *Keeper) plan(d *dossier, v files.Volume, segments []registry.Segment) *
 				j.repairs = append(j.repairs, s)
 			}
 		case s.whole() && !s.writing && !v.AllUnconfirmed(): // Or else a stray may be the only copy on a confirmed folder.
-			for i := registry.Copies; i < len(d.nodes); i++ {
-				if _, found := d.listings[i].entries[s.name]; found {
-					j.strays[d.nodes[i]] = append(j.strays[d.nodes[i]], s.name)
+			for i := registry.Copies; i < len(vl.nodes); i++ {
+				if _, found := vl.listings[i].entries[s.name]; found {
+					j.strays[vl.nodes[i]] = append(j.strays[vl.nodes[i]], s.name)
 				}
 			}
 		}
 	}
 	slices.SortStableFunc(j.repairs, func(a, b *subject) int { return a.sound() - b.sound() })
-	k.owe(v.ID, len(j.repairs))
-	k.noteFindings(v.ID, d, subjects, j.repairs)
-	j.repairs = slices.DeleteFunc(j.repairs, k.resting)
+	rm.owe(v.ID, len(j.repairs))
+	rm.noteFindings(v.ID, vl, subjects, j.repairs)
+	j.repairs = slices.DeleteFunc(j.repairs, rm.resting)
 	j.repairs = slices.Clone(j.repairs[:min(len(j.repairs), maxJobFiles)])
-	clear(d.listings)
+	clear(vl.listings)
 	return j
 }
 
@@ -129,48 +129,48 @@ func (s *subject) wants(n *files.Node) bool {
 	return fault != "" && fault != OutOfReach && !n.Excused()
 }
 
-func (k *Keeper) work(ctx context.Context, j *job) {
+func (rm *Manager) work(ctx context.Context, j *job) {
 	record := j.volume.Record()
 	next := record
 	if next.Disks = j.disks; j.settled {
 		next.Former = ""
 	}
-	if next != record && k.term.ChangeVolume(ctx, record, next) == nil && j.settled {
-		k.log.Info("a volume has all its files on its new members", "event", "repair", "volume", record.ID, "stores", record.Stores)
+	if next != record && rm.term.ChangeVolume(ctx, record, next) == nil && j.settled {
+		rm.log.Info("a volume has all its files on its new members", "event", "repair", "volume", record.ID, "stores", record.Stores)
 	}
-	_ = k.deleteStrays(ctx, j.strays, &record) // What is left turns up in the next round.
+	_ = rm.deleteStrays(ctx, j.strays, &record) // What is left turns up in the next round.
 	repaired := 0
 	var failure error
 	for _, s := range j.repairs {
-		if now, _ := k.files.View().Volume(record.ID); ctx.Err() != nil || now.Nodes != j.volume.Nodes {
+		if now, _ := rm.files.View().Volume(record.ID); ctx.Err() != nil || now.Nodes != j.volume.Nodes {
 			break
 		}
 		began := time.Now()
-		count, err := k.repair(ctx, s)
-		k.noteRepair(s, began, cmp.Or(err, s.refusal))
+		count, err := rm.repair(ctx, s)
+		rm.noteRepair(s, began, cmp.Or(err, s.refusal))
 		if repaired += count; err != nil {
 			failure = err
 		}
-		k.owe(record.ID, -1)
+		rm.owe(record.ID, -1)
 	}
 	if repaired > 0 {
-		k.log.Info("rebuilt copies", "event", "repair", "volume", record.ID, "count", repaired,
+		rm.log.Info("rebuilt copies", "event", "repair", "volume", record.ID, "count", repaired,
 			"why", "members of the volume lacked them, or had damaged ones")
 	}
 	if failure != nil && ctx.Err() == nil {
-		k.log.Info("could not rebuild a copy, of a file that may just have been deleted", "error", failure)
+		rm.log.Info("could not rebuild a copy, of a file that may just have been deleted", "error", failure)
 	} else if len(j.repairs) == maxJobFiles || repaired > 0 && j.volume.Suspended() {
-		k.roundDue.Raise()
+		rm.roundDue.Raise()
 	}
 }
 
 // repair returns how many of the members' copies it has made sound.
-func (k *Keeper) repair(ctx context.Context, s *subject) (count int, failure error) {
-	if (*k.doomed.Load())[s.name.File] {
+func (rm *Manager) repair(ctx context.Context, s *subject) (count int, failure error) {
+	if (*rm.doomed.Load())[s.name.File] {
 		return 0, nil
 	}
 	if s.uneven {
-		k.verify(ctx, s)
+		rm.verify(ctx, s)
 	}
 	var holders []*files.Node
 	for i, c := range s.copies {
@@ -182,7 +182,7 @@ func (k *Keeper) repair(ctx context.Context, s *subject) (count int, failure err
 		if !s.wants(target) {
 			continue
 		}
-		switch end, err := k.mend(ctx, s, target, holders); {
+		switch end, err := rm.mend(ctx, s, target, holders); {
 		case err == nil && end.Bytes == s.bytes:
 			count++
 		case err == nil:
@@ -194,24 +194,24 @@ func (k *Keeper) repair(ctx context.Context, s *subject) (count int, failure err
 		}
 	}
 	if failure != nil {
-		k.verify(ctx, s) // So that a source that has rotted is not tried for ever.
+		rm.verify(ctx, s) // So that a source that has rotted is not tried for ever.
 	}
 	return count, failure
 }
 
-func (k *Keeper) mend(ctx context.Context, s *subject, target *files.Node, holders []*files.Node) (*storefmt.End, error) {
+func (rm *Manager) mend(ctx context.Context, s *subject, target *files.Node, holders []*files.Node) (*storefmt.End, error) {
 	// All the volume's repairs wait for this one, so it must not wait for a disk that hangs.
-	ctx, cancel := k.while(ctx, func() bool { return target.Away() == 0 }, copyTimeout)
+	ctx, cancel := rm.while(ctx, func() bool { return target.Away() == 0 }, copyTimeout)
 	defer cancel()
 	request := s.request(target)
 	request.Sources = files.Sources(holders, s.name.File, target)
 	suspect := func() {
 		for _, n := range append(slices.Clone(holders), target) {
-			k.inFailedRepair.Store(n.Name, nil)
+			rm.inFailedRepair.Store(n.Name, nil)
 		}
 	}
 	defer time.AfterFunc(callTimeout, suspect).Stop() // A mend tries each source several times before it fails.
-	end, err := storerpc.Mend.Call(ctx, k.files.Pool(), target.Addr, request)
+	end, err := storerpc.Mend.Call(ctx, rm.files.Pool(), target.Addr, request)
 	if errs.Is(err, errs.Unreachable) {
 		suspect()
 	}
@@ -219,24 +219,24 @@ func (k *Keeper) mend(ctx context.Context, s *subject, target *files.Node, holde
 }
 
 // begin reports whether the volume was free to be worked on.
-func (k *Keeper) begin(volume ids.Volume) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	_, busy := k.owed[volume]
+func (rm *Manager) begin(volume ids.Volume) bool {
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
+	_, busy := rm.owed[volume]
 	if !busy {
-		k.owed[volume] = 0
+		rm.owed[volume] = 0
 	}
 	return !busy
 }
 
-func (k *Keeper) owe(volume ids.Volume, repairs int) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.owed[volume] += repairs
+func (rm *Manager) owe(volume ids.Volume, repairs int) {
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
+	rm.owed[volume] += repairs
 }
 
-func (k *Keeper) end(volume ids.Volume) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	delete(k.owed, volume)
+func (rm *Manager) end(volume ids.Volume) {
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
+	delete(rm.owed, volume)
 }

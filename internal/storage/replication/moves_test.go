@@ -81,14 +81,14 @@ func (f *fleet) fill(name string) (share float64) {
 func TestLostNodeIsReplacedByManyOthers(t *testing.T) {
 	f := newFleet(t, 400, 20)
 	f.lose(7)
-	moves, heirs := f.step(), map[string]bool{}
+	moves, workers := f.step(), map[string]bool{}
 	for _, m := range moves {
 		if at := slices.Index(m.from.Stores[:], "s7"); at >= 0 && m.to.Former == "s7" {
-			heirs[m.to.Stores[at]] = true
+			workers[m.to.Stores[at]] = true
 		}
 	}
-	if f.fill("s7") > 0 || len(heirs) < volumesPerStore-1 || len(heirs) != len(moves) {
-		t.Fatalf("%d moves, to %d nodes, leave it %.2f full", len(moves), len(heirs), f.fill("s7"))
+	if f.fill("s7") > 0 || len(workers) < volumesPerStore-1 || len(workers) != len(moves) {
+		t.Fatalf("%d moves, to %d nodes, leave it %.2f full", len(moves), len(workers), f.fill("s7"))
 	}
 }
 

@@ -19,20 +19,20 @@ import (
 // it for months, as the only home of its last writes.
 const scrubOpenEvery = 30 * time.Second
 
-func (k *Keeper) openSegments(ctx context.Context, span Span) ([]registry.Segment, error) {
-	all, err := k.term.AllSegments(ctx)
+func (rm *Manager) openSegments(ctx context.Context, span Span) ([]registry.Segment, error) {
+	all, err := rm.term.AllSegments(ctx)
 	return slices.DeleteFunc(all, func(seg registry.Segment) bool { return seg.Closed || !span.Contains(seg.File) }), err
 }
 
 // scrubOpen checks the segments that have stayed open since its last pass.
-func (k *Keeper) scrubOpen(ctx context.Context) {
+func (rm *Manager) scrubOpen(ctx context.Context) {
 	for seen := map[ids.File]bool{}; backoff.Sleep(ctx, scrubOpenEvery) == nil; {
-		open, _ := k.openSegments(ctx, Everything()) // Or else the next pass but one does.
+		open, _ := rm.openSegments(ctx, Everything()) // Or else the next pass but one does.
 		before := seen
 		seen = map[ids.File]bool{}
 		for _, seg := range open {
 			if seen[seg.File] = true; before[seg.File] {
-				k.checkOpen(ctx, k.latest.Load(), seg)
+				rm.checkOpen(ctx, rm.latest.Load(), seg)
 			}
 		}
 	}
@@ -40,14 +40,14 @@ func (k *Keeper) scrubOpen(ctx context.Context) {
 
 // checkOpen returns the problems of an open segment, having tried to mend the damage.
 // A copy that is missing comes about once the writer has rolled.
-func (k *Keeper) checkOpen(ctx context.Context, s *stock, seg registry.Segment) []Problem {
-	holders, err := k.files.Holders(ctx, seg)
+func (rm *Manager) checkOpen(ctx context.Context, s *usageReport, seg registry.Segment) []Problem {
+	holders, err := rm.files.Holders(ctx, seg)
 	if err != nil {
-		return []Problem{{File: storefmt.Segment(seg.File, seg.Lane), Store: seg.Holders[0].Name, Fault: OutOfReach, Detail: err.Error()}}
+		return []Problem{{File: storefmt.Segment(seg.File, seg.Group), Store: seg.Holders[0].Name, Fault: OutOfReach, Detail: err.Error()}}
 	}
 	subject := &subject{
-		dossier: &dossier{nodes: holders[:], listings: make([]listing, len(holders))},
-		name:    storefmt.Segment(seg.File, seg.Lane), first: seg.First, bytes: storerpc.AsSynced,
+		volumeListing: &volumeListing{nodes: holders[:], listings: make([]listing, len(holders))},
+		name:          storefmt.Segment(seg.File, seg.Group), first: seg.First, bytes: storerpc.AsSynced,
 		copies: make([]verdict, len(holders)),
 	}
 	for i, n := range holders {
@@ -55,11 +55,11 @@ func (k *Keeper) checkOpen(ctx context.Context, s *stock, seg registry.Segment) 
 			subject.copies[i] = verdict{OutOfReach, errDown.Error()}
 		}
 	}
-	k.verify(ctx, subject)
+	rm.verify(ctx, subject)
 	for i, n := range holders {
 		if subject.copies[i].fault == Damaged {
-			_, err := k.mend(ctx, subject, n, holders[:])
-			k.log.Warn("a copy of an open log segment was damaged", "file", subject.name, "store", n.Name, "mended", err == nil)
+			_, err := rm.mend(ctx, subject, n, holders[:])
+			rm.log.Warn("a copy of an open log segment was damaged", "file", subject.name, "store", n.Name, "mended", err == nil)
 		}
 	}
 	return subject.problems()

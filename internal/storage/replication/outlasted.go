@@ -14,10 +14,10 @@ import (
 const outlastedAfter = 5 * time.Second
 
 // keepNotingOutlasted keeps registry.Store.Outlasted up to date. It sees at once to a node that is back, since the next machine may be about to restart.
-func (k *Keeper) keepNotingOutlasted(ctx context.Context) {
+func (rm *Manager) keepNotingOutlasted(ctx context.Context) {
 	for ctx.Err() == nil {
-		view := k.files.View()
-		k.noteOutlasted(ctx, view)
+		view := rm.files.View()
+		rm.noteOutlasted(ctx, view)
 		select {
 		case <-view.Stale:
 		case <-time.After(time.Second):
@@ -27,7 +27,7 @@ func (k *Keeper) keepNotingOutlasted(ctx context.Context) {
 }
 
 // noteOutlasted marks the nodes that are down while others could take writes, and unmarks those that are back. What fails, the next call does.
-func (k *Keeper) noteOutlasted(ctx context.Context, view *files.View) {
+func (rm *Manager) noteOutlasted(ctx context.Context, view *files.View) {
 	running := map[string]bool{}
 	var back, away []*files.Node
 	for _, n := range view.Nodes {
@@ -40,15 +40,15 @@ func (k *Keeper) noteOutlasted(ctx context.Context, view *files.View) {
 			away = append(away, n)
 		}
 	}
-	parallel.Each(maxCalls, back, func(_ int, n *files.Node) { _ = k.term.SetOutlasted(ctx, n.Name, n.Run, false) })
+	parallel.Each(maxCalls, back, func(_ int, n *files.Node) { _ = rm.term.SetOutlasted(ctx, n.Name, n.Run, false) })
 	if len(running) < registry.Quorum {
 		return
 	}
 	parallel.Each(maxCalls, away, func(_ int, n *files.Node) {
-		asking, cancel := context.WithTimeout(ctx, statusPatience)
+		asking, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
-		if _, silent := storerpc.Usage.Call(asking, k.files.Pool(), n.Addr, &n.To); silent != nil { // One that answers only lacks a lease.
-			_ = k.term.SetOutlasted(ctx, n.Name, n.Run, true)
+		if _, silent := storerpc.Usage.Call(asking, rm.files.Pool(), n.Addr, &n.To); silent != nil { // One that answers only lacks a lease.
+			_ = rm.term.SetOutlasted(ctx, n.Name, n.Run, true)
 		}
 	})
 }

@@ -16,7 +16,7 @@ import (
 // A log may have been sealed without one of its disks: see registry.Tail. If that disk turns up with more records, they were
 // most likely never acknowledged. But nothing else is left of them if they were, so the copy is kept, and a person is told.
 
-func nameOf(t registry.Tail) storefmt.Name { return storefmt.Segment(t.File, t.Lane) }
+func nameOf(t registry.Tail) storefmt.Name { return storefmt.Segment(t.File, t.Group) }
 
 // spareTails takes out of some garbage the copies that have yet to be looked at. The tails
 // must have been read after the segments' records by which it was found to be garbage.
@@ -31,21 +31,21 @@ func spareTails(garbage map[*files.Node][]storefmt.Name, tails []registry.Tail) 
 }
 
 // deleteStrays deletes the copies that a volume's members all have from other nodes.
-func (k *Keeper) deleteStrays(ctx context.Context, strays map[*files.Node][]storefmt.Name, volume *registry.Volume) error {
+func (rm *Manager) deleteStrays(ctx context.Context, strays map[*files.Node][]storefmt.Name, volume *registry.Volume) error {
 	if len(strays) == 0 {
 		return nil
 	}
-	tails, err := k.term.Tails(ctx)
+	tails, err := rm.term.Tails(ctx)
 	if err != nil {
 		return err
 	}
 	spareTails(strays, tails)
-	return k.deleteFrom(ctx, strays, volume)
+	return rm.deleteFrom(ctx, strays, volume)
 }
 
 // sweepTails has the nodes look at their copies of the segments that are no longer listed, and spares the others.
-func (k *Keeper) sweepTails(ctx context.Context, s *stock, listed map[storefmt.Name]bool, garbage map[*files.Node][]storefmt.Name) error {
-	tails, err := k.term.Tails(ctx)
+func (rm *Manager) sweepTails(ctx context.Context, s *usageReport, listed map[storefmt.Name]bool, garbage map[*files.Node][]storefmt.Name) error {
+	tails, err := rm.term.Tails(ctx)
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (k *Keeper) sweepTails(ctx context.Context, s *stock, listed map[storefmt.N
 	parallel.Each(maxCalls, tails, func(i int, t registry.Tail) {
 		n := s.view.Node(t.Node)
 		if n != nil && s.usage[n.Name] != nil && !listed[nameOf(t)] && (n.Disk == t.Disk || slices.Contains(garbage[n], nameOf(t))) {
-			nothingMore[i] = k.examine(ctx, n, &tails[i])
+			nothingMore[i] = rm.examine(ctx, n, &tails[i])
 		}
 	})
 	var left []registry.Tail
@@ -63,33 +63,33 @@ func (k *Keeper) sweepTails(ctx context.Context, s *stock, listed map[storefmt.N
 		}
 	}
 	spareTails(garbage, left)
-	k.tails.Store(&left)
+	rm.tails.Store(&left)
 	return nil
 }
 
 // examine reports whether a node's copy is known to have nothing beyond the end. Whatever fails is tried again in the next sweep.
-func (k *Keeper) examine(ctx context.Context, n *files.Node, t *registry.Tail) (nothingMore bool) {
-	ctx, cancel := k.whileRunning(ctx, n, callTimeout)
+func (rm *Manager) examine(ctx context.Context, n *files.Node, t *registry.Tail) (nothingMore bool) {
+	ctx, cancel := rm.whileRunning(ctx, n, callTimeout)
 	defer cancel()
 	request := &storerpc.KeepTailRequest{To: n.To, Name: nameOf(*t), Last: t.Last, Bytes: t.Bytes, Known: t.Records > 0}
-	reply, err := storerpc.KeepTail.Call(ctx, k.files.Pool(), n.Addr, request)
+	reply, err := storerpc.KeepTail.Call(ctx, rm.files.Pool(), n.Addr, request)
 	switch {
 	case err != nil:
 		return false
 	case !reply.Kept:
-		return n.Disk != t.Disk || k.term.ForgetTail(ctx, *t) == nil // The disk that is meant may yet come back.
+		return n.Disk != t.Disk || rm.term.ForgetTail(ctx, *t) == nil // The disk that is meant may yet come back.
 	case t.Records == 0:
 		t.Disk, t.Records, t.Acknowledged = n.Disk, reply.Records, reply.Acknowledged
-		if k.term.PutTail(ctx, *t) == nil {
-			k.log.Warn("kept a copy of a log that goes on beyond where the log was ended", "event", "repair", "store", n.Name,
+		if rm.term.PutTail(ctx, *t) == nil {
+			rm.log.Warn("kept a copy of a log that goes on beyond where the log was ended", "event", "repair", "store", n.Name,
 				"file", nameOf(*t).String()+storerpc.KeptSuffix, "records", t.Records, "acknowledged", t.Acknowledged, "why", "its disk was away at the recovery")
 		}
 	}
 	return false
 }
 
-func (k *Keeper) reportTails(to *wire.Status) {
-	for _, t := range *k.tails.Load() {
+func (rm *Manager) reportTails(to *wire.Status) {
+	for _, t := range *rm.tails.Load() {
 		if t.Records == 0 {
 			continue
 		}

@@ -20,13 +20,13 @@ func (b *Bucket) ReadAt(ctx context.Context, name string, off int64, p []byte, v
 		data []byte
 		err  error
 	}
-	answers, began, patience := make(chan answer, readTries), time.Now(), b.hedge.After(len(p))
-	hedge := time.NewTimer(patience)
+	answers, began, timeout := make(chan answer, readTries), time.Now(), b.hedge.After(len(p))
+	hedge := time.NewTimer(timeout)
 	defer hedge.Stop()
 	asked := 0
 	askAgain := func() {
 		if asked++; asked <= readTries {
-			hedge.Reset(patience * time.Duration(asked))
+			hedge.Reset(timeout * time.Duration(asked))
 			go func() {
 				data, err := b.Get(ctx, name, off, len(p))
 				answers <- answer{data, err}

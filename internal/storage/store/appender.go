@@ -19,10 +19,10 @@ import (
 
 // How long, and how often, an append tries for room.
 const (
-	roomPatience = 10 * time.Second
-	roomRetry    = 100 * time.Millisecond
-	// logRoomPatience is less than a writer waits for an answer, so that it hears the refusal.
-	logRoomPatience = time.Second
+	roomTimeout = 10 * time.Second
+	roomRetry   = 100 * time.Millisecond
+	// logRoomTimeout is less than a writer waits for an answer, so that it hears the refusal.
+	logRoomTimeout = time.Second
 )
 
 // appender serves a segment's stream. It writes in one goroutine, and offers the bytes to the journal. Another goroutine syncs
@@ -106,21 +106,21 @@ func (a *appender) writeAll(ctx context.Context) error {
 // errs.Busy. It also comes later, since it takes the segment's pings down, and so holds up reads until the next roll.
 func (a *appender) write(ctx context.Context, data []byte) error {
 	priority := tableLog
-	if a.name.Lane == ids.CatalogLane {
-		priority = storerpc.Vital
+	if a.name.Group == ids.CatalogGroup {
+		priority = storerpc.SystemPriority
 	}
 	for began := time.Now(); ; {
 		err := a.tryWrite(priority, data)
 		if !errs.Is(err, errs.Busy) {
 			return err
 		}
-		patience := roomPatience
+		timeout := roomTimeout
 		if a.space().exhausted() {
 			err = errs.New(errs.NotServing, "%w, and has no room even for a recovery", err)
 		} else if priority == tableLog {
-			patience = logRoomPatience
+			timeout = logRoomTimeout
 		}
-		if time.Since(began) > patience || backoff.Sleep(ctx, roomRetry) != nil {
+		if time.Since(began) > timeout || backoff.Sleep(ctx, roomRetry) != nil {
 			return err
 		}
 	}

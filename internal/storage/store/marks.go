@@ -151,7 +151,7 @@ func (s *store) removeLeftOverMarks(ctx context.Context) error {
 			return err
 		}
 		for _, seg := range segments {
-			delete(leftOver, storefmt.Segment(seg.File, seg.Lane))
+			delete(leftOver, storefmt.Segment(seg.File, seg.Group))
 		}
 		for name := range leftOver {
 			s.removeMark(name)

@@ -20,7 +20,7 @@ func (s *store) witness(ctx context.Context, r *storerpc.WitnessRequest) (*store
 		return nil, errs.New(errs.Invalid, "%v is no segment of a log", r.Name)
 	}
 	if !r.Keep {
-		return new(storerpc.WitnessReply), s.Registry.Witness(ctx, registry.Segment{File: r.Name.File, Lane: r.Name.Lane}, registry.Progress{Synced: r.Synced})
+		return new(storerpc.WitnessReply), s.Registry.Witness(ctx, registry.Segment{File: r.Name.File, Group: r.Name.Group}, registry.Progress{Synced: r.Synced})
 	}
 	if err := s.notes.Keep(ctx, r.Name, r.Synced); err != nil {
 		return nil, err

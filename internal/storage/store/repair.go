@@ -43,7 +43,7 @@ func (s *store) verify(ctx context.Context, r *storerpc.CopyRequest) (*rpc.None,
 	return nil, s.verifyCopy(ctx, r, nil)
 }
 
-// verifyCopy leaves its verdict in the inventory, where the keeper will find it.
+// verifyCopy leaves its verdict in the inventory, where the replication manager will find it.
 func (s *store) verifyCopy(ctx context.Context, r *storerpc.CopyRequest, pace *rate.Limiter) (err error) {
 	news := s.inventory.judge(r.Name, func() (damaged, sure bool) {
 		err = s.readThrough(ctx, r, pace)
@@ -81,7 +81,7 @@ func (s *store) readThrough(ctx context.Context, r *storerpc.CopyRequest, pace *
 }
 
 func (s *store) mend(ctx context.Context, r *storerpc.CopyRequest) (*storefmt.End, error) {
-	if r.Name.Segment && r.Priority == storerpc.Vital {
+	if r.Name.Segment && r.Priority == storerpc.SystemPriority {
 		return s.mendSegment(ctx, r, nil)
 	}
 	if err := s.repairing.Acquire(ctx, 1); err != nil {
@@ -97,7 +97,7 @@ func (s *store) mend(ctx context.Context, r *storerpc.CopyRequest) (*storefmt.En
 }
 
 // scrub finds the rot in files that nobody reads. Closed segments are flushed and
-// deleted within minutes, and the keeper sees to open ones. Each pass takes the volumes in a new order, so
+// deleted within minutes, and the replication manager sees to open ones. Each pass takes the volumes in a new order, so
 // that a node which keeps restarting still gets to them all.
 func (s *store) scrub(ctx context.Context) {
 	for ok := true; ok; ok = backoff.Sleep(ctx, scrubRest) == nil {

@@ -19,7 +19,7 @@ const (
 const ampleBytes = 1 << 30
 
 // tableLog is the priority of appends to any log but the catalog's. It is never sent.
-const tableLog = storerpc.Vital + 1
+const tableLog = storerpc.SystemPriority + 1
 
 // space is a node's room at one moment.
 //
@@ -79,7 +79,7 @@ func (s space) admits(priority storerpc.Priority, bytes int64) bool {
 	switch priority {
 	case tableLog:
 		return s.logRoom() >= bytes
-	case storerpc.Vital:
+	case storerpc.SystemPriority:
 		return s.free() >= bytes
 	case storerpc.Urgent:
 		return s.free()-bytes >= s.reserve()/8

@@ -18,7 +18,7 @@ func TestRoomRunsOutByPriority(t *testing.T) {
 					who      string
 					admitted bool
 				}{
-					{"catalog", s.admits(storerpc.Vital, 1)}, {"flushes", s.admits(storerpc.Urgent, 1)},
+					{"catalog", s.admits(storerpc.SystemPriority, 1)}, {"flushes", s.admits(storerpc.Urgent, 1)},
 					{"compactions", s.admits(storerpc.Routine, 1)}, {"clients", !s.full(false)},
 				} {
 					if !c.admitted && !gone[c.who] {

@@ -1,6 +1,6 @@
 // Package store is the storage node. It keeps copies of log segments and sorted
 // files in one folder, and refuses writers that have been fenced. It decides
-// nothing: packages files, wal and keeper tell it what to do.
+// nothing: packages files, wal and replication manager tell it what to do.
 package store
 
 import (
@@ -299,7 +299,7 @@ func (s *store) server() *rpc.Server {
 	method(s, server, storerpc.Delete, s.delete)
 	method(s, server, storerpc.Probe, s.probe)
 	method(s, server, storerpc.Reach, s.reach)
-	method(s, server, storerpc.Vouch, s.vouch)
+	method(s, server, storerpc.ConfirmTimeline, s.vouch)
 	method(s, server, storerpc.Remember, s.remember)
 	method(s, server, storerpc.AwaitSaved, s.awaitSaved)
 	server.HandleTunnel(s.Pool, s.isNode) // For masters that miss the other nodes.
@@ -327,7 +327,7 @@ func (s *store) isNode(ctx context.Context, addr string) bool {
 	return slices.ContainsFunc(stores, func(other registry.Store) bool { return other.Addr == addr })
 }
 
-func (s *store) vouch(_ context.Context, request *storerpc.VouchRequest) (*rpc.None, error) {
+func (s *store) vouch(_ context.Context, request *storerpc.ConfirmTimelineRequest) (*rpc.None, error) {
 	return nil, cmp.Or(s.errBehind(), s.Registry.Vouch(request.Timeline))
 }
 

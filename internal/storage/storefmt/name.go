@@ -21,23 +21,25 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Name struct {
 	_       struct{} `cbor:",toarray"`
 	File    ids.File
-	Segment bool     // Otherwise it is a sorted file.
-	Lane    ids.Lane // Of a segment.
+	Segment bool            // Otherwise it is a sorted file.
+	Group   ids.TabletGroup // Of a segment.
 }
 
 // Sorted names a sorted file.
 func Sorted(f ids.File) Name { return Name{File: f} }
 
 // Segment names a log segment.
-func Segment(f ids.File, lane ids.Lane) Name { return Name{File: f, Segment: true, Lane: lane} }
+func Segment(f ids.File, group ids.TabletGroup) Name {
+	return Name{File: f, Segment: true, Group: group}
+}
 
 // Log returns the log that a segment is part of.
-func (n Name) Log() ids.Log { return ids.Log{Writer: n.File.Writer, Lane: n.Lane} }
+func (n Name) Log() ids.Log { return ids.Log{Writer: n.File.Writer, Group: n.Group} }
 
 // String returns the name of the file on disk.
 func (n Name) String() string {
 	if n.Segment {
-		return fmt.Sprintf("%d-%d-%d.log%d", n.File.Volume, n.File.Writer, n.File.Seq, n.Lane)
+		return fmt.Sprintf("%d-%d-%d.log%d", n.File.Volume, n.File.Writer, n.File.Seq, n.Group)
 	}
 	return fmt.Sprintf("%d-%d-%d.sorted", n.File.Volume, n.File.Writer, n.File.Seq)
 }
@@ -45,7 +47,7 @@ func (n Name) String() string {
 // ParseName is the inverse of String.
 func ParseName(s string) (n Name, ok bool) {
 	// Scanning stops after three numbers in the name of a sorted file.
-	count, _ := fmt.Sscanf(s, "%d-%d-%d.log%d", &n.File.Volume, &n.File.Writer, &n.File.Seq, &n.Lane)
+	count, _ := fmt.Sscanf(s, "%d-%d-%d.log%d", &n.File.Volume, &n.File.Writer, &n.File.Seq, &n.Group)
 	n.Segment = count == 4
 	return n, n.String() == s
 }

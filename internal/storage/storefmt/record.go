@@ -43,7 +43,7 @@ func NewRecord(parts ...[]byte) Record {
 // Stamp gives the record its place in a log, and notes how much of the log was
 // durable when it was appended.
 func (r Record) Stamp(log ids.Log, position, durable ids.Position) {
-	r[0], r[1] = version, byte(log.Lane)
+	r[0], r[1] = version, byte(log.Group)
 	binary.LittleEndian.PutUint16(r[2:], uint16(min(position-durable, unknownLag)))
 	binary.LittleEndian.PutUint64(r[8:], uint64(position))
 	binary.LittleEndian.PutUint32(r[20:], headerSum(r, log))
@@ -77,7 +77,7 @@ type header struct {
 }
 
 func parseHeader(b []byte, log ids.Log) (h header, ok bool) {
-	if len(b) < HeaderBytes || b[1] != byte(log.Lane) ||
+	if len(b) < HeaderBytes || b[1] != byte(log.Group) ||
 		binary.LittleEndian.Uint32(b[20:]) != headerSum(b, log) {
 		return h, false
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	testLog  = ids.Log{Writer: 7, Lane: ids.CatalogLane}
+	testLog  = ids.Log{Writer: 7, Group: ids.CatalogGroup}
 	testFile = ids.File{Volume: 3, Writer: 7, Seq: 12}
 	payloads = []string{"tern", "", "a longer record"}
 )
@@ -62,7 +62,7 @@ func flipped(b []byte, at int) []byte {
 }
 
 func TestGolden(t *testing.T) {
-	for name, want := range map[Name][]byte{Segment(testFile, testLog.Lane): segment(true), Sorted(testFile): sortedFile([]byte("tern"))} {
+	for name, want := range map[Name][]byte{Segment(testFile, testLog.Group): segment(true), Sorted(testFile): sortedFile([]byte("tern"))} {
 		if parsed, ok := ParseName(name.String()); !ok || parsed != name {
 			t.Errorf("%v parses as %v", name, parsed)
 		}

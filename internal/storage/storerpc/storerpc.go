@@ -55,8 +55,8 @@ const (
 	Probe = rpc.Method[To, rpc.None]("store.probe")
 	// Reach tells whether another storage node answers this one within a second.
 	Reach = rpc.Method[ReachRequest, ReachReply]("store.reach")
-	// Vouch succeeds if the node follows a timeline, and has heard of no later one.
-	Vouch = rpc.Method[VouchRequest, rpc.None]("store.vouch")
+	// ConfirmTimeline succeeds if the node follows a timeline, and has heard of no later one.
+	ConfirmTimeline = rpc.Method[ConfirmTimelineRequest, rpc.None]("store.vouch")
 	// Remember succeeds once the node would object to masters whose records lack a stamp, even after a power cut.
 	Remember = rpc.Method[RememberRequest, RememberReply]("store.remember")
 	// AwaitSaved succeeds once the node's copy of the masters' records has a stamp.
@@ -86,9 +86,9 @@ type Priority uint8
 
 // The priorities, lowest first.
 const (
-	Routine Priority = iota // Compactions and repairs.
-	Urgent                  // Flushes, without which no log is freed and no tablet recovered.
-	Vital                   // The catalog's log and files, and the ends of other logs in a seal.
+	Routine        Priority = iota // Compactions and repairs.
+	Urgent                         // Flushes, without which no log is freed and no tablet recovered.
+	SystemPriority                 // The catalog's log and files, and the ends of other logs in a seal.
 )
 
 // WriteRequest opens a stream from the writer of a file.
@@ -166,7 +166,7 @@ type CopyRequest struct {
 	First    ids.Position // Of a segment.
 	Limit    int64        // A segment's length, or a bound on it, or storefmt.NoLimit, or AsSynced.
 	Sources  []Node       // For Mend: the other copies.
-	Priority Priority     // For Mend. Unless it is Vital, the node paces the work.
+	Priority Priority     // For Mend. Unless it is SystemPriority, the node paces the work.
 }
 
 // KeptSuffix follows the name of a segment's copy that KeepTail has set aside.
@@ -227,8 +227,8 @@ type ReachRequest struct {
 // ReachReply says how that went.
 type ReachReply struct{ Answered bool }
 
-// VouchRequest names the timeline of the caller.
-type VouchRequest struct {
+// ConfirmTimelineRequest names the timeline of the caller.
+type ConfirmTimelineRequest struct {
 	To
 	Timeline uint64
 }
@@ -307,8 +307,8 @@ func Fetch(ctx context.Context, pool *rpc.Pool, node Node, name storefmt.Name, o
 
 // FetchTimeout is how long a read of n bytes may take. A node that manages less is as good as gone.
 func FetchTimeout(n int) time.Duration {
-	const patience, perMiB = 5 * time.Second, 200 * time.Millisecond
-	return patience + perMiB*time.Duration(n>>20)
+	const timeout, perMiB = 5 * time.Second, 200 * time.Millisecond
+	return timeout + perMiB*time.Duration(n>>20)
 }
 
 // FinishFetch is the rest of Fetch, for a call of Read that is open. It closes the call.

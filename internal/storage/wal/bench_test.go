@@ -79,7 +79,7 @@ func check(b *testing.B, err error) {
 	}
 }
 
-func onRealDisks(b *testing.B) (*wal.Writer, *files.Creator, *replication.Keeper) {
+func onRealDisks(b *testing.B) (*wal.Writer, *files.Creator, *replication.Manager) {
 	c, quiet := storetest.Start(b, registry.New(memkv.New()), rpc.TCP{}, 0), slog.New(slog.DiscardHandler)
 	for i := range registry.Copies {
 		folder, err := disk.Open(b.TempDir())
@@ -107,7 +107,7 @@ func onRealDisks(b *testing.B) (*wal.Writer, *files.Creator, *replication.Keeper
 }
 
 // writeSortedFiles writes files of 64 MB in bursts, at an average rate, until stop.
-func writeSortedFiles(b *testing.B, creator *files.Creator, k *replication.Keeper, megabytesPerSecond int) (stop func()) {
+func writeSortedFiles(b *testing.B, creator *files.Creator, k *replication.Manager, megabytesPerSecond int) (stop func()) {
 	ctx, cancel := context.WithCancel(b.Context())
 	var running sync.WaitGroup
 	running.Go(func() {

@@ -14,7 +14,7 @@ func TestBugSealHidesAMissingSegment(t *testing.T) {
 	f.write(10)
 	f.settle()
 	f.writer.Close()
-	name := storefmt.Segment(f.segments()[0].File, f.log.Lane).String()
+	name := storefmt.Segment(f.segments()[0].File, f.log.Group).String()
 	for _, n := range f.Nodes {
 		f.must(n.Disk.Mount().Remove(name))
 	}

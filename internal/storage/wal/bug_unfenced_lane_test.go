@@ -20,7 +20,7 @@ import (
 type withoutDataLog struct{ kv.Store }
 
 func (s withoutDataLog) List(ctx context.Context, prefix string) ([]kv.Entry, kv.Revision, error) {
-	if strings.Contains(prefix, "/segments/") && strings.HasSuffix(prefix, fmt.Sprintf("/%d/", ids.DataLane)) {
+	if strings.Contains(prefix, "/segments/") && strings.HasSuffix(prefix, fmt.Sprintf("/%d/", ids.DataGroup)) {
 		time.Sleep(300 * time.Millisecond)
 		return nil, 0, errFlaky
 	}
@@ -31,7 +31,7 @@ func (s withoutDataLog) List(ctx context.Context, prefix string) ([]kv.Entry, kv
 func TestBugOneLogInDoubtCountsAsTheFenceOfBoth(t *testing.T) {
 	f := start(t, 3, large)
 	f.write(1)
-	log, client := ids.Log{Writer: f.log.Writer, Lane: ids.CatalogLane}, f.Client()
+	log, client := ids.Log{Writer: f.log.Writer, Group: ids.CatalogGroup}, f.Client()
 	writer, err := wal.Open(f.ctx, wal.Config{
 		Log: log, Files: client, Creator: client.NewCreator(log.Writer), Registry: f.Registry, SegmentBytes: large, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -43,7 +43,7 @@ func TestBugOneLogInDoubtCountsAsTheFenceOfBoth(t *testing.T) {
 	f.must(err)
 	for _, n := range f.Nodes {
 		n.Kill()
-		_ = n.Disk.Mount().Remove(storefmt.Segment(segments[0].File, log.Lane).String()) // The third may not have it.
+		_ = n.Disk.Mount().Remove(storefmt.Segment(segments[0].File, log.Group).String()) // The third may not have it.
 		n.Start()
 	}
 	f.declareDead()

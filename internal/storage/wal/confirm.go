@@ -118,7 +118,7 @@ func (r *replica) hear(call *rpc.Call) (err error) {
 
 // settle answers the confirmations that two copies have echoed.
 func (w *Writer) settle() {
-	echoed := uint64(w.least(func(open *link) int64 { return open.quorum(func(r *replica) int64 { return r.echoed }) }))
+	echoed := uint64(w.least(func(open *activeSegment) int64 { return open.quorum(func(r *replica) int64 { return r.echoed }) }))
 	if echoed > w.confirmed.Load() {
 		w.confirmed.Store(echoed)
 		w.moreConfirmed.Raise()

@@ -20,13 +20,13 @@ func ForgetDeleted(ctx context.Context, reg *registry.Registry, fc *files.Client
 	if err := requireDead(ctx, reg, incarnation); err != nil {
 		return 0, err
 	}
-	for lane := range ids.Lane(ids.Lanes) {
-		segments, err := Segments(ctx, reg, ids.Log{Writer: incarnation, Lane: lane})
+	for group := range ids.TabletGroup(ids.TabletGroups) {
+		segments, err := Segments(ctx, reg, ids.Log{Writer: incarnation, Group: group})
 		if err != nil {
 			return forgotten, err
 		}
 		for _, seg := range segments {
-			s := sealer{files: fc, segment: seg, name: storefmt.Segment(seg.File, seg.Lane)}
+			s := sealer{files: fc, segment: seg, name: storefmt.Segment(seg.File, seg.Group)}
 			deleted, err := s.deleted(ctx)
 			if err != nil {
 				return forgotten, fmt.Errorf("looking for segment %v: %w", s.name, err)
@@ -50,20 +50,20 @@ func (s *sealer) deleted(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if count(heard, func(t testimony) bool { return t.err == nil && !t.missing }) > 0 {
+	if count(heard, func(t replicaReport) bool { return t.err == nil && !t.missing }) > 0 {
 		return false, nil
 	}
 	volume, err := s.files.Volume(ctx, s.segment.File.Volume)
 	if err != nil {
 		return false, err
 	}
-	place := func(t testimony) int {
+	place := func(t replicaReport) int {
 		return slices.IndexFunc(volume.Nodes[:], func(n *files.Node) bool { return n.Name == t.node.Name })
 	}
-	member := func(t testimony) bool { return place(t) >= 0 }
+	member := func(t replicaReport) bool { return place(t) >= 0 }
 	// If the volume has moved, the holders lack the file for that reason, and only its members can tell.
 	// A member on a disk that has yet to be refilled cannot.
-	membersHeard := count(heard, func(t testimony) bool {
+	membersHeard := count(heard, func(t replicaReport) bool {
 		return member(t) && t.err == nil && !volume.Record().StandsIn(place(t), t.node.Disk)
 	}) >= registry.Quorum
 	for _, t := range heard {
@@ -71,7 +71,7 @@ func (s *sealer) deleted(ctx context.Context) (bool, error) {
 			return false, t.err
 		}
 	}
-	if count(heard, func(t testimony) bool { return t.missing && !t.unused && !t.wentBack }) < registry.Quorum {
+	if count(heard, func(t replicaReport) bool { return t.missing && !t.unused && !t.wentBack }) < registry.Quorum {
 		return false, nil
 	}
 	if !membersHeard {
@@ -81,12 +81,12 @@ func (s *sealer) deleted(ctx context.Context) (bool, error) {
 }
 
 // fenceAll returns what each of the segment's keepers says, its holders first.
-func (s *sealer) fenceAll(ctx context.Context) ([]testimony, error) {
+func (s *sealer) fenceAll(ctx context.Context) ([]replicaReport, error) {
 	nodes, err := s.files.Keepers(ctx, s.segment)
 	if err != nil {
 		return nil, err
 	}
-	heard := make([]testimony, len(nodes))
+	heard := make([]replicaReport, len(nodes))
 	for i, node := range nodes {
 		heard[i].node = node
 		if i < registry.Copies {
@@ -94,5 +94,5 @@ func (s *sealer) fenceAll(ctx context.Context) ([]testimony, error) {
 		}
 		heard[i].unused = heard[i].holder.Run == 0
 	}
-	return parallel.Map(len(heard), heard, func(t testimony) testimony { return s.fence(ctx, t) }), nil
+	return parallel.Map(len(heard), heard, func(t replicaReport) replicaReport { return s.fence(ctx, t) }), nil
 }

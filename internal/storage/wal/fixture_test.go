@@ -30,12 +30,12 @@ import (
 type fixture struct {
 	*testing.T
 	*storetest.Cluster
-	ctx    context.Context
-	keeper *replication.Keeper
-	etcd   *flakyKV      // The writer's way to the registry.
-	files  *files.Client // The writer's way to the nodes.
-	log    ids.Log
-	writer *wal.Writer
+	ctx            context.Context
+	replicationMgr *replication.Manager
+	etcd           *flakyKV      // The writer's way to the registry.
+	files          *files.Client // The writer's way to the nodes.
+	log            ids.Log
+	writer         *wal.Writer
 }
 
 func start(t *testing.T, stores int, segmentBytes int64) *fixture {
@@ -50,7 +50,7 @@ func newFixture(t *testing.T, stores int, segmentBytes int64) *fixture {
 	writers := &flakyKV{Store: etcd}
 	nodes := &relayKV{Store: etcd, writers: writers}
 	c := storetest.Start(t, registry.New(nodes), rpc.TCP{}, stores)
-	f := &fixture{T: t, Cluster: c, ctx: ctx, keeper: c.Keep(), etcd: writers}
+	f := &fixture{T: t, Cluster: c, ctx: ctx, replicationMgr: c.Keep(), etcd: writers}
 	f.log = ids.Log{Writer: c.Join()}
 	f.files = c.Client()
 	var err error
@@ -167,7 +167,7 @@ func (f *fixture) checkLog() {
 func (f *fixture) awaitHealed() {
 	f.Helper()
 	f.eventually(func() error {
-		problems, err := f.keeper.Audit(f.ctx, replication.Everything(), nil)
+		problems, err := f.replicationMgr.Audit(f.ctx, replication.Everything(), nil)
 		if len(problems) > 0 {
 			return errors.New(problems[0].String())
 		}

@@ -15,8 +15,8 @@ import (
 // hearWitnesses is for a seal that goes on without a holder's disk. If another disk has undone a record that only those two had, then
 // only a note tells of it. So those who may have one must answer, and the registry is told what they say. None is needed in that
 // holder's own failure domain, so the loss of one domain holds up no seal.
-func (s *sealer) hearWitnesses(ctx context.Context, holders []testimony) error {
-	gone := slices.IndexFunc(holders, testimony.mayHaveMore)
+func (s *sealer) hearWitnesses(ctx context.Context, holders []replicaReport) error {
+	gone := slices.IndexFunc(holders, replicaReport.mayHaveMore)
 	if gone < 0 {
 		return nil
 	}

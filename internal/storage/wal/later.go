@@ -32,15 +32,15 @@ func AdoptLater(ctx context.Context, reg *registry.Registry, fc *files.Client, i
 	if err != nil {
 		return 0, err
 	}
-	var failures [ids.Lanes]error // A person who gives up the end of one log must not lose the other's.
+	var failures [ids.TabletGroups]error // A person who gives up the end of one log must not lose the other's.
 	for _, seg := range found {
-		lane := seg.name.Log().Lane
-		if int(lane) >= len(failures) || failures[lane] != nil {
+		group := seg.name.Log().Group
+		if int(group) >= len(failures) || failures[group] != nil {
 			continue
 		}
 		done, err := adopt(ctx, reg, fc, seg)
 		if err != nil {
-			failures[lane] = fmt.Errorf("adopting segment %v: %w", seg.name, err)
+			failures[group] = fmt.Errorf("adopting segment %v: %w", seg.name, err)
 		}
 		if done {
 			adopted++
@@ -134,10 +134,10 @@ func adopt(ctx context.Context, reg *registry.Registry, fc *files.Client, found 
 		return false, nil
 	case len(segments) > 0 && segments[len(segments)-1].Closed: // A seal has ended the log.
 		return false, nil
-	case len(segments) == 0 && head != 0 && log.Lane == ids.CatalogLane: // After a gap, its rows would not fit the older ones.
+	case len(segments) == 0 && head != 0 && log.Group == ids.CatalogGroup: // After a gap, its rows would not fit the older ones.
 		return false, nil
 	}
-	next := Segment{File: found.name.File, Lane: log.Lane}
+	next := Segment{File: found.name.File, Group: log.Group}
 	if next.First, err = found.first(ctx, fc); err != nil {
 		return false, err
 	}
@@ -152,7 +152,7 @@ func adopt(ctx context.Context, reg *registry.Registry, fc *files.Client, found 
 	if len(segments) > 0 {
 		closed = &segments[len(segments)-1]
 		fits, damaged, err := closeBefore(ctx, fc, closed, next.First)
-		if err == nil && !fits && !damaged && next.First > closed.First && log.Lane != ids.CatalogLane {
+		if err == nil && !fits && !damaged && next.First > closed.First && log.Group != ids.CatalogGroup {
 			closed = nil
 			fits, err = forgetIfTrimmed(ctx, reg, fc, segments)
 		}
@@ -196,8 +196,8 @@ func adoptInDoubt(ctx context.Context, reg *registry.Registry, fc *files.Client,
 	return err == nil, err
 }
 
-// examination is where the copies of an open segment stop.
-type examination struct {
+// replicaEnds is where the copies of an open segment stop.
+type replicaEnds struct {
 	storefmt.End
 	present foundSegment
 	lost    bool        // Some copy is harmed there, and two may have had the next record. Seal would refuse that end.
@@ -205,14 +205,14 @@ type examination struct {
 }
 
 // examine judges a segment as Seal does, but changes no copy of it.
-func examine(ctx context.Context, fc *files.Client, seg Segment) (e examination, _ error) {
-	s := sealer{files: fc, segment: seg, name: storefmt.Segment(seg.File, seg.Lane)}
+func examine(ctx context.Context, fc *files.Client, seg Segment) (e replicaEnds, _ error) {
+	s := sealer{files: fc, segment: seg, name: storefmt.Segment(seg.File, seg.Group)}
 	heard, err := s.fenceAll(ctx)
 	if err != nil {
 		return e, err
 	}
 	e.present.name = s.name
-	var sources []testimony
+	var sources []replicaReport
 	for _, t := range heard {
 		switch {
 		case t.err == nil:
@@ -291,7 +291,7 @@ func closeBefore(ctx context.Context, fc *files.Client, seg *Segment, next ids.P
 	if err != nil {
 		return false, false, err
 	}
-	log := ids.Log{Writer: seg.File.Writer, Lane: seg.Lane}
+	log := ids.Log{Writer: seg.File.Writer, Group: seg.Group}
 	// The first reader takes only whole ranges, and the length is not known.
 	merge := storefmt.NewMerge(log, seg.First, storefmt.NoLimit, copies[1:]...)
 	end, err := merge.Run(func(_ storefmt.Record, end storefmt.End, _ int) error {

@@ -94,7 +94,7 @@ func TestBugASegmentOnLateNodesIsNotAdopted(t *testing.T) {
 // All that the records have has been trimmed, and so have some later segments.
 func TestSegmentsAfterATrimmedStretchAreAdopted(t *testing.T) {
 	f := start(t, 6, 16<<10)
-	f.StopKeeper() // A repair that began before the trim would bring a file back.
+	f.StopReplicationMgr() // A repair that began before the trim would bring a file back.
 	for len(f.segments()) < 6 {
 		f.write(10)
 	}
@@ -106,7 +106,7 @@ func TestSegmentsAfterATrimmedStretchAreAdopted(t *testing.T) {
 	for _, n := range f.Nodes { // Trim gives each node only a second.
 		request := &storerpc.DeleteRequest{To: f.Client().View().Node(n.Name).To}
 		for _, seg := range segments[:3] {
-			request.Names = append(request.Names, storefmt.Segment(seg.File, seg.Lane))
+			request.Names = append(request.Names, storefmt.Segment(seg.File, seg.Group))
 		}
 		_, err := storerpc.Delete.Call(f.ctx, f.Pool, f.Client().View().Node(n.Name).Addr, request)
 		f.must(err)
@@ -155,7 +155,7 @@ func TestBugAMovedSegmentIsTakenForDeleted(t *testing.T) {
 // B20. A node has missed the deletion of a trimmed segment, and the records are older than that trim.
 func TestBugALeftoverOfATrimHidesTheRestOfTheLog(t *testing.T) {
 	f := start(t, 6, 16<<10)
-	f.StopKeeper() // These segments were never trimmed from the records, so it would copy their files back.
+	f.StopReplicationMgr() // These segments were never trimmed from the records, so it would copy their files back.
 	for len(f.segments()) < 6 {
 		f.write(10)
 	}
@@ -169,7 +169,7 @@ func TestBugALeftoverOfATrimHidesTheRestOfTheLog(t *testing.T) {
 		request := &storerpc.DeleteRequest{To: node.To}
 		for i, seg := range segments[:3] {
 			if i != 1 || n.Name != seg.Holders[0].Name {
-				request.Names = append(request.Names, storefmt.Segment(seg.File, seg.Lane))
+				request.Names = append(request.Names, storefmt.Segment(seg.File, seg.Group))
 			}
 		}
 		_, err := storerpc.Delete.Call(f.ctx, f.Pool, node.Addr, request)
@@ -191,7 +191,7 @@ func TestBugALeftoverOfATrimHidesTheRestOfTheLog(t *testing.T) {
 // B20. Nothing has been trimmed. A segment stops short of the next only because a record is damaged in all its copies.
 func TestBugDamageIsTakenForATrim(t *testing.T) {
 	f := start(t, 3, 16<<10)
-	f.StopKeeper()
+	f.StopReplicationMgr()
 	for len(f.segments()) < 4 {
 		f.write(10)
 	}
@@ -202,7 +202,7 @@ func TestBugDamageIsTakenForATrim(t *testing.T) {
 	f.endRecordsAt(segments[1])
 	for _, n := range f.Nodes {
 		n.Disk.Damage(func(name string, data []byte) []byte {
-			if at := int(segments[1].Bytes / 2); name == storefmt.Segment(segments[1].File, segments[1].Lane).String() && at < len(data) {
+			if at := int(segments[1].Bytes / 2); name == storefmt.Segment(segments[1].File, segments[1].Group).String() && at < len(data) {
 				data[at] ^= 0x10
 			}
 			return data
@@ -223,7 +223,7 @@ func TestBugDamageIsTakenForATrim(t *testing.T) {
 // B20. The records lack the last segment, and its first header is damaged in all copies. So it looks like one that never had a record.
 func TestBugALaterSegmentWithADamagedFirstHeaderIsDropped(t *testing.T) {
 	f := start(t, 3, 16<<10)
-	f.StopKeeper()
+	f.StopReplicationMgr()
 	for len(f.segments()) < 2 {
 		f.write(1)
 	}
@@ -235,7 +235,7 @@ func TestBugALaterSegmentWithADamagedFirstHeaderIsDropped(t *testing.T) {
 	f.endRecordsAt(segments[len(segments)-2])
 	for _, n := range f.Nodes {
 		n.Disk.Damage(func(name string, data []byte) []byte {
-			if name == storefmt.Segment(last.File, last.Lane).String() && len(data) > 0 {
+			if name == storefmt.Segment(last.File, last.Group).String() && len(data) > 0 {
 				data[storefmt.HeaderBytes/2] ^= 0x10
 			}
 			return data
@@ -250,7 +250,7 @@ func TestBugALaterSegmentWithADamagedFirstHeaderIsDropped(t *testing.T) {
 func harm(nodes []*storetest.Node, seg wal.Segment, change func([]byte) []byte) {
 	for _, n := range nodes {
 		n.Disk.Damage(func(name string, data []byte) []byte {
-			if name == storefmt.Segment(seg.File, seg.Lane).String() && len(data) > 0 {
+			if name == storefmt.Segment(seg.File, seg.Group).String() && len(data) > 0 {
 				return change(data)
 			}
 			return data
@@ -266,7 +266,7 @@ func flipInHeader(data []byte) []byte {
 // startWithLaterSegments returns a dead writer's segments, of which the records have only the first two.
 func startWithLaterSegments(t *testing.T, count int) (*fixture, []wal.Segment) {
 	f := start(t, 3, 16<<10)
-	f.StopKeeper()
+	f.StopReplicationMgr()
 	for len(f.segments()) < count {
 		f.write(1)
 	}
@@ -331,7 +331,7 @@ func TestBugALaterSegmentWithoutAFirstHeaderPutsTheLogInDoubt(t *testing.T) {
 func TestBugALaterSegmentWaitsForItsOnlySoundCopy(t *testing.T) {
 	testkit.Slow(t)
 	f, segments := startWithLaterSegments(t, 3)
-	name, client := storefmt.Segment(segments[2].File, segments[2].Lane).String(), f.Client()
+	name, client := storefmt.Segment(segments[2].File, segments[2].Group).String(), f.Client()
 	size := func(n *storetest.Node) (bytes int) {
 		n.Disk.Damage(func(file string, data []byte) []byte {
 			if file == name {
@@ -369,7 +369,7 @@ func TestALaterSegmentThatWasNeverSyncedIsPassedOver(t *testing.T) {
 			next.Seq += 100
 			for _, n := range f.Nodes {
 				n.Kill()
-				file, err := n.Disk.Mount().Edit(storefmt.Segment(next, f.log.Lane).String())
+				file, err := n.Disk.Mount().Edit(storefmt.Segment(next, f.log.Group).String())
 				f.must(err)
 				_, err = file.WriteAt(left, 0)
 				f.must(errors.Join(err, file.Sync(), file.Close(), n.Disk.Mount().SyncNames()))

@@ -63,7 +63,7 @@ func (w *Writer) placement() (p placement) {
 }
 
 // misplaced reports whether a log that is in use should roll for its placement.
-func (w *Writer) misplaced(open *link, view *files.View) bool {
+func (w *Writer) misplaced(open *activeSegment, view *files.View) bool {
 	w.mu.Lock()
 	measured, volume := w.heat.measured, open.record.File.Volume
 	w.mu.Unlock()

@@ -52,7 +52,7 @@ func (w *Writer) progressPause() time.Duration {
 }
 
 // progress needs Writer.mu.
-func (l *link) progress() (Segment, registry.Progress) {
+func (l *activeSegment) progress() (Segment, registry.Progress) {
 	now := registry.Progress{Seq: l.record.File.Seq}
 	for _, r := range l.replicas {
 		now.Synced[slices.IndexFunc(l.record.Holders[:], func(h registry.Holder) bool { return h.Name == r.node.Name })] = r.synced
@@ -62,14 +62,14 @@ func (l *link) progress() (Segment, registry.Progress) {
 
 // findCuts returns the segment's progress, having added which of the disks that are to be believed lack bytes
 // that they had synced. It must come before any mend, which may put back just those bytes and not the later ones.
-func (s *sealer) findCuts(ctx context.Context, holders []testimony) (registry.Progress, error) {
+func (s *sealer) findCuts(ctx context.Context, holders []replicaReport) (registry.Progress, error) {
 	known, err := s.registry.AddProgress(ctx, s.segment, registry.Progress{})
 	if err != nil {
 		return known, err
 	}
 	var found registry.Progress
 	failures := make([]error, len(holders))
-	parallel.Each(len(holders), holders, func(i int, t testimony) {
+	parallel.Each(len(holders), holders, func(i int, t replicaReport) {
 		if t.err != nil || t.witness || t.wentBack {
 			return
 		}
@@ -78,7 +78,7 @@ func (s *sealer) findCuts(ctx context.Context, holders []testimony) (registry.Pr
 		case failures[i] != nil:
 		case found.CutShort[i]:
 			failures[i] = s.spreadCut(ctx, t)
-		case !known.CutShort[i] && count(holders, testimony.mayHaveMore) > 0:
+		case !known.CutShort[i] && count(holders, replicaReport.mayHaveMore) > 0:
 			found.CutShort[i], failures[i] = s.cutElsewhere(ctx, t)
 		}
 	})
@@ -95,7 +95,7 @@ func (s *sealer) lacks(ctx context.Context, node *files.Node, seg Segment, synce
 	if n == 0 {
 		return false, nil
 	}
-	err := storerpc.Fetch(ctx, s.files.Pool(), node.Node, storefmt.Segment(seg.File, seg.Lane), synced-n, int(n), func(data []byte) {
+	err := storerpc.Fetch(ctx, s.files.Pool(), node.Node, storefmt.Segment(seg.File, seg.Group), synced-n, int(n), func(data []byte) {
 		cut = int64(len(data)) < n || !slices.ContainsFunc(data, func(b byte) bool { return b != 0 })
 	})
 	if errs.Is(err, errs.NotFound) {
@@ -114,7 +114,7 @@ func (s *sealer) openBeside(ctx context.Context, holder registry.Holder) ([]Segm
 }
 
 // spreadCut tells the seals of those segments of a loss, since a mend is about to hide it from them.
-func (s *sealer) spreadCut(ctx context.Context, t testimony) error {
+func (s *sealer) spreadCut(ctx context.Context, t replicaReport) error {
 	others, err := s.openBeside(ctx, t.holder)
 	for _, seg := range others {
 		var cut registry.Progress
@@ -126,7 +126,7 @@ func (s *sealer) spreadCut(ctx context.Context, t testimony) error {
 }
 
 // cutElsewhere reports whether a holder has lost synced bytes of one of those segments. One that it cannot read shows nothing.
-func (s *sealer) cutElsewhere(ctx context.Context, t testimony) (bool, error) {
+func (s *sealer) cutElsewhere(ctx context.Context, t replicaReport) (bool, error) {
 	others, err := s.openBeside(ctx, t.holder)
 	if err != nil {
 		return false, err
@@ -146,8 +146,8 @@ func (s *sealer) cutElsewhere(ctx context.Context, t testimony) (bool, error) {
 	return false, ctx.Err()
 }
 
-// keepTestimony records what the witnesses have acknowledged, so that their restarts end no doubt.
-func (s *sealer) keepTestimony(ctx context.Context, holders []testimony) error {
+// keepReport records what the witnesses have acknowledged, so that their restarts end no doubt.
+func (s *sealer) keepReport(ctx context.Context, holders []replicaReport) error {
 	var said registry.Progress
 	for i, t := range holders {
 		said.Synced[i] = t.acknowledged

@@ -42,7 +42,7 @@ func readCopies(seg Segment, copies []io.ReaderAt, each func(ids.Position, []byt
 	if seg.GivenUp == seg.First && seg.GivenUp != 0 {
 		return nil
 	}
-	name := storefmt.Segment(seg.File, seg.Lane)
+	name := storefmt.Segment(seg.File, seg.Group)
 	end, err := storefmt.NewMerge(name.Log(), seg.First, seg.Bytes, copies...).Run(func(r storefmt.Record, end storefmt.End, _ int) error {
 		if err := each(end.Last, r.Payload()); err != nil || end.Last+1 != seg.GivenUp {
 			return err

@@ -28,8 +28,8 @@ const (
 
 var errBehind = errors.New("it is too far behind the other copies of the log")
 
-// link is a segment of the chain while it is being written.
-type link struct {
+// activeSegment is a segment of the chain while it is being written.
+type activeSegment struct {
 	ctx       context.Context
 	cancel    context.CancelFunc // Hangs up on all replicas.
 	replicas  []*replica         // Fixed. There are two or three.
@@ -50,14 +50,14 @@ type link struct {
 	unwitnessedUntil time.Time
 }
 
-// replica is one node's copy of a link. It has two streams to the node, so that a
+// replica is one node's copy of an active segment. It has two streams to the node, so that a
 // ping never waits behind records. When either breaks, the replica is lost for good.
 type replica struct {
 	unconfirmed bool // As the segment's record says.
 	quiet       bool // As in storerpc.WriteRequest.
 
 	writer   *Writer
-	link     *link
+	link     *activeSegment
 	node     *files.Node
 	ctx      context.Context // Ends when the replica is lost.
 	cancel   context.CancelFunc
@@ -76,7 +76,7 @@ type replica struct {
 	appendOwed, pingOwed time.Time
 }
 
-func (l *link) enqueue(records []storefmt.Record, now time.Time) {
+func (l *activeSegment) enqueue(records []storefmt.Record, now time.Time) {
 	for _, r := range l.replicas {
 		if r.ctx.Err() != nil || len(records) == 0 {
 			continue
@@ -100,7 +100,7 @@ func (l *link) enqueue(records []storefmt.Record, now time.Time) {
 
 // quorum returns the highest value that two replicas have reached. What a lost one
 // said before it was lost still counts.
-func (l *link) quorum(value func(*replica) int64) int64 {
+func (l *activeSegment) quorum(value func(*replica) int64) int64 {
 	var values [registry.Copies]int64
 	var confirmed int64 // The most that a confirmed folder has reached: see files.Weight.
 	for i, r := range l.replicas {
@@ -113,7 +113,7 @@ func (l *link) quorum(value func(*replica) int64) int64 {
 }
 
 // count returns the files.Weight of the replicas that match.
-func (l *link) count(matches func(*replica) bool) int {
+func (l *activeSegment) count(matches func(*replica) bool) int {
 	var weight files.Weight
 	for _, r := range l.replicas {
 		if matches(r) {
@@ -123,7 +123,7 @@ func (l *link) count(matches func(*replica) bool) int {
 	return weight.Copies()
 }
 
-func (l *link) nodes() (nodes []*files.Node) {
+func (l *activeSegment) nodes() (nodes []*files.Node) {
 	for _, r := range l.replicas {
 		nodes = append(nodes, r.node)
 	}
@@ -146,7 +146,7 @@ func (r *replica) lose(reason error) {
 
 func (r *replica) start() {
 	w := r.writer
-	request := &storerpc.WriteRequest{To: r.node.To, Name: storefmt.Segment(r.link.record.File, w.config.Log.Lane), Run: r.node.Run}
+	request := &storerpc.WriteRequest{To: r.node.To, Name: storefmt.Segment(r.link.record.File, w.config.Log.Group), Run: r.node.Run}
 	request.LeavesOut, request.Quiet = r.link.record.LeavesOut(), r.quiet
 	serve := func(stream rpc.Stream[storerpc.WriteRequest], loop func(*rpc.Call) error) {
 		call, err := stream.Open(r.ctx, w.config.Files.Pool(), r.node.Addr, request)

@@ -33,10 +33,10 @@ const (
 var errStalled = errors.New("it has stopped answering the log")
 
 // keepRolling replaces the open segment whenever that is due.
-func (w *Writer) keepRolling(open *link) {
+func (w *Writer) keepRolling(open *activeSegment) {
 	timer := time.NewTimer(reviewEvery)
 	defer timer.Stop()
-	var previous *link // Its third copy may still be catching up.
+	var previous *activeSegment // Its third copy may still be catching up.
 	var closedAt time.Time
 	for view := w.config.Files.View(); open != nil; {
 		if pause, needed := w.nextReview(open, view, previous != nil); needed {
@@ -65,7 +65,7 @@ func (w *Writer) keepRolling(open *link) {
 }
 
 // nextReview returns how soon time alone could make a segment due. It cannot while three good copies owe nothing.
-func (w *Writer) nextReview(open *link, view *files.View, justRolled bool) (pause time.Duration, needed bool) {
+func (w *Writer) nextReview(open *activeSegment, view *files.View, justRolled bool) (pause time.Duration, needed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	pause, needed, w.stirred = stallAfter, w.stirred, false
@@ -103,7 +103,7 @@ func (w *Writer) MayRoll() bool {
 
 // due reports whether the segment is full or has an expired record, has no quorum, has fewer good copies than
 // another could, counts on a node that is down, is out of new writes or has left the volume, wants other witnesses, or is misplaced.
-func (w *Writer) due(open *link) bool {
+func (w *Writer) due(open *activeSegment) bool {
 	view, limit := w.config.Files.View(), w.config.SegmentBytes
 	if view.Full {
 		limit = min(limit, ShortBytes/2)
@@ -174,7 +174,7 @@ func (w *Writer) sleepAfter(signal notify.Signal, pause time.Duration) bool {
 // A pending record cannot be taken back, and all later ones wait behind it, as do flushes
 // and drops of its tablet. So if it does not fit, the writer gives up. The seal then ends
 // the log before that record, and the recovery frees the log's room.
-func (w *Writer) noteRefusal(l *link, refusal error) {
+func (w *Writer) noteRefusal(l *activeSegment, refusal error) {
 	switch {
 	case len(w.pending) == 0 || l.count((*replica).live) >= registry.Quorum:
 	case w.refusedSince.IsZero():
@@ -188,7 +188,7 @@ func (w *Writer) noteRefusal(l *link, refusal error) {
 func (w *Writer) responsive() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.least(func(l *link) int64 { return int64(l.count((*replica).responsive)) }) >= registry.Quorum
+	return w.least(func(l *activeSegment) int64 { return int64(l.count((*replica).responsive)) }) >= registry.Quorum
 }
 
 func (r *replica) responsive() bool { return r.live() && !r.suspectIfStalled() }
@@ -216,10 +216,10 @@ func (r *replica) suspectIfStalled() bool {
 //
 // All that can be taken back comes first: finding that etcd answers, and having
 // two nodes create the file.
-func (w *Writer) roll(old *link) *link {
+func (w *Writer) roll(old *activeSegment) *activeSegment {
 	var retry backoff.Backoff
 	for attempt := 0; w.ctx.Err() == nil; attempt++ {
-		var next *link
+		var next *activeSegment
 		roll, err := w.config.Registry.PrepareRoll(w.ctx, w.config.Log)
 		if err == nil {
 			next, err = w.createSegment()
@@ -242,9 +242,9 @@ func (w *Writer) roll(old *link) *link {
 	return nil
 }
 
-// createSegment returns a link whose file two nodes have created. It is not yet
+// createSegment returns an active segment whose file two nodes have created. It is not yet
 // registered, so if we die now the file is mere garbage.
-func (w *Writer) createSegment() (*link, error) {
+func (w *Writer) createSegment() (*activeSegment, error) {
 	placement := w.placement()
 	volume, err := w.pick(placement)
 	if err == nil {
@@ -278,8 +278,8 @@ func (w *Writer) createSegment() (*link, error) {
 	}
 }
 
-func (w *Writer) newLink(volume files.Volume, placement placement) *link {
-	l := &link{placement: placement, record: Segment{File: w.config.Creator.NameSegment(volume.ID), Lane: w.config.Log.Lane}}
+func (w *Writer) newLink(volume files.Volume, placement placement) *activeSegment {
+	l := &activeSegment{placement: placement, record: Segment{File: w.config.Creator.NameSegment(volume.ID), Group: w.config.Log.Group}}
 	l.ctx, l.cancel = context.WithCancel(w.ctx)
 	// Leaving out a node that is down, and saying so, spares writes and a recovery from ever
 	// having to wait for it.
@@ -316,7 +316,7 @@ func (w *Writer) newLink(volume files.Volume, placement placement) *link {
 // that one stops the writer. No write waits for etcd, unless old has lost its quorum.
 //
 // There is no way back, so switchTo fails only if the writer has given up.
-func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
+func (w *Writer) switchTo(roll *registry.Roll, old, next *activeSegment) error {
 	var closed *Segment
 	w.mu.Lock()
 	w.open, next.record.First = append(w.open, next), w.synced()+1
@@ -347,7 +347,7 @@ func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.open = []*link{next}; old != nil {
+	if w.open = []*activeSegment{next}; old != nil {
 		old.record, w.closed = *closed, append(w.closed, closedSegment{*closed, old.surplus})
 		for _, r := range old.replicas {
 			r.retire()
@@ -362,7 +362,7 @@ func (w *Writer) switchTo(roll *registry.Roll, old, next *link) error {
 // anchorRoll has two nodes of a segment remember that the records have it, before anything is acknowledged on
 // that segment alone. They then object to masters whose records have gone back to before the roll, and
 // would end the log without it. A node that cannot is given up. It fails only if the writer has.
-func (w *Writer) anchorRoll(roll *registry.Roll, old, l *link) error {
+func (w *Writer) anchorRoll(roll *registry.Roll, old, l *activeSegment) error {
 	var stamp timeline.Position
 	err := backoff.Until(w.ctx, func() (err error) {
 		stamp, err = w.config.Registry.Stamp(w.ctx)
@@ -421,7 +421,7 @@ func (w *Writer) anchorRoll(roll *registry.Roll, old, l *link) error {
 }
 
 // stalled reports whether a segment lacks a quorum that has no answer overdue.
-func (w *Writer) stalled(l *link) bool {
+func (w *Writer) stalled(l *activeSegment) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return l.count((*replica).responsive) < registry.Quorum

@@ -37,7 +37,7 @@ func TestTheLogGoesOnWhileARollIsInDoubt(t *testing.T) {
 				f.rollInDoubt(fault)
 				f.write(100)
 				f.must(f.writer.Confirm().Wait(f.ctx))
-				f.must(f.keeper.SweepSegments(f.ctx))
+				f.must(f.replicationMgr.SweepSegments(f.ctx))
 				fault.Store(!learns)
 				f.write(100)
 
@@ -120,7 +120,7 @@ func TestASegmentThatIsLongerThanItsRecordIsCheckedRepairedAndTrimmed(t *testing
 	f.awaitHealed()
 	f.write(100)
 	f.must(f.writer.Trim(f.ctx, f.writer.Durable()))
-	f.must(f.keeper.SweepSegments(f.ctx))
+	f.must(f.replicationMgr.SweepSegments(f.ctx))
 	if segments := f.segments(); len(segments) != 2 {
 		t.Fatalf("a roll in doubt has left %v", segments)
 	}

@@ -89,16 +89,16 @@ func seal(ctx context.Context, reg *registry.Registry, s sealer, incarnation ids
 	if err := requireDead(ctx, reg, incarnation); err != nil {
 		return err
 	}
-	var lanes errgroup.Group
-	var failures [ids.Lanes]error
-	for lane := range ids.Lane(ids.Lanes) {
-		lanes.Go(func() error {
-			failures[lane] = sealLog(ctx, reg, s, ids.Log{Writer: incarnation, Lane: lane})
-			return failures[lane]
+	var groups errgroup.Group
+	var failures [ids.TabletGroups]error
+	for group := range ids.TabletGroup(ids.TabletGroups) {
+		groups.Go(func() error {
+			failures[group] = sealLog(ctx, reg, s, ids.Log{Writer: incarnation, Group: group})
+			return failures[group]
 		})
 	}
-	err := lanes.Wait()
-	if data := failures[ids.DataLane]; errs.Is(err, errs.Corrupt) && data != nil && !errs.Is(data, errs.Corrupt) {
+	err := groups.Wait()
+	if data := failures[ids.DataGroup]; errs.Is(err, errs.Corrupt) && data != nil && !errs.Is(data, errs.Corrupt) {
 		return fmt.Errorf("%w; %w: %w", err, errUnfenced, data)
 	}
 	return err
@@ -123,7 +123,7 @@ func sealLog(ctx context.Context, reg *registry.Registry, s sealer, log ids.Log)
 		return err
 	}
 	seg := segments[len(segments)-1]
-	s.registry, s.segment, s.name = reg, seg, storefmt.Segment(seg.File, seg.Lane)
+	s.registry, s.segment, s.name = reg, seg, storefmt.Segment(seg.File, seg.Group)
 	if volume, known := s.files.View().Volume(seg.File.Volume); known && volume.AllUnconfirmed() && !s.atALoss {
 		// The end could be a record that no confirmed folder has.
 		return errs.New(errs.Unreachable, "sealing segment %v: all its storage nodes run on unconfirmed folders, which tern status names", s.name)
@@ -166,10 +166,10 @@ type ending struct {
 	unheard []registry.Holder // Those whose disks had no say in it, and may have more.
 }
 
-// testimony is what a holder of the segment said when it was fenced. A verdict
+// replicaReport is what a holder of the segment said when it was fenced. A verdict
 // rests on this alone, and never on how the node is by then: one that was excused
 // for being absent must still count as a loss, though it has just come back.
-type testimony struct {
+type replicaReport struct {
 	node         *files.Node
 	holder       registry.Holder // Zero for a node that has joined the volume since.
 	err          error           // Unless nil, the node may not be fenced.
@@ -186,7 +186,7 @@ type testimony struct {
 }
 
 // mayHaveMore reports whether the holder's copy, as it was, has no say in the end.
-func (t testimony) mayHaveMore() bool { return t.wentBack || t.absent }
+func (t replicaReport) mayHaveMore() bool { return t.wentBack || t.absent }
 
 var (
 	errSilent     = errors.New("no answer yet")
@@ -201,15 +201,15 @@ func (s *sealer) seal(ctx context.Context) (ending, error) {
 	if err != nil {
 		return ending{}, err
 	}
-	answers := make(chan testimony, len(nodes))
+	answers := make(chan replicaReport, len(nodes))
 	// A node that was left out is a witness even if it stays silent. So is one that
 	// has joined the volume since, which may serve for the second copy.
-	heard := make([]testimony, len(nodes))
+	heard := make([]replicaReport, len(nodes))
 	holders := make([]registry.Holder, len(nodes))
 	copy(holders, s.segment.Holders[:])
 	for i, holder := range holders {
-		heard[i] = testimony{node: nodes[i], holder: holder, err: errSilent, unused: holder.Run == 0, witness: holder.Run == 0}
-		go func(t testimony) { answers <- s.fence(ctx, t) }(heard[i])
+		heard[i] = replicaReport{node: nodes[i], holder: holder, err: errSilent, unused: holder.Run == 0, witness: holder.Run == 0}
+		go func(t replicaReport) { answers <- s.fence(ctx, t) }(heard[i])
 	}
 	for silent := len(nodes) - 1; silent >= 0; silent-- {
 		t := <-answers
@@ -246,7 +246,7 @@ func (s *sealer) seal(ctx context.Context) (ending, error) {
 
 // concludeDespiteBadDisk is conclude with all that was heard. If that fails or takes long, it
 // also tries without each node that is to blame. The first end found counts.
-func (s *sealer) concludeDespiteBadDisk(ctx context.Context, heard []testimony) (ending, error) {
+func (s *sealer) concludeDespiteBadDisk(ctx context.Context, heard []replicaReport) (ending, error) {
 	ctx, cancel := context.WithTimeout(ctx, mendTimeout+unreadableAfter)
 	defer cancel()
 	type outcome struct {
@@ -280,7 +280,7 @@ func (s *sealer) concludeDespiteBadDisk(ctx context.Context, heard []testimony) 
 
 // concludeWithout waits until a node that was fenced calls its copy unreadable, or has become
 // absent or cut off, and then goes on without it. It asks one last time when the attempt with all has failed.
-func (s *sealer) concludeWithout(ctx context.Context, heard []testimony, i int, failed <-chan struct{}) (ending, error) {
+func (s *sealer) concludeWithout(ctx context.Context, heard []replicaReport, i int, failed <-chan struct{}) (ending, error) {
 	t := heard[i]
 	if t.err != nil {
 		return ending{}, t.err
@@ -305,7 +305,7 @@ func (s *sealer) concludeWithout(ctx context.Context, heard []testimony, i int, 
 }
 
 // cutOff reports whether two of the other nodes that were fenced have for long been unable to reach one, and none of them can.
-func (s *sealer) cutOff(ctx context.Context, heard []testimony, t testimony) bool {
+func (s *sealer) cutOff(ctx context.Context, heard []replicaReport, t replicaReport) bool {
 	var peers []*files.Node
 	for _, other := range heard {
 		if other.err == nil && other.node != t.node {
@@ -317,7 +317,7 @@ func (s *sealer) cutOff(ctx context.Context, heard []testimony, t testimony) boo
 	return missed && since >= unreadableAfter
 }
 
-func (s *sealer) fence(ctx context.Context, t testimony) testimony {
+func (s *sealer) fence(ctx context.Context, t replicaReport) replicaReport {
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
 	reply, err := storerpc.Fence.Call(ctx, s.files.Pool(), t.node.Addr, &storerpc.FenceRequest{To: t.node.To, Name: s.name})
@@ -335,20 +335,20 @@ func (s *sealer) fence(ctx context.Context, t testimony) testimony {
 }
 
 // conclude finds the end and brings it to two copies, if what has been heard is enough.
-func (s *sealer) conclude(ctx context.Context, heard []testimony) (ending, error) {
+func (s *sealer) conclude(ctx context.Context, heard []replicaReport) (ending, error) {
 	holders := heard[:registry.Copies]
 	limit, allHeard := weigh(holders)
-	fenced := slices.DeleteFunc(slices.Clone(heard), func(t testimony) bool { return t.err != nil })
-	slices.SortStableFunc(fenced, func(a, b testimony) int { return cmp.Compare(b.acknowledged, a.acknowledged) })
-	mayWrite := count(holders, func(t testimony) bool { return t.err != nil && !t.unused })
+	fenced := slices.DeleteFunc(slices.Clone(heard), func(t replicaReport) bool { return t.err != nil })
+	slices.SortStableFunc(fenced, func(a, b replicaReport) int { return cmp.Compare(b.acknowledged, a.acknowledged) })
+	mayWrite := count(holders, func(t replicaReport) bool { return t.err != nil && !t.unused })
 	if s.atALoss {
-		if len(fenced) < registry.Quorum || slices.ContainsFunc(holders, func(t testimony) bool { return t.err != nil && !t.unused && !t.node.Lost() }) {
+		if len(fenced) < registry.Quorum || slices.ContainsFunc(holders, func(t replicaReport) bool { return t.err != nil && !t.unused && !t.node.Lost() }) {
 			return ending{}, errs.New(errs.Precondition, "each of its nodes must be running or forgotten, and its volume must have two that run")
 		}
 		limit = storefmt.NoLimit
 	} else if len(fenced) < registry.Quorum || mayWrite >= registry.Quorum || limit == storefmt.NoLimit && !allHeard {
 		return ending{}, errs.New(errs.Unreachable, "too few of its nodes answer, or those that do have restarted")
-	} else if limit == storefmt.NoLimit && count(fenced, func(t testimony) bool { return !t.missing }) == 0 {
+	} else if limit == storefmt.NoLimit && count(fenced, func(t replicaReport) bool { return !t.missing }) == 0 {
 		// Two nodes synced the file's name before it was registered, so two have lost it.
 		return ending{}, errs.New(errs.Corrupt, "no node within reach has its file (if that was moved away, put it back and restart the node)%s", doubts(holders))
 	}
@@ -381,7 +381,7 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (ending, error
 		}
 	}
 	if err != nil {
-		return ending{}, errors.Join(err, s.keepTestimony(ctx, holders))
+		return ending{}, errors.Join(err, s.keepReport(ctx, holders))
 	}
 	end := ending{End: found}
 	for _, t := range holders {
@@ -389,16 +389,16 @@ func (s *sealer) conclude(ctx context.Context, heard []testimony) (ending, error
 			end.unheard = append(end.unheard, t.holder)
 		}
 	}
-	sources := append([]testimony{fenced[first]}, slices.Concat(fenced[:first], fenced[first+1:])...)
+	sources := append([]replicaReport{fenced[first]}, slices.Concat(fenced[:first], fenced[first+1:])...)
 	return end, s.copyEnd(ctx, sources, found)
 }
 
 // copyEnd makes the second copy of an end, which the first of the sources has. An end can lie beyond
 // all that was acknowledged, so it must get to a confirmed folder as a write does: see files.Weight.
-func (s *sealer) copyEnd(ctx context.Context, sources []testimony, end storefmt.End) error {
+func (s *sealer) copyEnd(ctx context.Context, sources []replicaReport, end storefmt.End) error {
 	targets := sources[1:]
 	if !s.atALoss && sources[0].node.Unconfirmed() {
-		targets = slices.DeleteFunc(slices.Clone(targets), func(t testimony) bool { return t.node.Unconfirmed() })
+		targets = slices.DeleteFunc(slices.Clone(targets), func(t replicaReport) bool { return t.node.Unconfirmed() })
 	}
 	if len(targets) == 0 {
 		return errs.New(errs.Unreachable, "its nodes that answer are all on unconfirmed folders, which tern status names")
@@ -413,7 +413,7 @@ func (s *sealer) copyEnd(ctx context.Context, sources []testimony, end storefmt.
 }
 
 // readCopies returns where the copies of some nodes stop, and changes none of them.
-func (s *sealer) readCopies(ctx context.Context, sources []testimony) (storefmt.End, error) {
+func (s *sealer) readCopies(ctx context.Context, sources []replicaReport) (storefmt.End, error) {
 	var copies []io.ReaderAt
 	for _, t := range sources {
 		copies = append(copies, storerpc.Reader(ctx, s.files.Pool(), t.node.Node, s.name))
@@ -429,16 +429,16 @@ func (s *sealer) readCopies(ctx context.Context, sources []testimony) (storefmt.
 // had, so it counts only while some other disk is missing. One that the writer left out counts while another is absent, which alone
 // could show that the last has undone its syncs; unless that one's mark is final. It does not count beside a disk that is
 // known to have lost data: nothing could end that doubt, which takes two bad disks.
-func countLosses(holders, sources []testimony, known registry.Progress, end storefmt.End) (losses int, harms string) {
-	alone := count(holders, func(t testimony) bool { return t.absent }) > 0 &&
-		count(holders, func(t testimony) bool { return t.final && t.marked < end.Next }) == 0
+func countLosses(holders, sources []replicaReport, known registry.Progress, end storefmt.End) (losses int, harms string) {
+	alone := count(holders, func(t replicaReport) bool { return t.absent }) > 0 &&
+		count(holders, func(t replicaReport) bool { return t.final && t.marked < end.Next }) == 0
 	for i, t := range holders {
-		source := slices.IndexFunc(sources, func(s testimony) bool { return s.node == t.node })
+		source := slices.IndexFunc(sources, func(s replicaReport) bool { return s.node == t.node })
 		switch {
 		case t.mayHaveMore():
 		case t.unused && alone:
 			harms += fmt.Sprintf(", and %q was down when it was written", t.node.Name)
-		case max(t.acknowledged, t.marked, known.Synced[i]) >= end.Next, known.CutShort[i] && count(holders, testimony.mayHaveMore) > 0:
+		case max(t.acknowledged, t.marked, known.Synced[i]) >= end.Next, known.CutShort[i] && count(holders, replicaReport.mayHaveMore) > 0:
 			harms += fmt.Sprintf(", and %q has lost bytes that it had synced", t.node.Name)
 		case !t.witness && source >= 0 && end.Damaged&(1<<source) != 0:
 			harms += fmt.Sprintf(", and it is damaged on %q", t.node.Name)
@@ -452,7 +452,7 @@ func countLosses(holders, sources []testimony, known registry.Progress, end stor
 
 // onlyUnconfirmedWentBack reports whether two holders have gone back from folders that were unconfirmed to their earlier ones. They count as one loss,
 // since nothing was acknowledged without the third.
-func (s *sealer) onlyUnconfirmedWentBack(holders []testimony) bool {
+func (s *sealer) onlyUnconfirmedWentBack(holders []replicaReport) bool {
 	left := 0
 	for i, t := range holders {
 		if t.returned && s.segment.Unconfirmed[i] {
@@ -464,7 +464,7 @@ func (s *sealer) onlyUnconfirmedWentBack(holders []testimony) bool {
 
 // stillSound is for an end that rests on what the disks lack. They were read after
 // their nodes had vouched for them, and one may have gone back in between.
-func (s *sealer) stillSound(ctx context.Context, holders []testimony) error {
+func (s *sealer) stillSound(ctx context.Context, holders []replicaReport) error {
 	for _, t := range holders {
 		if t.err != nil || t.unused || t.wentBack {
 			continue
@@ -478,7 +478,7 @@ func (s *sealer) stillSound(ctx context.Context, holders []testimony) error {
 
 // weigh returns a bound on the bytes that two nodes have acknowledged, if there is
 // one, and whether every node that may have any of them has been fenced or is absent.
-func weigh(heard []testimony) (limit int64, allHeard bool) {
+func weigh(heard []replicaReport) (limit int64, allHeard bool) {
 	allHeard = true
 	var most []int64
 	for _, t := range heard {
@@ -493,7 +493,7 @@ func weigh(heard []testimony) (limit int64, allHeard bool) {
 	return most[len(most)-registry.Quorum], allHeard
 }
 
-func count(heard []testimony, matches func(testimony) bool) (n int) {
+func count(heard []replicaReport, matches func(replicaReport) bool) (n int) {
 	for _, t := range heard {
 		if matches(t) {
 			n++
@@ -502,7 +502,7 @@ func count(heard []testimony, matches func(testimony) bool) (n int) {
 	return n
 }
 
-func doubts(heard []testimony) (text string) {
+func doubts(heard []replicaReport) (text string) {
 	for _, t := range heard {
 		if t.wentBack {
 			text += fmt.Sprintf(", and the disk of %q came back empty or old (start it on its own disk, if that still exists)", t.node.Name)
@@ -514,7 +514,7 @@ func doubts(heard []testimony) (text string) {
 // mendAny has one of the targets merge its copy with the sources, and tells which.
 // It turns to the next if one fails, is slow, or finds an end that accept rejects.
 func (s *sealer) mendAny(
-	ctx context.Context, targets, sources []testimony, limit int64, accept func(storefmt.End) error,
+	ctx context.Context, targets, sources []replicaReport, limit int64, accept func(storefmt.End) error,
 ) (storefmt.End, int, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -549,8 +549,8 @@ func (s *sealer) mendAny(
 }
 
 // mend returns an end whose bits for damage go by the order of the sources.
-func (s *sealer) mend(ctx context.Context, target *files.Node, sources []testimony, limit int64) (*storefmt.End, error) {
-	request := &storerpc.CopyRequest{To: target.To, Name: s.name, First: s.segment.First, Limit: limit, Priority: storerpc.Vital}
+func (s *sealer) mend(ctx context.Context, target *files.Node, sources []replicaReport, limit int64) (*storefmt.End, error) {
+	request := &storerpc.CopyRequest{To: target.To, Name: s.name, First: s.segment.First, Limit: limit, Priority: storerpc.SystemPriority}
 	copies := make([]int, len(sources)) // The target's own comes first.
 	for i, t := range sources {
 		if t.node != target {

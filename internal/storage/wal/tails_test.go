@@ -116,11 +116,11 @@ func TestNoMarkOutlastsItsSegment(t *testing.T) {
 	f.must(f.trySeal())
 	// An earlier version, or a power cut, removes a segment and leaves its mark.
 	folder := f.Nodes[0].Disk.Mount()
-	f.must(errors.Join(folder.Remove(storefmt.Segment(f.segments()[0].File, f.log.Lane).String()), folder.SyncNames()))
+	f.must(errors.Join(folder.Remove(storefmt.Segment(f.segments()[0].File, f.log.Group).String()), folder.SyncNames()))
 	f.must(wal.Forget(f.ctx, f.Registry, f.log.Writer))
 	bootOn(f.Nodes[0], f.Nodes[0].Disk)
 	f.eventually(func() error {
-		f.must(f.keeper.SweepSegments(f.ctx))
+		f.must(f.replicationMgr.SweepSegments(f.ctx))
 		for _, n := range f.Nodes {
 			entries, _ := n.Disk.Mount().List()
 			if slices.ContainsFunc(entries, func(e disk.Entry) bool { return strings.Contains(e.Name, ".mark") }) {
@@ -198,7 +198,7 @@ func TestALongerTailThatTurnsUpLateIsKeptAndReported(t *testing.T) {
 			f.cutPowerForGood(func() { f.Nodes[0].Disk.Damage(func(name string, _ []byte) []byte { return before[name] }) })
 			f.must(f.trySeal())
 			f.must(wal.Forget(f.ctx, f.Registry, f.log.Writer))
-			f.must(f.keeper.SweepSegments(f.ctx))
+			f.must(f.replicationMgr.SweepSegments(f.ctx))
 
 			late := f.Nodes[2]
 			late.Start()
@@ -206,9 +206,9 @@ func TestALongerTailThatTurnsUpLateIsKeptAndReported(t *testing.T) {
 			var kept string
 			sweepUntil := func(tails int) {
 				f.eventually(func() error {
-					f.must(f.keeper.SweepSegments(f.ctx))
+					f.must(f.replicationMgr.SweepSegments(f.ctx))
 					status, kept = wire.Status{}, ""
-					f.keeper.Glance(&status)
+					f.replicationMgr.Glance(&status)
 					entries, _ := late.Disk.Clone().Mount().List()
 					for _, e := range entries {
 						if strings.HasSuffix(e.Name, ".kept") {
@@ -242,7 +242,7 @@ func TestAFailedSealCreatesNoFile(t *testing.T) {
 	f.write(10)
 	f.settle()
 	f.writer.Close()
-	name := storefmt.Segment(f.segments()[0].File, f.log.Lane).String()
+	name := storefmt.Segment(f.segments()[0].File, f.log.Group).String()
 	for _, n := range f.Nodes {
 		f.must(n.Disk.Mount().Remove(name))
 	}
@@ -302,7 +302,7 @@ func TestBugADiskThatUndoesOneLogIsBelievedForAnother(t *testing.T) {
 			other.writer.Close()
 			before := map[string][]byte{}
 			f.Nodes[0].Disk.Damage(func(name string, data []byte) []byte { before[name] = data; return data })
-			delete(before, storefmt.Segment(other.segments()[0].File, other.log.Lane).String())
+			delete(before, storefmt.Segment(other.segments()[0].File, other.log.Group).String())
 			f.etcd.down.Store(true)
 			f.Nodes[1].Freeze()
 			f.write(1)

@@ -93,7 +93,7 @@ func (w *Writer) deleteFiles(ctx context.Context, spent []Segment) {
 	for _, seg := range spent {
 		for _, holder := range seg.Holders {
 			if node := view.Node(holder.Name); node != nil && node.Answering() {
-				names[node] = append(names[node], storefmt.Segment(seg.File, seg.Lane))
+				names[node] = append(names[node], storefmt.Segment(seg.File, seg.Group))
 			}
 		}
 	}

@@ -408,7 +408,7 @@ func TestASegmentThatIsMissingEverywhereIsNotAnEmptyLog(t *testing.T) {
 	f.write(10)
 	f.settle()
 	f.writer.Close()
-	name := storefmt.Segment(f.segments()[0].File, f.log.Lane).String()
+	name := storefmt.Segment(f.segments()[0].File, f.log.Group).String()
 	var whole *disk.Memory
 	for _, n := range f.Nodes {
 		n.Kill()
@@ -466,7 +466,7 @@ func TestTrimSweepAndForget(t *testing.T) {
 	grow := func() {
 		defer f.load()()
 		for f.writer.Durable() < 1000 || len(f.segments()) < 3 { // Sweeps race with rolls.
-			f.must(f.keeper.SweepSegments(f.ctx))
+			f.must(f.replicationMgr.SweepSegments(f.ctx))
 		}
 	}
 	grow()
@@ -478,14 +478,14 @@ func TestTrimSweepAndForget(t *testing.T) {
 	grow()
 	f.seal()
 	f.wantKind(f.writer.Trim(f.ctx, f.writer.Durable()), errs.Fenced)
-	f.must(f.keeper.SweepSegments(f.ctx))
+	f.must(f.replicationMgr.SweepSegments(f.ctx))
 	f.checkLog()
 
 	f.writer.Close()
 	f.must(wal.Forget(f.ctx, f.Registry, f.log.Writer))
 	f.must(f.Registry.Advance(f.ctx, f.log.Writer, registry.Dead, registry.Forgotten))
 	f.eventually(func() (err error) {
-		f.must(f.keeper.SweepSegments(f.ctx))
+		f.must(f.replicationMgr.SweepSegments(f.ctx))
 		for _, n := range f.Nodes {
 			entries, _ := n.Disk.Mount().List()
 			if slices.ContainsFunc(entries, func(e disk.Entry) bool { return strings.Contains(e.Name, ".log") }) {
@@ -509,7 +509,7 @@ func (f *fixture) cutPowerForGood(meanwhile func()) {
 	f.Nodes[1].Start()
 	f.declareDead()
 	f.wantKind(f.trySeal(), errs.Unreachable)
-	f.must(f.keeper.Forget(f.ctx, f.Nodes[2].Name))
+	f.must(f.replicationMgr.Forget(f.ctx, f.Nodes[2].Name))
 }
 
 func TestTwoSoundDisksAreEnoughOnceTheThirdIsLost(t *testing.T) {

@@ -58,7 +58,7 @@ const (
 	lastResort              // A holder that tells the registry, or most masters.
 )
 
-// witness is one way to have a link's progress noted. It has at most one call in flight, which covers all that came before.
+// witness is one way to have an active segment's progress noted. It has at most one call in flight, which covers all that came before.
 type witness struct {
 	rank   rank
 	name   string   // Of a namedNode.
@@ -80,14 +80,14 @@ func (wit *witness) prompt(now time.Time) bool {
 	return !wit.failed && wit.took < witnessHedge && (wit.askedAt.IsZero() || now.Sub(wit.askedAt) < witnessHedge)
 }
 
-// appointWitnesses is for a link that has its replicas, and is not yet registered.
-func (w *Writer) appointWitnesses(l *link) {
+// appointWitnesses is for an active segment that has its replicas, and is not yet registered.
+func (w *Writer) appointWitnesses(l *activeSegment) {
 	if l.record.OnlyNamed = true; len(l.replicas) < registry.Copies {
 		return
 	}
 	seg, holders := l.record, l.nodes()
 	tell := func(ctx context.Context, n *files.Node, now registry.Progress, keep bool) error {
-		request := &storerpc.WitnessRequest{To: n.To, Name: storefmt.Segment(seg.File, seg.Lane), Synced: now.Synced, Keep: keep}
+		request := &storerpc.WitnessRequest{To: n.To, Name: storefmt.Segment(seg.File, seg.Group), Synced: now.Synced, Keep: keep}
 		_, err := storerpc.Witness.Call(ctx, w.config.Files.Pool(), n.Addr, request)
 		return err
 	}
@@ -129,7 +129,7 @@ func (w *Writer) appointWitnesses(l *link) {
 // registry says that two copies have everything, and it may be on the same two disks. Writes go on meanwhile, with witnesses.
 //
 // If too few answer in time, it turns to all that could stand in for them, and waits until they count as down.
-func (w *Writer) relieveWitnesses(old, next *link, stamp timeline.Position) {
+func (w *Writer) relieveWitnesses(old, next *activeSegment, stamp timeline.Position) {
 	view := w.config.Files.View()
 	fit, holders := fitWitnesses(view), next.nodes()
 	volume, _ := view.Volume(next.record.File.Volume)
@@ -156,11 +156,11 @@ func (w *Writer) relieveWitnesses(old, next *link, stamp timeline.Position) {
 }
 
 // tellOfRoll reports whether enough of some nodes have remembered a stamp in time. The others hear of it from the registry.
-func (w *Writer) tellOfRoll(nodes, holders []*files.Node, stamp timeline.Position, patience time.Duration) bool {
+func (w *Writer) tellOfRoll(nodes, holders []*files.Node, stamp timeline.Position, timeout time.Duration) bool {
 	answers := make(chan *files.Node, len(nodes))
 	for _, n := range nodes {
 		w.running.Go(func() {
-			ctx, cancel := context.WithTimeout(w.ctx, patience)
+			ctx, cancel := context.WithTimeout(w.ctx, timeout)
 			defer cancel()
 			if n.Remember(rpc.Rare(ctx), stamp) != nil {
 				n = nil
@@ -192,10 +192,10 @@ func holds(seg Segment, n *files.Node) bool {
 	return slices.ContainsFunc(seg.Holders[:], func(h registry.Holder) bool { return h.Name == n.Name })
 }
 
-func (l *link) onTwo() int64 { return l.quorum(func(r *replica) int64 { return r.synced }) }
+func (l *activeSegment) onTwo() int64 { return l.quorum(func(r *replica) int64 { return r.synced }) }
 
 // witnessed returns how many bytes of a segment may be acknowledged, and finds a witness for the rest. It needs w.mu.
-func (w *Writer) witnessed(l *link) int64 {
+func (w *Writer) witnessed(l *activeSegment) int64 {
 	onTwo := l.onTwo()
 	if len(l.replicas) < registry.Copies {
 		return onTwo
@@ -227,7 +227,7 @@ func (w *Writer) witnessed(l *link) int64 {
 }
 
 // askWitnesses calls those whose turn has come, and sets the alarm for the others.
-func (w *Writer) askWitnesses(l *link, laggard int, mustHave bool, now time.Time) {
+func (w *Writer) askWitnesses(l *activeSegment, laggard int, mustHave bool, now time.Time) {
 	wait := thirdCopyWait
 	if r := l.replicas[laggard]; !r.live() || now.Sub(r.appendOwed) >= lateAfter {
 		wait = 0
@@ -261,15 +261,15 @@ func (w *Writer) askWitnesses(l *link, laggard int, mustHave bool, now time.Time
 	}
 }
 
-// ask needs w.mu, and does not wait for the answer. A call is never called off because another witness was sooner.
-func (w *Writer) ask(l *link, wit *witness, now time.Time) {
+// ask needs w.mu, and does not wait for the answer. A call is never cancelled because another witness was sooner.
+func (w *Writer) ask(l *activeSegment, wit *witness, now time.Time) {
 	_, progress := l.progress()
-	onTwo, patience := l.onTwo(), min(max(2*wit.took, witnessTimeout), longestWitnessTimeout)
+	onTwo, timeout := l.onTwo(), min(max(2*wit.took, witnessTimeout), longestWitnessTimeout)
 	if wit.askedAt = now; wit.paced {
 		wit.notBefore = now.Add(min(registryPerStore*time.Duration(len(w.config.Files.View().Nodes)), longestRegistryPause))
 	}
 	w.running.Go(func() {
-		ctx, cancel := context.WithTimeout(w.ctx, patience)
+		ctx, cancel := context.WithTimeout(w.ctx, timeout)
 		defer cancel()
 		err := wit.call(ctx, progress)
 		if errs.Is(err, errs.Fenced) {
@@ -329,7 +329,7 @@ func (w *Writer) silence() {
 
 // tellMasters succeeds once most masters keep a note, which needs no leader. A seal asks most of them, and so one that has it.
 func (w *Writer) tellMasters(ctx context.Context, seg Segment, now registry.Progress) error {
-	request := &storerpc.WitnessRequest{Name: storefmt.Segment(seg.File, seg.Lane), Synced: now.Synced, Keep: true}
+	request := &storerpc.WitnessRequest{Name: storefmt.Segment(seg.File, seg.Group), Synced: now.Synced, Keep: true}
 	_, err := askMostMasters(w.config.Masters.All(), func(addr string) (*storerpc.WitnessReply, error) {
 		return storerpc.Witness.Call(ctx, w.config.Files.Pool(), addr, request)
 	}, func(reply *storerpc.WitnessReply) int { return reply.Masters })

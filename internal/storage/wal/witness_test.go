@@ -66,7 +66,7 @@ func silentFourth(f *fixture) {
 // It is the only witness, and the writer waits for it however long the machine stalls.
 func startBesideFourthNode(t *testing.T, add func(*fixture)) *fixture {
 	f := start(t, 3, large)
-	f.StopKeeper()
+	f.StopReplicationMgr()
 	add(f)
 	members := [registry.Copies]string{f.Nodes[0].Name, f.Nodes[1].Name, "fourth"}
 	f.must(f.Term.AddVolumes(f.ctx, []registry.Volume{{ID: 1000, Stores: members, Unstamped: true}}))
@@ -131,7 +131,7 @@ func deadWriterReports(f *fixture, write func() error) {
 // besideWitnesses has six nodes. It puts the holders first, then the two that the segment names as witnesses.
 func besideWitnesses(t *testing.T) *fixture {
 	f := start(t, 6, large)
-	f.StopKeeper()
+	f.StopReplicationMgr()
 	f.write(10)
 	open := f.segments()[0]
 	order := []string{open.Holders[0].Name, open.Holders[1].Name, open.Holders[2].Name, open.Witnesses[0], open.Witnesses[1]}
@@ -170,7 +170,7 @@ func TestASealWaitsForNamedWitnessesOnlyAndUntilTheyAreForgotten(t *testing.T) {
 	if err := f.trySeal(); err == nil || !strings.Contains(err.Error(), strconv.Quote(f.Nodes[4].Name)+" may be the only witness") {
 		t.Fatalf("the seal does not name the witness that it needs: %v", err)
 	}
-	f.must(f.keeper.Forget(f.ctx, f.Nodes[4].Name))
+	f.must(f.replicationMgr.Forget(f.ctx, f.Nodes[4].Name))
 	f.must(f.trySeal())
 	f.checkLog()
 }
@@ -193,7 +193,7 @@ func TestANoteOfAnEarlierVersionIsFoundOnANodeThatTheSegmentDoesNotName(t *testi
 			named.Start()
 		}
 		folder := f.Nodes[5].Disk.Mount()
-		_, err := folder.Edit(fmt.Sprintf("witness.%d.0.%d.%v", synced, synced, storefmt.Segment(seg.File, seg.Lane)))
+		_, err := folder.Edit(fmt.Sprintf("witness.%d.0.%d.%v", synced, synced, storefmt.Segment(seg.File, seg.Group)))
 		f.must(errors.Join(err, folder.SyncNames()))
 		seg.Witnesses, seg.OnlyNamed = [registry.Copies]string{}, false
 		f.must(f.Registry.AdoptSegment(f.ctx, seg.File.Seq, nil, seg))

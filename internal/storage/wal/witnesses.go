@@ -88,7 +88,7 @@ func mustHaveWitness(witnesses []*witness, laggard int) bool {
 
 // wantsOtherWitnesses reports whether a segment names a node that is unfit, for which a seal might
 // wait in vain, or fewer than it could.
-func (l *link) wantsOtherWitnesses(view *files.View) bool {
+func (l *activeSegment) wantsOtherWitnesses(view *files.View) bool {
 	if len(l.replicas) < registry.Copies || l.namesFit.Load() == view {
 		return false
 	}

@@ -74,7 +74,7 @@ type Writer struct {
 
 	moreDurable, moreConfirmed notify.Broadcast // Raised after each of those two.
 
-	mu      sync.Mutex        // Guards the fields below, and those of chain links. Never held across I/O.
+	mu      sync.Mutex        // Guards the fields below, and those of chain active segments. Never held across I/O.
 	pending []storefmt.Record // Those after durable, in order.
 	// The replicas have been given the first released of those. The others, of heldBytes, are held until releaseAt.
 	released  int
@@ -86,7 +86,7 @@ type Writer struct {
 	stirred, resting bool
 	// open take every append, and each must have its quorum for anything to be
 	// acknowledged or confirmed. There is one, or during a roll two: see switchTo.
-	open    []*link
+	open    []*activeSegment
 	closed  []closedSegment // Those not yet trimmed, in order.
 	expired ids.Position    // See Expire.
 	zeroed  []zeroed        // Those not yet settled, in order.
@@ -96,7 +96,7 @@ type Writer struct {
 	alarmAt      time.Time // Zero unless the alarm is set.
 }
 
-// closedSegment is a segment with the surplus that it had as a link.
+// closedSegment is a segment with the surplus that it had as an active segment.
 type closedSegment struct {
 	Segment
 	surplus int64
@@ -205,7 +205,7 @@ func (w *Writer) await(ctx context.Context, counter *atomic.Uint64, goal uint64,
 }
 
 // least returns the lowest value that the open segments have.
-func (w *Writer) least(value func(*link) int64) int64 {
+func (w *Writer) least(value func(*activeSegment) int64) int64 {
 	lowest := int64(math.MaxInt64)
 	for _, l := range w.open {
 		lowest = min(lowest, value(l))
@@ -215,7 +215,7 @@ func (w *Writer) least(value func(*link) int64) int64 {
 
 // acknowledge makes durable the pending records that two copies have synced, and that need no further witness.
 func (w *Writer) acknowledge() {
-	synced := w.least(func(open *link) int64 {
+	synced := w.least(func(open *activeSegment) int64 {
 		return w.witnessed(open) - open.durableBytes
 	})
 	count, bytes := 0, int64(0)

@@ -44,7 +44,7 @@ func encode(batch notes) []byte {
 	data := make([]byte, 0, len(batch)*recordBytes)
 	for segment, synced := range batch {
 		record := make([]byte, recordBytes)
-		record[0], record[1] = recordVersion, byte(segment.Lane)
+		record[0], record[1] = recordVersion, byte(segment.Group)
 		binary.LittleEndian.PutUint32(record[4:], uint32(segment.File.Volume))
 		binary.LittleEndian.PutUint64(record[8:], uint64(segment.File.Writer))
 		binary.LittleEndian.PutUint64(record[16:], segment.File.Seq)
@@ -75,7 +75,7 @@ func decode(data []byte, into notes) error {
 		for i := range synced {
 			synced[i] = int64(binary.LittleEndian.Uint64(record[24+8*i:]))
 		}
-		into.add(storefmt.Segment(file, ids.Lane(record[1])), synced)
+		into.add(storefmt.Segment(file, ids.TabletGroup(record[1])), synced)
 	}
 	return nil
 }

@@ -129,7 +129,7 @@ func (b *Book) HandIn(ctx context.Context) error {
 		}
 		attempt, cancel := context.WithTimeout(ctx, handInTimeout)
 		err := backoff.While(attempt, func(err error) bool { return errs.Is(err, errs.Busy) }, func() error {
-			_, err := b.registry.AddProgress(attempt, registry.Segment{File: segment.File, Lane: segment.Lane}, registry.Progress{Synced: synced})
+			_, err := b.registry.AddProgress(attempt, registry.Segment{File: segment.File, Group: segment.Group}, registry.Progress{Synced: synced})
 			return err
 		})
 		if cancel(); err != nil {

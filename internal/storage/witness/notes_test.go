@@ -23,7 +23,7 @@ import (
 type progress = [registry.Copies]int64
 
 func segment(seq int) storefmt.Name {
-	return storefmt.Segment(ids.File{Volume: 3, Writer: 7, Seq: uint64(seq)}, ids.CatalogLane)
+	return storefmt.Segment(ids.File{Volume: 3, Writer: 7, Seq: uint64(seq)}, ids.CatalogGroup)
 }
 
 func must(t *testing.T, err error) {

@@ -121,9 +121,9 @@ func (t *Throttle) Share(n int) *Throttle {
 	return &Throttle{rate: max(t.rate/float64(n), minRate)}
 }
 
-// Admit says how long a write must wait. If that is more than patience, the write
+// Admit says how long a write must wait. If that is more than timeout, the write
 // is refused, and the wait says when to try again.
-func (t *Throttle) Admit(now time.Time, bytes int, patience time.Duration) (wait time.Duration, admitted bool) {
+func (t *Throttle) Admit(now time.Time, bytes int, timeout time.Duration) (wait time.Duration, admitted bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if now.After(t.asOf) {
@@ -132,8 +132,8 @@ func (t *Throttle) Admit(now time.Time, bytes int, patience time.Duration) (wait
 	if t.owed > 0 {
 		t.unfelt = 0
 	}
-	if wait = time.Duration(max(t.owed, 0) / t.rate * float64(time.Second)); wait > patience {
-		return min(wait-patience/2, 2*patience), false
+	if wait = time.Duration(max(t.owed, 0) / t.rate * float64(time.Second)); wait > timeout {
+		return min(wait-timeout/2, 2*timeout), false
 	}
 	t.owed += float64(bytes) // A write is paid for after it, so that one of any size gets through in the end.
 	return wait, true

@@ -14,12 +14,12 @@ import (
 )
 
 const (
-	step     = 50 * time.Millisecond
-	period   = 250 * time.Millisecond
-	patience = 400 * time.Millisecond
-	shrinks  = 7 // From a buffer to a file.
-	workers  = 2
-	plenty   = 100 << 20
+	step    = 50 * time.Millisecond
+	period  = 250 * time.Millisecond
+	timeout = 400 * time.Millisecond
+	shrinks = 7 // From a buffer to a file.
+	workers = 2
+	plenty  = 100 << 20
 )
 
 // shelf is a tablet that has sizes and no data.
@@ -103,13 +103,13 @@ func (s *server) write() (sum float64) {
 			if h.throttle == nil {
 				continue
 			}
-			if _, admitted := h.throttle.Admit(s.now, 0, patience); !admitted {
+			if _, admitted := h.throttle.Admit(s.now, 0, timeout); !admitted {
 				return sum
 			}
 		}
 		for _, h := range s.shelves {
 			if h.throttle != nil {
-				h.throttle.Admit(s.now, int(size*h.share), patience)
+				h.throttle.Admit(s.now, int(size*h.share), timeout)
 			}
 			h.buffered, h.period = h.buffered+size*h.share, h.period+size*h.share
 		}
@@ -251,16 +251,16 @@ func TestWritersMeetASlopeAndThenReturnToFullRate(t *testing.T) {
 func TestALargeWriteGetsThroughAndIsPaidForAtTheRateOfTheDay(t *testing.T) {
 	debt := backpressure.Debt{Backlog: backpressure.Backlog{Now: time.Hour}, Depth: 16, Overdue: true, FlushBytes: 1 << 20, Written: 2000}
 	throttle, now := backpressure.Adjust(nil, debt, period), time.Unix(0, 0)
-	if _, admitted := throttle.Admit(now, 100<<20, patience); !admitted {
+	if _, admitted := throttle.Admit(now, 100<<20, timeout); !admitted {
 		t.Fatal("a large write was refused by a throttle that nothing had used")
 	}
-	if wait, admitted := throttle.Admit(now, 1, patience); admitted || wait <= 0 {
+	if wait, admitted := throttle.Admit(now, 1, timeout); admitted || wait <= 0 {
 		t.Fatalf("the next was admitted: %t, after %v", admitted, wait)
 	}
 	for range time.Minute / period {
 		now = now.Add(period)
 		throttle = backpressure.Adjust(throttle, backpressure.Debt{}, period)
-		if _, admitted := throttle.Admit(now, 1, patience); admitted {
+		if _, admitted := throttle.Admit(now, 1, timeout); admitted {
 			return
 		}
 	}
@@ -274,10 +274,10 @@ func TestARateDoesNotClimbFromTheFloorOnceATabletIsMerged(t *testing.T) {
 	for range lately / period {
 		throttle = backpressure.Adjust(throttle, debt, period)
 	}
-	throttle.Admit(now, batch, patience)
+	throttle.Admit(now, batch, timeout)
 	debt.Now, debt.Depth, debt.Overdue, debt.Written = 0, 2, false, 0
 	for began := now; ; now = now.Add(period) {
-		if _, admitted := throttle.Admit(now, batch, patience); admitted {
+		if _, admitted := throttle.Admit(now, batch, timeout); admitted {
 			if waited := now.Sub(began); waited > lately {
 				t.Errorf("with no merge due, a write waited %v", waited)
 			}
@@ -303,13 +303,13 @@ func TestAStayAtTheWallIsNotPaidForLongAfterIt(t *testing.T) {
 			Backlog: backpressure.Backlog{Now: merge, Lately: merge}, Depth: c.depth, Overdue: true, Buffered: c.buffered, FlushBytes: flush, Written: flush,
 		}
 		throttle, now := backpressure.Adjust(nil, debt, period), time.Unix(0, 0)
-		throttle.Admit(now, flush/2, patience)
+		throttle.Admit(now, flush/2, timeout)
 		// waitOut reports whether a write is admitted at the end of a merge's time.
 		waitOut := func() (admitted bool) {
 			for range merge / period {
 				now, throttle = now.Add(period), backpressure.Adjust(throttle, debt, period)
 				if admitted = throttle == nil; !admitted {
-					_, admitted = throttle.Admit(now, 0, patience)
+					_, admitted = throttle.Admit(now, 0, timeout)
 				}
 			}
 			return admitted

@@ -1,4 +1,4 @@
-// Package pacing sets the speed at which one lane's merges write, and measures how fast
+// Package pacing sets the speed at which one tablet group's merges write, and measures how fast
 // they could.
 //
 // One brake is the limit that a person may set. Beside that, a merge that nothing waits for is bulk work: it takes

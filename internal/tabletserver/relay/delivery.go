@@ -25,7 +25,7 @@ type Receipt struct {
 	_       struct{}     `cbor:",toarray"`
 	Refused []int        // Ascending.
 	Logged  wire.LogMark // The record of all the others. It is zero if their outcome is unknown.
-	Reading late.Reading
+	Reading late.ClockSample
 }
 
 func (r *Receipt) outcome(share int) wire.ShareOutcome {

@@ -16,8 +16,8 @@ const (
 	readingLife = time.Second
 	// askEvery paces the questions to a member, and askTimeout bounds each.
 	askEvery, askTimeout = 100 * time.Millisecond, 2 * time.Second
-	// askPatience is how long a silent member keeps a writer from the others' readings.
-	askPatience = 100 * time.Millisecond
+	// askWaitLimit is how long a silent member keeps a writer from the others' readings.
+	askWaitLimit = 100 * time.Millisecond
 )
 
 // group is what a relay knows of the servers that it passes shares on to.
@@ -42,12 +42,12 @@ type member struct {
 }
 
 // hear notes the end of a call to a member. The reading is zero if it failed.
-func (g *group) hear(m *member, reading late.Reading) {
-	if m.heard != nil && m.heard.Life != reading.Life {
-		delete(g.byLife, m.heard.Life)
+func (g *group) hear(m *member, reading late.ClockSample) {
+	if m.heard != nil && m.heard.BootID != reading.BootID {
+		delete(g.byLife, m.heard.BootID)
 	}
-	if m.heard, m.failed = nil, reading.Life == 0; !m.failed {
-		m.heard, g.byLife[reading.Life] = late.Hear(reading), m
+	if m.heard, m.failed = nil, reading.BootID == 0; !m.failed {
+		m.heard, g.byLife[reading.BootID] = late.Hear(reading), m
 	}
 }
 
@@ -71,7 +71,7 @@ func (r *Relay) cut() {
 			m = r.group.members[i]
 		}
 		if next.members = append(next.members, m); m.heard != nil {
-			next.byLife[m.heard.Life] = m
+			next.byLife[m.heard.BootID] = m
 		}
 	}
 	r.group = next
@@ -91,7 +91,7 @@ func (r *Relay) readings(ctx context.Context, _ *rpc.None) (*[]wire.Member, erro
 	if r.Unfit() {
 		return nil, errUnfit
 	}
-	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	ctx, cancel := context.WithTimeout(ctx, askWaitLimit)
 	defer cancel()
 	for _, asking := range r.askMembers() {
 		select {
@@ -124,7 +124,7 @@ func (r *Relay) askMembers() (hopeful []chan struct{}) {
 			m.asking, m.askedAt = make(chan struct{}), now
 			go r.ask(m)
 		}
-		if m.asking != nil && !m.failed && now.Sub(m.askedAt) < askPatience {
+		if m.asking != nil && !m.failed && now.Sub(m.askedAt) < askWaitLimit {
 			hopeful = append(hopeful, m.asking)
 		}
 	}
@@ -134,7 +134,7 @@ func (r *Relay) askMembers() (hopeful []chan struct{}) {
 func (r *Relay) ask(m *member) {
 	ctx, cancel := context.WithTimeout(r.ctx, askTimeout)
 	defer cancel()
-	var reading late.Reading
+	var reading late.ClockSample
 	if receipt, err := Deliver.Call(ctx, r.Pool, m.addr, &wire.SharedWrite{}); err == nil {
 		reading = receipt.Reading
 	}

@@ -95,9 +95,9 @@ func (r *Receiver) remember(shares wire.Shares) *arrival {
 	return a
 }
 
-// outcome calls the share off before it looks for it. So one that it does not find will fail its terms whenever it comes.
+// outcome cancels the share before it looks for it. So one that it does not find will fail its terms whenever it comes.
 func (r *Receiver) outcome(ctx context.Context, request *wire.OutcomeRequest) (*wire.ShareOutcome, error) {
-	if err := r.guard.CallOff(request.Life, request.Share); err != nil {
+	if err := r.guard.Cancel(request.BootID, request.Share); err != nil {
 		return nil, err
 	}
 	r.mu.Lock()

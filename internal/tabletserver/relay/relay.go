@@ -158,7 +158,7 @@ func (r *Relay) board(request *wire.SharedWrite, cells *block.Block) ([]seat, *b
 			own, sizes = sizes[:share.Entries], sizes[share.Entries:]
 			span.To = span.From + sum(own)
 		}
-		if d := r.deliveryTo(b, share.Life, request.Table); d != nil && d.add(share, span, own) {
+		if d := r.deliveryTo(b, share.BootID, request.Table); d != nil && d.add(share, span, own) {
 			seats[i] = seat{d, len(d.shares) - 1}
 		}
 	}
@@ -250,7 +250,7 @@ func (r *Relay) sendBeat() {
 	// The calls have no deadline, which would keep an owner from seeing its write through.
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	defer time.AfterFunc(wire.RelayPatience-beatEvery, cancel).Stop()
+	defer time.AfterFunc(wire.RelayTimeout-beatEvery, cancel).Stop()
 	var calls sync.WaitGroup
 	for _, d := range b.deliveries {
 		calls.Go(func() { r.deliver(ctx, d) })

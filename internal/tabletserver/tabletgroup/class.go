@@ -61,7 +61,7 @@ type classedCursor struct {
 func (c *classedCursor) Next() (block.Span, error) {
 	class := &c.snapshot.class
 	if class.Class != workclass.Bulk && class.cells >= c.bulkAfter {
-		class.Class, class.task = workclass.Bulk, c.snapshot.lane.Scheduler.Begin(c.ctx)
+		class.Class, class.task = workclass.Bulk, c.snapshot.group.Scheduler.Begin(c.ctx)
 	} else if class.Class == workclass.Bulk && class.cells-class.yielded >= yieldCells {
 		class.yielded = class.cells
 		if waited := class.task.Yield(); waited > 0 {
@@ -99,11 +99,11 @@ func (r tableRates) flooded() (tables []ids.Table) {
 }
 
 // scheduleWrite comes before a write takes any memory or lock.
-func (l *Lane) scheduleWrite(ctx context.Context, table ids.Table, cells int) {
-	if cells > 1 && slices.Contains(l.totals.Load().flooded, table) {
-		l.Scheduler.Charge(ctx, time.Duration(cells)*cellCost)
+func (tg *Group) scheduleWrite(ctx context.Context, table ids.Table, cells int) {
+	if cells > 1 && slices.Contains(tg.totals.Load().flooded, table) {
+		tg.Scheduler.Charge(ctx, time.Duration(cells)*cellCost)
 		slowlog.Of(ctx).Spent("bulk")
 	} else {
-		l.Scheduler.NoteInteractive()
+		tg.Scheduler.NoteInteractive()
 	}
 }

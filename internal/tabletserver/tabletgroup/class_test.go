@@ -29,13 +29,13 @@ func (endlessCursor) Next() (block.Span, error) {
 
 func TestALongScanDemotesItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &Lane{Config: Config{Scheduler: workclass.NewScheduler(saturated{})}}
-		snapshot := &Snapshot{lane: l, class: readClass{Class: workclass.Interactive}}
+		tg := &Group{Config: Config{Scheduler: workclass.NewScheduler(saturated{})}}
+		snapshot := &Snapshot{group: tg, class: readClass{Class: workclass.Interactive}}
 		cursor := &classedCursor{Cursor: endlessCursor{}, ctx: t.Context(), snapshot: snapshot, bulkAfter: longReadCells}
 		read := func() time.Duration {
 			began := time.Now()
 			for range longReadCells / 1000 {
-				l.Scheduler.NoteInteractive()
+				tg.Scheduler.NoteInteractive()
 				_, _ = cursor.Next()
 			}
 			return time.Since(began)

@@ -13,11 +13,11 @@ type closed func(*schema.Family) bool
 
 var errClosed = errs.New(errs.Busy, "the table or the family is about to be dropped: try again")
 
-func (l *Lane) closedIn(table ids.Table) closed {
-	if l.Closed == nil {
+func (tg *Group) closedIn(table ids.Table) closed {
+	if tg.Closed == nil {
 		return nil
 	}
-	return l.Closed(table)
+	return tg.Closed(table)
 }
 
 // check refuses a valid mutation that the drop would take. Deletes lose nothing by it.

@@ -24,8 +24,8 @@ import (
 // the waiting, and not the tablet's reads and writes.
 const (
 	// After a drop, a tablet serves this many times as long as it stood still.
-	servedPerStop  = 9
-	longestRespite = time.Second
+	servedPerStop   = 9
+	longestCooldown = time.Second
 	// maxDropBytes bounds the dropped ranges in a tablet's row. From compaction.MaxDropBytes
 	// on, the oldest slices are rewritten to be rid of some.
 	maxDropBytes = 2 * compaction.MaxDropBytes
@@ -33,7 +33,7 @@ const (
 	maxStuckDropBytes = 16 * maxDropBytes
 )
 
-// A write that was given up before a drop must not bring a row back, and its sender calls it off only with its next write.
+// A write that was given up before a drop must not bring a row back, and its sender cancels it only with its next write.
 // So a drop counts as an arrival. But drops can come faster than a distant writer can take a reading and use it, so
 // at first it counts only for its own rows.
 const (
@@ -47,27 +47,27 @@ type recentDrop struct {
 	at      time.Time
 }
 
-// noteDrop needs Lane.mu.
-func (h *held) noteDrop(rows keys.Range, arrived uint64) {
-	for len(h.recentDrops) >= maxRecentDrops || len(h.recentDrops) > 0 && time.Since(h.recentDrops[0].at) > recentFor {
-		h.arrived = max(h.arrived, h.recentDrops[0].arrived)
-		h.recentDrops = slices.Delete(h.recentDrops, 0, 1)
+// noteDrop needs Group.mu.
+func (tab *tabletState) noteDrop(rows keys.Range, arrived uint64) {
+	for len(tab.recentDrops) >= maxRecentDrops || len(tab.recentDrops) > 0 && time.Since(tab.recentDrops[0].at) > recentFor {
+		tab.arrived = max(tab.arrived, tab.recentDrops[0].arrived)
+		tab.recentDrops = slices.Delete(tab.recentDrops, 0, 1)
 	}
-	h.recentDrops = append(h.recentDrops, recentDrop{keys.Range{Start: bytes.Clone(rows.Start), End: bytes.Clone(rows.End)}, arrived, time.Now()})
+	tab.recentDrops = append(tab.recentDrops, recentDrop{keys.Range{Start: bytes.Clone(rows.Start), End: bytes.Clone(rows.End)}, arrived, time.Now()})
 }
 
-// lastArrival needs Lane.mu.
-func (h *held) lastArrival() uint64 {
-	if n := len(h.recentDrops); n > 0 {
-		return h.recentDrops[n-1].arrived
+// lastArrival needs Group.mu.
+func (tab *tabletState) lastArrival() uint64 {
+	if n := len(tab.recentDrops); n > 0 {
+		return tab.recentDrops[n-1].arrived
 	}
-	return h.arrived
+	return tab.arrived
 }
 
-// arrivalFor returns the arrival against which an attempt to write the part's cells is to be checked. It needs Lane.mu.
-func (p *part) arrivalFor(cells *block.Block, terms *late.Terms) uint64 {
+// arrivalFor returns the arrival against which an attempt to write the part's cells is to be checked. It needs Group.mu.
+func (p *part) arrivalFor(cells *block.Block, validity *late.Validity) uint64 {
 	for _, d := range slices.Backward(p.recentDrops) {
-		if d.arrived <= terms.Arrivals {
+		if d.arrived <= validity.AssignmentEpoch {
 			break
 		} else if time.Since(d.at) > recentFor || slices.ContainsFunc(p.cells, func(i int32) bool { return d.rows.Contains(cells.Row(int(i))) }) {
 			return d.arrived
@@ -80,22 +80,22 @@ func (p *part) arrivalFor(cells *block.Block, terms *late.Terms) uint64 {
 // first gets its change lock. They name the same epoch, and the master has compared each ticket with the row
 // of that epoch. So this is as if they had landed in the order of their tickets, with no write in between.
 //
-// An order to call drops off waits with them, and counts as the last. By itself it would void their orders at any moment.
+// An order to cancel drops waits with them, and counts as the last. By itself it would void their orders at any moment.
 type waitingDrop struct {
-	callsOff bool // It has no rows and no terms.
-	at       *held
+	cancels  bool // It has no rows and no terms.
+	at       *tabletState
 	epoch    uint64
 	rows     keys.Range
 	ticket   ids.Ticket
-	terms    *late.Terms
-	written  time.Duration // That of its tablet, when its rows were withheld.
+	validity *late.Validity
+	written  time.Duration // That of its tablet, when its rows were blocked.
 
 	err   error // Nil if it was carried out. Whoever takes it from the tablet sets this, and then closes ended.
 	ended chan struct{}
 }
 
 func (d *waitingDrop) apply(c tablet.Contents) tablet.Contents {
-	if d.callsOff {
+	if d.cancels {
 		return c
 	}
 	return c.Without(d.rows)
@@ -109,14 +109,14 @@ func (d *waitingDrop) end(err error) {
 var errDropsAhead = errs.New(errs.Busy, "a tablet has had many ranges dropped, and must catch up")
 
 // refuseDrop says why a locked tablet cannot go from one contents to another just now, if it cannot.
-func (l *Lane) refuseDrop(h *held, now, then tablet.Contents) error {
+func (tg *Group) refuseDrop(tab *tabletState, now, then tablet.Contents) error {
 	// A merge may need the drop first: to get room on full disks, or to be rid of a file that cannot be read.
-	canMerge := !l.Log.OutOfRoom() && !h.CompactionFailedLately()
-	starvesMerging := canMerge && h.DroppedSinceCompaction && compaction.Depth(then) > compaction.MaxDepth
+	canMerge := !tg.Log.OutOfRoom() && !tab.CompactionFailedLately()
+	starvesMerging := canMerge && tab.DroppedSinceCompaction && compaction.Depth(then) > compaction.MaxDepth
 	if starvesMerging {
 		return errDropsAhead
 	}
-	stuck := !canMerge || h.RewritesFail()
+	stuck := !canMerge || tab.RewritesFail()
 	limit := maxDropBytes
 	if stuck || now.Tiered() && now.BucketBytes() > 0 {
 		limit = maxStuckDropBytes
@@ -135,36 +135,36 @@ func (l *Lane) refuseDrop(h *held, now, then tablet.Contents) error {
 
 // DropRows deletes a range from the tablets without rewriting their slices. It records
 // the ticket in the same commit. The master has compared it with the rows of these epochs.
-func (l *Lane) DropRows(
-	ctx context.Context, tablets []wire.Location, rows keys.Range, ticket ids.Ticket, terms *late.Terms,
+func (tg *Group) DropRows(
+	ctx context.Context, tablets []wire.Location, rows keys.Range, ticket ids.Ticket, validity *late.Validity,
 ) ([]int, error) {
-	defer l.Late.Follow(terms)()
-	return l.awaitCommit(ctx, tablets, waitingDrop{rows: rows, ticket: ticket, terms: terms})
+	defer tg.Late.Follow(validity)()
+	return tg.awaitCommit(ctx, tablets, waitingDrop{rows: rows, ticket: ticket, validity: validity})
 }
 
-// CallOffDrops voids the orders that are on their way, by a new epoch. The ticket keeps a master from giving earlier drops new ones.
-func (l *Lane) CallOffDrops(ctx context.Context, tablets []wire.Location, ticket ids.Ticket) ([]int, error) {
-	return l.awaitCommit(ctx, tablets, waitingDrop{callsOff: true, ticket: ticket})
+// CancelDrops voids the orders that are on their way, by a new epoch. The ticket keeps a master from giving earlier drops new ones.
+func (tg *Group) CancelDrops(ctx context.Context, tablets []wire.Location, ticket ids.Ticket) ([]int, error) {
+	return tg.awaitCommit(ctx, tablets, waitingDrop{cancels: true, ticket: ticket})
 }
 
 // awaitCommit has a copy of an order wait at each tablet.
-func (l *Lane) awaitCommit(ctx context.Context, tablets []wire.Location, order waitingDrop) (done []int, failure error) {
+func (tg *Group) awaitCommit(ctx context.Context, tablets []wire.Location, order waitingDrop) (done []int, failure error) {
 	drops := make([]*waitingDrop, len(tablets))
-	var respite time.Duration
-	l.mu.Lock()
+	var cooldown time.Duration
+	tg.mu.Lock()
 	for i := range tablets {
-		if h := l.find(&tablets[i]); h != nil {
-			order.at, order.epoch, order.ended = h, tablets[i].Epoch, make(chan struct{})
+		if tab := tg.find(&tablets[i]); tab != nil {
+			order.at, order.epoch, order.ended = tab, tablets[i].Epoch, make(chan struct{})
 			drops[i] = new(order)
-			h.waitingDrops = append(h.waitingDrops, drops[i])
-			respite = max(respite, time.Until(h.respiteEnds))
+			tab.waitingDrops = append(tab.waitingDrops, drops[i])
+			cooldown = max(cooldown, time.Until(tab.cooldownEnds))
 		}
 	}
-	l.mu.Unlock()
-	if failure = backoff.Sleep(ctx, respite); failure == nil {
-		_, failure = l.each(ctx, tablets, func(batch []*held) error { return l.commitDrops(ctx, batch) })
+	tg.mu.Unlock()
+	if failure = backoff.Sleep(ctx, cooldown); failure == nil {
+		_, failure = tg.each(ctx, tablets, func(batch []*tabletState) error { return tg.commitDrops(ctx, batch) })
 	}
-	drops = l.withdraw(drops)
+	drops = tg.withdraw(drops)
 	for i, d := range drops {
 		if d == nil {
 			continue
@@ -182,9 +182,9 @@ func (l *Lane) awaitCommit(ctx context.Context, tablets []wire.Location, order w
 }
 
 // withdraw takes back the drops that still wait, and puts nil in their places.
-func (l *Lane) withdraw(drops []*waitingDrop) []*waitingDrop {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+func (tg *Group) withdraw(drops []*waitingDrop) []*waitingDrop {
+	tg.mu.Lock()
+	defer tg.mu.Unlock()
 	for i, d := range drops {
 		if d == nil {
 			continue
@@ -197,23 +197,23 @@ func (l *Lane) withdraw(drops []*waitingDrop) []*waitingDrop {
 }
 
 // takeDrops returns the drops that a locked tablet can carry out now. It ends those that it refuses.
-func (l *Lane) takeDrops(h *held) (taken []*waitingDrop) {
-	l.mu.Lock()
+func (tg *Group) takeDrops(tab *tabletState) (taken []*waitingDrop) {
+	tg.mu.Lock()
 	var waiting []*waitingDrop
-	if !time.Now().Before(h.respiteEnds) { // Otherwise they came during the last commit. The master orders them again.
-		h.waitingDrops = slices.DeleteFunc(h.waitingDrops, func(d *waitingDrop) bool {
-			due := d.epoch == h.Row().Epoch
+	if !time.Now().Before(tab.cooldownEnds) { // Otherwise they came during the last commit. The master orders them again.
+		tab.waitingDrops = slices.DeleteFunc(tab.waitingDrops, func(d *waitingDrop) bool {
+			due := d.epoch == tab.Row().Epoch
 			if due {
 				waiting = append(waiting, d)
 			}
 			return due
 		})
 	}
-	l.mu.Unlock()
-	then := h.Data.Contents()
+	tg.mu.Unlock()
+	then := tab.Data.Contents()
 	for _, d := range waiting {
 		next := d.apply(then)
-		if err := cmp.Or(l.Late.Check(d.terms, 0), l.refuseDrop(h, then, next)); err != nil && !d.callsOff {
+		if err := cmp.Or(tg.Late.Check(d.validity, 0), tg.refuseDrop(tab, then, next)); err != nil && !d.cancels {
 			d.end(err)
 		} else {
 			taken, then = append(taken, d), next
@@ -222,10 +222,10 @@ func (l *Lane) takeDrops(h *held) (taken []*waitingDrop) {
 	return taken
 }
 
-// A sender that is killed cannot call its drop off, and somebody else may then write the rows. So a drop is committed only
+// A sender that is killed cannot cancel its drop, and somebody else may then write the rows. So a drop is committed only
 // if its caller was still waiting after the tablet's last write. If that is not known yet, the drop waits for a renewal.
 // Meanwhile its rows take no writes, or it could wait for ever. The tablet's other rows do.
-type withheld struct {
+type blockedRange struct {
 	rows         keys.Set
 	firstRefusal time.Time
 }
@@ -235,8 +235,8 @@ const senderPoll = 5 * time.Millisecond
 
 var errBeingDropped = errs.New(errs.Busy, "a row is about to be dropped: try again")
 
-// refuses needs Lane.mu.
-func (w *withheld) refuses(cells *block.Block, indexes []int32) bool {
+// refuses needs Group.mu.
+func (w *blockedRange) refuses(cells *block.Block, indexes []int32) bool {
 	found := slices.ContainsFunc(indexes, func(i int32) bool {
 		return slices.ContainsFunc(w.rows, func(r keys.Range) bool { return r.Contains(cells.Row(int(i))) })
 	})
@@ -247,161 +247,161 @@ func (w *withheld) refuses(cells *block.Block, indexes []int32) bool {
 }
 
 // withhold refuses writes to the rows of the drops, whose tablets are locked, until release is called.
-func (l *Lane) withhold(drops map[*held][]*waitingDrop) (release func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for h, waiting := range drops {
-		if h.written == 0 {
-			h.written = l.Late.Elapsed()
+func (tg *Group) withhold(drops map[*tabletState][]*waitingDrop) (release func()) {
+	tg.mu.Lock()
+	defer tg.mu.Unlock()
+	for tab, waiting := range drops {
+		if tab.written == 0 {
+			tab.written = tg.Late.Elapsed()
 		}
 		var rows []keys.Range
 		for _, d := range realDrops(waiting) {
-			rows, d.written = append(rows, d.rows), h.written
+			rows, d.written = append(rows, d.rows), tab.written
 		}
-		h.withheld = &withheld{rows: keys.NewSet(rows...)}
+		tab.blocked = &blockedRange{rows: keys.NewSet(rows...)}
 	}
 	return func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		for h := range drops {
-			h.withheld = nil
+		tg.mu.Lock()
+		defer tg.mu.Unlock()
+		for tab := range drops {
+			tab.blocked = nil
 		}
 	}
 }
 
 // awaitSenders returns when each drop is known to be wanted, or has run out and been given that as its error.
-func (l *Lane) awaitSenders(ctx context.Context, drops []*waitingDrop) error {
+func (tg *Group) awaitSenders(ctx context.Context, drops []*waitingDrop) error {
 	for _, d := range drops {
-		for !l.Late.WantedSince(d.terms, d.written) && l.Late.Check(d.terms, 0) == nil {
+		for !tg.Late.WantedSince(d.validity, d.written) && tg.Late.Check(d.validity, 0) == nil {
 			if backoff.Sleep(ctx, senderPoll) != nil {
 				return errDropsAhead
 			}
 		}
 	}
 	for _, d := range drops {
-		d.err = l.Late.Check(d.terms, 0)
-		if d.err == nil && !l.Late.WantedSince(d.terms, d.written) { // It had run out, and an old renewal has come since.
+		d.err = tg.Late.Check(d.validity, 0)
+		if d.err == nil && !tg.Late.WantedSince(d.validity, d.written) { // It had run out, and an old renewal has come since.
 			d.err = errDropsAhead
 		}
 	}
 	return nil
 }
 
-// realDrops leaves out the orders that call drops off.
+// realDrops leaves out the orders that cancel drops.
 func realDrops(orders []*waitingDrop) []*waitingDrop {
-	return slices.DeleteFunc(slices.Clone(orders), func(d *waitingDrop) bool { return d.callsOff })
+	return slices.DeleteFunc(slices.Clone(orders), func(d *waitingDrop) bool { return d.cancels })
 }
 
-// measureDrops finds the sizes that will be left, which tell the master which files to vacate. That may mean waiting for
+// measureDrops finds the sizes that will be left, which tell the master which files to rewrite. That may mean waiting for
 // storage, so it comes before the stop. Those that are not found are guessed.
-func (l *Lane) measureDrops(ctx context.Context, batch []*held, drops map[*held][]*waitingDrop) map[*held]tablet.Contents {
-	measured := map[*held]tablet.Contents{}
-	for _, h := range batch {
-		if len(realDrops(drops[h])) == 0 {
+func (tg *Group) measureDrops(ctx context.Context, batch []*tabletState, drops map[*tabletState][]*waitingDrop) map[*tabletState]tablet.Contents {
+	measured := map[*tabletState]tablet.Contents{}
+	for _, tab := range batch {
+		if len(realDrops(drops[tab])) == 0 {
 			continue
 		}
-		contents := h.Data.Contents()
-		l.maintenance.HurryLogExpiry(contents)
+		contents := tab.Data.Contents()
+		tg.maintenance.HurryLogExpiry(contents)
 		then := contents
-		for _, d := range drops[h] {
+		for _, d := range drops[tab] {
 			then = d.apply(then)
 		}
-		measured[h], _ = l.Env.MeasurePart(ctx, contents, then)
+		measured[tab], _ = tg.Env.MeasurePart(ctx, contents, then)
 	}
 	return measured
 }
 
 // commitDrops carries out the drops that wait at locked tablets.
-func (l *Lane) commitDrops(ctx context.Context, batch []*held) (err error) {
+func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err error) {
 	var all []*waitingDrop
-	drops := map[*held][]*waitingDrop{}
-	for _, h := range batch {
-		drops[h] = l.takeDrops(h)
-		all = append(all, drops[h]...)
+	drops := map[*tabletState][]*waitingDrop{}
+	for _, tab := range batch {
+		drops[tab] = tg.takeDrops(tab)
+		all = append(all, drops[tab]...)
 	}
 	defer func() {
 		for _, d := range all {
 			d.end(cmp.Or(d.err, err))
 		}
 	}()
-	batch = slices.DeleteFunc(slices.Clone(batch), func(h *held) bool { return len(drops[h]) == 0 })
-	if err := l.quieten(batch, false); err != nil {
+	batch = slices.DeleteFunc(slices.Clone(batch), func(tab *tabletState) bool { return len(drops[tab]) == 0 })
+	if err := tg.preflush(batch, false); err != nil {
 		return err
 	}
-	measured := l.measureDrops(ctx, batch, drops)
-	release := l.withhold(drops)
+	measured := tg.measureDrops(ctx, batch, drops)
+	release := tg.withhold(drops)
 	defer release()
-	if err := l.awaitSenders(ctx, all); err != nil {
+	if err := tg.awaitSenders(ctx, all); err != nil {
 		return err
 	}
-	for _, h := range batch {
-		before := len(drops[h])
-		drops[h] = slices.DeleteFunc(drops[h], func(d *waitingDrop) bool { return d.err != nil })
-		if len(drops[h]) < before {
-			delete(measured, h)
+	for _, tab := range batch {
+		before := len(drops[tab])
+		drops[tab] = slices.DeleteFunc(drops[tab], func(d *waitingDrop) bool { return d.err != nil })
+		if len(drops[tab]) < before {
+			delete(measured, tab)
 		}
 	}
-	batch = slices.DeleteFunc(batch, func(h *held) bool { return len(drops[h]) == 0 })
+	batch = slices.DeleteFunc(batch, func(tab *tabletState) bool { return len(drops[tab]) == 0 })
 	wanted := slices.DeleteFunc(slices.Clone(all), func(d *waitingDrop) bool { return d.err != nil })
 	if len(wanted) == 0 {
 		return nil
 	}
 	edit := func(r *maintenance.Revision) {
 		r.Next.Epoch++
-		h := l.heldOf(r.Tablet)
-		for _, d := range drops[h] {
+		tab := tg.stateOf(r.Tablet)
+		for _, d := range drops[tab] {
 			r.Next.Ticket = max(r.Next.Ticket, d.ticket)
 		}
-		for _, d := range realDrops(drops[h]) {
+		for _, d := range realDrops(drops[tab]) {
 			r.Next.Contents = d.apply(r.Next.Contents.WithDropTime(d.rows, r.Data.Horizon()))
 		}
-		for i, s := range measured[h].Slices { // Flushes have only added others after these.
+		for i, s := range measured[tab].Slices { // Flushes have only added others after these.
 			r.Next.Contents.Slices[i].Bytes = s.Bytes
 		}
 	}
-	l.mu.Lock()
+	tg.mu.Lock()
 	for _, d := range realDrops(wanted) {
-		d.at.noteDrop(d.rows, l.Late.Arrive())
+		d.at.noteDrop(d.rows, tg.Late.Arrive())
 	}
-	l.mu.Unlock()
+	tg.mu.Unlock()
 	began := time.Now()
 	// Reads go on throughout. Nobody is told of the drop before they see it.
-	err = l.whilePaused(batch, pausing{commit: func(revisions []maintenance.Revision, _ *attempt) error {
+	err = tg.whilePaused(batch, pausing{commit: func(revisions []maintenance.Revision, _ *attempt) error {
 		// Writes have stopped, so any that is made after the terms run out follows the drop.
 		overdue := false
 		for _, d := range wanted {
-			d.err = l.Late.Check(d.terms, 0)
+			d.err = tg.Late.Check(d.validity, 0)
 			overdue = overdue || d.err != nil
 		}
 		if overdue {
-			return cmp.Or(l.maintenance.PublishFlush(revisions), error(errDropsAhead))
+			return cmp.Or(tg.maintenance.PublishFlush(revisions), error(errDropsAhead))
 		}
-		return l.publishEdited(revisions, edit)
+		return tg.publishEdited(revisions, edit)
 	}})
 	if err != nil {
 		return err
 	}
-	l.beginRespite(batch, began)
+	tg.beginCooldown(batch, began)
 	for _, d := range realDrops(wanted) {
 		d.at.DroppedSinceCompaction = true
 	}
 	// The commit may have landed before the row was taken, and its answer been lost.
 	// No other order does harm if the master then gives it to the new owner.
-	if slices.ContainsFunc(batch, func(h *held) bool { return h.Gone }) {
-		return errs.New(errs.Unknown, "%s lost a tablet while it was dropping rows", l.Owner.Name)
+	if slices.ContainsFunc(batch, func(tab *tabletState) bool { return tab.Gone }) {
+		return errs.New(errs.Unknown, "%s lost a tablet while it was dropping rows", tg.Owner.Name)
 	}
 	return nil
 }
 
-// beginRespite follows a drop whose pause began at a time. The wait of writes to withheld rows counts too.
-func (l *Lane) beginRespite(batch []*held, began time.Time) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, h := range batch {
+// beginCooldown follows a drop whose pause began at a time. The wait of writes to blocked rows counts too.
+func (tg *Group) beginCooldown(batch []*tabletState, began time.Time) {
+	tg.mu.Lock()
+	defer tg.mu.Unlock()
+	for _, tab := range batch {
 		stood := time.Since(began)
-		if first := h.withheld.firstRefusal; !first.IsZero() {
+		if first := tab.blocked.firstRefusal; !first.IsZero() {
 			stood = max(stood, time.Since(first))
 		}
-		h.respiteEnds = time.Now().Add(min(servedPerStop*stood, longestRespite))
+		tab.cooldownEnds = time.Now().Add(min(servedPerStop*stood, longestCooldown))
 	}
 }

@@ -1,38 +1,212 @@
+// Package tabletgroup serves a set of tablets that share one log and one memory
+// budget. A table server has two groups: one for the catalog and one for the rest.
+//
+// # Writing
+//
+// A write is appended to the log and applied to its tablets' memtables in one step,
+// under Group.mu, so memtables are in log order. It then waits for the log with no
+// lock held. Readers see only as far as the log is durable. If the log fails, the
+// whole group is abandoned, so nothing is ever undone.
+//
+// # Reading
+//
+// A server cannot know by itself that it has not been replaced: its clock may
+// have stood still. So no answer leaves before the log has been confirmed, that
+// is, before two storage nodes have said after the request came that this
+// incarnation is not fenced. A tablet gets a new owner only when its old one is
+// fenced, or has shut its gate and handed it over.
+//
+// # Changing
+//
+// Whatever else happens to a tablet takes its change lock, commits one
+// conditional write to the catalog, and only then shows in memory. That write is
+// always seen through to its outcome, whether or not anyone still waits for it.
+//
+// # Where things are
+//
+//	a write        write.go, package admission, throttle.go, request.go, record.go, stamp.go, closed.go; txn.go and package rowlock if it must read first
+//	a read         read.go
+//	any change     layout.go has the tablets and their locks, change.go the commit, pause.go the gates
+//	on request     open.go and package recovery, orders.go, handover.go, split.go, drop.go
+//	unasked        review.go, package maintenance, propose.go, rows.go
+//	for the master measure.go, offer.go
 package tabletgroup
 
 import (
-	"iter"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
 
+	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
-	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/base/workclass"
+	"github.com/terntables/tern/internal/cluster/replay"
+	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/observe/bgerror"
+	"github.com/terntables/tern/internal/observe/slowlog"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/files"
+	"github.com/terntables/tern/internal/storage/wal"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 )
 
-// group is a lane as packages maintenance and recovery see it.
-type group struct{ l *Lane }
+// Config is what a group is made of.
+type Config struct {
+	Owner   wire.Owner
+	Leased  func() bool // Whether the owner's lease holds.
+	Late    *late.Guard
+	Log     *wal.Writer
+	Creator *files.Creator
+	Catalog *catalog.Client
+	Env     *tablet.Env
+	Clock   *clock.Follower
+	// RefreshTime, unless it is nil, has Clock read its record from etcd, or gives up soon. A tablet's last owner answers reads
+	// again if a handover takes readLeavingAfter, and hides what has expired meanwhile. So the next must not go by an older record.
+	RefreshTime func(context.Context)
+	Version     func() registry.Version // The cluster's. A format that came with a later one must not be written.
+	Replay      *replay.Worker
+	Logger      *slog.Logger
+	Scheduler   *workclass.Scheduler // May be nil.
+	Slow        *slowlog.Log         // May be nil.
 
-func (g group) All() iter.Seq[*maintenance.Tablet] {
-	return func(yield func(*maintenance.Tablet) bool) {
-		for h := range g.l.all() {
-			if !yield(&h.Tablet) {
-				return
-			}
-		}
-	}
+	// Closed, unless it is nil, returns a test for the families of a table that are being dropped, or nil if none is.
+	Closed func(ids.Table) func(*schema.Family) bool
+	// FlushCatalog returns once every commit that was made before the call is in the catalog's files.
+	FlushCatalog func(context.Context) error
+
+	MemtableBytes int64 // Writes wait while the memtables hold more: see admission.Controller.Charge.
+	LogBytes      int64 // Tablets are flushed so that recovery need replay no more.
+	Workers       int   // How many flushes, compactions and packings of memtables run at once, of each.
+	System        bool  // It is the catalog's, and may use the last room on the storage nodes.
 }
 
-func (g group) Overlapping(table ids.Table, r keys.Range) []*maintenance.Tablet {
-	return stored(g.l.tablets(table).overlapping(r))
+// Group is safe for concurrent use.
+type Group struct {
+	Config
+	ctx context.Context // Ends with the owner's incarnation.
+
+	// mu is the commit lock. It orders writes, and is held to change the layout
+	// or a gate. It is never held across I/O.
+	mu        sync.Mutex
+	layout    atomic.Pointer[layout]
+	stamps    recentStamps
+	history   late.History
+	claims    map[tabletID]bool     // The tablets, by start key, on their way into the layout.
+	departed  map[*tabletState]bool // The tablets that have left, and whose rows perhaps only the catalog's log has.
+	flushed   ids.Position          // No tablet needs the log up to here.
+	flushedIn uint64                // A generation in which some tablet needs the next record, so that flushed cannot rise.
+
+	rowLocks rowlock.Table
+	pauses   groupHistory
+	queue    late.Queue
+
+	admission   *admission.Controller
+	maintenance *maintenance.Manager
+	rowsDue     notify.Signal
+	splitDue    notify.Signal
+	trimDue     notify.Signal
+	reviews     reviewSchedule
+
+	advice     atomic.Pointer[Advice]
+	totals     atomic.Pointer[totals]
+	summary    atomic.Pointer[summary]
+	generation atomic.Uint64 // Rises after each review, and each change to a row or the layout.
+	trouble    bgerror.Board
+
+	readCells, readMemtableCells atomic.Int64 // As in wire.Load.
 }
 
-func (g group) Publish(revisions []maintenance.Revision) error { return g.l.publish(revisions) }
-func (g group) FlushedThrough() ids.Position                   { return g.l.flushedThrough() }
-func (g group) Report(task string, err error)                  { g.l.note(task, err) }
-func (g group) Serve(batch []*maintenance.Tablet) {
-	replayed := g.l.heldOfAll(batch)
-	serving := make([]*held, len(replayed))
-	for i, h := range replayed {
-		serving[i] = g.l.serve(h.Row())
+// New returns a group with no tablets, which lasts as long as ctx.
+func New(ctx context.Context, c Config) *Group {
+	tg := &Group{
+		Config:   c,
+		ctx:      ctx,
+		claims:   map[tabletID]bool{},
+		departed: map[*tabletState]bool{},
+		rowsDue:  notify.NewSignal(),
+		splitDue: notify.NewSignal(),
+		trimDue:  notify.NewSignal(),
+		reviews:  reviewSchedule{due: notify.NewSignal()},
 	}
-	g.l.replace(replayed, serving)
+	tg.Env.Memtables.Limit = c.MemtableBytes
+	tg.admission = admission.New(admission.Config{
+		Server: c.Owner.Name, Log: c.Log, Memtables: &c.Env.Memtables,
+		BucketFails:   func() bool { return tg.Creator.Refusal() != nil && !tg.maintenance.HasTiered() },
+		MemtableBytes: c.MemtableBytes, LogBytes: c.LogBytes, System: c.System,
+	})
+	tg.maintenance = maintenance.New(ctx, maintenance.Config{
+		Log: c.Log, Creator: c.Creator, Memtables: &c.Env.Memtables, Admission: tg.admission, Logger: c.Logger, Scheduler: c.Scheduler,
+		MemtableBytes: c.MemtableBytes, LogBytes: c.LogBytes, Workers: c.Workers, System: c.System,
+	}, groupAdapter{tg})
+	tg.layout.Store(&layout{})
+	tg.totals.Store(&totals{})
+	tg.Advise(Advice{Settings: wire.DefaultSettings()})
+	return tg
+}
+
+// Run does the group's background work until the group ends.
+func (tg *Group) Run() {
+	var running sync.WaitGroup
+	running.Go(tg.maintenance.Run)
+	running.Go(tg.splitInBackground)
+	if !tg.System {
+		running.Go(tg.logRowsInBackground)
+	}
+	running.Go(tg.trimInBackground)
+	running.Go(tg.reviewInBackground)
+	running.Wait()
+}
+
+// Advice is what the master tells a group.
+type Advice struct {
+	wire.Settings
+	MeanLoad float64 // Of all servers.
+}
+
+// Advise replaces the group's advice.
+func (tg *Group) Advise(a Advice) {
+	if old := tg.advice.Swap(&a); old == nil || old.Settings != a.Settings {
+		tg.changed()
+	}
+	tg.maintenance.Configure(a.Settings)
+}
+
+// LimitMemtables puts a limit of at most MemtableBytes in the place of that.
+func (tg *Group) LimitMemtables(bytes int64) { tg.admission.LimitMemtables(bytes) }
+
+// available refuses requests while there is reason to think that they are in vain.
+//
+// When etcd is away, all leases lapse together and no tablet moves. Clients are not sent
+// to look each one up, for as long as the storage nodes have no fence for this incarnation.
+func (tg *Group) available() error {
+	ended := tg.ctx.Err() != nil || tg.Log.Err() != nil
+	if !ended && tg.Leased() {
+		return nil
+	}
+	kind := errs.NotServing
+	if !ended && tg.Log.InTouch() {
+		kind = errs.Busy
+	}
+	return errs.New(kind, "%s has lost its lease, or cannot renew it", tg.Owner.Name)
+}
+
+// confirmed waits for proof that the group was not fenced when c was asked for.
+func (tg *Group) confirmed(ctx context.Context, c wal.Confirmation) error {
+	if err := c.Wait(ctx); err != nil {
+		return errs.New(errs.NotServing, "%s cannot confirm that it still has its tablets: %w", tg.Owner.Name, err)
+	}
+	return nil
+}
+
+func (tg *Group) notServing() error {
+	return errs.New(errs.NotServing, "%s does not serve that row just now", tg.Owner.Name)
 }

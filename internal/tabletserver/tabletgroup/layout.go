@@ -20,35 +20,35 @@ import (
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 )
 
-// held is a tablet whose catalog row names this lane's owner.
-type held struct {
+// tabletState is a tablet whose catalog row names this group's owner.
+type tabletState struct {
 	maintenance.Tablet
 
 	// gate is nil while the tablet takes neither writes nor reads. It is set
-	// under Lane.mu, to a new pointer each time, so a request that finds the same
+	// under Group.mu, to a new pointer each time, so a request that finds the same
 	// gate twice knows that nothing has happened to the tablet in between.
 	gate      atomic.Pointer[gate]
 	rewinding atomic.Bool // isBelowFloor has begun a rewind, which has not finished.
 	// leaving is set while the gate is shut for a commit.
 	leaving atomic.Pointer[leaving]
-	// logged is the last of its rows that the lane's log was given, at loggedAt. Both are set under Lane.mu.
+	// logged is the last of its rows that the group's log was given, at loggedAt. Both are set under Group.mu.
 	logged   atomic.Pointer[catalog.Row]
 	loggedAt ids.Position
-	// loggedStamp is the latest timestamp that a record of this lane has carried, under Lane.mu. A refused write raises only Clock.
+	// loggedStamp is the latest timestamp that a record of this group has carried, under Group.mu. A refused write raises only Clock.
 	loggedStamp int64
 	// arrived is from late.Guard.Arrive: since then no other server has had any of its keys, and no drop
-	// has begun but recentDrops. Both are guarded by Lane.mu.
+	// has begun but recentDrops. Both are guarded by Group.mu.
 	arrived     uint64
 	recentDrops []recentDrop // Oldest first.
 	// written is a late.Guard.Elapsed after which none of its rows has been written, or zero if that is not known.
-	// Writes to the rows of withheld are refused. Both are guarded by Lane.mu.
-	written  time.Duration
-	withheld *withheld
+	// Writes to the rows of blocked are refused. Both are guarded by Group.mu.
+	written time.Duration
+	blocked *blockedRange
 
 	// Writes touch nothing below: see prefetch.
 
-	// No drop is committed before respiteEnds, and those that come meanwhile wait. Both are guarded by Lane.mu.
-	respiteEnds  time.Time
+	// No drop is committed before cooldownEnds, and those that come meanwhile wait. Both are guarded by Group.mu.
+	cooldownEnds time.Time
 	waitingDrops []*waitingDrop
 	missed       *missedPauses // Nil unless its latest pause was abandoned.
 	splitting    splitting
@@ -68,54 +68,56 @@ type gate struct {
 	floor atomic.Pointer[floor]
 }
 
-// prefetch starts to fetch what a write touches of the tablet: from the meter's counts to withheld.
-func (h *held) prefetch() {
+// prefetch starts to fetch what a write touches of the tablet: from the meter's counts to blocked.
+func (tab *tabletState) prefetch() {
 	const meterCountBytes = 32
-	from := unsafe.Offsetof(h.Clock) - meterCountBytes
-	prefetch.ForWrite(prefetch.Of(h)+prefetch.Address(from), unsafe.Offsetof(h.respiteEnds)-from)
+	from := unsafe.Offsetof(tab.Clock) - meterCountBytes
+	prefetch.ForWrite(prefetch.Of(tab)+prefetch.Address(from), unsafe.Offsetof(tab.cooldownEnds)-from)
 }
 
 // writeGate returns the gate, or nil if the tablet takes no writes.
-func (h *held) writeGate() *gate {
-	if g := h.gate.Load(); g != nil && !g.readOnly {
+func (tab *tabletState) writeGate() *gate {
+	if g := tab.gate.Load(); g != nil && !g.readOnly {
 		return g
 	}
 	return nil
 }
 
-func newHeld(row *catalog.Row, data *tablet.Tablet) *held {
-	h := new(held)
-	h.Init(row, data)
-	return h
+func newTabletState(row *catalog.Row, data *tablet.Tablet) *tabletState {
+	tab := new(tabletState)
+	tab.Init(row, data)
+	return tab
 }
 
 // stored returns the tablets as maintenance knows them.
-func stored(batch []*held) []*maintenance.Tablet {
+func stored(batch []*tabletState) []*maintenance.Tablet {
 	ts := make([]*maintenance.Tablet, len(batch))
-	for i, h := range batch {
-		ts[i] = &h.Tablet
+	for i, tab := range batch {
+		ts[i] = &tab.Tablet
 	}
 	return ts
 }
 
-// heldOf is the inverse of stored, for a locked tablet that has not gone.
-func (l *Lane) heldOf(t *maintenance.Tablet) *held { return l.tablets(t.Table).holding(t.Keys.Start) }
+// stateOf is the inverse of stored, for a locked tablet that has not gone.
+func (tg *Group) stateOf(t *maintenance.Tablet) *tabletState {
+	return tg.tablets(t.Table).holding(t.Keys.Start)
+}
 
-// heldOfAll leaves out the tablets that have gone.
-func (l *Lane) heldOfAll(ts []*maintenance.Tablet) (batch []*held) {
+// statesOf leaves out the tablets that have gone.
+func (tg *Group) statesOf(ts []*maintenance.Tablet) (batch []*tabletState) {
 	for _, t := range ts {
 		if !t.Gone {
-			batch = append(batch, l.heldOf(t))
+			batch = append(batch, tg.stateOf(t))
 		}
 	}
 	return batch
 }
 
-func compareHeld(a, b *held) int { return maintenance.Compare(&a.Tablet, &b.Tablet) }
+func compareTablets(a, b *tabletState) int { return maintenance.Compare(&a.Tablet, &b.Tablet) }
 
-// openGate needs Lane.mu, unless h is not in the layout yet.
-func (h *held) openGate() {
-	h.gate.Store(&gate{families: sharedFamilies(h.Row().Contents.Families)})
+// openGate needs Group.mu, unless tab is not in the layout yet.
+func (tab *tabletState) openGate() {
+	tab.gate.Store(&gate{families: sharedFamilies(tab.Row().Contents.Families)})
 }
 
 var lastFamilies atomic.Pointer[schema.Families]
@@ -130,13 +132,13 @@ func sharedFamilies(fs schema.Families) schema.Families {
 	return fs
 }
 
-// layout is the lane's tablets by table. It is replaced, never modified.
+// layout is the group's tablets by table. It is replaced, never modified.
 type layout map[ids.Table]*router
 
 // tablets are of one table, disjoint and in key order.
-type tablets []*held
+type tablets []*tabletState
 
-func (l *Lane) tablets(table ids.Table) tablets { return l.layout.Load().of(table).tablets }
+func (tg *Group) tablets(table ids.Table) tablets { return tg.layout.Load().of(table).tablets }
 
 var noTablets = newRouter(nil)
 
@@ -149,11 +151,11 @@ func (l layout) count() (tablets int) {
 	return tablets
 }
 
-func (l *Lane) all() iter.Seq[*held] {
-	return func(yield func(*held) bool) {
-		for _, r := range *l.layout.Load() {
-			for _, h := range r.tablets {
-				if !yield(h) {
+func (tg *Group) all() iter.Seq[*tabletState] {
+	return func(yield func(*tabletState) bool) {
+		for _, r := range *tg.layout.Load() {
+			for _, tab := range r.tablets {
+				if !yield(tab) {
 					return
 				}
 			}
@@ -175,7 +177,7 @@ func (ts tablets) index(row []byte) int {
 }
 
 // holding returns the tablet that holds row, or nil.
-func (ts tablets) holding(row []byte) *held {
+func (ts tablets) holding(row []byte) *tabletState {
 	if i := ts.index(row); i >= 0 {
 		return ts[i]
 	}
@@ -183,8 +185,8 @@ func (ts tablets) holding(row []byte) *held {
 }
 
 // holdingJustBelow returns the tablet that holds the last keys before a range's end, or nil.
-func (ts tablets) holdingJustBelow(end []byte) *held {
-	i, _ := slices.BinarySearchFunc(ts, end, func(h *held, end []byte) int { return keys.CompareEnds(h.Keys.End, end) })
+func (ts tablets) holdingJustBelow(end []byte) *tabletState {
+	i, _ := slices.BinarySearchFunc(ts, end, func(tab *tabletState, end []byte) int { return keys.CompareEnds(tab.Keys.End, end) })
 	if i < len(ts) && keys.Below(ts[i].Keys.Start, end) {
 		return ts[i]
 	}
@@ -204,49 +206,49 @@ func (ts tablets) overlapping(r keys.Range) tablets {
 }
 
 // rearrange takes some tablets out of the layout and puts others in. The caller
-// holds l.mu, and the change locks of those that go.
-func (l *Lane) rearrange(out, in []*held) {
-	next := maps.Clone(*l.layout.Load())
+// holds tg.mu, and the change locks of those that go.
+func (tg *Group) rearrange(out, in []*tabletState) {
+	next := maps.Clone(*tg.layout.Load())
 	changed := map[ids.Table]tablets{}
-	leaving := map[*held]bool{}
+	leaving := map[*tabletState]bool{}
 	var arrived uint64 // Tablets that replace others have no keys but theirs.
 	if len(out) == 0 && len(in) > 0 {
-		arrived = l.Late.Arrive()
+		arrived = tg.Late.Arrive()
 	}
-	for _, h := range out {
-		arrived = max(arrived, h.lastArrival())
-		h.gate.Store(nil)
-		h.Gone, leaving[h] = true, true
-		h.Data.Close()
-		changed[h.Table] = nil
+	for _, tab := range out {
+		arrived = max(arrived, tab.lastArrival())
+		tab.gate.Store(nil)
+		tab.Gone, leaving[tab] = true, true
+		tab.Data.Close()
+		changed[tab.Table] = nil
 	}
-	for _, h := range in {
-		h.arrived = arrived
-		changed[h.Table] = append(changed[h.Table], h)
+	for _, tab := range in {
+		tab.arrived = arrived
+		changed[tab.Table] = append(changed[tab.Table], tab)
 	}
 	for table, ts := range changed {
-		ts = slices.DeleteFunc(append(ts, next.of(table).tablets...), func(h *held) bool { return leaving[h] })
-		slices.SortFunc(ts, compareHeld)
+		ts = slices.DeleteFunc(append(ts, next.of(table).tablets...), func(tab *tabletState) bool { return leaving[tab] })
+		slices.SortFunc(ts, compareTablets)
 		next[table] = newRouter(ts)
 		if len(ts) == 0 {
 			delete(next, table)
 		}
 	}
-	l.layout.Store(&next)
-	l.rowsDue.Raise()
-	l.changed()
-	l.maintenance.Changed()
+	tg.layout.Store(&next)
+	tg.rowsDue.Raise()
+	tg.changed()
+	tg.maintenance.Changed()
 }
 
-// replace is rearrange for a caller that does not hold l.mu.
-func (l *Lane) replace(out, in []*held) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.rearrange(out, in)
+// replace is rearrange for a caller that does not hold tg.mu.
+func (tg *Group) replace(out, in []*tabletState) {
+	tg.mu.Lock()
+	defer tg.mu.Unlock()
+	tg.rearrange(out, in)
 }
 
-func unlock(batch []*held) {
-	for _, h := range batch {
-		h.Unlock()
+func unlock(batch []*tabletState) {
+	for _, tab := range batch {
+		tab.Unlock()
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/terntables/tern/internal/tabletserver/split"
 )
 
-// totals is what the last period showed of the whole lane.
+// totals is what the last period showed of the whole group.
 type totals struct {
 	writesPerS, readsPerS float64
 	throttled             int
@@ -24,22 +24,22 @@ type totals struct {
 // maxObstacles bounds the notes about tablets that splitting cannot help.
 const maxObstacles = 3
 
-func (l *Lane) measure(elapsed time.Duration) {
+func (tg *Group) measure(elapsed time.Duration) {
 	var t totals
 	byTable := tableRates{}
-	piece := l.advice.Load().pieceLoad()
-	backlog, tablets := l.maintenance.Backlog(elapsed, l.totals.Load().throttled > 0)
-	for h := range l.all() {
-		h.Meter.EndPeriod(elapsed)
-		rates, sum := h.Meter.Rates(), byTable[h.Table]
-		byTable[h.Table] = split.Rates{WritesPerS: sum.WritesPerS + rates.WritesPerS, ReadsPerS: sum.ReadsPerS + rates.ReadsPerS}
+	piece := tg.advice.Load().pieceLoad()
+	backlog, tablets := tg.maintenance.Backlog(elapsed, tg.totals.Load().throttled > 0)
+	for tab := range tg.all() {
+		tab.Meter.EndPeriod(elapsed)
+		rates, sum := tab.Meter.Rates(), byTable[tab.Table]
+		byTable[tab.Table] = split.Rates{WritesPerS: sum.WritesPerS + rates.WritesPerS, ReadsPerS: sum.ReadsPerS + rates.ReadsPerS}
 		t.writesPerS += rates.WritesPerS
 		t.readsPerS += rates.ReadsPerS
-		judging, note := h.Meter.Watch(h.Keys, piece)
+		judging, note := tab.Meter.Watch(tab.Keys, piece)
 		if t.judging = t.judging || judging; note != "" && len(t.notes) < maxObstacles {
 			t.notes = append(t.notes, note)
 		}
-		if l.maintenance.AdjustThrottle(&h.Tablet, backlog, tablets, elapsed) {
+		if tg.maintenance.AdjustThrottle(&tab.Tablet, backlog, tablets, elapsed) {
 			t.throttled++
 		}
 	}
@@ -49,45 +49,45 @@ func (l *Lane) measure(elapsed time.Duration) {
 			backlog.Lately.Round(time.Second), t.throttled))
 	}
 	t.flooded = byTable.flooded()
-	l.totals.Store(&t)
+	tg.totals.Store(&t)
 }
 
-// Load sums up the lane's tablets.
-func (l *Lane) Load() wire.Load {
+// Load sums up the group's tablets.
+func (tg *Group) Load() wire.Load {
 	// In this order, so that a flush which ends meanwhile shows either as running or by its debt.
-	flushing, size := l.maintenance.Flushing(), l.Env.Memtables.Size()
-	load, t := l.summarize().load, l.totals.Load()
+	flushing, size := tg.maintenance.Flushing(), tg.Env.Memtables.Size()
+	load, t := tg.summarize().load, tg.totals.Load()
 	load.WritesPerS, load.ReadsPerS = t.writesPerS, t.readsPerS
-	load.BufferBytes, load.UnflushedBytes, load.LogBytes = size.Memory, size.Written, l.Log.BytesAfter(l.flushedThrough())
-	load.Flushing, load.MergedBytes = flushing, l.maintenance.MergedBytes()
-	load.ReadCells, load.ReadMemtableCells = l.readCells.Load(), l.readMemtableCells.Load()
+	load.BufferBytes, load.UnflushedBytes, load.LogBytes = size.Memory, size.Written, tg.Log.BytesAfter(tg.flushedThrough())
+	load.Flushing, load.MergedBytes = flushing, tg.maintenance.MergedBytes()
+	load.ReadCells, load.ReadMemtableCells = tg.readCells.Load(), tg.readMemtableCells.Load()
 	return load
 }
 
 // note records how some background work went.
-func (l *Lane) note(chore string, err error) {
-	if l.ctx.Err() == nil {
-		l.trouble.Report(l.Logger, chore, err)
+func (tg *Group) note(chore string, err error) {
+	if tg.ctx.Err() == nil {
+		tg.trouble.Report(tg.Logger, chore, err)
 	}
 }
 
-// Notes returns what a person should know about the lane.
-func (l *Lane) Notes() []string { return slices.Concat(l.trouble.Notes(), l.totals.Load().notes) }
+// Notes returns what a person should know about the group.
+func (tg *Group) Notes() []string { return slices.Concat(tg.trouble.Notes(), tg.totals.Load().notes) }
 
-// Heat returns a sample of the tablets of some lanes, with their loads.
-func Heat(lanes ...*Lane) []heat.Band {
+// Heat returns a sample of the tablets of some groups, with their loads.
+func Heat(groups ...*Group) []heat.Band {
 	tables := layout{}
-	for _, l := range lanes {
-		maps.Copy(tables, *l.layout.Load())
+	for _, tg := range groups {
+		maps.Copy(tables, *tg.layout.Load())
 	}
-	var all []*held
+	var all []*tabletState
 	for _, table := range slices.Sorted(maps.Keys(tables)) {
 		all = append(all, tables[table].tablets...)
 	}
 	loads := make([]float32, len(all))
-	for i, h := range all {
-		loads[i] = float32(h.Meter.Load())
-		if loads[i] == 0 && h.Meter.Unused() < 2*split.Period {
+	for i, tab := range all {
+		loads[i] = float32(tab.Meter.Load())
+		if loads[i] == 0 && tab.Meter.Unused() < 2*split.Period {
 			loads[i] = heat.Unmeasured
 		}
 	}
@@ -95,10 +95,10 @@ func Heat(lanes ...*Lane) []heat.Band {
 }
 
 // Examine tells how a tablet is doing.
-func (l *Lane) Examine(at *wire.Location) (*wire.Condition, error) {
-	h := l.find(at)
-	if h == nil {
-		return nil, l.notServing()
+func (tg *Group) Examine(at *wire.Location) (*wire.Condition, error) {
+	tab := tg.find(at)
+	if tab == nil {
+		return nil, tg.notServing()
 	}
-	return h.Condition(), nil
+	return tab.Condition(), nil
 }

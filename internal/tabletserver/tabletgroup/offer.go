@@ -17,27 +17,27 @@ const (
 )
 
 // Busyness returns the sum of the tablets' loads.
-func (l *Lane) Busyness() float64 { return l.summarize().busyness }
+func (tg *Group) Busyness() float64 { return tg.summarize().busyness }
 
 // Offers yields the busiest tablets and a random few of the others, or more. It leaves
 // out those about to split, and those that cannot afford the flushes of a move. It
 // yields none for the second that it takes to tell if a newly hot tablet can split:
 // its neighbours need to leave only if it cannot.
-func (l *Lane) Offers(more int) iter.Seq2[wire.Location, balance.Weight] {
-	all := l.summarize().movable
-	if l.totals.Load().judging {
+func (tg *Group) Offers(more int) iter.Seq2[wire.Location, balance.Weight] {
+	all := tg.summarize().movable
+	if tg.totals.Load().judging {
 		all = nil
 	}
 	if len(all)-2*offers > more {
 		all = slices.Concat(all[:offers], some(all[offers:], offers+more))
 	}
 	return func(yield func(wire.Location, balance.Weight) bool) {
-		for _, h := range all {
-			if h.gate.Load() == nil || h.splitting.running.Load() {
+		for _, tab := range all {
+			if tab.gate.Load() == nil || tab.splitting.running.Load() {
 				continue
 			}
-			at := h.Row().Location
-			if !yield(at, balance.Weight{Load: float64(h.Meter.Expected()), Bytes: at.Bytes, Tablets: 1}) {
+			at := tab.Row().Location
+			if !yield(at, balance.Weight{Load: float64(tab.Meter.Expected()), Bytes: at.Bytes, Tablets: 1}) {
 				return
 			}
 		}
@@ -54,27 +54,27 @@ func some[T any](items []T, n int) []T {
 	return items[:n]
 }
 
-func (l *Lane) cold(h *held) bool {
-	advice := l.advice.Load()
-	return h.Meter.Unused() >= advice.MergeAfter && h.gate.Load() != nil &&
-		h.Size() < advice.TabletBytes/coldShare/2
+func (tg *Group) cold(tab *tabletState) bool {
+	advice := tg.advice.Load()
+	return tab.Meter.Unused() >= advice.MergeAfter && tab.gate.Load() != nil &&
+		tab.Size() < advice.TabletBytes/coldShare/2
 }
 
 // SomeCold returns a few of the small, unused tablets that have a right neighbour.
-func (l *Lane) SomeCold() []wire.Location {
+func (tg *Group) SomeCold() []wire.Location {
 	var found []wire.Location
-	for _, h := range some(l.summarize().cold, offers) {
-		if l.cold(h) {
-			found = append(found, h.Row().Location)
+	for _, tab := range some(tg.summarize().cold, offers) {
+		if tg.cold(tab) {
+			found = append(found, tab.Row().Location)
 		}
 	}
 	return found
 }
 
 // Cold returns the indexes of the tablets that are here, small and unused.
-func (l *Lane) Cold(tablets []wire.Location) (cold []int) {
+func (tg *Group) Cold(tablets []wire.Location) (cold []int) {
 	for i := range tablets {
-		if h := l.find(&tablets[i]); h != nil && l.cold(h) {
+		if tab := tg.find(&tablets[i]); tab != nil && tg.cold(tab) {
 			cold = append(cold, i)
 		}
 	}

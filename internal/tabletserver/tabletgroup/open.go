@@ -16,93 +16,93 @@ import (
 // were read, or that their owner offers in a HandOver. It passes over those whose rows have changed since. If the rows
 // have a log to replay, plan says how.
 //
-// Once it has claimed a row it sees the job through, unless the lane ends, for
+// Once it has claimed a row it sees the job through, unless the group ends, for
 // nobody else may take that tablet now. Until the replay is all in files the
 // row goes on pointing to the dead server's log, and so a new owner that dies
 // halfway leaves the next one the same job, less what it saved.
-func (l *Lane) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, plan *replay.Plan, heir int) error {
-	takeOver := func(row *catalog.Row) { l.takeOver(row, tables[row.Table]) }
+func (tg *Group) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, plan *replay.Plan, worker int) error {
+	takeOver := func(row *catalog.Row) { tg.takeOver(row, tables[row.Table]) }
 	if plan == nil {
-		_, err := l.claim(rows, takeOver, l.serve)
+		_, err := tg.claim(rows, takeOver, tg.serve)
 		return err
 	}
-	defer l.Scheduler.Expedite()()
-	duty := l.Replay.Join(plan, heir)
-	defer duty.Leave()
-	claimed, err := l.claim(rows, func(*catalog.Row) {}, l.holdForReplay)
+	defer tg.Scheduler.Expedite()()
+	task := tg.Replay.Join(plan, worker)
+	defer task.Leave()
+	claimed, err := tg.claim(rows, func(*catalog.Row) {}, tg.holdForReplay)
 	if err != nil || len(claimed) == 0 {
 		return err
 	}
-	c := recovery.Config{Group: group{l}, Maintenance: l.maintenance, Creator: l.Creator, Scheduler: l.Scheduler, Vital: l.Vital, TakeOver: takeOver}
-	return recovery.Run(l.ctx, c, stored(claimed), plan, duty)
+	c := recovery.Config{Group: groupAdapter{tg}, Maintenance: tg.maintenance, Creator: tg.Creator, Scheduler: tg.Scheduler, System: tg.System, TakeOver: takeOver}
+	return recovery.Run(tg.ctx, c, stored(claimed), plan, task)
 }
 
-// takeOver points a row that has nothing to replay to this lane's log.
-func (l *Lane) takeOver(row *catalog.Row, table schema.Table) {
-	row.Replay = catalog.Replay{Writer: l.Owner.Incarnation, After: l.Log.Last()}
-	l.adopt(row, table)
+// takeOver points a row that has nothing to replay to this group's log.
+func (tg *Group) takeOver(row *catalog.Row, table schema.Table) {
+	row.Replay = catalog.Replay{Writer: tg.Owner.Incarnation, After: tg.Log.Last()}
+	tg.adopt(row, table)
 }
 
 // serve returns a tablet with an open gate, to be put into the layout.
-func (l *Lane) serve(row *catalog.Row) *held {
-	h := newHeld(row, tablet.Open(l.Env, row.Range, row.Contents))
-	h.openGate()
-	return h
+func (tg *Group) serve(row *catalog.Row) *tabletState {
+	tab := newTabletState(row, tablet.Open(tg.Env, row.Range, row.Contents))
+	tab.openGate()
+	return tab
 }
 
 // holdForReplay is serve for a tablet that has a log to replay first.
-func (l *Lane) holdForReplay(row *catalog.Row) *held {
-	h := newHeld(row, tablet.Open(l.Env, row.Range, row.Contents))
-	h.Replaying = true
-	return h
+func (tg *Group) holdForReplay(row *catalog.Row) *tabletState {
+	tab := newTabletState(row, tablet.Open(tg.Env, row.Range, row.Contents))
+	tab.Replaying = true
+	return tab
 }
 
-// claim commits rows that name this lane's owner, with an edit, and puts what open
+// claim commits rows that name this group's owner, with an edit, and puts what open
 // makes of them into the layout.
-func (l *Lane) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*catalog.Row) *held) (claimed []*held, _ error) {
+func (tg *Group) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*catalog.Row) *tabletState) (claimed []*tabletState, _ error) {
 	began := time.Now()
 	// Two claims of one row would be the same change, and both would succeed.
-	l.mu.Lock()
+	tg.mu.Lock()
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row catalog.Row) bool {
 		id := tabletID{row.Table, string(row.Range.Start)}
-		if l.claims[id] || len(l.tablets(row.Table).overlapping(row.Range)) > 0 {
+		if tg.claims[id] || len(tg.tablets(row.Table).overlapping(row.Range)) > 0 {
 			return true
 		}
-		l.claims[id] = true
+		tg.claims[id] = true
 		return false
 	})
-	l.mu.Unlock()
+	tg.mu.Unlock()
 	defer func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
+		tg.mu.Lock()
+		defer tg.mu.Unlock()
 		for _, row := range rows {
-			delete(l.claims, tabletID{row.Table, string(row.Range.Start)})
+			delete(tg.claims, tabletID{row.Table, string(row.Range.Start)})
 		}
-		l.rearrange(nil, claimed)
+		tg.rearrange(nil, claimed)
 	}()
 
 	// So every claim that can ever land is for a row as it was before the fence.
 	// The master counts on that when it decides that a log is no longer needed.
-	if err := l.confirmed(l.ctx, l.Log.Confirm()); err != nil {
+	if err := tg.confirmed(tg.ctx, tg.Log.Confirm()); err != nil {
 		return nil, err
 	}
 	next := make([]catalog.Row, len(rows))
 	changes := make([]catalog.Change, len(rows))
 	for i, row := range rows {
-		row.Owner, row.Epoch = l.Owner, row.Epoch+1
+		row.Owner, row.Epoch = tg.Owner, row.Epoch+1
 		edit(&row)
 		next[i] = row
 		changes[i] = catalog.Replace(rows[i:i+1], []*catalog.Row{&next[i]})
 	}
-	outcomes, err := l.commitRows(changes)
-	if l.RefreshTime != nil && !l.Vital && time.Since(began) > readLeavingAfter/4 {
-		l.RefreshTime(l.ctx)
+	outcomes, err := tg.commitRows(changes)
+	if tg.RefreshTime != nil && !tg.System && time.Since(began) > readLeavingAfter/4 {
+		tg.RefreshTime(tg.ctx)
 	}
 	for i, outcome := range outcomes {
 		if row := next[i]; outcome == catalog.Applied {
 			claimed = append(claimed, open(&row))
 		}
 	}
-	slices.SortFunc(claimed, compareHeld)
+	slices.SortFunc(claimed, compareTablets)
 	return claimed, err
 }

@@ -19,12 +19,12 @@ import (
 // Probe returns the indexes of the tablets that are being served. Like Flush,
 // Alter, DropRows, HandOver and Release, it takes them in key order and passes over
 // those that are not here with that range and epoch.
-func (l *Lane) Probe(tablets []wire.Location) (served []int, _ error) {
-	if err := l.available(); err != nil {
+func (tg *Group) Probe(tablets []wire.Location) (served []int, _ error) {
+	if err := tg.available(); err != nil {
 		return nil, err
 	}
 	for i := range tablets {
-		if h := l.find(&tablets[i]); h != nil && h.gate.Load() != nil {
+		if tab := tg.find(&tablets[i]); tab != nil && tab.gate.Load() != nil {
 			served = append(served, i)
 		}
 	}
@@ -32,9 +32,9 @@ func (l *Lane) Probe(tablets []wire.Location) (served []int, _ error) {
 }
 
 // Rows returns the rows, as last committed, of the tablets whose catalog keys are in some ranges.
-func (l *Lane) Rows(within []keys.Range) (rows []catalog.Row) {
-	for h := range l.all() {
-		row := h.Row()
+func (tg *Group) Rows(within []keys.Range) (rows []catalog.Row) {
+	for tab := range tg.all() {
+		row := tab.Row()
 		if slices.ContainsFunc(within, func(r keys.Range) bool { return r.Contains(row.Key()) }) {
 			rows = append(rows, *row)
 		}
@@ -43,19 +43,19 @@ func (l *Lane) Rows(within []keys.Range) (rows []catalog.Row) {
 }
 
 // Unflushed answers wire.Unflushed.
-func (l *Lane) Unflushed(table ids.Table) (tablets []wire.Location) {
-	for _, h := range l.tablets(table) {
-		if bytes := h.FlushedSize(); bytes > 0 {
-			tablets = append(tablets, wire.Location{Table: table, Range: h.Keys, Bytes: bytes})
+func (tg *Group) Unflushed(table ids.Table) (tablets []wire.Location) {
+	for _, tab := range tg.tablets(table) {
+		if bytes := tab.FlushedSize(); bytes > 0 {
+			tablets = append(tablets, wire.Location{Table: table, Range: tab.Keys, Bytes: bytes})
 		}
 	}
 	return tablets
 }
 
-// Flush writes the tablets' buffers to files.
-func (l *Lane) Flush(ctx context.Context, tablets []wire.Location) ([]int, error) {
-	return l.each(ctx, tablets, func(batch []*held) error {
-		return l.maintenance.FlushUnlessDeep(stored(batch))
+// Flush writes the tablets' memtables to files.
+func (tg *Group) Flush(ctx context.Context, tablets []wire.Location) ([]int, error) {
+	return tg.each(ctx, tablets, func(batch []*tabletState) error {
+		return tg.maintenance.FlushUnlessDeep(stored(batch))
 	})
 }
 
@@ -63,10 +63,10 @@ func (l *Lane) Flush(ctx context.Context, tablets []wire.Location) ([]int, error
 const flushTurn = 15 * time.Second
 
 // FlushSome is Flush, but begins no file after flushTurn. The master orders the rest again, and so sees that a long flush is getting further.
-func (l *Lane) FlushSome(ctx context.Context, tablets []wire.Location) ([]int, error) {
+func (tg *Group) FlushSome(ctx context.Context, tablets []wire.Location) ([]int, error) {
 	turn, cancel := context.WithTimeout(ctx, flushTurn)
 	defer cancel()
-	done, err := l.Flush(turn, tablets)
+	done, err := tg.Flush(turn, tablets)
 	if len(done) > 0 && ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
 		return done, nil
 	}
@@ -74,52 +74,52 @@ func (l *Lane) FlushSome(ctx context.Context, tablets []wire.Location) ([]int, e
 }
 
 // Alter makes the tablets follow a table's definition, unless they have a later one.
-func (l *Lane) Alter(ctx context.Context, tablets []wire.Location, table schema.Table) ([]int, error) {
-	return l.each(ctx, tablets, func(batch []*held) error {
-		batch = slices.DeleteFunc(slices.Clone(batch), func(h *held) bool { return h.Row().Schema >= table.Version })
-		edit := func(r *maintenance.Revision) { l.adopt(&r.Next, table) }
-		if slices.ContainsFunc(batch, func(h *held) bool { return h.Data.Contents().NeedsEra(table.Families) }) {
-			return l.endEra(batch, edit)
+func (tg *Group) Alter(ctx context.Context, tablets []wire.Location, table schema.Table) ([]int, error) {
+	return tg.each(ctx, tablets, func(batch []*tabletState) error {
+		batch = slices.DeleteFunc(slices.Clone(batch), func(tab *tabletState) bool { return tab.Row().Schema >= table.Version })
+		edit := func(r *maintenance.Revision) { tg.adopt(&r.Next, table) }
+		if slices.ContainsFunc(batch, func(tab *tabletState) bool { return tab.Data.Contents().NeedsRuleVersion(table.Families) }) {
+			return tg.endRuleVersion(batch, edit)
 		}
 		revisions := make([]maintenance.Revision, len(batch))
-		for i, h := range batch {
-			revisions[i] = h.Revise()
+		for i, tab := range batch {
+			revisions[i] = tab.Revise()
 			edit(&revisions[i])
 		}
-		defer l.openGates(batch)
-		return l.publish(revisions)
+		defer tg.openGates(batch)
+		return tg.publish(revisions)
 	})
 }
 
 // Discard forgets a table whose rows have left the catalog.
-func (l *Lane) Discard(table ids.Table) error {
-	l.mu.Lock()
-	for claim := range l.claims {
+func (tg *Group) Discard(table ids.Table) error {
+	tg.mu.Lock()
+	for claim := range tg.claims {
 		if claim.table == table {
-			l.mu.Unlock()
-			return errs.New(errs.Busy, "%s is still opening tablets of the table", l.Owner.Name)
+			tg.mu.Unlock()
+			return errs.New(errs.Busy, "%s is still opening tablets of the table", tg.Owner.Name)
 		}
 	}
-	l.mu.Unlock()
-	batch := l.heldOfAll(maintenance.LockCurrent(func() []*maintenance.Tablet { return stored(l.tablets(table)) }))
+	tg.mu.Unlock()
+	batch := tg.statesOf(maintenance.LockCurrent(func() []*maintenance.Tablet { return stored(tg.tablets(table)) }))
 	defer unlock(batch)
-	l.replace(batch, nil)
+	tg.replace(batch, nil)
 	return nil
 }
 
 // each calls f with the tablets that are here, locked, a flush's worth at a time.
 // It returns the indexes of those for which f succeeded.
-func (l *Lane) each(ctx context.Context, tablets []wire.Location, f func([]*held) error) (done []int, _ error) {
+func (tg *Group) each(ctx context.Context, tablets []wire.Location, f func([]*tabletState) error) (done []int, _ error) {
 	for from := 0; from < len(tablets); {
 		if err := ctx.Err(); err != nil {
 			return done, err
 		}
-		to := from + l.oneFlush(tablets[from:])
-		batch, indexes := l.lockAll(tablets[from:to])
+		to := from + tg.oneFlush(tablets[from:])
+		batch, indexes := tg.lockAll(tablets[from:to])
 		err := f(batch)
-		for i, h := range batch {
+		for i, tab := range batch {
 			// A tablet that was abandoned still has its old row.
-			if err == nil && (!h.Gone || h.Row().Owner != l.Owner) {
+			if err == nil && (!tab.Gone || tab.Row().Owner != tg.Owner) {
 				done = append(done, from+indexes[i])
 			}
 		}
@@ -133,64 +133,64 @@ func (l *Lane) each(ctx context.Context, tablets []wire.Location, f func([]*held
 }
 
 // oneFlush returns how many of the first tablets make a flush's worth.
-func (l *Lane) oneFlush(tablets []wire.Location) (n int) {
+func (tg *Group) oneFlush(tablets []wire.Location) (n int) {
 	for size := new(maintenance.FlushSize); n < len(tablets) && !size.Full(); n++ {
-		if h := l.find(&tablets[n]); h != nil {
-			size.Add(&h.Tablet)
+		if tab := tg.find(&tablets[n]); tab != nil {
+			size.Add(&tab.Tablet)
 		}
 	}
 	return n
 }
 
 // lockAll locks those of the tablets that are here, and returns their indexes too.
-func (l *Lane) lockAll(tablets []wire.Location) (batch []*held, indexes []int) {
-	var last *held
+func (tg *Group) lockAll(tablets []wire.Location) (batch []*tabletState, indexes []int) {
+	var last *tabletState
 	for i := range tablets {
-		h := l.find(&tablets[i])
-		if h == nil || last != nil && compareHeld(last, h) >= 0 || !h.Lock() {
+		tab := tg.find(&tablets[i])
+		if tab == nil || last != nil && compareTablets(last, tab) >= 0 || !tab.Lock() {
 			continue
 		}
-		if l.find(&tablets[i]) != h { // Its epoch rose during the wait.
-			h.Unlock()
+		if tg.find(&tablets[i]) != tab { // Its epoch rose during the wait.
+			tab.Unlock()
 			continue
 		}
-		batch, indexes, last = append(batch, h), append(indexes, i), h
+		batch, indexes, last = append(batch, tab), append(indexes, i), tab
 	}
 	return batch, indexes
 }
 
 // find returns the tablet with just that range and epoch, if it is past replay.
-func (l *Lane) find(at *wire.Location) *held {
-	h := l.tablets(at.Table).holding(at.Range.Start)
-	if h == nil || h.Replaying || !h.Keys.Equal(at.Range) || h.Row().Epoch != at.Epoch {
+func (tg *Group) find(at *wire.Location) *tabletState {
+	tab := tg.tablets(at.Table).holding(at.Range.Start)
+	if tab == nil || tab.Replaying || !tab.Keys.Equal(at.Range) || tab.Row().Epoch != at.Epoch {
 		return nil
 	}
-	return h
+	return tab
 }
 
 // Compact flushes the tablets and merges each one's slices into one, or one for each time window.
-func (l *Lane) Compact(ctx context.Context, tablets []wire.Location) (done []int, _ error) {
-	flushed, err := l.Flush(ctx, tablets)
+func (tg *Group) Compact(ctx context.Context, tablets []wire.Location) (done []int, _ error) {
+	flushed, err := tg.Flush(ctx, tablets)
 	if err != nil {
 		return nil, err
 	}
-	var found []*held
+	var found []*tabletState
 	for _, i := range flushed {
-		if h := l.find(&tablets[i]); h != nil {
-			found = append(found, h)
+		if tab := tg.find(&tablets[i]); tab != nil {
+			found = append(found, tab)
 		}
 	}
-	if err := l.maintenance.CompactWhole(ctx, stored(found)); err != nil {
+	if err := tg.maintenance.CompactWhole(ctx, stored(found)); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(flushed, func(i int) bool { return l.find(&tablets[i]) == nil }), nil
+	return slices.DeleteFunc(flushed, func(i int) bool { return tg.find(&tablets[i]) == nil }), nil
 }
 
 // ExpireLog has all that is in the log now leave the disks soon.
-func (l *Lane) ExpireLog() { l.Log.Expire(l.Log.Durable()) }
+func (tg *Group) ExpireLog() { tg.Log.Expire(tg.Log.Durable()) }
 
-// Vacate has the tablets copy their slices out of files that are mostly dead.
-func (l *Lane) Vacate(sparse []compaction.Sparse) {
-	l.maintenance.Vacate(sparse)
-	l.changed()
+// RewriteSparse has the tablets copy their slices out of files that are mostly dead.
+func (tg *Group) RewriteSparse(sparse []compaction.Sparse) {
+	tg.maintenance.RewriteSparse(sparse)
+	tg.changed()
 }

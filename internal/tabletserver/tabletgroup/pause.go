@@ -52,23 +52,23 @@ type pausing struct {
 var errTooSlow = errs.New(errs.Busy, "the storage nodes, the catalog or the other server are too slow just now to pause the tablet: try again")
 
 // whilePaused makes a change to locked tablets. Those that keep their owner then serve again.
-func (l *Lane) whilePaused(batch []*held, p pausing) error {
+func (tg *Group) whilePaused(batch []*tabletState, p pausing) error {
 	if len(batch) == 0 {
 		return nil
 	}
-	if slices.ContainsFunc(batch, (*held).resting) {
+	if slices.ContainsFunc(batch, (*tabletState).resting) {
 		return errTooSlow
 	}
-	if err := l.quieten(batch, p.flushFirst); err != nil {
+	if err := tg.preflush(batch, p.flushFirst); err != nil {
 		return err
 	}
-	a := l.newAttempt(batch, p.optional)
+	a := tg.newAttempt(batch, p.optional)
 	if err := a.rehearse(p.rehearse); err != nil {
 		return err
 	}
 
 	// A paused tablet must not wait for a bucket. It has little to write.
-	out := l.maintenance.NewOutput(l.ctx, storerpc.Urgent, true)
+	out := tg.maintenance.NewOutput(tg.ctx, storerpc.Urgent, true)
 	defer out.Release()
 	paused := time.Now()
 	var trace slowlog.Trace
@@ -77,21 +77,21 @@ func (l *Lane) whilePaused(batch []*held, p pausing) error {
 	trace.Spent("flush")
 	if !inTime {
 		if err == nil {
-			err = l.maintenance.PublishFlush(revisions)
+			err = tg.maintenance.PublishFlush(revisions)
 		}
-		l.Slow.End("pause", &trace, a.limit, errTooSlow)
+		tg.Slow.End("pause", &trace, a.limit, errTooSlow)
 		a.abandon("last flush")
 		if err != nil {
 			return err
 		}
 		return errTooSlow
 	}
-	defer l.openGates(batch)
+	defer tg.openGates(batch)
 	if err == nil {
 		err = p.commit(revisions, a)
 		trace.Spent("commit")
 	}
-	l.Slow.End("pause", &trace, time.Since(paused), err)
+	tg.Slow.End("pause", &trace, time.Since(paused), err)
 	switch {
 	case err == nil:
 		a.succeed()
@@ -106,20 +106,20 @@ func (l *Lane) whilePaused(batch []*held, p pausing) error {
 }
 
 // publishEdited is the commit of a pausing that edits each tablet's row.
-func (l *Lane) publishEdited(revisions []maintenance.Revision, edit func(*maintenance.Revision)) error {
+func (tg *Group) publishEdited(revisions []maintenance.Revision, edit func(*maintenance.Revision)) error {
 	for i := range revisions {
 		edit(&revisions[i])
 	}
-	return l.publish(revisions)
+	return tg.publish(revisions)
 }
 
-// quieten leaves little in the buffers of locked tablets, if it can.
-func (l *Lane) quieten(batch []*held, atLeastOnce bool) error {
+// preflush leaves little in the memtables of locked tablets, if it can.
+func (tg *Group) preflush(batch []*tabletState, atLeastOnce bool) error {
 	for i := range quietFlushes {
 		if maintenance.Buffered(stored(batch)) <= quietBytes && (i > 0 || !atLeastOnce) {
 			break
 		}
-		if err := l.maintenance.Flush(stored(batch)); err != nil {
+		if err := tg.maintenance.Flush(stored(batch)); err != nil {
 			return err
 		}
 	}
@@ -133,18 +133,20 @@ type missedPauses struct {
 	restEnds time.Time
 }
 
-func (h *held) resting() bool { return h.missed != nil && time.Now().Before(h.missed.restEnds) }
+func (tab *tabletState) resting() bool {
+	return tab.missed != nil && time.Now().Before(tab.missed.restEnds)
+}
 
-// laneHistory is the history of the pauses of all a lane's tablets.
-type laneHistory struct {
+// groupHistory is the history of the pauses of all a group's tablets.
+type groupHistory struct {
 	mu sync.Mutex
 	pause.History
 }
 
 // attempt is one try at a pausing.
 type attempt struct {
-	lane  *Lane
-	batch []*held
+	group *Group
+	batch []*tabletState
 	limit time.Duration // Of each step.
 
 	began                 time.Time
@@ -152,17 +154,17 @@ type attempt struct {
 	resumedAt             time.Time // Zero unless the tablets were paused, and serve again with nothing changed.
 }
 
-func (l *Lane) newAttempt(batch []*held, optional bool) *attempt {
+func (tg *Group) newAttempt(batch []*tabletState, optional bool) *attempt {
 	now := time.Now()
-	l.pauses.mu.Lock()
-	limit := l.pauses.Limit(now, optional)
-	l.pauses.mu.Unlock()
-	for _, h := range batch {
-		if h.missed != nil {
-			limit = max(limit, h.missed.history.Limit(now, optional))
+	tg.pauses.mu.Lock()
+	limit := tg.pauses.Limit(now, optional)
+	tg.pauses.mu.Unlock()
+	for _, tab := range batch {
+		if tab.missed != nil {
+			limit = max(limit, tab.missed.history.Limit(now, optional))
 		}
 	}
-	return &attempt{lane: l, batch: batch, limit: limit, began: now}
+	return &attempt{group: tg, batch: batch, limit: limit, began: now}
 }
 
 // timeStep notes that a step which the limit applies to has ended.
@@ -174,7 +176,7 @@ func (a *attempt) timeStep(began time.Time) {
 // rehearse fails if the commit is unlikely to be quick. A catalog write cannot be abandoned once it is sent.
 func (a *attempt) rehearse(try func(context.Context) error) error {
 	if try == nil {
-		try = func(ctx context.Context) error { return a.lane.readCatalog(ctx, a.batch[0].Row().Location) }
+		try = func(ctx context.Context) error { return a.group.readCatalog(ctx, a.batch[0].Row().Location) }
 	}
 	err := a.withinLimit(try)
 	if err != nil && a.lastStep >= a.limit*9/10 { // The other side's copy of the deadline may pass first.
@@ -186,14 +188,14 @@ func (a *attempt) rehearse(try func(context.Context) error) error {
 // withinLimit takes a step that ends with its context.
 func (a *attempt) withinLimit(step func(context.Context) error) error {
 	defer a.timeStep(time.Now())
-	ctx, cancel := context.WithTimeout(a.lane.ctx, a.limit)
+	ctx, cancel := context.WithTimeout(a.group.ctx, a.limit)
 	defer cancel()
 	return step(ctx)
 }
 
 // readCatalog makes a call to the server that has a tablet's row, or to etcd. It does not mind if the row has gone.
-func (l *Lane) readCatalog(ctx context.Context, at wire.Location) error {
-	_, err := l.Catalog.Rows(ctx, at.Table, keys.Single(at.Range.Start), catalog.Skip{Bodies: true})
+func (tg *Group) readCatalog(ctx context.Context, at wire.Location) error {
+	_, err := tg.Catalog.Rows(ctx, at.Table, keys.Single(at.Range.Start), catalog.Skip{Bodies: true})
 	if err == nil || errs.KindOf(err).Final() {
 		return nil
 	}
@@ -204,18 +206,18 @@ func (l *Lane) readCatalog(ctx context.Context, at wire.Location) error {
 // If that was not in time, they have taken writes again since the limit, and the revisions may lack those.
 func (a *attempt) flushPaused(out *maintenance.Output, resumed func()) (_ []maintenance.Revision, inTime bool, _ error) {
 	defer a.timeStep(time.Now())
-	l := a.lane
-	l.stopWrites(a.batch)
+	tg := a.group
+	tg.stopWrites(a.batch)
 	reopened := make(chan struct{})
 	timer := time.AfterFunc(a.limit, func() {
 		defer close(reopened)
-		l.openGates(a.batch)
+		tg.openGates(a.batch)
 		a.resumedAt = time.Now()
 		if resumed != nil {
 			resumed()
 		}
 	})
-	revisions, err := l.maintenance.WriteBuffers(out, stored(a.batch))
+	revisions, err := tg.maintenance.WriteBuffers(out, stored(a.batch))
 	if timer.Stop() {
 		return revisions, true, err
 	}
@@ -224,84 +226,84 @@ func (a *attempt) flushPaused(out *maintenance.Output, resumed func()) (_ []main
 }
 
 func (a *attempt) succeed() {
-	for _, h := range a.batch {
-		h.missed = nil
+	for _, tab := range a.batch {
+		tab.missed = nil
 	}
-	a.lane.pauses.mu.Lock()
-	defer a.lane.pauses.mu.Unlock()
-	a.lane.pauses.History = pause.Succeeded(a.longestStep, time.Now())
+	a.group.pauses.mu.Lock()
+	defer a.group.pauses.mu.Unlock()
+	a.group.pauses.History = pause.Succeeded(a.longestStep, time.Now())
 }
 
 // rest lets the tablets serve for a while before their next pause.
 func (a *attempt) rest() {
-	for _, h := range a.batch {
-		if h.missed == nil {
-			h.missed = new(missedPauses)
+	for _, tab := range a.batch {
+		if tab.missed == nil {
+			tab.missed = new(missedPauses)
 		}
-		h.missed.restEnds = a.resumedAt.Add(restAfterPause)
+		tab.missed.restEnds = a.resumedAt.Add(restAfterPause)
 	}
 }
 
 // abandon records that a step was too slow.
 func (a *attempt) abandon(step string) {
-	l, now := a.lane, time.Now()
+	tg, now := a.group, time.Now()
 	a.rest()
-	for _, h := range a.batch {
-		h.missed.history = h.missed.history.Missed(a.began, now)
+	for _, tab := range a.batch {
+		tab.missed.history = tab.missed.history.Missed(a.began, now)
 	}
-	l.pauses.mu.Lock()
-	l.pauses.History = l.pauses.Missed(a.began, now)
-	l.pauses.mu.Unlock()
-	if l.ctx.Err() == nil {
-		l.Logger.Info("put off a change of tablets, because a step was slow", "table", a.batch[0].Table, "tablets", len(a.batch),
+	tg.pauses.mu.Lock()
+	tg.pauses.History = tg.pauses.Missed(a.began, now)
+	tg.pauses.mu.Unlock()
+	if tg.ctx.Err() == nil {
+		tg.Logger.Info("put off a change of tablets, because a step was slow", "table", a.batch[0].Table, "tablets", len(a.batch),
 			"step", step, "took", a.lastStep.Round(time.Millisecond), "limit", a.limit.Round(time.Millisecond))
 	}
 }
 
 // stopWrites leaves locked tablets serving only reads. No write reaches them after it has returned.
-func (l *Lane) stopWrites(batch []*held) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, h := range batch {
-		if open := h.gate.Load(); open != nil {
-			h.gate.Store(&gate{families: open.families, readOnly: true})
+func (tg *Group) stopWrites(batch []*tabletState) {
+	tg.mu.Lock()
+	defer tg.mu.Unlock()
+	for _, tab := range batch {
+		if open := tab.gate.Load(); open != nil {
+			tab.gate.Store(&gate{families: open.families, readOnly: true})
 		}
 	}
 }
 
-// shutGates is for tablets that take no writes, and whose rows are about to be given away or, if endsEra, to begin another era.
-func (l *Lane) shutGates(batch []*held, endsEra bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, h := range batch {
-		h.gate.Store(nil)
-		if !l.Vital { // The rows of the catalog's own tablets take no room on the storage nodes.
-			state := &leaving{version: h.Row().Version, since: time.Now()}
-			if endsEra {
-				state.horizon = new(h.Data.Horizons())
+// shutGates is for tablets that take no writes, and whose rows are about to be given away or, if endsRuleVersion, to begin another rule version.
+func (tg *Group) shutGates(batch []*tabletState, endsRuleVersion bool) {
+	tg.mu.Lock()
+	defer tg.mu.Unlock()
+	for _, tab := range batch {
+		tab.gate.Store(nil)
+		if !tg.System { // The rows of the catalog's own tablets take no room on the storage nodes.
+			state := &leaving{version: tab.Row().Version, since: time.Now()}
+			if endsRuleVersion {
+				state.horizon = new(tab.Data.Horizons())
 			}
-			h.leaving.Store(state)
+			tab.leaving.Store(state)
 		}
 	}
 }
 
 // openGates makes locked tablets serve by their rows, or leave if those say so.
-// Had a row been left unsettled, the lane would have ended, and serve nothing.
-func (l *Lane) openGates(batch []*held) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var released []*held
-	for _, h := range batch {
-		h.leaving.Store(nil)
+// Had a row been left unsettled, the group would have ended, and serve nothing.
+func (tg *Group) openGates(batch []*tabletState) {
+	tg.mu.Lock()
+	defer tg.mu.Unlock()
+	var released []*tabletState
+	for _, tab := range batch {
+		tab.leaving.Store(nil)
 		switch {
-		case h.Gone || l.ctx.Err() != nil:
-		case h.Row().Owner == l.Owner:
-			h.openGate()
+		case tab.Gone || tg.ctx.Err() != nil:
+		case tab.Row().Owner == tg.Owner:
+			tab.openGate()
 		default:
-			released = append(released, h)
+			released = append(released, tab)
 		}
 	}
 	if len(released) > 0 {
-		l.depart(released)
+		tg.depart(released)
 	}
 }

@@ -46,21 +46,21 @@ func (a *Advice) pieceLoad() float64 {
 }
 
 // splitInBackground needs no master.
-func (l *Lane) splitInBackground() {
+func (tg *Group) splitInBackground() {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for l.splitDue.Wait(l.ctx) == nil {
-		advice := l.advice.Load()
-		for h := range l.all() {
-			if !advice.Automatic || h.gate.Load() == nil || h.splitting.running.Load() {
+	for tg.splitDue.Wait(tg.ctx) == nil {
+		advice := tg.advice.Load()
+		for tab := range tg.all() {
+			if !advice.Automatic || tab.gate.Load() == nil || tab.splitting.running.Load() {
 				continue
 			}
-			at := h.Row().Location
-			if cuts, why := l.proposeCuts(h, advice); len(cuts) > 0 {
-				h.splitting.running.Store(true)
+			at := tab.Row().Location
+			if cuts, why := tg.proposeCuts(tab, advice); len(cuts) > 0 {
+				tab.splitting.running.Store(true)
 				running.Go(func() {
-					defer h.splitting.running.Store(false)
-					l.splitAsProposed(at, cuts, why)
+					defer tab.splitting.running.Store(false)
+					tg.splitAsProposed(at, cuts, why)
 				})
 			}
 		}
@@ -68,64 +68,64 @@ func (l *Lane) splitInBackground() {
 }
 
 // proposeCuts returns none unless the tablet is too busy or too big.
-func (l *Lane) proposeCuts(h *held, advice *Advice) (cuts [][]byte, why string) {
-	if cuts := h.Meter.TakeCuts(); cuts != nil {
+func (tg *Group) proposeCuts(tab *tabletState, advice *Advice) (cuts [][]byte, why string) {
+	if cuts := tab.Meter.TakeCuts(); cuts != nil {
 		return cuts, fmt.Sprintf("its load was %s a second, and tablets are cut to about %s each, so that servers can share it",
-			humanize.Comma(h.Meter.Load()), humanize.Comma(int64(advice.pieceLoad())))
+			humanize.Comma(tab.Meter.Load()), humanize.Comma(int64(advice.pieceLoad())))
 	}
-	size, limit := h.Size(), advice.TabletBytes
-	if h.splitting.ofBackup {
+	size, limit := tab.Size(), advice.TabletBytes
+	if tab.splitting.ofBackup {
 		limit *= catalog.BackupCoarseness
 	}
-	if limit <= 0 || size <= limit || time.Now().Before(h.splitting.notUntil) { // Only a malformed poll gives no limit.
+	if limit <= 0 || size <= limit || time.Now().Before(tab.splitting.notUntil) { // Only a malformed poll gives no limit.
 		return nil, ""
 	}
-	if h.Table == ids.Catalog && !h.splitting.ofBackup {
+	if tab.Table == ids.Catalog && !tab.splitting.ofBackup {
 		var err error
-		if h.splitting.ofBackup, err = l.Catalog.HoldsOnlyABackup(l.ctx, h.Keys); err != nil || h.splitting.ofBackup {
+		if tab.splitting.ofBackup, err = tg.Catalog.HoldsOnlyABackup(tg.ctx, tab.Keys); err != nil || tab.splitting.ofBackup {
 			return nil, "" // A cut is for as long as its table lasts, so none is made in doubt.
 		}
 	}
-	h.splitting.notUntil = time.Now().Add(sizeRetry)
-	view := h.Data.View(l.Log.Durable())
+	tab.splitting.notUntil = time.Now().Add(sizeRetry)
+	view := tab.Data.View(tg.Log.Durable())
 	if view == nil {
 		return nil, ""
 	}
 	defer view.Close()
-	cuts, err := view.Cuts(l.ctx, min(int(size/limit), split.MaxPieces-1))
-	l.note("choosing where to split a tablet", err)
+	cuts, err := view.Cuts(tg.ctx, min(int(size/limit), split.MaxPieces-1))
+	tg.note("choosing where to split a tablet", err)
 	return cuts, fmt.Sprintf("it held %s, and the limit is %s", humanize.IBytes(uint64(size)), humanize.IBytes(uint64(limit)))
 }
 
-func (l *Lane) splitAsProposed(at wire.Location, cuts [][]byte, why string) {
+func (tg *Group) splitAsProposed(at wire.Location, cuts [][]byte, why string) {
 	var done bool
 	var err error
 	if at.Table == ids.Catalog {
-		cuts, err = l.catalogRowsFrom(at, cuts)
+		cuts, err = tg.catalogRowsFrom(at, cuts)
 	}
 	if len(cuts) > 0 {
-		done, err = l.Split(l.ctx, at, cuts)
+		done, err = tg.Split(tg.ctx, at, cuts)
 	}
 	if errs.Is(err, errs.Invalid) && len(cuts) > 1 { // So many rows may be too much for one write.
 		cuts = cuts[len(cuts)/2:][:1]
-		done, err = l.Split(l.ctx, at, cuts)
+		done, err = tg.Split(tg.ctx, at, cuts)
 	}
 	if done {
-		l.Logger.Info("split a tablet", "event", "split", "table", at.Table, "keys", at.Range, "pieces", len(cuts)+1, "why", why)
-	} else if err != nil && l.ctx.Err() == nil {
-		l.Logger.Warn("a tablet could not be split", "table", at.Table, "keys", at.Range, "error", err)
+		tg.Logger.Info("split a tablet", "event", "split", "table", at.Table, "keys", at.Range, "pieces", len(cuts)+1, "why", why)
+	} else if err != nil && tg.ctx.Err() == nil {
+		tg.Logger.Warn("a tablet could not be split", "table", at.Table, "keys", at.Range, "error", err)
 	}
 }
 
 // catalogRowsFrom moves each cut up to the first row that exists, if there is one.
-func (l *Lane) catalogRowsFrom(at wire.Location, cuts [][]byte) (rows [][]byte, _ error) {
-	snapshot, err := l.Snapshot(at.Table, at.Range.Start, false)
+func (tg *Group) catalogRowsFrom(at wire.Location, cuts [][]byte) (rows [][]byte, _ error) {
+	snapshot, err := tg.Snapshot(at.Table, at.Range.Start, false)
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.Close()
 	for _, cut := range cuts {
-		cells := snapshot.Scan(l.ctx, keys.Set{{Start: cut}}, tablet.ScanOptions{})
+		cells := snapshot.Scan(tg.ctx, keys.Set{{Start: cut}}, tablet.ScanOptions{})
 		span, err := cells.Next()
 		if err == nil {
 			rows = append(rows, slices.Clone(span.Block.Row(span.From)))

@@ -23,8 +23,8 @@ type Snapshot struct {
 	Tablet keys.Range
 	Stats  sstable.ReadStats // Of its scans.
 
-	lane         *Lane
-	held         *held
+	group        *Group
+	held         *tabletState
 	view         *tablet.View
 	class        readClass
 	confirmation wal.Confirmation
@@ -36,7 +36,7 @@ type Snapshot struct {
 // answered from here if the catalog, asked after the read has come, still has the same version of the row.
 type leaving struct {
 	version uint64
-	horizon *clock.Horizon // Unless nil, the commit ends an era, at this horizon or later.
+	horizon *clock.Horizon // Unless nil, the commit ends a rule version, at this horizon or later.
 	since   time.Time
 }
 
@@ -49,48 +49,48 @@ const (
 
 // Snapshot returns the tablet that holds key or, if before is set, the keys just
 // below it; key is then the end of a range. The snapshot must be closed.
-func (l *Lane) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, error) {
-	if err := l.available(); err != nil {
+func (tg *Group) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, error) {
+	if err := tg.available(); err != nil {
 		return nil, err
 	}
 	find := tablets.holding
 	if before {
 		find = tablets.holdingJustBelow
 	}
-	h := find(l.tablets(table), key)
-	if h == nil {
-		return nil, l.notServing()
+	tab := find(tg.tablets(table), key)
+	if tab == nil {
+		return nil, tg.notServing()
 	}
-	gate := h.gate.Load()
+	gate := tab.gate.Load()
 	var leaving *leaving
 	if gate == nil {
-		if leaving = h.leaving.Load(); leaving == nil || time.Since(leaving.since) < readLeavingAfter {
-			return nil, l.notServing()
+		if leaving = tab.leaving.Load(); leaving == nil || time.Since(leaving.since) < readLeavingAfter {
+			return nil, tg.notServing()
 		}
 	}
-	view := h.Data.DurableView(l.Log.Durable)
+	view := tab.Data.DurableView(tg.Log.Durable)
 	if view == nil {
-		return nil, l.notServing()
+		return nil, tg.notServing()
 	}
-	if h.gate.Load() != gate {
+	if tab.gate.Load() != gate {
 		view.Close()
-		return nil, l.notServing()
+		return nil, tg.notServing()
 	}
 	if leaving != nil && leaving.horizon != nil {
 		view.HoldAt(*leaving.horizon)
 	}
-	h.Meter.Read(key)
-	l.reviews.worked(split.ReadLoad)
+	tab.Meter.Read(key)
+	tg.reviews.worked(split.ReadLoad)
 	return &Snapshot{
-		Tablet: h.Keys, lane: l, held: h, view: view, class: readClass{Class: workclass.Interactive},
-		confirmation: l.Log.Confirm(), leaving: leaving,
+		Tablet: tab.Keys, group: tg, held: tab, view: view, class: readClass{Class: workclass.Interactive},
+		confirmation: tg.Log.Confirm(), leaving: leaving,
 	}, nil
 }
 
 // Arrival changes whenever the snapshot's keys come to this server, or some of them are dropped.
 func (s *Snapshot) Arrival() uint64 {
-	s.lane.mu.Lock()
-	defer s.lane.mu.Unlock()
+	s.group.mu.Lock()
+	defer s.group.mu.Unlock()
 	return s.held.lastArrival()
 }
 
@@ -119,10 +119,10 @@ func (s *Snapshot) ScanCuts(ctx context.Context, r keys.Range, o tablet.ScanOpti
 	return s.view.ScanCuts(ctx, r, o.Wanted, n, leastBytes)
 }
 
-// CountRead adds a finished read, which saw so many cells, to the lane's Load.
+// CountRead adds a finished read, which saw so many cells, to the group's Load.
 func (s *Snapshot) CountRead(cells int64) {
-	s.lane.readCells.Add(cells)
-	s.lane.readMemtableCells.Add(s.view.MemtableCells())
+	s.group.readCells.Add(cells)
+	s.group.readMemtableCells.Add(s.view.MemtableCells())
 }
 
 // Confirm must succeed before anything that was read is told to anyone. The
@@ -134,22 +134,22 @@ func (s *Snapshot) Confirm(ctx context.Context) error {
 	if s.leaving != nil {
 		asking, cancel := context.WithTimeout(ctx, askCatalogTimeout)
 		defer cancel()
-		rows, err := s.lane.Catalog.Rows(asking, s.held.Table, keys.Single(s.Tablet.Start), catalog.Skip{Bodies: true})
-		if err != nil || len(rows) != 1 || rows[0].Owner != s.lane.Owner || rows[0].Version != s.leaving.version {
-			return s.lane.notServing()
+		rows, err := s.group.Catalog.Rows(asking, s.held.Table, keys.Single(s.Tablet.Start), catalog.Skip{Bodies: true})
+		if err != nil || len(rows) != 1 || rows[0].Owner != s.group.Owner || rows[0].Version != s.leaving.version {
+			return s.group.notServing()
 		}
 		s.leaving = nil
 	}
-	return s.lane.confirmed(ctx, s.confirmation)
+	return s.group.confirmed(ctx, s.confirmation)
 }
 
 // Close lets go of the tablet's files and buffers.
 func (s *Snapshot) Close() {
 	s.view.Close()
 	if s.class.Class == workclass.Interactive && !s.class.swept {
-		s.lane.Scheduler.NoteInteractive()
+		s.group.Scheduler.NoteInteractive()
 	}
 	if s.held.Data.PackDue() {
-		s.lane.maintenance.PackSoon(&s.held.Tablet)
+		s.group.maintenance.PackSoon(&s.held.Tablet)
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/terntables/tern/internal/storage/wal"
 )
 
-// cellOverheadBytes is about what a buffer adds to each cell.
+// cellOverheadBytes is about what a memtable adds to each cell.
 const cellOverheadBytes = 32
 
 // cellBytesPerLogByte is the most that a record's compression saves it of the limits on a segment and on the log.
@@ -40,10 +40,10 @@ type record struct {
 
 // part is the cells of a record that go to one tablet.
 type part struct {
-	*held
+	*tabletState
 	gate    *gate // Under which the cells were checked.
 	cells   []int32
-	bytes   int  // About what they will take in the buffer.
+	bytes   int  // About what they will take in the memtable.
 	stamped bool // Some put may ask for the server's time.
 	due     memtable.Due
 }
@@ -62,10 +62,10 @@ func (rec *record) reset(table ids.Table, ts tablets) {
 // addPart gives one of rec.tablets a part, unless it has one.
 func (rec *record) addPart(index int) {
 	if rec.partOf[index] == 0 {
-		h := rec.tablets[index]
+		tab := rec.tablets[index]
 		n := len(rec.parts)
 		rec.parts = slices.Grow(rec.parts, 1)[:n+1]
-		rec.parts[n] = part{held: h, gate: h.writeGate(), cells: rec.parts[n].cells[:0]}
+		rec.parts[n] = part{tabletState: tab, gate: tab.writeGate(), cells: rec.parts[n].cells[:0]}
 		rec.partOf[index] = int32(n + 1)
 	}
 }
@@ -85,50 +85,50 @@ func (rec *record) seal(cells *block.Block, encoded []byte) {
 	rec.parts = slices.DeleteFunc(rec.parts, func(p part) bool { return len(p.cells) == 0 })
 }
 
-func (rec *record) gatesStand() bool {
-	return !slices.ContainsFunc(rec.parts, func(p part) bool { return p.held.gate.Load() != p.gate })
+func (rec *record) gatesUnchanged() bool {
+	return !slices.ContainsFunc(rec.parts, func(p part) bool { return p.tabletState.gate.Load() != p.gate })
 }
 
-// checkTerms refuses a record that its sender may have given up. The caller holds l.mu until it has committed it.
-func (l *Lane) checkTerms(rec *record, terms *late.Terms, turn *late.Turn) error {
+// checkValidity refuses a record that its sender may have given up. The caller holds tg.mu until it has committed it.
+func (tg *Group) checkValidity(rec *record, validity *late.Validity, turn *late.Turn) error {
 	for i := range rec.parts {
-		if p := &rec.parts[i]; p.withheld != nil && p.withheld.refuses(rec.cells, p.cells) {
+		if p := &rec.parts[i]; p.blocked != nil && p.blocked.refuses(rec.cells, p.cells) {
 			return errBeingDropped
 		}
 	}
-	if terms != nil {
+	if validity != nil {
 		var arrived uint64
 		for i := range rec.parts {
-			arrived = max(arrived, rec.parts[i].arrivalFor(rec.cells, terms))
+			arrived = max(arrived, rec.parts[i].arrivalFor(rec.cells, validity))
 		}
-		if err := l.Late.Check(terms, arrived); err != nil {
+		if err := tg.Late.Check(validity, arrived); err != nil {
 			return err
 		}
 	}
-	return l.history.Add(turn, rec.rows)
+	return tg.history.Add(turn, rec.rows)
 }
 
-// commit appends a record to the log and applies it. The caller holds l.mu, and
+// commit appends a record to the log and applies it. The caller holds tg.mu, and
 // has seen that the gates stand.
-func (l *Lane) commit(rec *record) ids.Position {
+func (tg *Group) commit(rec *record) ids.Position {
 	if slices.ContainsFunc(rec.parts, func(p part) bool { return p.stamped }) {
-		return l.commitStamped(rec)
+		return tg.commitStamped(rec)
 	}
-	return l.append(rec, 0, clock.Instant{})
+	return tg.append(rec, 0, clock.Instant{})
 }
 
 // append is commit once the timestamp has been chosen. That is zero if no put asks for one.
-func (l *Lane) append(rec *record, stamp int64, now clock.Instant) ids.Position {
-	l.logRows(rec)
-	l.padLog(rec)
+func (tg *Group) append(rec *record, stamp int64, now clock.Instant) ids.Position {
+	tg.logRows(rec)
+	tg.padLog(rec)
 	logged := replay.Record{Table: rec.table, Now: stamp}
 	var header [replay.HeaderBytes]byte
-	pos := l.Log.AppendWith(wal.Contents{Cells: rec.cells.Len(), Urgent: rec.urgent}, logged.AppendHeader(header[:0]), rec.encoded)
+	pos := tg.Log.AppendWith(wal.Contents{Cells: rec.cells.Len(), Urgent: rec.urgent}, logged.AppendHeader(header[:0]), rec.encoded)
 	if surplus := (rec.cells.Size()+rec.cells.Len()*cellOverheadBytes)/cellBytesPerLogByte - len(rec.encoded); surplus > 0 {
-		l.Log.Weigh(int64(surplus))
+		tg.Log.Weigh(int64(surplus))
 	}
-	rec.apply(pos, min(l.Log.Durable(), pos-1), stamp, now)
-	elapsed := l.Late.Elapsed()
+	rec.apply(pos, min(tg.Log.Durable(), pos-1), stamp, now)
+	elapsed := tg.Late.Elapsed()
 	for i := range rec.parts {
 		rec.parts[i].written = elapsed
 	}
@@ -146,17 +146,17 @@ var padding = sync.OnceValue(func() []byte { return bytes.Repeat([]byte{0xff}, m
 
 // padLog makes up for a record's compression while the storage nodes are short of room. They keep as much room
 // for flushes as the logs take, and only they see all servers' logs. But a file may be as large as the cells.
-func (l *Lane) padLog(rec *record) {
-	if l.Vital || l.Log.MaxWrite() == 0 {
+func (tg *Group) padLog(rec *record) {
+	if tg.System || tg.Log.MaxWrite() == 0 {
 		return
 	}
 	var ofNoTable replay.Record
 	for left := rec.cells.Size() - len(rec.encoded); left >= minPaddingBytes; left -= maxPaddingBytes {
-		l.Log.Append(ofNoTable.AppendHeader(nil), padding()[:min(left, maxPaddingBytes)])
+		tg.Log.Append(ofNoTable.AppendHeader(nil), padding()[:min(left, maxPaddingBytes)])
 	}
 }
 
-// apply puts a record into its tablets' buffers.
+// apply puts a record into its tablets' memtables.
 func (rec *record) apply(pos, durable ids.Position, stamp int64, now clock.Instant) {
 	replay.Stamp(rec.cells, stamp)
 	for i := range rec.parts {
@@ -182,18 +182,18 @@ func (rec *record) prefetchAfter(i int) {
 	}
 }
 
-// afterCommit does what need not be done under l.mu, while the log is synced.
-func (l *Lane) afterCommit(rec *record, durable ids.Position) {
+// afterCommit does what need not be done under tg.mu, while the log is synced.
+func (tg *Group) afterCommit(rec *record, durable ids.Position) {
 	for _, p := range rec.parts {
 		if p.due.Tidy {
 			go p.Data.Tidy(durable)
 		}
 		if p.due.Pack {
-			l.maintenance.PackSoon(&p.Tablet)
+			tg.maintenance.PackSoon(&p.Tablet)
 		}
 	}
-	l.admission.Applied()
+	tg.admission.Applied()
 	if rec.cells != nil {
-		l.reviews.worked(rec.cells.Len() + rec.cells.Size()/bytesPerWork)
+		tg.reviews.worked(rec.cells.Len() + rec.cells.Size()/bytesPerWork)
 	}
 }

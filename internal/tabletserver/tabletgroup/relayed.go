@@ -14,9 +14,9 @@ import (
 
 // share is one writer's entries in a relay's delivery.
 type share struct {
-	terms   *late.ShareTerms
-	entries []entry
-	rows    []late.Row
+	validity *late.ShareValidity
+	entries  []entry
+	rows     []late.Row
 }
 
 func (s *share) refused() bool { return s.entries[0].leftOut }
@@ -42,15 +42,15 @@ func refuseIf(shares []share, fails func(*share) bool) (found bool) {
 //
 // They are different writers', so none may hold up the others. A share is refused whole if any of its entries
 // would fail or wait, or if its terms fail or last beyond latest. Its writer then sends it to Write.
-func (l *Lane) WriteShares(ctx context.Context, delivery *wire.SharedWrite, latest time.Duration) (refused []int, logged wire.LogMark, _ error) {
-	came := l.Late.Elapsed()
+func (tg *Group) WriteShares(ctx context.Context, delivery *wire.SharedWrite, latest time.Duration) (refused []int, logged wire.LogMark, _ error) {
+	came := tg.Late.Elapsed()
 	w := writes.Get().(*write)
 	defer w.recycle()
 	if err := w.cells.OpenWrite(delivery.Cells); err != nil || w.cells.Len() > cell.MaxMutations || w.cells.Size() > wire.MaxSharedBytes {
 		return nil, logged, errs.New(errs.Invalid, "malformed delivery: its cells are damaged, or too many")
 	}
-	l.Scheduler.NoteInteractive()
-	release, err := l.admit(ctx, w.cells.Size())
+	tg.Scheduler.NoteInteractive()
+	release, err := tg.admit(ctx, w.cells.Size())
 	if err != nil {
 		return nil, logged, err
 	}
@@ -62,12 +62,12 @@ func (l *Lane) WriteShares(ctx context.Context, delivery *wire.SharedWrite, late
 	if err != nil {
 		return nil, logged, err
 	}
-	refuseIf(shares, func(s *share) bool { return s.terms.Name.Until > latest })
-	w.time, w.closed = l.writeTime(), l.closedIn(w.table)
+	refuseIf(shares, func(s *share) bool { return s.validity.Name.Until > latest })
+	w.time, w.closed = tg.writeTime(), tg.closedIn(w.table)
 
-	pos, err := l.commitShares(ctx, w, shares, came)
+	pos, err := tg.commitShares(ctx, w, shares, came)
 	if pos != 0 {
-		err = l.settle(ctx, pos, true)
+		err = tg.awaitDurable(ctx, pos, true)
 	}
 	if err != nil {
 		return nil, logged, err
@@ -77,7 +77,7 @@ func (l *Lane) WriteShares(ctx context.Context, delivery *wire.SharedWrite, late
 			refused = append(refused, i)
 		}
 	}
-	return refused, wire.LogMark{Writer: l.Owner.Incarnation, Position: pos}, nil
+	return refused, wire.LogMark{Writer: tg.Owner.Incarnation, Position: pos}, nil
 }
 
 func (w *write) divide(sent wire.Shares) ([]share, error) {
@@ -87,7 +87,7 @@ func (w *write) divide(sent wire.Shares) ([]share, error) {
 		if at += sent[i].Entries; at > len(w.entries) {
 			break
 		}
-		shares[i] = share{&sent[i].ShareTerms, w.entries[from:at], w.rows[from:at]}
+		shares[i] = share{&sent[i].ShareValidity, w.entries[from:at], w.rows[from:at]}
 	}
 	if at != len(w.entries) {
 		return nil, errs.New(errs.Invalid, "malformed delivery: its shares and its entries do not match")
@@ -95,15 +95,15 @@ func (w *write) divide(sent wire.Shares) ([]share, error) {
 	return shares, nil
 }
 
-// commitShares is writePlain for shares. It returns zero if it has refused them all.
-func (l *Lane) commitShares(ctx context.Context, w *write, shares []share, came time.Duration) (ids.Position, error) {
+// commitShares is writeUnlocked for shares. It returns zero if it has refused them all.
+func (tg *Group) commitShares(ctx context.Context, w *write, shares []share, came time.Duration) (ids.Position, error) {
 	troubled := func(s *share) bool {
 		return slices.ContainsFunc(s.entries, func(e entry) bool {
-			return e.err != nil || len(w.careful) > 0 && w.careful[string(w.cells.Row(e.from))]
+			return e.err != nil || len(w.locked) > 0 && w.locked[string(w.cells.Row(e.from))]
 		})
 	}
 	for paced := false; ; {
-		w.classify(l.layout.Load().of(w.table), l.notServing)
+		w.classify(tg.layout.Load().of(w.table), tg.notServing)
 		if refuseIf(shares, troubled) {
 			continue
 		}
@@ -111,37 +111,37 @@ func (l *Lane) commitShares(ctx context.Context, w *write, shares []share, came 
 			return 0, nil
 		}
 		if !paced {
-			if paced, w.pushedBack = true, l.awaitThrottles(ctx, &w.record, func() time.Duration { return 0 }); w.pushedBack != nil {
+			if paced, w.pushedBack = true, tg.awaitThrottles(ctx, &w.record, func() time.Duration { return 0 }); w.pushedBack != nil {
 				continue
 			}
 		}
-		if err := l.available(); err != nil {
+		if err := tg.available(); err != nil {
 			return 0, err
 		}
-		l.mu.Lock()
-		if !w.record.gatesStand() || w.markLocked(&l.rowLocks) || l.markRestamped(w) ||
-			refuseIf(shares, func(s *share) bool { return !l.mayCommit(w, s, came) }) {
-			l.mu.Unlock()
+		tg.mu.Lock()
+		if !w.record.gatesUnchanged() || w.markLocked(&tg.rowLocks) || tg.markRestamped(w) ||
+			refuseIf(shares, func(s *share) bool { return !tg.mayCommit(w, s, came) }) {
+			tg.mu.Unlock()
 			continue
 		}
-		pos := l.commit(&w.record)
-		l.noteStamps(w.stamped)
-		l.mu.Unlock()
-		l.afterCommit(&w.record, l.Log.Durable())
+		pos := tg.commit(&w.record)
+		tg.noteStamps(w.stamped)
+		tg.mu.Unlock()
+		tg.afterCommit(&w.record, tg.Log.Durable())
 		return pos, nil
 	}
 }
 
-// mayCommit is checkTerms for a share. It needs l.mu.
-func (l *Lane) mayCommit(w *write, s *share, came time.Duration) bool {
+// mayCommit is checkValidity for a share. It needs tg.mu.
+func (tg *Group) mayCommit(w *write, s *share, came time.Duration) bool {
 	var arrived uint64
 	for i := range s.entries {
-		h := w.record.tablets[s.entries[i].tablet]
-		if h.withheld != nil {
+		tab := w.record.tablets[s.entries[i].tablet]
+		if tab.blocked != nil {
 			return false
 		}
-		arrived = max(arrived, h.lastArrival())
+		arrived = max(arrived, tab.lastArrival())
 	}
-	terms := s.terms.Terms()
-	return l.Late.Check(&terms, arrived) == nil && l.history.AddShare(&l.queue, s.terms, came, s.rows)
+	validity := s.validity.Validity()
+	return tg.Late.Check(&validity, arrived) == nil && tg.history.AddShare(&tg.queue, s.validity, came, s.rows)
 }

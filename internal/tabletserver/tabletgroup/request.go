@@ -26,11 +26,11 @@ type write struct {
 	cells   block.Block
 	entries []entry
 	rows    []late.Row // Of each entry.
-	// careful has the rows whose entries need a row lock: because a transaction
+	// locked has the rows whose entries need a row lock: because a transaction
 	// has the row, or because one of them must read before it writes.
-	careful map[string]bool
+	locked map[string]bool
 	// pushedBack has the tablets that take no more just now.
-	pushedBack map[*held]error
+	pushedBack map[*tabletState]error
 	time       writeTime
 	closed     closed
 
@@ -46,14 +46,14 @@ type entry struct {
 	leftOut  bool // See wire.WriteRequest.Entries.
 }
 
-var writes = sync.Pool{New: func() any { return &write{careful: map[string]bool{}} }}
+var writes = sync.Pool{New: func() any { return &write{locked: map[string]bool{}} }}
 
 func (w *write) recycle() {
 	if w.cells.Size() <= pooledBytes {
 		w.cells.Reset()
 		w.encoded, w.pushedBack, w.closed = nil, nil, nil
 		w.record.reset(0, nil)
-		clear(w.careful)
+		clear(w.locked)
 		writes.Put(w)
 	}
 }
@@ -88,7 +88,7 @@ func (w *write) load(request *wire.WriteRequest) error {
 
 var errLeftOut = errs.New(errs.Invalid, "the entry was not asked for")
 
-// classify finds each entry refused, careful or plain, and gathers the plain ones.
+// classify finds each entry refused, locked or plain, and gathers the plain ones.
 func (w *write) classify(routes *router, notServing func() error) {
 	w.record.reset(w.table, routes.tablets)
 	w.record.notBefore = w.time.micros
@@ -123,13 +123,13 @@ func (w *write) classify(routes *router, notServing func() error) {
 	}
 
 	// The client's bytes are logged as they came, unless they are padded beyond what was admitted.
-	whole = whole && len(w.careful) == 0 && len(w.encoded) <= w.cells.Size()+(w.cells.Len()+1)*cellOverheadBytes
+	whole = whole && len(w.locked) == 0 && len(w.encoded) <= w.cells.Size()+(w.cells.Len()+1)*cellOverheadBytes
 	w.some.Reset()
 	w.stamped = w.stamped[:0]
 	for i, e := range w.entries {
 		from := e.from
 		if !whole {
-			if e.err != nil || w.careful[string(w.cells.Row(e.from))] {
+			if e.err != nil || w.locked[string(w.cells.Row(e.from))] {
 				continue
 			}
 			from = w.some.Len()
@@ -183,7 +183,7 @@ func (w *write) route(routes *router) {
 }
 
 func (w *write) check(e *entry, p *part) error {
-	if err := w.pushedBack[p.held]; err != nil {
+	if err := w.pushedBack[p.tabletState]; err != nil {
 		return err
 	}
 	row := w.cells.Row(e.from)
@@ -200,16 +200,16 @@ func (w *write) check(e *entry, p *part) error {
 		if err := w.closed.check(p.gate.families, &c); err != nil {
 			return err
 		}
-		if err := w.time.check(p.held, p.gate, &c, c.Timestamp == cell.ServerTime); err != nil {
+		if err := w.time.check(p.tabletState, p.gate, &c, c.Timestamp == cell.ServerTime); err != nil {
 			return err
 		}
 		size += c.Size()
 		if c.NeedsStamp() && p.isAhead(w.time.micros) { // See Row.stampFor.
-			w.careful[string(row)] = true
+			w.locked[string(row)] = true
 		} else if c.Kind == cell.Put {
 			p.stamped = p.stamped || c.Timestamp == cell.ServerTime
 		} else if c.Kind == cell.Add || tablet.NeedsPrepare(p.gate.families, &c) {
-			w.careful[string(row)] = true
+			w.locked[string(row)] = true
 		}
 	}
 	p.bytes += size + (e.to-e.from)*cellOverheadBytes
@@ -223,24 +223,24 @@ func checkRowSize(size int) error {
 	return nil
 }
 
-// markLocked makes careful the plain rows that a transaction has, if there are any. It needs Lane.mu until the
-// record is committed. A transaction that locks a row meanwhile takes its snapshot under Lane.mu, and so sees the record.
+// markLocked makes locked the plain rows that a transaction has, if there are any. It needs Group.mu until the
+// record is committed. A transaction that locks a row meanwhile takes its snapshot under Group.mu, and so sees the record.
 func (w *write) markLocked(locks *rowlock.Table) (found bool) {
 	for row := range locks.InUse(w.table, w.record.cells) {
-		w.careful[string(row)], found = true, true
+		w.locked[string(row)], found = true, true
 	}
 	return found
 }
 
-// carefulRows returns the accepted entries of each careful row.
-func (w *write) carefulRows() (rows [][]*entry) {
-	if len(w.careful) == 0 {
+// lockedRows returns the accepted entries of each locked row.
+func (w *write) lockedRows() (rows [][]*entry) {
+	if len(w.locked) == 0 {
 		return nil
 	}
 	index := map[string]int{}
 	for i := range w.entries {
 		e := &w.entries[i]
-		if row := string(w.cells.Row(e.from)); e.err == nil && w.careful[row] {
+		if row := string(w.cells.Row(e.from)); e.err == nil && w.locked[row] {
 			if _, seen := index[row]; !seen {
 				index[row], rows = len(rows), append(rows, nil)
 			}

@@ -12,7 +12,7 @@ import (
 
 // A review looks at every tablet: it turns counts into rates, sets the throttles, and wakes the goroutines that
 // split, flush, tier and trim. With thousands of tablets that is milliseconds of cache misses. So requests
-// pay for reviews: one is due when they have done several times its work. This is the lane's only regular timer.
+// pay for reviews: one is due when they have done several times its work. This is the group's only regular timer.
 
 const (
 	// A review is due after so much work for each tablet, but no more than makes one tablet worth splitting in a second.
@@ -53,17 +53,17 @@ func (s *reviewSchedule) await(ctx context.Context, tablets int) error {
 	return ctx.Err()
 }
 
-func (l *Lane) reviewInBackground() {
-	for last := time.Now(); l.reviews.await(l.ctx, l.layout.Load().count()) == nil; {
+func (tg *Group) reviewInBackground() {
+	for last := time.Now(); tg.reviews.await(tg.ctx, tg.layout.Load().count()) == nil; {
 		now := time.Now()
-		l.measure(now.Sub(last))
+		tg.measure(now.Sub(last))
 		last = now
-		l.generation.Add(1)
-		if t := l.totals.Load(); t.throttled > 0 || t.judging || l.maintenance.Busy() {
-			l.reviews.due.Raise()
+		tg.generation.Add(1)
+		if t := tg.totals.Load(); t.throttled > 0 || t.judging || tg.maintenance.Busy() {
+			tg.reviews.due.Raise()
 		}
-		l.splitDue.Raise()
-		l.trimDue.Raise()
-		l.maintenance.Review()
+		tg.splitDue.Raise()
+		tg.trimDue.Raise()
+		tg.maintenance.Review()
 	}
 }

@@ -28,11 +28,11 @@ func newRouter(ts tablets) *router {
 	second, last := ts[1].Keys.Start, ts[len(ts)-1].Keys.Start
 	r.prefix = second[:keys.Shared(second, last)]
 	r.ends = make([]uint64, len(ts))
-	for i, h := range ts {
+	for i, tab := range ts {
 		if i > 0 {
-			r.words = append(r.words, firstWord(h.Keys.Start[len(r.prefix):]))
+			r.words = append(r.words, firstWord(tab.Keys.Start[len(r.prefix):]))
 		}
-		if rest, ok := bytes.CutPrefix(h.Keys.End, r.prefix); ok {
+		if rest, ok := bytes.CutPrefix(tab.Keys.End, r.prefix); ok {
 			r.ends[i] = firstWord(rest)
 		}
 	}

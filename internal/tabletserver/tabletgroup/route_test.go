@@ -33,7 +33,7 @@ func TestARouterAgreesWithASearchOfTheTablets(t *testing.T) {
 		var ts tablets
 		for i, end := range append(slices.Clone(starts[1:]), nil) {
 			if random.IntN(4) > 0 {
-				ts = append(ts, &held{Tablet: maintenance.Tablet{Keys: keys.Range{Start: starts[i], End: end}}})
+				ts = append(ts, &tabletState{Tablet: maintenance.Tablet{Keys: keys.Range{Start: starts[i], End: end}}})
 			}
 		}
 		r := newRouter(ts)

@@ -18,17 +18,17 @@ import (
 // reports whether it was here.
 //
 // The tablet serves throughout. Its children have the same owner and share its
-// slices, its buffers and its place in the log, and log records are routed by
+// slices, its memtables and its place in the log, and log records are routed by
 // key. So it makes no difference on which side of the commit a write falls.
-func (l *Lane) Split(ctx context.Context, at wire.Location, cuts [][]byte) (bool, error) {
+func (tg *Group) Split(ctx context.Context, at wire.Location, cuts [][]byte) (bool, error) {
 	if at.Table == ids.Catalog {
-		tx := l.NewTxn(ids.Catalog)
+		tx := tg.NewTxn(ids.Catalog)
 		defer tx.Close()
 		if err := holdCatalogRows(ctx, tx, cuts); err != nil {
 			return false, err
 		}
 	}
-	batch, _ := l.lockAll([]wire.Location{at})
+	batch, _ := tg.lockAll([]wire.Location{at})
 	defer unlock(batch)
 	if len(batch) == 0 {
 		return false, nil
@@ -41,27 +41,27 @@ func (l *Lane) Split(ctx context.Context, at wire.Location, cuts [][]byte) (bool
 	rows := make([]*catalog.Row, len(ranges))
 	contents := make([]tablet.Contents, len(ranges))
 	for i, r := range ranges {
-		if contents[i], err = l.Env.MeasurePart(l.ctx, parent.Next.Contents, parent.Next.Contents.Restrict(r)); err != nil {
+		if contents[i], err = tg.Env.MeasurePart(tg.ctx, parent.Next.Contents, parent.Next.Contents.Restrict(r)); err != nil {
 			return false, fmt.Errorf("measuring the pieces: %w", err)
 		}
 		row := parent.Next
 		row.Range, row.Epoch, row.Contents = r, row.Epoch+1, contents[i]
 		rows[i] = &row
 	}
-	if applied, err := l.reshape(batch, rows); !applied {
+	if applied, err := tg.reshape(batch, rows); !applied {
 		return false, err
 	}
 
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	children := make([]*held, len(rows))
+	tg.mu.Lock()
+	defer tg.mu.Unlock()
+	children := make([]*tabletState, len(rows))
 	for i, data := range parent.Data.Split(ranges, contents) {
-		children[i] = newHeld(rows[i], data)
+		children[i] = newTabletState(rows[i], data)
 		children[i].Clock.Resume(parent.Clock.Last())
 		children[i].openGate()
 		children[i].Inherit(parent.Tablet, i, len(rows))
 	}
-	l.rearrange(batch, children)
+	tg.rearrange(batch, children)
 	return true, nil
 }
 
@@ -78,7 +78,7 @@ func holdCatalogRows(ctx context.Context, tx *Txn, cuts [][]byte) error {
 			return errs.New(errs.Precondition, "the catalog has no row %s to be cut at", keys.Quote(cut))
 		}
 	}
-	return tx.lane.settle(ctx, tx.seen, false)
+	return tx.group.awaitDurable(ctx, tx.seen, false)
 }
 
 func cutRange(r keys.Range, cuts [][]byte, longest int) (pieces []keys.Range, _ error) {
@@ -93,32 +93,32 @@ func cutRange(r keys.Range, cuts [][]byte, longest int) (pieces []keys.Range, _ 
 }
 
 // Merge joins two adjacent tablets, and reports whether both were here.
-func (l *Lane) Merge(left, right wire.Location) (bool, error) {
+func (tg *Group) Merge(left, right wire.Location) (bool, error) {
 	if left.Table != right.Table || len(left.Range.End) == 0 || !slices.Equal(left.Range.End, right.Range.Start) {
 		return false, errs.New(errs.Invalid, "tablets %v and %v are not neighbours", left.Range, right.Range)
 	}
 	for _, at := range []wire.Location{left, right} {
-		// Only contents of a single era and one horizon can be joined.
-		if h := l.find(&at); h != nil && h.Data.Contents().Reach(l.timeRecord()).Ahead {
-			if err := l.rewind(h); err != nil {
+		// Only contents of a single rule version and one horizon can be joined.
+		if tab := tg.find(&at); tab != nil && tab.Data.Contents().Reach(tg.timeRecord()).Ahead {
+			if err := tg.rewind(tab); err != nil {
 				return false, err
 			}
 		}
-		if h := l.find(&at); h != nil && len(h.Data.Contents().Retired) > 0 {
-			if _, err := l.Compact(l.ctx, []wire.Location{at}); err != nil {
+		if tab := tg.find(&at); tab != nil && len(tab.Data.Contents().Retired) > 0 {
+			if _, err := tg.Compact(tg.ctx, []wire.Location{at}); err != nil {
 				return false, err
 			}
 		}
 	}
-	batch, _ := l.lockAll([]wire.Location{left, right})
+	batch, _ := tg.lockAll([]wire.Location{left, right})
 	defer unlock(batch)
 	if len(batch) < 2 {
 		return false, nil
 	}
 	var merged bool
-	err := l.whilePaused(batch, pausing{flushFirst: true, commit: func(revisions []maintenance.Revision, _ *attempt) (err error) {
+	err := tg.whilePaused(batch, pausing{flushFirst: true, commit: func(revisions []maintenance.Revision, _ *attempt) (err error) {
 		if len(revisions) == len(batch) {
-			merged, err = l.join(batch, revisions[0].Next, revisions[1].Next)
+			merged, err = tg.join(batch, revisions[0].Next, revisions[1].Next)
 		}
 		return err
 	}})
@@ -126,8 +126,8 @@ func (l *Lane) Merge(left, right wire.Location) (bool, error) {
 }
 
 // join replaces two paused tablets by one. It takes rows that have all of their cells. They serve reads until then.
-func (l *Lane) join(batch []*held, row, other catalog.Row) (bool, error) {
-	now := l.timeRecord()
+func (tg *Group) join(batch []*tabletState, row, other catalog.Row) (bool, error) {
+	now := tg.timeRecord()
 	contents, ok := tablet.Join(row.Contents.Reach(now), other.Contents.Reach(now))
 	if !ok || row.Schema != other.Schema {
 		return false, errs.New(errs.Busy, "the table's families are being changed")
@@ -135,10 +135,10 @@ func (l *Lane) join(batch []*held, row, other catalog.Row) (bool, error) {
 	row.Range.End, row.Contents = other.Range.End, contents
 	row.Epoch, row.Clock = max(row.Epoch, other.Epoch)+1, max(row.Clock, other.Clock)
 	row.Ticket = max(row.Ticket, other.Ticket)
-	row.Replay.After = l.Log.Last()
-	if applied, err := l.reshape(batch, []*catalog.Row{&row}); !applied {
+	row.Replay.After = tg.Log.Last()
+	if applied, err := tg.reshape(batch, []*catalog.Row{&row}); !applied {
 		return false, err
 	}
-	l.replace(batch, []*held{l.serve(&row)})
+	tg.replace(batch, []*tabletState{tg.serve(&row)})
 	return true, nil
 }

@@ -16,14 +16,14 @@ import (
 var sharedLead = clock.MaxOffset.Microseconds()
 
 // now returns the time from which timestamps are chosen.
-func (l *Lane) now() clock.Instant { return l.Clock.Now() }
+func (tg *Group) now() clock.Instant { return tg.Clock.Now() }
 
 // commitStamped is commit for a record in which some put asks for the server's time.
 //
 // A record has one timestamp, and raises the sequence of each of its tablets to that, here and in a recovery.
 // So a tablet that is far ahead shares no record in which it is stamped: see Row.stampFor.
-func (l *Lane) commitStamped(rec *record) ids.Position {
-	now := l.now()
+func (tg *Group) commitStamped(rec *record) ids.Position {
+	now := tg.now()
 	now.Micros = max(now.Micros, rec.notBefore)
 	stamp := now.Micros - now.Micros%1000
 	for i := range rec.parts {
@@ -31,21 +31,21 @@ func (l *Lane) commitStamped(rec *record) ids.Position {
 			stamp = max(stamp, p.Clock.Next(now))
 		}
 	}
-	return l.append(rec, stamp, now)
+	return tg.append(rec, stamp, now)
 }
 
 // writeTime is the cluster's time when a write began. The write is checked against its record, and gets no
 // earlier timestamp. So if the time moves back meanwhile, its cells are still beyond every horizon from before the move.
 type writeTime struct {
-	lane   *Lane
+	group  *Group
 	record *clock.Record
 	micros int64
 	wait   bool
 }
 
-func (l *Lane) writeTime() writeTime {
-	now, record, wait := l.Clock.Read()
-	return writeTime{lane: l, record: record, micros: now.Micros, wait: wait}
+func (tg *Group) writeTime() writeTime {
+	now, record, wait := tg.Clock.Read()
+	return writeTime{group: tg, record: record, micros: now.Micros, wait: wait}
 }
 
 var (
@@ -54,7 +54,7 @@ var (
 )
 
 // check puts off a valid mutation that the time does not allow just now. stamped says that the server chooses its timestamp.
-func (t *writeTime) check(h *held, g *gate, c *cell.Cell, stamped bool) error {
+func (t *writeTime) check(tab *tabletState, g *gate, c *cell.Cell, stamped bool) error {
 	timestamp := c.Timestamp
 	if timestamp == cell.ServerTime {
 		timestamp = t.micros - t.micros%1000
@@ -63,14 +63,14 @@ func (t *writeTime) check(h *held, g *gate, c *cell.Cell, stamped bool) error {
 	case c.Kind != cell.Put && c.Kind != cell.Add:
 	case stamped && t.wait:
 		return errAwaitingClocks
-	case t.lane.isBelowFloor(h, g, t.record, timestamp):
+	case t.group.isBelowFloor(tab, g, t.record, timestamp):
 		return errRewinding
 	}
 	return nil
 }
 
 // isAhead reports whether a tablet has chosen timestamps that are well after a time, under clocks that have since been set back.
-func (h *held) isAhead(micros int64) bool { return h.Clock.Last() > micros+sharedLead }
+func (tab *tabletState) isAhead(micros int64) bool { return tab.Clock.Last() > micros+sharedLead }
 
 // stampFor returns the timestamp for the puts of one row that ask for the server's time, and whether their record must log the tablet's sequence.
 //
@@ -81,7 +81,7 @@ func (r Row) stampFor(ctx context.Context, cells []cell.Cell) (stamp int64, sequ
 		return stamp, true, nil
 	}
 	var wanted *cell.Bounds
-	last, columns := r.h.Clock.Last(), map[string]bool{}
+	last, columns := r.tab.Clock.Last(), map[string]bool{}
 	for i := range cells {
 		if c := &cells[i]; c.NeedsStamp() {
 			key := cell.ColumnKey(c.Family, c.Qualifier)
@@ -102,29 +102,29 @@ func (r Row) stampFor(ctx context.Context, cells []cell.Cell) (stamp int64, sequ
 			stamp = c.Timestamp - c.Timestamp%1000 + 1000
 		}
 	}
-	r.tx.lane.mu.Lock()
-	defer r.tx.lane.mu.Unlock()
-	r.h.Clock.Raise(stamp, r.tx.lane.now())
-	return stamp, stamp > r.h.loggedStamp, nil
+	r.tx.group.mu.Lock()
+	defer r.tx.group.mu.Unlock()
+	r.tab.Clock.Raise(stamp, r.tx.group.now())
+	return stamp, stamp > r.tab.loggedStamp, nil
 }
 
 // Follow takes the puts of an increment or an append. Each has the timestamp Row.Now, or that of its column's newest version.
 // If that version is later only because the tablet is ahead, the put is moved beyond it, and so does not replace it.
 func (r Row) Follow(puts []cell.Cell) {
-	l := r.tx.lane
+	tg := r.tx.group
 	for i := range puts {
 		c := &puts[i]
-		if c.Timestamp <= r.tx.time.micros+sharedLead || c.Timestamp > r.h.Clock.Last() {
+		if c.Timestamp <= r.tx.time.micros+sharedLead || c.Timestamp > r.tab.Clock.Last() {
 			continue
 		}
-		l.mu.Lock()
-		if now := l.now(); c.Timestamp > now.Micros+sharedLead {
+		tg.mu.Lock()
+		if now := tg.now(); c.Timestamp > now.Micros+sharedLead {
 			// Only the sequence goes beyond its last, or a busy counter would take it further ahead.
-			if c.Timestamp += 1000 - c.Timestamp%1000; c.Timestamp > r.h.Clock.Last() {
-				c.Timestamp = r.h.Clock.Next(now)
+			if c.Timestamp += 1000 - c.Timestamp%1000; c.Timestamp > r.tab.Clock.Last() {
+				c.Timestamp = r.tab.Clock.Next(now)
 			}
-			r.tx.raised = r.tx.raised || c.Timestamp > r.h.loggedStamp
+			r.tx.raised = r.tx.raised || c.Timestamp > r.tab.loggedStamp
 		}
-		l.mu.Unlock()
+		tg.mu.Unlock()
 	}
 }

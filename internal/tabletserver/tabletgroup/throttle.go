@@ -8,39 +8,39 @@ import (
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
 )
 
-// admit holds a write back while the lane is short of memory. It can be held back
+// admit holds a write back while the group is short of memory. It can be held back
 // again by awaitThrottles, while one of its tablets is behind with compaction.
-func (l *Lane) admit(ctx context.Context, size int) (release func(), _ error) {
-	if err := l.available(); err != nil {
+func (tg *Group) admit(ctx context.Context, size int) (release func(), _ error) {
+	if err := tg.available(); err != nil {
 		return nil, err
 	}
-	return l.admission.Admit(ctx, size)
+	return tg.admission.Admit(ctx, size)
 }
 
 // awaitThrottles keeps a record waiting as long as its tablets' throttles ask. It returns
 // the refusals of those that would ask for too long.
-func (l *Lane) awaitThrottles(ctx context.Context, rec *record, patience func() time.Duration) (refusals map[*held]error) {
+func (tg *Group) awaitThrottles(ctx context.Context, rec *record, timeout func() time.Duration) (refusals map[*tabletState]error) {
 	var longest time.Duration
 	for _, p := range rec.parts {
-		wait, admitted := admission.MaxDelay, !l.maintenance.AtWall(&p.Tablet)
+		wait, admitted := admission.MaxDelay, !tg.maintenance.AtWall(&p.Tablet)
 		if throttle := p.Throttle(); admitted && throttle == nil {
 			continue
 		} else if admitted {
-			wait, admitted = throttle.Admit(time.Now(), p.bytes, patience())
+			wait, admitted = throttle.Admit(time.Now(), p.bytes, timeout())
 		}
 		if admitted {
 			longest = max(longest, wait)
 			continue
 		}
 		if refusals == nil {
-			refusals = map[*held]error{}
+			refusals = map[*tabletState]error{}
 		}
-		busy := errs.New(errs.Busy, "the tablet is being written faster than %s can merge its files: slow down", l.Owner.Name)
+		busy := errs.New(errs.Busy, "the tablet is being written faster than %s can merge its files: slow down", tg.Owner.Name)
 		busy.RetryAfter = max(wait, admission.MaxDelay/4)
-		refusals[p.held] = busy
+		refusals[p.tabletState] = busy
 	}
 	if longest > 0 {
-		l.admission.Delay(ctx, rec.cells.Size(), longest)
+		tg.admission.Delay(ctx, rec.cells.Size(), longest)
 	}
 	return refusals
 }

@@ -26,14 +26,14 @@ import (
 // its own record is queued. So updates of one hot row share an fsync. The price
 // is that nothing it has read may be told to anyone before Commit succeeds.
 type Txn struct {
-	terms *late.Terms // Of the request that it serves. Nil if that has none.
-	turn  *late.Turn  // Nil unless it serves a client.
+	validity *late.Validity // Of the request that it serves. Nil if that has none.
+	turn     *late.Turn     // Nil unless it serves a client.
 
-	lane   *Lane
+	group  *Group
 	table  ids.Table
 	waiter rowlock.Waiter
 	locks  []rowlock.ID
-	opened map[*held]opened
+	opened map[*tabletState]opened
 	seen   ids.Position // The views hold nothing later.
 	queued ids.Position // Of its own record, once it has one.
 
@@ -49,24 +49,24 @@ type opened struct {
 }
 
 // NewTxn returns a transaction that must be closed.
-func (l *Lane) NewTxn(table ids.Table) *Txn {
+func (tg *Group) NewTxn(table ids.Table) *Txn {
 	return &Txn{
-		lane: l, table: table, waiter: rowlock.Waiter{Began: time.Now()},
-		opened: map[*held]opened{}, time: l.writeTime(), closed: l.closedIn(table),
+		group: tg, table: table, waiter: rowlock.Waiter{Began: time.Now()},
+		opened: map[*tabletState]opened{}, time: tg.writeTime(), closed: tg.closedIn(table),
 	}
 }
 
 // Update returns a client's transaction on one row, which it has locked. Call end when the request is answered.
-func (l *Lane) Update(
-	ctx context.Context, table ids.Table, row []byte, terms *late.Terms, fingerprint rowlock.Fingerprint,
+func (tg *Group) Update(
+	ctx context.Context, table ids.Table, row []byte, validity *late.Validity, fingerprint rowlock.Fingerprint,
 ) (_ *Txn, end func(), _ error) {
-	l.Scheduler.NoteInteractive()
-	turn, err := l.queue.Await(ctx, l.Late, terms, []late.Row{late.RowOf(table, row)}, admission.MaxDelay)
+	tg.Scheduler.NoteInteractive()
+	turn, err := tg.queue.Await(ctx, tg.Late, validity, []late.Row{late.RowOf(table, row)}, admission.MaxDelay)
 	if err != nil {
 		return nil, nil, err
 	}
-	tx := l.NewTxn(table)
-	tx.terms, tx.turn, tx.waiter.Fingerprint = terms, turn, fingerprint
+	tx := tg.NewTxn(table)
+	tx.validity, tx.turn, tx.waiter.Fingerprint = validity, turn, fingerprint
 	end = func() {
 		tx.Close()
 		turn.Leave()
@@ -81,48 +81,48 @@ func (l *Lane) Update(
 // Lock takes the rows that the transaction may read and write, and a snapshot
 // of those that are served here. It is called once.
 func (tx *Txn) Lock(ctx context.Context, rows ...[]byte) error {
-	l := tx.lane
-	if err := l.available(); err != nil {
+	tg := tx.group
+	if err := tg.available(); err != nil {
 		return err
 	}
 	rows = slices.CompactFunc(slices.SortedFunc(slices.Values(rows), bytes.Compare), bytes.Equal)
 	for _, row := range rows {
 		id := rowlock.ID{Table: tx.table, Row: string(row)}
-		if err := l.rowLocks.Lock(ctx, id, &tx.waiter); err != nil {
+		if err := tg.rowLocks.Lock(ctx, id, &tx.waiter); err != nil {
 			return err
 		}
 		tx.locks = append(tx.locks, id)
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	tg.mu.Lock()
+	defer tg.mu.Unlock()
 	for _, row := range rows {
-		if h := l.tablets(tx.table).holding(row); h != nil && h.writeGate() != nil && tx.opened[h].view == nil {
-			tx.opened[h] = opened{h.gate.Load(), h.Data.View(tablet.Latest)}
+		if tab := tg.tablets(tx.table).holding(row); tab != nil && tab.writeGate() != nil && tx.opened[tab].view == nil {
+			tx.opened[tab] = opened{tab.gate.Load(), tab.Data.View(tablet.Latest)}
 		}
 	}
-	tx.seen = l.Log.Last()
+	tx.seen = tg.Log.Last()
 	return nil
 }
 
 func (tx *Txn) unlock() {
 	if len(tx.locks) > 0 {
-		tx.lane.rowLocks.Unlock(tx.locks...)
+		tx.group.rowLocks.Unlock(tx.locks...)
 		tx.locks = nil
 	}
 }
 
 // Close ends the transaction.
 func (tx *Txn) Close() {
-	l := tx.lane
+	tg := tx.group
 	tx.unlock()
-	if tx.queued <= l.Log.Durable() {
+	if tx.queued <= tg.Log.Durable() {
 		tx.closeViews()
 		return
 	}
 	// The caller has given up, but the write will land, and until then its views must hold
-	// the horizon back: see tablet.View.Prepare. The buffers' limit bounds such writes.
+	// the horizon back: see tablet.View.Prepare. The memtables' limit bounds such writes.
 	go func() {
-		_ = l.Log.Wait(l.ctx, tx.queued) // If that fails, the lane answers no more reads.
+		_ = tg.Log.Wait(tg.ctx, tx.queued) // If that fails, the group answers no more reads.
 		tx.closeViews()
 	}()
 }
@@ -137,29 +137,29 @@ func (tx *Txn) closeViews() {
 type Row struct {
 	key []byte
 	tx  *Txn
-	h   *held
+	tab *tabletState
 	opened
 }
 
 // Row returns one of the locked rows, or errs.NotServing.
 func (tx *Txn) Row(key []byte) (Row, error) {
-	for h, o := range tx.opened {
-		if h.Keys.Contains(key) {
-			return Row{key, tx, h, o}, nil
+	for tab, o := range tx.opened {
+		if tab.Keys.Contains(key) {
+			return Row{key, tx, tab, o}, nil
 		}
 	}
-	return Row{}, tx.lane.notServing()
+	return Row{}, tx.group.notServing()
 }
 
 // OnlyValue returns a copy of the value in a locked row, or nil if it has none. It is for
-// rows whose puts all go to one cell and timestamp, so that a buffer's hides every file's.
+// rows whose puts all go to one cell and timestamp, so that a memtable's hides every file's.
 func (tx *Txn) OnlyValue(ctx context.Context, key []byte) ([]byte, error) {
 	row, err := tx.Row(key)
 	if err != nil {
 		return nil, err
 	}
 	if value, err := firstValue(row.view.Unflushed(ctx, key)); value != nil || err != nil {
-		row.h.Meter.Read(key)
+		row.tab.Meter.Read(key)
 		return value, err
 	}
 	return firstValue(row.Cells(ctx, nil))
@@ -177,7 +177,7 @@ func firstValue(cells block.Cursor) ([]byte, error) {
 }
 
 // Tablet returns the range of the tablet that holds the row.
-func (r Row) Tablet() keys.Range { return r.h.Keys }
+func (r Row) Tablet() keys.Range { return r.tab.Keys }
 
 // Families returns the table's families.
 func (r Row) Families() schema.Families { return r.gate.families }
@@ -185,7 +185,7 @@ func (r Row) Families() schema.Families { return r.gate.families }
 // Cells returns a cursor, to be closed before the transaction is. Wanted is as in
 // tablet.ScanOptions.
 func (r Row) Cells(ctx context.Context, wanted *cell.Bounds) block.Cursor {
-	r.h.Meter.Read(r.key)
+	r.tab.Meter.Read(r.key)
 	return r.view.ScanForClient(ctx, keys.Set{keys.Single(r.key)}, tablet.ScanOptions{Wanted: wanted})
 }
 
@@ -198,25 +198,25 @@ func (r Row) Now() int64 {
 
 // now also reports whether the tablet's sequence has chosen the time. It has not if it is ahead.
 func (r Row) now() (micros int64, sequenced bool) {
-	r.tx.lane.mu.Lock()
-	defer r.tx.lane.mu.Unlock()
-	now := r.tx.lane.now()
-	if now.Micros = max(now.Micros, r.tx.time.micros); r.h.isAhead(now.Micros) {
+	r.tx.group.mu.Lock()
+	defer r.tx.group.mu.Unlock()
+	now := r.tx.group.now()
+	if now.Micros = max(now.Micros, r.tx.time.micros); r.tab.isAhead(now.Micros) {
 		return now.Micros - now.Micros%1000, false
 	}
-	return r.h.Clock.Next(now), true
+	return r.tab.Clock.Next(now), true
 }
 
 // Commit writes cells to the locked rows, all or none, and waits until they are
 // durable. With no cells it waits until what was read can be trusted.
 func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
-	l := tx.lane
+	tg := tx.group
 	if len(cells) > 0 {
 		size := 0
 		for i := range cells {
 			size += cells[i].Size()
 		}
-		release, err := l.admit(ctx, size)
+		release, err := tg.admit(ctx, size)
 		if err != nil {
 			return err
 		}
@@ -227,7 +227,7 @@ func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
 	if err != nil && !errs.KindOf(err).Final() {
 		return err
 	}
-	if unsure := l.settle(ctx, max(pos, tx.seen), pos != 0); unsure != nil {
+	if unsure := tg.awaitDurable(ctx, max(pos, tx.seen), pos != 0); unsure != nil {
 		return unsure
 	}
 	return err
@@ -235,39 +235,39 @@ func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
 
 // Logged returns the last record that a transaction which has committed wrote or can have read.
 func (tx *Txn) Logged() wire.LogMark {
-	return wire.LogMark{Writer: tx.lane.Owner.Incarnation, Position: max(tx.queued, tx.seen)}
+	return wire.LogMark{Writer: tx.group.Owner.Incarnation, Position: max(tx.queued, tx.seen)}
 }
 
 // append queues the cells, if any, and gives up the locks. Its errors are refusals.
 func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (pos ids.Position, err error) {
-	l := tx.lane
+	tg := tx.group
 	var rec record
 	stamped, err := tx.awaitNewStamp(ctx, cells)
 	if err == nil && len(cells) > 0 {
 		if rec, err = tx.gather(ctx, cells); err == nil {
-			for _, refusal := range l.awaitThrottles(ctx, &rec, l.admission.Patience) {
+			for _, refusal := range tg.awaitThrottles(ctx, &rec, tg.admission.Timeout) {
 				err = refusal // It cannot be divided.
 			}
 		}
 		if err == nil {
-			err = l.available()
+			err = tg.available()
 		}
 	}
-	l.mu.Lock()
-	if err == nil && !rec.gatesStand() {
-		err = l.notServing()
+	tg.mu.Lock()
+	if err == nil && !rec.gatesUnchanged() {
+		err = tg.notServing()
 	}
 	if err == nil && len(cells) > 0 {
-		err = l.checkTerms(&rec, tx.terms, tx.turn)
+		err = tg.checkValidity(&rec, tx.validity, tx.turn)
 	}
 	if err == nil && len(cells) > 0 {
-		pos = l.commit(&rec)
+		pos = tg.commit(&rec)
 		tx.queued = pos
-		l.noteStamps(stamped)
+		tg.noteStamps(stamped)
 	}
 	tx.unlock()
-	l.mu.Unlock()
-	l.afterCommit(&rec, l.Log.Durable())
+	tg.mu.Unlock()
+	tg.afterCommit(&rec, tg.Log.Durable())
 	return pos, err
 }
 
@@ -290,9 +290,9 @@ func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) (record, error) {
 		if err != nil {
 			return rec, err
 		}
-		at := slices.IndexFunc(rec.parts, func(p part) bool { return p.held == row.h })
+		at := slices.IndexFunc(rec.parts, func(p part) bool { return p.tabletState == row.tab })
 		if at < 0 {
-			at, rec.parts = len(rec.parts), append(rec.parts, part{held: row.h, gate: row.gate})
+			at, rec.parts = len(rec.parts), append(rec.parts, part{tabletState: row.tab, gate: row.gate})
 		}
 		rec.parts[at].stamped = rec.parts[at].stamped || sequenced || tx.raised // The record's time tells a new owner how far the sequence had come.
 		rec.parts[at].add(rec.cells.Len(), rec.cells.Len()+len(prepared))
@@ -303,7 +303,7 @@ func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) (record, error) {
 		rec.rows = append(rec.rows, late.RowOf(tx.table, row.key))
 		cells = cells[n:]
 	}
-	if size := rec.cells.Size(); size > block.MaxBytes { // No heir could read it.
+	if size := rec.cells.Size(); size > block.MaxBytes { // No recovery worker could read it.
 		return rec, errs.New(errs.Invalid, "with the deletes that its family's rule calls for, the write has %d bytes: cut it into several", size)
 	}
 	rec.encoded = rec.cells.Encode(nil, block.Fast)
@@ -321,7 +321,7 @@ func (r Row) prepare(ctx context.Context, cells []cell.Cell, now int64) ([]cell.
 		if err := r.tx.closed.check(r.Families(), c); err != nil {
 			return nil, err
 		}
-		if err := r.tx.time.check(r.h, r.gate, c, r.tx.stamped || c.Timestamp == cell.ServerTime); err != nil {
+		if err := r.tx.time.check(r.tab, r.gate, c, r.tx.stamped || c.Timestamp == cell.ServerTime); err != nil {
 			return nil, err
 		}
 		if c.Kind == cell.Put && c.Timestamp == cell.ServerTime {

@@ -58,22 +58,22 @@ func (w *write) addStamped(e entry) {
 	}
 }
 
-// noteStamps needs l.mu.
-func (l *Lane) noteStamps(columns []stampedColumn) {
+// noteStamps needs tg.mu.
+func (tg *Group) noteStamps(columns []stampedColumn) {
 	if len(columns) > 0 {
-		l.stamps.add(columns, l.now())
+		tg.stamps.add(columns, tg.now())
 	}
 }
 
-// markRestamped makes careful the plain rows that must wait for a new timestamp, if there are any. It needs l.mu.
-func (l *Lane) markRestamped(w *write) (found bool) {
+// markRestamped makes locked the plain rows that must wait for a new timestamp, if there are any. It needs tg.mu.
+func (tg *Group) markRestamped(w *write) (found bool) {
 	if len(w.stamped) == 0 {
 		return false
 	}
-	now := l.now()
+	now := tg.now()
 	for _, c := range w.stamped {
-		if l.stamps.has(c, now) {
-			w.careful[string(w.cells.Row(c.cell))], found = true, true
+		if tg.stamps.has(c, now) {
+			w.locked[string(w.cells.Row(c.cell))], found = true, true
 		}
 	}
 	return found
@@ -82,19 +82,19 @@ func (l *Lane) markRestamped(w *write) (found bool) {
 // awaitNewStamp waits until the puts that ask for the server's time will replace no version, and returns their columns.
 // The transaction has their rows' locks, so no other write can come between.
 func (tx *Txn) awaitNewStamp(ctx context.Context, cells []cell.Cell) (columns []stampedColumn, _ error) {
-	l := tx.lane
+	tg := tx.group
 	for i := range cells {
 		if cells[i].NeedsStamp() {
 			columns = append(columns, stampedColumnOf(tx.table, &cells[i], i))
 		}
 	}
 	for rest := columns; len(rest) > 0; {
-		l.mu.Lock()
-		now := l.now()
-		for len(rest) > 0 && !l.stamps.has(rest[0], now) {
+		tg.mu.Lock()
+		now := tg.now()
+		for len(rest) > 0 && !tg.stamps.has(rest[0], now) {
 			rest = rest[1:]
 		}
-		l.mu.Unlock()
+		tg.mu.Unlock()
 		if len(rest) == 0 {
 			break
 		}

@@ -19,11 +19,11 @@ import (
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 )
 
-// carefulAtOnce bounds the rows of one write that are being read.
-const carefulAtOnce = 16
+// lockedAtOnce bounds the rows of one write that are being read.
+const lockedAtOnce = 16
 
 // Write applies the entries of a request, and returns once they are durable.
-func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.WriteReply, error) {
+func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.WriteReply, error) {
 	w := writes.Get().(*write)
 	defer w.recycle()
 	if err := w.cells.OpenWrite(request.Cells); err != nil {
@@ -32,8 +32,8 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	if n := w.cells.Len(); n > cell.MaxMutations {
 		return nil, errs.New(errs.Invalid, "the write has %d mutations: send at most %d at once", n, cell.MaxMutations)
 	}
-	l.scheduleWrite(ctx, request.Table, w.cells.Len())
-	release, err := l.admit(ctx, w.cells.Size())
+	tg.scheduleWrite(ctx, request.Table, w.cells.Len())
+	release, err := tg.admit(ctx, w.cells.Size())
 	if err != nil {
 		return nil, err
 	}
@@ -41,89 +41,89 @@ func (l *Lane) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	if err := w.load(request); err != nil {
 		return nil, err
 	}
-	if request.Terms != nil && w.cells.Size() > rowlock.LargeCallBytes { // Its frame may be small, but it holds room here.
-		request.Terms.Patient = false
+	if request.Validity != nil && w.cells.Size() > rowlock.LargeCallBytes { // Its frame may be small, but it holds room here.
+		request.Validity.Patient = false
 	}
-	turn, err := l.queue.Await(ctx, l.Late, request.Terms, w.rows, admission.MaxDelay)
+	turn, err := tg.queue.Await(ctx, tg.Late, request.Validity, w.rows, admission.MaxDelay)
 	slowlog.Of(ctx).Spent("order")
 	if err != nil {
 		return nil, err
 	}
 	defer turn.Leave()
-	w.time, w.closed = l.writeTime(), l.closedIn(w.table)
+	w.time, w.closed = tg.writeTime(), tg.closedIn(w.table)
 
-	last, err := l.writePlain(ctx, w, request.Terms, turn)
+	last, err := tg.writeUnlocked(ctx, w, request.Validity, turn)
 	if err != nil {
 		return nil, err
 	}
-	if rows := w.carefulRows(); len(rows) > 0 {
+	if rows := w.lockedRows(); len(rows) > 0 {
 		txns := make([]*Txn, len(rows))
 		for i := range txns {
-			txns[i] = l.NewTxn(w.table)
-			txns[i].terms, txns[i].turn, txns[i].waiter.CallBytes = request.Terms, turn, w.cells.Size()
+			txns[i] = tg.NewTxn(w.table)
+			txns[i].validity, txns[i].turn, txns[i].waiter.CallBytes = request.Validity, turn, w.cells.Size()
 			txns[i].waiter.Fingerprint = func() uint64 { return w.fingerprint(rows[i][0]) }
 			defer txns[i].Close()
 		}
-		careful := ctx
+		locked := ctx
 		if last != 0 { // Those entries may be other callers', and must not wait long for these.
 			var cancel context.CancelFunc
-			careful, cancel = context.WithTimeout(ctx, admission.MaxDelay)
+			locked, cancel = context.WithTimeout(ctx, admission.MaxDelay)
 			defer cancel()
 		}
-		last = max(last, l.writeCarefulRows(careful, txns, w, rows))
+		last = max(last, tg.writeLockedRows(locked, txns, w, rows))
 		slowlog.Of(ctx).Spent("row lock")
 	}
 	turn.Pass()
 	// Even a refusal may rest on a schema that has been replaced along with this server.
-	if err := l.settle(ctx, last, last != 0); err != nil {
+	if err := tg.awaitDurable(ctx, last, last != 0); err != nil {
 		return nil, err
 	}
 	reply := w.reply()
-	reply.Logged = wire.LogMark{Writer: l.Owner.Incarnation, Position: last}
+	reply.Logged = wire.LogMark{Writer: tg.Owner.Incarnation, Position: last}
 	return reply, nil
 }
 
-// writePlain logs, as one record, all the entries that need no row lock.
-func (l *Lane) writePlain(ctx context.Context, w *write, terms *late.Terms, turn *late.Turn) (ids.Position, error) {
+// writeUnlocked logs, as one record, all the entries that need no row lock.
+func (tg *Group) writeUnlocked(ctx context.Context, w *write, validity *late.Validity, turn *late.Turn) (ids.Position, error) {
 	for paced := false; ; {
-		w.classify(l.layout.Load().of(w.table), l.notServing)
+		w.classify(tg.layout.Load().of(w.table), tg.notServing)
 		if len(w.record.parts) == 0 {
 			return 0, nil
 		}
 		if !paced {
-			if paced, w.pushedBack = true, l.awaitThrottles(ctx, &w.record, l.admission.Patience); w.pushedBack != nil {
+			if paced, w.pushedBack = true, tg.awaitThrottles(ctx, &w.record, tg.admission.Timeout); w.pushedBack != nil {
 				continue
 			}
 		}
-		if err := l.available(); err != nil {
+		if err := tg.available(); err != nil {
 			return 0, err
 		}
-		l.mu.Lock()
-		if !w.record.gatesStand() || w.markLocked(&l.rowLocks) || l.markRestamped(w) {
-			l.mu.Unlock()
+		tg.mu.Lock()
+		if !w.record.gatesUnchanged() || w.markLocked(&tg.rowLocks) || tg.markRestamped(w) {
+			tg.mu.Unlock()
 			continue
 		}
-		if err := l.checkTerms(&w.record, terms, turn); err != nil {
-			l.mu.Unlock()
+		if err := tg.checkValidity(&w.record, validity, turn); err != nil {
+			tg.mu.Unlock()
 			return 0, err
 		}
-		pos := l.commit(&w.record)
-		l.noteStamps(w.stamped)
-		l.mu.Unlock()
-		l.afterCommit(&w.record, l.Log.Durable())
+		pos := tg.commit(&w.record)
+		tg.noteStamps(w.stamped)
+		tg.mu.Unlock()
+		tg.afterCommit(&w.record, tg.Log.Durable())
 		return pos, nil
 	}
 }
 
-// writeCarefulRows takes several rows at once, since each may have to wait for storage.
-func (l *Lane) writeCarefulRows(ctx context.Context, txns []*Txn, w *write, rows [][]*entry) ids.Position {
+// writeLockedRows takes several rows at once, since each may have to wait for storage.
+func (tg *Group) writeLockedRows(ctx context.Context, txns []*Txn, w *write, rows [][]*entry) ids.Position {
 	positions := make([]ids.Position, len(rows))
 	var running sync.WaitGroup
-	for first := range min(len(rows), carefulAtOnce) {
+	for first := range min(len(rows), lockedAtOnce) {
 		running.Go(func() {
-			for i := first; i < len(rows); i += carefulAtOnce {
+			for i := first; i < len(rows); i += lockedAtOnce {
 				var err error
-				positions[i], err = l.writeCareful(ctx, txns[i], w, rows[i])
+				positions[i], err = tg.writeLocked(ctx, txns[i], w, rows[i])
 				for _, e := range rows[i] {
 					e.err = err
 				}
@@ -134,8 +134,8 @@ func (l *Lane) writeCarefulRows(ctx context.Context, txns []*Txn, w *write, rows
 	return slices.Max(positions)
 }
 
-// writeCareful logs the entries for one row, under its lock.
-func (l *Lane) writeCareful(ctx context.Context, tx *Txn, w *write, entries []*entry) (ids.Position, error) {
+// writeLocked logs the entries for one row, under its lock.
+func (tg *Group) writeLocked(ctx context.Context, tx *Txn, w *write, entries []*entry) (ids.Position, error) {
 	if err := tx.Lock(ctx, w.cells.Row(entries[0].from)); err != nil {
 		return 0, err
 	}
@@ -162,23 +162,23 @@ func (w *write) fingerprint(e *entry) uint64 {
 	return digest.Sum64()
 }
 
-// settle waits until the records up to pos are durable, and it is proven that
-// the lane was not fenced. If the caller wrote one of them, that is the proof.
-func (l *Lane) settle(ctx context.Context, pos ids.Position, wrote bool) error {
+// awaitDurable waits until the records up to pos are durable, and it is proven that
+// the group was not fenced. If the caller wrote one of them, that is the proof.
+func (tg *Group) awaitDurable(ctx context.Context, pos ids.Position, wrote bool) error {
 	trace := slowlog.Of(ctx)
 	trace.Spent("apply")
 	defer trace.Spent("log")
 	if wrote {
 		began := time.Now()
-		if err := l.Log.Wait(ctx, pos); err != nil {
+		if err := tg.Log.Wait(ctx, pos); err != nil {
 			return errs.New(errs.Unknown, "the write may or may not have been stored: %w", err)
 		}
-		l.maintenance.Committed(time.Since(began))
+		tg.maintenance.Committed(time.Since(began))
 		return nil
 	}
-	confirmation := l.Log.Confirm()
-	if err := l.Log.Wait(ctx, pos); err != nil {
-		return errs.New(errs.NotServing, "%s cannot write its log: %w", l.Owner.Name, err)
+	confirmation := tg.Log.Confirm()
+	if err := tg.Log.Wait(ctx, pos); err != nil {
+		return errs.New(errs.NotServing, "%s cannot write its log: %w", tg.Owner.Name, err)
 	}
-	return l.confirmed(ctx, confirmation)
+	return tg.confirmed(ctx, confirmation)
 }

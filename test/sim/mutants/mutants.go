@@ -81,7 +81,7 @@ var mutants = []mutant{
 	},
 	{
 		"skip the read confirmation", "internal/tabletserver/tabletgroup/read.go",
-		"s.lane.confirmed(ctx, s.confirmation)", "nil",
+		"s.group.confirmed(ctx, s.confirmation)", "nil",
 		[]string{fencing},
 	},
 	{
@@ -101,7 +101,7 @@ var mutants = []mutant{
 	},
 	{
 		"answer reads of a tablet that has been offered", "internal/tabletserver/tabletgroup/handover.go",
-		"l.shutGates(batch, slices.ContainsFunc(batch, to.endsEra)) // Invariant 1.", "_ = slices.ContainsFunc(batch, to.endsEra)",
+		"tg.shutGates(batch, slices.ContainsFunc(batch, to.endsRuleVersion)) // Invariant 1.", "_ = slices.ContainsFunc(batch, to.endsRuleVersion)",
 		[]string{offered},
 	},
 	{
@@ -150,13 +150,13 @@ var mutants = []mutant{
 		[]string{"TestBugAKilledSendersWriteUndoesAnotherClientsNext"},
 	},
 	{
-		"apply an attempt that has been called off", "internal/rpc/late/guard.go",
-		"case calledOff:", "case calledOff && false:",
+		"apply an attempt that has been cancelled", "internal/rpc/late/guard.go",
+		"case cancelled:", "case cancelled && false:",
 		[]string{"TestACancelledWriteNeverUndoesItsClientsNext"},
 	},
 	{
 		"apply an attempt that is older than its tablet's arrival", "internal/rpc/late/guard.go",
-		"case t.Arrivals < arrived:", "case false:",
+		"case t.AssignmentEpoch < arrived:", "case false:",
 		[]string{"TestACancelledWriteNeverUndoesItsClientsNext"},
 	},
 	{
@@ -231,7 +231,7 @@ var mutants = []mutant{
 	},
 	{
 		"take writes below a tablet's horizon", "internal/tabletserver/tabletgroup/stamp.go",
-		"case t.lane.isBelowFloor(h, g, t.record, timestamp):", "case timestamp < 0 && t.lane.isBelowFloor(h, g, t.record, timestamp):",
+		"case t.group.isBelowFloor(tab, g, t.record, timestamp):", "case timestamp < 0 && t.group.isBelowFloor(tab, g, t.record, timestamp):",
 		[]string{"TestNoCellReturnsWhenTheTimeGoesBack", oracle},
 	},
 	{
@@ -241,7 +241,7 @@ var mutants = []mutant{
 	},
 	{
 		"pass a tablet's lead on to new rows", "internal/tabletserver/tabletgroup/stamp.go",
-		"return h.Clock.Last() > micros+sharedLead", "return false",
+		"return tab.Clock.Last() > micros+sharedLead", "return false",
 		[]string{"TestNewRowsGetRightTimestampsOnceTheClocksAreRight"},
 	},
 	{
@@ -261,12 +261,12 @@ var mutants = []mutant{
 	},
 	{
 		"let a relayed write land over a later one", "internal/tabletserver/tabletgroup/relayed.go",
-		" && l.history.AddShare(&l.queue, s.terms, came, s.rows)", "",
+		" && tg.history.AddShare(&tg.queue, s.validity, came, s.rows)", "",
 		[]string{relayedLate},
 	},
 	{
 		"let a relayed write land on a tablet that has been away", "internal/tabletserver/tabletgroup/relayed.go",
-		"Check(&terms, arrived)", "Check(&terms, 0)",
+		"Check(&validity, arrived)", "Check(&validity, 0)",
 		[]string{relayedLate},
 	},
 	{
@@ -291,7 +291,7 @@ var mutants = []mutant{
 	},
 	{
 		"acknowledge a share with an entry that failed", "internal/tabletserver/tabletgroup/relayed.go",
-		"return e.err != nil || len(w.careful)", "return len(w.careful)",
+		"return e.err != nil || len(w.locked)", "return len(w.locked)",
 		[]string{relayedOrder},
 	},
 	{
@@ -305,8 +305,8 @@ var mutants = []mutant{
 		[]string{lostRelay},
 	},
 	{
-		"call a share refused without calling it off", "internal/tabletserver/relay/receiver.go",
-		"CallOff(request.Life, request.Share)", "CallOff(request.Life, late.Name{})",
+		"call a share refused without cancelling it", "internal/tabletserver/relay/receiver.go",
+		"Cancel(request.BootID, request.Share)", "Cancel(request.BootID, late.Name{})",
 		[]string{"TestARelayedWriteThatIsRefusedNeverLands"},
 	},
 	{
@@ -326,7 +326,7 @@ var mutants = []mutant{
 	},
 	{
 		"answer for the shares of an earlier process", "internal/rpc/late/relayed.go",
-		"life != g.life", "life == 0",
+		"bootID != g.bootID", "bootID == 0",
 		[]string{relayedDoubt},
 	},
 	{

@@ -117,7 +117,7 @@ func (d *doorway) Accept() (net.Conn, error) {
 func (s *Site) Serve(ctx context.Context, l net.Listener) {
 	door := &doorway{Listener: l, ctx: ctx, room: budget.New("connections", maxVisits), encrypted: s.Certs != nil}
 	if l = door; s.Certs != nil {
-		door.Listener = door.handshakes.Ration(door.Listener)
+		door.Listener = door.handshakes.Limit(door.Listener)
 		l = tls.NewListener(door, s.Certs.Node())
 	}
 	server := &http.Server{

@@ -82,7 +82,7 @@ type round struct {
 	calls  []arrival
 	writes []SmallWrite
 	bytes  int
-	due    time.Time // When the first of them runs out of Patience.
+	due    time.Time // When the first of them runs out of Timeout.
 	slack  time.Duration
 
 	asked    time.Time
@@ -131,7 +131,7 @@ func (c *connection) enqueue(a arrival, request []byte) bool {
 	q := &c.bulk
 	due := a.read.Add(maxWriteWait)
 	if a.Timeout > 0 {
-		due = a.read.Add(patienceOf(a.since.Add(a.Timeout).Sub(a.read)))
+		due = a.read.Add(timeoutOf(a.since.Add(a.Timeout).Sub(a.read)))
 	}
 	q.mu.Lock()
 	if r := q.next; r != nil && !r.takes(&a, due) {

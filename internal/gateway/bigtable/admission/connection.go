@@ -24,7 +24,7 @@ const greetingTimeout = 2 * time.Minute
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	defer context.AfterFunc(s.accepting, func() { _ = l.Close() })()
 	if s.tls != nil {
-		l = s.handshakes.Ration(l)
+		l = s.handshakes.Limit(l)
 	}
 	var retry backoff.Backoff
 	for {

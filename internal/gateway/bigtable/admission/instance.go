@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// rereadEvery bounds the reads of etcd that stray callers can cause, and rereadPatience how long they wait for one.
-	rereadEvery    = 100 * time.Millisecond
-	rereadPatience = time.Second
+	// rereadEvery bounds the reads of etcd that stray callers can cause, and rereadTimeout how long they wait for one.
+	rereadEvery   = 100 * time.Millisecond
+	rereadTimeout = time.Second
 )
 
 // Instances refuses calls under names that the cluster does not take. They may be meant for one that had its address before.
@@ -70,7 +70,7 @@ func (s *Instances) reread() {
 		time.Sleep(time.Until(last.began.Add(rereadEvery)))
 	}
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(context.Background(), rereadPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), rereadTimeout)
 	defer cancel()
 	instances, err := s.Read(ctx)
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 // A request that the network has held up looks like a new one. But its caller, if it has given up, has sent a cancellation, and
 // that comes before its answer to any later PING.
 const (
-	pingPatience = 30 * time.Second
+	pingTimeout = 30 * time.Second
 	// aheadOfPingBytes is what a caller may have queued before its answer. One that takes longer than those has stalled.
 	aheadOfPingBytes = 8 << 20
 )
@@ -27,9 +27,9 @@ func CallerWaits(ctx context.Context) error {
 func (c *connection) ping(ctx context.Context) error { return awaitPing(ctx, c.grpc.Ping()) }
 
 func awaitPing(ctx context.Context, answered <-chan struct{}) error {
-	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > pingPatience {
+	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > pingTimeout {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, pingPatience)
+		ctx, cancel = context.WithTimeout(ctx, pingTimeout)
 		defer cancel()
 	}
 	select {

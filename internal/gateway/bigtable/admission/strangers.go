@@ -24,8 +24,8 @@ const (
 	idleAllowance = 4 << 10
 	// maxStrangers connections may send more: up to strangerAllowance since their last answer.
 	maxStrangers, strangerAllowance = 128, 256 << 10
-	// strangerPatience is how long a frame waits for the answer to an earlier call, or for a place.
-	strangerPatience = 10 * time.Second
+	// strangerTimeout is how long a frame waits for the answer to an earlier call, or for a place.
+	strangerTimeout = 10 * time.Second
 )
 
 var errTooMuch = errors.New("the caller has shown no token, and sends more than it reads")
@@ -73,7 +73,7 @@ func (m *meter) close() {
 
 // await returns nil once a frame may be read.
 func (m *meter) await(f http2.FrameHeader) error {
-	ctx, cancel := context.WithTimeout(m.ctx, strangerPatience)
+	ctx, cancel := context.WithTimeout(m.ctx, strangerTimeout)
 	defer cancel()
 	for !m.lifted.Load() {
 		switch spent, ok := m.charge(f); {

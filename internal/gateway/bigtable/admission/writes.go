@@ -26,17 +26,17 @@ const (
 // ErrMadeWay is the cause with which the context of a write ends if it has to make way.
 var ErrMadeWay = errors.New("the write was waiting for its tablet, and the gateway needed its room")
 
-// Patience is how long a write may wait. It ends a little before the caller gives up. Otherwise the caller would hear only
+// Timeout is how long a write may wait. It ends a little before the caller gives up. Otherwise the caller would hear only
 // DEADLINE_EXCEEDED, which says nothing of what became of any entry.
-func Patience(ctx context.Context) time.Duration {
+func Timeout(ctx context.Context) time.Duration {
 	deadline, ok := ctx.Deadline()
 	if !ok {
 		return maxWriteWait
 	}
-	return patienceOf(time.Until(deadline))
+	return timeoutOf(time.Until(deadline))
 }
 
-func patienceOf(left time.Duration) time.Duration { return min(maxWriteWait, left-replyTimeOf(left)) }
+func timeoutOf(left time.Duration) time.Duration { return min(maxWriteWait, left-replyTimeOf(left)) }
 
 // ReplyTime is how long before its deadline a call is to be answered.
 func ReplyTime(deadline time.Time) time.Duration { return replyTimeOf(time.Until(deadline)) }
@@ -47,14 +47,14 @@ func replyTimeOf(left time.Duration) time.Duration { return min(left/5, maxReply
 // A call has one at a time, and must end it before it answers.
 func WriteContext(ctx context.Context) (_ context.Context, end func(), _ error) {
 	c := callOf(ctx)
-	ctx, release := context.WithTimeout(ctx, Patience(ctx))
+	ctx, release := context.WithTimeout(ctx, Timeout(ctx))
 	asked := time.Now()
 	if err := CallerWaits(ctx); err != nil {
 		release()
 		return nil, nil, err
 	}
 	ctx, stop := c.yielding(ctx)
-	return client.WithCaller(client.WithPatience(ctx), asked, c.connection.ping), func() { stop(); release() }, nil
+	return client.WithCaller(client.WithTimeout(ctx), asked, c.connection.ping), func() { stop(); release() }, nil
 }
 
 // Crowds reports whether a call holds room for a large request, while others wait for such room.
@@ -106,7 +106,7 @@ func (c *call) take(room *budget.Budget, amount int64) error {
 	}
 	ctx, stop := c.yielding(c.Context())
 	defer stop()
-	err := room.TakeWithin(ctx, &c.caller, amount, Patience(ctx))
+	err := room.TakeWithin(ctx, &c.caller, amount, Timeout(ctx))
 	if errors.Is(context.Cause(ctx), ErrMadeWay) {
 		return translate.AsUnavailable(err)
 	}
@@ -116,7 +116,7 @@ func (c *call) take(room *budget.Budget, amount int64) error {
 // awaitCollector is called before a large request is read. A write that made way here would only leave its room to the next.
 func (c *call) awaitCollector(bytes int) error {
 	if c.isWrite() {
-		return c.server.heap.AdmitWithin(c.Context(), bytes, Patience(c.Context()))
+		return c.server.heap.AdmitWithin(c.Context(), bytes, Timeout(c.Context()))
 	}
 	return c.server.heap.Admit(c.Context(), bytes)
 }

@@ -82,7 +82,7 @@ func Open(ctx context.Context, o Options) (*Source, error) {
 		stop()
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, bridge.StartPatience)
+	ctx, cancel := context.WithTimeout(ctx, bridge.StartTimeout)
 	defer cancel()
 	var why error // An attempt that was cut short says less than the one before.
 	if backoff.While(ctx, func(err error) bool { return !isLasting(err) }, func() error {

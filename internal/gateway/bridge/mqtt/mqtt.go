@@ -71,7 +71,7 @@ func Open(ctx context.Context, o Options) (*Source, error) {
 		return s, nil
 	case <-s.done:
 	case <-ctx.Done():
-	case <-time.After(bridge.StartPatience):
+	case <-time.After(bridge.StartTimeout):
 	}
 	s.Close()
 	why := errors.New("it does not answer")

@@ -109,7 +109,7 @@ func (m *Member) Stuck() <-chan struct{} { return m.stuck }
 
 // noticeStuck runs until the member stops. Even one that has run all along may have committed a start that another has since rolled back.
 func (m *Member) noticeStuck(ctx context.Context, report func()) {
-	const confirmedPatience = 3 // Failed reads in a row. One may only have spanned a pause of this process.
+	const confirmedTimeout = 3 // Failed reads in a row. One may only have spanned a pause of this process.
 	own, server := m.inProcess(), m.etcd.Server
 	ctx, stop := m.untilStopping(ctx)
 	defer stop()
@@ -131,7 +131,7 @@ func (m *Member) noticeStuck(ctx context.Context, report func()) {
 		cancel()
 		if failures++; err == nil {
 			failures = 0
-		} else if ctx.Err() == nil && !m.stopping() && (m.HasCheckpoint() || failures >= confirmedPatience && leftBehind()) {
+		} else if ctx.Err() == nil && !m.stopping() && (m.HasCheckpoint() || failures >= confirmedTimeout && leftBehind()) {
 			report()
 			return
 		}

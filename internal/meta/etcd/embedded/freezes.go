@@ -30,8 +30,8 @@ const (
 	// frozenFor is a little less than a lease has left just before it is renewed.
 	frozenFor  = 3 * time.Second
 	pulseEvery = 250 * time.Millisecond
-	// handOverPatience is less than Raft's own, so that no revocation gets in between two attempts.
-	handOverPatience = 300 * time.Millisecond
+	// handOverTimeout is less than Raft's own, so that no revocation gets in between two attempts.
+	handOverTimeout = 300 * time.Millisecond
 )
 
 // handOverAfterFreezes runs until the member stops.
@@ -54,7 +54,7 @@ func handOver(server *etcdserver.EtcdServer) {
 	self := server.MemberID()
 	for _, other := range slices.Repeat(server.Cluster().Members(), 2) {
 		if other.ID != self && server.Leader() == self {
-			ctx, cancel := context.WithTimeout(context.Background(), handOverPatience)
+			ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 			_ = server.MoveLeader(ctx, uint64(self), uint64(other.ID)) // It refuses a learner.
 			cancel()
 		}

@@ -33,7 +33,7 @@ func requireCertificates(l net.Listener, config *tls.Config) (h2, http1 net.List
 	}
 	go func() {
 		defer cancel()
-		p.accept(ctx, p.handshakes.Ration(l))
+		p.accept(ctx, p.handshakes.Limit(l))
 	}()
 	return p.h2, p.http1
 }

@@ -247,13 +247,13 @@ func (c MemberConfig) voterAmong(members []*etcdserverpb.Member) (id uint64, cha
 func (c MemberConfig) allHaveCommitted(ctx context.Context, members []*etcdserverpb.Member, status raftStatus) bool {
 	const (
 		mostThatNeedAll = 4           // With so many voters or fewer, all the others have what they committed without this one.
-		patience        = time.Second // Many times what a member that runs is behind.
+		timeout         = time.Second // Many times what a member that runs is behind.
 	)
 	voters := slices.DeleteFunc(slices.Clone(members), func(m *etcdserverpb.Member) bool { return m.IsLearner })
 	if len(voters) <= mostThatNeedAll {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	latest := status
 	behind := func(m *etcdserverpb.Member) bool {

@@ -130,9 +130,9 @@ func tellRun(ctx context.Context, folder *certs.Folder, peerURL string, id, run 
 
 // tellOthers tells the other members of a run. It returns the
 // highest that any knows, and whether a majority of all members now refuses the earlier ones.
-func (c MemberConfig) tellOthers(ctx context.Context, patience time.Duration, members []peer, run uint64) (highest uint64, majority bool) {
+func (c MemberConfig) tellOthers(ctx context.Context, timeout time.Duration, members []peer, run uint64) (highest uint64, majority bool) {
 	id, _ := offline.MemberID(c.Dir)
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	voters := len(slices.DeleteFunc(slices.Clone(members), func(p peer) bool { return p.IsLearner }))
 	var mu sync.Mutex

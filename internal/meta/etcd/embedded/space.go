@@ -173,8 +173,8 @@ func (m *Member) spaceAlarms() []*etcdserverpb.AlarmMember {
 
 // awaitSpace waits until keepSpace has disarmed the alarm, if that was raised.
 func (m *Member) awaitSpace(ctx context.Context) error {
-	const patience = 5 * time.Minute // Many times what it takes to compact a full database.
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	const timeout = 5 * time.Minute // Many times what it takes to compact a full database.
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return backoff.Until(ctx, func() error {
 		if len(m.spaceAlarms()) > 0 {

@@ -267,7 +267,7 @@ func (c *Cluster) server(addr string) *rpc.Server {
 	handle(c, s, addr, wire.DropTicket, func(*wire.TableName) (*ids.Ticket, error) { return new(ids.Ticket(1)), nil })
 	handle(c, s, addr, wire.DropRows, func(*wire.DropRowsRequest) (*wire.DropRowsReply, error) { return nil, c.applied(addr) })
 	handle(c, s, addr, wire.ConfirmRecovery, func(*rpc.None) (*rpc.None, error) { return nil, c.applied(addr) })
-	late.Ask.Handle(s, func(context.Context, *rpc.None) (*late.Reading, error) { return &late.Reading{Life: 1}, nil }) // It checks no terms.
+	late.Ask.Handle(s, func(context.Context, *rpc.None) (*late.ClockSample, error) { return &late.ClockSample{BootID: 1}, nil }) // It checks no terms.
 	wire.Read.Handle(s, func(_ context.Context, r *wire.ReadRequest, peer *rpc.Peer) error { return c.read(addr, r, peer) })
 	return s
 }

@@ -29,12 +29,12 @@ var quiet = slog.New(slog.DiscardHandler)
 // Cluster is some storage nodes, each in a domain of its own. All that it starts
 // stops when the test ends.
 type Cluster struct {
-	StopKeeper func() // Set by Keep.
+	StopReplicationMgr func() // Set by Keep.
 
 	Registry *registry.Registry
 	Pool     *rpc.Pool
 	Nodes    []*Node
-	Term     *registry.Term // That of the keeper, once Keep has been called.
+	Term     *registry.Term // That of the replication manager, once Keep has been called.
 
 	// NewAddr returns an address that no other test will have while this one lasts.
 	NewAddr func() string
@@ -83,8 +83,8 @@ func (c *Cluster) Client() *files.Client {
 	return client
 }
 
-// Keep runs a keeper, for a test that has no master.
-func (c *Cluster) Keep() *replication.Keeper {
+// Keep runs a replication manager, for a test that has no master.
+func (c *Cluster) Keep() *replication.Manager {
 	term, err := c.Registry.Campaign(c.t.Context(), c.lease(), "keeper", "nowhere")
 	c.must(err)
 	c.Term = term
@@ -92,8 +92,8 @@ func (c *Cluster) Keep() *replication.Keeper {
 	var running sync.WaitGroup
 	ctx, cancel := context.WithCancel(c.t.Context())
 	running.Go(func() { k.Run(ctx) })
-	c.StopKeeper = func() { cancel(); running.Wait() }
-	c.t.Cleanup(c.StopKeeper)
+	c.StopReplicationMgr = func() { cancel(); running.Wait() }
+	c.t.Cleanup(c.StopReplicationMgr)
 	return k
 }
 

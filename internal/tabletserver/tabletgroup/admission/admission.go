@@ -36,9 +36,9 @@ type Config struct {
 	// BucketFails reports whether flushes need a bucket that is failing.
 	BucketFails func() bool
 
-	BufferBytes int64 // Writes wait while the memtables hold more: see Charge.
-	LogBytes    int64 // The most that a recovery should have to replay.
-	Vital       bool  // It is the catalog's, and may use the last room on the storage nodes.
+	MemtableBytes int64 // Writes wait while the memtables hold more: see Charge.
+	LogBytes      int64 // The most that a recovery should have to replay.
+	System        bool  // It is the catalog's, and may use the last room on the storage nodes.
 }
 
 // Controller is safe for concurrent use.
@@ -49,7 +49,7 @@ type Controller struct {
 	claimedDisk   atomic.Int64        // The same, of those that came while the storage nodes were short of room.
 	refusedDisk   atomic.Int64        // The size of a write that must wait until unflushed cells have left it room there.
 	delayed       atomic.Int64        // Bytes of the writes that are in Delay.
-	memtableLimit atomic.Int64        // BufferBytes, or less while the process is short of memory.
+	memtableLimit atomic.Int64        // MemtableBytes, or less while the process is short of memory.
 	flushDue      notify.Signal
 	roomMade      notify.Broadcast
 }
@@ -57,7 +57,7 @@ type Controller struct {
 // New returns a controller that has admitted nothing.
 func New(cfg Config) *Controller {
 	c := &Controller{cfg: cfg, inFlight: semaphore.NewWeighted(maxInFlightBytes), flushDue: notify.NewSignal()}
-	c.memtableLimit.Store(cfg.BufferBytes)
+	c.memtableLimit.Store(cfg.MemtableBytes)
 	return c
 }
 
@@ -134,10 +134,10 @@ func (c *Controller) awaitRoom(ctx context.Context) error {
 // would otherwise fit by the hundreds of millions into both the log and the memory.
 const writtenPerLogByte = 4
 
-// Charge returns what memtables of some size count for against BufferBytes: their
+// Charge returns what memtables of some size count for against MemtableBytes: their
 // memory, or else their share of the limit on what was written, if that is larger.
 func (c *Controller) Charge(s memtable.Size) int64 {
-	scale := max(float64(writtenPerLogByte)*float64(c.cfg.LogBytes)/float64(c.cfg.BufferBytes), 1)
+	scale := max(float64(writtenPerLogByte)*float64(c.cfg.LogBytes)/float64(c.cfg.MemtableBytes), 1)
 	return max(s.Memory, int64(float64(s.Written)/scale))
 }
 
@@ -147,7 +147,7 @@ func (c *Controller) charged() int64 { return c.Charge(c.cfg.Memtables.Size()) }
 // FlushAbove leaves writers room for the time that a flush takes.
 func (c *Controller) FlushAbove() int64 { return c.memtableLimit.Load() * 3 / 4 }
 
-// LimitMemtables puts a limit of at most BufferBytes in the place of that.
+// LimitMemtables puts a limit of at most MemtableBytes in the place of that.
 func (c *Controller) LimitMemtables(bytes int64) {
 	switch old := c.memtableLimit.Swap(bytes); {
 	case bytes > old:
@@ -157,9 +157,9 @@ func (c *Controller) LimitMemtables(bytes int64) {
 	}
 }
 
-// Patience is how long a throttle may keep a write waiting. Were it always the same,
+// Timeout is how long a throttle may keep a write waiting. Were it always the same,
 // writers would fall into step with the throttle, and the same ones always lose.
-func (c *Controller) Patience() time.Duration {
+func (c *Controller) Timeout() time.Duration {
 	if c.delayed.Load() > maxDelayedBytes {
 		return 0
 	}

@@ -12,7 +12,7 @@ import (
 func (c *Controller) claimDisk(size int64) (claimed int64, _ error) {
 	var full *errs.Error
 	switch room := c.cfg.Log.MaxWrite(); {
-	case c.cfg.Vital:
+	case c.cfg.System:
 		return 0, nil
 	case c.cfg.Log.OutOfRoom():
 		full = errs.New(errs.Busy, "the cluster's storage nodes are full: drop tables or rows, or add storage nodes")
@@ -53,7 +53,7 @@ func (c *Controller) shortOfDisk(s memtable.Size) bool {
 		c.refusedDisk.CompareAndSwap(refused, 0)
 		refused = 0
 	}
-	return !c.cfg.Vital && room > 0 && (unflushed > room/2 || refused > 0)
+	return !c.cfg.System && room > 0 && (unflushed > room/2 || refused > 0)
 }
 
 func (c *Controller) releaseDisk(claimed int64) {

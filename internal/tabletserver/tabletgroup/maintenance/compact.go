@@ -38,29 +38,29 @@ const (
 	replanEvery = 10 * time.Second
 )
 
-// merging is what the group knows of a tablet's need for compaction.
-type merging struct {
+// compactionState is what the group knows of a tablet's need for compaction.
+type compactionState struct {
 	// planning is held while need is found. A plan for older contents could otherwise replace a newer one.
 	planning sync.Mutex
 	// turn is held, by sending, by whoever may compact the tablet. An order waits at it and background
 	// merges do not, so it passes straight from a merge that ends to an order that waits.
 	turn chan struct{}
 
-	failed  atomic.Bool // Its merge has lately, so it comes last and goes alone.
-	stale   atomic.Bool // The contents have changed since need was found.
-	need    atomic.Pointer[need]
-	vacate  atomic.Pointer[[]ids.File] // To be left when there is nothing else to do.
-	cramped atomic.Bool                // The disks are full, so leaving those files comes first.
-	budget  atomic.Int64               // The size of a merge that would not take long; zero if unknown.
-	input   atomic.Int64               // The size of the merge that is running.
+	failed        atomic.Bool // Its merge has lately, so it comes last and goes alone.
+	stale         atomic.Bool // The contents have changed since need was found.
+	need          atomic.Pointer[need]
+	rewriteSparse atomic.Pointer[[]ids.File] // To be left when there is nothing else to do.
+	cramped       atomic.Bool                // The disks are full, so leaving those files comes first.
+	budget        atomic.Int64               // The size of a merge that would not take long; zero if unknown.
+	input         atomic.Int64               // The size of the merge that is running.
 
 	failing     atomic.Bool  // Its last merge was not committed. Unlike failed, that is never forgiven.
 	lastWritten atomic.Int64 // What the group's merges had written when mergingAdvances last looked.
 }
 
-func (m *merging) running() bool { return len(m.turn) > 0 }
+func (m *compactionState) running() bool { return len(m.turn) > 0 }
 
-func (m *merging) tryReserve() bool {
+func (m *compactionState) tryReserve() bool {
 	select {
 	case m.turn <- struct{}{}:
 		return true
@@ -74,28 +74,28 @@ func (t *Tablet) contentsChanged(c tablet.Contents) {
 	t.merging.stale.Store(true)
 }
 
-func (m *merging) pick(c tablet.Contents, horizon int64) (compaction.Plan, bool) {
+func (m *compactionState) pick(c tablet.Contents, horizon int64) (compaction.Plan, bool) {
 	plan, ok := compaction.PickWithin(c, horizon, cmp.Or(m.budget.Load(), math.MaxInt64))
 	if !ok || m.cramped.Load() {
-		files := m.toVacate(func(v ids.Volume) bool { return !c.Tiered() || !v.InBucket() })
-		if leaving, due := compaction.Vacate(c, files); due {
+		files := m.sparseFiles(func(v ids.Volume) bool { return !c.Tiered() || !v.InBucket() })
+		if leaving, due := compaction.RewriteSparse(c, files); due {
 			return leaving, true
 		}
 	}
 	return plan, ok
 }
 
-// toVacate returns the files to be left that are in some volumes.
-func (m *merging) toVacate(in func(ids.Volume) bool) []ids.File {
-	files := m.vacate.Load()
+// sparseFiles returns the files to be left that are in some volumes.
+func (m *compactionState) sparseFiles(in func(ids.Volume) bool) []ids.File {
+	files := m.rewriteSparse.Load()
 	if files == nil {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(*files), func(f ids.File) bool { return !in(f.Volume) })
 }
 
-// Vacate has the tablets copy their slices out of files that are mostly dead.
-func (m *Manager) Vacate(sparse []compaction.Sparse) {
+// RewriteSparse has the tablets copy their slices out of files that are mostly dead.
+func (m *Manager) RewriteSparse(sparse []compaction.Sparse) {
 	live := map[ids.File]float64{}
 	for _, s := range sparse {
 		live[s.File] = s.Live
@@ -105,8 +105,8 @@ func (m *Manager) Vacate(sparse []compaction.Sparse) {
 		if t.Replaying {
 			continue
 		}
-		if files := compaction.ToVacate(t.Data.Contents(), t.Data.Horizon(), full || t.Meter.Unwritten() >= idleFlush, live); len(files) > 0 {
-			t.merging.vacate.Store(&files)
+		if files := compaction.SparseFiles(t.Data.Contents(), t.Data.Horizon(), full || t.Meter.Unwritten() >= idleFlush, live); len(files) > 0 {
+			t.merging.rewriteSparse.Store(&files)
 			t.merging.cramped.Store(full)
 			t.merging.stale.Store(true)
 			m.compactDue.Raise()
@@ -250,8 +250,8 @@ func unreserve(batch []*Tablet) {
 	}
 }
 
-// merged is a compaction that has yet to be committed.
-type merged struct {
+// pendingCompaction is a compaction that has yet to be committed.
+type pendingCompaction struct {
 	Table ids.Table
 	Keys  keys.Range
 	tablet.Compacted
@@ -270,13 +270,13 @@ func (m *Manager) compact(batch []*Tablet, everything bool) (err error) {
 	defer out.Release()
 	paced := m.pacer.Begin(m.cfg.Scheduler.Begin(m.ctx), func() bool { return !everything && m.mergingHasTime(batch) })
 	defer paced.End()
-	results := make([]merged, len(batch))
+	results := make([]pendingCompaction, len(batch))
 	for i, t := range batch {
 		done, err := m.compactOne(t, everything, out, paced)
 		if t.merging.failed.Store(err != nil); err != nil {
 			return err
 		}
-		results[i] = merged{t.Table, t.Keys, done}
+		results[i] = pendingCompaction{t.Table, t.Keys, done}
 	}
 	if err := out.Finish(); err != nil {
 		return err
@@ -285,7 +285,7 @@ func (m *Manager) compact(batch []*Tablet, everything bool) (err error) {
 }
 
 // commitMerged puts the outputs into the tablets that now have the inputs, and drops what has expired.
-func (m *Manager) commitMerged(results []merged) error {
+func (m *Manager) commitMerged(results []pendingCompaction) error {
 	current := LockCurrent(func() (found []*Tablet) {
 		for _, done := range results {
 			found = append(found, m.group.Overlapping(done.Table, done.Keys)...)
@@ -326,7 +326,7 @@ func (m *Manager) compactOne(t *Tablet, everything bool, out *Output, paced *pac
 }
 
 // takeMerged reports whether it has changed anything.
-func (r *Revision) takeMerged(results []merged) (changed bool) {
+func (r *Revision) takeMerged(results []pendingCompaction) (changed bool) {
 	for _, m := range results {
 		if len(m.Inputs) > 0 && m.Table == r.Table && m.Keys.Overlaps(r.Keys) {
 			if contents, ok := r.Next.Contents.WithCompacted(r.Keys, m.Compacted); ok {
@@ -385,6 +385,6 @@ func (r *Revision) CompactNow(ctx context.Context, out *Output) error {
 		return err
 	}
 	done, err := view.Compact(ctx, plan.Job, file)
-	r.takeMerged([]merged{{r.Table, r.Keys, done}})
+	r.takeMerged([]pendingCompaction{{r.Table, r.Keys, done}})
 	return err
 }

@@ -56,8 +56,8 @@ func (s *FlushSize) Add(t *Tablet) { s.bytes, s.tablets = s.bytes+t.Buffered(), 
 // Full reports whether the flush should take no more.
 func (s *FlushSize) Full() bool { return s.bytes >= flushBytes || s.tablets >= flushTablets }
 
-// Flush writes the buffers of locked tablets to one file, and commits that to
-// their rows. If it fails, the buffers stay for the next flush.
+// Flush writes the memtables of locked tablets to one file, and commits that to
+// their rows. If it fails, the memtables stay for the next flush.
 func (m *Manager) Flush(batch []*Tablet) error {
 	out := m.NewOutput(m.ctx, storerpc.Urgent, m.HasTiered())
 	defer out.Release()
@@ -70,8 +70,8 @@ func (m *Manager) Flush(batch []*Tablet) error {
 
 // WriteBuffers is the first half of a flush, after which the file is durable, and so are its records in the log.
 func (m *Manager) WriteBuffers(out *Output, batch []*Tablet) (revisions []Revision, _ error) {
-	// Each flush that fails leaves reads one more frozen buffer to merge.
-	if err := m.cfg.Creator.Refusal(); err != nil && !m.cfg.Vital && Buffered(batch) > 0 && !m.HasTiered() {
+	// Each flush that fails leaves reads one more frozen memtable to merge.
+	if err := m.cfg.Creator.Refusal(); err != nil && !m.cfg.System && Buffered(batch) > 0 && !m.HasTiered() {
 		return nil, err
 	}
 	m.flushes.Add(1)
@@ -102,7 +102,7 @@ func (m *Manager) WriteBuffers(out *Output, batch []*Tablet) (revisions []Revisi
 	return revisions, m.cfg.Log.Wait(m.ctx, newest)
 }
 
-// letLogGoFirst waits until the log has buffers that are together large for the room that is left. Their file could
+// letLogGoFirst waits until the log has memtables that are together large for the room that is left. Their file could
 // otherwise take the room that the rest of their records need, and the flush waits for those. Full nodes tell of no room at all.
 func (m *Manager) letLogGoFirst(bytes int64, newest ids.Position) error {
 	if room := m.cfg.Log.MaxWrite(); room > 0 && bytes > room/8 || m.cfg.Log.OutOfRoom() {
@@ -139,10 +139,10 @@ func (m *Manager) writeFrozen(r *Revision, out *Output) error {
 	return nil
 }
 
-// lastFlush is the bytes that a tablet had in its buffers then, and what they became.
+// lastFlush is the bytes that a tablet had in its memtables then, and what they became.
 type lastFlush struct{ buffered, written atomic.Int64 }
 
-// shrinkage is about how much file a byte of buffer makes.
+// shrinkage is about how much file a byte of memtable makes.
 func (f *lastFlush) shrinkage() float64 {
 	if written := f.written.Load(); written > 0 {
 		return float64(written) / float64(max(f.buffered.Load(), written))
@@ -233,8 +233,8 @@ func (m *Manager) lockDueForFlush(shortOfMemory, alone bool) (batch []*Tablet) {
 	if shortOfMemory {
 		slices.SortFunc(candidates, func(a, b flushCandidate) int { return cmp.Compare(b.charge, a.charge) })
 		take(func(c flushCandidate) bool {
-			// Flushing a nearly empty buffer frees nothing, and costs its tablet a slice.
-			return size.bytes < m.cfg.BufferBytes/8 && (len(batch) == 0 || c.charge >= candidates[0].charge/4)
+			// Flushing a nearly empty memtable frees nothing, and costs its tablet a slice.
+			return size.bytes < m.cfg.MemtableBytes/8 && (len(batch) == 0 || c.charge >= candidates[0].charge/4)
 		})
 	}
 	take(func(c flushCandidate) bool { return c.written > m.cfg.Admission.FlushAbove() })

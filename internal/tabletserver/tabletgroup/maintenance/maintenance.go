@@ -50,10 +50,10 @@ type Config struct {
 	Logger    *slog.Logger
 	Scheduler *workclass.Scheduler // May be nil.
 
-	BufferBytes int64 // The most that the memtables may hold.
-	LogBytes    int64 // Tablets are flushed so that recovery need replay no more.
-	Workers     int   // How many flushes, compactions and packings of memtables run at once, of each.
-	Vital       bool  // The group is the catalog's, and may use the last room on the storage nodes.
+	MemtableBytes int64 // The most that the memtables may hold.
+	LogBytes      int64 // Tablets are flushed so that recovery need replay no more.
+	Workers       int   // How many flushes, compactions and packings of memtables run at once, of each.
+	System        bool  // The group is the catalog's, and may use the last room on the storage nodes.
 }
 
 // Manager maintains one group. It is safe for concurrent use.
@@ -100,7 +100,7 @@ func (m *Manager) Run() {
 	}
 	running.Go(m.flushInBackground)
 	running.Go(m.compactInBackground)
-	if !m.cfg.Vital {
+	if !m.cfg.System {
 		running.Go(m.tierInBackground)
 	}
 	running.Wait()

@@ -19,8 +19,8 @@ type Output struct {
 
 // NewOutput returns an output that must be released.
 func (m *Manager) NewOutput(ctx context.Context, priority storerpc.Priority, onNodes bool) *Output {
-	if m.cfg.Vital {
-		priority = storerpc.Vital
+	if m.cfg.System {
+		priority = storerpc.SystemPriority
 	}
 	return &Output{creator: m.cfg.Creator, ctx: ctx, priority: priority, onNodes: onNodes}
 }

@@ -31,7 +31,7 @@ type Tablet struct {
 	DroppedSinceCompaction bool          // Some of its rows have been dropped, and no compaction has been committed since.
 
 	packing      atomic.Bool // PackSoon has been called, and has not finished.
-	merging      merging
+	merging      compactionState
 	lastFlush    lastFlush
 	misplaced    atomic.Int64 // The bytes that are due to move to or from the bucket.
 	tieringFails atomic.Bool  // Its latest step to or from the bucket has failed.

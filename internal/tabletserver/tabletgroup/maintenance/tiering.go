@@ -113,10 +113,10 @@ func (m *Manager) tierAll() (tablets int, failure error) {
 	return tablets, failure
 }
 
-// planTiering adds the vacating of objects to the policy's plan, and records how many bytes are in the wrong place.
+// planTiering adds the rewriting of objects to the policy's plan, and records how many bytes are in the wrong place.
 func (t *Tablet) planTiering(c tablet.Contents) compaction.Tiering {
 	plan := compaction.PlanTiering(c, t.Data.Horizon(), t.Data.Now())
-	if leaving, due := compaction.Vacate(c, t.merging.toVacate(ids.Volume.InBucket)); due && plan.Merge == nil {
+	if leaving, due := compaction.RewriteSparse(c, t.merging.sparseFiles(ids.Volume.InBucket)); due && plan.Merge == nil {
 		plan.Merge = &leaving.Job
 	}
 	var misplaced int64
@@ -167,7 +167,7 @@ func (p *tieringPass) step(t *Tablet) (stepped bool, err error) {
 	defer view.Close()
 	contents := view.Contents()
 	if _, expired := contents.WithoutExpired(t.Data.Horizon()); expired {
-		return true, p.commitMerged([]merged{{Table: t.Table, Keys: t.Keys}}) // What can be dropped unread goes first.
+		return true, p.commitMerged([]pendingCompaction{{Table: t.Table, Keys: t.Keys}}) // What can be dropped unread goes first.
 	}
 	if !contents.Tiered() {
 		return false, nil
@@ -183,7 +183,7 @@ func (p *tieringPass) step(t *Tablet) (stepped bool, err error) {
 		p.uploadFailed = p.uploadFailed || step.kind == uploadStep
 		return false, err
 	}
-	return true, p.commitMerged([]merged{{t.Table, t.Keys, done}})
+	return true, p.commitMerged([]pendingCompaction{{t.Table, t.Keys, done}})
 }
 
 // write returns once the step's file is durable and, if it is in the bucket, has been read back.

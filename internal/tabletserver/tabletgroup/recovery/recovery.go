@@ -22,7 +22,7 @@ import (
 )
 
 // deepestServed is the most slices that a read of a recovered tablet should touch.
-// Only a log of many times its heirs' memory leaves more.
+// Only a log of many times its recovery workers' memory leaves more.
 const deepestServed = 20
 
 // bucketTimeout is how long such tablets wait, all together, for compactions that may have to read from the bucket.
@@ -42,7 +42,7 @@ type Config struct {
 	Maintenance *maintenance.Manager
 	Creator     *files.Creator
 	Scheduler   *workclass.Scheduler // May be nil.
-	Vital       bool                 // The tablets are the catalog's, whose files are never in the bucket.
+	System      bool                 // The tablets are the catalog's, whose files are never in the bucket.
 	// TakeOver points a row that has nothing more to replay to the group's log.
 	TakeOver func(*catalog.Row)
 }
@@ -58,10 +58,10 @@ type job struct {
 
 // Run replays a dead server's log into slices, and serves each tablet as soon as it has its last.
 // The tablets are in the order of maintenance.Compare. It fails only if ctx, which is the group's, ends.
-func Run(ctx context.Context, c Config, claimed []*maintenance.Tablet, plan *replay.Plan, duty *replay.Duty) error {
+func Run(ctx context.Context, c Config, claimed []*maintenance.Tablet, plan *replay.Plan, task *replay.SplitTask) error {
 	j := job{Config: c, ctx: ctx, tablets: map[int]*maintenance.Tablet{}}
 	j.bucketDeadline = sync.OnceValue(func() time.Time { return time.Now().Add(bucketTimeout) })
-	for i, b := range plan.Bequests {
+	for i, b := range plan.Assignments {
 		at, found := sort.Find(len(claimed), func(k int) int {
 			return cmp.Or(cmp.Compare(b.Table, claimed[k].Table), bytes.Compare(b.Range.Start, claimed[k].Keys.Start))
 		})
@@ -79,24 +79,24 @@ func Run(ctx context.Context, c Config, claimed []*maintenance.Tablet, plan *rep
 			giveUp()
 		}
 	}
-	_ = duty.Replay(replaying, stuck, j.save) // It fails only if its context ends.
+	_ = task.Replay(replaying, stuck, j.save) // It fails only if its context ends.
 	j.Group.Report("recovering tablets", nil)
 	return ctx.Err()
 }
 
 // save fails only when the group ends.
-func (j *job) save(piles []replay.Pile, last bool) error {
+func (j *job) save(editSets []replay.EditSet, last bool) error {
 	var batch []*maintenance.Tablet
-	pileOf := map[*maintenance.Tablet]*replay.Pile{}
-	for i := range piles {
-		if t := j.tablets[piles[i].Bequest]; t != nil {
-			batch, pileOf[t] = append(batch, t), &piles[i]
-			t.Clock.Resume(piles[i].Clock) // Nothing else sets it while the tablet is replayed.
+	editSetOf := map[*maintenance.Tablet]*replay.EditSet{}
+	for i := range editSets {
+		if t := j.tablets[editSets[i].Assignment]; t != nil {
+			batch, editSetOf[t] = append(batch, t), &editSets[i]
+			t.Clock.Resume(editSets[i].Clock) // Nothing else sets it while the tablet is replayed.
 		}
 	}
 	slices.SortFunc(batch, maintenance.Compare)
 	edit := func(r *maintenance.Revision, out *maintenance.Output) error { // It changes only r and out, since two attempts may run at once.
-		err := j.writePile(r, pileOf[r.Tablet], out)
+		err := j.writeEditSet(r, editSetOf[r.Tablet], out)
 		if last {
 			j.TakeOver(&r.Next)
 		}
@@ -108,7 +108,7 @@ func (j *job) save(piles []replay.Pile, last bool) error {
 	left := [][]*maintenance.Tablet{batch}
 	return backoff.Until(j.ctx, func() (failure error) {
 		rewrite := func(some []*maintenance.Tablet) error { return j.tryRewrite(some, edit) }
-		if !onNodes && !j.Vital && j.Creator.HasBucket() {
+		if !onNodes && !j.System && j.Creator.HasBucket() {
 			nodesAt := time.Now().Add(bucketTimeout) // One for all the tables, which take turns.
 			rewrite = func(some []*maintenance.Tablet) error { return j.tryBucket(some, nodesAt, edit) }
 		}
@@ -258,10 +258,10 @@ func (j *job) write(ctx context.Context, batch []*maintenance.Tablet, onNodes bo
 	return &rewritten{revisions, out}, nil
 }
 
-func (j *job) writePile(r *maintenance.Revision, pile *replay.Pile, out *maintenance.Output) error {
-	r.Next.Replay.After = max(r.Next.Replay.After, pile.Through)
-	r.Next.Clock = max(r.Next.Clock, pile.Clock)
-	layers := pile.Layers()
+func (j *job) writeEditSet(r *maintenance.Revision, editSet *replay.EditSet, out *maintenance.Output) error {
+	r.Next.Replay.After = max(r.Next.Replay.After, editSet.Through)
+	r.Next.Clock = max(r.Next.Clock, editSet.Clock)
+	layers := editSet.Layers()
 	if len(layers) == 0 {
 		return nil
 	}

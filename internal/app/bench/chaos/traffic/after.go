@@ -69,12 +69,12 @@ func (t *Traffic) LongestOutage() time.Duration {
 
 // ReadBack reads both tables whole into the record: forward through the Go client,
 // or else backward through the Bigtable API. It fails if some part cannot be read
-// within patience.
-func (t *Traffic) ReadBack(ctx context.Context, bigtable bool, patience time.Duration) error {
+// within timeout.
+func (t *Traffic) ReadBack(ctx context.Context, bigtable bool, timeout time.Duration) error {
 	const piece = 4 * history.DeviceSpan
 	r := rand.New(rand.NewPCG(t.options.Seed, 0))
 	insist := func(what string, read func(api) history.Call) error {
-		for deadline := time.Now().Add(patience); ; sleep(ctx, retryEvery) {
+		for deadline := time.Now().Add(timeout); ; sleep(ctx, retryEvery) {
 			call := read(t.pick(r, bigtable))
 			if call.Outcome == history.OK {
 				return nil
@@ -86,13 +86,13 @@ func (t *Traffic) ReadBack(ctx context.Context, bigtable bool, patience time.Dur
 	}
 	for i := range t.slots {
 		q := query{keys: t.slots[i].rows(), reverse: bigtable}
-		if err := insist(fmt.Sprint("rows ", q.keys), func(via api) history.Call { return t.readRows(ctx, via, patience, q) }); err != nil {
+		if err := insist(fmt.Sprint("rows ", q.keys), func(via api) history.Call { return t.readRows(ctx, via, timeout, q) }); err != nil {
 			return err
 		}
 	}
 	for from := history.Key(0); from < history.KeysEnd; from += piece {
 		s := history.Scan{From: from, Until: from + piece, Reverse: bigtable}
-		if err := insist(fmt.Sprint("the ledger from ", from), func(via api) history.Call { return t.scan(ctx, via, patience, s, func(int) {}).Call }); err != nil {
+		if err := insist(fmt.Sprint("the ledger from ", from), func(via api) history.Call { return t.scan(ctx, via, timeout, s, func(int) {}).Call }); err != nil {
 			return err
 		}
 	}

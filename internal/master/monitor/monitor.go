@@ -92,7 +92,7 @@ func New(c Config) *Watcher {
 	return w
 }
 
-// Run watches until ctx ends. It tells note how each of its chores goes.
+// Run watches until ctx ends. It tells note how each of its periodic tasks goes.
 func (w *Watcher) Run(ctx context.Context, note func(chore string, err error)) {
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -192,7 +192,7 @@ func (w *Watcher) takePulses(ctx context.Context, tables map[ids.Table]string) (
 		}
 		for _, part := range p.Replays {
 			r := replays[part.Writer]
-			replays[part.Writer] = Recovery{Heirs: r.Heirs + 1, Tablets: r.Tablets + part.Tablets, Done: r.Done + part.Done, Total: r.Total + part.Segments}
+			replays[part.Writer] = Recovery{Workers: r.Workers + 1, Tablets: r.Tablets + part.Tablets, Done: r.Done + part.Done, Total: r.Total + part.Segments}
 		}
 	}
 	w.pulses = pulses

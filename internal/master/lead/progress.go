@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// Patience is how long a call that has no deadline goes on without progress. It is the same as a client's.
-	Patience = time.Minute
+	// ProgressTimeout is how long a call that has no deadline goes on without progress. It is the same as a client's.
+	ProgressTimeout = time.Minute
 	// busyEvery is how often long work counts as progress. An order that is refused at once never does.
-	busyEvery = Patience / 6
+	busyEvery = ProgressTimeout / 6
 	// fewFailures is how many long attempts must fail in a row. A crash or a move can spoil one that was sound.
 	fewFailures = 3
 )
@@ -21,7 +21,7 @@ var errStalled = errors.New("no progress")
 
 type progressKey struct{}
 
-// Patiently runs a client's call. If ctx has no deadline, it ends the call after Patience without Progress,
+// Patiently runs a client's call. If ctx has no deadline, it ends the call after ProgressTimeout without Progress,
 // just as if the caller had hung up. The error is then one that no client retries.
 // harmless says that the call changes nothing that a client can see.
 func Patiently[Reply any](ctx context.Context, harmless bool, call func(context.Context) (*Reply, error)) (*Reply, error) {
@@ -30,7 +30,7 @@ func Patiently[Reply any](ctx context.Context, harmless bool, call func(context.
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(Patience, func() { cancel(errStalled) })
+	timer := time.AfterFunc(ProgressTimeout, func() { cancel(errStalled) })
 	defer timer.Stop()
 	reply, err := call(context.WithValue(ctx, progressKey{}, timer))
 	if err == nil || !errors.Is(context.Cause(ctx), errStalled) {
@@ -40,13 +40,13 @@ func Patiently[Reply any](ctx context.Context, harmless bool, call func(context.
 	if harmless || errs.KindOf(err).Refused() {
 		kind = errs.Precondition
 	}
-	return nil, errs.New(kind, "gave up after %v without progress (tern status says what is not served): %v", Patience, err)
+	return nil, errs.New(kind, "gave up after %v without progress (tern status says what is not served): %v", ProgressTimeout, err)
 }
 
 // Progress says that the call under Patiently, if there is one, has got further.
 func Progress(ctx context.Context) {
 	if timer, found := ctx.Value(progressKey{}).(*time.Timer); found && ctx.Err() == nil {
-		timer.Reset(Patience)
+		timer.Reset(ProgressTimeout)
 	}
 }
 
@@ -77,7 +77,7 @@ type Attempts struct {
 	first    time.Time // When the first of those failed.
 }
 
-// Ended ends the call under Patiently, if there is one, once long attempts have kept failing for Patience.
+// Ended ends the call under Patiently, if there is one, once long attempts have kept failing for ProgressTimeout.
 func (a *Attempts) Ended(ctx context.Context, began time.Time, failed bool) {
 	if !failed {
 		a.failures = 0
@@ -89,7 +89,7 @@ func (a *Attempts) Ended(ctx context.Context, began time.Time, failed bool) {
 	if a.failures++; a.failures == 1 {
 		a.first = time.Now()
 	}
-	if timer, found := ctx.Value(progressKey{}).(*time.Timer); found && a.failures >= fewFailures && time.Since(a.first) >= Patience {
+	if timer, found := ctx.Value(progressKey{}).(*time.Timer); found && a.failures >= fewFailures && time.Since(a.first) >= ProgressTimeout {
 		timer.Reset(0)
 	}
 }

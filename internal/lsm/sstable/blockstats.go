@@ -10,27 +10,27 @@ import (
 	"github.com/terntables/tern/internal/model/keys"
 )
 
-// gist is what an index says of the cells of a block or a partition, so that a
+// blockStats is what an index says of the cells of a block or a partition, so that a
 // scan with bounds can leave it unread.
-type gist struct {
+type blockStats struct {
 	oldest, newest int64
 	// columns is nil unless the cells are all of one row. Others are cut by row, and
 	// so have a little of every column.
 	columns *keys.Range
 }
 
-// opaque is the gist of what has a delete, which may matter to any read.
-func opaque() gist { return gist{oldest: math.MinInt64, newest: math.MaxInt64} }
+// opaque is the statistics record of what has a delete, which may matter to any read.
+func opaque() blockStats { return blockStats{oldest: math.MinInt64, newest: math.MaxInt64} }
 
-func (g *gist) misses(b *cell.Bounds) bool {
+func (g *blockStats) misses(b *cell.Bounds) bool {
 	return b != nil && (b.Misses(g.oldest, g.newest) || g.columns != nil && !g.columns.Overlaps(b.Columns))
 }
 
-func gistOf(b *block.Block, s block.Summary) gist {
+func blockStatsOf(b *block.Block, s block.Summary) blockStats {
 	if s.Deletes {
 		return opaque()
 	}
-	g := gist{oldest: s.MinTimestamp, newest: s.MaxTimestamp}
+	g := blockStats{oldest: s.MinTimestamp, newest: s.MaxTimestamp}
 	var first, last cell.Cell
 	b.Cell(0, &first)
 	if b.Cell(b.Len()-1, &last); bytes.Equal(first.Row, last.Row) {
@@ -39,23 +39,23 @@ func gistOf(b *block.Block, s block.Summary) gist {
 	return g
 }
 
-// followedBy returns the gist of g's cells and those that follow them.
-func (g gist) followedBy(next gist, sameRow bool) gist {
-	joined := gist{oldest: min(g.oldest, next.oldest), newest: max(g.newest, next.newest)}
+// followedBy returns the statistics record of g's cells and those that follow them.
+func (g blockStats) followedBy(next blockStats, sameRow bool) blockStats {
+	joined := blockStats{oldest: min(g.oldest, next.oldest), newest: max(g.newest, next.newest)}
 	if sameRow && g.columns != nil && next.columns != nil {
 		joined.columns = &keys.Range{Start: g.columns.Start, End: next.columns.End}
 	}
 	return joined
 }
 
-// The forms of a stored gist.
+// The forms of a stored statistics record.
 const (
 	formOpaque = iota
 	formTimes
 	formColumns
 )
 
-func appendGist(dst []byte, g gist) []byte {
+func appendBlockStats(dst []byte, g blockStats) []byte {
 	if g.oldest < 0 {
 		return append(dst, formOpaque)
 	}
@@ -68,12 +68,12 @@ func appendGist(dst []byte, g gist) []byte {
 	return dst
 }
 
-func (p *parser) gist() gist {
+func (p *parser) stats() blockStats {
 	form := p.number(formColumns)
 	if form == formOpaque {
 		return opaque()
 	}
-	g := gist{oldest: p.number(math.MaxInt64)}
+	g := blockStats{oldest: p.number(math.MaxInt64)}
 	g.newest = g.oldest + p.number(math.MaxInt64-g.oldest)
 	if form == formColumns {
 		start := p.key(nil, nil)

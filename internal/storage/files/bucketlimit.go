@@ -12,26 +12,26 @@ import (
 // for the calls that do not need it.
 const MaxWaitingCalls = 128
 
-// rationedCall counts once, however many of its reads are under way.
-type rationedCall struct {
+// limitedCall counts once, however many of its reads are under way.
+type limitedCall struct {
 	mu    sync.Mutex
 	reads int
 }
 
-type rationKey struct{}
+type bucketLimitKey struct{}
 
-// Rationed returns the context for a client's call. Its reads of the bucket fail at
+// WithBucketLimit returns the context for a client's call. Its reads of the bucket fail at
 // once, with errs.Busy, while MaxWaitingCalls others are waiting for theirs.
-func (c *Client) Rationed(ctx context.Context) context.Context {
+func (c *Client) WithBucketLimit(ctx context.Context) context.Context {
 	if c.BucketURL() == "" {
 		return ctx
 	}
-	return context.WithValue(ctx, rationKey{}, new(rationedCall))
+	return context.WithValue(ctx, bucketLimitKey{}, new(limitedCall))
 }
 
-// withinRation runs a read of the bucket, unless its call is one too many.
-func (c *Client) withinRation(ctx context.Context, read func() error) error {
-	call, ok := ctx.Value(rationKey{}).(*rationedCall)
+// withinBucketLimit runs a read of the bucket, unless its call is one too many.
+func (c *Client) withinBucketLimit(ctx context.Context, read func() error) error {
+	call, ok := ctx.Value(bucketLimitKey{}).(*limitedCall)
 	if !ok {
 		return read()
 	}

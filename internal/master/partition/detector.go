@@ -41,7 +41,7 @@ const (
 // Watch fences the servers that are cut off. It returns true as soon as the leader, whose name is self,
 // seems to be the one, and otherwise false at the end of the term.
 // It goes by names, since a fenced server soon joins again, no better off than before.
-func Watch(servers *servermgr.Roster, self string) (blind bool) {
+func Watch(servers *servermgr.Manager, self string) (blind bool) {
 	useTunnels := sync.OnceFunc(func() {
 		servers.Log.Warn("connecting through other nodes to those that the masters cannot reach")
 		servers.Pool.SetTunnels(func() []string { return tunnels(servers) })
@@ -96,7 +96,7 @@ func Watch(servers *servermgr.Roster, self string) (blind bool) {
 }
 
 // tunnels returns the servers and the storage nodes that the master can dial, in a random order.
-func tunnels(servers *servermgr.Roster) (addrs []string) {
+func tunnels(servers *servermgr.Manager) (addrs []string) {
 	for _, m := range servers.All() {
 		addrs = append(addrs, m.Addr)
 	}
@@ -111,7 +111,7 @@ func tunnels(servers *servermgr.Roster) (addrs []string) {
 
 // awaited reports whether the leader has no way to an incarnation that it has missed for some rounds, and must
 // ask it before it deletes a file or a table. That is so if a server is fenced for one cut, and then suffers another.
-func awaited(servers *servermgr.Roster, m *servermgr.Member, missedFor int) bool {
+func awaited(servers *servermgr.Manager, m *servermgr.Member, missedFor int) bool {
 	if missedFor == 0 || missedFor%reachRounds != 0 || m.Via() != nil {
 		return false
 	}
@@ -119,7 +119,7 @@ func awaited(servers *servermgr.Roster, m *servermgr.Member, missedFor int) bool
 	return err == nil && len(used) > 0
 }
 
-func fence(servers *servermgr.Roster, m *servermgr.Member, why string) {
+func fence(servers *servermgr.Manager, m *servermgr.Member, why string) {
 	// A leader that is cut off may not have heard that another leads, which reaches the server.
 	if backoff.Insist(servers.Ctx, func() error { return servers.AsLeader.Confirm(servers.Ctx) }) != nil {
 		return
@@ -130,20 +130,20 @@ func fence(servers *servermgr.Roster, m *servermgr.Member, why string) {
 
 // reroute has the leader's calls to a server that it has long missed go through one that reaches it. If there is none,
 // it ends those calls in every round. It returns missedFor with one more round counted.
-func reroute(servers *servermgr.Roster, members []*servermgr.Member, r round, missedFor map[ids.Incarnation]int) map[ids.Incarnation]int {
+func reroute(servers *servermgr.Manager, members []*servermgr.Member, r round, missedFor map[ids.Incarnation]int) map[ids.Incarnation]int {
 	next := map[ids.Incarnation]int{}
 	for _, m := range members {
 		relays := func(via *servermgr.Member) bool {
-			missed, tried := r.missed[sighting{via.Incarnation, m.Incarnation}]
-			return tried && !missed && !r.missed[sighting{theMaster, via.Incarnation}]
+			missed, tried := r.missed[probeResult{via.Incarnation, m.Incarnation}]
+			return tried && !missed && !r.missed[probeResult{theMaster, via.Incarnation}]
 		}
-		if r.missed[sighting{theMaster, m.Incarnation}] {
+		if r.missed[probeResult{theMaster, m.Incarnation}] {
 			next[m.Incarnation] = missedFor[m.Incarnation] + 1
 		}
 		via := m.Via()
 		switch {
 		case next[m.Incarnation] < reachRounds && via != nil:
-			m.EndDetour()
+			m.EndProxyRoute()
 		case next[m.Incarnation] >= reachRounds && (via == nil || !relays(via)):
 			via = nil
 			if i := slices.IndexFunc(members, relays); i >= 0 {
@@ -162,7 +162,7 @@ func relayed(members []*servermgr.Member) int {
 }
 
 // catalogersOf returns the members that have a part of the catalog.
-func catalogersOf(servers *servermgr.Roster) (catalogers []*servermgr.Member) {
+func catalogersOf(servers *servermgr.Manager) (catalogers []*servermgr.Member) {
 	seen := map[*servermgr.Member]bool{}
 	for _, root := range servers.Catalog.Roots() {
 		if m := servers.Find(root.Owner.Incarnation); m != nil && !seen[m] {
@@ -173,8 +173,8 @@ func catalogersOf(servers *servermgr.Roster) (catalogers []*servermgr.Member) {
 }
 
 // callAround makes one round. A server's witnesses are the next that answer the leader, directly or through another.
-func callAround(servers *servermgr.Roster, members []*servermgr.Member, last round) round {
-	r := round{servers: len(members), catalogers: map[ids.Incarnation]bool{}, missed: map[sighting]bool{}, missStores: map[ids.Incarnation]bool{}}
+func callAround(servers *servermgr.Manager, members []*servermgr.Member, last round) round {
+	r := round{servers: len(members), catalogers: map[ids.Incarnation]bool{}, missed: map[probeResult]bool{}, missStores: map[ids.Incarnation]bool{}}
 	catalogers := catalogersOf(servers)
 	for _, m := range catalogers {
 		r.catalogers[m.Incarnation] = true
@@ -194,7 +194,7 @@ func callAround(servers *servermgr.Roster, members []*servermgr.Member, last rou
 		}
 		rand.Shuffle(len(catalogers), func(i, j int) { catalogers[i], catalogers[j] = catalogers[j], catalogers[i] })
 		for j, c := range catalogers {
-			if j < witnesses || last.missed[sighting{m.Incarnation, c.Incarnation}] {
+			if j < witnesses || last.missed[probeResult{m.Incarnation, c.Incarnation}] {
 				assign(m, c)
 			}
 		}
@@ -209,9 +209,9 @@ func callAround(servers *servermgr.Roster, members []*servermgr.Member, last rou
 			missed, silent := askWitness(ctx, servers, m, addrs[m])
 			mu.Lock()
 			defer mu.Unlock()
-			r.missed[sighting{theMaster, m.Incarnation}] = silent
+			r.missed[probeResult{theMaster, m.Incarnation}] = silent
 			for i := range min(len(missed), len(toCall[m])) {
-				r.missed[sighting{m.Incarnation, toCall[m][i].Incarnation}] = missed[i]
+				r.missed[probeResult{m.Incarnation, toCall[m][i].Incarnation}] = missed[i]
 			}
 		})
 	}
@@ -233,24 +233,24 @@ func callAround(servers *servermgr.Roster, members []*servermgr.Member, last rou
 
 // askWitness returns which of some addresses a member misses, or nil if it does not say, and whether the leader misses the member.
 // Those that the leader misses keep their votes, or one bad observer among the few that are left would decide.
-func askWitness(ctx context.Context, servers *servermgr.Roster, m *servermgr.Member, addrs []string) (missed []bool, silent bool) {
-	var detour sync.WaitGroup
+func askWitness(ctx context.Context, servers *servermgr.Manager, m *servermgr.Member, addrs []string) (missed []bool, silent bool) {
+	var proxyRoute sync.WaitGroup
 	if via := m.Via(); via != nil {
-		detour.Go(func() {
+		proxyRoute.Go(func() {
 			if answer, err := control.CallVia(ctx, servers.Pool, via.Addr, control.Reach, m.Addr, &addrs); err == nil {
 				missed = *answer
 			}
 		})
 	}
 	answer, err := control.CallReach(ctx, servers.Pool, m.Addr, addrs)
-	if detour.Wait(); err == nil {
+	if proxyRoute.Wait(); err == nil {
 		return *answer, false
 	}
 	return missed, errs.Silent(err)
 }
 
 // missesStoresAlone reports whether most of some other servers reach one of the storage nodes that a member says it misses.
-func missesStoresAlone(ctx context.Context, servers *servermgr.Roster, m *servermgr.Member) bool {
+func missesStoresAlone(ctx context.Context, servers *servermgr.Manager, m *servermgr.Member) bool {
 	stores := m.Report().MissedStores
 	others := someOf(slices.DeleteFunc(servers.Willing(), func(other *servermgr.Member) bool { return other == m }))
 	reached := parallel.Map(witnesses, others, func(other *servermgr.Member) bool {

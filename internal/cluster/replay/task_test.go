@@ -58,9 +58,9 @@ func (l listener) Accept() (net.Conn, error) {
 	}
 }
 
-const heirs, segments, recordsEach, tabletsEach = 3, 45, 4, 3
+const workers, segments, recordsEach, tabletsEach = 3, 45, 4, 3
 
-// funeral is the replay of a random log of puts and deletes, by several heirs.
+// funeral is the replay of a random log of puts and deletes, by several workers.
 type funeral struct {
 	t       *testing.T
 	plan    *Plan
@@ -71,16 +71,16 @@ type funeral struct {
 	mu     sync.Mutex
 	reads  int
 	saves  int
-	tables map[int]map[string]string // By bequest: what its saved piles come to.
-	ended  map[int]bool              // By bequest.
+	tables map[int]map[string]string // By assignment: what its saved edit sets come to.
+	ended  map[int]bool              // By assignment.
 }
 
 func newFuneral(t *testing.T, random *rand.Rand) *funeral {
 	f := &funeral{t: t, plan: &Plan{ID: fmt.Sprint(random.Int())}, network: pipes{}, tables: map[int]map[string]string{}, ended: map[int]bool{}}
 	f.read = func(int) error { return nil }
-	for i := range heirs * tabletsEach {
+	for i := range workers * tabletsEach {
 		after := ids.Position(random.IntN(segments * recordsEach / 2))
-		f.plan.Bequests = append(f.plan.Bequests, Bequest{Table: 5, Range: span(fmt.Sprint(i), fmt.Sprint(i, "~")), After: after, Heir: i % heirs})
+		f.plan.Assignments = append(f.plan.Assignments, Assignment{Table: 5, Range: span(fmt.Sprint(i), fmt.Sprint(i, "~")), After: after, WorkerIndex: i % workers})
 	}
 	for i := range segments {
 		f.plan.Segments = append(f.plan.Segments, wal.Segment{First: ids.Position(i*recordsEach + 1), Last: ids.Position((i + 1) * recordsEach)})
@@ -95,11 +95,11 @@ func newFuneral(t *testing.T, random *rand.Rand) *funeral {
 		}
 		f.records = append(f.records, cells)
 	}
-	for i, b := range f.plan.Bequests {
-		f.tables[i] = f.truth(i, b.After)
+	for i, a := range f.plan.Assignments {
+		f.tables[i] = f.truth(i, a.After)
 	}
-	for heir := range heirs {
-		f.plan.Heirs = append(f.plan.Heirs, fmt.Sprint(heir))
+	for index := range workers {
+		f.plan.Workers = append(f.plan.Workers, fmt.Sprint(index))
 	}
 	return f
 }
@@ -110,11 +110,11 @@ func apply(table map[string]string, c *cell.Cell) {
 	}
 }
 
-func (f *funeral) truth(bequest int, through ids.Position) map[string]string {
-	table, b := map[string]string{}, f.plan.Bequests[bequest]
-	for _, cells := range f.records[:max(through, b.After)] {
+func (f *funeral) truth(assignment int, through ids.Position) map[string]string {
+	table, a := map[string]string{}, f.plan.Assignments[assignment]
+	for _, cells := range f.records[:max(through, a.After)] {
 		for i := range cells {
-			if b.Range.Contains(cells[i].Row) {
+			if a.Range.Contains(cells[i].Row) {
 				apply(table, &cells[i])
 			}
 		}
@@ -138,72 +138,72 @@ func (f *funeral) readSegment(_ context.Context, s wal.Segment, each func(ids.Po
 	return nil
 }
 
-// save checks each pile as if its heir were to die next: the position that it
+// save checks each edit set as if its worker were to die next: the position that it
 // names must be just the one that its tablet has then reached.
-func (f *funeral) save(piles []Pile, last bool) {
+func (f *funeral) save(editSets []EditSet, last bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.saves++
-	for _, p := range piles {
+	for _, p := range editSets {
 		for _, layer := range p.Layers() {
 			span, err := layer.Next()
 			for ; err == nil; span, err = layer.Next() {
 				for i := span.From; i < span.To; i++ {
 					var c cell.Cell
 					span.Block.Cell(i, &c)
-					apply(f.tables[p.Bequest], &c)
+					apply(f.tables[p.Assignment], &c)
 				}
 			}
 			if layer.Close(); err != io.EOF {
 				f.t.Error(err)
 			}
 		}
-		if want := f.truth(p.Bequest, p.Through); f.ended[p.Bequest] || !maps.Equal(f.tables[p.Bequest], want) {
-			f.t.Errorf("tablet %d at %d has %v, not %v", p.Bequest, p.Through, f.tables[p.Bequest], want)
+		if want := f.truth(p.Assignment, p.Through); f.ended[p.Assignment] || !maps.Equal(f.tables[p.Assignment], want) {
+			f.t.Errorf("tablet %d at %d has %v, not %v", p.Assignment, p.Through, f.tables[p.Assignment], want)
 		}
-		f.ended[p.Bequest] = last && int(p.Through) == len(f.records)
+		f.ended[p.Assignment] = last && int(p.Through) == len(f.records)
 	}
 }
 
-// hold runs the replay. The first heir calls trouble before each save, and has
+// hold runs the replay. The first worker calls trouble before each save, and has
 // left if that fails. If trouble is nil, it is frozen from the start.
 func (f *funeral) hold(trouble func(ctx context.Context, die func()) error) {
 	var others, all sync.WaitGroup
 	defer all.Wait()
 	lives, end := context.WithCancel(f.t.Context())
 	defer end()
-	deaths := make([]func(), heirs)
-	for heir, addr := range f.plan.Heirs {
+	deaths := make([]func(), workers)
+	for index, addr := range f.plan.Workers {
 		ctx, die := context.WithCancel(lives)
-		f.network[addr], deaths[heir] = listener{ctx, make(chan net.Conn)}, die
+		f.network[addr], deaths[index] = listener{ctx, make(chan net.Conn)}, die
 	}
-	for heir, addr := range f.plan.Heirs {
-		if heir == 0 && trouble == nil {
+	for index, addr := range f.plan.Workers {
+		if index == 0 && trouble == nil {
 			continue
 		}
 		ctx, pool := f.network[addr].ctx, rpc.NewPool(f.network)
 		defer pool.Close()
 		w := NewWorker(ctx, Config{
-			Read: f.readSegment, Now: func() int64 { return now }, Pool: pool, Log: slog.New(slog.DiscardHandler), PileBytes: 4 << 10, Cores: 2,
+			Read: f.readSegment, Now: func() int64 { return now }, Pool: pool, Log: slog.New(slog.DiscardHandler), EditBytes: 4 << 10, Cores: 2,
 		})
 		var calls rpc.Server
 		Fetch.Handle(&calls, w.Serve)
 		Attend.Handle(&calls, func(ctx context.Context, r *Request) (*rpc.None, error) { return nil, w.Attend(ctx, r) })
 		all.Go(func() { calls.Serve(ctx, f.network[addr]) })
-		group := map[bool]*sync.WaitGroup{true: &all, false: &others}[heir == 0]
+		group := map[bool]*sync.WaitGroup{true: &all, false: &others}[index == 0]
 		group.Go(func() {
-			duty := w.Join(f.plan, heir)
-			defer duty.Leave()
-			_ = duty.Replay(ctx, func(error) {}, func(piles []Pile, last bool) (err error) {
+			task := w.Join(f.plan, index)
+			defer task.Leave()
+			_ = task.Replay(ctx, func(error) {}, func(editSets []EditSet, last bool) (err error) {
 				time.Sleep(rand.N(time.Millisecond)) // Saves overtake each other, if they can.
 				if p := w.Progress(); last && ctx.Err() == nil && (len(p) != 1 || p[0].Done != segments || p[0].Segments != segments || p[0].Tablets == 0) {
 					f.t.Errorf("at the end of the log, the progress is %+v", p)
 				}
-				if heir == 0 {
+				if index == 0 {
 					err = trouble(ctx, deaths[0])
 				}
 				if err == nil {
-					f.save(piles, last)
+					f.save(editSets, last)
 				}
 				return err
 			})
@@ -213,9 +213,9 @@ func (f *funeral) hold(trouble func(ctx context.Context, die func()) error) {
 	time.Sleep(time.Hour)
 }
 
-func (f *funeral) wantEnded(fromHeir int) {
-	for i, b := range f.plan.Bequests {
-		if b.Heir >= fromHeir && !f.ended[i] {
+func (f *funeral) wantEnded(fromWorker int) {
+	for i, a := range f.plan.Assignments {
+		if a.WorkerIndex >= fromWorker && !f.ended[i] {
 			f.t.Errorf("tablet %d never had its last pile", i)
 		}
 	}
@@ -231,7 +231,7 @@ func TestASlowHeirIsWaitedForAndNoSegmentIsReadTwice(t *testing.T) {
 	for _, delay := range []time.Duration{0, 4 * time.Second} {
 		inFuneral(t, delay.String(), func(f *funeral) {
 			f.hold(func(ctx context.Context, _ func()) error { return backoff.Sleep(ctx, delay) })
-			if f.wantEnded(0); f.reads != segments || f.saves < 5*heirs {
+			if f.wantEnded(0); f.reads != segments || f.saves < 5*workers {
 				f.t.Errorf("%d reads of %d segments, and %d saves with little memory", f.reads, segments, f.saves)
 			}
 		})

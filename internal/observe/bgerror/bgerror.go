@@ -15,7 +15,7 @@ import (
 // between two log lines about it.
 const life = 15 * time.Second
 
-// Board has the latest failure of each chore. The zero value is ready.
+// Board has the latest failure of each periodic task. The zero value is ready.
 type Board struct {
 	mu     sync.Mutex
 	latest map[string]failure
@@ -26,31 +26,31 @@ type failure struct {
 	seen, logged time.Time
 }
 
-// Report records how a chore went. Chores are few, and named by constant strings.
-func (b *Board) Report(log *slog.Logger, chore string, err error) {
+// Report records how a periodic task went. Chores are few, and named by constant strings.
+func (b *Board) Report(log *slog.Logger, task string, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	f, known := b.latest[chore]
+	f, known := b.latest[task]
 	if err == nil && !known {
 		return
 	}
 	if f.err, f.seen = err, time.Now(); err != nil && f.seen.Sub(f.logged) > life {
 		f.logged = f.seen
-		log.Warn("trouble "+chore, "error", err)
+		log.Warn("trouble "+task, "error", err)
 	}
 	if b.latest == nil {
 		b.latest = map[string]failure{}
 	}
-	b.latest[chore] = f
+	b.latest[task] = f
 }
 
-// Notes describes the chores that failed when last tried, if that was lately.
+// Notes describes the periodic tasks that failed when last tried, if that was lately.
 func (b *Board) Notes() (notes []string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, chore := range slices.Sorted(maps.Keys(b.latest)) {
-		if f := b.latest[chore]; f.err != nil && time.Since(f.seen) < life {
-			notes = append(notes, fmt.Sprintf("trouble %s: %v", chore, f.err))
+	for _, task := range slices.Sorted(maps.Keys(b.latest)) {
+		if f := b.latest[task]; f.err != nil && time.Since(f.seen) < life {
+			notes = append(notes, fmt.Sprintf("trouble %s: %v", task, f.err))
 		}
 	}
 	return notes

@@ -59,9 +59,9 @@ func ToMakeRoom(sizes, live map[ids.File]int64, room int64) (chosen []Sparse) {
 	return chosen
 }
 
-// ToVacate returns the files that a tablet should leave, given the live shares of
+// SparseFiles returns the files that a tablet should leave, given the live shares of
 // the sparse ones.
-func ToVacate(c tablet.Contents, horizon int64, idle bool, sparse map[ids.File]float64) (files []ids.File) {
+func SparseFiles(c tablet.Contents, horizon int64, idle bool, sparse map[ids.File]float64) (files []ids.File) {
 	for _, s := range c.Slices {
 		live, found := sparse[s.Section.File]
 		if found && (idle || live < sparseForBusy && horizon-s.Written >= minSparseAge.Microseconds()) {
@@ -71,8 +71,8 @@ func ToVacate(c tablet.Contents, horizon int64, idle bool, sparse map[ids.File]f
 	return files
 }
 
-// Vacate returns a plan that copies a slice out of one of the files, if any is left.
-func Vacate(c tablet.Contents, files []ids.File) (Plan, bool) {
+// RewriteSparse returns a plan that copies a slice out of one of the files, if any is left.
+func RewriteSparse(c tablet.Contents, files []ids.File) (Plan, bool) {
 	i := slices.IndexFunc(c.Slices, func(s tablet.Slice) bool { return slices.Contains(files, s.Section.File) })
 	return Plan{Job: tablet.Job{From: i, To: i + 1}, Score: sparseForIdle}, i >= 0
 }

@@ -14,38 +14,40 @@ import (
 // away for longer do not all come at once, and can ask the catalog.
 const forwardFor = 5 * time.Second
 
-// departures answers wire.Forward. The zero value is ready.
+// movedTablets answers wire.Forward. The zero value is ready.
 //
 // Without it, every client that is refused polls the catalog until the tablet has an
 // owner again, and so holds up the write to the catalog that would give it one.
-type departures struct {
+type movedTablets struct {
 	mu      sync.Mutex
-	tablets map[tenure]*departure
+	tablets map[ownership]*movedTablet
 }
 
-// tenure is a tablet for as long as it has one owner and one range.
-type tenure struct {
+// ownership is a tablet for as long as it has one owner and one range.
+type ownership struct {
 	table ids.Table
 	start string
 	epoch uint64
 }
 
-func tenureOf(at *wire.Location) tenure { return tenure{at.Table, string(at.Range.Start), at.Epoch} }
+func tenureOf(at *wire.Location) ownership {
+	return ownership{at.Table, string(at.Range.Start), at.Epoch}
+}
 
-type departure struct {
+type movedTablet struct {
 	over chan struct{}
 	to   wire.Owner // Set before over is closed, unless the tablet did not arrive.
 }
 
 // begin announces that some tablets are about to leave. Call end with the indexes of
 // those that have arrived. Only its first call counts.
-func (d *departures) begin(tablets []wire.Location, to wire.Owner) (end func(arrived []int)) {
+func (d *movedTablets) begin(tablets []wire.Location, to wire.Owner) (end func(arrived []int)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.tablets == nil {
-		d.tablets = map[tenure]*departure{}
+		d.tablets = map[ownership]*movedTablet{}
 	}
-	each, over := make([]departure, len(tablets)), make(chan struct{})
+	each, over := make([]movedTablet, len(tablets)), make(chan struct{})
 	for i := range tablets {
 		each[i].over, d.tablets[tenureOf(&tablets[i])] = over, &each[i]
 	}
@@ -70,7 +72,7 @@ func (d *departures) begin(tablets []wire.Location, to wire.Owner) (end func(arr
 	}
 }
 
-func (d *departures) forward(ctx context.Context, at *wire.Location) (*wire.Owner, error) {
+func (d *movedTablets) forward(ctx context.Context, at *wire.Location) (*wire.Owner, error) {
 	d.mu.Lock()
 	leaving := d.tablets[tenureOf(at)]
 	d.mu.Unlock()

@@ -12,7 +12,7 @@ import (
 func TestAnAddressIsForwardedOnceTheTabletHasArrived(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const moving = wire.ForwardWithin * 3 / 2
-		var d departures
+		var d movedTablets
 		tablets := []wire.Location{{Table: 5, Epoch: 3}, {Table: 5, Epoch: 3, Range: keys.Range{Start: []byte("m")}}}
 		ask := func(what string, at wire.Location, want string, wait time.Duration) {
 			t.Helper()

@@ -17,10 +17,10 @@ func TestAWriteElsewhereIsNotComparedWithEveryDropInDoubt(t *testing.T) {
 	const table, rows = ids.Catalog + 1, 10
 	c := New(nil, nil)
 	for i := range 500 {
-		c.doubts.add(table, keys.Range{Start: fmt.Appendf(nil, "%03d/a", i), End: fmt.Appendf(nil, "%03d/b", i)}, 1)
+		c.unresolvedDrops.add(table, keys.Range{Start: fmt.Appendf(nil, "%03d/a", i), End: fmt.Appendf(nil, "%03d/b", i)}, 1)
 	}
 	looks := 0
-	testkit.Check(t, c.Table("t").callOffDrops(t.Context(), locate.NewMap(c.directory, table), rows, func(i int) []byte {
+	testkit.Check(t, c.Table("t").cancelDrops(t.Context(), locate.NewMap(c.directory, table), rows, func(i int) []byte {
 		looks++
 		return fmt.Appendf(nil, "%03d/b", 60*i)
 	}))
@@ -32,7 +32,7 @@ func TestAWriteElsewhereIsNotComparedWithEveryDropInDoubt(t *testing.T) {
 func TestDropsInDoubtAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const table, drops = ids.Catalog + 1, 1500
-		var ds doubts
+		var ds unresolvedDrops
 		for i := range drops {
 			ds.add(table, keys.Single(fmt.Appendf(nil, "%04d", i)), 1)
 		}

@@ -14,12 +14,12 @@ import (
 // cells of a lower age. Ages start at 1.
 type Age uint64
 
-// Sieve tells the cells that matter from those that do not. It is shown whole
+// GarbageFilter tells the cells that matter from those that do not. It is shown whole
 // rows, each in the order of cell.CompareInRow with equal cells newest first, so
 // that it meets every delete before the puts that the delete covers.
 //
 // It copies what it needs, and holds nothing for a row but one column's deletes.
-type Sieve struct {
+type GarbageFilter struct {
 	rules  Rules
 	limits Limits
 
@@ -72,24 +72,26 @@ func (h *newestFirst) dropNewest() {
 	heap.Fix(h, 0)
 }
 
-// Reset makes the sieve ready for a new stream of cells.
-func (s *Sieve) Reset(rules Rules) { s.rules, s.row, s.useless = rules, s.row[:0], 0 }
+// Reset makes the garbage filter ready for a new stream of cells.
+func (s *GarbageFilter) Reset(rules Rules) { s.rules, s.row, s.useless = rules, s.row[:0], 0 }
 
 // inRow reports whether the last cell shown was of this row.
-func (s *Sieve) inRow(row []byte) bool { return bytes.Equal(row, s.row) }
+func (s *GarbageFilter) inRow(row []byte) bool { return bytes.Equal(row, s.row) }
 
-func (s *Sieve) hasDeletesIn(row []byte) bool { return s.rowDeletes && s.inRow(row) }
+func (s *GarbageFilter) hasDeletesIn(row []byte) bool { return s.rowDeletes && s.inRow(row) }
 
-func (s *Sieve) rowIsFull() bool { return s.limits.RowCells > 0 && s.rowCells >= s.limits.RowCells }
+func (s *GarbageFilter) rowIsFull() bool {
+	return s.limits.RowCells > 0 && s.rowCells >= s.limits.RowCells
+}
 
 // repeats reports whether a put is overwritten by the last cell shown.
-func (s *Sieve) repeats(c *cell.Cell) bool {
+func (s *GarbageFilter) repeats(c *cell.Cell) bool {
 	return s.puts && c.Timestamp == s.timestamp && s.inRow(c.Row) && bytes.Equal(c.Qualifier, s.qualifier) && bytes.Equal(c.Family, s.family)
 }
 
 // Keep reports whether c is a live put, or a delete that does something which
 // those kept before it do not.
-func (s *Sieve) Keep(c *cell.Cell, age Age) bool {
+func (s *GarbageFilter) Keep(c *cell.Cell, age Age) bool {
 	s.moveTo(c)
 	if s.rowDeletes = s.rowDeletes || c.Kind != cell.Put; s.rowIsFull() {
 		s.useless++
@@ -112,7 +114,7 @@ func (s *Sieve) Keep(c *cell.Cell, age Age) bool {
 	}
 }
 
-func (s *Sieve) moveTo(c *cell.Cell) {
+func (s *GarbageFilter) moveTo(c *cell.Cell) {
 	fresh := len(s.row) == 0
 	newRow := !s.inRow(c.Row)
 	if newRow {
@@ -136,7 +138,7 @@ func (s *Sieve) moveTo(c *cell.Cell) {
 	}
 }
 
-func (s *Sieve) keepDeletion(c *cell.Cell, age Age) bool {
+func (s *GarbageFilter) keepDeletion(c *cell.Cell, age Age) bool {
 	from, until := c.Deleted()
 	if from >= until {
 		return false
@@ -151,7 +153,7 @@ func (s *Sieve) keepDeletion(c *cell.Cell, age Age) bool {
 	return true
 }
 
-func (s *Sieve) keepPut(timestamp int64, age Age) bool {
+func (s *GarbageFilter) keepPut(timestamp int64, age Age) bool {
 	if s.puts && timestamp == s.timestamp {
 		return false // Overwritten.
 	}
@@ -173,7 +175,7 @@ func (s *Sieve) keepPut(timestamp int64, age Age) bool {
 
 // deleted is asked about a column's puts by descending timestamp. Each delete enters the
 // heap once and leaves it once, however many of them overlap.
-func (s *Sieve) deleted(timestamp int64, age Age) bool {
+func (s *GarbageFilter) deleted(timestamp int64, age Age) bool {
 	for ; s.next < len(s.deletions) && timestamp < s.deletions[s.next].until; s.next++ {
 		s.reached.add(s.deletions[s.next])
 	}
@@ -183,7 +185,7 @@ func (s *Sieve) deleted(timestamp int64, age Age) bool {
 	return len(s.reached) > 0 && age < s.reached[0].age
 }
 
-// Order is the order in which a Sieve wants two cells of one row.
+// Order is the order in which a GarbageFilter wants two cells of one row.
 func Order(a, b *cell.Cell, ageA, ageB Age) int {
 	return cmp.Or(cell.CompareInRow(a, b), cmp.Compare(ageB, ageA))
 }

@@ -15,26 +15,26 @@ import (
 )
 
 const (
-	// maxDoubts bounds the ranges of one table. More are joined into one, since calling off too much loses nothing.
-	maxDoubts = 1024
+	// maxUnresolvedDrops bounds the ranges of one table. More are joined into one, since cancelling too much loses nothing.
+	maxUnresolvedDrops = 1024
 	// doubtLife is how long a table's doubts are kept at least. No server's clock stands still for so long within its lease.
 	doubtLife = time.Hour
 )
 
-// doubts holds the drops of rows that have ended as unknown, and have run out but not been called off. One may yet land
-// if a server's clock has stood still, so it is called off before any of its rows is written.
-type doubts struct {
+// unresolvedDrops holds the drops of rows that have ended as unknown, and have run out but not been cancelled. One may yet land
+// if a server's clock has stood still, so it is cancelled before any of its rows is written.
+type unresolvedDrops struct {
 	mu      sync.Mutex // Is held to change byTable.
 	byTable sync.Map   // From ids.Table to doubt.
 }
 
-type doubt struct {
+type unresolvedDrop struct {
 	rows   keys.Set
 	ticket ids.Ticket // The highest of those drops'.
 	added  time.Time  // When the latest of them was.
 }
 
-func (d doubt) coversAny(n int, row func(int) []byte) bool {
+func (d unresolvedDrop) coversAny(n int, row func(int) []byte) bool {
 	for i := 0; i < n && len(d.rows) > 0; i++ {
 		key := row(i)
 		at := sort.Search(len(d.rows), func(j int) bool { return keys.Below(key, d.rows[j].End) })
@@ -45,30 +45,30 @@ func (d doubt) coversAny(n int, row func(int) []byte) bool {
 	return false
 }
 
-func (ds *doubts) of(table ids.Table) doubt {
+func (ds *unresolvedDrops) of(table ids.Table) unresolvedDrop {
 	found, _ := ds.byTable.Load(table)
-	d, _ := found.(doubt)
+	d, _ := found.(unresolvedDrop)
 	return d
 }
 
-func (ds *doubts) add(table ids.Table, r keys.Range, ticket ids.Ticket) {
+func (ds *unresolvedDrops) add(table ids.Table, r keys.Range, ticket ids.Ticket) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	for other, d := range ds.byTable.Range {
-		if time.Since(d.(doubt).added) > doubtLife {
+		if time.Since(d.(unresolvedDrop).added) > doubtLife {
 			ds.byTable.Delete(other)
 		}
 	}
 	d := ds.of(table)
 	rows := keys.NewSet(append([]keys.Range{cloneRange(r)}, d.rows...)...)
-	if len(rows) > maxDoubts {
+	if len(rows) > maxUnresolvedDrops {
 		rows = keys.Set{{Start: rows[0].Start, End: rows[len(rows)-1].End}}
 	}
-	ds.byTable.Store(table, doubt{rows, max(d.ticket, ticket), time.Now()})
+	ds.byTable.Store(table, unresolvedDrop{rows, max(d.ticket, ticket), time.Now()})
 }
 
 // settle notes that no drop with a ticket up to this one can land in r any more.
-func (ds *doubts) settle(table ids.Table, r keys.Range, ticket ids.Ticket) {
+func (ds *unresolvedDrops) settle(table ids.Table, r keys.Range, ticket ids.Ticket) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	d := ds.of(table)
@@ -85,7 +85,7 @@ func (ds *doubts) settle(table ids.Table, r keys.Range, ticket ids.Ticket) {
 	if len(left) == 0 {
 		ds.byTable.Delete(table)
 	} else {
-		ds.byTable.Store(table, doubt{left, d.ticket, d.added})
+		ds.byTable.Store(table, unresolvedDrop{left, d.ticket, d.added})
 	}
 }
 
@@ -93,11 +93,11 @@ func cloneRange(r keys.Range) keys.Range {
 	return keys.Range{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}
 }
 
-// callOffDrops returns nil once no drop that this client has given up can take any of n rows. Its errors are refusals.
+// cancelDrops returns nil once no drop that this client has given up can take any of n rows. Its errors are refusals.
 // It leaves out the tablets before the first such row and after the last, since their servers may be down.
-func (t *Table) callOffDrops(ctx context.Context, m *locate.Map, n int, row func(int) []byte) error {
+func (t *Table) cancelDrops(ctx context.Context, m *locate.Map, n int, row func(int) []byte) error {
 	c := t.client
-	d := c.doubts.of(m.Table())
+	d := c.unresolvedDrops.of(m.Table())
 	if !d.coversAny(n, row) {
 		return nil
 	}
@@ -124,11 +124,11 @@ func (t *Table) callOffDrops(ctx context.Context, m *locate.Map, n int, row func
 		if tablet, _ := m.Cached(locate.Place{Key: last}); tablet.Server != nil && tablet.Range.Contains(last) {
 			within.End = tablet.Range.End
 		}
-		if len(c.doubts.of(m.Table()).rows) >= maxDoubts { // Settling a part of r would make two ranges of it.
+		if len(c.unresolvedDrops.of(m.Table()).rows) >= maxUnresolvedDrops { // Settling a part of r would make two ranges of it.
 			within = r
 		}
 		within = cloneRange(within.Intersect(r))
-		_, err := toLeader(ctx, c, wire.CallOffDrops, &wire.DropRowsRequest{Name: t.name, ID: m.Table(), Range: within, Ticket: d.ticket}, repeatable)
+		_, err := toLeader(ctx, c, wire.CancelDrops, &wire.DropRowsRequest{Name: t.name, ID: m.Table(), Range: within, Ticket: d.ticket}, repeatable)
 		if errs.Is(err, errs.NotFound) { // The write finds out for itself.
 			within = keys.Range{}
 		} else if errs.Is(err, errs.Precondition) { // The master has given up waiting, which says nothing against the write.
@@ -136,7 +136,7 @@ func (t *Table) callOffDrops(ctx context.Context, m *locate.Map, n int, row func
 		} else if err != nil {
 			return err
 		}
-		c.doubts.settle(m.Table(), within, d.ticket)
+		c.unresolvedDrops.settle(m.Table(), within, d.ticket)
 	}
 	return nil
 }

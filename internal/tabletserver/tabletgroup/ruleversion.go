@@ -14,23 +14,23 @@ import (
 )
 
 // timeRecord returns the newest record of the cluster's time.
-func (l *Lane) timeRecord() *clock.Record {
-	r, _ := l.Clock.Record()
+func (tg *Group) timeRecord() *clock.Record {
+	r, _ := tg.Clock.Record()
 	return r
 }
 
-// adopt makes a row follow a table's definition. If that ends an era, the tablet must be stopped and flushed.
-func (l *Lane) adopt(row *catalog.Row, table schema.Table) {
-	r := l.timeRecord()
+// adopt makes a row follow a table's definition. If that ends a rule version, the tablet must be stopped and flushed.
+func (tg *Group) adopt(row *catalog.Row, table schema.Table) {
+	r := tg.timeRecord()
 	row.Contents = row.Contents.Reach(r)
 	row.Adopt(table, r.Horizon(row.Contents.Families.AppendAges(nil)).Micros)
 }
 
-// endEra pauses locked tablets, and commits an edit that may end their eras.
-func (l *Lane) endEra(batch []*held, edit func(*maintenance.Revision)) error {
-	return l.whilePaused(batch, pausing{commit: func(revisions []maintenance.Revision, _ *attempt) error {
-		l.shutGates(batch, true) // No read may judge by a later horizon than the era ends with.
-		return l.publishEdited(revisions, edit)
+// endRuleVersion pauses locked tablets, and commits an edit that may end their rule versions.
+func (tg *Group) endRuleVersion(batch []*tabletState, edit func(*maintenance.Revision)) error {
+	return tg.whilePaused(batch, pausing{commit: func(revisions []maintenance.Revision, _ *attempt) error {
+		tg.shutGates(batch, true) // No read may judge by a later horizon than the rule version ends with.
+		return tg.publishEdited(revisions, edit)
 	}})
 }
 
@@ -61,32 +61,32 @@ func floorOf(c tablet.Contents, r *clock.Record) *floor {
 
 // isBelowFloor reports whether a tablet must be rewound before it takes a cell with this timestamp. If so, it sees to that soon.
 // Most are never rewound: the cluster's horizon catches up, and no cell that is written meanwhile is that old.
-func (l *Lane) isBelowFloor(h *held, g *gate, r *clock.Record, timestamp int64) bool {
+func (tg *Group) isBelowFloor(tab *tabletState, g *gate, r *clock.Record, timestamp int64) bool {
 	if f := g.floor.Load(); f != nil && f.steps == len(r.Steps) && timestamp >= f.micros {
 		return false
 	}
-	f := floorOf(h.Data.Contents(), r)
+	f := floorOf(tab.Data.Contents(), r)
 	if g.floor.Store(f); timestamp >= f.micros {
 		return false
 	}
 	// The write's record may be older than the tablet's last commit, and only so make it seem ahead.
-	if timestamp >= floorOf(h.Data.Contents(), l.timeRecord()).micros {
+	if timestamp >= floorOf(tab.Data.Contents(), tg.timeRecord()).micros {
 		return false
 	}
-	if h.rewinding.CompareAndSwap(false, true) {
+	if tab.rewinding.CompareAndSwap(false, true) {
 		go func() {
-			defer h.rewinding.Store(false)
-			if l.rewind(h) != nil { // The next write tries again.
-				_ = backoff.Sleep(l.ctx, restAfterPause)
+			defer tab.rewinding.Store(false)
+			if tg.rewind(tab) != nil { // The next write tries again.
+				_ = backoff.Sleep(tg.ctx, restAfterPause)
 			}
 		}()
 	}
 	return true
 }
 
-// rewind begins an era at the cluster's horizon, if the tablet's is ahead of that and it is still here.
-func (l *Lane) rewind(h *held) error {
-	batch, _ := l.lockAll([]wire.Location{h.Row().Location})
+// rewind begins a rule version at the cluster's horizon, if the tablet's is ahead of that and it is still here.
+func (tg *Group) rewind(tab *tabletState) error {
+	batch, _ := tg.lockAll([]wire.Location{tab.Row().Location})
 	defer unlock(batch)
-	return l.endEra(batch, func(r *maintenance.Revision) { r.Next.Contents = r.Next.Contents.Reach(l.timeRecord()).Rewound() })
+	return tg.endRuleVersion(batch, func(r *maintenance.Revision) { r.Next.Contents = r.Next.Contents.Reach(tg.timeRecord()).Rewound() })
 }

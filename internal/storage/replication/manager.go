@@ -30,14 +30,14 @@ const (
 
 	// maxCalls limits the nodes, or the volumes, that one operation works on at once.
 	maxCalls = 32
-	// mirrorPatience is how long to wait for new volumes to show before planning anew.
-	mirrorPatience = 500 * time.Millisecond
-	// forgetPatience outlasts the lease of a node that has only just been stopped.
-	forgetPatience = 8 * time.Second
+	// mirrorTimeout is how long to wait for new volumes to show before planning anew.
+	mirrorTimeout = 500 * time.Millisecond
+	// forgetTimeout outlasts the lease of a node that has only just been stopped.
+	forgetTimeout = 8 * time.Second
 )
 
-// Keeper is safe for concurrent use.
-type Keeper struct {
+// Manager is safe for concurrent use.
+type Manager struct {
 	term      *registry.Term
 	files     *files.Client
 	lostAfter time.Duration
@@ -50,7 +50,7 @@ type Keeper struct {
 	unvouched    atomic.Pointer[time.Time] // Nil, or when mayChangeMembers was last called, and failed.
 
 	roundDue notify.Signal
-	latest   atomic.Pointer[stock]
+	latest   atomic.Pointer[usageReport]
 	doomed   atomic.Pointer[map[ids.File]bool] // By the latest Delete, and so not worth repairing.
 	tails    atomic.Pointer[[]registry.Tail]   // As of the latest sweep.
 
@@ -62,30 +62,30 @@ type Keeper struct {
 	damagedInBucket map[ids.File]bool
 }
 
-// New returns the keeper for a master's term. A storage node that is down, out of reach, or whose
+// New returns the replication manager for a master's term. A storage node that is down, out of reach, or whose
 // disk is failing, is replaced after lostAfter, and one that is draining at once.
-func New(term *registry.Term, fc *files.Client, lostAfter time.Duration, draining func(name string) bool, log *slog.Logger) *Keeper {
-	k := &Keeper{term: term, files: fc, lostAfter: lostAfter, draining: draining, log: log, roundDue: notify.NewSignal(), owed: map[ids.Volume]int{}}
-	k.refills = map[string]refill{}
-	k.findings, k.damagedInBucket = map[ids.Volume]*finding{}, map[ids.File]bool{}
-	k.latest.Store(new(stock))
-	k.tails.Store(new([]registry.Tail))
-	k.doomed.Store(new(map[ids.File]bool))
-	return k
+func New(term *registry.Term, fc *files.Client, lostAfter time.Duration, draining func(name string) bool, log *slog.Logger) *Manager {
+	rm := &Manager{term: term, files: fc, lostAfter: lostAfter, draining: draining, log: log, roundDue: notify.NewSignal(), owed: map[ids.Volume]int{}}
+	rm.refills = map[string]refill{}
+	rm.findings, rm.damagedInBucket = map[ids.Volume]*finding{}, map[ids.File]bool{}
+	rm.latest.Store(new(usageReport))
+	rm.tails.Store(new([]registry.Tail))
+	rm.doomed.Store(new(map[ids.File]bool))
+	return rm
 }
 
 // Run looks after volumes and copies until ctx ends.
-func (k *Keeper) Run(ctx context.Context) {
+func (rm *Manager) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	running.Go(func() { k.keepHealing(ctx) })
-	running.Go(func() { k.scrubOpen(ctx) })
-	running.Go(func() { k.keepNotingOutlasted(ctx) })
+	running.Go(func() { rm.keepHealing(ctx) })
+	running.Go(func() { rm.scrubOpen(ctx) })
+	running.Go(func() { rm.keepNotingOutlasted(ctx) })
 	for ctx.Err() == nil {
-		view := k.files.View()
+		view := rm.files.View()
 		var again <-chan time.Time
-		if added, opened := k.addVolumes(ctx, view), k.openVolumes(ctx, view); added || opened {
-			again = time.After(mirrorPatience)
+		if added, opened := rm.addVolumes(ctx, view), rm.openVolumes(ctx, view); added || opened {
+			again = time.After(mirrorTimeout)
 		}
 		select {
 		case <-view.Stale:
@@ -97,11 +97,11 @@ func (k *Keeper) Run(ctx context.Context) {
 
 // addVolumes reports whether any were called for. A plan made from a view that lags
 // fails, since its IDs are taken.
-func (k *Keeper) addVolumes(ctx context.Context, view *files.View) bool {
+func (rm *Manager) addVolumes(ctx context.Context, view *files.View) bool {
 	var members []member
 	mayJoin := newcomers(view)
 	for _, n := range view.Nodes {
-		if n.OutOfReach() == 0 && !n.Condition().Full && !k.draining(n.Name) && mayJoin(n) {
+		if n.OutOfReach() == 0 && !n.Condition().Full && !rm.draining(n.Name) && mayJoin(n) {
 			members = append(members, member{n.Name, n.Domain})
 		}
 	}
@@ -110,7 +110,7 @@ func (k *Keeper) addVolumes(ctx context.Context, view *files.View) bool {
 		existing[i] = v.Record()
 	}
 	planned := planVolumes(members, existing)
-	if len(planned) > 0 && !k.mayChangeMembers(ctx) {
+	if len(planned) > 0 && !rm.mayChangeMembers(ctx) {
 		return true
 	}
 	for i := range planned {
@@ -118,27 +118,27 @@ func (k *Keeper) addVolumes(ctx context.Context, view *files.View) bool {
 		planned[i].Unstamped = len(existing) > 0 || i >= kv.MaxOps-1 // The first are there before any log, and so before its stamp.
 	}
 	for batch := range slices.Chunk(planned, kv.MaxOps-1) {
-		if err := k.term.AddVolumes(ctx, batch); err != nil {
-			k.log.Debug("could not add volumes; will plan again", "error", err)
+		if err := rm.term.AddVolumes(ctx, batch); err != nil {
+			rm.log.Debug("could not add volumes; will plan again", "error", err)
 			break
 		}
-		k.log.Info("added volumes", "count", len(batch), "stores", len(members))
+		rm.log.Info("added volumes", "count", len(batch), "stores", len(members))
 	}
 	return len(planned) > 0
 }
 
 // mayChangeMembers keeps a master that has been replaced from giving the say of the nodes that know better to spare ones.
-func (k *Keeper) mayChangeMembers(ctx context.Context) bool {
-	if k.files.CheckAuthority(ctx) != nil {
-		k.unvouched.Store(new(time.Now()))
+func (rm *Manager) mayChangeMembers(ctx context.Context) bool {
+	if rm.files.CheckAuthority(ctx) != nil {
+		rm.unvouched.Store(new(time.Now()))
 		return false
 	}
-	k.unvouched.Store(nil)
+	rm.unvouched.Store(nil)
 	return true
 }
 
 // openVolumes reports whether any were unstamped. A row that names a file outlasts records that have lost the file's volume.
-func (k *Keeper) openVolumes(ctx context.Context, view *files.View) bool {
+func (rm *Manager) openVolumes(ctx context.Context, view *files.View) bool {
 	var unstamped []registry.Volume
 	for _, v := range view.Volumes {
 		if v.Unstamped {
@@ -148,27 +148,27 @@ func (k *Keeper) openVolumes(ctx context.Context, view *files.View) bool {
 	if len(unstamped) == 0 {
 		return false
 	}
-	err := k.files.Anchor(ctx)
+	err := rm.files.Anchor(ctx)
 	if err == nil {
-		err = k.term.OpenVolumes(ctx, unstamped)
+		err = rm.term.OpenVolumes(ctx, unstamped)
 	}
 	if err != nil {
-		k.log.Debug("could not open new volumes; will try again", "error", err)
+		rm.log.Debug("could not open new volumes; will try again", "error", err)
 	}
 	return true
 }
 
 // Forget declares a storage node lost without waiting for the usual delay.
-func (k *Keeper) Forget(ctx context.Context, name string) error {
-	defer k.roundDue.Raise()
+func (rm *Manager) Forget(ctx context.Context, name string) error {
+	defer rm.roundDue.Raise()
 	began := time.Now()
 	for retry := new(backoff.Backoff); ; {
-		err := k.term.DeclareLost(ctx, name, false)
-		n := k.files.View().Node(name)
+		err := rm.term.DeclareLost(ctx, name, false)
+		n := rm.files.View().Node(name)
 		if !errs.Is(err, errs.Precondition) || n == nil {
 			return err
 		}
-		if _, silent := k.usage(ctx, n); silent == nil || time.Since(began) > forgetPatience {
+		if _, silent := rm.usage(ctx, n); silent == nil || time.Since(began) > forgetTimeout {
 			return errs.New(errs.Precondition, "storage node %q is running: stop it first", name)
 		}
 		if err := retry.Wait(ctx); err != nil {
@@ -178,18 +178,18 @@ func (k *Keeper) Forget(ctx context.Context, name string) error {
 }
 
 // gone reports whether a node is to be replaced. One that holds its lease is never declared lost, but may be gone.
-func (k *Keeper) gone(n *files.Node) bool { return n.Lost() || n.OutOfReach() > k.lostAfter }
+func (rm *Manager) gone(n *files.Node) bool { return n.Lost() || n.OutOfReach() > rm.lostAfter }
 
 // rearrange declares nodes lost, and changes the members of volumes.
-func (k *Keeper) rearrange(ctx context.Context, s *stock) {
+func (rm *Manager) rearrange(ctx context.Context, s *usageReport) {
 	var places []place
 	mayJoin := newcomers(s.view)
 	for _, n := range s.view.Nodes {
-		p := place{member: member{n.Name, n.Domain}, gone: k.gone(n), running: n.Running()}
-		p.draining = k.draining(n.Name)
+		p := place{member: member{n.Name, n.Domain}, gone: rm.gone(n), running: n.Running()}
+		p.draining = rm.draining(n.Name)
 		p.gone = p.gone || p.draining && !p.running
-		if p.gone && !n.Lost() && !n.Running() && k.term.DeclareLost(ctx, n.Name, true) == nil {
-			k.log.Warn("a storage node has stayed away, and is declared lost", "store", n.Name, "away", n.Away().Round(time.Second), "drained", p.draining)
+		if p.gone && !n.Lost() && !n.Running() && rm.term.DeclareLost(ctx, n.Name, true) == nil {
+			rm.log.Warn("a storage node has stayed away, and is declared lost", "store", n.Name, "away", n.Away().Round(time.Second), "drained", p.draining)
 		}
 		if u := s.usage[n.Name]; u != nil {
 			p.size, p.open = u.UsedBytes+u.FreeBytes, n.OutOfReach() == 0 && !n.Condition().Full && !p.draining && mayJoin(n)
@@ -201,15 +201,15 @@ func (k *Keeper) rearrange(ctx context.Context, s *stock) {
 		volumes[i] = load{v.Record(), s.volumes[v.ID].bytes}
 	}
 	moves := planMoves(places, volumes)
-	if len(moves) > 0 && !k.mayChangeMembers(ctx) {
+	if len(moves) > 0 && !rm.mayChangeMembers(ctx) {
 		return
 	}
 	for _, m := range moves {
 		if v, _ := s.view.Volume(m.from.ID); awaitsDisks(v) {
 			continue
 		}
-		if err := k.term.ChangeVolume(ctx, m.from, withDisks(s.view, m.from, m.to)); err != nil {
-			k.log.Debug("could not move a volume; will plan again", "error", err)
+		if err := rm.term.ChangeVolume(ctx, m.from, withDisks(s.view, m.from, m.to)); err != nil {
+			rm.log.Debug("could not move a volume; will plan again", "error", err)
 			return
 		}
 		why := "to even out the disks"
@@ -219,23 +219,23 @@ func (k *Keeper) rearrange(ctx context.Context, s *stock) {
 		if i := slices.IndexFunc(places, left); i >= 0 {
 			why = places[i].name + " is being replaced"
 		}
-		k.log.Info("moving a volume", "event", "repair", "volume", m.to.ID, "from", m.from.Stores, "to", m.to.Stores, "why", why)
-		k.roundDue.Raise()
+		rm.log.Info("moving a volume", "event", "repair", "volume", m.to.ID, "from", m.from.Stores, "to", m.to.Stores, "why", why)
+		rm.roundDue.Raise()
 	}
 }
 
 // whileRunning returns a context for a call to a node. It ends early if the node's
 // lease does, so that a frozen node holds up nothing for long.
-func (k *Keeper) whileRunning(ctx context.Context, n *files.Node, timeout time.Duration) (context.Context, context.CancelFunc) {
-	return k.while(ctx, n.Running, timeout)
+func (rm *Manager) whileRunning(ctx context.Context, n *files.Node, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return rm.while(ctx, n.Running, timeout)
 }
 
 // while returns a context that ends early once a view shows that something no longer holds.
-func (k *Keeper) while(ctx context.Context, holds func() bool, timeout time.Duration) (context.Context, context.CancelFunc) {
+func (rm *Manager) while(ctx context.Context, holds func() bool, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	go func() {
 		defer cancel()
-		for view := k.files.View(); ctx.Err() == nil && holds(); view = k.files.View() {
+		for view := rm.files.View(); ctx.Err() == nil && holds(); view = rm.files.View() {
 			select {
 			case <-view.Stale:
 			case <-ctx.Done():

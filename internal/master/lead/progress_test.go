@@ -32,21 +32,21 @@ func TestACallEndsOnlyAfterAMinuteWithoutProgressOrAtItsDeadline(t *testing.T) {
 		work     func(context.Context)
 		want     time.Duration
 	}{
-		"nothing happens": {work: func(context.Context) {}, want: Patience},
+		"nothing happens": {work: func(context.Context) {}, want: ProgressTimeout},
 		"a deadline":      {deadline: time.Hour, work: func(context.Context) {}, want: time.Hour},
-		"slow progress": {want: 6 * Patience, work: func(ctx context.Context) {
+		"slow progress": {want: 6 * ProgressTimeout, work: func(ctx context.Context) {
 			for range 10 {
-				_ = backoff.Sleep(ctx, Patience/2)
+				_ = backoff.Sleep(ctx, ProgressTimeout/2)
 				Progress(ctx)
 			}
 		}},
-		"a long compaction": {want: time.Hour + Patience, work: func(ctx context.Context) {
+		"a long compaction": {want: time.Hour + ProgressTimeout, work: func(ctx context.Context) {
 			defer Busy(ctx)()
 			_ = backoff.Sleep(ctx, time.Hour+time.Second)
 		}},
-		"attempts that hang and fail":      {want: 15*time.Second + Patience, work: attempts(15*time.Second, "xxxxx")},
-		"two sound attempts that are lost": {want: 3*time.Hour + Patience, work: attempts(time.Hour, "xx.")},
-		"failures between successes":       {want: 6*time.Hour + Patience, work: attempts(time.Hour, "xx.xx.")},
+		"attempts that hang and fail":      {want: 15*time.Second + ProgressTimeout, work: attempts(15*time.Second, "xxxxx")},
+		"two sound attempts that are lost": {want: 3*time.Hour + ProgressTimeout, work: attempts(time.Hour, "xx.")},
+		"failures between successes":       {want: 6*time.Hour + ProgressTimeout, work: attempts(time.Hour, "xx.xx.")},
 		"failures within a deadline":       {deadline: time.Hour, want: time.Hour, work: attempts(time.Minute, "xxxxx")},
 	} {
 		synctest.Test(t, func(t *testing.T) {

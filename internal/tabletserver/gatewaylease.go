@@ -13,13 +13,13 @@ import (
 // matters if the process's clock stood still with it, so that it knows of no pause.
 const unreadFor = 500 * time.Millisecond
 
-// Standing tells a server's gateway in which incarnation's name it acts. The zero value is ready.
-type Standing struct {
-	now  atomic.Pointer[standing]
+// GatewayLease tells a server's gateway in which incarnation's name it acts. The zero value is ready.
+type GatewayLease struct {
+	now  atomic.Pointer[gatewayLeaseState]
 	time atomic.Pointer[clock.Follower] // Nil until the server runs.
 }
 
-type standing struct {
+type gatewayLeaseState struct {
 	id     ids.Incarnation // Zero between two.
 	leased func() bool
 	ended  time.Time // When the one before did.
@@ -27,7 +27,7 @@ type standing struct {
 
 // Since returns the incarnation that answers for a request which came at a time or later. It fails with errs.Fenced
 // if the request may have been sent to one that has ended, and with errs.Busy while there is none that is sure of its lease.
-func (s *Standing) Since(came time.Time) (ids.Incarnation, error) {
+func (s *GatewayLease) Since(came time.Time) (ids.Incarnation, error) {
 	now := s.now.Load()
 	if now != nil && came.Before(now.ended.Add(unreadFor)) {
 		return 0, errs.New(errs.Fenced, "the gateway's server has lost its lease since the request came")
@@ -39,9 +39,9 @@ func (s *Standing) Since(came time.Time) (ids.Incarnation, error) {
 }
 
 // Unleased fails with errs.Busy while the server has no incarnation that is sure of its lease.
-func (s *Standing) Unleased() error { return s.now.Load().unleased() }
+func (s *GatewayLease) Unleased() error { return s.now.Load().unleased() }
 
-func (s *standing) unleased() error {
+func (s *gatewayLeaseState) unleased() error {
 	if s == nil || s.id == 0 || !s.leased() {
 		return errs.New(errs.Busy, "the gateway's server has not joined the cluster, or cannot renew its lease")
 	}
@@ -49,7 +49,7 @@ func (s *standing) unleased() error {
 }
 
 // Horizon returns a time that expiry has reached for all of some age limits, or zero if the server knows of none.
-func (s *Standing) Horizon(ages []time.Duration) int64 {
+func (s *GatewayLease) Horizon(ages []time.Duration) int64 {
 	if follower := s.time.Load(); follower != nil {
 		if record, _ := follower.Record(); record != nil {
 			return record.Horizon(ages).Micros
@@ -59,11 +59,11 @@ func (s *Standing) Horizon(ages []time.Duration) int64 {
 }
 
 // begin notes a new incarnation, and returns what notes its end.
-func (s *Standing) begin(id ids.Incarnation, leased func() bool) (end func()) {
-	next := &standing{id: id, leased: leased}
+func (s *GatewayLease) begin(id ids.Incarnation, leased func() bool) (end func()) {
+	next := &gatewayLeaseState{id: id, leased: leased}
 	if last := s.now.Load(); last != nil {
 		next.ended = last.ended
 	}
 	s.now.Store(next)
-	return func() { s.now.Store(&standing{ended: time.Now()}) }
+	return func() { s.now.Store(&gatewayLeaseState{ended: time.Now()}) }
 }

@@ -56,8 +56,8 @@ func (m *Member) Answering() bool { return m.answering.Load() }
 // Stopping reports whether it wants to be relieved of its tablets.
 func (m *Member) Stopping() bool { return m.Answering() && m.Report().Leaving }
 
-// Roster is safe for concurrent use.
-type Roster struct {
+// Manager is safe for concurrent use.
+type Manager struct {
 	*lead.Term
 	// News is raised when a server has been sealed, has released tablets, or has become able to take tablets.
 	News     notify.Broadcast
@@ -79,26 +79,26 @@ type Roster struct {
 }
 
 // Start follows the servers for the rest of the term.
-func Start(term *lead.Term, servers *registry.Mirror[registry.Server], drains *registry.Mirror[string]) *Roster {
-	r := &Roster{Term: term, drains: drains}
-	r.resumeRestoring()
-	r.Go(func() { r.followServers(servers) })
-	r.Go(func() { r.buryTheDead(servers) })
-	r.Repeat("watching for servers that stall", time.Second, r.fenceStalling)
-	return r
+func Start(term *lead.Term, servers *registry.Mirror[registry.Server], drains *registry.Mirror[string]) *Manager {
+	sm := &Manager{Term: term, drains: drains}
+	sm.resumeRestoring()
+	sm.Go(func() { sm.followServers(servers) })
+	sm.Go(func() { sm.fenceDeadServers(servers) })
+	sm.Repeat("watching for servers that stall", time.Second, sm.fenceStalling)
+	return sm
 }
 
 // All returns the members in order of incarnation.
-func (r *Roster) All() []*Member {
-	if members := r.members.Load(); members != nil {
+func (sm *Manager) All() []*Member {
+	if members := sm.members.Load(); members != nil {
 		return *members
 	}
 	return nil
 }
 
 // Find returns nil unless the incarnation is a member.
-func (r *Roster) Find(id ids.Incarnation) *Member {
-	members := r.All()
+func (sm *Manager) Find(id ids.Incarnation) *Member {
+	members := sm.All()
 	if i, found := slices.BinarySearchFunc(members, id, func(m *Member, id ids.Incarnation) int {
 		return int(m.Incarnation) - int(id)
 	}); found {
@@ -108,38 +108,38 @@ func (r *Roster) Find(id ids.Incarnation) *Member {
 }
 
 // Draining reports whether a server or a storage node is to be emptied.
-func (r *Roster) Draining(name string) bool { return slices.Contains(r.drains.All(), name) }
+func (sm *Manager) Draining(name string) bool { return slices.Contains(sm.drains.All(), name) }
 
 // Grown returns when a member last began to answer, or nil.
-func (r *Roster) Grown() *time.Time { return r.grown.Load() }
+func (sm *Manager) Grown() *time.Time { return sm.grown.Load() }
 
 // Shun replaces the servers that get no tablets because they are cut off. It is told
 // why each is, by name.
-func (r *Roster) Shun(why map[string]string) {
-	if was := r.shunned.Swap(&why); was != nil && len(*was) > len(why) {
-		r.News.Raise()
+func (sm *Manager) Shun(why map[string]string) {
+	if was := sm.shunned.Swap(&why); was != nil && len(*was) > len(why) {
+		sm.News.Raise()
 	}
 }
 
-func (r *Roster) whyShunned(m *Member) string {
-	if shunned := r.shunned.Load(); shunned != nil {
+func (sm *Manager) whyShunned(m *Member) string {
+	if shunned := sm.shunned.Load(); shunned != nil {
 		return (*shunned)[m.Name]
 	}
 	return ""
 }
 
 // ReportEvery is how old a report can be.
-func (r *Roster) ReportEvery() time.Duration {
-	return min(max(PollEvery, pollPerServer*time.Duration(len(r.All()))), control.LongestHold)
+func (sm *Manager) ReportEvery() time.Duration {
+	return min(max(PollEvery, pollPerServer*time.Duration(len(sm.All()))), control.LongestHold)
 }
 
 // Willing returns the members that can be given tablets. Those that are being drained, or keep stalling,
 // can only if there are no others.
-func (r *Roster) Willing() []*Member {
-	able := slices.DeleteFunc(slices.Clone(r.All()), func(m *Member) bool {
-		return !m.Answering() || m.Report().Leaving || r.whyShunned(m) != "" || r.tooOld(m)
+func (sm *Manager) Willing() []*Member {
+	able := slices.DeleteFunc(slices.Clone(sm.All()), func(m *Member) bool {
+		return !m.Answering() || m.Report().Leaving || sm.whyShunned(m) != "" || sm.tooOld(m)
 	})
-	for _, lastResort := range []func(*Member) bool{func(m *Member) bool { return r.Draining(m.Name) }, r.stalling} {
+	for _, lastResort := range []func(*Member) bool{func(m *Member) bool { return sm.Draining(m.Name) }, sm.stalling} {
 		if slices.ContainsFunc(able, func(m *Member) bool { return !lastResort(m) }) {
 			able = slices.DeleteFunc(able, lastResort)
 		}
@@ -148,31 +148,33 @@ func (r *Roster) Willing() []*Member {
 }
 
 // tooOld reports whether a server could not read all tablets. It was cut off when the cluster's version rose.
-func (r *Roster) tooOld(m *Member) bool { return max(m.Version, registry.FirstVersion) < r.Version() }
+func (sm *Manager) tooOld(m *Member) bool {
+	return max(m.Version, registry.FirstVersion) < sm.Version()
+}
 
 // Spare reports whether a member is being drained, and others can take its tablets.
-func (r *Roster) Spare(m *Member) bool {
-	if !r.Draining(m.Name) || !m.Answering() {
+func (sm *Manager) Spare(m *Member) bool {
+	if !sm.Draining(m.Name) || !m.Answering() {
 		return false
 	}
-	willing := r.Willing()
+	willing := sm.Willing()
 	return len(willing) > 0 && !slices.Contains(willing, m)
 }
 
 // Settled reports whether all tablets are with the willing, or with members that have been silent for too long to be waited for.
-func (r *Roster) Settled(willing []*Member) bool {
-	return len(willing) == len(r.All()) || !slices.ContainsFunc(r.All(), func(m *Member) bool {
+func (sm *Manager) Settled(willing []*Member) bool {
+	return len(willing) == len(sm.All()) || !slices.ContainsFunc(sm.All(), func(m *Member) bool {
 		if time.Since(*m.heard.Load()) > maxSilence {
 			return false
 		}
 		report := m.Report()
-		return (report == nil && r.whyShunned(m) == "" || report != nil && report.Load.Tablets > 0) && !slices.Contains(willing, m)
+		return (report == nil && sm.whyShunned(m) == "" || report != nil && report.Load.Tablets > 0) && !slices.Contains(willing, m)
 	})
 }
 
 // Tablets counts the tablets that servers have, the catalog's included.
-func (r *Roster) Tablets() (tablets int) {
-	for _, m := range r.All() {
+func (sm *Manager) Tablets() (tablets int) {
+	for _, m := range sm.All() {
 		if report := m.Report(); report != nil {
 			tablets += report.Load.Tablets
 		}
@@ -181,20 +183,20 @@ func (r *Roster) Tablets() (tablets int) {
 }
 
 // NoteTroubles adds what is going wrong in the background, here and on the servers.
-func (r *Roster) NoteTroubles(s *wire.Status) {
-	s.Need(r.Trouble.Notes()...)
-	r.noteAwaitedStores(s)
-	for _, m := range r.All() {
-		if why := r.whyShunned(m); why != "" {
+func (sm *Manager) NoteTroubles(s *wire.Status) {
+	s.Need(sm.Trouble.Notes()...)
+	sm.noteAwaitedStores(s)
+	for _, m := range sm.All() {
+		if why := sm.whyShunned(m); why != "" {
 			s.Need(fmt.Sprintf("%s is cut off, and gets no tablets (%s): check its network and firewall", m.Name, why))
 			continue
 		}
-		if r.stalling(m) {
+		if sm.stalling(m) {
 			s.Need(m.Name + " keeps stalling, and gets no tablets until it has run steadily for a minute: check its machine for swapping or a lack of cores")
 			continue
 		}
-		if r.tooOld(m) {
-			s.Need(fmt.Sprintf("%s is too old for the cluster's version %d, and gets no tablets: upgrade it", m.Name, r.Version()))
+		if sm.tooOld(m) {
+			s.Need(fmt.Sprintf("%s is too old for the cluster's version %d, and gets no tablets: upgrade it", m.Name, sm.Version()))
 			continue
 		}
 		if via := m.Via(); via != nil && !m.Answering() {
@@ -209,7 +211,7 @@ func (r *Roster) NoteTroubles(s *wire.Status) {
 		if report.Leaving {
 			s.Tell(m.Name + " is stopping, and handing over its tablets")
 		}
-		if r.Draining(m.Name) {
+		if sm.Draining(m.Name) {
 			s.Tell(fmt.Sprintf("%s is drained, with %d tablets to go", m.Name, report.Load.Tablets))
 		}
 		for _, note := range report.Notes {
@@ -218,34 +220,34 @@ func (r *Roster) NoteTroubles(s *wire.Status) {
 	}
 }
 
-func (r *Roster) followServers(servers *registry.Mirror[registry.Server]) {
+func (sm *Manager) followServers(servers *registry.Mirror[registry.Server]) {
 	for {
 		current, changed := servers.Get()
 		var members, fresh []*Member
 		for _, s := range current {
-			m := r.Find(s.Incarnation)
+			m := sm.Find(s.Incarnation)
 			if m == nil {
 				m = &Member{Server: s}
-				m.ctx, m.leave = context.WithCancel(r.Ctx)
+				m.ctx, m.leave = context.WithCancel(sm.Ctx)
 				m.heard.Store(new(time.Now()))
 				m.setRoute(nil)
 				fresh = append(fresh, m)
 			}
 			members = append(members, m)
 		}
-		previous := r.All()
-		r.members.Store(&members)
+		previous := sm.All()
+		sm.members.Store(&members)
 		for _, m := range previous {
-			if r.Find(m.Incarnation) == nil {
+			if sm.Find(m.Incarnation) == nil {
 				m.leave()
 			}
 		}
 		for _, m := range fresh {
-			r.Go(func() { r.watch(m) })
+			sm.Go(func() { sm.watch(m) })
 		}
 		select {
 		case <-changed:
-		case <-r.Ctx.Done():
+		case <-sm.Ctx.Done():
 			return
 		}
 	}
@@ -253,20 +255,20 @@ func (r *Roster) followServers(servers *registry.Mirror[registry.Server]) {
 
 // watch polls a server. The fence is what makes recovery safe, not the lease, so
 // there is no need to wait out the lease of a process that is plainly gone.
-func (r *Roster) watch(m *Member) {
+func (sm *Manager) watch(m *Member) {
 	var retry backoff.Backoff
 	for hold := time.Duration(0); m.ctx.Err() == nil; {
-		err := r.Poll(m, hold)
-		superseded := err != nil && r.superseded(m)
-		r.deaths.polled(m, err, superseded)
+		err := sm.Poll(m, hold)
+		superseded := err != nil && sm.superseded(m)
+		sm.deaths.polled(m, err, superseded)
 		if errors.Is(err, syscall.ECONNREFUSED) || superseded {
-			r.Log.Info("a server's process is gone", "server", m.Name, "incarnation", m.Incarnation)
-			if err := r.Registry.Evict(m.ctx, m.Server); m.ctx.Err() == nil { // Success ends that context.
-				r.Note("ending a lease", err)
+			sm.Log.Info("a server's process is gone", "server", m.Name, "incarnation", m.Incarnation)
+			if err := sm.Registry.Evict(m.ctx, m.Server); m.ctx.Err() == nil { // Success ends that context.
+				sm.Note("ending a lease", err)
 			}
 		}
 		if hold = 0; err == nil {
-			hold, retry = r.ReportEvery(), backoff.Backoff{}
+			hold, retry = sm.ReportEvery(), backoff.Backoff{}
 		} else {
 			_ = retry.Wait(m.ctx)
 		}
@@ -274,45 +276,45 @@ func (r *Roster) watch(m *Member) {
 }
 
 // Poll has a member report, after holding the call for so long.
-func (r *Roster) Poll(m *Member, hold time.Duration) error {
+func (sm *Manager) Poll(m *Member, hold time.Duration) error {
 	ctx, cancel := context.WithTimeout(m.ctx, hold+pollTimeout)
 	defer cancel()
 	last := m.Report() // Before the sample is taken.
-	now := r.Time.Sample()
+	now := sm.Time.Sample()
 	if last != nil {
 		now.After = last.Elapsed
 	}
-	report, err := control.Poll.Call(ctx, r.Pool, m.Addr, &control.For[control.PollRequest]{Incarnation: m.Incarnation, Request: control.PollRequest{
-		Settings: *r.Settings.Load(), MeanLoad: float64(r.MeanLoad.Load()), Hold: hold, MoreOffers: int(m.MoreOffers.Load()),
-		Time: now, Version: r.Version(),
+	report, err := control.Poll.Call(ctx, sm.Pool, m.Addr, &control.For[control.PollRequest]{Incarnation: m.Incarnation, Request: control.PollRequest{
+		Settings: *sm.Settings.Load(), MeanLoad: float64(sm.MeanLoad.Load()), Hold: hold, MoreOffers: int(m.MoreOffers.Load()),
+		Time: now, Version: sm.Version(),
 	}})
 	if err != nil {
 		m.answering.Store(false)
 		return err
 	}
 	m.report.Store(report)
-	r.Time.Hear(m.Incarnation, report.Time)
+	sm.Time.Hear(m.Incarnation, report.Time)
 	m.heard.Store(new(time.Now()))
 	if last != nil && report.Stalled > last.Stalled {
 		if counted := time.Duration(m.stalled.Swap(int64(report.Stalled))); report.Stalled > counted {
-			r.stalls.add(m.Name, stall{time.Now(), report.Stalled - max(counted, last.Stalled)})
+			sm.stalls.add(m.Name, stall{time.Now(), report.Stalled - max(counted, last.Stalled)})
 		}
 	}
 	if last != nil && report.Releases > last.Releases {
-		r.News.Raise()
+		sm.News.Raise()
 	}
 	if !m.answering.Swap(true) {
-		r.grown.Store(new(time.Now()))
-		r.News.Raise()
+		sm.grown.Store(new(time.Now()))
+		sm.News.Raise()
 	}
 	return nil
 }
 
 // WhileAnswering returns a context that ends once the member has answered no poll for maxSilence.
 // Its lease does not show that the master can reach it.
-func (r *Roster) WhileAnswering(ctx context.Context, m *Member) (context.Context, context.CancelFunc) {
+func (sm *Manager) WhileAnswering(ctx context.Context, m *Member) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	r.Go(func() {
+	sm.Go(func() {
 		defer cancel()
 		for heard := time.Now(); time.Since(heard) < maxSilence && backoff.Sleep(ctx, PollEvery) == nil; {
 			if m.Answering() {
@@ -324,8 +326,8 @@ func (r *Roster) WhileAnswering(ctx context.Context, m *Member) (context.Context
 }
 
 // superseded reports whether a later incarnation has taken a member's address.
-func (r *Roster) superseded(m *Member) bool {
-	return slices.ContainsFunc(r.All(), func(other *Member) bool {
+func (sm *Manager) superseded(m *Member) bool {
+	return slices.ContainsFunc(sm.All(), func(other *Member) bool {
 		return other.Addr == m.Addr && other.Incarnation > m.Incarnation
 	})
 }

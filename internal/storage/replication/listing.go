@@ -33,8 +33,8 @@ const (
 	Damaged    Fault = "damaged"
 )
 
-// dossier is what the nodes say that they have of one volume.
-type dossier struct {
+// volumeListing is what the nodes say that they have of one volume.
+type volumeListing struct {
 	nodes    []*files.Node // The members come first.
 	listings []listing     // One for each node.
 	// lacksOpen says of each member whether refillOpenSegments has failed for it.
@@ -47,13 +47,13 @@ type listing struct {
 	err     error
 }
 
-func (k *Keeper) list(ctx context.Context, n *files.Node, volume ids.Volume) listing {
+func (rm *Manager) list(ctx context.Context, n *files.Node, volume ids.Volume) listing {
 	if !n.Running() {
 		return listing{err: errDown}
 	}
-	ctx, cancel := k.whileRunning(ctx, n, callTimeout)
+	ctx, cancel := rm.whileRunning(ctx, n, callTimeout)
 	defer cancel()
-	reply, err := storerpc.List.Call(ctx, k.files.Pool(), n.Addr, &storerpc.ListRequest{To: n.To, Volume: volume, InParts: true})
+	reply, err := storerpc.List.Call(ctx, rm.files.Pool(), n.Addr, &storerpc.ListRequest{To: n.To, Volume: volume, InParts: true})
 	if err != nil {
 		return listing{err: err}
 	}
@@ -66,22 +66,22 @@ func (k *Keeper) list(ctx context.Context, n *files.Node, volume ids.Volume) lis
 	return listing{entries: entries}
 }
 
-// compile does not wait again for a node that was silent when stock was taken.
-func (k *Keeper) compile(ctx context.Context, s *stock, v files.Volume) *dossier {
-	d := &dossier{nodes: s.nodesOf(v)}
-	d.listings = make([]listing, len(d.nodes))
-	parallel.Each(maxCalls, d.nodes, func(i int, n *files.Node) {
-		if d.listings[i].err = errDown; s.usage[n.Name] != nil {
-			d.listings[i] = k.list(ctx, n, v.ID)
+// compile does not wait again for a node that was silent when usage was collected.
+func (rm *Manager) compile(ctx context.Context, s *usageReport, v files.Volume) *volumeListing {
+	vl := &volumeListing{nodes: s.nodesOf(v)}
+	vl.listings = make([]listing, len(vl.nodes))
+	parallel.Each(maxCalls, vl.nodes, func(i int, n *files.Node) {
+		if vl.listings[i].err = errDown; s.usage[n.Name] != nil {
+			vl.listings[i] = rm.list(ctx, n, v.ID)
 		}
 	})
-	return d
+	return vl
 }
 
 // sorted returns the sorted files of which some node has a finished copy, and their sizes.
-func (d *dossier) sorted() map[ids.File]int64 {
+func (vl *volumeListing) sorted() map[ids.File]int64 {
 	found := map[ids.File]int64{}
-	for _, l := range d.listings {
+	for _, l := range vl.listings {
 		for name, e := range l.entries {
 			if !name.Segment && !e.Writing {
 				found[name.File] = max(found[name.File], e.Bytes)
@@ -93,7 +93,7 @@ func (d *dossier) sorted() map[ids.File]int64 {
 
 // subject is a file that each member of its volume should have.
 type subject struct {
-	*dossier
+	*volumeListing
 	name  storefmt.Name
 	first ids.Position // Of a segment.
 	bytes int64        // Of a segment.
@@ -112,15 +112,15 @@ type verdict struct {
 }
 
 // subjects returns what the listings show of some sorted files and closed segments.
-func (d *dossier) subjects(sorted []ids.File, segments []registry.Segment) (subjects []*subject) {
+func (vl *volumeListing) subjects(sorted []ids.File, segments []registry.Segment) (subjects []*subject) {
 	for _, seg := range segments {
-		subjects = append(subjects, &subject{name: storefmt.Segment(seg.File, seg.Lane), first: seg.First, bytes: seg.Bytes})
+		subjects = append(subjects, &subject{name: storefmt.Segment(seg.File, seg.Group), first: seg.First, bytes: seg.Bytes})
 	}
 	for _, f := range sorted {
 		subjects = append(subjects, &subject{name: storefmt.Sorted(f)})
 	}
 	for _, s := range subjects {
-		s.dossier, s.copies = d, make([]verdict, len(d.nodes))
+		s.volumeListing, s.copies = vl, make([]verdict, len(vl.nodes))
 		s.read()
 	}
 	return subjects
@@ -168,14 +168,14 @@ func (s *subject) whole() bool {
 }
 
 // verify has the nodes read their finished copies through. They remember what they find.
-func (k *Keeper) verify(ctx context.Context, s *subject) {
+func (rm *Manager) verify(ctx context.Context, s *subject) {
 	parallel.Each(maxCalls, s.nodes, func(i int, n *files.Node) {
 		if fault := s.copies[i].fault; fault != "" && fault != Damaged || s.listings[i].entries[s.name].Writing {
 			return
 		}
-		ctx, cancel := k.whileRunning(ctx, n, copyTimeout)
+		ctx, cancel := rm.whileRunning(ctx, n, copyTimeout)
 		defer cancel()
-		switch _, err := storerpc.Verify.Call(ctx, k.files.Pool(), n.Addr, s.request(n)); {
+		switch _, err := storerpc.Verify.Call(ctx, rm.files.Pool(), n.Addr, s.request(n)); {
 		case err == nil:
 			s.copies[i] = verdict{}
 		case errs.Is(err, errs.NotFound):
@@ -189,8 +189,8 @@ func (k *Keeper) verify(ctx context.Context, s *subject) {
 }
 
 // closedSegments returns, by volume, the segments that have an end and are not empty.
-func (k *Keeper) closedSegments(ctx context.Context) (map[ids.Volume][]registry.Segment, error) {
-	all, err := k.term.AllSegments(ctx)
+func (rm *Manager) closedSegments(ctx context.Context) (map[ids.Volume][]registry.Segment, error) {
+	all, err := rm.term.AllSegments(ctx)
 	closed := map[ids.Volume][]registry.Segment{}
 	for _, seg := range all {
 		if seg.Closed && seg.Bytes > 0 {

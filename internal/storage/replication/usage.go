@@ -25,8 +25,8 @@ const (
 
 var errDown = errors.New("it is not running")
 
-// stock is what the storage nodes said of themselves at one time, in sum.
-type stock struct {
+// usageReport is what the storage nodes said of themselves at one time, in sum.
+type usageReport struct {
 	view    *files.View
 	usage   map[string]*storerpc.UsageReply // By the name of each node that answered.
 	refusal map[string]error                // Why a node does not serve, if it has said so instead.
@@ -40,22 +40,24 @@ type spread struct {
 	bytes int64
 }
 
-func (k *Keeper) usage(ctx context.Context, n *files.Node) (*storerpc.UsageReply, error) {
+func (rm *Manager) usage(ctx context.Context, n *files.Node) (*storerpc.UsageReply, error) {
 	if !n.Running() {
 		return nil, errDown
 	}
 	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
 	defer cancel()
-	return storerpc.Usage.Call(ctx, k.files.Pool(), n.Addr, &n.To)
+	return storerpc.Usage.Call(ctx, rm.files.Pool(), n.Addr, &n.To)
 }
 
-func (k *Keeper) takeStock(ctx context.Context) *stock { return k.takeStockOf(ctx, maxCalls) }
+func (rm *Manager) collectUsage(ctx context.Context) *usageReport {
+	return rm.collectUsageOf(ctx, maxCalls)
+}
 
-func (k *Keeper) takeStockOf(ctx context.Context, atOnce int) *stock {
-	s := &stock{view: k.files.View(), usage: map[string]*storerpc.UsageReply{}, refusal: map[string]error{}, volumes: map[ids.Volume]spread{}}
+func (rm *Manager) collectUsageOf(ctx context.Context, atOnce int) *usageReport {
+	s := &usageReport{view: rm.files.View(), usage: map[string]*storerpc.UsageReply{}, refusal: map[string]error{}, volumes: map[ids.Volume]spread{}}
 	replies, refusals := make([]*storerpc.UsageReply, len(s.view.Nodes)), make([]error, len(s.view.Nodes))
 	parallel.Each(atOnce, s.view.Nodes, func(i int, n *files.Node) {
-		if reply, err := k.usage(ctx, n); err == nil {
+		if reply, err := rm.usage(ctx, n); err == nil {
 			replies[i] = reply
 		} else if errs.Is(err, errs.NotServing) {
 			refusals[i] = err
@@ -73,7 +75,7 @@ func (k *Keeper) takeStockOf(ctx context.Context, atOnce int) *stock {
 		}
 	}
 	if ctx.Err() == nil {
-		k.latest.Store(s)
+		rm.latest.Store(s)
 		running := slices.DeleteFunc(slices.Clone(s.view.Nodes), func(n *files.Node) bool { return !n.Running() })
 		files.NoteAnswers(running, func(n *files.Node) bool { return s.usage[n.Name] != nil })
 	}
@@ -81,7 +83,7 @@ func (k *Keeper) takeStockOf(ctx context.Context, atOnce int) *stock {
 }
 
 // nodesOf returns a volume's members, and then all others that may have its files.
-func (s *stock) nodesOf(v files.Volume) []*files.Node {
+func (s *usageReport) nodesOf(v files.Volume) []*files.Node {
 	nodes := slices.Clone(v.Keepers())
 	for _, n := range s.volumes[v.ID].nodes {
 		if !slices.ContainsFunc(nodes, func(known *files.Node) bool { return known.Name == n.Name }) {
@@ -93,8 +95,8 @@ func (s *stock) nodesOf(v files.Volume) []*files.Node {
 
 // WorkingRoom returns how many bytes of files can be rewritten before any is deleted.
 // It is a third of what is free, since flushes and the catalog need room too.
-func (k *Keeper) WorkingRoom() (bytes int64) {
-	for _, usage := range k.latest.Load().usage {
+func (rm *Manager) WorkingRoom() (bytes int64) {
+	for _, usage := range rm.latest.Load().usage {
 		bytes += usage.FreeBytes
 	}
 	return bytes / registry.Copies / 3
@@ -118,9 +120,9 @@ func (s Span) InBucket() bool { return s.First.InBucket() }
 
 // Spans cuts Everything into parts whose files can be listed in memory. Those in the
 // bucket come last.
-func (k *Keeper) Spans(ctx context.Context) []Span {
-	s, spans, count := k.latest.Load(), []Span{Everything()}, 0
-	for _, v := range k.files.View().Volumes {
+func (rm *Manager) Spans(ctx context.Context) []Span {
+	s, spans, count := rm.latest.Load(), []Span{Everything()}, 0
+	for _, v := range rm.files.View().Volumes {
 		if count >= spanFiles {
 			last := &spans[len(spans)-1]
 			next := Span{v.ID, last.Last}
@@ -129,7 +131,7 @@ func (k *Keeper) Spans(ctx context.Context) []Span {
 		}
 		count += s.volumes[v.ID].files
 	}
-	bucket, _ := k.files.Bucket() // Failing that, no file in it is collected, or passes a check.
+	bucket, _ := rm.files.Bucket() // Failing that, no file in it is collected, or passes a check.
 	if bucket == nil {
 		return spans
 	}
