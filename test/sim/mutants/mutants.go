@@ -136,7 +136,7 @@ var mutants = []mutant{
 	},
 	{
 		"call off a drop without a new epoch", "internal/tabletserver/tabletgroup/drop.go",
-		"r.Next.Epoch++\n", "r.Next.Epoch += uint64(min(len(realDrops(drops[l.heldOf(r.Tablet)])), 1))\n",
+		"r.Next.Epoch++\n", "r.Next.Epoch += uint64(min(len(realDrops(drops[tg.stateOf(r.Tablet)])), 1))\n",
 		[]string{"TestACancelledDropTakesNobodysNextWrite"},
 	},
 	{
