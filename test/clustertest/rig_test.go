@@ -12,6 +12,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/keys"
@@ -290,5 +291,15 @@ func (l *ledger) verify() {
 	}
 	if len(found) == 0 {
 		l.t.Fatal("nothing was written")
+	}
+}
+
+// What is left of B105 in this package. It shows only with -race.
+func TestBugTheRaceDetectorHasFewerStepsAndMorePatience(t *testing.T) {
+	if testkit.KnownBug(t, 105) {
+		return
+	}
+	if modelSteps < 1200 || timeout > 2*time.Minute {
+		t.Errorf("the model test has %d steps, and a test may take %v", modelSteps, timeout)
 	}
 }

@@ -312,3 +312,5 @@ func (p page) Write(line []byte) (int, error) {
 	}
 	return len(line), nil
 }
+
+var oneFamily = []tern.Family{{Name: "f"}}

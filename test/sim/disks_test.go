@@ -204,3 +204,96 @@ func namesOn(n *node) (names []string) {
 	}
 	return names
 }
+
+// Every call to one node's disk fails with EIO, as after a file system has shut down. Clients only read.
+func TestBugDeadDiskIsNotFoundWithoutWrites(t *testing.T) {
+	s := calm()
+	s.Stores, s.LostAfter = 4, 30*time.Second
+	onStage(t, s, func(st *stage) {
+		st.put("a", "acknowledged")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		time.Sleep(3 * time.Minute) // Until the last flushes and deletions are over.
+		st.awaitRepair()
+		file := storefmt.Sorted(st.rows(notes)[0].Contents.Slices[0].Section.File).String()
+		has := func(n *node) bool { return slices.Contains(namesOn(n), file) }
+		bad := st.stores[slices.IndexFunc(st.stores, has)]
+		defer st.always(world.Lose, func(s world.Step) bool { return s.Host == bad.Host && s.To == nil })()
+
+		st.eventually(10*s.LostAfter, func(context.Context) error {
+			time.Sleep(5 * time.Second)
+			st.expect("a", "acknowledged")
+			if !slices.ContainsFunc(st.stores, func(n *node) bool { return n != bad && !has(n) }) {
+				return nil
+			}
+			status, err := st.admin.Status(st.within(serviceLimit))
+			st.must(err)
+			var states []string
+			for _, store := range status.Stores {
+				states = append(states, store.Name+" "+store.State)
+			}
+			return fmt.Errorf("the copy of %s on the dead disk of %v has not been rebuilt, and the status is %q %q", file, bad, states, status.Notes)
+		})
+	})
+}
+
+// One node's disk can overwrite the one byte of its probe, and can store nothing new, as under a quota or on a thin
+// volume whose pool is used up. A fourth node is there, so every file must come to have three copies.
+func TestBugDiskThatPassesItsProbeIsNeverReplaced(t *testing.T) {
+	s := calm()
+	s.Stores, s.LostAfter = 4, 30*time.Second
+	onStage(t, s, func(st *stage) {
+		bad := st.stores[0]
+		defer st.always(world.Lose, func(s world.Step) bool { return s.Host == bad.Host && s.What == "pwrite" && s.On != "probe" })()
+		for i := range 10 { // Each makes a file, and none is merged.
+			st.put(fmt.Sprint("a", i), "acknowledged")
+			st.must(st.admin.Flush(st.within(serviceLimit), notes))
+			time.Sleep(11500 * time.Millisecond)
+		}
+		st.eventually(10*s.LostAfter, func(context.Context) error {
+			time.Sleep(5 * time.Second)
+			for file := range st.rows(notes)[0].Contents.Files() {
+				for _, n := range st.stores[1:] {
+					if !slices.Contains(namesOn(n), storefmt.Sorted(file).String()) {
+						return fmt.Errorf("file %v still has two copies, and %v has been called failing %d times", file, bad, st.diary.count("the disk is failing"))
+					}
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// The first disk loses the last write of one log, of which the registry has not heard, and all of another
+// server's log, of which it has. So that disk is known to lose what it has synced.
+func TestBugADiskThatHasLostOneLogIsBelievedForAnother(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("z"), st.receiver.Name))
+		st.put("z", "old")
+		st.put("a", "old")
+		time.Sleep(5 * time.Second) // The registry hears how much has been synced.
+		other := "-" + fmt.Sprint(uint64(st.rows(notes)[1].Owner.Incarnation)) + "-"
+		before := map[string]int{}
+		st.stores[0].Disk().Damage(func(name string, data []byte) []byte { before[name] = len(data); return data })
+		hasten := st.always(world.Late, step(st.stores[1].Host, "sync", nil))
+		st.put("a", "acknowledged")
+		boot := st.stores[2].powerOff(nil)
+		restore := st.blackout(nil)
+		hasten()
+		emptied := 0
+		st.stores[0].Disk().Damage(func(name string, data []byte) []byte {
+			switch {
+			case !strings.HasSuffix(name, ".log0") || len(data) == 0:
+				return data
+			case strings.Contains(name, other):
+				emptied++
+				return data[:0]
+			}
+			return data[:min(before[name], len(data))]
+		})
+		if emptied == 0 {
+			t.Fatal("the other server's log was not found")
+		}
+		restore()
+		logTailRequire(st, boot, "a", "acknowledged")
+	})
+}

@@ -4,11 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/storefmt"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -108,6 +115,198 @@ func TestDropsMadeAtOnceAreAllMade(t *testing.T) {
 		}))
 		for i := range drops {
 			st.expect(row(i), "")
+		}
+	})
+}
+
+// A tablet takes one drop of rows at a time and then rests, and those that wait are in no order. So of many callers
+// that keep dropping, some fail again and again, though there are enough successes for each to have one.
+func TestBugSomeOfManyDropsOfRowsNeverSucceed(t *testing.T) {
+	testkit.Slow(t)
+	const callers, deadline, limit = 40, 10 * time.Second, time.Minute
+	onStage(t, calm(), func(st *stage) {
+		var orders, dropped, starved atomic.Int64
+		defer st.Intercept(func(s world.Step) world.Fate {
+			switch s.What {
+			case "catalog.swap":
+				time.Sleep(30 * time.Millisecond) // As on a busy machine.
+			case string(control.Do):
+				orders.Add(1)
+			}
+			return world.Proceed
+		})()
+		ctx := st.within(limit)
+		var all sync.WaitGroup
+		for i := range callers {
+			all.Go(func() {
+				succeeded := false
+				for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+					attempt, cancel := context.WithTimeout(ctx, deadline)
+					if st.admin.DropRows(attempt, notes, tern.Prefix(fmt.Appendf(nil, "a%03d", i))) == nil {
+						succeeded = true
+						dropped.Add(1)
+					}
+					cancel()
+				}
+				if !succeeded {
+					starved.Add(1)
+				}
+			})
+		}
+		all.Wait()
+		time.Sleep(time.Second)
+		before := orders.Load()
+		time.Sleep(deadline)
+		t.Logf("%d drops succeeded by %d orders, and %d orders followed once the callers had gone", dropped.Load(), before, orders.Load()-before)
+		st.must(st.admin.DropRows(st.within(deadline), notes, tern.Prefix([]byte("a"))))
+		if starved.Load() > 0 {
+			st.t.Errorf("%d of %d callers had no success in %v, while the others had %d", starved.Load(), callers, limit, dropped.Load())
+		}
+	})
+}
+
+// No compaction can clear the dropped ranges, since the tablet's file is lost. They stay bounded, and no drop hangs.
+func TestDropsThatCannotBeCompactedEndWithTheReason(t *testing.T) {
+	s := calm()
+	s.rate = 1
+	onStage(t, s, func(st *stage) {
+		st.put("a", "first")
+		st.put("c", "last")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		lost := st.rows(notes)[0].Contents.Slices[0].Section.File
+		for _, store := range st.stores {
+			store.Disk().Damage(func(name string, data []byte) []byte {
+				if parsed, ours := storefmt.ParseName(name); ours && parsed.File == lost {
+					return make([]byte, len(data))
+				}
+				return data
+			})
+		}
+		st.owner.kill() // So that no cache has the file.
+		st.awaitWorkers()
+		var err error
+		dropped := 0
+		for ; err == nil && dropped < 100; dropped++ { // Each range has 8 KB.
+			err = st.admin.DropRows(st.within(serviceLimit), notes, tern.Prefix(fmt.Appendf(nil, "b%02d%s", dropped, strings.Repeat("k", 4000))))
+		}
+		if dropped < 50 || err == nil || !strings.Contains(err.Error(), "cannot be rewritten") {
+			st.t.Errorf("drop %d ended with %.300v", dropped, err)
+		}
+		st.must(st.admin.DropRows(st.within(serviceLimit), notes, tern.Range([]byte("a"), []byte("d"))))
+	})
+}
+
+// B118. Drops that are committed together have different terms. Those that run out must neither take another client's next write, nor starve the others.
+func TestDropsThatRunOutHarmNoneThatWaitWithThem(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		other, err := st.connect(st.within(serviceLimit))
+		st.must(err)
+		st.dropAmongTheHasty(other, 30*time.Second, 15*time.Second)
+	})
+}
+
+// B118. A client cancels a drop that has run out before it writes that row. That must not keep voiding the orders of the other drops in its tablet.
+func TestBugCallOffsStarveOtherDrops(t *testing.T) {
+	onStage(t, calm(), func(st *stage) { st.dropAmongTheHasty(st.admin, 10*time.Second, 40*time.Second) })
+}
+
+// dropAmongTheHasty has callers write a row each and drop it, again and again. Most give a drop
+// under half a second. The others give it some timeout, and must succeed.
+func (st *stage) dropAmongTheHasty(writer *tern.Client, timeout, span time.Duration) {
+	const hasty, patient = 12, 3
+	defer st.Intercept(func(s world.Step) world.Fate {
+		if s.What == "catalog.swap" || s.What == "store.put" {
+			time.Sleep(30 * time.Millisecond)
+		}
+		return world.Proceed
+	})()
+	var all sync.WaitGroup
+	began := time.Now()
+	for i := range hasty + patient {
+		all.Go(func() {
+			row := fmt.Sprintf("a%02d", i)
+			check := func(want string) {
+				if got, err := get(st.within(serviceLimit), writer, row); err != nil || got != want {
+					st.t.Errorf("row %s is %q, not %q: %v", row, got, want, err)
+				}
+			}
+			for n := 0; time.Since(began) < span; n++ {
+				if err := put(st.within(serviceLimit), writer, row, fmt.Sprint(n)); err != nil {
+					st.t.Error(err)
+				}
+				time.Sleep(100 * time.Millisecond)
+				check(fmt.Sprint(n))
+				limit := timeout
+				if i < hasty {
+					limit = time.Duration(50+(i*53+n*97)%400) * time.Millisecond
+				}
+				if err := st.admin.DropRows(st.within(limit), notes, tern.Prefix([]byte(row))); err == nil {
+					check("")
+				} else if i >= hasty {
+					st.t.Errorf("a drop failed that had %v: %v", limit, err)
+				}
+			}
+		})
+	}
+	all.Wait()
+}
+
+// B83. The master waited at most 5 s for a ticket that was on its way.
+func TestBugADropOfRowsFromVeryFarIsOvertakenWithoutEnd(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		far, err := st.connect(st.within(serviceLimit))
+		st.must(err)
+		farHost := st.clients[len(st.clients)-1]
+		defer st.Intercept(func(s world.Step) world.Fate {
+			if s.Host == farHost && (s.What == string(wire.DropRows) || s.What == "elapsed") {
+				time.Sleep(6 * time.Second)
+			}
+			return world.Proceed
+		})()
+		st.must(far.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c")))) // By itself it is near enough.
+		defer st.inBackground(func(ctx context.Context) {
+			for ; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+				_ = st.admin.DropRows(ctx, notes, tern.Prefix([]byte("b")))
+			}
+		})()
+		st.must(far.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c"))))
+	})
+}
+
+// What is left of B83. Drops take turns as they arrive, but a later one waits only a moment for an earlier one that is under way.
+// Here each round of one drop is slow between the master and the tablet, as on busy cores, and another drop begins meanwhile.
+func TestBugADropThatIsSlowInsideTheClusterIsOvertakenWithoutEnd(t *testing.T) {
+	if testkit.KnownBug(t, 83) {
+		return
+	}
+	onStage(t, calm(), func(st *stage) {
+		slow, err := st.connect(st.within(serviceLimit))
+		st.must(err)
+		slowHost := st.clients[len(st.clients)-1]
+		var arrived, contested atomic.Bool
+		var rounds, others atomic.Int64
+		var rivals sync.WaitGroup
+		defer rivals.Wait()
+		defer st.Intercept(func(s world.Step) world.Fate {
+			if s.Host == slowHost && s.What == string(wire.DropRows) {
+				rounds.Add(1)
+				arrived.Store(true)
+			} else if s.Host == st.master.Host && s.What == string(control.Do) && arrived.Swap(false) {
+				if contested.Load() {
+					rivals.Go(func() {
+						if st.admin.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("b"))) == nil {
+							others.Add(1)
+						}
+					})
+				}
+				time.Sleep(600 * time.Millisecond)
+			}
+			return world.Proceed
+		})()
+		st.must(slow.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c")))) // By itself it is quick enough.
+		contested.Store(true)
+		if err := slow.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c"))); err != nil {
+			t.Errorf("the drop was sent %d times while %d others succeeded: %v", rounds.Load()-1, others.Load(), err)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -307,5 +308,78 @@ func TestTheCatalogOfALargeNewTableIsSpreadThoughAHandoverIsAbandoned(t *testing
 		if st.must(err); len(roots) != 2 || roots[0].Location.Owner == roots[1].Location.Owner {
 			st.t.Errorf("the catalog has %d tablets, and they are not on a server each", len(roots))
 		}
+	})
+}
+
+// Every flush asks etcd, and here the owner gets its answers too late, though it keeps its lease. So no move can end.
+// docs/operating/tablets.md lets each pause grow, but has the tablet serve for a second before the next.
+func TestBugPausesThatFailFollowWithoutARest(t *testing.T) {
+	const slow = 3 * time.Second
+	onStage(t, calm(), func(st *stage) {
+		longest := st.longestWaits(func() {
+			defer st.Intercept(func(s world.Step) world.Fate {
+				if s.Host == st.owner.Host && s.To == st.Etcd && s.What != "renew" {
+					time.Sleep(slow)
+				}
+				return world.Proceed
+			})()
+			_ = st.admin.Move(st.within(40*time.Second), notes, []byte("a"), st.receiver.Name)
+		})
+		if longest.write > 2*slow {
+			t.Errorf("a write waited %v, through pauses of %v each", longest.write, slow)
+		}
+	})
+}
+
+// B129: a move's receiver begins to stop after the rehearsal, and refuses the tablet at once.
+func TestBugAStoppingReceiverKeepsATabletFromMovingForASecond(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "left")
+		st.put("d", "right")
+		offer, restart := step(st.owner.Host, "control.open", st.receiver.Host), make(chan func(), 1)
+		stop := sync.OnceFunc(func() { go func() { restart <- st.receiver.terminate() }() })
+		end := st.Intercept(func(s world.Step) world.Fate {
+			if offer(s) {
+				stop()
+				time.Sleep(5 * time.Millisecond)
+			}
+			return world.Proceed
+		})
+		began := time.Now()
+		if err := st.admin.Move(st.within(serviceLimit), notes, []byte("a"), st.receiver.Name); err == nil {
+			st.t.Errorf("the receiver took the tablet")
+		}
+		end()
+		third := st.servers[slices.IndexFunc(st.servers, func(n *node) bool { return n != st.owner && n != st.receiver })]
+		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("a"), third.Name))
+		if took := time.Since(began); took > 900*time.Millisecond {
+			st.t.Errorf("a refused move and another took %v", took)
+		}
+		(<-restart)()
+		st.expect("a", "left")
+		st.expect("d", "right")
+	})
+}
+
+// B59. A server that is stopping cannot reach its receiver, so the master passes a tablet on. Just then the masters lose that receiver too.
+func TestBugAnUnreachableReceiverKeepsAStoppedServersTablet(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		defer st.sever(hostsOf(st.owner), hostsOf(st.receiver))()
+		cut := st.before(step(st.master.Host, string(control.Open), st.receiver.Host), func() func() {
+			return st.sever(hostsOf(st.masters...), hostsOf(st.receiver))
+		})
+		defer cut.end()
+		st.owner.terminate()
+		st.await(cut)
+		st.eventually(serviceLimit, func(ctx context.Context) error {
+			for _, table := range []string{notes, st.traffic.Contested, st.traffic.Ledger} {
+				for _, err := range st.admin.Table(table).Scan(ctx, tern.All()) {
+					if err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
 	})
 }

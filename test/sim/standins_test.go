@@ -181,3 +181,74 @@ func TestNodesThatWereRefilledOnOtherFoldersAskForThem(t *testing.T) {
 		}
 	})
 }
+
+// emptyFoldersRestart restarts every storage node on another disk, and returns the disks that they had.
+func emptyFoldersRestart(st *stage, disks ...*disk.Memory) (had []*disk.Memory) {
+	var restart []func()
+	for i, n := range st.stores {
+		restart, had = append(restart, n.kill()), append(had, n.Disk())
+		n.SwapDisk(disks[i])
+	}
+	time.Sleep(time.Second)
+	all(restart...)()
+	return had
+}
+
+// guarantees.md has this among the faults that are survived: any number of storage nodes start on empty folders
+// by mistake, and later on their own disks again. Here the masters and the servers keep running meanwhile.
+func TestBugStorageNodesOnEmptyFoldersCostWhatWasWrittenBefore(t *testing.T) {
+	for name, meanwhile := range map[string]func(*stage){
+		"no client does anything for 90 s": func(*stage) { time.Sleep(90 * time.Second) },
+		"one write is tried within 10 s": func(st *stage) {
+			_ = put(st.within(5*time.Second), st.admin, "b", "meanwhile") // It may be refused, or lost.
+			time.Sleep(5 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				st.put("z", "flushed before")
+				st.must(st.admin.Flush(st.within(serviceLimit), notes))
+				st.put("a", "logged before")
+				own := emptyFoldersRestart(st, disk.NewMemory(), disk.NewMemory(), disk.NewMemory())
+				meanwhile(st)
+				emptyFoldersRestart(st, own...)
+				time.Sleep(10 * time.Second)
+				st.blackout(nil)()
+				st.expect("z", "flushed before")
+				st.expect("a", "logged before")
+			})
+		})
+	}
+}
+
+// The storage nodes are restarted with a wrong path for their folders, while the servers run on. No client
+// writes meanwhile. Two minutes later they are started on their own disks again, as docs/operating/storage.md says.
+func TestBugStandInFoldersSwallowEarlierWrites(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "acknowledged before the mistake")
+		var own []*disk.Memory
+		restartOn := func(folder func(i int) *disk.Memory) {
+			var restarts []func()
+			for i, n := range st.stores {
+				restarts = append(restarts, n.kill())
+				own = append(own, n.Disk())
+				n.SwapDisk(folder(i))
+			}
+			all(restarts...)()
+		}
+		restartOn(func(int) *disk.Memory { return disk.NewMemory() })
+		time.Sleep(2 * time.Minute)
+		restartOn(func(i int) *disk.Memory { return own[i] })
+		time.Sleep(30 * time.Second)
+
+		st.blackout(nil)() // The servers' caches hide what is missing.
+		got, err := get(st.within(3*serviceLimit), st.admin, "a")
+		if err != nil || got != "acknowledged before the mistake" {
+			var problems []string
+			if report, err := st.admin.Check(st.within(serviceLimit)); err == nil {
+				problems = report.Problems[:min(3, len(report.Problems))]
+			}
+			st.must(fmt.Errorf("every node is on its own disk again, and the row is %q: %w; the check says %q", got, err, problems))
+		}
+	})
+}

@@ -326,3 +326,27 @@ func TestAMergeAfterTheTimeWentBackLosesAndRevivesNothing(t *testing.T) {
 		v.requireValues(table, "z", "v")
 	})
 }
+
+// B26. All machines have been frozen for a day, and NTP sets one clock first. That machine dies, and a spare
+// takes its place, before NTP sets the others. The writes in between are to get their whole age.
+func TestBugALeapIsForgottenWhenItsMachineIsReplaced(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		first := v.ownerOf("a")
+		skew(day, first)
+		time.Sleep(5 * time.Second)
+		clear(v.acknowledged)
+		v.ahead = []string{"a", "z"}
+		v.writeFor(3 * time.Second)
+		first.kill()
+		v.servers = append(v.servers, v.addNodes("spare", 1, first.run)...)
+		time.Sleep(20 * time.Second)
+		for _, n := range v.nodes() {
+			if n != first {
+				skew(day, n)
+			}
+		}
+		time.Sleep(time.Minute)
+		v.requireTimeAhead()
+		v.requireVersions()
+	})
+}

@@ -54,3 +54,51 @@ func TestOwnNamesLinksAndTheConsoleAreAnswered(t *testing.T) {
 		}
 	}
 }
+
+// B93. A web site has pointed its name at a node's address, which is not loopback.
+func TestBugAWebSiteReadsRowsUnderItsOwnName(t *testing.T) {
+	s := &Site{Host: "db1.example", Aliases: []string{"console.example"}}
+	s.HandleFunc("GET /api/rows", s.List)
+	s.HandleFunc("GET /metrics", s.List)
+	for url, want := range map[string]int{
+		"http://evil.example:7011/api/rows":    http.StatusForbidden,
+		"http://db1.example:7011/api/rows":     http.StatusOK,
+		"http://console.example:7011/api/rows": http.StatusOK,
+		"http://10.0.0.1:7011/api/rows":        http.StatusOK,
+		"http://localhost:7011/api/rows":       http.StatusOK,
+		"http://service.example:7011/metrics":  http.StatusOK,
+	} {
+		conn, _ := net.Pipe()
+		ctx := context.WithValue(t.Context(), visitKey{}, &visit{Conn: conn, door: new(doorway)})
+		ctx = context.WithValue(ctx, http.LocalAddrContextKey, &net.TCPAddr{IP: net.ParseIP("10.0.0.1")})
+		response := httptest.NewRecorder()
+		s.guarded().ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, url, nil))
+		if response.Code != want {
+			t.Errorf("%s got %d, and should get %d", url, response.Code, want)
+		}
+	}
+}
+
+// B93. A monitor may use any name, but a browser may not.
+func TestBugAWebSiteReadsMetricsUnderItsOwnName(t *testing.T) {
+	s := &Site{Host: "db1.example"}
+	s.HandleFunc("GET /metrics", s.List)
+	for _, c := range []struct {
+		host, header, value string
+		want                int
+	}{
+		{"evil.example", "User-Agent", "Mozilla/5.0", http.StatusForbidden},
+		{"evil.example", "Accept-Language", "", http.StatusForbidden},
+		{"db1.example", "User-Agent", "Mozilla/5.0", http.StatusOK},
+		{"service.example", "User-Agent", "Prometheus/3.0", http.StatusOK},
+	} {
+		conn, _ := net.Pipe()
+		ctx := context.WithValue(t.Context(), visitKey{}, &visit{Conn: conn, door: new(doorway)})
+		ctx = context.WithValue(ctx, http.LocalAddrContextKey, &net.TCPAddr{IP: net.ParseIP("10.0.0.1")})
+		request, response := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.host+"/metrics", nil), httptest.NewRecorder()
+		request.Header.Set(c.header, c.value)
+		if s.guarded().ServeHTTP(response, request); response.Code != c.want {
+			t.Errorf("%+v got %d", c, response.Code)
+		}
+	}
+}
