@@ -30,7 +30,7 @@ func (v *View) refuseOverdue(cells block.Cursor, wanted *cell.Bounds) block.Curs
 	if v.t.env.Time == nil || len(v.edition.ages) == 0 || v.held {
 		return cells
 	}
-	published, late := v.t.env.Time.Late()
+	published, late := v.t.env.Time.MayBeLate()
 	if late <= overdueAfter {
 		return cells
 	}
