@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/files"
 )
 
 const (
@@ -66,7 +67,15 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 	var mine kv.Revision // Of the last publication that this server made or had to fetch.
 	var yielding time.Time
 	var roll rollCall
-	heard := func(next clock.Record) int64 { return roll.heard(ctx, s, next) }
+	var copier files.TimeCopier
+	heard := func(call context.Context, old, next clock.Record) int64 {
+		next.Heard = max(next.Heard, roll.heard(ctx, s, next))
+		left, _, err := s.Registry.Time(call)
+		if err != nil {
+			return old.Heard
+		}
+		return copier.Copy(s.files, old, next, left)
+	}
 	standBy := watermarkStale/3 + rand.N(watermarkStandBy)
 	for ctx.Err() == nil {
 		newest, timeout := s.newestWatermark(), watermarkStale+standBy
@@ -91,8 +100,11 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 	}
 }
 
+// hearing returns the Heard with which a record may replace old.
+type hearing func(ctx context.Context, old, next clock.Record) int64
+
 // advanceWatermark returns the revision of a publication that is no longer late, or zero if it has made or found none that is new.
-func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding *time.Time, heard func(clock.Record) int64) kv.Revision {
+func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding *time.Time, heard hearing) kv.Revision {
 	old, err := s.Registry.Watermark(ctx)
 	known := s.newestWatermark().Revision
 	// Its revision tells the storage nodes whether the records have gone back. So it is left alone if they have.
@@ -119,7 +131,7 @@ func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding
 
 	next := old.Record
 	next.Run += late.Microseconds()
-	next.Heard = max(next.Heard, heard(next))
+	next.Heard = heard(ctx, old.Record, next)
 	made, _ := s.Registry.AdvanceWatermark(ctx, old, next)
 	s.learn(registry.Watermark{Record: next, Revision: made})
 	return made

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -136,12 +138,68 @@ func TestNoCellReturnsWithTheLossOfTheLastRevisions(t *testing.T) {
 }
 
 // B175. The lost revisions span the age limit, so the server seems to have been unheard since the cell was written.
-func TestBugACellReturnsIfTheLostRevisionsSpanItsAgeLimit(t *testing.T) {
-	if testkit.KnownBug(t, 175) {
-		return
-	}
+func TestNoCellReturnsThoughTheLostRevisionsSpanItsAgeLimit(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		v.expireInLostRevisions(2500*time.Millisecond, func() { toEach(v.servers, switchOff)() })
+	})
+}
+
+// B175. The lost records are those that a server published, and the storage nodes reboot too, which shuts out the old client.
+func TestNoCellReturnsThatExpiredInLostRevisionsWithNoLeader(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		table, st := v.createAging(tern.Rule{MaxAge: 2500 * time.Millisecond}), &stage{trial: v.trial}
+		v.putAmongLastingCells(table, "b")
+		time.Sleep(3 * time.Second)
+		v.awaitPut(table, "a")
+		restart := st.killMasters()
+		heal := st.sever(hostsOf(v.stores...), []*world.Host{v.Etcd})
+		time.Sleep(100 * time.Millisecond)
+		folder := v.CopyEtcd()
+		time.Sleep(3500 * time.Millisecond)
+		v.requireValues(table, "a")
+		boot := toEach(slices.Concat(v.servers, v.stores), switchOff)
+		st.restartEtcd(folder)
+		all(heal, restart, boot)()
+		var newcomer *tern.Client
+		v.eventually(serviceLimit, func(ctx context.Context) (err error) { newcomer, err = st.connect(ctx); return err })
+		defer newcomer.Close()
+		v.requireValues(newcomer.Table(aging), "a")
+	})
+}
+
+// B175. A person has ended the lag, and the masters lose the step that says so.
+func TestNoCellReturnsThoughTheEndOfTheLagIsLost(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		table := v.createAging(tern.Rule{MaxAge: time.Hour})
+		v.putAmongLastingCells(table, "a")
+		skew(day, v.nodes()...)
+		time.Sleep(40 * time.Second)
+		v.requireValues(table, "a", "v")
+		(&stage{trial: v.trial}).loseLastRevisions(func() {
+			_, err := v.admin.ExpireOverdue(v.within(serviceLimit), time.Now().Add(day))
+			v.must(err)
+			time.Sleep(100 * time.Millisecond)
+			v.requireValues(table, "a")
+			toEach(v.servers, switchOff)()
+		})
+		v.awaitWrite()
+		v.requireValues(table, "a")
+	})
+}
+
+// B175. The masters could lose such a record, so the cell stays, and no read waits.
+func TestNoCellExpiresByAHearingThatNoStorageNodeHas(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		table, st := v.createAging(tern.Rule{MaxAge: 2500 * time.Millisecond}), &stage{trial: v.trial}
+		time.Sleep(3 * time.Second)
+		v.putAmongLastingCells(table, "b")
+		mend := st.always(world.Lose, step(nil, "store.keep-time", nil))
+		v.awaitPut(table, "a")
+		time.Sleep(10 * time.Second)
+		v.requireValues(table, "a", "v")
+		mend()
+		time.Sleep(time.Second)
+		v.requireValues(table, "a")
 	})
 }
 

@@ -357,23 +357,39 @@ func expireAfterARecovery(t *testing.T, s setting, before func(*versions)) {
 	})
 }
 
+// putBackTheTime lets a cell expire, and then starts all machines with an earlier record of the time. It calls whileOff before that.
+func (v *versions) putBackTheTime(whileOff func()) *tern.Table {
+	table := v.createAging(tern.Rule{MaxAge: time.Minute})
+	v.putAmongLastingCells(table, "a")
+	time.Sleep(20 * time.Second)
+	copied, err := v.Store().Get(v.ctx, "/tern/horizon")
+	v.must(err)
+	time.Sleep(42 * time.Second)
+	v.requireValues(table, "a")
+	restore := v.blackout(nil)
+	_, err = v.Store().Txn(v.ctx, nil, kv.Op{Key: copied.Key, Value: copied.Value})
+	v.must(err)
+	whileOff()
+	restore()
+	v.awaitWrite()
+	return table
+}
+
+func TestTheStorageNodesBringBackATimeThatWasPutBack(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) { v.requireValues(v.putBackTheTime(func() {}), "a") })
+}
+
 // The limit for records that are put back with no later copy. What is left of the cluster is the same as if the power had been cut when they were copied.
 func TestCellsThatExpiredSinceTheRecordsWereCopiedReturnUntilTheLagIsEnded(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
-		table := v.createAging(tern.Rule{MaxAge: time.Minute})
-		v.putAmongLastingCells(table, "a")
-		time.Sleep(20 * time.Second)
-		copied, err := v.Store().Get(v.ctx, "/tern/horizon")
-		v.must(err)
-		time.Sleep(42 * time.Second)
-		v.requireValues(table, "a")
-		restore := v.blackout(nil)
-		_, err = v.Store().Txn(v.ctx, nil, kv.Op{Key: copied.Key, Value: copied.Value})
-		v.must(err)
-		restore()
-		v.awaitWrite()
+		table := v.putBackTheTime(func() {
+			for _, n := range v.stores {
+				folder := n.Disk().Mount()
+				v.must(errors.Join(folder.Remove("time.0"), folder.Remove("time.1"), folder.SyncNames(), folder.Close()))
+			}
+		})
 		v.requireValues(table, "a", "v")
-		_, err = v.admin.ExpireOverdue(v.within(serviceLimit), time.Now())
+		_, err := v.admin.ExpireOverdue(v.within(serviceLimit), time.Now())
 		v.must(err)
 		time.Sleep(time.Second)
 		v.requireValues(table, "a")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -323,6 +324,13 @@ func TestASilenceOutlivesALeaderThatCouldNotPublishIt(t *testing.T) {
 
 // B174. NTP is right throughout. The servers sleep through a power cut of the rest, stamp a cell before any master leads, and are never heard.
 func TestTrustInNTPShortensNoLifeOfAPausedServersCell(t *testing.T) {
+	t.Run("the storage nodes remember the write", func(t *testing.T) { writeAfterSleepingUnderNTP(t, func(*versions) {}) })
+	t.Run("they restart again", func(t *testing.T) {
+		writeAfterSleepingUnderNTP(t, func(v *versions) { toEach(v.stores, switchOff)() })
+	})
+}
+
+func writeAfterSleepingUnderNTP(t *testing.T, then func(*versions)) {
 	s := calm()
 	s.tablets.TrustNTP = true
 	onClocks(t, s, func(v *versions) {
@@ -335,6 +343,7 @@ func TestTrustInNTPShortensNoLifeOfAPausedServersCell(t *testing.T) {
 		v.awaitPut(table, "a")
 		skew(day, v.servers...)
 		toEach(v.servers, switchOff)()
+		then(v)
 		masters()
 		time.Sleep(40 * time.Second)
 		v.requireValues(table, "a", "v")
@@ -386,6 +395,57 @@ func TestABriefPauseUnderALeaderShortensNoCellsLife(t *testing.T) {
 					time.Sleep(time.Until(written.Add(age + pause + time.Second)))
 					v.requireValues(table, row)
 				}
+			})
+		})
+	}
+}
+
+// The servers miss a change of leader, and etcd then loses its quorum. So their first word of that leader is 13 s old, and sets their count back.
+func TestAStaleFirstRecordOfALeaderShowsNoOverdueCell(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		table, st, servers := v.createAging(tern.Rule{MaxAge: time.Minute}), &stage{trial: v.trial}, hostsOf(v.servers...)
+		v.putAmongLastingCells(table, "a")
+		time.Sleep(50 * time.Second)
+		hear := all(v.lagServers(), st.always(world.Lose, func(s world.Step) bool {
+			return s.What == "control.poll" || slices.Contains(servers, s.Host) && strings.Contains(s.On, "horizon")
+		}))
+		before, err := registry.New(v.Store()).Watermark(v.ctx)
+		v.must(err)
+		st.killMasters()()
+		for now := before; now.Term == before.Term; time.Sleep(100 * time.Millisecond) {
+			now, err = registry.New(v.Store()).Watermark(v.ctx)
+			v.must(err)
+		}
+		restart, regain := st.killMasters(), v.LoseQuorum()
+		time.Sleep(13 * time.Second)
+		all(regain, hear)()
+		time.AfterFunc(6*time.Second, restart)
+		v.requireValues(table, "a")
+	})
+}
+
+// The limit for pauses. The server is paused, stamps a write, and loses power before it is heard again.
+// To every other node, that is a write which was stamped in time and was slow on its way.
+func TestAPauseThatNobodyHeardOfCostsACellNoMoreThanItsLength(t *testing.T) {
+	for _, pause := range []time.Duration{300 * time.Millisecond, time.Second} {
+		t.Run(pause.String(), func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				table := v.createAging(tern.Rule{MaxAge: time.Minute})
+				v.awaitPut(table, "before")
+				time.Sleep(5 * time.Second)
+				for _, n := range slices.Concat(v.masters, v.stores) {
+					n.SkewClock(pause)
+					n.SkewUptime(pause)
+				}
+				written := time.Now()
+				v.awaitPut(table, "a")
+				boot := toEach(v.servers, switchOff)
+				skew(pause, v.servers...)
+				boot()
+				time.Sleep(time.Until(written.Add(time.Minute - pause - 100*time.Millisecond)))
+				v.requireValues(table, "a", "v")
+				time.Sleep(pause + time.Second)
+				v.requireValues(table, "a")
 			})
 		})
 	}

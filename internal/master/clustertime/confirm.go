@@ -13,8 +13,12 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-// knownWithin is how long ending the lag waits for every server to hear of a move.
-const knownWithin = 20 * time.Second
+const (
+	// knownWithin is how long ending the lag waits for every server to hear of a move.
+	knownWithin = 20 * time.Second
+	// expireCopyTimeout is how long it then waits for the storage nodes. This leader publishes nothing else meanwhile.
+	expireCopyTimeout = 5 * time.Second
+)
 
 // Confirm takes a person's word that the machines' clocks are right. The request gives the time of day, so it can
 // confirm no other than the one that the person has seen. It returns what ending the lag deletes, or would.
@@ -59,11 +63,13 @@ func (s *Service) expire(ctx context.Context) error {
 			return errs.New(errs.Precondition, "the time is confirmed, but nothing was deleted: some server has neither heard of it nor been fenced; see tern status")
 		}
 	}
-	s.mu.Lock()
-	s.judge.expireAt = s.current().run + 1
-	s.mu.Unlock()
-	s.Log.Warn("ending the lag of expiry", "event", "admin", "why", "tern confirm-time --expire")
-	return lead.Halfway(s.publish(ctx))
+	return lead.Halfway(s.publishIf(ctx, func() bool {
+		s.Log.Warn("ending the lag of expiry", "event", "admin", "why", "tern confirm-time --expire")
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.judge.expireAt = s.current().run + 1
+		return true
+	}))
 }
 
 // overdue returns what has expired by a time, and not by a record.

@@ -154,8 +154,9 @@ func (j *judge) mayHaveWrittenUnheard(round round, id ids.Incarnation) bool {
 	if j.run <= heard+maxOffset {
 		return false
 	}
-	if j.ended[id] { // Every storage node has started since the outage.
-		return slices.ContainsFunc(round.readings, func(r reading) bool { _, wrote := r.Arrivals.Ago[id]; return wrote })
+	if j.ended[id] { // Every storage node has started since the outage, and takes records only for a segment that has begun since.
+		return slices.Contains(round.rolled, id) ||
+			slices.ContainsFunc(round.readings, func(r reading) bool { _, wrote := r.Arrivals.Ago[id]; return wrote })
 	}
 	// The run count stands still in an outage, so a node that started during one knows of less than its span suggests.
 	if outage := j.Gap || j.offset != j.published.Offset() || j.published.Last(clock.Move) > heard; outage && j.began > heard+maxOffset {

@@ -99,6 +99,7 @@ type round struct {
 	readings []reading
 	unfenced []ids.Incarnation // The servers that could write at some time during it.
 	volumes  [][]string        // The names of each volume's storage nodes.
+	rolled   []ids.Incarnation // The servers that have begun a log segment since the last leader's record. It is read only for judge.ended.
 }
 
 // weigh takes a round. trustNTP is the cluster's setting.
@@ -265,8 +266,8 @@ func (j *judge) confirmed(v votes, given int64) (offset int64, ok bool) {
 }
 
 // next returns the record that is to replace the one in etcd. Servers advance that while no master does.
-// A step takes its run count only here, so that no record with a later one can lack it.
-func (j *judge) next(old clock.Record) clock.Record {
+// A step takes its run count only here, so that no record with a later one can lack it. Its Heard is at most maxHeard.
+func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 	if old.Run != 0 {
 		j.published = old
 	}
@@ -274,7 +275,7 @@ func (j *judge) next(old clock.Record) clock.Record {
 	if gain := old.Run + 1 - j.run; gain > 0 { // That much of a move forward is explained after all.
 		j.run, j.offset = j.run+gain, max(j.offset-gain, min(j.offset, old.Offset()))
 	}
-	next := clock.Record{Run: j.run, Heard: j.run, Term: j.began, WaitUntil: j.waitUntil, StrictFrom: old.StrictFrom, History: old.History}
+	next := clock.Record{Run: j.run, Heard: min(j.run, maxHeard), Term: j.began, WaitUntil: j.waitUntil, StrictFrom: old.StrictFrom, History: old.History}
 	if j.strict && next.StrictFrom == 0 {
 		next.StrictFrom = next.Run
 	}

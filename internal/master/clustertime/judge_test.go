@@ -63,8 +63,8 @@ func (r *rig) pass(seconds int) {
 	for range seconds {
 		r.truth, r.uptime = r.truth+second, r.uptime+time.Second
 		r.advance(r.uptime)
-		r.weigh(round{append(r.readings(), r.stores()...), map[bool][]ids.Incarnation{false: {1}}[r.fenced], [][]string{{"0", "1", "2"}}}, false)
-		r.published = r.next(r.published)
+		r.weigh(round{append(r.readings(), r.stores()...), map[bool][]ids.Incarnation{false: {1}}[r.fenced], [][]string{{"0", "1", "2"}}, nil}, false)
+		r.published = r.next(r.published, r.run+1)
 	}
 }
 

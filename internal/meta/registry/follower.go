@@ -81,6 +81,9 @@ type FollowerConfig struct {
 	Disk string
 	// Remember writes Cluster and Seen to that disk. It is nil for a node that has none. It may fail or hang.
 	Remember func(cluster string, seen timeline.Position) error
+	// KeptTime is what KeepTime last wrote to a storage node's disk, durably. KeepTime may fail or hang, and is called by one goroutine at a time.
+	KeptTime []byte
+	KeepTime func([]byte) error
 	// Saved, if not nil, returns the last copy that the node has from Registry.SaveRecords, or nil.
 	Saved func() []byte
 	// Earlier, if not nil, returns the copies of earlier generations that the node keeps until a recovery is confirmed.
@@ -129,6 +132,7 @@ type Follower struct {
 	saver   atomic.Pointer[saver]             // Nil unless the node keeps a copy of the records.
 	writers writers                           // Of stamps.
 	saves   atomic.Bool                       // SaveRecords has been called.
+	kept    keptTime
 }
 
 // standing is what a check leaves a node knowing.
@@ -168,6 +172,8 @@ func NewFollower(store kv.Store, c FollowerConfig) *Follower {
 	if c.Votes {
 		f.required.voter = c.Name
 	}
+	f.kept.writing = make(chan struct{}, 1)
+	f.kept.stored.Store(&c.KeptTime)
 	f.last.Store(&standing{cluster: c.Cluster, seen: c.Seen, copied: c.Copied || c.Unmarked, barred: true, err: errors.New("the masters have not answered yet")})
 	return f
 }
@@ -437,7 +443,7 @@ func (f *Follower) consider(ctx context.Context, s *standing, masters Identity) 
 	}
 	s.undecided = f.Votes || f.Tallies
 	if f.Votes && !s.voted {
-		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == "", Disk: f.Disk}
+		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == "", Disk: f.Disk, Time: string(*f.kept.stored.Load())}
 		vote.InTouch = s.followed.Current != 0 && (s.seen.Tick >= int64(masters.Tick) || time.Since(s.touched) < inTouchFor)
 		vote.RanOn = s.served && !s.copied && masters.JustBefore(s.followed.Current)
 		vote.Copied, vote.Unmarked = s.copied && f.Copied, s.copied && f.Unmarked
@@ -501,14 +507,18 @@ func (f *Follower) confirm(ctx context.Context, masters Identity, next timeline.
 	if masters.Cause == timeline.Recovery && len(masters.Past) == 0 { // The order to take a storage node's copy has lapsed.
 		return errors.New("this master has no records of its own: stop it, and run 'tern recover-master --accept-loss' again")
 	}
-	if masters.Cause != timeline.AcceptedLoss {
-		return f.raw.replaceHistory(ctx, masters, next)
+	var last []kv.Op
+	if masters.Cause == timeline.AcceptedLoss {
+		var err error
+		if last, err = f.raw.restore(ctx, masters, voters, votes); err != nil {
+			return err
+		}
 	}
-	last, err := f.raw.restore(ctx, masters, voters, votes)
+	regained, err := f.raw.regainTime(ctx, masters, votes)
 	if err != nil {
 		return err
 	}
-	return f.raw.replaceHistory(ctx, masters, next, last...)
+	return f.raw.replaceHistory(ctx, masters, next, append(last, regained...)...)
 }
 
 // recheckOnChanges has the node check at once when a key under the prefix changes. Changes beyond a pace are left to the regular check.

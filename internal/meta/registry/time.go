@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
@@ -158,6 +161,24 @@ func (r *Registry) Time(ctx context.Context) (_ Time, found bool, _ error) {
 		t.Witnesses = map[string]int64{old.At.Boot: old.Proven - old.At.Elapsed.Microseconds()}
 	}
 	return t, revision != 0, err
+}
+
+// TimeRevision returns the revision at which a leader last published the time.
+func (r *Registry) TimeRevision(ctx context.Context) (kv.Revision, error) {
+	e, err := r.kv.Get(ctx, timeKey)
+	return e.Revision, err
+}
+
+// RolledSince returns the writers that have begun a log segment after a revision.
+func (r *Registry) RolledSince(ctx context.Context, revision kv.Revision) (writers []ids.Incarnation, _ error) {
+	heads, _, err := r.kv.List(ctx, headsPrefix)
+	for _, e := range heads {
+		digits, _, _ := strings.Cut(strings.TrimPrefix(e.Key, headsPrefix), "/")
+		if id, err := strconv.ParseUint(digits, 10, 64); err == nil && e.Revision > revision {
+			writers = append(writers, ids.Incarnation(id))
+		}
+	}
+	return slices.Compact(writers), err
 }
 
 // HostOf returns the host in a node's address. Nodes on one host share a clock.

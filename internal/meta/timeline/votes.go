@@ -44,6 +44,7 @@ type Vote struct {
 	Excused  bool   `json:",omitzero"` // A person has given up on the node, and cast the vote for it.
 	Offers   bool   `json:",omitzero"` // The node has offered its copy of the records, for an AcceptedLoss,
 	Earlier  int    `json:",omitzero"` // and so many more, of earlier generations.
+	Time     string `json:",omitzero"` // The node's registry.TimeCopy, in JSON.
 
 	Remark Remark `json:",omitzero"` // Set, instead of Node, in what is no storage node's vote.
 }

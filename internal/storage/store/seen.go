@@ -59,6 +59,8 @@ func FollowerConfig(folder disk.FS, birth func(name string) string) (registry.Fo
 	}
 	c.Copied = c.Cluster != "" && disk.IsCopy(birthIn(current), birth(current))
 	c.Unmarked = hasBirths && birthIn(current) == ""
+	slots := &timeSlots{folder: folder}
+	c.KeptTime, c.KeepTime = slots.load(), slots.store
 	var caughtUp atomic.Bool
 	c.CaughtUp = func() { caughtUp.Store(true) }
 	c.Remember = func(_ string, p timeline.Position) error { // The cluster is in the folder's identity.

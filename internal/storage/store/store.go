@@ -301,6 +301,7 @@ func (s *store) server() *rpc.Server {
 	method(s, server, storerpc.Reach, s.reach)
 	method(s, server, storerpc.ConfirmTimeline, s.vouch)
 	method(s, server, storerpc.Remember, s.remember)
+	method(s, server, storerpc.KeepTime, s.keepTime)
 	method(s, server, storerpc.AwaitSaved, s.awaitSaved)
 	server.HandleTunnel(s.Pool, s.isNode) // For masters that miss the other nodes.
 	if s.EtcdMembers != nil {

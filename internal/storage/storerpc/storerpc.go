@@ -59,6 +59,8 @@ const (
 	ConfirmTimeline = rpc.Method[ConfirmTimelineRequest, rpc.None]("store.vouch")
 	// Remember succeeds once the node would object to masters whose records lack a stamp, even after a power cut.
 	Remember = rpc.Method[RememberRequest, RememberReply]("store.remember")
+	// KeepTime succeeds once the node would hand a record of the time to masters that lack it, even after a power cut. Cluster version 3 lacks it.
+	KeepTime = rpc.Method[KeepTimeRequest, rpc.None]("store.keep-time")
 	// AwaitSaved succeeds once the node's copy of the masters' records has a stamp.
 	AwaitSaved = rpc.Method[AwaitSavedRequest, rpc.None]("store.await-saved")
 )
@@ -252,6 +254,12 @@ type AwaitSavedRequest struct {
 	To
 	Stamp timeline.Position
 	Now   bool // The node is not to rest first, however large the records are.
+}
+
+// KeepTimeRequest has what the caller is about to publish.
+type KeepTimeRequest struct {
+	To
+	Copy registry.TimeCopy
 }
 
 // UsageReply tells how full a node is.

@@ -1,0 +1,124 @@
+package registry
+
+// The masters can lose their last revisions unnoticed, and cells that had expired by those would return. So storage nodes
+// get a copy of each record of the time before it is published, and hand the latest back with their votes.
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+	"sync/atomic"
+
+	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/timeline"
+)
+
+// TimeCopy is what a node was about to publish.
+type TimeCopy struct {
+	Timeline timeline.ID
+	Record   clock.Record
+	Time     Time
+}
+
+// supersedes puts Heard first, since two nodes may race to publish, and either may rely on its copy.
+func (c TimeCopy) supersedes(old TimeCopy) bool {
+	return c.Timeline != old.Timeline || cmp.Or(cmp.Compare(c.Record.Heard, old.Record.Heard), cmp.Compare(c.Record.Run, old.Record.Run)) > 0
+}
+
+// with returns c, and what another knows beyond it. The other may never have been published, so it can take no step away.
+func (c TimeCopy) with(other TimeCopy) TimeCopy {
+	own, its := c.Record, other.Record
+	switch {
+	case its.StrictFrom != own.StrictFrom || its.Term < own.Term || its.Heard < own.Heard:
+	case its.Run > own.Run && len(its.Steps) >= len(own.Steps) && slices.Equal(its.Steps[:len(own.Steps)], own.Steps):
+		return other
+	case its.Term == own.Term && len(its.Steps) <= len(own.Steps): // The copy was slow, and the record went out with less.
+		c.Record.Heard, c.Time.Heard = min(its.Heard, own.Run), max(c.Time.Heard, other.Time.Heard)
+	}
+	return c
+}
+
+// decodeTimeCopy returns zero if there is none.
+func decodeTimeCopy(stored []byte) TimeCopy {
+	c, err := decode[TimeCopy](kv.Entry{Value: stored})
+	if err != nil {
+		return TimeCopy{}
+	}
+	return c
+}
+
+// keptTime is a storage node's copy.
+type keptTime struct {
+	writing chan struct{}          // Held, by sending, during a write.
+	stored  atomic.Pointer[[]byte] // What the disk has. It can be read while that hangs.
+}
+
+// KeepTime returns once this storage node's disk has a copy, or one that supersedes it.
+func (r *Registry) KeepTime(ctx context.Context, c TimeCopy) error {
+	f := r.follower
+	if f == nil || f.KeepTime == nil {
+		return nil
+	}
+	select {
+	case f.kept.writing <- struct{}{}:
+		defer func() { <-f.kept.writing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	follows := func() bool { s := f.last.Load(); return !s.barred && s.followed.Current == c.Timeline }
+	if follows() && c.supersedes(decodeTimeCopy(*f.kept.stored.Load())) {
+		stored, err := json.Marshal(c)
+		if err == nil {
+			err = f.KeepTime(stored)
+		}
+		if err != nil {
+			return err
+		}
+		f.kept.stored.Store(&stored)
+	}
+	if !follows() { // The node may have voted without the copy.
+		return errs.New(errs.NotServing, "%s has heard of another timeline than the caller's", f.Name)
+	}
+	return nil
+}
+
+// regainTime returns the changes that bring the time up to the voters' copies. They must be made together with the confirmation of the timeline.
+func (r *Registry) regainTime(ctx context.Context, on Identity, votes []timeline.Vote) ([]kv.Op, error) {
+	if len(on.Past) == 0 {
+		return nil, nil
+	}
+	ctx = kv.Unchecked(ctx)
+	last := on.Past[len(on.Past)-1].ID
+	restored, _, err := get[[]timeline.Ended](ctx, r, restoredKey)
+	if err != nil {
+		return nil, err
+	}
+	var copies []TimeCopy
+	for _, v := range votes {
+		// One of an earlier timeline comes too late: the cluster has served without it.
+		c := decodeTimeCopy([]byte(v.Time))
+		if c.Timeline == last || on.Cause == timeline.AcceptedLoss && len(restored) > 0 && c.Timeline == restored[len(restored)-1].ID {
+			copies = append(copies, c)
+		}
+	}
+	if len(copies) == 0 {
+		return nil, nil
+	}
+	old, err := r.Watermark(ctx)
+	if err != nil {
+		return nil, err
+	}
+	left, _, err := r.Time(ctx)
+	best := TimeCopy{Record: old.Record, Time: left}
+	slices.SortFunc(copies, func(a, b TimeCopy) int { return cmp.Compare(a.Record.Run, b.Record.Run) })
+	for _, c := range copies {
+		best = best.with(c)
+	}
+	if err != nil || best.Record.Run == old.Run && best.Record.Heard == old.Heard {
+		return nil, err
+	}
+	return append(putWatermark(old, best.Record), put(timeKey, best.Time)), nil
+}

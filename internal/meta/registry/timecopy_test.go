@@ -1,0 +1,31 @@
+package registry
+
+import (
+	"testing"
+
+	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/testkit"
+)
+
+func TestACopyOfTheTimeNeverTakesAwayNorSkipsAStep(t *testing.T) {
+	record := func(term, run, heard int64, silences ...int64) TimeCopy {
+		r := clock.Record{Term: term, Run: run, Heard: heard, StrictFrom: 1}
+		for _, at := range silences {
+			r.Steps = append(r.Steps, clock.Step{Kind: clock.Silence, Run: at})
+		}
+		return TimeCopy{Record: r}
+	}
+	own := record(2, 50, 40, 10)
+	for name, c := range map[string]struct{ copied, want TimeCopy }{
+		"a later one":                 {record(3, 70, 60, 10, 55), record(3, 70, 60, 10, 55)},
+		"an earlier one":              {record(2, 45, 35, 10), own},
+		"one that was slow":           {record(2, 49, 45, 10), record(2, 50, 45, 10)},
+		"a slow one with a new step":  {record(2, 49, 45, 10, 49), own},
+		"one that lacks a step":       {record(2, 70, 60), record(2, 50, 50, 10)},
+		"one of an earlier leader":    {record(1, 70, 60, 10), own},
+		"one with different silences": {record(2, 70, 60, 11, 55), own},
+	} {
+		got, want := own.with(c.copied).Record, c.want.Record
+		testkit.Equal(t, name, [...]int64{got.Term, got.Run, got.Heard, got.Last(clock.Silence)}, [...]int64{want.Term, want.Run, want.Heard, want.Last(clock.Silence)})
+	}
+}
