@@ -74,7 +74,7 @@ func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *c
 		overtaken := timeline.Successor != nil && request.Timeline == pool.Timeline() && timeline.Successor(ctx, request.Offered) == nil
 		return &wire.HistoryReply{Overtaken: overtaken}, nil
 	})
-	wire.Describe.Handle(s, func(ctx context.Context, request *wire.TableName) (*schema.Table, error) {
+	describe := func(ctx context.Context, request *wire.TableName) (*schema.Table, error) {
 		known := tables.All()
 		i, found := slices.BinarySearchFunc(known, request.Name, func(t registry.Table, name string) int { return strings.Compare(t.Name, name) })
 		if request.Lately && found && known[i].Stage == registry.Ready && !inDoubt() {
@@ -100,6 +100,16 @@ func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *c
 			}
 		}
 		return &table.Table, err
+	}
+	wire.DescribeFully.Handle(s, func(ctx context.Context, request *wire.TableName) (*wire.Description, error) {
+		table, err := describe(ctx, request)
+		if err != nil {
+			return nil, err
+		} else if !request.Cutoffs {
+			return &wire.Description{Table: *table}, nil
+		}
+		watermark, err := reg.Watermark(ctx)
+		return &wire.Description{Table: *table, Cutoffs: table.Families.Cutoffs(watermark.Cutoff)}, err
 	})
 	return nil
 }

@@ -22,6 +22,8 @@ const (
 	// Describe is answered by every master and server, and is never stale unless Lately is set. What it says is
 	// in force on every server, unless Lately or Unfinished is set. Until that is so it fails with errs.Busy.
 	Describe = rpc.Method[TableName, schema.Table]("describe")
+	// DescribeFully is the same method, with all of its reply.
+	DescribeFully = rpc.Method[TableName, Description](Describe)
 	// Locate is answered by the owner of the catalog tablet that holds the
 	// request's CatalogKey (or, with Before, the keys just below it). It fails
 	// with errs.NotFound if the table has been dropped.
@@ -57,6 +59,14 @@ type TableName struct {
 	// Unfinished lets Describe answer while a change or a drop is unfinished. It is
 	// for aiming the next change or drop, which may be the only way to finish it.
 	Unfinished bool `cbor:",omitempty"`
+	// Cutoffs asks DescribeFully for those. Nodes of cluster version 3 give none.
+	Cutoffs bool `cbor:",omitempty"`
+}
+
+// Description is a table, and how far its cells have expired.
+type Description struct {
+	schema.Table
+	Cutoffs map[string]int64 `cbor:",omitempty"` // As from schema.Families.Cutoffs.
 }
 
 // Owner is the server that a tablet was last given to. It may have died since.
