@@ -28,11 +28,9 @@ func TestCommandsRefuseCellsThatHaveAlreadyExpired(t *testing.T) {
 	equal(t, "the rows", c.cells("scan t"), "a/f:q=1 a/n:q="+zeros+"B a/top:q="+zeros+"A")
 }
 
-func TestBugCommandsTakeCellsThatTheClusterKeepsForExpired(t *testing.T) {
+// B181.
+func TestCommandsTakeNoCellThatTheClusterKeepsForExpired(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, 181) {
-		return
-	}
 	c := up(t, t.TempDir(), "--servers", "1")
 	c.run("table create t f:age=1h")
 	c = c.restartAfterANightOff()

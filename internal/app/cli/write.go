@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -36,13 +35,17 @@ func (a *app) putCommand() *cobra.Command {
 	})
 }
 
-// checkAge refuses cells that would have expired when they are written, by this machine's clock.
+// checkAge refuses cells that would have expired when they are written.
 // Unless the user has chosen their timestamp, it refuses any that an age limit could make expire.
 func checkAge(ctx context.Context, c *tern.Client, table string, cells []string, timestamp tern.Timestamp, chosen bool) error {
 	if timestamp == tern.ServerTime {
 		return nil
 	}
 	schema, err := c.DescribeTable(ctx, table)
+	if err != nil {
+		return err
+	}
+	cutoffs, err := c.ExpiredBefore(ctx, table)
 	if err != nil {
 		return err
 	}
@@ -53,7 +56,7 @@ func checkAge(ctx context.Context, c *tern.Client, table string, cells []string,
 			return fmt.Errorf("family %s has the rule %s, and the default timestamp is in 1970: "+
 				"give --timestamp, such as the start of the day or hour that the cell is for",
 				f.Name, formatRule(f.Rule))
-		case f.Rule.Expired(0, int64(timestamp), time.Now().UnixMicro()):
+		case timestamp < cutoffs[f.Name]:
 			return fmt.Errorf("family %s has the rule %s, so a cell of %s could never be read: give a later --timestamp",
 				f.Name, formatRule(f.Rule), formatTimestamp(timestamp))
 		}

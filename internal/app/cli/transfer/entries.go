@@ -37,12 +37,17 @@ type entries struct {
 	mapping   *mapping.Mapping // Nil in the layouts that have keys of their own.
 	timestamp tern.Timestamp   // For cells that have none.
 	fixedTime bool             // The user chose it, so it also fills in a timestamp that was left empty.
-	now       tern.Timestamp   // When the records were read.
+	expiry    *mapping.Expiry
 
 	*arena
 	preview *[]tern.Cell // Gets every cell, unless it is nil.
 	stamped bool         // Some cell has been given timestamp.
 	tooOld  error        // By that, it has expired.
+
+	// Of the last cell's family.
+	family     *schema.Family
+	familyHash uint64
+	cutoff     tern.Timestamp
 
 	// Of the record in hand.
 	line          line
@@ -175,7 +180,10 @@ func (e *entries) putChecked(f *schema.Family, qualifier []byte, ts tern.Timesta
 	if !own {
 		ts, e.stamped = e.timestamp, true
 	}
-	expired := f.Rule.Expired(0, int64(ts), int64(e.now))
+	if f != e.family {
+		e.family, e.familyHash, e.cutoff = f, xxhash.Sum64String(f.Name), e.expiry.Before(f.Name)
+	}
+	expired := ts < e.cutoff
 	if expired && own {
 		e.line.expired++
 	} else if expired && e.tooOld == nil {
@@ -183,7 +191,7 @@ func (e *entries) putChecked(f *schema.Family, qualifier []byte, ts tern.Timesta
 			errTooOld, f.Name, ts.Time().UTC().Format(time.RFC3339))
 	}
 	e.line.cells++
-	column := 3*xxhash.Sum64String(f.Name) + xxhash.Sum64(qualifier)
+	column := 3*e.familyHash + xxhash.Sum64(qualifier)
 	put := unstamped{at: len(e.mutations) - e.firstMutation, column: column, family: f, qualifier: qualifier, value: value}
 	if !own && !e.fixedTime {
 		e.unstamped = append(e.unstamped, put)

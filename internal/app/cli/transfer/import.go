@@ -132,7 +132,9 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	reading, stopReading := outlast(ctx, readGrace)
 	defer stopReading(nil)
 	text := newCutter(ctx, reading, in, im.layout())
-	parse, blank, err := im.prepare(ctx, text, earlier.Timestamp)
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	parse, blank, err := im.prepare(watching, text, earlier.Timestamp)
 	if err == nil {
 		err = im.save(earlier)
 	}
@@ -204,11 +206,14 @@ func outlast(ctx context.Context, grace time.Duration) (context.Context, context
 	}
 }
 
-// prepare returns how to parse the records, and what the entries of each chunk begin as.
+// prepare returns how to parse the records, and what the entries of each chunk begin as. Those follow expiry until ctx ends.
 func (im *Import) prepare(ctx context.Context, text *cutter, timestamp tern.Timestamp) (parser, entries, error) {
 	text.pipe = im.Pipe
 	blank := entries{escapes: im.Escapes, times: im.Times, timestamp: timestamp, fixedTime: im.Timestamp != tern.ServerTime}
 	table, err := im.Client.DescribeTable(ctx, im.Table)
+	if err == nil {
+		blank.expiry, err = mapping.WatchExpiry(ctx, im.Table, im.Client.ExpiredBefore)
+	}
 	if err != nil {
 		return nil, blank, err
 	}
@@ -278,9 +283,8 @@ func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, bl
 			return
 		}
 		c := &chunk{bytes: from.bytes, crc: from.crc, lines: from.lines, parsed: make(chan struct{}), entries: blank, err: err}
-		c.now = tern.At(time.Now())
 		if im.stampsAsItReads() && began >= earlier.Bytes && err == nil {
-			c.timestamp = stamps.next(began, c.now)
+			c.timestamp = stamps.next(began, tern.At(time.Now()))
 			to.stamps.add(stamp{Bytes: c.bytes, Timestamp: c.timestamp})
 		}
 		go func() {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"github.com/terntables/tern"
 )
@@ -12,6 +11,8 @@ import (
 // Preview shows the rows of the first so many records as they would be stored, and gives those that are bad to OnBad.
 // It writes nothing, not even a progress file.
 func (im *Import) Preview(ctx context.Context, in io.Reader, records int64, show func(tern.Row)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	text := newCutter(ctx, ctx, in, im.layout())
 	parse, blank, err := im.prepare(ctx, text, im.firstTimestamp())
 	if err != nil {
@@ -26,7 +27,7 @@ func (im *Import) Preview(ctx context.Context, in io.Reader, records int64, show
 			return err
 		}
 		c := &chunk{entries: blank}
-		c.now, c.preview = tern.At(time.Now()), new([]tern.Cell)
+		c.preview = new([]tern.Cell)
 		c.addAll(parse, lines, found)
 		if c.tooOld != nil {
 			return c.tooOld
