@@ -278,6 +278,8 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 - [890](890-the-check-of-silences-and-witnesses.md) The check of silences and witnesses
 - [905](905-a-short-pause-is-a-step.md) A short pause is a step that delays its cells by its length
 - [906](906-lost-hearings-have-no-small-fix.md) Lost hearings have no small fix
+- [920](920-storage-nodes-keep-a-copy-of-the-time.md) Storage nodes keep a copy of the time before cells expire by it
+- [922](922-commands-ask-the-cluster-what-has-expired.md) Commands ask the cluster what has expired
 - [720](720-no-node-of-an-earlier-version.md) No node of an earlier version runs beside this one
 - [750](750-a-week-after-a-reboot.md) A bucket's older files stay for a week after a reboot
 - [721](721-refusing-earlier-nodes.md) How earlier nodes are refused, and what somebody who rolls is told
@@ -490,6 +492,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [678](678-b178-a-journal-is-dropped-while-its-segment-is-away.md) B178: a journal is dropped while its segment's file is moved away
 - [679](679-b179-mqtt-shares-with-one-client-id-lose-messages.md) B179: MQTT shares with one client ID lose messages
 - [680](680-b180-mqtt-shares-with-different-mappings-lose-messages.md) B180: MQTT shares with different mappings lose messages
+- [685](685-b185-mqtt-shares-that-disagree-lose-messages.md) B185: MQTT shares that disagree, or have never run, lose messages
 - [681](681-b181-commands-judge-expiry-by-their-own-clock.md) B181: commands judge expiry by their own clock
 - [682](682-b182-a-journal-is-dropped-while-a-segment-and-its-mark-are-away.md) B182: a journal is dropped while a segment and its mark are moved away
 - [640](640-b140-a-stale-count-of-throttled-tablets.md) B140: a server's report showed no tablet throttled while one refused writes

@@ -109,7 +109,7 @@ from their start. Bridges with the same flags share the partitions.
 		if k.Username != "" && k.Password == "" && passwordErr == nil {
 			passwordErr = errors.New("--username needs --password-file, or $" + brokerPasswordVariable)
 		}
-		return o, func(ctx context.Context, name string) (subscription, error) {
+		return o, func(ctx context.Context, _ *bridge.Bridge, name string) (subscription, error) {
 			if name != "" {
 				k.Group = cmp.Or(*group, name)
 				o.Log.Info("joining a consumer group", "group", k.Group)
@@ -150,25 +150,57 @@ In a topic filter, {name} stands for + and makes that level a field. @topic is t
 		case *share != "":
 			o.Share, o.Shares, err = parseShare(*share)
 		}
-		return o, func(ctx context.Context, name string) (subscription, error) {
+		return o, func(ctx context.Context, b *bridge.Bridge, name string) (subscription, error) {
 			for _, topic := range o.Topics {
 				m.Filters = append(m.Filters, topic.Filter)
 			}
-			if m.Log = o.Log; name != "" {
-				m.ClientID = cmp.Or(*clientID, name+"-"+digest(append([]string{*share}, m.Filters...)...))
-				if *clientID != "" && o.Shares > 1 { // In one session, each share would acknowledge the others' messages.
-					m.ClientID += fmt.Sprintf("-%dof%d", o.Share+1, o.Shares)
-				}
+			if m.Log = o.Log; name == "" {
+				return mqtt.Open(ctx, m)
 			}
-			return mqtt.Open(ctx, m)
+			return openSession(ctx, b, m, *clientID, name)
 		}, errors.Join(err, brokerErr)
 	})
+}
+
+// openSession takes the --client-id, if one was given, and the default name.
+func openSession(ctx context.Context, b *bridge.Bridge, m mqtt.Options, given, name string) (subscription, error) {
+	session := func(share uint64) mqtt.Options {
+		its, flag := m, ""
+		if b.Shares > 0 {
+			flag = fmt.Sprintf("%d/%d", share+1, b.Shares)
+		}
+		its.ClientID = cmp.Or(given, name+"-"+digest(append([]string{flag}, m.Filters...)...))
+		if given != "" && b.Shares > 1 { // In one session, each share would acknowledge the others' messages.
+			its.ClientID += fmt.Sprintf("-%dof%d", share+1, b.Shares)
+		}
+		return its
+	}
+	own := session(b.Share)
+	if own.Made = b.Shares > 1; own.Made {
+		group := bridge.Group{
+			Name: m.Addr + "/" + cmp.Or(given, name+"-"+digest(m.Filters...)),
+			Plan: fmt.Sprintf("%d shares of --topic %q", b.Shares, slices.Compact(slices.Sorted(slices.Values(m.Filters)))),
+			MakeSessions: func(ctx context.Context) (err error) {
+				for share := uint64(0); share < b.Shares && err == nil; share++ {
+					err = mqtt.MakeSession(ctx, session(share))
+				}
+				return err
+			},
+		}
+		if err := group.Join(ctx, b); err != nil {
+			return nil, err
+		}
+	}
+	return mqtt.Open(ctx, own)
 }
 
 // parseShare counts from zero.
 func parseShare(text string) (share, shares uint64, _ error) {
 	if _, err := fmt.Sscanf(text, "%d/%d", &share, &shares); err != nil || share < 1 || share > shares || text != fmt.Sprintf("%d/%d", share, shares) {
 		return 0, 0, fmt.Errorf("bad --share '%s': for two bridges, give one 1/2 and the other 2/2", text)
+	}
+	if shares > bridge.MaxShares {
+		return 0, 0, fmt.Errorf("bad --share '%s': there can be %d at most, and the broker sends every message to each", text, bridge.MaxShares)
 	}
 	return share - 1, shares, nil
 }

@@ -45,8 +45,7 @@ const (
 	// StartTimeout is how long a source tries to reach its broker for the first time, before it blames the address.
 	StartTimeout = 15 * time.Second
 
-	ruleCheckEvery = 10 * time.Second
-	logEvery       = 10 * time.Second
+	logEvery = 10 * time.Second
 )
 
 // Message is what a broker delivers.
@@ -97,23 +96,29 @@ type Bridge struct {
 	Written, Bad, Expired atomic.Int64
 
 	family   string
-	rule     atomic.Pointer[tern.Rule] // The family's.
+	expiry   *mapping.Expiry
 	decoders sync.Pool
 	lag      lag
 	badRun   int // How many of the last messages to be settled were bad.
 
-	waitLog, badLog rate.Sometimes
+	absentShares atomic.Int64
+
+	waitLog, badLog, absentLog rate.Sometimes
 }
 
-// New checks the mapping against the table.
+// New checks the mapping against the table. The bridge must not outlast ctx.
 func New(ctx context.Context, o Options) (*Bridge, error) {
 	table, err := o.Client.DescribeTable(ctx, o.Table)
 	if err != nil {
 		return nil, err
 	}
 	family, err := o.Mapping.Family(table)
+	if err != nil {
+		return nil, err
+	}
 	b := &Bridge{Options: o, family: family.Name, waitLog: rate.Sometimes{Interval: logEvery}, badLog: rate.Sometimes{First: 10, Interval: logEvery}}
-	b.rule.Store(&family.Rule)
+	b.absentLog.Interval = time.Minute
+	b.expiry, err = mapping.WatchExpiry(ctx, o.Table, o.Client.ExpiredBefore)
 	return b, err
 }
 
@@ -149,7 +154,6 @@ func (b *Bridge) pump(ctx context.Context, from Source, finish func(context.Cont
 		stages.Go(func() error { return (&lane{Bridge: b, number: i}).run(working, queues[i]) })
 	}
 	stages.Go(func() error { return b.settle(working, queues[lanes], room, finish) })
-	go b.watchRule(working)
 	if err := stages.Wait(); !errors.Is(context.Cause(working), errStopped) {
 		return err
 	}
@@ -200,18 +204,6 @@ func (b *Bridge) settle(ctx context.Context, queue <-chan *flight, room *semapho
 		f.recycle()
 	}
 	return nil
-}
-
-// watchRule keeps up with changes of the family's age limit.
-func (b *Bridge) watchRule(ctx context.Context) {
-	for backoff.Sleep(ctx, ruleCheckEvery) == nil {
-		table, _ := b.Client.DescribeTable(ctx, b.Table) // The writes say what is wrong.
-		for _, f := range table.Families {
-			if f.Name == b.family {
-				b.rule.Store(&f.Rule)
-			}
-		}
-	}
 }
 
 // logWait says nothing of the short waits that splits and moves cause.

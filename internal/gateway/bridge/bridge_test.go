@@ -53,7 +53,6 @@ func TestABridgeThatCannotWriteStopsReceivingAndAcknowledgesNothing(t *testing.T
 	for _, size := range []int{1, BatchBytes} {
 		synctest.Test(t, func(t *testing.T) {
 			b := &Bridge{Options: Options{Mapping: m, Log: slog.New(slog.DiscardHandler)}}
-			b.rule.Store(new(tern.Rule))
 			from := &endless{messages: []Message{{Value: []byte(strings.Repeat("x", size))}}}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
@@ -69,12 +68,15 @@ func TestABridgeThatCannotWriteStopsReceivingAndAcknowledgesNothing(t *testing.T
 	}
 }
 
-// The bridge's clock may be ahead of the cluster's time, by which cells expire.
+// The age limit may have been raised since the bridge last asked.
 func TestAMessageThatSeemsExpiredIsWrittenAndSetAside(t *testing.T) {
 	m, err := mapping.New("{time}", "", "", mapping.Times{})
 	testkit.Check(t, err)
 	b := &Bridge{Options: Options{Mapping: m}}
-	b.rule.Store(&tern.Rule{MaxAge: time.Hour})
+	b.expiry, err = mapping.WatchExpiry(t.Context(), "", func(context.Context, string) (map[string]tern.Timestamp, error) {
+		return map[string]tern.Timestamp{"": tern.At(time.Now().Add(-time.Hour))}, nil
+	})
+	testkit.Check(t, err)
 	f := newFlight(Batch{Messages: []Message{{Value: []byte(`{"time":"2020-01-01T00:00:00Z","v":1}`)}}})
 	b.decode(f)
 	testkit.Equal(t, "the rows to write", len(slices.Concat(f.byLane[:]...)), 1)
@@ -92,7 +94,6 @@ func TestOneShareWritesAllOfATopicWhateverTheMappings(t *testing.T) {
 		m, err := mapping.New(key, "", "", mapping.Times{})
 		testkit.Check(t, err)
 		b := &Bridge{Options: Options{Mapping: m, Share: uint64(share), Shares: uint64(len(keys))}}
-		b.rule.Store(new(tern.Rule))
 		f := newFlight(Batch{Messages: messages})
 		b.decode(f)
 		written := slices.Concat(f.byLane[:]...)

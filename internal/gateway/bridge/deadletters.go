@@ -26,29 +26,41 @@ var (
 
 // PrepareDeadLetters makes their table if need be, and sees that the bridge may write to it.
 func (b *Bridge) PrepareDeadLetters(ctx context.Context) error {
-	table, err := b.Client.DescribeTable(ctx, b.DeadLetters)
-	if errors.Is(err, tern.ErrNotFound) {
-		table = tern.Schema{Name: b.DeadLetters, Families: []tern.Family{{Name: letterFamily, Rule: tern.Rule{MaxVersions: 1}}}}
-		if err = b.Client.CreateTable(ctx, table); errors.Is(err, tern.ErrExists) { // Another bridge is making it.
-			waiting, cancel := context.WithTimeout(ctx, StartTimeout)
-			defer cancel()
-			err = backoff.Until(waiting, func() error { return errOf(b.Client.DescribeTable(waiting, b.DeadLetters)) })
-		}
-	}
-	if err == nil && !slices.ContainsFunc(table.Families, func(f tern.Family) bool { return f.Name == letterFamily }) {
-		return fmt.Errorf("table %s has no family '%s', so it is not one of dead letters: name another with --dead-letters", b.DeadLetters, letterFamily)
-	}
+	err := b.prepareTable(ctx, b.DeadLetters, letterFamily)
 	if err == nil {
 		var probe tern.Batch
 		probe.Add([]byte("#"), tern.DeleteFamily(letterFamily)) // No letter has this key.
 		err = b.writeLetters(ctx, &probe)
 	}
-	if errors.Is(err, tern.ErrDenied) {
-		return fmt.Errorf("%w\nBad messages need a table: run 'tern table create %s %s', and let the bridge's token write to it", err, b.DeadLetters, letterFamily)
-	} else if err != nil {
-		return fmt.Errorf("preparing the table of --dead-letters: %w", err)
+	if err != nil {
+		return fmt.Errorf("preparing the table of --dead-letters: %w", withRemedy(err, b.DeadLetters, letterFamily, "write to"))
 	}
 	return nil
+}
+
+// prepareTable makes a table of the bridge's own, if need be.
+func (b *Bridge) prepareTable(ctx context.Context, name, family string) error {
+	table, err := b.Client.DescribeTable(ctx, name)
+	if errors.Is(err, tern.ErrNotFound) {
+		table = tern.Schema{Name: name, Families: []tern.Family{{Name: family, Rule: tern.Rule{MaxVersions: 1}}}}
+		if err = b.Client.CreateTable(ctx, table); errors.Is(err, tern.ErrExists) { // Another bridge is making it.
+			waiting, cancel := context.WithTimeout(ctx, StartTimeout)
+			defer cancel()
+			err = backoff.Until(waiting, func() error { return errOf(b.Client.DescribeTable(waiting, name)) })
+		}
+	}
+	if err == nil && !slices.ContainsFunc(table.Families, func(f tern.Family) bool { return f.Name == family }) {
+		return fmt.Errorf("table %s has no family '%s', so it is not a bridge's: the name is taken", name, family)
+	}
+	return err
+}
+
+// withRemedy says what to do if the bridge's token may not make or use such a table.
+func withRemedy(err error, table, family, rights string) error {
+	if errors.Is(err, tern.ErrDenied) {
+		return fmt.Errorf("%w\nRun 'tern table create %s %s', and let the bridge's token %s it", err, table, family, rights)
+	}
+	return err
 }
 
 func errOf[T any](_ T, err error) error { return err }

@@ -102,7 +102,7 @@ func (b *Bridge) inShare(m *Message) bool {
 
 func (b *Bridge) decode(f *flight) {
 	d, r := b.takeDecoder(), spareRows.Get().(*rows)
-	rule, now := b.rule.Load(), time.Now().UnixMicro()
+	cutoff := b.expiry.Before(b.family)
 	for i := range f.Messages {
 		row, err := d.rowOf(&f.Messages[i], b.Topics)
 		if err == nil && b.inShare(&f.Messages[i]) {
@@ -111,9 +111,9 @@ func (b *Bridge) decode(f *flight) {
 			lane := &r.byLane[maphash.Bytes(laneSeed, row.Key)%lanes]
 			*lane = append(*lane, int32(i))
 		}
-		// It is written all the same, since this clock may be ahead of the cluster's time.
-		if err == nil && rule.Expired(0, int64(row.Timestamp), now) {
-			err = fmt.Errorf("%w: its time, %s, is beyond the age limit of family %s by the bridge's clock",
+		// It is written all the same, since the cutoff is some seconds old, and the limit may have been raised.
+		if err == nil && row.Timestamp < cutoff {
+			err = fmt.Errorf("%w: its time, %s, is beyond the age limit of family %s",
 				errExpired, row.Timestamp.Time().UTC().Format(time.RFC3339), b.family)
 		}
 		r.rows, r.why = append(r.rows, row), append(r.why, err)

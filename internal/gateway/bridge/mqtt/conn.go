@@ -96,7 +96,7 @@ func (s *Source) serve(ctx context.Context) error {
 			c.send(&packets.Pingreq{})
 		}
 	}()
-	if !resumed && s.wasSubscribed && s.ClientID != "" {
+	if !resumed && (s.wasSubscribed || s.Made) && s.ClientID != "" {
 		s.Log.Error("the broker has forgotten the bridge's session, and so any messages that it had queued: turn its persistence on")
 	} else if s.ClientID != "" {
 		s.Log.Info("connected to the MQTT broker", "client_id", s.ClientID, "new_session", !resumed)
@@ -157,6 +157,9 @@ func (s *Source) read(ctx context.Context, c *conn) error {
 		}
 		switch p := packet.Content.(type) {
 		case *packets.Publish:
+			if s.takesNothing {
+				continue
+			}
 			s.noteSubscribed() // Those that were queued come before the answer to the subscription.
 			messages, size = append(messages, bridge.Message{Topic: p.Topic, Value: p.Payload}), size+len(p.Payload)
 			if p.QoS == 1 {
