@@ -9,7 +9,7 @@ import (
 )
 
 func TestACopyOfTheTimeOutlastsACrashAndATornSuccessor(t *testing.T) {
-	memory := new(disk.Memory)
+	memory := disk.NewMemory()
 	restart := func() (*timeSlots, string) {
 		memory.Crash(testkit.Rand(t))
 		slots := &timeSlots{folder: memory.Mount()}
@@ -32,7 +32,7 @@ func FuzzTimeSlot(f *testing.F) {
 	f.Add([]byte(golden))
 	f.Add([]byte(golden[:len(golden)-1]))
 	f.Fuzz(func(t *testing.T, stored []byte) {
-		slots := &timeSlots{folder: new(disk.Memory).Mount()}
+		slots := &timeSlots{folder: disk.NewMemory().Mount()}
 		testkit.Check(t, touch(slots.folder, timeSlotName(1), stored))
 		if got := string(slots.load()); !strings.Contains(string(stored), got) || strings.HasPrefix(string(stored), golden) && got != "{}" {
 			t.Errorf("%q holds %q", stored, got)
