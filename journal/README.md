@@ -495,6 +495,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [685](685-b185-mqtt-shares-that-disagree-lose-messages.md) B185: MQTT shares that disagree, or have never run, lose messages
 - [681](681-b181-commands-judge-expiry-by-their-own-clock.md) B181: commands judge expiry by their own clock
 - [682](682-b182-a-journal-is-dropped-while-a-segment-and-its-mark-are-away.md) B182: a journal is dropped while a segment and its mark are moved away
+- [684](684-b184-gaps-in-the-replay-of-a-journal.md) B184: six gaps in the replay of a journal, and the end of B183
 - [640](640-b140-a-stale-count-of-throttled-tablets.md) B140: a server's report showed no tablet throttled while one refused writes
 - [641](641-b141-a-master-that-hung-stops-a-restored-one.md) B141: a master that hung through a restore stops a restored one
 - [642](642-b142-a-malformed-poll-crashed-a-server.md) B142: a malformed poll crashed a server

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/test/sim/world"
 )
@@ -148,6 +147,9 @@ func TestAnUnreadableJournalCastsNoDoubtOnLaterLogs(t *testing.T) {
 		restore()
 		st.must(st.servesAll(told.rows, serviceLimit))
 		time.Sleep(5 * time.Minute)
+		if names := namesOn(st.stores[0]); !slices.Contains(names, bad[0]+".kept") {
+			t.Errorf("the journal has not been set aside: %v", names)
+		}
 		st.put("a", "acknowledged")
 		time.Sleep(10 * time.Second)
 		switchOff(st.stores[2])
@@ -182,10 +184,7 @@ func TestAFewFailedReadsOfAJournalLeaveNoLogInDoubt(t *testing.T) {
 	replayBesideAnEmptyDisk(t, func(reads int64, _ time.Duration) bool { return reads <= 10 })
 }
 
-// B183. The seal records the copy as cut short for good, though the replay later makes it whole.
-func TestBugALateReplayLeavesALogInDoubt(t *testing.T) {
-	if testkit.KnownBug(t, 183) {
-		return
-	}
+// B183. A seal that found the copy short would record it as cut for good.
+func TestALateReplayLeavesNoLogInDoubt(t *testing.T) {
 	replayBesideAnEmptyDisk(t, func(_ int64, since time.Duration) bool { return since < 40*time.Second })
 }

@@ -33,7 +33,7 @@ func TestAPowerCutAtEachStepOfAJournalLosesNoWrite(t *testing.T) {
 	for phase, test := range map[string]struct {
 		begins string
 		steps  int
-	}{"commit": {"pwrite", 10}, "checkpoint": {"edit", 24}} {
+	}{"commit": {"pwrite", 10}, "checkpoint": {"edit", 27}} {
 		for skip := range test.steps {
 			t.Run(fmt.Sprint(phase, " ", skip), func(t *testing.T) {
 				onStage(t, calm(), func(st *stage) {
@@ -56,7 +56,7 @@ func TestAPowerCutAtEachStepOfAJournalLosesNoWrite(t *testing.T) {
 }
 
 func TestAPowerCutAtEachStepOfAJournalsReplayLosesNoWrite(t *testing.T) {
-	for skip := range 12 {
+	for skip := range 16 {
 		t.Run(fmt.Sprint(skip), func(t *testing.T) {
 			onStage(t, calm(), func(st *stage) {
 				var told acknowledgedRows
@@ -98,6 +98,7 @@ func TestWhatAJournalHasLostIsWaitedFor(t *testing.T) {
 	}
 	for name, fault := range map[string]func(*stage, *node) (cure func()){
 		"cut short":       harm(func(data []byte) []byte { return data[:strings.Index(string(data), "acknowledged")] }),
+		"emptied":         harm(func([]byte) []byte { return nil }),
 		"a flipped bit":   harm(func(data []byte) []byte { data[strings.Index(string(data), "acknowledged")] ^= 1; return data }),
 		"unreadable":      fail("pread", isJournal),
 		"cannot be saved": fail("pwrite", func(name string) bool { return strings.HasSuffix(name, ".log0") }),

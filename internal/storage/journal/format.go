@@ -59,21 +59,24 @@ func (id ID) AppendRecord(to []byte, segment storefmt.Name, r Record) []byte {
 }
 
 // decodeRecords passes over whatever is torn or damaged. Each record stands alone, so damage costs only those that it touches.
-func (id ID) decodeRecords(data []byte) map[storefmt.Name][]Record {
-	records := map[storefmt.Name][]Record{}
-	for len(data) >= headerBytes {
-		if data[0] != version || le.Uint32(data[headerBytes-4:]) != id.checksum(data[:headerBytes-4]) {
-			data = data[1:]
+// It reports whether all that it passed over were zeros.
+func (id ID) decodeRecords(data []byte) (records map[storefmt.Name][]Record, whole bool) {
+	records, whole = map[storefmt.Name][]Record{}, true
+	for len(data) > 0 {
+		if data[0] != version || len(data) < headerBytes || le.Uint32(data[headerBytes-4:]) != id.checksum(data[:headerBytes-4]) {
+			data, whole = data[1:], whole && data[0] == 0
 			continue
 		}
 		end := min(headerBytes+int64(le.Uint32(data[placeBytes:])), int64(len(data)))
 		if body := data[headerBytes:end]; le.Uint32(data[placeBytes+4:]) == id.checksum(body) {
 			segment, offset := decodePlace(data)
 			records[segment] = append(records[segment], Record{offset, body})
+		} else {
+			whole = false
 		}
 		data = data[end:]
 	}
-	return records
+	return records, whole
 }
 
 func (id ID) appendSlot(empty []byte, lengths Lengths) []byte {
@@ -85,16 +88,17 @@ func (id ID) appendSlot(empty []byte, lengths Lengths) []byte {
 	return slot
 }
 
-func (id ID) decodeSlot(slot []byte, into Lengths) {
+func (id ID) decodeSlot(slot []byte, into Lengths) (sound bool) {
 	if len(slot) < slotHeaderBytes {
-		return
+		return false
 	}
 	end := slotHeaderBytes + int64(le.Uint32(slot[4:]))*placeBytes
 	if end > int64(len(slot)) || le.Uint32(slot) != id.checksum(slot[4:end]) {
-		return
+		return false
 	}
 	for place := range slices.Chunk(slot[slotHeaderBytes:end], placeBytes) {
 		segment, bytes := decodePlace(place)
 		into[segment] = max(into[segment], bytes)
 	}
+	return true
 }

@@ -41,13 +41,21 @@ func Find(entries []disk.Entry) (found []ID) {
 }
 
 // Remove deletes what there is of a journal. It need not be durable, since a replay may be repeated.
-func Remove(folder disk.FS, id ID) (failure error) {
-	for _, name := range []string{id.markName(), id.String()} {
-		if err := folder.Remove(name); !errors.Is(err, fs.ErrNotExist) {
-			failure = errors.Join(failure, err)
+// The mark goes last, since torn records without one would pass for damage.
+func Remove(folder disk.FS, id ID) error { return id.eachFile(folder.Remove) }
+
+// SetAside adds a suffix to the names of a journal's files, so that Find no longer finds it.
+func SetAside(folder disk.FS, id ID, suffix string) error {
+	return errors.Join(id.eachFile(func(name string) error { return folder.Rename(name, name+suffix) }), folder.SyncNames())
+}
+
+func (id ID) eachFile(do func(name string) error) error {
+	for _, name := range []string{id.String(), id.markName()} {
+		if err := do(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
-	return failure
+	return nil
 }
 
 // Lengths says how many bytes of some segments are durable.
@@ -63,7 +71,7 @@ type Writer struct {
 	slot          []byte
 }
 
-// Create returns an empty journal, whose names are durable.
+// Create returns an empty journal, whose names are durable, as are both slots of its mark.
 func Create(folder disk.FS) (w *Writer, err error) {
 	var random [8]byte
 	_, _ = rand.Read(random[:])
@@ -72,7 +80,7 @@ func Create(folder disk.FS) (w *Writer, err error) {
 		return nil, err
 	}
 	if w.mark, err = folder.Edit(w.ID.markName()); err == nil {
-		err = folder.SyncNames()
+		err = errors.Join(w.writeSlot(nil), w.Mark(nil), folder.SyncNames())
 	}
 	if err != nil {
 		w.Close()
@@ -96,12 +104,17 @@ func (w *Writer) Write(records []byte) error {
 
 // Mark records the lengths of up to MaxSegments, and syncs them. It must be given all that it was given before.
 func (w *Writer) Mark(lengths Lengths) error {
-	w.slot = w.ID.appendSlot(w.slot[:0], lengths)
-	if _, err := w.mark.WriteAt(w.slot, w.marked%slots*slotBytes); err != nil {
+	if err := w.writeSlot(lengths); err != nil {
 		return err
 	}
-	w.marked++
 	return w.mark.Sync()
+}
+
+func (w *Writer) writeSlot(lengths Lengths) error {
+	w.slot = w.ID.appendSlot(w.slot[:0], lengths)
+	_, err := w.mark.WriteAt(w.slot, w.marked%slots*slotBytes)
+	w.marked++
+	return err
 }
 
 // Close leaves the files in the folder.
@@ -111,20 +124,30 @@ func (w *Writer) Close() {
 	}
 }
 
-// ReadMark returns the highest lengths in the sound slots of a journal's mark. A missing mark has none.
-func ReadMark(folder disk.FS, id ID) (Lengths, error) {
-	data, err := readFile(folder, id.markName())
-	lengths := Lengths{}
-	for slot := range slices.Chunk(data, slotBytes) {
-		id.decodeSlot(slot, lengths)
-	}
-	return lengths, err
+// Contents is what can be read of a journal.
+type Contents struct {
+	Records   map[storefmt.Name][]Record // The sound ones, in the order of their writing.
+	Lengths   Lengths                    // The highest in the sound slots of the mark.
+	MarkWhole bool                       // Both slots are sound.
+	// Unbounded says that any segment may have had durable records beyond its length here: the mark cannot be read,
+	// or neither file is whole. A power cut tears only one, since each is written while the other is synced.
+	Unbounded bool
 }
 
-// ReadRecords returns a journal's sound records by segment, in the order of their writing. After an error it returns those that it could read.
-func ReadRecords(folder disk.FS, id ID) (map[storefmt.Name][]Record, error) {
-	data, err := readFile(folder, id.String())
-	return id.decodeRecords(data), err
+// Read returns what it could read even after an error. A missing file counts as an empty one.
+func Read(folder disk.FS, id ID) (Contents, error) {
+	mark, markUnread := readFile(folder, id.markName())
+	data, unread := readFile(folder, id.String())
+	lengths, sound := Lengths{}, 0
+	for slot := range slices.Chunk(mark, slotBytes) {
+		if id.decodeSlot(slot, lengths) {
+			sound++
+		}
+	}
+	records, whole := id.decodeRecords(data)
+	c := Contents{Records: records, Lengths: lengths, MarkWhole: sound == slots}
+	c.Unbounded = markUnread != nil || !c.MarkWhole && (!whole || unread != nil)
+	return c, errors.Join(markUnread, unread)
 }
 
 // readFile leaves zeros for the parts that it cannot read.

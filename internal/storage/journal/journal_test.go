@@ -29,10 +29,10 @@ func encode(id ID, records []Record) (data []byte) {
 func same(a, b Record) bool { return a.Offset == b.Offset && bytes.Equal(a.Data, b.Data) }
 
 func TestGoldenFiles(t *testing.T) {
-	records := testID.decodeRecords(testkit.Golden(t, "testdata/"+testID.String(), encode(testID, three)))
+	records, whole := testID.decodeRecords(testkit.Golden(t, "testdata/"+testID.String(), encode(testID, three)))
 	lengths := Lengths{}
 	testID.decodeSlot(testkit.Golden(t, "testdata/"+testID.markName(), testID.appendSlot(nil, Lengths{segment: 16})), lengths)
-	if len(records) != 1 || !slices.EqualFunc(records[segment], three, same) || !maps.Equal(lengths, Lengths{segment: 16}) {
+	if !whole || len(records) != 1 || !slices.EqualFunc(records[segment], three, same) || !maps.Equal(lengths, Lengths{segment: 16}) {
 		t.Errorf("read %v and %v", records, lengths)
 	}
 }
@@ -44,7 +44,7 @@ func TestDamageCostsOnlyTheRecordThatItTouches(t *testing.T) {
 		for damaged[at] ^= 0x41; len(encode(testID, three[:hit+1])) <= at; {
 			hit++
 		}
-		if got := testID.decodeRecords(damaged)[segment]; !slices.EqualFunc(got, slices.Concat(three[:hit], three[hit+1:]), same) {
+		if got, whole := testID.decodeRecords(damaged); whole || !slices.EqualFunc(got[segment], slices.Concat(three[:hit], three[hit+1:]), same) {
 			t.Fatalf("with byte %d damaged, read %v", at, got)
 		}
 	}
@@ -54,7 +54,7 @@ func TestDamageCostsOnlyTheRecordThatItTouches(t *testing.T) {
 func TestDataDoesNotPassForARecord(t *testing.T) {
 	data := encode(testID, []Record{{0, encode(testID+1, three)}})
 	data[0] = 0
-	if got := testID.decodeRecords(data); len(got) != 0 {
+	if got, _ := testID.decodeRecords(data); len(got) != 0 {
 		t.Errorf("read %v", got)
 	}
 }
@@ -74,12 +74,21 @@ func TestATornMarkLeavesTheOneBefore(t *testing.T) {
 		}
 		return data
 	})
-	lengths, err := ReadMark(memory.Mount(), w.ID)
+	got, err := Read(memory.Mount(), w.ID)
 	testkit.Check(t, err)
-	testkit.Equal(t, "the length", lengths[segment], 11)
-	records, err := ReadRecords(memory.Mount(), w.ID)
-	if testkit.Check(t, err); !slices.EqualFunc(records[segment], three, same) {
-		t.Errorf("read %v", records)
+	testkit.Equal(t, "the length", got.Lengths[segment], 11)
+	if got.Unbounded || !slices.EqualFunc(got.Records[segment], three, same) {
+		t.Errorf("read %+v", got)
+	}
+}
+
+func TestATornFirstCommitIsNoDamage(t *testing.T) {
+	folder := disk.NewMemory().Mount()
+	w, err := Create(folder)
+	testkit.Check(t, err)
+	testkit.Check(t, w.Write(encode(w.ID, three)[:headerBytes+1]))
+	if got, err := Read(folder, w.ID); err != nil || got.Unbounded {
+		t.Errorf("read %+v, %v", got, err)
 	}
 }
 
@@ -88,7 +97,8 @@ func FuzzDecode(f *testing.F) {
 	f.Add(testID.appendSlot(nil, Lengths{segment: 16}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		testID.decodeSlot(data, Lengths{})
-		for name, records := range testID.decodeRecords(data) {
+		all, _ := testID.decodeRecords(data)
+		for name, records := range all {
 			for _, r := range records {
 				if !bytes.Contains(data, testID.AppendRecord(nil, name, r)) {
 					t.Errorf("read %v, which is not there", r)

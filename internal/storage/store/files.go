@@ -30,6 +30,9 @@ func (s *store) read(_ context.Context, r *storerpc.ReadRequest, peer *rpc.Peer)
 	if r.Offset < 0 || r.Bytes < 0 || r.Bytes > rpc.MaxFrameBytes {
 		return errs.New(errs.Invalid, "cannot read %d bytes at offset %d", r.Bytes, r.Offset)
 	}
+	if err := s.checkReplayed(r.Name); err != nil {
+		return err
+	}
 	s.Working()
 	done := s.watchRead(r.Name)
 	data, err := s.readRange(r, peer)

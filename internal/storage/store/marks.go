@@ -8,11 +8,11 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/storage/disk"
-	"github.com/terntables/tern/internal/storage/journal"
 	"github.com/terntables/tern/internal/storage/storefmt"
 )
 
@@ -59,16 +59,22 @@ func (m *mark) raise(bytes int64) error {
 	return m.file.Sync()
 }
 
-// raiseMark is for a segment that has no appender. It replaces a mark that cannot be read.
+// raiseMark is for a segment that has no appender. It writes the lower slot, even if the other is high enough: a sync of that may have failed.
 func raiseMark(folder disk.FS, segment storefmt.Name, bytes int64) error {
-	if known, _ := readMark(folder, markName(segment)); known.bytes >= bytes {
-		bytes = known.bytes // It is written again, since the last run may not have synced it.
-	}
 	f, err := folder.Edit(markName(segment))
 	if err != nil {
 		return err
 	}
-	return errors.Join((&mark{file: f}).raise(bytes), f.Close())
+	defer func() { _ = f.Close() }()
+	slots, err := readSlots(f)
+	if err := errors.Join(err, f.Sync()); err != nil { // Or a power cut could tear both.
+		return err
+	}
+	m := mark{file: f}
+	if slots[1] < slots[0] {
+		m.raised = 1
+	}
+	return m.raise(max(bytes, slots[0], slots[1]))
 }
 
 // finish says that the mark will rise no further. A disk that undoes its last syncs undoes this one first, so a seal can believe
@@ -94,22 +100,29 @@ type marked struct {
 }
 
 // readMark returns the highest of the sound slots, or zero.
-func readMark(folder disk.FS, name string) (m marked, _ error) {
+func readMark(folder disk.FS, name string) (marked, error) {
 	f, err := folder.Open(name)
 	if err != nil {
-		return m, err
+		return marked{}, err
 	}
 	defer func() { _ = f.Close() }()
-	for i := range int64(markSlots + 1) {
+	slots, err := readSlots(f)
+	return marked{bytes: max(slices.Max(slots[:]), 0), final: slots[markSlots] >= 0}, err
+}
+
+// readSlots returns -1 for each that is not sound.
+func readSlots(f disk.File) (slots [markSlots + 1]int64, failure error) {
+	for i := range slots {
 		slot := make([]byte, markSlotBytes)
-		if _, err := f.ReadAt(slot, i*markSlotApart); err != nil && !errors.Is(err, io.EOF) {
-			return m, err
+		if _, err := f.ReadAt(slot, int64(i)*markSlotApart); err != nil && !errors.Is(err, io.EOF) {
+			failure = err
 		}
-		if n := binary.LittleEndian.Uint64(slot); string(slot) == string(markSlot(n)) {
-			m = marked{max(m.bytes, int64(n)), i == markSlots}
+		n := binary.LittleEndian.Uint64(slot)
+		if slots[i] = int64(n); string(slot) != string(markSlot(n)) {
+			slots[i] = -1
 		}
 	}
-	return m, nil
+	return slots, failure
 }
 
 // learnMarks reads those of earlier runs, so that a fence waits for no I/O. It needs the inventory.
@@ -124,14 +137,6 @@ func (s *store) learnMarks(ctx context.Context, entries []disk.Entry) error {
 			s.Log.Warn("cannot read how much of a log this node had synced", "file", e.Name, "error", err)
 		}
 		s.marks[name] = m
-	}
-	for _, id := range journal.Find(entries) { // A segment may have been moved away with its mark. Only the registry can tell that from a deletion.
-		lengths, _ := journal.ReadMark(s.FS, id) // The replay reports an error.
-		for name := range lengths {
-			if _, known := s.marks[name]; !known {
-				s.marks[name] = marked{}
-			}
-		}
 	}
 	return s.removeLeftOverMarks(ctx)
 }

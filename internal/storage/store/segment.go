@@ -1,11 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
-	"math"
 	"strings"
 
 	"golang.org/x/time/rate"
@@ -115,19 +115,17 @@ func (s *store) ping(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.Pe
 // fence waits for no I/O, so it works on a node whose disk hangs.
 func (s *store) fence(_ context.Context, r *storerpc.FenceRequest) (*storerpc.FenceReply, error) {
 	s.fences.raise(r.Name.File.Writer)
+	replayed := s.checkReplayed(r.Name) == nil
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.sealing[r.Name] == nil {
 		s.sealing[r.Name] = new(readWatch)
 	}
-	unreadable := s.hung.Load() || s.sealing[r.Name].unreadable()
+	unreadable := !replayed || s.hung.Load() || s.sealing[r.Name].unreadable()
 	reply := &storerpc.FenceReply{Run: s.self.Run, IntactSince: s.self.IntactSince, Unreadable: unreadable, Missing: !s.inventory.has(r.Name)}
 	reply.Marked, reply.Final, reply.Noted = s.marks[r.Name].bytes, s.marks[r.Name].final, s.notes.Of(r.Name)
 	if seg := s.segments[r.Name]; seg != nil {
 		reply.Acknowledged = seg.acknowledged
-	}
-	if _, earlier := s.marks[r.Name]; earlier && len(s.opaque) > 0 && !reply.Final {
-		reply.Marked = math.MaxInt64
 	}
 	return reply, nil
 }
@@ -161,7 +159,7 @@ func (s *store) verifySegment(r *storerpc.CopyRequest, f io.ReaderAt) error {
 // mendSegment works in place. It only ever writes the bytes that belong at an
 // offset, so neither a crash nor another mend, nor a late append, can do harm.
 func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest, pace *rate.Limiter) (*storefmt.End, error) {
-	if err := s.claimRoom(r.Priority, 0); err != nil {
+	if err := cmp.Or(s.checkReplayed(r.Name), s.claimRoom(r.Priority, 0)); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()

@@ -93,12 +93,12 @@ type store struct {
 	count    count       // On the disk. Only watchDisk uses it, once the node has started.
 	appended atomic.Bool // To a log, or a file has come, since the count last rose.
 
-	mu       sync.Mutex                   // Guards the fields below, and the segments. Never held across I/O.
-	segments map[storefmt.Name]*segment   // Those written in this run, until they are deleted.
-	marks    map[storefmt.Name]marked     // The high-water marks of earlier runs.
-	opaque   map[journal.ID]bool          // See setOpaque.
-	sealing  map[storefmt.Name]*readWatch // The segments that a fence has named, until they are deleted.
-	arriving map[storefmt.Name]origin     // Sorted files that are being written.
+	mu         sync.Mutex                   // Guards the fields below, and the segments. Never held across I/O.
+	segments   map[storefmt.Name]*segment   // Those written in this run, until they are deleted.
+	marks      map[storefmt.Name]marked     // The high-water marks of earlier runs.
+	unreplayed map[journal.ID]*unreplayed   // The journals whose replay has yet to succeed.
+	sealing    map[storefmt.Name]*readWatch // The segments that a fence has named, until they are deleted.
+	arriving   map[storefmt.Name]origin     // Sorted files that are being written.
 }
 
 // Run serves until ctx ends, and then returns nil. It waits for the registry if
@@ -121,7 +121,7 @@ func Run(ctx context.Context, c Config) error {
 		syncs:      metrics.NewDurations(c.Metrics, "tern_store_log_sync_seconds", "How long the disk took to sync a log."),
 		segments:   map[storefmt.Name]*segment{},
 		marks:      map[storefmt.Name]marked{},
-		opaque:     map[journal.ID]bool{},
+		unreplayed: map[journal.ID]*unreplayed{},
 		sealing:    map[storefmt.Name]*readWatch{},
 		arriving:   map[storefmt.Name]origin{},
 	}
@@ -198,7 +198,9 @@ func (s *store) start(ctx context.Context) error {
 	if err := s.learnMarks(ctx, entries); err != nil {
 		return err
 	}
-	s.replayJournals(ctx, entries)
+	if err := s.replayJournals(ctx, entries); err != nil {
+		return err
+	}
 	if err := s.notes.Load(entries); err != nil {
 		s.Log.Warn("cannot read the notes of earlier runs", "error", err)
 	}

@@ -16,6 +16,9 @@ func (s *store) keepTail(_ context.Context, r *storerpc.KeepTailRequest) (*store
 	if s.hung.Load() {
 		return nil, errHung
 	}
+	if err := s.checkTailReplayed(r.Name, r.Bytes); err != nil {
+		return nil, err
+	}
 	reply, kept := new(storerpc.KeepTailReply), r.Name.String()+storerpc.KeptSuffix
 	f, err := s.FS.Open(kept)
 	if reply.Kept = err == nil; errors.Is(err, fs.ErrNotExist) {

@@ -133,7 +133,7 @@ type FenceReply struct {
 	Run          registry.Run
 	Acknowledged int64
 	IntactSince  registry.Run // As in registry.Store.
-	Unreadable   bool         // Its disk hangs, or reads of the segment have failed or waited for seconds.
+	Unreadable   bool         // Its disk hangs, reads of the segment have failed or waited for seconds, or a journal has yet to be replayed.
 	Missing      bool         // It has no file for the segment, not even an empty one.
 	Marked       int64        `cbor:",omitempty"` // An earlier run had synced so many bytes, by its high-water mark.
 	Final        bool         `cbor:",omitempty"` // That run never acknowledged more, whatever the disk has undone since.

@@ -39,8 +39,8 @@ var mutants = []mutant{
 		[]string{journalLoss},
 	},
 	{
-		"believe a node whose journal cannot be read", "internal/storage/store/checkpoint.go",
-		"failure != nil && unmarked", "false && unmarked",
+		"believe a node whose journal cannot be read", "internal/storage/store/replay.go",
+		"u.earlier && u.segments[name]", "false",
 		[]string{journalLoss},
 	},
 	{
@@ -49,7 +49,7 @@ var mutants = []mutant{
 		[]string{"TestAnIdleNodeHasNoJournal"},
 	},
 	{
-		"replay a journal without a sync", "internal/storage/store/checkpoint.go",
+		"replay a journal without a sync", "internal/storage/store/replay.go",
 		"out.sync()", "nil",
 		[]string{"TestAPowerCutAtEachStepOfAJournalsReplayLosesNoWrite"},
 	},
