@@ -82,7 +82,10 @@ func (s *server) locateInBulk(ctx context.Context, request *wire.LocateRequest, 
 		end = cut
 	}
 	wanted := min(request.Ahead, wire.MaxLocations-1) + 1
-	found := make([]wire.Location, 0, wanted)
+	room := wire.BorrowHints()
+	defer room.GiveBack()
+	*room = slices.Grow(*room, wanted)
+	found := *room
 	for key, arrival := request.Key, snapshot.Arrival(); len(found) < wanted; {
 		had := len(found)
 		if found, err = in.locations.Append(found, request.Table, key, wanted-had, arrival, read); err != nil {
@@ -98,7 +101,8 @@ func (s *server) locateInBulk(ctx context.Context, request *wire.LocateRequest, 
 		key = found[len(found)-1].Range.End
 	}
 	makeWay()
-	return &wire.LocateReply{Hints: found}, snapshot.Confirm(ctx)
+	packed, _ := found.MarshalBinary() // It cannot fail.
+	return &wire.LocateReply{Hints: packed}, snapshot.Confirm(ctx)
 }
 
 func (s *server) list(ctx context.Context, request *catalog.ListRequest) (*catalog.ListReply, error) {

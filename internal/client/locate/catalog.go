@@ -61,8 +61,8 @@ func (d *Directory) reach(table ids.Table, at Place) (reach keys.Range) {
 }
 
 // lookUp asks the catalog. If that fails it refreshes the directory, and asks
-// once more if the catalog turns out to have moved.
-func (d *Directory) lookUp(ctx context.Context, request *wire.LocateRequest) ([]wire.Location, error) {
+// once more if the catalog turns out to have moved. The result may lie in room.
+func (d *Directory) lookUp(ctx context.Context, request *wire.LocateRequest, room *wire.Hints) ([]wire.Location, error) {
 	at := Place{Key: request.CatalogKey(), Before: request.Before}
 	var failure error = errs.New(errs.NotServing, "no server has the catalog: check that a table server is running")
 	var tried string
@@ -79,7 +79,10 @@ func (d *Directory) lookUp(ctx context.Context, request *wire.LocateRequest) ([]
 		reply, err := call(ctx, d, addr, wire.Locate, request)
 		if err == nil {
 			if len(reply.Hints) > 0 {
-				reply.Tablets = reply.Hints
+				if err := room.UnmarshalBinary(reply.Hints); err != nil {
+					return nil, errs.New(errs.Unreachable, "cannot read the catalog: %v", err)
+				}
+				reply.Tablets = *room
 			}
 			return reply.Tablets, checkReply(request, reply.Tablets)
 		}
@@ -148,7 +151,7 @@ func (m *Map) List(ctx context.Context) ([]wire.Location, error) {
 
 func (m *Map) list(ctx context.Context, start, end []byte) (all []wire.Location, _ error) {
 	for request := (wire.LocateRequest{Table: m.table, Key: start, Ahead: wire.MaxLocations - 1}); ; {
-		tablets, err := m.directory.lookUp(ctx, &request)
+		tablets, err := m.directory.lookUp(ctx, &request, new(wire.Hints))
 		if err != nil {
 			return nil, err
 		}

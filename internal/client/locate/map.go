@@ -111,13 +111,13 @@ type flight struct {
 	done   chan struct{}
 
 	// These are set when it is done.
-	tablets []wire.Location
-	err     error
+	end []byte // Of the last tablet in the answer.
+	err error
 }
 
 // fellShort reports whether a wide flight's answer ended before a place, as it does at a cut in the catalog.
 func (f *flight) fellShort(at Place) bool {
-	return f.wide && f.err == nil && !at.In(keys.Range{End: f.tablets[len(f.tablets)-1].Range.End})
+	return f.wide && f.err == nil && !at.In(keys.Range{End: f.end})
 }
 
 // NewMap returns a map that knows nothing yet.
@@ -286,7 +286,7 @@ func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
 	if server := m.servers[e.server]; e.refused {
 		e.refused = false
 		was := wire.Location{Table: m.table, Range: f.covers, Epoch: e.epoch}
-		go m.fly(f, func() ([]wire.Location, error) { return m.directory.follow(server, was), nil })
+		go m.fly(f, func(*wire.Hints) ([]wire.Location, error) { return m.directory.follow(server, was), nil })
 		return f, false // If it learns nothing, the catalog is still to be asked.
 	}
 	request := &wire.LocateRequest{Table: m.table, Key: bytes.Clone(at.Key), Before: at.Before, Ahead: slackAhead, Hints: true}
@@ -300,7 +300,9 @@ func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
 		f.covers, f.wide = reach.Intersect(keys.Range{Start: m.tree.start(first), End: m.tree.rangeOf(last).End}), true
 		request.Key, request.Before, request.Ahead = f.covers.Start, false, last.entry-first.entry+slackAhead
 	}
-	go m.fly(f, func() ([]wire.Location, error) { return m.directory.lookUp(context.Background(), request) })
+	go m.fly(f, func(room *wire.Hints) ([]wire.Location, error) {
+		return m.directory.lookUp(context.Background(), request, room)
+	})
 	return f, true
 }
 
@@ -320,16 +322,19 @@ func (m *Map) doubtsAround(s spot, reach keys.Range) (first, last spot) {
 }
 
 // fly belongs to no caller, so that one who leaves does not fail the others.
-func (m *Map) fly(f *flight, ask func() ([]wire.Location, error)) {
+func (m *Map) fly(f *flight, ask func(room *wire.Hints) ([]wire.Location, error)) {
 	defer close(f.done)
 	m.turns <- struct{}{}
 	began := m.directory.clock.now()
-	tablets, err := ask()
+	room := wire.BorrowHints()
+	defer room.GiveBack()
+	tablets, err := ask(room)
 	<-m.turns
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.flights = slices.DeleteFunc(m.flights, func(other *flight) bool { return other == f })
-	if f.tablets, f.err = tablets, err; err == nil && len(tablets) > 0 {
+	if f.err = err; err == nil && len(tablets) > 0 {
+		f.end = tablets[len(tablets)-1].Range.End
 		m.install(tablets, began)
 	}
 }
@@ -338,6 +343,10 @@ func (m *Map) fly(f *flight, ask func() ([]wire.Location, error)) {
 // answers can overtake each other.
 func (m *Map) install(tablets []wire.Location, checked moment) {
 	servers := m.directory.learn(tablets)
+	same := m.refresh(tablets, servers, checked)
+	if tablets, servers = tablets[same:], servers[same:]; len(tablets) == 0 {
+		return
+	}
 	run := make([]keyedEntry, 0, len(tablets))
 	at := m.tree.find(tablets[0].Range.Start)
 	for i := range tablets {
@@ -355,6 +364,26 @@ func (m *Map) install(tablets []wire.Location, checked moment) {
 			run, at = run[:0], m.tree.find(t.Range.End)
 		}
 	}
+}
+
+// refresh is install for as long as the tablets have the bounds that the map knows, as after a recovery. It returns how many do.
+func (m *Map) refresh(tablets []wire.Location, servers []*Server, checked moment) int {
+	at := m.tree.find(tablets[0].Range.Start)
+	if !bytes.Equal(m.tree.start(at), tablets[0].Range.Start) {
+		return 0
+	}
+	for i := range tablets {
+		t := &tablets[i]
+		next, end := m.tree.after(at)
+		if !bytes.Equal(end, t.Range.End) {
+			return i
+		}
+		if e := m.tree.at(at); e.epoch <= t.Epoch {
+			*e = entry{server: m.numberOf(servers[i]), checked: checked, epoch: t.Epoch, known: true, keyEnd: e.keyEnd}
+		}
+		at = next
+	}
+	return len(tablets)
 }
 
 // numberOf returns what stands for a server, which may be nil, in an entry. It needs m.mu.

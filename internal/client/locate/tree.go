@@ -120,13 +120,18 @@ func (t *tree) findPlace(at Place) spot {
 func (t *tree) lastOf(page int) spot { return spot{page, len(t.pages[page].entries) - 1} }
 
 func (t *tree) rangeOf(s spot) keys.Range {
-	r := keys.Range{Start: t.start(s)}
-	if s != t.lastOf(s.page) {
-		r.End = t.start(spot{s.page, s.entry + 1})
-	} else if s.page+1 < len(t.pages) {
-		r.End = t.start(spot{s.page + 1, 0})
+	_, end := t.after(s)
+	return keys.Range{Start: t.start(s), End: end}
+}
+
+// after returns the next entry and its start, which is nil if there is none.
+func (t *tree) after(s spot) (next spot, start []byte) {
+	if next = (spot{s.page, s.entry + 1}); s == t.lastOf(s.page) {
+		if next = (spot{s.page + 1, 0}); next.page == len(t.pages) {
+			return s, nil
+		}
 	}
-	return r
+	return next, t.start(next)
 }
 
 // newest returns the highest epoch of the entries that overlap r. It moves s from the entry that holds r's start to that which holds its end.

@@ -103,6 +103,47 @@ func TestALateAnswerDoesNotUndoANewerOne(t *testing.T) {
 	}
 }
 
+func evenBounds(tablets int) [][]byte {
+	bounds := make([][]byte, tablets+1)
+	for i := 1; i < tablets; i++ {
+		bounds[i] = fmt.Appendf(nil, "%016d", i)
+	}
+	return bounds
+}
+
+func TestKnownTabletsTakeNewerOwnersAndNoOlder(t *testing.T) {
+	m, bounds := NewMap(NewDirectory(nil, nil), 2), evenBounds(3*maxPageEntries)
+	at := func(epoch uint64) []wire.Location {
+		return locations(epoch, func(int) string { return fmt.Sprint(epoch) }, bounds)
+	}
+	m.install(at(1), 1)
+	m.install(at(3)[500:600], 1)
+	m.install(at(2)[400:], 1)
+	for i, was := range at(1) {
+		want := "2"
+		if i < 400 {
+			want = "1"
+		} else if i >= 500 && i < 600 {
+			want = "3"
+		}
+		if got, sure := m.Cached(Place{Key: was.Range.Start}); !sure || got.Server.Addr != want || !got.Range.Equal(was.Range) {
+			t.Fatalf("tablet %d is %v at %s, want it at %s", i, got.Range, got.Server.Addr, want)
+		}
+	}
+}
+
+// BenchmarkRefresh is what a client does with the answer for one page, after a server's death.
+func BenchmarkRefresh(b *testing.B) {
+	m := NewMap(NewDirectory(nil, nil), 2)
+	packed, _ := wire.Hints(locations(1, func(i int) string { return fmt.Sprint("127.0.0.1:", i%40) }, evenBounds(maxPageEntries))).MarshalBinary()
+	for b.Loop() {
+		room := wire.BorrowHints()
+		testkit.Check(b, room.UnmarshalBinary(packed))
+		m.install(*room, 1)
+		room.GiveBack()
+	}
+}
+
 func BenchmarkRoute(b *testing.B) {
 	shapes := map[string]func(device, t uint64) []byte{
 		"binary": func(d, t uint64) []byte {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"sync"
 
 	"github.com/terntables/tern/internal/model/keys"
 )
@@ -11,6 +12,18 @@ import (
 // They are packed as their number and the first start, and then for each its end, epoch and owner. Owners are numbered as
 // they first appear, and there the address follows. Numbers are varints, and so are the lengths before keys and addresses.
 type Hints []Location
+
+// After a server's death every client asks for most of the table's locations, which would otherwise be gigabytes of garbage.
+var spareHints = sync.Pool{New: func() any { return new(Hints) }}
+
+// BorrowHints returns an empty list, which may have room already.
+func BorrowHints() *Hints { return spareHints.Get().(*Hints) }
+
+// GiveBack ends the use of a borrowed list. Its keys stay valid.
+func (hints *Hints) GiveBack() {
+	*hints = (*hints)[:0]
+	spareHints.Put(hints)
+}
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (hints Hints) MarshalBinary() ([]byte, error) {
@@ -36,11 +49,11 @@ func (hints Hints) MarshalBinary() ([]byte, error) {
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (hints *Hints) UnmarshalBinary(b []byte) error {
-	if *hints = nil; len(b) == 0 {
+	if *hints = (*hints)[:0]; len(b) == 0 {
 		return nil
 	}
 	r := unpacker{rest: bytes.Clone(b)}
-	*hints = make(Hints, min(r.number(), MaxLocations))
+	*hints = append(*hints, make(Hints, min(r.number(), MaxLocations))...)
 	start := r.bytes()
 	var owners []string
 	for i := range *hints {

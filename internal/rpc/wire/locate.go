@@ -179,5 +179,5 @@ func SplitCatalogKey(key []byte) (table ids.Table, start []byte) {
 // LocateReply has the tablet asked for and then others, adjacent and ascending.
 type LocateReply struct {
 	Tablets []Location
-	Hints   Hints `cbor:",omitempty"`
+	Hints   []byte `cbor:",omitempty"` // Hints, packed.
 }
