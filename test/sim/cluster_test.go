@@ -15,6 +15,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/meta/continuity"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -66,13 +67,13 @@ func startCluster(t *testing.T, d *diary, s setting) *cluster {
 	})
 	c.masters = c.addNodes(s.machine+"master", cmp.Or(o.Masters, 2), func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
 		p.Notes = on.Folder()
-		return following(ctx, p, on.Etcd(), registry.FollowerConfig{Tallies: true}, o.RunMaster)
+		return following(ctx, p, on.Etcd(), continuity.FollowerConfig{Tallies: true}, o.RunMaster)
 	})
 	c.stores = c.addNodes(s.machine+"store", cmp.Or(o.Stores, 3), func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
 		return c.runStore(ctx, p, on, s)
 	})
 	c.servers = c.addNodes(s.machine+"server", cmp.Or(o.Servers, 3), func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
-		return following(ctx, p, on.Etcd(), registry.FollowerConfig{}, o.RunServer)
+		return following(ctx, p, on.Etcd(), continuity.FollowerConfig{}, o.RunServer)
 	})
 	return c
 }
@@ -80,11 +81,11 @@ func startCluster(t *testing.T, d *diary, s setting) *cluster {
 // following runs a role once the masters have a history that it can follow, as package node does.
 // A node that is to stop, or to start again, is left to its supervisor.
 func following(
-	ctx context.Context, p clustertest.Parts, etcd kv.Store, c registry.FollowerConfig, role func(context.Context, clustertest.Parts) error,
+	ctx context.Context, p clustertest.Parts, etcd kv.Store, c continuity.FollowerConfig, role func(context.Context, clustertest.Parts) error,
 ) (err error) {
 	c.Name, c.Log = p.Name, p.Log
 	c.Entered = func(id timeline.ID) { p.Pool.SetTimeline(uint64(id)) }
-	follower := registry.NewFollower(etcd, c)
+	follower := continuity.NewFollower(etcd, c)
 	life, end := context.WithCancel(context.WithoutCancel(ctx)) // A server that is told to stop still has work to do.
 	defer end()
 	ctx, stop := context.WithCancel(ctx)

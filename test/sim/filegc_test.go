@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/meta/snapshot"
 	"github.com/terntables/tern/internal/storage/storefmt"
 	"github.com/terntables/tern/test/sim/world"
 )
@@ -101,7 +102,7 @@ func TestBugBackupsWithoutAPauseStarveCollector(t *testing.T) {
 
 // loseSavers has so many of the nodes that save the records declared lost.
 func (st *stage) loseSavers(count int) {
-	volume, err := st.registry.Volume(st.ctx, registry.SavingVolume)
+	volume, err := st.registry.Volume(st.ctx, snapshot.SavingVolume)
 	st.must(err)
 	for _, name := range volume.Stores[:count] {
 		st.named(name).kill()

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/meta/continuity"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/test/clustertest"
 	"github.com/terntables/tern/test/sim/world"
@@ -392,7 +392,7 @@ func (st *stage) excuse(n *node) {
 	time.Sleep(time.Second)
 	person := st.NewHost("person")
 	defer person.Kill()
-	st.must(registry.NewFollower(person.Start().Etcd(), registry.FollowerConfig{}).Excuse(st.within(serviceLimit), n.Name))
+	st.must(continuity.NewFollower(person.Start().Etcd(), continuity.FollowerConfig{}).Excuse(st.within(serviceLimit), n.Name))
 }
 
 // The server dies while no volume takes a segment, so nothing closes its last one. Then the disks that had that are replaced too.

@@ -125,8 +125,8 @@ func (st *stage) disturb(r *rand.Rand, laggard *node) (mend func()) {
 	return toEach(victims, kind.begin)
 }
 
-// snapshot returns what takes a disk back to how it is now. Either all of it goes back, or only what its files hold.
-func snapshot(n *node, whole bool) (undo func()) {
+// diskSnapshot returns what takes a disk back to how it is now. Either all of it goes back, or only what its files hold.
+func diskSnapshot(n *node, whole bool) (undo func()) {
 	then, contents := n.Disk().Clone(), map[string][]byte{}
 	if whole {
 		return func() { n.SwapDisk(then) }
@@ -197,7 +197,7 @@ func TestOneDiskThatUndoesItsLastSyncsLosesNoWrite(t *testing.T) {
 		if r.IntN(5) == 0 {
 			liar = pick(r, st.stores)
 		}
-		undo := snapshot(liar, whole)
+		undo := diskSnapshot(liar, whole)
 		st.diary.add("%v WILL GO BACK TO HERE; AS A WHOLE: %v", liar, whole)
 		time.Sleep(between(r, 0, pick(r, []time.Duration{50 * time.Millisecond, 300 * time.Millisecond, 1500 * time.Millisecond})))
 
@@ -269,7 +269,7 @@ func (st *stage) undoWithEtcd(ready func(registry.Segment) bool) (bootThird func
 		}
 		etcd = copied
 		for _, n := range st.zoneOf(zones[0]) {
-			undo[n.Name] = snapshot(n, true)
+			undo[n.Name] = diskSnapshot(n, true)
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
@@ -337,7 +337,7 @@ func (st *stage) bootWitnessOnEmptyFolder(meanwhile func(witness *node) (heal fu
 	st.put("a", "old")
 	time.Sleep(5 * time.Second)
 	holders := st.holdersOfOwner()
-	witness, undo := st.witnessBeside(holders[0]), snapshot(holders[0], false)
+	witness, undo := st.witnessBeside(holders[0]), diskSnapshot(holders[0], false)
 	mend := all(toEach(st.zoneOf(holders[1]), (*node).freeze), st.always(world.Lose, func(s world.Step) bool { return s.To == st.Etcd }))
 	st.put("a", "acknowledged")
 	boot, restore := toEach(st.zoneOf(holders[2]), switchOff), st.blackout(nil)
@@ -397,7 +397,7 @@ func TestEtcdDoesNotStandInForSlowWitnesses(t *testing.T) {
 		st.put("a", "old")
 		time.Sleep(5 * time.Second)
 		holders := st.holdersOfOwner()
-		etcd, undo := st.CopyEtcd(), snapshot(holders[0], true)
+		etcd, undo := st.CopyEtcd(), diskSnapshot(holders[0], true)
 		mend := all(toEach(st.zoneOf(holders[1]), (*node).freeze), st.always(world.Lose, step(nil, "store.witness", nil)),
 			st.sever(hostsOf(st.stores...), []*world.Host{st.Etcd}))
 		if put(st.within(4*time.Second), st.admin, "c", "acknowledged") != nil {

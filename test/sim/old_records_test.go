@@ -16,6 +16,7 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/continuity"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -168,7 +169,7 @@ func oldRecordsLongQuiet(st *stage) {
 func oldRecordsStamps(st *stage, records kv.Store, processes int) {
 	for range processes {
 		ctx, cancel := context.WithTimeout(st.ctx, serviceLimit)
-		f := registry.NewFollower(records, registry.FollowerConfig{Name: "another", Log: slog.New(slog.DiscardHandler), Entered: func(timeline.ID) {}})
+		f := continuity.NewFollower(records, continuity.FollowerConfig{Name: "another", Log: slog.New(slog.DiscardHandler), Entered: func(timeline.ID) {}})
 		go func() { _ = f.Run(ctx) }()
 		r, err := f.Await(ctx)
 		if err == nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/master"
+	"github.com/terntables/tern/internal/meta/continuity"
 	"github.com/terntables/tern/internal/meta/etcd/embedded"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -93,7 +94,7 @@ func (m *masterNode) runWithOutsideEtcd(ctx context.Context) error {
 	if err := proposeTimeline(ctx, store); err != nil {
 		return err
 	}
-	reg, err := m.await(ctx, m.follow(store, registry.FollowerConfig{Tallies: true, CopyMeant: m.config.ConfirmCopy}))
+	reg, err := m.await(ctx, m.follow(store, continuity.FollowerConfig{Tallies: true, CopyMeant: m.config.ConfirmCopy}))
 	if err != nil {
 		return err
 	}
@@ -141,7 +142,7 @@ func (m *masterNode) runWithOwnEtcd(ctx context.Context) error {
 	}
 	m.init.Running(registry.New(store))
 
-	follower := m.follow(store, registry.FollowerConfig{
+	follower := m.follow(store, continuity.FollowerConfig{
 		Tallies: true, Cluster: label.Cluster, Seen: label.Seen(), Remember: f.Remember, TurnedAway: member.TurnedAway,
 		OwnFolder: f.IsOwn(), CopyMeant: m.config.ConfirmCopy,
 	})
@@ -189,7 +190,7 @@ func (m *masterNode) stopWith(member *embedded.Member) (cancel func()) {
 		case <-member.Stuck():
 			if ctx.Err() == nil {
 				m.Log.Warn("etcd does not follow a quorum: starting again")
-				m.stop(registry.ErrStartAgain)
+				m.stop(continuity.ErrStartAgain)
 			}
 		case <-ctx.Done():
 		}
@@ -204,7 +205,7 @@ func (m *masterNode) rollBack(ctx context.Context, member *embedded.Member, why 
 	if err := member.RollBack(); err != nil {
 		return err
 	}
-	return registry.ErrStartAgain
+	return continuity.ErrStartAgain
 }
 
 func (m *masterNode) serve(ctx context.Context, reg *registry.Registry, members kv.Members, notes disk.FS, place string) error {

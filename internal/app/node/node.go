@@ -22,6 +22,7 @@ import (
 	"github.com/terntables/tern/internal/app/node/pages"
 	"github.com/terntables/tern/internal/app/node/tuning"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/meta/continuity"
 	"github.com/terntables/tern/internal/meta/etcd"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -71,7 +72,7 @@ type node struct {
 
 	hasAPI     atomic.Bool
 	embedsEtcd atomic.Bool
-	follower   atomic.Pointer[registry.Follower]                // Nil until the node has an etcd to ask.
+	follower   atomic.Pointer[continuity.Follower]              // Nil until the node has an etcd to ask.
 	servers    atomic.Pointer[registry.Mirror[registry.Server]] // Of a master with TLS, once it has reached etcd.
 
 	cleanups []func()
@@ -105,7 +106,7 @@ func run(ctx context.Context, c Config, role func(context.Context, *node) error)
 			}
 			err = nil
 		}
-		again := errors.Is(err, registry.ErrStartAgain)
+		again := errors.Is(err, continuity.ErrStartAgain)
 		if ctx.Err() != nil && (err == nil || again || errors.Is(err, ctx.Err())) {
 			c.Log.Info("stopped")
 			return nil
@@ -133,7 +134,7 @@ func runOnce(ctx context.Context, c Config, role func(context.Context, *node) er
 	if err == nil {
 		err = role(ctx, n)
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, registry.ErrStartAgain) || errors.Is(cause, errEtcdStopped) || errors.Is(cause, registry.ErrLeftBehind) {
+	if cause := context.Cause(ctx); errors.Is(cause, continuity.ErrStartAgain) || errors.Is(cause, errEtcdStopped) || errors.Is(cause, continuity.ErrLeftBehind) {
 		return cause
 	}
 	return err
@@ -217,10 +218,10 @@ func (n *node) dial() (kv.Store, error) {
 }
 
 // follow keeps the node to its cluster's history until it closes. c has what depends on the role.
-func (n *node) follow(store kv.Store, c registry.FollowerConfig) *registry.Follower {
+func (n *node) follow(store kv.Store, c continuity.FollowerConfig) *continuity.Follower {
 	c.Name, c.Addr, c.Log = n.Name, n.addr, n.Log.With("etcd", n.Etcd)
 	c.Entered = func(id timeline.ID) { n.pool.SetTimeline(uint64(id)) }
-	follower := registry.NewFollower(store, c)
+	follower := continuity.NewFollower(store, c)
 	n.follower.Store(follower)
 	n.background(func(ctx context.Context) {
 		if err := follower.Run(ctx); err != nil {
@@ -237,7 +238,7 @@ func (n *node) stalled() bool {
 }
 
 // await returns the registry, once the masters have a history that the node can follow.
-func (n *node) await(ctx context.Context, follower *registry.Follower) (*registry.Registry, error) {
+func (n *node) await(ctx context.Context, follower *continuity.Follower) (*registry.Registry, error) {
 	reg, err := follower.Await(ctx)
 	if err == nil {
 		n.followTokens(reg)
@@ -246,7 +247,7 @@ func (n *node) await(ctx context.Context, follower *registry.Follower) (*registr
 }
 
 // connect does all that for a node that is no master.
-func (n *node) connect(ctx context.Context, c registry.FollowerConfig) (*registry.Registry, error) {
+func (n *node) connect(ctx context.Context, c continuity.FollowerConfig) (*registry.Registry, error) {
 	n.Etcd = slices.Clone(n.Etcd) // A node that starts again must not always hear from the same master first.
 	rand.Shuffle(len(n.Etcd), func(i, j int) { n.Etcd[i], n.Etcd[j] = n.Etcd[j], n.Etcd[i] })
 	store, err := n.dial()
@@ -263,4 +264,4 @@ func (n *node) connect(ctx context.Context, c registry.FollowerConfig) (*registr
 }
 
 // NeedsAPerson reports whether a node has ended for a reason after which no service manager may restart it.
-func NeedsAPerson(err error) bool { return errors.Is(err, registry.ErrLeftBehind) }
+func NeedsAPerson(err error) bool { return errors.Is(err, continuity.ErrLeftBehind) }

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/terntables/tern/internal/base/atomicfile"
-	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/meta/snapshot"
 )
 
 const (
@@ -56,7 +56,7 @@ func (s *savedRecords) save(saved []byte) error {
 	if s.confirmed {
 		return atomicfile.Write(s.path, saved, 0o600)
 	}
-	generation, unconfirmed, err := registry.DescribeSaved(saved)
+	generation, unconfirmed, err := snapshot.DescribeSaved(saved)
 	if err == nil && unconfirmed && !s.replaced {
 		err = s.keepUnlessOf(generation)
 	}
@@ -85,7 +85,7 @@ func (s *savedRecords) keepUnlessOf(generation uint64) error {
 	} else if err != nil {
 		return err
 	}
-	earlier, _, damage := registry.DescribeSaved(old)
+	earlier, _, damage := snapshot.DescribeSaved(old)
 	if damage != nil || earlier == generation {
 		return nil //nolint:nilerr // A damaged copy is of no use to anybody.
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/bigtable"
 	"github.com/terntables/tern/internal/gateway/bigtable/admission"
+	"github.com/terntables/tern/internal/meta/continuity"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
@@ -42,7 +43,7 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 		if err != nil {
 			return err
 		}
-		reg, err := n.connect(ctx, registry.FollowerConfig{GivesUp: true, Unused: func() bool { return !n.served.Load() }})
+		reg, err := n.connect(ctx, continuity.FollowerConfig{GivesUp: true, Unused: func() bool { return !n.served.Load() }})
 		if err != nil {
 			return err
 		}
@@ -76,7 +77,7 @@ func (n *node) leaveIfNoStores(ctx context.Context, reg *registry.Registry) {
 		if known, err := reg.HasStores(ctx); known {
 			return
 		} else if err == nil {
-			n.stop(fmt.Errorf("%w, or no storage node has joined them yet", registry.ErrStartAgain))
+			n.stop(fmt.Errorf("%w, or no storage node has joined them yet", continuity.ErrStartAgain))
 		}
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"errors"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/continuity"
 	"github.com/terntables/tern/internal/meta/etcd/embedded"
-	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -50,7 +50,7 @@ func (m *masterNode) waitSummary() string {
 	switch {
 	case follower != nil && follower.Refused() != nil:
 		return "a storage node has refused this master's records"
-	case follower != nil && errors.Is(follower.Waiting(), registry.ErrMayBeACopy):
+	case follower != nil && errors.Is(follower.Waiting(), continuity.ErrMayBeACopy):
 		return "this cluster may be a copy of another: if it is meant to serve, run 'tern confirm-recovery' with --certs"
 	case follower != nil && follower.Stalled():
 		return "storage nodes in most failure domains must confirm this master's records: start them, or run 'tern forget-store' with --certs"

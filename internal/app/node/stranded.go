@@ -8,6 +8,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/meta/continuity"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -24,7 +25,7 @@ const (
 
 // findReplacedMasters asks storage nodes where etcd is, whenever the node cannot follow it. All the masters may have been
 // replaced while the node was cut off. The follower judges the members that it finds like any others.
-func (n *node) findReplacedMasters(ctx context.Context, reg *registry.Registry, follower *registry.Follower) {
+func (n *node) findReplacedMasters(ctx context.Context, reg *registry.Registry, follower *continuity.Follower) {
 	var stores []string
 	began := time.Now()
 	for due := began; ctx.Err() == nil; _ = backoff.Sleep(ctx, min(max(time.Since(began)/4, leastPause), askStoresEvery)) {

@@ -12,13 +12,9 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/timeline"
-)
-
-const (
-	bootsKey = root + "boots"
-	dueKey   = root + "due"
 )
 
 // Hold keeps the bucket's older files, which the original of a clone would need. It keeps none unless time is left.
@@ -43,13 +39,13 @@ func (d Due) Has(f ids.File) bool {
 
 // Due returns the latest list, or an empty one.
 func (r *Registry) Due(ctx context.Context) (Due, error) {
-	due, _, err := get[Due](ctx, r, dueKey)
+	due, _, err := get[Due](ctx, r, keyspace.DueKey)
 	return due, err
 }
 
 // SetDue replaces the list.
 func (r *Registry) SetDue(ctx context.Context, due Due) error {
-	_, err := r.kv.Txn(ctx, nil, put(dueKey, due))
+	_, err := r.kv.Txn(ctx, nil, put(keyspace.DueKey, due))
 	return err
 }
 
@@ -68,7 +64,7 @@ type boots struct {
 
 // NoteBoot records the boot in which a master runs. If that is known, it vouches for the other masters' boots.
 func (r *Registry) NoteBoot(ctx context.Context, boot Boot) (_ Hold, known bool, _ error) {
-	_, marked, err := get[Mark](ctx, r, markKey)
+	_, marked, err := get[Mark](ctx, r, keyspace.MarkKey)
 	if err != nil {
 		return Hold{}, false, err
 	}
@@ -132,7 +128,7 @@ func (r *Registry) changeBoots(ctx context.Context, change func(b *boots, now Id
 		return boots{}, err
 	}
 	for {
-		old, revision, err := get[boots](ctx, r, bootsKey)
+		old, revision, err := get[boots](ctx, r, keyspace.BootsKey)
 		if err != nil {
 			return boots{}, err
 		}
@@ -143,7 +139,8 @@ func (r *Registry) changeBoots(ctx context.Context, change func(b *boots, now Id
 		if maps.Equal(b.Known, old.Known) && maps.Equal(b.New, old.New) && b.Timeline == old.Timeline && b.Hold == old.Hold {
 			return b, nil
 		}
-		if revision, err = r.kv.Txn(ctx, []kv.Unchanged{now.unchanged, {Key: bootsKey, Revision: revision}}, put(bootsKey, b)); err != nil || revision != 0 {
+		unchanged := []kv.Unchanged{now.Unchanged, {Key: keyspace.BootsKey, Revision: revision}}
+		if revision, err = r.kv.Txn(ctx, unchanged, put(keyspace.BootsKey, b)); err != nil || revision != 0 {
 			return b, err
 		}
 		if now, err = r.Identity(ctx); err != nil { // Another master was quicker.

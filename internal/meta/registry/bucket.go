@@ -5,28 +5,24 @@ import (
 	"crypto/rand"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
-)
-
-const (
-	bucketKey = root + "bucket"
-	markKey   = root + "mark"
 )
 
 // Bucket returns the URL under which the cluster keeps sorted files, or "".
 func (r *Registry) Bucket(ctx context.Context) (string, error) {
-	url, _, err := get[string](ctx, r, bucketKey)
+	url, _, err := get[string](ctx, r, keyspace.BucketKey)
 	return url, err
 }
 
 // MirrorBucket follows Bucket: there is one or none.
 func (r *Registry) MirrorBucket(ctx context.Context) (*Mirror[string], error) {
-	return mirror[string](ctx, r, bucketKey)
+	return mirror[string](ctx, r, keyspace.BucketKey)
 }
 
 // ProposeBucket records a bucket, unless one has been. That one is for good.
 func (r *Registry) ProposeBucket(ctx context.Context, url string) error {
-	_, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: bucketKey}}, put(bucketKey, url))
+	_, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: keyspace.BucketKey}}, put(keyspace.BucketKey, url))
 	return err
 }
 
@@ -47,7 +43,7 @@ func (r *Registry) NextMark(ctx context.Context, found Mark) (Mark, error) {
 		return Mark{}, err
 	}
 	next := Mark{last.Count + 1, rand.Text()}
-	if revision, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: markKey, Revision: revision}}, put(markKey, next)); err == nil && revision == 0 {
+	if revision, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: keyspace.MarkKey, Revision: revision}}, put(keyspace.MarkKey, next)); err == nil && revision == 0 {
 		err = errs.New(errs.Busy, "another master is marking the bucket")
 	}
 	return next, err
@@ -60,7 +56,7 @@ func (r *Registry) CheckMark(ctx context.Context, found Mark) error {
 }
 
 func (r *Registry) lastMark(ctx context.Context, found Mark) (Mark, kv.Revision, error) {
-	last, revision, err := get[Mark](ctx, r, markKey)
+	last, revision, err := get[Mark](ctx, r, keyspace.MarkKey)
 	if err == nil && found.Count >= last.Count && found != last {
 		err = errs.New(errs.Precondition, "it has mark %d of another cluster, and this one's last was %d", found.Count, last.Count)
 	}

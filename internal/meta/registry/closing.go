@@ -6,12 +6,10 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/model/schema"
 )
-
-// A key here, held by the leader's lease, is a Closing.
-const closingPrefix = root + "closing/"
 
 // Closing is a drop of a table or of families that has been prepared, and is neither committed nor given up. Servers
 // refuse the writes that it would take. The commit deletes it, and cannot land once anything else has.
@@ -24,20 +22,20 @@ type Closing struct {
 
 // CloseTable prepares the drop of a table, or else of some of its families. The PutTable of the record that it returns commits that.
 func (t *Term) CloseTable(ctx context.Context, table Table, families []string) (_ Table, err error) {
-	op := put(closingPrefix+table.Name, Closing{Name: table.Name, ID: table.ID, Version: table.Version, Families: families})
+	op := put(keyspace.ClosingPrefix+table.Name, Closing{Name: table.Name, ID: table.ID, Version: table.Version, Families: families})
 	op.Lease = t.lease
-	table.closing, err = t.commitAt(ctx, []kv.Unchanged{{Key: tablesPrefix + table.Name, Revision: table.revision}}, op)
+	table.closing, err = t.commitAt(ctx, []kv.Unchanged{{Key: keyspace.TablesPrefix + table.Name, Revision: table.revision}}, op)
 	return table, err
 }
 
 // ReopenTable gives up a table's Closing, if it has one.
 func (t *Term) ReopenTable(ctx context.Context, name string) error {
-	return t.commit(ctx, nil, kv.Op{Key: closingPrefix + name})
+	return t.commit(ctx, nil, kv.Op{Key: keyspace.ClosingPrefix + name})
 }
 
 // Closings returns them all.
 func (r *Registry) Closings(ctx context.Context) ([]Closing, error) {
-	return list[Closing](ctx, r, closingPrefix)
+	return list[Closing](ctx, r, keyspace.ClosingPrefix)
 }
 
 // Closed is what may take no writes in one table, because a drop has been prepared, or has been committed and has not reached every tablet.

@@ -1,44 +1,27 @@
 package registry
 
-// This file lets a node tell a client whether the cluster has the client's last writes. A copy of the cluster
-// may have every revision that the client has heard of, since a write to an open segment changes no record.
-
 import (
 	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
-	"time"
 
-	"golang.org/x/sync/singleflight"
-
-	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
-	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (
-	// A key here holds the wire.LogMark at which a data log was sealed. It outlasts the log's other records.
-	endsPrefix = root + "ends/"
-	// keptEnds is how many of those keys TrimEnds leaves, or twice the number of incarnations, whose logs may all be sealed at once.
-	keptEnds = 2048
-	// sealTimeout is how long after a start of the masters a log that is not sealed keeps its clients waiting.
-	// The lease of its server has run out long before.
-	sealTimeout = 20 * time.Second
-	// readEndsEvery is how often at most a node reads all the ends.
-	readEndsEvery = 500 * time.Millisecond
+	// KeptEnds is how many ends of sealed logs TrimEnds leaves, or twice the number of incarnations, whose logs may all be sealed at once.
+	KeptEnds = 2048
 )
-
-func endKey(writer ids.Incarnation) string { return numbered(endsPrefix, writer) }
 
 // TrimEnds deletes all but the ends that were recorded last.
 func (r *Registry) TrimEnds(ctx context.Context) error {
-	entries, _, err := r.kv.List(ctx, endsPrefix)
-	if err != nil || len(entries) <= keptEnds {
+	entries, _, err := r.kv.List(ctx, keyspace.EndsPrefix)
+	if err != nil || len(entries) <= KeptEnds {
 		return err
 	}
-	incarnations, _, err := r.kv.List(ctx, incarnationsPrefix)
-	kept := max(keptEnds, 2*len(incarnations))
+	incarnations, _, err := r.kv.List(ctx, keyspace.IncarnationsPrefix)
+	kept := max(KeptEnds, 2*len(incarnations))
 	if err != nil || len(entries) <= kept {
 		return err
 	}
@@ -53,109 +36,4 @@ func (r *Registry) TrimEnds(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// logEnds is what a node has read of all the data logs. It is never modified.
-//
-// It may be used at any age within its timeline: an end never changes, and a caller's logs all began in an earlier
-// timeline. The only thing that goes out of date is that a log is open.
-type logEnds struct {
-	entered time.Time // When the node entered the timeline.
-	read    time.Time
-	ends    map[ids.Incarnation]ids.Position
-	open    map[ids.Incarnation]bool // Those that may yet get an end.
-}
-
-// endsCache spares etcd. After a restart every client asks about every server that it has used, again and again until their logs are sealed.
-type endsCache struct {
-	last    atomic.Pointer[logEnds]
-	reading singleflight.Group
-}
-
-func mayGetEnd(fate Fate) bool { return fate == Alive || fate == Dead }
-
-// checkWrites says in a reply whether the logs reach some marks. A log whose end is no longer known counts as doing so.
-func (r *Registry) checkWrites(ctx context.Context, marks []wire.LogMark, entered time.Time, reply *wire.HistoryReply) error {
-	marks = marks[:min(len(marks), wire.MaxLogMarks)]
-	if len(marks) == 0 {
-		return nil
-	}
-	patient := time.Since(entered) < sealTimeout
-	known, err := r.endsFor(ctx, marks, entered, patient)
-	if err != nil {
-		return err
-	}
-	for _, mark := range marks {
-		if end, ended := known.ends[mark.Writer]; ended && end < mark.Position {
-			reply.LacksWrites = true
-		}
-		if known.open[mark.Writer] && patient {
-			reply.Undecided = true
-		}
-	}
-	return nil
-}
-
-// endsFor reads all the ends again only if that could let the caller go on. While it is patient, one open log is enough to keep it waiting.
-func (r *Registry) endsFor(ctx context.Context, marks []wire.LogMark, entered time.Time, patient bool) (*logEnds, error) {
-	known := r.ends.last.Load()
-	if known == nil || !known.entered.Equal(entered) {
-		return r.readEnds(ctx, entered)
-	}
-	var awaited ids.Incarnation
-	for _, mark := range marks {
-		if known.open[mark.Writer] {
-			awaited = mark.Writer
-		}
-	}
-	if awaited == 0 || time.Since(known.read) < readEndsEvery {
-		return known, nil
-	}
-	if patient {
-		if open, err := r.logIsOpen(ctx, awaited); open || err != nil {
-			return known, err
-		}
-	}
-	return r.readEnds(ctx, entered)
-}
-
-func (r *Registry) logIsOpen(ctx context.Context, writer ids.Incarnation) (bool, error) {
-	fate, err := r.Fate(ctx, writer)
-	if err != nil || !mayGetEnd(fate) {
-		return false, err
-	}
-	end, err := r.kv.Get(ctx, endKey(writer))
-	return end.Revision == 0, err
-}
-
-// readEnds shares one reading among its callers. That goes on if they give up, so that their next calls find it done.
-func (r *Registry) readEnds(ctx context.Context, entered time.Time) (*logEnds, error) {
-	result := r.ends.reading.DoChan(entered.String(), func() (any, error) {
-		ctx := context.WithoutCancel(ctx)
-		known := &logEnds{entered: entered, read: time.Now(), ends: map[ids.Incarnation]ids.Position{}, open: map[ids.Incarnation]bool{}}
-		incarnations, err := r.Incarnations(ctx) // First, since the end is recorded before the fate is Sealed.
-		if err != nil {
-			return nil, err
-		}
-		ends, err := list[wire.LogMark](ctx, r, endsPrefix)
-		if err != nil {
-			return nil, err
-		}
-		for _, in := range incarnations {
-			known.open[in.ID] = mayGetEnd(in.Fate)
-		}
-		for _, end := range ends {
-			known.ends[end.Writer] = end.Position
-			delete(known.open, end.Writer)
-		}
-		r.ends.last.Store(known)
-		return known, nil
-	})
-	select {
-	case done := <-result:
-		known, _ := done.Val.(*logEnds)
-		return known, done.Err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }

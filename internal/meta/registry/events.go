@@ -3,23 +3,24 @@ package registry
 import (
 	"context"
 
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/observe/event"
 )
-
-const eventsPrefix = root + "events/"
 
 // MaxEventChanges is the most events that one call may add, and the most that it may drop.
 const MaxEventChanges = kv.MaxOps / 2
 
 // Events returns all that are stored.
 func (r *Registry) Events(ctx context.Context) ([]event.Event, error) {
-	return list[event.Event](ctx, r, eventsPrefix)
+	return list[event.Event](ctx, r, keyspace.EventsPrefix)
 }
 
 // ChangeEvents is safe to repeat.
 func (t *Term) ChangeEvents(ctx context.Context, add, drop []event.Event) error {
-	key := func(e event.Event) string { return numbered(eventsPrefix+e.Kind+"/", uint64(e.Time)) + "/" + e.Node }
+	key := func(e event.Event) string {
+		return keyspace.Numbered(keyspace.EventsPrefix+e.Kind+"/", uint64(e.Time)) + "/" + e.Node
+	}
 	var ops []kv.Op
 	for _, e := range add {
 		ops = append(ops, put(key(e), e))

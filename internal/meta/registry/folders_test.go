@@ -4,11 +4,11 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
 )
@@ -81,42 +81,29 @@ func TestNoLateRequestConfirmsAWrongFolder(t *testing.T) {
 
 func TestAFolderThatVersion2HadNotConfirmedStaysUnconfirmed(t *testing.T) {
 	r := New(memkv.New())
-	_, err := r.kv.Txn(t.Context(), nil, put(storesPrefix+"node", Store{Name: "node", Run: 1, Disk: "wrong"}),
-		kv.Op{Key: swapKey, Value: []byte(`{"Node":"node","Left":"own","Run":1}`)}, put(stoppedPrefix+"node", 1))
+	_, err := r.kv.Txn(t.Context(), nil, put(keyspace.StoresPrefix+"node", Store{Name: "node", Run: 1, Disk: "wrong"}),
+		kv.Op{Key: keyspace.SwapKey, Value: []byte(`{"Node":"node","Left":"own","Run":1}`)}, put(keyspace.StoppedPrefix+"node", 1))
 	testkit.Check(t, err)
 	testkit.Check(t, starter(t, r)(r, 2, "wrong"))
 	wantLeft(t, r, "own")
-	for _, key := range []string{swapKey, stoppedPrefix + "node"} {
+	for _, key := range []string{keyspace.SwapKey, keyspace.StoppedPrefix + "node"} {
 		if e, err := r.kv.Get(t.Context(), key); err != nil || e.Revision != 0 {
 			t.Errorf("%s is still there: %v", key, err)
 		}
 	}
 }
 
-// B44.
-func TestAFolderThatIsBehindDoesNotEndTheDoubtOfACopy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		masters, node, check := followOnACopy(t)
-		recordStores(t, masters, "was down", "copy", "empty")
-		for _, behind := range []bool{true, false} {
-			_, err := masters.kv.Txn(t.Context(), nil, put(storesPrefix+"empty", Store{Name: "empty", Domain: "empty", Left: "own", Behind: behind}))
-			testkit.Check(t, err)
-			time.Sleep(time.Hour)
-			if check(); node.last.Load().copied != behind {
-				t.Errorf("beside a folder that is behind (%t), the doubt is the opposite", behind)
-			}
-		}
-	})
-}
-
 func TestADomainHasLapsedOnlyIfAnotherStillRan(t *testing.T) {
 	r := New(memkv.New())
-	recordStores(t, r, "a", "b", "c")
+	for _, name := range []string{"a", "b", "c"} {
+		s := Store{Name: name, Domain: name}
+		must(r.kv.Txn(t.Context(), nil, put(keyspace.StoresPrefix+name, s), put(keyspace.RunningPrefix+name, s)))
+	}
 	for _, step := range []struct {
 		stops  string
 		lapsed []string
 	}{{"b", []string{"b"}}, {"a", []string{"a", "b"}}, {"c", nil}} {
-		_, err := r.kv.Txn(t.Context(), nil, kv.Op{Key: runningPrefix + step.stops})
+		_, err := r.kv.Txn(t.Context(), nil, kv.Op{Key: keyspace.RunningPrefix + step.stops})
 		testkit.Check(t, err)
 		if lapsed, err := r.lapsedDomains(t.Context()); err != nil || !slices.Equal(lapsed, step.lapsed) {
 			t.Errorf("after %s has stopped, %v have lapsed: %v", step.stops, lapsed, err)

@@ -5,12 +5,11 @@ import (
 	"fmt"
 
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 )
 
 const (
-	heldPrefix     = root + "held/"
-	heldRowsPrefix = root + "held-rows/"
 	// heldPartBytes leaves room for JSON's encoding within kv.MaxBytes.
 	heldPartBytes = 512 << 10
 )
@@ -23,10 +22,10 @@ type Held struct {
 	Parts int
 }
 
-func (h Held) key() string { return fmt.Sprintf("%s%016x", heldPrefix, h.ID) }
+func (h Held) key() string { return fmt.Sprintf("%s%016x", keyspace.HeldPrefix, h.ID) }
 
 func (h Held) partKey(part int) string {
-	return fmt.Sprintf("%s%016x/%t/%d", heldRowsPrefix, h.ID, h.Lost, part)
+	return fmt.Sprintf("%s%016x/%t/%d", keyspace.HeldRowsPrefix, h.ID, h.Lost, part)
 }
 
 // NewHeld returns a Held that has an ID, and has not been put.
@@ -49,12 +48,12 @@ func (t *Term) PutHeld(ctx context.Context, h Held, rows []byte) (Held, error) {
 
 // DeleteHeld says that the rows are back.
 func (t *Term) DeleteHeld(ctx context.Context, h Held) error {
-	return t.commit(ctx, nil, kv.Op{Key: h.key(), Prefix: true}, kv.Op{Key: fmt.Sprintf("%s%016x/", heldRowsPrefix, h.ID), Prefix: true})
+	return t.commit(ctx, nil, kv.Op{Key: h.key(), Prefix: true}, kv.Op{Key: fmt.Sprintf("%s%016x/", keyspace.HeldRowsPrefix, h.ID), Prefix: true})
 }
 
 // AllHeld returns those whose rows have yet to be put back, oldest first.
 func (r *Registry) AllHeld(ctx context.Context) ([]Held, error) {
-	return list[Held](ctx, r, heldPrefix)
+	return list[Held](ctx, r, keyspace.HeldPrefix)
 }
 
 // HeldRows returns what PutHeld was given.

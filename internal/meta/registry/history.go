@@ -3,39 +3,16 @@ package registry
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
-
-const (
-	// These two begin with clusterKey, so that one List reads all three at one revision.
-	historyKey = clusterKey + "/history"
-	// A key here names the current timeline, while that is confirmed. Calls to etcd require it.
-	confirmedPrefix = clusterKey + "/confirmed/"
-
-	votesPrefix = root + "votes/"
-	// Followed by the name of a storage node that has objected too late. The value is what it had seen.
-	passedOverPrefix = root + "passed-over/"
-	// This key says why the records may lack files that are needed, until a person has confirmed them.
-	deletesHeldKey = root + "deletes-held"
-)
-
-func confirmedKey(id timeline.ID) string { return fmt.Sprintf("%s%016x", confirmedPrefix, uint64(id)) }
-
-func newTimelineID() timeline.ID {
-	var random [8]byte
-	_, _ = rand.Read(random[:]) // It cannot fail.
-	return timeline.ID(binary.LittleEndian.Uint64(random[:]) | 1)
-}
 
 // Identity is which cluster the masters' records are of, and how far they go, as of one revision.
 type Identity struct {
@@ -47,34 +24,36 @@ type Identity struct {
 	Stamp    kv.Revision // As in timeline.Position.
 	Quiet    timeline.Quiet
 
-	unchanged kv.Unchanged // The condition that History is still as it was read.
+	Unchanged kv.Unchanged // The condition that History is still as it was read.
 
-	lost timeline.Position // Zero, or one whose stamp identityFor has found the records to lack.
+	Lost timeline.Position // Zero, or one whose stamp package continuity has found the records to lack.
 }
 
-func (i Identity) hasLost(seen timeline.Position) bool { return seen.Mark != 0 && seen == i.lost }
+// HasLost reports whether the records are known to lack the stamp that a node has seen.
+func (i Identity) HasLost(seen timeline.Position) bool { return seen.Mark != 0 && seen == i.Lost }
 
 // Holds reports whether the records hold all that a node has seen.
 func (i Identity) Holds(seen timeline.Position) bool {
-	if i.hasLost(seen) || seen.Timeline == i.Current && (seen.Stamp > int64(i.Stamp) || i.Quiet.Excludes(seen)) {
+	if i.HasLost(seen) || seen.Timeline == i.Current && (seen.Stamp > int64(i.Stamp) || i.Quiet.Excludes(seen)) {
 		return false
 	}
 	return i.History.Holds(seen, int64(i.Revision), int64(i.Tick))
 }
 
-func (r *Registry) tick(ctx context.Context) (kv.Revision, error) {
-	e, err := r.kv.Get(ctx, horizonKey)
+// Tick reads Identity.Tick alone.
+func (r *Registry) Tick(ctx context.Context) (kv.Revision, error) {
+	e, err := r.kv.Get(ctx, keyspace.HorizonKey)
 	return e.Revision, err
 }
 
 // Identity reads it. It fails with errs.NotServing until the cluster has been founded.
 func (r *Registry) Identity(ctx context.Context) (Identity, error) {
 	ctx = kv.Unchecked(ctx)
-	tick, err := r.tick(ctx)
+	tick, err := r.Tick(ctx)
 	if err != nil {
 		return Identity{}, err
 	}
-	entries, revision, err := r.kv.List(ctx, clusterKey)
+	entries, revision, err := r.kv.List(ctx, keyspace.ClusterKey)
 	if err != nil {
 		return Identity{}, err
 	}
@@ -82,10 +61,11 @@ func (r *Registry) Identity(ctx context.Context) (Identity, error) {
 	for _, e := range entries {
 		byKey[e.Key] = e
 	}
-	record := byKey[historyKey]
-	i := Identity{Revision: revision, Tick: tick, Stamp: byKey[stampKey].Revision, unchanged: kv.Unchanged{Key: historyKey, Revision: record.Revision}}
-	i.Quiet = quietOf(byKey[stampKey])
-	c, err := decodeCluster(byKey[clusterKey])
+	record := byKey[keyspace.HistoryKey]
+	i := Identity{Revision: revision, Tick: tick, Stamp: byKey[keyspace.StampKey].Revision,
+		Unchanged: kv.Unchanged{Key: keyspace.HistoryKey, Revision: record.Revision}}
+	i.Quiet = QuietOf(byKey[keyspace.StampKey])
+	c, err := decodeCluster(byKey[keyspace.ClusterKey])
 	if i.Cluster, i.Version = c.ID, c.Format; err != nil {
 		return i, err
 	}
@@ -98,17 +78,17 @@ func (r *Registry) Identity(ctx context.Context) (Identity, error) {
 	return i, err
 }
 
-// replaceHistory fails with errs.Busy if the history has changed since old was read.
-func (r *Registry) replaceHistory(ctx context.Context, old Identity, next timeline.History, more ...kv.Op) error {
-	ops := append([]kv.Op{put(historyKey, next), {Key: votesPrefix, Prefix: true}, {Key: offersPrefix, Prefix: true}}, more...)
+// ReplaceHistory fails with errs.Busy if the history has changed since old was read.
+func (r *Registry) ReplaceHistory(ctx context.Context, old Identity, next timeline.History, more ...kv.Op) error {
+	ops := append([]kv.Op{put(keyspace.HistoryKey, next), {Key: keyspace.VotesPrefix, Prefix: true}, {Key: keyspace.OffersPrefix, Prefix: true}}, more...)
 	if next.State == timeline.Confirmed {
-		ops = append(ops, put(confirmedKey(next.Current), struct{}{}))
+		ops = append(ops, put(keyspace.ConfirmedKey(next.Current), struct{}{}))
 	} else {
-		ops = append(ops, kv.Op{Key: confirmedPrefix, Prefix: true})
+		ops = append(ops, kv.Op{Key: keyspace.ConfirmedPrefix, Prefix: true})
 	}
-	conditions := []kv.Unchanged{old.unchanged}
+	conditions := []kv.Unchanged{old.Unchanged}
 	if old.State == timeline.Confirmed && next.Current != old.Current { // The timeline that ends has noted its tick and stamp.
-		conditions = append(conditions, kv.Unchanged{Key: horizonKey, Revision: old.Tick}, kv.Unchanged{Key: stampKey, Revision: old.Stamp})
+		conditions = append(conditions, kv.Unchanged{Key: keyspace.HorizonKey, Revision: old.Tick}, kv.Unchanged{Key: keyspace.StampKey, Revision: old.Stamp})
 	}
 	revision, err := r.kv.Txn(kv.Unchecked(ctx), conditions, ops...)
 	if err == nil && revision == 0 {
@@ -142,9 +122,9 @@ func (r *Registry) FoundAs(ctx context.Context, id string, o Founding) error {
 	case !old.FoundingRefused():
 		return errs.New(errs.Exists, "the masters already have cluster %s", old.Cluster)
 	}
-	first := timeline.Found(newTimelineID())
+	first := timeline.Found(timeline.NewID())
 	first.NeedsStores = o.NeedsStores
-	return r.replaceHistory(ctx, old, first, put(clusterKey, cluster{ID: id, Format: Latest}), put(instancesKey, o.Instances))
+	return r.ReplaceHistory(ctx, old, first, put(keyspace.ClusterKey, cluster{ID: id, Format: Latest}), put(keyspace.InstancesKey, o.Instances))
 }
 
 // Propose ends the current timeline and proposes another. A recovery also holds back all deletes.
@@ -158,10 +138,11 @@ func (r *Registry) Propose(ctx context.Context, cause timeline.Cause) error {
 	if old.FoundingRefused() {
 		return errUnfounded
 	}
-	return r.propose(ctx, old, cause)
+	return r.ProposeAfter(ctx, old, cause)
 }
 
-func (r *Registry) propose(ctx context.Context, old Identity, cause timeline.Cause) error {
+// ProposeAfter is Propose. It fails with errs.Busy if the history has changed since old was read.
+func (r *Registry) ProposeAfter(ctx context.Context, old Identity, cause timeline.Cause) error {
 	if cause == timeline.AcceptedLoss {
 		old.Ordered = time.Now().Unix()
 	}
@@ -176,23 +157,23 @@ func (r *Registry) propose(ctx context.Context, old Identity, cause timeline.Cau
 	}
 	var also []kv.Op
 	if cause != timeline.Restart {
-		also = append(also, put(deletesHeldKey, "the masters were recovered from one folder"))
+		also = append(also, put(keyspace.DeletesHeldKey, "the masters were recovered from one folder"))
 	}
 	if old.Version < Oldest { // In the same write: one of its own could make old records seem to reach a revision that they have lost.
-		also = append(also, put(clusterKey, cluster{ID: old.Cluster, Format: Oldest}), barEarlierMasters())
+		also = append(also, put(keyspace.ClusterKey, cluster{ID: old.Cluster, Format: Oldest}), barEarlierMasters())
 	}
-	return r.replaceHistory(ctx, old, old.Propose(newTimelineID(), cause, int64(old.Tick)).Stamped(int64(old.Stamp), old.Quiet), also...)
+	return r.ReplaceHistory(ctx, old, old.Propose(timeline.NewID(), cause, int64(old.Tick)).Stamped(int64(old.Stamp), old.Quiet), also...)
 }
 
 // lapsedDomains returns the failure domains in which no storage node holds a lease. If none does anywhere, it returns none: the
 // nodes were stopped before the masters, or etcd is an outside one that ran on, and no domain was away for longer than the others.
 func (r *Registry) lapsedDomains(ctx context.Context) (lapsed []string, _ error) {
 	ctx = kv.Unchecked(ctx)
-	running, err := list[Store](ctx, r, runningPrefix)
+	running, err := list[Store](ctx, r, keyspace.RunningPrefix)
 	if err != nil || len(running) == 0 {
 		return nil, err
 	}
-	stores, err := list[Store](ctx, r, storesPrefix)
+	stores, err := list[Store](ctx, r, keyspace.StoresPrefix)
 	for _, s := range stores {
 		if !slices.Contains(lapsed, s.Domain) && !slices.ContainsFunc(running, func(other Store) bool { return other.Domain == s.Domain }) {
 			lapsed = append(lapsed, s.Domain)
@@ -201,80 +182,8 @@ func (r *Registry) lapsedDomains(ctx context.Context) (lapsed []string, _ error)
 	return lapsed, err
 }
 
-// passOver records that a confirmed timeline has gone on without what a storage node has seen.
-func (r *Registry) passOver(ctx context.Context, in Identity, node string, seen timeline.Position) error {
-	if passed, err := r.passedOver(ctx, node, seen); passed || err != nil {
-		return err
-	}
-	_, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{in.unchanged}, put(passedOverPrefix+node, seen))
-	return err
-}
-
-// passedOver reports whether the records come from a timeline that has served in spite of this very objection.
-func (r *Registry) passedOver(ctx context.Context, node string, seen timeline.Position) (bool, error) {
-	recorded, revision, err := get[timeline.Position](kv.Unchecked(ctx), r, passedOverPrefix+node)
-	return revision != 0 && recorded.Timeline == seen.Timeline && recorded.Generation == seen.Generation, err
-}
-
-// holdDeletes holds back all deletes in a history, unless they are held already.
-func (r *Registry) holdDeletes(ctx context.Context, in Identity, why string) error {
-	_, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{in.unchanged, {Key: deletesHeldKey}}, put(deletesHeldKey, why))
-	return err
-}
-
-func (r *Registry) vote(ctx context.Context, on Identity, v timeline.Vote) error {
-	// Calls go to the masters in turn. With one attempt in each check, the vote could reach the same stray master every time.
-	const attempts = 3
-	for range attempts {
-		revision, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{on.unchanged}, put(votesPrefix+cmp.Or(v.Node, "+"+string(v.Remark)), v))
-		if err != nil || revision != 0 {
-			return err
-		}
-	}
-	return errs.New(errs.Busy, "the vote has ended, or has reached a master of another cluster")
-}
-
-// votes returns the votes so far, and who should vote: the storage nodes that are in some volume.
-func (r *Registry) votes(ctx context.Context) (voters []timeline.Voter, votes []timeline.Vote, err error) {
-	ctx = kv.Unchecked(ctx)
-	stores, err := list[Store](ctx, r, storesPrefix)
-	if err != nil {
-		return nil, nil, err
-	}
-	volumes, err := list[Volume](ctx, r, volumesPrefix)
-	if err != nil {
-		return nil, nil, err
-	}
-	votes, err = list[timeline.Vote](ctx, r, votesPrefix)
-	return votersOf(stores, volumes), votes, err
-}
-
-// everyDomainRuns reports whether each failure domain that a vote would wait for has a storage node whose lease holds. One that
-// knows of later records renews none. One that is Behind does not count, since it would not know. It reports false if it cannot tell.
-func (r *Registry) everyDomainRuns(ctx context.Context) bool {
-	voters, _, err := r.votes(ctx)
-	if err != nil {
-		return false
-	}
-	running, err := list[Store](ctx, r, runningPrefix)
-	if err != nil {
-		return false
-	}
-	stores, err := list[Store](ctx, r, storesPrefix)
-	if err != nil {
-		return false
-	}
-	heard := map[string]bool{}
-	for _, v := range voters {
-		behind := slices.ContainsFunc(stores, func(s Store) bool { return s.Name == v.Name && s.Behind })
-		if !behind && slices.ContainsFunc(running, func(s Store) bool { return s.Name == v.Name }) {
-			heard[v.Domain] = true
-		}
-	}
-	return len(running) > 0 && !slices.ContainsFunc(voters, func(v timeline.Voter) bool { return v.Awaited(true) && !heard[v.Domain] })
-}
-
-func votersOf(stores []Store, volumes []Volume) (voters []timeline.Voter) {
+// VotersOf returns who should vote on a timeline: the storage nodes that are in some volume.
+func VotersOf(stores []Store, volumes []Volume) (voters []timeline.Voter) {
 	for _, s := range stores {
 		holdsFiles := slices.ContainsFunc(volumes, func(v Volume) bool { return slices.Contains(v.Stores[:], s.Name) })
 		if holdsFiles {
@@ -288,11 +197,55 @@ func votersOf(stores []Store, volumes []Volume) (voters []timeline.Voter) {
 
 // DeletesHeld returns why the masters must delete nothing until a person has confirmed their records, or "".
 func (r *Registry) DeletesHeld(ctx context.Context) (why string, _ error) {
-	why, _, err := get[string](ctx, r, deletesHeldKey)
+	why, _, err := get[string](ctx, r, keyspace.DeletesHeldKey)
 	return why, err
 }
 
 // ReleaseDeletes ends that.
 func (t *Term) ReleaseDeletes(ctx context.Context) error {
-	return t.commit(ctx, nil, kv.Op{Key: deletesHeldKey}, kv.Op{Key: attemptKey})
+	return t.commit(ctx, nil, kv.Op{Key: keyspace.DeletesHeldKey}, kv.Op{Key: keyspace.AttemptKey})
+}
+
+// StampRecord lists the stamps before its own, whose revision the writer cannot know.
+type StampRecord struct {
+	timeline.Quiet
+	Mark timeline.Mark `json:",omitzero"`
+}
+
+// QuietOf returns what the stamp's entry says of all stamps, its own too. It is zero if there is none.
+func QuietOf(stamp kv.Entry) timeline.Quiet {
+	record, err := decode[StampRecord](stamp)
+	if err != nil {
+		return timeline.Quiet{}
+	}
+	return record.With(int64(stamp.Revision), record.Mark)
+}
+
+// ProposeWithoutRecords is Propose with timeline.AcceptedLoss for a master that may have lost all its records. The
+// timeline is then confirmed only with a storage node's copy. It corrects the cluster's ID in an earlier such proposal.
+func (r *Registry) ProposeWithoutRecords(ctx context.Context, id string) error {
+	old, err := r.Identity(ctx)
+	switch {
+	case err != nil && !errors.Is(err, errUnfounded):
+		return err
+	case err == nil && (old.State == timeline.Confirmed || len(old.Past) > 0) && old.Cluster != id:
+		return errs.New(errs.Precondition, "the folder has the records of cluster %s, and not of %s: name another folder", old.Cluster, id)
+	case err == nil && (old.State == timeline.Confirmed || len(old.Past) > 0):
+		return r.ProposeAfter(ctx, old, timeline.AcceptedLoss)
+	}
+	next := timeline.History{Ordered: time.Now().Unix()}.Propose(timeline.NewID(), timeline.AcceptedLoss, 0)
+	return r.ReplaceHistory(ctx, old, next, put(keyspace.ClusterKey, cluster{ID: id, Format: Oldest}), put(keyspace.DeletesHeldKey, "the masters have no records"))
+}
+
+// PutVote fails with errs.Busy if the history has changed since on was read.
+func (r *Registry) PutVote(ctx context.Context, on Identity, v timeline.Vote) error {
+	// Calls go to the masters in turn. With one attempt in each check, the vote could reach the same stray master every time.
+	const attempts = 3
+	for range attempts {
+		revision, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{on.Unchanged}, keyspace.Put(keyspace.VotesPrefix+cmp.Or(v.Node, "+"+string(v.Remark)), v))
+		if err != nil || revision != 0 {
+			return err
+		}
+	}
+	return errs.New(errs.Busy, "the vote has ended, or has reached a master of another cluster")
 }

@@ -10,11 +10,10 @@ import (
 	"maps"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
-
-const homeKey = root + "home"
 
 // home is the record of where the cluster that owns the bucket runs.
 type home struct {
@@ -40,16 +39,16 @@ func (r *Registry) Home(ctx context.Context) (Home, error) {
 	if err != nil {
 		return Home{}, err
 	}
-	stored, revision, err := get[home](ctx, r, homeKey)
+	stored, revision, err := get[home](ctx, r, keyspace.HomeKey)
 	if err != nil {
 		return Home{}, err
 	}
-	_, marked, err := get[Mark](ctx, r, markKey)
+	_, marked, err := get[Mark](ctx, r, keyspace.MarkKey)
 	if err != nil {
 		return Home{}, err
 	}
 	h := Home{Current: now.Current, stored: stored, history: now.History}
-	h.unchanged = []kv.Unchanged{now.unchanged, {Key: homeKey, Revision: revision}}
+	h.unchanged = []kv.Unchanged{now.Unchanged, {Key: keyspace.HomeKey, Revision: revision}}
 	// Without a mark, the cluster has yet to use a bucket. An earlier version that has marked
 	// it in this timeline has taken it already. A recovery may only have restored the mark.
 	taken := revision == 0 && int64(marked) > now.Began() && now.Cause != timeline.AcceptedLoss
@@ -97,7 +96,7 @@ func (r *Registry) ClaimBucket(ctx context.Context, h Home, copied timeline.ID) 
 }
 
 func (r *Registry) putHome(ctx context.Context, old Home, next home) error {
-	revision, err := r.kv.Txn(ctx, old.unchanged, put(homeKey, next))
+	revision, err := r.kv.Txn(ctx, old.unchanged, put(keyspace.HomeKey, next))
 	if err == nil && revision == 0 {
 		err = errs.New(errs.Busy, "another master has just noted its place")
 	}

@@ -3,11 +3,10 @@ package registry
 import (
 	"context"
 
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
-
-const instancesKey = root + "instances"
 
 // unlisted is what holds for a cluster that an earlier version founded, whose programs may give any name.
 var unlisted = wire.Instances{Any: true}
@@ -19,7 +18,7 @@ func (r *Registry) Instances(ctx context.Context) (wire.Instances, error) {
 }
 
 func (r *Registry) instances(ctx context.Context) (wire.Instances, kv.Revision, error) {
-	instances, revision, err := get[wire.Instances](ctx, r, instancesKey)
+	instances, revision, err := get[wire.Instances](ctx, r, keyspace.InstancesKey)
 	if err == nil && revision == 0 {
 		instances = unlisted
 	}
@@ -28,7 +27,7 @@ func (r *Registry) instances(ctx context.Context) (wire.Instances, kv.Revision, 
 
 // FollowInstances returns a function that gives Instances without waiting, and lags as a Mirror does.
 func (r *Registry) FollowInstances(ctx context.Context) (func() wire.Instances, error) {
-	m, err := mirror[wire.Instances](ctx, r, instancesKey)
+	m, err := mirror[wire.Instances](ctx, r, keyspace.InstancesKey)
 	return func() wire.Instances {
 		if found := m.All(); len(found) > 0 {
 			return found[0]
@@ -46,5 +45,5 @@ func (t *Term) ChangeInstances(ctx context.Context, change wire.InstancesChange)
 	if err != nil {
 		return instances, err
 	}
-	return instances, t.commit(ctx, []kv.Unchanged{{Key: instancesKey, Revision: revision}}, put(instancesKey, instances))
+	return instances, t.commit(ctx, []kv.Unchanged{{Key: keyspace.InstancesKey, Revision: revision}}, put(keyspace.InstancesKey, instances))
 }

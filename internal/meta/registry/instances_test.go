@@ -3,6 +3,7 @@ package registry
 import (
 	"testing"
 
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -22,7 +23,7 @@ func TestAnUpgradedClusterTakesAnyInstanceUntilToldOtherwise(t *testing.T) {
 	_ = r.FoundAs(ctx, "ANOTHER", Founding{Instances: wire.Instances{Any: true}})
 	want("after a second founding was tried", false)
 
-	must(store.Txn(ctx, nil, kv.Op{Key: instancesKey})) // Earlier versions wrote none.
+	must(store.Txn(ctx, nil, kv.Op{Key: keyspace.InstancesKey})) // Earlier versions wrote none.
 	want("when upgraded", true)
 	_, term := lead(ctx, r, "master-1")
 	must(term.ChangeInstances(ctx, wire.InstancesChange{Add: []string{"fleet"}}))

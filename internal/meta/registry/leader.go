@@ -6,17 +6,9 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/rpc/wire"
-)
-
-const (
-	leaderKey   = root + "elected"
-	settingsKey = root + "settings"
-	// A key here, held by a master's lease, says that it is running.
-	mastersPrefix = root + "masters/"
-	// A key here names a node that is to be emptied.
-	drainingPrefix = root + "draining/"
 )
 
 // Leader is the master in charge.
@@ -52,22 +44,22 @@ func (r *Registry) CampaignLate(ctx context.Context, lease *Lease, name, addr st
 		return nil, err
 	}
 	self := Leader{Name: name, Addr: addr, Lease: lease.id, Version: Latest}
-	if _, err := r.kv.Txn(ctx, nil, lease.put(mastersPrefix+name, self)); err != nil {
+	if _, err := r.kv.Txn(ctx, nil, lease.put(keyspace.MastersPrefix+name, self)); err != nil {
 		return nil, err
 	}
-	claim := lease.put(leaderKey, self)
+	claim := lease.put(keyspace.LeaderKey, self)
 	for {
 		current, changed := leaders.Get()
 		if len(current) == 0 {
 			if wait > 0 && backoff.Sleep(ctx, wait) != nil {
 				return nil, ctx.Err()
 			}
-			revision, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: leaderKey}}, claim)
+			revision, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: keyspace.LeaderKey}}, claim)
 			if err != nil {
 				return nil, err
 			}
 			if revision != 0 {
-				return &Term{Registry: r, lasts: kv.Unchanged{Key: leaderKey, Revision: revision}, lease: lease.id}, nil
+				return &Term{Registry: r, lasts: kv.Unchanged{Key: keyspace.LeaderKey, Revision: revision}, lease: lease.id}, nil
 			}
 		} else if current[0].Addr == addr {
 			// That was this master before it restarted.
@@ -85,17 +77,17 @@ func (r *Registry) CampaignLate(ctx context.Context, lease *Lease, name, addr st
 
 // Masters returns, in order of name, those that lead or are waiting to.
 func (r *Registry) Masters(ctx context.Context) ([]Leader, error) {
-	return list[Leader](ctx, r, mastersPrefix)
+	return list[Leader](ctx, r, keyspace.MastersPrefix)
 }
 
 // MirrorMasters follows Masters.
 func (r *Registry) MirrorMasters(ctx context.Context) (*Mirror[Leader], error) {
-	return mirror[Leader](ctx, r, mastersPrefix)
+	return mirror[Leader](ctx, r, keyspace.MastersPrefix)
 }
 
 // MirrorLeader follows the leader: there is one or none.
 func (r *Registry) MirrorLeader(ctx context.Context) (*Mirror[Leader], error) {
-	return mirror[Leader](ctx, r, leaderKey)
+	return mirror[Leader](ctx, r, keyspace.LeaderKey)
 }
 
 // Confirm fails with errs.Precondition if the term had ended when it was called.
@@ -124,7 +116,7 @@ func (t *Term) commitAt(ctx context.Context, conditions []kv.Unchanged, ops ...k
 
 // Settings returns the cluster's settings.
 func (r *Registry) Settings(ctx context.Context) (wire.Settings, error) {
-	settings, revision, err := get[wire.Settings](ctx, r, settingsKey)
+	settings, revision, err := get[wire.Settings](ctx, r, keyspace.SettingsKey)
 	if revision == 0 {
 		settings = wire.DefaultSettings()
 	}
@@ -133,22 +125,22 @@ func (r *Registry) Settings(ctx context.Context) (wire.Settings, error) {
 
 // PutSettings replaces them. If it lands late, it does not undo a change made since.
 func (t *Term) PutSettings(ctx context.Context, settings wire.Settings) error {
-	_, revision, err := get[wire.Settings](ctx, t.Registry, settingsKey)
+	_, revision, err := get[wire.Settings](ctx, t.Registry, keyspace.SettingsKey)
 	if err != nil {
 		return err
 	}
-	return t.commit(ctx, []kv.Unchanged{{Key: settingsKey, Revision: revision}}, put(settingsKey, settings))
+	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.SettingsKey, Revision: revision}}, put(keyspace.SettingsKey, settings))
 }
 
 // MirrorDraining follows the names, in order, of the nodes that are to be emptied.
 func (r *Registry) MirrorDraining(ctx context.Context) (*Mirror[string], error) {
-	return mirror[string](ctx, r, drainingPrefix)
+	return mirror[string](ctx, r, keyspace.DrainingPrefix)
 }
 
 // SetDraining adds a name to those, or takes it away.
 func (t *Term) SetDraining(ctx context.Context, name string, draining bool) error {
 	if !draining {
-		return t.commit(ctx, nil, kv.Op{Key: drainingPrefix + name})
+		return t.commit(ctx, nil, kv.Op{Key: keyspace.DrainingPrefix + name})
 	}
-	return t.commit(ctx, nil, put(drainingPrefix+name, name))
+	return t.commit(ctx, nil, put(keyspace.DrainingPrefix+name, name))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 )
 
@@ -68,7 +69,7 @@ func (l *Lease) hearsEtcd(ttl, timeout time.Duration) error {
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, timeout) // Not out of the renewal's time, which a slow etcd needs all of.
 	defer cancel()
-	if _, err := l.store.Get(kv.Unchecked(ctx), leaderKey); err != nil {
+	if _, err := l.store.Get(kv.Unchecked(ctx), keyspace.LeaderKey); err != nil {
 		return errs.New(errs.Unreachable, "etcd does not answer: %w", err)
 	}
 	return nil

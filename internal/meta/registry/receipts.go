@@ -9,14 +9,13 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 )
-
-// Followed by a number. The value is random. The key goes with the leader's lease, and is used again until then.
-const receiptsPrefix = root + "receipts/"
 
 // receiptKeys has the keys of a term that no call is using, and that no write in flight can change.
 type receiptKeys struct {
@@ -34,7 +33,7 @@ func (k *receiptKeys) take() string {
 		return key
 	}
 	k.count++
-	return numbered(receiptsPrefix, k.count)
+	return keyspace.Numbered(keyspace.ReceiptsPrefix, k.count)
 }
 
 func (k *receiptKeys) release(key string) {
@@ -61,7 +60,7 @@ func (t *Term) WithReceipts(ctx context.Context) (context.Context, *Receipts) {
 
 func (t *Term) txnWithReceipt(ctx context.Context, conditions []kv.Unchanged, ops []kv.Op) (kv.Revision, error) {
 	r, wanted := ctx.Value(receiptsKey{}).(*Receipts)
-	if !wanted || len(ops) == 0 || !hasAnyPrefix(ops[0].Key, []string{tablesPrefix, tokensPrefix}) {
+	if !wanted || len(ops) == 0 || !strings.HasPrefix(ops[0].Key, keyspace.TablesPrefix) && !strings.HasPrefix(ops[0].Key, keyspace.TokensPrefix) {
 		return t.kv.Txn(ctx, conditions, ops...)
 	}
 	receipt := put(t.receipts.take(), rand.Text())

@@ -17,6 +17,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
 	"github.com/terntables/tern/internal/meta/timeline"
@@ -54,12 +55,12 @@ func TestGoldenKeys(t *testing.T) {
 	check(r.Found(ctx, "CLUSTER"))
 	founded := must(r.Identity(ctx))
 	founded.State = timeline.Confirmed
-	check(r.replaceHistory(ctx, founded, founded.History))
+	check(r.ReplaceHistory(ctx, founded, founded.History))
 	check(r.Propose(ctx, timeline.Recovery))
 	recovered := must(r.Identity(ctx))
 	recovered.History, _ = recovered.Tally([]timeline.Voter{{Name: "a"}}, []timeline.Vote{{Node: "a", Timeline: recovered.Current}}, 0)
-	check(r.replaceHistory(ctx, recovered, recovered.History))
-	check(r.vote(ctx, must(r.Identity(ctx)), timeline.Vote{Node: "a", Timeline: recovered.Current}))
+	check(r.ReplaceHistory(ctx, recovered, recovered.History))
+	check(r.PutVote(ctx, must(r.Identity(ctx)), timeline.Vote{Node: "a", Timeline: recovered.Current}))
 	lease, term := lead(ctx, r, "master-1")
 	server := must(r.Join(ctx, lease, "server-1", "server-1:1"))
 	moved := clock.History{Steps: []clock.Step{{Kind: clock.Move, Run: 5, Heard: 4, Offset: 3}}, Leaps: []clock.Leap{{From: 1, To: 2, By: 3}}}
@@ -134,7 +135,7 @@ func FuzzValues(f *testing.F) {
 	f.Fuzz(func(t *testing.T, key string, value []byte) {
 		ctx, store := t.Context(), memkv.New()
 		must(store.Txn(ctx, nil, kv.Op{Key: key, Value: value}))
-		must(store.Txn(ctx, []kv.Unchanged{{Key: clusterKey}}, put(clusterKey, cluster{ID: "x", Format: Latest})))
+		must(store.Txn(ctx, []kv.Unchanged{{Key: keyspace.ClusterKey}}, put(keyspace.ClusterKey, cluster{ID: "x", Format: Latest})))
 		r := New(store)
 		for _, err := range []error{
 			second(r.Events(ctx)), second(r.ClusterID(ctx)), func() error { _, _, err := r.Time(ctx); return err }(), second(r.Roots(ctx)), second(r.Tables(ctx)), second(r.Servers(ctx)),
@@ -151,7 +152,7 @@ func FuzzValues(f *testing.F) {
 
 func TestAnotherFormatIsRefused(t *testing.T) {
 	store := memkv.New()
-	must(store.Txn(t.Context(), nil, put(clusterKey, cluster{ID: "x", Format: Latest + 1})))
+	must(store.Txn(t.Context(), nil, put(keyspace.ClusterKey, cluster{ID: "x", Format: Latest + 1})))
 	if _, err := New(store).ClusterID(t.Context()); !errs.Is(err, errs.Precondition) {
 		t.Errorf("got %v", err)
 	}
@@ -371,9 +372,9 @@ func TestTheTimeOfEarlierVersionsBecomesARunCount(t *testing.T) {
 		"with a past leap": {`{"Micros":50,"Leaps":[{"From":1,"To":2,"By":3}]}`, "", leaps, Time{}},
 	} {
 		ctx, store := t.Context(), memkv.New()
-		must(store.Txn(ctx, nil, kv.Op{Key: horizonKey, Value: []byte(c.horizon)}))
+		must(store.Txn(ctx, nil, kv.Op{Key: keyspace.HorizonKey, Value: []byte(c.horizon)}))
 		if c.time != "" {
-			must(store.Txn(ctx, nil, kv.Op{Key: timeKey, Value: []byte(c.time)}))
+			must(store.Txn(ctx, nil, kv.Op{Key: keyspace.TimeKey, Value: []byte(c.time)}))
 		}
 		r := New(store)
 		if got, found, err := r.Time(ctx); err != nil || found != (c.time != "") || !reflect.DeepEqual(got, c.want) {

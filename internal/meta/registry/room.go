@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/model/schema"
 )
 
@@ -72,13 +73,13 @@ func (t *Term) makeRoom(ctx context.Context, table Table, size int) error {
 
 // recountTables misses the writes that are under way, so the limit can be passed by that much.
 func (t *Term) recountTables(ctx context.Context) error {
-	entries, _, err := t.kv.List(ctx, tablesPrefix)
+	entries, _, err := t.kv.List(ctx, keyspace.TablesPrefix)
 	if err != nil {
 		return err
 	}
 	byName, totals := map[string]int{}, map[bool]int{}
 	for _, e := range entries {
-		name := strings.TrimPrefix(e.Key, tablesPrefix)
+		name := strings.TrimPrefix(e.Key, keyspace.TablesPrefix)
 		byName[name] = len(e.Value)
 		totals[isBackupName(name)] += len(e.Value)
 	}

@@ -5,11 +5,10 @@ import (
 	"encoding/hex"
 
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
-
-const rootsPrefix = root + "catalog/"
 
 // Root is the row of one of the catalog's own tablets.
 type Root struct {
@@ -24,7 +23,7 @@ func (r *Root) Key() []byte { return wire.CatalogKey(ids.Catalog, r.Location.Ran
 
 // Roots returns the rows in key order, as of one moment.
 func (r *Registry) Roots(ctx context.Context) ([]Root, error) {
-	entries, _, err := r.kv.List(ctx, rootsPrefix)
+	entries, _, err := r.kv.List(ctx, keyspace.RootsPrefix)
 	if err != nil {
 		return nil, err
 	}
@@ -45,11 +44,11 @@ func (r *Registry) Root(ctx context.Context, start []byte) (Root, error) {
 	return row, err
 }
 
-func rootKey(start []byte) string { return rootsPrefix + hex.EncodeToString(start) }
+func rootKey(start []byte) string { return keyspace.RootsPrefix + hex.EncodeToString(start) }
 
 // MirrorRoots follows Roots.
 func (r *Registry) MirrorRoots(ctx context.Context) (*Mirror[Root], error) {
-	return mirror[Root](ctx, r, rootsPrefix)
+	return mirror[Root](ctx, r, keyspace.RootsPrefix)
 }
 
 // PutRoots writes all the rows, if each is new or unchanged since it was read.

@@ -7,15 +7,9 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/rpc/wire"
-)
-
-const (
-	// Followed by writer, tablet group and Seq, so that a log lists in order.
-	segmentsPrefix = root + "segments/"
-	// A key here holds the Seq of a log's latest segment.
-	headsPrefix = root + "heads/"
 )
 
 // Holder is a storage node that was chosen for a segment.
@@ -57,16 +51,18 @@ func (s Segment) LeavesOut() bool {
 	return slices.ContainsFunc(s.Holders[:], func(h Holder) bool { return h.Run == 0 })
 }
 
-func writerPrefix(id ids.Incarnation) string { return numbered(segmentsPrefix, id) + "/" }
+func writerPrefix(id ids.Incarnation) string {
+	return keyspace.Numbered(keyspace.SegmentsPrefix, id) + "/"
+}
 
 func logPrefix(log ids.Log) string { return fmt.Sprintf("%s%d/", writerPrefix(log.Writer), log.Group) }
 
 func headKey(log ids.Log) string {
-	return fmt.Sprintf("%s/%d", numbered(headsPrefix, log.Writer), log.Group)
+	return fmt.Sprintf("%s/%d", keyspace.Numbered(keyspace.HeadsPrefix, log.Writer), log.Group)
 }
 
 func (s Segment) key() string {
-	return numbered(logPrefix(ids.Log{Writer: s.File.Writer, Group: s.Group}), s.File.Seq)
+	return keyspace.Numbered(logPrefix(ids.Log{Writer: s.File.Writer, Group: s.Group}), s.File.Seq)
 }
 
 // Segments returns the segments of a log in order. Only the last can be open.
@@ -76,7 +72,7 @@ func (r *Registry) Segments(ctx context.Context, log ids.Log) ([]Segment, error)
 
 // AllSegments returns the segments of all logs.
 func (r *Registry) AllSegments(ctx context.Context) ([]Segment, error) {
-	return list[Segment](ctx, r, segmentsPrefix)
+	return list[Segment](ctx, r, keyspace.SegmentsPrefix)
 }
 
 // Roll is a change of segment that has been prepared but not yet sent.
@@ -153,7 +149,7 @@ func (r *Registry) closeSegment(ctx context.Context, closed Segment, unheard []H
 	}
 	ops := []kv.Op{put(closed.key(), closed)}
 	if keepEnd {
-		ops = append(ops, put(endKey(closed.File.Writer), wire.LogMark{Writer: closed.File.Writer, Position: closed.Last}))
+		ops = append(ops, put(keyspace.EndKey(closed.File.Writer), wire.LogMark{Writer: closed.File.Writer, Position: closed.Last}))
 	}
 	for _, h := range unheard {
 		tail := Tail{Node: h.Name, Disk: h.Disk, File: closed.File, Group: closed.Group, Last: closed.Last, Bytes: closed.Bytes}
@@ -234,6 +230,6 @@ func (r *Registry) ForgetLogs(ctx context.Context, id ids.Incarnation) error {
 	_, err := r.kv.Txn(ctx, nil,
 		kv.Op{Key: writerPrefix(id), Prefix: true},
 		kv.Op{Key: progressOf(id), Prefix: true},
-		kv.Op{Key: numbered(headsPrefix, id) + "/", Prefix: true})
+		kv.Op{Key: keyspace.Numbered(keyspace.HeadsPrefix, id) + "/", Prefix: true})
 	return err
 }

@@ -5,14 +5,8 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
-)
-
-const (
-	// A key here, held by the server's lease, says that it is running.
-	serversPrefix = root + "servers/"
-	// A key here says what has become of an incarnation.
-	incarnationsPrefix = root + "incarnations/"
 )
 
 // Server is a running table server.
@@ -64,16 +58,16 @@ func (r *Registry) Join(ctx context.Context, lease *Lease, name, addr string) (S
 		return Server{}, err
 	}
 	s := Server{Incarnation: ids.Incarnation(id), Name: name, Addr: addr, Lease: lease.id, Version: Latest}
-	key := numbered(incarnationsPrefix, id)
+	key := keyspace.Numbered(keyspace.IncarnationsPrefix, id)
 	_, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: key}},
 		put(key, Incarnation{ID: s.Incarnation, Name: name, Fate: Alive}),
-		lease.put(numbered(serversPrefix, id), s))
+		lease.put(keyspace.Numbered(keyspace.ServersPrefix, id), s))
 	return s, err
 }
 
 // DeclareUnused makes a server Unused, unless it is Used or has lost its lease.
 func (r *Registry) DeclareUnused(ctx context.Context, s Server) error {
-	key := numbered(serversPrefix, s.Incarnation)
+	key := keyspace.Numbered(keyspace.ServersPrefix, s.Incarnation)
 	record, revision, err := get[Server](ctx, r, key)
 	if err != nil || revision == 0 || record.Use != "" {
 		return err
@@ -90,19 +84,19 @@ func (r *Registry) DeclareUsed(ctx context.Context, s Server) error {
 
 func putServer(s Server, use Use) kv.Op {
 	s.Use = use
-	op := put(numbered(serversPrefix, s.Incarnation), s)
+	op := put(keyspace.Numbered(keyspace.ServersPrefix, s.Incarnation), s)
 	op.Lease = s.Lease
 	return op
 }
 
 // Servers returns the servers whose leases hold.
 func (r *Registry) Servers(ctx context.Context) ([]Server, error) {
-	return list[Server](ctx, r, serversPrefix)
+	return list[Server](ctx, r, keyspace.ServersPrefix)
 }
 
 // MirrorServers follows Servers.
 func (r *Registry) MirrorServers(ctx context.Context) (*Mirror[Server], error) {
-	return mirror[Server](ctx, r, serversPrefix)
+	return mirror[Server](ctx, r, keyspace.ServersPrefix)
 }
 
 // Evict ends a server's lease early.
@@ -110,19 +104,19 @@ func (r *Registry) Evict(ctx context.Context, s Server) error { return r.kv.Revo
 
 // Incarnations returns all that are not Forgotten.
 func (r *Registry) Incarnations(ctx context.Context) ([]Incarnation, error) {
-	return list[Incarnation](ctx, r, incarnationsPrefix)
+	return list[Incarnation](ctx, r, keyspace.IncarnationsPrefix)
 }
 
 // Fate returns what has become of an incarnation.
 func (r *Registry) Fate(ctx context.Context, id ids.Incarnation) (Fate, error) {
-	record, _, err := get[Incarnation](ctx, r, numbered(incarnationsPrefix, id))
+	record, _, err := get[Incarnation](ctx, r, keyspace.Numbered(keyspace.IncarnationsPrefix, id))
 	return record.Fate, err
 }
 
 // Advance changes an incarnation's fate from one stage to the next. If the fate
 // is no longer from, somebody else has done so, and it succeeds.
 func (r *Registry) Advance(ctx context.Context, id ids.Incarnation, from, to Fate) error {
-	key := numbered(incarnationsPrefix, id)
+	key := keyspace.Numbered(keyspace.IncarnationsPrefix, id)
 	record, revision, err := get[Incarnation](ctx, r, key)
 	if err != nil || record.Fate != from {
 		return err
@@ -138,7 +132,7 @@ func (r *Registry) Advance(ctx context.Context, id ids.Incarnation, from, to Fat
 
 // whileAlive returns the condition that an incarnation is still Alive.
 func (r *Registry) whileAlive(ctx context.Context, id ids.Incarnation) (kv.Unchanged, error) {
-	key := numbered(incarnationsPrefix, id)
+	key := keyspace.Numbered(keyspace.IncarnationsPrefix, id)
 	record, revision, err := get[Incarnation](ctx, r, key)
 	if err == nil && record.Fate != Alive {
 		err = errs.New(errs.Fenced, "incarnation %d has been declared dead", id)

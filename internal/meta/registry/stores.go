@@ -6,17 +6,8 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
-)
-
-const (
-	// A key here describes a storage node, running or not.
-	storesPrefix = root + "stores/"
-	// A key here, held by a storage node's lease, says that it is running.
-	runningPrefix = root + "running/"
-	volumesPrefix = root + "volumes/"
-	// A key here holds a number that a storage node's disk has reached.
-	countsPrefix = root + "counts/"
 )
 
 // Copies is how many storage nodes hold each file, and Quorum how many of them
@@ -105,19 +96,19 @@ func (r *Registry) NewRun(ctx context.Context) (Run, error) {
 
 // Store returns the record of a storage node, or a zero one if it never ran.
 func (r *Registry) Store(ctx context.Context, name string) (Store, error) {
-	s, _, err := get[Store](ctx, r, storesPrefix+name)
+	s, _, err := get[Store](ctx, r, keyspace.StoresPrefix+name)
 	return s, err
 }
 
 // Stores returns the records of all storage nodes, in order of name.
 func (r *Registry) Stores(ctx context.Context) ([]Store, error) {
-	return list[Store](ctx, r, storesPrefix)
+	return list[Store](ctx, r, keyspace.StoresPrefix)
 }
 
 // PutStore records a storage node, and that it runs for as long as the lease
 // holds. It fails with errs.Precondition if a later run has been recorded.
 func (r *Registry) PutStore(ctx context.Context, lease *Lease, s Store) error {
-	key := storesPrefix + s.Name
+	key := keyspace.StoresPrefix + s.Name
 	old, revision, err := get[Store](ctx, r, key)
 	if err != nil {
 		return err
@@ -133,7 +124,7 @@ func (r *Registry) PutStore(ctx context.Context, lease *Lease, s Store) error {
 		}
 	}
 	s = s.succeeding(old)
-	done, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, append(ops, put(key, s), lease.put(runningPrefix+s.Name, s))...)
+	done, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, append(ops, put(key, s), lease.put(keyspace.RunningPrefix+s.Name, s))...)
 	if err == nil && done == 0 {
 		err = errs.New(errs.Unknown, "the record of storage node %q changed meanwhile", s.Name)
 	}
@@ -143,7 +134,7 @@ func (r *Registry) PutStore(ctx context.Context, lease *Lease, s Store) error {
 // DeclareLost marks a storage node as lost: as overdue, or else on a person's word. It fails with errs.Precondition if the
 // node's lease holds, and with errs.NotFound if there never was such a node.
 func (t *Term) DeclareLost(ctx context.Context, name string, overdue bool) error {
-	key := storesPrefix + name
+	key := keyspace.StoresPrefix + name
 	s, revision, err := get[Store](ctx, t.Registry, key)
 	if err != nil || s.Lost && (overdue || !s.Overdue) {
 		return err
@@ -152,53 +143,53 @@ func (t *Term) DeclareLost(ctx context.Context, name string, overdue bool) error
 		return errs.New(errs.NotFound, "there is no storage node %.128q: tern status --all lists them", name)
 	}
 	s.Lost, s.Overdue = true, overdue
-	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: revision}, {Key: runningPrefix + name}}, put(key, s))
+	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: revision}, {Key: keyspace.RunningPrefix + name}}, put(key, s))
 }
 
 // SetOutlasted changes that field for one run of a storage node. It fails with errs.Precondition if it is to be set while the node's lease holds.
 func (t *Term) SetOutlasted(ctx context.Context, name string, run Run, outlasted bool) error {
-	key := storesPrefix + name
+	key := keyspace.StoresPrefix + name
 	s, revision, err := get[Store](ctx, t.Registry, key)
 	if err != nil || s.Run != run || s.Outlasted == outlasted {
 		return err
 	}
 	unchanged := []kv.Unchanged{{Key: key, Revision: revision}}
 	if s.Outlasted = outlasted; outlasted {
-		unchanged = append(unchanged, kv.Unchanged{Key: runningPrefix + name})
+		unchanged = append(unchanged, kv.Unchanged{Key: keyspace.RunningPrefix + name})
 	}
 	return t.commit(ctx, unchanged, put(key, s))
 }
 
 // Count returns what PutCount last recorded for a storage node, or zero.
 func (r *Registry) Count(ctx context.Context, name string) (uint64, error) {
-	count, _, err := get[uint64](ctx, r, countsPrefix+name)
+	count, _, err := get[uint64](ctx, r, keyspace.CountsPrefix+name)
 	return count, err
 }
 
 // PutCount records a number that is durable on a storage node's disk.
 func (r *Registry) PutCount(ctx context.Context, name string, count uint64) error {
-	_, err := r.kv.Txn(ctx, nil, put(countsPrefix+name, count))
+	_, err := r.kv.Txn(ctx, nil, put(keyspace.CountsPrefix+name, count))
 	return err
 }
 
 // MirrorStores follows the records of all storage nodes, in order of name.
 func (r *Registry) MirrorStores(ctx context.Context) (*Mirror[Store], error) {
-	return mirror[Store](ctx, r, storesPrefix)
+	return mirror[Store](ctx, r, keyspace.StoresPrefix)
 }
 
 // MirrorRunningStores is MirrorStores for the nodes whose leases hold.
 func (r *Registry) MirrorRunningStores(ctx context.Context) (*Mirror[Store], error) {
-	return mirror[Store](ctx, r, runningPrefix)
+	return mirror[Store](ctx, r, keyspace.RunningPrefix)
 }
 
 // MirrorVolumes follows the volumes, in order of ID.
 func (r *Registry) MirrorVolumes(ctx context.Context) (*Mirror[Volume], error) {
-	return mirror[Volume](ctx, r, volumesPrefix)
+	return mirror[Volume](ctx, r, keyspace.VolumesPrefix)
 }
 
 // MirrorIncarnations follows Incarnations.
 func (r *Registry) MirrorIncarnations(ctx context.Context) (*Mirror[Incarnation], error) {
-	return mirror[Incarnation](ctx, r, incarnationsPrefix)
+	return mirror[Incarnation](ctx, r, keyspace.IncarnationsPrefix)
 }
 
 // AddVolumes records fewer than kv.MaxOps volumes, all with unused IDs.
@@ -206,7 +197,7 @@ func (t *Term) AddVolumes(ctx context.Context, volumes []Volume) error {
 	var unused []kv.Unchanged
 	var ops []kv.Op
 	for _, v := range volumes {
-		key := numbered(volumesPrefix, v.ID)
+		key := keyspace.Numbered(keyspace.VolumesPrefix, v.ID)
 		unused, ops = append(unused, kv.Unchanged{Key: key}), append(ops, put(key, v))
 	}
 	return t.commit(ctx, unused, ops...)
@@ -214,7 +205,7 @@ func (t *Term) AddVolumes(ctx context.Context, volumes []Volume) error {
 
 // OpenVolumes lets some volumes take files, if the records still have them. Call it after a stamp that was made when they had been read.
 func (t *Term) OpenVolumes(ctx context.Context, volumes []Volume) error {
-	entries, _, err := t.kv.List(ctx, volumesPrefix)
+	entries, _, err := t.kv.List(ctx, keyspace.VolumesPrefix)
 	if err != nil {
 		return err
 	}
@@ -241,18 +232,18 @@ func (t *Term) OpenVolumes(ctx context.Context, volumes []Volume) error {
 
 // Volume returns a volume as it is now, or a zero one if there is none.
 func (r *Registry) Volume(ctx context.Context, id ids.Volume) (Volume, error) {
-	v, _, err := get[Volume](ctx, r, numbered(volumesPrefix, id))
+	v, _, err := get[Volume](ctx, r, keyspace.Numbered(keyspace.VolumesPrefix, id))
 	return v, err
 }
 
 // Volumes returns all volumes, in order of ID.
 func (r *Registry) Volumes(ctx context.Context) ([]Volume, error) {
-	return list[Volume](ctx, r, volumesPrefix)
+	return list[Volume](ctx, r, keyspace.VolumesPrefix)
 }
 
 // ChangeVolume fails with errs.Precondition unless the record is as expected.
 func (t *Term) ChangeVolume(ctx context.Context, expected, next Volume) error {
-	key := numbered(volumesPrefix, expected.ID)
+	key := keyspace.Numbered(keyspace.VolumesPrefix, expected.ID)
 	found, revision, err := get[Volume](ctx, t.Registry, key)
 	if err != nil {
 		return err
@@ -265,6 +256,11 @@ func (t *Term) ChangeVolume(ctx context.Context, expected, next Volume) error {
 
 // HasStores reports whether any storage node has ever joined the cluster.
 func (r *Registry) HasStores(ctx context.Context) (bool, error) {
-	entries, _, err := r.kv.List(ctx, storesPrefix)
+	entries, _, err := r.kv.List(ctx, keyspace.StoresPrefix)
 	return len(entries) > 0, err
+}
+
+// MirrorVolume follows one volume.
+func (r *Registry) MirrorVolume(ctx context.Context, id ids.Volume) (*Mirror[Volume], error) {
+	return mirror[Volume](ctx, r, keyspace.Numbered(keyspace.VolumesPrefix, id))
 }

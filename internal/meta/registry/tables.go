@@ -9,11 +9,10 @@ import (
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/model/schema"
 )
-
-const tablesPrefix = root + "tables/"
 
 // Stage says how far a table's catalog rows can be trusted.
 type Stage string
@@ -57,7 +56,7 @@ func (t *Table) Spent(r *clock.Record) bool {
 
 // Table returns the table of that name, in any stage, or else errs.NotFound.
 func (r *Registry) Table(ctx context.Context, name string) (Table, error) {
-	t, revision, err := get[Table](ctx, r, tablesPrefix+name)
+	t, revision, err := get[Table](ctx, r, keyspace.TablesPrefix+name)
 	if err == nil && revision == 0 {
 		err = NoTable(name)
 	}
@@ -106,7 +105,7 @@ func StillAltering(name string, why error) error {
 
 // Tables returns the tables in every stage, in order of name.
 func (r *Registry) Tables(ctx context.Context) ([]Table, error) {
-	return list[Table](ctx, r, tablesPrefix)
+	return list[Table](ctx, r, keyspace.TablesPrefix)
 }
 
 // TablesAt returns the definitions of the tables that are at some stages, in order of name.
@@ -134,7 +133,7 @@ func (r *Registry) NewTicket(ctx context.Context) (ids.Ticket, error) {
 
 // TicketLimit returns a ticket that is no lower than any so far, and lower than any to come.
 func (r *Registry) TicketLimit(ctx context.Context) (ids.Ticket, error) {
-	entry, err := r.kv.Get(ctx, sequenceKey)
+	entry, err := r.kv.Get(ctx, keyspace.SequenceKey)
 	return ids.Ticket(r.idAt(entry.Revision)), err
 }
 
@@ -142,15 +141,15 @@ func (r *Registry) TicketLimit(ctx context.Context) (ids.Ticket, error) {
 // returns the record for the next change. Whoever read it by name instead might get
 // that of a later table. It fails with ErrNoRoom if the records of all tables would be too large.
 func (t *Term) PutTable(ctx context.Context, table Table) (_ Table, err error) {
-	key := tablesPrefix + table.Name
+	key := keyspace.TablesPrefix + table.Name
 	op := put(key, table)
 	if err := t.makeRoom(ctx, table, len(op.Value)); err != nil {
 		return table, err
 	}
 	conditions, ops := []kv.Unchanged{{Key: key, Revision: table.revision}}, []kv.Op{op}
 	if table.closing != 0 {
-		conditions = append(conditions, kv.Unchanged{Key: closingPrefix + table.Name, Revision: table.closing})
-		ops, table.closing = append(ops, kv.Op{Key: closingPrefix + table.Name}), 0
+		conditions = append(conditions, kv.Unchanged{Key: keyspace.ClosingPrefix + table.Name, Revision: table.closing})
+		ops, table.closing = append(ops, kv.Op{Key: keyspace.ClosingPrefix + table.Name}), 0
 	}
 	table.revision, err = t.commitAt(ctx, conditions, ops...)
 	return table, err
@@ -158,11 +157,11 @@ func (t *Term) PutTable(ctx context.Context, table Table) (_ Table, err error) {
 
 // DeleteTable removes a record that is unchanged since it was read or put.
 func (t *Term) DeleteTable(ctx context.Context, table Table) error {
-	key := tablesPrefix + table.Name
+	key := keyspace.TablesPrefix + table.Name
 	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: table.revision}}, kv.Op{Key: key})
 }
 
 // MirrorTables follows Tables.
 func (r *Registry) MirrorTables(ctx context.Context) (*Mirror[Table], error) {
-	return mirror[Table](ctx, r, tablesPrefix)
+	return mirror[Table](ctx, r, keyspace.TablesPrefix)
 }

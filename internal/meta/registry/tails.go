@@ -9,14 +9,13 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 )
 
 const (
 	// Followed by writer and tablet group. These change as often as the counts, and an older value is as true.
-	progressPrefix = countsPrefix + "logs/"
-	// Followed by writer, tablet group and the name of a storage node.
-	tailsPrefix = root + "tails/"
+	progressPrefix = keyspace.CountsPrefix + "logs/"
 )
 
 // Progress is what the holders of a log's open segment are known to have had. It only grows.
@@ -28,7 +27,9 @@ type Progress struct {
 	CutShort [Copies]bool `json:",omitzero"`
 }
 
-func progressOf(writer ids.Incarnation) string { return numbered(progressPrefix, writer) + "/" }
+func progressOf(writer ids.Incarnation) string {
+	return keyspace.Numbered(progressPrefix, writer) + "/"
+}
 
 // progressRecord is the value of a log's key. Earlier versions know nothing of Next.
 type progressRecord struct {
@@ -117,11 +118,13 @@ type Tail struct {
 }
 
 func (t Tail) key() string {
-	return fmt.Sprintf("%s/%d/%s", numbered(tailsPrefix, t.File.Writer), t.Group, t.Node)
+	return fmt.Sprintf("%s/%d/%s", keyspace.Numbered(keyspace.TailsPrefix, t.File.Writer), t.Group, t.Node)
 }
 
 // Tails returns all that are recorded.
-func (r *Registry) Tails(ctx context.Context) ([]Tail, error) { return list[Tail](ctx, r, tailsPrefix) }
+func (r *Registry) Tails(ctx context.Context) ([]Tail, error) {
+	return list[Tail](ctx, r, keyspace.TailsPrefix)
+}
 
 // PutTail records what has been found of a tail.
 func (t *Term) PutTail(ctx context.Context, tail Tail) error {

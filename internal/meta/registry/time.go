@@ -11,15 +11,8 @@ import (
 
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
-)
-
-const (
-	// The leading master writes these two together, twice a second. Every server follows the first.
-	horizonKey = root + "horizon"
-	timeKey    = root + "time"
-	// stepsKey is written with them when there is a new step. It lies under horizonKey, so one read or watch has both.
-	stepsKey = horizonKey + "/steps"
 )
 
 // Watermark is one publication of the cluster's time, by which cells and backups expire. Of two, that with the higher revision holds.
@@ -31,7 +24,7 @@ type Watermark struct {
 // ForAges returns a time by which the cells with any of these age limits may be judged.
 func (w *Watermark) ForAges(ages []time.Duration) int64 { return w.Horizon(ages).Micros }
 
-// storedRun is the value of horizonKey. Before cluster version 3, that was Micros alone, or Micros and Leaps.
+// storedRun is the value of keyspace.HorizonKey. Before cluster version 3, that was Micros alone, or Micros and Leaps.
 // Micros was then the time by which cells expired, which serves as a run count with no steps.
 type storedRun struct {
 	Micros     int64
@@ -44,7 +37,7 @@ type storedRun struct {
 
 // WatermarkPart is the value of one of a Watermark's keys.
 type WatermarkPart struct {
-	history *clock.History // Of stepsKey. The rest is of horizonKey.
+	history *clock.History // Of keyspace.StepsKey. The rest is of keyspace.HorizonKey.
 	storedRun
 	revision kv.Revision
 }
@@ -52,7 +45,7 @@ type WatermarkPart struct {
 func decodeWatermarkPart(e kv.Entry) (part WatermarkPart, err error) {
 	part.revision = e.Revision
 	switch {
-	case e.Key == stepsKey:
+	case e.Key == keyspace.StepsKey:
 		part.history, err = decode[*clock.History](e)
 	case bytes.HasPrefix(e.Value, []byte("{")):
 		part.storedRun, err = decode[storedRun](e)
@@ -80,7 +73,7 @@ func WatermarkOf(parts []WatermarkPart) (w Watermark) {
 
 // Watermark returns the latest, or zero.
 func (r *Registry) Watermark(ctx context.Context) (Watermark, error) {
-	entries, _, err := r.kv.List(ctx, horizonKey)
+	entries, _, err := r.kv.List(ctx, keyspace.HorizonKey)
 	parts := make([]WatermarkPart, len(entries))
 	for i := 0; err == nil && i < len(entries); i++ {
 		parts[i], err = decodeWatermarkPart(entries[i])
@@ -90,29 +83,29 @@ func (r *Registry) Watermark(ctx context.Context) (Watermark, error) {
 
 // MirrorWatermark follows Watermark: see WatermarkOf.
 func (r *Registry) MirrorWatermark(ctx context.Context) (*Mirror[WatermarkPart], error) {
-	return mirrorWith(ctx, r, horizonKey, decodeWatermarkPart)
+	return mirrorWith(ctx, r, keyspace.HorizonKey, decodeWatermarkPart)
 }
 
 // putWatermark returns what replaces one publication by the next.
 func putWatermark(old Watermark, next clock.Record) []kv.Op {
 	run := storedRun{Micros: next.Run, Heard: next.Heard, Term: next.Term, WaitUntil: next.WaitUntil, StrictFrom: next.StrictFrom}
-	if len(next.Steps) == 0 { // With the first step, the leaps move to stepsKey.
+	if len(next.Steps) == 0 { // With the first step, the leaps move to keyspace.StepsKey.
 		run.Leaps = next.Leaps
 	}
 	if len(next.Steps) == len(old.Steps) {
-		return []kv.Op{put(horizonKey, run)}
+		return []kv.Op{put(keyspace.HorizonKey, run)}
 	}
-	return []kv.Op{put(horizonKey, run), put(stepsKey, next.History)}
+	return []kv.Op{put(keyspace.HorizonKey, run), put(keyspace.StepsKey, next.History)}
 }
 
 // AdvanceWatermark publishes in place of a master, if old is still the latest. It returns the revision that it made, or else zero.
 func (r *Registry) AdvanceWatermark(ctx context.Context, old Watermark, next clock.Record) (kv.Revision, error) {
-	return r.kv.Txn(ctx, []kv.Unchanged{{Key: horizonKey, Revision: old.Revision}}, putWatermark(old, next)...)
+	return r.kv.Txn(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}}, putWatermark(old, next)...)
 }
 
 // PutTime publishes a record and what goes with it, if old is still the latest.
 func (t *Term) PutTime(ctx context.Context, old Watermark, next clock.Record, now Time) error {
-	return t.commit(ctx, []kv.Unchanged{{Key: horizonKey, Revision: old.Revision}}, append(putWatermark(old, next), put(timeKey, now))...)
+	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}}, append(putWatermark(old, next), put(keyspace.TimeKey, now))...)
 }
 
 // Time is what one leader leaves the next, beside the Watermark, so that it can tell how much time has passed.
@@ -137,7 +130,7 @@ type Time struct {
 	OldLead int64 `json:"-"`
 }
 
-// timeOfVersion2 is what matters of timeKey as cluster version 2 wrote it. Its proven time is the run count.
+// timeOfVersion2 is what matters of keyspace.TimeKey as cluster version 2 wrote it. Its proven time is the run count.
 type timeOfVersion2 struct {
 	Proven    int64
 	Lead      int64
@@ -150,7 +143,7 @@ func (r *Registry) Time(ctx context.Context) (_ Time, found bool, _ error) {
 	stored, revision, err := get[struct {
 		Time
 		timeOfVersion2
-	}](ctx, r, timeKey)
+	}](ctx, r, keyspace.TimeKey)
 	t, old := stored.Time, stored.timeOfVersion2
 	t.OldLead = old.Lead
 	switch {
@@ -165,15 +158,15 @@ func (r *Registry) Time(ctx context.Context) (_ Time, found bool, _ error) {
 
 // TimeRevision returns the revision at which a leader last published the time.
 func (r *Registry) TimeRevision(ctx context.Context) (kv.Revision, error) {
-	e, err := r.kv.Get(ctx, timeKey)
+	e, err := r.kv.Get(ctx, keyspace.TimeKey)
 	return e.Revision, err
 }
 
 // RolledSince returns the writers that have begun a log segment after a revision.
 func (r *Registry) RolledSince(ctx context.Context, revision kv.Revision) (writers []ids.Incarnation, _ error) {
-	heads, _, err := r.kv.List(ctx, headsPrefix)
+	heads, _, err := r.kv.List(ctx, keyspace.HeadsPrefix)
 	for _, e := range heads {
-		digits, _, _ := strings.Cut(strings.TrimPrefix(e.Key, headsPrefix), "/")
+		digits, _, _ := strings.Cut(strings.TrimPrefix(e.Key, keyspace.HeadsPrefix), "/")
 		if id, err := strconv.ParseUint(digits, 10, 64); err == nil && e.Revision > revision {
 			writers = append(writers, ids.Incarnation(id))
 		}

@@ -6,12 +6,10 @@ package registry
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
-	"sync/atomic"
 
 	"github.com/terntables/tern/internal/base/clock"
-	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
@@ -23,8 +21,8 @@ type TimeCopy struct {
 	Time     Time
 }
 
-// supersedes puts Heard first, since two nodes may race to publish, and either may rely on its copy.
-func (c TimeCopy) supersedes(old TimeCopy) bool {
+// Supersedes puts Heard first, since two nodes may race to publish, and either may rely on its copy.
+func (c TimeCopy) Supersedes(old TimeCopy) bool {
 	return c.Timeline != old.Timeline || cmp.Or(cmp.Compare(c.Record.Heard, old.Record.Heard), cmp.Compare(c.Record.Run, old.Record.Run)) > 0
 }
 
@@ -41,8 +39,8 @@ func (c TimeCopy) with(other TimeCopy) TimeCopy {
 	return c
 }
 
-// decodeTimeCopy returns zero if there is none.
-func decodeTimeCopy(stored []byte) TimeCopy {
+// DecodeTimeCopy returns zero if there is none.
+func DecodeTimeCopy(stored []byte) TimeCopy {
 	c, err := decode[TimeCopy](kv.Entry{Value: stored})
 	if err != nil {
 		return TimeCopy{}
@@ -50,56 +48,21 @@ func decodeTimeCopy(stored []byte) TimeCopy {
 	return c
 }
 
-// keptTime is a storage node's copy.
-type keptTime struct {
-	writing chan struct{}          // Held, by sending, during a write.
-	stored  atomic.Pointer[[]byte] // What the disk has. It can be read while that hangs.
-}
-
-// KeepTime returns once this storage node's disk has a copy, or one that supersedes it.
-func (r *Registry) KeepTime(ctx context.Context, c TimeCopy) error {
-	f := r.follower
-	if f == nil || f.KeepTime == nil {
-		return nil
-	}
-	select {
-	case f.kept.writing <- struct{}{}:
-		defer func() { <-f.kept.writing }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	follows := func() bool { s := f.last.Load(); return !s.barred && s.followed.Current == c.Timeline }
-	if follows() && c.supersedes(decodeTimeCopy(*f.kept.stored.Load())) {
-		stored, err := json.Marshal(c)
-		if err == nil {
-			err = f.KeepTime(stored)
-		}
-		if err != nil {
-			return err
-		}
-		f.kept.stored.Store(&stored)
-	}
-	if !follows() { // The node may have voted without the copy.
-		return errs.New(errs.NotServing, "%s has heard of another timeline than the caller's", f.Name)
-	}
-	return nil
-}
-
-// regainTime returns the changes that bring the time up to the voters' copies. They must be made together with the confirmation of the timeline.
-func (r *Registry) regainTime(ctx context.Context, on Identity, votes []timeline.Vote) ([]kv.Op, error) {
+// RegainTime returns the changes that bring the time up to the voters' copies. They must be made together with the confirmation of the timeline.
+func (r *Registry) RegainTime(ctx context.Context, on Identity, votes []timeline.Vote) ([]kv.Op, error) {
 	if len(on.Past) == 0 {
 		return nil, nil
 	}
 	ctx = kv.Unchecked(ctx)
 	last := on.Past[len(on.Past)-1].ID
-	restored, _, err := get[[]timeline.Ended](ctx, r, restoredKey)
+	restored, _, err := get[[]timeline.Ended](ctx, r, keyspace.RestoredKey)
 	if err != nil {
 		return nil, err
 	}
 	var copies []TimeCopy
 	for _, v := range votes {
 		// One of an earlier timeline comes too late: the cluster has served without it.
-		c := decodeTimeCopy([]byte(v.Time))
+		c := DecodeTimeCopy([]byte(v.Time))
 		if c.Timeline == last || on.Cause == timeline.AcceptedLoss && len(restored) > 0 && c.Timeline == restored[len(restored)-1].ID {
 			copies = append(copies, c)
 		}
@@ -120,5 +83,5 @@ func (r *Registry) regainTime(ctx context.Context, on Identity, votes []timeline
 	if err != nil || best.Record.Run == old.Run && best.Record.Heard == old.Heard {
 		return nil, err
 	}
-	return append(putWatermark(old, best.Record), put(timeKey, best.Time)), nil
+	return append(putWatermark(old, best.Record), put(keyspace.TimeKey, best.Time)), nil
 }

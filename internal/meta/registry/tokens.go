@@ -5,16 +5,12 @@ import (
 	"slices"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/rpc/access"
 )
 
 const (
-	tokensPrefix = root + "tokens/"
-	// tokensChangedKey is written with every change to the tokens, so that one small
-	// read tells a node whether its copy of them is the latest.
-	tokensChangedKey = root + "tokens-changed"
-
 	// MaxTokens is low enough for every node to hold them all.
 	MaxTokens = 1024
 )
@@ -27,18 +23,18 @@ type Token struct {
 
 // Tokens returns them in order of name.
 func (r *Registry) Tokens(ctx context.Context) ([]Token, error) {
-	return list[Token](ctx, r, tokensPrefix)
+	return list[Token](ctx, r, keyspace.TokensPrefix)
 }
 
 // TokensChanged returns when a token was last made or revoked, or zero.
 func (r *Registry) TokensChanged(ctx context.Context) (kv.Revision, error) {
-	e, err := r.kv.Get(ctx, tokensChangedKey)
+	e, err := r.kv.Get(ctx, keyspace.TokensChangedKey)
 	return e.Revision, err
 }
 
 // AddToken records a token whose name no other has.
 func (t *Term) AddToken(ctx context.Context, token Token) error {
-	return t.changeTokens(ctx, put(tokensPrefix+token.Name, token), token.Name, func(found bool, count int) error {
+	return t.changeTokens(ctx, put(keyspace.TokensPrefix+token.Name, token), token.Name, func(found bool, count int) error {
 		if found {
 			return errs.New(errs.Exists, "there is a token %q already: choose another name, or revoke that one", token.Name)
 		} else if count >= MaxTokens {
@@ -50,7 +46,7 @@ func (t *Term) AddToken(ctx context.Context, token Token) error {
 
 // RevokeToken forgets a token.
 func (t *Term) RevokeToken(ctx context.Context, name string) error {
-	return t.changeTokens(ctx, kv.Op{Key: tokensPrefix + name}, name, func(found bool, _ int) error {
+	return t.changeTokens(ctx, kv.Op{Key: keyspace.TokensPrefix + name}, name, func(found bool, _ int) error {
 		if !found {
 			return errs.New(errs.NotFound, "there is no token %.128q: see 'tern token list'", name)
 		}
@@ -72,7 +68,7 @@ func (t *Term) changeTokens(ctx context.Context, op kv.Op, name string, check fu
 	if err := check(slices.ContainsFunc(all, func(t Token) bool { return t.Name == name }), len(all)); err != nil {
 		return err
 	}
-	err = t.commit(ctx, []kv.Unchanged{{Key: tokensChangedKey, Revision: changed}}, op, put(tokensChangedKey, struct{}{}))
+	err = t.commit(ctx, []kv.Unchanged{{Key: keyspace.TokensChangedKey, Revision: changed}}, op, put(keyspace.TokensChangedKey, struct{}{}))
 	if errs.Is(err, errs.Precondition) {
 		return errs.New(errs.Busy, "%w", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 )
 
@@ -30,43 +31,40 @@ const (
 
 // ClusterVersion returns the cluster's version.
 func (r *Registry) ClusterVersion(ctx context.Context) (Version, error) {
-	c, _, err := get[cluster](ctx, r, clusterKey)
+	c, _, err := get[cluster](ctx, r, keyspace.ClusterKey)
 	return c.Format, err
 }
 
 // RaiseVersion sets the cluster's version, unless it has that or a later one.
 func (t *Term) RaiseVersion(ctx context.Context, to Version) error {
-	c, revision, err := get[cluster](ctx, t.Registry, clusterKey)
+	c, revision, err := get[cluster](ctx, t.Registry, keyspace.ClusterKey)
 	if err != nil || c.Format >= to {
 		return err
 	}
 	if revision == 0 {
 		return fmt.Errorf("raising the cluster's version: %w", errUnfounded)
 	}
-	ops := []kv.Op{put(clusterKey, cluster{ID: c.ID, Format: to})}
+	ops := []kv.Op{put(keyspace.ClusterKey, cluster{ID: c.ID, Format: to})}
 	if c.Format < Oldest {
 		ops = append(ops, barEarlierMasters())
 	}
-	return t.commit(ctx, []kv.Unchanged{{Key: clusterKey, Revision: revision}}, ops...)
+	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.ClusterKey, Revision: revision}}, ops...)
 }
 
-// atLeastOldest returns the value of clusterKey with a version that earlier programs refuse. A damaged one stays as it is.
-func atLeastOldest(value string) string {
+// AtLeastOldest returns the value of keyspace.ClusterKey with a version that earlier programs refuse. A damaged one stays as it is.
+func AtLeastOldest(value string) string {
 	c, err := decode[cluster](kv.Entry{Value: []byte(value)})
 	if err != nil || c.Format >= Oldest {
 		return value
 	}
 	c.Format = Oldest
-	return string(put(clusterKey, c).Value)
+	return string(put(keyspace.ClusterKey, c).Value)
 }
-
-// earlierLeaderKey is the leaderKey of the versions before Oldest.
-const earlierLeaderKey = root + "leader"
 
 // barEarlierMasters takes their post for good. That ends the term of one that leads, and one that was frozen never begins
 // another. An outside etcd cannot tell them from other callers, and version 1 reads the cluster's version only when it starts.
 func barEarlierMasters() kv.Op {
-	return put(earlierLeaderKey, Leader{Name: "a master of a later version", Version: Oldest})
+	return put(keyspace.EarlierLeaderKey, Leader{Name: "a master of a later version", Version: Oldest})
 }
 
 // Shuns reports whether a server is of a version before Oldest, and has joined during this term. Nobody can have given it a tablet.
@@ -88,7 +86,7 @@ func (i Identity) Joinable() error {
 }
 
 // RunningPrefixes begin the keys that running nodes hold by their leases. Each value is a RunningNode.
-var RunningPrefixes = []string{mastersPrefix, runningPrefix, serversPrefix}
+var RunningPrefixes = []string{keyspace.MastersPrefix, keyspace.RunningPrefix, keyspace.ServersPrefix}
 
 // RunningNode is what the records of all three roles have in common, in every version.
 type RunningNode struct{ Name, Addr string }

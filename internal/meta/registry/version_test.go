@@ -5,6 +5,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
 	"github.com/terntables/tern/internal/meta/timeline"
@@ -15,7 +16,7 @@ func TestTheFirstTimelineRaisesTheVersionAndDeposesAnEarlierLeader(t *testing.T)
 	for version := FirstVersion; version < Oldest; version++ {
 		ctx, store := t.Context(), memkv.New()
 		r := New(store)
-		before := must(store.Txn(ctx, nil, put(clusterKey, cluster{ID: "x", Format: version}), put(earlierLeaderKey, Leader{Name: "earlier"})))
+		before := must(store.Txn(ctx, nil, put(keyspace.ClusterKey, cluster{ID: "x", Format: version}), put(keyspace.EarlierLeaderKey, Leader{Name: "earlier"})))
 		if err := must(r.Identity(ctx)).Joinable(); err == nil {
 			t.Errorf("a cluster of version %d can be joined", version)
 		}
@@ -24,8 +25,8 @@ func TestTheFirstTimelineRaisesTheVersionAndDeposesAnEarlierLeader(t *testing.T)
 		testkit.Check(t, now.Joinable())
 		testkit.Equal(t, "the cluster", now.Cluster, "x")
 		testkit.Equal(t, "the revision", now.Revision, before+1)
-		earlier := &Term{Registry: r, lasts: kv.Unchanged{Key: earlierLeaderKey, Revision: before}}
-		if err := earlier.Confirm(ctx); !errs.Is(err, errs.Precondition) || must(store.Get(ctx, earlierLeaderKey)).Revision == 0 {
+		earlier := &Term{Registry: r, lasts: kv.Unchanged{Key: keyspace.EarlierLeaderKey, Revision: before}}
+		if err := earlier.Confirm(ctx); !errs.Is(err, errs.Precondition) || must(store.Get(ctx, keyspace.EarlierLeaderKey)).Revision == 0 {
 			t.Errorf("the earlier master leads, or its post is free: %v", err)
 		}
 	}

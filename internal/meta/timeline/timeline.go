@@ -14,6 +14,8 @@ package timeline
 
 import (
 	"cmp"
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"hash/fnv"
 	"slices"
@@ -277,4 +279,11 @@ func (h History) find(id ID) (Ended, bool) {
 		return Ended{}, false
 	}
 	return h.Past[i], true
+}
+
+// NewID returns a random ID, which is not zero.
+func NewID() ID {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It cannot fail.
+	return ID(binary.LittleEndian.Uint64(random[:]) | 1)
 }

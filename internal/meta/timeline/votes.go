@@ -1,8 +1,10 @@
 package timeline
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -230,4 +232,14 @@ func (h History) confirm(voters []Voter, votes []Vote) History {
 		h.Overruled = Overruled{Generation: h.Generation, Revision: max(h.Overruled.Revision, furthest)}
 	}
 	return h
+}
+
+// MissingVotesError says whom a vote waits for. It is given the result of History.Doubts.
+func MissingVotesError(missing []string, doubts map[string]string) error {
+	var why []string
+	for _, name := range slices.Sorted(maps.Keys(doubts)) {
+		why = append(why, fmt.Sprintf(". %s counts only if every domain agrees, since %s", name, doubts[name]))
+	}
+	return fmt.Errorf("storage nodes in most failure domains must confirm that the masters' records are up to date, and these have not: %.2000s. "+
+		"Start them on their own disks, or run 'tern forget-store' on those that are gone for good%.600s", strings.Join(missing, ", "), strings.Join(why, ""))
 }

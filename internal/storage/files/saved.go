@@ -10,6 +10,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/meta/snapshot"
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/storage/storerpc"
@@ -40,7 +41,7 @@ func (c *Client) BeforeDelete(ctx context.Context) error {
 }
 
 func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bool) error {
-	volume, ok := c.View().Volume(registry.SavingVolume)
+	volume, ok := c.View().Volume(snapshot.SavingVolume)
 	if !ok {
 		return nil
 	}

@@ -3,7 +3,7 @@ package store
 // A folder that is new, outdated or a copy may have forgotten that its node left these masters for others, and the fences of
 // those. So until it has caught up it vouches for no timeline and takes no log. It catches up when nodes that have forgotten
 // nothing vouch for the timeline after this one has started, as a replica recovers in Viewstamped Replication. A person's
-// confirmation of a new folder also ends the doubt. A copy has more ways to catch up: see registry.FollowerConfig.
+// confirmation of a new folder also ends the doubt. A copy has more ways to catch up: see continuity.FollowerConfig.
 
 import (
 	"cmp"

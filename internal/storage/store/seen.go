@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/meta/continuity"
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/storage/disk"
 )
@@ -37,8 +37,8 @@ func birthIn(name string) string {
 
 // FollowerConfig returns what a storage node's folder remembers of the masters, and the way to add to that.
 // birth returns the disk.Origin of a file of the folder.
-func FollowerConfig(folder disk.FS, birth func(name string) string) (registry.FollowerConfig, error) {
-	c := registry.FollowerConfig{Votes: true}
+func FollowerConfig(folder disk.FS, birth func(name string) string) (continuity.FollowerConfig, error) {
+	c := continuity.FollowerConfig{Votes: true}
 	current := seenName(c.Seen, "")
 	hasBirths := false
 	entries, err := folder.List()

@@ -10,7 +10,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/meta/continuity"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -114,7 +114,7 @@ func outcome(masters []*reply, cluster string) error {
 		}
 	}
 	if slices.ContainsFunc(masters, func(m *reply) bool { return m.NeedsStores }) {
-		return registry.ErrNeedsStores
+		return continuity.ErrNeedsStores
 	}
 	return errors.New("the masters have not finished founding the cluster: check that they reach each other at the addresses in --peers")
 }

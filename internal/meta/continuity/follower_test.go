@@ -1,4 +1,4 @@
-package registry
+package continuity
 
 import (
 	"context"
@@ -8,21 +8,23 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
 
 // A member checks a call's requirement before it runs the call. So a master's write can land just after its timeline has ended.
 func TestAMasterDoesNotObjectForItsOwnWriteAfterAProposal(t *testing.T) {
 	ctx, store := context.Background(), memkv.New()
-	others := New(store)
+	others := registry.New(store)
 	testkit.Check(t, others.Found(ctx, "CLUSTER"))
 	founding, err := others.Identity(ctx)
 	testkit.Check(t, err)
 	confirmed := founding.History
 	confirmed.State = timeline.Confirmed
-	testkit.Check(t, others.replaceHistory(ctx, founding, confirmed))
+	testkit.Check(t, others.ReplaceHistory(ctx, founding, confirmed))
 
 	master := NewFollower(store, FollowerConfig{
 		Name: "master", Log: slog.Default(), Tallies: true,
@@ -33,7 +35,7 @@ func TestAMasterDoesNotObjectForItsOwnWriteAfterAProposal(t *testing.T) {
 	testkit.Check(t, master.Waiting())
 
 	testkit.Check(t, others.Propose(ctx, timeline.Restart))
-	_, err = followingStore{master}.Txn(ctx, nil, put(deletesHeldKey, "a late write"))
+	_, err = followingStore{master}.Txn(ctx, nil, keyspace.Put(keyspace.DeletesHeldKey, "a late write"))
 	testkit.Check(t, err)
 	check()
 	now, err := others.Identity(ctx)
@@ -55,13 +57,13 @@ func TestBugACopyThatGlimpsesTheOldTimelineVotesAsAnOriginal(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, store := context.Background(), memkv.New()
-			masters := New(store)
+			masters := recordsIn(store)
 			confirm := func() {
 				proposed, err := masters.Identity(ctx)
 				testkit.Check(t, err)
 				confirmed := proposed.History
 				confirmed.State = timeline.Confirmed
-				testkit.Check(t, masters.replaceHistory(ctx, proposed, confirmed))
+				testkit.Check(t, masters.ReplaceHistory(ctx, proposed, confirmed))
 			}
 			testkit.Check(t, masters.Found(ctx, "CLUSTER"))
 			confirm()
@@ -94,27 +96,27 @@ func TestBugACopyThatGlimpsesTheOldTimelineVotesAsAnOriginal(t *testing.T) {
 }
 
 // recordStores records a volume on three storage nodes that run, each in a failure domain of its name.
-func recordStores(t *testing.T, masters *Registry, a, b, c string) {
-	names := [Copies]string{a, b, c}
-	ops := []kv.Op{put(volumesPrefix+"1", Volume{ID: 1, Stores: names})}
+func recordStores(t *testing.T, masters records, a, b, c string) {
+	names := [registry.Copies]string{a, b, c}
+	ops := []kv.Op{keyspace.Put(keyspace.VolumesPrefix+"1", registry.Volume{ID: 1, Stores: names})}
 	for _, name := range names {
-		s := Store{Name: name, Domain: name}
-		ops = append(ops, put(storesPrefix+name, s), put(runningPrefix+name, s))
+		s := registry.Store{Name: name, Domain: name}
+		ops = append(ops, keyspace.Put(keyspace.StoresPrefix+name, s), keyspace.Put(keyspace.RunningPrefix+name, s))
 	}
 	_, err := masters.kv.Txn(t.Context(), nil, ops...)
 	testkit.Check(t, err)
 }
 
 // followOnACopy has a storage node start on a copy of its folder, and find the records that were restored with it still confirmed.
-func followOnACopy(t *testing.T) (masters *Registry, node *Follower, check func()) {
+func followOnACopy(t *testing.T) (masters records, node *Follower, check func()) {
 	ctx, store := context.Background(), memkv.New()
-	masters = New(store)
+	masters = recordsIn(store)
 	testkit.Check(t, masters.Found(ctx, "CLUSTER"))
 	founding, err := masters.Identity(ctx)
 	testkit.Check(t, err)
 	confirmed := founding.History
 	confirmed.State = timeline.Confirmed
-	testkit.Check(t, masters.replaceHistory(ctx, founding, confirmed))
+	testkit.Check(t, masters.ReplaceHistory(ctx, founding, confirmed))
 
 	node = NewFollower(store, FollowerConfig{
 		Name: "copy", Log: slog.Default(), Votes: true, Cluster: "CLUSTER", Copied: true, CaughtUp: func() {},
@@ -162,8 +164,8 @@ func TestBugACopyCountsInFullBesideARestoredOutsideEtcd(t *testing.T) {
 // B44. The domain that is off may know better, until it runs or is declared lost.
 func TestACopyIsInDoubtUntilEveryDomainRunsOrIsLost(t *testing.T) {
 	for name, end := range map[string]kv.Op{
-		"runs":    put(runningPrefix+"off", Store{Name: "off", Domain: "off"}),
-		"is lost": put(storesPrefix+"off", Store{Name: "off", Domain: "off", Lost: true}),
+		"runs":    keyspace.Put(keyspace.RunningPrefix+"off", registry.Store{Name: "off", Domain: "off"}),
+		"is lost": keyspace.Put(keyspace.StoresPrefix+"off", registry.Store{Name: "off", Domain: "off", Lost: true}),
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			masters, node, check := followOnACopy(t)
@@ -188,7 +190,7 @@ func TestACopyIsInDoubtUntilEveryDomainRunsOrIsLost(t *testing.T) {
 			if !inDoubtAfter(0) {
 				t.Error("the doubt has ended by leases that could not run out while etcd was away")
 			}
-			if !inDoubtAfter(time.Hour, kv.Op{Key: runningPrefix + "off"}) {
+			if !inDoubtAfter(time.Hour, kv.Op{Key: keyspace.RunningPrefix + "off"}) {
 				t.Error("the doubt has ended while a domain is off")
 			}
 			if inDoubtAfter(time.Second, end) {
@@ -219,8 +221,8 @@ func TestBugAnOverdueDomainEndsTheDoubtOfACopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		masters, node, check := followOnACopy(t)
 		recordStores(t, masters, "was down", "copy", "off")
-		off := Store{Name: "off", Domain: "off", Lost: true, Overdue: true}
-		_, err := masters.kv.Txn(t.Context(), nil, put(storesPrefix+"off", off), kv.Op{Key: runningPrefix + "off"})
+		off := registry.Store{Name: "off", Domain: "off", Lost: true, Overdue: true}
+		_, err := masters.kv.Txn(t.Context(), nil, keyspace.Put(keyspace.StoresPrefix+"off", off), kv.Op{Key: keyspace.RunningPrefix + "off"})
 		testkit.Check(t, err)
 		time.Sleep(time.Hour)
 		if check(); !node.last.Load().copied {
@@ -240,6 +242,33 @@ func TestBugAnOverdueDomainEndsTheDoubtOfACopy(t *testing.T) {
 		}
 		if !confirms(copied, timeline.Vote{Node: "off", Timeline: 1, Excused: true}) || !confirms(timeline.Vote{Node: "copy", Timeline: 1}) {
 			t.Error("the vote waits although a person has given up the domain, or no folder is a copy")
+		}
+	})
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// B44.
+func TestAFolderThatIsBehindDoesNotEndTheDoubtOfACopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		masters, node, check := followOnACopy(t)
+		recordStores(t, masters, "was down", "copy", "empty")
+		for _, behind := range []bool{true, false} {
+			_, err := masters.kv.Txn(t.Context(), nil, keyspace.Put(keyspace.StoresPrefix+"empty", registry.Store{Name: "empty", Domain: "empty", Left: "own", Behind: behind}))
+			testkit.Check(t, err)
+			time.Sleep(time.Hour)
+			if check(); node.last.Load().copied != behind {
+				t.Errorf("beside a folder that is behind (%t), the doubt is the opposite", behind)
+			}
 		}
 	})
 }

@@ -1,4 +1,9 @@
-package registry
+// Package continuity keeps a node from acting on metadata that has gone back, as after a restore of the masters' disks (rule 9).
+//
+// A Follower remembers how far its node has seen the records go (follower.go), and votes on them when the masters restart (vote.go).
+// A node that changes the records writes a checkpoint, called a stamp, for storage nodes to remember (stamp.go).
+// Package timeline has the decisions, and docs/operating/masters.md the design.
+package continuity
 
 import (
 	"cmp"
@@ -15,7 +20,10 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/meta/snapshot"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
 
@@ -116,7 +124,7 @@ type FollowerConfig struct {
 // While the masters have no such timeline, the Registry from Await makes no call to etcd.
 type Follower struct {
 	FollowerConfig
-	raw      *Registry
+	raw      records
 	required requirement
 	created  time.Time
 
@@ -124,26 +132,25 @@ type Follower struct {
 	recheck notify.Signal
 	checked notify.Broadcast // Raised after each check, and when told or written changes.
 	begun   atomic.Int64     // Counts the checks.
-	last    atomic.Pointer[standing]
+	last    atomic.Pointer[followerState]
 	entries sync.Map // Has each timeline.ID that the node has followed in this run.
 
 	told    atomic.Pointer[timeline.Position] // Nil, or the latest that Registry.Remember was given.
 	written atomic.Pointer[timeline.Position] // Nil, or the latest that has been written to the node's disk.
-	saver   atomic.Pointer[saver]             // Nil unless the node keeps a copy of the records.
-	writers writers                           // Of stamps.
-	saves   atomic.Bool                       // SaveRecords has been called.
 	kept    keptTime
+	saver   snapshot.Saver
+	writers writers // Of stamps.
 }
 
-// standing is what a check leaves a node knowing.
-type standing struct {
-	check    int64     // Its number,
-	began    time.Time // and when it began.
-	followed Identity  // Zero until the node has followed a timeline in this run.
-	entered  time.Time // When it began to follow that one.
-	steady   time.Time // Since when every check has found that one to go on.
-	touched  time.Time // When one last did.
-	served   bool      // It has seen the time published in that one, which no copy does before it begins another.
+// followerState is what a check leaves a node knowing.
+type followerState struct {
+	check    int64             // Its number,
+	began    time.Time         // and when it began.
+	followed registry.Identity // Zero until the node has followed a timeline in this run.
+	entered  time.Time         // When it began to follow that one.
+	steady   time.Time         // Since when every check has found that one to go on.
+	touched  time.Time         // When one last did.
+	served   bool              // It has seen the time published in that one, which no copy does before it begins another.
 	cluster  string
 	seen     timeline.Position
 	pinned   pinned
@@ -152,7 +159,7 @@ type standing struct {
 	err error // Why the check did not find the node's timeline confirmed.
 	// barred says that the masters have answered, and have no timeline for the node. It outlasts checks that get no answer.
 	barred  bool
-	refused *Identity // Set if they have a timeline that has been refused.
+	refused *registry.Identity // Set if they have a timeline that has been refused.
 
 	replacedSince time.Time // Of the first of the latest checks that all found another history confirmed.
 
@@ -168,13 +175,14 @@ type standing struct {
 
 // NewFollower returns a Follower that does nothing until Run.
 func NewFollower(store kv.Store, c FollowerConfig) *Follower {
-	f := &Follower{FollowerConfig: c, raw: New(store), required: requirement{store: store}, created: time.Now(), recheck: notify.NewSignal()}
+	f := &Follower{FollowerConfig: c, raw: recordsIn(store), required: requirement{store: store}, created: time.Now(), recheck: notify.NewSignal()}
 	if c.Votes {
 		f.required.voter = c.Name
 	}
 	f.kept.writing = make(chan struct{}, 1)
 	f.kept.stored.Store(&c.KeptTime)
-	f.last.Store(&standing{cluster: c.Cluster, seen: c.Seen, copied: c.Copied || c.Unmarked, barred: true, err: errors.New("the masters have not answered yet")})
+	f.last.Store(&followerState{cluster: c.Cluster, seen: c.Seen, copied: c.Copied || c.Unmarked,
+		barred: true, err: errors.New("the masters have not answered yet")})
 	return f
 }
 
@@ -185,11 +193,11 @@ func (f *Follower) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pause := checkEveryWithoutDisk
-	running.Go(func() { f.recheckOnChanges(ctx, confirmedPrefix, rate.Inf) })
+	running.Go(func() { f.recheckOnChanges(ctx, keyspace.ConfirmedPrefix, rate.Inf) })
 	if f.Remember != nil {
 		pause = checkEvery
-		running.Go(func() { f.recheckOnChanges(ctx, tablesPrefix, rate.Inf) })
-		running.Go(func() { f.recheckOnChanges(ctx, incarnationsPrefix, rate.Every(checkEvery)) })
+		running.Go(func() { f.recheckOnChanges(ctx, keyspace.TablesPrefix, rate.Inf) })
+		running.Go(func() { f.recheckOnChanges(ctx, keyspace.IncarnationsPrefix, rate.Every(checkEvery)) })
 		running.Go(func() { f.remember(ctx) })
 	}
 	var retry backoff.Backoff
@@ -233,7 +241,7 @@ func (f *Follower) rest(ctx context.Context, pause time.Duration) {
 }
 
 // check asks the masters once, and does what their answer asks of this node.
-func (f *Follower) check(ctx context.Context, s standing) standing {
+func (f *Follower) check(ctx context.Context, s followerState) followerState {
 	s.check, s.began = f.begun.Add(1), time.Now()
 	s.seen = f.withTold(s.seen) // Before the masters are asked, so that they must have it.
 	if !s.barred {
@@ -265,7 +273,7 @@ func (f *Follower) check(ctx context.Context, s standing) standing {
 		if f.Tallies && s.followed.Current != 0 && time.Since(s.proposedAt) > proposeAgainAfter {
 			// A master that is starting gives up. One that was running asks again: a person may have removed the objector.
 			s.proposedAt = time.Now()
-			_ = f.raw.propose(ctx, masters, timeline.Restart)
+			_ = f.raw.ProposeAfter(ctx, masters, timeline.Restart)
 		}
 	case masters.State == timeline.Proposed:
 		s.err = f.consider(ctx, &s, masters)
@@ -279,7 +287,7 @@ func (f *Follower) check(ctx context.Context, s standing) standing {
 	return s
 }
 
-func (f *Follower) identity(ctx context.Context, seen timeline.Position) (Identity, error) {
+func (f *Follower) identity(ctx context.Context, seen timeline.Position) (registry.Identity, error) {
 	if f.Votes {
 		return f.raw.identityFor(ctx, f.Name, seen, f.Unpinned && seen == f.Seen)
 	}
@@ -288,7 +296,7 @@ func (f *Follower) identity(ctx context.Context, seen timeline.Position) (Identi
 
 // stuckWithAStray reports whether a node that is starting should dial all its masters again, since the one that answers
 // has a founding that does not end. The client of etcd may have stopped using the others.
-func (f *Follower) stuckWithAStray(s standing, masters Identity) bool {
+func (f *Follower) stuckWithAStray(s followerState, masters registry.Identity) bool {
 	if !f.Several || s.followed.Current != 0 || time.Since(f.created) < strayTimeout {
 		return false
 	}
@@ -297,29 +305,29 @@ func (f *Follower) stuckWithAStray(s standing, masters Identity) bool {
 }
 
 // glance is the usual check. It reads three small keys, and reports whether the node's timeline goes on.
-func (f *Follower) glance(ctx context.Context, s standing) (latest Identity, holds bool, err error) {
+func (f *Follower) glance(ctx context.Context, s followerState) (latest registry.Identity, holds bool, err error) {
 	latest = s.followed
 	if f.Remember != nil { // It is read first, so that it is of the timeline that is then found to go on.
-		if latest.Tick, err = f.raw.tick(ctx); errors.Is(err, kv.ErrRequirement) {
+		if latest.Tick, err = f.raw.Tick(ctx); errors.Is(err, kv.ErrRequirement) {
 			return latest, false, nil
 		} else if err != nil {
 			return latest, false, err
 		}
 	}
-	stamp, err := f.raw.kv.Get(ctx, stampKey)
+	stamp, err := f.raw.kv.Get(ctx, keyspace.StampKey)
 	if errors.Is(err, kv.ErrRequirement) {
 		return latest, false, nil
 	} else if err != nil {
 		return latest, false, err
 	}
-	latest.Stamp, latest.Quiet = stamp.Revision, quietOf(stamp)
-	found, revision, err := f.raw.kv.List(kv.Unchecked(ctx), confirmedKey(s.seen.Timeline))
+	latest.Stamp, latest.Quiet = stamp.Revision, registry.QuietOf(stamp)
+	found, revision, err := f.raw.kv.List(kv.Unchecked(ctx), keyspace.ConfirmedKey(s.seen.Timeline))
 	latest.Revision = revision
 	return latest, len(found) == 1 && latest.Holds(s.seen) && (!f.Votes || !latest.Quiet.Forgets(s.seen)), err
 }
 
 // follow moves the node to a timeline that it has accepted, or further along the same one.
-func (f *Follower) follow(ctx context.Context, s standing, masters Identity) standing {
+func (f *Follower) follow(ctx context.Context, s followerState, masters registry.Identity) followerState {
 	if s.barred || s.err != nil {
 		s.steady = time.Now()
 	}
@@ -350,7 +358,7 @@ func (f *Follower) follow(ctx context.Context, s standing, masters Identity) sta
 }
 
 // accept returns nil if the node may follow a confirmed timeline.
-func (f *Follower) accept(ctx context.Context, s standing, masters Identity) error {
+func (f *Follower) accept(ctx context.Context, s followerState, masters registry.Identity) error {
 	foreign := s.cluster != "" && s.cluster != masters.Cluster
 	switch {
 	case (foreign || !masters.Holds(s.seen) || masters.CopiedSince(s.seen.Timeline)) && f.Unused != nil && f.Unused():
@@ -373,9 +381,9 @@ func (f *Follower) accept(ctx context.Context, s standing, masters Identity) err
 			return fmt.Errorf("%w. If the whole cluster has been restored, start it again. %w", ErrLeftBehind, errCopiedFolders)
 		}
 		return errCopiedFolders
-	case masters.Holds(s.seen) && masters.unchanged.Revision == 0:
+	case masters.Holds(s.seen) && masters.Unchanged.Revision == 0:
 		// The cluster is older than timelines, so its first one has yet to be stored.
-		return errors.Join(errors.New("storing the cluster's first timeline"), f.raw.replaceHistory(ctx, masters, masters.History))
+		return errors.Join(errors.New("storing the cluster's first timeline"), f.raw.ReplaceHistory(ctx, masters, masters.History))
 	case masters.Holds(s.seen):
 		return nil
 	case f.mayForget(s, masters) && s.followed.Current != 0:
@@ -387,8 +395,8 @@ func (f *Follower) accept(ctx context.Context, s standing, masters Identity) err
 	case masters.Current == s.seen.Timeline && f.Remember != nil:
 		// etcd has gone back with no restart that a master saw: it is an outside one, or a machine was resumed from
 		// a snapshot. Its revision would soon pass this node's, so the timeline must end here, where the gap shows.
-		proposed := masters.Propose(newTimelineID(), timeline.Restart, int64(masters.Tick)).Stamped(int64(masters.Stamp), masters.Quiet)
-		_ = f.raw.replaceHistory(ctx, masters, proposed.EndingAt(int64(masters.Revision)))
+		proposed := masters.Propose(timeline.NewID(), timeline.Restart, int64(masters.Tick)).Stamped(int64(masters.Stamp), masters.Quiet)
+		_ = f.raw.ReplaceHistory(ctx, masters, proposed.EndingAt(int64(masters.Revision)))
 	case f.GivesUp && !s.followed.Includes(masters.Current) && time.Since(s.replacedSince) > giveUpAfter:
 		return fmt.Errorf("%w. If the whole cluster has been restored, start it again. %s", ErrLeftBehind, f.objection(s, masters))
 	case f.Remember == nil: // It must not take its clients to a copy of the cluster by itself.
@@ -403,129 +411,21 @@ func (f *Follower) accept(ctx context.Context, s standing, masters Identity) err
 }
 
 // mayForget reports whether the node may go on without what it has seen and the masters lack.
-func (f *Follower) mayForget(s standing, masters Identity) bool {
+func (f *Follower) mayForget(s followerState, masters registry.Identity) bool {
 	return !f.Votes && masters.Settled(s.seen.Timeline)
 }
 
-func (f *Follower) objection(s standing, masters Identity) string {
+func (f *Follower) objection(s followerState, masters registry.Identity) string {
 	return fmt.Sprintf("%s at %s has seen %s. If it has followed a copy of this cluster, or a master that had been replaced, "+
 		"stop that node. Otherwise the masters have started from an old copy of their folders: bring back the newest, "+
 		"or see 'tern recover-master --help'", f.Name, f.Addr, masters.Lacks(s.seen, int64(masters.Revision)))
-}
-
-// consider plays the node's part in the vote on a proposed timeline. It returns what the node is waiting for.
-func (f *Follower) consider(ctx context.Context, s *standing, masters Identity) error {
-	if s.proposal != masters.Current {
-		s.proposal, s.proposedAt, s.voted = masters.Current, time.Now(), false
-	}
-	foreign := s.cluster != "" && s.cluster != masters.Cluster
-	var objection string
-	switch {
-	case foreign && f.Votes && masters.Cause == timeline.Founding:
-		objection = fmt.Sprintf("the storage node %s already belongs to cluster %s: give the masters back their folders", f.Name, s.cluster)
-	case foreign: // A node that was pointed at these masters by mistake has no say.
-		return fmt.Errorf("the masters are starting another cluster (%s, and this node's is %s)", masters.Cluster, s.cluster)
-	case f.Remember != nil && masters.Cause != timeline.AcceptedLoss && !masters.Holds(s.seen) && !f.mayForget(*s, masters):
-		objection = f.objection(*s, masters)
-		// The masters have served without this node since, so to stop them now would save nothing. It casts no vote.
-		if passed, err := f.raw.passedOver(ctx, f.Name, s.seen); err != nil || f.Votes && (passed || masters.WentOnWithout(s.seen) && !masters.hasLost(s.seen)) {
-			return errors.Join(errors.New(objection), err)
-		}
-	case masters.Cause == timeline.Founding && f.TurnedAway != nil:
-		// A storage node that other masters serve never reads this proposal. It only keeps trying this master's address.
-		if store := f.TurnedAway(s.proposedAt); store != "" {
-			objection = fmt.Sprintf("the storage node %.64s calls this master, and already belongs to a cluster that other masters serve: "+
-				"start this one with their --peers", store)
-		}
-	}
-	if objection != "" {
-		return errors.Join(errors.New(objection), f.raw.replaceHistory(ctx, masters, masters.Refuse(objection)))
-	}
-	s.undecided = f.Votes || f.Tallies
-	if f.Votes && !s.voted {
-		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == "", Disk: f.Disk, Time: string(*f.kept.stored.Load())}
-		vote.InTouch = s.followed.Current != 0 && (s.seen.Tick >= int64(masters.Tick) || time.Since(s.touched) < inTouchFor)
-		vote.RanOn = s.served && !s.copied && masters.JustBefore(s.followed.Current)
-		vote.Copied, vote.Unmarked = s.copied && f.Copied, s.copied && f.Unmarked
-		if masters.Cause == timeline.AcceptedLoss && f.Saved != nil && !vote.Empty {
-			if err := f.offerAll(ctx, masters, &vote); err != nil {
-				return err
-			}
-		}
-		if err := f.raw.vote(ctx, masters, vote); err != nil {
-			return err
-		}
-		s.voted = true
-	}
-	if f.Tallies {
-		return f.tally(ctx, s, masters)
-	}
-	return errors.New("the masters have restarted, and most storage nodes must confirm that their records are up to date")
-}
-
-func (f *Follower) tally(ctx context.Context, s *standing, masters Identity) error {
-	voters, votes, err := f.raw.votes(ctx)
-	if err != nil {
-		return err
-	}
-	if votes, err = f.remarkOnCopies(ctx, s, masters, voters, votes); err != nil {
-		return err
-	}
-	waited := time.Since(s.proposedAt)
-	if masters.Cause == timeline.AcceptedLoss {
-		// Only the nodes that vote are overruled, and only their copies are used. So wait while more are arriving.
-		if len(votes) != s.votes {
-			s.votes, s.lastVoteAt = len(votes), time.Now()
-		}
-		waited = min(waited, time.Since(s.lastVoteAt))
-		votes = append(votes, timeline.Vote{Timeline: masters.Current, Seen: s.seen}) // It must cover what this master has seen too.
-	}
-	next, missing := masters.Tally(voters, votes, waited)
-	if next.State == timeline.Confirmed {
-		return errors.Join(errors.New("confirming the timeline"), f.confirm(ctx, masters, next, voters, votes))
-	}
-	if masters.NeedsStores {
-		return ErrNeedsStores
-	}
-	if len(missing) == 0 && masters.AwaitsPerson(voters, votes) {
-		return ErrMayBeACopy
-	}
-	if len(missing) == 0 && masters.Cause == timeline.AcceptedLoss && len(masters.Past) == 0 {
-		return errNoCopy
-	}
-	if len(missing) == 0 && masters.Cause != timeline.Founding && !timeline.MostlyCopies(voters, votes) {
-		return errors.New("at least one storage node must run, to check the masters' records")
-	}
-	if len(missing) == 0 {
-		return errors.New("storage nodes have a few seconds to object to the masters' records")
-	}
-	doubts, _ := masters.Doubts(voters, votes)
-	return errMissingVotes(missing, doubts)
-}
-
-func (f *Follower) confirm(ctx context.Context, masters Identity, next timeline.History, voters []timeline.Voter, votes []timeline.Vote) error {
-	if masters.Cause == timeline.Recovery && len(masters.Past) == 0 { // The order to take a storage node's copy has lapsed.
-		return errors.New("this master has no records of its own: stop it, and run 'tern recover-master --accept-loss' again")
-	}
-	var last []kv.Op
-	if masters.Cause == timeline.AcceptedLoss {
-		var err error
-		if last, err = f.raw.restore(ctx, masters, voters, votes); err != nil {
-			return err
-		}
-	}
-	regained, err := f.raw.regainTime(ctx, masters, votes)
-	if err != nil {
-		return err
-	}
-	return f.raw.replaceHistory(ctx, masters, next, append(last, regained...)...)
 }
 
 // recheckOnChanges has the node check at once when a key under the prefix changes. Changes beyond a pace are left to the regular check.
 func (f *Follower) recheckOnChanges(ctx context.Context, prefix string, pace rate.Limit) {
 	prompt := rate.NewLimiter(pace, promptChecks)
 	for retry := new(backoff.Backoff); retry.Wait(ctx) == nil; {
-		s, err := f.await(ctx, func(s *standing) bool { return s.err == nil })
+		s, err := f.await(ctx, func(s *followerState) bool { return s.err == nil })
 		if err != nil {
 			return
 		}
@@ -542,7 +442,7 @@ func (f *Follower) recheckOnChanges(ctx context.Context, prefix string, pace rat
 // fails, an older Position is still true, and the node must run all the same, to serve its files and to say what is wrong.
 func (f *Follower) remember(ctx context.Context) {
 	for written := f.Seen; ctx.Err() == nil; {
-		s, err := f.await(ctx, func(s *standing) bool { return f.withTold(s.seen) != written })
+		s, err := f.await(ctx, func(s *followerState) bool { return f.withTold(s.seen) != written })
 		if err != nil {
 			return
 		}
@@ -557,8 +457,8 @@ func (f *Follower) remember(ctx context.Context) {
 	}
 }
 
-// await returns the first standing that satisfies done. If ctx ends first, it returns the latest, and ctx's error.
-func (f *Follower) await(ctx context.Context, done func(*standing) bool) (*standing, error) {
+// await returns the first followerState that satisfies done. If ctx ends first, it returns the latest, and ctx's error.
+func (f *Follower) await(ctx context.Context, done func(*followerState) bool) (*followerState, error) {
 	for {
 		next := f.checked.Next()
 		s := f.last.Load()
@@ -574,16 +474,16 @@ func (f *Follower) await(ctx context.Context, done func(*standing) bool) (*stand
 }
 
 // checkNow returns the result of a check that begins after the call.
-func (f *Follower) checkNow(ctx context.Context) (*standing, error) {
+func (f *Follower) checkNow(ctx context.Context) (*followerState, error) {
 	before := f.begun.Load()
 	f.recheck.Raise()
-	return f.await(ctx, func(s *standing) bool { return s.check > before })
+	return f.await(ctx, func(s *followerState) bool { return s.check > before })
 }
 
 // Await waits until the node follows a confirmed timeline, and returns a Registry that keeps to it. It fails if
 // the node's disk is of another cluster or the records of another format, and on a master with ErrRefused.
-func (f *Follower) Await(ctx context.Context) (*Registry, error) {
-	s, err := f.await(ctx, func(s *standing) bool {
+func (f *Follower) Await(ctx context.Context) (*registry.Registry, error) {
+	s, err := f.await(ctx, func(s *followerState) bool {
 		return s.err == nil || errs.KindOf(s.err).Final() || f.Tallies && s.refused != nil
 	})
 	if err != nil {
@@ -592,7 +492,8 @@ func (f *Follower) Await(ctx context.Context) (*Registry, error) {
 	if s.err != nil {
 		return nil, s.err
 	}
-	return &Registry{kv: followingStore{f}, follower: f, generation: s.seen.Generation}, nil
+	g := &guard{follower: f, records: recordsIn(followingStore{f}), generation: s.seen.Generation}
+	return registry.NewGuarded(g.records.kv, g, g.generation), nil
 }
 
 // Waiting says why the node does not follow the masters just now, or returns nil.
@@ -601,20 +502,11 @@ func (f *Follower) Waiting() error { return f.last.Load().err }
 // Barred reports whether the masters have no timeline for the node. Masters that merely do not answer change nothing.
 func (f *Follower) Barred() bool { return f.last.Load().barred }
 
-// Stalled reports whether this master or storage node has done its part in a vote, and waited some seconds for the others.
-func (f *Follower) Stalled() bool {
-	s := f.last.Load()
-	return s.undecided && (time.Since(s.proposedAt) > timeline.ObjectionWait || errors.Is(s.err, ErrMayBeACopy))
-}
-
-// Excuse consents to the proposed timeline for a storage node that a person has given up on.
-func (f *Follower) Excuse(ctx context.Context, store string) error {
-	masters, err := f.raw.Identity(ctx)
-	if err != nil || masters.State != timeline.Proposed {
-		return err
-	}
-	return f.raw.vote(ctx, masters, timeline.Vote{Node: store, Timeline: masters.Current, Excused: true})
-}
-
 // Refused returns the masters' Identity, if the latest check found their timeline refused.
-func (f *Follower) Refused() *Identity { return f.last.Load().refused }
+func (f *Follower) Refused() *registry.Identity { return f.last.Load().refused }
+
+// HasCluster reports whether a store has records of the node's own cluster. It reports false until the node has one.
+func (f *Follower) HasCluster(ctx context.Context, store kv.Store) bool {
+	id, err := registry.New(store).ClusterID(ctx)
+	return err == nil && id == f.last.Load().cluster
+}

@@ -1,4 +1,4 @@
-package registry
+package continuity
 
 // This file lets a node make sure that a change to the records cannot be lost unnoticed. A storage node looks at
 // them only once a second, and not at all while it misses etcd. So the node that has made the change stamps the
@@ -11,27 +11,11 @@ import (
 	"sync"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
-
-// The revision of this key is the records' stamp, and its value a stampRecord. It begins with clusterKey, so that it is read with the history.
-const stampKey = clusterKey + "/stamp"
-
-// stampRecord lists the stamps before its own, whose revision the writer cannot know.
-type stampRecord struct {
-	timeline.Quiet
-	Mark timeline.Mark `json:",omitzero"`
-}
-
-// quietOf returns what the stamp's entry says of all stamps, its own too. It is zero if there is none.
-func quietOf(stamp kv.Entry) timeline.Quiet {
-	record, err := decode[stampRecord](stamp)
-	if err != nil {
-		return timeline.Quiet{}
-	}
-	return record.With(int64(stamp.Revision), record.Mark)
-}
 
 // writer is the last of a series of stamps, each of which was added to records that had the one before. It is zero before the first.
 type writer struct {
@@ -74,32 +58,28 @@ func (ws *writers) release(w writer) {
 	ws.idle = append(ws.idle, w)
 }
 
-// Stamp returns a Position that comes after every change that was made before the call. It is zero if the registry has no Follower.
-func (r *Registry) Stamp(ctx context.Context) (timeline.Position, error) {
-	if r.follower == nil {
-		return timeline.Position{}, nil
-	}
+func (g *guard) Stamp(ctx context.Context) (timeline.Position, error) {
 	for {
-		s := r.follower.last.Load()
-		stamp, err := r.stampAfter(ctx, s)
+		s := g.follower.last.Load()
+		stamp, err := g.stampAfter(ctx, s)
 		if err != nil {
 			return timeline.Position{}, err
 		}
 		if stamp.Revision != 0 {
-			p := timeline.Position{Generation: s.followed.Generation, Timeline: s.followed.Current, Quiet: quietOf(stamp)}
+			p := timeline.Position{Generation: s.followed.Generation, Timeline: s.followed.Current, Quiet: registry.QuietOf(stamp)}
 			p.Revision, p.Stamp, p.Mark = int64(stamp.Revision), int64(stamp.Revision), p.Quiet.LastMark()
 			return p, nil
 		}
-		if err := r.CheckMasters(ctx); err != nil {
+		if err := g.CheckMasters(ctx); err != nil {
 			return timeline.Position{}, err
 		}
 	}
 }
 
 // stampAfter returns a stamp that was written during the call, in the timeline that s follows. Its revision is zero if that has ended.
-func (r *Registry) stampAfter(ctx context.Context, s *standing) (kv.Entry, error) {
+func (g *guard) stampAfter(ctx context.Context, s *followerState) (kv.Entry, error) {
 	in := s.followed
-	found, now, err := r.kv.List(ctx, stampKey)
+	found, now, err := g.records.kv.List(ctx, keyspace.StampKey)
 	if err != nil {
 		return kv.Entry{}, err
 	}
@@ -107,10 +87,10 @@ func (r *Registry) stampAfter(ctx context.Context, s *standing) (kv.Entry, error
 	if len(found) > 0 {
 		last = found[0]
 	}
-	next := stampRecord{Quiet: quietOf(last)}
+	next := registry.StampRecord{Quiet: registry.QuietOf(last)}
 	if int64(last.Revision) < s.seen.Stamp || next.Excludes(s.seen) {
 		// An outside etcd has been restored with a higher revision. A new stamp would hide that from the storage nodes.
-		r.follower.recheck.Raise()
+		g.follower.recheck.Raise()
 		return kv.Entry{}, errs.New(errs.Busy, "the masters' records have gone back")
 	}
 	after, through := max(int64(last.Revision), in.Began()), int64(now)
@@ -119,65 +99,60 @@ func (r *Registry) stampAfter(ctx context.Context, s *standing) (kv.Entry, error
 	}
 	// The first condition puts the stamp inside the timeline. Another change may land just after its timeline has ended.
 	// The second keeps the list whole.
-	previous := r.follower.writers.take(next.Quiet, now)
+	previous := g.follower.writers.take(next.Quiet, now)
 	next.Mark = previous.nextMark()
 	var page []kv.Op
 	turned, file := next.Turned(int64(last.Revision))
 	if file {
-		page = append(page, put(numbered(pagesPrefix, next.Page), stampPage{in.Generation, int64(last.Revision), quietOf(last)}), put(turnedKey, struct{}{}))
+		page = append(page,
+			keyspace.Put(keyspace.Numbered(keyspace.PagesPrefix, next.Page), stampPage{in.Generation, int64(last.Revision), registry.QuietOf(last)}),
+			keyspace.Put(keyspace.TurnedKey, struct{}{}))
 	}
 	next.Quiet = turned
-	op := put(stampKey, next)
-	revision, err := r.kv.Txn(ctx, []kv.Unchanged{in.unchanged, {Key: stampKey, Revision: last.Revision}}, append(page, op)...)
+	op := keyspace.Put(keyspace.StampKey, next)
+	revision, err := g.records.kv.Txn(ctx, []kv.Unchanged{in.Unchanged, {Key: keyspace.StampKey, Revision: last.Revision}}, append(page, op)...)
 	if err == nil && revision != 0 { // After an error the writer cannot know its last stamp, and ends.
-		r.follower.writers.release(writer{revision, next.Mark})
+		g.follower.writers.release(writer{revision, next.Mark})
 	} else if err == nil && previous.revision != 0 {
-		r.follower.writers.release(previous)
+		g.follower.writers.release(previous)
 	}
 	if file && err == nil && revision != 0 {
-		_ = r.dropPages(ctx, in, next.Page, revision)
+		_ = g.records.dropPages(ctx, in, next.Page, revision)
 	}
 	if err != nil || revision != 0 {
-		return kv.Entry{Key: stampKey, Value: op.Value, Revision: revision}, err
+		return kv.Entry{Key: keyspace.StampKey, Value: op.Value, Revision: revision}, err
 	}
 	// Another node's stamp will do, so that callers never compete.
-	other, err := r.kv.Get(ctx, stampKey)
+	other, err := g.records.kv.Get(ctx, keyspace.StampKey)
 	if err != nil {
 		return kv.Entry{}, err
 	}
-	history, err := r.kv.Get(ctx, historyKey)
-	if err != nil || history.Revision != in.unchanged.Revision || other.Revision <= now {
+	history, err := g.records.kv.Get(ctx, keyspace.HistoryKey)
+	if err != nil || history.Revision != in.Unchanged.Revision || other.Revision <= now {
 		return kv.Entry{}, err
 	}
 	return other, nil
 }
 
-// Remember returns once this storage node's disk has a result of Stamp, or a later Position.
-// It needs the masters only if the node has not reached them during hundreds of stamps.
-func (r *Registry) Remember(ctx context.Context, p timeline.Position) error {
-	return r.remember(ctx, p, false)
+func (g *guard) Remember(ctx context.Context, p timeline.Position) error {
+	return g.remember(ctx, p, false)
 }
 
-// RememberOrAsk is Remember for a caller that can ask the masters in the node's place. If the node is behind, it takes no
-// stamp, and returns what it has seen. The caller passes that to CheckFor, and then calls again with it as checked.
-func (r *Registry) RememberOrAsk(ctx context.Context, p, checked timeline.Position) (ask timeline.Position, _ error) {
-	f := r.follower
-	if f == nil || !f.behind(p) {
-		return ask, r.Remember(ctx, p)
+func (g *guard) RememberOrAsk(ctx context.Context, p, checked timeline.Position) (ask timeline.Position, _ error) {
+	f := g.follower
+	if !f.behind(p) {
+		return ask, g.Remember(ctx, p)
 	}
 	f.recheck.Raise()
 	seen := f.withTold(f.last.Load().seen)
 	if checked.Timeline != p.Timeline || p.Quiet.Forgets(seen) && (seen.Stamp != checked.Stamp || seen.Mark != checked.Mark) {
 		return seen, nil
 	}
-	return ask, r.remember(ctx, p, true)
+	return ask, g.remember(ctx, p, true)
 }
 
-func (r *Registry) remember(ctx context.Context, p timeline.Position, checked bool) error {
-	f := r.follower
-	if f == nil {
-		return nil
-	}
+func (g *guard) remember(ctx context.Context, p timeline.Position, checked bool) error {
+	f := g.follower
 	if !f.last.Load().followed.Includes(p.Timeline) {
 		if s, err := f.checkNow(ctx); !s.followed.Includes(p.Timeline) {
 			return errors.Join(errs.New(errs.NotServing, "%s does not follow the caller's timeline", f.Name), err)
@@ -198,7 +173,7 @@ func (r *Registry) remember(ctx context.Context, p timeline.Position, checked bo
 		}
 	}
 	f.checked.Raise()
-	_, err := f.await(ctx, func(*standing) bool {
+	_, err := f.await(ctx, func(*followerState) bool {
 		written := f.written.Load()
 		return written != nil && !p.After(*written) && (written.Timeline != p.Timeline || written.Stamp >= p.Stamp)
 	})
@@ -223,48 +198,3 @@ func (f *Follower) withTold(seen timeline.Position) timeline.Position {
 	}
 	return seen
 }
-
-// saveResult is the outcome of saving the records as of a revision.
-type saveResult struct {
-	revision kv.Revision
-	err      error
-}
-
-func (r *Registry) setSaver(s *saver) {
-	if r.follower != nil {
-		r.follower.saver.Store(s)
-	}
-}
-
-// AwaitSaved returns once this storage node's copy of the records has a stamp, or could not be saved. A node that keeps none now fails at once.
-// One that has no place for a copy succeeds, since no recovery could go by an old one of its.
-// If now is set, the node does not rest before that save.
-func (r *Registry) AwaitSaved(ctx context.Context, stamp timeline.Position, now bool) error {
-	if r.follower == nil || r.follower.Saved == nil && !r.follower.saves.Load() {
-		return nil
-	}
-	for s := r.follower.saver.Load(); s != nil; s = r.follower.saver.Load() {
-		moved := s.moved.Next()
-		if tried := s.tried.Load(); tried != nil && int64(tried.revision) >= stamp.Revision {
-			return tried.err
-		}
-		s.mu.Lock()
-		arrived := s.unsaved && int64(s.records.At.Revision) >= stamp.Revision
-		s.mu.Unlock()
-		if arrived {
-			s.urgent.Raise()
-			s.awaited.Raise()
-			if now {
-				s.hurried.Raise()
-			}
-		}
-		select {
-		case <-moved:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return errNotSaving
-}
-
-var errNotSaving = errs.New(errs.NotServing, "this storage node keeps no copy of the records")

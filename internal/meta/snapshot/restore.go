@@ -1,4 +1,4 @@
-package registry
+package snapshot
 
 // This file brings an old folder's records up to date, from the copies that storage nodes have saved. It runs
 // during the vote on a timeline with an accepted loss, so no node acts on records that are half restored.
@@ -14,19 +14,13 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
 
 const (
-	// Followed by a storage node's name and a number. The values are the pieces of its saved records.
-	offersPrefix = root + "offers/"
-	// While records are being restored, this key holds where the folder's own had ended.
-	restoringKey = root + "restoring"
-	// This key lists the timelines of the copy that was last restored, which the folder's history lacks.
-	restoredKey = root + "restored-timelines"
-	// This key holds an attempt, from the vote that accepts a loss until a person confirms the recovery.
-	attemptKey = root + "attempt"
 	// maxRestored bounds that list.
 	maxRestored = 1024
 	// txnBytes is well under etcd's limit on a request.
@@ -41,7 +35,7 @@ type attempt struct {
 
 // attempt reports whether the records come from a recovery that no person has confirmed.
 func (s savedRecords) attempt() (_ attempt, unconfirmed bool) {
-	a, err := decode[attempt](kv.Entry{Value: []byte(s.Values[attemptKey])})
+	a, err := keyspace.Decode[attempt](kv.Entry{Value: []byte(s.Values[keyspace.AttemptKey])})
 	return a, err == nil
 }
 
@@ -53,40 +47,24 @@ func offerName(node string, number int) string {
 	return fmt.Sprint(node, " ", number)
 }
 
-// offerAll offers every copy that the node has, and says so in its vote.
-func (f *Follower) offerAll(ctx context.Context, on Identity, vote *timeline.Vote) error {
-	copies := [][]byte{f.Saved()}
-	if f.Earlier != nil {
-		copies = append(copies, f.Earlier()...)
-	}
-	copies = slices.DeleteFunc(copies, func(saved []byte) bool { return len(saved) == 0 })
-	for i, saved := range copies {
-		if err := f.raw.offer(ctx, on, offerName(f.Name, i), saved); err != nil {
-			return err
-		}
-		vote.Offers, vote.Earlier = true, i
-	}
-	return nil
-}
-
-// offer puts a storage node's saved records where the master finds them. The node votes afterwards.
-func (r *Registry) offer(ctx context.Context, on Identity, node string, saved []byte) error {
+// Offer puts one of a storage node's snapshots, numbered from 0, where the master finds it. The node votes afterwards.
+func Offer(ctx context.Context, store kv.Store, on registry.Identity, node string, number int, saved []byte) error {
 	var ops []kv.Op
 	for piece := range slices.Chunk(saved, txnBytes) {
-		ops = append(ops, kv.Op{Key: numbered(offersPrefix+node+"/", uint64(len(ops))), Value: piece})
+		ops = append(ops, kv.Op{Key: keyspace.Numbered(keyspace.OffersPrefix+offerName(node, number)+"/", uint64(len(ops))), Value: piece})
 	}
-	return r.applyDuringVote(ctx, on, ops)
+	return applyDuringVote(ctx, store, on, ops)
 }
 
 // applyDuringVote makes changes in order, in as many transactions as they need.
-func (r *Registry) applyDuringVote(ctx context.Context, on Identity, ops []kv.Op) error {
+func applyDuringVote(ctx context.Context, store kv.Store, on registry.Identity, ops []kv.Op) error {
 	for len(ops) > 0 {
 		n, size := 1, len(ops[0].Value)
 		for n < min(len(ops), kv.MaxOps) && size+len(ops[n].Value) <= txnBytes {
 			size += len(ops[n].Value)
 			n++
 		}
-		revision, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{on.unchanged}, ops[:n]...)
+		revision, err := store.Txn(kv.Unchecked(ctx), []kv.Unchanged{on.Unchanged}, ops[:n]...)
 		if err != nil {
 			return err
 		}
@@ -99,10 +77,10 @@ func (r *Registry) applyDuringVote(ctx context.Context, on Identity, ops []kv.Op
 }
 
 // offered returns the copies that the voters have offered. It leaves out those that are damaged.
-func (r *Registry) offered(ctx context.Context, votes []timeline.Vote) (copies []savedRecords, _ error) {
+func offered(ctx context.Context, store kv.Store, votes []timeline.Vote) (copies []savedRecords, _ error) {
 	for _, vote := range votes {
 		for i := 0; vote.Offers && i <= vote.Earlier; i++ {
-			pieces, _, err := r.kv.List(kv.Unchecked(ctx), offersPrefix+offerName(vote.Node, i)+"/")
+			pieces, _, err := store.List(kv.Unchecked(ctx), keyspace.OffersPrefix+offerName(vote.Node, i)+"/")
 			if err != nil {
 				return nil, err
 			}
@@ -121,7 +99,7 @@ func (r *Registry) offered(ctx context.Context, votes []timeline.Vote) (copies [
 // timelines lists the confirmed timelines that the records come from, each with the last revision that they have of it.
 // The last is the one that they are in.
 func (s savedRecords) timelines() []timeline.Ended {
-	restored, _ := decode[[]timeline.Ended](kv.Entry{Value: []byte(s.Values[restoredKey])}) // Usually there are none.
+	restored, _ := keyspace.Decode[[]timeline.Ended](kv.Entry{Value: []byte(s.Values[keyspace.RestoredKey])}) // Usually there are none.
 	list := slices.Concat(restored, s.History.Past)
 	if s.History.State == timeline.Confirmed {
 		list = append(list, timeline.Ended{ID: s.History.Current, Generation: s.At.Generation, Last: int64(s.At.Revision)})
@@ -192,8 +170,8 @@ func chooseCopy(folder timeline.Ended, copies []savedRecords, voters []timeline.
 	}), true
 }
 
-func markIn(values map[string]string) Mark {
-	mark, _ := decode[Mark](kv.Entry{Value: []byte(values[markKey])}) // Zero if there is none.
+func markIn(values map[string]string) registry.Mark {
+	mark, _ := keyspace.Decode[registry.Mark](kv.Entry{Value: []byte(values[keyspace.MarkKey])}) // Zero if there is none.
 	return mark
 }
 
@@ -213,29 +191,29 @@ func difference(from, to map[string]string) (ops []kv.Op) {
 }
 
 // endOf returns a folder's last confirmed timeline, and its last significant change. etcd's own revision has risen with every start.
-func endOf(on Identity, entries []kv.Entry) (end timeline.Ended, _ error) {
+func endOf(on registry.Identity, entries []kv.Entry) (end timeline.Ended, _ error) {
 	if len(on.Past) > 0 {
 		end.ID = on.Past[len(on.Past)-1].ID
 	}
 	for _, e := range entries {
-		if e.Key == restoringKey {
-			return decode[timeline.Ended](e)
+		if e.Key == keyspace.RestoringKey {
+			return keyspace.Decode[timeline.Ended](e)
 		}
-		if significant(e) {
+		if keyspace.Significant(e.Key) {
 			end.Last = max(end.Last, int64(e.Revision))
 		}
 	}
 	return end, nil
 }
 
-// restore replaces the records by a copy that a voter has offered, if one continues them. It can be
+// Restore replaces the records by a copy that a voter has offered, if one continues them. It can be
 // repeated. It returns the changes that must be made together with the confirmation of the timeline.
-func (r *Registry) restore(ctx context.Context, on Identity, voters []timeline.Voter, votes []timeline.Vote) ([]kv.Op, error) {
-	copies, err := r.offered(ctx, votes)
+func Restore(ctx context.Context, store kv.Store, on registry.Identity, voters []timeline.Voter, votes []timeline.Vote) ([]kv.Op, error) {
+	copies, err := offered(ctx, store, votes)
 	if err != nil {
 		return nil, err
 	}
-	entries, _, err := r.kv.List(kv.Unchecked(ctx), root)
+	entries, _, err := store.List(kv.Unchecked(ctx), keyspace.Root)
 	if err != nil {
 		return nil, err
 	}
@@ -252,17 +230,17 @@ func (r *Registry) restore(ctx context.Context, on Identity, voters []timeline.V
 		from = attempt{Generation: chosen.At.Generation, FolderAlone: earlier.FolderAlone}
 		list := chosen.timelines()
 		want = maps.Clone(chosen.Values)
-		if value, saved := want[clusterKey]; saved {
-			want[clusterKey] = atLeastOldest(value)
+		if value, saved := want[keyspace.ClusterKey]; saved {
+			want[keyspace.ClusterKey] = registry.AtLeastOldest(value)
 		}
-		want[restoredKey] = string(put(restoredKey, list[max(len(list)-maxRestored, 0):]).Value)
+		want[keyspace.RestoredKey] = string(keyspace.Put(keyspace.RestoredKey, list[max(len(list)-maxRestored, 0):]).Value)
 	}
 	latest, err := awaitHolders(on, want, chosen.At, votes)
 	if err != nil {
 		return nil, err
 	}
 	if !found && len(on.Past) == 0 {
-		return nil, errNoCopy
+		return nil, ErrNoCopy
 	}
 	report := chosen.report()
 	lacksSome := slices.ContainsFunc(votes, func(v timeline.Vote) bool { return !on.Holds(v.Seen) })
@@ -271,31 +249,32 @@ func (r *Registry) restore(ctx context.Context, on Identity, voters []timeline.V
 	}
 	for _, other := range copies { // The bucket has the last mark that was left, even if that was after a recovery which is now undone.
 		if markIn(other.Values).Count > markIn(want).Count {
-			want[markKey] = other.Values[markKey]
+			want[keyspace.MarkKey] = other.Values[keyspace.MarkKey]
 		}
 	}
-	if err := r.applyDuringVote(ctx, on, append([]kv.Op{put(restoringKey, end)}, difference(own, want)...)); err != nil {
+	if err := applyDuringVote(ctx, store, on, append([]kv.Op{keyspace.Put(keyspace.RestoringKey, end)}, difference(own, want)...)); err != nil {
 		return nil, err
 	}
-	return []kv.Op{{Key: restoringKey}, put(attemptKey, from), put(deletesHeldKey, report)}, nil
+	return []kv.Op{{Key: keyspace.RestoringKey}, keyspace.Put(keyspace.AttemptKey, from), keyspace.Put(keyspace.DeletesHeldKey, report)}, nil
 }
 
-var errNoCopy = errors.New("this master has no records of its own, and no storage node that has voted has a copy of them: " +
+// ErrNoCopy says why a master without records cannot be recovered yet.
+var ErrNoCopy = errors.New("this master has no records of its own, and no storage node that has voted has a copy of them: " +
 	"start all storage nodes, on their own disks and with this master in --etcd, and check the --cluster-id that 'tern recover-master' was given")
 
 // awaitHolders fails until the storage nodes that some records know of have had their say. The folder alone may know too few.
 // It reports whether the latest copy was on offer: all that were to save one have voted, or most have and no node has a stamp beyond at.
-func awaitHolders(on Identity, values map[string]string, at point, votes []timeline.Vote) (latest bool, _ error) {
-	stores, volumes := valuesUnder[Store](values, storesPrefix), valuesUnder[Volume](values, volumesPrefix)
-	voters := votersOf(stores, volumes)
+func awaitHolders(on registry.Identity, values map[string]string, at point, votes []timeline.Vote) (latest bool, _ error) {
+	stores, volumes := valuesUnder[registry.Store](values, keyspace.StoresPrefix), valuesUnder[registry.Volume](values, keyspace.VolumesPrefix)
+	voters := registry.VotersOf(stores, volumes)
 	if len(voters) == 0 {
 		return true, nil
 	}
 	next, missing := on.Tally(voters, votes, timeline.ObjectionWait)
 	if next.State != timeline.Confirmed {
-		return false, errMissingVotes(missing, nil)
+		return false, timeline.MissingVotesError(missing, nil)
 	}
-	saving, _ := decode[Volume](kv.Entry{Value: []byte(values[numbered(volumesPrefix, SavingVolume)])})
+	saving, _ := keyspace.Decode[registry.Volume](kv.Entry{Value: []byte(values[keyspace.Numbered(keyspace.VolumesPrefix, SavingVolume)])})
 	var informed int
 	var silent []string
 	for _, holder := range voters {
@@ -308,14 +287,14 @@ func awaitHolders(on Identity, values map[string]string, at point, votes []timel
 			informed++
 		}
 	}
-	if informed <= Copies/2 && len(silent) > 0 {
+	if informed <= registry.Copies/2 && len(silent) > 0 {
 		return false, fmt.Errorf("these storage nodes may have the latest copy of the masters' records, and have not voted: %s. "+
 			"Start them on their own disks, or run 'tern forget-store' on those that are gone for good", strings.Join(silent, ", "))
 	}
 	beyond := slices.ContainsFunc(votes, func(v timeline.Vote) bool { // Those that have voted may have been off at the time.
 		return cmp.Or(cmp.Compare(v.Seen.Generation, at.Generation), cmp.Compare(v.Seen.Stamp, int64(at.Revision))) > 0
 	})
-	return informed == Copies || informed > Copies/2 && !beyond, nil
+	return informed == registry.Copies || informed > registry.Copies/2 && !beyond, nil
 }
 
 // valuesUnder decodes the values under a prefix, in order of key. It leaves out any that is damaged.
@@ -324,7 +303,7 @@ func valuesUnder[T any](values map[string]string, prefix string) (found []T) {
 		if !strings.HasPrefix(key, prefix) {
 			continue
 		}
-		if v, err := decode[T](kv.Entry{Value: []byte(values[key])}); err == nil {
+		if v, err := keyspace.Decode[T](kv.Entry{Value: []byte(values[key])}); err == nil {
 			found = append(found, v)
 		}
 	}
@@ -334,24 +313,8 @@ func valuesUnder[T any](values map[string]string, prefix string) (found []T) {
 // revokeTokens reports whether there were any.
 func revokeTokens(values map[string]string) bool {
 	before := len(values)
-	maps.DeleteFunc(values, func(key, _ string) bool { return strings.HasPrefix(key, tokensPrefix) })
+	maps.DeleteFunc(values, func(key, _ string) bool { return strings.HasPrefix(key, keyspace.TokensPrefix) })
 	return len(values) < before
-}
-
-// ProposeWithoutRecords is Propose with timeline.AcceptedLoss for a master that may have lost all its records. The
-// timeline is then confirmed only with a storage node's copy. It corrects the cluster's ID in an earlier such proposal.
-func (r *Registry) ProposeWithoutRecords(ctx context.Context, id string) error {
-	old, err := r.Identity(ctx)
-	switch {
-	case err != nil && !errors.Is(err, errUnfounded):
-		return err
-	case err == nil && (old.State == timeline.Confirmed || len(old.Past) > 0) && old.Cluster != id:
-		return errs.New(errs.Precondition, "the folder has the records of cluster %s, and not of %s: name another folder", old.Cluster, id)
-	case err == nil && (old.State == timeline.Confirmed || len(old.Past) > 0):
-		return r.propose(ctx, old, timeline.AcceptedLoss)
-	}
-	next := timeline.History{Ordered: time.Now().Unix()}.Propose(newTimelineID(), timeline.AcceptedLoss, 0)
-	return r.replaceHistory(ctx, old, next, put(clusterKey, cluster{ID: id, Format: Oldest}), put(deletesHeldKey, "the masters have no records"))
 }
 
 // report tells a person what a recovery from these records has lost. They are zero if it had only the folder.

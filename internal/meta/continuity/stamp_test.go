@@ -1,4 +1,4 @@
-package registry
+package continuity
 
 import (
 	"context"
@@ -7,42 +7,55 @@ import (
 
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
 
+// testNode is a node's registry, and what is behind it.
+type testNode struct {
+	records
+	follower *Follower
+}
+
+func nodeOf(f *Follower, r *registry.Registry) testNode {
+	return testNode{records{r, followingStore{f}}, f}
+}
+
 // stamper returns a server's registry, on new records whose revision once rose by 5,000 between two stamps. All such records have the same timeline.
-func stamper(t *testing.T) *Registry {
+func stamper(t *testing.T) testNode {
 	ctx, store := t.Context(), memkv.New()
-	testkit.Check(t, New(store).Found(ctx, "CLUSTER"))
-	founding, err := New(store).Identity(ctx)
+	testkit.Check(t, registry.New(store).Found(ctx, "CLUSTER"))
+	founding, err := registry.New(store).Identity(ctx)
 	testkit.Check(t, err)
-	testkit.Check(t, New(store).replaceHistory(ctx, founding, timeline.History{Current: 1, State: timeline.Confirmed}))
+	testkit.Check(t, registry.New(store).ReplaceHistory(ctx, founding, timeline.History{Current: 1, State: timeline.Confirmed}))
 	f := NewFollower(store, FollowerConfig{Name: "server", Log: slog.Default(), Entered: func(timeline.ID) {}})
 	f.last.Store(new(f.check(ctx, *f.last.Load())))
-	r, err := f.Await(ctx)
+	guarded, err := f.Await(ctx)
 	testkit.Check(t, err)
+	r := nodeOf(f, guarded)
 	raiseRevision(t, r, 5000)
 	mustStamp(t, r)
 	return r
 }
 
-func raiseRevision(t *testing.T, r *Registry, by int) {
+func raiseRevision(t *testing.T, r testNode, by int) {
 	for range by {
 		_, err := r.kv.Txn(t.Context(), nil, kv.Op{Key: "/another-user", Value: []byte("x")})
 		testkit.Check(t, err)
 	}
 }
 
-func mustStamp(t *testing.T, r *Registry) timeline.Position {
+func mustStamp(t *testing.T, r testNode) timeline.Position {
 	stamp, err := r.Stamp(t.Context())
 	testkit.Check(t, err)
 	return stamp
 }
 
 // holds asks both before and after a restart of the masters.
-func holds(t *testing.T, r *Registry, seen timeline.Position) bool {
+func holds(t *testing.T, r testNode, seen timeline.Position) bool {
 	now, err := r.identityFor(t.Context(), "store", seen, false)
 	testkit.Check(t, err)
 	ended := now
@@ -86,11 +99,11 @@ func TestBugManyStampsHideALostOne(t *testing.T) {
 func TestAWriterDoesNotHideItsOwnLostStamp(t *testing.T) {
 	r := stamper(t)
 	kept := mustStamp(t, r)
-	snapshot, err := r.kv.Get(t.Context(), stampKey)
+	snapshot, err := r.kv.Get(t.Context(), keyspace.StampKey)
 	testkit.Check(t, err)
 	lost := mustStamp(t, r)
-	restored := stampRecord{Quiet: quietOf(snapshot), Mark: timeline.NewMark()} // With another node's first stamp since.
-	_, err = r.kv.Txn(t.Context(), nil, put(stampKey, restored))
+	restored := registry.StampRecord{Quiet: registry.QuietOf(snapshot), Mark: timeline.NewMark()} // With another node's first stamp since.
+	_, err = r.kv.Txn(t.Context(), nil, keyspace.Put(keyspace.StampKey, restored))
 	testkit.Check(t, err)
 	for range 2 * timeline.RecentStamps {
 		mustStamp(t, r)
@@ -101,7 +114,7 @@ func TestAWriterDoesNotHideItsOwnLostStamp(t *testing.T) {
 }
 
 // stampAfterRestarts returns the stamps of so many processes, which write one each.
-func stampAfterRestarts(t *testing.T, r *Registry, processes int) (stamps []timeline.Position) {
+func stampAfterRestarts(t *testing.T, r testNode, processes int) (stamps []timeline.Position) {
 	for range processes {
 		r.follower.writers.idle = nil
 		stamps = append(stamps, mustStamp(t, r))
@@ -131,7 +144,7 @@ func TestBugManyWritersHideALostStamp(t *testing.T) {
 func TestStampsThatAreMadeAtOnceAreAllHeld(t *testing.T) {
 	r, stamps := stamper(t), make([]timeline.Position, 2*timeline.RecentStamps)
 	testkit.Check(t, parallel.Times(t.Context(), 32, len(stamps), func(ctx context.Context, i int) error {
-		change, err := r.kv.Txn(ctx, nil, put(sequenceKey, i))
+		change, err := r.kv.Txn(ctx, nil, keyspace.Put(keyspace.SequenceKey, i))
 		if err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package registry
+package continuity
 
 import (
 	"context"
@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -32,17 +34,18 @@ func (c *readCounter) List(ctx context.Context, prefix string) ([]kv.Entry, kv.R
 type restarted struct {
 	t       *testing.T
 	store   *readCounter
-	reg     *Registry
+	reg     *registry.Registry
+	guard   *guard
 	entered time.Time
 	marks   []wire.LogMark
 }
 
 func newRestarted(t *testing.T) *restarted {
 	c := &restarted{t: t, store: &readCounter{Store: memkv.New()}, entered: time.Now()}
-	c.reg = New(c.store)
+	c.reg, c.guard = registry.New(c.store), &guard{records: recordsIn(c.store)}
 	for i := range ids.Incarnation(600) {
 		id := 1 + i*64 // They are revisions, and so not consecutive.
-		must(c.store.Txn(t.Context(), nil, put(numbered(incarnationsPrefix, id), Incarnation{ID: id, Fate: Dead})))
+		must(c.store.Txn(t.Context(), nil, keyspace.Put(keyspace.Numbered(keyspace.IncarnationsPrefix, id), registry.Incarnation{ID: id, Fate: registry.Dead})))
 		c.marks = append(c.marks, wire.LogMark{Writer: id, Position: 7})
 	}
 	return c
@@ -50,14 +53,14 @@ func newRestarted(t *testing.T) *restarted {
 
 func (c *restarted) seal(marks ...wire.LogMark) {
 	for _, end := range marks {
-		must(c.store.Txn(c.t.Context(), nil, put(endKey(end.Writer), end)))
+		must(c.store.Txn(c.t.Context(), nil, keyspace.Put(keyspace.EndKey(end.Writer), end)))
 	}
 }
 
 func (c *restarted) expect(want wire.HistoryReply) {
 	c.t.Helper()
 	var reply wire.HistoryReply
-	check(c.reg.checkWrites(c.t.Context(), c.marks, c.entered, &reply))
+	check(c.guard.checkWrites(c.t.Context(), c.marks, c.entered, &reply))
 	if reply != want {
 		c.t.Fatalf("the reply is %+v, and should be %+v", reply, want)
 	}
@@ -123,13 +126,13 @@ func TestEndsAreReadAgainInEachTimeline(t *testing.T) {
 func TestTheEndsThatWereRecordedLastAreKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newRestarted(t)
-		for id := range ids.Incarnation(2 * keptEnds) {
+		for id := range ids.Incarnation(2 * registry.KeptEnds) {
 			c.seal(wire.LogMark{Writer: 1<<20 + id, Position: 1})
 		}
 		c.seal(wire.LogMark{Writer: 1, Position: 6}) // Of a server that has outlived them all.
 		c.seal(c.marks[1:]...)
 		check(c.reg.TrimEnds(t.Context()))
-		if left := len(must(list[wire.LogMark](t.Context(), c.reg, endsPrefix))); left != keptEnds {
+		if left := len(must(keyspace.List[wire.LogMark](t.Context(), c.store, keyspace.EndsPrefix))); left != registry.KeptEnds {
 			t.Errorf("%d are left", left)
 		}
 		c.expect(wire.HistoryReply{LacksWrites: true})
@@ -139,12 +142,12 @@ func TestTheEndsThatWereRecordedLastAreKept(t *testing.T) {
 func TestALargeClusterKeepsTheEndsOfAllItsLogs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newRestarted(t)
-		for id := range ids.Incarnation(keptEnds + 1) {
-			must(c.reg.kv.Txn(t.Context(), nil, put(numbered(incarnationsPrefix, 1<<20+id), Incarnation{ID: 1<<20 + id})))
+		for id := range ids.Incarnation(registry.KeptEnds + 1) {
+			must(c.store.Txn(t.Context(), nil, keyspace.Put(keyspace.Numbered(keyspace.IncarnationsPrefix, 1<<20+id), registry.Incarnation{ID: 1<<20 + id})))
 			c.seal(wire.LogMark{Writer: 1<<21 + id, Position: 1})
 		}
 		check(c.reg.TrimEnds(t.Context()))
-		if left := len(must(list[wire.LogMark](t.Context(), c.reg, endsPrefix))); left != keptEnds+1 {
+		if left := len(must(keyspace.List[wire.LogMark](t.Context(), c.store, keyspace.EndsPrefix))); left != registry.KeptEnds+1 {
 			t.Errorf("%d are left", left)
 		}
 	})

@@ -1,8 +1,9 @@
-package registry
+package continuity
 
 import (
 	"sync"
 
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
@@ -40,6 +41,6 @@ func (r *requirement) raise(id timeline.ID, revision kv.Revision) {
 func (r *requirement) require(revision kv.Revision) {
 	r.revision = max(r.revision, revision)
 	if store, ok := r.store.(kv.Requiring); ok {
-		store.Require(kv.Requirement{Key: confirmedKey(r.timeline), Revision: r.revision, Voter: r.voter})
+		store.Require(kv.Requirement{Key: keyspace.ConfirmedKey(r.timeline), Revision: r.revision, Voter: r.voter})
 	}
 }

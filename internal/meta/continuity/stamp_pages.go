@@ -1,4 +1,4 @@
-package registry
+package continuity
 
 // The stamp's value lists only the latest writers, and a storage node may be away for any time. So before the list forgets a stamp,
 // a copy of it is filed as the next page. Each storage node pins the page that is being filled, and takes no stamp that is more
@@ -9,17 +9,10 @@ import (
 	"slices"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
-)
-
-const (
-	// Followed by a number. The value is a stampPage.
-	pagesPrefix = root + "stamp-pages/"
-	// Followed by the name of a storage node. The value is a pin. A node that has none pins page 0.
-	pinsPrefix = root + "stamp-pins/"
-	// This key is written with each page, and outlasts it. Only its revision is used.
-	turnedKey = clusterKey + "/turned"
 )
 
 // stampPage is the list of stamps as it was at a revision.
@@ -47,8 +40,8 @@ func (p pinned) allows(in timeline.ID, stamps timeline.Quiet) bool {
 }
 
 // pinOf returns zero for a node that has pinned nothing in the generation.
-func (r *Registry) pinOf(ctx context.Context, node string, generation uint64) (page uint64, _ kv.Revision, _ error) {
-	p, revision, err := get[pin](kv.Unchecked(ctx), r, pinsPrefix+node)
+func (r records) pinOf(ctx context.Context, node string, generation uint64) (page uint64, _ kv.Revision, _ error) {
+	p, revision, err := keyspace.Get[pin](kv.Unchecked(ctx), r.kv, keyspace.PinsPrefix+node)
 	if p.Generation != generation {
 		return 0, revision, err
 	}
@@ -57,7 +50,7 @@ func (r *Registry) pinOf(ctx context.Context, node string, generation uint64) (p
 
 // pin moves a storage node's pin to the page that the masters are filling. The records must hold all that the node has seen.
 // It fails only if the node may not take their stamp.
-func (f *Follower) pin(ctx context.Context, s *standing, masters Identity) error {
+func (f *Follower) pin(ctx context.Context, s *followerState, masters registry.Identity) error {
 	if s.pinned.in != masters.Current {
 		s.pinned = pinned{in: masters.Current}
 	}
@@ -66,7 +59,7 @@ func (f *Follower) pin(ctx context.Context, s *standing, masters Identity) error
 		s.pinned.stamp = int64(masters.Stamp)
 		return nil
 	}
-	key := pinsPrefix + f.Name
+	key := keyspace.PinsPrefix + f.Name
 	page, revision, err := f.raw.pinOf(ctx, f.Name, masters.Generation)
 	if err == nil && page != want {
 		s.pinned.page = min(page, want) // The write may land unanswered.
@@ -80,10 +73,8 @@ func (f *Follower) pin(ctx context.Context, s *standing, masters Identity) error
 	return nil
 }
 
-// CheckFor does what a storage node would, if it could reach the masters, before it replaces what it has seen with a stamp:
-// it makes sure that the records hold both, and moves the node's pin.
-func (r *Registry) CheckFor(ctx context.Context, node string, seen, stamp timeline.Position) error {
-	r, ctx = r.follower.raw, kv.Unchecked(ctx)
+func (g *guard) CheckFor(ctx context.Context, node string, seen, stamp timeline.Position) error {
+	r, ctx := g.follower.raw, kv.Unchecked(ctx)
 	masters, err := r.identityFor(ctx, node, seen, false)
 	if err != nil {
 		return err
@@ -102,24 +93,24 @@ func (r *Registry) CheckFor(ctx context.Context, node string, seen, stamp timeli
 		return nil
 	}
 	// No further than the stamp, which the records hold. The node may have taken a lost one since it answered.
-	return r.movePin(ctx, masters, kv.Unchanged{Key: pinsPrefix + node, Revision: revision}, stamp.Quiet.Page)
+	return r.movePin(ctx, masters, kv.Unchanged{Key: keyspace.PinsPrefix + node, Revision: revision}, stamp.Quiet.Page)
 }
 
 // movePin pins the page that the masters were filling, or the one before. The write may land late, or in records that have been restored
 // meanwhile. So it requires that the last page to be filed is still the same.
-func (r *Registry) movePin(ctx context.Context, masters Identity, old kv.Unchanged, page uint64) error {
+func (r records) movePin(ctx context.Context, masters registry.Identity, old kv.Unchanged, page uint64) error {
 	want := masters.Quiet
-	turned, err := r.kv.Get(ctx, turnedKey)
+	turned, err := r.kv.Get(ctx, keyspace.TurnedKey)
 	if err != nil {
 		return err
 	}
-	conditions := []kv.Unchanged{masters.unchanged, old, {Key: turnedKey, Revision: turned.Revision}}
-	stamp, err := r.kv.Get(ctx, stampKey) // It shows whether that was read in time.
+	conditions := []kv.Unchanged{masters.Unchanged, old, {Key: keyspace.TurnedKey, Revision: turned.Revision}}
+	stamp, err := r.kv.Get(ctx, keyspace.StampKey) // It shows whether that was read in time.
 	if err != nil {
 		return err
 	}
-	if now := quietOf(stamp); now.Page == want.Page && now.Filed == want.Filed {
-		if revision, err := r.kv.Txn(ctx, conditions, put(old.Key, pin{masters.Generation, page})); err != nil || revision != 0 {
+	if now := registry.QuietOf(stamp); now.Page == want.Page && now.Filed == want.Filed {
+		if revision, err := r.kv.Txn(ctx, conditions, keyspace.Put(old.Key, pin{masters.Generation, page})); err != nil || revision != 0 {
 			return err
 		}
 	}
@@ -127,7 +118,7 @@ func (r *Registry) movePin(ctx context.Context, masters Identity, old kv.Unchang
 }
 
 // identityFor is Identity, with which Holds can also judge what a storage node has seen long ago.
-func (r *Registry) identityFor(ctx context.Context, node string, seen timeline.Position, unpinned bool) (Identity, error) {
+func (r records) identityFor(ctx context.Context, node string, seen timeline.Position, unpinned bool) (registry.Identity, error) {
 	i, err := r.Identity(ctx)
 	if err != nil || seen.Mark == 0 || seen.Generation != i.Generation {
 		return i, err
@@ -137,19 +128,19 @@ func (r *Registry) identityFor(ctx context.Context, node string, seen timeline.P
 		lost, err = r.pagesExclude(kv.Unchecked(ctx), i, node, seen, unpinned)
 	}
 	if lost {
-		i.lost = seen
+		i.Lost = seen
 	}
 	return i, err
 }
 
 // pagesExclude reports whether the pages that are kept for a storage node show that the records never had its stamp.
-func (r *Registry) pagesExclude(ctx context.Context, i Identity, node string, seen timeline.Position, unpinned bool) (bool, error) {
+func (r records) pagesExclude(ctx context.Context, i registry.Identity, node string, seen timeline.Position, unpinned bool) (bool, error) {
 	first, _, err := r.pinOf(ctx, node, i.Generation)
 	if err != nil {
 		return false, err
 	}
 	for n := first; n <= first+1; n++ {
-		page, revision, err := get[stampPage](ctx, r, numbered(pagesPrefix, n))
+		page, revision, err := keyspace.Get[stampPage](ctx, r.kv, keyspace.Numbered(keyspace.PagesPrefix, n))
 		switch {
 		case err != nil || n >= i.Quiet.Page: // A page that is there all the same is from before an earlier version lost count.
 			return false, err
@@ -167,12 +158,12 @@ func (r *Registry) pagesExclude(ctx context.Context, i Identity, node string, se
 }
 
 // dropPages deletes the pages that no storage node needs, when so many have been filed as of a revision. What it leaves goes the next time.
-func (r *Registry) dropPages(ctx context.Context, in Identity, filed uint64, at kv.Revision) error {
-	pages, _, err := r.kv.List(ctx, pagesPrefix)
+func (r records) dropPages(ctx context.Context, in registry.Identity, filed uint64, at kv.Revision) error {
+	pages, _, err := r.kv.List(ctx, keyspace.PagesPrefix)
 	if err != nil {
 		return err
 	}
-	pins, err := list[pin](ctx, r, pinsPrefix)
+	pins, err := keyspace.List[pin](ctx, r.kv, keyspace.PinsPrefix)
 	if err != nil {
 		return err
 	}
@@ -180,12 +171,12 @@ func (r *Registry) dropPages(ctx context.Context, in Identity, filed uint64, at 
 	// A node may be about to pin one of the latest.
 	for _, p := range append(pins, pin{in.Generation, 0}, pin{in.Generation, max(filed, 2) - 2}) {
 		if p.Generation == in.Generation {
-			kept[numbered(pagesPrefix, p.Page)], kept[numbered(pagesPrefix, p.Page+1)] = true, true
+			kept[keyspace.Numbered(keyspace.PagesPrefix, p.Page)], kept[keyspace.Numbered(keyspace.PagesPrefix, p.Page+1)] = true, true
 		}
 	}
 	// Others may have filed more since.
 	pages = slices.DeleteFunc(pages, func(e kv.Entry) bool { return kept[e.Key] || e.Revision > at })
-	conditions := []kv.Unchanged{in.unchanged}
+	conditions := []kv.Unchanged{in.Unchanged}
 	var ops []kv.Op
 	for _, e := range pages[:min(len(pages), kv.MaxOps-1)] {
 		conditions, ops = append(conditions, kv.Unchanged{Key: e.Key, Revision: e.Revision}), append(ops, kv.Op{Key: e.Key})

@@ -1,4 +1,4 @@
-package registry
+package snapshot
 
 import (
 	"context"
@@ -17,8 +17,10 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
 
@@ -28,7 +30,7 @@ func TestGoldenSavedRecords(t *testing.T) {
 	want := savedRecords{
 		Format: savedFormat, Node: "a", Time: time.Unix(1_800_000_000, 0).UTC(), At: point{1, 70},
 		History: timeline.History{Generation: 1, Current: 5, State: timeline.Confirmed, Past: []timeline.Ended{{ID: 3, Last: 9}}},
-		Values:  map[string]string{markKey: `{"Count":1,"Token":"T"}`},
+		Values:  map[string]string{keyspace.MarkKey: `{"Count":1,"Token":"T"}`},
 	}
 	encoded := testkit.Golden(t, goldenSaved, want.encode())
 	if got, err := decodeSaved(encoded); err != nil || !reflect.DeepEqual(got, want) {
@@ -56,11 +58,11 @@ func TestWhichCopyARecoveryTakes(t *testing.T) {
 		return savedRecords{Node: node, At: point{Revision: revision}, History: history, Values: map[string]string{}}
 	}
 	restored := copyIn("a", 3, 20, end{ID: 1, Last: 10}) // From a folder of timeline 1, and a copy of timeline 2.
-	restored.Values[restoredKey] = string(put(restoredKey, []end{{ID: 1, Last: 40}, {ID: 2, Last: 90}}).Value)
+	restored.Values[keyspace.RestoredKey] = string(keyspace.Put(keyspace.RestoredKey, []end{{ID: 1, Last: 40}, {ID: 2, Last: 90}}).Value)
 	replaced := []savedRecords{copyIn("a", 1, 275), copyIn("b", 2, 60, end{ID: 1, Last: 40})} // a has followed a master that was replaced.
 	strayed := []savedRecords{copyIn("a", 2, 275, end{ID: 1, Last: 40}), copyIn("b", 1, 60), copyIn("c", 1, 61)}
 	attempted := func(s savedRecords, generation uint64, from attempt) savedRecords {
-		s.At.Generation, s.Values[attemptKey] = generation, string(put(attemptKey, from).Value)
+		s.At.Generation, s.Values[keyspace.AttemptKey] = generation, string(keyspace.Put(keyspace.AttemptKey, from).Value)
 		return s
 	}
 	tenth := end{ID: 1, Last: 10}
@@ -100,12 +102,13 @@ func TestWhichCopyARecoveryTakes(t *testing.T) {
 }
 
 func TestARecoveryTakesTheLastMarkFromAnyCopy(t *testing.T) {
-	ctx, r := t.Context(), New(memkv.New())
+	ctx, store := t.Context(), memkv.New()
+	r := registry.New(store)
 	on := proposeALoss(ctx, r)
-	last := Mark{Count: 7, Token: "T"}
-	other := savedRecords{Format: savedFormat, Node: "a", Values: map[string]string{markKey: string(put(markKey, last).Value)}}
-	check(r.offer(ctx, on, "a", other.encode()))
-	must(r.restore(ctx, on, nil, []timeline.Vote{{Node: "a", Offers: true}}))
+	last := registry.Mark{Count: 7, Token: "T"}
+	other := savedRecords{Format: savedFormat, Node: "a", Values: map[string]string{keyspace.MarkKey: string(keyspace.Put(keyspace.MarkKey, last).Value)}}
+	check(Offer(ctx, store, on, "a", 0, other.encode()))
+	must(Restore(ctx, store, on, nil, []timeline.Vote{{Node: "a", Offers: true}}))
 	must(r.ClusterID(ctx)) // The copy is of another history, so nothing else is taken from it.
 	must(r.NextMark(ctx, last))
 }
@@ -114,11 +117,11 @@ func TestARecoveryTakesTheLastMarkFromAnyCopy(t *testing.T) {
 func TestBugARecoveryFromAFolderAloneMakesRevokedTokensGood(t *testing.T) {
 	for seen, kept := range map[int64]bool{1: true, 1000: false} {
 		ctx, store := t.Context(), memkv.New()
-		r := New(store)
-		must(store.Txn(ctx, nil, put(tokensPrefix+"leaked", Token{})))
+		r := registry.New(store)
+		must(store.Txn(ctx, nil, keyspace.Put(keyspace.TokensPrefix+"leaked", registry.Token{})))
 		on := proposeALoss(ctx, r)
 		votes := []timeline.Vote{{Node: "a", Timeline: on.Current, Seen: timeline.Position{Timeline: on.Past[0].ID, Revision: seen}}}
-		check(r.replaceHistory(ctx, on, on.History, must(r.restore(ctx, on, nil, votes))...))
+		check(r.ReplaceHistory(ctx, on, on.History, must(Restore(ctx, store, on, nil, votes))...))
 		said := strings.Contains(must(r.DeletesHeld(ctx)), "tokens have been revoked")
 		if tokens := must(r.Tokens(ctx)); len(tokens) > 0 != kept || said == kept {
 			t.Errorf("after a node had seen revision %d, there are %d tokens, and the status says: %s", seen, len(tokens), must(r.DeletesHeld(ctx)))
@@ -133,18 +136,19 @@ func TestBugARecoveryFromTwoStaleCopiesMakesRevokedTokensGood(t *testing.T) {
 		stamp  int64
 		kept   bool
 	}{{"a b d", 41, false}, {"a b d", 40, true}, {"a b c d", 41, true}} {
-		ctx, r := t.Context(), New(memkv.New())
+		ctx, store := t.Context(), memkv.New()
+		r := registry.New(store)
 		on := proposeALoss(ctx, r)
-		saved := savedRecords{Format: savedFormat, Node: "a", At: point{0, 40}, Values: savedValues(first(r.kv.List(ctx, clusterKey)))}
+		saved := savedRecords{Format: savedFormat, Node: "a", At: point{0, 40}, Values: savedValues(first(store.List(ctx, keyspace.ClusterKey)))}
 		saved.History = timeline.History{Current: on.Past[0].ID, State: timeline.Confirmed}
-		ops := []kv.Op{put(numbered(volumesPrefix, SavingVolume), Volume{Stores: [Copies]string{"a", "b", "c"}}), put(tokensPrefix+"leaked", Token{})}
+		ops := []kv.Op{keyspace.Put(keyspace.Numbered(keyspace.VolumesPrefix, SavingVolume), registry.Volume{Stores: [registry.Copies]string{"a", "b", "c"}}), keyspace.Put(keyspace.TokensPrefix+"leaked", registry.Token{})}
 		for _, name := range []string{"a", "b", "c"} {
-			ops = append(ops, put(storesPrefix+name, Store{Name: name, Domain: name}))
+			ops = append(ops, keyspace.Put(keyspace.StoresPrefix+name, registry.Store{Name: name, Domain: name}))
 		}
 		for _, op := range ops {
 			saved.Values[op.Key] = string(op.Value)
 		}
-		check(r.offer(ctx, on, "a", saved.encode()))
+		check(Offer(ctx, store, on, "a", 0, saved.encode()))
 		var votes []timeline.Vote
 		for name := range strings.FieldsSeq(c.voters) {
 			seen := timeline.Position{Timeline: on.Past[0].ID, Revision: 40}
@@ -153,7 +157,7 @@ func TestBugARecoveryFromTwoStaleCopiesMakesRevokedTokensGood(t *testing.T) {
 			}
 			votes = append(votes, timeline.Vote{Node: name, Timeline: on.Current, Seen: seen, Offers: name == "a"})
 		}
-		check(r.replaceHistory(ctx, on, on.History, must(r.restore(ctx, on, nil, votes))...))
+		check(r.ReplaceHistory(ctx, on, on.History, must(Restore(ctx, store, on, nil, votes))...))
 		if tokens := must(r.Tokens(ctx)); len(tokens) > 0 != c.kept {
 			t.Errorf("with the votes of %s, and a stamp of %d, there are %d tokens", c.voters, c.stamp, len(tokens))
 		}
@@ -162,25 +166,26 @@ func TestBugARecoveryFromTwoStaleCopiesMakesRevokedTokensGood(t *testing.T) {
 
 // B23: the folder knows none of the nodes that save the records now, and a former one offers its stale copy.
 func TestARecoveryWaitsForTheNodesThatTheCopyNames(t *testing.T) {
-	ctx, r := t.Context(), New(memkv.New())
+	ctx, store := t.Context(), memkv.New()
+	r := registry.New(store)
 	on := proposeALoss(ctx, r)
-	stale := savedRecords{Format: savedFormat, Node: "a", At: point{0, 40}, Values: savedValues(first(r.kv.List(ctx, clusterKey)))}
+	stale := savedRecords{Format: savedFormat, Node: "a", At: point{0, 40}, Values: savedValues(first(store.List(ctx, keyspace.ClusterKey)))}
 	stale.History = timeline.History{Current: on.Past[0].ID, State: timeline.Confirmed}
 	ops := []kv.Op{
-		put(numbered(volumesPrefix, SavingVolume), Volume{Stores: [Copies]string{"a", "e", "f"}}),
-		put(numbered(volumesPrefix, SavingVolume+1), Volume{Stores: [Copies]string{"a", "b", "c"}}),
+		keyspace.Put(keyspace.Numbered(keyspace.VolumesPrefix, SavingVolume), registry.Volume{Stores: [registry.Copies]string{"a", "e", "f"}}),
+		keyspace.Put(keyspace.Numbered(keyspace.VolumesPrefix, SavingVolume+1), registry.Volume{Stores: [registry.Copies]string{"a", "b", "c"}}),
 	}
 	for name, domain := range map[string]string{"a": "1", "b": "2", "c": "3", "e": "2", "f": "3"} {
-		ops = append(ops, put(storesPrefix+name, Store{Name: name, Domain: domain}))
+		ops = append(ops, keyspace.Put(keyspace.StoresPrefix+name, registry.Store{Name: name, Domain: domain}))
 	}
 	for _, op := range ops {
 		stale.Values[op.Key] = string(op.Value)
 	}
-	check(r.offer(ctx, on, "a", stale.encode()))
+	check(Offer(ctx, store, on, "a", 0, stale.encode()))
 	var votes []timeline.Vote
 	for _, step := range []struct{ voter, waitsFor string }{{"a", "b, c, e, f"}, {"b", "e, f"}, {"c", "e, f"}, {"e", ""}} {
 		votes = append(votes, timeline.Vote{Node: step.voter, Timeline: on.Current, Offers: step.voter == "a"})
-		_, err := r.restore(ctx, on, nil, votes)
+		_, err := Restore(ctx, store, on, nil, votes)
 		if (err == nil) != (step.waitsFor == "") || err != nil && !strings.Contains(err.Error(), ": "+step.waitsFor+".") {
 			t.Errorf("after the vote of %s: %v", step.voter, err)
 		}
@@ -188,11 +193,11 @@ func TestARecoveryWaitsForTheNodesThatTheCopyNames(t *testing.T) {
 }
 
 // proposeALoss founds a cluster with one table, and begins its recovery.
-func proposeALoss(ctx context.Context, r *Registry) Identity {
+func proposeALoss(ctx context.Context, r *registry.Registry) registry.Identity {
 	check(r.Found(ctx, "CLUSTER"))
 	founded := must(r.Identity(ctx))
 	founded.State = timeline.Confirmed
-	check(r.replaceHistory(ctx, founded, founded.History, put(tablesPrefix+"dropped", 1), put(leaderKey, "kept")))
+	check(r.ReplaceHistory(ctx, founded, founded.History, keyspace.Put(keyspace.TablesPrefix+"dropped", 1), keyspace.Put(keyspace.LeaderKey, "kept")))
 	check(r.Propose(ctx, timeline.AcceptedLoss))
 	return must(r.Identity(ctx))
 }
@@ -213,32 +218,32 @@ func (f *failingStore) Txn(ctx context.Context, conditions []kv.Unchanged, ops .
 
 func TestALargeRestoreCanBeStoppedAndRepeated(t *testing.T) {
 	ctx, store := t.Context(), memkv.New()
-	r := New(store)
+	r := registry.New(store)
 	on := proposeALoss(ctx, r)
-	saved := savedRecords{Format: savedFormat, Node: "a", At: point{0, 4}, Values: savedValues(first(store.List(ctx, clusterKey)))}
+	saved := savedRecords{Format: savedFormat, Node: "a", At: point{0, 4}, Values: savedValues(first(store.List(ctx, keyspace.ClusterKey)))}
 	saved.History = timeline.History{Current: on.Past[0].ID, State: timeline.Confirmed}
 	for i := range 1000 {
 		noise := make([]byte, 1000)
 		for j := range noise {
 			noise[j] = 'a' + byte(rand.IntN(26))
 		}
-		saved.Values[fmt.Sprint(tablesPrefix, i)] = string(noise)
+		saved.Values[fmt.Sprint(keyspace.TablesPrefix, i)] = string(noise)
 	}
 	votes := []timeline.Vote{{Node: "a", Offers: true}, {Node: "damaged", Offers: true}}
-	check(r.offer(ctx, on, "a", saved.encode()))
-	check(r.offer(ctx, on, "damaged", saved.encode()[1:]))
+	check(Offer(ctx, store, on, "a", 0, saved.encode()))
+	check(Offer(ctx, store, on, "damaged", 0, saved.encode()[1:]))
 
-	if _, err := New(&failingStore{store, 3}).restore(ctx, on, nil, votes); err == nil {
+	if _, err := Restore(ctx, &failingStore{store, 3}, on, nil, votes); err == nil {
 		t.Fatal("it was done in three transactions")
 	}
-	check(r.replaceHistory(ctx, on, on.History, must(r.restore(ctx, on, nil, votes))...))
-	got := savedValues(first(store.List(ctx, root)))
-	delete(got, restoredKey)
-	delete(got, attemptKey)
+	check(r.ReplaceHistory(ctx, on, on.History, must(Restore(ctx, store, on, nil, votes))...))
+	got := savedValues(first(store.List(ctx, keyspace.Root)))
+	delete(got, keyspace.RestoredKey)
+	delete(got, keyspace.AttemptKey)
 	if !maps.Equal(got, saved.Values) {
 		t.Errorf("the records have %d keys, which differ from the copy's %d", len(got), len(saved.Values))
 	}
-	if must(store.Get(ctx, leaderKey)).Revision == 0 || len(first(store.List(ctx, offersPrefix))) > 0 {
+	if must(store.Get(ctx, keyspace.LeaderKey)).Revision == 0 || len(first(store.List(ctx, keyspace.OffersPrefix))) > 0 {
 		t.Error("a leased key is gone, or the offers are left")
 	}
 }
@@ -263,28 +268,39 @@ func TestTheLastChangeIsSavedThoughTheMastersDieAtOnce(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		store := &dyingStore{Store: memkv.New()}
-		must(store.Txn(ctx, nil, put(numbered(volumesPrefix, SavingVolume), Volume{Stores: [Copies]string{"a", "b", "c"}}), put(tablesPrefix+"dropped", 1)))
+		must(store.Txn(ctx, nil, keyspace.Put(keyspace.Numbered(keyspace.VolumesPrefix, SavingVolume), registry.Volume{Stores: [registry.Copies]string{"a", "b", "c"}}), keyspace.Put(keyspace.TablesPrefix+"dropped", 1)))
 		var saved sync.Map
 		for _, node := range []string{"a", "d"} {
-			go New(store).SaveRecords(ctx, node, slog.Default(), func(encoded []byte) error {
+			go new(Saver).Run(ctx, store, 0, node, slog.Default(), func(encoded []byte) error {
 				saved.Store(node, must(decodeSaved(encoded)))
 				return nil
 			})
 		}
 		time.Sleep(time.Second)
-		must(store.Txn(ctx, nil, kv.Op{Key: tablesPrefix + "dropped"}))
+		must(store.Txn(ctx, nil, kv.Op{Key: keyspace.TablesPrefix + "dropped"}))
 		synctest.Wait() // The node is resting after that save.
-		last := must(store.Txn(ctx, nil, put(tablesPrefix+"new", 2), put(leaderKey, "not saved")))
+		last := must(store.Txn(ctx, nil, keyspace.Put(keyspace.TablesPrefix+"new", 2), keyspace.Put(keyspace.LeaderKey, "not saved")))
 		store.dead.Store(true)
 		time.Sleep(time.Second)
 
 		got, _ := saved.Load("a")
 		records, _ := got.(savedRecords)
-		if want := savedValues(first(store.Store.List(ctx, root))); !maps.Equal(records.Values, want) || records.At.Revision != last {
+		if want := savedValues(first(store.Store.List(ctx, keyspace.Root))); !maps.Equal(records.Values, want) || records.At.Revision != last {
 			t.Errorf("it has saved %+v, and revision %d has %v", records, last, want)
 		}
 		if _, ok := saved.Load("d"); ok {
 			t.Error("a node that is not in the volume has saved a copy")
 		}
 	})
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
 }

@@ -1,16 +1,14 @@
-package registry
+package continuity
 
 // This file has a Follower's part in the doubt about folders that are copies.
 
 import (
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
 
@@ -22,7 +20,7 @@ var ErrMayBeACopy = errors.New("this cluster may be a copy, and lack what its or
 // remarkOnCopies makes a master's remarks on a vote that has mostly copies, and returns the votes with them.
 // A master that has served in this run is no copy, whatever it started from.
 func (f *Follower) remarkOnCopies(
-	ctx context.Context, s *standing, masters Identity, voters []timeline.Voter, votes []timeline.Vote,
+	ctx context.Context, s *followerState, masters registry.Identity, voters []timeline.Voter, votes []timeline.Vote,
 ) ([]timeline.Vote, error) {
 	if !timeline.MostlyCopies(voters, votes) {
 		return votes, nil
@@ -36,7 +34,7 @@ func (f *Follower) remarkOnCopies(
 	}
 	for _, remark := range remarks {
 		if v := (timeline.Vote{Timeline: masters.Current, Remark: remark}); !slices.Contains(votes, v) {
-			if err := f.raw.vote(ctx, masters, v); err != nil {
+			if err := f.raw.PutVote(ctx, masters, v); err != nil {
 				return nil, err
 			}
 			votes = append(votes, v)
@@ -58,22 +56,20 @@ func (f *Follower) ConfirmCopy(ctx context.Context) error {
 	if masters.Current != s.proposal || masters.State != timeline.Proposed {
 		return errs.New(errs.NotServing, "the vote has ended meanwhile")
 	}
-	return f.raw.vote(ctx, masters, timeline.Vote{Timeline: masters.Current, Remark: timeline.CopyMeant})
+	return f.raw.PutVote(ctx, masters, timeline.Vote{Timeline: masters.Current, Remark: timeline.CopyMeant})
 }
 
-// CopyInDoubt fails with errs.NotServing while the node is on a copy of its folder, and has not caught up.
-func (r *Registry) CopyInDoubt() error {
-	if r.follower == nil || !r.follower.last.Load().copied {
+func (g *guard) CopyInDoubt() error {
+	if !g.follower.last.Load().copied {
 		return nil
 	}
-	return r.follower.errCopied()
+	return g.follower.errCopied()
 }
 
-// CaughtUp ends that doubt. Call it when storage nodes in half of the failure domains have vouched for the node's timeline, in this run.
-func (r *Registry) CaughtUp(ctx context.Context) {
-	if r.CopyInDoubt() != nil {
-		r.follower.vouched.Store(true)
-		_, _ = r.follower.checkNow(ctx) // Failing that, the next check sees to it.
+func (g *guard) CaughtUp(ctx context.Context) {
+	if g.CopyInDoubt() != nil {
+		g.follower.vouched.Store(true)
+		_, _ = g.follower.checkNow(ctx) // Failing that, the next check sees to it.
 	}
 }
 
@@ -82,12 +78,20 @@ func (f *Follower) errCopied() error {
 		"in half of the failure domains vouch for the masters, or after %v once every domain runs or is given up with 'tern forget-store'", f.Name, copyDoubt)
 }
 
-// errMissingVotes is given the result of timeline.History.Doubts.
-func errMissingVotes(missing []string, doubts map[string]string) error {
-	var why []string
-	for _, name := range slices.Sorted(maps.Keys(doubts)) {
-		why = append(why, fmt.Sprintf(". %s counts only if every domain agrees, since %s", name, doubts[name]))
+func (g *guard) BeforeGoingBack(ctx context.Context, s registry.Store) error {
+	old, err := g.records.Store(ctx, s.Name)
+	if err != nil || old.Left != s.Disk {
+		return err
 	}
-	return fmt.Errorf("storage nodes in most failure domains must confirm that the masters' records are up to date, and these have not: %.2000s. "+
-		"Start them on their own disks, or run 'tern forget-store' on those that are gone for good%.600s", strings.Join(missing, ", "), strings.Join(why, ""))
+	voters, _, err := g.records.votes(ctx)
+	if err != nil || !timeline.MostlyUnconfirmed(voters) {
+		return err
+	}
+	if last := g.follower.last.Load(); last.proposal == last.followed.Current { // The node has taken part in the vote, from this folder.
+		return nil
+	}
+	if err := g.records.Propose(ctx, timeline.Restart); err != nil {
+		return err
+	}
+	return errs.New(errs.NotServing, "%s is back on its own folder, and the storage nodes must confirm the masters' records", s.Name)
 }

@@ -1,4 +1,4 @@
-package registry
+package continuity
 
 import (
 	"context"
@@ -12,8 +12,10 @@ import (
 
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
 
@@ -25,34 +27,34 @@ func manyStamps(t *testing.T) {
 	t.Parallel()
 }
 
-func recordsOf(r *Registry) *memkv.Store { return r.follower.raw.kv.(*memkv.Store) }
+func recordsOf(r testNode) *memkv.Store { return r.follower.raw.kv.(*memkv.Store) }
 
 // joined returns a node's registry after its first look at some records.
-func joined(t *testing.T, records kv.Store, c FollowerConfig) *Registry {
+func joined(t *testing.T, records kv.Store, c FollowerConfig) testNode {
 	c.Log, c.Entered = slog.Default(), func(timeline.ID) {}
 	f := NewFollower(records, c)
 	f.last.Store(new(f.check(t.Context(), *f.last.Load())))
-	return &Registry{kv: followingStore{f}, follower: f}
+	return nodeOf(f, registry.NewGuarded(followingStore{f}, &guard{follower: f, records: recordsIn(followingStore{f})}, 0))
 }
 
 // storeOn starts a storage node whose disk has a Position.
-func storeOn(t *testing.T, records kv.Store, name string, seen timeline.Position) *Registry {
+func storeOn(t *testing.T, records kv.Store, name string, seen timeline.Position) testNode {
 	return joined(t, records, FollowerConfig{
 		Name: name, Votes: true, Cluster: "CLUSTER", Seen: seen, Remember: func(string, timeline.Position) error { return nil },
 	})
 }
 
 // newStore returns what a new storage node has seen after its start.
-func newStore(t *testing.T, r *Registry, name string) timeline.Position {
+func newStore(t *testing.T, r testNode, name string) timeline.Position {
 	node := storeOn(t, recordsOf(r), name, timeline.Position{})
 	testkit.Check(t, node.follower.Waiting())
-	_, err := r.kv.Txn(t.Context(), nil, put(storesPrefix+name, Store{Name: name, Pins: true}))
+	_, err := r.kv.Txn(t.Context(), nil, keyspace.Put(keyspace.StoresPrefix+name, registry.Store{Name: name, Pins: true}))
 	testkit.Check(t, err)
 	return node.follower.last.Load().seen
 }
 
 // turnPages has new processes write stamps until so many more pages are filed, and returns the last stamp.
-func turnPages(t *testing.T, r *Registry, pages int) (last timeline.Position) {
+func turnPages(t *testing.T, r testNode, pages int) (last timeline.Position) {
 	last = stampAfterRestarts(t, r, 1)[0]
 	for want := last.Quiet.Page + uint64(pages); last.Quiet.Page < want; {
 		last = stampAfterRestarts(t, r, 1)[0]
@@ -80,7 +82,7 @@ func TestPagesShowALostStampToANodeThatWasAway(t *testing.T) {
 				t.Errorf("a node with a lost stamp %s follows the records", where)
 			}
 		}
-		now, err := New(records).Identity(t.Context())
+		now, err := registry.New(records).Identity(t.Context())
 		if testkit.Check(t, err); now.State != timeline.Refused {
 			t.Errorf("with a lost stamp %s, the timeline is %s", where, now.State)
 		}
@@ -102,7 +104,7 @@ func TestRestartsDoNotHideALostStamp(t *testing.T) {
 		testkit.Check(t, err)
 		next := now.History
 		next.State = timeline.Confirmed
-		testkit.Check(t, raw.replaceHistory(t.Context(), now, next))
+		testkit.Check(t, raw.ReplaceHistory(t.Context(), now, next))
 	}
 	if lost.Quiet = (timeline.Quiet{}); storeOn(t, raw.kv, "store", lost).follower.Waiting() == nil {
 		t.Error("a node with a lost stamp follows the records")
@@ -121,20 +123,20 @@ func TestNodesThatWereAwayRaiseNoAlarmAndKeepFewPages(t *testing.T) {
 	newStore(t, r, "told")
 	away["told"] = turnPages(t, r, 1)
 	away["of an earlier version"] = turnPages(t, r, 1)
-	_, err := r.kv.Txn(t.Context(), nil, put(storesPrefix+"of an earlier version", Store{Name: "of an earlier version"}))
+	_, err := r.kv.Txn(t.Context(), nil, keyspace.Put(keyspace.StoresPrefix+"of an earlier version", registry.Store{Name: "of an earlier version"}))
 	testkit.Check(t, err)
 	turnPages(t, r, 4)
 
 	requirePages := func(want ...uint64) {
 		t.Helper()
-		entries, _, err := r.kv.List(t.Context(), pagesPrefix)
+		entries, _, err := r.kv.List(t.Context(), keyspace.PagesPrefix)
 		testkit.Check(t, err)
 		var keys, wanted []string
 		for _, e := range entries {
 			keys = append(keys, e.Key)
 		}
 		for _, n := range want {
-			wanted = append(wanted, numbered(pagesPrefix, n))
+			wanted = append(wanted, keyspace.Numbered(keyspace.PagesPrefix, n))
 		}
 		if fmt.Sprint(keys) != fmt.Sprint(wanted) {
 			t.Errorf("the pages are %v, and should be %v", keys, want)
@@ -157,11 +159,11 @@ func TestAnEarlierVersionsStampRaisesNoAlarm(t *testing.T) {
 	turnPages(t, r, 1)
 	newStore(t, r, "before")
 	away["before"] = turnPages(t, r, 1)
-	last, err := r.kv.Get(t.Context(), stampKey)
+	last, err := r.kv.Get(t.Context(), keyspace.StampKey)
 	testkit.Check(t, err)
-	old := stampRecord{Quiet: quietOf(last), Mark: timeline.NewMark()}
+	old := registry.StampRecord{Quiet: registry.QuietOf(last), Mark: timeline.NewMark()}
 	old.Page, old.Filed = 0, 0
-	_, err = r.kv.Txn(t.Context(), nil, put(stampKey, old))
+	_, err = r.kv.Txn(t.Context(), nil, keyspace.Put(keyspace.StampKey, old))
 	testkit.Check(t, err)
 	away["after"] = newStore(t, r, "after")
 	for range 3 {
@@ -243,7 +245,7 @@ type latePins struct {
 }
 
 func (l *latePins) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.Op) (kv.Revision, error) {
-	if l.land != nil || !strings.HasPrefix(ops[0].Key, pinsPrefix) {
+	if l.land != nil || !strings.HasPrefix(ops[0].Key, keyspace.PinsPrefix) {
 		return l.Store.Txn(ctx, conditions, ops...)
 	}
 	l.land = func(records kv.Store) { _, _ = records.Txn(ctx, conditions, ops...) }
@@ -258,11 +260,11 @@ func TestALatePinRaisesNoAlarm(t *testing.T) {
 	seen := newStore(t, r, "store")
 	records := &latePins{Store: recordsOf(r)}
 	node := storeOn(t, records, "store", seen).follower
-	last, err := r.kv.Get(t.Context(), stampKey)
+	last, err := r.kv.Get(t.Context(), keyspace.StampKey)
 	testkit.Check(t, err)
-	old := stampRecord{Quiet: quietOf(last), Mark: timeline.NewMark()}
+	old := registry.StampRecord{Quiet: registry.QuietOf(last), Mark: timeline.NewMark()}
 	old.Page, old.Filed = 0, 0
-	_, err = r.kv.Txn(t.Context(), nil, put(stampKey, old))
+	_, err = r.kv.Txn(t.Context(), nil, keyspace.Put(keyspace.StampKey, old))
 	testkit.Check(t, err)
 	node.last.Store(new(node.check(t.Context(), *node.last.Load())))
 	turnPages(t, r, 1)
@@ -315,7 +317,7 @@ func TestAServerChecksForANodeThatIsBehind(t *testing.T) {
 	r := stamper(t)
 	node := storeOn(t, recordsOf(r), "store", newStore(t, r, "store"))
 	seen := func() timeline.Position { return node.follower.withTold(node.follower.last.Load().seen) }
-	hands := func(server *Registry) bool {
+	hands := func(server testNode) bool {
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel() // Neither its checks nor its disk run.
 		stamp := mustStamp(t, server)
@@ -385,7 +387,7 @@ func TestBugARestoreBetweenAChangeAndItsStamp(t *testing.T) {
 		testkit.Check(t, err)
 		roll, err := r.PrepareRoll(ctx, ids.Log{Writer: server.Incarnation})
 		testkit.Check(t, err)
-		changeTable := func() *Receipts {
+		changeTable := func() *registry.Receipts {
 			ctx, receipts := term.WithReceipts(ctx)
 			table, _ := r.Table(ctx, "t") // There may be none.
 			table.Name = "t"
@@ -395,7 +397,7 @@ func TestBugARestoreBetweenAChangeAndItsStamp(t *testing.T) {
 		}
 		changeTable().Release()
 
-		snapshot, segment := recordsOf(r).Clone(), Segment{File: ids.File{Volume: 1, Writer: server.Incarnation, Seq: 1}}
+		snapshot, segment := recordsOf(r).Clone(), registry.Segment{File: ids.File{Volume: 1, Writer: server.Incarnation, Seq: 1}}
 		testkit.Check(t, roll.Commit(ctx, nil, segment))
 		first := changeTable()
 		if restore {
