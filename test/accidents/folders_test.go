@@ -88,7 +88,7 @@ func TestMasterRestartsOnAFullDisk(t *testing.T) {
 	}
 	t.Cleanup(func() {
 		c.signal(syscall.SIGKILL, "master1")
-		<-c.processes["master1"].exited
+		<-c.processes["master1"].Done
 		testkit.Check(t, exec.Command("umount", disk).Run())
 	})
 	c.fill("t")

@@ -62,8 +62,8 @@ type cluster struct {
 	namePrefix string
 	env        []string
 	newAddr    func() string
-	addrs      map[[2]string]string // By node and flag.
-	processes  map[string]*process  // The latest of each node, running or not.
+	addrs      map[[2]string]string        // By node and flag.
+	processes  map[string]*testkit.Process // The latest of each node, running or not.
 
 	members   []string            // The nodes that have a service unit: serves keeps them running.
 	flags     map[string][]string // What each member's unit adds to the usual flags.
@@ -73,11 +73,6 @@ type cluster struct {
 	acked   map[string][]int // By table, the numbers of its acknowledged rows.
 	backups map[string][]int // By backup, the numbers of the rows that it must have.
 	serial  int              // The last number used for a row or a restored table.
-}
-
-type process struct {
-	cmd    *exec.Cmd
-	exited chan struct{}
 }
 
 // newRig returns a cluster that has no nodes yet.
@@ -90,7 +85,7 @@ func newRig(t *testing.T, binary string) *cluster {
 	}
 	c := &cluster{
 		t: t, binary: binary, began: time.Now(), root: t.TempDir(), newAddr: testkit.Addrs(t),
-		addrs: map[[2]string]string{}, processes: map[string]*process{}, flags: map[string][]string{},
+		addrs: map[[2]string]string{}, processes: map[string]*testkit.Process{}, flags: map[string][]string{},
 		acked: map[string][]int{}, backups: map[string][]int{},
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), accidentLimit)
@@ -147,8 +142,7 @@ func roleOf(node string) string { return strings.TrimRight(node, "0123456789") }
 // close kills every process, and shows the end of each log if the test has failed.
 func (c *cluster) close() {
 	for _, p := range c.processes {
-		_ = p.cmd.Process.Kill()
-		<-p.exited
+		p.Kill()
 	}
 	if !c.t.Failed() {
 		return
@@ -282,15 +276,9 @@ func (c *cluster) spawn(node string, args ...string) {
 	_, err = fmt.Fprintf(log, "--- started %.0f s into the test\n", time.Since(c.began).Seconds())
 	testkit.Check(c.t, err)
 
-	p := &process{cmd: c.command(context.Background(), args...), exited: make(chan struct{})}
-	p.cmd.Stdout = log
-	p.cmd.Stderr = log
-	testkit.Check(c.t, p.cmd.Start())
-	c.processes[node] = p
-	go func() {
-		_ = p.cmd.Wait()
-		close(p.exited)
-	}()
+	cmd := c.command(context.Background(), args...)
+	cmd.Stdout, cmd.Stderr = log, log
+	c.processes[node] = testkit.Start(c.t, cmd)
 }
 
 // command prepares a run of the program. It gets an empty environment, since $TERN_* would set its flags.
@@ -313,15 +301,7 @@ func (c *cluster) log(node string) string {
 
 func (c *cluster) running(node string) bool {
 	p := c.processes[node]
-	if p == nil {
-		return false
-	}
-	select {
-	case <-p.exited:
-		return false
-	default:
-		return true
-	}
+	return p != nil && p.Running()
 }
 
 // start starts those of the nodes that are not running, as their service units would.
@@ -352,7 +332,7 @@ func (c *cluster) supervise(d time.Duration, nodes ...string) {
 func (c *cluster) signal(signal syscall.Signal, nodes ...string) {
 	for _, node := range nodes {
 		if c.running(node) {
-			_ = c.processes[node].cmd.Process.Signal(signal) // It may just have exited.
+			_ = c.processes[node].Cmd.Process.Signal(signal) // It may just have exited.
 		}
 	}
 }
@@ -364,7 +344,7 @@ func (c *cluster) awaitExit(nodes ...string) {
 			continue
 		}
 		select {
-		case <-c.processes[node].exited:
+		case <-c.processes[node].Done:
 		case <-c.ctx.Done():
 			c.t.Fatalf("%s had not exited %v into the test", node, accidentLimit)
 		}

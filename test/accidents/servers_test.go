@@ -98,7 +98,7 @@ func TestBugServerThatIsLeftBehindExitsWithTheReason(t *testing.T) {
 	mustLog(c, "server1", "If the whole cluster has been restored, start it again")
 	unit, err := os.ReadFile("../../deploy/tern@.service")
 	testkit.Check(t, err)
-	if status := c.processes["server1"].cmd.ProcessState.ExitCode(); !strings.Contains(string(unit), fmt.Sprintf("RestartPreventExitStatus=%d\n", status)) {
+	if status := c.processes["server1"].Cmd.ProcessState.ExitCode(); !strings.Contains(string(unit), fmt.Sprintf("RestartPreventExitStatus=%d\n", status)) {
 		t.Errorf("it exits with %d, and its service would restart it", status)
 	}
 }

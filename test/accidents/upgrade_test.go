@@ -309,7 +309,7 @@ func up(c *cluster, flags ...string) {
 	c.spawn("up", append([]string{"up", "--dir", c.dir("up"), "--port", "0"}, flags...)...)
 	c.t.Cleanup(func() { // Unlike a kill, this waits for the nodes that it has started.
 		c.signal(syscall.SIGTERM, "up")
-		<-c.processes["up"].exited
+		<-c.processes["up"].Done
 	})
 	c.must("tern up", c.within(timeout, func() error {
 		_, err := os.Stat(manifest)

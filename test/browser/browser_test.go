@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/base/testkit"
+
 	"github.com/chromedp/chromedp"
 )
 
@@ -62,7 +64,7 @@ func TestAHotRangeIsSeenToSplitAndSpread(t *testing.T) {
 	b.click(`nav a[href="#nodes"]`)
 	b.sees("main", "6 table servers", "4 storage nodes", "store-4", "3 masters")
 	b.shoot("nodes")
-	stop(bench)
+	bench.Terminate()
 
 	b.click(`nav a[href="#overview"]`)
 	c.kill("server-2")
@@ -146,8 +148,7 @@ func TestAMadeUpClusterOfAMillionTablets(t *testing.T) {
 	out, err := madeUp.StdoutPipe()
 	must(t, err)
 	madeUp.Stderr = os.Stderr
-	must(t, madeUp.Start())
-	defer stop(madeUp)
+	defer testkit.Start(t, madeUp).Terminate()
 	var site string
 	_, err = fmt.Fscan(out, &site)
 	must(t, err)

@@ -6,5 +6,8 @@ require github.com/chromedp/chromedp v0.25.0
 
 require (
 	github.com/chromedp/cdproto v0.162.7 // indirect
-	github.com/go-json-experiment/json v0.0.0-20260213210345-44df1a37e875 // indirect
+	github.com/go-json-experiment/json v1.27.2 // indirect
+	github.com/terntables/tern v0.0.0
 )
+
+replace github.com/terntables/tern => ../..

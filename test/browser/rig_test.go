@@ -16,25 +16,19 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
-const patience = 2 * time.Minute
+const timeout = 2 * time.Minute
 
 var (
 	shots        = flag.String("shots", "", "save screenshots in this folder")
-	tern         string // The program.
 	tokenPattern = regexp.MustCompile(`tern_\w+`)
 )
 
 func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "tern")
-	if tern = filepath.Join(dir, "tern"); err == nil {
-		err = build("build", "-o", tern, "./cmd/tern")
-	}
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(dir)
+	defer testkit.RemoveProgram()
 	m.Run()
 }
 
@@ -69,7 +63,7 @@ func up(t *testing.T, flags ...string) *cluster {
 	c.start(append([]string{"up", "--port", "0", "--dir", c.dir}, flags...)...)
 	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 		manifest, err := os.ReadFile(filepath.Join(c.dir, "cluster.json"))
-		if err == nil || time.Since(began) > patience {
+		if err == nil || time.Since(began) > timeout {
 			must(t, err)
 			must(t, json.Unmarshal(manifest, c))
 			return c
@@ -78,21 +72,15 @@ func up(t *testing.T, flags ...string) *cluster {
 }
 
 func (c *cluster) command(args ...string) *exec.Cmd {
-	cmd := exec.Command(tern, args...)
+	cmd := exec.Command(testkit.Program(c.t), args...)
 	cmd.Env, cmd.Stderr = append(os.Environ(), "TERN_CLUSTER="+c.dir), c.t.Output()
 	return cmd
 }
 
-func (c *cluster) start(args ...string) *exec.Cmd {
-	cmd := c.command(args...)
-	must(c.t, cmd.Start())
-	c.t.Cleanup(func() { stop(cmd) })
-	return cmd
-}
-
-func stop(cmd *exec.Cmd) {
-	_ = cmd.Process.Signal(syscall.SIGTERM)
-	_ = cmd.Wait()
+func (c *cluster) start(args ...string) *testkit.Process {
+	p := testkit.Start(c.t, c.command(args...))
+	c.t.Cleanup(p.Terminate)
+	return p
 }
 
 func (c *cluster) run(args ...string) string {
@@ -170,7 +158,7 @@ func (b *browser) until(script string) {
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
 		if ok, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](script)); ok {
 			return
-		} else if time.Since(began) > patience {
+		} else if time.Since(began) > timeout {
 			b.hasNoComplaints()
 			b.t.Fatalf("never true: %s (%v), in:\n%.5000s", script, err, b.eval(`document.body.innerText`))
 		}

@@ -129,7 +129,7 @@ func TestTheBucketIsAFactOfTheCluster(t *testing.T) {
 	}
 	master(s3test.Env(), "--bucket", store.URL+"-misspelt").fails("must exist", "-misspelt")
 	master(nil, "--bucket", store.URL).fails("AWS_ACCESS_KEY_ID")
-	master(s3test.Env(), "--bucket", store.URL).becomesHealthy(r.node("master-1").HTTP).kill()
+	master(s3test.Env(), "--bucket", store.URL).becomesHealthy(r.node("master-1").HTTP).Kill()
 	master(s3test.Env(), "--bucket", store.URL+"/elsewhere").fails("cannot change", store.URL)
 
 	// Files move there as they are rewritten, though no node now has the flag.

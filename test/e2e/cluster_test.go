@@ -69,8 +69,8 @@ func up(t *testing.T, dir string, args ...string) *cluster {
 	c.up = tern(t, append([]string{"up", "--dir", dir, "--port", "0"}, args...)...)
 	t.Cleanup(c.finish)
 	eventually(t, "cluster.json is written", func() bool {
-		if !c.up.running() {
-			t.Fatalf("%v ended:\n%s", c.up, &c.up.stderr)
+		if !c.up.Running() {
+			t.Fatalf("%v ended:\n%s", c.up, &c.up.Stderr)
 		}
 		data, err := os.ReadFile(c.file())
 		if err == nil && !slices.Equal(data, stale) {
@@ -82,12 +82,12 @@ func up(t *testing.T, dir string, args ...string) *cluster {
 }
 
 func (c *cluster) finish() {
-	_ = c.up.cmd.Process.Signal(syscall.SIGTERM)
+	_ = c.up.Cmd.Process.Signal(syscall.SIGTERM)
 	c.up.exitCode()
 	logs, _ := filepath.Glob(filepath.Join(c.dir, "logs", "*"))
 	for _, path := range logs {
 		log, _ := os.ReadFile(path)
-		if checkLog(c.t, path, string(log)); c.t.Failed() {
+		if testkit.CheckLog(c.t, path, string(log)); c.t.Failed() {
 			c.t.Logf("%s ends:\n%s", filepath.Base(path), log[max(0, len(log)-2000):])
 		}
 	}

@@ -236,7 +236,7 @@ func TestAnInterruptedCommandSaysSo(t *testing.T) {
 	conn, err := deaf.Accept()
 	must(t, err)
 	defer func() { _ = conn.Close() }()
-	must(t, p.cmd.Process.Signal(os.Interrupt))
+	must(t, p.Cmd.Process.Signal(os.Interrupt))
 	p.fails("interrupt")
 }
 
@@ -326,5 +326,5 @@ func TestBugForgetStorePrintsNothing(t *testing.T) {
 		p = c.tern("forget-store", "store-4", "--json")
 		return p.exitCode() == 0
 	})
-	equal(t, "forget-store --json", p.stdout.String(), `{"ok":true}`+"\n")
+	equal(t, "forget-store --json", p.Stdout.String(), `{"ok":true}`+"\n")
 }

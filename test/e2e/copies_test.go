@@ -83,10 +83,10 @@ func TestABackupInABucketOutlivesItsClusterThoughBothCopiesAreKilled(t *testing.
 		p := r.backup(t, append(args, "--workers", "1")...)
 		select {
 		case <-reached:
-		case <-p.done:
-			t.Fatalf("%v ended:\n%s", p, &p.stderr)
+		case <-p.Done:
+			t.Fatalf("%v ended:\n%s", p, &p.Stderr)
 		}
-		p.kill()
+		p.Kill()
 		var refusals atomic.Int32
 		store.Set(func(w http.ResponseWriter, request *http.Request, pass func(http.ResponseWriter)) {
 			verifying := args[0] == "copy-out" && request.Method == http.MethodGet // It reads through what it finds.

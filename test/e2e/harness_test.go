@@ -3,17 +3,13 @@
 package e2e
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"strings"
-	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -32,45 +28,18 @@ func binary(t *testing.T) string { return testkit.Program(t) }
 
 // process is a program that a test has started. It is killed when the test ends.
 type process struct {
-	t              *testing.T
-	cmd            *exec.Cmd
-	stdout, stderr output // Complete once done is closed.
-	done           chan struct{}
-}
-
-// output is what a process has printed so far. It may be read while the process runs.
-type output struct {
-	mu   sync.Mutex
-	text bytes.Buffer // Guarded by mu.
-}
-
-func (o *output) Write(p []byte) (int, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.text.Write(p)
-}
-
-func (o *output) String() string {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.text.String()
+	*testkit.Process
+	t *testing.T
 }
 
 func start(t *testing.T, dir string, env []string, argv ...string) *process {
 	t.Helper()
-	p := &process{t: t, cmd: exec.Command(argv[0], argv[1:]...), done: make(chan struct{})}
-	p.cmd.Dir, p.cmd.Stdout, p.cmd.Stderr = dir, &p.stdout, &p.stderr
-	p.cmd.Env = append([]string{"GORACE=atexit_sleep_ms=0"}, env...)
-	if err := p.cmd.Start(); err != nil {
-		t.Fatal(err)
-	}
-	go func() {
-		defer close(p.done)
-		_ = p.cmd.Wait()
-	}()
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Dir, cmd.Env = dir, append([]string{"GORACE=atexit_sleep_ms=0"}, env...)
+	p := &process{testkit.Start(t, cmd), t}
 	t.Cleanup(func() {
-		p.kill()
-		checkLog(t, p.String(), p.stderr.String())
+		p.Kill()
+		testkit.CheckLog(t, p.String(), p.Stderr.String())
 	})
 	return p
 }
@@ -81,69 +50,34 @@ func tern(t *testing.T, args ...string) *process {
 	return start(t, t.TempDir(), nil, append([]string{binary(t)}, args...)...)
 }
 
-func (p *process) String() string {
-	return fmt.Sprintf("tern %.200s", strings.Join(p.cmd.Args[1:], " "))
-}
-
-func (p *process) kill() {
-	_ = p.cmd.Process.Kill()
-	<-p.done
-}
-
-func (p *process) running() bool {
-	select {
-	case <-p.done:
-		return false
-	default:
-		return true
-	}
-}
-
 func (p *process) exitCode() int {
 	p.t.Helper()
-	select {
-	case <-p.done:
-	case <-time.After(timeout):
-		_ = p.cmd.Process.Signal(syscall.SIGQUIT)
-		<-p.done
-		p.t.Fatalf("%v did not end:\n%s", p, &p.stderr)
-	}
-	return p.cmd.ProcessState.ExitCode()
+	return p.Wait(timeout)
 }
 
 // succeeds waits for the process, and returns what it printed.
 func (p *process) succeeds() string {
 	p.t.Helper()
 	if code := p.exitCode(); code != 0 {
-		p.t.Fatalf("%v exited with %d:\n%s%s", p, code, &p.stdout, &p.stderr)
+		p.t.Fatalf("%v exited with %d:\n%s%s", p, code, &p.Stdout, &p.Stderr)
 	}
-	return p.stdout.String()
+	return p.Stdout.String()
 }
 
 // fails waits for the process, whose complaint must have all the phrases.
 func (p *process) fails(phrases ...string) {
 	p.t.Helper()
 	if code := p.exitCode(); code != 1 {
-		p.t.Errorf("%v exited with %d, want 1:\n%s%s", p, code, &p.stdout, &p.stderr)
+		p.t.Errorf("%v exited with %d, want 1:\n%s%s", p, code, &p.Stdout, &p.Stderr)
 		return
 	}
-	contains(p.t, p.String(), p.stderr.String(), phrases...)
+	contains(p.t, p.String(), p.Stderr.String(), phrases...)
 }
 
 func (p *process) stops(signal os.Signal) {
 	p.t.Helper()
-	must(p.t, p.cmd.Process.Signal(signal))
+	must(p.t, p.Cmd.Process.Signal(signal))
 	p.succeeds()
-}
-
-// checkLog fails the test if a program has crashed or raced.
-func checkLog(t *testing.T, name, log string) {
-	for _, sign := range []string{"DATA RACE", "panic: ", "fatal error: "} {
-		if at := strings.Index(log, sign); at >= 0 {
-			t.Errorf("%s:\n%.6000s", name, log[at:])
-			return
-		}
-	}
 }
 
 func must(t *testing.T, err error) {
@@ -179,11 +113,7 @@ func decode[T any](t *testing.T, text string) (v T) {
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("waited in vain until %s", what)
-		}
-	}
+	testkit.Eventually(t, timeout, what, holds)
 }
 
 // httpGet returns a status of zero if there is no answer.
@@ -207,8 +137,8 @@ func httpGet(addr, path string) (status int, body string) {
 func (p *process) becomesHealthy(addr string) *process {
 	p.t.Helper()
 	eventually(p.t, p.String()+" is healthy", func() bool {
-		if !p.running() {
-			p.t.Fatalf("%v ended:\n%s", p, &p.stderr)
+		if !p.Running() {
+			p.t.Fatalf("%v ended:\n%s", p, &p.Stderr)
 		}
 		status, _ := httpGet(addr, "/healthz")
 		return status == http.StatusOK

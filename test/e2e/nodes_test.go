@@ -28,7 +28,7 @@ func TestEachNodeRestartsByItsArgv(t *testing.T) {
 		l.extend(c)
 	}
 	c.rerun("server-2").fails("already in use", "--listen")
-	equal(t, "tern up is running", c.up.running(), true)
+	equal(t, "tern up is running", c.up.Running(), true)
 	eventually(t, "all three servers are listed", func() bool { return len(c.status().Servers) == 3 })
 }
 
@@ -77,7 +77,7 @@ func TestThreeMastersOutliveEachLeader(t *testing.T) {
 	for _, table := range []string{"t1", "t2", "t3"} {
 		leader := c.status().Leader
 		if p := restarted[leader]; p != nil {
-			p.kill()
+			p.Kill()
 		} else {
 			c.kill(leader)
 		}
@@ -122,7 +122,7 @@ func TestLoneMasterRefusesAnEmptyOrOldFolder(t *testing.T) {
 	ask := func(command string) *process { return tern(t, command, "--masters", c.node("master-1").Addr) }
 	eventually(t, "the master says why it does not serve", func() bool {
 		status := ask("status")
-		return status.exitCode() == 1 && strings.Contains(status.stderr.String(), "is empty")
+		return status.exitCode() == 1 && strings.Contains(status.Stderr.String(), "is empty")
 	})
 	ask("init").fails("already belongs")
 	ask("status").fails("does not serve")

@@ -165,7 +165,7 @@ func TestMastersAreAddedReplacedAndRemoved(t *testing.T) {
 		c, cArgv := n.add("c", "b")
 		r.awaitMasters("b c master-1")
 
-		c.kill()
+		c.Kill()
 		r.awaitNote("the master c is down")
 		r.tern("remove-master b").fails("no majority")
 		r.tern("remove-master e").fails("no master is named")

@@ -60,9 +60,7 @@ func (r *rig) finish() {
 	for _, n := range r.Nodes {
 		_ = r.Kill(n.Name)
 		log := r.logOf(n.Name)
-		if strings.Contains(log, "DATA RACE") || strings.Contains(log, "panic: ") {
-			r.Errorf("%s has crashed or raced", n.Name)
-		}
+		testkit.CheckLog(r, n.Name, log)
 		if r.Failed() {
 			r.Logf("the log of %s ends:\n%s", n.Name, log[max(0, len(log)-2500):])
 		}

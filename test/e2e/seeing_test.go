@@ -72,13 +72,13 @@ func TestStatusSaysWhatNeedsAPerson(t *testing.T) {
 	says("Nothing needs a person.", "2 servers")
 
 	server.stops(os.Interrupt)
-	for line := range strings.Lines(server.stderr.String()) {
+	for line := range strings.Lines(server.Stderr.String()) {
 		var fields struct{ Time, Level, Msg, Node string }
 		if json.Unmarshal([]byte(line), &fields) != nil || fields.Msg == "" || fields.Node != "server-2" {
 			t.Errorf("a line of a log in JSON is %s", line)
 		}
 	}
-	contains(t, "the log", server.stderr.String(), `"event":"server"`)
+	contains(t, "the log", server.Stderr.String(), `"event":"server"`)
 }
 
 func TestInspectPrintsFilesAndFindsDamage(t *testing.T) {

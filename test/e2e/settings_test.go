@@ -33,7 +33,7 @@ func TestFlagsComeFromTheEnvironment(t *testing.T) {
 	newLedger(c)
 	contains(t, "a scan", with(env, "scan", "ledger").succeeds(), "a000", "c002")
 	server.stops(syscall.SIGTERM)
-	contains(t, "its log", server.stderr.String(), "cache_mib=77")
+	contains(t, "its log", server.Stderr.String(), "cache_mib=77")
 	with([]string{"TERN_LEASE=soon"}, "server").fails("$TERN_LEASE", "soon")
 
 	contains(t, "completion of tables", with(env, "__complete", "scan", "").succeeds(), "ledger")

@@ -38,7 +38,7 @@ func (c *cluster) restartAfterANightOff() *cluster {
 	member.Close()
 
 	next := up(t, c.dir)
-	eventually(t, "tern up has said all", func() bool { return strings.Contains(next.up.stdout.String(), "Ctrl-C") })
+	eventually(t, "tern up has said all", func() bool { return strings.Contains(next.up.Stdout.String(), "Ctrl-C") })
 	return next
 }
 
@@ -48,12 +48,12 @@ func TestUpAfterANightOffNeedsNoPersonAndTellsOfTheLag(t *testing.T) {
 	c.run("table create kept f")
 
 	c = c.restartAfterANightOff()
-	equal(t, "tern up speaks of the time", strings.Contains(c.up.stdout.String(), "confirm-time"), false)
+	equal(t, "tern up speaks of the time", strings.Contains(c.up.Stdout.String(), "confirm-time"), false)
 	c.run("table create aging f:age=1h")
 
 	c = c.restartAfterANightOff()
-	equal(t, "tern up asks for a person", strings.Contains(c.up.stdout.String(), "NEEDS"), false)
-	contains(t, "tern up", c.up.stdout.String(), "expire up to 12h")
+	equal(t, "tern up asks for a person", strings.Contains(c.up.Stdout.String(), "NEEDS"), false)
+	contains(t, "tern up", c.up.Stdout.String(), "expire up to 12h")
 	contains(t, "the status", c.run("status"), "Nothing needs a person", "expire up to 12h")
 	c.run("put aging new f:v=today")
 	client, err := goclient.Connect(t.Context(), c.node("master-1").Addr)
@@ -62,7 +62,7 @@ func TestUpAfterANightOffNeedsNoPersonAndTellsOfTheLag(t *testing.T) {
 	must(t, client.Table("aging").Apply(t.Context(), []byte("old"), goclient.Put("f", nil, goclient.At(time.Now().Add(-12*time.Hour)), []byte("yesterday"))))
 	c.run("check --wait 100s")
 
-	command := regexp.MustCompile(`confirm-time --expire \S+`).FindString(c.up.stdout.String())
+	command := regexp.MustCompile(`confirm-time --expire \S+`).FindString(c.up.Stdout.String())
 	contains(t, "the list", c.run("%s", command), "Would delete the cells of table aging, family f", "Nothing has been changed")
 	contains(t, "the rows", c.run("scan aging"), "today", "yesterday")
 	contains(t, "the list", c.run("%s --yes", command), "Deleted the cells of table aging, family f")

@@ -32,7 +32,7 @@ func TestImportAndExportResume(t *testing.T) {
 		saved, _ := os.ReadFile(progress)
 		return strings.Contains(string(saved), `"crc"`)
 	})
-	killed.kill()
+	killed.Kill()
 	c.run("delete t 00000") // If it comes back, the import has started again.
 
 	must(t, os.Remove(source))
@@ -43,7 +43,7 @@ func TestImportAndExportResume(t *testing.T) {
 	must(t, os.WriteFile(source, []byte(strings.Join(lines, "")), 0o600))
 	resumed := c.tern("import", "t", source, "--resume", "--json")
 	resumed.fails("in.csv:2: it has 1 fields", "1 bad line")
-	equal(t, "the counts", resumed.stdout.String(), fmt.Sprintf(`{"bad_lines":1,"cells":%d}`+"\n", rows))
+	equal(t, "the counts", resumed.Stdout.String(), fmt.Sprintf(`{"bad_lines":1,"cells":%d}`+"\n", rows))
 	c.tern("import", "t", source, "--resume").fails("finished")
 
 	// The export runs out of room in the middle of a line.
@@ -95,7 +95,7 @@ func TestImportOfASlowStream(t *testing.T) {
 	eventually(t, "the first row is in the table", func() bool { return has("first") })
 	send("nes\"\nc,third\n\nd,cut sh")
 	eventually(t, "the third row is in the table", func() bool { return has("third") })
-	must(t, first.cmd.Process.Signal(syscall.SIGTERM))
+	must(t, first.Cmd.Process.Signal(syscall.SIGTERM))
 	first.fails("interrupted", "up to line 6", "--resume")
 	equal(t, "half a line was imported", has("cut sh"), false)
 
@@ -105,7 +105,7 @@ func TestImportOfASlowStream(t *testing.T) {
 	send("key,f:v\na,first\nb,\"two\nlines\"\nc,third\n\nd,cut short\n")
 	eventually(t, "the fourth row is in the table", func() bool { return has("cut short") })
 	equal(t, "the import started again", has("first"), false)
-	must(t, second.cmd.Process.Signal(syscall.SIGINT))
+	must(t, second.Cmd.Process.Signal(syscall.SIGINT))
 	second.fails("up to line 7")
 }
 
@@ -153,7 +153,7 @@ func TestAnImportsCountsAreThoseOfTheTable(t *testing.T) {
 	must(t, os.WriteFile(path, []byte(text), 0o600))
 	p := c.tern("import", "t", path, "--literal", "--time-zone", "Europe/Berlin", "--time-unit", "s", "--json")
 	p.fails("in.tsv:5: it replaces a value of line 4", "replaced 1 cell", "2 bad lines")
-	equal(t, "the counts", p.stdout.String(), `{"bad_lines":2,"cells":2,"repeated":1,"replaced":1}`+"\n")
+	equal(t, "the counts", p.Stdout.String(), `{"bad_lines":2,"cells":2,"repeated":1,"replaced":1}`+"\n")
 	const row = `{"key":"%s","cells":[{"family":"f","qualifier":"v","timestamp":1799398800000000,"value":"%s"}]}` + "\n"
 	equal(t, "the rows", c.run("scan t --json"), fmt.Sprintf(row+row, "a", `C:\\x5cx64`, "b", "second"))
 }

@@ -22,7 +22,7 @@ func TestUpServesWhereverItsFirstStartWasKilled(t *testing.T) {
 				return len(logs) > 0
 			})
 			time.Sleep(time.Duration(delay) * time.Millisecond)
-			first.kill()
+			first.Kill()
 
 			c := up(t, dir)
 			c.run("table create t f")

@@ -51,7 +51,7 @@ func TestUpDescribesItsNodesAndStopsThem(t *testing.T) {
 
 	must(t, syscall.Kill(c.node("store-4").PID, syscall.SIGSTOP))
 	c.up.stops(os.Interrupt)
-	contains(t, "tern up", c.up.stdout.String(), "TERN_CLUSTER="+c.file(), "BIGTABLE_EMULATOR_HOST="+c.node("server-1").Bigtable)
+	contains(t, "tern up", c.up.Stdout.String(), "TERN_CLUSTER="+c.file(), "BIGTABLE_EMULATOR_HOST="+c.node("server-1").Bigtable)
 	for _, n := range c.nodes {
 		equal(t, n.Name+" after Ctrl-C", syscall.Kill(n.PID, 0), error(syscall.ESRCH))
 	}
@@ -74,7 +74,7 @@ func TestUpComesBackWithItsData(t *testing.T) {
 			for _, n := range c.nodes {
 				must(t, syscall.Kill(n.PID, syscall.SIGKILL))
 			}
-			c.up.kill()
+			c.up.Kill()
 
 			c = up(t, c.dir, "--masters", masters)
 			l.extend(c)
@@ -93,7 +93,7 @@ func TestUpSaysWhatItsStartWaitsFor(t *testing.T) {
 	}
 	again := tern(t, "up", "--dir", c.dir, "--port", "0")
 	eventually(t, "tern up names the masters, and the nodes that they wait for", func() bool {
-		said := again.stderr.String()
+		said := again.Stderr.String()
 		return strings.Contains(said, "--masters "+c.node("master-1").Addr) && strings.Contains(said, strings.Join(lost, ", "))
 	})
 	again.stops(syscall.SIGTERM)
@@ -103,7 +103,7 @@ func TestNodesDoNotOutliveUp(t *testing.T) {
 	t.Parallel()
 	c := up(t, t.TempDir())
 	if runtime.GOOS == "linux" { // Elsewhere a child cannot ask to die with its parent.
-		c.up.kill()
+		c.up.Kill()
 	} else {
 		c.up.stops(syscall.SIGTERM)
 	}
@@ -165,10 +165,10 @@ func TestUpRunsTheDemoAndStays(t *testing.T) {
 	t.Cleanup(c.finish)
 	eventually(t, "the demo is over", func() bool {
 		output, _ := os.ReadFile(filepath.Join(dir, "output"))
-		return strings.Contains(string(output), "Ctrl-C") || !c.up.running()
+		return strings.Contains(string(output), "Ctrl-C") || !c.up.Running()
 	})
-	if !c.up.running() {
-		t.Fatalf("it ended:\n%s", &c.up.stderr)
+	if !c.up.Running() {
+		t.Fatalf("it ended:\n%s", &c.up.Stderr)
 	}
 	tables := decode[[]struct{ Name string }](t, c.run("table list --json"))
 	if len(tables) != 1 || c.cells("scan %s --limit 1", tables[0].Name) == "" {

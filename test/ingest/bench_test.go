@@ -69,7 +69,7 @@ func reportRate(b *testing.B, messages int, began time.Time) {
 func (r *rig) reportBridge(b *testing.B, bridge runningBridge, f fleet, messages int, began time.Time) {
 	bridge.until("all is written", func() bool { return bridge.written() >= messages })
 	reportRate(b, messages, began)
-	usage := meter.Processes{bridge.cmd.Process.Pid}.Usage()
+	usage := meter.Processes{bridge.Cmd.Process.Pid}.Usage()
 	b.ReportMetric(usage.CPUSeconds*1e6/float64(messages), "cpu-µs/reading")
 	b.ReportMetric(usage.PeakBytes/(1<<20), "peak-MiB")
 	bridge.stop()
@@ -225,7 +225,7 @@ func measureImport(b *testing.B, firstColumn, endColumn int) {
 			command := r.tern("import readings %s --key {device}#{time}", filepath.Join(files.dir, "in."+format))
 			command.exits(0)
 			reportRate(b, *readings, began)
-			b.ReportMetric((command.cmd.ProcessState.UserTime()+command.cmd.ProcessState.SystemTime()).Seconds()*1e6/float64(*readings), "cpu-µs/reading")
+			b.ReportMetric((command.Cmd.ProcessState.UserTime()+command.Cmd.ProcessState.SystemTime()).Seconds()*1e6/float64(*readings), "cpu-µs/reading")
 			testkit.Equal(b, "the rows", r.countRows(f, *readings), *readings)
 		})
 	}

@@ -36,7 +36,7 @@ func (o ordeal) run() (survivor runningBridge) {
 	a.writesOn()
 
 	o.Log("the bridge is killed")
-	a.kill()
+	a.Kill()
 	morePublished()
 	a = o.bridge("%s", o.first)
 	a.writesOn()
@@ -65,7 +65,7 @@ func (o ordeal) run() (survivor runningBridge) {
 	if outage(); o.duringOutage != nil {
 		o.duringOutage(a)
 	}
-	a.kill()
+	a.Kill()
 	o.restartCluster()
 	a = o.bridge("%s", o.first)
 	a.writesOn()
@@ -101,7 +101,7 @@ func TestKafkaLosesNothingThroughFaults(t *testing.T) {
 	survivor := ordeal{
 		rig: newRig(t, local.Options{}), publish: kafka.publish, first: kafka.command(), second: kafka.command(),
 		restartBroker: func() {
-			kafka.kill()
+			kafka.Kill()
 			kafka.restart()
 		},
 		duringOutage: func(b runningBridge) {

@@ -66,11 +66,7 @@ func installed(t testing.TB, path string) string {
 
 func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("waited in vain until %s", what)
-		}
-	}
+	testkit.Eventually(t, timeout, what, holds)
 }
 
 func contains(t testing.TB, text string, phrases ...string) {
@@ -91,9 +87,8 @@ func writeFile(t testing.TB, dir, name, text string) (path string) {
 // process is a program that a test has started. It is killed when the test ends.
 type process struct {
 	testing.TB
-	cmd  *exec.Cmd
-	log  string
-	done chan struct{}
+	*testkit.Process
+	log string
 }
 
 // start runs a program on some cores, or on any if none is named.
@@ -105,18 +100,13 @@ func start(t testing.TB, cores, dir string, env []string, argv ...string) *proce
 	log, err := os.CreateTemp(t.TempDir(), "")
 	testkit.Check(t, err)
 	defer func() { _ = log.Close() }()
-	p := &process{TB: t, cmd: exec.Command(argv[0], argv[1:]...), log: log.Name(), done: make(chan struct{})}
-	p.cmd.Dir, p.cmd.Stdout, p.cmd.Stderr, p.cmd.Env = dir, log, log, append([]string{"GORACE=atexit_sleep_ms=0", "PATH=" + os.Getenv("PATH")}, env...)
-	testkit.Check(t, p.cmd.Start())
-	go func() {
-		defer close(p.done)
-		_ = p.cmd.Wait()
-	}()
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, log, log
+	cmd.Env = append([]string{"GORACE=atexit_sleep_ms=0", "PATH=" + os.Getenv("PATH")}, env...)
+	p := &process{t, testkit.Start(t, cmd), log.Name()}
 	t.Cleanup(func() {
-		p.kill()
-		if p.says("DATA RACE") || p.says("panic: ") {
-			t.Error("a process has crashed or raced")
-		}
+		p.Kill()
+		testkit.CheckLog(t, p.String(), p.output())
 		if output := p.output(); t.Failed() {
 			t.Logf("the output of %.300v ends:\n%s", strings.Join(argv, " "), output[max(0, len(output)-1000):])
 		}
@@ -131,26 +121,12 @@ func (p *process) output() string {
 
 func (p *process) says(phrase string) bool { return strings.Contains(p.output(), phrase) }
 
-func (p *process) kill() {
-	_ = p.cmd.Process.Kill()
-	<-p.done
-}
-
-func (p *process) ended() bool {
-	select {
-	case <-p.done:
-		return true
-	default:
-		return false
-	}
-}
-
 // until waits for something that the process is to bring about.
 func (p *process) until(what string, holds func() bool) {
 	p.Helper()
 	eventually(p, what, func() bool {
-		if p.ended() {
-			p.Fatalf("%v ended before %s", p.cmd.Args, what)
+		if !p.Running() {
+			p.Fatalf("%v ended before %s", p.Cmd.Args, what)
 		}
 		return holds()
 	})
@@ -159,13 +135,8 @@ func (p *process) until(what string, holds func() bool) {
 // exits waits for the process to end with a code, and to have said the phrases.
 func (p *process) exits(code int, phrases ...string) (output string) {
 	p.Helper()
-	select {
-	case <-p.done:
-	case <-time.After(timeout):
-		p.Fatalf("%v does not end", p.cmd.Args)
-	}
-	if got := p.cmd.ProcessState.ExitCode(); got != code {
-		p.Fatalf("%v exited with %d, want %d", p.cmd.Args, got, code)
+	if got := p.Wait(timeout); got != code {
+		p.Fatalf("%v exited with %d, want %d", p.Cmd.Args, got, code)
 	}
 	contains(p, p.output(), phrases...)
 	return p.output()
@@ -173,7 +144,7 @@ func (p *process) exits(code int, phrases ...string) (output string) {
 
 func (p *process) stop(phrases ...string) {
 	p.Helper()
-	testkit.Check(p, p.cmd.Process.Signal(syscall.SIGTERM))
+	testkit.Check(p, p.Cmd.Process.Signal(syscall.SIGTERM))
 	p.exits(0, phrases...)
 }
 

@@ -137,9 +137,10 @@ func buildCommit(commit, path string) error {
 	return os.Rename(path+".new", path)
 }
 
+// moduleRoot finds Tern's own module, also from a test in another.
 func moduleRoot() (string, error) {
-	file, err := exec.Command("go", "env", "GOMOD").Output()
-	return filepath.Dir(strings.TrimSpace(string(file))), err
+	dir, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/terntables/tern").Output()
+	return strings.TrimSpace(string(dir)), err
 }
 
 func run(dir string, argv ...string) error {

@@ -1,5 +1,5 @@
 // Package testkit is what tests of any package need: to stop at an error, to repeat a
-// random run, to rewrite a golden file, and to have a port to itself.
+// random run, to rewrite a golden file, to have a port to itself, and to run a program.
 package testkit
 
 import (
