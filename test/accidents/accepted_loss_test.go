@@ -303,23 +303,7 @@ func TestThreeMastersComeBackFromTheSavedRecords(t *testing.T) {
 func TestBugLateStoresOverwriteTheOnlyCopyOfTheRecords(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	c := newCluster(t, setup{domains: []string{"a", "b", "c", "a", "b", "c"}})
-	c.fill("t")
-	c.wait(5 * time.Second) // Every store gets volumes.
-	c.snapshot("master1")
-	c.fill("u")
-	c.wait(time.Second)
-	holders := slices.DeleteFunc(numbered("store", 6), func(store string) bool {
-		_, err := os.Stat(savedRecordsPath(c, store))
-		return err != nil
-	})
-	c.crash(holders...)
-	c.wait(1500 * time.Millisecond)
-	c.powerCut()
-
-	c.rollBack("master1")
-	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
-	c.start(slices.DeleteFunc(slices.Clone(c.members), func(node string) bool { return slices.Contains(holders, node) })...)
+	c, holders := recoverWithoutTheHolders(t)
 	c.wait(8 * time.Second)
 	c.start(holders...)
 	mustSay(c, "confirm-recovery", "status")
@@ -338,23 +322,7 @@ func TestBugLateStoresOverwriteTheOnlyCopyOfTheRecords(t *testing.T) {
 func TestBugForgottenStoresOverwriteTheOnlyCopyOfTheRecords(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	c := newCluster(t, setup{domains: []string{"a", "b", "c", "a", "b", "c"}})
-	c.fill("t")
-	c.wait(5 * time.Second) // Every store gets volumes.
-	c.snapshot("master1")
-	c.fill("u")
-	c.wait(time.Second)
-	holders := slices.DeleteFunc(numbered("store", 6), func(store string) bool {
-		_, err := os.Stat(savedRecordsPath(c, store))
-		return err != nil
-	})
-	c.crash(holders...)
-	c.wait(1500 * time.Millisecond)
-	c.powerCut()
-
-	c.rollBack("master1")
-	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
-	c.start(slices.DeleteFunc(slices.Clone(c.members), func(node string) bool { return slices.Contains(holders, node) })...)
+	c, holders := recoverWithoutTheHolders(t)
 	mustSay(c, "may have the latest copy", "status", "--timeout", "1s")
 	c.wait(5 * time.Second) // Until then the master takes no order to forget a node.
 	for _, store := range holders {
@@ -384,4 +352,26 @@ func TestBugForgottenStoresOverwriteTheOnlyCopyOfTheRecords(t *testing.T) {
 		c.mustServe()
 		c.wait(time.Second)
 	}
+}
+
+// recoverWithoutTheHolders recovers the only master from an old folder, while the three storage nodes with the copy of its records are off.
+func recoverWithoutTheHolders(t *testing.T) (*cluster, []string) {
+	c := newCluster(t, setup{domains: []string{"a", "b", "c", "a", "b", "c"}})
+	c.fill("t")
+	c.wait(5 * time.Second) // Every store gets volumes.
+	c.snapshot("master1")
+	c.fill("u")
+	c.wait(time.Second)
+	holders := slices.DeleteFunc(numbered("store", 6), func(store string) bool {
+		_, err := os.Stat(savedRecordsPath(c, store))
+		return err != nil
+	})
+	c.crash(holders...)
+	c.wait(1500 * time.Millisecond)
+	c.powerCut()
+
+	c.rollBack("master1")
+	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
+	c.start(slices.DeleteFunc(slices.Clone(c.members), func(node string) bool { return slices.Contains(holders, node) })...)
+	return c, holders
 }

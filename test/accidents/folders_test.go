@@ -82,19 +82,7 @@ func TestAbandonedRecoveryBootsWithTheOthers(t *testing.T) {
 func TestMasterRestartsOnAFullDisk(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{masters: 3})
-	disk := t.TempDir()
-	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", disk).CombinedOutput(); err != nil {
-		t.Skipf("cannot mount a small disk: %v: %s", err, out)
-	}
-	t.Cleanup(func() {
-		c.signal(syscall.SIGKILL, "master1")
-		<-c.processes["master1"].Done
-		testkit.Check(t, exec.Command("umount", disk).Run())
-	})
-	c.fill("t")
-	c.stop("master1")
-	c.copyDir(c.dir("master1"), filepath.Join(disk, "master1"))
-	c.flags["master1"] = append(c.flags["master1"], "--dir", filepath.Join(disk, "master1"))
+	disk := moveMasterToASmallDisk(t, c)
 	filler := filepath.Join(disk, "filler")
 	_ = exec.Command("cp", "--sparse=never", "/dev/zero", filler).Run() // It fails once the disk is full.
 
@@ -283,4 +271,22 @@ func mostDomainsWillKnowNoBetter(t *testing.T) *cluster {
 	c.wait(2 * time.Second)
 	c.powerCut()
 	return c
+}
+
+// moveMasterToASmallDisk fills a table, stops master1, and moves its folder to a new file system of 400 MB.
+func moveMasterToASmallDisk(t *testing.T, c *cluster) string {
+	disk := t.TempDir()
+	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", disk).CombinedOutput(); err != nil {
+		t.Skipf("cannot mount a small disk: %v: %s", err, out)
+	}
+	t.Cleanup(func() {
+		c.signal(syscall.SIGKILL, "master1")
+		<-c.processes["master1"].Done
+		testkit.Check(t, exec.Command("umount", disk).Run())
+	})
+	c.fill("t")
+	c.stop("master1")
+	c.copyDir(c.dir("master1"), filepath.Join(disk, "master1"))
+	c.flags["master1"] = append(c.flags["master1"], "--dir", filepath.Join(disk, "master1"))
+	return disk
 }

@@ -425,19 +425,7 @@ func TestBugMasterExitsIfItsDiskFills(t *testing.T) {
 	testkit.Slow(t)
 	withOneAndThreeMasters(t, func(t *testing.T, masters []string) {
 		c := newCluster(t, setup{masters: len(masters)})
-		disk := t.TempDir()
-		if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", disk).CombinedOutput(); err != nil {
-			t.Skipf("cannot mount a small disk: %v: %s", err, out)
-		}
-		t.Cleanup(func() {
-			c.signal(syscall.SIGKILL, "master1")
-			<-c.processes["master1"].Done
-			testkit.Check(t, exec.Command("umount", disk).Run())
-		})
-		c.fill("t")
-		c.stop("master1")
-		c.copyDir(c.dir("master1"), filepath.Join(disk, "master1"))
-		c.flags["master1"] = append(c.flags["master1"], "--dir", filepath.Join(disk, "master1"))
+		disk := moveMasterToASmallDisk(t, c)
 		c.mustServe()
 		c.must("starting master1", c.within(timeout, func() error { return mastersBugHealthy(c, "master1") }))
 

@@ -36,30 +36,14 @@ func onLostCommitsIn(t *testing.T, s setting, before, commit func(*stage), scena
 	onStage(t, s, func(st *stage) {
 		st.put("c", "before")
 		before(st)
-		roots, err := st.registry.Roots(st.ctx)
-		st.must(err)
-		segments, err := wal.Segments(st.ctx, st.registry, ids.Log{Writer: roots[0].Location.Owner.Incarnation, Group: ids.CatalogGroup})
-		st.must(err)
-		holders := segments[len(segments)-1].Holders
-		lagging, lost := st.named(holders[0].Name), []*node{st.named(holders[1].Name), st.named(holders[2].Name)}
+		lagging, lost := st.holdersOfTheCatalogsLog()
 		time.Sleep(time.Second)
 
 		heal := st.Cut(hostsOf(st.cataloger), hostsOf(lagging))
 		commit(st)
 		st.expect("c", "before") // So the client knows where the tablet is.
 		st.expect("a", "")
-		st.cataloger.ResetConnections()
-		restart := st.cataloger.kill()
-		for _, n := range lost {
-			n.kill()
-			n.SwapDisk(disk.NewMemory())
-		}
-		heal()
-		restart()
-		time.Sleep(10 * time.Second)
-		for _, n := range lost {
-			st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.ForgetStore(ctx, n.Name) })
-		}
+		st.loseWithTheCataloger(lost, heal)
 		if s.capacity == 0 { // Full disks take no write.
 			st.put("a", "while in doubt")
 		}
@@ -328,28 +312,12 @@ func TestBugAnAcceptedLossOfTheCatalogsLogStrandsLiveTablets(t *testing.T) {
 	s.Stores, s.LogBytes = 7, 256<<10
 	onStage(t, s, func(st *stage) {
 		st.put("a", "before")
-		roots, err := st.registry.Roots(st.ctx)
-		st.must(err)
-		segments, err := wal.Segments(st.ctx, st.registry, ids.Log{Writer: roots[0].Location.Owner.Incarnation, Group: ids.CatalogGroup})
-		st.must(err)
-		holders := segments[len(segments)-1].Holders
-		lagging, lost := st.named(holders[0].Name), []*node{st.named(holders[1].Name), st.named(holders[2].Name)}
+		lagging, lost := st.holdersOfTheCatalogsLog()
 		time.Sleep(time.Second)
 
 		heal := st.Cut(hostsOf(st.cataloger), hostsOf(lagging))
 		st.must(st.admin.Flush(st.within(serviceLimit), notes))
-		st.cataloger.ResetConnections()
-		restart := st.cataloger.kill()
-		for _, n := range lost {
-			n.kill()
-			n.SwapDisk(disk.NewMemory())
-		}
-		heal()
-		restart()
-		time.Sleep(10 * time.Second)
-		for _, n := range lost {
-			st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.ForgetStore(ctx, n.Name) })
-		}
+		st.loseWithTheCataloger(lost, heal)
 		st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.AcceptLoss(ctx, st.cataloger.Name) })
 		time.Sleep(10 * time.Second)
 
@@ -376,12 +344,7 @@ func TestBugAnAcceptedLossOfHalfANewTableStopsAllTables(t *testing.T) {
 	s.Stores = 7
 	onStage(t, s, func(st *stage) {
 		st.put("c", "before")
-		roots, err := st.registry.Roots(st.ctx)
-		st.must(err)
-		segments, err := wal.Segments(st.ctx, st.registry, ids.Log{Writer: roots[0].Location.Owner.Incarnation, Group: ids.CatalogGroup})
-		st.must(err)
-		holders := segments[len(segments)-1].Holders
-		lagging, lost := st.named(holders[0].Name), []*node{st.named(holders[1].Name), st.named(holders[2].Name)}
+		lagging, lost := st.holdersOfTheCatalogsLog()
 		time.Sleep(time.Second)
 
 		var begun atomic.Bool
@@ -409,18 +372,7 @@ func TestBugAnAcceptedLossOfHalfANewTableStopsAllTables(t *testing.T) {
 			st.must(st.admin.Table("new").Put(st.within(serviceLimit), row, "f", nil, row))
 		}
 
-		st.cataloger.ResetConnections()
-		restart := st.cataloger.kill()
-		for _, n := range lost {
-			n.kill()
-			n.SwapDisk(disk.NewMemory())
-		}
-		heal()
-		restart()
-		time.Sleep(10 * time.Second)
-		for _, n := range lost {
-			st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.ForgetStore(ctx, n.Name) })
-		}
+		st.loseWithTheCataloger(lost, heal)
 		st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.AcceptLoss(ctx, st.cataloger.Name) })
 
 		st.expect("c", "before")
@@ -520,4 +472,30 @@ func TestADropFreesDisksThatHaveNoRoomForRows(t *testing.T) {
 		st.eventually(serviceLimit, func(ctx context.Context) error { return put(ctx, st.admin, "z2", "after") })
 		st.expect("z", "flushed")
 	})
+}
+
+// holdersOfTheCatalogsLog returns the three storage nodes of its last segment.
+func (st *stage) holdersOfTheCatalogsLog() (first *node, others []*node) {
+	roots, err := st.registry.Roots(st.ctx)
+	st.must(err)
+	segments, err := wal.Segments(st.ctx, st.registry, ids.Log{Writer: roots[0].Location.Owner.Incarnation, Group: ids.CatalogGroup})
+	st.must(err)
+	holders := segments[len(segments)-1].Holders
+	return st.named(holders[0].Name), []*node{st.named(holders[1].Name), st.named(holders[2].Name)}
+}
+
+// loseWithTheCataloger restarts the catalog's server while two holders of its log lose their disks, and forgets those.
+func (st *stage) loseWithTheCataloger(lost []*node, heal func()) {
+	st.cataloger.ResetConnections()
+	restart := st.cataloger.kill()
+	for _, n := range lost {
+		n.kill()
+		n.SwapDisk(disk.NewMemory())
+	}
+	heal()
+	restart()
+	time.Sleep(10 * time.Second)
+	for _, n := range lost {
+		st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.ForgetStore(ctx, n.Name) })
+	}
 }

@@ -112,13 +112,7 @@ func TestSegmentsAfterATrimmedStretchAreAdopted(t *testing.T) {
 		f.must(err)
 	}
 	f.endRecordsAt(segments[0])
-	for _, step := range []func(context.Context, *registry.Registry, *files.Client, ids.Incarnation) (int, error){wal.ForgetDeleted, wal.AdoptLater} {
-		f.eventually(func() error {
-			_, err := step(f.ctx, f.Registry, f.Client(), f.log.Writer)
-			return err
-		})
-	}
-	f.seal()
+	f.sealFromOldRecords()
 	if first := f.segments()[0]; first.File != segments[3].File {
 		t.Errorf("the log begins with %v, not %v", first.File, segments[3].File)
 	}
@@ -175,13 +169,7 @@ func TestBugALeftoverOfATrimHidesTheRestOfTheLog(t *testing.T) {
 		_, err := storerpc.Delete.Call(f.ctx, f.Pool, node.Addr, request)
 		f.must(err)
 	}
-	for _, step := range []func(context.Context, *registry.Registry, *files.Client, ids.Incarnation) (int, error){wal.ForgetDeleted, wal.AdoptLater} {
-		f.eventually(func() error {
-			_, err := step(f.ctx, f.Registry, f.Client(), f.log.Writer)
-			return err
-		})
-	}
-	f.seal()
+	f.sealFromOldRecords()
 	if first := f.segments()[0]; first.File != segments[3].File {
 		t.Errorf("the log begins with %v, not %v", first.File, segments[3].File)
 	}
@@ -401,4 +389,15 @@ func TestBugALossInTheMiddleOfAnOpenSegmentCannotBeAccepted(t *testing.T) {
 	if last := f.segments()[0]; !last.Closed || last.Last != 5 || last.Bytes != sound {
 		t.Errorf("the log ends with %+v, and not after 5 records of %d bytes", last, sound)
 	}
+}
+
+// sealFromOldRecords brings the records of the log up to date with the storage nodes, and seals it.
+func (f *fixture) sealFromOldRecords() {
+	for _, step := range []func(context.Context, *registry.Registry, *files.Client, ids.Incarnation) (int, error){wal.ForgetDeleted, wal.AdoptLater} {
+		f.eventually(func() error {
+			_, err := step(f.ctx, f.Registry, f.Client(), f.log.Writer)
+			return err
+		})
+	}
+	f.seal()
 }
