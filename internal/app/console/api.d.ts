@@ -24,7 +24,7 @@ interface Cluster {
   leader: string; table_names: string[]; notes: string[]; needs: string[];
   tables: number; tablets: number; unserved_tablets: number; repairs: number; most_repairs: number; pause_ms: number; spans_ms: number[];
   masters: Master[]; servers: Server[]; stores: Store[]; past: Moment[]; latest: LoggedEvent[] | null;
-  recoveries: {server: string; tablets: number; heirs: number; done: number; total: number}[];
+  recoveries: {server: string; tablets: number; workers: number; done: number; total: number}[];
 }
 interface Master { name: string; up: boolean }
 interface Server {

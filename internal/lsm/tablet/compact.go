@@ -101,7 +101,7 @@ func (j Job) check(list []Slice) error {
 	case j.From < 0 || j.To <= j.From || j.To > len(list) || !slices.IsSorted(j.Skip) || slices.ContainsFunc(j.Skip, outside) || !slices.IsSorted(j.Cuts):
 		return errs.New(errs.Invalid, "cannot compact %+v of %d slices", j, len(list))
 	case !j.mayRetire() && list[j.From].RuleVersion != list[j.To-1].RuleVersion:
-		return errs.New(errs.Invalid, "cannot compact %+v: choose slices of one era, or start at the oldest", j)
+		return errs.New(errs.Invalid, "cannot compact %+v: choose slices of one rule version, or start at the oldest", j)
 	case len(j.Blockers(list)) > 0:
 		return errs.New(errs.Invalid, "cannot compact %+v: that would change the order of writes", j)
 	}

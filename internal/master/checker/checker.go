@@ -290,7 +290,7 @@ func (c *check) report(faults []replication.Problem) {
 	}
 }
 
-// auditBucket is Keeper.Audit for a span in the bucket. The servers do the reading,
+// auditBucket is replication.Manager.Audit for a span in the bucket. The servers do the reading,
 // since together they have hundreds of times a master's bandwidth.
 func (c *check) auditBucket(ctx context.Context, _ replication.Span, needed []ids.File) (faults []replication.Problem, _ error) {
 	var mu sync.Mutex

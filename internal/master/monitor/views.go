@@ -57,7 +57,7 @@ type Overview struct {
 // Recovery is the replay of a dead server's log. Each recovery worker goes through every segment.
 type Recovery struct {
 	Server  string `json:"server"`
-	Workers int    `json:"heirs"`
+	Workers int    `json:"workers"`
 	Tablets int    `json:"tablets"`
 	Done    int    `json:"done"`
 	Total   int    `json:"total"`

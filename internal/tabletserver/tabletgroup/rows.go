@@ -2,7 +2,7 @@ package tabletgroup
 
 // The end of the catalog's log may be given up when this server is dead. Nothing but its own log then leads to the files
 // that it has committed, and to the writes that rest on those commits. So the data group's log has the latest row of each
-// tablet, which the master puts back: see roster.loggedRows. A replay passes over these records, as it does any other table's.
+// tablet, which the master puts back: see servermgr.loggedRows. A replay passes over these records, as it does any other table's.
 
 import (
 	"context"

@@ -51,7 +51,7 @@ type Config struct {
 type job struct {
 	Config
 	ctx     context.Context             // Ends with the group.
-	tablets map[int]*maintenance.Tablet // By their index in replay.Plan.Bequests.
+	tablets map[int]*maintenance.Tablet // By their index in replay.Plan.Assignments.
 	// bucketDeadline is bucketTimeout after it is first called.
 	bucketDeadline func() time.Time
 }

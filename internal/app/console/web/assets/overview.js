@@ -45,7 +45,7 @@ function underWay({notes, needs, recoveries, repairs, most_repairs: most}) {
   /** @param {string} text @param {number} done @param {number} total */
   const bar = (text, done, total) => el('label.bar', el('span', text), meter(done, total), `${Math.floor(100 * done / total)}%`);
   const bars = recoveries.slice(0, fewNotes).map(r =>
-    bar(`Recovering ${count(r.tablets, 'tablet')} of ${r.server} on ${count(r.heirs, 'server')}: ` +
+    bar(`Recovering ${count(r.tablets, 'tablet')} of ${r.server} on ${count(r.workers, 'server')}: ` +
       (r.done < r.total ? 'replaying its log' : 'saving what its log held'), r.done, r.total));
   if (repairs) bars.push(bar(`Repairing ${count(most, 'file')}`, most - repairs, most));
   return noteList('busy', 'Under way', notes.filter(note => !needs.includes(note)), ...bars);
