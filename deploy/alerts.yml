@@ -1,5 +1,5 @@
 # Prometheus alert rules for one Tern cluster, whose nodes are all scraped by a job named tern.
-# docs/operating/operations.md has an entry for each, and docs/operating/monitoring.md explains the metrics.
+# docs/operating/runbooks.md has an entry for each, and docs/operating/monitoring.md explains the metrics.
 groups:
   - name: tern
     rules:

@@ -3,6 +3,7 @@
 Why Tern is built as it is. An entry has a problem, the options with what was measured, the choice, and the guesses that were wrong.
 It is true of the time when it was written: [docs/](../docs/design/architecture.md) says how things are now. A new entry needs a line here.
 The reports of checks, and the list of bugs, are records and have a form of their own.
+Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 
 ## Twelve to read first
 
@@ -13,7 +14,7 @@ The reports of checks, and the list of bugs, are records and have a form of thei
 | Storage nodes fence a server, and no clock does | [006](006-lessons-on-fencing.md) |
 | One block format, by column, from the client to the disk | [010](010-an-encoding-for-each-column.md) |
 | Whom a recovery believes about the end of a log | [020](020-a-witness-is-a-memory.md) |
-| A dead server's log is sorted once, by all its heirs | [090](090-recovery-is-a-merge-sort.md) |
+| A dead server's log is sorted once, by all the servers that take its tablets | [090](090-recovery-is-a-merge-sort.md) |
 | The master keeps no map of tablets | [008](008-a-master-without-memory.md) |
 | A hot range splits and spreads by itself | [072](072-splitting-and-spreading-a-hot-range.md) |
 | Time windows, chosen with no hint | [360](360-time-windows.md) |

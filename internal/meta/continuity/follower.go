@@ -2,7 +2,7 @@
 //
 // A Follower remembers how far its node has seen the records go (follower.go), and votes on them when the masters restart (vote.go).
 // A node that changes the records writes a checkpoint, called a stamp, for storage nodes to remember (stamp.go).
-// Package timeline has the decisions, and docs/operating/masters.md the design.
+// Package timeline has the decisions, and docs/design/metadata.md the design.
 package continuity
 
 import (
