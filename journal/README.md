@@ -286,6 +286,8 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [721](721-refusing-earlier-nodes.md) How earlier nodes are refused, and what somebody who rolls is told
 - [722](722-what-is-left-of-b40-and-b68.md) What is left of B40 and B68 are limits
 - [723](723-etcd-in-three-packages.md) etcd in three packages, and its tricks in one file
+- [974](974-the-registry-in-four-packages.md) The registry in four packages
+- [973](973-the-fields-words.md) The field's words, tests by subject, and one way to run a process
 - [194](194-following-the-operations-page.md) Following the operations page on separate machines
 - [180](180-a-heat-map-of-a-million-tablets.md) A heat map of a million tablets
 - [181](181-an-event-is-a-log-line.md) An event is a log line
