@@ -11,7 +11,6 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 
 	api "github.com/terntables/tern"
-	public "github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/filter"
@@ -90,31 +89,31 @@ func TestBugFilterMemory(t *testing.T) {
 	must(t, err)
 	t.Cleanup(cluster.Stop)
 	server := cluster.WithRole(local.Server)[0]
-	client, err := public.Connect(t.Context(), cluster.Seeds()...)
+	client, err := api.Connect(t.Context(), cluster.Seeds()...)
 	must(t, err)
 	defer client.Close()
-	must(t, client.CreateTable(t.Context(), public.Schema{Name: "t", Families: []public.Family{{Name: "f"}}}))
+	must(t, client.CreateTable(t.Context(), api.Schema{Name: "t", Families: []api.Family{{Name: "f"}}}))
 	table := client.Table("t")
 	must(t, table.Put(t.Context(), []byte("r"), "f", nil, []byte("v")))
 	calm := peakMemory(t, server.PID)
 
-	all, none := public.InFamily("f"), public.Nothing()
-	var parts []public.Filter
+	all, none := api.InFamily("f"), api.Nothing()
+	var parts []api.Filter
 	for range 21 {
-		parts = append(parts, public.Interleave(all, all))
+		parts = append(parts, api.Interleave(all, all))
 	}
-	nested := public.Chain(public.ValueMatches("v+"), public.ValueMatches("v+"), public.ValueMatches("v+"), none)
+	nested := api.Chain(api.ValueMatches("v+"), api.ValueMatches("v+"), api.ValueMatches("v+"), none)
 	for range 18 {
-		nested = public.Interleave(nested, none)
+		nested = api.Interleave(nested, none)
 	}
-	filter := public.Chain(append(parts, nested)...)
+	filter := api.Chain(append(parts, nested)...)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	var running sync.WaitGroup
 	for range reads {
 		running.Go(func() {
-			row, err := table.Get(ctx, []byte("r"), public.Where(filter))
+			row, err := table.Get(ctx, []byte("r"), api.Where(filter))
 			t.Logf("%d cells, error %v", len(row.Cells), err) // A refusal would be right too.
 		})
 	}

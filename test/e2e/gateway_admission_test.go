@@ -25,7 +25,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	api "github.com/terntables/tern"
-	public "github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/base/testkit"
 )
@@ -123,7 +122,7 @@ func TestBugWaitingWritesShutOutHealthyTablets(t *testing.T) {
 	t.Cleanup(cluster.Stop)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	client, err := public.Connect(ctx, cluster.Seeds()...)
+	client, err := api.Connect(ctx, cluster.Seeds()...)
 	must(t, err)
 	defer client.Close()
 	settings, err := client.Settings(ctx)
@@ -133,7 +132,7 @@ func TestBugWaitingWritesShutOutHealthyTablets(t *testing.T) {
 
 	servers := cluster.WithRole(local.Server)
 	healthy, frozen := servers[0], servers[1]
-	must(t, client.CreateTable(ctx, public.Schema{Name: "t", Families: []public.Family{{Name: "f"}}}, []byte("m")))
+	must(t, client.CreateTable(ctx, api.Schema{Name: "t", Families: []api.Family{{Name: "f"}}}, []byte("m")))
 	must(t, client.Move(ctx, "t", []byte("a"), healthy.Name))
 	must(t, client.Move(ctx, "t", []byte("z"), frozen.Name))
 	connect := func(row string) bigtablepb.BigtableClient {

@@ -24,7 +24,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	api "github.com/terntables/tern"
-	public "github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/codec"
@@ -336,17 +335,17 @@ func TestBugManyCallsToCreateTablesSwellMaster(t *testing.T) {
 
 // swellStrike has some callers send requests for half a minute. It kills the server once that has taken twice
 // the memory which docs/using/limits.md states, so that the test cannot take the machine with it.
-func swellStrike(t *testing.T, families []public.Family, callers int, prepare func(local.Node, *public.Client) func(context.Context)) {
+func swellStrike(t *testing.T, families []api.Family, callers int, prepare func(local.Node, *api.Client) func(context.Context)) {
 	cluster, err := local.Start(t.Context(), local.Options{
 		Binary: binary(t), Dir: t.TempDir(), Servers: 1, ServerArgs: []string{"--buffer-bytes=64MiB", "--cache-bytes=64MiB"},
 	})
 	must(t, err)
 	t.Cleanup(cluster.Stop)
 	server := cluster.WithRole(local.Server)[0]
-	client, err := public.Connect(t.Context(), cluster.Seeds()...)
+	client, err := api.Connect(t.Context(), cluster.Seeds()...)
 	must(t, err)
 	defer client.Close()
-	must(t, client.CreateTable(t.Context(), public.Schema{Name: "t", Families: families}))
+	must(t, client.CreateTable(t.Context(), api.Schema{Name: "t", Families: families}))
 	send := prepare(server, client)
 
 	var running sync.WaitGroup
@@ -376,7 +375,7 @@ func swellStrike(t *testing.T, families []public.Family, callers int, prepare fu
 // The gateway copies an entry's key once for each of its mutations, before it has looked at the table or the caller's rights.
 func TestBugGatewayCopiesKeyForEachMutation(t *testing.T) {
 	testkit.Slow(t)
-	swellStrike(t, []public.Family{{Name: "f"}}, 64, func(server local.Node, _ *public.Client) func(context.Context) {
+	swellStrike(t, []api.Family{{Name: "f"}}, 64, func(server local.Node, _ *api.Client) func(context.Context) {
 		conn, err := grpc.NewClient(server.Bigtable, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		must(t, err)
 		t.Cleanup(func() { _ = conn.Close() })
@@ -403,13 +402,13 @@ func TestBugGatewayCopiesKeyForEachMutation(t *testing.T) {
 // Each entry that names a missing family gets an error of its own, which lists all the families of the table.
 func TestBugRefusalsListEveryFamily(t *testing.T) {
 	testkit.Slow(t)
-	var families []public.Family
+	var families []api.Family
 	for i := range 100 {
-		families = append(families, public.Family{Name: fmt.Sprintf("%s%02d", strings.Repeat("f", 62), i)})
+		families = append(families, api.Family{Name: fmt.Sprintf("%s%02d", strings.Repeat("f", 62), i)})
 	}
-	swellStrike(t, families, 16, func(_ local.Node, client *public.Client) func(context.Context) {
+	swellStrike(t, families, 16, func(_ local.Node, client *api.Client) func(context.Context) {
 		return func(ctx context.Context) {
-			var batch public.Batch
+			var batch api.Batch
 			for i := range 100_000 {
 				batch.Put(fmt.Append(nil, i), "misspelt", nil, 0, nil)
 			}
@@ -422,9 +421,9 @@ func TestBugRefusalsListEveryFamily(t *testing.T) {
 func TestBugReadsOfLargeCellsAreNotBounded(t *testing.T) {
 	testkit.Slow(t)
 	const cells, cellBytes = 4, 30 << 20
-	swellStrike(t, []public.Family{{Name: "f"}}, 200, func(server local.Node, client *public.Client) func(context.Context) {
+	swellStrike(t, []api.Family{{Name: "f"}}, 200, func(server local.Node, client *api.Client) func(context.Context) {
 		for i := range cells {
-			must(t, client.Table("t").Apply(t.Context(), siegeKey(i), public.Put("f", nil, 0, noise(i, cellBytes))))
+			must(t, client.Table("t").Apply(t.Context(), siegeKey(i), api.Put("f", nil, 0, noise(i, cellBytes))))
 		}
 		must(t, client.Flush(t.Context(), "t"))
 		t.Logf("the writes took the server to %d MiB", peakMemory(t, server.PID)>>20)
