@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -241,4 +243,61 @@ func TestSmallWritesAreStillMergedAfterOneSyncHasAnsweredThemAll(t *testing.T) {
 			t.Errorf("they took %d calls", calls)
 		}
 	})
+}
+
+// rudeConn lets a test speak out of turn on a caller's socket, or silence it at its next answer to a ping.
+type rudeConn struct {
+	net.Conn
+	ignoresPings, mute atomic.Bool
+}
+
+func (c *rudeConn) Write(p []byte) (int, error) {
+	pingAnswer := []byte{0, 0, 8, byte(http2.FramePing), byte(http2.FlagPingAck)}
+	if c.mute.Load() || c.ignoresPings.Load() && bytes.Contains(p, pingAnswer) {
+		c.mute.Store(true)
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func TestConnectionsShareWritesAndNoneHoldsUpTheOthers(t *testing.T) {
+	const connections, beat, beats, each = 8, 3 * time.Millisecond, 30, 16
+	for name, spoil := range map[string]func(*rudeConn){
+		"answers no ping": func(c *rudeConn) { c.ignoresPings.Store(true) },
+		"takes no answer": func(c *rudeConn) {
+			_ = http2.NewFramer(c, nil).WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, rude := wiretest.Start(t), new(rudeConn)
+			dial := dialInMemory(t, cluster)
+			gateways := []pb.BigtableClient{dial(func(c net.Conn) net.Conn { rude.Conn = c; return rude })}
+			for len(gateways) < connections {
+				gateways = append(gateways, dial())
+			}
+			for _, gateway := range gateways {
+				testkit.Check(t, putSingle(t.Context(), gateway, wiretest.Table, "row-first", "", false))
+			}
+			synctest.Wait()
+			spoil(rude)
+			began := time.Now()
+			cluster.Applied = func(string) error { time.Sleep(beat - time.Since(began)%beat); return nil }
+			together(beats*each, func(i int) {
+				time.Sleep(time.Duration(i) * beat / each)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				sent, row := time.Now(), fmt.Sprint("row-", i)
+				err := putSingle(ctx, gateways[i%connections], wiretest.Table, row, "v", false)
+				if i%connections > 0 && (err != nil || time.Since(sent) > 4*beat || len(cluster.Values(row)) != 1) {
+					t.Errorf("beside a caller that %s, write %d took %v: %v", name, i, time.Since(sent), err)
+				} else if i%connections == 0 && (err == nil || rude.mute.Load() && len(cluster.Values(row)) > 0) {
+					t.Errorf("write %d of a caller that %s has left %q: %v", i, name, cluster.Values(row), err)
+				}
+			})
+			if calls := cluster.Calls(string(wire.Write), wiretest.Servers[:]...); calls > beats*each/3 {
+				t.Errorf("beside a caller that %s, they took %d calls", name, calls)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
 }

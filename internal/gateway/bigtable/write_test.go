@@ -26,17 +26,23 @@ func serveInMemory(t *testing.T, cluster *wiretest.Cluster) pb.BigtableClient {
 	return dialInMemory(t, cluster)()
 }
 
-// dialInMemory is serveInMemory for several callers.
-func dialInMemory(t *testing.T, cluster *wiretest.Cluster) func() pb.BigtableClient {
+// dialInMemory is serveInMemory for several callers, who may wrap their sockets.
+func dialInMemory(t *testing.T, cluster *wiretest.Cluster) func(...func(net.Conn) net.Conn) pb.BigtableClient {
 	l := bufconn.Listen(1 << 20)
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
 		_ = Serve(t.Context(), l, client.New(cluster.Pool, []string{wiretest.Master}), slog.New(slog.DiscardHandler), metrics.NewCalls(nil, "gateway"))
 	})
-	return func() pb.BigtableClient {
+	return func(wraps ...func(net.Conn) net.Conn) pb.BigtableClient {
 		conn := must(grpc.NewClient("passthrough:///gateway", grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return l.DialContext(ctx) })))(t)
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+				socket, err := l.DialContext(ctx)
+				for _, wrap := range wraps {
+					socket = wrap(socket)
+				}
+				return socket, err
+			})))(t)
 		t.Cleanup(func() { _ = conn.Close() })
 		return pb.NewBigtableClient(conn)
 	}

@@ -92,7 +92,9 @@ type connection struct {
 	meter *meter // Nil without TLS.
 
 	starting chan struct{} // Has an element for each call that has a goroutine, and whose caller is yet to be identified.
-	bulk     bulkQueue
+	held     []arrival     // Calls that have yet to be looked at, or whose requests have yet to come. Only the reader uses it.
+	batch    *batch        // The one that its small writes are joining, or nil.
+	lags     atomic.Bool   // See maxPingWait.
 	unread   unread
 	backlog  atomic.Pointer[backlog] // The latest. Nil until the process or the reading has paused.
 
@@ -121,8 +123,7 @@ func (c *connection) serve() {
 	defer context.AfterFunc(s.accepting, c.grpc.Drain)()
 	c.grpc.Serve()
 	c.CaughtUp() // The calls that are held or queued must be ended too.
-	c.bulk.mu.Lock()
-	c.unlockAndBegin(true)
+	s.flushQueue()
 }
 
 // close does without TLS's farewell, which could block.

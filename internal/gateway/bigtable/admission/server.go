@@ -73,6 +73,7 @@ type Server struct {
 	handshakes budget.Handshakes
 	slowReads  slowReads
 	pulse      pulse
+	bulk       bulkQueue
 	clientFor  ClientFor
 	timed      *metrics.Calls
 

@@ -66,17 +66,22 @@ func Crowds(ctx context.Context) bool {
 // yielding returns a context for a wait that is not the caller's fault. Until stop, an eviction ends that, and not the connection.
 func (h *holder) yielding(ctx context.Context) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
+	h.yield(cancel)
+	return ctx, func() { h.stopYielding(); cancel(nil) }
+}
+
+func (h *holder) yield(makeWay context.CancelCauseFunc) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.makeWay = cancel
+	h.makeWay = makeWay
 	h.caller.Expect(fairWait, h.requestBytes)
-	return ctx, func() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		h.makeWay = nil
-		h.caller.Arrived()
-		cancel(nil)
-	}
+}
+
+func (h *holder) stopYielding() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.makeWay = nil
+	h.caller.Arrived()
 }
 
 // evict looks again whether the call has stalled, since it may have gone on to another wait.

@@ -103,7 +103,7 @@ func (s *Stream) Read(ctx context.Context, n int) ([]byte, *Buffer, error) {
 // Send queues a message. If it must wait for the caller to read, it first calls waiting. After an error, only End may be called.
 func (s *Stream) Send(ctx context.Context, message []byte, waiting func()) error {
 	c := s.conn
-	prefix := binary.BigEndian.AppendUint32(make([]byte, 1, prefixBytes), uint32(len(message)))
+	prefix := prefixOf(message)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.leaveSenders(s)
@@ -129,6 +129,22 @@ func (s *Stream) Send(ctx context.Context, message []byte, waiting func()) error
 		waiting = nil
 	}
 	return nil
+}
+
+// TrySend queues a message if all of it can go at once, and reports whether it has.
+func (s *Stream) TrySend(message []byte) bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	size := prefixBytes + len(message)
+	if s.Cancelled() || s.share(size) < size {
+		return false
+	}
+	s.putData(size, prefixOf(message), message)
+	return true
+}
+
+func prefixOf(message []byte) []byte {
+	return binary.BigEndian.AppendUint32(make([]byte, 1, prefixBytes), uint32(len(message)))
 }
 
 // End queues the status, which may be nil for OK. It must be called once, even if the call is cancelled.
