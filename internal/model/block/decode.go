@@ -16,8 +16,8 @@ type decoder struct {
 	field   field // Of the values, while they are being decoded.
 	spare   spareColumns
 
-	words, padding []byte
-	jumps          []uint64
+	words, padding, tile []byte
+	jumps                []uint64
 }
 
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
@@ -134,9 +134,13 @@ func (d *decoder) runs(c *column, count, room int) {
 	lengths := d.list(&list.data, runs)
 	d.column(distinct, runs, room)
 	items, size := 0, 0
-	for i := 0; i < runs && !d.failed; i++ {
-		if n := getWord(lengths, i*wordBytes); d.require(n <= uint64(count-items)) {
-			items, size = items+int(n), size+int(n)*len(distinct.at(i))
+	if n := getWord(lengths, 0); n <= uint64(count) && string(lengths[wordBytes:]) == string(lengths[:len(lengths)-wordBytes]) {
+		items, size = runs*int(n), distinct.size()*int(n)
+	} else {
+		for i := 0; i < runs && !d.failed; i++ {
+			if n := getWord(lengths, i*wordBytes); d.require(n <= uint64(count-items)) {
+				items, size = items+int(n), size+int(n)*distinct.length(i)
+			}
 		}
 	}
 	if d.require(items == count && size <= room); !d.failed {
@@ -193,12 +197,19 @@ func (d *decoder) grouped(c *column, count, room int) {
 	labels.data = resize(labels.data, count)
 	d.blob(labels.data)
 	var counts [maxGroups]int
-	for _, g := range labels.data {
-		if int(g) >= n {
-			d.require(false)
-			return
+	inTurn := takeTurns(labels.data, n)
+	if inTurn {
+		for g := range n {
+			counts[g] = (count - g + n - 1) / n
 		}
-		counts[g]++
+	} else {
+		for _, g := range labels.data {
+			if int(g) >= n {
+				d.require(false)
+				return
+			}
+			counts[g]++
+		}
 	}
 	size, needed := 0, d.field.needsGroups(labels.data)
 	d.field.cells = nil
@@ -210,8 +221,48 @@ func (d *decoder) grouped(c *column, count, room int) {
 		}
 		size += d.column(groups[g], counts[g], room-size)
 	}
-	if !d.failed {
+	switch {
+	case d.failed:
+	case inTurn:
+		c.setInTurn(groups[:n], count, size)
+	default:
 		c.setInterleaved(groups[:n], labels.data, size)
+	}
+}
+
+// takeTurns reports whether labels count from 0 to groups-1 again and again, as they do if all rows have the same columns.
+func takeTurns(labels []byte, groups int) bool {
+	if groups == 0 || groups > len(labels) {
+		return false
+	}
+	for i, g := range labels[:groups] {
+		if int(g) != i {
+			return false
+		}
+	}
+	return string(labels[groups:]) == string(labels[:len(labels)-groups])
+}
+
+// setInTurn is setInterleaved for groups that takeTurns.
+func (c *column) setInTurn(groups []*column, count, size int) {
+	c.places = resize(c.places, count)
+	for g, group := range groups {
+		group.spreadPlaces(c.places[g:], len(groups), uint32(len(c.data)))
+		c.data = append(c.data, group.data...)
+	}
+	c.scatter(size, count)
+}
+
+// spreadPlaces writes those of its items, moved by shift, to every step-th of out.
+func (c *column) spreadPlaces(out []place, step int, shift uint32) {
+	if c.uneven() {
+		for i, p := range c.places {
+			out[i*step] = place{p.from + shift, p.to + shift}
+		}
+		return
+	}
+	for i, width, stride := uint(0), uint32(c.width), uint32(c.stride); i < uint(len(out)); i, shift = i+uint(step), shift+stride {
+		out[i] = place{shift, shift + width}
 	}
 }
 

@@ -92,18 +92,11 @@ var threeDigits = func() (table [1000]uint32) {
 	return table
 }()
 
+// eightDigits halves x into two lanes of four digits, and each of those twice more.
 func eightDigits(x uint64) uint64 {
-	y := uint32(x)
-	return uint64(threeDigits[y/1e6&127]>>8) | uint64(threeDigits[y/1e3%1e3])<<16 | uint64(threeDigits[y%1e3])<<40
-}
-
-// putHex is putDigits for n <= hexDigits.
-func putHex(out []byte, at int, x uint64, n int) {
-	if n > wordBytes {
-		putWord(out, at, eightNibbles(x>>32)>>(8*uint(hexDigits-n)&63))
-		at, n = at+n-wordBytes, wordBytes
-	}
-	putWord(out, at, eightNibbles(x&0xffffffff)>>(8*uint(wordBytes-n)&63))
+	x = x<<32 - uint64(uint32(x)/1e4)*(1e4<<32-1)
+	x = x<<16 - x*10486>>20&0x7f_0000007f*(100<<16-1)
+	return x<<8 - x*103>>10&0x000f000f_000f000f*(10<<8-1) + 0x30303030_30303030
 }
 
 func eightNibbles(x uint64) uint64 {
