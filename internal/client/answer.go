@@ -98,6 +98,7 @@ func (s *scan) decode(encoded []byte) (*decoded, error) {
 		return nil, s.fatal
 	}
 	s.spare, s.large = s.spare[:len(s.spare)-1], s.large || b.Size() > keptBlockBytes
+	b.TrustSummary()
 	return b, b.Load()
 }
 

@@ -128,7 +128,10 @@ func (o *order) compareInRow(a, b entry) int {
 func (o *order) prefetch(list []entry) {
 	for i := range list {
 		chunk, offset := list[i].address().split()
-		prefetch.ThreeLines(prefetch.End(o.chunks[chunk], offset))
+		if prefetch.ThreeLines(prefetch.End(o.chunks[chunk], offset)); list[i].followers() > 1 {
+			const threeLines = 192
+			prefetch.ThreeLines(prefetch.End(o.chunks[chunk], offset+threeLines))
+		}
 	}
 }
 

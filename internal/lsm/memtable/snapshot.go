@@ -201,6 +201,7 @@ func (c *cursor) Close() {
 	if c.sc != nil && !c.sc.large {
 		c.sc.reset(nil, false)
 		c.sc.batch = nil
+		clear(c.sc.cells[:cap(c.sc.cells)])
 		scanners.Put(c.sc)
 	}
 	if c.of != nil {
@@ -220,7 +221,8 @@ type scanner struct {
 	batchCells int     // The size of the next batch.
 	room       [maxBatchCells]entry
 
-	rowGoesOn bool // The next entry may be of the same row as the last.
+	cells     []cell.Cell // Scratch for copyRow.
+	rowGoesOn bool        // The next entry may be of the same row as the last.
 
 	garbageFilter mergeiter.GarbageFilter
 	out           block.Block
@@ -263,6 +265,12 @@ func (sc *scanner) copyBatch() error {
 		alone := !sc.rowGoesOn
 		sc.rowGoesOn = i+1 == len(sc.batch) || sc.sameRow(e, &sc.batch[i+1])
 		alone = alone && !sc.rowGoesOn
+		if alone && e.followers() > 0 {
+			if err := sc.copyRow(e); err != nil {
+				return err
+			}
+			continue
+		}
 		c.Row = sc.row(e.address())
 		for n, at := 0, e.address(); n <= e.followers(); n++ {
 			age := ageAt(at)
@@ -273,13 +281,25 @@ func (sc *scanner) copyBatch() error {
 			if err := sc.memory.Fit(len(c.Value), 2); err != nil { // Twice, while it grows.
 				return err
 			}
-			if alone && n > 0 {
-				sc.out.AddToRow(&c)
-			} else {
-				sc.out.Add(&c)
-			}
+			sc.out.Add(&c)
 		}
 	}
 	sc.batch = sc.batch[i:]
+	return nil
+}
+
+// copyRow adds all the cells of an entry.
+func (sc *scanner) copyRow(e *entry) error {
+	n, stored, largest := 1+e.followers(), sc.from(e.address()), 0
+	sc.cells = slices.Grow(sc.cells[:0], n)[:n]
+	for i := range sc.cells {
+		stored = stored[readBesideRow(stored, &sc.cells[i]):]
+		largest = max(largest, len(sc.cells[i].Value))
+	}
+	if err := sc.memory.Fit(largest, 2); err != nil {
+		return err
+	}
+	sc.cells[0].Row = sc.row(e.address())
+	sc.out.AddRow(sc.cells)
 	return nil
 }

@@ -35,7 +35,7 @@ func (e *encoder) blobWith(effort Effort, dst, data []byte) []byte {
 	switch {
 	case effort == Small && len(data) >= minZstdBytes && sniff(data) != noise:
 		method, packed = blobZstd, e.zstd(data)
-	case effort != Raw && len(data) >= minS2Bytes && len(data) <= MaxBytes:
+	case effort != Raw && effort != Light && len(data) >= minS2Bytes && len(data) <= MaxBytes:
 		// Even noise may be repeated, and s2 finds that out at the speed of a copy.
 		e.compressed = s2.Encode(e.compressed[:cap(e.compressed)], data) //nolint:staticcheck // Deprecated, but faster than LZ4: journal 010.
 		method, packed = blobS2, e.compressed

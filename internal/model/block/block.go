@@ -49,6 +49,7 @@ type Block struct {
 	// Unless that range is empty, Load may leave out the values of the cells outside [narrowFrom, narrowTo).
 	narrowFrom, narrowTo int
 	valueField           field // See NarrowValues.
+	trusted              bool  // See TrustSummary.
 	borrowed             bool  // See OpenBorrowed.
 
 	resets uint64
@@ -92,7 +93,7 @@ func (b *Block) Reset() {
 		c.reset()
 	}
 	b.count, b.size, b.missing = 0, 0, missingNothing
-	b.encoded, b.rest, b.borrowed = nil, nil, false
+	b.encoded, b.rest, b.borrowed, b.trusted = nil, nil, false, false
 	b.narrowFrom, b.narrowTo, b.valueField = 0, 0, field{}
 	b.resets++
 }
@@ -137,6 +138,15 @@ func (b *Block) Cell(i int, c *cell.Cell) {
 	c.Value = b.values.at(i)
 	c.Timestamp = b.Timestamp(i)
 	c.Kind = b.kind(i)
+}
+
+// Value returns that of cell i. It needs Load.
+func (b *Block) Value(i int) []byte { return b.values.at(i) }
+
+// RepeatsColumns reports whether the cells from <= i < to are known to have the kinds, families
+// and qualifiers of as many cells just before them. It needs Load, and compares no names.
+func (b *Block) RepeatsColumns(from, to int) bool {
+	return to <= 2*from && b.kinds.constant() && b.families.repeats(from, to) && b.qualifiers.repeats(from, to)
 }
 
 // CellSize returns the Size of cell i. It needs Load.
@@ -209,11 +219,47 @@ func (b *Block) Add(c *cell.Cell) {
 	b.addBesideKey(c)
 }
 
-// AddToRow is Add for a cell that is known to be of the same row as the last.
-func (b *Block) AddToRow(c *cell.Cell) {
-	b.change()
-	b.rows.repeatLast()
-	b.addBesideKey(c)
+// AddRow appends copies of one or more cells of one row. Only the first needs its key.
+func (b *Block) AddRow(cells []cell.Cell) {
+	if b.change(); !b.endsWithColumnsOf(cells) {
+		b.Add(&cells[0])
+		for i := 1; i < len(cells); i++ {
+			b.rows.repeatLast()
+			b.addBesideKey(&cells[i])
+		}
+		b.size = b.measure()
+		return
+	}
+	n := len(cells)
+	b.rows.addKey(cells[0].Row)
+	b.rows.shareTimes(b.rows.places[b.count], n-1)
+	b.families.repeatTail(n)
+	b.qualifiers.repeatTail(n)
+	values, places, times := b.values.data, b.values.places, b.timestamps.data
+	for i := range cells {
+		c := &cells[i]
+		places = append(places, place{uint32(len(values)), uint32(len(values) + len(c.Value))})
+		values, times = append(values, c.Value...), binary.LittleEndian.AppendUint64(times, uint64(c.Timestamp))
+	}
+	b.values.data, b.values.places, b.timestamps.data = values, places, times
+	b.count += n
+	b.values.count, b.timestamps.count, b.kinds.count = b.count, b.count, b.count
+	b.size = b.measure()
+}
+
+// endsWithColumnsOf reports whether the last cells have the kinds and names of these, and adding these would change no column's shape.
+func (b *Block) endsWithColumnsOf(cells []cell.Cell) bool {
+	first := b.count - len(cells)
+	if first < 0 || !b.rows.uneven() || !b.values.uneven() || b.timestamps.stride == 0 || b.kinds.stride+b.families.stride+b.qualifiers.stride != 0 {
+		return false
+	}
+	kind := b.kind(0)
+	for i := range cells {
+		if c := &cells[i]; c.Kind != kind || !sameName(c.Qualifier, b.qualifiers.at(first+i)) || !sameName(c.Family, b.families.at(first+i)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (b *Block) addBesideKey(c *cell.Cell) {
@@ -313,6 +359,12 @@ func (s Span) Timestamps() (least, most int64, deletes bool) {
 }
 
 func (b *Block) hasVersions() bool {
+	if n := b.qualifiers.cycle(); n < b.count {
+		start := b.qualifiers
+		if start.count = n + 1; start.nextRepeat(1) > n {
+			return false
+		}
+	}
 	// Either the rows or the qualifiers seldom repeat, so each skips ahead in turn.
 	for i := b.rows.nextRepeat(1); i < b.count; i = b.rows.nextRepeat(i) {
 		switch next := b.qualifiers.nextRepeat(i); {

@@ -19,7 +19,7 @@ import (
 	"github.com/terntables/tern/internal/model/cell"
 )
 
-var efforts = []block.Effort{block.Raw, block.Fast, block.Small}
+var efforts = []block.Effort{block.Raw, block.Fast, block.Small, block.Light}
 
 // randomNumbers returns a sequence with some mixture of the patterns that the
 // encoder looks for, and of the extremes at which its arithmetic wraps.

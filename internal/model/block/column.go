@@ -232,5 +232,31 @@ func (c *column) nextRepeat(from int) int {
 	return c.count
 }
 
+// countRuns returns how many runs of equal items there are among from <= i < to.
+func (c *column) countRuns(from, to int) (runs int) {
+	if from == to || c.constant() {
+		return min(to-from, 1)
+	} else if !c.uneven() {
+		part := *c
+		part.count, runs = to, to-from
+		for i := part.nextRepeat(from + 1); i < to; i = part.nextRepeat(i + 1) {
+			runs--
+		}
+		return runs
+	}
+	before, data := c.places[from], c.data
+	for _, p := range c.places[from+1 : to] {
+		if p == before {
+			continue
+		}
+		if n := p.to - p.from; n != before.to-before.from || n >= wordBytes && getWord(data, int(p.to)-wordBytes) != getWord(data, int(before.to)-wordBytes) ||
+			string(data[p.from:p.to]) != string(data[before.from:before.to]) {
+			runs++
+		}
+		before = p
+	}
+	return runs + 1
+}
+
 // resize returns n elements of no particular value, in the memory of s if it can.
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

@@ -108,15 +108,21 @@ func (e *encoder) cells(dst []byte, families, qualifiers, values *column) []byte
 		return e.column(e.keys(e.keys(dst, families), qualifiers), values, false)
 	}
 	e.packLabels()
-	return e.grouped(e.names(e.names(dst, families), qualifiers), values)
+	if dst = e.names(e.names(dst, families), qualifiers); e.effort == Light {
+		return e.column(dst, values, false)
+	}
+	return e.grouped(dst, values)
 }
 
 // label numbers the distinct pairs of family and qualifier, unless they are many.
 func (e *encoder) label(families, qualifiers *column) bool {
 	var names [maxGroups]struct{ family, qualifier []byte }
 	e.labels, e.groups = resize(e.labels, families.count), 0
-	group := 0
-	for i := range e.labels {
+	group, cycle := 0, len(e.labels)
+	if families.constant() {
+		cycle = qualifiers.cycle()
+	}
+	for i := range cycle {
 		if back := i - e.groups; i > 0 && qualifiers.place(i) == qualifiers.place(back) && families.place(i) == families.place(back) {
 			e.labels[i], group = e.labels[back], int(e.labels[back])
 			continue
@@ -141,6 +147,9 @@ func (e *encoder) label(families, qualifiers *column) bool {
 			e.groups++
 		}
 		e.labels[i] = byte(group)
+	}
+	for ; cycle < len(e.labels); cycle *= 2 {
+		copy(e.labels[cycle:], e.labels[:cycle])
 	}
 	return true
 }
@@ -177,8 +186,14 @@ func (e *encoder) grouped(dst []byte, c *column) []byte {
 		e.view(g, c)
 	}
 	defer e.dropViews(e.groups)
-	for i, g := range e.labels {
-		e.views[g].share(c.place(i))
+	if c.uneven() && takeTurns(e.labels, e.groups) {
+		for g := range e.groups {
+			e.views[g].shareEvery(c.places[g:], e.groups)
+		}
+	} else {
+		for i, g := range e.labels {
+			e.views[g].share(c.place(i))
+		}
 	}
 	dst = append(dst, e.packedLabels...)
 	for g := range e.groups {
@@ -218,7 +233,9 @@ func (e *encoder) binary(dst []byte, c *column, areKeys bool) []byte {
 		if e.goodEnough(len(dst)-start, c.size()) {
 			return dst
 		}
-		dst = keepShorter(e.planes(dst, c), start, len(dst))
+		if e.effort != Light {
+			dst = keepShorter(e.planes(dst, c), start, len(dst))
+		}
 		if e.goodEnough(len(dst)-start, c.size()) {
 			return dst
 		}
@@ -240,7 +257,7 @@ func looksLikeRecords(c *column) bool {
 // goodEnough reports whether to stop trying encodings. The later ones are slower
 // both ways, and have little left to win.
 func (e *encoder) goodEnough(encoded, size int) bool {
-	if e.effort == Fast {
+	if e.effort != Small {
 		return encoded <= size/2
 	}
 	return encoded <= size*2/5

@@ -94,17 +94,7 @@ func (b *Block) PutValue(i int) []byte {
 }
 
 // CountRows returns how many rows have a cell in the span.
-func (s Span) CountRows() (rows int) {
-	for i := s.From; i < s.To; rows++ {
-		end := s.Block.RowEnd(i, s.To)
-		if end == i+1 && end < s.To { // All the cells up to the next repeat are rows of their own.
-			end = max(s.Block.NextRepeatBefore(end, s.To)-1, end)
-			rows += end - i - 1
-		}
-		i = end
-	}
-	return rows
-}
+func (s Span) CountRows() int { return s.Block.rows.countRuns(s.From, s.To) }
 
 // FirstRow closes a cursor, and returns the key of its first row. That is nil if it has none, or fails.
 func FirstRow(cells Cursor) []byte {

@@ -19,6 +19,8 @@ const (
 	Fast
 	// Small is for files.
 	Small
+	// Light only packs numbers, and stores what the cells of a row share once.
+	Light
 )
 
 // Version is that of a block's format. A block has the earliest that can express it.
@@ -91,7 +93,7 @@ func (b *Block) appendHeader(dst []byte, s Summary) []byte {
 
 func (b *Block) appendColumns(dst []byte, s Summary, effort Effort, known Version) (_ []byte, needed Version) {
 	e := encoders.Get().(*encoder)
-	e.effort, e.newest, e.usedNewest = effort, known >= Version2, false
+	e.effort, e.newest, e.usedNewest = effort, known >= Version2 && effort != Light, false
 	dst = e.keys(dst, &b.rows)
 	dst = e.cells(dst, &b.families, &b.qualifiers, &b.values)
 	e.newest = false // The other columns are no text.
@@ -198,6 +200,9 @@ func (b *Block) LoadRows() error {
 // Load need not decode the others' values. Those may then hold anything.
 func (b *Block) Narrow(from, to int) { b.narrowFrom, b.narrowTo = from, to }
 
+// TrustSummary lets Load leave the Summary of an opened block unchecked. It is for a reader that makes no use of that.
+func (b *Block) TrustSummary() { b.trusted = true }
+
 // Needed returns how many cells may be used, going by Narrow.
 func (b *Block) Needed() int {
 	if b.narrowFrom < b.narrowTo {
@@ -242,7 +247,7 @@ func (b *Block) load(leave missing) error {
 		b.values.setConstant(nil, b.count)
 		return errs.New(errs.Corrupt, "block has malformed cells")
 	}
-	if leave == missingNothing && b.valueField.cells == nil && b.measure() != b.size || !hadKeys && b.summarize() != b.summary {
+	if leave == missingNothing && b.valueField.cells == nil && b.measure() != b.size || !hadKeys && !b.trusted && b.summarize() != b.summary {
 		return errs.New(errs.Corrupt, "block does not hold what its header declares")
 	}
 	b.missing, b.rest = leave, values

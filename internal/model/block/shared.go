@@ -12,6 +12,32 @@ func (c *column) share(p place) {
 	c.count++
 }
 
+// shareTimes is share, n times over.
+func (c *column) shareTimes(p place, n int) {
+	for range n {
+		c.places = append(c.places, p)
+	}
+	c.count, c.scattered, c.saved = c.count+n, c.scattered || n > 0, c.saved+n*int(p.to-p.from)
+}
+
+// repeatTail appends the last n items again, to a column that is not fixed.
+func (c *column) repeatTail(n int) {
+	if c.uneven() {
+		c.shareEvery(c.places[c.count-n:], 1)
+	} else {
+		c.count += n
+	}
+}
+
+// shareEvery is share for every step-th of some places.
+func (c *column) shareEvery(from []place, step int) {
+	places, saved := c.places, c.saved
+	for i := 0; i < len(from); i += step {
+		places, saved = append(places, from[i]), saved+int(from[i].to-from[i].from)
+	}
+	c.places, c.count, c.scattered, c.saved = places, len(places), true, saved
+}
+
 // scatterInPlace gives a column that is not empty a place for each item, and copies none.
 func (c *column) scatterInPlace() {
 	if c.uneven() {
@@ -65,9 +91,7 @@ func (c *column) addKeys(src *column, from, to int) {
 			c.count += repeats
 		} else if repeats > 0 {
 			c.scatterInPlace()
-			for p := c.places[c.count-1]; repeats > 0; repeats-- {
-				c.share(p)
-			}
+			c.shareTimes(c.places[c.count-1], repeats)
 		}
 		from = end
 	}
@@ -78,9 +102,21 @@ func (c *column) runEnd(i, limit int) int {
 	if c.constant() {
 		return limit
 	}
+	if c.stride == wordBytes {
+		word := getWord(c.data, i*wordBytes)
+		for i++; i < limit && getWord(c.data, i*wordBytes) == word; {
+			i++
+		}
+		return i
+	}
 	p := c.place(i)
 	item := c.data[p.from:p.to]
-	for i++; i < limit; i++ {
+	if i++; c.uneven() {
+		for places := c.places[:limit]; i < len(places) && places[i] == p; {
+			i++
+		}
+	}
+	for ; i < limit; i++ {
 		if next := c.place(i); next != p {
 			// Neighbours mostly differ in their lengths or near their ends.
 			if n := len(item); int(next.to-next.from) != n ||
@@ -90,6 +126,24 @@ func (c *column) runEnd(i, limit int) int {
 		}
 	}
 	return i
+}
+
+// repeats reports whether each of the items from <= i < to is known to equal the one that lies as many before it.
+func (c *column) repeats(from, to int) bool {
+	if !c.uneven() {
+		return c.stride == 0
+	}
+	return slices.Equal(c.places[from:to], c.places[2*from-to:from])
+}
+
+// cycle returns a small n for which every item is known to equal the nth before it, or else c.count.
+func (c *column) cycle() int {
+	if c.scattered {
+		if n := 1 + slices.Index(c.places[1:min(c.count, maxGroups+1)], c.places[0]); n > 0 && slices.Equal(c.places[n:], c.places[:c.count-n]) {
+			return n
+		}
+	}
+	return c.count
 }
 
 // sameName is bytes.Equal, without a call for the few bytes of a usual name.

@@ -25,9 +25,6 @@ const (
 // ScratchBytes is enough scratch for the blocks of a usual chunk.
 const ScratchBytes = 128 << 10
 
-// longSpanCells is enough for rows to be worth counting in bulk.
-const longSpanCells = 16
-
 // Stream sends the cells of cur that pass prog, which may be nil, up to the
 // request's limit. cur yields the visible cells of the request's ranges within
 // the tablet, and is the caller's to close. The last chunk has its Stats filled in, except for Files.
@@ -169,13 +166,9 @@ func (c *rowCounter) count(s block.Span, room int64) (end int) {
 		end = s.SkipRow(end, c.last)
 	}
 	for end < s.To && left > 0 {
-		start := end
-		end, left = b.RowEnd(end, s.To), left-1
-		// After a row of one cell in a long span, look for the next repeat. All the cells before that row are rows of their own.
-		if end == start+1 && s.To-end >= longSpanCells && left >= longSpanCells {
-			rows := min(int64(b.NextRepeatBefore(end+1, s.To)-1-end), left)
-			end, left = end+int(rows), left-rows
-		}
+		// So many cells cannot begin too many rows.
+		to := end + int(min(left, int64(s.To-end)))
+		end, left = b.RowEnd(to-1, s.To), left-int64(block.Span{Block: b, From: end, To: to}.CountRows())
 	}
 	if end > s.From {
 		c.last, c.open = append(c.last[:0], b.Row(end-1)...), true

@@ -21,6 +21,8 @@ const (
 	gatherBytes = 128 << 10
 	// rawBytes is the size under which compressing saves less than it costs.
 	rawBytes = 4 << 10
+	// lightBytes of an answer's gathered cells are hardly compressed. That would take longer than sending them does.
+	lightBytes = 192 << 10
 	// keptBytes is the size over which buffers are not worth pooling.
 	keptBytes = 4 << 20
 )
@@ -31,6 +33,7 @@ type chunkWriter struct {
 	send    func(*wire.Chunk) error
 	scratch []byte // Holds copies of blocks for the chunk that is being made.
 	bytes   int    // Of all the parts so far.
+	sealed  int    // Of the gathered cells so far.
 	unsent  int    // Of those in parts, decoded or encoded, whichever is more.
 
 	passed int            // How many stored blocks have been sent.
@@ -46,7 +49,7 @@ type chunkWriter struct {
 func (w *chunkWriter) start(request *wire.ReadRequest, scratch []byte, send func(*wire.Chunk) error) {
 	w.request, w.scratch, w.send = request, scratch[:0], send
 	clear(w.parts)
-	w.bytes, w.unsent, w.passed, w.kept, w.parts = 0, 0, 0, w.kept[:0], w.parts[:0]
+	w.bytes, w.sealed, w.unsent, w.passed, w.kept, w.parts = 0, 0, 0, 0, w.kept[:0], w.parts[:0]
 	w.gathered.Reset()
 }
 
@@ -117,8 +120,10 @@ func (w *chunkWriter) seal() error {
 	}
 	defer w.gathered.Reset()
 	effort := block.Fast
-	if w.gathered.Size() < rawBytes {
+	if w.sealed += w.gathered.Size(); w.gathered.Size() < rawBytes {
 		effort = block.Raw
+	} else if w.sealed <= lightBytes {
+		effort = block.Light
 	}
 	w.encoded = w.gathered.EncodeUpTo(w.encoded[:0], effort, w.request.Blocks)
 	return w.addPart(wire.Part{Block: w.copyOf(w.encoded), To: w.gathered.Len()}, w.gathered.Size())

@@ -51,10 +51,7 @@ func (b *Batch) addCells(cells []cell.Cell) {
 }
 
 func (b *Batch) addRow(cells []cell.Cell) {
-	b.cells.Add(&cells[0])
-	for i := 1; i < len(cells); i++ {
-		b.cells.AddToRow(&cells[i])
-	}
+	b.cells.AddRow(cells)
 	b.entries = append(b.entries, len(cells))
 }
 

@@ -90,12 +90,18 @@ func putVarint(out []byte, at int, x uint64) int {
 	if x >= 1<<56 {
 		return at + binary.PutUvarint(out[at:], x)
 	}
+	word, size := shortVarint(x)
+	binary.LittleEndian.PutUint64(out[at:], word)
+	return at + size
+}
+
+// shortVarint returns the bytes of a number of up to 56 bits, the first lowest, and how many they are.
+func shortVarint(x uint64) (word uint64, size int) {
 	x = x&0xfffffff | x>>28<<32
 	x = x&0x00003fff_00003fff | x&0x0fffc000_0fffc000<<2
 	x = x&0x007f007f_007f007f | x&0x3f803f80_3f803f80<<1
 	last := (bits.Len64(x|1) - 1) / 8
-	binary.LittleEndian.PutUint64(out[at:], x|0x80808080_80808080&(1<<(8*last&63)-1))
-	return at + last + 1
+	return x | 0x80808080_80808080&(1<<(8*last&63)-1), last + 1
 }
 
 // putHeader begins a field of bytes, or a nested message.

@@ -1,6 +1,7 @@
 package rowcodec
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/terntables/tern/internal/model/block"
@@ -28,54 +29,73 @@ type column struct {
 func (w *Writer) addPlainRows(b *block.Block, from, to int) int {
 	out := slices.Grow(w.unsent, max(responseBytes+chunkRoom+namesRoom-len(w.unsent), 0))
 	out = out[:cap(out)]
-	var c cell.Cell
-	first, whole, rows := from, len(w.unsent), 0
-rows:
+	first, whole, rows, width := from, len(w.unsent), 0, 0
 	for {
 		end := b.RowEnd(from, to)
-		if end == to {
+		if end == to || (end-from != width || !b.RepeatsColumns(from, end)) && !w.rememberRow(b, from, end) {
 			break
 		}
-		at := whole
-		for i := range end - from {
-			if b.Cell(from+i, &c); i > 0 {
-				c.Row = nil
-			}
-			if i >= len(w.columns) || !same(c.Qualifier, w.columns[i].qualifier) || !same(c.Family, w.columns[i].family) {
-				if !w.remember(i, &c) {
-					break rows
-				}
-			}
-			if c.Timestamp != w.timestamp {
-				w.setTimestamp(c.Timestamp)
-			}
-			size := len(c.Row) + len(c.Value)
-			if c.Kind != cell.Put || size > maxPlainBytes || at+size >= responseBytes {
-				break rows
-			}
-			names, last := &w.columns[i], from+i == end-1
-			size += headerSize(len(c.Row)) + names.size + w.timestampBytes + headerSize(len(c.Value))
-			if last {
-				size += markBytes
-			}
-			if at = putHeader(out, at, responseChunkTag, size); len(c.Row) > 0 {
-				at = putBytes(out, at, chunkKeyTag, c.Row)
-			}
-			fields := names.fields // A copy cannot overlap out, and so needs no call.
-			*(*[namesRoom]byte)(out[at:]) = fields
-			at += names.size
-			*(*[16]byte)(out[at:]) = w.timestampField
-			if at += w.timestampBytes; len(c.Value) > 0 {
-				at = putBytes(out, at, chunkValueTag, c.Value)
-			}
+		at := putPlainRow(out, whole, b, from, w.columns[:end-from])
+		if at == 0 {
+			break
 		}
-		out[at], out[at+1] = chunkCommitTag, 1
-		whole, from, rows = at+markBytes, end, rows+1
+		whole, from, rows, width = at, end, rows+1, end-from
 	}
 	if w.unsent, w.whole = out[:whole], whole; rows > 0 {
 		w.count(tally{int64(rows), int64(from - first)}, b.Row(from-1))
 	}
 	return from
+}
+
+// putPlainRow returns where the row's chunks end, or 0 if it is not plain after all, or does not fit.
+func putPlainRow(out []byte, at int, b *block.Block, from int, columns []column) int {
+	key := b.Row(from)
+	var micros, varint uint64
+	timestampBytes := 0 // With the tag.
+	for i := range columns {
+		if next := uint64(b.Timestamp(from + i)); next != micros {
+			if next == 0 || next >= 1<<56 {
+				return 0
+			}
+			micros = next
+			varint, timestampBytes = shortVarint(next)
+			timestampBytes++
+		}
+		names, value := &columns[i], b.Value(from+i)
+		size := len(key) + len(value)
+		if size > maxPlainBytes || at+size >= responseBytes {
+			return 0
+		}
+		if size += headerSize(len(key)) + names.size + timestampBytes + headerSize(len(value)); i == len(columns)-1 {
+			size += markBytes
+		}
+		if at = putHeader(out, at, responseChunkTag, size); len(key) > 0 {
+			at, key = putBytes(out, at, chunkKeyTag, key), nil
+		}
+		fields := names.fields // A copy cannot overlap out, and so needs no call.
+		*(*[namesRoom]byte)(out[at:]) = fields
+		timestamp := (*[9]byte)(out[at+names.size:])
+		timestamp[0] = chunkTimestampTag
+		binary.LittleEndian.PutUint64(timestamp[1:], varint)
+		if at += names.size + timestampBytes; len(value) > 0 {
+			at = putBytes(out, at, chunkValueTag, value)
+		}
+	}
+	out[at], out[at+1] = chunkCommitTag, 1
+	return at + markBytes
+}
+
+// rememberRow makes w.columns begin with those of a row. It reports false if that is not plain.
+func (w *Writer) rememberRow(b *block.Block, from, to int) bool {
+	var c cell.Cell
+	for i := range to - from {
+		b.Cell(from+i, &c)
+		known := i < len(w.columns) && same(c.Qualifier, w.columns[i].qualifier) && same(c.Family, w.columns[i].family)
+		if c.Kind != cell.Put || !known && !w.remember(i, &c) {
+			return false
+		}
+	}
+	return true
 }
 
 // headerSize is that of a field of under 16 KiB, which is left out if it is empty.
