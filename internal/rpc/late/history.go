@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/prefetch"
 )
 
 // A History has the last few generations of written rows, in at most 6 MiB. One ends when it is full or old, so a busy
@@ -62,6 +63,8 @@ func (g *generation) full() bool { return g.rows >= len(g.slots)/4*3 || len(g.wr
 func (g *generation) add(rows []Row, sender uint64, made time.Duration) []Row {
 	g.all = g.all.with(sender, made)
 	for ; len(rows) > 0 && !g.full(); rows = rows[1:] {
+		const ahead = 12
+		prefetch.Line(prefetch.Of(&g.slots[uint64(rows[min(ahead, len(rows)-1)])>>32&uint64(len(g.slots)-1)]))
 		slot := g.slot(rows[0])
 		if *slot == 0 {
 			g.rows++
