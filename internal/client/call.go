@@ -165,13 +165,15 @@ func (r *request) keepOnly(indexes []int) {
 
 func (r *request) copyCells(parts []*part) *block.Block {
 	r.cells.Reset()
-	var c cell.Cell
+	var room [16]cell.Cell
 	for _, p := range parts {
-		from := p.write.cells
 		for _, e := range p.entries {
-			for i := e.from; i < e.to; i++ {
-				from.Cell(i, &c)
-				r.cells.Add(&c)
+			for from := e.from; from < e.to; from += len(room) {
+				cells := room[:min(len(room), e.to-from)]
+				for i := range cells {
+					p.write.cells.Cell(from+i, &cells[i])
+				}
+				r.cells.AddRow(cells)
 			}
 		}
 	}

@@ -255,6 +255,7 @@ func (r *reader) open(b *block.Block, e *entry, lasting bool, ahead func() exten
 		if err := r.memory.Fit(b.Size(), copies); err != nil {
 			return err
 		}
+		b.TrustSummary()
 		err = b.LoadRows()
 	}
 	if err == nil && (b.Len() == 0 || !bytes.Equal(b.Row(0), e.first) || !bytes.Equal(b.Row(b.Len()-1), e.last)) {

@@ -221,6 +221,10 @@ func (b *Block) Add(c *cell.Cell) {
 
 // AddRow appends copies of one or more cells of one row. Only the first needs its key.
 func (b *Block) AddRow(cells []cell.Cell) {
+	if len(cells) == 1 {
+		b.Add(&cells[0])
+		return
+	}
 	if b.change(); !b.endsWithColumnsOf(cells) {
 		b.Add(&cells[0])
 		for i := 1; i < len(cells); i++ {

@@ -200,7 +200,7 @@ func (b *Block) LoadRows() error {
 // Load need not decode the others' values. Those may then hold anything.
 func (b *Block) Narrow(from, to int) { b.narrowFrom, b.narrowTo = from, to }
 
-// TrustSummary lets Load leave the Summary of an opened block unchecked. It is for a reader that makes no use of that.
+// TrustSummary lets Load leave the Summary of an opened block unchecked. It is for blocks that a server has made.
 func (b *Block) TrustSummary() { b.trusted = true }
 
 // Needed returns how many cells may be used, going by Narrow.
