@@ -3,6 +3,7 @@ package block
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/terntables/tern/internal/model/cell"
 )
@@ -47,6 +48,23 @@ func (b *Block) NarrowValues(cells []int, from, to int) {
 		b.valueField = field{cells, from, to}
 	}
 }
+
+// LoadValuesOf follows LoadKeys, and lets Cell return the values of some cells. If they are of few of the table's columns, it is quicker than Load.
+func (b *Block) LoadValuesOf(cells []int) error {
+	if b.missing == missingValues && b.values.size() == 0 && b.valueField.cells == nil && !b.OneColumn() {
+		d := b.decoder()
+		defer b.release(d)
+		if b.loadValues(d, field{cells: cells}); !d.failed {
+			return nil
+		}
+	} else if b.missing == missingValues && !slices.ContainsFunc(cells, func(i int) bool { return b.values.length(i) == 0 }) {
+		return nil // Those that were left out are empty.
+	}
+	return b.Load()
+}
+
+// Loaded reports whether Load has nothing left to do.
+func (b *Block) Loaded() bool { return b.missing == missingNothing }
 
 // skipNumbers passes over what numbers would decode.
 func (d *decoder) skipNumbers(count int) {

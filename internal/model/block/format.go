@@ -239,7 +239,7 @@ func (b *Block) load(leave missing) error {
 	defer b.release(d)
 	hadKeys, values := b.missing == missingValues, b.rest
 	if hadKeys {
-		b.loadValues(d)
+		b.loadValues(d, b.valueField)
 	} else if b.count > 0 {
 		values = b.loadColumns(d, leave)
 	}
@@ -267,9 +267,9 @@ func (b *Block) release(d *decoder) {
 	}
 }
 
-func (b *Block) loadValues(d *decoder) {
+func (b *Block) loadValues(d *decoder, needed field) {
 	room := b.size - b.count*timestampBytes - b.rows.size() - b.families.size() - b.qualifiers.size()
-	d.field = b.valueField
+	d.field = needed
 	if b.narrowFrom < b.narrowTo {
 		d.columnPart(&b.values, b.count, room, b.narrowFrom, b.narrowTo)
 	} else {
@@ -288,7 +288,7 @@ func (b *Block) loadColumns(d *decoder, leave missing) (values []byte) {
 		d.skipColumn(b.count)
 		b.values.setConstant(nil, b.count)
 	} else {
-		b.loadValues(d)
+		b.loadValues(d, b.valueField)
 	}
 	values = values[:len(values)-len(d.rest)]
 	if b.summary.impliesTimestamps() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/block/blocktest"
 	"github.com/terntables/tern/internal/model/cell"
 )
 
@@ -60,5 +61,31 @@ func TestRowsWithMostlyTheSameColumns(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestValuesAreDecodedAsTheyAreAskedFor(t *testing.T) {
+	r, spared := testkit.Rand(t), 0
+	var b block.Block
+	for range 1000 {
+		cells := slices.Concat(regularRows(r)...)
+		must(t, b.Open(blocktest.Block(cells).EncodeUpTo(nil, block.Fast, block.Newest)))
+		must(t, b.LoadKeys())
+		for range 1 + r.IntN(3) {
+			var c cell.Cell
+			i := r.IntN(len(cells))
+			must(t, b.LoadValuesOf([]int{i}))
+			if b.Cell(i, &c); !blocktest.Equal(c, cells[i]) {
+				t.Fatalf("cell %d is %v, want %v", i, c, cells[i])
+			}
+		}
+		if len(b.Value(0)) < len(cells[0].Value) {
+			spared++
+		}
+		must(t, b.Load())
+		check(t, &b, cells)
+	}
+	if spared == 0 {
+		t.Error("every value was always decoded")
 	}
 }

@@ -37,9 +37,10 @@ type Program struct {
 
 	heldMemory, outMemory charge.Buffer
 
-	last  position
-	picks []pick
-	batch batch
+	last   position
+	picks  []pick
+	picked []int // Scratch for loadPicked.
+	batch  batch
 }
 
 // position is the last cell that was numbered.
@@ -143,10 +144,23 @@ func (p *Program) Sift(s block.Span, out *block.Block) (whole bool, err error) {
 	}
 	if whole {
 		return true, nil
-	} else if err := s.Block.Load(); err != nil {
+	} else if err := p.loadPicked(s); err != nil {
 		return false, err
 	}
 	return false, p.explain(s, p.emit(out))
+}
+
+// loadPicked decodes at least the values that have passed.
+func (p *Program) loadPicked(s block.Span) error {
+	const maxCells = 4096 // More than a usual block has.
+	if s.Block.Loaded() || len(p.picks) > min((s.To-s.From)/2, maxCells) {
+		return s.Block.Load()
+	}
+	p.picked = p.picked[:0]
+	for _, pick := range p.picks {
+		p.picked = append(p.picked, int(pick.index))
+	}
+	return s.Block.LoadValuesOf(p.picked)
 }
 
 // End says that the last row fed is over. More rows may be fed after it.
@@ -259,7 +273,7 @@ func (p *Program) emit(out *block.Block) error {
 			return err
 		}
 		n, first := 1, picks[0]
-		if first.changed() || len(picks) > 1 && picks[1].index != first.index+1 {
+		if first.changed() || !p.batch.cells.Loaded() || len(picks) > 1 && picks[1].index != first.index+1 {
 			c := *p.batch.cell(first)
 			if first.label != 0 {
 				c = c.WithLabel(p.labels[first.label-1])
