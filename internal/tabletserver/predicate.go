@@ -33,7 +33,8 @@ func compilePredicate(ctx context.Context, tree *filter.Tree) (*predicate, error
 // matches is update.Matches within a limit. Waiting for storage does not count, since the
 // refusal is final: the client would otherwise send the same predicate again.
 func (p *predicate) matches(row block.Cursor, limit time.Duration) (bool, error) {
-	timed := &timedCursor{Cursor: row, timer: time.AfterFunc(limit, p.stop), left: limit, resumed: time.Now()}
+	timed := &timedCursor{Cursor: row, left: limit, resumed: time.Now()}
+	timed.timer = time.AfterFunc(limit, p.stop) // After the clock is read, so that no time is left once it has fired.
 	matched, err := update.Matches(timed, p.program)
 	if timed.pause(); err != nil && timed.left <= 0 {
 		return false, errs.New(errs.Precondition, "the predicate has run for over %v, and other writes wait for its row: make it simpler", limit)
