@@ -148,7 +148,6 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 		Cold:    data.SomeCold(),
 
 		Releases: in.releases.Load(),
-		Stalled:  s.stalls.stalled(),
 	}
 	if missed := s.missedStores.Load(); missed != nil {
 		report.MissedStores = *missed

@@ -83,6 +83,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 	if err != nil {
 		return fmt.Errorf("registering: %w", err)
 	}
+	running.Go(func() { s.declareStalls(ctx, joined) })
 	closed := newClosedTables(s.Registry)
 	if err := closed.learn(ctx, true); err != nil {
 		return err

@@ -105,8 +105,6 @@ type Report struct {
 	Time clock.Standing `cbor:",omitzero"`
 	// Releases counts the orders that left tablets with no owner. They may have come from a master that no longer leads.
 	Releases uint64 `cbor:",omitempty"`
-	// Stalled is at least how long its process has stood still, since it began.
-	Stalled time.Duration `cbor:",omitempty"`
 	// MissedStores has the addresses of running storage nodes that the server needs, and of which none answers: those of a
 	// volume that it has had to read, or those without which it cannot change a tablet of the catalog.
 	MissedStores []string `cbor:",omitempty"`

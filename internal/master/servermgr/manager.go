@@ -40,7 +40,6 @@ type Member struct {
 	report    atomic.Pointer[control.Report] // The latest; nil before the first.
 	answering atomic.Bool                    // The last poll got through.
 	heard     atomic.Pointer[time.Time]      // When a poll last did, or else when the member was first seen.
-	stalled   atomic.Int64                   // The Report.Stalled that has been counted. Polls overlap.
 	route     atomic.Pointer[route]          // Never nil.
 
 	Incoming   atomic.Int64 // Tablets that are being given to it.
@@ -69,7 +68,7 @@ type Manager struct {
 	shunned  atomic.Pointer[map[string]string] // By name, how a server that has been fenced is still cut off.
 	unsealed sync.Map                          // By incarnation, the error that keeps a dead one from being sealed.
 	deaths   deaths
-	stalls   stallDetector
+	unsteady atomic.Pointer[registry.Mirror[registry.Unsteady]]
 	// MissesStorage says that the leader has lately missed a running storage node, which a seal may need.
 	MissesStorage atomic.Bool
 
@@ -295,11 +294,6 @@ func (sm *Manager) Poll(m *Member, hold time.Duration) error {
 	m.report.Store(report)
 	sm.Time.Hear(m.Incarnation, report.Time)
 	m.heard.Store(new(time.Now()))
-	if last != nil && report.Stalled > last.Stalled {
-		if counted := time.Duration(m.stalled.Swap(int64(report.Stalled))); report.Stalled > counted {
-			sm.stalls.add(m.Name, stall{time.Now(), report.Stalled - max(counted, last.Stalled)})
-		}
-	}
 	if last != nil && report.Releases > last.Releases {
 		sm.News.Raise()
 	}

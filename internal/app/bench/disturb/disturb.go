@@ -105,6 +105,10 @@ func (out *Report) Kill(ctx context.Context, rig *scenario.Rig, victims []string
 	if err := parallel.Try(ctx, len(victims), victims, func(_ context.Context, name string) error { return rig.Own.Kill(name) }); err != nil {
 		return err
 	}
+	return out.awaitTablets(ctx, rig, table, tablets, start)
+}
+
+func (out *Report) awaitTablets(ctx context.Context, rig *scenario.Rig, table string, tablets []tern.Tablet, start time.Time) error {
 	err := parallel.Try(ctx, readsAtOnce, tablets, func(ctx context.Context, t tern.Tablet) error {
 		for _, err := range rig.Client.Table(table).Scan(ctx, tern.Range(t.Start, t.End), tern.Limit(1)) {
 			return err

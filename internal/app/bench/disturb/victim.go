@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/bench/fleet"
@@ -54,6 +57,34 @@ func ChooseVictim(ctx context.Context, rig *scenario.Rig, table, name string) (*
 func (v *Victim) Kill(ctx context.Context, out *Report) error {
 	out.What = fmt.Sprintf("%s was killed, with %d tablets", v.Name, len(v.tablets))
 	return out.Kill(ctx, v.rig, []string{v.Name}, v.table, v.tablets)
+}
+
+// Stall is the other disturbance: the victim runs for 0.1 s of every 2.1, until other servers have its tablets.
+func (v *Victim) Stall(ctx context.Context, out *Report) error {
+	const stopped, running, longest = 2 * time.Second, 100 * time.Millisecond, time.Minute
+	out.What = fmt.Sprintf("%s was stopped for %v of every %v, with %d tablets", v.Name, stopped, stopped+running, len(v.tablets))
+	var stalling errgroup.Group
+	ctx, end := context.WithTimeout(ctx, longest)
+	defer end()
+	start := time.Now()
+	stalling.Go(func() (err error) {
+		for ; err == nil && ctx.Err() == nil; time.Sleep(running) {
+			err = Pause(ctx, v.rig, v.Name, stopped)
+		}
+		return err
+	})
+	err := backoff.Until(ctx, func() error {
+		tablets, err := v.rig.Client.Tablets(ctx, v.table)
+		if slices.ContainsFunc(tablets, func(t tern.Tablet) bool { return t.Server == v.Name }) {
+			return fmt.Errorf("%s still has tablets after %v of stalling", v.Name, time.Since(start).Round(time.Second))
+		}
+		return err
+	})
+	if err == nil {
+		err = out.awaitTablets(ctx, v.rig, v.table, v.tablets, start)
+	}
+	end()
+	return cmp.Or(stalling.Wait(), err)
 }
 
 // SetApart cuts a crew, which has written all readings before a simulated time and no others, in two. The

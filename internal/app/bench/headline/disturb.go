@@ -16,6 +16,7 @@ const (
 	freezeStore = "freeze-store"
 	slowDisk    = "slow-disk"
 	killServer  = disturb.KillServer
+	stallServer = "stall-server"
 	export      = "export"
 	flood       = "flood"
 	writeFlood  = "write-flood"
@@ -26,7 +27,7 @@ const (
 	stutterStop = 9 * stutterRun
 )
 
-var disturbances = []string{freezeStore, slowDisk, killServer, export, flood, writeFlood, dropRanges}
+var disturbances = []string{freezeStore, slowDisk, killServer, stallServer, export, flood, writeFlood, dropRanges}
 
 // disturbReport adds what the other users of the cluster got.
 type disturbReport struct {
@@ -69,7 +70,7 @@ func (r *run) runDisturbed(ctx context.Context) error {
 			}
 			harm = other.dropRanges
 		}
-	case killServer:
+	case killServer, stallServer:
 		victim, err := disturb.ChooseVictim(ctx, r.rig, r.table, "")
 		if err != nil {
 			return err
@@ -78,6 +79,9 @@ func (r *run) runDisturbed(ctx context.Context) error {
 			return err
 		}
 		harm = func(context.Context) error { return victim.Kill(ctx, &out.Report) }
+		if r.disturb == stallServer {
+			harm = func(context.Context) error { return victim.Stall(ctx, &out.Report) }
+		}
 	}
 
 	half := scenario.Duration(r.seconds / 2)

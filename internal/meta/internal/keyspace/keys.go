@@ -83,6 +83,8 @@ const (
 
 	// A key here, held by the server's lease, says that it is running.
 	ServersPrefix = Root + "servers/"
+	// A key here, held by the same lease, says that its process has lately stood still for long. It is from version 4 on.
+	UnsteadyPrefix = Root + "unsteady/"
 	// A key here says what has become of an incarnation.
 	IncarnationsPrefix = Root + "incarnations/"
 
@@ -139,7 +141,8 @@ var (
 	// unsavedKeys are prefixes of keys that are leased, or belong to one timeline or one etcd. A restore leaves them alone.
 	unsavedKeys = []string{
 		ClusterKey + "/", VotesPrefix, OffersPrefix, RestoringKey, DeletesHeldKey, SequenceKey, EventsPrefix, PagesPrefix, PinsPrefix, ComplaintsPrefix,
-		EarlierLeaderKey, LeaderKey, MastersPrefix, ServersPrefix, RunningPrefix, HeldPrefix, HeldRowsPrefix, ClosingPrefix, ReceiptsPrefix, StoppedPrefix, SwapKey,
+		EarlierLeaderKey, LeaderKey, MastersPrefix, ServersPrefix, UnsteadyPrefix,
+		RunningPrefix, HeldPrefix, HeldRowsPrefix, ClosingPrefix, ReceiptsPrefix, StoppedPrefix, SwapKey,
 	}
 	// routineKeys are prefixes of keys that change every second. An older value of one is still true.
 	routineKeys = []string{HorizonKey, TimeKey, CountsPrefix}

@@ -1,0 +1,38 @@
+package tabletserver
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWhichStallsAreTooMany(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		times         int
+		length, every time.Duration
+		want          steadiness
+	}{
+		"2 s of every 2.1":   {5, 2000 * ms, 2100 * ms, stalling},
+		"many short stalls":  {40, 300 * ms, 500 * ms, stalling},
+		"three long freezes": {3, 4500 * ms, 5000 * ms, unsteady},
+		"hiccups":            {100, 100 * ms, 2000 * ms, steady},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var m stallMeter
+			now := time.Now()
+			for range c.times {
+				now = now.Add(c.every)
+				m.observe(now, c.length)
+			}
+			if m.verdict() != c.want {
+				t.Errorf("the verdict is %d, not %d", m.verdict(), c.want)
+			}
+			if m.observe(now.Add(steadyWindow/2), 0); (m.verdict() != steady) != (c.want == stalling) {
+				t.Errorf("half a minute later it is %d", m.verdict())
+			}
+			if m.observe(now.Add(steadyWindow), 0); m.verdict() != steady {
+				t.Errorf("a minute later it is %d", m.verdict())
+			}
+		})
+	}
+}
