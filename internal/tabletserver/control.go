@@ -123,7 +123,7 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 	if request.Version > s.clusterVersion() { // A poll may be late.
 		s.version.Store(int64(request.Version))
 	}
-	advice := tabletgroup.Advice{Settings: request.Settings, MeanLoad: request.MeanLoad}
+	advice := tabletgroup.Advice{Settings: request.Settings, MeanLoad: request.MeanLoad, Servers: len(s.roster.All())}
 	data := in.groups[ids.DataGroup]
 	data.Advise(advice)
 	// Everything else waits for the catalog, so nothing may hold it back.

@@ -169,7 +169,8 @@ func (tg *Group) Run() {
 // Advice is what the master tells a group.
 type Advice struct {
 	wire.Settings
-	MeanLoad float64 // Of all servers.
+	MeanLoad float64 // Of all servers, some seconds ago.
+	Servers  int     // How many there are. Zero if that is not known.
 }
 
 // Advise replaces the group's advice.

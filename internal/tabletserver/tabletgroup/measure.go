@@ -27,7 +27,7 @@ const maxObstacles = 3
 func (tg *Group) measure(elapsed time.Duration) {
 	var t totals
 	byTable := tableRates{}
-	piece := tg.advice.Load().pieceLoad()
+	piece := tg.pieceLoad()
 	backlog, tablets := tg.maintenance.Backlog(elapsed, tg.totals.Load().throttled > 0)
 	for tab := range tg.all() {
 		tab.Meter.EndPeriod(elapsed)

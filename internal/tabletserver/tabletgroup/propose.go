@@ -37,12 +37,18 @@ type splitting struct {
 	ofBackup bool      // It is a tablet of the catalog that holds only a backup's rows. The same.
 }
 
-// pieceLoad returns the load that tablets are cut down to.
-func (a *Advice) pieceLoad() float64 {
+// pieceLoad returns the load that tablets are cut down to. When load has just begun, the master's
+// mean does not have it yet. But the mean is no less than what this server's own load adds to it.
+func (tg *Group) pieceLoad() float64 {
+	a, own := tg.advice.Load(), tg.totals.Load()
 	if !a.Automatic {
 		return math.Inf(1)
 	}
-	return max(a.MeanLoad/piecesPerServer, minPieceLoad)
+	mean := a.MeanLoad
+	if a.Servers > 0 {
+		mean = max(mean, (own.writesPerS+split.ReadLoad*own.readsPerS)/float64(a.Servers))
+	}
+	return max(mean/piecesPerServer, minPieceLoad)
 }
 
 // splitInBackground needs no master.
@@ -71,7 +77,7 @@ func (tg *Group) splitInBackground() {
 func (tg *Group) proposeCuts(tab *tabletState, advice *Advice) (cuts [][]byte, why string) {
 	if cuts := tab.Meter.TakeCuts(); cuts != nil {
 		return cuts, fmt.Sprintf("its load was %s a second, and tablets are cut to about %s each, so that servers can share it",
-			humanize.Comma(tab.Meter.Load()), humanize.Comma(int64(advice.pieceLoad())))
+			humanize.Comma(tab.Meter.Load()), humanize.Comma(int64(tg.pieceLoad())))
 	}
 	size, limit := tab.Size(), advice.TabletBytes
 	if tab.splitting.ofBackup {
