@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -48,6 +49,9 @@ type Schema struct {
 	// TierAfter, unless it is zero, keeps the table's files on the storage nodes until their cells are
 	// this old, and then moves them to the cluster's bucket. Every family needs an age limit. See docs/operating/tiering.md.
 	TierAfter time.Duration `json:"tier_after_ns,omitempty"`
+	// MaxBytes, unless it is zero, limits the table's size, compressed and in one copy. Beyond it,
+	// all writes but deletes fail with [ErrPrecondition]. See docs/operating/quotas.md.
+	MaxBytes int64 `json:"max_bytes,omitempty"`
 	// Instance is the Bigtable instance under which the table was made, as projects/P/instances/I, and the
 	// only one that shows it. A table that [Client.CreateTable] makes belongs to none, whatever is given here.
 	Instance string `json:"instance,omitempty"`
@@ -55,7 +59,7 @@ type Schema struct {
 
 func schemaOf(t *schema.Table) Schema {
 	s := Schema{Name: t.Name, Families: make([]Family, len(t.Families)), Protected: t.Protected, NoBloomFilters: t.NoBloomFilters, TierAfter: t.TierAfter}
-	s.Instance = string(t.Instance)
+	s.Instance, s.MaxBytes = string(t.Instance), t.MaxBytes
 	for i, f := range t.Families {
 		s.Families[i] = Family{Name: f.Name, Rule: ownRule(f.Rule), Aggregate: f.Aggregate}
 	}
@@ -68,7 +72,11 @@ func (c *Client) CreateTable(ctx context.Context, s Schema, cuts ...[]byte) erro
 	for _, f := range s.Families {
 		request.Families = append(request.Families, schema.Change{Op: schema.Create, Family: f.Name, Rule: f.Rule, Aggregate: f.Aggregate})
 	}
-	_, err := c.inner.CreateTable(ctx, request)
+	request.MaxBytes = s.MaxBytes
+	made, err := c.inner.CreateTable(ctx, request)
+	if err == nil && made.MaxBytes != s.MaxBytes {
+		err = errs.New(errs.Unknown, "the table was made, but without its limit: %w", client.ErrNoLimits)
+	}
 	return classifiedWrite(err)
 }
 
@@ -146,13 +154,19 @@ func SetTierAfter(age time.Duration) Change {
 	return func(a *alteration) { a.request.TierAfter = &age }
 }
 
+// SetMaxBytes changes [Schema.MaxBytes]. It needs admin rights on [AllTables].
+func SetMaxBytes(limit int64) Change { return func(a *alteration) { a.request.MaxBytes = &limit } }
+
 // AlterTable makes all the changes, in order, or none.
 func (c *Client) AlterTable(ctx context.Context, table string, changes ...Change) error {
 	a := alteration{wire.AlterTableRequest{Name: table}}
 	for _, change := range changes {
 		change(&a)
 	}
-	_, err := c.inner.AlterTable(ctx, &a.request)
+	altered, err := c.inner.AlterTable(ctx, &a.request)
+	if limit := a.request.MaxBytes; err == nil && limit != nil && altered.MaxBytes != *limit {
+		err = errs.New(errs.Unknown, "all was changed but the limit: %w", client.ErrNoLimits)
+	}
 	return classifiedWrite(err)
 }
 

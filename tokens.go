@@ -16,6 +16,8 @@ const AllTables = access.All
 //	Admin   []string // and these read, written, made, altered and dropped.
 //	Monitor bool     // Metrics and the cluster's status can be seen.
 //
+//	RowsPerSecond, BytesPerSecond int64 // Unless zero, its bearers together are slowed to these: see docs/operating/quotas.md.
+//
 // Conditional writes and increments need the rights both to read and to write.
 type Grants = access.Grants
 

@@ -72,6 +72,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [042](042-a-servers-memory.md) A server's memory limit follows from its budgets
 - [076](076-callers-that-never-read.md) Callers that never read
 - [832](832-classes-of-work.md) Bulk work takes what is idle
+- [950](950-limits-on-tokens-and-tables.md) Limits on tokens and tables ride on the master's polls
 
 ## The log and the storage nodes
 
@@ -133,6 +134,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 ## Recovery
 
 - [881](881-a-server-that-keeps-stalling.md) A server that keeps stalling is fenced
+- [949](949-stalls-are-told-in-etcd.md) A server tells of its stalls in etcd
 - [090](090-recovery-is-a-merge-sort.md) Recovery is a merge sort, outside the buffers
 - [091](091-shuffle-or-shared-files.md) Shuffling a log among heirs, or sharing files
 - [092](092-waiting-for-a-slow-heir.md) A slow heir is waited for, and a silent one is not

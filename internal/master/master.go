@@ -204,7 +204,8 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 			inDoubt := func() bool { return m.doubt.Load() != nil || m.files.Unvouched() }
 			timeline := discovery.Timeline{Check: m.files.CheckTimeline, Successor: m.files.CheckSuccessor, InDoubt: inDoubt}
 			timeline.Anchor = m.files.AnchorTable
-			return discovery.Register(ctx, calls, m.Registry, m.catalog, m.Pool, timeline)
+			_, err := discovery.Register(ctx, calls, m.Registry, m.catalog, m.Pool, timeline)
+			return err
 		},
 	)
 	if err != nil {

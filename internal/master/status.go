@@ -84,6 +84,9 @@ func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (
 		s.Need(why.Error())
 	}
 	for _, table := range tables {
+		if l.serverMgr.Full(table.ID) {
+			s.Need(fmt.Sprintf("table %s has reached its size limit, and refuses writes: drop rows, or raise it with 'tern table alter --max-bytes'", table.Name))
+		}
 		if table.TierAfter > 0 && s.Bucket == "" {
 			s.Need(fmt.Sprintf("table %s is tiered by age, but the cluster has no bucket: start a master with --bucket, or turn its tiering off", table.Name))
 		}

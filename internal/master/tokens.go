@@ -30,13 +30,16 @@ func (l *leader) createToken(ctx context.Context, token *access.Token) (*wire.Se
 			return nil, err
 		}
 	}
+	if err := l.CheckLimits(token.RowsPerSecond, token.BytesPerSecond); err != nil {
+		return nil, err
+	}
 	secret := access.NewSecret()
 	token.Created = l.Time.Now().UTC().Truncate(time.Second)
 	if err := l.AsLeader.AddToken(ctx, registry.Token{Token: *token, Hash: access.HashOf(secret)}); err != nil {
 		return nil, err
 	}
 	l.Log.Info("made a token", "event", "admin", "why", askedBy(ctx), "token", token.Name, "grants", fmt.Sprintf("%+v", token.Grants))
-	return &wire.Secret{Secret: secret}, nil
+	return &wire.Secret{Secret: secret, Limited: token.Limited()}, nil
 }
 
 func (l *leader) listTokens(ctx context.Context, _ *rpc.None) (*[]access.Token, error) {

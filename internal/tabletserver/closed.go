@@ -31,12 +31,20 @@ func newClosedTables(r *registry.Registry) *closedTables {
 	return c
 }
 
-// of is tabletgroup.Config.Closed.
-func (c *closedTables) of(table ids.Table) func(*schema.Family) bool {
-	if closed := (*c.now.Load())[table]; closed != nil {
-		return closed.Takes
+var errClosed = errs.New(errs.Busy, "the table or the family is about to be dropped: try again")
+
+// of is like tabletgroup.Config.Closed.
+func (c *closedTables) of(table ids.Table) func(*schema.Family) error {
+	closed := (*c.now.Load())[table]
+	if closed == nil {
+		return nil
 	}
-	return nil
+	return func(f *schema.Family) error {
+		if closed.Takes(f) {
+			return errClosed
+		}
+		return nil
+	}
 }
 
 // learn returns once every drop that has been prepared keeps writes out. With all, so does every drop that is unfinished.

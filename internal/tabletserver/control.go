@@ -120,6 +120,7 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 		return nil, err
 	}
 	s.time.Observe(request.Time)
+	s.quotas.Obey(request.Quotas)
 	if request.Version > s.clusterVersion() { // A poll may be late.
 		s.version.Store(int64(request.Version))
 	}
@@ -148,6 +149,7 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 		Cold:    data.SomeCold(),
 
 		Releases: in.releases.Load(),
+		Quotas:   s.quotas.Usage(data.TableBytes),
 	}
 	if missed := s.missedStores.Load(); missed != nil {
 		report.MissedStores = *missed

@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/quota"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
@@ -35,7 +36,7 @@ const maxReads = 2 * files.MaxWaitingCalls
 const superviseAfter = 100 * time.Millisecond
 
 func (s *server) handleData(calls *rpc.Server) {
-	wire.Write.Handle(calls, s.write)
+	wire.Write.Handle(calls, s.meteredWrite)
 	wire.CheckAndMutate.Handle(calls, s.checkAndMutate)
 	wire.Modify.Handle(calls, s.modify)
 	wire.Read.Handle(calls, s.read)
@@ -139,6 +140,10 @@ func (s *server) updateRow(
 	if err != nil {
 		return err
 	}
+	account := s.quotas.Account(ctx)
+	if _, err := account.Admit(ctx, 0, 0, quota.MaxDelay); err != nil {
+		return err
+	}
 	received, err := s.late.Receive(ctx, validity)
 	if err != nil {
 		return err
@@ -155,6 +160,7 @@ func (s *server) updateRow(
 		return err
 	}
 	cells, refusal := decide(row)
+	account.Spend(1, int64(len(key))+sizeOf(cells))
 	slowlog.Of(ctx).Spent("scan")
 	if refusal == nil {
 		err = tx.Commit(ctx, cells)
@@ -179,6 +185,10 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 	if err := checkRead(request); err != nil {
 		return err
 	}
+	account := s.quotas.Account(ctx)
+	if _, err := account.Admit(ctx, 0, 0, quota.MaxDelay); err != nil {
+		return err
+	}
 	program, err := compileLimited(ctx, request.Filter.AfterBounds(), filterGrace)
 	if err != nil {
 		return err
@@ -197,6 +207,12 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 	options := tablet.ScanOptions{Reverse: request.Reverse, Once: request.Once, Wanted: request.Filter.Bounds()}
 	cells := snapshot.Scan(s.files.WithBucketLimit(ctx), request.Ranges, options)
 	defer cells.Close()
+	var metered *meteredCursor
+	if account.Limited() {
+		metered = &meteredCursor{Cursor: cells, account: account, snapshot: snapshot}
+		cells = metered
+		defer metered.spend()
+	}
 	scratch := peer.Buffer(scanreply.ScratchBytes)
 	trace := slowlog.Of(ctx)
 	defer trace.Spent("scan")
@@ -210,6 +226,9 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 			snapshot.Sent(time.Since(began))
 			trace.Spent("send")
 			return err
+		}
+		if metered != nil {
+			metered.stats = chunk.Stats
 		}
 		snapshot.CountRead(chunk.Stats.CellsSeen)
 		chunk.Stats.Files = int(snapshot.Stats.Sections.Load())

@@ -127,3 +127,9 @@ func (f *limitedFilter) stream(cells block.Cursor, request *wire.ReadRequest, ta
 	}
 	return err
 }
+
+// Enough passes on what a scanreply.Bounded cursor says.
+func (f *limitedFilter) Enough() bool {
+	bounded, ok := f.Cursor.(scanreply.Bounded)
+	return ok && bounded.Enough()
+}

@@ -132,7 +132,7 @@ func (s *server) newGroup(ctx context.Context, in *incarnation, id ids.TabletGro
 		Owner:         in.owner,
 		Leased:        lease.Held,
 		Late:          s.late,
-		Closed:        in.closed.of,
+		Closed:        s.closedFamilies(in),
 		Creator:       in.creator,
 		Catalog:       s.catalog,
 		Env:           tablet.NewEnv(s.cache, nil),

@@ -1,14 +1,18 @@
 package tabletserver
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/relay"
+	"github.com/terntables/tern/internal/tabletserver/split"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
 )
 
@@ -19,6 +23,7 @@ func (s *server) export(calls *rpc.Server) {
 	calls.LogSlow(&s.slow, string(wire.Write), string(wire.CheckAndMutate), string(wire.Modify), string(wire.Read), string(wire.Reduce),
 		string(wire.RelayWrite), string(relay.Deliver), string(wire.Locate), string(catalog.List), string(catalog.Get), string(catalog.Swap), string(control.Open))
 	metrics.AtScrape(s.Metrics, s.measure)
+	metrics.AtScrape(s.Metrics, s.measureTables)
 	handle(s, calls, control.TakePulse, func(_ context.Context, in *incarnation, mark *uint64) (*control.Pulse, error) {
 		p := &control.Pulse{Writes: timed.Times(string(wire.Write)), Reads: timed.Times(string(wire.Read)), Heat: tabletgroup.Heat(in.groups[:]...)}
 		p.Writes.AddChange(metrics.Times{}, timed.Times(string(relay.Deliver)))
@@ -57,4 +62,44 @@ func (s *server) measure(report metrics.Report) {
 	report("tern_server_bulk_wait_seconds_total", "Time that bulk work has waited for idle cores, summed over its tasks.", s.Scheduler.Waited().Seconds())
 	report("tern_server_slow_requests_total", "Requests, and pauses of tablets, that took half a second or more.", float64(s.slow.Total()))
 	report("tern_server_merged_bytes_total", "Output of compactions.", float64(l.MergedBytes))
+}
+
+// maxMeasuredTables bounds a server's series. The tables beyond the busiest so many are summed under otherTables, which is no table's name.
+const maxMeasuredTables, otherTables = 100, "(others)"
+
+func (s *server) measureTables(report metrics.Report) {
+	in := s.current.Load()
+	if in == nil {
+		return
+	}
+	type table struct {
+		split.Rates
+		name  string
+		bytes int64
+	}
+	var tables []table
+	data := in.groups[ids.DataGroup]
+	rates := data.TableRates()
+	for _, t := range s.tables.All() {
+		if r, here := rates[t.ID]; here {
+			tables = append(tables, table{r, t.Name, data.TableBytes(t.ID)})
+		}
+	}
+	if len(tables) > maxMeasuredTables {
+		slices.SortFunc(tables, func(a, b table) int {
+			return cmp.Or(cmp.Compare(b.BytesPerS+b.ReadBytesPerS, a.BytesPerS+a.ReadBytesPerS), cmp.Compare(b.bytes, a.bytes))
+		})
+		rest := table{name: otherTables}
+		for _, t := range tables[maxMeasuredTables:] {
+			rest.Rates, rest.bytes = rest.Plus(t.Rates), rest.bytes+t.bytes
+		}
+		tables = append(tables[:maxMeasuredTables], rest)
+	}
+	for _, t := range tables {
+		report("tern_table_bytes", "One copy of the table's files here, and about what its memtables will add.", float64(t.bytes), "table", t.name)
+		report("tern_table_writes_per_second", "Cells written.", t.WritesPerS, "table", t.name)
+		report("tern_table_written_bytes_per_second", "Bytes of those, before compression.", t.BytesPerS, "table", t.name)
+		report("tern_table_reads_per_second", "Reads begun.", t.ReadsPerS, "table", t.name)
+		report("tern_table_read_bytes_per_second", "Bytes that reads went through, before compression and filters.", t.ReadBytesPerS, "table", t.name)
+	}
 }

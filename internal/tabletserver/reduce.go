@@ -9,6 +9,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/cluster/quota"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/keys"
@@ -36,6 +37,7 @@ type reduction struct {
 	request *wire.ReduceRequest
 	open    func(rows keys.Range) (*tabletgroup.Snapshot, error)
 	filter  *limitedFilter
+	account quota.Account
 	options tablet.ScanOptions
 	folder  reduce.Folder
 
@@ -52,6 +54,8 @@ type reduction struct {
 	ahead    []*tabletgroup.Snapshot // Open too, for the ranges that come next.
 	used     []*tabletgroup.Snapshot // All are to be confirmed.
 	counted  int64                   // The cells of those that are closed.
+
+	countedBytes int64 // Of those cells.
 }
 
 var lastRows = sync.Pool{New: func() any { return new(reduce.FirstRows) }}
@@ -61,7 +65,11 @@ func (s *server) reduce(ctx context.Context, request *wire.ReduceRequest) (*wire
 	if err != nil {
 		return nil, err
 	}
-	r := &reduction{request: request, last: lastRows.Get().(*reduce.FirstRows)}
+	account := s.quotas.Account(ctx)
+	if _, err := account.Admit(ctx, 0, 0, quota.MaxDelay); err != nil {
+		return nil, err
+	}
+	r := &reduction{request: request, account: account, last: lastRows.Get().(*reduce.FirstRows)}
 	defer lastRows.Put(r.last)
 	r.last.Cells.Reset()
 	if r.filter, err = compileLimited(ctx, request.Filter, filterGrace); err != nil {
@@ -78,6 +86,7 @@ func (s *server) reduce(ctx context.Context, request *wire.ReduceRequest) (*wire
 		return tg.Snapshot(request.Table, rows.Start, false)
 	}
 	reply, err := r.run(s.files.WithBucketLimit(ctx))
+	account.Spend(max(r.counted, 1), r.countedBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +138,15 @@ func (r *reduction) enough() bool {
 	if r.allowed == 0 {
 		r.allowed = took + min(max(8*took, enoughReduceTime), maxReduceTime)
 	}
-	return r.folder.Cells >= enoughReduceCells || took >= r.allowed
+	return r.folder.Cells >= enoughReduceCells || took >= r.allowed || r.account.Limited() && r.account.Enough(r.folder.Cells, r.bytes())
+}
+
+// bytes is about the size of the cells so far.
+func (r *reduction) bytes() int64 {
+	if r.snapshot == nil {
+		return r.countedBytes
+	}
+	return r.countedBytes + r.snapshot.BytesOf(r.folder.Cells-r.counted)
 }
 
 func (r *reduction) run(ctx context.Context) (*wire.ReduceReply, error) {
@@ -290,6 +307,7 @@ func (r *reduction) moveTo(left []keys.Range) error {
 
 func (r *reduction) closeSnapshot() {
 	if r.snapshot != nil {
+		r.countedBytes = r.bytes()
 		r.snapshot.CountRead(r.folder.Cells - r.counted)
 		r.snapshot.Close()
 		r.snapshot, r.counted = nil, r.folder.Cells

@@ -13,7 +13,7 @@ import (
 // handleRelaying lets the server be a relay until ctx ends, and take writes from one.
 func (s *server) handleRelaying(ctx context.Context, calls *rpc.Server) {
 	unfit := func() bool { return s.leaving.Load() || s.current.Load() == nil || s.stale() }
-	sending := relay.NewRelay(ctx, calls, relay.Config{Name: s.Name, Pool: s.Pool, Roster: s.roster.Get, Unfit: unfit})
+	sending := relay.NewRelay(ctx, calls, relay.Config{Name: s.Name, Pool: s.Pool, Roster: s.roster.Get, Unfit: unfit, Quotas: &s.quotas})
 	receiving := relay.NewReceiver(calls, s.late, s.writeShares)
 	metrics.AtScrape(s.Metrics, func(report metrics.Report) {
 		sending.Measure(report)

@@ -19,6 +19,7 @@ import (
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/cluster/discovery"
+	"github.com/terntables/tern/internal/cluster/quota"
 	"github.com/terntables/tern/internal/lsm/sstable"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -88,6 +89,7 @@ type server struct {
 	files     *files.Client
 	masters   *registry.Mirror[registry.Leader]
 	roster    *registry.Mirror[registry.Server]
+	tables    *discovery.Tables
 	cache     *sstable.Cache
 	catalog   *catalog.Client
 	late      *late.Guard
@@ -98,6 +100,7 @@ type server struct {
 	gone      movedTablets
 
 	stalls   stallMeter
+	quotas   quota.Ledger
 	locating chan struct{} // Held, by sending, while a look-up reads the catalog.
 
 	current atomic.Pointer[incarnation] // Nil between two.
@@ -226,10 +229,11 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 		},
 		func() (err error) { s.masters, err = s.Registry.MirrorMasters(ctx); return err },
 		func() (err error) { s.watermark, err = s.Registry.MirrorWatermark(ctx); return err },
-		func() error {
+		func() (err error) {
 			timeline := discovery.Timeline{Check: s.files.CheckTimeline, Successor: s.files.CheckSuccessor, InDoubt: s.files.Unvouched, Stale: s.stale}
 			timeline.Anchor = s.files.AnchorTable
-			return discovery.Register(ctx, calls, s.Registry, s.catalog, s.Pool, timeline)
+			s.tables, err = discovery.Register(ctx, calls, s.Registry, s.catalog, s.Pool, timeline)
+			return err
 		},
 	)
 	var _ sstable.Starter = s.files // Without it, each cold block would need a goroutine.

@@ -36,10 +36,11 @@ func TestAlertsAndDocumentsNameTheMetricsThatExist(t *testing.T) {
 	var series string
 	eventually(t, "the leader has looked at the tablets and the storage nodes", func() bool {
 		series = strings.Join(c.scrape(), "\n")
-		return strings.Contains(series, "tern_cluster_tablets") && strings.Contains(series, "tern_cluster_unconfirmed_folder")
+		return strings.Contains(series, "tern_cluster_tablets") && strings.Contains(series, "tern_cluster_unconfirmed_folder") &&
+			strings.Contains(series, `tern_table_bytes{table="sentinel"}`)
 	})
-	if strings.Contains(series, "sentinel") {
-		t.Errorf("a label names a table or a key:\n%s", series)
+	if strings.Contains(regexp.MustCompile(`tern_table_\w+\{table="sentinel"\}`).ReplaceAllString(series, ""), "sentinel") {
+		t.Errorf("a label names a key, or a table outside the tables' own metrics:\n%s", series)
 	}
 	contains(t, "the metrics", series, `tern_call_seconds_count{method="write"}`, `tern_call_errors_total{error="refused",method="create-table"}`)
 

@@ -32,6 +32,8 @@ It says what a new rule expires, which no later rule brings back. On a protected
 	protected := flags.Bool("protected", false, protectedUsage)
 	filters := flags.Bool("bloom-filters", true, bloomFiltersUsage)
 	tierText := flags.String("tier-after", "", tierAfterUsage+"; or off")
+	var maxBytes int64
+	flags.Var(limitFlag{sizeFlag{&maxBytes}}, "max-bytes", maxBytesUsage)
 	dryRun := flags.Bool("dry-run", false, "only say what the rules of --set would expire")
 	force := addForce(cmd)
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
@@ -43,6 +45,9 @@ It says what a new rule expires, which no later rule brings back. On a protected
 		if flags.Changed("bloom-filters") {
 			change.changes = append(change.changes, tern.SetBloomFilters(*filters))
 		}
+		if flags.Changed("max-bytes") {
+			change.changes = append(change.changes, tern.SetMaxBytes(maxBytes))
+		}
 		if err == nil && flags.Changed("tier-after") {
 			var tierAfter time.Duration
 			tierAfter, err = parseTierAfter(*tierText)
@@ -51,7 +56,7 @@ It says what a new rule expires, which no later rule brings back. On a protected
 		switch {
 		case err != nil:
 		case len(change.changes) == 0:
-			err = errors.New("nothing to change: give --add, --set, --drop, --protected, --bloom-filters or --tier-after")
+			err = errors.New("nothing to change: give --add, --set, --drop, --protected, --bloom-filters, --max-bytes or --tier-after")
 		case *dryRun && len(change.changes) > len(change.rules):
 			err = errors.New("--dry-run judges only new rules: give it with --set alone")
 		}

@@ -86,6 +86,8 @@ The tables need not exist yet. '*' is every table; admin rights on it also run t
 	cmd.Flags().StringSliceVar(&g.Write, "write", nil, "`TABLES` that it may write")
 	cmd.Flags().StringSliceVar(&g.Admin, "admin", nil, "`TABLES` that it may read, write, create, alter and drop")
 	cmd.Flags().BoolVar(&g.Monitor, "monitor", false, "let it see metrics and the cluster's status")
+	cmd.Flags().Int64Var(&g.RowsPerSecond, "rows-per-second", 0, "slow its bearers to `N` rows read or written a second, in all; 0 is no limit")
+	cmd.Flags().Var(limitFlag{sizeFlag{&g.BytesPerSecond}}, "bytes-per-second", "slow them to this `SIZE` a second, such as 10MiB; 0 is no limit")
 	cmd.MarkFlagsOneRequired("read", "write", "admin", "monitor")
 	file := cmd.Flags().String("out", "", "put it in this `FILE`, which only you can read, and which stays as it is if no token is made")
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
@@ -135,11 +137,17 @@ func (a *app) listTokensCommand() *cobra.Command {
 			return err
 		}
 		list := func(tables []string) string { return cmp.Or(strings.Join(tables, ","), "-") }
+		limit := func(n int64) string {
+			if n == 0 {
+				return "-"
+			}
+			return fmt.Sprint(n)
+		}
 		out.either(tokens, func() {
-			out.table("NAME\tREAD\tWRITE\tADMIN\tMONITOR\tCREATED", len(tokens), func(i int) string {
+			out.table("NAME\tREAD\tWRITE\tADMIN\tMONITOR\tCREATED\tROWS/S\tBYTES/S", len(tokens), func(i int) string {
 				t := tokens[i]
-				return fmt.Sprintf("%s\t%s\t%s\t%s\t%t\t%s",
-					t.Name, list(t.Read), list(t.Write), list(t.Admin), t.Monitor, t.Created.UTC().Format(time.RFC3339))
+				return fmt.Sprintf("%s\t%s\t%s\t%s\t%t\t%s\t%s\t%s",
+					t.Name, list(t.Read), list(t.Write), list(t.Admin), t.Monitor, t.Created.UTC().Format(time.RFC3339), limit(t.RowsPerSecond), limit(t.BytesPerSecond))
 			})
 		})
 		return nil

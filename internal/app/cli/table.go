@@ -28,6 +28,8 @@ const bloomFiltersUsage = "write Bloom filters, which speed up reads of single r
 
 const tierAfterUsage = "keep files on the storage nodes until they are of this `AGE`, such as 7d, and then move them to the cluster's bucket"
 
+const maxBytesUsage = "refuse all writes but deletes once the table has this `SIZE`, such as 500GiB; 0 is no limit"
+
 // parseTierAfter reads an age, or "off" for zero.
 func parseTierAfter(text string) (time.Duration, error) {
 	age := parseAge(text)
@@ -50,6 +52,8 @@ func (a *app) createCommand() *cobra.Command {
 	protected := cmd.Flags().Bool("protected", false, protectedUsage)
 	filters := cmd.Flags().Bool("bloom-filters", true, bloomFiltersUsage)
 	tierText := cmd.Flags().String("tier-after", "off", tierAfterUsage)
+	var maxBytes int64
+	cmd.Flags().Var(limitFlag{sizeFlag{&maxBytes}}, "max-bytes", maxBytesUsage)
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		families, err1 := parseEach(args[1:], parseFamily)
 		for _, word := range []string{"true", "false"} {
@@ -60,7 +64,7 @@ func (a *app) createCommand() *cobra.Command {
 		cuts, err2 := parseEach(*cutTexts, keys.Unescape)
 		tierAfter, err3 := parseTierAfter(*tierText)
 		return func(ctx context.Context, c *tern.Client, out *output) error {
-			schema := tern.Schema{Name: args[0], Families: families, Protected: *protected, NoBloomFilters: !*filters, TierAfter: tierAfter}
+			schema := tern.Schema{Name: args[0], Families: families, Protected: *protected, NoBloomFilters: !*filters, TierAfter: tierAfter, MaxBytes: maxBytes}
 			message := "Created table %s."
 			if len(families) == 0 {
 				message += " It can hold nothing until it has a family: tern table alter %[1]s --add FAMILY"
@@ -78,6 +82,7 @@ type description struct {
 
 	NoBloomFilters bool   `json:"no_bloom_filters,omitempty"`
 	TierAfter      string `json:"tier_after,omitempty"`
+	MaxBytes       int64  `json:"max_bytes,omitempty"`
 	Instance       string `json:"instance,omitempty"`
 }
 
@@ -89,7 +94,7 @@ type familyDescription struct {
 
 func describe(s tern.Schema) description {
 	d := description{Name: s.Name, Families: make([]familyDescription, len(s.Families)), Protected: s.Protected, NoBloomFilters: s.NoBloomFilters}
-	d.Instance = s.Instance
+	d.Instance, d.MaxBytes = s.Instance, s.MaxBytes
 	for i, f := range s.Families {
 		d.Families[i] = familyDescription{f.Name, formatRule(f.Rule), f.Aggregate.String()}
 	}
@@ -147,6 +152,9 @@ func (a *app) describeCommand() *cobra.Command {
 			}
 			if d.TierAfter != "" {
 				out.printf("\nIts files move to the bucket after %s.\n", d.TierAfter)
+			}
+			if d.MaxBytes > 0 {
+				out.printf("\nIts size limit is %s.\n", size(d.MaxBytes))
 			}
 			if d.Instance != "" {
 				out.printf("\nBigtable clients reach it only through %s.\n", d.Instance)

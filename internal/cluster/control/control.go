@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/cluster/balance"
+	"github.com/terntables/tern/internal/cluster/quota"
 	"github.com/terntables/tern/internal/cluster/replay"
 	"github.com/terntables/tern/internal/lsm/compaction"
 	"github.com/terntables/tern/internal/meta/catalog"
@@ -93,6 +94,8 @@ type PollRequest struct {
 	// MoreOffers is how many tablets to offer beyond the usual few. It is zero
 	// unless the server is giving tablets away.
 	MoreOffers int `cbor:",omitempty"`
+	// Quotas is nil until the master has heard from the servers.
+	Quotas *quota.Ruling `cbor:",omitempty"`
 }
 
 // Report has a size that does not depend on the number of tablets.
@@ -107,7 +110,8 @@ type Report struct {
 	Releases uint64 `cbor:",omitempty"`
 	// MissedStores has the addresses of running storage nodes that the server needs, and of which none answers: those of a
 	// volume that it has had to read, or those without which it cannot change a tablet of the catalog.
-	MissedStores []string `cbor:",omitempty"`
+	MissedStores []string    `cbor:",omitempty"`
+	Quotas       quota.Usage `cbor:",omitempty"`
 
 	Weight  balance.Weight
 	Movable []Offer         // The busiest tablets, and a few others.

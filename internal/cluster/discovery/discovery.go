@@ -40,15 +40,18 @@ type Timeline struct {
 	Stale func() bool
 }
 
+// Tables is a node's copy of the tables' records.
+type Tables = registry.Mirror[registry.Table]
+
 // Register has s answer wire.GetDirectory, wire.CheckHistory and wire.Describe until ctx ends.
-func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *catalog.Client, pool *rpc.Pool, timeline Timeline) error {
+func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *catalog.Client, pool *rpc.Pool, timeline Timeline) (*Tables, error) {
 	leaders, err := reg.MirrorLeader(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	tables, err := reg.MirrorTables(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	inDoubt := func() bool { return timeline.InDoubt != nil && timeline.InDoubt() }
 	wire.GetDirectory.Handle(s, func(ctx context.Context, _ *rpc.None) (*wire.Directory, error) {
@@ -111,7 +114,7 @@ func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *c
 		watermark, err := reg.Watermark(ctx)
 		return &wire.Description{Table: *table, Cutoffs: table.Families.Cutoffs(watermark.Cutoff)}, err
 	})
-	return nil
+	return tables, nil
 }
 
 // enforce makes one attempt to have every tablet of a table follow a definition that etcd has, or a later one. So a change

@@ -16,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/cluster/quota"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -68,6 +69,7 @@ type Manager struct {
 	shunned  atomic.Pointer[map[string]string] // By name, how a server that has been fenced is still cut off.
 	unsealed sync.Map                          // By incarnation, the error that keeps a dead one from being sealed.
 	deaths   deaths
+	quotas   atomic.Pointer[quota.Ruling] // For the next polls.
 	unsteady atomic.Pointer[registry.Mirror[registry.Unsteady]]
 	// MissesStorage says that the leader has lately missed a running storage node, which a seal may need.
 	MissesStorage atomic.Bool
@@ -83,6 +85,7 @@ func Start(term *lead.Term, servers *registry.Mirror[registry.Server], drains *r
 	sm.resumeRestoring()
 	sm.Go(func() { sm.followServers(servers) })
 	sm.Go(func() { sm.fenceDeadServers(servers) })
+	sm.Go(sm.ruleOnQuotas)
 	sm.Repeat("watching for servers that stall", time.Second, sm.fenceStalling)
 	return sm
 }
@@ -285,7 +288,7 @@ func (sm *Manager) Poll(m *Member, hold time.Duration) error {
 	}
 	report, err := control.Poll.Call(ctx, sm.Pool, m.Addr, &control.For[control.PollRequest]{Incarnation: m.Incarnation, Request: control.PollRequest{
 		Settings: *sm.Settings.Load(), MeanLoad: float64(sm.MeanLoad.Load()), Hold: hold, MoreOffers: int(m.MoreOffers.Load()),
-		Time: now, Version: sm.Version(),
+		Time: now, Version: sm.Version(), Quotas: sm.quotas.Load(),
 	}})
 	if err != nil {
 		m.answering.Store(false)

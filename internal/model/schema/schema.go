@@ -34,6 +34,8 @@ type Table struct {
 	// TierAfter, unless it is zero, keeps cells on the storage nodes until they are this old, and
 	// then moves them to the cluster's bucket. Invariant: every family then has an age limit.
 	TierAfter time.Duration `cbor:",omitempty" json:",omitempty"`
+	// MaxBytes, unless it is zero, is the size at which the table takes no more cells. It is from cluster version 4 on.
+	MaxBytes int64 `cbor:",omitempty" json:",omitempty"`
 	// Backup is the one that the table holds, or that it was restored from.
 	Backup *Backup `cbor:",omitempty" json:",omitempty"`
 }

@@ -1,6 +1,6 @@
 // Package metrics is the two shapes in which nodes publish figures to Prometheus:
-// timed calls, and values read at the moment of a scrape. Labels come only from the
-// program, never from a table, a tablet or a caller. docs/operating/monitoring.md lists them all.
+// timed calls, and values read at the moment of a scrape. Labels come from the program, but
+// for a bounded number of tables' names: never from a key, a tablet or a caller. docs/operating/monitoring.md lists them all.
 //
 // Wherever a prometheus.Registerer is taken, nil publishes nothing.
 package metrics

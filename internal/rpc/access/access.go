@@ -27,7 +27,14 @@ type Grants struct {
 	Admin []string `json:"admin,omitempty"`
 	// Monitor allows metrics and the cluster's status, which may name a table or a hot key.
 	Monitor bool `json:"monitor,omitempty"`
+
+	// Unless they are zero, these limit what all its bearers together read and write: see package quota.
+	RowsPerSecond  int64 `json:"rows_per_second,omitempty"`
+	BytesPerSecond int64 `json:"bytes_per_second,omitempty"`
 }
+
+// Limited reports whether either rate has a limit.
+func (g *Grants) Limited() bool { return g.RowsPerSecond != 0 || g.BytesPerSecond != 0 }
 
 // Token describes a bearer token. The secret is not here, nor anywhere in the cluster.
 type Token struct {

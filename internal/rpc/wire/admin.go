@@ -54,6 +54,7 @@ type CreateTableRequest struct {
 
 	NoBloomFilters bool          `cbor:",omitempty"`
 	TierAfter      time.Duration `cbor:",omitempty"`
+	MaxBytes       int64         `cbor:",omitempty"`
 }
 
 // MaxCuts bounds what a request of few bytes can make a master allocate.
@@ -97,6 +98,7 @@ type AlterTableRequest struct {
 
 	NoBloomFilters *bool          `cbor:",omitempty"` // Likewise.
 	TierAfter      *time.Duration `cbor:",omitempty"` // Likewise.
+	MaxBytes       *int64         `cbor:",omitempty"` // Likewise.
 
 	// Version, unless it is zero, is the one that the table must still have. If it has
 	// another, the answer is errs.Precondition.

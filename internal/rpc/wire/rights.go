@@ -15,7 +15,10 @@ const (
 )
 
 // Secret is told once, to whoever made the token.
-type Secret struct{ Secret string }
+type Secret struct {
+	Secret  string
+	Limited bool `cbor:",omitempty"` // The token has limits. A master of version 3 drops them.
+}
 
 // TokenName names a token.
 type TokenName struct{ Name string }
@@ -66,6 +69,9 @@ func NeedOf(method string, request any) Need {
 	case string(CreateTable):
 		return Need{Right: access.Admin, Table: request.(*CreateTableRequest).Name}
 	case string(AlterTable):
+		if request.(*AlterTableRequest).MaxBytes != nil {
+			break // A table's own admin may not lift its limit.
+		}
 		return Need{Right: access.Admin, Table: request.(*AlterTableRequest).Name}
 	case string(DropRows), string(CancelDrops):
 		return Need{Right: access.Admin, Table: request.(*DropRowsRequest).Name}

@@ -5,6 +5,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/quota"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
@@ -42,6 +44,8 @@ type Config struct {
 	Roster func() ([]registry.Server, <-chan struct{})
 	// Unfit reports that the server is stopping or has lost its lease, so that writers should turn to another.
 	Unfit func() bool
+	// Quotas has the accounts of the writers' tokens, which the owners never see.
+	Quotas *quota.Ledger
 }
 
 // Relay is the end that writers call. It has no goroutine or timer while none does.
@@ -98,7 +102,7 @@ type seat struct {
 	index    int
 }
 
-func (r *Relay) write(_ context.Context, request *wire.SharedWrite) (*wire.ShareOutcomes, error) {
+func (r *Relay) write(ctx context.Context, request *wire.SharedWrite) (*wire.ShareOutcomes, error) {
 	if r.Unfit() {
 		return nil, errUnfit
 	}
@@ -113,6 +117,10 @@ func (r *Relay) write(_ context.Context, request *wire.SharedWrite) (*wire.Share
 	}
 	if err := cells.Load(); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed write: %w", err)
+	}
+	paid, err := r.Quotas.Account(ctx).Admit(ctx, cmp.Or(len(request.Entries), cells.Len()), cells.Size(), 0)
+	if err != nil {
+		return nil, err
 	}
 	seats, b := r.board(request, cells)
 	cells.Reset()
@@ -131,6 +139,7 @@ func (r *Relay) write(_ context.Context, request *wire.SharedWrite) (*wire.Share
 			unknown += request.Shares[i].Entries
 		}
 	}
+	paid.Refund(refused)
 	r.rows.Add(int64(applied))
 	r.refused.Add(int64(refused))
 	r.unknown.Add(int64(unknown))

@@ -25,6 +25,9 @@ const (
 // ScratchBytes is enough scratch for the blocks of a usual chunk.
 const ScratchBytes = 128 << 10
 
+// Bounded is a cursor that can end an answer early.
+type Bounded interface{ Enough() bool }
+
 // Stream sends the cells of cur that pass prog, which may be nil, up to the
 // request's limit. cur yields the visible cells of the request's ranges within
 // the tablet, and is the caller's to close. The last chunk has its Stats filled in, except for Files.
@@ -36,7 +39,9 @@ func Stream(
 ) error {
 	a := answer{request: req, program: prog, began: time.Now(), out: newPacker(req, scratch, send)}
 	defer a.out.release()
+	bounded, _ := cur.(Bounded)
 	for {
+		a.enough = bounded != nil && bounded.Enough()
 		span, err := cur.Next()
 		if err == io.EOF { // A wrapped EOF is a failure, not the end.
 			return a.finish(tablet.Beyond(req.Reverse))
@@ -66,8 +71,9 @@ type answer struct {
 	passed rowCounter // After it. Kept only if there is a filter.
 	cells  int64      // Before the filter.
 
-	late  bool           // It has taken enoughTime.
-	timed block.Identity // The block at whose start that was last checked.
+	enough bool           // The cursor has said so.
+	late   bool           // It has taken enoughTime.
+	timed  block.Identity // The block at whose start that was last checked.
 }
 
 // take answers with as much of a span as is wanted. If that is not all, the
@@ -101,7 +107,7 @@ func (a *answer) take(s block.Span) (next []byte, err error) {
 // room returns how many more rows may begin, without risk of passing the limit.
 func (a *answer) room() int64 {
 	switch {
-	case a.seen.rows > 0 && (a.out.out.bytes >= enoughBytes || a.late):
+	case a.seen.rows > 0 && (a.out.out.bytes >= enoughBytes || a.late || a.enough):
 		return 0
 	case a.request.Limit <= 0:
 		return math.MaxInt64

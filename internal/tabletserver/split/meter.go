@@ -45,12 +45,17 @@ type Meter struct {
 	latestPerS float64 // and the same as a rate.
 
 	// Requests touch only these. They come last, next to what else of a tablet requests touch.
-	writes, bytes, reads atomic.Int64            // In the present period.
-	sampler              atomic.Pointer[sampler] // Only while the tablet is busy.
+	scanned, writes, bytes, reads atomic.Int64            // In the present period.
+	sampler                       atomic.Pointer[sampler] // Only while the tablet is busy.
 }
 
 // Rates are smoothed over a few periods.
-type Rates struct{ WritesPerS, BytesPerS, ReadsPerS float64 }
+type Rates struct{ WritesPerS, BytesPerS, ReadsPerS, ReadBytesPerS float64 }
+
+// Plus returns the sum of two.
+func (r Rates) Plus(o Rates) Rates {
+	return Rates{r.WritesPerS + o.WritesPerS, r.BytesPerS + o.BytesPerS, r.ReadsPerS + o.ReadsPerS, r.ReadBytesPerS + o.ReadBytesPerS}
+}
 
 // decision is that to split a tablet for its load.
 type decision struct {
@@ -87,6 +92,9 @@ func (m *Meter) Read(key []byte) {
 	}
 }
 
+// Scanned counts the bytes that a read has gone through.
+func (m *Meter) Scanned(bytes int64) { m.scanned.Add(bytes) }
+
 // Load returns the recent load, in cells written a second or what costs as much.
 func (m *Meter) Load() int64 { return m.load.Load() }
 
@@ -113,6 +121,7 @@ func (m *Meter) EndPeriod(elapsed time.Duration) {
 	smooth(&m.rates.WritesPerS, writes)
 	smooth(&m.rates.BytesPerS, m.bytes.Swap(0))
 	smooth(&m.rates.ReadsPerS, reads)
+	smooth(&m.rates.ReadBytesPerS, m.scanned.Swap(0))
 	if m.periods > 1 {
 		m.load.Store(int64(m.rates.WritesPerS + ReadLoad*m.rates.ReadsPerS))
 	}

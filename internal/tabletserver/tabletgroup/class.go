@@ -33,9 +33,10 @@ const (
 // readClass is the class of a snapshot's scans, which begin as interactive.
 type readClass struct {
 	workclass.Class
-	cells, yielded int            // How many it has read, and how many it had at its last yield.
-	task           workclass.Task // Once it is bulk work.
-	swept          bool           // It looked long from the start, and only its tablet was short.
+	cells, yielded int                        // How many it has read, and how many it had at its last yield.
+	blocks         struct{ cells, bytes int } // The sums over the blocks of its spans.
+	task           workclass.Task             // Once it is bulk work.
+	swept          bool                       // It looked long from the start, and only its tablet was short.
 }
 
 // isSweep reports whether a scan is a piece of one that is too long to be interactive: it takes all of its tablet, or has no end.
@@ -70,6 +71,9 @@ func (c *classedCursor) Next() (block.Span, error) {
 	}
 	span, err := c.Cursor.Next()
 	class.cells += span.To - span.From
+	if span.Block != nil {
+		class.blocks.cells, class.blocks.bytes = class.blocks.cells+span.Block.Len(), class.blocks.bytes+span.Block.Size()
+	}
 	class.swept = err == io.EOF && c.bulkAfter == sweepCells
 	return span, err
 }

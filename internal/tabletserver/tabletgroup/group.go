@@ -78,8 +78,8 @@ type Config struct {
 	Scheduler   *workclass.Scheduler // May be nil.
 	Slow        *slowlog.Log         // May be nil.
 
-	// Closed, unless it is nil, returns a test for the families of a table that are being dropped, or nil if none is.
-	Closed func(ids.Table) func(*schema.Family) bool
+	// Closed, unless it is nil, returns a test for the families of a table that take no writes, or nil if all do.
+	Closed func(ids.Table) func(*schema.Family) error
 	// FlushCatalog returns once every commit that was made before the call is in the catalog's files.
 	FlushCatalog func(context.Context) error
 

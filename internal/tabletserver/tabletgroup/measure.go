@@ -18,6 +18,7 @@ type totals struct {
 	throttled             int
 	judging               bool // A tablet has become too busy, and its keys are being sampled.
 	notes                 []string
+	byTable               tableRates
 	flooded               []ids.Table // Their writes are bulk work.
 }
 
@@ -31,8 +32,8 @@ func (tg *Group) measure(elapsed time.Duration) {
 	backlog, tablets := tg.maintenance.Backlog(elapsed, tg.totals.Load().throttled > 0)
 	for tab := range tg.all() {
 		tab.Meter.EndPeriod(elapsed)
-		rates, sum := tab.Meter.Rates(), byTable[tab.Table]
-		byTable[tab.Table] = split.Rates{WritesPerS: sum.WritesPerS + rates.WritesPerS, ReadsPerS: sum.ReadsPerS + rates.ReadsPerS}
+		rates := tab.Meter.Rates()
+		byTable[tab.Table] = byTable[tab.Table].Plus(rates)
 		t.writesPerS += rates.WritesPerS
 		t.readsPerS += rates.ReadsPerS
 		judging, note := tab.Meter.Watch(tab.Keys, piece)
@@ -48,7 +49,7 @@ func (tg *Group) measure(elapsed time.Duration) {
 			"compaction is %v behind, so writes to %d tablets are being slowed: add servers, or check the disks and `tern settings`",
 			backlog.Lately.Round(time.Second), t.throttled))
 	}
-	t.flooded = byTable.flooded()
+	t.byTable, t.flooded = byTable, byTable.flooded()
 	tg.totals.Store(&t)
 }
 
@@ -62,6 +63,17 @@ func (tg *Group) Load() wire.Load {
 	load.Flushing, load.MergedBytes = flushing, tg.maintenance.MergedBytes()
 	load.ReadCells, load.ReadMemtableCells = tg.readCells.Load(), tg.readMemtableCells.Load()
 	return load
+}
+
+// TableRates returns the traffic of each table that has tablets here. The caller must not change it.
+func (tg *Group) TableRates() map[ids.Table]split.Rates { return tg.totals.Load().byTable }
+
+// TableBytes is about what a table's tablets here will take when they have been flushed.
+func (tg *Group) TableBytes(table ids.Table) (bytes int64) {
+	for _, tab := range tg.tablets(table) {
+		bytes += tab.Size()
+	}
+	return bytes
 }
 
 // note records how some background work went.

@@ -119,8 +119,19 @@ func (s *Snapshot) ScanCuts(ctx context.Context, r keys.Range, o tablet.ScanOpti
 	return s.view.ScanCuts(ctx, r, o.Wanted, n, leastBytes)
 }
 
-// CountRead adds a finished read, which saw so many cells, to the group's Load.
+// BytesOf estimates the size of so many of the cells that its scans have yielded, before compression.
+func (s *Snapshot) BytesOf(cells int64) int64 {
+	return int64(float64(cells) * float64(s.class.blocks.bytes) / float64(max(s.class.blocks.cells, 1)))
+}
+
+// Scanned measures all of those.
+func (s *Snapshot) Scanned() (cells, bytes int64) {
+	return int64(s.class.cells), s.BytesOf(int64(s.class.cells))
+}
+
+// CountRead adds a finished read, which saw so many cells, to the lane's Load.
 func (s *Snapshot) CountRead(cells int64) {
+	s.held.Meter.Scanned(s.BytesOf(cells))
 	s.group.readCells.Add(cells)
 	s.group.readMemtableCells.Add(s.view.MemtableCells())
 }

@@ -1,0 +1,134 @@
+package quota
+
+import (
+	"context"
+	"math"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/rpc/access"
+)
+
+func bearer(ctx context.Context, name string, g access.Grants) context.Context {
+	return access.WithCaller(ctx, access.Caller{Token: &access.Token{Name: name, Grants: g}})
+}
+
+// poll is one round of the master's.
+func poll(servers []Ledger, limits map[ids.Table]int64, bytesEach int64) {
+	var usage []Usage
+	for i := range servers {
+		usage = append(usage, servers[i].Usage(func(ids.Table) int64 { return bytesEach }))
+	}
+	ruling := Rule(usage, limits)
+	for i := range servers {
+		servers[i].Obey(ruling)
+	}
+}
+
+func TestATokensRateHoldsOverAllServers(t *testing.T) {
+	const flatOut, rowsPerCall, rowBytes = 10_000, 10, 100
+	rows := access.Grants{RowsPerSecond: 1000}
+	for name, c := range map[string]struct {
+		grants        access.Grants
+		offered, want []float64 // Rows a second, by server.
+	}{
+		"at one server":   {rows, []float64{flatOut}, []float64{1000}},
+		"at four":         {rows, []float64{flatOut, flatOut, flatOut, flatOut}, []float64{250, 250, 250, 250}},
+		"unevenly":        {rows, []float64{flatOut, 100, 50}, []float64{850, 100, 50}},
+		"under the limit": {rows, []float64{800, 50, 50}, []float64{800, 50, 50}},
+		"in bytes":        {access.Grants{RowsPerSecond: 1000, BytesPerSecond: 500 * rowBytes}, []float64{flatOut, flatOut}, []float64{250, 250}},
+		"with no limit":   {access.Grants{}, []float64{flatOut}, []float64{flatOut}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const length = time.Minute
+			ctx, cancel := context.WithCancel(bearer(t.Context(), "mine", c.grants))
+			servers, done := make([]Ledger, len(c.offered)), make([]atomic.Int64, len(c.offered))
+			var callers sync.WaitGroup
+			for i, rate := range c.offered {
+				callers.Go(func() {
+					for tick := time.Tick(time.Duration(rowsPerCall / rate * float64(time.Second))); ctx.Err() == nil; <-tick {
+						if _, err := servers[i].Account(ctx).Admit(ctx, rowsPerCall, rowsPerCall*rowBytes, MaxDelay); err == nil {
+							done[i].Add(rowsPerCall)
+						}
+					}
+				})
+			}
+			for range 2 { // The first has the bursts.
+				for i := range done {
+					done[i].Store(0)
+				}
+				for range length / time.Second {
+					time.Sleep(time.Second)
+					poll(servers, nil, 0)
+				}
+			}
+			cancel()
+			callers.Wait()
+			for i, want := range c.want {
+				if got := float64(done[i].Load()) / length.Seconds(); math.Abs(got-want) > want/20 {
+					t.Errorf("%s: server %d took %.0f rows a second, not %.0f", name, i, got, want)
+				}
+			}
+		})
+	}
+}
+
+func TestATokenInDebtHoldsFewCallsAndNoOtherToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l Ledger
+		grants := access.Grants{RowsPerSecond: 10}
+		ctx := bearer(t.Context(), "greedy", grants)
+		paid, err := l.Account(ctx).Admit(ctx, 1000, 0, 0)
+		if err != nil {
+			t.Fatalf("a first call that is larger than the limit gave %v", err)
+		}
+		var callers sync.WaitGroup
+		var refused atomic.Int64
+		for range 100 {
+			callers.Go(func() {
+				if _, err := l.Account(ctx).Admit(ctx, 1, 0, MaxDelay); errs.Is(err, errs.Busy) && strings.Contains(err.Error(), "10 rows a second") {
+					refused.Add(1)
+				}
+			})
+		}
+		if synctest.Wait(); refused.Load() != 100-maxWaiting {
+			t.Errorf("%d of 100 calls were refused at once", refused.Load())
+		}
+		other := bearer(t.Context(), "other", grants)
+		if _, err := l.Account(other).Admit(other, 1, 0, 0); err != nil {
+			t.Errorf("another token got %v", err)
+		}
+		callers.Wait()
+
+		time.Sleep(forgetAfter)
+		if tokens := l.Usage(nil).Tokens; len(tokens) != 1 || !tokens["greedy"].Hungry {
+			t.Errorf("after a minute the accounts are %v, and only the one in debt should be left", tokens)
+		}
+		paid.Refund(1000)
+		if _, err := l.Account(ctx).Admit(ctx, 1, 0, 0); err != nil {
+			t.Errorf("after a refund: %v", err)
+		}
+	})
+}
+
+func TestATableIsFullByTheSumOverServers(t *testing.T) {
+	servers := make([]Ledger, 3)
+	for _, step := range []struct {
+		limit, each int64
+		full        bool
+	}{{300, 99, false}, {300, 100, true}, {301, 100, false}, {301, 200, true}, {301, 0, false}} {
+		for range 2 { // The first tells the servers which tables to measure.
+			poll(servers, map[ids.Table]int64{7: step.limit}, step.each)
+		}
+		servers[0].Obey(nil) // As from a new master.
+		if err := servers[0].CheckRoom(7); errs.Is(err, errs.Precondition) != step.full || servers[0].CheckRoom(8) != nil {
+			t.Errorf("at %+v, the table gives %v, and another %v", step, err, servers[0].CheckRoom(8))
+		}
+	}
+}
