@@ -27,6 +27,8 @@ const (
 	// is due when such scans have copied as much as it will, plus runCostBytes.
 	shortScanCells = 32
 	runCostBytes   = 512 << 10
+	// A read of over wideRowCells from one row, such as a bucket of time, counts as a scan.
+	wideRowCells = 256
 )
 
 // versionLimits returns rules under which nothing is too old, so only limits on versions apply.
@@ -72,7 +74,7 @@ func (m *Memtable) Pack(ctx context.Context, fine bool) error {
 	written, forSize := m.size.Written, m.budget.PackBytes == 0 && m.dueForSize()
 	m.mu.Unlock()
 
-	run, err := m.writeRun(ctx, []mergeiter.Layer{{Cursor: s.scanUnpacked(keys.Range{}, false, nil), Versions: true}}, sstable.Layout{Fine: fine})
+	run, err := m.writeRun(ctx, []mergeiter.Layer{{Cursor: s.scanUnpacked(keys.Range{}, false), Versions: true}}, sstable.Layout{Fine: fine})
 	laterRuns := s.runsFrom(s.limit)
 
 	m.mu.Lock()

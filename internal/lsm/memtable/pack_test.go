@@ -252,6 +252,32 @@ func TestLongScansMakePackingDue(t *testing.T) {
 	}
 }
 
+func TestReadsOfAWideRowCountAsScans(t *testing.T) {
+	w, row := writer{Memtable: New(nil, &Budget{Limit: 1 << 30})}, []byte("a day")
+	for i := range 8 * wideRowCells {
+		w.write(put(row, int64(i), []byte("value")))
+	}
+	get := func() {
+		for range 100 {
+			s := w.Snapshot(w.pos)
+			cells := mergeiter.New(t.Context(), s.AppendLayers(nil, keys.Single(row), sstable.ScanOptions{}), mergeiter.Options{})
+			for _, err := range block.Spans(cells) {
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			cells.Close()
+		}
+	}
+	if get(); !w.PackDue() {
+		t.Fatal("they did not make packing due")
+	}
+	w.pack(w.pos)
+	if get(); w.MergeDue() {
+		t.Fatal("the row is to be rewritten in blocks for point reads")
+	}
+}
+
 func TestPackedRunsAreMergedWhenManyOrOftenRead(t *testing.T) {
 	w := writer{Memtable: New(nil, new(Budget))}
 	written := 0

@@ -50,11 +50,11 @@ func (m *Memtable) nextMerge() (from, to int) {
 // suitPointReads reports whether some runs should be rewritten in the layout for point reads.
 // That needs room for their cells even if those do not compress at all.
 func (m *Memtable) suitPointReads(runs []*sstable.Resident) bool {
-	var bytes int64
+	var bytes, cells, rows int64
 	for _, run := range runs {
-		bytes += run.CellBytes
+		bytes, cells, rows = bytes+run.CellBytes, cells+run.Cells, rows+run.Rows
 	}
-	return int64(m.pointReads.Load()) > m.packedReads.Load()/2 && m.budget.hasRoomFor(bytes)
+	return cells <= rows*wideRowCells && int64(m.pointReads.Load()) > m.packedReads.Load()/2 && m.budget.hasRoomFor(bytes)
 }
 
 // runsToMerge returns how many of the newest packed runs should be merged.

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/lsm/mergeiter"
@@ -122,26 +121,23 @@ func (s *Snapshot) Samples(r keys.Range, n int) iter.Seq2[[]byte, int64] {
 func (s *Snapshot) AppendLayers(layers []mergeiter.Layer, r keys.Range, o sstable.ScanOptions) []mergeiter.Layer {
 	s.of.reads.Add(1)
 	s.of.packedReads.Add(1)
-	single := r.IsSingle()
-	if single {
+	short := shortScanCells
+	if r.IsSingle() {
 		s.of.pointReads.Add(1)
+		short = wideRowCells
 	}
 	layers = appendPacked(layers, s.packed, r, o)
 	if len(s.tail)+len(s.runs) == 0 {
 		return layers
 	}
-	var scanned *atomic.Int64
-	if !single {
-		scanned = &s.of.scanned
-	}
-	unpacked := s.scanUnpacked(r, o.Reverse, scanned)
-	unpacked.sc.memory.Account = o.Account
+	unpacked := s.scanUnpacked(r, o.Reverse)
+	unpacked.sc.memory.Account, unpacked.uncounted = o.Account, short
 	return append(layers, mergeiter.Layer{Cursor: unpacked, Versions: true})
 }
 
 // scanUnpacked yields the unpacked cells of r as one layer: the deletes are there for older layers to feel,
-// and the puts that they or later puts hide are not. A long scan adds what it copies to scanned, unless that is nil.
-func (s *Snapshot) scanUnpacked(r keys.Range, reverse bool, scanned *atomic.Int64) *cursor {
+// and the puts that they or later puts hide are not.
+func (s *Snapshot) scanUnpacked(r keys.Range, reverse bool) *cursor {
 	sc := scanners.Get().(*scanner)
 	sc.reset(&s.order, reverse)
 	sc.limit, sc.batch, sc.batchCells = s.limit, nil, maxBatchCells
@@ -160,16 +156,15 @@ func (s *Snapshot) scanUnpacked(r keys.Range, reverse bool, scanned *atomic.Int6
 	if s.of != nil {
 		s.of.readers.Add(1)
 	}
-	return &cursor{sc: sc, of: s.of, scanned: scanned}
+	return &cursor{sc: sc, of: s.of, uncounted: math.MaxInt}
 }
 
 // cursor is what callers hold, so that a stray second Close cannot reach a
 // scanner that has gone back to the pool.
 type cursor struct {
-	sc      *scanner
-	of      *Memtable // Counts the cursor as a reader, unless nil.
-	scanned *atomic.Int64
-	cells   int
+	sc        *scanner
+	of        *Memtable // Counts the cursor as a reader, unless nil.
+	uncounted int       // After so many more cells, what it copies is added to of.scanned.
 }
 
 func (c *cursor) Next() (block.Span, error) {
@@ -179,9 +174,8 @@ func (c *cursor) Next() (block.Span, error) {
 	if err := c.sc.fill(); err != nil {
 		return block.Span{}, err
 	}
-	c.cells += c.sc.out.Len()
-	if c.scanned != nil && c.cells > shortScanCells {
-		c.scanned.Add(int64(c.sc.out.Size()))
+	if c.uncounted -= c.sc.out.Len(); c.uncounted < 0 {
+		c.of.scanned.Add(int64(c.sc.out.Size()))
 	}
 	return block.Span{Block: &c.sc.out, To: c.sc.out.Len()}, nil
 }
