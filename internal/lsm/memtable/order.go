@@ -135,6 +135,15 @@ func (o *order) prefetch(list []entry) {
 	}
 }
 
+// prefetchClipped starts to fetch the rows of some entries, if comparing those is likely to take a visit to the arena.
+func (o *order) prefetchClipped(list []entry) {
+	for i := 0; i < len(list) && list[i].length() == clipped; i++ {
+		chunk, offset := list[i].address().split()
+		prefetch.Line(prefetch.End(o.chunks[chunk], offset))
+		prefetch.Line(prefetch.End(o.chunks[chunk], offset+headerBytes+len(o.prefix)+2*inlineBytes))
+	}
+}
+
 // search returns how many entries of a run have rows before key.
 func (o *order) search(run []entry, key []byte) int {
 	probe := o.entry(key, 0)
@@ -193,6 +202,7 @@ func (o *order) sort(list, scratch []entry) {
 // sortTied sorts entries whose inline keys are all the same. If their rows differ
 // further on, it sorts by those bytes instead, and then puts the keys back.
 func (o *order) sortTied(list, scratch []entry) {
+	o.prefetchClipped(list)
 	deeper := order{arena: o.arena, prefix: o.row(list[0].address())}
 	for i := range list {
 		deeper.prefix = sharedPrefix(deeper.prefix, o.row(list[i].address()))
@@ -207,6 +217,7 @@ func (o *order) sortTied(list, scratch []entry) {
 }
 
 func (o *order) insertionSort(list []entry) {
+	o.prefetchClipped(list)
 	for i := 1; i < len(list); i++ {
 		e, j := list[i], i
 		for ; j > 0 && (below(&e, &list[j-1]) || tied(&e, &list[j-1]) && o.compareTiedRows(&e, &list[j-1]) < 0); j-- {
