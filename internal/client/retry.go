@@ -34,8 +34,8 @@ func WithRetryListener(ctx context.Context, listen func(error)) context.Context 
 
 type patientKey struct{}
 
-// WithTimeout returns a context under which CheckAndMutate and Modify wait out pushback.
-func WithTimeout(ctx context.Context) context.Context {
+// WaitOutPushback returns a context under which CheckAndMutate and Modify wait out pushback.
+func WaitOutPushback(ctx context.Context) context.Context {
 	return context.WithValue(ctx, patientKey{}, true)
 }
 

@@ -8,9 +8,9 @@
 //
 // The loops are in the packages inside this one. From the bottom up: lead has what they
 // share; upgrade raises the cluster's version; clustertime keeps the time of day;
-// server manager knows the servers, and fences the dead; partition finds those that are as good
+// servermgr knows the servers, and fences the dead; partition finds those that are as good
 // as dead; assign gives tablets to servers, and balancer rearranges them; tables makes
-// and drops tables and backups; collector deletes files; and checker is tern check.
+// and drops tables and backups; filegc deletes files; and checker is tern check.
 package master
 
 import (

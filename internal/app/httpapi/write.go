@@ -72,7 +72,7 @@ func (b *batch) write(ctx context.Context, deputy *client.Client, table string, 
 	if err := callerWaits(ctx); err != nil {
 		return err
 	}
-	ctx = client.WithCaller(client.WithTimeout(ctx), asked, callerWaits)
+	ctx = client.WithCaller(client.WaitOutPushback(ctx), asked, callerWaits)
 	return b.outcome(deputy.Table(table).WriteWith(ctx, &b.cells, b.entries, client.WriteOptions{Forwarded: true, Patient: true}))
 }
 

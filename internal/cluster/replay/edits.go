@@ -81,7 +81,7 @@ type recoveredEdits struct {
 
 	editSets map[int]*EditSet      // By assignment.
 	saved    map[int]chan struct{} // By assignment: closed once its previous edit set is saved.
-	through  ids.Position          // Every record up to here has been piled.
+	through  ids.Position          // Every record up to here is in an edit set, or saved.
 	bytes    int64                 // Of edit sets.
 
 	leaving atomic.Int64 // The bytes that are being saved.

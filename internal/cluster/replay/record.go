@@ -1,11 +1,11 @@
 // Package replay says what a table server's log records hold, and shares out the
-// work of reading a dead server's log among the workers of its tablets.
+// work of reading a dead server's log among the recovery workers that take its tablets.
 //
 // It is a merge sort across machines. The segments are the units of work. Each is
 // read once, by one worker, who sorts it into compressed runs, a few for each
 // tablet, and keeps them until their workers have fetched them. Every worker fetches
-// in log order and edit sets up the runs as they came. When the log ends, or memory
-// is short, an edit set is merged into one slice. No cell passes through the buffers
+// in log order and collects the runs, as they came, in edit sets. When the log ends, or memory
+// is short, an edit set is merged into one slice. No cell passes through the memtables
 // of the worker's own writers.
 //
 // Nothing here is state that matters. If the worker who should cut a segment is

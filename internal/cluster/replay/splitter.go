@@ -68,7 +68,7 @@ type table struct {
 	assignments []int            // In key order.
 	flushed     ids.Position     // No assignment has a later record in its files.
 	cells       *cellsort.Sorter // Nil while it has none.
-	clock       int64            // The latest time of a record, of those up to log splitter.now.
+	clock       int64            // The latest time of a record, of those up to logSplitter.now.
 }
 
 const everyWorker = -1

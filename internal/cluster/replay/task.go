@@ -23,10 +23,10 @@ const (
 	// its work done again just when the cluster is busiest.
 	attendEvery   = 500 * time.Millisecond
 	attendTimeout = planDelay + time.Second
-	// longestHold is for a worker that is there, but stuck. Whoever waits for its
+	// maxWorkerStall is for a worker that is there, but stuck. Whoever waits for its
 	// cutter meanwhile must outlast that.
-	longestHold  = 20 * time.Second
-	longestFetch = 2 * longestHold
+	maxWorkerStall = 20 * time.Second
+	longestFetch   = 2 * maxWorkerStall
 )
 
 // SplitTask is one worker's part in one plan.
@@ -119,7 +119,7 @@ func (st *SplitTask) cutAll() {
 		running.Go(func() {
 			c.fill(st.worker.cut(st.ctx, st.plan, segment, everyWorker))
 			for index, taken := range c.taken {
-				if !st.await(st.ctx, index, taken, longestHold) {
+				if !st.await(st.ctx, index, taken, maxWorkerStall) {
 					c.take(index)
 				}
 			}

@@ -216,7 +216,7 @@ func (f *funeral) hold(trouble func(ctx context.Context, die func()) error) {
 func (f *funeral) wantEnded(fromWorker int) {
 	for i, a := range f.plan.Assignments {
 		if a.WorkerIndex >= fromWorker && !f.ended[i] {
-			f.t.Errorf("tablet %d never had its last pile", i)
+			f.t.Errorf("tablet %d never had its last edit set", i)
 		}
 	}
 }

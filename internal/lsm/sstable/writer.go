@@ -298,7 +298,7 @@ func (w *Writer) remember(s block.Span) {
 	w.last.Timestamp, w.last.Kind = c.Timestamp, c.Kind
 }
 
-// finishBlock is told if the block is the section's only one. Its Stats are then statistics record enough.
+// finishBlock is told if the block is the section's only one. Its Stats are then enough.
 func (w *Writer) finishBlock(only bool) {
 	w.large = w.large || w.pending.Size() > 2*maxBlockBytes
 	effort := block.Small

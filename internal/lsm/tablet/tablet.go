@@ -54,7 +54,7 @@ type Tablet struct {
 	pins    *pins   // Shared with the other children of a split, until the rules change.
 	buffers []claim // Oldest first. Replaced, never changed in place.
 	gaps    []gap   // The latest first. Likewise.
-	active  bool    // The last of memtables is not frozen.
+	active  bool    // The last of the memtables is not frozen.
 	closed  bool
 
 	env *Env

@@ -274,7 +274,7 @@ func (c *Collector) uncontested(span replication.Span, garbage []ids.File, check
 	return old
 }
 
-// askWriters returns a reply for each of membership snapshot.Unsealed, or nil if it gives none.
+// askWriters returns a reply for each of membership.Unsealed, or nil if it gives none.
 func (c *Collector) askWriters(ctx context.Context, membership servermgr.Membership) []*control.WritingReply {
 	toAsk, _ := c.serverMgr.WithoutUnused(ctx, membership.Unsealed) // After an error, that is all of them.
 	return parallel.Map(lead.CallsAtOnce, membership.Unsealed, func(id ids.Incarnation) *control.WritingReply {

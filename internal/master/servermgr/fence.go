@@ -68,7 +68,7 @@ func (sm *Manager) fenceDeadServers(servers *registry.Mirror[registry.Server]) {
 	for {
 		_, changed := servers.Get()
 		_ = backoff.Until(sm.Ctx, func() error {
-			dead, err := sm.unburied()
+			dead, err := sm.deadUnsealed()
 			for _, in := range dead {
 				if _, already := begun.LoadOrStore(in.ID, nil); !already {
 					sm.Go(func() { sm.fenceAndSeal(in); begun.Delete(in.ID) })
@@ -84,7 +84,7 @@ func (sm *Manager) fenceDeadServers(servers *registry.Mirror[registry.Server]) {
 	}
 }
 
-func (sm *Manager) unburied() ([]registry.Incarnation, error) {
+func (sm *Manager) deadUnsealed() ([]registry.Incarnation, error) {
 	// In this order, since one that joins between the two reads is not dead.
 	incarnations, err := sm.Registry.Incarnations(sm.Ctx)
 	if err != nil {
@@ -205,7 +205,7 @@ func (sm *Manager) noteAwaitedStores(s *wire.Status) {
 
 // AcceptLoss closes the logs of a server whose fenceAndSeal has failed, which then goes on. If there are none, it gives up the holes in its sealed logs.
 func (sm *Manager) AcceptLoss(ctx context.Context, request *wire.NodeName) (*rpc.None, error) {
-	dead, err := sm.unburied()
+	dead, err := sm.deadUnsealed()
 	if err != nil {
 		return nil, err
 	}

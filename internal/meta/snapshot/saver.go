@@ -21,7 +21,7 @@ import (
 // Saver keeps a storage node's snapshot up to date. Its zero value is ready for Run.
 type Saver struct {
 	started atomic.Bool
-	active  atomic.Pointer[replica] // Nil unless the node keeps a snapshot just now.
+	active  atomic.Pointer[recordsCopy] // Nil unless the node keeps a snapshot just now.
 }
 
 // Started reports whether Run has been called.
@@ -51,7 +51,7 @@ func (sv *Saver) Run(ctx context.Context, store kv.Store, generation uint64, nod
 		}
 	}
 	for awaitMembership(true); ctx.Err() == nil; awaitMembership(true) {
-		s := &replica{urgent: notify.NewSignal(), records: savedRecords{Format: savedFormat, Node: node, At: point{Generation: generation}}}
+		s := &recordsCopy{urgent: notify.NewSignal(), records: savedRecords{Format: savedFormat, Node: node, At: point{Generation: generation}}}
 		s.awaited, s.hurried = notify.NewSignal(), notify.NewSignal()
 		sv.active.Store(s)
 		saving, stop := context.WithCancel(ctx)
@@ -65,8 +65,8 @@ func (sv *Saver) Run(ctx context.Context, store kv.Store, generation uint64, nod
 	}
 }
 
-// replica keeps the records in memory, and saves them from there. So it can save the last changes after the masters have died.
-type replica struct {
+// recordsCopy keeps the records in memory, and saves them from there. So it can save the last changes after the masters have died.
+type recordsCopy struct {
 	urgent notify.Signal // Raised by a significant change.
 
 	awaited notify.Signal              // Raised by Await, which ends the least rest.
@@ -79,7 +79,7 @@ type replica struct {
 	unsaved bool
 }
 
-func (s *replica) follow(ctx context.Context, store kv.Store) {
+func (s *recordsCopy) follow(ctx context.Context, store kv.Store) {
 	for retry := new(backoff.Backoff); retry.Wait(ctx) == nil; {
 		entries, revision, err := store.List(ctx, keyspace.Root)
 		if err != nil { // The node's Follower says why the masters do not answer.
@@ -99,7 +99,7 @@ func (s *replica) follow(ctx context.Context, store kv.Store) {
 	}
 }
 
-func (s *replica) update(change func(*savedRecords)) {
+func (s *recordsCopy) update(change func(*savedRecords)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	change(&s.records)
@@ -109,7 +109,7 @@ func (s *replica) update(change func(*savedRecords)) {
 }
 
 // takeUnsaved returns a copy of the records, if they have changed since the last call.
-func (s *replica) takeUnsaved() (_ savedRecords, changed bool) {
+func (s *recordsCopy) takeUnsaved() (_ savedRecords, changed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.unsaved {
@@ -121,7 +121,7 @@ func (s *replica) takeUnsaved() (_ savedRecords, changed bool) {
 	return records, true
 }
 
-func (s *replica) saveChanges(ctx context.Context, log *slog.Logger, save func([]byte) error) {
+func (s *recordsCopy) saveChanges(ctx context.Context, log *slog.Logger, save func([]byte) error) {
 	began := time.Now()
 	for failing, stopping := false, false; !stopping; {
 		select {

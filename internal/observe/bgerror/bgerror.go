@@ -26,7 +26,7 @@ type failure struct {
 	seen, logged time.Time
 }
 
-// Report records how a periodic task went. Chores are few, and named by constant strings.
+// Report records how a periodic task went. Tasks are few, and named by constant strings.
 func (b *Board) Report(log *slog.Logger, task string, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

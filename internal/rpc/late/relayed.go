@@ -25,7 +25,7 @@ type ShareValidity struct {
 	Sender          uint64
 }
 
-// Validity returns them in full.
+// Validity returns the terms in full.
 func (s *ShareValidity) Validity() Validity {
 	return Validity{BootID: s.BootID, AssignmentEpoch: s.AssignmentEpoch, Name: s.Name, Gateway: s.Gateway, Wanted: s.Wanted, Sender: s.Sender}
 }

@@ -113,8 +113,8 @@ func (n *Node) Away() time.Duration {
 	return 0
 }
 
-// spellGap is the longest time between two observations of one streak. A replication manager's rounds are at most a minute apart.
-const spellGap = 2 * time.Minute
+// streakGap is the longest time between two observations of one streak. A replication manager's rounds are at most a minute apart.
+const streakGap = 2 * time.Minute
 
 // silenceGrace outlasts a lease, so that a node which is silent is given up no sooner than one which is off.
 const silenceGrace = 7 * time.Second
@@ -131,7 +131,7 @@ func (s *failureStreak) note(failed bool) {
 	switch now := time.Now(); {
 	case !failed:
 		s.first, s.last = time.Time{}, time.Time{}
-	case s.last.IsZero() || now.Sub(s.last) > spellGap:
+	case s.last.IsZero() || now.Sub(s.last) > streakGap:
 		s.first, s.last = now, now
 	default:
 		s.last = now

@@ -1,6 +1,6 @@
 // Package store is the storage node. It keeps copies of log segments and sorted
 // files in one folder, and refuses writers that have been fenced. It decides
-// nothing: packages files, wal and replication manager tell it what to do.
+// nothing: packages files, wal and replication tell it what to do.
 package store
 
 import (

@@ -68,7 +68,7 @@ func (w *Writer) keepRolling(open *activeSegment) {
 func (w *Writer) nextReview(open *activeSegment, view *files.View, justRolled bool) (pause time.Duration, needed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	pause, needed, w.stirred = stallAfter, w.stirred, false
+	pause, needed, w.sentSinceReview = stallAfter, w.sentSinceReview, false
 	for _, r := range open.replicas {
 		for _, owed := range []time.Time{r.appendOwed, r.pingOwed} {
 			if !owed.IsZero() {
@@ -87,7 +87,7 @@ func (w *Writer) nextReview(open *activeSegment, view *files.View, justRolled bo
 
 // stir is called whenever a node comes to owe an answer. It needs w.mu.
 func (w *Writer) stir() {
-	if w.stirred = true; w.resting {
+	if w.sentSinceReview = true; w.resting {
 		w.resting = false
 		w.review.Raise()
 	}

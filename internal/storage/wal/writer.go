@@ -74,7 +74,7 @@ type Writer struct {
 
 	moreDurable, moreConfirmed notify.Broadcast // Raised after each of those two.
 
-	mu      sync.Mutex        // Guards the fields below, and those of chain active segments. Never held across I/O.
+	mu      sync.Mutex        // Guards the fields below, and those of the active segments. Never held across I/O.
 	pending []storefmt.Record // Those after durable, in order.
 	// The replicas have been given the first released of those. The others, of heldBytes, are held until releaseAt.
 	released  int
@@ -82,8 +82,8 @@ type Writer struct {
 	releaseAt time.Time
 	gatherer  gatherer
 	heat      heat
-	// stirred says that something has been sent since the roller last looked, and resting that it has no timer set.
-	stirred, resting bool
+	// sentSinceReview says that something has been sent since the roller last looked, and resting that it has no timer set.
+	sentSinceReview, resting bool
 	// open take every append, and each must have its quorum for anything to be
 	// acknowledged or confirmed. There is one, or during a roll two: see switchTo.
 	open    []*activeSegment

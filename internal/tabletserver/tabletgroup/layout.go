@@ -41,7 +41,7 @@ type tabletState struct {
 	arrived     uint64
 	recentDrops []recentDrop // Oldest first.
 	// written is a late.Guard.Elapsed after which none of its rows has been written, or zero if that is not known.
-	// Writes to the rows of blocked are refused. Both are guarded by Group.mu.
+	// Writes to the rows in blocked are refused. Both are guarded by Group.mu.
 	written time.Duration
 	blocked *blockedRange
 

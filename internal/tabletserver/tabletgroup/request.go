@@ -223,7 +223,7 @@ func checkRowSize(size int) error {
 	return nil
 }
 
-// markLocked makes locked the plain rows that a transaction has, if there are any. It needs Group.mu until the
+// markLocked adds to w.locked the plain rows that a transaction has, if there are any. It needs Group.mu until the
 // record is committed. A transaction that locks a row meanwhile takes its snapshot under Group.mu, and so sees the record.
 func (w *write) markLocked(locks *rowlock.Table) (found bool) {
 	for row := range locks.InUse(w.table, w.record.cells) {

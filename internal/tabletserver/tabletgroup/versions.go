@@ -65,7 +65,7 @@ func (tg *Group) noteStamps(columns []stampedColumn) {
 	}
 }
 
-// markRestamped makes locked the plain rows that must wait for a new timestamp, if there are any. It needs tg.mu.
+// markRestamped adds to w.locked the plain rows that must wait for a new timestamp, if there are any. It needs tg.mu.
 func (tg *Group) markRestamped(w *write) (found bool) {
 	if len(w.stamped) == 0 {
 		return false

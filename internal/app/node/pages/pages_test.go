@@ -17,7 +17,7 @@ func TestNoSpellingOfHealthzMakesAVisitorKnown(t *testing.T) {
 		"/pages": true, "/healthz": false, "/%68ealthz": false, "//healthz": false, "/./healthz": false, "/pages/../healthz": false,
 	} {
 		conn, _ := net.Pipe()
-		v := &visit{Conn: conn, door: new(doorway)}
+		v := &visit{Conn: conn, listener: new(limitedListener)}
 		request := httptest.NewRequestWithContext(context.WithValue(t.Context(), visitKey{}, v), http.MethodGet, path, nil)
 		s.guarded().ServeHTTP(httptest.NewRecorder(), request)
 		if got := v.Known.Load(); got != want {
@@ -43,7 +43,7 @@ func TestOwnNamesLinksAndTheConsoleAreAnswered(t *testing.T) {
 		{"10.0.0.1", "10.0.0.1:7201", http.Header{"Origin": {"http://10.0.0.1:7201"}}},
 	} {
 		conn, _ := net.Pipe()
-		ctx := context.WithValue(t.Context(), visitKey{}, &visit{Conn: conn, door: new(doorway)})
+		ctx := context.WithValue(t.Context(), visitKey{}, &visit{Conn: conn, listener: new(limitedListener)})
 		ctx = context.WithValue(ctx, http.LocalAddrContextKey, &net.TCPAddr{IP: net.ParseIP(c.at)})
 		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.host+"/pages", nil)
 		request.Header = c.headers
@@ -69,7 +69,7 @@ func TestBugAWebSiteReadsRowsUnderItsOwnName(t *testing.T) {
 		"http://service.example:7011/metrics":  http.StatusOK,
 	} {
 		conn, _ := net.Pipe()
-		ctx := context.WithValue(t.Context(), visitKey{}, &visit{Conn: conn, door: new(doorway)})
+		ctx := context.WithValue(t.Context(), visitKey{}, &visit{Conn: conn, listener: new(limitedListener)})
 		ctx = context.WithValue(ctx, http.LocalAddrContextKey, &net.TCPAddr{IP: net.ParseIP("10.0.0.1")})
 		response := httptest.NewRecorder()
 		s.guarded().ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, url, nil))
@@ -93,7 +93,7 @@ func TestBugAWebSiteReadsMetricsUnderItsOwnName(t *testing.T) {
 		{"service.example", "User-Agent", "Prometheus/3.0", http.StatusOK},
 	} {
 		conn, _ := net.Pipe()
-		ctx := context.WithValue(t.Context(), visitKey{}, &visit{Conn: conn, door: new(doorway)})
+		ctx := context.WithValue(t.Context(), visitKey{}, &visit{Conn: conn, listener: new(limitedListener)})
 		ctx = context.WithValue(ctx, http.LocalAddrContextKey, &net.TCPAddr{IP: net.ParseIP("10.0.0.1")})
 		request, response := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.host+"/metrics", nil), httptest.NewRecorder()
 		request.Header.Set(c.header, c.value)

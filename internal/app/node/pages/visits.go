@@ -35,13 +35,13 @@ var errTooMuch = errors.New("the visitor has shown no token, and has sent too mu
 type visit struct {
 	net.Conn
 	budget.Caller
-	door     *doorway
+	listener *limitedListener
 	attended atomic.Bool  // A page is being made for it.
 	sent     atomic.Int64 // Bytes, while it was a stranger to a port with TLS.
 }
 
 func (v *visit) Read(b []byte) (int, error) {
-	if !v.door.encrypted || v.Known.Load() {
+	if !v.listener.encrypted || v.Known.Load() {
 		return v.Conn.Read(b)
 	}
 	left := maxStrangerBytes - int(v.sent.Load())
@@ -69,7 +69,7 @@ func (v *visit) Write(b []byte) (int, error) {
 }
 
 func (v *visit) Close() error {
-	v.door.room.Release(&v.Caller)
+	v.listener.room.Release(&v.Caller)
 	return v.Conn.Close()
 }
 
@@ -79,7 +79,7 @@ type visitKey struct{}
 func attend(r *http.Request) (done func()) {
 	v := r.Context().Value(visitKey{}).(*visit)
 	v.Known.Store(true)
-	v.door.handshakes.Trust(v.RemoteAddr())
+	v.listener.handshakes.Trust(v.RemoteAddr())
 	if r.ContentLength != 0 { // The body may never come, and net/http waits for it even if the page does not.
 		v.Await(0)
 		return func() {}
@@ -89,8 +89,8 @@ func attend(r *http.Request) (done func()) {
 	return func() { v.attended.Store(false); v.Await(0) }
 }
 
-// doorway is a listener that makes room for each visit, until ctx ends.
-type doorway struct {
+// limitedListener is a listener that makes room for each visit, until ctx ends.
+type limitedListener struct {
 	net.Listener
 	ctx        context.Context
 	room       *budget.Budget
@@ -98,12 +98,12 @@ type doorway struct {
 	encrypted  bool
 }
 
-func (d *doorway) Accept() (net.Conn, error) {
+func (d *limitedListener) Accept() (net.Conn, error) {
 	c, err := d.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	v := &visit{Conn: c, door: d}
+	v := &visit{Conn: c, listener: d}
 	v.Evict = func() { _ = v.Close() }
 	if err := d.room.Admit(d.ctx, &v.Caller); err != nil {
 		_ = c.Close()
@@ -115,10 +115,10 @@ func (d *doorway) Accept() (net.Conn, error) {
 
 // Serve answers visitors until ctx ends.
 func (s *Site) Serve(ctx context.Context, l net.Listener) {
-	door := &doorway{Listener: l, ctx: ctx, room: budget.New("connections", maxVisits), encrypted: s.Certs != nil}
-	if l = door; s.Certs != nil {
-		door.Listener = door.handshakes.Limit(door.Listener)
-		l = tls.NewListener(door, s.Certs.Node())
+	listener := &limitedListener{Listener: l, ctx: ctx, room: budget.New("connections", maxVisits), encrypted: s.Certs != nil}
+	if l = listener; s.Certs != nil {
+		listener.Listener = listener.handshakes.Limit(listener.Listener)
+		l = tls.NewListener(listener, s.Certs.Node())
 	}
 	server := &http.Server{
 		Handler: s.guarded(), ErrorLog: log.New(httpLog{s.Log}, "", 0),

@@ -54,7 +54,7 @@ func WriteContext(ctx context.Context) (_ context.Context, end func(), _ error) 
 		return nil, nil, err
 	}
 	ctx, stop := c.yielding(ctx)
-	return client.WithCaller(client.WithTimeout(ctx), asked, c.connection.ping), func() { stop(); release() }, nil
+	return client.WithCaller(client.WaitOutPushback(ctx), asked, c.connection.ping), func() { stop(); release() }, nil
 }
 
 // Crowds reports whether a call holds room for a large request, while others wait for such room.

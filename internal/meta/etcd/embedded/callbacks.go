@@ -25,7 +25,7 @@ import (
 )
 
 // Raft needs connections between two members in only one direction. But a member takes another's requests only after it
-// has asked that one about runs and claims. So each member also polls the others for the questions that they cannot
+// has asked that one about runs and markers. So each member also polls the others for the questions that they cannot
 // send to it. An answer is made after its question, as that to a direct call is, so no clock decides whether it is fresh.
 
 const (
@@ -225,7 +225,7 @@ func (p *ports) answer(ctx context.Context, other *membership.Member, question *
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, question.Path, nil)
-	if err != nil || request.URL.Path != claimPath && request.URL.Path != entriesPath && !strings.HasPrefix(request.URL.Path, runPath) {
+	if err != nil || request.URL.Path != markerPath && request.URL.Path != entriesPath && !strings.HasPrefix(request.URL.Path, runPath) {
 		return
 	}
 	answer := &peerAnswer{status: http.StatusOK}

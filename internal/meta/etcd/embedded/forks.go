@@ -30,22 +30,22 @@ import (
 // Most members may start from old disks, and go on, while another hangs. Their logs have then forked. Raft cannot see
 // that, and if the one that hung has the later term, it wins an election and answers from its own side of the fork.
 //
-// So a member that has started without a quorum of others commits the number of its run before it serves. That is its claim.
-// Another that serves, has come as far, and lacks the claim is on the other side of a fork. Two members compare claims before
-// one takes the other's requests, and refuse each other if they have forked. One that lacks a majority's claims starts again.
+// So a member that has started without a quorum of others commits the number of its run before it serves. That is its restart marker.
+// Another that serves, has come as far, and lacks the marker is on the other side of a fork. Two members compare markers before
+// one takes the other's requests, and refuse each other if they have forked. One that lacks a majority's markers starts again.
 //
-// A claim shows nothing to a member that has not come as far. So each also leaves a key that is never changed or deleted,
+// A marker shows nothing to a member that has not come as far. So each also leaves a key that is never changed or deleted,
 // and two members that serve compare those keys up to the lower of their revisions. With one history, they have the same.
 //
-// A member may also have hung before it came as far as the first claim after the fork. Raft then sees the fork, unless a
-// term was used again. So a member that is behind a claim first compares the end of its log with the claimant's.
+// A member may also have hung before it came as far as the first marker after the fork. Raft then sees the fork, unless a
+// term was used again. So a member that is behind a marker first compares the end of its log with the other member's.
 
 const (
-	// claimPath takes the caller's claim and past in its query, and answers with a comparison.
-	claimPath = peerPrefix + "/claim"
+	// markerPath takes the caller's marker and digest in its query, and answers with a comparison.
+	markerPath = peerPrefix + "/claim"
 	// entriesPath takes an index in its query, and answers with a few of loggedEntry from there on.
 	entriesPath = peerPrefix + "/entries"
-	// mostEntries is many times what a start adds to the log before its claim.
+	// mostEntries is many times what a start adds to the log before its marker.
 	mostEntries = 64
 	// mostLogParts is more than any cluster has members, each of which is behind at one index.
 	mostLogParts = 16
@@ -55,8 +55,8 @@ const (
 	mostClaims = 10_000
 )
 
-// claim says that a member's run was committed at a revision, and in a term or before it. It is zero if there is none.
-type claim struct {
+// restartMarker says that a member's run was committed at a revision, and in a term or before it. It is zero if there is none.
+type restartMarker struct {
 	ID        types.ID
 	Run, Term uint64
 	Revision  int64
@@ -68,8 +68,8 @@ type loggedEntry struct {
 	Sum         string
 }
 
-// past sums up the claims that a member's run has up to a revision. It is zero if the member does not serve.
-type past struct {
+// markerDigest sums up the markers that a member's run has up to a revision. It is zero if the member does not serve.
+type markerDigest struct {
 	ID       types.ID
 	Run      uint64
 	Revision int64
@@ -77,10 +77,10 @@ type past struct {
 }
 
 type comparison struct {
-	Lacks   bool // The member that answers lacks the caller's claim.
-	Differs bool // It has come as far as the caller's past, and has another.
-	Own     claim
-	Past    past
+	Lacks   bool // The member that answers lacks the caller's marker.
+	Differs bool // It has come as far as the caller's digest, and has another.
+	Own     restartMarker
+	Past    markerDigest
 }
 
 // logPart has some of a member's log from an index on, or nothing if that cannot be read.
@@ -94,26 +94,26 @@ type memberRun struct {
 	run uint64
 }
 
-// forks is what one process knows of the others' claims.
+// forks is what one process knows of the others' markers.
 type forks struct {
 	mu       sync.Mutex
-	own      claim
+	own      restartMarker
 	report   func()                             // Has the member start again. Nil until it serves.
-	lacked   map[types.ID]uint64                // The runs whose claims it lacks, or that have another past.
+	lacked   map[types.ID]uint64                // The runs whose markers it lacks, or that have another digest.
 	verdicts map[memberRun]func() (bool, error) // Whether each has forked from this one.
 	logParts map[uint64]*logPart                // By first index. A reading that outlasts one comparison serves the next.
 	readings int                                // Those that have not ended.
 }
 
-// beginClaims makes the member's claim, if it is to have one, and has it judge the others' from now on.
+// beginMarkers makes the member's marker, if it is to have one, and has it judge the others' from now on.
 // It must follow MemberConfig.Resumed, or else the write could make old records seem to reach a revision that they have lost.
 // It tries until ctx ends, and the member must then not serve. A database that stays full would have held up Resumed as well.
-func (p *ports) beginClaims(ctx context.Context, server *etcdserver.EtcdServer, store kv.Store, c MemberConfig, claims bool, report func()) {
+func (p *ports) beginMarkers(ctx context.Context, server *etcdserver.EtcdServer, store kv.Store, c MemberConfig, claims bool, report func()) {
 	members := server.Cluster().Members()
-	var own claim
+	var own restartMarker
 	if claims && len(members) > 1 {
 		if backoff.Until(ctx, func() (err error) {
-			if own, err = commitClaim(ctx, server, store, c.Name, p.runs.own); err != nil {
+			if own, err = commitMarker(ctx, server, store, c.Name, p.runs.own); err != nil {
 				c.waits(fmt.Errorf("etcd has yet to take a note of this start: %w", err))
 			}
 			return err
@@ -153,23 +153,23 @@ func (p *ports) keepComparing(ctx context.Context, server *etcdserver.EtcdServer
 	}
 }
 
-// claimValue is a claim as it is stored.
-func claimValue(name string, run uint64) string {
+// markerValue is a marker as it is stored.
+func markerValue(name string, run uint64) string {
 	return etcd.WithSum(claimPrefix+name, fmt.Append(nil, run))
 }
 
-// commitClaim writes on a condition, since a leader that has hung may pass the request on after a later run has made its claim.
-func commitClaim(ctx context.Context, server *etcdserver.EtcdServer, store kv.Store, name string, run uint64) (claim, error) {
+// commitMarker writes on a condition, since a leader that has hung may pass the request on after a later run has made its marker.
+func commitMarker(ctx context.Context, server *etcdserver.EtcdServer, store kv.Store, name string, run uint64) (restartMarker, error) {
 	ctx, cancel := context.WithTimeout(ctx, etcd.CallTimeout)
 	defer cancel()
 	key := claimPrefix + name
 	last, err := store.Get(ctx, key)
 	if err != nil {
-		return claim{}, err
+		return restartMarker{}, err
 	}
 	kept, err := readClaims(ctx, server)
 	if err != nil {
-		return claim{}, err
+		return restartMarker{}, err
 	}
 	ops := []kv.Op{{Key: key, Value: fmt.Append(nil, run)}}
 	if len(kept.Kvs) < mostClaims {
@@ -177,17 +177,17 @@ func commitClaim(ctx context.Context, server *etcdserver.EtcdServer, store kv.St
 	}
 	revision, err := store.Txn(ctx, []kv.Unchanged{{Key: key, Revision: last.Revision}}, ops...)
 	if err != nil || revision == 0 {
-		return claim{}, cmp.Or(err, errors.New("an earlier attempt has come between"))
+		return restartMarker{}, cmp.Or(err, errors.New("an earlier attempt has come between"))
 	}
 	index := server.CommittedIndex()
 	if _, err := store.Get(ctx, key); err != nil { // The member then has an entry of the term in which that index was committed, or a later one.
-		return claim{}, err
+		return restartMarker{}, err
 	}
 	select {
 	case <-server.ApplyWaitCommit(): // The server notes an entry's term only after it has answered.
-		return claim{ID: server.MemberID(), Run: run, Term: server.Term(), Revision: int64(revision), Index: index}, nil
+		return restartMarker{ID: server.MemberID(), Run: run, Term: server.Term(), Revision: int64(revision), Index: index}, nil
 	case <-ctx.Done():
-		return claim{}, ctx.Err()
+		return restartMarker{}, ctx.Err()
 	}
 }
 
@@ -228,7 +228,7 @@ func (p *ports) refuseForked(w http.ResponseWriter, request *http.Request, serve
 	return true
 }
 
-// compare reports whether this member or another lacks the other's claim, or has another past. The member must serve.
+// compare reports whether this member or another lacks the other's marker, or has another digest. The member must serve.
 func (p *ports) compare(ctx context.Context, server *etcdserver.EtcdServer, other *membership.Member) (forked bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
@@ -236,7 +236,7 @@ func (p *ports) compare(ctx context.Context, server *etcdserver.EtcdServer, othe
 	if err != nil {
 		return false, err
 	}
-	theirs, err := p.exchange(ctx, other, p.pastOf(server, kept, kept.Header.Revision))
+	theirs, err := p.exchange(ctx, other, p.digestOf(server, kept, kept.Header.Revision))
 	if err != nil {
 		return false, err
 	}
@@ -249,24 +249,24 @@ func (p *ports) compare(ctx context.Context, server *etcdserver.EtcdServer, othe
 		return forked, ctx.Err()
 	}
 	p.noteFork(server, theirs.Past.ID, theirs.Past.Run)
-	if !theirs.Differs { // It is behind, and can judge only a past that ends at its own revision.
-		_, err = p.exchange(ctx, other, p.pastOf(server, kept, theirs.Past.Revision))
+	if !theirs.Differs { // It is behind, and can judge only a digest that ends at its own revision.
+		_, err = p.exchange(ctx, other, p.digestOf(server, kept, theirs.Past.Revision))
 	}
 	return true, err
 }
 
-func (p *ports) exchange(ctx context.Context, other *membership.Member, own past) (theirs comparison, _ error) {
-	claimed, _ := json.Marshal(p.forks.claim()) // Numbers and strings cannot fail.
+func (p *ports) exchange(ctx context.Context, other *membership.Member, own markerDigest) (theirs comparison, _ error) {
+	claimed, _ := json.Marshal(p.forks.marker()) // Numbers and strings cannot fail.
 	summed, _ := json.Marshal(own)
 	query := url.Values{"claim": {string(claimed)}, "past": {string(summed)}}
-	answer, err := p.ask(ctx, other, claimPath+"?"+query.Encode())
+	answer, err := p.ask(ctx, other, markerPath+"?"+query.Encode())
 	if err == nil {
 		err = json.Unmarshal(answer, &theirs)
 	}
 	return theirs, err
 }
 
-func (f *forks) claim() claim {
+func (f *forks) marker() restartMarker {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.own
@@ -279,23 +279,23 @@ func (f *forks) serves() bool {
 }
 
 func (p *ports) serveClaim(w http.ResponseWriter, request *http.Request, server *etcdserver.EtcdServer) {
-	var claimed claim
-	var summed past
-	_ = json.Unmarshal([]byte(request.URL.Query().Get("claim")), &claimed) // What cannot be read is no claim.
+	var claimed restartMarker
+	var summed markerDigest
+	_ = json.Unmarshal([]byte(request.URL.Query().Get("claim")), &claimed) // What cannot be read is no marker.
 	_ = json.Unmarshal([]byte(request.URL.Query().Get("past")), &summed)
 	lacks, err := p.judge(request.Context(), server, claimed)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	answer := comparison{Lacks: lacks, Own: p.forks.claim()}
+	answer := comparison{Lacks: lacks, Own: p.forks.marker()}
 	if p.forks.serves() {
 		kept, err := readClaims(request.Context(), server)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		answer.Past, answer.Differs = p.pastOf(server, kept, kept.Header.Revision), p.differs(server, kept, summed)
+		answer.Past, answer.Differs = p.digestOf(server, kept, kept.Header.Revision), p.differs(server, kept, summed)
 		if answer.Differs {
 			p.noteFork(server, summed.ID, summed.Run)
 		}
@@ -303,8 +303,8 @@ func (p *ports) serveClaim(w http.ResponseWriter, request *http.Request, server 
 	_ = json.NewEncoder(w).Encode(answer)
 }
 
-// judge reports whether the member serves and lacks a claim.
-func (p *ports) judge(ctx context.Context, server *etcdserver.EtcdServer, c claim) (bool, error) {
+// judge reports whether the member serves and lacks a marker.
+func (p *ports) judge(ctx context.Context, server *etcdserver.EtcdServer, c restartMarker) (bool, error) {
 	if !p.forks.serves() {
 		return false, nil
 	}
@@ -335,8 +335,8 @@ func (p *ports) noteFork(server *etcdserver.EtcdServer, id types.ID, run uint64)
 	}
 }
 
-// lacks reports whether a member has applied entries that Raft puts after a claim, and not the claim, or has others before it.
-func (p *ports) lacks(ctx context.Context, server *etcdserver.EtcdServer, c claim) (bool, error) {
+// lacks reports whether a member has applied entries that Raft puts after a marker, and not the marker, or has others before it.
+func (p *ports) lacks(ctx context.Context, server *etcdserver.EtcdServer, c restartMarker) (bool, error) {
 	claimant := server.Cluster().Member(c.ID)
 	if claimant == nil {
 		return false, nil
@@ -344,7 +344,7 @@ func (p *ports) lacks(ctx context.Context, server *etcdserver.EtcdServer, c clai
 	term, applied := server.Term(), server.AppliedIndex() // Those of the last entry that was applied, so they are read first.
 	got, err := readOwn(ctx, server, claimPrefix+claimant.Name, "")
 	switch {
-	case err != nil || len(got.Kvs) > 0 && string(got.Kvs[0].Value) == claimValue(claimant.Name, c.Run):
+	case err != nil || len(got.Kvs) > 0 && string(got.Kvs[0].Value) == markerValue(claimant.Name, c.Run):
 		return false, err
 	case term > c.Term || got.Header.Revision >= c.Revision:
 		return true, nil
@@ -355,8 +355,8 @@ func (p *ports) lacks(ctx context.Context, server *etcdserver.EtcdServer, c clai
 }
 
 // logsConflict looks at this member's log from an index on. With one history no entry, committed or not, has other data than
-// the claimant's with the same index and term. Nor does one before a claim have a later term, since that term's leader had the claim.
-func (p *ports) logsConflict(ctx context.Context, server *etcdserver.EtcdServer, other *membership.Member, c claim, from uint64) (bool, error) {
+// the other member's with the same index and term. Nor does one before a marker have a later term, since that term's leader had the marker.
+func (p *ports) logsConflict(ctx context.Context, server *etcdserver.EtcdServer, other *membership.Member, c restartMarker, from uint64) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	own, err := p.forks.logFrom(server, from)
@@ -432,21 +432,21 @@ func (f *forks) logFrom(server *etcdserver.EtcdServer, from uint64) (*logPart, e
 	return part, nil
 }
 
-// pastOf sums up the keys of claims that were made up to a revision, which must be no later than that at which they were read.
-func (p *ports) pastOf(server *etcdserver.EtcdServer, kept *etcdserverpb.RangeResponse, revision int64) past {
+// digestOf sums up the keys of markers that were made up to a revision, which must be no later than that at which they were read.
+func (p *ports) digestOf(server *etcdserver.EtcdServer, kept *etcdserverpb.RangeResponse, revision int64) markerDigest {
 	sum := sha256.New()
 	for _, pair := range kept.Kvs {
-		if pair.CreateRevision <= revision { // That never changes, even if a claim is written twice.
+		if pair.CreateRevision <= revision { // That never changes, even if a marker is written twice.
 			_, _ = fmt.Fprintf(sum, "%q %d\n", pair.Key, pair.CreateRevision)
 		}
 	}
-	return past{ID: server.MemberID(), Run: p.runs.own, Revision: revision, Sum: fmt.Sprintf("%x", sum.Sum(nil))}
+	return markerDigest{ID: server.MemberID(), Run: p.runs.own, Revision: revision, Sum: fmt.Sprintf("%x", sum.Sum(nil))}
 }
 
-// differs reports whether the claims that were read reach as far as another member's past, and are others.
-func (p *ports) differs(server *etcdserver.EtcdServer, kept *etcdserverpb.RangeResponse, theirs past) bool {
+// differs reports whether the markers that were read reach as far as another member's digest, and are others.
+func (p *ports) differs(server *etcdserver.EtcdServer, kept *etcdserverpb.RangeResponse, theirs markerDigest) bool {
 	return server.Cluster().Member(theirs.ID) != nil && theirs.Revision <= kept.Header.Revision &&
-		theirs.Sum != p.pastOf(server, kept, theirs.Revision).Sum
+		theirs.Sum != p.digestOf(server, kept, theirs.Revision).Sum
 }
 
 func readClaims(ctx context.Context, server *etcdserver.EtcdServer) (*etcdserverpb.RangeResponse, error) {

@@ -31,7 +31,7 @@ import (
 )
 
 // trioWithALooseCable has a third member that can be cut off from the others, in both directions.
-// Once the cable is mended, each comparison of claims is delayed.
+// Once the cable is mended, each comparison of markers is delayed.
 func trioWithALooseCable(t *testing.T, delay time.Duration) (_ *trio, cut func(bool)) {
 	c := planTrio(t, nil)
 	var cutOff atomic.Uint64 // Its ID.
@@ -39,7 +39,7 @@ func trioWithALooseCable(t *testing.T, delay time.Duration) (_ *trio, cut func(b
 	var proxies [3]*httptest.Server
 	for i, config := range c.configs {
 		proxy := &httputil.ReverseProxy{FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
-			if mended.Load() && r.In.URL.Path == claimPath {
+			if mended.Load() && r.In.URL.Path == markerPath {
 				_ = backoff.Sleep(r.In.Context(), delay)
 			}
 			if mended.Load() && delay != 0 && r.In.URL.Path == callbackPath { // No comparison may go round the proxy.
@@ -142,8 +142,8 @@ func TestAMemberThatIsSlowToCompareHasNotForked(t *testing.T) {
 	c.mustNotBeStuck(0, 1, 2)
 }
 
-// B114: a leader hangs with a member's claim unread, and passes it on when it wakes. That member has started again meanwhile.
-// The late claim replaced the new one, and each member that compared claims afterwards refused a sound member for good.
+// B114: a leader hangs with a member's marker unread, and passes it on when it wakes. That member has started again meanwhile.
+// The late marker replaced the new one, and each member that compared markers afterwards refused a sound member for good.
 func TestBugALateClaimMakesASoundMemberSeemForked(t *testing.T) {
 	t.Parallel()
 	c := newTrio(t)
@@ -167,7 +167,7 @@ func TestBugALateClaimMakesASoundMemberSeemForked(t *testing.T) {
 	}
 }
 
-// B114: the last claim shows nothing to a member that has not come as far, and Raft nothing if a term was used again.
+// B114: the last marker shows nothing to a member that has not come as far, and Raft nothing if a term was used again.
 func TestBugOldMembersUseATermAgainAndClaimLater(t *testing.T) {
 	testkit.Slow(t)
 	c := useATermAgainAndClaimLater(t, 0)
@@ -181,7 +181,7 @@ func TestBugOldMembersUseATermAgainAndClaimLater(t *testing.T) {
 	c.mustNotBeStuck(0, 1)
 }
 
-// B114: a member served without a claim if its database was full for a moment.
+// B114: a member served without a marker if its database was full for a moment.
 func TestBugAStartWithAFullDatabaseLeavesNoClaim(t *testing.T) {
 	testkit.Slow(t)
 	c := restartTwoWithoutTheThird(t, true, 0, func(c *trio) {
@@ -195,7 +195,7 @@ func TestBugAStartWithAFullDatabaseLeavesNoClaim(t *testing.T) {
 		}
 	})
 	for i, m := range c.members[:2] {
-		if m.ports.forks.claim().Run == 0 {
+		if m.ports.forks.marker().Run == 0 {
 			t.Errorf("member %d serves without a claim", i)
 		}
 	}
@@ -236,7 +236,7 @@ func TestBugClaimsGrowWithoutBound(t *testing.T) {
 	c.write(0, 1)
 	kept, err := readClaims(c.ctx, c.members[0].etcd.Server)
 	must(t, err)
-	if want := mostClaims + 2; len(kept.Kvs) != want { // Each member has a key for its last claim.
+	if want := mostClaims + 2; len(kept.Kvs) != want { // Each member has a key for its last marker.
 		t.Errorf("there are %d keys, and not %d", len(kept.Kvs), want)
 	}
 }
@@ -301,7 +301,7 @@ func (c *trio) mustNotBeStuck(which ...int) {
 }
 
 // B114: the third member hung one write after the copies were made. It had not reached the revision of the old members'
-// first claim, and they used its term again. It kept that write, and took their later entries.
+// first marker, and they used its term again. It kept that write, and took their later entries.
 func TestBugAMemberHangsJustAfterTheCopiesWereMade(t *testing.T) {
 	testkit.Slow(t)
 	for name, how := range map[string]hang{
@@ -358,7 +358,7 @@ func TestBugReadingsOfTheLogPileUp(t *testing.T) { // Not parallel: it holds up 
 		t.Fatalf("%d requests have left %d goroutines", requests, left)
 	}
 	must(t, backoff.Until(c.ctx, func() error { // It answers again.
-		_, err := c.members[1].ports.logsConflict(c.ctx, other, other.Cluster().Member(member.etcd.Server.MemberID()), claim{}, 1)
+		_, err := c.members[1].ports.logsConflict(c.ctx, other, other.Cluster().Member(member.etcd.Server.MemberID()), restartMarker{}, 1)
 		return err
 	}))
 }
@@ -374,7 +374,7 @@ const termsLater = 100
 
 type hang struct {
 	emptyEntries uint64 // The third member has so many after its last write.
-	snapshot     bool   // The others make one soon after their claims.
+	snapshot     bool   // The others make one soon after their markers.
 	slowLogs     bool
 	laterTerm    bool // The third member has the first entry of a later term, which is not committed.
 }

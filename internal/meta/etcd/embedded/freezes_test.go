@@ -14,7 +14,7 @@ import (
 	"github.com/terntables/tern/internal/meta/kv"
 )
 
-// This fails if a new version of etcd rewords the line, or renames the function, that reprieve looks for.
+// This fails if a new version of etcd rewords the line, or renames the function, that leaseGuard looks for.
 func TestAMemberInDoubtThatItLeadsRevokesNoLease(t *testing.T) {
 	t.Parallel()
 	ctx, client, peer := t.Context(), testkit.Addr(t), testkit.Addr(t)

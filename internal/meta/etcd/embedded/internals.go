@@ -50,20 +50,20 @@ const (
 	revoker       = ".revokeExpiredLeases"
 )
 
-// reprieve is a log that ends the goroutine which is about to revoke leases, unless it may.
+// leaseGuard is a log that ends the goroutine which is about to revoke leases, unless it may.
 // Leases that have indeed run out are found again, by whoever leads.
-type reprieve struct {
+type leaseGuard struct {
 	zapcore.Core
 	mayRevoke func() bool
 }
 
-func (reprieve) Enabled(zapcore.Level) bool { return true }
+func (leaseGuard) Enabled(zapcore.Level) bool { return true }
 
-func (r reprieve) With(fields []zapcore.Field) zapcore.Core {
-	return reprieve{r.Core.With(fields), r.mayRevoke}
+func (r leaseGuard) With(fields []zapcore.Field) zapcore.Core {
+	return leaseGuard{r.Core.With(fields), r.mayRevoke}
 }
 
-func (r reprieve) Check(line zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+func (r leaseGuard) Check(line zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
 	if line.Message == uncheckedLine && revoking() && !r.mayRevoke() {
 		return checked.AddCore(line, zapcore.NewNopCore()).After(line, zapcore.WriteThenGoexit)
 	}

@@ -134,7 +134,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	m, cfg := &Member{config: c, stuck: make(chan struct{}), logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}, c.embedded()
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{NameKey: "name", MessageKey: "message"})
 	lines := slog.NewLogLogger(cmp.Or(c.Log, slog.Default()).Handler(), slog.LevelError).Writer()
-	core := reprieve{zapcore.NewCore(encoder, zapcore.AddSync(lines), m.logLevel), m.leads}
+	core := leaseGuard{zapcore.NewCore(encoder, zapcore.AddSync(lines), m.logLevel), m.leads}
 	logger := zap.New(core, zap.WithPanicHook(fatalHook{c, zapcore.WriteThenPanic}), zap.WithFatalHook(fatalHook{c, zapcore.WriteThenFatal}))
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger.Named("etcd"))
 	options := append(survivingRemoval(), m.checkingRequirements()...)
@@ -189,7 +189,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	}
 	claiming, stop := m.untilStopping(starting)
 	defer stop()
-	m.ports.beginClaims(claiming, m.etcd.Server, m.inProcess(), c, fromOwnData && !how.keepsVote, reportStuck)
+	m.ports.beginMarkers(claiming, m.etcd.Server, m.inProcess(), c, fromOwnData && !how.keepsVote, reportStuck)
 	m.admitted.Store(claiming.Err() == nil) // If not, the caller hears from Stuck, Stopped or its own context.
 	return m, offline.Discard(c.asideDir())
 }

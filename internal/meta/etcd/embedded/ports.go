@@ -147,7 +147,7 @@ func (p *ports) peerHandler(e *embed.Etcd) http.Handler {
 			p.forks.serveEntries(w, r, e.Server)
 		case strings.HasPrefix(page, runPath):
 			p.runs.serve(w, r, e.Server)
-		case page == claimPath:
+		case page == markerPath:
 			p.serveClaim(w, r, e.Server)
 		case strings.HasPrefix(page, rafthttp.RaftPrefix):
 			p.serveRaft(w, r, e.Server, own)

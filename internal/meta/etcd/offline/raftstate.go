@@ -64,13 +64,13 @@ func SkipUsedTerms(log string, now time.Time) error {
 	})
 }
 
-// FreshTerm has the clock in its low bits, and a rule version above them. If the stored term comes from
-// a clock that was ahead, the next rule version begins, in which terms follow the clock again.
+// FreshTerm has the clock in its low bits, and an era above them. If the stored term comes from
+// a clock that was ahead, the next era begins, in which terms follow the clock again.
 func FreshTerm(stored uint64, now time.Time) uint64 {
 	const (
-		termsPerSecond      = 16      // Many times as many as Raft can use.
-		termsPerRuleVersion = 1 << 40 // They last for 2,000 years.
-		// Ordinary skew must begin no rule version, since an old copy from before it would come out behind.
+		termsPerSecond = 16      // Many times as many as Raft can use.
+		termsPerEra    = 1 << 40 // They last for 2,000 years.
+		// Ordinary skew must begin no era, since an old copy from before it would come out behind.
 		skewTerms = 60 * termsPerSecond
 		// A clock that reads less than this, in 2025, or more than that, in 3000, is certainly wrong.
 		earliest, latest = 1_735_689_600, 32_503_680_000
@@ -78,9 +78,9 @@ func FreshTerm(stored uint64, now time.Time) uint64 {
 	if now.Unix() < earliest || now.Unix() > latest {
 		return stored
 	}
-	fresh := stored/termsPerRuleVersion*termsPerRuleVersion + uint64(now.Unix())*termsPerSecond
+	fresh := stored/termsPerEra*termsPerEra + uint64(now.Unix())*termsPerSecond
 	if stored > fresh+skewTerms {
-		return fresh + termsPerRuleVersion
+		return fresh + termsPerEra
 	}
 	return max(fresh, stored)
 }

@@ -1,8 +1,8 @@
 // Package faults does things to a cluster, on a seeded schedule.
 //
-// Each kind of fault has a tablet group of its own, which strikes, undoes and rests in
+// Each kind of fault has a lane of its own, which strikes, undoes and rests in
 // turn, whatever the others are doing. That is how faults come to overlap. The seed
-// decides each tablet group's victims and pauses; how the tablet groups interleave also depends on
+// decides each lane's victims and pauses; how the lanes interleave also depends on
 // how fast the cluster is.
 package faults
 
@@ -71,10 +71,10 @@ type Schedule struct {
 // them by kind. An error is a failure to do the damage, not a failure of the cluster.
 func (s *Schedule) Run(ctx context.Context) (map[string]int, error) {
 	s.done = map[string]int{}
-	groups, ctx := errgroup.WithContext(ctx)
-	group := func(stream uint64, least, most time.Duration, strike func(context.Context, *rand.Rand) error) {
+	lanes, ctx := errgroup.WithContext(ctx)
+	lane := func(stream uint64, least, most time.Duration, strike func(context.Context, *rand.Rand) error) {
 		r := rand.New(rand.NewPCG(s.Seed, ^stream))
-		groups.Go(func() (err error) {
+		lanes.Go(func() (err error) {
 			for err == nil && sleep(ctx, between(r, least, most)) {
 				err = strike(ctx, r)
 			}
@@ -88,25 +88,25 @@ func (s *Schedule) Run(ctx context.Context) (map[string]int, error) {
 		}
 		switch stream := uint64(2 * i); kind {
 		case Kill:
-			group(stream, time.Second/2, 4*time.Second, s.kill)
+			lane(stream, time.Second/2, 4*time.Second, s.kill)
 		case KillAll:
-			group(stream, 6*time.Second, 14*time.Second, s.killAll)
+			lane(stream, 6*time.Second, 14*time.Second, s.killAll)
 		case Pause:
-			group(stream, time.Second, 5*time.Second, s.pause)
+			lane(stream, time.Second, 5*time.Second, s.pause)
 		case Term:
-			group(stream, 2*time.Second, 6*time.Second, s.term)
+			lane(stream, 2*time.Second, 6*time.Second, s.term)
 		case Reshape:
-			group(stream, 0, time.Second/3, s.reshape)
-			group(stream+1, 0, time.Second/3, s.reshape)
+			lane(stream, 0, time.Second/3, s.reshape)
+			lane(stream+1, 0, time.Second/3, s.reshape)
 		default:
 			onDisk = append(onDisk, kind)
 		}
 	}
-	if onDisk != nil { // These share a tablet group, so that one disk is damaged at a time.
-		group(1, time.Second, 4*time.Second, func(ctx context.Context, r *rand.Rand) error { return s.damage(ctx, r, onDisk[r.IntN(len(onDisk))]) })
+	if onDisk != nil { // These share a lane, so that one disk is damaged at a time.
+		lane(1, time.Second, 4*time.Second, func(ctx context.Context, r *rand.Rand) error { return s.damage(ctx, r, onDisk[r.IntN(len(onDisk))]) })
 	}
 	<-ctx.Done()
-	err := groups.Wait()
+	err := lanes.Wait()
 	if s.Nodes != nil {
 		s.Nodes.revive()
 	}
