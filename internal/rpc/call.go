@@ -196,6 +196,9 @@ func (c *Call) RecvValue(v any) error {
 	return nil
 }
 
+// Ended reports whether the handler has returned, so that the message just received was its last.
+func (c *Call) Ended() bool { return c.ended }
+
 // AllTaken says that the handler has received every message that was sent, as only its
 // protocol can tell. The connection is then fit for another call.
 func (c *Call) AllTaken() { c.sent.Store(false) }

@@ -220,3 +220,19 @@ func (p *Peer) Buffer(n int) []byte {
 // Recv returns the caller's next message, which is valid until the next Recv.
 // It fails once the caller has hung up.
 func (p *Peer) Recv() ([]byte, error) { return p.session.receive() }
+
+// RecvBy is Recv that fails at a time. The handler may still answer, but the connection is fit for no further call.
+func (p *Peer) RecvBy(deadline time.Time) ([]byte, error) {
+	s := p.session
+	limit := func(t time.Time) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		_ = s.SetReadDeadline(t) // It fails only on a connection that is closed.
+		if s.evicted || s.dismissed.Load() {
+			_ = s.SetReadDeadline(time.Now())
+		}
+	}
+	limit(deadline)
+	defer limit(time.Time{})
+	return s.receive()
+}

@@ -146,7 +146,7 @@ func (s *session) serveCall(ctx context.Context) error {
 // Only clients get one, and no error that would keep them from trying elsewhere. Other calls are broken off, as in a crash.
 // So are streams, which must not seem complete, but for those that go ahead of a call.
 func (s *session) answersWhileStopping(err error) bool {
-	if m := s.method; m != nil && (m.ofNode && !m.forClients || m.stream && m.name != string(InTimeline) && m.name != string(Label)) {
+	if m := s.method; m != nil && !m.forClients && (m.ofNode || m.stream && m.name != string(InTimeline) && m.name != string(Label)) {
 		return false
 	}
 	return err == nil || errs.KindOf(err).Retryable()

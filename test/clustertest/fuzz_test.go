@@ -73,6 +73,7 @@ func FuzzCalls(f *testing.F) {
 		string(storerpc.Append): storerpc.WriteRequest{To: disk, Name: segment, Run: stores[0].Run}, string(storerpc.Put): storerpc.WriteRequest{To: disk, Name: sorted},
 		string(storerpc.Ping): storerpc.WriteRequest{To: disk, Name: segment, Run: stores[0].Run},
 		string(storerpc.Read): storerpc.ReadRequest{To: disk, Name: segment, Offset: 1, Bytes: 1 << 16}, string(storerpc.Verify): copying, string(storerpc.Mend): copying,
+		string(storerpc.Carry): storerpc.CarryRequest{To: disk, Run: stores[0].Run, Extents: []storerpc.Extent{{Name: segment, Offset: 1, Data: []byte{1}}}},
 		string(storerpc.Fence): storerpc.FenceRequest{To: disk, Name: storefmt.Segment(ids.File{Writer: 1 << 21}, 0)},
 		string(storerpc.List):  storerpc.ListRequest{To: disk, Volume: 1}, string(storerpc.Usage): disk, string(storerpc.Probe): disk,
 		string(storerpc.Delete):   storerpc.DeleteRequest{To: disk, Names: []storefmt.Name{sorted}},

@@ -22,10 +22,9 @@ import (
 )
 
 // tallyRelaying counts the calls that carry writes, and the questions about them, until stop is called.
-// The answers that go to a node count too.
 func (tr *trial) tallyRelaying(calls *tally) (stop func()) {
 	return tr.Intercept(func(s world.Step) world.Fate {
-		if (s.What == string(wire.Write) || strings.HasPrefix(s.What, "relay-") || s.What == string(relay.Deliver)) && tr.named(s.To.Name) != nil {
+		if (s.What == string(wire.Write) || strings.HasPrefix(s.What, "relay-") || s.What == string(relay.Deliver)) && s.Begins {
 			calls.add(s.What, 1)
 		}
 		return world.Proceed
@@ -107,7 +106,7 @@ func TestOnlySmallSharesOfWideWritesAreRelayed(t *testing.T) {
 			}))
 		})
 		// Writers that fall into two phases take two beats for a round, and the later phase ends late.
-		beats := calls[string(relay.Deliver)]/2/servers - 1 // The first calls only fetched readings.
+		beats := calls[string(relay.Deliver)]/servers - 1 // The first calls only fetched readings.
 		if calls[string(wire.Write)] > 0 || calls[string(wire.RelayWrite)] != writers*rounds || beats > 2*(rounds+2) {
 			t.Errorf("%d wide batches took %v", writers*rounds, calls)
 		}
@@ -172,8 +171,11 @@ func (st *relayStage) holdDeliveries() (release func()) {
 	return st.Cut(hostsOf(st.relay), hostsOf(st.owner))
 }
 
+// holdReceipts cuts the owner off from the relay at its second message. The first is its log record.
 func (st *relayStage) holdReceipts() (release func()) {
-	return st.Cut(hostsOf(st.owner), hostsOf(st.relay))
+	return st.lieInWait(1, step(st.owner.Host, string(relay.Deliver), st.relay.Host), func(world.Step) (world.Fate, func()) {
+		return world.Proceed, st.Cut(hostsOf(st.owner), hostsOf(st.relay))
+	}).end
 }
 
 func TestARelayKeepsItsBeatOnlyForWritersThatDoNotWaitForIt(t *testing.T) {
@@ -191,7 +193,7 @@ func TestARelayKeepsItsBeatOnlyForWritersThatDoNotWaitForIt(t *testing.T) {
 				return put(ctx, st.writer, fmt.Sprint("e", i), "v")
 			}))
 		})
-		if beats := calls[string(relay.Deliver)] / 2; beats > int(writes*apart/beat)*5/4 {
+		if beats := calls[string(relay.Deliver)]; beats > int(writes*apart/beat)*5/4 {
 			t.Errorf("%d writes, %v apart, took %d beats", writes, apart, beats)
 		}
 	})

@@ -46,6 +46,7 @@ type SharedWrite struct {
 	Cells   []byte    `cbor:"2,keyasint"`
 	Entries []int     `cbor:"3,keyasint,omitempty"` // None is negative.
 	Shares  Shares    `cbor:"4,keyasint"`
+	Carries bool      `cbor:"5,keyasint,omitempty"` // A relay offers to carry the owner's log record.
 }
 
 // Share is some adjacent entries of one writer for one owner, which the BootID of its terms names. They are all applied, or none.

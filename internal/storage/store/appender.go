@@ -36,6 +36,9 @@ type appender struct {
 	peer    *rpc.Peer
 	quiet   bool // As in storerpc.WriteRequest.
 
+	turn             notify.Signal    // Whoever writes to the file takes this first, and then raises it.
+	moreAcknowledged notify.Broadcast // Raised after segment.acknowledged, and after ended.
+
 	written   atomic.Int64
 	complete  atomic.Bool      // written will rise no further.
 	more      notify.Signal    // Asks for a sync of all that is written.
@@ -51,6 +54,7 @@ type appender struct {
 	batches int // Those of its batches that are not yet committed.
 
 	// Guarded by store.mu.
+	streamed  int64 // How far the writer's own stream has come. It is told nothing unless it waits for some of that.
 	told      int64 // The most that has been sent to the writer, or is being.
 	telling   bool
 	hangingUp bool
@@ -62,12 +66,15 @@ func (a *appender) run(ctx context.Context) error {
 		err := a.syncAll()
 		a.ended.Store(true)
 		a.moreSaved.Raise()
+		a.moreAcknowledged.Raise()
 		if err != nil {
 			a.hangUp()
 		}
 		stopped <- err
 	}()
+	stop := a.admitRelays()
 	err := a.writeAll(ctx)
+	stop()
 	a.journaling.Wait()
 	a.complete.Store(true)
 	a.more.Raise() // A segment whose stream has ended needs no journal.
@@ -83,21 +90,52 @@ func (a *appender) writeAll(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := a.fences.check(a.name.File.Writer); err != nil {
+		switch {
+		case !a.quiet || len(data) == 0:
+			err = a.take(ctx, data, false)
+		case data[0] == storerpc.SkipTo:
+			err = a.skipTo(data[1:])
+		default:
+			err = a.take(ctx, data[1:], data[0] == storerpc.OnTheBeat)
+		}
+		if err != nil {
 			return err
 		}
-		a.Working()
-		a.arrivals.note(a.name.File.Writer)
-		offset, patient := a.written.Load(), false
-		if a.quiet && len(data) > 0 {
-			patient, data = data[0] == storerpc.OnTheBeat, data[1:]
+	}
+}
+
+// take appends the next bytes of the stream.
+func (a *appender) take(ctx context.Context, data []byte, patient bool) error {
+	if err := a.arrive(); err != nil {
+		return err
+	}
+	<-a.turn
+	fresh, err := a.skipCarried(data)
+	if offset := a.written.Load(); len(fresh) > 0 {
+		if err = a.write(ctx, fresh); err == nil {
+			a.makeDurable(journal.Record{Offset: offset, Data: fresh}, patient)
 		}
-		if err := a.write(ctx, data); err != nil {
-			return err
-		}
-		if !a.quiet || a.ended.Load() || !a.offer(a, journal.Record{Offset: offset, Data: data}, patient) {
-			a.more.Raise()
-		}
+	}
+	if a.turn.Raise(); err == nil && len(fresh) < len(data) {
+		return a.retell()
+	}
+	return err
+}
+
+// arrive must succeed before bytes are written.
+func (a *appender) arrive() error {
+	if err := a.fences.check(a.name.File.Writer); err != nil {
+		return err
+	}
+	a.Working()
+	a.arrivals.note(a.name.File.Writer)
+	return nil
+}
+
+// makeDurable has bytes synced that have just been written.
+func (a *appender) makeDurable(r journal.Record, patient bool) {
+	if !a.quiet || a.ended.Load() || !a.offer(a, r, patient) {
+		a.more.Raise()
 	}
 }
 
@@ -193,6 +231,7 @@ func (a *appender) acknowledge(bytes int64) error {
 	}
 	a.segment.acknowledged = max(a.segment.acknowledged, bytes)
 	a.appended.Store(true)
+	a.moreAcknowledged.Raise()
 	return a.tell()
 }
 
@@ -206,9 +245,10 @@ func (a *appender) hangUp() {
 
 // tell sends the writer what it has yet to hear, unless another goroutine is doing so. It needs a.mu, and releases it meanwhile.
 func (a *appender) tell() (err error) {
-	for err == nil && !a.telling && (a.told < a.segment.acknowledged || a.hangingUp) {
+	owed := func() bool { return a.told < min(a.segment.acknowledged, a.streamed) }
+	for err == nil && !a.telling && (owed() || a.hangingUp) {
 		var message []byte
-		if a.told < a.segment.acknowledged {
+		if owed() {
 			a.told, message = a.segment.acknowledged, storerpc.Number(a.segment.acknowledged)
 		} else {
 			a.hangingUp = false

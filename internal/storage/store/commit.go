@@ -60,6 +60,7 @@ type groupCommit struct {
 	open       *generation // Nil while there is none.
 	queue      []*batch    // Those whose commit has yet to begin.
 	committing bool        // A commit is under way.
+	holds      int         // Relays whose appends are being offered. No commit begins meanwhile.
 	spare      []byte      // For the records of the next batch.
 
 	waiting   int // Logs that have appends in the queue, or in the commit that is under way.
@@ -110,7 +111,7 @@ func (s *store) offer(a *appender, r journal.Record, patient bool) bool {
 // dispatch begins the next commit if it is due, or else sees to it that it will be called again. It needs groupCommit.mu.
 func (s *store) dispatch() {
 	c := &s.commits
-	if c.committing || len(c.queue) == 0 {
+	if c.committing || c.holds > 0 || len(c.queue) == 0 {
 		return
 	}
 	b := c.queue[0]

@@ -22,8 +22,9 @@ import (
 // not what the disk holds, that makes the node a witness.
 type segment struct {
 	appending    bool
-	acknowledged int64 // The most that the writer has been told is durable.
-	synced       int64 // Bytes beyond this prove nothing, even if they can be read.
+	open         *appender // Nil unless relays may append.
+	acknowledged int64     // The most that the writer or a relay may have been told is durable.
+	synced       int64     // Bytes beyond this prove nothing, even if they can be read.
 	// failed is the error of a sync of the file that was not its appender's. The bytes that it dropped may have been the appender's.
 	failed error
 }
@@ -73,12 +74,15 @@ func (s *store) append(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.
 		return err
 	}
 	a := &appender{store: s, name: r.Name, segment: seg, file: f, mark: mark{file: markFile}, peer: peer, more: notify.NewSignal()}
-	a.quiet, a.told = r.Quiet, -1
+	a.quiet, a.told, a.turn = r.Quiet, -1, notify.NewSignal()
 	if err := a.acknowledge(0); err != nil {
 		return err
 	}
 	err = a.run(ctx)
-	if r.LeavesOut && a.saved.Load() >= a.told {
+	s.mu.Lock()
+	acknowledged := seg.acknowledged
+	s.mu.Unlock()
+	if r.LeavesOut && a.saved.Load() >= acknowledged {
 		a.mark.finish()
 	}
 	return err

@@ -291,6 +291,7 @@ func (s *store) server() *rpc.Server {
 	stream(s, server, storerpc.Ping, unlessBehind(s, s.ping))
 	stream(s, server, storerpc.Put, s.put)
 	stream(s, server, storerpc.Read, s.read)
+	method(s, server, storerpc.Carry, s.carry)
 	method(s, server, storerpc.Fence, s.fence)
 	method(s, server, storerpc.Witness, s.witness)
 	method(s, server, storerpc.Verify, s.verify)

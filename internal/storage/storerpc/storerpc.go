@@ -102,7 +102,7 @@ type WriteRequest struct {
 	// LeavesOut says that the segment has only two copies. The node then makes its high-water mark final when the stream ends.
 	LeavesOut bool `cbor:",omitempty"`
 	// Quiet lets the node make a segment's small appends durable in its journal. The cluster must have registry.Journals.
-	// Each message then begins with Alone or OnTheBeat.
+	// Each message then begins with Alone, OnTheBeat or SkipTo.
 	Quiet bool `cbor:",omitempty"`
 }
 
@@ -110,6 +110,7 @@ type WriteRequest struct {
 const (
 	Alone     byte = iota // Its commit must begin as soon as it can.
 	OnTheBeat             // Its commit may wait a moment for other logs, which send on the same beat.
+	SkipTo                // A Number follows, and no bytes: the offset of the next. The node has acknowledged all before it to a relay.
 )
 
 // ReadRequest asks for a range of a file.

@@ -43,7 +43,7 @@ func start(t *testing.T, stores int, segmentBytes int64) *fixture {
 	return newFixture(t, stores, segmentBytes)
 }
 
-func newFixture(t *testing.T, stores int, segmentBytes int64) *fixture {
+func newFixture(t *testing.T, stores int, segmentBytes int64, options ...func(*wal.Config)) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	etcd := memkv.New()
@@ -53,11 +53,15 @@ func newFixture(t *testing.T, stores int, segmentBytes int64) *fixture {
 	f := &fixture{T: t, Cluster: c, ctx: ctx, replicationMgr: c.Keep(), etcd: writers}
 	f.log = ids.Log{Writer: c.Join()}
 	f.files = c.Client()
-	var err error
-	f.writer, err = wal.Open(ctx, wal.Config{
+	config := wal.Config{
 		Log: f.log, Files: f.files, Creator: f.files.NewCreator(f.log.Writer), Registry: registry.New(f.etcd),
 		SegmentBytes: segmentBytes, Logger: slog.New(slog.DiscardHandler),
-	})
+	}
+	for _, option := range options {
+		option(&config)
+	}
+	var err error
+	f.writer, err = wal.Open(ctx, config)
 	f.must(err)
 	nodes.writer.Store(f.writer)
 	t.Cleanup(f.writer.Close)

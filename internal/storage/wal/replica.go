@@ -72,30 +72,39 @@ type replica struct {
 	queue   [][]byte  // Not yet sent.
 	synced  int64     // Bytes that the node has acknowledged.
 	echoed  int64     // The latest confirmation that the node has answered.
+	// carried follow the queue, from an offset on. A relay has them, so they are not sent unless they are recalled.
+	carried     []storefmt.Record
+	carriedFrom int64
+	skipTo      int64 // Unless it is zero, the queue begins at this offset, and the node has yet to be told.
 	// Since when the node has owed an answer on each stream; zero if it owes none.
 	appendOwed, pingOwed time.Time
 }
 
 func (l *activeSegment) enqueue(records []storefmt.Record, now time.Time) {
 	for _, r := range l.replicas {
-		if r.ctx.Err() != nil || len(records) == 0 {
-			continue
-		}
-		if l.durableBytes-r.synced > maxLagBytes {
-			r.lose(errBehind)
-			continue
-		}
-		if r.appendOwed.IsZero() {
-			r.appendOwed = now
-		}
-		for _, record := range records {
-			r.queue = append(r.queue, record)
-		}
-		r.sendMore.Raise()
+		r.enqueue(records, now)
 	}
 	for _, record := range records {
 		l.queuedBytes += int64(len(record))
 	}
+}
+
+func (r *replica) enqueue(records []storefmt.Record, now time.Time) {
+	if r.ctx.Err() != nil || len(records) == 0 {
+		return
+	}
+	if r.link.durableBytes-r.synced > maxLagBytes {
+		r.lose(errBehind)
+		return
+	}
+	if r.appendOwed.IsZero() {
+		r.appendOwed = now
+	}
+	r.recall()
+	for _, record := range records {
+		r.queue = append(r.queue, record)
+	}
+	r.sendMore.Raise()
 }
 
 // quorum returns the highest value that two replicas have reached. What a lost one
@@ -199,6 +208,10 @@ func (r *replica) send(call *rpc.Call) {
 func (r *replica) dequeue(message [][]byte) [][]byte {
 	r.writer.mu.Lock()
 	defer r.writer.mu.Unlock()
+	if r.skipTo > 0 && len(r.queue) > 0 {
+		message, r.skipTo = append(message, []byte{storerpc.SkipTo}, storerpc.Number(r.skipTo)), 0
+		return message
+	}
 	if r.quiet && len(r.queue) > 0 {
 		message = append(message, r.writer.gatherer.pace())
 	}
@@ -233,9 +246,10 @@ func (r *replica) onSynced(synced int64) {
 		w.review.Raise()
 	}
 	w.progressed.Raise()
-	if r.synced, r.appendOwed = synced, (time.Time{}); synced < l.queuedBytes {
+	if r.synced, r.appendOwed = max(r.synced, synced), (time.Time{}); r.synced < l.queuedBytes {
 		r.appendOwed = time.Now()
 	}
+	r.skipSynced()
 	if slices.Contains(w.open, l) {
 		w.acknowledge()
 	} else {

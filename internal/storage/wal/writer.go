@@ -132,6 +132,8 @@ func (w *Writer) Append(parts ...[]byte) ids.Position { return w.AppendWith(Cont
 type Contents struct {
 	Cells  int  // The measure of throughput. Bytes are none, since calls that are merged take fewer.
 	Urgent bool // It waits no longer than a single row, however large.
+	// Carriage, unless it is nil, offers a relay for the record.
+	Carriage *Carriage
 }
 
 // AppendWith is Append for a record of clients' cells.
@@ -157,7 +159,10 @@ func (w *Writer) enqueue(contents Contents, record storefmt.Record) ids.Position
 		record.Stamp(w.config.Log, position, w.synced())
 		w.pending = append(w.pending, record)
 		now := time.Now()
-		if w.gather(now, len(record), contents); w.heat.add(now, len(record)) {
+		if !w.handOver(contents.Carriage, record, now) {
+			w.gather(now, len(record), contents)
+		}
+		if w.heat.add(now, len(record)) {
 			w.review.Raise()
 		}
 	}

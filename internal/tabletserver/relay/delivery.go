@@ -3,7 +3,9 @@ package relay
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/model/block"
@@ -16,6 +18,10 @@ import (
 // Deliver is a relay's call to an owner. Only nodes may make it, so the relay must have checked each writer's rights.
 // With no shares it only fetches a reading.
 const Deliver = rpc.Method[wire.SharedWrite, Receipt]("relay.deliver")
+
+// carryingDeliver is the same call. If the request offers it, the owner may send a storerpc.Parcel before the Receipt.
+// The relay then tells it how many bytes each holder has acknowledged.
+const carryingDeliver = rpc.Stream[wire.SharedWrite](Deliver)
 
 // maxDeliveries bounds those to one owner that have not been answered. Each table has one in a beat.
 const maxDeliveries = 32
@@ -88,12 +94,12 @@ func (d *delivery) outcome(share int) wire.ShareOutcome {
 }
 
 // deliver makes the one attempt at a delivery.
-func (r *Relay) deliver(ctx context.Context, d *delivery) {
-	request := wire.SharedWrite{Table: d.table, Cells: d.cells.Encode(nil, block.Fast), Entries: d.entries, Shares: d.shares}
+func (r *Relay) deliver(ctx context.Context, d *delivery, c *carrier) {
+	request := wire.SharedWrite{Table: d.table, Cells: d.cells.Encode(nil, block.Fast), Entries: d.entries, Shares: d.shares, Carries: r.Carries()}
 	d.cells.Reset()
 	blocks.Put(d.cells)
 	d.cells = nil
-	receipt, err := Deliver.Call(ctx, r.Pool, d.to.addr, &request)
+	receipt, err := r.exchange(ctx, d.to.addr, &request, c)
 	if err != nil {
 		d.receipt = receiptOf(err, len(d.shares))
 	} else {
@@ -104,4 +110,37 @@ func (r *Relay) deliver(ctx context.Context, d *delivery) {
 	d.to.deliveries--
 	d.to.lastShares = len(d.shares)
 	r.group.hear(d.to, d.receipt.Reading)
+}
+
+// exchange is Deliver.Call, and carries the owner's record if it is asked to.
+func (r *Relay) exchange(ctx context.Context, addr string, request *wire.SharedWrite, c *carrier) (*Receipt, error) {
+	began := time.Now()
+	call, err := carryingDeliver.Open(ctx, r.Pool, addr, request)
+	if err != nil {
+		c.add(nil)
+		return nil, err
+	}
+	defer call.Close()
+	var p parcel
+	message, err := call.Recv()
+	if err != nil || call.Ended() || codec.Unmarshal(message, &p.Parcel) != nil {
+		c.add(nil)
+	} else {
+		c.add(&p)
+		_ = call.Send(codec.Marshal(p.acknowledged)) // The owner may have answered without it.
+		if message, err = call.Recv(); time.Since(began) < 2*carryTimeout {
+			call.AllTaken() // The owner cannot have stopped waiting.
+		}
+		if err != nil { // The owner has logged the shares, so nothing is a refusal now.
+			err = errs.New(errs.Unknown, "no receipt from %s: %v", addr, err)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	receipt := new(Receipt)
+	if !call.Ended() || codec.Unmarshal(message, receipt) != nil {
+		return nil, errs.New(errs.Unknown, "%s has sent a malformed receipt", addr)
+	}
+	return receipt, nil
 }

@@ -7,25 +7,33 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/storerpc"
+	"github.com/terntables/tern/internal/storage/wal"
 )
 
 // A Receiver remembers the shares of the last keptFor, but no more than maxKept. A writer asks within a second, unless it has been paused.
 const keptFor, maxKept = 10 * time.Second, 1 << 17
 
+// distrustFor keeps a relay that cannot reach the storage nodes from delaying more than a few beats in a hundred.
+const distrustFor = time.Second
+
 // Apply writes those shares of a delivery whose terms hold, and returns once they are durable. It lists the others, in ascending order.
-// It must refuse a share that lasts beyond latest.
-type Apply func(ctx context.Context, delivery *wire.SharedWrite, latest time.Duration) (refused []int, _ wire.LogMark, _ error)
+// It must refuse a share that lasts beyond latest. It calls carry if the relay is to carry their record.
+type Apply func(ctx context.Context, delivery *wire.SharedWrite, latest time.Duration, carry func(*wal.Carriage)) (refused []int, _ wire.LogMark, _ error)
 
 // Receiver is the owner's end.
 type Receiver struct {
 	guard *late.Guard
 	apply Apply
 	rows  atomic.Int64
+	// distrustUntil is the Elapsed until which no relay gets a record to carry, because one has failed to.
+	distrustUntil atomic.Int64
 
 	mu     sync.Mutex // Guards the fields below.
 	recent []*arrival // Oldest first.
@@ -48,7 +56,10 @@ func (a *arrival) latest() time.Duration { return a.came + 2*late.RelayWindow }
 // NewReceiver answers the relays' deliveries, and the writers' questions about them.
 func NewReceiver(calls *rpc.Server, guard *late.Guard, apply Apply) *Receiver {
 	r := &Receiver{guard: guard, apply: apply}
-	Deliver.Handle(calls, r.receive)
+	carryingDeliver.Handle(calls, func(ctx context.Context, request *wire.SharedWrite, relay *rpc.Peer) error {
+		relay.SendLast(codec.Marshal(r.receive(ctx, request, relay)))
+		return nil
+	})
 	calls.ForClients(string(Deliver))
 	wire.AskOutcome.Handle(calls, r.outcome)
 	return r
@@ -59,14 +70,16 @@ func (r *Receiver) Measure(report metrics.Report) {
 	report("tern_server_relayed_rows_total", "Rows that came through a relay, and were applied here.", float64(r.rows.Load()))
 }
 
-func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite) (*Receipt, error) {
+func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite, relay *rpc.Peer) *Receipt {
 	if len(request.Shares) == 0 {
-		return &Receipt{Reading: r.guard.Read()}, nil
+		return &Receipt{Reading: r.guard.Read()}
 	}
 	a := r.remember(request.Shares) // Before any terms are checked: see outcome.
 	defer close(a.done)
+	request.Carries = request.Carries && a.came >= time.Duration(r.distrustUntil.Load())
+	carry := func(c *wal.Carriage) { c.End(r.entrust(&c.Parcel, relay)) }
 	var err error
-	if a.receipt.Refused, a.receipt.Logged, err = r.apply(ctx, request, a.latest()); err != nil {
+	if a.receipt.Refused, a.receipt.Logged, err = r.apply(ctx, request, a.latest(), carry); err != nil {
 		a.receipt = receiptOf(err, len(request.Shares))
 	}
 	rows := 0
@@ -77,7 +90,23 @@ func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite) (*Rec
 	}
 	r.rows.Add(int64(rows))
 	a.receipt.Reading = r.guard.Read()
-	return &a.receipt, nil
+	return &a.receipt
+}
+
+// entrust gives the relay a parcel, and returns what it has heard from the holders in time.
+func (r *Receiver) entrust(p *storerpc.Parcel, relay *rpc.Peer) (acknowledged []int64) {
+	var message []byte
+	err := relay.Send(codec.Marshal(p))
+	if err == nil {
+		message, err = relay.RecvBy(time.Now().Add(2 * carryTimeout))
+	}
+	if err != nil || codec.Unmarshal(message, &acknowledged) != nil {
+		acknowledged = nil
+	}
+	if lacksQuorum(p, acknowledged, 1) { // A node that has only declined the parcel still says what it has.
+		r.distrustUntil.Store(int64(r.guard.Elapsed() + distrustFor))
+	}
+	return acknowledged
 }
 
 func (r *Receiver) remember(shares wire.Shares) *arrival {

@@ -46,6 +46,8 @@ type Config struct {
 	Unfit func() bool
 	// Quotas has the accounts of the writers' tokens, which the owners never see.
 	Quotas *quota.Ledger
+	// Carries reports whether the cluster's version lets relays carry log records.
+	Carries func() bool
 }
 
 // Relay is the end that writers call. It has no goroutine or timer while none does.
@@ -63,7 +65,7 @@ type Relay struct {
 
 	held atomic.Int64 // See maxHeldBytes.
 
-	beats, rows, refused, unknown atomic.Int64
+	beats, rows, refused, unknown, carried atomic.Int64
 }
 
 // beat is the deliveries that are sent together.
@@ -89,6 +91,7 @@ func NewRelay(ctx context.Context, calls *rpc.Server, c Config) *Relay {
 // Measure reports the relay's metrics.
 func (r *Relay) Measure(report metrics.Report) {
 	report("tern_relay_beats_total", "Times that the server has passed writes on to its group.", float64(r.beats.Load()))
+	report("tern_relay_carried_records_total", "Log records that the server has taken to the storage nodes for its group.", float64(r.carried.Load()))
 	report("tern_relay_rows_total", "Rows that the server has passed on, and that their owners applied.", float64(r.rows.Load()))
 	report("tern_relay_refused_rows_total", "Rows that the server has handed back, for their writers to send directly.", float64(r.refused.Load()))
 	report("tern_relay_unanswered_rows_total", "Rows that the server has passed on, and left their writers to ask about.", float64(r.unknown.Load()))
@@ -261,8 +264,9 @@ func (r *Relay) sendBeat() {
 	defer cancel()
 	defer time.AfterFunc(wire.RelayTimeout-beatEvery, cancel).Stop()
 	var calls sync.WaitGroup
+	c := &carrier{relay: r, expected: len(b.deliveries)}
 	for _, d := range b.deliveries {
-		calls.Go(func() { r.deliver(ctx, d) })
+		calls.Go(func() { r.deliver(ctx, d, c) })
 	}
 	calls.Wait()
 	r.mu.Lock()

@@ -31,8 +31,9 @@ type record struct {
 	parts   []part
 	rows    []late.Row
 
-	urgent    bool  // As in wal.Contents.
-	notBefore int64 // The least timestamp that it may be given: see writeTime.
+	urgent    bool          // As in wal.Contents.
+	carriage  *wal.Carriage // The same.
+	notBefore int64         // The least timestamp that it may be given: see writeTime.
 
 	tablets tablets
 	partOf  []int32 // For each of tablets, one more than its index in parts, or zero.
@@ -123,7 +124,7 @@ func (tg *Group) append(rec *record, stamp int64, now clock.Instant) ids.Positio
 	tg.padLog(rec)
 	logged := replay.Record{Table: rec.table, Now: stamp}
 	var header [replay.HeaderBytes]byte
-	pos := tg.Log.AppendWith(wal.Contents{Cells: rec.cells.Len(), Urgent: rec.urgent}, logged.AppendHeader(header[:0]), rec.encoded)
+	pos := tg.Log.AppendWith(wal.Contents{Cells: rec.cells.Len(), Urgent: rec.urgent, Carriage: rec.carriage}, logged.AppendHeader(header[:0]), rec.encoded)
 	if surplus := (rec.cells.Size()+rec.cells.Len()*cellOverheadBytes)/cellBytesPerLogByte - len(rec.encoded); surplus > 0 {
 		tg.Log.Weigh(int64(surplus))
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/wal"
 )
 
 // share is one writer's entries in a relay's delivery.
@@ -42,7 +43,11 @@ func refuseIf(shares []share, fails func(*share) bool) (found bool) {
 //
 // They are different writers', so none may hold up the others. A share is refused whole if any of its entries
 // would fail or wait, or if its terms fail or last beyond latest. Its writer then sends it to Write.
-func (tg *Group) WriteShares(ctx context.Context, delivery *wire.SharedWrite, latest time.Duration) (refused []int, logged wire.LogMark, _ error) {
+//
+// If the relay offers to carry the record and the log accepts, carry is called, which must end the carriage.
+func (tg *Group) WriteShares(
+	ctx context.Context, delivery *wire.SharedWrite, latest time.Duration, carry func(*wal.Carriage),
+) (refused []int, logged wire.LogMark, _ error) {
 	came := tg.Late.Elapsed()
 	w := writes.Get().(*write)
 	defer w.recycle()
@@ -65,7 +70,14 @@ func (tg *Group) WriteShares(ctx context.Context, delivery *wire.SharedWrite, la
 	refuseIf(shares, func(s *share) bool { return s.validity.Name.Until > latest })
 	w.time, w.closed = tg.writeTime(), tg.closedIn(w.table)
 
-	pos, err := tg.commitShares(ctx, w, shares, came)
+	var carriage *wal.Carriage
+	if delivery.Carries {
+		carriage = new(wal.Carriage)
+	}
+	pos, err := tg.commitShares(ctx, w, shares, came, carriage)
+	if carriage.Wanted() {
+		carry(carriage)
+	}
 	if pos != 0 {
 		err = tg.awaitDurable(ctx, pos, true)
 	}
@@ -96,7 +108,7 @@ func (w *write) divide(sent wire.Shares) ([]share, error) {
 }
 
 // commitShares is writeUnlocked for shares. It returns zero if it has refused them all.
-func (tg *Group) commitShares(ctx context.Context, w *write, shares []share, came time.Duration) (ids.Position, error) {
+func (tg *Group) commitShares(ctx context.Context, w *write, shares []share, came time.Duration, carriage *wal.Carriage) (ids.Position, error) {
 	troubled := func(s *share) bool {
 		return slices.ContainsFunc(s.entries, func(e entry) bool {
 			return e.err != nil || len(w.locked) > 0 && w.locked[string(w.cells.Row(e.from))]
@@ -124,6 +136,7 @@ func (tg *Group) commitShares(ctx context.Context, w *write, shares []share, cam
 			tg.mu.Unlock()
 			continue
 		}
+		w.record.carriage = carriage
 		pos := tg.commit(&w.record)
 		tg.noteStamps(w.stamped)
 		tg.mu.Unlock()

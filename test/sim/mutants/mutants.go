@@ -330,6 +330,26 @@ var mutants = []mutant{
 		[]string{relayedDoubt},
 	},
 	{
+		"believe a relay that has not heard from a storage node", "internal/storage/wal/carried.go",
+		"r.resend()", "r.onSynced(c.Parcel.Extent.End())",
+		[]string{"TestCarriedWritesStayPromptWithoutSomeStorageNodes"},
+	},
+	{
+		"acknowledge a carried record before its sync", "internal/storage/store/carried.go",
+		"bytes := a.segment.acknowledged", "bytes := a.written.Load()",
+		[]string{"TestAPowerCutAtEachMessageOfACarriedWriteLosesNothing"},
+	},
+	{
+		"append a record twice that came both ways", "internal/storage/store/carried.go",
+		"data[min(ahead, int64(len(data))):]", "data",
+		[]string{"TestAFaultAtEachMessageOfACarriedWriteCostsLessThanASecond"},
+	},
+	{
+		"wait for ever for a relay that has a record", "internal/tabletserver/relay/receiver.go",
+		"2 * carryTimeout", "time.Hour",
+		[]string{"TestAnOwnerSendsTheRecordThatAFrozenRelayHas"},
+	},
+	{
 		"resume a scan one row late", "internal/client/read.go",
 		"rest := keys.Range{Start: row}", "rest := keys.Range{Start: keys.After(row)}",
 		[]string{"TestAScanWhoseAnswerBreaksOffAnywhereIsExact"},

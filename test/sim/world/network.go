@@ -175,7 +175,8 @@ func (c *conn) callOf(data []byte) string {
 func (c *conn) Write(data []byte) (int, error) {
 	w := c.process.host.world
 	w.mu.Lock()
-	step := Step{Host: c.process.host, To: c.peer.process.host, What: c.callOf(data)}
+	_, begins := methodOf(data)
+	step := Step{Host: c.process.host, To: c.peer.process.host, What: c.callOf(data), Begins: begins && c.dialled}
 	w.mu.Unlock()
 	fate := c.process.step(step)
 

@@ -67,10 +67,11 @@ func (w *World) Store() kv.Store { return w.store }
 
 // Step is something that a host is about to do.
 type Step struct {
-	Host *Host
-	To   *Host  // Nil for a call to its disk.
-	What string // The name of a method, or of a call to etcd or to the disk.
-	On   string // The key or the file, for those.
+	Host   *Host
+	To     *Host  // Nil for a call to its disk.
+	What   string // The name of a method, or of a call to etcd or to the disk.
+	On     string // The key or the file, for those.
+	Begins bool   // It is the first message of a call between hosts.
 }
 
 func (s Step) String() string {
