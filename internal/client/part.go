@@ -14,7 +14,7 @@ type part struct {
 	write        *write
 	width        int // See Load.
 	via          via
-	direct       bool // Some entry is.
+	direct       bool // Some entry may not go through a relay.
 	entries      []entry
 	cells, bytes int
 	// overflow is the entries that are not sent until the outcome of the others is known: all from
@@ -41,7 +41,7 @@ func (p *part) add(e entry) {
 		return
 	}
 	p.entries = append(p.entries, e)
-	p.cells, p.bytes, p.direct = cells, size, p.direct || e.direct
+	p.cells, p.bytes, p.direct = cells, size, p.direct || e.direct || e.relayed >= relayAttempts
 }
 
 // finish returns the part to its write, and wakes that if it has something to do now.

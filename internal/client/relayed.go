@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -18,10 +19,16 @@ const (
 	relayTimeout = wire.RelayTimeout + 200*time.Millisecond
 	// inquiries is how often an owner is asked about a share, while it gives no answer.
 	inquiries = 3
+	// relayAttempts is how often in a row an entry is given to a relay, before it goes direct.
+	relayAttempts = 3
 )
 
 // errNotRelayed is the outcome of a share that was not applied, and never will be. No caller sees it: the entries go direct at once.
 var errNotRelayed error = errs.New(errs.Busy, "the write was not relayed")
+
+// errRelayAgain is errNotRelayed for a share whose relay has failed, or whose owner has had new tablets since its clock sample.
+// That befalls every writer at once. So the entries try a relay again, or each writer would connect to each server.
+var errRelayAgain error = errs.New(errs.Busy, "the write was not relayed this time")
 
 // via is the way of a part that goes through a relay, as one share.
 type via struct {
@@ -31,12 +38,14 @@ type via struct {
 	sender   uint64
 	relaying *late.Relaying
 	validity late.ShareValidity
+	lost     bool // The relay has failed the call.
 }
 
 // chooseRelays gives a relay and terms to the small parts of a wide write, as far as it can. It returns how many have one.
 func (w *write) chooseRelays() (relayed int) {
 	relays := &w.table.client.relays
-	if w.options.Separate || max(len(w.cutParts), w.options.Width) < relays.width {
+	isWide := func(parts []*part) bool { return w.wide || max(len(parts), w.options.Width) >= relays.width }
+	if w.options.Separate || !isWide(w.cutParts) {
 		return 0
 	}
 	w.small = w.small[:0]
@@ -45,9 +54,10 @@ func (w *write) chooseRelays() (relayed int) {
 			w.small = append(w.small, p)
 		}
 	}
-	if len(w.small) == 0 || max(len(w.small), w.options.Width) < relays.width {
+	if len(w.small) == 0 || !isWide(w.small) {
 		return 0
 	}
+	w.wide = true
 	relays.choose(w.ctx, w.small)
 	w.small = slices.DeleteFunc(w.small, func(p *part) bool { return p.via.relay == nil })
 	relaying, err := w.beginRelaying(w.small)
@@ -120,8 +130,8 @@ func (c *call) runRelayed() {
 		}
 		c.parts[i] = nil
 		outcome := (*outcomes)[i]
-		if outcome.Logged.Position == 0 {
-			client.relays.blame(p.via, failed)
+		if p.via.lost = failed; outcome.Logged.Position == 0 {
+			client.relays.blame(p, outcome)
 		}
 		if outcome.Known() {
 			client.conclude(p, outcome)
@@ -133,12 +143,15 @@ func (c *call) runRelayed() {
 
 // conclude returns a relayed part whose outcome is known.
 func (c *Client) conclude(p *part, outcome wire.ShareOutcome) {
-	if outcome.Refused {
+	switch {
+	case outcome.Refused && (p.via.lost || outcome.AssignmentEpoch > p.via.validity.AssignmentEpoch):
+		p.finish(nil, errRelayAgain)
+	case outcome.Refused:
 		p.finish(nil, errNotRelayed)
-		return
+	default:
+		c.directory.Wrote(outcome.Logged)
+		p.finish(nil, nil)
 	}
-	c.directory.Wrote(outcome.Logged)
-	p.finish(nil, nil)
 }
 
 // inquire asks the owner what became of a part that its relay could not answer for, and returns it.
@@ -148,7 +161,7 @@ func (c *Client) inquire(p *part) {
 	hopeless := c.judgeWrite(p.tablets, p.server, bytes.Clone(w.cells.Row(p.entries[0].from)))
 	var pause backoff.Backoff
 	for asked := 1; ; asked++ {
-		outcome, err := watched(w.ctx, c, addr, wire.AskOutcome, &request, hopeless)
+		outcome, err := watched(rpc.Rare(w.ctx), c, addr, wire.AskOutcome, &request, hopeless)
 		switch {
 		case err == nil && outcome.Known():
 			c.conclude(p, *outcome)

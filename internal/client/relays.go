@@ -246,11 +246,17 @@ func (r *relays) install(g *group, addr string, members []wire.Member) bool {
 	return true
 }
 
-// blame notes that a share was not applied, and whether its relay failed to answer for it.
-func (r *relays) blame(v via, failed bool) {
+// blame notes that a share is not known to have been applied.
+func (r *relays) blame(p *part, outcome wire.ShareOutcome) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if v.group.refused = true; failed && v.group.relay == v.relay {
+	v, m := &p.via, r.byServer[p.server]
+	if v.group.refused = true; v.lost && v.group.relay == v.relay {
 		v.group.relay, v.group.failed = nil, v.relay.Addr
+	}
+	if m != nil && m.heard != nil && m.heard.BootID == v.validity.BootID && m.heard.AssignmentEpoch < outcome.AssignmentEpoch {
+		sample := m.heard.By(time.Now())
+		sample.AssignmentEpoch = outcome.AssignmentEpoch
+		m.heard = late.Hear(sample)
 	}
 }

@@ -140,6 +140,7 @@ type write struct {
 	pending  []entry // Not applied, failed or queued. In their given order.
 	refusal  error   // Why entries are pending, if they were refused: the one that asks for the longest wait.
 	busy     error   // The latest refusal by a server that had too much to do.
+	wide     bool    // An attempt has had enough small parts for relays. Those that are sent again may then be few.
 	retry    retry
 	failures []error // Nil until there is one.
 
@@ -159,8 +160,9 @@ type write struct {
 
 type entry struct {
 	index, from, to, bytes int
-	stamped                bool // Some put asks for the server's time.
-	direct                 bool // It may not go through a relay, or one has handed it back.
+	stamped                bool  // Some put asks for the server's time.
+	direct                 bool  // It may never go through a relay.
+	relayed                uint8 // How many of its relayAttempts it has used.
 }
 
 var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Server]*part{}} }}
@@ -168,7 +170,7 @@ var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Ser
 func (w *write) release() {
 	w.table, w.ctx, w.caller, w.cells, w.wake = nil, nil, nil, nil, nil
 	w.refusal, w.busy, w.retry, w.failures = nil, nil, retry{}, nil
-	w.options, w.acknowledged = WriteOptions{}, nil
+	w.options, w.acknowledged, w.wide = WriteOptions{}, nil, false
 	if cap(w.pending) <= cell.MaxMutations {
 		writes.Put(w)
 	}
@@ -437,9 +439,11 @@ func (w *write) newPart(to destination) *part {
 // settle fails the entries of a part that failed, and makes pending again those that
 // were refused for now or did not fit.
 func (w *write) settle(p *part) {
-	if p.err == errNotRelayed { //nolint:errorlint // It is never wrapped.
+	if again := p.err == errRelayAgain; again || p.err == errNotRelayed { //nolint:errorlint // They are never wrapped.
 		for _, e := range p.entries {
-			e.direct = true
+			if e.relayed++; !again {
+				e.relayed = relayAttempts
+			}
 			w.pending = append(w.pending, e)
 		}
 		w.pending = append(w.pending, p.overflow...)
@@ -460,6 +464,9 @@ func (w *write) settle(p *part) {
 			blame(p.tablets, p.server, locate.Place{Key: w.cells.Row(e.from)}, err)
 		}
 		if errs.KindOf(err).Retryable() {
+			if !errs.Is(err, errs.Busy) { // Its row may have moved.
+				e.relayed = 0
+			}
 			w.pending = append(w.pending, e)
 			w.refusal = longer(w.refusal, err)
 			refused++

@@ -421,3 +421,25 @@ func TestARelayedBatchKeepsEachRowsOrderAndEachEntrysOutcome(t *testing.T) {
 		st.expect("g", "2")
 	})
 }
+
+// These befall all writers at once, and each would otherwise connect to each server.
+func TestWritersKeepToRelaysThroughADeathAndItsMoves(t *testing.T) {
+	for name, upset := range map[string]func(*relayStage) (mend func()){
+		"the relay is killed": func(st *relayStage) func() { return st.relay.kill() },
+		"the tablet has come anew": func(st *relayStage) func() {
+			st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("a"), st.receiver.Name))
+			st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("a"), st.owner.Name))
+			return func() {}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onRelayStage(t, func(st *relayStage) {
+				defer upset(st)()
+				if calls := st.callsOf(func() { st.must(put(st.within(serviceLimit), st.writer, "a", "new")) }); calls[string(wire.Write)] > 0 {
+					t.Errorf("the write took %v", calls)
+				}
+				st.expect("a", "new")
+			})
+		})
+	}
+}

@@ -96,6 +96,8 @@ type ShareOutcome struct {
 	Logged LogMark // Its record, if it was applied.
 	// Refused says that it never was or will be. The writer sends it straight to the owner, and so learns why.
 	Refused bool
+	// AssignmentEpoch, unless it is zero, is one that the owner of a refused share has reached. It is sent in the place of Logged.Writer.
+	AssignmentEpoch uint64
 }
 
 // Known reports whether the share was applied or refused.
@@ -108,11 +110,11 @@ type ShareOutcomes []ShareOutcome
 func (outcomes ShareOutcomes) MarshalBinary() ([]byte, error) {
 	b := make([]byte, 0, 8*len(outcomes))
 	for _, o := range outcomes {
-		var refused uint64
 		if o.Refused {
-			refused = 1
+			b = appendNumbers(b, o.AssignmentEpoch, 0, 1)
+		} else {
+			b = appendNumbers(b, uint64(o.Logged.Writer), uint64(o.Logged.Position), 0)
 		}
-		b = appendNumbers(b, uint64(o.Logged.Writer), uint64(o.Logged.Position), refused)
 	}
 	return b, nil
 }
@@ -122,7 +124,12 @@ func (outcomes *ShareOutcomes) UnmarshalBinary(b []byte) error {
 	*outcomes = make(ShareOutcomes, 0, min(len(b)/3, MaxShares))
 	r := unpacker{rest: b}
 	for len(r.rest) > 0 && len(*outcomes) < MaxShares {
-		*outcomes = append(*outcomes, ShareOutcome{LogMark{ids.Incarnation(r.number()), ids.Position(r.number())}, r.number() == 1})
+		first, position := r.number(), r.number()
+		o := ShareOutcome{Logged: LogMark{ids.Incarnation(first), ids.Position(position)}}
+		if r.number() == 1 {
+			o = ShareOutcome{Refused: true, AssignmentEpoch: first}
+		}
+		*outcomes = append(*outcomes, o)
 	}
 	return r.end()
 }

@@ -90,7 +90,11 @@ func (d *delivery) outcome(share int) wire.ShareOutcome {
 	if d == nil {
 		return wire.ShareOutcome{Refused: true}
 	}
-	return d.receipt.outcome(share)
+	o := d.receipt.outcome(share)
+	if now := d.receipt.Reading; o.Refused && now.BootID == d.shares[share].BootID {
+		o.AssignmentEpoch = now.AssignmentEpoch
+	}
+	return o
 }
 
 // deliver makes the one attempt at a delivery.
