@@ -6,6 +6,7 @@ package relaygroup
 
 import (
 	"cmp"
+	"net"
 	"slices"
 	"strconv"
 
@@ -46,4 +47,19 @@ func Cut(roster []registry.Server) [][]registry.Server {
 		})
 	}
 	return groups
+}
+
+// Phase returns how far into each interval a group's beats come, from 0 to 1.
+//
+// A batch waits for the last of its relays. That is half an interval on average if all beat together, and nearly a whole one if
+// many do not. But groups whose servers share one machine would then all want its cores at once, so those take turns.
+func Phase(group int, roster []registry.Server) float64 {
+	byHost := map[string]int{}
+	for _, s := range roster {
+		host, _, _ := net.SplitHostPort(s.Addr) // Addresses that have no host count as one machine's.
+		if byHost[host]++; byHost[host] > Size {
+			return float64(group) / float64(Count(len(roster)))
+		}
+	}
+	return 0
 }

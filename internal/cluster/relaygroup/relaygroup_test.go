@@ -45,3 +45,15 @@ func TestANewGroupTakesOnlyItsOwnMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestGroupsBeatTogetherUnlessTheyShareAMachine(t *testing.T) {
+	for machines, want := range map[int]float64{1: 0.75, 10: 0, 120: 0} {
+		roster := rosterOf(120)
+		for i := range roster {
+			roster[i].Addr = fmt.Sprintf("host%d:%d", i%machines, 7000+i)
+		}
+		if got := Phase(3, roster); got != want {
+			t.Errorf("on %d machines, the last of four groups has phase %v", machines, got)
+		}
+	}
+}

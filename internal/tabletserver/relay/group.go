@@ -25,6 +25,7 @@ type group struct {
 	all     [][]string      // The answer to wire.RelayGroups.
 	stale   <-chan struct{} // Closed when the roster has changed. Nil before the first cut.
 	members []*member
+	phase   float64            // See relaygroup.Phase.
 	byLife  map[uint64]*member // Those that have a reading.
 }
 
@@ -65,7 +66,9 @@ func (r *Relay) cut() {
 		}
 		next.all = append(next.all, slices.Compact(addrs)) // A server that has restarted may still have its last lease.
 	}
-	for _, addr := range next.all[relaygroup.Of(r.Name, len(roster))] {
+	own := relaygroup.Of(r.Name, len(roster))
+	next.phase = relaygroup.Phase(own, roster)
+	for _, addr := range next.all[own] {
 		m := &member{addr: addr}
 		if i := slices.IndexFunc(r.group.members, func(m *member) bool { return m.addr == addr }); i >= 0 {
 			m = r.group.members[i]

@@ -27,7 +27,10 @@ const beatEvery = 20 * time.Millisecond
 
 // A beat goes after fullBeatEvery if it has fullCells for each owner, which cost about as much as the call does.
 // Owners take longer over such beats, and writers with few batches in flight would otherwise miss every other one.
-const fullBeatEvery, fullCells = 12 * time.Millisecond, 320
+const fullBeatEvery, fullCells = beatEvery / 2, 320
+
+// manyWrites is enough in a beat that chance seldom halves them.
+const manyWrites = 12
 
 // returnWithin is how soon after their answers writers must all be back to count as waiting for nothing else.
 const returnWithin = beatEvery / 4
@@ -55,13 +58,14 @@ type Relay struct {
 	Config
 	ctx context.Context
 
-	mu         sync.Mutex // Guards the fields below, the members, and the deliveries that have not been sent.
-	group      group
-	next       *beat     // Nil unless some write waits for it.
-	sentAt     time.Time // Of the last beat.
-	lastWrites int       // In that beat.
-	unanswered int       // Beats that have been sent, and are not over.
-	answeredAt time.Time // When one was last over.
+	mu          sync.Mutex // Guards the fields below, the members, and the deliveries that have not been sent.
+	group       group
+	next        *beat     // Nil unless some write waits for it.
+	sentAt      time.Time // Of the last beat.
+	lastWrites  int       // In that beat.
+	usualWrites float64   // A moving average of that.
+	unanswered  int       // Beats that have been sent, and are not over.
+	answeredAt  time.Time // When one was last over.
 
 	held atomic.Int64 // See maxHeldBytes.
 
@@ -74,7 +78,7 @@ type beat struct {
 	writes     int
 	cells      int
 	timer      *time.Timer   // Sends it.
-	pause      time.Duration // After the last beat, for which the timer is set.
+	pause      time.Duration // The interval by which the timer is set.
 	afterLast  bool          // Its first write came when all earlier beats were over.
 	over       chan struct{} // Closed when all have been answered, or have had their time.
 }
@@ -221,10 +225,19 @@ func (r *Relay) schedule(b *beat) {
 		pause = 0 // The last beat's writers send batch after batch, and have nobody else to wait for.
 	case b.writes > 1 && b.cells >= fullCells*len(b.deliveries):
 		pause = fullBeatEvery
+	case r.usualWrites >= manyWrites && 2*float64(r.lastWrites) < r.usualWrites:
+		pause = fullBeatEvery // Most writers have just missed a beat, waiting for the one before.
 	}
 	if b.timer == nil || pause < b.pause && b.timer.Stop() {
-		b.pause, b.timer = pause, time.AfterFunc(pause-time.Since(r.sentAt), r.sendBeat)
+		b.pause, b.timer = pause, time.AfterFunc(time.Until(r.dueAt(pause)), r.sendBeat)
 	}
+}
+
+// dueAt returns the first time after the last beat that is a multiple of pause, by the time of day and the group's phase.
+// It keeps the monotonic reading, so no step of the clock makes a wait longer.
+func (r *Relay) dueAt(pause time.Duration) time.Time {
+	shifted := r.sentAt.Add(-time.Duration(r.group.phase * float64(pause)))
+	return r.sentAt.Add(pause - shifted.Sub(shifted.Truncate(pause)))
 }
 
 // deliveryTo returns the beat's delivery for a table of the member that has a life, or nil if there can be none. It needs r.mu.
@@ -252,6 +265,7 @@ func (r *Relay) sendBeat() {
 	r.mu.Lock()
 	b := r.next
 	r.next, r.sentAt, r.lastWrites = nil, time.Now(), b.writes
+	r.usualWrites += (float64(b.writes) - r.usualWrites) / 8
 	r.unanswered++
 	for _, d := range b.deliveries {
 		d.to.boarding = nil
