@@ -24,12 +24,19 @@ import (
 func preferHugePages(bytes int64) {
 	const pieceBytes = 64 << 20
 	pieces := make([][]byte, bytes/pieceBytes)
+	var heap addresses
 	for i := range pieces {
 		pieces[i] = make([]byte, pieceBytes)
 		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE)
+		if from := uintptr(unsafe.Pointer(unsafe.SliceData(pieces[i]))); i == 0 {
+			heap = addresses{from, from + pieceBytes}
+		} else if from-heap.to < pieceBytes { // It follows the last, but for some small objects.
+			heap.to = from + pieceBytes
+		}
 	}
 	runtime.KeepAlive(pieces)
 	debug.FreeOSMemory()
+	go prefault(heap, heapBytes())
 }
 
 // setTimeSlice asks the kernel to give each thread of this process a core for so long at a time.
