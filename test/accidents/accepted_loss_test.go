@@ -41,14 +41,14 @@ func TestBugAcceptLossDropsTheLastSegment(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{})
 	c.snapshot("master1")
-	mastersBugSmallLog(c)
+	smallLog(c)
 	c.fill("t")
-	client := mastersBugClient(c)
+	client := connectClient(c)
 	awaitSavedRecords(c)
 	lagging, err := os.ReadFile(savedRecordsPath(c, "store1"))
 	c.must("reading the saved records", err)
-	mastersBugRoll(c, client)
-	mastersBugWrite(c, client, "t", 10)
+	rollTheLog(c, client)
+	writeByClient(c, client, "t", 10)
 	acceptLossLagRecover(c, lagging)
 	c.mustServe()
 }
@@ -58,7 +58,7 @@ func acceptLossLagFill(ctx context.Context, c *cluster) (logs []string) {
 	logs, err := filepath.Glob(filepath.Join(c.root, "store?", "data", "*.log1"))
 	c.must("listing the catalog's log", err)
 
-	client := mastersBugClient(c)
+	client := connectClient(c)
 	var cuts [][]byte
 	for i := range 400 {
 		noise := make([]byte, 4000)
@@ -193,7 +193,7 @@ func TestBugAcceptLossDoesNotWaitForNewerStores(t *testing.T) {
 	// Nodes find a master that has started in any order, within two seconds. Here the newer ones are the last.
 	c.signal(syscall.SIGSTOP, later...)
 	c.start("master1")
-	for end := time.Now().Add(2 * time.Second); time.Now().Before(end) && mastersBugHealthy(c, "master1") != nil; {
+	for end := time.Now().Add(2 * time.Second); time.Now().Before(end) && checkHealth(c, "master1") != nil; {
 		time.Sleep(10 * time.Millisecond)
 	}
 	c.signal(syscall.SIGCONT, later...)

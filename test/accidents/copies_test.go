@@ -109,8 +109,8 @@ func TestBugAnIdleClientFollowsACopyAtTheSameAddresses(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{})
 	c.createTable("t", "f")
-	client := mastersBugClient(c)
-	mastersBugWrite(c, client, "t", 1)
+	client := connectClient(c)
+	writeByClient(c, client, "t", 1)
 	copied := copyCluster(c)
 	c.serial += 1000 // Beyond the rows that the copy will write.
 	c.write("t", 1)

@@ -169,7 +169,7 @@ func TestBugOneTablesAdminFillsEtcd(t *testing.T) {
 	for i := range 100 {
 		definition.Families = append(definition.Families, tern.Family{Name: fmt.Sprint("f", i), Rule: rule})
 	}
-	client := mastersBugClient(c)
+	client := connectClient(c)
 	var made atomic.Int64
 	var changing sync.WaitGroup
 	began := time.Now()

@@ -123,7 +123,7 @@ func TestBugMostDomainsKnowNoBetter(t *testing.T) {
 	c := mostDomainsWillKnowNoBetter(t)
 	c.rollBack("master2", "store2")
 	c.without("master3", "store3")
-	mastersBugNeverWrong(c, 25*time.Second)
+	mustNeverBeWrong(c, 25*time.Second)
 	mustSay(c, "folder is a copy", "status", "--timeout", "1s")
 }
 
@@ -135,7 +135,7 @@ func TestBugMostDomainsKnowNoBetterAfterADiskIsPutBack(t *testing.T) {
 	c.rollBack("master2")
 	rollBackInPlace(c, "store2")
 	c.without("master3", "store3")
-	mastersBugNeverWrong(c, 25*time.Second)
+	mustNeverBeWrong(c, 25*time.Second)
 	mustSay(c, "these have not: store3", "status", "--timeout", "1s")
 }
 
@@ -194,7 +194,7 @@ func TestBugAMasterThatWakesGivesUpTheDomainThatKnowsBetter(t *testing.T) {
 	c := masterWillWakeBesideACopy(t)
 	c.without("store3")
 	c.signal(syscall.SIGCONT, "master1")
-	mastersBugNeverWrong(c, timeout)
+	mustNeverBeWrong(c, timeout)
 	mustSay(c, "given up with 'tern forget-store'", "status")
 }
 
@@ -205,7 +205,7 @@ func TestBugAnEmptyFolderEndsTheDoubtOfACopy(t *testing.T) {
 	c := masterWillWakeBesideACopy(t)
 	c.unmount("store3")
 	c.signal(syscall.SIGCONT, "master1")
-	mastersBugNeverWrong(c, timeout)
+	mustNeverBeWrong(c, timeout)
 	mustSay(c, "forget-disk store3", "status")
 }
 
@@ -217,7 +217,7 @@ func TestASpareNodeDoesNotEndTheDoubtOfACopy(t *testing.T) {
 	c.without("store3")
 	c.members = append(c.members, "store4")
 	c.signal(syscall.SIGCONT, "master1")
-	mastersBugNeverWrong(c, timeout)
+	mustNeverBeWrong(c, timeout)
 	mustSay(c, "start store3, or run tern forget-store", "status", "--all")
 }
 

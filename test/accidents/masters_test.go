@@ -354,16 +354,16 @@ func TestLoneMasterOlderThanItsStores(t *testing.T) {
 	c.mustSurvive()
 }
 
-// mastersBugSmallLog makes server1 begin a new log segment after every megabyte.
-func mastersBugSmallLog(c *cluster) {
+// smallLog makes server1 begin a new log segment after every megabyte.
+func smallLog(c *cluster) {
 	c.t.Helper()
 	c.flags["server1"] = []string{"--log-bytes", "8MiB"}
 	c.restart("server1")
 	c.createTable("bulk", "f")
 }
 
-// mastersBugClient returns a client that lasts until the test ends.
-func mastersBugClient(c *cluster) *tern.Client {
+// connectClient returns a client that lasts until the test ends.
+func connectClient(c *cluster) *tern.Client {
 	c.t.Helper()
 	client, err := tern.Connect(c.ctx, strings.Split(c.locator[1], ",")...)
 	c.must("connecting", err)
@@ -371,8 +371,8 @@ func mastersBugClient(c *cluster) *tern.Client {
 	return client
 }
 
-// mastersBugRoll writes enough to the table "bulk" for a small log to go on in a new segment.
-func mastersBugRoll(c *cluster, client *tern.Client) {
+// rollTheLog writes enough to the table "bulk" for a small log to go on in a new segment.
+func rollTheLog(c *cluster, client *tern.Client) {
 	c.t.Helper()
 	value := make([]byte, 300<<10)
 	for i := range 5 {
@@ -381,8 +381,8 @@ func mastersBugRoll(c *cluster, client *tern.Client) {
 	}
 }
 
-// mastersBugWrite is cluster.write through a client, which is much quicker.
-func mastersBugWrite(c *cluster, client *tern.Client, table string, rows int) {
+// writeByClient is cluster.write through a client, which is much quicker.
+func writeByClient(c *cluster, client *tern.Client, table string, rows int) {
 	c.t.Helper()
 	for range rows {
 		c.serial++
@@ -394,8 +394,8 @@ func mastersBugWrite(c *cluster, client *tern.Client, table string, rows int) {
 	}
 }
 
-// mastersBugNeverWrong lets the members run for a while. They may refuse to serve, but must not answer wrongly.
-func mastersBugNeverWrong(c *cluster, d time.Duration) {
+// mustNeverBeWrong lets the members run for a while. They may refuse to serve, but must not answer wrongly.
+func mustNeverBeWrong(c *cluster, d time.Duration) {
 	c.t.Helper()
 	for end := time.Now().Add(d); time.Now().Before(end); {
 		c.supervise(time.Second, c.members...)
@@ -403,8 +403,8 @@ func mastersBugNeverWrong(c *cluster, d time.Duration) {
 	}
 }
 
-// mastersBugHealthy asks the /healthz of some nodes.
-func mastersBugHealthy(c *cluster, nodes ...string) (failure error) {
+// checkHealth asks the /healthz of some nodes.
+func checkHealth(c *cluster, nodes ...string) (failure error) {
 	client := http.Client{Timeout: time.Second}
 	for _, node := range nodes {
 		response, err := client.Get("http://" + c.addr(node, "--http") + "/healthz")
@@ -427,7 +427,7 @@ func TestBugMasterExitsIfItsDiskFills(t *testing.T) {
 		c := newCluster(t, setup{masters: len(masters)})
 		disk := moveMasterToASmallDisk(t, c)
 		c.mustServe()
-		c.must("starting master1", c.within(timeout, func() error { return mastersBugHealthy(c, "master1") }))
+		c.must("starting master1", c.within(timeout, func() error { return checkHealth(c, "master1") }))
 
 		filler := filepath.Join(disk, "filler")
 		_ = exec.Command("cp", "--sparse=never", "/dev/zero", filler).Run() // It fails once the disk is full.
@@ -498,7 +498,7 @@ func replaceMaster(c *cluster) {
 	c.flags["master2"] = []string{"--join", "--peers", c.peers("master1", "master2")}
 	c.members = append(c.members, "master2")
 	c.start("master2")
-	c.must("joining", c.within(timeout, func() error { return mastersBugHealthy(c, "master2") }))
+	c.must("joining", c.within(timeout, func() error { return checkHealth(c, "master2") }))
 	c.useMasters("master1", "master2")
 	c.must("removing master1", c.within(timeout, func() error { return c.tern("remove-master", "master1") }))
 	c.without("master1")

@@ -122,7 +122,7 @@ func TestAMovedStoreIsHealthyOnlyWhenItServes(t *testing.T) {
 	c.rollBack("store1")
 	c.start("store1")
 	mustSay(c, "the folder of store1 is a copy", "status")
-	if mastersBugHealthy(c, "store1") == nil {
+	if checkHealth(c, "store1") == nil {
 		t.Error("a node that refuses every call is healthy")
 	}
 	mustSay(c, "store1 is down", "safe-to-stop", "store2")
@@ -136,7 +136,7 @@ func TestAMovedStoreIsHealthyOnlyWhenItServes(t *testing.T) {
 		c.snapshot(store)
 		c.rollBack(store)
 		c.start(store)
-		c.must(fmt.Sprint(store, " being healthy"), c.within(timeout, func() error { return mastersBugHealthy(c, store) }))
+		c.must(fmt.Sprint(store, " being healthy"), c.within(timeout, func() error { return checkHealth(c, store) }))
 		if out, err := c.run(probeLimit, nil, "status"); err != nil || strings.Contains(string(out), "is a copy") {
 			t.Errorf("%s is healthy, and the status says: %s (%v)", store, out, err)
 		}

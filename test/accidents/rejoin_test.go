@@ -67,7 +67,7 @@ func TestOnlyAnOldMasterGivesUpItsVote(t *testing.T) {
 	c := newCluster(t, setup{masters: 3})
 	c.fill("t")
 	const aside = "data aside"
-	healthy := func() error { return mastersBugHealthy(c, threeMasters...) }
+	healthy := func() error { return checkHealth(c, threeMasters...) }
 	follower := ""
 	for _, master := range threeMasters {
 		c.must("catching up", c.within(timeout, healthy))
@@ -109,7 +109,7 @@ func TestAMasterThatStartedAloneKeepsItsVote(t *testing.T) {
 	c.mustServe()
 
 	c.start("master3")
-	c.must("catching up", c.within(timeout, func() error { return mastersBugHealthy(c, "master3") }))
+	c.must("catching up", c.within(timeout, func() error { return checkHealth(c, "master3") }))
 	if strings.Contains(c.log("master3"), "data aside") {
 		t.Error("master3 has put its data aside")
 	}
@@ -124,17 +124,13 @@ func TestBugMasterThatMissedAChangeOfMembersGivesUpItsVote(t *testing.T) {
 	c.crash("master3")
 	c.flags["master4"] = []string{"--join", "--peers", c.peers("master2", "master3", "master4")}
 	c.start("master4")
-	c.must("joining", c.within(timeout, func() error { return mastersBugHealthy(c, "master4") }))
+	c.must("joining", c.within(timeout, func() error { return checkHealth(c, "master4") }))
 	c.useMasters("master2", "master4")
 	c.must("removing master1", c.within(timeout, func() error { return c.tern("remove-master", "master1") }))
 	c.without("master1")
 	c.wait(3 * time.Second)
 	c.start("master3")
-	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
-		if _, err := os.Stat(filepath.Join(c.dir("master3"), "etcd.old")); err == nil {
-			break
-		}
-	}
+	watchForARejoin(c, "master3")
 	c.crash("master3")
 	c.powerCut()
 	c.useMasters("master2", "master3")
@@ -151,11 +147,7 @@ func TestBugMasterInANewPlaceGivesUpItsVote(t *testing.T) {
 	testkit.Check(t, os.WriteFile(filepath.Join(c.dir("master3"), "etcd", "place"), []byte("as it was"), 0o600))
 	c.wait(3 * time.Second)
 	c.start("master3")
-	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
-		if _, err := os.Stat(filepath.Join(c.dir("master3"), "etcd.old")); err == nil {
-			break
-		}
-	}
+	watchForARejoin(c, "master3")
 	c.crash("master3")
 	c.powerCut()
 	c.without("master1")
@@ -174,7 +166,7 @@ func undoneStartPropose(t *testing.T) *cluster {
 	c.must("having master1 lead, so that master2 has nothing to write", c.within(timeout, func() error {
 		var status struct{ Leader string }
 		out, err := c.run(probeLimit, nil, "status", "--json")
-		if err = errors.Join(err, json.Unmarshal(out, &status), mastersBugHealthy(c, threeMasters...)); err != nil || status.Leader == "master1" {
+		if err = errors.Join(err, json.Unmarshal(out, &status), checkHealth(c, threeMasters...)); err != nil || status.Leader == "master1" {
 			return err
 		}
 		c.restart(status.Leader)
@@ -225,7 +217,7 @@ func TestBugUndoneStartLeavesARunningMasterBehind(t *testing.T) {
 	c.mustServe()
 	c.signal(syscall.SIGCONT, "master2")
 	if err := c.within(30*time.Second, func() error { c.start(threeMasters...); return sameHistory(c) }); err != nil {
-		t.Errorf("master2 does not catch up, and the error of its /healthz is %v", mastersBugHealthy(c, "master2"))
+		t.Errorf("master2 does not catch up, and the error of its /healthz is %v", checkHealth(c, "master2"))
 	}
 }
 
@@ -264,4 +256,13 @@ func TestBugUndoneStartWedgesAllThreeMastersForGood(t *testing.T) {
 	}
 	c.powerCut()
 	c.must("creating a table after a restart of everything", undoneStartCreate(c, timeout))
+}
+
+// watchForARejoin returns once a master has put its data aside, or after 10 s.
+func watchForARejoin(c *cluster, master string) {
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(c.dir(master), "etcd.old")); err == nil {
+			break
+		}
+	}
 }

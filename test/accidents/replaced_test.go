@@ -80,7 +80,7 @@ func TestFoldersThatNodesGoBackToDoNotVouchForAReplacedMaster(t *testing.T) {
 	c.without("store3")
 	c.useMasters("master1")
 	c.signal(syscall.SIGCONT, "master1")
-	mastersBugNeverWrong(c, 10*time.Second)
+	mustNeverBeWrong(c, 10*time.Second)
 	mustSay(c, "these have not: store3", "status", "--timeout", "1s")
 	c.must("giving the third node up", c.within(timeout, func() error { return c.tern("forget-store", "store3") }))
 }
@@ -89,19 +89,7 @@ func TestFoldersThatNodesGoBackToDoNotVouchForAReplacedMaster(t *testing.T) {
 func TestBugReplacedMasterWithoutStoresDeniesTables(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	c := newRig(t, "")
-	c.members = []string{"master1"}
-	c.useMasters("master1")
-	c.start("master1")
-	c.must("founding the cluster", c.within(timeout, func() error { return c.tern("init", "--without-stores") }))
-	c.signal(syscall.SIGSTOP, "master1")
-	c.copyDir(c.dir("master1"), c.dir("master2"))
-
-	c.members = slices.Concat([]string{"master2"}, threeStores, []string{"server1"})
-	c.flags["master2"] = []string{"--name", "master1"}
-	c.useMasters("master2")
-	c.start(c.members...)
-	c.must("starting the cluster", c.within(timeout, c.check))
+	c := replaceTheMasterBeforeAnyStore(t)
 	c.fill("t")
 
 	c.signal(syscall.SIGCONT, "master1")
@@ -120,19 +108,7 @@ func TestBugReplacedMasterWithoutStoresDeniesTables(t *testing.T) {
 func TestBugReplacedMasterWithoutStoresTakesSettings(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	c := newRig(t, "")
-	c.members = []string{"master1"}
-	c.useMasters("master1")
-	c.start("master1")
-	c.must("founding the cluster", c.within(timeout, func() error { return c.tern("init", "--without-stores") }))
-	c.signal(syscall.SIGSTOP, "master1")
-	c.copyDir(c.dir("master1"), c.dir("master2"))
-
-	c.members = slices.Concat([]string{"master2"}, threeStores, []string{"server1"})
-	c.flags["master2"] = []string{"--name", "master1"}
-	c.useMasters("master2")
-	c.start(c.members...)
-	c.must("starting the cluster", c.within(timeout, c.check))
+	c := replaceTheMasterBeforeAnyStore(t)
 
 	c.signal(syscall.SIGCONT, "master1")
 	c.wait(8 * time.Second)             // It may have to be elected again.
@@ -167,7 +143,7 @@ func TestBugMasterOnANewDiskRefusesFourPeers(t *testing.T) {
 		if !c.running("master4") {
 			t.Fatal("the master has exited")
 		}
-		return mastersBugHealthy(c, "master4")
+		return checkHealth(c, "master4")
 	}))
 }
 
@@ -185,4 +161,22 @@ func TestBugMastersRefuseThePeersThatRemoveMasterAsksFor(t *testing.T) {
 		c.flags[master] = []string{"--peers", c.peers("master1", "master2")}
 	}
 	c.mustSurvive()
+}
+
+// replaceTheMasterBeforeAnyStore freezes master1 just after the founding, and starts the cluster with master2 on a copy of its folder.
+func replaceTheMasterBeforeAnyStore(t *testing.T) *cluster {
+	c := newRig(t, "")
+	c.members = []string{"master1"}
+	c.useMasters("master1")
+	c.start("master1")
+	c.must("founding the cluster", c.within(timeout, func() error { return c.tern("init", "--without-stores") }))
+	c.signal(syscall.SIGSTOP, "master1")
+	c.copyDir(c.dir("master1"), c.dir("master2"))
+
+	c.members = slices.Concat([]string{"master2"}, threeStores, []string{"server1"})
+	c.flags["master2"] = []string{"--name", "master1"}
+	c.useMasters("master2")
+	c.start(c.members...)
+	c.must("starting the cluster", c.within(timeout, c.check))
+	return c
 }

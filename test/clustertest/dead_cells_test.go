@@ -87,26 +87,9 @@ func TestBugReadersAreSentNoDeadCell(t *testing.T) {
 
 		at := r.rows(r.catalog(), name)[0].Location
 		for _, ranges := range []keys.Set{{{}}, {{End: dead}}} {
-			call, err := wire.Read.Open(r.ctx, r.pool, at.Owner.Addr, &wire.ReadRequest{Table: at.Table, Ranges: ranges})
-			r.must(err)
-			for last := false; !last; {
-				var chunk wire.Chunk
-				r.must(call.RecvValue(&chunk))
-				last = chunk.Last
-				for _, part := range chunk.Parts {
-					var sent block.Block
-					if len(part.Block) > 0 {
-						r.must(sent.Decode(part.Block))
-					}
-					for i := range sent.Len() {
-						var c cell.Cell
-						if sent.Cell(i, &c); bytes.Equal(c.Value, secret) {
-							t.Errorf("%s: a read of %v was sent the dead cell", name, ranges)
-						}
-					}
-				}
+			if isSent(r, at, ranges, secret) {
+				t.Errorf("%s: a read of %v was sent the dead cell", name, ranges)
 			}
-			call.Close()
 		}
 	}
 }
@@ -125,7 +108,14 @@ func TestBugReadersAreSentAnOverwrittenValue(t *testing.T) {
 	r.must(table.Apply(r.ctx, key(500), tern.Put("f", nil, 1000, nil)))
 
 	at := r.rows(r.catalog(), "t")[0].Location
-	call, err := wire.Read.Open(r.ctx, r.pool, at.Owner.Addr, &wire.ReadRequest{Table: at.Table, Ranges: keys.Set{{}}})
+	if isSent(r, at, keys.Set{{}}, secret) {
+		t.Fatal("the answer holds the value that was overwritten")
+	}
+}
+
+// isSent reports whether any block in the answer to a read has a value, even in a cell that the client would skip.
+func isSent(r *rig, at wire.Location, ranges keys.Set, value []byte) (found bool) {
+	call, err := wire.Read.Open(r.ctx, r.pool, at.Owner.Addr, &wire.ReadRequest{Table: at.Table, Ranges: ranges})
 	r.must(err)
 	defer call.Close()
 	for last := false; !last; {
@@ -139,10 +129,11 @@ func TestBugReadersAreSentAnOverwrittenValue(t *testing.T) {
 			}
 			for i := range sent.Len() {
 				var c cell.Cell
-				if sent.Cell(i, &c); bytes.Equal(c.Value, secret) {
-					t.Fatal("the answer holds the value that was overwritten")
+				if sent.Cell(i, &c); bytes.Equal(c.Value, value) {
+					found = true
 				}
 			}
 		}
 	}
+	return found
 }
