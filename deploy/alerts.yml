@@ -113,6 +113,13 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within two weeks. Run tern certs, and copy the new one over it."
 
+      - alert: TernOffsiteCopyOld
+        expr: tern_offsite_age_seconds > tern_offsite_interval_seconds + 120
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The off-site copy is late, so a loss of the site would lose more writes. Run tern offsite status.
+
       - alert: TernClockOff
         expr: abs(tern_cluster_clock_offset_seconds) > 2
         for: 2m

@@ -66,6 +66,20 @@ tests:
           - exp_labels: {severity: warning, machine: b}
             exp_annotations: {summary: "The clock of b is over 2 s from the cluster's time. Check NTP there."}
 
+  - name: off-site copies
+    interval: 1m
+    input_series:
+      - {series: 'tern_offsite_age_seconds{instance="fresh"}', values: 45x10}
+      - {series: 'tern_offsite_age_seconds{instance="stuck"}', values: 20+60x10}
+      - {series: 'tern_offsite_age_seconds{instance="empty"}', values: Inf Inf Inf Inf Inf Inf}
+      - {series: 'tern_offsite_interval_seconds{instance="fresh"}', values: 30x10}
+      - {series: 'tern_offsite_interval_seconds{instance="stuck"}', values: 30x10}
+      - {series: 'tern_offsite_interval_seconds{instance="empty"}', values: 30x10}
+    promql_expr_test:
+      - expr: 'count by (instance) (ALERTS{alertstate="firing", alertname="TernOffsiteCopyOld"})'
+        eval_time: 5m
+        exp_samples: [{labels: '{instance="stuck"}', value: 1}, {labels: '{instance="empty"}', value: 1}]
+
   - name: bridges in trouble
     interval: 1m
     input_series:

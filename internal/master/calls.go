@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/master/clustertime"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/monitor"
+	"github.com/terntables/tern/internal/master/offsitemgr"
 	"github.com/terntables/tern/internal/master/servermgr"
 	"github.com/terntables/tern/internal/master/tables"
 	"github.com/terntables/tern/internal/rpc"
@@ -57,6 +58,8 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.DeleteBackup, tablesOf, (*tables.Manager).DeleteBackup)
 	handle(m, calls, wire.RestoreTable, tablesOf, (*tables.Manager).RestoreTable)
 
+	m.handleOffsiteCalls(calls)
+
 	balancerOf := func(l *leader) *balancer.Balancer { return l.balancer }
 	handle(m, calls, wire.Split, balancerOf, (*balancer.Balancer).Split)
 	handle(m, calls, wire.Move, balancerOf, (*balancer.Balancer).Move)
@@ -72,6 +75,17 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, monitor.GetTablets, watcherOf, (*monitor.Watcher).Tablets)
 }
 
+func (m *master) handleOffsiteCalls(calls *rpc.Server) {
+	offsiteOf := func(l *leader) *offsitemgr.Manager { return l.offsite }
+	handle(m, calls, wire.StartOffsite, offsiteOf, (*offsitemgr.Manager).StartCopy)
+	handle(m, calls, wire.StopOffsite, offsiteOf, (*offsitemgr.Manager).StopCopy)
+	handle(m, calls, wire.GetOffsite, offsiteOf, (*offsitemgr.Manager).Status)
+	handle(m, calls, wire.TakePoint, offsiteOf, (*offsitemgr.Manager).TakePoint)
+	handle(m, calls, wire.RestoreFromPoint, offsiteOf, (*offsitemgr.Manager).RestoreTable)
+	handle(m, calls, wire.ReleaseSources, offsiteOf, (*offsitemgr.Manager).ReleaseSources)
+	handle(m, calls, wire.DeletePin, offsiteOf, (*offsitemgr.Manager).DeletePin)
+}
+
 // worksWithoutStores has the calls by which a person examines and repairs a cluster whose storage nodes are down. Every
 // other call is refused then, since the master cannot tell that from having been replaced: see files.Client.CheckTimeline.
 var worksWithoutStores = []string{
@@ -84,6 +98,7 @@ var worksWithoutStores = []string{
 var changesRecords = []string{
 	string(wire.CreateTable), string(wire.AlterTable), string(wire.DropTable), string(wire.CreateToken), string(wire.RevokeToken),
 	string(wire.CreateBackup), string(wire.ExpireBackup), string(wire.DeleteBackup), string(wire.RestoreTable),
+	string(wire.StartOffsite), string(wire.StopOffsite), string(wire.RestoreFromPoint),
 }
 
 // handle has a part of the leader answer a method, while the master leads. The call

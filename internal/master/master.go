@@ -37,6 +37,7 @@ import (
 	"github.com/terntables/tern/internal/master/filegc"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/monitor"
+	"github.com/terntables/tern/internal/master/offsitemgr"
 	"github.com/terntables/tern/internal/master/partition"
 	"github.com/terntables/tern/internal/master/servermgr"
 	"github.com/terntables/tern/internal/master/tables"
@@ -134,6 +135,7 @@ type leader struct {
 	tables         *tables.Manager
 	replicationMgr *replication.Manager
 	collector      *filegc.Collector
+	offsite        *offsitemgr.Manager
 	watcher        *monitor.Watcher
 
 	settingsTurn chan struct{}             // Held, by sending, for a call to etcd about them.
@@ -352,6 +354,9 @@ func (l *leader) start(servers *registry.Mirror[registry.Server], drains *regist
 	l.Go(func() { l.replicationMgr.Run(l.Ctx) })
 	l.collector = filegc.Start(l.Term, l.serverMgr, l.replicationMgr,
 		filegc.Config{Pause: l.master.CollectEvery, Boot: l.master.boot(), Hold: l.master.BucketHold})
+	l.offsite = offsitemgr.Start(l.Term, offsitemgr.Config{
+		Servers: l.serverMgr, Assigner: l.assigner, Tables: l.tables, Collector: l.collector, ReadSettings: l.readSettings,
+	})
 	l.Repeat("reading the settings", settingsEvery, l.readSettings)
 
 	l.allServed.Store(new(time.Now()))

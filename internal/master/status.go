@@ -26,6 +26,7 @@ func (m *master) export(calls *rpc.Server) {
 			report("tern_cluster_unserved_seconds", "Since every tablet was last seen to be served.", l.unservedFor().Seconds())
 			l.watcher.Measure(report)
 			l.time.Measure(report)
+			l.offsite.Measure(report)
 		}
 	})
 }
@@ -96,6 +97,7 @@ func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (
 	l.addServers(s)
 	addStores(s)
 	l.collector.AddTo(s)
+	l.offsite.AddTo(s)
 	if why := l.Catalog.Overdue(); why != nil { // Without its rows, no lost file and no unserved tablet is known.
 		s.Need(fmt.Sprintf("a part of the catalog has not been readable for over a minute (%.300q): tern check says more", why))
 	}

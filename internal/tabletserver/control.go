@@ -67,6 +67,9 @@ func (s *server) handleControl(calls *rpc.Server) {
 	handle(s, calls, control.LogRows, func(ctx context.Context, in *incarnation, _ *rpc.None) (*rpc.None, error) {
 		return nil, in.groups[ids.DataGroup].LogRows(ctx)
 	})
+	handle(s, calls, control.Ship, func(ctx context.Context, in *incarnation, request *control.ShipRequest) (*control.ShipReply, error) {
+		return in.shipper.Ship(ctx, request)
+	})
 	handle(s, calls, control.Writing, writing)
 	handle(s, calls, control.InUse, func(_ context.Context, in *incarnation, _ *rpc.None) (*[]ids.File, error) {
 		return new(append(in.groups[ids.DataGroup].Env.InUse(), in.groups[ids.CatalogGroup].Env.InUse()...)), nil

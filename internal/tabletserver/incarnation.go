@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/cluster/offsite"
 	"github.com/terntables/tern/internal/cluster/relaygroup"
 	"github.com/terntables/tern/internal/cluster/replay"
 	"github.com/terntables/tern/internal/lsm/tablet"
@@ -19,6 +20,7 @@ import (
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/wal"
 	"github.com/terntables/tern/internal/tabletserver/locations"
+	"github.com/terntables/tern/internal/tabletserver/shipper"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
 )
 
@@ -46,6 +48,7 @@ type incarnation struct {
 	ctx     context.Context // Ends when it does.
 	owner   wire.Owner
 	creator *files.Creator
+	shipper *shipper.Shipper
 	groups  [ids.TabletGroups]*tabletgroup.Group
 	opening atomic.Int32 // Calls to open tablets that are running.
 
@@ -89,10 +92,14 @@ func (s *server) live(ctx context.Context, ready func()) error {
 		return err
 	}
 	running.Go(func() { closed.follow(ctx) })
+	creator, err := s.newCreator(ctx, joined.Incarnation)
+	if err != nil {
+		return err
+	}
 	in := &incarnation{
 		ctx:     ctx,
 		owner:   wire.Owner{Incarnation: joined.Incarnation, Name: s.Name, Addr: s.Addr},
-		creator: s.files.NewCreator(joined.Incarnation),
+		creator: creator,
 
 		admission: admission{registry: s.Registry, server: joined, closed: closed},
 		closed:    closed,
@@ -116,6 +123,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 		})
 	}
 
+	in.shipper = shipper.New(ctx, in.groups[ids.DataGroup], s.files)
 	running.Go(func() { s.keepWatermarkMoving(ctx, in) })
 
 	defer s.GatewayLease.begin(joined.Incarnation, lease.Held)()
@@ -182,6 +190,14 @@ func (s *server) newGroup(ctx context.Context, in *incarnation, id ids.TabletGro
 	return tabletgroup.New(ctx, c), nil
 }
 
+func (s *server) newCreator(ctx context.Context, id ids.Incarnation) (*files.Creator, error) {
+	copied, err := s.Registry.Offsite(ctx)
+	if copied.URL != "" {
+		return s.files.NewOffsiteCreator(id), err
+	}
+	return s.files.NewCreator(id), err
+}
+
 // logGroup is wal.Config.Group. The logs of a few servers would share few syncs, so they keep all the disks.
 func (s *server) logGroup() (group int, ok bool) {
 	const fewestServers = 10
@@ -191,6 +207,9 @@ func (s *server) logGroup() (group int, ok bool) {
 
 // readSegment is wal.Read for a replay, whose plan may be older than the giving up of a hole.
 func (s *server) readSegment(ctx context.Context, in *incarnation, segment wal.Segment, each func(ids.Position, []byte) error) error {
+	if segment.File.Volume.Offsite() {
+		return offsite.ReadImported(ctx, s.Registry, s.files, segment, each)
+	}
 	next := segment.First
 	err := wal.Read(ctx, s.files, segment, func(position ids.Position, record []byte) error {
 		err := each(position, record)
@@ -232,6 +251,7 @@ func (in *incarnation) load() wire.Load {
 		StoredBytes:    a.StoredBytes + b.StoredBytes,
 		BucketBytes:    a.BucketBytes,
 		TieringBytes:   a.TieringBytes,
+		UnfetchedBytes: a.UnfetchedBytes,
 		BufferBytes:    a.BufferBytes + b.BufferBytes,
 		LogBytes:       a.LogBytes + b.LogBytes,
 		MostFiles:      max(a.MostFiles, b.MostFiles),

@@ -63,10 +63,16 @@ func keepPorts(t *testing.T, dir string) {
 // up starts a cluster on free ports, and waits until it serves.
 func up(t *testing.T, dir string, args ...string) *cluster {
 	t.Helper()
+	return upWith(t, nil, dir, args...)
+}
+
+// upWith is up with some variables in the environment.
+func upWith(t *testing.T, env []string, dir string, args ...string) *cluster {
+	t.Helper()
 	c := &cluster{t: t, dir: dir}
 	keepPorts(t, dir)
 	stale, _ := os.ReadFile(c.file())
-	c.up = tern(t, append([]string{"up", "--dir", dir, "--port", "0"}, args...)...)
+	c.up = start(t, t.TempDir(), env, append([]string{binary(t), "up", "--dir", dir, "--port", "0"}, args...)...)
 	t.Cleanup(c.finish)
 	eventually(t, "cluster.json is written", func() bool {
 		if !c.up.Running() {

@@ -48,7 +48,8 @@ func TestAlertsAndDocumentsNameTheMetricsThatExist(t *testing.T) {
 	have := names.FindAllString(series, -1)
 	for _, name := range names.FindAllString(read(t, "../../deploy/alerts.yml"), -1) {
 		// A cluster without TLS has no certificate. The tests of security see that metric, and test/ingest sees those of the bridges.
-		if !slices.Contains(have, name) && name != "tern_certificate_expiry_timestamp_seconds" && !strings.HasPrefix(name, "tern_ingest_") {
+		elsewhere := name == "tern_certificate_expiry_timestamp_seconds" || strings.HasPrefix(name, "tern_ingest_") || slices.Contains(offsiteMetrics, name)
+		if !slices.Contains(have, name) && !elsewhere {
 			t.Errorf("an alert names %s, which no node has", name)
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/storage/s3"
 	"github.com/terntables/tern/internal/storage/store"
 	"github.com/terntables/tern/test/clustertest"
 	"github.com/terntables/tern/test/sim/world"
@@ -38,7 +39,9 @@ type cluster struct {
 	masters, servers, stores []*node
 	clients                  []*world.Host
 
-	allRelayed bool // See setting.relayed.
+	allRelayed bool          // See setting.relayed.
+	farBucket  *world.Bucket // See setting.bucket.
+	destroy    func()        // Ends every process for good.
 
 	remembered sync.Map // From a storage node's name to the last timeline.Position that it has synced.
 
@@ -51,18 +54,21 @@ type program func(context.Context, clustertest.Parts, *world.Process) error
 func startCluster(t *testing.T, d *diary, s setting) *cluster {
 	o := s.Options
 	ctx, end := context.WithCancel(context.Background())
-	c := &cluster{World: world.New(ctx, s.seed, s.latency), t: t, ctx: ctx, diary: d, allRelayed: s.relayed}
+	c := &cluster{World: world.New(ctx, s.seed, s.latency), t: t, ctx: ctx, diary: d, allRelayed: s.relayed, farBucket: s.bucket}
 	c.registry = registry.New(c.Store())
-	if err := c.registry.Found(ctx, "SIMULATED"); err != nil {
+	if err := c.registry.FoundAs(ctx, cmp.Or(s.clusterID, "SIMULATED"), registry.Founding{Restoring: s.restoring}); err != nil {
 		t.Fatal(err)
 	}
 	operator := c.NewHost("operator")
 	c.pool = rpc.NewPool(operator.Start())
-	t.Cleanup(func() {
+	c.destroy = func() {
 		end()
 		for _, h := range append(c.hosts(), operator) {
 			h.Kill()
 		}
+	}
+	t.Cleanup(func() {
+		c.destroy()
 		time.Sleep(time.Hour) // A goroutine that is left after this fails the test.
 	})
 	c.masters = c.addNodes(s.machine+"master", cmp.Or(o.Masters, 2), func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
@@ -229,6 +235,9 @@ func (n *node) start() {
 	listener, _ := process.Listen(n.Name)
 	ctx, stop := context.WithCancel(n.cluster.ctx)
 	n.sigterm = stop
+	if bucket := n.cluster.farBucket; bucket != nil {
+		ctx = s3.WithOpener(ctx, process.Opener(bucket))
+	}
 	go func() { <-process.Dead(); stop() }()
 	parts := clustertest.Parts{
 		Name: n.Name, Listener: listener, Pool: rpc.NewPool(process),

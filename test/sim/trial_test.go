@@ -24,6 +24,7 @@ import (
 	"github.com/terntables/tern/internal/app/bench/chaos/verdict"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/clustertest"
 	"github.com/terntables/tern/test/sim/world"
@@ -115,6 +116,10 @@ type setting struct {
 
 	relayed     bool // Clients send every put that they can through a relay.
 	replaceable bool // The storage nodes run with --replaceable-disks.
+
+	bucket    *world.Bucket // For off-site copies. It may be nil.
+	clusterID string
+	restoring *registry.Restoring // Nil, or the point that the cluster is founded from.
 
 	capacity int64 // Of each storage node. Zero is no limit.
 	noSpare  bool  // Full storage nodes say that logs may take nothing of their reserves.

@@ -90,7 +90,7 @@ environment, as $TERN_MASTERS and so on.`,
 		configurable(masterCommand(), "peers"), configurable(serverCommand(), "cache-bytes"), configurable(storeCommand(), "dir"), a.initCommand())
 	addGroup(root, "Work with data:", a.tableCommand(), a.putCommand(), a.addCommand(), a.getCommand(), a.scanCommand(), a.deleteCommand(),
 		a.countCommand(), a.latestCommand(), a.seriesCommand(),
-		a.importCommand(), a.ingestCommand(), a.exportCommand(), a.backupCommand())
+		a.importCommand(), a.ingestCommand(), a.exportCommand(), a.backupCommand(), a.offsiteCommand())
 	addGroup(root, "Look after it:", a.statusCommand(), a.checkCommand(), a.safeToStopCommand(), a.inspectCommand(),
 		a.drainCommand(), a.forgetStoreCommand(), a.forgetDiskCommand(), a.removeMasterCommand(), a.acceptLossCommand(), a.confirmTimeCommand(),
 		a.recoverMasterCommand(), a.confirmRecoveryCommand(),

@@ -29,10 +29,15 @@ If it gives up, the masters go on waiting for them. It never deletes anything: s
 take no orders from a cluster that is not their own.`,
 		Example: "  tern init --masters 10.0.0.1:7001,10.0.0.2:7001,10.0.0.3:7001 --certs /etc/tern/certs",
 	}
-	timeout := cmd.Flags().Duration("timeout", time.Minute, "give up after this long")
+	timeout := cmd.Flags().Duration("timeout", time.Minute, "give up the founding after this long; a restore then takes as long as it needs")
 	withoutStores := cmd.Flags().Bool("without-stores", false, "do not wait for storage nodes: you know that none has data")
 	names := cmd.Flags().StringSlice("instance", nil, "take Bigtable calls under this `NAME` too; may be repeated (see 'tern instance --help')")
+	fromFlags := addFromFlags(cmd)
 	return a.plainCommand(cmd, func(ctx context.Context, out *output, _ []string) error {
+		from, err := fromFlags()
+		if err != nil {
+			return err
+		}
 		if a.cluster != "" {
 			return errors.New("a cluster that has a cluster.json has already been founded: name new masters with --masters")
 		}
@@ -50,15 +55,28 @@ take no orders from a cluster that is not their own.`,
 		}
 		pool := rpc.NewPool(secure.Credentials(credentials).Over(rpc.TCP{}))
 		defer pool.Close()
-		ctx, cancel := context.WithTimeout(ctx, *timeout)
+		founding, cancel := context.WithTimeout(ctx, *timeout)
 		defer cancel()
-		cluster, err := bootstrap.Init(ctx, pool, masters, bootstrap.Options{WithoutStores: *withoutStores, Instances: instances})
+		origin, err := from.Find(founding)
+		if err != nil {
+			return err
+		}
+		cluster, err := bootstrap.Init(founding, pool, masters, bootstrap.Options{WithoutStores: *withoutStores, Instances: instances, From: origin})
 		if err != nil {
 			return err
 		}
 		instance := wire.InstanceOf(cluster)
-		out.either(map[string]string{"cluster": cluster, "instance": instance}, func() {
+		result, restored := map[string]any{"cluster": cluster, "instance": instance}, ""
+		if origin != nil {
+			restore, err := from.AwaitRestore(ctx, pool, masters, func(why string) { cmd.PrintErrln("Still restoring:", why) })
+			if err != nil {
+				return err
+			}
+			result["restore"], restored = restore, describeRestore(restore, from)
+		}
+		out.either(result, func() {
 			out.printf("Founded cluster %s.\nBigtable clients must name the instance %s, or one from --instance or 'tern instance add'.\n", cluster, instance)
+			out.printf("%s", restored)
 		})
 		return nil
 	})

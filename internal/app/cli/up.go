@@ -42,8 +42,12 @@ and by default with as many nodes as before.`,
 	flags.IntVar(&o.Stores, "stores", local.DefaultStores, "how many storage nodes: three or more")
 	flags.BoolVar(&o.Secure, "secure", false, "make certificates and an admin's token, and insist on them")
 	flags.StringVar(&o.Bucket, "bucket", "", local.BucketUsage)
+	from := addFromFlags(cmd)
 	demo := flags.Bool("demo", false, "stream a demo fleet into the cluster, and show a device's last day")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if o.From, err = from(); err != nil {
+			return err
+		}
 		for name, n := range counts {
 			if !flags.Changed(name) {
 				*n = 0 // The folder may remember another number than the default.
@@ -74,6 +78,9 @@ func up(ctx context.Context, w io.Writer, o local.Options, demo bool) error {
 `, time.Since(began).Seconds(), count(len(cluster.WithRole(local.Master)), "master"),
 		count(len(cluster.WithRole(local.Server)), "table server"), count(len(cluster.WithRole(local.Store)), "storage node"),
 		clusterVariable, cluster.ManifestPath(), waysIn(&cluster.Manifest))
+	if cluster.Restore != nil {
+		_, _ = fmt.Fprintln(w, describeRestore(cluster.Restore, o.From))
+	}
 	if demo {
 		if err := runDemo(ctx, w, cluster); err != nil && ctx.Err() == nil {
 			return fmt.Errorf("the demo failed: %w", err)

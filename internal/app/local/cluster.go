@@ -15,9 +15,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/terntables/tern/internal/app/node/bootstrap"
 	"github.com/terntables/tern/internal/app/node/datadir"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc/certs"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // How long nodes have to stop by themselves. Killing them loses nothing, but a
@@ -47,6 +49,8 @@ type Options struct {
 	Secure bool
 	// Bucket, unless it is empty, is where the cluster is to keep sorted files.
 	Bucket string
+	// From, unless it is zero, is the off-site copy that a new cluster gets its tables from.
+	From bootstrap.From
 
 	MasterArgs, ServerArgs, StoreArgs []string // More flags for each node.
 	// PerNode sets some nodes apart, by name.
@@ -95,6 +99,8 @@ type Cluster struct {
 	Manifest
 	// Dir is the cluster's folder, as an absolute path.
 	Dir string
+	// Restore is nil unless Options.From was given.
+	Restore *wire.RestoreStatus
 
 	log       *slog.Logger
 	cpus      []int
@@ -172,7 +178,10 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 		}
 		c.Nodes, c.processes[n.Name] = append(c.Nodes, p.node), p
 	}
-	if err := c.found(ctx); err != nil {
+	if err := c.found(ctx, o.From); err != nil {
+		return err
+	}
+	if err := c.awaitRestore(ctx, o.From); err != nil {
 		return err
 	}
 	if err := c.awaitServing(ctx); err != nil {

@@ -53,19 +53,20 @@ func await(ctx context.Context, processes []*process, probe func(context.Context
 }
 
 // found does what `tern init` does, if the masters have no cluster yet.
-func (c *Cluster) found(ctx context.Context) error {
+func (c *Cluster) found(ctx context.Context, from bootstrap.From) error {
 	if c.founded() { // Some of them may have been removed, and would never answer.
 		return nil
 	}
 	pool := rpc.NewPool(secure.Credentials(c.AsNode()).Over(rpc.TCP{}))
 	defer pool.Close()
-	var masters []string
-	for _, n := range c.WithRole(Master) {
-		masters = append(masters, n.Addr)
+	origin, err := from.Find(ctx)
+	if err != nil {
+		return err
 	}
+	options := bootstrap.Options{WithoutStores: true, Instances: wire.Instances{Any: true}, From: origin, Allow: c.storesAreNew}
 	var refusal error
-	err := await(ctx, slices.Collect(maps.Values(c.processes)), func(ctx context.Context) error {
-		_, err := bootstrap.Init(ctx, pool, masters, bootstrap.Options{WithoutStores: true, Instances: wire.Instances{Any: true}, Allow: c.storesAreNew})
+	err = await(ctx, slices.Collect(maps.Values(c.processes)), func(ctx context.Context) error {
+		_, err := bootstrap.Init(ctx, pool, c.masterAddrs(), options)
 		if errs.Is(err, errs.Precondition) {
 			refusal = err
 		} else if !errs.Is(err, errs.Exists) || !c.founded() { // A master that has data may yet turn out to have no cluster.
@@ -74,6 +75,33 @@ func (c *Cluster) found(ctx context.Context) error {
 		return nil
 	})
 	return errors.Join(err, refusal)
+}
+
+func (c *Cluster) masterAddrs() (addrs []string) {
+	for _, n := range c.WithRole(Master) {
+		addrs = append(addrs, n.Addr)
+	}
+	return addrs
+}
+
+// awaitRestore waits for as long as the restore takes, if there is one, unless a node ends.
+func (c *Cluster) awaitRestore(ctx context.Context, from bootstrap.From) (err error) {
+	if from.URL == "" {
+		return nil
+	}
+	pool := rpc.NewPool(secure.Credentials(c.AsNode()).Over(rpc.TCP{}))
+	defer pool.Close()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	c.Restore, err = from.AwaitRestore(ctx, pool, c.masterAddrs(), func(why string) {
+		c.log.Warn("still restoring", "why", why)
+		for _, p := range c.processes {
+			if p.ended() {
+				giveUp(p.failure())
+			}
+		}
+	})
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // founded reports whether some master's folder names a cluster.

@@ -189,6 +189,8 @@ func (c *check) whyUnserved(row *catalog.Row) string {
 		return "they are waiting for a server"
 	case !m.Answering():
 		return owner.Name + " does not answer"
+	case row.Replay.Writer.Imported():
+		return owner.Name + " has yet to replay their log from the off-site copy"
 	case row.Replay.Writer != owner.Incarnation:
 		return fmt.Sprintf("%s has yet to replay the log of incarnation %d", owner.Name, row.Replay.Writer)
 	}
@@ -203,7 +205,15 @@ func (c *check) checkAllFiles(ctx context.Context, hurried bool) error {
 		reading, cancel = context.WithTimeout(ctx, hurriedReading)
 		defer cancel()
 	}
-	for _, span := range c.replicationMgr.Spans(ctx) {
+	spans := c.replicationMgr.Spans(ctx)
+	sources, err := c.serverMgr.Registry.Sources(ctx)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(sources, func(s registry.Source) bool { return !s.Released }) {
+		spans = append(spans, replication.Offsite())
+	}
+	for _, span := range spans {
 		problems, files := len(c.Problems), c.Files
 		err := c.checkFiles(reading, span)
 		if reading.Err() != nil && ctx.Err() == nil {

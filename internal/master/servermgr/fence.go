@@ -53,7 +53,7 @@ func (c Membership) Orphan(row *catalog.Row) bool {
 // one that the masters' records never heard of. The storage nodes refuse such a one, and its log is part of that loss.
 func (c Membership) gone(id ids.Incarnation) bool {
 	_, unsealed := slices.BinarySearch(c.Unsealed, id)
-	return id == 0 || c.Sealed[id] || !unsealed && c.registry.FromEarlierGeneration(uint64(id))
+	return id == 0 || id.Imported() || c.Sealed[id] || !unsealed && c.registry.FromEarlierGeneration(uint64(id))
 }
 
 // Evict ends a member's lease, so that it is fenced and its logs are sealed.

@@ -109,6 +109,8 @@ type Founding struct {
 	NeedsStores bool
 	// Instances are the cluster's first. A repeated founding leaves them as they are.
 	Instances wire.Instances
+	// Restoring, unless it is nil, gives the cluster the tables of a point in an off-site copy.
+	Restoring *Restoring
 }
 
 // FoundAs is Found with options.
@@ -122,9 +124,15 @@ func (r *Registry) FoundAs(ctx context.Context, id string, o Founding) error {
 	case !old.FoundingRefused():
 		return errs.New(errs.Exists, "the masters already have cluster %s", old.Cluster)
 	}
+	if old.Cluster != "" {
+		if err := r.forgetRestoring(ctx, old); err != nil {
+			return err
+		}
+	}
 	first := timeline.Found(timeline.NewID())
 	first.NeedsStores = o.NeedsStores
-	return r.ReplaceHistory(ctx, old, first, put(keyspace.ClusterKey, cluster{ID: id, Format: Latest}), put(keyspace.InstancesKey, o.Instances))
+	records := append(o.Restoring.records(), put(keyspace.ClusterKey, cluster{ID: id, Format: Latest}), put(keyspace.InstancesKey, o.Instances))
+	return r.ReplaceHistory(ctx, old, first, records...)
 }
 
 // Propose ends the current timeline and proposes another. A recovery also holds back all deletes.

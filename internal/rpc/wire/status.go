@@ -85,6 +85,8 @@ type Load struct {
 	// is the part that tables tiered by age are due to move there, or back.
 	BucketBytes  int64 `json:"bucket_bytes"`
 	TieringBytes int64 `json:"tiering_bytes"`
+	// UnfetchedBytes is the part of BucketBytes that restored tables still read from an off-site copy.
+	UnfetchedBytes int64 `cbor:",omitempty" json:"unfetched_bytes,omitempty"`
 	// DebtBytes is the input of the compactions that are running or due. It is
 	// zero when background merging is idle.
 	DebtBytes int64 `json:"debt_bytes"`

@@ -17,7 +17,6 @@ import (
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/storage/s3"
 	"github.com/terntables/tern/internal/storage/storefmt"
-	"github.com/terntables/tern/internal/storage/storerpc"
 )
 
 // The object that holds a registry.Mark.
@@ -289,17 +288,15 @@ func (c *Client) knownBucket() (*Bucket, error) {
 
 // VerifyInBucket reads a file through. The error is errs.Corrupt if it is damaged or missing.
 func (c *Client) VerifyInBucket(ctx context.Context, f ids.File) error {
-	b, err := c.knownBucket()
+	copies, err := c.Copies(ctx, f)
 	if err != nil {
 		return err
 	}
-	return storefmt.CopySorted(io.Discard, storerpc.ReaderFunc(func(p []byte, off int64) (int, error) {
-		data, err := b.objects.Get(ctx, objectName(f), off, len(p))
-		if errs.Is(err, errs.NotFound) {
-			err = errs.New(errs.Corrupt, "%w", err)
-		}
-		return copy(p, data), err
-	}), f)
+	err = storefmt.CopySorted(io.Discard, copies[0], f)
+	if err != nil && f.Volume.Offsite() {
+		return fmt.Errorf("%s in the off-site copy: %w", OffsiteName(f), err)
+	}
+	return err
 }
 
 // List returns the sizes of the files in some volumes. One whose upload is under way,

@@ -23,7 +23,7 @@ type bucketLimitKey struct{}
 // WithBucketLimit returns the context for a client's call. Its reads of the bucket fail at
 // once, with errs.Busy, while MaxWaitingCalls others are waiting for theirs.
 func (c *Client) WithBucketLimit(ctx context.Context) context.Context {
-	if c.BucketURL() == "" {
+	if c.BucketURL() == "" && !c.offsite.read.Load() {
 		return ctx
 	}
 	return context.WithValue(ctx, bucketLimitKey{}, new(limitedCall))

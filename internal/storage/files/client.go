@@ -45,6 +45,7 @@ type Client struct {
 	bucketURL    *registry.Mirror[string]
 	openBucket   func() (*Bucket, error) // Once bucketURL has one.
 	waitingCalls atomic.Int32            // See WithBucketLimit.
+	offsite      offsiteStores
 }
 
 // NewClient returns a client that works until ctx ends.

@@ -36,6 +36,13 @@ func (c *Client) NewCreator(incarnation ids.Incarnation) *Creator {
 	return &Creator{client: c, incarnation: incarnation, next: first, open: map[uint64]struct{}{}}
 }
 
+// NewOffsiteCreator is NewCreator for a cluster that has an off-site copy, in which its files' names must be as unique as in a bucket.
+func (c *Client) NewOffsiteCreator(incarnation ids.Incarnation) *Creator {
+	creator := c.NewCreator(incarnation)
+	creator.next = 1 + rand.N[uint64](firstSeqsInBucket)
+	return creator
+}
+
 // NameSegment returns a name with a Seq above all earlier ones.
 func (c *Creator) NameSegment(volume ids.Volume) ids.File {
 	c.mu.Lock()

@@ -21,11 +21,11 @@ const mendTimeout = 10 * time.Minute
 // errs.Unreachable, or that of WithBucketLimit.
 func (c *Client) ReadAt(ctx context.Context, f ids.File, off int64, p []byte, verify func([]byte) error) error {
 	if f.Volume.InBucket() {
-		bucket, err := c.knownBucket()
+		store, name, err := c.objectOf(ctx, f)
 		if err != nil {
 			return err
 		}
-		return c.withinBucketLimit(ctx, func() error { return bucket.objects.ReadAt(ctx, objectName(f), off, p, verify) })
+		return c.withinBucketLimit(ctx, func() error { return store.ReadAt(ctx, name, off, p, verify) })
 	}
 	volume, err := c.Volume(ctx, f.Volume)
 	if err != nil {

@@ -105,8 +105,11 @@ func (rm *Manager) WorkingRoom() (bytes int64) {
 // Span is the volumes with IDs from First to Last.
 type Span struct{ First, Last ids.Volume }
 
-// Everything returns the span of all volumes.
-func Everything() Span { return Span{0, math.MaxUint32} }
+// Everything returns the span of all the cluster's own volumes.
+func Everything() Span { return Span{0, ids.FirstOffsite - 1} }
+
+// Offsite returns the span of the others, which are in off-site copies.
+func Offsite() Span { return Span{ids.FirstOffsite, math.MaxUint32} }
 
 // Contains reports whether a file is in one of the volumes.
 func (s Span) Contains(f ids.File) bool { return f.Volume >= s.First && f.Volume <= s.Last }

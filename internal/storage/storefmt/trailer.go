@@ -57,6 +57,9 @@ func CopySorted(to io.Writer, from io.ReaderAt, f ids.File) error {
 		last := n < len(buffer)
 		contents := buffer[:max(0, n-TrailerBytes)]
 		digest.Add(contents)
+		if last && f.Volume.Offsite() && n >= TrailerBytes { // It still names the volume that it was first written to.
+			f.Volume = ids.Volume(binary.LittleEndian.Uint32(buffer[len(contents):]))
+		}
 		if !last {
 			n = len(contents)
 		} else if got, want := buffer[len(contents):n], digest.Trailer(f); !bytes.Equal(got, want) {

@@ -61,7 +61,9 @@ func (tg *Group) tryPublish(revisions []maintenance.Revision) (lost []*tabletSta
 	changes := make([]catalog.Change, len(revisions))
 	for i := range revisions {
 		r := &revisions[i]
-		r.Next.Contents = r.Next.Contents.Reach(tg.timeRecord())
+		if !atItsPoint(&r.Next) {
+			r.Next.Contents = r.Next.Contents.Reach(tg.timeRecord())
+		}
 		changes[i] = catalog.Replace([]catalog.Row{*r.Row()}, []*catalog.Row{&r.Next})
 	}
 	outcomes, err := tg.commitRows(changes)

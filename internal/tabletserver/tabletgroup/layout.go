@@ -235,6 +235,7 @@ func (tg *Group) rearrange(out, in []*tabletState) {
 		}
 	}
 	tg.layout.Store(&next)
+	tg.maintenance.Arrived(stored(in))
 	tg.rowsDue.Raise()
 	tg.changed()
 	tg.maintenance.Changed()

@@ -39,6 +39,9 @@ func (tg *Group) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, pla
 
 // takeOver points a row that has nothing to replay to this group's log.
 func (tg *Group) takeOver(row *catalog.Row, table schema.Table) {
+	if atItsPoint(row) {
+		row.Adopt(table, row.Contents.Reached.Micros)
+	}
 	row.Replay = catalog.Replay{Writer: tg.Owner.Incarnation, After: tg.Log.Last()}
 	tg.adopt(row, table)
 }
@@ -52,7 +55,7 @@ func (tg *Group) serve(row *catalog.Row) *tabletState {
 
 // holdForReplay is serve for a tablet that has a log to replay first.
 func (tg *Group) holdForReplay(row *catalog.Row) *tabletState {
-	tab := newTabletState(row, tablet.Open(tg.Env, row.Range, row.Contents))
+	tab := newTabletState(row, tablet.Open(tg.replayEnv(row), row.Range, row.Contents))
 	tab.Replaying = true
 	return tab
 }

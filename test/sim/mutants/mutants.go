@@ -29,6 +29,46 @@ var mutants = []mutant{
 		[]string{twoSyncs, schedules},
 	},
 	{
+		"ship a tablet whose gate is shut", "internal/tabletserver/tabletgroup/offsite.go",
+		"tab.gate.Load() != nil", "!tab.Replaying",
+		[]string{"TestATabletThatIsOnOfferIsShippedByItsReceiver"},
+	},
+	{
+		"let a published row stand across a drop", "internal/tabletserver/shipper/part.go",
+		"p.row.Epoch == row.Epoch", "true",
+		[]string{"TestAPointDoesNotWaitForCompactionsAndMissesNoDrop"},
+	},
+	{
+		"publish a row before its files", "internal/tabletserver/shipper/part.go",
+		"len(missing) == 0 {", "true {",
+		[]string{"TestAPointDoesNotWaitForCompactionsAndMissesNoDrop"},
+	},
+	{
+		"keep the old cluster's tickets", "internal/master/offsitemgr/import.go",
+		"row.Ticket = 0", "row.Ticket += 0",
+		[]string{"TestARestoredClusterHasAllThatTheOldOneHad"},
+	},
+	{
+		"collect in spite of pins", "internal/master/offsitemgr/collect.go",
+		"append(names(earlier), pins...)", "append(names(earlier), pins[:0]...)",
+		[]string{"TestAnOldSiteThatWakesKeepsWhatANewOneHasPinned"},
+	},
+	{
+		"collect a backup's files from the off-site copy", "internal/master/offsitemgr/collect.go",
+		"named[offsite.FileObject(f)] = true", "_ = f",
+		[]string{"TestTheCopyKeepsItsHistoryAndItsDailyPointAndNoMore"},
+	},
+	{
+		"trust a pin that came too late", "internal/cluster/offsite/points.go",
+		"return f.Require(ctx, original)", "return nil",
+		[]string{"TestARestoreThatPinsTooLateFails"},
+	},
+	{
+		"replay a point's log at the present horizon", "internal/tabletserver/tabletgroup/offsite.go",
+		"row.Contents.Reached.Micros != 0", "false",
+		[]string{"TestATableIsRestoredAsItWasBeforeAMistake"},
+	},
+	{
 		"skip the journal's sync", "internal/storage/journal/journal.go",
 		"w.records.Sync()", "nil",
 		[]string{"TestAPowerCutAtEachStepOfAJournalLosesNoWrite"},

@@ -23,6 +23,7 @@ type request struct {
 	Cluster     string // The ID of the cluster to found. If it is empty, the master only reports.
 	NeedsStores bool
 	Instances   wire.Instances
+	Restoring   *registry.Restoring `cbor:",omitempty"`
 }
 
 type stage uint8
@@ -102,7 +103,7 @@ func (m *Master) answer(ctx context.Context, order *request) (*reply, error) {
 // found founds a cluster, unless its ID is empty, and completes the reply.
 func found(ctx context.Context, reg *registry.Registry, order *request, r *reply) error {
 	if order.Cluster != "" {
-		founding := registry.Founding{NeedsStores: order.NeedsStores, Instances: order.Instances}
+		founding := registry.Founding{NeedsStores: order.NeedsStores, Instances: order.Instances, Restoring: order.Restoring}
 		if err := reg.FoundAs(ctx, order.Cluster, founding); err != nil && !errs.Is(err, errs.Exists) {
 			return err
 		}

@@ -24,6 +24,8 @@ type Options struct {
 	WithoutStores bool
 	// Instances is as in registry.Founding.
 	Instances wire.Instances
+	// From, unless it is nil, is the point whose tables the cluster is to have. AwaitRestore waits for them.
+	From *Origin
 	// Allow, if not nil, can stop a founding before it begins.
 	Allow func() error
 }
@@ -53,8 +55,12 @@ func Init(ctx context.Context, pool *rpc.Pool, addrs []string, o Options) (clust
 	if i := slices.IndexFunc(masters, func(m *reply) bool { return m.Running }); i >= 0 {
 		addrs = addrs[i : i+1]
 	}
+	order := &request{Cluster: cluster, NeedsStores: !o.WithoutStores, Instances: o.Instances}
+	if err := o.From.addTo(order); err != nil {
+		return "", err
+	}
 	return cluster, backoff.Insist(ctx, func() error {
-		masters, err := askAll(ctx, pool, addrs, &request{Cluster: cluster, NeedsStores: !o.WithoutStores, Instances: o.Instances})
+		masters, err := askAll(ctx, pool, addrs, order)
 		if err != nil {
 			return err
 		}

@@ -22,8 +22,10 @@ const (
 	BootsKey = Root + "boots"
 	DueKey   = Root + "due"
 
-	BucketKey = Root + "bucket"
-	MarkKey   = Root + "mark"
+	BucketKey     = Root + "bucket"
+	MarkKey       = Root + "mark"
+	OffsiteKey    = Root + "offsite"
+	SourcesPrefix = Root + "sources/"
 
 	// A key here, held by the leader's lease, is a Closing.
 	ClosingPrefix = Root + "closing/"

@@ -70,6 +70,7 @@ func (m *compactionState) tryReserve() bool {
 }
 
 func (t *Tablet) contentsChanged(c tablet.Contents) {
+	t.unfetched.Store(c.OffsiteBytes())
 	t.depth.Store(int64(compaction.Depth(c)))
 	t.merging.stale.Store(true)
 }

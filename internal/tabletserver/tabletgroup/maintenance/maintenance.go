@@ -75,6 +75,7 @@ type Manager struct {
 
 	tieringTurn  *semaphore.Weighted // Of one. It is taken before any tablet is reserved for a compaction.
 	tieringCheck notify.Signal
+	fetchDue     notify.Signal
 }
 
 // New returns a manager that lasts as long as ctx.
@@ -87,6 +88,7 @@ func New(ctx context.Context, cfg Config, group Group) *Manager {
 		compactDue:   notify.NewSignal(),
 		flushCheck:   notify.NewSignal(),
 		tieringCheck: notify.NewSignal(),
+		fetchDue:     notify.NewSignal(),
 		pacer:        pacing.New(),
 		tieringTurn:  semaphore.NewWeighted(1),
 	}
@@ -102,6 +104,7 @@ func (m *Manager) Run() {
 	running.Go(m.compactInBackground)
 	if !m.cfg.System {
 		running.Go(m.tierInBackground)
+		running.Go(m.fetchInBackground)
 	}
 	running.Wait()
 }
@@ -148,6 +151,7 @@ func (m *Manager) AddTablets(load *wire.Load) {
 		load.Tablets++
 		load.StoredBytes += t.Row().Bytes
 		load.BucketBytes += t.Row().BucketBytes
+		load.UnfetchedBytes += t.unfetched.Load()
 		load.TieringBytes += t.misplaced.Load()
 		load.MostFiles = max(load.MostFiles, n.depth)
 		load.DebtBytes += n.bytes

@@ -34,6 +34,7 @@ type Tablet struct {
 	merging      compactionState
 	lastFlush    lastFlush
 	misplaced    atomic.Int64 // The bytes that are due to move to or from the bucket.
+	unfetched    atomic.Int64 // The bytes that are in an off-site copy.
 	tieringFails atomic.Bool  // Its latest step to or from the bucket has failed.
 
 	// Every write touches the end of Meter and all that follows, so nothing else belongs there.

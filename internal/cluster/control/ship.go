@@ -1,0 +1,35 @@
+package control
+
+import (
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/offsite"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// Ship has a server add to the off-site copy those of its tablets that it has not yet added in this round. It is of cluster version 4.
+// Until some time after the last such call, the server also uploads its new files and log in the background.
+const Ship = rpc.Method[For[ShipRequest], ShipReply]("control.ship")
+
+// ShipRequest has an empty URL if the copy has been stopped.
+type ShipRequest struct {
+	URL        string
+	Generation uint64 // As in registry.Offsite.
+	Settings   wire.OffsiteSettings
+	Round      uint64 // Random.
+	Heard      int    // How many of the server's parts of this round the caller has.
+}
+
+// ShipReply has the later parts. Each has every write to its keys that was acknowledged before the round's first call.
+type ShipReply struct {
+	Parts []ShippedPart
+	Error *errs.Error // Why some tablets were left out, if it is known.
+}
+
+// ShippedPart describes an offsite.Part that is in the copy, with all that it needs.
+type ShippedPart struct {
+	Object  offsite.Object
+	Spans   []offsite.Span
+	Sources []ids.Volume // The off-site volumes that its rows name.
+}

@@ -1,0 +1,160 @@
+package offsite
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"iter"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/s3"
+)
+
+const (
+	pointsFolder = "points/"
+	pinsFolder   = "pins/"
+	// pointFormat begins with the complement of the number, so that the newest point is listed first.
+	pointFormat = "%016x-%d-%d-%x"
+)
+
+// PointName tells enough of a point to choose or retire it unread.
+type PointName struct {
+	Number uint64 // A point with a higher one began after this one ended.
+	Ended  int64
+	Run    int64  // The run count at its end.
+	Token  uint64 // Random.
+}
+
+func (n PointName) String() string {
+	return pointsFolder + fmt.Sprintf(pointFormat, ^n.Number, n.Ended, n.Run, n.Token)
+}
+
+// Points yields the points, newest first.
+func (f Folder) Points(ctx context.Context) iter.Seq2[PointName, error] {
+	return func(yield func(PointName, error) bool) {
+		for name, err := range f.names(ctx, pointsFolder, 1) {
+			var n PointName
+			_, _ = fmt.Sscanf(name, pointFormat, &n.Number, &n.Ended, &n.Run, &n.Token) // The comparison below finds every failure.
+			n.Number = ^n.Number
+			if (err != nil || n.String() == pointsFolder+name) && !yield(n, err) {
+				return
+			}
+		}
+	}
+}
+
+// Newest returns the last point that ended before a time, in microseconds. It fails with errs.NotFound if there is none.
+func (f Folder) Newest(ctx context.Context, before int64) (PointName, error) {
+	var oldest PointName
+	for name, err := range f.Points(ctx) {
+		if err != nil || name.Ended < before {
+			return name, err
+		}
+		oldest = name
+	}
+	if oldest.Number == 0 {
+		return PointName{}, errs.New(errs.NotFound, "%s has no complete point", f.URL)
+	}
+	return PointName{}, errs.New(errs.NotFound, "%s has no point that ended before %s: its oldest ended at %s", f.URL, Timestamp(before), Timestamp(oldest.Ended))
+}
+
+// Timestamp shows a time that is in microseconds.
+func Timestamp(micros int64) string { return time.UnixMicro(micros).UTC().Format(time.RFC3339Nano) }
+
+// NewPin returns a name for a pin of a cluster.
+func NewPin(cluster string) string { return pinsFolder + cluster + "-" + rand.Text()[:8] }
+
+// Pins lists the pins.
+func (f Folder) Pins(ctx context.Context) (pins []string, _ error) {
+	for name, err := range f.names(ctx, pinsFolder, pageNames) {
+		if err != nil {
+			return nil, err
+		}
+		pins = append(pins, pinsFolder+name)
+	}
+	return pins, nil
+}
+
+// Pin keeps all that a point needs until the pin is deleted. The original is that point, or another pin of it.
+//
+// A collector deletes points, then lists the pins, and then deletes what neither needs. Pin writes,
+// and then sees that the original is still there. So one of the two sees the other, whatever pauses.
+func (f Folder) Pin(ctx context.Context, original, pin string) error {
+	object, err := f.read(ctx, original)
+	if err != nil {
+		return err
+	}
+	if _, err := Decode[Point](object); err != nil {
+		return f.blame(original, err)
+	}
+	if err := f.Write(ctx, pin, object); err != nil {
+		return err
+	}
+	return f.Require(ctx, original)
+}
+
+// Choice is the point that a cluster is to be founded from.
+type Choice struct {
+	URL    string
+	Before int64 // As for Folder.Newest. Zero chooses the newest of all.
+}
+
+// Read finds the point. It writes nothing. The caller names the pin, once it knows the new cluster's ID.
+func (c Choice) Read(ctx context.Context) (*registry.Restoring, error) {
+	url := strings.TrimRight(c.URL, "/")
+	store, err := s3.OpenStore(ctx, url)
+	if err != nil {
+		return nil, err
+	}
+	if c.Before == 0 {
+		c.Before = math.MaxInt64
+	}
+	folder := Folder{url, store}
+	name, err := folder.Newest(ctx, c.Before)
+	if errs.Is(err, errs.NotFound) {
+		if copies := folder.copiesWithin(ctx); len(copies) > 0 {
+			err = fmt.Errorf("%w, but it holds these copies: %s", err, strings.Join(copies, ", "))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	point, err := folder.Point(ctx, name.String())
+	if err != nil {
+		return nil, fmt.Errorf("reading the point that ended at %s: %w", Timestamp(name.Ended), err)
+	}
+	instances, err := point.Instances.Changed(wire.InstancesChange{Add: []string{wire.InstanceOf(point.Cluster)}})
+	if err != nil { // The list is full.
+		instances = point.Instances
+	}
+	origin := &registry.Origin{Point: point.OffsitePoint, Instances: instances}
+	return &registry.Restoring{Source: registry.Source{Volume: ids.FirstOffsite, URL: url, Original: name.String(), Origin: origin}, Time: point.Time}, nil
+}
+
+// copiesWithin describes the copies that were started at f's URL, for somebody who has lost their names with the site.
+func (f Folder) copiesWithin(ctx context.Context) (copies []string) {
+	const mostFolders = 50
+	after := ""
+	for range mostFolders {
+		page, _ := f.Page(ctx, "", after, 1)
+		if len(page) == 0 {
+			break
+		}
+		name, _, _ := strings.Cut(page[0].Name, "/")
+		after = name + "0" // The character after the slash.
+		store, err := s3.OpenStore(ctx, f.URL+"/"+name)
+		if err != nil {
+			continue
+		}
+		if newest, err := (Folder{Store: store}).Newest(ctx, math.MaxInt64); err == nil {
+			copies = append(copies, fmt.Sprintf("%s/%s (as of %s)", f.URL, name, Timestamp(newest.Ended)))
+		}
+	}
+	return copies
+}

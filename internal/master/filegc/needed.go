@@ -1,0 +1,31 @@
+package filegc
+
+import (
+	"context"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/storage/replication"
+)
+
+// Needed calls file and log with all that the rows of tables and backups name. A file or a
+// log that some row named before the call, and that is left out, will never be named again.
+func (c *Collector) Needed(ctx context.Context, file func(ids.File), log func(ids.Incarnation)) error {
+	membership, err := c.serverMgr.ReadMembership(ctx)
+	if err != nil {
+		return err
+	}
+	needed, err := c.survey(ctx, membership, replication.Span{Last: replication.Offsite().Last})
+	if err != nil {
+		return err
+	}
+	if err := c.secureRows(ctx, needed); err != nil {
+		return err
+	}
+	for f := range needed.files {
+		file(f)
+	}
+	for writer := range needed.named {
+		log(writer)
+	}
+	return c.serverMgr.RowsStand(membership)
+}

@@ -1,0 +1,197 @@
+package offsitemgr
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/cluster/offsite"
+	"github.com/terntables/tern/internal/master/lead"
+	"github.com/terntables/tern/internal/master/servermgr"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// maxRestorePause bounds the pause between two attempts at a founding's restore.
+const maxRestorePause = 30 * time.Second
+
+// finishFounding gives a cluster that was founded from a point all that it still lacks of it.
+func (m *Manager) finishFounding() {
+	var source registry.Source
+	read := func() (err error) {
+		if source, err = m.Registry.Source(m.Ctx, ids.FirstOffsite); errs.Is(err, errs.NotFound) {
+			return nil
+		}
+		return err
+	}
+	defer m.locked(func() { m.restoring, m.restoreFailure = false, nil })
+	for pause := retryAfter; backoff.Until(m.Ctx, read) == nil && source.Origin != nil && !source.Origin.Serving; pause = min(2*pause, maxRestorePause) {
+		m.locked(func() { m.restoring = true })
+		err := m.restoreCluster(m.Ctx, source)
+		if err == nil {
+			m.Log.Info("restored the tables of an off-site copy", "event", "admin", "from", source.URL, "point", offsite.Timestamp(source.Origin.Point.Began))
+			return
+		}
+		if m.Ctx.Err() != nil {
+			return
+		}
+		m.Log.Warn("the restore from an off-site copy is held up", "error", err)
+		m.locked(func() { m.restoreFailure = err })
+		_ = backoff.Sleep(m.Ctx, pause)
+	}
+}
+
+func (m *Manager) restoreCluster(ctx context.Context, source registry.Source) error {
+	if err := m.importing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer m.importing.Release(1)
+	in, err := m.openImport(ctx, source)
+	if err != nil {
+		return err
+	}
+	if !source.Origin.Configured {
+		if err := in.configure(ctx); err != nil {
+			return err
+		}
+	}
+	ready, err := m.Registry.TablesAt(ctx, registry.Ready)
+	if err != nil {
+		return err
+	}
+	lacking := slices.DeleteFunc(slices.Clone(in.point.Tables), func(old schema.Table) bool {
+		return slices.ContainsFunc(ready, func(t schema.Table) bool { return t.ID == source.Tables[old.ID] })
+	})
+	if err := in.makeTables(ctx, lacking, lacking); err != nil {
+		return err
+	}
+	m.locked(func() { m.restoreFailure = nil })
+	if err := m.awaitServed(ctx, source.Volume); err != nil {
+		return err
+	}
+	return m.AsLeader.ChangeSource(ctx, source.Volume, func(s *registry.Source) { s.Origin.Serving = true })
+}
+
+// configure takes the settings from the point, and the tokens from the copy's newest, so that none comes back that was revoked.
+// It falls back on the next if that is damaged.
+func (in *importer) configure(ctx context.Context) error {
+	tokens := in.point.Tokens
+	for name, err := range in.folder.Points(ctx) {
+		if err != nil {
+			return err
+		}
+		if name.String() == in.source.Original {
+			break
+		}
+		if newer, err := in.folder.Point(ctx, name.String()); err == nil {
+			tokens = newer.Tokens
+			break
+		} else if !errs.Is(err, errs.Corrupt) {
+			return err
+		}
+	}
+	for _, token := range tokens {
+		if err := in.AsLeader.AddToken(ctx, token); err != nil && !errs.Is(err, errs.Exists) {
+			return err
+		}
+	}
+	if err := in.AsLeader.PutSettings(ctx, in.point.Settings); err != nil {
+		return err
+	}
+	if err := in.ReadSettings(ctx); err != nil { // Before any tablet is split or merged by the defaults.
+		return err
+	}
+	return in.AsLeader.ChangeSource(ctx, in.source.Volume, func(s *registry.Source) { s.Origin.Configured = true })
+}
+
+// awaitServed waits for the tables that were made of a source, but for those that have been dropped.
+func (m *Manager) awaitServed(ctx context.Context, volume ids.Volume) error {
+	source, err := m.Registry.Source(ctx, volume)
+	if err != nil {
+		return err
+	}
+	ready, err := m.Registry.TablesAt(ctx, registry.Ready)
+	if err != nil {
+		return err
+	}
+	restored := slices.Collect(maps.Values(source.Tables))
+	for _, table := range ready {
+		if !slices.Contains(restored, table.ID) {
+			continue
+		}
+		_, err := m.Servers.OrderAll(ctx, table.ID, keys.Range{}, control.Order{Verb: control.Probe})
+		if err != nil && !m.Catalog.Dropped(ctx, table, err) {
+			return fmt.Errorf("table %s: %w", table.Name, err)
+		}
+	}
+	parallel.Each(lead.CallsAtOnce, m.Servers.All(), func(_ int, server *servermgr.Member) {
+		_ = m.Servers.Poll(server, 0) // So that the status counts what is left to fetch.
+	})
+	return nil
+}
+
+// RestoreTable answers wire.RestoreFromPoint.
+func (m *Manager) RestoreTable(ctx context.Context, request *wire.RestoreFromPointRequest) (*wire.OffsitePoint, error) {
+	if err := cmp.Or(schema.CheckTableName(request.Table), schema.CheckTableName(request.Name)); err != nil {
+		return nil, err
+	}
+	if _, err := m.Registry.ReadyTable(ctx, request.Name); err == nil {
+		return nil, errs.New(errs.Exists, "table %q already exists: drop it first, or choose another name", request.Name)
+	}
+	_, folder, err := m.ownFolder(ctx)
+	if err != nil {
+		return nil, err
+	}
+	name, err := folder.Newest(ctx, request.Before)
+	if err != nil {
+		return nil, err
+	}
+	point, err := folder.Point(ctx, name.String())
+	if err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(point.Tables, func(t schema.Table) bool { return t.Name == request.Table })
+	if i < 0 {
+		return nil, errs.New(errs.NotFound, "the last point before then ended at %s, and has no table %q", offsite.Timestamp(point.Ended), request.Table)
+	}
+	table := point.Tables[i]
+	table.Name, table.Protected = request.Name, false
+	if !request.KeepRules {
+		table = table.WithoutRules()
+	}
+	volume, err := m.importTable(ctx, registry.Source{URL: folder.URL, Original: name.String(), Pin: offsite.NewPin(point.Cluster)}, point.Tables[i], table)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.awaitServed(ctx, volume); err != nil {
+		return nil, lead.Halfway(err)
+	}
+	m.Log.Info("restored a table from the off-site copy", "event", "admin", "table", table.Name, "from", request.Table, "point", offsite.Timestamp(point.Began))
+	return &point.OffsitePoint, nil
+}
+
+func (m *Manager) importTable(ctx context.Context, source registry.Source, old, table schema.Table) (ids.Volume, error) {
+	if err := m.importing.Acquire(ctx, 1); err != nil {
+		return 0, errs.New(errs.Busy, "another restore is under way: %w", err)
+	}
+	defer m.importing.Release(1)
+	source, err := m.AsLeader.AddSource(ctx, source)
+	if err != nil {
+		return 0, errs.New(errs.Busy, "%w", err)
+	}
+	in, err := m.openImport(ctx, source)
+	if err != nil {
+		return 0, err
+	}
+	return source.Volume, in.makeTables(ctx, []schema.Table{old}, []schema.Table{table})
+}

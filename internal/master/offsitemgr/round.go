@@ -1,0 +1,352 @@
+package offsitemgr
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/cluster/offsite"
+	"github.com/terntables/tern/internal/master/lead"
+	"github.com/terntables/tern/internal/master/servermgr"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+const (
+	// roundTimeout outlasts the recovery of a server. A round that takes longer begins again, so that its point is not old at birth.
+	roundTimeout = 90 * time.Second
+	// retryAfter is the pause after a round that has failed.
+	retryAfter = time.Second
+	// Within a round, the servers are asked again after a tenth of the time that it has taken, within these bounds.
+	minAskPause, maxAskPause = 100 * time.Millisecond, 2 * time.Second
+	// slowServerWait is how long a round waits for the last answers before it asks the other servers again.
+	slowServerWait = time.Second
+	// maxLate bounds the key ranges that the status names.
+	maxLate = 10
+)
+
+// takenPoint is a point that this leader has written.
+type takenPoint struct {
+	wire.OffsitePoint
+	name       offsite.PointName
+	generation uint64
+	began      time.Time
+}
+
+// outcome is how a round went.
+type outcome struct {
+	began   time.Time
+	failure error
+	late    []string
+}
+
+func (m *Manager) takePoints() {
+	for shipping := false; m.Ctx.Err() == nil; {
+		began := time.Now()
+		record, err := m.readRecord(m.Ctx)
+		switch {
+		case err != nil:
+		case record.Running():
+			shipping, err = true, m.takePoint(record, began)
+		case shipping:
+			shipping = false
+			m.dismissServers()
+		}
+		m.locked(func() {
+			m.outcome.began, m.outcome.failure = began, err
+			if err == nil {
+				m.outcome.late = nil
+			}
+		})
+		m.Note("taking an off-site point", err)
+		m.roundEnd.Raise()
+		pause := max(record.Settings.Every, minEvery) - time.Since(began)
+		if err != nil {
+			pause = retryAfter
+		}
+		select {
+		case <-time.After(pause):
+		case <-m.roundDue:
+		case <-m.Ctx.Done():
+		}
+	}
+}
+
+// dismissServers ends their uploads. One that does not hear of it soon pauses by itself.
+func (m *Manager) dismissServers() {
+	ctx, cancel := context.WithTimeout(m.Ctx, 10*time.Second)
+	defer cancel()
+	parallel.Each(lead.CallsAtOnce, m.Servers.All(), func(_ int, server *servermgr.Member) {
+		_, _ = servermgr.Ask(ctx, m.Servers, server.Incarnation, control.Ship, control.ShipRequest{})
+	})
+}
+
+// TakePoint answers wire.TakePoint.
+func (m *Manager) TakePoint(ctx context.Context, _ *rpc.None) (*wire.OffsitePoint, error) {
+	point, err := m.freshPoint(ctx)
+	return &point.OffsitePoint, err
+}
+
+// freshPoint returns a point that began after the call.
+func (m *Manager) freshPoint(ctx context.Context) (point takenPoint, _ error) {
+	if _, _, err := m.ownFolder(ctx); err != nil {
+		return point, err
+	}
+	asked := time.Now()
+	if err := backoff.Sleep(ctx, time.Microsecond); err != nil { // So that the next round is seen to be later, by any clock.
+		return point, err
+	}
+	m.roundDue.Raise()
+	for {
+		next := m.roundEnd.Next()
+		var last outcome
+		m.locked(func() { point, last = m.newest, m.outcome })
+		switch record := m.lastRecord(); {
+		case point.began.After(asked):
+			return point, nil
+		case !record.Running():
+			return point, errNoCopy
+		case last.began.After(asked) && errs.KindOf(last.failure).Final():
+			return point, last.failure
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return point, fmt.Errorf("no point has been completed: %w", cmp.Or(last.failure, ctx.Err()))
+		}
+	}
+}
+
+// takePoint makes one round, and writes its point if every key of every table was shipped.
+func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
+	ctx, cancel := context.WithTimeout(m.Ctx, roundTimeout)
+	defer cancel()
+	folder, err := offsite.Open(m.Files, record.URL)
+	if err != nil {
+		return err
+	}
+	last := registry.LastPoint{BeganRun: m.run()}
+	last.Began = m.Time.Now().UnixMicro()
+	if err := m.checkFolder(ctx, record, folder); err != nil {
+		return err
+	}
+	r := &round{Manager: m, record: record, id: rand.Uint64(), answered: notify.NewSignal(), servers: map[ids.Incarnation]*answers{}}
+	point, err := r.run(ctx)
+	if err != nil {
+		return err
+	}
+	point.Began, point.Ended = last.Began, max(m.Time.Now().UnixMicro(), last.Began)
+
+	name := offsite.PointName{Ended: point.Ended, Run: m.run(), Token: rand.Uint64()}
+	_, err = m.changeUnlessRestarted(ctx, record, func(o *registry.Offsite) {
+		o.Number, o.Token = o.Number+1, name.Token
+		name.Number = o.Number
+		used := map[ids.Volume]uint64{}
+		maps.Copy(used, o.LastUse)
+		for _, source := range point.Sources {
+			used[source.Volume] = o.Number
+		}
+		o.LastUse = used
+	})
+	if err != nil {
+		return errs.New(errs.Busy, "%w", err)
+	}
+	if err := folder.Write(ctx, name.String(), offsite.Encode(point)); err != nil {
+		return err
+	}
+	last.OffsitePoint, last.Number = point.OffsitePoint, name.Number
+	if _, err := m.changeUnlessRestarted(ctx, record, func(o *registry.Offsite) { o.Last = last }); err != nil {
+		return errs.New(errs.Busy, "%w", err)
+	}
+	m.locked(func() { m.newest = takenPoint{point.OffsitePoint, name, record.Generation, began} })
+	return nil
+}
+
+// run returns the run count, by which points age. No wall clock moves it.
+func (m *Manager) run() int64 { return m.Time.Sample().Run }
+
+// checkFolder sees that the folder is this cluster's alone, and as it was left.
+func (m *Manager) checkFolder(ctx context.Context, record registry.Offsite, folder offsite.Folder) error {
+	if err := m.requireHome(ctx); err != nil {
+		return err
+	}
+	newest, err := folder.Newest(ctx, math.MaxInt64)
+	switch {
+	case err != nil && !errs.Is(err, errs.NotFound):
+		return err
+	case isForeign(record, newest):
+		return errs.New(errs.Precondition, "%s has a point of %s that this cluster does not know. Either a clone of the cluster writes there, or "+
+			"the masters' records have gone back. If this cluster is the one to copy, run tern offsite start again", folder.URL, offsite.Timestamp(newest.Ended))
+	case newest.Number < record.Last.Number:
+		return m.startAfresh(ctx, record, errs.New(errs.Corrupt, "the newest point has gone from %s", folder.URL))
+	}
+	pins, err := m.foreignPins(ctx, folder)
+	if err == nil {
+		m.locked(func() { m.pins = pins })
+	}
+	return err
+}
+
+// startAfresh follows a loss in the folder. The copy counts as having no point, until the servers have sent again all that is missing.
+func (m *Manager) startAfresh(ctx context.Context, record registry.Offsite, loss error) error {
+	m.Log.Error("the off-site copy is being checked and sent again", "event", "master", "why", loss)
+	_, err := m.changeUnlessRestarted(ctx, record, func(o *registry.Offsite) { o.Generation, o.Last = rand.Uint64(), registry.LastPoint{} })
+	return errors.Join(loss, err)
+}
+
+// round asks every server to ship its tablets, again and again until the answers cover all keys. It reads no catalog.
+type round struct {
+	*Manager
+	record   registry.Offsite
+	id       uint64
+	answered notify.Signal // Raised when no call is left open.
+
+	mu      sync.Mutex // Guards the fields below.
+	servers map[ids.Incarnation]*answers
+	open    int
+}
+
+// answers is what one server has said in a round.
+type answers struct {
+	asking  bool
+	parts   []control.ShippedPart
+	failure error
+}
+
+// run returns a point that lacks only its times.
+func (r *round) run(ctx context.Context) (*offsite.Point, error) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var why error
+	for began := time.Now(); ; {
+		for _, server := range r.Servers.All() {
+			r.ask(ctx, &calls, server)
+		}
+		select {
+		case <-r.answered:
+		case <-time.After(slowServerWait):
+		}
+		parts, failure := r.heard()
+		tables, err := r.Registry.TablesAt(ctx, registry.Ready) // After the parts, so that no row is ahead of its table.
+		if err != nil {
+			return nil, cmp.Or(why, err)
+		}
+		tablets, late := cover(tables, parts)
+		if len(late) == 0 {
+			return r.describe(ctx, tables, parts, tablets)
+		}
+		why = errs.New(errs.Busy, "some keys have not been shipped: %w", cmp.Or(failure, errors.New("they are not served, or their server is slow")))
+		r.locked(func() { r.outcome.late, r.outcome.failure = late, why })
+		if now := r.lastRecord(); now.Generation != r.record.Generation || now.Settings != r.record.Settings || !now.Running() {
+			return nil, errRestarted
+		}
+		if backoff.Sleep(ctx, min(max(time.Since(began)/10, minAskPause), maxAskPause)) != nil {
+			return nil, why
+		}
+	}
+}
+
+// ask calls a server, unless it has yet to answer the last call.
+func (r *round) ask(ctx context.Context, calls *sync.WaitGroup, server *servermgr.Member) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a := cmp.Or(r.servers[server.Incarnation], new(answers))
+	if a.asking {
+		return
+	}
+	r.servers[server.Incarnation], a.asking = a, true
+	r.open++
+	request := control.ShipRequest{URL: r.record.URL, Generation: r.record.Generation, Settings: r.record.Settings, Round: r.id, Heard: len(a.parts)}
+	calls.Go(func() {
+		reply, err := servermgr.Ask(ctx, r.Servers, server.Incarnation, control.Ship, request)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if err == nil {
+			a.parts = append(a.parts, reply.Parts...)
+			if reply.Error != nil {
+				err = reply.Error
+			}
+		}
+		a.asking, a.failure = false, nil
+		if err != nil {
+			a.failure = fmt.Errorf("%s: %w", server.Name, err)
+		}
+		if r.open--; r.open == 0 {
+			r.answered.Raise()
+		}
+	})
+}
+
+// heard returns all parts so far, and one server's failure.
+func (r *round) heard() (parts []control.ShippedPart, failure error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(r.servers)) {
+		parts, failure = append(parts, r.servers[id].parts...), cmp.Or(r.servers[id].failure, failure)
+	}
+	return parts, failure
+}
+
+// cover counts the tablets that the parts have of the tables, and describes the first ranges that they lack.
+func cover(tables []schema.Table, parts []control.ShippedPart) (tablets int, late []string) {
+	ranges := map[ids.Table][]keys.Range{}
+	for _, part := range parts {
+		for _, span := range part.Spans {
+			ranges[span.Table] = append(ranges[span.Table], span.Range)
+		}
+	}
+	for _, table := range tables {
+		gaps := offsite.Cover(ranges[table.ID], func(r keys.Range) keys.Range { return r }, func(_, _ keys.Range) { tablets++ })
+		for _, gap := range gaps[:min(len(gaps), maxLate-len(late))] {
+			late = append(late, fmt.Sprintf("%s %.200s", table.Name, gap))
+		}
+	}
+	return tablets, late
+}
+
+// describe adds the masters' other records.
+func (r *round) describe(ctx context.Context, tables []schema.Table, parts []control.ShippedPart, tablets int) (*offsite.Point, error) {
+	p := &offsite.Point{Tables: tables}
+	p.Tablets = tablets
+	var volumes []ids.Volume
+	for _, part := range parts {
+		p.Parts, volumes = append(p.Parts, part.Object), append(volumes, part.Sources...)
+	}
+	slices.Sort(volumes)
+	for _, volume := range slices.Compact(volumes) {
+		source, err := r.Registry.Source(ctx, volume)
+		if err != nil {
+			return nil, err
+		}
+		p.Sources = append(p.Sources, offsite.Source{Volume: volume, URL: source.URL, Pin: source.Pin})
+	}
+	var watermark registry.Watermark
+	err := backoff.Steps(ctx,
+		func() (err error) { p.Cluster, err = r.Registry.ClusterID(ctx); return err },
+		func() (err error) { p.Tokens, err = r.Registry.Tokens(ctx); return err },
+		func() (err error) { p.Settings, err = r.Registry.Settings(ctx); return err },
+		func() (err error) { p.Instances, err = r.Registry.Instances(ctx); return err },
+		func() (err error) { watermark, err = r.Registry.Watermark(ctx); return err },
+		func() error { return r.Files.CheckTimeline(ctx) }, // Masters that have been replaced may lack tables.
+	)
+	p.Time = watermark.Record
+	return p, err
+}

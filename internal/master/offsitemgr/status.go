@@ -1,0 +1,113 @@
+package offsitemgr
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/observe/metrics"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// overdueAfter is by how much a point may be late before the status asks for a person. It outlasts the recovery of a server.
+const overdueAfter = 2 * time.Minute
+
+// age returns the time since the newest complete point began, by whichever of three clocks says most.
+// The run count misses outages, the time of day can be set back, and this process's clock began with the term.
+func (m *Manager) age() (_ time.Duration, known bool) {
+	now, run := m.Time.Now().UnixMicro(), m.run()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	last := m.record.Last
+	age := time.Duration(max(now-last.Began, run-last.BeganRun)) * time.Microsecond
+	if last.Number != 0 && m.newest.name.Number == last.Number {
+		age = max(age, time.Since(m.newest.began))
+	}
+	return age, last.Number != 0
+}
+
+// copyStatus is Status without the restores.
+func (m *Manager) copyStatus() *wire.OffsiteStatus {
+	s := new(wire.OffsiteStatus)
+	age, known := m.age()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s.URL, s.Running, s.OffsiteSettings = m.record.URL, m.record.Running(), m.record.Settings
+	s.Late, s.Pins = slices.Clone(m.outcome.late), slices.Clone(m.pins)
+	if known {
+		s.AgeS, s.Point = new(age.Seconds()), new(m.record.Last.OffsitePoint)
+	}
+	if m.outcome.failure != nil {
+		s.Problem = m.outcome.failure.Error()
+	}
+	return s
+}
+
+func (m *Manager) unfetchedBytes() (total int64) {
+	for _, server := range m.Servers.All() {
+		if report := server.Report(); report != nil {
+			total += report.Load.UnfetchedBytes
+		}
+	}
+	return total
+}
+
+// Status answers wire.GetOffsite.
+func (m *Manager) Status(ctx context.Context, _ *rpc.None) (*wire.OffsiteStatus, error) {
+	if _, err := m.readRecord(ctx); err != nil {
+		return nil, err
+	}
+	source, err := m.Registry.Source(ctx, ids.FirstOffsite)
+	if err != nil && !errs.Is(err, errs.NotFound) {
+		return nil, err
+	}
+	s := m.copyStatus()
+	s.UnfetchedBytes = m.unfetchedBytes()
+	if origin := source.Origin; origin != nil {
+		s.Restore = &wire.RestoreStatus{From: source.URL, Point: origin.Point, Serving: origin.Serving, Released: source.Released, Instances: origin.Instances}
+		m.locked(func() {
+			if m.restoreFailure != nil {
+				s.Restore.Problem, s.Restore.Damaged = m.restoreFailure.Error(), errs.Is(m.restoreFailure, errs.Corrupt)
+			}
+		})
+	}
+	return s, nil
+}
+
+// AddTo adds notes to the cluster's status. They name no row key, since a monitor's token may read them.
+func (m *Manager) AddTo(status *wire.Status) {
+	m.locked(func() {
+		if m.restoreFailure != nil {
+			status.Need("the restore from the off-site copy is held up: tern offsite status says why")
+		} else if m.restoring {
+			status.Tell("the tables are being restored from the off-site copy")
+		}
+	})
+	s := m.copyStatus()
+	switch {
+	case !s.Running:
+	case s.AgeS == nil:
+		status.Tell("the off-site copy has no complete point yet, and protects nothing: tern offsite status says what it waits for")
+	case *s.AgeS > (s.Every + overdueAfter).Seconds():
+		status.Need(fmt.Sprintf("the off-site copy is over %v old: tern offsite status says which keys are late, and why", s.Every+overdueAfter))
+	}
+}
+
+// Measure reports the metrics.
+func (m *Manager) Measure(report metrics.Report) {
+	s := m.copyStatus()
+	if !s.Running {
+		return
+	}
+	age := math.Inf(1)
+	if s.AgeS != nil {
+		age = *s.AgeS
+	}
+	report("tern_offsite_age_seconds", "Since the newest complete point of the off-site copy began. It is infinite until there is one.", age)
+	report("tern_offsite_interval_seconds", "The time between two points of the off-site copy.", s.Every.Seconds())
+}

@@ -1,0 +1,114 @@
+package shipper
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/workclass"
+	"github.com/terntables/tern/internal/cluster/offsite"
+	"github.com/terntables/tern/internal/storage/wal"
+)
+
+// chunkBytes of log go into one object, before compression. A restore reads each on one core, as a recovery does a segment.
+const chunkBytes = 16 << 20
+
+// shippedLog is the stretch of the log that the copy has. The chunks hold every record from after+1 on, without a gap.
+type shippedLog struct {
+	after  ids.Position
+	chunks []offsite.Chunk
+}
+
+// logShipper is safe for concurrent use.
+type logShipper struct {
+	folder    offsite.Folder
+	writer    ids.Incarnation
+	log       *wal.Writer
+	scheduler *workclass.Scheduler
+
+	turn   *semaphore.Weighted // Of one, held for a chunk. It guards cursor.
+	cursor wal.Cursor          // At the end of shipped.
+
+	mu      sync.Mutex // Guards shipped.
+	shipped shippedLog
+}
+
+func newLogShipper(folder offsite.Folder, writer ids.Incarnation, log *wal.Writer, scheduler *workclass.Scheduler) *logShipper {
+	return &logShipper{folder: folder, writer: writer, log: log, scheduler: scheduler, turn: semaphore.NewWeighted(1)}
+}
+
+func (l *logShipper) current() shippedLog {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return shippedLog{l.shipped.after, slices.Clone(l.shipped.chunks)}
+}
+
+// forget drops the chunks that have no record after a position.
+func (l *logShipper) forget(through ids.Position) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for s := &l.shipped; len(s.chunks) > 0 && s.chunks[0].Last <= through; {
+		s.after, s.chunks = s.chunks[0].Last, s.chunks[1:]
+	}
+}
+
+// keepUp uploads whole chunks, so that a busy log is not trimmed between two rounds. The next order meets any failure again.
+func (l *logShipper) keepUp(ctx context.Context) {
+	_ = l.shipWhile(ctx, func(_ ids.Position, unread int64) bool { return unread >= chunkBytes })
+}
+
+// shipThrough returns once the copy has all that is left of the log up to a durable position.
+func (l *logShipper) shipThrough(ctx context.Context, through ids.Position) (shippedLog, error) {
+	err := l.shipWhile(ctx, func(after ids.Position, _ int64) bool { return after < through })
+	return l.current(), err
+}
+
+func (l *logShipper) shipWhile(ctx context.Context, due func(after ids.Position, unread int64) bool) error {
+	for {
+		if shipped, err := l.shipChunk(ctx, due); !shipped {
+			return err
+		}
+	}
+}
+
+func (l *logShipper) shipChunk(ctx context.Context, due func(after ids.Position, unread int64) bool) (shipped bool, _ error) {
+	if err := l.turn.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer l.turn.Release(1)
+	from, unread := l.log.Unread(l.cursor)
+	if from.After != l.cursor.After { // The log has been trimmed past the shipper.
+		l.advance(from, func(s *shippedLog) { *s = shippedLog{after: from.After} })
+	}
+	if !due(from.After, unread) {
+		return false, nil
+	}
+	if err := l.folder.Refusal(); err != nil {
+		return false, err
+	}
+	w, task := offsite.NewChunkWriter(l.writer, from.After), l.scheduler.Begin(ctx)
+	end, err := l.log.Follow(ctx, from, func(record []byte) bool {
+		w.Add(record)
+		task.Yield()
+		return w.Bytes < chunkBytes
+	})
+	if err != nil || end.After == from.After { // In the second case it has just been trimmed, which the next call finds.
+		return err == nil, err
+	}
+	if err := l.folder.Write(ctx, w.Object.String(), w.Finish()); err != nil {
+		return false, err
+	}
+	l.advance(end, func(s *shippedLog) { s.chunks = append(s.chunks, w.Chunk) })
+	return true, nil
+}
+
+// advance needs l.turn.
+func (l *logShipper) advance(to wal.Cursor, change func(*shippedLog)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cursor = to
+	change(&l.shipped)
+}
