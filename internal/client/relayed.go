@@ -19,6 +19,8 @@ const (
 	relayTimeout = wire.RelayTimeout + 200*time.Millisecond
 	// inquiries is how often an owner is asked about a share, while it gives no answer.
 	inquiries = 3
+	// deputyTimeout bounds the question to another relay about the shares of one that has failed.
+	deputyTimeout = wire.OutcomesTimeout + 100*time.Millisecond
 	// relayAttempts is how often in a row an entry is given to a relay, before it goes direct.
 	relayAttempts = 3
 )
@@ -30,14 +32,18 @@ var errNotRelayed error = errs.New(errs.Busy, "the write was not relayed")
 // That befalls every writer at once. So the entries try a relay again, or each writer would connect to each server.
 var errRelayAgain error = errs.New(errs.Busy, "the write was not relayed this time")
 
+// errRelayLater is the refusal of a very wide write's part that has no relay yet: see veryWide.
+var errRelayLater error = errs.New(errs.Busy, "not sent, because no relay has answered yet")
+
 // via is the way of a part that goes through a relay, as one share.
 type via struct {
 	relay    *locate.Server // Nil if the part goes direct.
-	group    *group
+	soon     bool           // It has none, but one may soon be found.
 	heard    *late.Heard
 	sender   uint64
 	relaying *late.Relaying
 	validity late.ShareValidity
+	insists  bool // It would rather wait for a relay than go direct.
 	lost     bool // The relay has failed the call.
 }
 
@@ -57,8 +63,13 @@ func (w *write) chooseRelays() (relayed int) {
 	if len(w.small) == 0 || !isWide(w.small) {
 		return 0
 	}
-	w.wide = true
+	w.wide, w.veryWide = true, w.veryWide || max(len(w.small), w.options.Width) >= veryWide*relays.width
 	relays.choose(w.ctx, w.small)
+	deadline, bounded := w.ctx.Deadline()
+	insists := w.veryWide && (!bounded || time.Until(deadline) > time.Second)
+	for _, p := range w.small {
+		p.via.insists = insists
+	}
 	w.small = slices.DeleteFunc(w.small, func(p *part) bool { return p.via.relay == nil })
 	relaying, err := w.beginRelaying(w.small)
 	for _, p := range w.small {
@@ -108,6 +119,7 @@ func (c *call) runRelayed() {
 	for _, p := range c.parts {
 		r.shares = append(r.shares, wire.Share{ShareValidity: p.via.validity, Entries: len(p.entries)})
 	}
+	owner := c.parts[0].server
 	c.mu.Unlock()
 
 	client.directory.KeepUp(relay.Addr)
@@ -118,6 +130,9 @@ func (c *call) runRelayed() {
 	failed := err != nil || len(*outcomes) != len(r.shares)
 	if failed {
 		outcomes = new(slices.Repeat(wire.ShareOutcomes{{Refused: err != nil && errs.KindOf(err).Refused()}}, len(r.shares)))
+		if deputy := client.relays.replace(relay, owner); deputy != nil && !(*outcomes)[0].Refused {
+			client.askDeputy(deputy, &request, *outcomes)
+		}
 	}
 	requests.Put(r)
 	c.queue.ended(c, nil)
@@ -141,10 +156,25 @@ func (c *call) runRelayed() {
 	}
 }
 
+// askDeputy fills in what the owners tell another relay of a write's shares.
+func (c *Client) askDeputy(deputy *locate.Server, lost *wire.SharedWrite, outcomes wire.ShareOutcomes) {
+	ctx, cancel := context.WithTimeout(context.Background(), deputyTimeout)
+	defer cancel()
+	told, err := wire.RelayOutcomes.Call(ctx, c.pool, deputy.Addr, &wire.SharedWrite{Table: lost.Table, Shares: lost.Shares})
+	if err == nil && len(*told) == len(outcomes) {
+		copy(outcomes, *told)
+	}
+}
+
+// unreached reports whether a part that was not applied should wait for its relay to reach the owner again.
+func (p *part) unreached(outcome wire.ShareOutcome) bool {
+	return p.via.insists && !p.via.lost && outcome.AssignmentEpoch == 0
+}
+
 // conclude returns a relayed part whose outcome is known.
 func (c *Client) conclude(p *part, outcome wire.ShareOutcome) {
 	switch {
-	case outcome.Refused && (p.via.lost || outcome.AssignmentEpoch > p.via.validity.AssignmentEpoch):
+	case outcome.Refused && (p.via.lost || p.unreached(outcome) || outcome.AssignmentEpoch > p.via.validity.AssignmentEpoch):
 		p.finish(nil, errRelayAgain)
 	case outcome.Refused:
 		p.finish(nil, errNotRelayed)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -21,8 +22,14 @@ const (
 
 	// learnTimeout is how long a write waits for the groups, or for a relay's readings, before it goes direct.
 	learnTimeout = 200 * time.Millisecond
-	// readTimeout bounds a question for readings. Over a slower link, relayed attempts would run out on their way.
-	readTimeout = 300 * time.Millisecond
+	// A write of veryWide times the least width costs so much by the direct way that, if all writers took that for a
+	// slow moment, the cluster would stay slow. So it waits up to relayWait for a relay, and memberWait for that to reach an owner.
+	veryWide              = 3
+	relayWait, memberWait = 5 * time.Second, 600 * time.Millisecond
+	// Readings that take longer than promptRead are of no use, since relayed attempts would run out on their way.
+	// They are asked for up to slowReads times, each within readTimeout, and meanwhile from the next of the group's first candidates.
+	promptRead, readTimeout = 300 * time.Millisecond, 2 * time.Second
+	slowReads, candidates   = 3, 4
 	// Readings are fetched again after readEvery; or after retryEvery, if some are missing or from the deputy;
 	// or after refusedEvery, if a share has been refused, which new ones may cure.
 	readEvery, retryEvery, refusedEvery = 20 * time.Second, time.Second, 250 * time.Millisecond
@@ -61,7 +68,8 @@ type relays struct {
 	groups   []*group
 	byServer map[*locate.Server]*member
 	listing  backgroundQuery
-	outdated bool // The groups seem to have changed.
+	outdated bool    // The groups seem to have changed.
+	lacking  absence // Of the groups.
 }
 
 type group struct {
@@ -71,12 +79,28 @@ type group struct {
 	failed  string         // The last relay that failed a write, until it has been passed over once.
 	refused bool           // Some share has not been applied since the readings were asked for.
 	reading backgroundQuery
+	lacking absence // Of a relay with usable readings.
 }
 
 type member struct {
-	group  *group
-	sender *late.Sender
-	heard  *late.Heard // Nil if the relay gave none.
+	group   *group
+	sender  *late.Sender
+	heard   *late.Heard // Nil if the relay gave none.
+	lacking absence     // Of that.
+}
+
+// absence is the time for which writes have wanted something in vain. The zero value means that they have not.
+type absence struct {
+	since    time.Time
+	hopeless bool // Some server runs a version without relays.
+}
+
+// shorter notes that a write wants it now, and reports whether the absence is within a limit.
+func (a *absence) shorter(limit time.Duration, now time.Time) bool {
+	if a.since.IsZero() {
+		a.since = now
+	}
+	return !a.hopeless && now.Sub(a.since) < limit
 }
 
 // backgroundQuery is a question that is put in the background, now and then.
@@ -141,18 +165,21 @@ func (r *relays) assign(parts []*part, now time.Time) (answered []<-chan struct{
 		p.via = via{}
 		m := r.byServer[p.server]
 		if m == nil {
-			r.outdated = true
+			r.outdated, p.via.soon = true, r.byServer == nil && r.lacking.shorter(relayWait, now)
 			continue
 		}
 		g := m.group
-		if pause := g.pauseFor(m); !g.reading.running && now.Sub(g.reading.began) >= pause {
+		if pause := g.pauseFor(m, now); !g.reading.running && now.Sub(g.reading.began) >= pause {
 			r.start(&g.reading, now, pause, func() bool { return r.read(g) })
 		}
 		switch {
 		case g.relay == nil || m.heard != nil && !m.heard.Usable(now):
 			await(&g.reading)
-		case m.heard != nil && m.sender.Settled():
-			p.via = via{relay: g.relay, group: g, heard: m.heard, sender: m.sender.ID()}
+			p.via.soon = g.lacking.shorter(relayWait, now)
+		case m.heard == nil:
+			p.via.soon = m.lacking.shorter(memberWait, now)
+		case m.sender.Settled():
+			p.via = via{relay: g.relay, heard: m.heard, sender: m.sender.ID()}
 		}
 	}
 	if r.outdated {
@@ -164,11 +191,11 @@ func (r *relays) assign(parts []*part, now time.Time) (answered []<-chan struct{
 }
 
 // pauseFor returns how long after the last question for readings a write to the member puts the next.
-func (g *group) pauseFor(m *member) time.Duration {
+func (g *group) pauseFor(m *member, now time.Time) time.Duration {
 	switch {
 	case g.failed != "":
 		return 0
-	case g.refused:
+	case g.refused || now.Sub(m.lacking.since) < memberWait || now.Sub(g.lacking.since) < relayWait:
 		return refusedEvery
 	case m.heard == nil || g.reading.failed || g.relay == nil || g.relay.Addr != g.addrs[0]:
 		return retryEvery
@@ -176,50 +203,100 @@ func (g *group) pauseFor(m *member) time.Duration {
 	return readEvery
 }
 
-// list fetches the groups. Those that have not changed keep their readings.
+// list fetches the groups. Servers keep their readings, and groups their relays.
 func (r *relays) list() bool {
 	listed, err := locate.Ask(context.Background(), r.client.directory, wire.RelayGroups, &rpc.None{})
-	if err != nil {
-		return false
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	known := r.groups
+	if err != nil {
+		r.lacking.hopeless = errs.Is(err, errs.Unimplemented)
+		return false
+	}
+	known, members := r.groups, r.byServer
 	r.groups, r.byServer, r.outdated = nil, map[*locate.Server]*member{}, false
-	for _, addrs := range *listed {
+	for number, addrs := range *listed {
 		g := &group{addrs: addrs, members: make([]member, len(addrs))}
-		if i := slices.IndexFunc(known, func(g *group) bool { return slices.Equal(g.addrs, addrs) }); i >= 0 {
-			g = known[i]
+		if number < len(known) {
+			g = known[number].becomes(g)
 		}
 		r.groups = append(r.groups, g)
 		for i, addr := range addrs {
+			server := r.client.directory.ServerAt(addr)
+			if was := members[server]; was != nil {
+				g.members[i] = *was
+			}
 			g.members[i].group, g.members[i].sender = g, r.client.senderTo(addr)
-			r.byServer[r.client.directory.ServerAt(addr)] = &g.members[i]
+			r.byServer[server] = &g.members[i]
 		}
 	}
 	return true
 }
 
-// read fetches a group's readings from its relay, or else from its deputy.
+// becomes returns the group itself if it has the members of the next, and otherwise the next with what still holds.
+func (g *group) becomes(next *group) *group {
+	if slices.Equal(g.addrs, next.addrs) {
+		return g
+	}
+	if next.lacking, next.failed = g.lacking, g.failed; g.relay != nil && slices.Contains(next.addrs, g.relay.Addr) {
+		next.relay = g.relay
+	}
+	return next
+}
+
+// readings is one server's answer to wire.RelayReadings.
+type readings struct {
+	addr    string
+	members []wire.Member
+	err     error
+}
+
+// read fetches a group's readings from the first of its candidates that gives them promptly.
 func (r *relays) read(g *group) bool {
 	r.mu.Lock()
-	candidates := slices.Clone(g.addrs[:min(2, len(g.addrs))])
-	if candidates[0] == g.failed {
-		slices.Reverse(candidates)
+	untried := slices.Clone(g.addrs[:min(candidates, len(g.addrs))])
+	if i := slices.Index(untried, g.failed); i >= 0 {
+		untried = append(slices.Delete(untried, i, i+1), g.failed)
 	}
 	g.failed, g.refused = "", false
 	r.mu.Unlock()
-	for _, addr := range candidates {
-		ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
-		members, err := wire.RelayReadings.Call(ctx, r.client.pool, addr, &rpc.None{})
-		if cancel(); err == nil && r.install(g, addr, *members) {
-			return true
+
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	answers, unimplemented := make(chan readings, len(untried)), false
+	for unanswered := len(untried); unanswered > 0; {
+		var next <-chan time.Time
+		if len(untried) > 0 {
+			go func(addr string) { answers <- r.readFrom(ctx, addr) }(untried[0])
+			untried, next = untried[1:], time.After(promptRead)
+		}
+		select {
+		case <-next:
+		case got := <-answers:
+			if got.err == nil && r.install(g, got.addr, got.members) {
+				return true
+			}
+			unanswered, unimplemented = unanswered-1, unimplemented || errs.Is(got.err, errs.Unimplemented)
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.outdated = true
+	r.outdated, g.lacking.hopeless = true, unimplemented
 	return false
+}
+
+func (r *relays) readFrom(ctx context.Context, addr string) readings {
+	for range slowReads {
+		began := time.Now()
+		call, cancel := context.WithTimeout(ctx, readTimeout)
+		members, err := wire.RelayReadings.Call(call, r.client.pool, addr, &rpc.None{})
+		if cancel(); err != nil {
+			return readings{err: err}
+		}
+		if time.Since(began) <= promptRead {
+			return readings{addr: addr, members: *members}
+		}
+	}
+	return readings{err: context.DeadlineExceeded}
 }
 
 // install makes a server the group's relay, unless it reaches fewer than half of the members.
@@ -240,9 +317,11 @@ func (r *relays) install(g *group, addr string, members []wire.Member) bool {
 		return false
 	}
 	for i := range g.members {
-		g.members[i].heard = heard[i]
+		if g.members[i].heard = heard[i]; heard[i] != nil {
+			g.members[i].lacking = absence{}
+		}
 	}
-	g.relay = r.client.directory.ServerAt(addr)
+	g.relay, g.lacking = r.client.directory.ServerAt(addr), absence{}
 	return true
 }
 
@@ -251,12 +330,37 @@ func (r *relays) blame(p *part, outcome wire.ShareOutcome) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	v, m := &p.via, r.byServer[p.server]
-	if v.group.refused = true; v.lost && v.group.relay == v.relay {
-		v.group.relay, v.group.failed = nil, v.relay.Addr
+	if m == nil {
+		return
 	}
-	if m != nil && m.heard != nil && m.heard.BootID == v.validity.BootID && m.heard.AssignmentEpoch < outcome.AssignmentEpoch {
+	switch m.group.refused = true; {
+	case m.heard == nil || m.heard.BootID != v.validity.BootID:
+	case p.unreached(outcome):
+		m.heard = nil
+	case m.heard.AssignmentEpoch < outcome.AssignmentEpoch:
 		sample := m.heard.By(time.Now())
 		sample.AssignmentEpoch = outcome.AssignmentEpoch
 		m.heard = late.Hear(sample)
 	}
+}
+
+// replace notes that a relay has failed a write for a server. It returns another of that group, unless there is none within learnTimeout.
+func (r *relays) replace(failed, owner *locate.Server) *locate.Server {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := r.byServer[owner]
+	if m == nil {
+		return nil
+	}
+	g := m.group
+	if g.relay == failed {
+		g.relay, g.failed = nil, failed.Addr
+		r.start(&g.reading, time.Now(), 0, func() bool { return r.read(g) })
+	}
+	if ended := g.reading.worthWaiting(time.Now()); g.relay == nil && ended != nil {
+		r.mu.Unlock()
+		<-ended
+		r.mu.Lock()
+	}
+	return g.relay
 }

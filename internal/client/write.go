@@ -141,6 +141,7 @@ type write struct {
 	refusal  error   // Why entries are pending, if they were refused: the one that asks for the longest wait.
 	busy     error   // The latest refusal by a server that had too much to do.
 	wide     bool    // An attempt has had enough small parts for relays. Those that are sent again may then be few.
+	veryWide bool    // The same, for that constant.
 	retry    retry
 	failures []error // Nil until there is one.
 
@@ -170,7 +171,7 @@ var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Ser
 func (w *write) release() {
 	w.table, w.ctx, w.caller, w.cells, w.wake = nil, nil, nil, nil, nil
 	w.refusal, w.busy, w.retry, w.failures = nil, nil, retry{}, nil
-	w.options, w.acknowledged, w.wide = WriteOptions{}, nil, false
+	w.options, w.acknowledged, w.wide, w.veryWide = WriteOptions{}, nil, false, false
 	if cap(w.pending) <= cell.MaxMutations {
 		writes.Put(w)
 	}
@@ -352,6 +353,10 @@ func (w *write) enqueue() {
 	now := time.Now()
 	for i, p := range w.cutParts {
 		if p.queue != nil { // It has gone with an earlier one to its relay.
+			continue
+		}
+		if p.via.insists && p.via.soon {
+			p.finish(nil, errRelayLater)
 			continue
 		}
 		p.width = width

@@ -254,6 +254,7 @@ func (r *rig) samples() map[string]any {
 		string(wire.Write):          wire.WriteRequest{Table: at.Table, Cells: blocktest.Block([]cell.Cell{put}).Encode(nil, block.Fast), Entries: []int{1}},
 		string(wire.RelayWrite):     shared,
 		string(relay.Deliver):       shared,
+		string(wire.RelayOutcomes):  shared,
 		string(wire.AskOutcome):     wire.OutcomeRequest{Table: at.Table, BootID: 1},
 		string(wire.CheckAndMutate): wire.CheckAndMutateRequest{Table: at.Table, Row: key(1), Then: []cell.Cell{put}},
 		string(wire.Modify):         wire.ModifyRequest{Table: at.Table, Row: key(1), Steps: []wire.Step{{Family: put.Family, Increment: new(int64(1))}}},

@@ -242,6 +242,45 @@ func TestALostRelayCostsLessThanASecondAndAppliesNothingTwice(t *testing.T) {
 	}
 }
 
+func TestALostRelaysSharesAreAskedAboutThroughItsDeputy(t *testing.T) {
+	onRelayStage(t, func(st *relayStage) {
+		defer st.always(world.Lose, step(st.host, string(wire.AskOutcome), nil))()
+		defer st.holdReceipts()()
+		ended := st.begin(st.within(serviceLimit))
+		st.put("a", "new")
+		defer st.relay.kill()()
+		st.must(<-ended)
+		st.expect("a", "new")
+	})
+}
+
+func TestAVeryWideWriteWaitsForSlowRelaysButNotForEver(t *testing.T) {
+	for _, method := range []string{string(wire.RelayGroups), string(wire.RelayReadings), string(relay.Deliver)} {
+		t.Run(method, func(t *testing.T) {
+			onRelayStage(t, func(st *relayStage) {
+				ctx := st.within(serviceLimit)
+				var b tern.Batch
+				for i, n := range st.servers {
+					st.must(st.admin.Split(ctx, notes, []byte{byte('A' + i)}))
+					st.must(st.admin.Move(ctx, notes, []byte{byte('A' + i)}, n.Name))
+					b.Add([]byte{byte('A' + i)}, note("v"))
+				}
+				for _, slowFor := range []time.Duration{2 * time.Second, time.Hour} {
+					time.Sleep(2 * time.Second) // The relay's own readings lapse.
+					writer, err := st.connect(client.WithRelayWidth(ctx, 1))
+					st.must(err)
+					began := time.Now()
+					stop := st.always(world.Tardy, func(s world.Step) bool { return s.What == method && s.Begins && time.Since(began) < slowFor })
+					calls := st.callsOf(func() { st.must(writer.Table(notes).Write(st.within(serviceLimit), &b)) })
+					if stop(); time.Since(began) > 7*time.Second || slowFor < time.Hour && calls[string(wire.Write)] > 0 {
+						t.Errorf("with calls slow for %v, the write took %v and %v", slowFor, time.Since(began), calls)
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestAKilledWritersRelayedWriteUndoesNobodysNext(t *testing.T) {
 	for name, next := range map[string]func(*relayStage) (want string){
 		"put": func(st *relayStage) string { st.put("a", "new"); return "new" },

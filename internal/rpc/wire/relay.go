@@ -19,11 +19,15 @@ const (
 	RelayWrite = rpc.Method[SharedWrite, ShareOutcomes]("relay-write")
 	// AskOutcome asks the owner of a share what became of it. The owner first cancels it, so a share that is refused stays so.
 	AskOutcome = rpc.Method[OutcomeRequest, ShareOutcome]("relay-outcome")
+	// RelayOutcomes has a relay make that call for each share of a write, which needs no cells. It answers within OutcomesTimeout.
+	RelayOutcomes = rpc.Method[SharedWrite, ShareOutcomes]("relay-outcomes")
 )
 
 const (
 	// RelayTimeout is how long a relay waits for the owners. It is several times what a storage node's hiccup costs them.
 	RelayTimeout = 300 * time.Millisecond
+	// OutcomesTimeout is as long as an owner waits for a relay that has its log record, and a sync.
+	OutcomesTimeout = 120 * time.Millisecond
 	// MaxSharedBytes bounds the cells of a SharedWrite.
 	MaxSharedBytes = 1 << 20
 	// MaxShares bounds its shares.

@@ -36,7 +36,7 @@ func NeedOf(method string, request any) Need {
 	switch method {
 	case string(Write):
 		return Need{Right: access.Write, ID: request.(*WriteRequest).Table}
-	case string(RelayWrite):
+	case string(RelayWrite), string(RelayOutcomes):
 		return Need{Right: access.Write, ID: request.(*SharedWrite).Table}
 	case string(AskOutcome):
 		return Need{Right: access.Write, ID: request.(*OutcomeRequest).Table}

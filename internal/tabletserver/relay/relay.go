@@ -89,6 +89,7 @@ func NewRelay(ctx context.Context, calls *rpc.Server, c Config) *Relay {
 	wire.RelayGroups.Handle(calls, r.groups)
 	wire.RelayReadings.Handle(calls, r.readings)
 	wire.RelayWrite.Handle(calls, r.write)
+	wire.RelayOutcomes.Handle(calls, r.outcomes)
 	return r
 }
 

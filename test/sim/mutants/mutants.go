@@ -321,7 +321,7 @@ var mutants = []mutant{
 	},
 	{
 		"relay a write that must call another off", "internal/client/relays.go",
-		" && m.sender.Settled()", "",
+		"m.sender.Settled()", "true",
 		[]string{"TestARelayedWriteCannotLandOnceItsCallHasReturned"},
 	},
 	{
