@@ -56,7 +56,7 @@ var mutants = []mutant{
 	{
 		"collect a backup's files from the off-site copy", "internal/master/offsitemgr/collect.go",
 		"named[offsite.FileObject(f)] = true", "_ = f",
-		[]string{"TestTheCopyKeepsItsHistoryAndItsDailyPointAndNoMore"},
+		[]string{"TestFilesThatOnlyABackupNamesStayInTheCopy"},
 	},
 	{
 		"trust a pin that came too late", "internal/cluster/offsite/points.go",
