@@ -60,6 +60,9 @@ func (t *Table) Read(ctx context.Context, q Query, sink Sink) (wire.ReadStats, e
 	if q.Limit < 0 {
 		return wire.ReadStats{}, errs.New(errs.Invalid, "the limit is %d rows: give a positive number, or 0 for none", q.Limit)
 	}
+	if ctx.Value(locatingKey{}) != nil {
+		return wire.ReadStats{}, t.locate(ctx, q.Ranges)
+	}
 	s := scans.Get().(*scan)
 	defer s.release()
 	s.scanState = scanState{table: t, query: q, sink: sink, rest: &keys.Range{}, silence: firstSilence}
