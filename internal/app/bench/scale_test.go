@@ -74,10 +74,23 @@ func TestScaleVariants(t *testing.T) {
 	}
 }
 
+func TestScaleThroughOutages(t *testing.T) {
+	inParallel(t)
+	result := lastLine(t, output(t, tern(t, tinyScale+" --trials=false --servers 3 --stores 6 --domains 3 --tablets 9 --rate 400 --batch 10 --disturb outages --dir", t.TempDir())))
+	wantPositive(t, result, "cold_start_s rows")
+	outages, _ := result["outages"].([]any)
+	for _, outage := range outages {
+		wantPositive(t, outage.(map[string]any), "servers stores tablets_back_s")
+	}
+	if result["ok"] != true || result["phase"] != "steady" || len(outages) != 2 {
+		t.Errorf("got %v", result)
+	}
+}
+
 func TestScaleRefusesFlagsThatCannotWork(t *testing.T) {
 	for _, flags := range []string{
 		"--api thrift", "--disturb flood", "--domains 2", "--writer-clients -1", "--writer-clients 3 --parts 2",
-		"--faults --disturb hiccups", "--disturb zone-down --api bigtable",
+		"--in-flight 0", "--parts 17", "--writer-clients 20 --parts 32", "--faults --disturb hiccups", "--disturb zone-down --api bigtable",
 	} {
 		out, err := tern(t, tinyScale+" "+flags).Output()
 		if message, _ := lastLine(t, string(out))["error"].(string); err == nil || !strings.Contains(message, strings.Fields(flags)[0]) {

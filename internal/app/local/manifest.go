@@ -33,6 +33,7 @@ type Node struct {
 	HTTP     string   `json:"http"`
 	Dir      string   `json:"dir"` // Empty for servers.
 	Log      string   `json:"log,omitempty"`
+	Domain   string   `json:"domain,omitempty"` // Its failure domain, in a manifest of several machines.
 }
 
 // Manifest is the content of cluster.json.

@@ -141,7 +141,7 @@ func (d Dashboards) dispatch(ctx context.Context, orders chan<- scanOrder, start
 			break
 		}
 		order := scanOrder{d.Pick(), start.Add(time.Duration(i / perSecond * float64(time.Second)))}
-		if d.Writers.each[order.device.Writer()].stream.Empty() {
+		if !d.Writers.has(order.device) {
 			continue // Another process writes it, and keeps the same schedule.
 		}
 		if err := await(alarm, order.due, &result.Lateness); err != nil {

@@ -17,7 +17,7 @@ import (
 const (
 	// BatchRows is the usual size of a batch, except for a writer's last in a run.
 	BatchRows = 1000
-	// InFlight is how many batches one writer may have unacknowledged.
+	// InFlight is the usual Writers.InFlight.
 	InFlight = 4
 	// leadBatches is how far a writer may get ahead of the slowest. Writers have
 	// unequal shares, so without it devices would drift hours apart when flat out.
@@ -38,6 +38,8 @@ type Writers struct {
 	Callers int
 	// Batch is how many readings a batch has.
 	Batch int
+	// InFlight is how many batches one writer may have unacknowledged.
+	InFlight int
 	// Clients has, for each writer, the stores that take turns at its batches in place of the common
 	// one. A writer that has more than InFlight of them may have a batch unacknowledged in each.
 	Clients [fleet.Writers][]Store
@@ -83,7 +85,7 @@ func NewWriters(f fleet.Fleet, shape fleet.Shape, store Store) *Writers {
 // NewWritersOf returns writers for some of the devices, which go at the pace of the
 // whole fleet. They take all readings before a simulated time to be acknowledged.
 func NewWritersOf(f fleet.Fleet, shape fleet.Shape, store Store, has func(fleet.Device) bool, at int64) *Writers {
-	ws := &Writers{Batch: BatchRows, fleet: f, shape: shape, store: store, has: has, newAlarm: newAlarm}
+	ws := &Writers{Batch: BatchRows, InFlight: InFlight, fleet: f, shape: shape, store: store, has: has, newAlarm: newAlarm}
 	streams := f.Streams(shape, has)
 	for i := range ws.each {
 		ws.each[i].stream, ws.each[i].sent = &streams[i], streams[i].At(at)
@@ -95,7 +97,7 @@ func NewWritersOf(f fleet.Fleet, shape fleet.Shape, store Store, has func(fleet.
 // whole fleet. All readings before a simulated time, and no others, must be acknowledged.
 func (ws *Writers) Part(has func(fleet.Device) bool, at int64) *Writers {
 	part := NewWritersOf(ws.fleet, ws.shape, ws.store, has, at)
-	part.Callers, part.Batch, part.Clients, part.TimeReadings = ws.Callers, ws.Batch, ws.Clients, ws.TimeReadings
+	part.Callers, part.Batch, part.InFlight, part.Clients, part.TimeReadings = ws.Callers, ws.Batch, ws.InFlight, ws.Clients, ws.TimeReadings
 	return part
 }
 
@@ -212,7 +214,7 @@ func (ws *Writers) execute(ctx context.Context, r *run) (*Writes, error) {
 			if len(stores) == 0 {
 				stores = []Store{ws.store}
 			}
-			rows, senders := ws.Batch, max(InFlight, len(stores))
+			rows, senders := ws.Batch, max(ws.InFlight, len(stores))
 			if ws.Callers > 0 {
 				rows, senders = 1, (ws.Callers+i)/fleet.Writers
 			}
@@ -252,7 +254,7 @@ func (ws *Writers) write(ctx context.Context, group *errgroup.Group, w *writer, 
 	defer alarm.close()
 	// Each store has as many batches as the next. Unless each has a sender, one is to spare, for filling.
 	batches := senders
-	if len(stores) <= InFlight {
+	if len(stores) <= ws.InFlight {
 		batches = (senders/len(stores) + 1) * len(stores)
 	}
 	full, empty := make(chan parcel), make(chan Batch, batches)

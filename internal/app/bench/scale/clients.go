@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/app/bench/load"
 	"github.com/terntables/tern/internal/app/bench/scenario"
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/secure"
@@ -81,8 +82,11 @@ func (r *run) connect(ctx context.Context) error {
 		}
 	}
 	opened := map[int]load.Store{}
-	for writer := r.part; writer < fleet.Writers && r.writerClients > 0; writer += r.parts {
-		for _, c := range clientsOf(writer, r.writerClients) {
+	for writer := r.part % fleet.Writers; writer < fleet.Writers && r.writerClients > 0; writer += r.parts {
+		for i, c := range clientsOf(writer, r.writerClients) {
+			if i%r.perWriter() != r.part/fleet.Writers {
+				continue
+			}
 			if opened[c] == nil {
 				store, err := open(ctx, c)
 				if err != nil {
@@ -134,13 +138,18 @@ func (r *run) learnTablets(ctx context.Context, learners []load.Store) error {
 	}
 	slices.Sort(tablets)
 	slices.Reverse(tablets)
-	// The reads must leave no connections: a writer has none to most servers, and this process could not hold them all.
-	return parallel.Times(rpc.Rare(ctx), learnersAtOnce, len(learners), func(ctx context.Context, i int) error {
+	return parallel.Times(client.OnlyLocating(ctx), learnersAtOnce, len(learners), func(ctx context.Context, i int) error {
+		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+		defer cancel()
+		check := fleet.NewCheck(r.Shape)
 		first := rand.N(len(tablets))                      // Otherwise they would all queue at one server of the catalog.
 		short := []int{r.tablets - 1, max(r.tablets-2, 0)} // A client's first two look-ups are short.
 		for _, tablet := range slices.Concat(short, tablets[first:], tablets[:first]) {
-			if err := r.probe(ctx, learners[i], tablet*r.devices/r.tablets); err != nil {
-				return err
+			d := r.Fleet.Device(tablet * r.devices / r.tablets)
+			n := d.ReadingsBefore(r.Until)
+			start, end := check.BeginReadings(d, n, n-1, n)
+			if _, err := learners[i].Scan(ctx, start, end, check); err != nil {
+				return fmt.Errorf("looking up device %d: %w", d.ID, err)
 			}
 		}
 		return nil

@@ -12,20 +12,19 @@ import (
 	"github.com/terntables/tern/internal/app/bench/scenario"
 	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/base/backoff"
-	"github.com/terntables/tern/internal/cluster/relaygroup"
-	"github.com/terntables/tern/internal/meta/registry"
 )
 
 const (
 	zoneDown  = "zone-down"
 	hiccups   = "hiccups"
 	killRelay = "kill-relay"
+	outages   = "outages"
 
 	hiccupLength = 100 * time.Millisecond
 	hiccupEvery  = 2 * time.Second
 )
 
-var disturbances = []string{zoneDown, disturb.KillServer, killRelay, hiccups}
+var disturbances = []string{zoneDown, disturb.KillServer, killRelay, hiccups, outages}
 
 // measureDisturbed is the steady phase in two halves. The result's own figures are those of the second.
 func (r *run) measureDisturbed(ctx context.Context) error {
@@ -67,11 +66,7 @@ func (r *run) setVictimApart(ctx context.Context) (*disturb.Victim, error) {
 	}
 	var name string
 	if r.disturb == killRelay {
-		var roster []registry.Server
-		for _, n := range r.rig.Own.WithRole(local.Server) {
-			roster = append(roster, registry.Server{Name: n.Name})
-		}
-		name = slices.Concat(relaygroup.Cut(roster)...)[0].Name
+		name = relays(r.rig.Manifest)[0]
 	}
 	victim, err := disturb.ChooseVictim(ctx, r.rig, r.name, name)
 	if err != nil {
@@ -82,9 +77,9 @@ func (r *run) setVictimApart(ctx context.Context) (*disturb.Victim, error) {
 	return victim, err
 }
 
-// killZone kills every node in the failure domain of the leading master. Each role's nodes are dealt to the domains in turn.
+// killZone kills every node in the failure domain of the leading master.
 func (r *run) killZone(ctx context.Context) error {
-	status, err := r.rig.Client.Status(ctx)
+	nodes, zone, err := r.leadersZone(ctx)
 	if err != nil {
 		return err
 	}
@@ -92,23 +87,17 @@ func (r *run) killZone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	zone := slices.IndexFunc(r.rig.Own.WithRole(local.Master), func(n local.Node) bool { return n.Name == status.Leader })
-	if zone < 0 {
-		return fmt.Errorf("the leader, %q, is none of the cluster's masters", status.Leader)
-	}
 	count := map[local.Role]int{}
-	for _, role := range []local.Role{local.Master, local.Server, local.Store} {
-		for i, n := range r.rig.Own.WithRole(role) {
-			if i%r.domains == zone {
-				r.killed = append(r.killed, n.Name)
-				count[role]++
-			}
+	for _, n := range nodes {
+		if n.zone == zone {
+			r.killed = append(r.killed, n.Name)
+			count[n.Role]++
 		}
 	}
 	tablets = slices.DeleteFunc(tablets, func(t tern.Tablet) bool { return !slices.Contains(r.killed, t.Server) })
 	out := r.result.Disturb
 	out.What = fmt.Sprintf("%s was down, with the leading master, %d storage nodes, and %d servers of %d tablets",
-		domainName(zone), count[local.Store], count[local.Server], len(tablets))
+		zone, count[local.Store], count[local.Server], len(tablets))
 	return out.Kill(ctx, r.rig, r.killed, r.name, tablets)
 }
 

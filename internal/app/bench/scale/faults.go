@@ -41,6 +41,8 @@ const (
 	// Nodes that somebody else kills or starts are asked this often whether they live.
 	pulseEvery   = 20 * time.Millisecond
 	pulseTimeout = 3 * time.Second
+	// pulsesAtOnce of the nodes that are killed together are asked. More would be a load of their own.
+	pulsesAtOnce = 8
 )
 
 // probe reads the last reading of a device that is known to be acknowledged.
@@ -131,7 +133,7 @@ func (r *run) killServer(ctx context.Context) error {
 			return err
 		}
 		lookUps := r.crowdLookUps()
-		died, err := r.kill(ctx, victim.Name)
+		died, err := r.kill(ctx, victim.Name, victim.Name)
 		if err == nil {
 			err = r.probeAll(ctx, r.crowd, devices[victim.Name])
 		}
@@ -152,7 +154,7 @@ func (r *run) killMaster(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		died, err := r.kill(ctx, before.Leader)
+		died, err := r.kill(ctx, before.Leader, before.Leader)
 		for ; err == nil; err = backoff.Sleep(ctx, meetEvery) {
 			if now, err := r.rig.Client.Status(ctx); err != nil {
 				return err
@@ -189,7 +191,7 @@ func (r *run) killMany(ctx context.Context) error {
 				victims, r.result.ManyStores = append(victims, s.Name), r.result.ManyStores+1
 			}
 		}
-		died, err := r.kill(ctx, victims...)
+		died, err := r.kill(ctx, strings.Join(victims, " "), victims...)
 		if err == nil {
 			_ = backoff.Sleep(ctx, noticeTime)
 			err = r.awaitServing(ctx)
@@ -239,12 +241,21 @@ func (r *run) coldStart(ctx context.Context) error {
 		devices = append(devices, i*r.devices/r.tablets)
 	}
 	rand.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
-	return scenario.InTurn(ctx,
+	stages := []scenario.Job{
 		stage("is said to be served", &r.result.ColdRecoveredS, restart),
 		stage("has taken a write", &r.result.ColdWrittenS, func(ctx context.Context) error { return r.touch(ctx, devices) }),
 		stage("has answered a read", &r.result.ColdStartS, func(ctx context.Context) error {
-			return parallel.Try(ctx, coldProbesAtOnce, devices, func(ctx context.Context, device int) error { return r.probe(ctx, r.native(r.rig.Client), device) })
-		}))
+			return parallel.Try(ctx, max(coldProbesAtOnce/r.perWriter(), 1), devices, func(ctx context.Context, device int) error { return r.probe(ctx, r.native(r.rig.Client), device) })
+		}),
+	}
+	if !r.leads() {
+		return scenario.InTurn(ctx, stages...)
+	}
+	var used phaseResult
+	err := r.watchMasters(ctx, &used, func(ctx context.Context) error { return scenario.InTurn(ctx, stages...) })
+	r.result.ColdMasterPeakGiB = used.MasterPeakGiB
+	r.rig.Say("a master took up to %v GiB", used.MasterPeakGiB)
+	return err
 }
 
 // touch deletes, among the rows of each device, one that never was.
@@ -287,16 +298,17 @@ func (r *run) restartAll(ctx context.Context) (time.Time, error) {
 	return awaitPorts(ctx, masters, true)
 }
 
-// kill returns once the nodes are dead, with a moment at which all were alive.
-func (r *run) kill(ctx context.Context, names ...string) (time.Time, error) {
+// kill returns once the nodes are dead, with a moment at which all were alive. A person who is to kill them is told what.
+func (r *run) kill(ctx context.Context, what string, names ...string) (time.Time, error) {
 	if err := backoff.Sleep(ctx, calmTime); err != nil {
 		return time.Time{}, err
 	}
 	if r.killed = append(r.killed, names...); r.rig.Own == nil {
-		r.rig.Say("ready: kill %s now", strings.Join(names, " "))
-		return awaitPorts(ctx, slices.DeleteFunc(slices.Clone(r.rig.Manifest.Nodes), func(n local.Node) bool {
+		r.rig.Say("ready: kill %s now", what)
+		watched := slices.DeleteFunc(slices.Clone(r.rig.Manifest.Nodes), func(n local.Node) bool {
 			return n.Role == local.Store || !slices.Contains(names, n.Name)
-		}), false)
+		})
+		return awaitPorts(ctx, watched[:min(len(watched), pulsesAtOnce)], false)
 	}
 	struck := time.Now()
 	return struck, parallel.Times(ctx, callsAtOnce, len(names), func(_ context.Context, i int) error { return r.rig.Own.Kill(names[i]) })
@@ -308,7 +320,7 @@ func awaitPorts(ctx context.Context, nodes []local.Node, open bool) (time.Time, 
 	for before := time.Now(); ; _ = backoff.Sleep(ctx, pulseEvery) {
 		asked := time.Now()
 		var done atomic.Int64
-		err := parallel.Times(ctx, callsAtOnce, len(nodes), func(ctx context.Context, i int) error {
+		err := parallel.Times(ctx, len(nodes), len(nodes), func(ctx context.Context, i int) error {
 			conn, err := (&net.Dialer{Timeout: pulseTimeout}).DialContext(ctx, "tcp", nodes[i].Addr)
 			if (err == nil) == open {
 				done.Add(1)

@@ -35,6 +35,7 @@ type result struct {
 
 	API           string `json:"api"`
 	WriterClients int    `json:"writer_clients"`
+	InFlight      int    `json:"in_flight"`
 	ServerCPUs    string `json:"server_cpus"`
 	ClientCPUs    string `json:"client_cpus"`
 
@@ -66,6 +67,9 @@ type result struct {
 	ColdWrittenS    report.Figure `json:"cold_written_s"`
 	ColdStartS      report.Figure `json:"cold_start_s"`
 
+	ColdMasterPeakGiB report.Figure `json:"cold_master_peak_gib"`
+	Outages           []*outage     `json:"outages,omitempty"`
+
 	Phases  []*phaseResult  `json:"phases"`
 	Disturb *disturb.Report `json:"disturb,omitempty"`
 }
@@ -73,10 +77,10 @@ type result struct {
 func newResult(o *options) result {
 	return result{
 		Scenario: "scale", Seed: o.Seed, Tablets: o.tablets, Devices: o.devices, Watched: o.watched, Batch: o.batch, Clients: o.clients,
-		API: o.api, WriterClients: o.writerClients,
+		API: o.api, WriterClients: o.writerClients, InFlight: o.inFlight,
 		LookUpsPerDeath: report.Unmeasured, AllServingS: report.Unmeasured, MasterFailoverS: report.Unmeasured,
 		ManyRecoveredS: report.Unmeasured, ManyServingS: report.Unmeasured,
-		ColdRecoveredS: report.Unmeasured, ColdWrittenS: report.Unmeasured, ColdStartS: report.Unmeasured,
+		ColdRecoveredS: report.Unmeasured, ColdWrittenS: report.Unmeasured, ColdStartS: report.Unmeasured, ColdMasterPeakGiB: report.Unmeasured,
 	}
 }
 
@@ -90,6 +94,9 @@ func (r *result) String() string {
 	if r.Disturb != nil {
 		r.Disturb.Describe(&page)
 	}
+	for _, o := range r.Outages {
+		fmt.Fprintf(b, "a %s with %d servers died, and its %d tablets were back after %v s\n", o.What, o.Servers, o.Tablets, o.BackS)
+	}
 	fmt.Fprintf(b, "seconds to create: %v, to check: %v, for a new master: %v\nseconds until all serve, after one death: %v, many: %v, a cold start: %v\n",
 		r.CreateS, r.CheckS, r.MasterFailoverS, r.AllServingS, r.ManyServingS, r.ColdStartS)
 	return b.String()
@@ -98,6 +105,7 @@ func (r *result) String() string {
 // phaseResult is what all the generators did in one phase, and what that cost.
 type phaseResult struct {
 	Name         string        `json:"phase"`
+	Began        time.Time     `json:"began"`
 	Seconds      report.Figure `json:"phase_s"`
 	ReadingsPerS report.Figure `json:"readings_per_s"`
 	ScansPerS    report.Figure `json:"scans_per_s"`

@@ -32,6 +32,8 @@ import (
 const (
 	// maxWriterClients is well beyond the connections that one process can have.
 	maxWriterClients = 100_000
+	// maxInFlight is seconds of batches at any rate.
+	maxInFlight = 1000
 	// headroom is the share of what a cluster takes flat out that it is then offered.
 	headroom = 0.8
 	// scansAtOnce is how many ranges a generator verifies at a time.
@@ -50,7 +52,7 @@ type options struct {
 	scenario.Setup
 	tablets, devices, watched int
 	rate, seconds             float64
-	batch, clients            int
+	batch, inFlight, clients  int
 	writerClients, domains    int
 	api, disturb              string
 	trials, faults            bool
@@ -70,7 +72,7 @@ kill a server, the leading master, and many nodes at once. Then kill every node,
 a cold start, and check every acknowledged row. docs/developing/workload.md has the details.
 
 It starts a cluster of its own, unless one is named by --cluster or TERN_CLUSTER. Then
-it says what to kill, and waits for you to do so; and up to 16 load generators can share
+it says what to kill, and waits for you to do so; and several load generators can share
 the work, if each is given the same flags and --seed, and a --part of its own.`,
 		Example: `  tern bench scale --servers 12 --stores 9 --tablets 24000 --rate 100000
   tern bench scale --faults=false --trials=false --rate 50000 --batch 100 --writer-clients 64
@@ -87,9 +89,10 @@ the work, if each is given the same flags and --seed, and a --part of its own.`,
 	flags.Float64Var(&r.rate, "rate", 2_000_000, "readings a second, if the cluster can take a quarter more flat out")
 	flags.Float64Var(&r.seconds, "seconds", 60, "length of the steady phase")
 	flags.IntVar(&r.batch, "batch", load.BatchRows, "readings in a batch")
+	flags.IntVar(&r.inFlight, "in-flight", load.InFlight, "batches that each of the 16 writers may have unanswered")
 	flags.IntVar(&r.writerClients, "writer-clients", 0, "spread the writing over `N` clients that share nothing (default: the dashboards' client writes)")
 	flags.StringVar(&r.api, "api", scenario.NativeAPI, "native or bigtable; bigtable implies --faults=false")
-	flags.StringVar(&r.disturb, "disturb", "", "what happens in the second half of the steady phase, in place of --faults: "+strings.Join(disturbances, ", "))
+	flags.StringVar(&r.disturb, "disturb", "", "what happens after a calm phase, in place of --faults: "+strings.Join(disturbances, ", "))
 	flags.IntVar(&r.clients, "clients", 1000, "clients in the crowd")
 	flags.BoolVar(&r.trials, "trials", true, "first find what the cluster can take flat out; if not, --rate is offered whatever it is")
 	flags.BoolVar(&r.faults, "faults", true, "go on, after the steady phase, to the crowd, the kills and the check")
@@ -109,12 +112,14 @@ func (o *options) Prepare(flags *pflag.FlagSet) error {
 	switch {
 	case o.parts > 1 && !flags.Changed("seed"):
 		return errors.New("--parts needs a --seed, the same for all")
-	case o.parts < 1 || o.parts > fleet.Writers || o.part < 0 || o.part >= o.parts:
-		return fmt.Errorf("--parts must be from 1 to %d, and --part below it", fleet.Writers)
+	case o.parts < 1 || o.parts > fleet.Writers && o.parts%fleet.Writers != 0 || o.part < 0 || o.part >= o.parts:
+		return fmt.Errorf("--parts must be from 1 to %d or a multiple of that, and --part below it", fleet.Writers)
 	case o.tablets > o.devices || o.watched < 1 || o.watched > o.devices/2:
 		return errors.New("every tablet needs a device, and at most half of the devices can be --watched")
 	case o.batch < 1 || o.clients < 1:
 		return errors.New("--batch and --clients must be at least 1")
+	case o.inFlight < 1 || o.inFlight > maxInFlight:
+		return scenario.Within("in-flight", o.inFlight, 1, maxInFlight)
 	}
 	if err := o.checkVariants(flags); err != nil {
 		return err
@@ -129,7 +134,7 @@ func (o *options) Prepare(flags *pflag.FlagSet) error {
 
 // checkVariants also turns off the kills that the other flags leave no room for.
 func (o *options) checkVariants(flags *pflag.FlagSet) error {
-	o.needsOwn = o.disturb != "" || flags.Changed("domains")
+	o.needsOwn = o.disturb != "" && o.disturb != outages || flags.Changed("domains")
 	noFaults := o.disturb != "" || o.api == scenario.BigtableAPI
 	switch {
 	case o.disturb != "" && !slices.Contains(disturbances, o.disturb):
@@ -138,8 +143,8 @@ func (o *options) checkVariants(flags *pflag.FlagSet) error {
 		return errors.New("--faults cannot go with --disturb or --api bigtable")
 	case o.disturb != "" && o.disturb != hiccups && (o.api != scenario.NativeAPI || o.Servers == 1):
 		return fmt.Errorf("--disturb %s needs --api native, and at least 2 --servers", o.disturb)
-	case o.parts > 1 && o.writerClients > 0 && o.writerClients < fleet.Writers:
-		return fmt.Errorf("--writer-clients counts those of all --parts, and must then be at least %d", fleet.Writers)
+	case o.parts > 1 && o.writerClients > 0 && o.writerClients < max(fleet.Writers, o.parts):
+		return fmt.Errorf("--writer-clients counts those of all --parts, and must then be at least %d", max(fleet.Writers, o.parts))
 	case o.domains < registry.Copies:
 		return fmt.Errorf("--domains must be at least %d, one for each copy", registry.Copies)
 	}
@@ -173,7 +178,10 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 		return nil, errors.New("name the cluster by its cluster.json, with --cluster")
 	}
 	if r.needsOwn && rig.Own == nil {
-		return nil, errors.New("--disturb and --domains need a cluster of the benchmark's own: name none")
+		return nil, errors.New("--domains, and any --disturb but outages, need a cluster of the benchmark's own: name none")
+	}
+	if r.disturb == outages && rig.Own == nil && slices.ContainsFunc(rig.Manifest.Nodes, func(n local.Node) bool { return n.Domain == "" }) {
+		return nil, errors.New(`--disturb outages needs each node's "domain" in the cluster.json, as bench/spread writes it`)
 	}
 	defer func() {
 		for _, closer := range r.closers {
@@ -194,6 +202,8 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 	}
 	if steps = append(steps, r.measure); r.faults {
 		steps = append(steps, r.gatherCrowd, r.killServer, r.killMaster, r.inspect, r.killMany, r.coldStart)
+	} else if r.disturb == outages {
+		steps = append(steps, r.loseMachine, r.loseZone, r.coldStart)
 	}
 	if err := scenario.InTurn(ctx, append(steps, r.verify)...); err != nil {
 		return nil, err
@@ -258,14 +268,13 @@ func (r *run) fill(ctx context.Context) error {
 		return fmt.Errorf("writing the first day: %w", err)
 	}
 	r.rig.Say("the watched devices have a day each")
-	mine := func(d fleet.Device) bool { return d.Writer()%r.parts == r.part }
-	writers := load.NewWritersOf(r.Fleet, r.Shape, &r.witness, mine, fleet.Epoch+fleet.Day)
+	writers := load.NewWritersOf(r.Fleet, r.Shape, &r.witness, r.writes, fleet.Epoch+fleet.Day)
 	writers.Batch, writers.TimeReadings, r.Until = max(r.batch, fillRowsPerServer*r.result.Servers), true, fleet.Epoch+fleet.Day+fleet.Cycle
 	r.crews = []disturb.Crew{{Dashboards: load.Dashboards{Store: &r.witness, Writers: writers, Pick: zipf.Next}, ScanShare: 1}}
 	if err := r.catchUp(ctx); err != nil {
 		return err
 	}
-	writers.Batch = r.batch
+	writers.Batch, writers.InFlight = r.batch, r.inFlight
 	return r.timed(ctx, "flushing every tablet", &r.result.FlushS, func() error { return r.rig.Client.Flush(ctx, r.name) })
 }
 
@@ -299,7 +308,7 @@ func (r *run) try(ctx context.Context) (err error) {
 
 // measure is the steady phase.
 func (r *run) measure(ctx context.Context) error {
-	if r.disturb != "" {
+	if r.disturb != "" && r.disturb != outages {
 		return r.measureDisturbed(ctx)
 	}
 	if r.hasNewClients() {
@@ -357,7 +366,7 @@ func (r *run) verify(ctx context.Context) error {
 	var found atomic.Int64
 	ranges := min(r.parts*scansAtOnce, r.devices)
 	from, to := r.share(ranges)
-	err := parallel.Times(ctx, scansAtOnce, to-from, func(ctx context.Context, i int) error {
+	err := parallel.Times(ctx, max(scansAtOnce/r.perWriter(), 1), to-from, func(ctx context.Context, i int) error {
 		n, err := r.Count(ctx, (from+i)*r.devices/ranges, (from+i+1)*r.devices/ranges)
 		found.Add(n)
 		return err
@@ -384,7 +393,7 @@ func (r *run) leave(ctx context.Context) {
 		return
 	}
 	err := r.rig.Tidy(ctx, "dropping the tables", func(ctx context.Context) error {
-		return errors.Join(r.rig.Client.DropTable(ctx, r.name), backoff.Sleep(ctx, 10*meetEvery), r.rig.Client.DropTable(ctx, r.name+"-team"))
+		return errors.Join(r.rig.Client.DropTable(ctx, r.name), backoff.Sleep(ctx, 10*r.pause()), r.rig.Client.DropTable(ctx, r.name+"-team"))
 	})
 	if err != nil {
 		r.rig.Say("%v", err) // The figures stand.

@@ -33,6 +33,17 @@ func (c *team) leads() bool { return c.part == 0 }
 // share returns this generator's part [from, to) of n things.
 func (c *team) share(n int) (from, to int) { return n * c.part / c.parts, n * (c.part + 1) / c.parts }
 
+// perWriter returns among how many generators each of the fleet's writers is divided.
+func (c *team) perWriter() int { return max(c.parts/fleet.Writers, 1) }
+
+// writes reports whether a device is this generator's.
+func (c *team) writes(d fleet.Device) bool {
+	return (d.Writer()+d.ID%c.perWriter()*fleet.Writers)%c.parts == c.part
+}
+
+// pause is how long a generator waits between two looks for the others. Together they look no more often than 16 would.
+func (c *team) pause() time.Duration { return meetEvery * time.Duration(c.perWriter()) }
+
 // meet waits until every generator has come this far, and returns what each brought.
 func meet[T any](ctx context.Context, c *team, mine T) (all []T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, meetTimeout)
@@ -47,7 +58,7 @@ func meet[T any](ctx context.Context, c *team, mine T) (all []T, err error) {
 	err = backoff.Until(ctx, func() error {
 		return c.table.Apply(ctx, fmt.Appendf(nil, "%s%04d", prefix, c.part), tern.Put(fleet.Family, nil, 0, value))
 	})
-	for ; err == nil; err = backoff.Sleep(ctx, meetEvery) {
+	for ; err == nil; err = backoff.Sleep(ctx, c.pause()) {
 		all = nil
 		for row, failure := range c.table.Scan(ctx, tern.Prefix([]byte(prefix))) {
 			var one T

@@ -81,7 +81,7 @@ func (r *run) under(ctx context.Context, name string, rate float64, job scenario
 	if err != nil {
 		return nil, err
 	}
-	r.Until = phase.sumUp(shifts)
+	phase.Began, r.Until = began, phase.sumUp(shifts)
 	r.result.Phases = append(r.result.Phases, phase)
 	r.rig.Say("%v", phase)
 	r.tellStalls("scan", phase.SlowestScans)
