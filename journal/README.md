@@ -204,6 +204,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [097](097-the-fleet-on-separate-machines.md) The workload on separate machines
 - [782](782-record-of-what-ending-the-losses-cost.md) What ending the losses cost
 - [912](912-record-of-speed-with-relays-and-journals.md) Speed with relays and journals
+- [942](942-record-of-a-thousand-nodes-with-relays.md) A thousand nodes with relays and journals
 - [781](781-record-of-runs-up-to-82e4e8d6.md) Benchmark runs up to 82e4e8d6
 - [785](785-a-benchmark-with-many-writers.md) A benchmark with many writers
 

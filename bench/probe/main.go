@@ -1,0 +1,61 @@
+// Probe records what a machine does by itself while a benchmark runs on it: bare round trips, bare syncs, its stalls,
+// and its busy cores by role. It shares no code with Tern.
+//
+//	probe [flags] HOST...             prints a line for each second, until it is killed. It must run on every HOST.
+//	probe -result FILE RECORD...      prints the result of `tern bench scale`, with those lines summed up for each phase.
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"log"
+	"os"
+	"time"
+)
+
+// second is what one machine saw in about a second.
+type second struct {
+	End     time.Time `json:"end"`
+	Seconds float64   `json:"s"`
+	// Micros has the time of each trial, by its kind. Only stalls of a millisecond or more are there.
+	Micros map[string][]int64 `json:"us"`
+	// CPU has CPU seconds by role, and for the whole machine as "busy" and "stolen".
+	CPU map[string]float64 `json:"cpu"`
+	// Resident has the bytes of each role's largest process.
+	Resident map[string]int64 `json:"rss"`
+	// TCP has the segments sent, those sent again, and the connections made.
+	TCP map[string]int64 `json:"tcp"`
+}
+
+func main() {
+	listen := flag.String("listen", "", "the address to answer on (default: all)")
+	dir := flag.String("dir", "", "a folder on the storage nodes' disk (default: time no syncs)")
+	network := flag.String("network", "", "the name of the process that carries this machine's traffic, if one does")
+	result := flag.String("result", "", "a file whose last line is the result of tern bench scale")
+	flag.Parse()
+	out := json.NewEncoder(os.Stdout)
+	if *result != "" {
+		check(out.Encode(must(annotate(*result, flag.Args()))))
+		return
+	}
+	var t trials
+	t.start(*listen, *dir, flag.Args())
+	last := readCounters(*network)
+	for range time.Tick(time.Second) {
+		now := readCounters(*network)
+		s := now.since(last)
+		s.Micros, last = t.take(), now
+		check(out.Encode(s))
+	}
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
